@@ -1,0 +1,22 @@
+cmake_minimum_required(VERSION 3.25)
+project(fstore VERSION 0.1.0 LANGUAGES C CXX)
+
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_CXX_EXTENSIONS OFF)
+set(CMAKE_CXX_SCAN_FOR_MODULES OFF)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
+
+option(FSTORE_BUILD_TESTS "Build the tests and experiments" ON)
+set(FSTORE_SANITIZERS "" CACHE STRING "Value of -fsanitize=, such as address,undefined")
+
+include(cmake/dependencies.cmake)
+include(cmake/targets.cmake)
+
+fstore_add_subdirectories(src)
+if(FSTORE_BUILD_TESTS)
+  enable_testing()
+  fstore_add_subdirectories(tests)
+  fstore_add_subdirectories(experiments)
+endif()

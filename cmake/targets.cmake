@@ -1,0 +1,33 @@
+add_compile_options(-Wall -Wextra -Wshadow -Werror -Wno-missing-field-initializers -fno-omit-frame-pointer)
+if(FSTORE_SANITIZERS)
+  add_compile_options(-fsanitize=${FSTORE_SANITIZERS} -fno-sanitize-recover=all)
+  add_link_options(-fsanitize=${FSTORE_SANITIZERS})
+endif()
+
+# Adds each child of `parent` that has a CMakeLists.txt.
+function(fstore_add_subdirectories parent)
+  file(GLOB list_files CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/${parent}/*/CMakeLists.txt)
+  foreach(list_file IN LISTS list_files)
+    get_filename_component(directory ${list_file} DIRECTORY)
+    add_subdirectory(${directory})
+  endforeach()
+endfunction()
+
+# Builds the current directory as the library fstore_<name>. Further arguments are its dependencies.
+function(fstore_add_library name)
+  file(GLOB sources CONFIGURE_DEPENDS *.cc)
+  list(FILTER sources EXCLUDE REGEX "/main\\.cc$")
+  add_library(fstore_${name} STATIC ${sources})
+  get_filename_component(parent ${CMAKE_CURRENT_SOURCE_DIR} DIRECTORY)
+  target_include_directories(fstore_${name} PUBLIC ${parent})
+  target_link_libraries(fstore_${name} PUBLIC ${ARGN})
+endfunction()
+
+# Builds the current directory as the GoogleTest program <name>_test. Further arguments are its dependencies.
+function(fstore_add_test name)
+  file(GLOB sources CONFIGURE_DEPENDS *.cc)
+  add_executable(${name}_test ${sources})
+  target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+  target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock GTest::gtest_main)
+  gtest_discover_tests(${name}_test TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60)
+endfunction()

@@ -1,0 +1,124 @@
+#include "base/event_loop.h"
+
+#include <pthread.h>
+#include <sys/epoll.h>
+#include <sys/eventfd.h>
+
+#include <algorithm>
+#include <array>
+#include <span>
+
+#include "base/result.h"
+
+namespace fstore {
+
+EventLoop::EventLoop() : epoll_(epoll_create1(EPOLL_CLOEXEC)), wakeup_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
+  // Edge-triggered: each write to the eventfd produces an event, so it never has to be read.
+  epoll_event event{.events = EPOLLIN | EPOLLET, .data = {.fd = wakeup_.get()}};
+  FSTORE_CHECK(epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, wakeup_.get(), &event) == 0);
+}
+
+EventLoop::~EventLoop() {
+  stop();
+  // Callbacks may own coroutines, whose destructors cancel timers and post.
+  while (!posted_.empty() || !timers_.empty()) {
+    const auto posted = std::exchange(posted_, {});
+    const auto timers = std::exchange(timers_, {});
+  }
+}
+
+void EventLoop::post(Callback callback) {
+  bool is_first = false;
+  {
+    const std::lock_guard lock(mutex_);
+    posted_.push_back(std::move(callback));
+    is_first = !has_posted_.exchange(true);
+  }
+  if (is_first && running_thread_ != std::this_thread::get_id()) wake_up();
+}
+
+TimerId EventLoop::start_timer(TimePoint time, Callback callback) {
+  const TimerId timer{std::max(time, get_time()), next_timer_serial_++};
+  timers_.emplace(timer, std::move(callback));
+  return timer;
+}
+
+void EventLoop::cancel_timer(TimerId timer) { const auto node = timers_.extract(timer); }
+
+void EventLoop::watch(int descriptor, uint32_t events, Watcher& watcher) {
+  const auto index = static_cast<size_t>(descriptor);
+  if (index >= watchers_.size()) watchers_.resize(index + 1);
+  epoll_event event{.events = events, .data = {.fd = descriptor}};
+  const int operation = watchers_[index] != nullptr ? EPOLL_CTL_MOD : EPOLL_CTL_ADD;
+  FSTORE_CHECK(epoll_ctl(epoll_.get(), operation, descriptor, &event) == 0);
+  watchers_[index] = &watcher;
+}
+
+void EventLoop::unwatch(int descriptor) {
+  const auto index = static_cast<size_t>(descriptor);
+  if (index >= watchers_.size() || watchers_[index] == nullptr) return;
+  epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, descriptor, nullptr);
+  watchers_[index] = nullptr;
+}
+
+void EventLoop::run() {
+  const Scope scope(*this);
+  running_thread_ = std::this_thread::get_id();
+  while (!is_stopped_) {
+    poll_descriptors();
+    run_due_timers();
+    run_posted_callbacks();
+  }
+  running_thread_ = std::thread::id();
+}
+
+void EventLoop::start_thread(std::string thread_name) {
+  thread_ = std::thread([this, name = std::move(thread_name)] {
+    pthread_setname_np(pthread_self(), name.c_str());
+    run();
+  });
+}
+
+void EventLoop::stop() {
+  is_stopped_ = true;
+  wake_up();
+  if (running_thread_ != std::this_thread::get_id() && thread_.joinable()) thread_.join();
+}
+
+void EventLoop::poll_descriptors() {
+  int timeout_ms = -1;
+  if (has_posted_) {
+    timeout_ms = 0;
+  } else if (!timers_.empty()) {
+    const Duration delay = std::clamp<Duration>(timers_.begin()->first.time - get_time(), 0s, 1h);
+    timeout_ms = static_cast<int>(std::chrono::ceil<std::chrono::milliseconds>(delay).count());
+  }
+  std::array<epoll_event, 256> events;  // NOLINT(cppcoreguidelines-pro-type-member-init): filled by the kernel.
+  const int event_count = epoll_wait(epoll_.get(), events.data(), events.size(), timeout_ms);
+  for (const epoll_event& event : std::span(events).first(static_cast<size_t>(std::max(event_count, 0)))) {
+    const auto index = static_cast<size_t>(event.data.fd);
+    if (index < watchers_.size() && watchers_[index] != nullptr) watchers_[index]->handle_events(event.events);
+  }
+}
+
+void EventLoop::run_due_timers() {
+  if (timers_.empty()) return;
+  // A timer started by one of these callbacks sorts after `end`, so descriptors are polled before it runs.
+  const TimerId end{get_time(), next_timer_serial_};
+  while (!timers_.empty() && timers_.begin()->first < end) timers_.extract(timers_.begin()).mapped()();
+}
+
+void EventLoop::run_posted_callbacks() {
+  if (!has_posted_) return;
+  std::vector<Callback> callbacks;
+  {
+    const std::lock_guard lock(mutex_);
+    callbacks.swap(posted_);
+    has_posted_ = false;
+  }
+  for (Callback& callback : callbacks) std::exchange(callback, nullptr)();
+}
+
+void EventLoop::wake_up() { eventfd_write(wakeup_.get(), 1); }
+
+}  // namespace fstore

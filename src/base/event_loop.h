@@ -1,0 +1,65 @@
+#pragma once
+
+#include <atomic>
+#include <map>
+#include <mutex>
+#include <string>
+#include <thread>
+#include <vector>
+
+#include "base/executor.h"
+#include "base/file_descriptor.h"
+
+namespace fstore {
+
+// The production executor: one thread around epoll.
+class EventLoop final : public Executor {
+ public:
+  class Watcher {
+   public:
+    virtual ~Watcher() = default;
+    // `events` is a mask of EPOLL* bits. A spurious call is possible after a descriptor number is reused.
+    virtual void handle_events(uint32_t events) = 0;
+  };
+
+  EventLoop();
+  ~EventLoop() override;
+
+  [[nodiscard]] TimePoint get_time() const override { return BootClock::now(); }
+  void post(Callback callback) override;
+  TimerId start_timer(TimePoint time, Callback callback) override;
+  void cancel_timer(TimerId timer) override;
+
+  // Adds `descriptor`, or changes its mask of EPOLL* bits. Called on this loop, or while it is not running.
+  void watch(int descriptor, uint32_t events, Watcher& watcher);
+  // The watcher gets no further call, even for events that were already collected.
+  void unwatch(int descriptor);
+
+  // Runs on the calling thread until stop().
+  void run();
+  // Runs on a new thread until stop(). `thread_name` has at most 15 characters.
+  void start_thread(std::string thread_name);
+  // Thread-safe. Joins the thread of start_thread() unless called from it. Pending callbacks do not run.
+  void stop();
+
+ private:
+  void poll_descriptors();
+  void run_due_timers();
+  void run_posted_callbacks();
+  void wake_up();
+
+  FileDescriptor epoll_;
+  FileDescriptor wakeup_;
+  std::vector<Watcher*> watchers_;  // Indexed by descriptor.
+  std::map<TimerId, Callback> timers_;
+  uint64_t next_timer_serial_ = 1;
+
+  std::mutex mutex_;
+  std::vector<Callback> posted_;  // Guarded by mutex_.
+  std::atomic<bool> has_posted_ = false;
+  std::atomic<bool> is_stopped_ = false;
+  std::atomic<std::thread::id> running_thread_;
+  std::thread thread_;
+};
+
+}  // namespace fstore

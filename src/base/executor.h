@@ -1,0 +1,70 @@
+// The source of time and scheduling for all protocol logic, so that a simulator can replace both.
+#pragma once
+
+#include <absl/functional/any_invocable.h>
+
+#include <chrono>
+#include <compare>
+#include <cstdint>
+
+namespace fstore {
+
+using namespace std::chrono_literals;
+
+using Duration = std::chrono::nanoseconds;
+
+// CLOCK_BOOTTIME: monotonic, and it advances while the machine is suspended. Never compared between nodes.
+struct BootClock {
+  static std::chrono::time_point<BootClock, Duration> now();
+  using duration = Duration;
+};
+using TimePoint = std::chrono::time_point<BootClock, Duration>;
+
+inline constexpr TimePoint kNoDeadline = TimePoint::max();
+// Earlier than any clock reading, yet far enough from the minimum that differences do not overflow.
+inline constexpr TimePoint kDistantPast{Duration::min() / 4};
+
+inline int64_t to_milliseconds(Duration duration) { return duration / 1ms; }
+
+using Callback = absl::AnyInvocable<void()>;
+
+struct TimerId {
+  TimePoint time;
+  uint64_t serial = 0;
+  auto operator<=>(const TimerId&) const = default;
+};
+
+// Runs callbacks one at a time. An executor must outlive everything that can post to it.
+class Executor {
+ public:
+  virtual ~Executor() = default;
+
+  // Thread-safe.
+  [[nodiscard]] virtual TimePoint get_time() const = 0;
+  // Thread-safe. Callbacks posted by one thread run in order.
+  virtual void post(Callback callback) = 0;
+
+  // Timers are used from this executor only, or while it is not running.
+  virtual TimerId start_timer(TimePoint time, Callback callback) = 0;
+  // Does nothing if the timer has fired.
+  virtual void cancel_timer(TimerId timer) = 0;
+
+  // The executor that is running the calling code.
+  static Executor& get_current();
+
+  // Makes an executor current on this thread for the lifetime of the scope.
+  class Scope {
+   public:
+    explicit Scope(Executor& executor);
+    ~Scope();
+    Scope(const Scope&) = delete;
+    Scope& operator=(const Scope&) = delete;
+
+   private:
+    Executor* previous_;
+  };
+};
+
+inline TimePoint get_current_time() { return Executor::get_current().get_time(); }
+
+}  // namespace fstore
