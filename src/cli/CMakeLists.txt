@@ -1,0 +1,11 @@
+fstore_add_library(cli
+  CLI11::CLI11
+  fstore_base
+)
+
+add_executable(fstore main.cc)
+target_compile_definitions(fstore PRIVATE FSTORE_VERSION="${PROJECT_VERSION}")
+target_link_libraries(fstore PRIVATE fstore_cli)
+if(NOT FSTORE_SANITIZERS)
+  target_link_libraries(fstore PRIVATE PkgConfig::jemalloc)
+endif()

@@ -1,0 +1,59 @@
+#include <spdlog/cfg/env.h>
+#include <spdlog/sinks/stdout_color_sinks.h>
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+
+#include <CLI/CLI.hpp>
+#include <csignal>
+#include <cstdlib>
+#include <exception>
+
+// Each subcommand has a header that declares `void add_<name>_command(CLI::App& app, int& exit_code)`.
+
+namespace fstore {
+namespace {
+
+constexpr int kUsageExitCode = 2;
+
+// A node holds one descriptor per client, and the usual soft limit is 1024.
+void raise_descriptor_limit() {
+  rlimit limit{};
+  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+// Logs go to stderr, so that stdout holds only results. SPDLOG_LEVEL selects the level.
+void configure_logging() {
+  spdlog::set_default_logger(spdlog::stderr_color_mt("fstore"));
+  spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%eZ %^%l%$ %v", spdlog::pattern_time_type::utc);
+  spdlog::cfg::load_env_levels();
+}
+
+int run_command_line(int argument_count, char** arguments) {
+  CLI::App app("A key-value database on shared object storage, with read replicas that never stall.", "fstore");
+  app.set_version_flag("--version", "fstore " FSTORE_VERSION);
+  app.require_subcommand(1);
+
+  int exit_code = EXIT_SUCCESS;
+
+  try {
+    app.parse(argument_count, arguments);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == EXIT_SUCCESS ? EXIT_SUCCESS : kUsageExitCode;
+  }
+  return exit_code;
+}
+
+}  // namespace
+}  // namespace fstore
+
+int main(int argc, char** argv) try {
+  (void)std::signal(SIGPIPE, SIG_IGN);
+  fstore::raise_descriptor_limit();
+  fstore::configure_logging();
+  return fstore::run_command_line(argc, argv);
+} catch (const std::exception& error) {
+  spdlog::critical("{}", error.what());
+  return EXIT_FAILURE;
+}
