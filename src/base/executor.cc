@@ -12,7 +12,7 @@ thread_local Executor* current_executor = nullptr;
 
 TimePoint BootClock::now() {
   timespec time{};
-  clock_gettime(CLOCK_BOOTTIME, &time);
+  (void)clock_gettime(CLOCK_BOOTTIME, &time);
   return TimePoint(std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec));
 }
 

@@ -9,6 +9,7 @@
 #include <exception>
 
 // Each subcommand has a header that declares `void add_<name>_command(CLI::App& app, int& exit_code)`.
+#include "cli/cluster_command.h"
 
 namespace fstore {
 namespace {
@@ -36,6 +37,7 @@ int run_command_line(int argument_count, char** arguments) {
   app.require_subcommand(1);
 
   int exit_code = EXIT_SUCCESS;
+  add_cluster_command(app, exit_code);
 
   try {
     app.parse(argument_count, arguments);
