@@ -1,0 +1,45 @@
+#!/usr/bin/env bash
+# Runs the formatters in check mode and every linter. Reports all failures before exiting.
+# Usage: scripts/lint.sh [FILE.cc ...]    With arguments, clang-tidy checks only those files.
+# shellcheck source=scripts/common.sh
+source "$(dirname "$0")/common.sh"
+
+# list_files PATTERN: prints the matching files of the project, largest first.
+list_files() {
+  find . \( -path ./build -o -path ./data -o -name '.?*' \) -prune -o -type f -name "$1" -printf '%s %P\n' |
+    sort -rn | cut -d ' ' -f 2-
+}
+
+# run_clang_tidy FILE...: checks the files that the build compiles, and through them the headers.
+run_clang_tidy() {
+  local file
+  configure_preset release
+  for file; do
+    if grep -qF "/$file\"" build/release/compile_commands.json; then echo "$file"; fi
+  done | xargs -r -P "$(get_job_count)" -n 1 clang-tidy-19 -p build/release --quiet --extra-arg=-UNDEBUG \
+    --extra-arg=-fno-caret-diagnostics
+}
+
+failed_linters=()
+run_linter() {
+  print_step "$1"
+  "${@:2}" || failed_linters+=("$1")
+}
+
+install_packages build test lint
+mapfile -t sources < <(list_files '*.cc')
+mapfile -t headers < <(list_files '*.h')
+mapfile -t shell_scripts < <(list_files '*.sh')
+mapfile -t python_files < <(list_files '*.py' | grep -vE '/test_[^/]*$')
+
+run_linter clang-format clang-format-19 --dry-run --Werror "${sources[@]}" "${headers[@]}"
+run_linter shellcheck shellcheck --external-sources "${shell_scripts[@]}" .ci/run
+if install_conda_tool ruff 'ruff=0.16'; then
+  run_linter 'ruff check' ruff check
+  run_linter 'ruff format' ruff format --check
+fi
+run_linter mypy /usr/bin/python3 -m mypy "${python_files[@]}"
+(($# == 0)) || sources=("$@")
+run_linter clang-tidy run_clang_tidy "${sources[@]}"
+
+((${#failed_linters[@]} == 0)) || exit_with_error "failed: ${failed_linters[*]}"
