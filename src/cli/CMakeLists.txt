@@ -1,4 +1,5 @@
 fstore_add_library(cli
+  absl::strings
   CLI11::CLI11
   fstore_base
 )

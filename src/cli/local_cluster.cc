@@ -18,7 +18,7 @@
 #include "base/address.h"
 #include "base/bytes.h"
 #include "cli/child_process.h"
-#include "cli/options.h"
+#include "cli/units.h"
 
 namespace fstore {
 namespace {
