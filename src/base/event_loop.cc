@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cerrno>
 #include <span>
 
 #include "base/result.h"
@@ -44,6 +45,12 @@ TimerId EventLoop::start_timer(TimePoint time, Callback callback) {
 }
 
 void EventLoop::cancel_timer(TimerId timer) { const auto node = timers_.extract(timer); }
+
+void EventLoop::enable_precise_timers() {
+  // epoll_pwait2 needs Linux 5.11; where it exists, it rejects the invalid descriptor.
+  epoll_event event{};
+  has_precise_timers_ = epoll_pwait2(-1, &event, 1, nullptr, nullptr) < 0 && errno == EBADF;
+}
 
 void EventLoop::watch(int descriptor, uint32_t events, Watcher& watcher) {
   const auto index = static_cast<size_t>(descriptor);
@@ -87,14 +94,18 @@ void EventLoop::stop() {
 
 void EventLoop::poll_descriptors() {
   int timeout_ms = -1;
+  timespec precise_timeout{};
   if (has_posted_) {
     timeout_ms = 0;
   } else if (!timers_.empty()) {
     const Duration delay = std::clamp<Duration>(timers_.begin()->first.time - get_time(), 0s, 1h);
     timeout_ms = static_cast<int>(std::chrono::ceil<std::chrono::milliseconds>(delay).count());
+    precise_timeout = {.tv_sec = delay / 1s, .tv_nsec = (delay % 1s).count()};
   }
   std::array<epoll_event, 256> events;  // NOLINT(cppcoreguidelines-pro-type-member-init): filled by the kernel.
-  const int event_count = epoll_wait(epoll_.get(), events.data(), events.size(), timeout_ms);
+  const int event_count = has_precise_timers_ && timeout_ms > 0
+                              ? epoll_pwait2(epoll_.get(), events.data(), events.size(), &precise_timeout, nullptr)
+                              : epoll_wait(epoll_.get(), events.data(), events.size(), timeout_ms);
   for (const epoll_event& event : std::span(events).first(static_cast<size_t>(std::max(event_count, 0)))) {
     const auto index = static_cast<size_t>(event.data.fd);
     if (index < watchers_.size() && watchers_[index] != nullptr) watchers_[index]->handle_events(event.events);

@@ -30,6 +30,9 @@ class EventLoop final : public Executor {
   TimerId start_timer(TimePoint time, Callback callback) override;
   void cancel_timer(TimerId timer) override;
 
+  // Timers are otherwise rounded up to 1 ms, which batches wakeups. Called while the loop is not running.
+  void enable_precise_timers();
+
   // Adds `descriptor`, or changes its mask of EPOLL* bits. Called on this loop, or while it is not running.
   void watch(int descriptor, uint32_t events, Watcher& watcher);
   // The watcher gets no further call, even for events that were already collected.
@@ -53,6 +56,7 @@ class EventLoop final : public Executor {
   std::vector<Watcher*> watchers_;  // Indexed by descriptor.
   std::map<TimerId, Callback> timers_;
   uint64_t next_timer_serial_ = 1;
+  bool has_precise_timers_ = false;
 
   std::mutex mutex_;
   std::vector<Callback> posted_;  // Guarded by mutex_.
