@@ -14,9 +14,10 @@ struct Credentials {
 };
 
 // Returns an empty string if the variable is unset.
-std::string get_environment_variable(const char* name);
+std::string get_environment_variable(const std::string& name);
 
-// Reads AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and AWS_SESSION_TOKEN. Returns nullopt if the first two are unset.
-Result<std::optional<Credentials>> read_credentials_from_environment();
+// Reads <prefix>ACCESS_KEY_ID, <prefix>SECRET_ACCESS_KEY and <prefix>SESSION_TOKEN. Returns nullopt if the first two
+// are unset.
+Result<std::optional<Credentials>> read_credentials_from_environment(const std::string& prefix);
 
 }  // namespace fstore

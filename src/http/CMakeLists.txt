@@ -1,0 +1,1 @@
+fstore_add_library(http fstore_base CURL::libcurl)

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/event_loop.h"
+#include "base/result.h"
+#include "base/signal.h"
+#include "http/message.h"
+
+struct curl_slist;
+
+namespace fstore {
+
+struct HttpClientOptions {
+  std::string origin;          // http(s)://HOST[:PORT]
+  std::string ca_bundle_path;  // Empty selects the system's bundle.
+  size_t buffer_size = 64 * kKiB;
+};
+
+// Keep-alive HTTP/1.1 connections to one origin, driven by libcurl on an event loop. Used on that loop only, and
+// destroyed after its transfers. It follows no redirect and uses no proxy.
+class HttpClient {
+ public:
+  HttpClient(EventLoop& loop, HttpClientOptions options);
+  ~HttpClient();
+
+ private:
+  friend class HttpTransfer;
+  class Shard;
+
+  Shard& find_available_shard();
+
+  EventLoop& loop_;
+  HttpClientOptions options_;
+  std::vector<std::unique_ptr<Shard>> shards_;
+};
+
+// One request in flight, with no timeout of its own. Destroying it early closes its connection.
+class HttpTransfer {
+ public:
+  // Notifies `finished` when the transfer ends. `body` may be null. A response body over `max_response_size` fails it.
+  HttpTransfer(HttpClient& client, const HttpRequestHead& head, SharedBytes body, size_t max_response_size,
+               Signal& finished);
+  ~HttpTransfer();
+  HttpTransfer(const HttpTransfer&) = delete;
+  HttpTransfer& operator=(const HttpTransfer&) = delete;
+
+  [[nodiscard]] bool is_finished() const { return status_.has_value(); }
+  // Body bytes sent and received so far.
+  [[nodiscard]] uint64_t get_transferred_size() const;
+  // Requires is_finished(). The error is kUnavailable if another attempt could succeed.
+  Result<HttpResponse> take_response();
+
+ private:
+  friend class HttpClient::Shard;
+
+  static size_t append_response_body(char* data, size_t item_size, size_t item_count, void* context);
+  void finish(int curl_code);
+
+  HttpClient::Shard& shard_;
+  void* handle_;
+  curl_slist* headers_ = nullptr;
+  SharedBytes request_body_;
+  size_t max_response_size_;
+  Signal& finished_;
+  HttpResponse response_;
+  std::optional<Status> status_;
+};
+
+}  // namespace fstore

@@ -1,0 +1,152 @@
+#include "object_store/request_runner.h"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <vector>
+
+namespace fstore {
+namespace {
+
+constexpr int kMaxAttemptCount = 10;
+constexpr Duration kInitialBackoff = 10ms;
+constexpr Duration kMaxBackoff = 1s;
+constexpr int kProgressChecksPerStallTimeout = 8;
+
+Duration get_transfer_time(uint64_t size, uint64_t bytes_per_second) {
+  return 1us * (size * 1'000'000 / bytes_per_second);
+}
+
+size_t get_body_size(const S3Request& request) { return request.body ? request.body->size() : 0; }
+
+}  // namespace
+
+RequestRunner::RequestRunner(RequestRunnerOptions options)
+    : options_(std::move(options)), client_(loop_, options_.http) {
+  loop_.start_thread(options_.thread_name);
+}
+
+void RequestRunner::add_traffic_to(StoreTraffic& traffic) const {
+  traffic.request_count += request_count_;
+  traffic.put_count += put_count_;
+  traffic.bytes_read += bytes_read_;
+  traffic.bytes_written += bytes_written_;
+}
+
+void RequestRunner::enqueue_call(std::unique_ptr<Call> call) {
+  if (queue_length_++ >= options_.max_queue_length) {
+    --queue_length_;
+    fail_call(*call, ErrorCode::kUnavailable, fmt::format("{} requests are already queued", options_.max_queue_length));
+    return;
+  }
+  call->deadline = loop_.get_time() + options_.request_timeout;
+  loop_.post([this, queued = std::move(call)]() mutable {
+    queue_.push_back(std::move(queued));
+    if (workers_.get_task_count() < options_.max_connection_count) workers_.spawn(drain_queue());
+  });
+}
+
+void RequestRunner::fail_call(Call& call, ErrorCode code, std::string_view cause) const {
+  const HttpRequestHead& head = call.request.head;
+  const std::string_view prefix = get_field(head.query, "prefix");
+  call.fail({code, fmt::format("{} {}{}{}{}: {}", head.method, options_.http.origin, encode_path(head.path),
+                               head.query.empty() ? "" : "?prefix=", encode_path(prefix), cause)});
+}
+
+Task<> RequestRunner::drain_queue() {
+  while (!queue_.empty()) {
+    const std::unique_ptr<Call> call = std::move(queue_.front());
+    queue_.pop_front();
+    --queue_length_;
+    if (loop_.get_time() < call->deadline) {
+      co_await run_call(*call);
+    } else {
+      fail_call(*call, ErrorCode::kUnavailable, "timed out while waiting for a connection");
+    }
+  }
+}
+
+Task<> RequestRunner::run_call(Call& call) {
+  S3Request& request = call.request;
+  if (options_.signer) {
+    request.head.headers.emplace(kPayloadHashHeader, request.body && options_.signs_payload
+                                                         ? compute_sha256(*request.body)
+                                                         : std::string(kUnsignedPayload));
+  }
+  // The store is silent while it makes an upload durable, for a time that grows with the size.
+  Duration stall_timeout = options_.stall_timeout + get_transfer_time(get_body_size(request), 4 * kMiB);
+  call.deadline += get_transfer_time(get_body_size(request), kMiB);
+
+  Duration backoff = kInitialBackoff;
+  for (int attempt_count = 1;; ++attempt_count) {
+    if (options_.signer) options_.signer->sign_request(request.head, std::chrono::system_clock::now());
+    auto response = co_await run_attempt(call, stall_timeout);
+    const Status status = response ? call.try_complete(std::move(*response)) : tl::unexpected(response.error());
+    if (status) co_return;
+
+    const auto& [code, cause] = status.error();
+    const Duration delay(std::uniform_int_distribution(backoff.count() / 2, backoff.count())(random_));
+    if (code != ErrorCode::kUnavailable || attempt_count == kMaxAttemptCount ||
+        loop_.get_time() + delay >= call.deadline) {
+      fail_call(call, code, attempt_count == 1 ? cause : fmt::format("{} (attempt {})", cause, attempt_count));
+      co_return;
+    }
+    spdlog::debug("retrying {} {:?}: {}", request.head.method, request.head.path, cause);
+    co_await sleep_for(delay);
+    backoff = std::min(2 * backoff, kMaxBackoff);
+  }
+}
+
+Task<Result<HttpResponse>> RequestRunner::run_attempt(const Call& call, Duration& stall_timeout) {
+  const S3Request& request = call.request;
+  const TimePoint start_time = loop_.get_time();
+  const auto hedge_delay = request.is_hedgeable ? hedging_.get_delay() : std::nullopt;
+  TimePoint hedge_time = hedge_delay ? start_time + *hedge_delay : kNoDeadline;
+  TimePoint progress_time = start_time;
+  uint64_t transferred_size = 0;
+
+  Signal finished;
+  std::vector<std::unique_ptr<HttpTransfer>> transfers;
+  transfers.push_back(start_transfer(request, finished));
+  while (true) {
+    co_await finished.wait(std::min(hedge_time, loop_.get_time() + stall_timeout / kProgressChecksPerStallTimeout));
+    const TimePoint now = loop_.get_time();
+    for (const auto& transfer : transfers) {
+      if (transfer->is_finished()) co_return finish_transfer(request, *transfer, start_time);
+      if (const uint64_t size = transfer->get_transferred_size(); size > transferred_size) {
+        transferred_size = size;
+        progress_time = now;
+      }
+    }
+    // The size of a download is unknown in advance, so it earns its extra time as it arrives.
+    const TimePoint deadline = call.deadline + get_transfer_time(request.body ? 0 : transferred_size, kMiB);
+    if (now >= std::min(deadline, progress_time + stall_timeout)) {
+      stall_timeout *= 2;
+      co_return make_error(ErrorCode::kUnavailable, "timed out after {} ms and {} body bytes",
+                           to_milliseconds(now - start_time), transferred_size);
+    }
+    if (now >= hedge_time) {
+      hedge_time = kNoDeadline;
+      if (transferred_size == 0 && hedging_.try_acquire_hedge()) transfers.push_back(start_transfer(request, finished));
+    }
+  }
+}
+
+std::unique_ptr<HttpTransfer> RequestRunner::start_transfer(const S3Request& request, Signal& finished) {
+  ++request_count_;
+  if (request.body) ++put_count_;
+  return std::make_unique<HttpTransfer>(client_, request.head, request.body, request.max_response_size, finished);
+}
+
+Result<HttpResponse> RequestRunner::finish_transfer(const S3Request& request, HttpTransfer& transfer,
+                                                    TimePoint start_time) {
+  auto response = transfer.take_response();
+  if (!response) return response;
+  bytes_read_ += response->body.size();
+  bytes_written_ += get_body_size(request);
+  if (request.is_hedgeable && response->status < 500) hedging_.record_latency(loop_.get_time() - start_time);
+  return response;
+}
+
+}  // namespace fstore
