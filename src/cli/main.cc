@@ -10,6 +10,7 @@
 
 // Each subcommand has a header that declares `void add_<name>_command(CLI::App& app, int& exit_code)`.
 #include "cli/cluster_command.h"
+#include "cli/page_store_command.h"
 
 namespace fstore {
 namespace {
@@ -37,6 +38,7 @@ int run_command_line(int argument_count, char** arguments) {
   app.require_subcommand(1);
 
   int exit_code = EXIT_SUCCESS;
+  add_page_store_command(app, exit_code);
   add_cluster_command(app, exit_code);
 
   try {
