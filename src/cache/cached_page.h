@@ -1,0 +1,40 @@
+#pragma once
+
+#include <atomic>
+#include <boost/intrusive/list_hook.hpp>
+#include <boost/smart_ptr/intrusive_ptr.hpp>
+#include <string_view>
+
+#include "format/page.h"
+
+namespace fstore {
+
+class CachedPage;
+using PagePointer = boost::intrusive_ptr<CachedPage>;
+
+// A verified page in memory. Its bytes follow this header in the same allocation, so a hit costs no indirection.
+class CachedPage : public boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::normal_link>> {
+ public:
+  static PagePointer create(const PageKey& key, std::string_view bytes);
+
+  [[nodiscard]] const PageKey& get_key() const { return key_; }
+  [[nodiscard]] std::string_view get_bytes() const { return {reinterpret_cast<const char*>(this + 1), length_}; }
+  [[nodiscard]] PageView get_view() const { return PageView(reinterpret_cast<const char*>(this + 1)); }
+
+  friend void intrusive_ptr_add_ref(CachedPage* page) {
+    page->reference_count_.fetch_add(1, std::memory_order_relaxed);
+  }
+  friend void intrusive_ptr_release(CachedPage* page);
+
+ private:
+  friend class PageCache;
+  CachedPage(const PageKey& key, uint32_t length) : key_(key), length_(length) {}
+
+  PageKey key_;
+  uint32_t length_;
+  std::atomic<uint32_t> reference_count_ = 0;
+  std::atomic<uint8_t> frequency_ = 0;  // Saturates, so hits on a hot page do not write.
+  uint8_t queue_index_ = 0;             // Guarded by the cache's mutex.
+};
+
+}  // namespace fstore

@@ -1,0 +1,45 @@
+#include "cache/page_loader.h"
+
+#include <utility>
+
+namespace fstore {
+
+PageView PageLoader::find_page_slowly(const PageReference& reference) {
+  if (const auto entry = pinned_.find(reference.key); entry != pinned_.end()) return entry->second->get_view();
+  if (mode_ == Mode::kReader) {
+    if (const PageView page = cache_.find_page(reference.key)) return page;
+  } else if (const PagePointer page = cache_.pin_page(reference.key)) {
+    pin_page(page);
+    return page->get_view();
+  }
+  missing_.push_back(reference);
+  return {};
+}
+
+Task<Status> PageLoader::fetch_missing_pages(TimePoint deadline) {
+  Future<PageFetcher::Pages> future = start_fetch();
+  co_await future.wait_until_ready(deadline);
+  if (!future.is_ready()) co_return make_error(ErrorCode::kUnavailable, "timeout while fetching pages from the store");
+  PageFetcher::Pages pages = future.take_value();
+  FSTORE_CO_RETURN_IF_ERROR(pages);
+  for (PagePointer& page : *pages) pin_page(std::move(page));
+  co_return Status();
+}
+
+void PageLoader::request_missing_pages() {
+  if (has_missing_pages()) start_fetch();
+}
+
+void PageLoader::pin_page(PagePointer page) {
+  const PageKey key = page->get_key();
+  pinned_.try_emplace(key, std::move(page));
+}
+
+void PageLoader::release_pages() { pinned_.clear(); }
+
+Future<PageFetcher::Pages> PageLoader::start_fetch() {
+  return fetcher_.fetch_pages(std::exchange(missing_, {}),
+                              mode_ == Mode::kReader ? Priority::kRead : Priority::kBackground);
+}
+
+}  // namespace fstore

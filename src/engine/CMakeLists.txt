@@ -1,0 +1,1 @@
+fstore_add_library(engine fstore_table absl::function_ref)

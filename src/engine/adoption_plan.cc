@@ -1,0 +1,53 @@
+#include "engine/adoption_plan.h"
+
+#include <boost/unordered/unordered_flat_set.hpp>
+
+namespace fstore {
+namespace {
+
+// Visits the schema changes of `snapshot` after `schema_epoch`, newest first, while `visit` returns true.
+bool visit_schema_changes(const Snapshot& snapshot, uint64_t schema_epoch, auto visit) {
+  for (const auto& memtable : snapshot.memtables) {
+    for (const auto* change = memtable->get_newest_schema_change(); change != nullptr; change = change->previous) {
+      if (change->schema_epoch <= schema_epoch) return true;
+      if (change->schema_epoch <= snapshot.point.schema_epoch && !visit(change->operation)) return false;
+    }
+  }
+  return true;
+}
+
+}  // namespace
+
+AdoptionPlan AdoptionPlan::prepare(const Snapshot& snapshot, const Catalog& changes) {
+  boost::unordered_flat_set<TableId> dropped_tables;
+  visit_schema_changes(snapshot, snapshot.checkpoint.point.schema_epoch, [&](const Operation& operation) {
+    if (operation.type == OperationType::kDropTable) dropped_tables.insert(operation.table);
+    return true;
+  });
+
+  AdoptionPlan plan{snapshot.checkpoint.id, changes.checkpoint, snapshot.point.schema_epoch, snapshot.handles};
+  for (const auto& [table, entry] : changes.tables) {
+    const TableHandle* handle = snapshot.handles.find(table);
+    const bool is_unchanged = handle != nullptr ? handle->descriptor == entry.descriptor : entry.descriptor.is_empty();
+    if (is_unchanged || dropped_tables.contains(table)) continue;
+    plan.handles.insert_or_assign(table, new TableHandle(entry.descriptor));
+    ++plan.replaced_handle_count;
+  }
+  return plan;
+}
+
+bool AdoptionPlan::is_within_schema_changes(const Snapshot& snapshot, size_t change_count) const {
+  return visit_schema_changes(snapshot, schema_epoch,
+                              [&](const Operation& /*operation*/) { return change_count-- > 0; });
+}
+
+void AdoptionPlan::rebase(const Snapshot& snapshot) {
+  visit_schema_changes(snapshot, schema_epoch, [&](const Operation& operation) {
+    if (operation.type == OperationType::kDropTable) handles.erase(operation.table);
+    return true;
+  });
+  schema_epoch = snapshot.point.schema_epoch;
+  was_rebased = true;
+}
+
+}  // namespace fstore

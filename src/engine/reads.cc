@@ -1,0 +1,99 @@
+#include "engine/reads.h"
+
+#include <algorithm>
+#include <boost/container/small_vector.hpp>
+
+#include "table/tree_reader.h"
+
+namespace fstore {
+namespace {
+
+// The cost of merging one row, in bytes copied.
+constexpr size_t kRowCostBytes = 256;
+constexpr size_t kMaxReadAheadBytes = kMiB;
+
+ValueLookup to_value_lookup(const RowLookup& lookup) {
+  if (!lookup.row || lookup.row->is_deleted) return {lookup.is_missing_page, std::nullopt};
+  return {lookup.is_missing_page, lookup.row->value};
+}
+
+// Enough leaves for the remaining rows at the tree's mean row size, or more if deleted rows keep the scan going.
+size_t estimate_read_ahead_bytes(const Tree& tree, size_t remaining_row_count, size_t scanned_bytes) {
+  const size_t row_bytes = tree.byte_count / tree.row_count;
+  return std::min(kMaxReadAheadBytes, std::max((remaining_row_count - 1) * row_bytes * 3 / 2, scanned_bytes));
+}
+
+}  // namespace
+
+ValueLookup get_row_value(const Snapshot& snapshot, TableId table, std::string_view key, PageLoader& loader) {
+  const HashedKey hashed_key(key);
+  for (const auto& memtable : snapshot.memtables) {
+    if (const auto row = memtable->find_row(table, hashed_key, snapshot.point.position)) {
+      return to_value_lookup({.row = row});
+    }
+  }
+  const TableHandle* handle = snapshot.handles.find(table);
+  return handle != nullptr ? to_value_lookup(find_table_row(handle->descriptor, hashed_key, loader)) : ValueLookup();
+}
+
+TableScan::Progress TableScan::run_slice(const Snapshot& snapshot, PageLoader& loader, size_t budget_bytes,
+                                         RowVisitor visit) {
+  if (remaining_row_count_ == 0 || (range_.upper && *range_.upper <= range_.lower)) return Progress::kFinished;
+
+  boost::container::small_vector<Memtable::Cursor, 4> memtable_cursors;
+  for (const auto& memtable : snapshot.memtables) {
+    memtable_cursors.emplace_back(*memtable, table_, snapshot.point.position, range_, direction_);
+  }
+  boost::container::small_vector<TreeCursor, 5> tree_cursors;
+  const auto add_tree = [&](const Tree& tree) {
+    if (tree.is_empty()) return;
+    tree_cursors.emplace_back(tree, range_, direction_,
+                              estimate_read_ahead_bytes(tree, remaining_row_count_, scanned_bytes_), loader);
+  };
+  if (const TableHandle* handle = snapshot.handles.find(table_)) {
+    std::ranges::for_each(handle->descriptor.runs, add_tree);
+    add_tree(handle->descriptor.base);
+  }
+  boost::container::small_vector<RowCursor*, 9> cursors;  // Newest layer first.
+  for (RowCursor& cursor : memtable_cursors) cursors.push_back(&cursor);
+  for (RowCursor& cursor : tree_cursors) cursors.push_back(&cursor);
+
+  std::optional<std::string_view> last_key;
+  const Progress progress = merge_cursors({cursors.data(), cursors.size()}, budget_bytes, visit, last_key);
+  if (progress == Progress::kFinished || !last_key) return progress;
+  if (direction_ == Direction::kForward) {
+    range_.lower.assign(*last_key).push_back('\0');
+  } else {
+    range_.upper = *last_key;
+  }
+  if (progress == Progress::kMissingPages) loader.release_pages();
+  return progress;
+}
+
+TableScan::Progress TableScan::merge_cursors(std::span<RowCursor* const> cursors, size_t budget_bytes, RowVisitor visit,
+                                             std::optional<std::string_view>& last_key) {
+  const size_t end_bytes = scanned_bytes_ + budget_bytes;
+  while (true) {
+    const Row* next = nullptr;
+    for (const RowCursor* cursor : cursors) {
+      if (cursor->get_state() == RowCursor::State::kMissingPage) return Progress::kMissingPages;
+      if (cursor->get_state() == RowCursor::State::kAtEnd) continue;
+      if (next == nullptr || comes_before(cursor->get_row().key, next->key)) next = &cursor->get_row();
+    }
+    if (next == nullptr || is_past_range(next->key)) return Progress::kFinished;
+    if (last_key && scanned_bytes_ >= end_bytes) return Progress::kBudgetExhausted;
+
+    const Row row = *next;
+    if (!row.is_deleted) {
+      visit(row.key, row.value);
+      if (--remaining_row_count_ == 0) return Progress::kFinished;
+    }
+    last_key = row.key;
+    scanned_bytes_ += kRowCostBytes + row.key.size() + row.value.size();
+    for (RowCursor* cursor : cursors) {
+      if (cursor->get_state() == RowCursor::State::kAtRow && cursor->get_row().key == row.key) cursor->advance();
+    }
+  }
+}
+
+}  // namespace fstore

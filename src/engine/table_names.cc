@@ -1,0 +1,38 @@
+#include "engine/table_names.h"
+
+namespace fstore {
+
+std::optional<TableId> TableNames::find_table(std::string_view name) const {
+  const Entry* entry = by_hash_.find(compute_hash(name));
+  if (entry == nullptr || entry->name != name) entry = by_name_.find(name);
+  return entry != nullptr ? std::optional(entry->id) : std::nullopt;
+}
+
+void TableNames::visit_names(const KeyRange& range, size_t limit,
+                             absl::FunctionRef<void(std::string_view)> visit) const {
+  by_name_.visit_from(range.lower, [&](std::string_view name, const Entry& /*entry*/) {
+    if (limit == 0 || (range.upper && name >= *range.upper)) return false;
+    visit(name);
+    --limit;
+    return true;
+  });
+}
+
+void TableNames::add_table(std::string_view name, TableId id) {
+  const boost::intrusive_ptr<const Entry> entry(new Entry(id, name));
+  by_name_.insert_or_assign(entry->name, entry);
+  by_hash_.insert_or_assign(compute_hash(name), entry);
+}
+
+void TableNames::remove_table(std::string_view name) {
+  by_name_.erase(name);
+  by_hash_.erase(compute_hash(name));
+}
+
+void TableNames::apply_schema_change(const Operation& operation) {
+  if (operation.type == OperationType::kCreateTable) return add_table(operation.key, operation.table);
+  remove_table(operation.key);
+  if (operation.type == OperationType::kRenameTable) add_table(operation.value, operation.table);
+}
+
+}  // namespace fstore

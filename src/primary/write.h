@@ -1,0 +1,54 @@
+// Writes as clients state them, before the sequencer validates them and resolves table names.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "format/types.h"
+
+namespace fstore {
+
+// One step of a transaction. Names, keys and values are within the limits of format/types.h.
+struct Mutation {
+  enum class Type : uint8_t {
+    kCreateTable,
+    kDropTable,
+    kTruncateTable,
+    kRenameTable,  // `value` is the new name.
+    kPutRow,
+    kDeleteRow,
+    kExpectValue,  // The condition of ROW.CAS: the row holds `value`.
+    kExpectAbsent,
+  };
+
+  Type type = Type::kPutRow;
+  std::string table;
+  std::string key;
+  std::string value;
+};
+
+// Applied in order and atomically. Each mutation sees the earlier ones.
+using Transaction = std::vector<Mutation>;
+
+// Writes with the same id are sequenced in the order of submission.
+using ClientId = uint64_t;
+
+struct WriteResult {
+  enum class Outcome : uint8_t {
+    kCommitted,
+    kNoTable,        // `detail` is the table's name.
+    kTableExists,    // `detail` is the table's name.
+    kConflict,       // `detail` is the table's name.
+    kReadOnly,       // `detail` is the primary's address, empty if unknown.
+    kLoading,        // `detail` is the reason, as for the following two.
+    kUnavailable,    // Certainly not applied.
+    kIndeterminate,  // Possibly applied, now or later.
+  };
+
+  Outcome outcome = Outcome::kCommitted;
+  Position position = 0;  // For the first four outcomes. It is durable, and this node has published it.
+  std::string detail;
+};
+
+}  // namespace fstore

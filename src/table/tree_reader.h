@@ -1,0 +1,48 @@
+#pragma once
+
+#include <boost/container/small_vector.hpp>
+#include <optional>
+
+#include "cache/page_loader.h"
+#include "format/manifest.h"
+#include "table/row_cursor.h"
+
+namespace fstore {
+
+struct RowLookup {
+  bool is_missing_page = false;  // If true, `row` is meaningless.
+  std::optional<Row> row;        // May be a deletion.
+};
+
+// Searches the runs and the base. After a missing page it continues in the older trees, so that the pages of all
+// trees are fetched in parallel.
+RowLookup find_table_row(const TableDescriptor& table, const HashedKey& key, PageLoader& loader);
+
+class TreeCursor final : public RowCursor {
+ public:
+  // On a missing leaf, the following leaves inside `range` are requested too, up to about `read_ahead_bytes`.
+  // `range` and `loader` must outlive the cursor.
+  TreeCursor(const Tree& tree, const KeyRange& range, Direction direction, size_t read_ahead_bytes, PageLoader& loader);
+
+  void advance() override;
+
+ private:
+  struct Frame {
+    PageView page;
+    size_t index;  // Wraps around below 0.
+  };
+
+  bool push_page(const PageReference& reference);
+  void request_read_ahead();
+  [[nodiscard]] size_t find_start_index(PageView page) const;
+  void move_to_valid_row();
+
+  const KeyRange& range_;
+  bool is_forward_;
+  size_t step_;  // 1 or -1.
+  size_t read_ahead_bytes_;
+  PageLoader& loader_;
+  boost::container::small_vector<Frame, 6> path_;
+};
+
+}  // namespace fstore
