@@ -2,6 +2,7 @@ fstore_add_library(cli
   absl::strings
   CLI11::CLI11
   fstore_base
+  fstore_bench
   fstore_page_store
 )
 

@@ -9,6 +9,8 @@
 #include <exception>
 
 // Each subcommand has a header that declares `void add_<name>_command(CLI::App& app, int& exit_code)`.
+#include "cli/bench_command.h"
+#include "cli/check_command.h"
 #include "cli/cluster_command.h"
 #include "cli/page_store_command.h"
 
@@ -40,6 +42,8 @@ int run_command_line(int argument_count, char** arguments) {
   int exit_code = EXIT_SUCCESS;
   add_page_store_command(app, exit_code);
   add_cluster_command(app, exit_code);
+  add_bench_command(app, exit_code);
+  add_check_command(app, exit_code);
 
   try {
     app.parse(argument_count, arguments);

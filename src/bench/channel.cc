@@ -1,0 +1,96 @@
+#include "bench/channel.h"
+
+#include <sys/epoll.h>
+
+#include <array>
+
+namespace fstore::bench {
+namespace {
+
+constexpr Duration kReconnectDelay = 50ms;
+// Few events per call, so that a burst of replies does not delay the requests that become due.
+constexpr int kMaxEventCount = 16;
+
+}  // namespace
+
+using history::Outcome;
+
+Poller::Poller() : epoll_(epoll_create1(EPOLL_CLOEXEC)) { FSTORE_CHECK(epoll_.is_open()); }
+
+void Poller::poll_channels(TimePoint deadline) {
+  const Duration wait_time = std::max(deadline - BootClock::now(), Duration::zero());
+  const timespec timeout{wait_time / 1s, (wait_time % 1s).count()};
+  std::array<epoll_event, kMaxEventCount> events;  // NOLINT(cppcoreguidelines-pro-type-member-init): an output buffer.
+  const int event_count = epoll_pwait2(epoll_.get(), events.data(), kMaxEventCount, &timeout, nullptr);
+  FSTORE_CHECK(event_count >= 0 || errno == EINTR);
+  for (const epoll_event& event : std::span(events).first(static_cast<size_t>(std::max(event_count, 0)))) {
+    static_cast<Channel*>(event.data.ptr)->handle_events(event.events);
+  }
+}
+
+client::Connection& Channel::get_connection() {
+  FSTORE_CHECK(connection_.has_value());
+  return *connection_;  // NOLINT(bugprone-unchecked-optional-access): checked above.
+}
+
+bool Channel::open_connection(const SocketAddress& address, TimePoint now) {
+  if (is_open() || now < reconnect_time_) return is_open();
+  connect_time_ = now;
+  if (Result<FileDescriptor> socket = start_connecting(address)) {
+    attach_socket(std::move(*socket));
+  } else {
+    reconnect_time_ = now + kReconnectDelay;
+  }
+  return is_open();
+}
+
+void Channel::attach_socket(FileDescriptor socket) {
+  connection_.emplace(std::move(socket));
+  is_established_ = false;
+  watch_socket(EPOLL_CTL_ADD, true);
+}
+
+void Channel::watch_socket(int operation, bool needs_writable) {
+  epoll_event event{.events = needs_writable ? EPOLLIN | EPOLLOUT : EPOLLIN, .data = {.ptr = this}};
+  FSTORE_CHECK(epoll_ctl(poller_.epoll_.get(), operation, get_connection().get_descriptor(), &event) == 0);
+  is_watching_writable_ = needs_writable;
+}
+
+void Channel::fail_connection(Outcome outcome) {
+  close_connection();
+  reconnect_time_ = BootClock::now() + kReconnectDelay;
+  handle_failure(outcome);
+}
+
+void Channel::flush_output() {
+  if (!is_established_) return;
+  if (!get_connection().flush_output()) {
+    fail_connection(Outcome::kDisconnected);
+    return;
+  }
+  const bool needs_writable = get_connection().get_unsent_size() > 0;
+  if (needs_writable != is_watching_writable_) watch_socket(EPOLL_CTL_MOD, needs_writable);
+}
+
+void Channel::handle_events(uint32_t events) {
+  if (is_open() && events != EPOLLOUT) {
+    TimePoint receive_time;
+    bool is_expected = true;
+    const Status status = get_connection().receive_replies([&](client::Reply reply) {
+      if (receive_time == TimePoint()) receive_time = BootClock::now();
+      is_expected &= handle_reply(reply, receive_time);
+    });
+    if (!is_expected || has_error_code(status, ErrorCode::kCorrupt)) {
+      fail_connection(Outcome::kMalformed);
+    } else if (!status) {
+      fail_connection(Outcome::kDisconnected);
+    }
+  }
+  if (is_open() && (events & EPOLLOUT) != 0) {
+    is_established_ = true;
+    flush_output();
+  }
+  if (is_open() && (events & EPOLLIN) != 0) finish_replies();
+}
+
+}  // namespace fstore::bench

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <optional>
+
+#include "base/address.h"
+#include "base/executor.h"
+#include "client/connection.h"
+#include "history/event.h"
+
+namespace fstore::bench {
+
+// An epoll instance with nanosecond timeouts, which EventLoop lacks. One thread uses it.
+class Poller {
+ public:
+  Poller();
+
+  // Handles the events of this poller's channels, and waits for one until `deadline`.
+  void poll_channels(TimePoint deadline);
+
+ private:
+  friend class Channel;
+  FileDescriptor epoll_;
+};
+
+// A connection that can be reopened after a failure.
+class Channel {
+ public:
+  explicit Channel(Poller& poller) : poller_(poller) {}
+  virtual ~Channel() = default;
+  Channel(const Channel&) = delete;
+  Channel& operator=(const Channel&) = delete;
+
+  // Starts to connect, unless the channel is open or has failed within the reconnect delay. Returns whether it is open.
+  bool open_connection(const SocketAddress& address, TimePoint now);
+  // Takes over an accepted socket.
+  void attach_socket(FileDescriptor socket);
+  void close_connection() { connection_.reset(); }
+  // Closes the connection and calls handle_failure().
+  void fail_connection(history::Outcome outcome);
+
+  [[nodiscard]] bool is_open() const { return connection_.has_value(); }
+  [[nodiscard]] bool is_established() const { return is_open() && is_established_; }
+  [[nodiscard]] TimePoint get_connect_time() const { return connect_time_; }
+
+  // These require is_open().
+  std::string& get_output() { return get_connection().get_output(); }
+  void flush_output();
+
+ protected:
+  // Returns false if no reply was expected, which fails the connection.
+  virtual bool handle_reply(client::Reply reply, TimePoint receive_time) = 0;
+  // Called after the replies of one receive, while the channel is open.
+  virtual void finish_replies() {}
+  virtual void handle_failure(history::Outcome outcome) = 0;
+
+ private:
+  friend class Poller;
+
+  client::Connection& get_connection();
+  void handle_events(uint32_t events);
+  void watch_socket(int operation, bool needs_writable);
+
+  Poller& poller_;
+  std::optional<client::Connection> connection_;
+  bool is_established_ = false;
+  bool is_watching_writable_ = false;
+  TimePoint connect_time_;
+  TimePoint reconnect_time_;
+};
+
+}  // namespace fstore::bench

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <atomic>
+#include <vector>
+
+#include "base/address.h"
+#include "bench/dataset.h"
+#include "bench/event_queue.h"
+#include "bench/options.h"
+#include "history/commands.h"
+
+namespace fstore::bench {
+
+// The periods of a run: warm-up from `start_time`, then measurement until `end_time`.
+struct Schedule {
+  TimePoint start_time;
+  TimePoint measurement_start_time;
+  std::atomic<TimePoint> end_time;  // An interrupt moves it forward.
+};
+
+// What the threads of a run share.
+struct Context {
+  Context(const Options& run_options, std::vector<SocketAddress> addresses)
+      : options(run_options), node_addresses(std::move(addresses)), codec(options.table_prefix), dataset(options) {}
+
+  const Options& options;
+  const std::vector<SocketAddress> node_addresses;
+  const history::CommandCodec codec;
+  Dataset dataset;
+  EventQueue events;
+  Schedule schedule;
+  std::atomic<uint32_t> next_session_id = 0;
+  std::atomic<bool> is_interrupted = false;
+};
+
+}  // namespace fstore::bench

@@ -1,0 +1,79 @@
+#include "bench/dataset.h"
+
+#include <algorithm>
+#include <array>
+#include <numeric>
+
+namespace fstore::bench {
+namespace {
+
+constexpr uint32_t kChurningRowCount = 4;
+constexpr std::array<double, kTablesPerMerchant> kTableShares = {0.30, 0.20, 0.15, 0.10, 0.10, 0.05, 0.05, 0.05};
+// A prime above any row or merchant count, so that multiplication by it permutes the residues.
+constexpr uint64_t kPermutationPrime = 4'294'967'311;
+
+// One merchant in 20, or enough for half a second of schema changes to be in flight.
+uint32_t count_churning_merchants(const Options& options) {
+  const auto count = std::max(options.merchant_count / 20, static_cast<uint32_t>(options.schema_change_rate / 2));
+  return std::min(count, options.merchant_count / 2);
+}
+
+}  // namespace
+
+Dataset::Dataset(const Options& options) : options_(options) {
+  const uint64_t churning_count = count_churning_merchants(options);
+  absent_merchant_count_ = static_cast<uint32_t>((churning_count + 9) / 10);
+  const uint32_t merchant_count = options.merchant_count + absent_merchant_count_;
+  tables_ = std::vector<Table>(size_t{merchant_count} * kTablesPerMerchant);
+
+  std::vector<double> weights(merchant_count);
+  for (uint64_t rank = 0; rank < merchant_count; ++rank) {
+    const auto merchant = static_cast<uint32_t>(rank * kPermutationPrime % merchant_count);
+    merchants_by_rank_.push_back(merchant);
+    if ((rank + 1) * churning_count / merchant_count > rank * churning_count / merchant_count) {
+      churning_merchants_.push_back(merchant);
+    } else {
+      weights[merchant] = 1 / std::sqrt(static_cast<double>(rank + 1));
+    }
+  }
+  const double mean_value_size = static_cast<double>(options.min_value_size + options.max_value_size) / 2;
+  const double rows_per_weight =
+      static_cast<double>(options.data_size) / mean_value_size / std::reduce(weights.begin(), weights.end());
+  for (TableNumber table = 0; table < tables_.size(); ++table) {
+    const double weight = weights[table / kTablesPerMerchant] * kTableShares.at(table % kTablesPerMerchant);
+    const auto row_count = weight > 0 ? static_cast<uint32_t>(std::ceil(weight * rows_per_weight)) : kChurningRowCount;
+    tables_[table].initial_row_count = row_count;
+    set_row_count(table, row_count);
+  }
+}
+
+uint64_t Dataset::get_hot_set_generation(Duration elapsed) const {
+  return options_.hot_set_period > 0s ? static_cast<uint64_t>(elapsed / options_.hot_set_period) : 0;
+}
+
+uint32_t Dataset::draw_merchant(Random& random, Duration elapsed, history::Traffic traffic) const {
+  if (traffic == history::Traffic::kBurst) return get_burst_merchant();
+  const uint32_t first_rank = options_.burst_read_factor > 0 || options_.burst_write_factor > 0 ? 1 : 0;
+  const uint64_t count = get_merchant_count() - first_rank;
+  // A step of the golden ratio puts each hot set far from all recent ones.
+  const uint64_t offset = get_hot_set_generation(elapsed) * (count * 618 / 1000);
+  return merchants_by_rank_[first_rank + ((random.draw_zipf_rank(count, options_.zipf_exponent) + offset) % count)];
+}
+
+TableNumber Dataset::draw_table(Random& random, uint32_t merchant) {
+  return (merchant * kTablesPerMerchant) + static_cast<uint32_t>(random.draw_below(kTablesPerMerchant));
+}
+
+KeyNumber Dataset::draw_popular_key(Random& random, TableNumber table, Duration elapsed) const {
+  const uint32_t row_count = get_initial_row_count(table);
+  const uint64_t rank = random.draw_zipf_rank(row_count, options_.zipf_exponent);
+  const uint64_t offset = Random(table, get_hot_set_generation(elapsed)).draw_below(row_count);
+  return ((rank * kPermutationPrime) + offset) % row_count;
+}
+
+KeyNumber Dataset::draw_recent_key(Random& random, TableNumber table) const {
+  const uint32_t row_count = std::max(get_row_count(table), 1U);
+  return row_count - 1 - random.draw_zipf_rank(row_count, options_.zipf_exponent);
+}
+
+}  // namespace fstore::bench

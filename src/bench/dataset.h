@@ -1,0 +1,67 @@
+#pragma once
+
+#include <atomic>
+#include <vector>
+
+#include "bench/options.h"
+#include "bench/random.h"
+#include "history/event.h"
+
+namespace fstore::bench {
+
+using history::KeyNumber;
+using history::TableNumber;
+
+inline constexpr uint32_t kTablesPerMerchant = 8;
+
+// The merchants, the sizes of their tables and the popularity of their rows. Thread-safe.
+//
+// Merchant m owns tables 8m to 8m + 7, whose keys count up from 0. The data belongs to permanent merchants, in
+// proportion to 1 / sqrt(popularity rank). Schema changes drop and create churning merchants, which start with a few
+// rows and are spread evenly over the ranks, so churn changes neither the data size nor the table count.
+class Dataset {
+ public:
+  explicit Dataset(const Options& options);
+
+  // Includes the churning merchants that are absent.
+  [[nodiscard]] uint32_t get_merchant_count() const { return static_cast<uint32_t>(merchants_by_rank_.size()); }
+  [[nodiscard]] uint32_t get_table_count() const { return get_merchant_count() * kTablesPerMerchant; }
+  [[nodiscard]] const std::vector<uint32_t>& get_churning_merchants() const { return churning_merchants_; }
+  // How many churning merchants are absent at a time.
+  [[nodiscard]] uint32_t get_absent_merchant_count() const { return absent_merchant_count_; }
+  [[nodiscard]] uint32_t get_burst_merchant() const { return merchants_by_rank_.front(); }
+
+  [[nodiscard]] uint32_t get_initial_row_count(TableNumber table) const { return tables_[table].initial_row_count; }
+  // One more than the highest acknowledged key.
+  [[nodiscard]] uint32_t get_row_count(TableNumber table) const {
+    return tables_[table].row_count.load(std::memory_order_relaxed);
+  }
+  void set_row_count(TableNumber table, uint32_t row_count) {
+    tables_[table].row_count.store(row_count, std::memory_order_relaxed);
+  }
+
+  // `elapsed` is the time since the start of the run, which moves the hot set. In a run with a burst, only burst
+  // traffic uses the burst merchant.
+  uint32_t draw_merchant(Random& random, Duration elapsed, history::Traffic traffic) const;
+  static TableNumber draw_table(Random& random, uint32_t merchant);
+  // Zipf over the initial rows, with the popular ones spread over the table.
+  KeyNumber draw_popular_key(Random& random, TableNumber table, Duration elapsed) const;
+  // Zipf over the age of the rows.
+  KeyNumber draw_recent_key(Random& random, TableNumber table) const;
+
+ private:
+  struct Table {
+    uint32_t initial_row_count = 0;
+    std::atomic<uint32_t> row_count = 0;
+  };
+
+  [[nodiscard]] uint64_t get_hot_set_generation(Duration elapsed) const;
+
+  const Options& options_;
+  uint32_t absent_merchant_count_ = 0;
+  std::vector<uint32_t> merchants_by_rank_;
+  std::vector<uint32_t> churning_merchants_;
+  std::vector<Table> tables_;
+};
+
+}  // namespace fstore::bench

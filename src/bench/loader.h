@@ -1,0 +1,15 @@
+#pragma once
+
+#include <vector>
+
+#include "bench/context.h"
+#include "bench/monitor.h"
+#include "bench/write_client.h"
+
+namespace fstore::bench {
+
+// Replaces the tables that have the benchmark's prefix with new data, or with `skips_load` records their rows as the
+// initial state. Then waits until every node has that state. Returns which merchants exist.
+Result<std::vector<bool>> prepare_dataset(Context& context, const Monitor& monitor, WriteClient& client);
+
+}  // namespace fstore::bench

@@ -1,0 +1,22 @@
+// Reads the whole data set from the primary, with LATEST. Each request is retried until the setup timeout.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <vector>
+
+#include "bench/context.h"
+#include "bench/monitor.h"
+
+namespace fstore::bench {
+
+using AnswerHandler = absl::FunctionRef<void(history::Read&&)>;
+
+// Returns the existing tables, and passes each answer to `handle_answer`.
+Result<std::vector<TableNumber>> list_tables(Context& context, const Monitor& monitor, AnswerHandler handle_answer);
+
+// Several threads call `handle_answer`, but only one of them for each table.
+Status scan_tables(Context& context, const Monitor& monitor, const std::vector<TableNumber>& tables,
+                   AnswerHandler handle_answer);
+
+}  // namespace fstore::bench

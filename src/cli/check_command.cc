@@ -1,0 +1,55 @@
+#include "cli/check_command.h"
+
+#include <spdlog/spdlog.h>
+
+#include <boost/json/serialize.hpp>
+#include <memory>
+
+#include "cli/options.h"
+#include "history/checker.h"
+#include "history/history_file.h"
+
+namespace fstore {
+namespace {
+
+struct CheckOptions {
+  std::string path;
+  bool prints_json = false;
+  history::CheckerOptions checker;
+};
+
+int check_history_file(const CheckOptions& options) {
+  history::Checker checker(options.checker);
+  const Status status =
+      history::read_history_file(options.path, [&](history::Event&& event) { checker.add_event(std::move(event)); });
+  if (!status) {
+    spdlog::error("{}", status.error().message);
+    if (!has_error_code(status, ErrorCode::kCorrupt)) return EXIT_FAILURE;
+    spdlog::error("the results cover only the events before that block");
+  }
+  checker.finish_history();
+  const history::Verdict& verdict = checker.get_verdict();
+  fmt::print("{}", options.prints_json ? serialize(convert_to_json(verdict)) + "\n" : format_verdict(verdict));
+  return status && verdict.count_violations() == 0 ? EXIT_SUCCESS : EXIT_FAILURE;
+}
+
+}  // namespace
+
+void add_checker_options(CLI::App& command, history::CheckerOptions& options) {
+  add_duration_option(command, "--recovery-timeout", options.recovery_timeout,
+                      "Time in which a restarted node must catch up with a healthy primary", 1ms);
+  add_duration_option(command, "--retention", options.retention,
+                      "How long the model keeps old versions; staler answers count as unchecked", 1s);
+}
+
+void add_check_command(CLI::App& app, int& exit_code) {
+  auto options = std::make_shared<CheckOptions>();
+  CLI::App& command =
+      *app.add_subcommand("check", "Check a history from `fstore bench --history` against the guarantees");
+  command.add_option("file", options->path, "The history file")->required();
+  command.add_flag("--json", options->prints_json, "Print the result as JSON");
+  add_checker_options(command, options->checker);
+  command.callback([options, &exit_code] { exit_code = check_history_file(*options); });
+}
+
+}  // namespace fstore

@@ -1,0 +1,63 @@
+#include "client/blocking_client.h"
+
+#include <absl/strings/str_split.h>
+#include <poll.h>
+
+#include "base/address.h"
+
+namespace fstore::client {
+
+Result<BlockingClient> BlockingClient::connect(std::string_view address, Duration timeout) {
+  Result<FileDescriptor> socket = resolve_address(address).and_then(start_connecting);
+  if (!socket) return make_error(socket.error().code, "{}: {}", address, socket.error().message);
+  return BlockingClient(address, timeout, std::move(*socket));
+}
+
+Status BlockingClient::wait_for_socket() {
+  pollfd request{connection_.get_descriptor(), POLLIN, 0};
+  if (connection_.get_unsent_size() > 0) request.events |= POLLOUT;
+  if (poll(&request, 1, static_cast<int>(to_milliseconds(timeout_))) != 0) return {};
+  return make_error(ErrorCode::kUnavailable, "no reply within {} ms", to_milliseconds(timeout_));
+}
+
+Status BlockingClient::execute_commands(std::string_view commands, size_t reply_count,
+                                        absl::FunctionRef<void(Reply)> handle_reply) {
+  connection_.get_output().append(commands);
+  size_t received_count = 0;
+  const auto count_reply = [&](Reply reply) {
+    if (++received_count <= reply_count) handle_reply(reply);
+  };
+  while (received_count < reply_count) {
+    Status status = connection_.flush_output();
+    if (status) status = wait_for_socket();
+    if (status) status = connection_.receive_replies(count_reply);
+    if (!status) return make_error(status.error().code, "{}: {}", address_, status.error().message);
+  }
+  if (received_count == reply_count) return {};
+  return make_error(ErrorCode::kCorrupt, "{}: {} replies to {} commands", address_, received_count, reply_count);
+}
+
+Status BlockingClient::execute_command(std::initializer_list<std::string_view> arguments,
+                                       absl::FunctionRef<void(Reply)> handle_reply) {
+  std::string command;
+  append_command(command, arguments);
+  return execute_commands(command, 1, handle_reply);
+}
+
+Result<InfoFields> BlockingClient::fetch_info() {
+  std::string text;
+  ReplyType type = ReplyType::kNil;
+  FSTORE_RETURN_IF_ERROR(execute_command({"INFO"}, [&](Reply reply) {
+    type = reply[0].type;
+    text = reply[0].text;
+  }));
+  if (type != ReplyType::kString) return make_error(ErrorCode::kUnavailable, "{}: INFO failed: {}", address_, text);
+  InfoFields fields;
+  for (const absl::string_view line : absl::StrSplit(text, absl::ByAnyChar("\r\n"), absl::SkipEmpty())) {
+    if (line[0] != '#')
+      fields.insert(std::pair<std::string, std::string>(absl::StrSplit(line, absl::MaxSplits(':', 1))));
+  }
+  return fields;
+}
+
+}  // namespace fstore::client

@@ -1,0 +1,57 @@
+#include "client/connection.h"
+
+#include <sys/socket.h>
+
+#include <cerrno>
+
+#include "base/bytes.h"
+
+namespace fstore::client {
+namespace {
+
+constexpr size_t kReceiveBufferSize = 256 * kKiB;
+constexpr size_t kMaxReplySize = 128 * kMiB;
+
+Status check_socket_error() {
+  if (errno == EAGAIN || errno == EINTR) return {};
+  return make_error(ErrorCode::kUnavailable, "{}", describe_errno(errno));
+}
+
+}  // namespace
+
+Status Connection::flush_output() {
+  if (get_unsent_size() == 0) return {};
+  const ssize_t size = send(socket_.get(), &output_[sent_size_], get_unsent_size(), MSG_NOSIGNAL);
+  if (size < 0) return check_socket_error();
+  sent_size_ += static_cast<size_t>(size);
+  if (sent_size_ >= output_.size() / 2) output_.erase(0, std::exchange(sent_size_, 0));
+  return {};
+}
+
+Status Connection::receive_replies(absl::FunctionRef<void(Reply)> handle_reply) {
+  // All connections of a thread share one buffer, which therefore stays in the CPU cache.
+  thread_local std::string buffer(kReceiveBufferSize, '\0');
+  const ssize_t size = recv(socket_.get(), buffer.data(), buffer.size(), 0);
+  if (size < 0) return check_socket_error();
+  if (size == 0) return make_error(ErrorCode::kUnavailable, "the peer closed the connection");
+
+  std::string_view input(buffer.data(), static_cast<size_t>(size));
+  const bool is_continuation = !incomplete_reply_.empty();
+  if (is_continuation) input = incomplete_reply_.append(input);
+  while (!input.empty()) {
+    const Result<size_t> reply_size = parser_.parse_reply(input);
+    FSTORE_RETURN_IF_ERROR(reply_size);
+    if (*reply_size == 0) break;
+    handle_reply(parser_.get_reply());
+    input.remove_prefix(*reply_size);
+  }
+  if (input.size() > kMaxReplySize) return make_error(ErrorCode::kCorrupt, "a reply exceeds {} bytes", kMaxReplySize);
+  if (is_continuation) {
+    incomplete_reply_.erase(0, incomplete_reply_.size() - input.size());
+  } else {
+    incomplete_reply_.assign(input);
+  }
+  return {};
+}
+
+}  // namespace fstore::client
