@@ -1,0 +1,1 @@
+fstore_add_library(support fstore_base absl::function_ref)

@@ -1,0 +1,91 @@
+#include "support/scheduler.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace fstore {
+
+TimePoint VirtualExecutor::get_time() const { return scheduler_.get_time() + clock_offset_; }
+
+void VirtualExecutor::post(Callback callback) {
+  if (!is_killed_) posted_.push_back(std::move(callback));
+}
+
+TimerId VirtualExecutor::start_timer(TimePoint time, Callback callback) {
+  const TimerId timer{time, next_timer_serial_++};
+  if (!is_killed_) timers_.emplace(timer, std::move(callback));
+  return timer;
+}
+
+// The callback is destroyed after it is unlinked, because its destructor can cancel other timers.
+void VirtualExecutor::cancel_timer(TimerId timer) { const auto unlinked = timers_.extract(timer); }
+
+void VirtualExecutor::kill() {
+  is_killed_ = true;
+  const Scope scope(*this);
+  const auto posted = std::exchange(posted_, {});
+  const auto timers = std::exchange(timers_, {});
+}
+
+TimePoint VirtualExecutor::get_next_run_time() const {
+  if (is_paused_) return kNoDeadline;
+  if (!posted_.empty()) return scheduler_.get_time();
+  if (timers_.empty() || timers_.begin()->first.time == kNoDeadline) return kNoDeadline;
+  return std::max(scheduler_.get_time(), timers_.begin()->first.time - clock_offset_);
+}
+
+void VirtualExecutor::run_one_callback() {
+  const Scope scope(*this);
+  // Due timers and posted callbacks alternate, so that neither kind starves the other.
+  prefers_timer_ = !prefers_timer_;
+  const bool has_due_timer = !timers_.empty() && timers_.begin()->first.time <= get_time();
+  if (has_due_timer && (prefers_timer_ || posted_.empty())) {
+    timers_.extract(timers_.begin()).mapped()();
+    return;
+  }
+  Callback callback = std::move(posted_.front());
+  posted_.pop_front();
+  callback();
+}
+
+Scheduler::~Scheduler() {
+  for (const auto& executor : executors_) executor->kill();
+}
+
+VirtualExecutor& Scheduler::create_executor(Duration clock_offset) {
+  return *executors_.emplace_back(std::make_unique<VirtualExecutor>(*this, clock_offset));
+}
+
+bool Scheduler::run_until(absl::FunctionRef<bool()> predicate, Duration timeout) {
+  const TimePoint deadline = time_ + timeout;
+  while (!predicate()) {
+    if (!run_step(deadline)) return predicate();
+  }
+  return true;
+}
+
+void Scheduler::run_for(Duration duration) {
+  const TimePoint deadline = time_ + duration;
+  while (run_step(deadline)) {
+  }
+}
+
+bool Scheduler::run_step(TimePoint deadline) {
+  TimePoint next_time = deadline;
+  candidates_.clear();
+  for (const auto& executor : executors_) {
+    const TimePoint run_time = executor->get_next_run_time();
+    if (run_time < next_time) {
+      next_time = run_time;
+      candidates_.clear();
+    }
+    if (run_time == next_time) candidates_.push_back(executor.get());
+  }
+  time_ = std::max(time_, next_time);
+  if (candidates_.empty()) return false;
+  ++step_count_;
+  candidates_[random_() % candidates_.size()]->run_one_callback();
+  return true;
+}
+
+}  // namespace fstore
