@@ -6,13 +6,10 @@
 #include <algorithm>
 #include <boost/algorithm/string/case_conv.hpp>
 #include <unordered_map>
+#include <vector>
 
 namespace fstore {
 namespace {
-
-// libcurl scans a multi handle's connection list when a transfer starts and ends, so each handle is kept small.
-// See journal/s3-client.md.
-constexpr long kConnectionsPerShard = 16;
 
 ErrorCode classify_curl_error(CURLcode code) {
   switch (code) {
@@ -30,25 +27,23 @@ ErrorCode classify_curl_error(CURLcode code) {
 }  // namespace
 
 // One multi handle with its connections and reusable easy handles.
-class HttpClient::Shard {
+class HttpClient::Pool {
  public:
-  Shard(EventLoop& loop, const HttpClientOptions& options) : loop_(loop), options_(options), multi_(curl_multi_init()) {
+  Pool(EventLoop& loop, const HttpClientOptions& options) : loop_(loop), options_(options), multi_(curl_multi_init()) {
     FSTORE_CHECK(multi_ != nullptr);
-    curl_multi_setopt(multi_, CURLMOPT_MAXCONNECTS, kConnectionsPerShard);
-    curl_multi_setopt(multi_, CURLMOPT_SOCKETFUNCTION, &Shard::update_socket);
+    curl_multi_setopt(multi_, CURLMOPT_MAXCONNECTS, static_cast<long>(options.max_pooled_connection_count));
+    curl_multi_setopt(multi_, CURLMOPT_SOCKETFUNCTION, &Pool::update_socket);
     curl_multi_setopt(multi_, CURLMOPT_SOCKETDATA, this);
-    curl_multi_setopt(multi_, CURLMOPT_TIMERFUNCTION, &Shard::update_timer);
+    curl_multi_setopt(multi_, CURLMOPT_TIMERFUNCTION, &Pool::update_timer);
     curl_multi_setopt(multi_, CURLMOPT_TIMERDATA, this);
   }
 
-  ~Shard() {
+  ~Pool() {
     FSTORE_CHECK(transfer_count_ == 0);
     for (CURL* handle : idle_handles_) curl_easy_cleanup(handle);
     curl_multi_cleanup(multi_);
     loop_.cancel_timer(timer_);
   }
-
-  [[nodiscard]] bool is_full() const { return transfer_count_ == kConnectionsPerShard; }
 
   CURL* acquire_handle() {
     ++transfer_count_;
@@ -68,34 +63,34 @@ class HttpClient::Shard {
 
  private:
   struct SocketWatcher final : EventLoop::Watcher {
-    SocketWatcher(Shard& owner, int socket) : shard(owner), descriptor(socket) {}
+    SocketWatcher(Pool& owner, int socket) : pool(owner), descriptor(socket) {}
     void handle_events(uint32_t events) override {
       const bool is_readable = (events & (EPOLLIN | EPOLLHUP | EPOLLERR)) != 0;
       const bool is_writable = (events & EPOLLOUT) != 0;
-      shard.advance_transfers(descriptor, (is_readable ? CURL_CSELECT_IN : 0) | (is_writable ? CURL_CSELECT_OUT : 0));
+      pool.advance_transfers(descriptor, (is_readable ? CURL_CSELECT_IN : 0) | (is_writable ? CURL_CSELECT_OUT : 0));
     }
-    Shard& shard;
+    Pool& pool;
     int descriptor;
   };
 
   static int update_socket(CURL* /*handle*/, int descriptor, int action, void* context, void* /*socket_context*/) {
-    Shard& shard = *static_cast<Shard*>(context);
+    Pool& pool = *static_cast<Pool*>(context);
     if (action == CURL_POLL_REMOVE) {
-      shard.loop_.unwatch(descriptor);
+      pool.loop_.unwatch(descriptor);
       return 0;
     }
     const uint32_t events =
         ((action & CURL_POLL_IN) != 0 ? EPOLLIN : 0U) | ((action & CURL_POLL_OUT) != 0 ? EPOLLOUT : 0U);
-    shard.loop_.watch(descriptor, events, shard.watchers_.try_emplace(descriptor, shard, descriptor).first->second);
+    pool.loop_.watch(descriptor, events, pool.watchers_.try_emplace(descriptor, pool, descriptor).first->second);
     return 0;
   }
 
   static int update_timer(CURLM* /*multi*/, long timeout_ms, void* context) {
-    Shard& shard = *static_cast<Shard*>(context);
-    shard.loop_.cancel_timer(shard.timer_);
+    Pool& pool = *static_cast<Pool*>(context);
+    pool.loop_.cancel_timer(pool.timer_);
     if (timeout_ms >= 0) {
-      shard.timer_ = shard.loop_.start_timer(shard.loop_.get_time() + timeout_ms * 1ms,
-                                             [&shard] { shard.advance_transfers(CURL_SOCKET_TIMEOUT, 0); });
+      pool.timer_ = pool.loop_.start_timer(pool.loop_.get_time() + timeout_ms * 1ms,
+                                           [&pool] { pool.advance_transfers(CURL_SOCKET_TIMEOUT, 0); });
     }
     return 0;
   }
@@ -130,29 +125,24 @@ class HttpClient::Shard {
   const HttpClientOptions& options_;
   CURLM* multi_;
   std::vector<CURL*> idle_handles_;
-  long transfer_count_ = 0;
+  size_t transfer_count_ = 0;
   TimerId timer_;
   // Keyed by descriptor and never erased, since libcurl removes a socket while its watcher is running.
   std::unordered_map<int, SocketWatcher> watchers_;
 };
 
-HttpClient::HttpClient(EventLoop& loop, HttpClientOptions options) : loop_(loop), options_(std::move(options)) {
+HttpClient::HttpClient(EventLoop& loop, HttpClientOptions options) : options_(std::move(options)) {
   static const CURLcode kInitializationResult = curl_global_init(CURL_GLOBAL_DEFAULT);
   FSTORE_CHECK(kInitializationResult == CURLE_OK);
+  pool_ = std::make_unique<Pool>(loop, options_);
 }
 
 HttpClient::~HttpClient() = default;
 
-// Prefers the first shards, whose connections are the most likely to be open.
-HttpClient::Shard& HttpClient::find_available_shard() {
-  const auto shard = std::ranges::find_if_not(shards_, &Shard::is_full);
-  return shard != shards_.end() ? **shard : *shards_.emplace_back(std::make_unique<Shard>(loop_, options_));
-}
-
 HttpTransfer::HttpTransfer(HttpClient& client, const HttpRequestHead& head, SharedBytes body, size_t max_response_size,
                            Signal& finished)
-    : shard_(client.find_available_shard()),
-      handle_(shard_.acquire_handle()),
+    : pool_(*client.pool_),
+      handle_(pool_.acquire_handle()),
       request_body_(std::move(body)),
       max_response_size_(max_response_size),
       finished_(finished) {
@@ -173,11 +163,11 @@ HttpTransfer::HttpTransfer(HttpClient& client, const HttpRequestHead& head, Shar
   curl_easy_setopt(handle_, CURLOPT_HTTPHEADER, headers_);
   curl_easy_setopt(handle_, CURLOPT_WRITEDATA, this);
   curl_easy_setopt(handle_, CURLOPT_PRIVATE, this);
-  shard_.start_transfer(handle_);
+  pool_.start_transfer(handle_);
 }
 
 HttpTransfer::~HttpTransfer() {
-  shard_.release_handle(handle_);
+  pool_.release_handle(handle_);
   curl_slist_free_all(headers_);
 }
 

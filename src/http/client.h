@@ -3,7 +3,6 @@
 #include <memory>
 #include <optional>
 #include <string>
-#include <vector>
 
 #include "base/bytes.h"
 #include "base/event_loop.h"
@@ -19,6 +18,8 @@ struct HttpClientOptions {
   std::string origin;          // http(s)://HOST[:PORT]
   std::string ca_bundle_path;  // Empty selects the system's bundle.
   size_t buffer_size = 64 * kKiB;
+  // Idle connections are closed beyond this total. libcurl scans them for each transfer, so a few hundred is the limit.
+  size_t max_pooled_connection_count = 16;
 };
 
 // Keep-alive HTTP/1.1 connections to one origin, driven by libcurl on an event loop. Used on that loop only, and
@@ -30,13 +31,10 @@ class HttpClient {
 
  private:
   friend class HttpTransfer;
-  class Shard;
+  class Pool;
 
-  Shard& find_available_shard();
-
-  EventLoop& loop_;
   HttpClientOptions options_;
-  std::vector<std::unique_ptr<Shard>> shards_;
+  std::unique_ptr<Pool> pool_;
 };
 
 // One request in flight, with no timeout of its own. Destroying it early closes its connection.
@@ -56,12 +54,12 @@ class HttpTransfer {
   Result<HttpResponse> take_response();
 
  private:
-  friend class HttpClient::Shard;
+  friend class HttpClient::Pool;
 
   static size_t append_response_body(char* data, size_t item_size, size_t item_count, void* context);
   void finish(int curl_code);
 
-  HttpClient::Shard& shard_;
+  HttpClient::Pool& pool_;
   void* handle_;
   curl_slist* headers_ = nullptr;
   SharedBytes request_body_;

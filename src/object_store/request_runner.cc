@@ -60,7 +60,9 @@ Task<> RequestRunner::drain_queue() {
     queue_.pop_front();
     --queue_length_;
     if (loop_.get_time() < call->deadline) {
+      ++running_count_;
       co_await run_call(*call);
+      --running_count_;
     } else {
       fail_call(*call, ErrorCode::kUnavailable, "timed out while waiting for a connection");
     }

@@ -36,7 +36,7 @@ struct RequestRunnerOptions {
   Duration request_timeout{};
 };
 
-// Runs the requests of one priority on its own thread and connections: queueing, signing, timeouts, retries and
+// Runs requests on its own thread and connections: queueing, signing, timeouts, retries and
 // hedging. The public methods are thread-safe.
 class RequestRunner {
  public:
@@ -56,6 +56,8 @@ class RequestRunner {
     return future;
   }
 
+  // The number of unfinished requests.
+  [[nodiscard]] size_t get_load() const { return queue_length_ + running_count_; }
   void add_traffic_to(StoreTraffic& traffic) const;
 
  private:
@@ -98,6 +100,7 @@ class RequestRunner {
 
   RequestRunnerOptions options_;
   std::atomic<size_t> queue_length_ = 0;  // Includes calls that are posted to the loop.
+  std::atomic<size_t> running_count_ = 0;
   std::atomic<uint64_t> request_count_ = 0;
   std::atomic<uint64_t> put_count_ = 0;
   std::atomic<uint64_t> bytes_read_ = 0;

@@ -3,7 +3,9 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <cerrno>
+#include <deque>
 
 #include "object_store/request_runner.h"
 #include "object_store/s3_response.h"
@@ -17,38 +19,59 @@ constexpr size_t kMaxErrorBodySize = 64 * kKiB;
 constexpr size_t kMaxListingSize = 16 * kMiB;
 constexpr size_t kMaxHedgedRangeSize = 256 * kKiB;
 
-RequestRunnerOptions make_runner_options(const S3Options& options, const S3Url& url, Priority priority) {
-  RequestRunnerOptions result{.thread_name = "s3-read",
-                              .http = {.origin = url.get_origin(), .ca_bundle_path = options.ca_bundle_path},
-                              .signs_payload = !url.uses_tls,  // TLS already protects the body.
-                              .max_connection_count = options.max_connection_count,
-                              .max_queue_length = options.max_queue_length,
-                              .stall_timeout = options.stall_timeout,
-                              .request_timeout = options.request_timeout};
+struct PriorityLimits {
+  const char* thread_name;
+  size_t thread_count;
+  size_t connection_divisor;
+  int timeout_factor;
+  size_t buffer_size;
+};
+
+// Indexed by Priority. One thread completes about 10,000 small requests a second.
+constexpr std::array<PriorityLimits, 3> kPriorityLimits = {{
+    {.thread_name = "s3-control",
+     .thread_count = 1,
+     .connection_divisor = 4,
+     .timeout_factor = 1,
+     .buffer_size = 64 * kKiB},
+    {.thread_name = "s3-read",
+     .thread_count = 4,
+     .connection_divisor = 1,
+     .timeout_factor = 1,
+     .buffer_size = 64 * kKiB},
+    {.thread_name = "s3-background",
+     .thread_count = 2,
+     .connection_divisor = 8,
+     .timeout_factor = 3,
+     .buffer_size = 256 * kKiB},
+}};
+
+RequestRunnerOptions make_runner_options(const S3Options& options, const S3Url& url, const PriorityLimits& limits) {
+  const size_t connection_count = options.max_connection_count / limits.connection_divisor;
+  RequestRunnerOptions result{
+      .thread_name = limits.thread_name,
+      .http = {.origin = url.get_origin(), .ca_bundle_path = options.ca_bundle_path, .buffer_size = limits.buffer_size},
+      .signs_payload = !url.uses_tls,  // TLS already protects the body.
+      .max_connection_count = std::max<size_t>(connection_count / limits.thread_count, 1),
+      .max_queue_length = std::max<size_t>(options.max_queue_length / limits.thread_count, 1),
+      .stall_timeout = options.stall_timeout * limits.timeout_factor,
+      .request_timeout = options.request_timeout * limits.timeout_factor};
+  result.http.max_pooled_connection_count = 2 * result.max_connection_count;  // A hedged request uses two.
   if (options.credentials) result.signer.emplace(*options.credentials, options.region);
-  if (priority == Priority::kControl) {
-    result.thread_name = "s3-control";
-    result.max_connection_count /= 4;
-  } else if (priority == Priority::kBackground) {
-    result.thread_name = "s3-background";
-    result.max_connection_count /= 8;
-    result.http.buffer_size = 256 * kKiB;
-    result.stall_timeout *= 3;
-    result.request_timeout *= 3;
-  }
-  result.max_connection_count = std::max<size_t>(result.max_connection_count, 1);
   return result;
 }
 
-// Each priority has its own thread and connections, so it never waits for another one.
+// Each priority has its own threads and connections, so it never waits for another one.
 class S3Client final : public ObjectStore {
  public:
-  S3Client(const S3Options& options, S3Url url)
-      : url_(std::move(url)),
-        use_hedging_(options.use_hedging),
-        control_(make_runner_options(options, url_, Priority::kControl)),
-        read_(make_runner_options(options, url_, Priority::kRead)),
-        background_(make_runner_options(options, url_, Priority::kBackground)) {}
+  S3Client(const S3Options& options, S3Url url) : url_(std::move(url)), use_hedging_(options.use_hedging) {
+    for (size_t priority = 0; priority < runners_.size(); ++priority) {
+      const PriorityLimits& limits = kPriorityLimits[priority];
+      while (runners_[priority].size() < limits.thread_count) {
+        runners_[priority].emplace_back(make_runner_options(options, url_, limits));
+      }
+    }
+  }
 
   Future<Result<StoredObject>> get_object(GetRequest request) override {
     S3Request get = make_request("GET", url_.prefix + request.key);
@@ -64,7 +87,7 @@ class S3Client final : public ObjectStore {
       get.max_response_size = std::max(length, kMaxErrorBodySize);
       get.is_hedgeable = get.is_hedgeable && length <= kMaxHedgedRangeSize;
     }
-    return get_runner(request.priority)
+    return select_runner(request.priority)
         .submit_request<StoredObject>(std::move(get), [range = request.range](HttpResponse response) {
           return parse_get_response(std::move(response), range);
         });
@@ -78,7 +101,7 @@ class S3Client final : public ObjectStore {
     put.head.headers["content-type"] = "application/octet-stream";
     if (request.if_absent) put.head.headers["if-none-match"] = "*";
     if (request.if_match_etag) put.head.headers["if-match"] = *request.if_match_etag;
-    return get_runner(request.priority)
+    return select_runner(request.priority)
         .submit_request<std::string>(std::move(put),
                                      [has_if_match = request.if_match_etag.has_value()](const HttpResponse& response) {
                                        return parse_put_response(response, has_if_match);
@@ -91,18 +114,23 @@ class S3Client final : public ObjectStore {
     list.head.query = {{"list-type", "2"}, {"encoding-type", "url"}, {"prefix", url_.prefix + prefix}};
     if (continuation_token) list.head.query["continuation-token"] = *continuation_token;
     list.max_response_size = kMaxListingSize;
-    return background_.submit_request<ObjectListing>(
-        std::move(list), [this](const HttpResponse& response) { return parse_list_response(response, url_.prefix); });
+    return select_runner(Priority::kBackground)
+        .submit_request<ObjectListing>(std::move(list), [this](const HttpResponse& response) {
+          return parse_list_response(response, url_.prefix);
+        });
   }
 
   Future<Status> delete_object(std::string key) override {
     FSTORE_CHECK(!key.empty());  // It would address the bucket.
-    return background_.submit_request<void>(make_request("DELETE", url_.prefix + key), parse_delete_response);
+    return select_runner(Priority::kBackground)
+        .submit_request<void>(make_request("DELETE", url_.prefix + key), parse_delete_response);
   }
 
   [[nodiscard]] StoreTraffic get_traffic() const override {
     StoreTraffic traffic;
-    for (const RequestRunner* runner : {&control_, &read_, &background_}) runner->add_traffic_to(traffic);
+    for (const auto& runners : runners_) {
+      for (const RequestRunner& runner : runners) runner.add_traffic_to(traffic);
+    }
     return traffic;
   }
 
@@ -114,16 +142,13 @@ class S3Client final : public ObjectStore {
             .max_response_size = kMaxErrorBodySize};
   }
 
-  RequestRunner& get_runner(Priority priority) {
-    if (priority == Priority::kControl) return control_;
-    return priority == Priority::kRead ? read_ : background_;
+  RequestRunner& select_runner(Priority priority) {
+    return *std::ranges::min_element(runners_[static_cast<size_t>(priority)], {}, &RequestRunner::get_load);
   }
 
   S3Url url_;
   bool use_hedging_;
-  RequestRunner control_;
-  RequestRunner read_;
-  RequestRunner background_;
+  std::array<std::deque<RequestRunner>, kPriorityLimits.size()> runners_;
 };
 
 Status apply_environment(S3Options& options) {

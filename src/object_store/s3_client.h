@@ -33,7 +33,7 @@ struct S3Options {
   bool use_hedging = true;
 };
 
-// Validates the options and starts one thread per priority, without contacting the store. Destroying the client fails
+// Validates the options and starts the client's threads, without contacting the store. Destroying the client fails
 // its unfinished requests with kUnavailable.
 //
 // Beyond the errors of ObjectStore: kCorrupt if a range extends past the end of the object, kInvalidArgument for a put
