@@ -1,0 +1,1 @@
+fstore_add_test(http fstore_http)

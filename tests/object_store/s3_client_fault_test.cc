@@ -1,0 +1,109 @@
+#include "support/page_store_fixture.h"
+
+namespace fstore {
+namespace {
+
+using S3ClientFaultTest = PageStoreFixture;
+
+TEST_F(S3ClientFaultTest, RetriesAPutThatHadNoEffect) {
+  for (const std::string fault : {"status_503", "status_409", "reset"}) {
+    set_fault_rule(fmt::format(R"({{"fault":"{}","count":3}})", fault));
+    EXPECT_TRUE(put_object(fault, "body", /*if_absent=*/true)) << fault;
+    EXPECT_EQ(get_injected_count(), 3);
+    EXPECT_EQ(get_body(fault), "body");
+  }
+}
+
+TEST_F(S3ClientFaultTest, RetriesReads) {
+  const std::string body(600 * kKiB, 'x');
+  ASSERT_TRUE(put_object("key", body));
+  for (const char* fault : {"status_503", "reset", "lose_reply", "truncate_body"}) {
+    const std::string rule = fmt::format(R"({{"fault":"{}","count":2}})", fault);
+    set_fault_rule(rule);
+    EXPECT_TRUE(get_body("key") == body) << fault;
+    EXPECT_EQ(get_injected_count(), 2);
+    set_fault_rule(rule);
+    EXPECT_EQ(wait_for_value(client->list_objects("", std::nullopt)).value().objects.size(), 1) << fault;
+    EXPECT_EQ(get_injected_count(), 2);
+  }
+}
+
+TEST_F(S3ClientFaultTest, StopsAfterTenAttempts) {
+  set_fault_rule(R"({"fault":"status_503"})");
+  EXPECT_TRUE(has_error(put_object("key", "body"), ErrorCode::kUnavailable, "HTTP 503 \"SlowDown"));
+  EXPECT_EQ(get_injected_count(), 10);
+}
+
+TEST_F(S3ClientFaultTest, ALostReplyMakesTheRetryFailItsOwnCondition) {
+  set_fault_rule(R"({"fault":"lose_reply","count":1})");
+  EXPECT_TRUE(has_error(put_object("key", "body", /*if_absent=*/true), ErrorCode::kPreconditionFailed));
+  EXPECT_EQ(get_body("key"), "body");
+}
+
+TEST_F(S3ClientFaultTest, RetriesAStalledPut) {
+  client_options.stall_timeout = 100ms;
+  reopen_client();
+  for (const char* rule : {R"({"fault":"stall","count":1})", R"({"fault":"reset","hang":true,"count":1})"}) {
+    set_fault_rule(rule);
+    EXPECT_TRUE(put_object(rule, "body"));
+    EXPECT_EQ(get_injected_count(), 1);
+    EXPECT_EQ(get_body(rule), "body");
+  }
+}
+
+TEST_F(S3ClientFaultTest, RetriesADownloadThatStopsHalfway) {
+  ASSERT_TRUE(put_object("key", "0123456789"));
+  client_options.stall_timeout = 100ms;
+  reopen_client();
+  set_fault_rule(R"({"fault":"truncate_body","hang":true,"count":1})");
+  EXPECT_EQ(get_body("key"), "0123456789");
+  EXPECT_EQ(get_injected_count(), 1);
+}
+
+TEST_F(S3ClientFaultTest, TimesOutWhileTheStoreIsStalled) {
+  client_options.stall_timeout = 50ms;
+  client_options.request_timeout = 300ms;
+  reopen_client();
+  set_fault_rule(R"({"fault":"stall"})");
+  EXPECT_TRUE(has_error(get_object("key"), ErrorCode::kUnavailable, "timed out"));
+}
+
+TEST_F(S3ClientFaultTest, HedgesASlowRead) {
+  client_options.use_hedging = true;
+  client_options.stall_timeout = client_options.request_timeout = 1h;
+  reopen_client();
+  ASSERT_TRUE(put_object("key", "body"));
+  const auto read_object = [&] { return wait_for_value(client->get_object({"key", {}, Priority::kControl})); };
+  // Exactly the samples that enable hedging, so that none of these reads spends the budget.
+  for (int index = 0; index < 32; ++index) ASSERT_TRUE(read_object());
+  set_fault_rule(R"({"fault":"stall","count":1})");
+  EXPECT_EQ(*read_object().value().body, "body");
+  EXPECT_EQ(get_injected_count(), 1);
+}
+
+TEST_F(S3ClientFaultTest, AFullBackgroundQueueDoesNotAffectOtherPriorities) {
+  client_options.max_connection_count = 8;
+  client_options.max_queue_length = 4;
+  reopen_client();
+  set_fault_rule(R"({"fault":"stall","key_contains":"pack"})");
+  std::vector<Future<Result<StoredObject>>> futures;
+  while (futures.size() < 20) futures.push_back(client->get_object({.key = "pack"}));
+  EXPECT_TRUE(put_object("root", "body"));
+  EXPECT_EQ(get_body("root"), "body");
+
+  client.reset();
+  size_t rejected_count = 0;
+  for (auto& future : futures) {
+    const auto result = future.take_value();
+    if (has_error(result, ErrorCode::kUnavailable, "already queued")) {
+      ++rejected_count;
+    } else {
+      EXPECT_TRUE(has_error(result, ErrorCode::kUnavailable, "closed"));
+    }
+  }
+  EXPECT_GE(rejected_count, 14);
+  EXPECT_LT(rejected_count, futures.size());
+}
+
+}  // namespace
+}  // namespace fstore

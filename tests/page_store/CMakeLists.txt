@@ -1,0 +1,1 @@
+fstore_add_test(page_store fstore_page_store)
