@@ -22,7 +22,7 @@ constexpr uint64_t kFirstReaderRandomStream = 16;
 
 Status validate_options(const Options& options) {
   const auto reject = [](std::string_view message) { return make_error(ErrorCode::kInvalidArgument, "{}", message); };
-  if (options.primary.empty() && !(options.has_null_target && !options.followers.empty())) {
+  if (options.primary.empty() && (!options.has_null_target || options.followers.empty())) {
     return reject("--primary is required, except with --null-target and --followers");
   }
   if (options.min_value_size > options.max_value_size) return reject("--min-value-size exceeds --max-value-size");

@@ -20,7 +20,7 @@ Poller::Poller() : epoll_(epoll_create1(EPOLL_CLOEXEC)) { FSTORE_CHECK(epoll_.is
 void Poller::poll_channels(TimePoint deadline) {
   const Duration wait_time = std::max(deadline - BootClock::now(), Duration::zero());
   const timespec timeout{wait_time / 1s, (wait_time % 1s).count()};
-  std::array<epoll_event, kMaxEventCount> events;  // NOLINT(cppcoreguidelines-pro-type-member-init): an output buffer.
+  std::array<epoll_event, kMaxEventCount> events;
   const int event_count = epoll_pwait2(epoll_.get(), events.data(), kMaxEventCount, &timeout, nullptr);
   FSTORE_CHECK(event_count >= 0 || errno == EINTR);
   for (const epoll_event& event : std::span(events).first(static_cast<size_t>(std::max(event_count, 0)))) {
@@ -30,7 +30,7 @@ void Poller::poll_channels(TimePoint deadline) {
 
 client::Connection& Channel::get_connection() {
   FSTORE_CHECK(connection_.has_value());
-  return *connection_;  // NOLINT(bugprone-unchecked-optional-access): checked above.
+  return *connection_;
 }
 
 bool Channel::open_connection(const SocketAddress& address, TimePoint now) {

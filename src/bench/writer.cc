@@ -101,10 +101,9 @@ class Writer {
     const uint32_t merchant = merchants.back();
     merchants.pop_back();
 
-    std::vector<Operation> operations;
+    std::vector<Operation> operations(kTablesPerMerchant, {is_create ? OperationKind::kCreate : OperationKind::kDrop});
     for (uint32_t index = 0; index < kTablesPerMerchant; ++index) {
-      operations.push_back(
-          {is_create ? OperationKind::kCreate : OperationKind::kDrop, {(merchant * kTablesPerMerchant) + index}});
+      operations[index].row.table = (merchant * kTablesPerMerchant) + index;
     }
     for (uint32_t index = 0; is_create && index < kTablesPerMerchant; ++index) {
       const TableNumber table = operations[index].row.table;

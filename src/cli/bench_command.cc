@@ -2,6 +2,7 @@
 
 #include <sched.h>
 #include <spdlog/spdlog.h>
+#include <sys/sysinfo.h>
 
 #include <csignal>
 #include <memory>
@@ -19,7 +20,6 @@ namespace {
 constexpr uint32_t kMaxCount = 10'000'000;
 constexpr double kMaxRate = 1e8;
 
-// NOLINTNEXTLINE(cppcoreguidelines-avoid-non-const-global-variables): a signal handler can reach nothing else.
 std::atomic<bool> is_interrupted = false;
 
 // The first SIGINT or SIGTERM sets is_interrupted; a second one ends the process.
@@ -30,13 +30,15 @@ void install_interrupt_handlers() {
   for (const int signal_number : {SIGINT, SIGTERM}) sigaction(signal_number, &action, nullptr);
 }
 
-// One thread per 40,000 reads/s, on at most half of the usable CPUs.
+// One thread per 20,000 reads/s, since a thread near saturation delays its sends. Unless the process is restricted to
+// some CPUs, half of them are left to the servers.
 uint32_t choose_thread_count(const bench::Options& options) {
   cpu_set_t cpus;
-  const int cpu_count = sched_getaffinity(0, sizeof(cpus), &cpus) == 0 ? CPU_COUNT(&cpus) : 1;
+  int cpu_count = sched_getaffinity(0, sizeof(cpus), &cpus) == 0 ? CPU_COUNT(&cpus) : 1;
+  if (cpu_count == get_nprocs()) cpu_count /= 2;
   const double rate = options.read_rate * (options.get_node_count() - options.get_first_read_node());
-  const double useful_count = options.is_closed_loop() ? cpu_count : std::ceil(rate / 40'000);
-  return static_cast<uint32_t>(std::clamp(useful_count, 1.0, std::max(cpu_count / 2.0, 1.0)));
+  const double useful_count = options.is_closed_loop() ? cpu_count : std::ceil(rate / 20'000);
+  return static_cast<uint32_t>(std::max(std::min<double>(useful_count, cpu_count), 1.0));
 }
 
 template <typename T>
@@ -61,7 +63,7 @@ void add_run_options(CLI::App& command, bench::Options& options) {
   add_duration_option(command, "--warmup", options.warmup, "Checked but unmeasured load before the measurement");
   command.add_option("--seed", options.seed, "Seed of the data and the requests (default: random)");
   add_number_option(command, "--threads", options.thread_count, "Reader threads", 1, 1024)
-      ->default_str("one per 40000 reads/s");
+      ->default_str("one per 20000 reads/s");
   add_duration_option(command, "--spin", options.spin_time, "Poll instead of sleeping for this long before each send");
   add_duration_option(command, "--read-timeout", options.read_timeout, "A slower read fails its connection", 1ms);
   add_duration_option(command, "--write-timeout", options.write_timeout, "A slower write is indeterminate", 1ms);

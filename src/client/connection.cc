@@ -30,7 +30,7 @@ Status Connection::flush_output() {
 
 Status Connection::receive_replies(absl::FunctionRef<void(Reply)> handle_reply) {
   // All connections of a thread share one buffer, which therefore stays in the CPU cache.
-  thread_local std::string buffer(kReceiveBufferSize, '\0');
+  static thread_local std::string buffer(kReceiveBufferSize, '\0');
   const ssize_t size = recv(socket_.get(), buffer.data(), buffer.size(), 0);
   if (size < 0) return check_socket_error();
   if (size == 0) return make_error(ErrorCode::kUnavailable, "the peer closed the connection");

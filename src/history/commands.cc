@@ -181,7 +181,9 @@ bool CommandCodec::decode_result(Reply result, Read& read) const {
   return std::ranges::all_of(read.rows, [&](Row& row) {
     if (read.kind == ReadKind::kListTables) return parse_name(*element++, table_prefix_, kTableDigitCount, row.table);
     if (read.kind == ReadKind::kMultiGet) return decode_value(*element++, row);
-    return parse_name(*element++, "", kKeyDigitCount, row.key) && decode_value(*element++, row) && row.value != kNil;
+    const ReplyValue& key = *element++;
+    const ReplyValue& value = *element++;
+    return parse_name(key, "", kKeyDigitCount, row.key) && decode_value(value, row) && row.value != kNil;
   });
 }
 
