@@ -16,7 +16,7 @@ run_step() {
 
 # run_pytest PRESET ARGUMENT...
 run_pytest() {
-  /usr/bin/python3 -m pytest --numprocesses "$pytest_worker_count" --fstore "build/$1/bin/fstore" "${@:2}"
+  /usr/bin/python3 -m pytest --numprocesses "$pytest_worker_count" --fstore="build/$1/bin/fstore" "${@:2}"
 }
 
 # test_preset PRESET PYTEST_ARGUMENT...
@@ -38,7 +38,7 @@ for stage; do
     minio)
       install_conda_tool minio minio-server || continue
       build_preset release fstore
-      run_step "Fault tests on MinIO" run_pytest release --store minio tests/faults
+      run_step "Fault tests on MinIO" run_pytest release --store=minio tests/faults
       ;;
     lint) run_step Linters scripts/lint.sh ;;
     *) exit_with_error "unknown stage '$stage'; the stages are release, asan, tsan, minio and lint" ;;

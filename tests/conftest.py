@@ -1,0 +1,49 @@
+from collections.abc import Generator, Iterator
+from contextlib import closing
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+pytest.register_assert_rewrite("harness")
+
+from harness.cluster import Cluster  # noqa: E402
+
+LOG_TAIL_LINE_COUNT = 30
+
+
+def pytest_addoption(parser: pytest.Parser) -> None:
+    parser.addoption("--fstore", default="build/release/bin/fstore", help="the binary to test, as --fstore=PATH")
+    parser.addoption("--store", choices=["page-store", "minio"], default="page-store", help="the object store")
+    parser.addoption("--long", action="store_true", help="run the fault scenarios longer and under more load")
+
+
+def pytest_runtest_setup(item: pytest.Item) -> None:
+    if item.get_closest_marker("page_store") and item.config.getoption("--store") != "page-store":
+        pytest.skip("needs the page store")
+
+
+@pytest.hookimpl(hookwrapper=True)  # type: ignore[misc]
+def pytest_runtest_makereport(item: pytest.Item) -> Generator[None, Any, None]:
+    """Adds the end of each process's log to the report of a failed test."""
+    report = (yield).get_result()
+    if not report.failed:
+        return
+    for fixture in getattr(item, "funcargs", {}).values():
+        for log_path in sorted(fixture.directory.rglob("*.log")) if isinstance(fixture, Cluster) else []:
+            lines = log_path.read_text(errors="replace").splitlines()
+            report.sections.append((str(log_path), "\n".join(lines[-LOG_TAIL_LINE_COUNT:])))
+
+
+@pytest.fixture(scope="session")
+def binary(pytestconfig: pytest.Config) -> Path:
+    path = pytestconfig.rootpath / str(pytestconfig.getoption("--fstore"))
+    assert path.is_file(), f"{path} does not exist; run scripts/build.sh or pass --fstore=PATH"
+    return path
+
+
+@pytest.fixture
+def cluster(binary: Path, tmp_path: Path, pytestconfig: pytest.Config) -> Iterator[Cluster]:
+    """An empty cluster of this test alone."""
+    with closing(Cluster(binary, tmp_path, pytestconfig.getoption("--store"))) as empty_cluster:
+        yield empty_cluster

@@ -1,0 +1,118 @@
+"""A store that fails, is slow or is down."""
+
+
+import pytest
+
+from harness.client import WAIT, get_error_code
+from harness.scenario import MARKER_TABLE, RETENTION_S, call_until_answered
+
+FAULT_RULES = {
+    "status_503": {"fault": "status_503"},
+    "status_409": {"fault": "status_409", "methods": ["PUT"]},
+    "reset": {"fault": "reset"},
+    "lose_reply": {"fault": "lose_reply"},
+    "lose_root_reply": {"fault": "lose_reply", "methods": ["PUT"], "key_contains": "/root", "probability": 0.5},
+    "hang_after_put": {"fault": "lose_reply", "methods": ["PUT"], "hang": True, "probability": 0.05},
+    # Lands after the retry succeeded and garbage collection deleted the object.
+    "late_put": {"fault": "late_put", "delay_ms": 2000 * RETENTION_S},
+    "stall": {"fault": "stall", "delay_ms": 1000, "probability": 0.05},
+    "truncate_body": {"fault": "truncate_body"},
+    "corrupt_body": {"fault": "corrupt_body"},
+}
+
+
+def inject_faults_during_takeover(scenario, rules):
+    """Keeps `rules` active during normal operation, a takeover and a recovery."""
+    for round_index, _ in enumerate(scenario.run_rounds()):
+        store = scenario.cluster.page_store
+        store.set_faults(*rules, seed=round_index)
+        store.wait_for_injections(2)
+        scenario.write_marker()
+        primary = scenario.find_primary()
+        primary.kill()
+        scenario.write_marker(scenario.get_other_nodes(primary))
+        primary.restart()
+        scenario.assert_markers(primary)
+        scenario.hold_fault()
+        store.set_faults()
+
+
+@pytest.mark.page_store
+@pytest.mark.parametrize("name", FAULT_RULES)
+def test_store_fault(scenario, name):
+    inject_faults_during_takeover(scenario, [{"probability": 0.15} | FAULT_RULES[name]])
+
+
+@pytest.mark.page_store
+@pytest.mark.sanitizer
+def test_all_store_faults_together(scenario):
+    rules = [rule | {"probability": 0.02} for name, rule in FAULT_RULES.items() if name != "lose_root_reply"]
+    inject_faults_during_takeover(scenario, rules)
+
+
+@pytest.mark.page_store
+@pytest.mark.parametrize("delay_ms", [700, 2500])
+def test_slow_store_causes_no_repeated_takeovers(scenario, delay_ms):
+    for _ in scenario.run_rounds(promotable_count=2):
+        store = scenario.cluster.page_store
+        terms = store.list_log_keys().keys()
+        store.set_faults({"fault": "stall", "delay_ms": delay_ms})
+        for _ in range(5):
+            scenario.hold_fault()
+        store.set_faults()
+        scenario.write_marker()
+        new_terms = store.list_log_keys().keys() - terms
+        assert len(new_terms) <= 1
+
+
+@pytest.mark.page_store
+def test_primary_that_cannot_checkpoint_loses_nothing(scenario):
+    for primary in scenario.run_rounds():
+        store = scenario.cluster.page_store
+        store.set_faults({"fault": "status_503", "methods": ["PUT"], "key_contains": "/packs/"})
+        store.wait_for_injections(2)
+        scenario.hold_fault()
+        scenario.write_marker()
+        primary.restart()
+        scenario.assert_markers(primary)
+        store.set_faults()
+
+
+@pytest.mark.parametrize("failure", ["paused", pytest.param("killed", marks=pytest.mark.sanitizer)])
+def test_store_outage(scenario, failure):
+    for _ in scenario.run_rounds(memory_cache="1GiB"):
+        store = scenario.cluster.store
+        key, position = scenario.write_marker()
+        clients = [node.connect() for node in scenario.nodes]
+        for node, client in zip(scenario.nodes, clients, strict=True):
+            node.wait_for_checkpoint(position)
+            client.read("ROW.GET", MARKER_TABLE, key, "AFTER", position, *WAIT)
+        writer = scenario.find_primary().connect()
+
+        store.pause() if failure == "paused" else store.kill()
+        reply = writer.call("ROW.PUT", MARKER_TABLE, "during the outage", "value")
+        assert get_error_code(reply) in ("INDETERMINATE", "UNAVAILABLE", "READONLY")
+        for _ in range(4 if scenario.is_long else 1):
+            scenario.hold_fault()
+            for client in clients:
+                assert client.read("ROW.GET", MARKER_TABLE, key).result == key.encode()
+                client.expect_error("STALE", "ROW.GET", MARKER_TABLE, key, "MAXSTALE", 1000, "WAIT", 100)
+            scenario.workload.wait_for_progress(needs_writes=False)
+        store.resume() if failure == "paused" else store.restart()
+        store.wait_until_serving()
+
+
+def test_writes_during_a_store_outage_use_bounded_memory(cluster):
+    primary = cluster.start_primary(write_timeout="200ms")
+    primary.connect().write("TABLE.CREATE", "table")
+    resident_bytes = primary.get_resident_bytes()
+    cluster.store.pause()
+    clients = [primary.connect() for _ in range(32)]
+    value, batch_count = bytes(4 << 20), 16
+    for batch_index in range(batch_count):
+        for client in clients:
+            client.send("ROW.PUT", "table", batch_index, value)
+        assert {get_error_code(client.receive()) for client in clients} <= {"INDETERMINATE", "UNAVAILABLE", "READONLY"}
+    assert primary.get_resident_bytes() - resident_bytes < len(value) * len(clients) * batch_count / 2
+    cluster.store.resume()
+    assert call_until_answered(primary, "TABLE.TRUNCATE", "table") > 0

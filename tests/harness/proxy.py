@@ -1,0 +1,75 @@
+import asyncio
+import enum
+import socket
+import threading
+from contextlib import suppress
+
+from harness.ports import LOOPBACK
+
+
+class Direction(enum.Flag):
+    REQUESTS = enum.auto()  # From the side that connected.
+    REPLIES = enum.auto()
+    BOTH = REQUESTS | REPLIES
+
+
+class Proxy:
+    """Forwards TCP connections from `port` to `target_port`, and simulates partitions without privileges.
+
+    A blocked direction behaves like packet loss under TCP: neither side gets an error, and the data and the end of the
+    stream arrive after the partition heals.
+    """
+
+    def __init__(self, port: int, target_port: int) -> None:
+        self.port = port
+        self._target_port = target_port
+        self._blocked = Direction(0)
+        self._is_closed = threading.Event()
+        listener = socket.create_server((LOOPBACK, port), backlog=1024)
+        self._thread = threading.Thread(target=asyncio.run, args=[self._serve(listener)], daemon=True)
+        self._thread.start()
+
+    def block(self, directions: Direction = Direction.BOTH) -> None:
+        self._blocked = directions
+
+    def heal(self) -> None:
+        self._blocked = Direction(0)
+
+    def close(self) -> None:
+        self._is_closed.set()
+        self._thread.join()
+
+    async def _serve(self, listener: socket.socket) -> None:
+        server = await asyncio.start_server(self._handle_connection, sock=listener, backlog=1024)
+        while not self._is_closed.is_set():
+            await asyncio.sleep(0.05)
+        server.close()
+
+    async def _handle_connection(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        with suppress(OSError, asyncio.CancelledError):
+            try:
+                await self._wait_until_open(Direction.BOTH)  # A handshake needs both directions.
+                target_reader, target_writer = await asyncio.open_connection(LOOPBACK, self._target_port)
+                await asyncio.gather(
+                    self._forward_stream(reader, target_writer, Direction.REQUESTS),
+                    self._forward_stream(target_reader, writer, Direction.REPLIES),
+                )
+            finally:
+                writer.close()
+
+    async def _forward_stream(
+        self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter, direction: Direction
+    ) -> None:
+        try:
+            with suppress(OSError):
+                while data := await reader.read(1 << 18):
+                    await self._wait_until_open(direction)
+                    writer.write(data)
+                    await writer.drain()
+            await self._wait_until_open(direction)
+        finally:
+            writer.close()
+
+    async def _wait_until_open(self, directions: Direction) -> None:
+        while self._blocked & directions:
+            await asyncio.sleep(0.02)

@@ -1,0 +1,109 @@
+import json
+from contextlib import closing
+from http.client import HTTPConnection
+from pathlib import Path
+from typing import Any
+
+import botocore.config
+import botocore.session
+
+from harness.ports import LOOPBACK, format_address
+from harness.process import ACCESS_KEY, SECRET_KEY, Process
+from harness.waiting import TIMEOUT_S, wait_until
+
+BUCKET = "fstore"
+PREFIX = "database"
+
+
+def format_store_url(port: int) -> str:
+    return f"http://{format_address(port)}/{BUCKET}/{PREFIX}"
+
+
+class Store(Process):
+    """An S3-compatible server. Keys are relative to the database's prefix."""
+
+    def __init__(self, port: int, arguments: list[object], log_path: Path, environment: dict[str, str]) -> None:
+        super().__init__(arguments, log_path, environment)
+        self.port = port
+        self._s3 = botocore.session.Session().create_client(
+            "s3",
+            region_name="us-east-1",
+            endpoint_url=f"http://{format_address(port)}",
+            aws_access_key_id=ACCESS_KEY,
+            aws_secret_access_key=SECRET_KEY,
+            config=botocore.config.Config(s3={"addressing_style": "path"}, proxies={}),
+        )
+
+    def wait_until_serving(self) -> None:
+        raise NotImplementedError
+
+    def get_object(self, key: str) -> bytes:
+        return bytes(self._s3.get_object(Bucket=BUCKET, Key=f"{PREFIX}/{key}")["Body"].read())
+
+    def put_object(self, key: str, body: bytes) -> None:
+        self._s3.put_object(Bucket=BUCKET, Key=f"{PREFIX}/{key}", Body=body)
+
+    def delete_object(self, key: str) -> None:
+        self._s3.delete_object(Bucket=BUCKET, Key=f"{PREFIX}/{key}")
+
+    def list_objects(self, prefix: str = "") -> dict[str, int]:
+        """Returns the size of each object."""
+        pages = self._s3.get_paginator("list_objects_v2").paginate(Bucket=BUCKET, Prefix=f"{PREFIX}/{prefix}")
+        entries = (entry for page in pages for entry in page.get("Contents", []))
+        return {entry["Key"].removeprefix(f"{PREFIX}/"): entry["Size"] for entry in entries}
+
+    def list_log_keys(self) -> dict[str, set[str]]:
+        """Returns the keys of each term's log, oldest term first."""
+        keys_by_term: dict[str, set[str]] = {}
+        for key in sorted(self.list_objects("log/")):
+            keys_by_term.setdefault(key.split("/")[1], set()).add(key)
+        return keys_by_term
+
+    def _send_request(self, method: str, path: str, body: str | None = None) -> tuple[int, bytes]:
+        self.assert_running()
+        with closing(HTTPConnection(LOOPBACK, self.port, timeout=TIMEOUT_S)) as connection:
+            connection.request(method, path, body)
+            response = connection.getresponse()
+            return response.status, response.read()
+
+
+class PageStore(Store):
+    def __init__(self, binary: Path, port: int, directory: Path, latency_profile: str) -> None:
+        options = ["--listen", format_address(port), "--data-dir", directory / "store"]
+        arguments = [binary, "page-store", *options, "--latency-profile", latency_profile]
+        super().__init__(port, arguments, directory / "page-store.log", {})
+
+    def wait_until_serving(self) -> None:
+        wait_until(lambda: self._send_request("GET", "/_faults"), "the page store serves")
+
+    def set_faults(self, *rules: dict[str, Any], seed: int = 0) -> None:
+        """Replaces the fault rules, which releases stalled requests."""
+        status, body = self._send_request("PUT", "/_faults", json.dumps({"seed": seed, "rules": rules}))
+        assert status == 200, body
+
+    def wait_for_injections(self, injection_count: int) -> None:
+        """Returns once each rule has injected `injection_count` faults."""
+
+        def get_lowest_count() -> int:
+            rules = json.loads(self._send_request("GET", "/_faults")[1])["rules"]
+            return min(int(rule["injected_count"]) for rule in rules)
+
+        wait_until(lambda: get_lowest_count() >= injection_count, f"each rule has injected {injection_count} faults")
+
+
+class MinioStore(Store):
+    def __init__(self, port: int, directory: Path) -> None:
+        options = ["--quiet", "--address", format_address(port), "--certs-dir", directory / "certificates"]
+        environment = {
+            "MINIO_ROOT_USER": ACCESS_KEY,
+            "MINIO_ROOT_PASSWORD": SECRET_KEY,
+            "MINIO_BROWSER": "off",
+            "MINIO_CALLHOME_ENABLE": "off",
+            "MINIO_UPDATE": "off",
+        }
+        super().__init__(port, ["minio", "server", *options, directory / "store"], directory / "minio.log", environment)
+
+    def wait_until_serving(self) -> None:
+        wait_until(lambda: self._send_request("GET", "/minio/health/cluster")[0] == 200, "MinIO serves")
+        if not self._s3.list_buckets()["Buckets"]:
+            self._s3.create_bucket(Bucket=BUCKET)
