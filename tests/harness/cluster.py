@@ -61,7 +61,7 @@ class Node(Process):
 
     def wait_for_checkpoint(self, position: int) -> None:
         wait_until(
-            lambda: self.get_info().get("checkpoint_position", -1) >= position,
+            lambda: int(self.get_info().get("checkpoint_position", -1)) >= position,
             f"{self} adopts a checkpoint at position {position} or later",
         )
 
