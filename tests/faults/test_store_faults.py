@@ -1,6 +1,5 @@
 """A store that fails, is slow or is down."""
 
-
 import pytest
 
 from harness.client import WAIT, get_error_code
