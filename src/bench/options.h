@@ -19,6 +19,8 @@ struct Options {
   Duration warmup = 5s;
   uint64_t seed = 0;
   uint32_t thread_count = 1;
+  // Cuts the send delay at the price of one busy core per thread, so it is for generators with their own CPUs.
+  // See journal/load-generator.md.
   Duration spin_time{};
   Duration read_timeout = 5s;
   Duration write_timeout = 10s;

@@ -147,6 +147,8 @@ bench::Options complete_options(const CLI::App& command, bench::Options options)
   };
   set_default("--seed", options.seed, std::random_device()());
   set_default("--threads", options.thread_count, choose_thread_count(options));
+  set_default("--checker-threads", options.checker.thread_count,
+              options.is_closed_loop() ? std::min(options.thread_count, 8U) : (options.thread_count + 3) / 4);
   if (command.count("--burst") > 0) {
     set_default("--burst-read-factor", options.burst_read_factor, 2.0);
     set_default("--burst-write-factor", options.burst_write_factor, 5.0);

@@ -40,6 +40,8 @@ void add_checker_options(CLI::App& command, history::CheckerOptions& options) {
                       "Time in which a restarted node must catch up with a healthy primary", 1ms);
   add_duration_option(command, "--retention", options.retention,
                       "How long the model keeps old versions; staler answers count as unchecked", 1s);
+  command.add_option("--checker-threads", options.thread_count, "Threads that compare answers with the model")
+      ->check(CLI::Range(1, 256));
 }
 
 void add_check_command(CLI::App& app, int& exit_code) {

@@ -2,11 +2,14 @@
 
 #include <fmt/core.h>
 
+#include <thread>
+
 namespace fstore::history {
 namespace {
 
 // A node has caught up once it has every write acknowledged this long ago.
 constexpr Duration kCaughtUpLag = 1s;
+constexpr size_t kBatchSizePerThread = 4096;
 constexpr int kPrunesPerRetention = 10;
 
 std::string describe_read(const Read& read) {
@@ -40,6 +43,7 @@ void Checker::finish_history() {
   while (!pending_writes_.empty()) {
     handle_event(WriteResult{.write_id = pending_writes_.begin()->first, .outcome = Outcome::kTimeout});
   }
+  check_batch();
 }
 
 void Checker::handle_event(InitialState&& state) {
@@ -100,7 +104,7 @@ void Checker::handle_event(Read&& read) {
   served_.add_observation(read.receive_time, read.position);
   nodes_[read.node].served_or_reported.add_observation(read.receive_time, read.position);
   if (pending_writes_.empty()) {
-    check_answer(read);
+    check_answer(std::move(read));
   } else {
     deferred_reads_.push_back({write_id_limit_, std::move(read)});
   }
@@ -177,14 +181,14 @@ void Checker::run_deferred_checks() {
     deferred_writes_.pop_front();
   }
   while (!deferred_reads_.empty() && deferred_reads_.front().write_id_limit <= first_pending_id) {
-    check_answer(deferred_reads_.front().event);
+    check_answer(std::move(deferred_reads_.front().event));
     deferred_reads_.pop_front();
   }
 }
 
 // The server acknowledged each write before the client noted it, and produced the reply after the client noted the
 // send time, so these bounds are never too high.
-void Checker::check_answer(const Read& read) {
+void Checker::check_answer(Read&& read) {
   const bool is_verification = read.traffic == Traffic::kVerification;
   if (read.is_latest) {
     check_read_position(is_verification ? Check::kDurability : Check::kBoundedStaleness, read,
@@ -198,8 +202,34 @@ void Checker::check_answer(const Read& read) {
     ++verdict_.unchecked_read_count;
     return;
   }
-  const Mismatch mismatch = model_.check_read(read);
-  record_check(is_verification ? Check::kDurability : Check::kSnapshotConsistency, !mismatch,
+  if (options_.thread_count == 1) {
+    compare_with_model(read, false);
+    return;
+  }
+  batch_.push_back(std::move(read));
+  if (batch_.size() >= kBatchSizePerThread * options_.thread_count) check_batch();
+}
+
+// A comparison is mostly CPU cache misses, so one thread cannot keep up with a closed loop.
+void Checker::check_batch() {
+  std::vector<uint8_t> is_match(batch_.size());
+  const auto check_part = [&](size_t part) {
+    const size_t end = batch_.size() * (part + 1) / options_.thread_count;
+    for (size_t index = batch_.size() * part / options_.thread_count; index < end; ++index) {
+      is_match[index] = model_.is_determinate(batch_[index]) && !model_.check_read(batch_[index]) ? 1 : 0;
+    }
+  };
+  std::vector<std::jthread> threads;
+  for (size_t part = 1; part < options_.thread_count; ++part) threads.emplace_back(check_part, part);
+  check_part(0);
+  threads.clear();
+  for (size_t index = 0; index < batch_.size(); ++index) compare_with_model(batch_[index], is_match[index] != 0);
+  batch_.clear();
+}
+
+void Checker::compare_with_model(const Read& read, bool is_known_to_match) {
+  const Mismatch mismatch = is_known_to_match ? Mismatch() : model_.check_read(read);
+  record_check(read.traffic == Traffic::kVerification ? Check::kDurability : Check::kSnapshotConsistency, !mismatch,
                [&] { return fmt::format("{}: {}", describe_read(read), mismatch.value_or("")); });
 }
 
@@ -214,6 +244,7 @@ void Checker::prune_history(TimePoint time) {
   }
   const Position horizon = acknowledged_.find_position_before(oldest_time);
   if (horizon <= horizon_) return;
+  check_batch();
   horizon_ = horizon;
   model_.prune_versions(horizon_, highest_position_);
   commit_positions_.erase(commit_positions_.begin(), commit_positions_.lower_bound(horizon_));

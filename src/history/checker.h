@@ -16,9 +16,11 @@ struct CheckerOptions {
   Duration recovery_timeout = 30s;
   // How long old versions stay in the model. An answer that is staler than this is counted as unchecked.
   Duration retention = 10min;
+  // With more than one, answers are compared with the model in parallel batches, so violations appear later.
+  uint32_t thread_count = 1;
 };
 
-// Checks a history against the database's guarantees as it arrives. Uses no clock, thread or I/O.
+// Checks a history against the database's guarantees as it arrives. Uses no clock or I/O, and by default no thread.
 //
 // A follower can show a write before its acknowledgement arrives, so the comparison of an answer with the model is
 // deferred until every write recorded before the answer has a result. Memory is bounded by the live rows, the writes
@@ -69,7 +71,9 @@ class Checker {
   void check_session_order(const Read& read);
   void check_recovery_time(Node& node, const NodeReport& report);
   void run_deferred_checks();
-  void check_answer(const Read& read);
+  void check_answer(Read&& read);
+  void check_batch();
+  void compare_with_model(const Read& read, bool is_known_to_match);
   void prune_history(TimePoint time);
 
   // Counts one check, and a violation with the message from `describe_violation` unless `is_satisfied`.
@@ -87,6 +91,7 @@ class Checker {
   absl::btree_map<uint64_t, PendingWrite> pending_writes_;
   std::deque<Deferred<Read>> deferred_reads_;
   std::deque<Deferred<CompletedWrite>> deferred_writes_;
+  std::vector<Read> batch_;  // Answers that await a parallel comparison.
 
   PositionTimeline acknowledged_;
   PositionTimeline served_;

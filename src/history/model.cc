@@ -66,9 +66,8 @@ void prune_indeterminate(std::vector<IndeterminateVersion>& versions, Position c
 }  // namespace
 
 Model::Table& Model::get_table(TableNumber number) {
-  Table*& table = table_index_[number];
-  if (table == nullptr) table = tables_.emplace(number, std::make_unique<Table>()).first->second.get();
-  return *table;
+  if (const auto entry = table_index_.find(number); entry != table_index_.end()) return *entry->second;
+  return *(table_index_[number] = tables_.emplace(number, std::make_unique<Table>()).first->second.get());
 }
 
 void Model::add_committed_write(std::span<const Operation> operations, Position position) {
@@ -175,6 +174,16 @@ Mismatch Model::check_read(const Read& read) {
   if (read.outcome == Outcome::kNoTable) return check_missing_table(read);
   if (read.kind <= ReadKind::kMultiGet) return check_gets(read);
   return read.kind == ReadKind::kListTables ? check_table_list(read) : check_scan(read);
+}
+
+bool Model::is_determinate(const Read& read) const {
+  const auto is_table_determinate = [&](TableNumber number) {
+    const auto entry = table_index_.find(number);
+    return entry != table_index_.end() && entry->second->indeterminate_schema.empty() &&
+           entry->second->indeterminate_clears.empty() && entry->second->indeterminate_rows.empty();
+  };
+  if (read.kind <= ReadKind::kMultiGet) return std::ranges::all_of(read.rows, is_table_determinate, &Row::table);
+  return read.kind != ReadKind::kListTables && is_table_determinate(read.table);
 }
 
 Mismatch Model::check_write(std::span<const Operation> operations, Outcome outcome, Position position) {

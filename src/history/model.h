@@ -25,6 +25,8 @@ class Model {
 
   // Compares the answer of `read` with the state at its position.
   Mismatch check_read(const Read& read);
+  // Returns true only if check_read() would change nothing. Such reads can be checked concurrently.
+  [[nodiscard]] bool is_determinate(const Read& read) const;
   // Checks that `outcome`, which has a position, agrees with the tables that existed when the write executed.
   Mismatch check_write(std::span<const Operation> operations, Outcome outcome, Position position);
 

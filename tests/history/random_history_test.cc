@@ -104,8 +104,8 @@ class HistoryGenerator {
   std::vector<Event> events_;
 };
 
-Verdict check_history(std::vector<Event> events) {
-  Checker checker({.retention = 5s});
+Verdict check_history(std::vector<Event> events, uint32_t thread_count) {
+  Checker checker({.retention = 5s, .thread_count = thread_count});
   for (Event& event : events) checker.add_event(std::move(event));
   checker.finish_history();
   return checker.get_verdict();
@@ -113,7 +113,7 @@ Verdict check_history(std::vector<Event> events) {
 
 TEST(RandomHistoryTest, AcceptsEveryCorrectHistory) {
   for (uint32_t seed = 0; seed < 300; ++seed) {
-    const Verdict verdict = check_history(HistoryGenerator(seed, seed % 4 * 20).generate_history(2000));
+    const Verdict verdict = check_history(HistoryGenerator(seed, seed % 4 * 20).generate_history(2000), 1 + (seed % 3));
     ASSERT_EQ(verdict.count_violations(), 0) << "seed " << seed << "\n" << format_verdict(verdict);
     ASSERT_GT(verdict.get_result(Check::kSnapshotConsistency).checked_count, verdict.unchecked_read_count)
         << "seed " << seed;
@@ -129,7 +129,7 @@ TEST(RandomHistoryTest, RejectsAnyAnswerWithARowRemoved) {
     if (read == nullptr || read->kind <= ReadKind::kMultiGet || read->rows.empty()) continue;
     read->rows.erase(read->rows.begin());
     ++mutation_count;
-    EXPECT_EQ(check_history(std::move(events)).count_violations(), 1) << "event " << index;
+    EXPECT_EQ(check_history(std::move(events), 1 + (index % 2)).count_violations(), 1) << "event " << index;
   }
   EXPECT_GT(mutation_count, 10);
 }
