@@ -1,0 +1,1 @@
+fstore_add_library(adoption fstore_engine fstore_metadata)

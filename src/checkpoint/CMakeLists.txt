@@ -1,0 +1,1 @@
+fstore_add_library(checkpoint fstore_engine fstore_metadata)

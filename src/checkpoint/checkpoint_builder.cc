@@ -1,0 +1,222 @@
+#include "checkpoint/checkpoint_builder.h"
+
+#include <algorithm>
+
+#include "base/backoff.h"
+#include "base/coverage.h"
+#include "table/table_relocation.h"
+#include "table/table_update.h"
+#include "table/tree_writer.h"
+
+namespace fstore {
+namespace {
+
+constexpr size_t kMaxConcurrentTableCount = 512;
+// Interior pages of dropped tables read per checkpoint, so that dropping a huge table delays nothing.
+constexpr size_t kMaxReleasedSubtreeCount = 1024;
+// Stands for all dropped tables in a page list.
+constexpr TableId kNoTable = 0;
+
+}  // namespace
+
+class CheckpointBuilder::TableSink final : public RelocationSink {
+ public:
+  TableSink(CheckpointBuilder& builder, TableId table, PageLoader& loader)
+      : builder_(builder), loader_(loader), pages_{table} {}
+
+  void begin_relocation() { written_ = &pages_.relocated; }
+  TablePages take_pages() { return std::move(pages_); }
+
+  PageReference write_page(std::string_view bytes, PageLifetime lifetime) override {
+    const PagePointer page = CachedPage::create({builder_.next_page_id_++, compute_hash(bytes)}, bytes);
+    loader_.pin_page(page);
+    // The next checkpoints read short-lived pages again to merge them.
+    builder_.context_.fetcher.get_cache().insert_page(
+        page, lifetime == PageLifetime::kShort ? PageCache::Admission::kProtected : PageCache::Admission::kProbation);
+    return written_->emplace_back(append_page(*page, lifetime));
+  }
+
+  void release_page(const PageReference& reference) override {
+    builder_.release_pack_bytes(reference);
+    pages_.obsolete.push_back(reference.key);
+  }
+
+  PageReference move_page(const PageReference& reference) override {
+    record_rare_branch("page relocated");
+    builder_.release_pack_bytes(reference);
+    return append_page(*loader_.get_pinned_page(reference.key), PageLifetime::kLong);
+  }
+
+ private:
+  PageReference append_page(const CachedPage& page, PageLifetime lifetime) {
+    const PageReference reference =
+        builder_.packs_.append_page(pages_.table, page.get_key(), page.get_bytes(), lifetime);
+    PackUsage& usage = builder_.edit_pack_usage(reference.pack);
+    usage.total_bytes += reference.length;
+    usage.live_bytes += reference.length;
+    return reference;
+  }
+
+  CheckpointBuilder& builder_;
+  PageLoader& loader_;
+  TablePages pages_;
+  std::vector<PageReference>* written_ = &pages_.updated;
+};
+
+CheckpointBuilder::CheckpointBuilder(const CheckpointContext& context, const TableLayout& layout, Catalog& catalog,
+                                     PackWriter& packs, uint64_t& next_page_id,
+                                     std::vector<std::shared_ptr<const Memtable>> memtables, SparsePacks sparse_packs)
+    : context_(context),
+      catalog_(catalog),
+      packs_(packs),
+      next_page_id_(next_page_id),
+      memtables_(std::move(memtables)),
+      sparse_packs_(std::move(sparse_packs)),
+      page_list_{layout} {}
+
+Task<CheckpointBuilder::Output> CheckpointBuilder::build_checkpoint() {
+  absl::btree_set<TableId> tables;
+  for (const auto& memtable : memtables_) {
+    apply_schema_changes(*memtable);
+    tables.insert(memtable->get_written_tables().begin(), memtable->get_written_tables().end());
+    catalog_.checkpoint.point = memtable->get_end();
+  }
+  ++catalog_.checkpoint.id;
+  for (const auto& [table, pages] : sparse_packs_.pages) tables.insert(table);
+
+  TaskGroup tasks;
+  tasks.spawn(release_dropped_subtrees());
+  for (const TableId table : tables) {
+    if (!catalog_.tables.contains(table)) continue;
+    co_await tasks.wait_for_task_count(kMaxConcurrentTableCount);
+    co_await packs_.wait_for_room();
+    tasks.spawn(write_table(table));
+  }
+  co_await tasks.join();
+  co_return Output{extract_manifest(), std::move(page_list_)};
+}
+
+void CheckpointBuilder::apply_schema_changes(const Memtable& memtable) {
+  std::vector<const Operation*> operations;
+  for (const auto* change = memtable.get_newest_schema_change(); change != nullptr; change = change->previous) {
+    operations.push_back(&change->operation);
+  }
+  std::ranges::reverse(operations);
+  for (const Operation* operation : operations) {
+    const TableId table = operation->table;
+    changed_tables_.insert(table);
+    if (operation->type == OperationType::kCreateTable) {
+      catalog_.tables[table] = {table, std::string(operation->key)};
+    } else if (operation->type == OperationType::kRenameTable) {
+      catalog_.tables.at(table).name = operation->value;
+    } else {
+      const TableDescriptor& descriptor = catalog_.tables.at(table).descriptor;
+      if (!descriptor.base.is_empty()) catalog_.unreleased_subtrees.push_back(descriptor.base.root);
+      for (const Tree& run : descriptor.runs) catalog_.unreleased_subtrees.push_back(run.root);
+      catalog_.tables.erase(table);
+    }
+  }
+}
+
+// Returns false if a page is damaged or lost in the store.
+template <typename Step>
+Task<bool> CheckpointBuilder::load_inputs(Step& step, PageLoader& loader) {
+  Backoff backoff;
+  while (!step.load_inputs()) {
+    const Status status = co_await loader.fetch_missing_pages();
+    if (status) continue;
+    context_.errors.report_error("writing a checkpoint", status.error());
+    if (status.error().code == ErrorCode::kCorrupt || status.error().code == ErrorCode::kNotFound) co_return false;
+    co_await backoff.sleep();
+  }
+  co_return true;
+}
+
+Task<> CheckpointBuilder::write_table(TableId table) {
+  PageLoader loader(context_.fetcher, PageLoader::Mode::kBackground);
+  TableSink sink(*this, table, loader);
+  TableDescriptor descriptor = catalog_.tables.at(table).descriptor;
+
+  if (std::vector<Row> rows = collect_table_rows(memtables_, table); !rows.empty()) {
+    TableUpdate update(descriptor, std::move(rows), page_list_.layout, loader);
+    if (co_await load_inputs(update, loader)) {
+      descriptor = update.write_pages(sink);
+    } else {
+      // A run needs no input, so one unreadable page does not stop the checkpoints of the whole database.
+      record_rare_branch("run written because a page is unreadable");
+      descriptor.runs.insert(descriptor.runs.begin(),
+                             write_run(collect_table_rows(memtables_, table), page_list_.layout.page_bytes, sink));
+    }
+  }
+  if (const auto pages = sparse_packs_.pages.find(table); pages != sparse_packs_.pages.end()) {
+    sink.begin_relocation();
+    TableRelocation relocation(descriptor, sparse_packs_.packs, pages->second, loader);
+    if (co_await load_inputs(relocation, loader)) descriptor = relocation.write_pages(sink);
+  }
+
+  if (TableDescriptor& stored = catalog_.tables.at(table).descriptor; stored != descriptor) {
+    stored = std::move(descriptor);
+    changed_tables_.insert(table);
+    page_list_.tables.push_back(sink.take_pages());
+  }
+}
+
+// Only interior pages are read: a reference to a leaf already has its pack and length.
+Task<> CheckpointBuilder::release_dropped_subtrees() {
+  PageLoader loader(context_.fetcher, PageLoader::Mode::kBackground);
+  TableSink sink(*this, kNoTable, loader);
+  std::vector<Subtree>& stack = catalog_.unreleased_subtrees;
+  size_t budget = kMaxReleasedSubtreeCount;
+  for (bool can_fetch = true;; can_fetch = false) {
+    std::vector<Subtree> missing;
+    while (!stack.empty() && (budget > 0 || stack.back().level == 0)) {
+      const Subtree subtree = stack.back();
+      stack.pop_back();
+      if (subtree.level > 0) {
+        --budget;
+        const PageView page = loader.find_page(subtree.page);
+        if (!page) {
+          missing.push_back(subtree);
+          continue;
+        }
+        for (size_t index = 0; index < page.get_entry_count(); ++index) stack.push_back(get_child_subtree(page, index));
+      }
+      sink.release_page(subtree.page);
+    }
+    // What cannot be released now goes to the bottom, so that an unreadable page does not block the others.
+    stack.insert(can_fetch ? stack.end() : stack.begin(), missing.begin(), missing.end());
+    if (missing.empty() || !can_fetch) break;
+    budget += missing.size();
+    const Status status = co_await loader.fetch_missing_pages();
+    if (!status) context_.errors.report_error("releasing a dropped table", status.error());
+  }
+  if (TablePages pages = sink.take_pages(); !pages.obsolete.empty()) page_list_.tables.push_back(std::move(pages));
+}
+
+PackUsage& CheckpointBuilder::edit_pack_usage(PackId pack) {
+  changed_packs_.insert(pack);
+  return catalog_.packs.try_emplace(pack, PackUsage{pack}).first->second;
+}
+
+void CheckpointBuilder::release_pack_bytes(const PageReference& reference) {
+  PackUsage& usage = edit_pack_usage(reference.pack);
+  FSTORE_CHECK(usage.live_bytes >= reference.length);
+  usage.live_bytes -= reference.length;
+}
+
+Manifest CheckpointBuilder::extract_manifest() {
+  Manifest manifest{.checkpoint = catalog_.checkpoint, .unreleased_subtrees = catalog_.unreleased_subtrees};
+  for (const TableId table : changed_tables_) {
+    if (const auto entry = catalog_.tables.find(table); entry != catalog_.tables.end()) {
+      manifest.tables.push_back(entry->second);
+    } else {
+      manifest.dropped_tables.push_back(table);
+    }
+  }
+  for (const PackId pack : changed_packs_) {
+    if (manifest.packs.emplace_back(catalog_.packs.at(pack)).live_bytes == 0) catalog_.packs.erase(pack);
+  }
+  return manifest;
+}
+
+}  // namespace fstore

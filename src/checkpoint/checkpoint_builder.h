@@ -1,0 +1,57 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "cache/page_loader.h"
+#include "checkpoint/checkpoint_context.h"
+#include "checkpoint/pack_writer.h"
+#include "checkpoint/sparse_packs.h"
+
+namespace fstore {
+
+// Advances a complete catalog by one checkpoint, writing the changed tables' pages and counting each pack's live bytes.
+// The work is proportional to the changes. Transient store errors are retried, so there is nothing to roll back.
+class CheckpointBuilder {
+ public:
+  struct Output {
+    Manifest manifest;
+    PageList pages;
+  };
+
+  // `memtables` (oldest first, possibly none) hold the log from the catalog's checkpoint to the new one.
+  CheckpointBuilder(const CheckpointContext& context, const TableLayout& layout, Catalog& catalog, PackWriter& packs,
+                    uint64_t& next_page_id, std::vector<std::shared_ptr<const Memtable>> memtables,
+                    SparsePacks sparse_packs);
+
+  // The pages are durable only after PackWriter::flush_packs().
+  Task<Output> build_checkpoint();
+
+ private:
+  class TableSink;
+
+  void apply_schema_changes(const Memtable& memtable);
+  Task<> write_table(TableId table);
+  Task<> release_dropped_subtrees();
+  template <typename Step>
+  Task<bool> load_inputs(Step& step, PageLoader& loader);
+  PackUsage& edit_pack_usage(PackId pack);
+  void release_pack_bytes(const PageReference& reference);
+  Manifest extract_manifest();
+
+  CheckpointContext context_;
+  Catalog& catalog_;
+  PackWriter& packs_;
+  uint64_t& next_page_id_;
+  std::vector<std::shared_ptr<const Memtable>> memtables_;
+  SparsePacks sparse_packs_;
+
+  absl::btree_set<TableId> changed_tables_;
+  absl::btree_set<PackId> changed_packs_;
+  PageList page_list_;
+};
+
+}  // namespace fstore

@@ -1,0 +1,146 @@
+#include "checkpoint/checkpointer.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/backoff.h"
+#include "base/coverage.h"
+#include "metadata/stored_objects.h"
+
+namespace fstore {
+namespace {
+
+// A full catalog is written once the manifests since the last one have as many entries, so its cost is proportional
+// to the changes. The upper limit bounds the requests of a cold start.
+constexpr uint64_t kMinManifestChainLength = 8;
+constexpr uint64_t kMaxManifestChainLength = 128;
+constexpr size_t kCatalogShardEntryCount = 16384;
+
+}  // namespace
+
+Checkpointer::Checkpointer(const CheckpointContext& context, const CheckpointOptions& options, StoredRoot root,
+                           uint64_t first_page_id)
+    : context_(context),
+      options_(options),
+      root_(std::move(root)),
+      next_page_id_(first_page_id),
+      packs_(context.store, context.errors, make_pack_id(root_.root.term, 0), options.pack_bytes) {}
+
+Task<> Checkpointer::run() {
+  co_await load_catalog();
+  GarbageCollector collector(context_, options_.retention, root_.root, catalog_);
+  while (true) {
+    const Status status = co_await publish_checkpoint(co_await wait_for_work(), collector);
+    if (status) continue;
+    record_rare_branch("deposed primary failed to publish a checkpoint");
+    co_return spdlog::info("checkpoint {} was not published: {}", catalog_.checkpoint.id, status.error().message);
+  }
+}
+
+Task<> Checkpointer::load_catalog() {
+  for (Backoff backoff;; co_await backoff.sleep()) {
+    Result<Catalog> catalog = co_await read_catalog(context_.store, root_.root);
+    if (catalog) {
+      catalog_ = std::move(*catalog);
+      entry_count_since_full_catalog_ = catalog_.tables.size() / 2;  // Unknown; this only times the next one.
+      co_return;
+    }
+    context_.errors.report_error("reading the catalog", catalog.error());
+  }
+}
+
+// While no writes arrive, a checkpoint is written only to finish reclaiming space.
+Task<Checkpointer::Memtables> Checkpointer::wait_for_work() {
+  Signal& published = context_.engine.get_publication_signal();
+  while (true) {
+    start_reading_sparse_packs();
+    const TimePoint idle_time = get_current_time() + 2 * std::min(options_.interval, options_.retention);
+    do {
+      const uint64_t generation = published.get_generation();
+      if (Memtables memtables = find_new_memtables(); !memtables.empty()) co_return memtables;
+      co_await published.wait_for_change(generation, idle_time);
+    } while (get_current_time() < idle_time);
+    if ((sparse_packs_ && sparse_packs_->is_ready()) || !catalog_.unreleased_subtrees.empty())
+      co_return find_new_memtables();
+  }
+}
+
+Checkpointer::Memtables Checkpointer::find_new_memtables() const {
+  const std::shared_ptr<const Snapshot> snapshot = context_.engine.get_snapshot();
+  // After a successor's checkpoint, the memtables no longer continue this catalog.
+  if (snapshot->checkpoint.id > catalog_.checkpoint.id) return {};
+  return snapshot->get_frozen_memtables(catalog_.checkpoint.point.next_slot.sequence, UINT64_MAX);
+}
+
+void Checkpointer::start_reading_sparse_packs() {
+  const TimePoint now = get_current_time();
+  pack_history_.emplace_back(now, packs_.get_next_pack());
+  while (pack_history_.size() > 1 && pack_history_[1].first <= now - options_.retention / 2) pack_history_.pop_front();
+  if (sparse_packs_) return;
+  if (now - unreadable_packs_reset_time_ > options_.retention) {
+    unreadable_packs_.clear();
+    unreadable_packs_reset_time_ = now;
+  }
+  std::vector<PackUsage> packs =
+      choose_sparse_packs(catalog_, pack_history_.front().second, unreadable_packs_, options_.pack_bytes);
+  if (!packs.empty()) sparse_packs_ = tasks_.spawn(read_sparse_packs(context_, std::move(packs), unreadable_packs_));
+}
+
+Task<Status> Checkpointer::publish_checkpoint(Memtables memtables, GarbageCollector& collector) {
+  SparsePacks sparse_packs;
+  if (sparse_packs_ && sparse_packs_->is_ready()) {
+    sparse_packs = sparse_packs_->take_value();
+    sparse_packs_.reset();
+  }
+  const CheckpointBuilder::Output output =
+      co_await CheckpointBuilder(context_, options_.layout, catalog_, packs_, next_page_id_, std::move(memtables),
+                                 std::move(sparse_packs))
+          .build_checkpoint();
+
+  Root root = root_.root;
+  root.checkpoint = catalog_.checkpoint;
+  root.checkpoint_terms.push_back(root.term);
+  const CheckpointName name{root.term, root.checkpoint.id};
+  TaskGroup uploads;
+  uploads.spawn(packs_.flush_packs());
+  start_upload(get_manifest_key(name), encode_object(output.manifest), uploads);
+  start_upload(get_page_list_key(name), encode_object(output.pages), uploads);
+
+  entry_count_since_full_catalog_ +=
+      output.manifest.tables.size() + output.manifest.dropped_tables.size() + output.manifest.packs.size();
+  const uint64_t chain_length = root.checkpoint.id - root.catalog_checkpoint_id;
+  if (chain_length >= kMaxManifestChainLength ||
+      (chain_length >= kMinManifestChainLength &&
+       entry_count_since_full_catalog_ >= catalog_.tables.size() + catalog_.packs.size())) {
+    write_full_catalog(root, uploads);
+  }
+  const size_t retained_count =
+      std::max<size_t>(options_.min_retained_manifest_count, root.checkpoint.id - root.catalog_checkpoint_id + 1);
+  if (std::vector<Term>& terms = root.checkpoint_terms; terms.size() > retained_count) {
+    terms.erase(terms.begin(), terms.end() - static_cast<ptrdiff_t>(retained_count));
+  }
+  co_await uploads.join();
+
+  Result<StoredRoot> stored = co_await context_.roots.replace_root(root_, std::move(root));
+  FSTORE_CO_RETURN_IF_ERROR(stored);
+  root_ = std::move(*stored);
+  collector.note_published_checkpoint(root_.root, output.manifest.packs, packs_.get_next_pack());
+  co_return Status();
+}
+
+void Checkpointer::write_full_catalog(Root& root, TaskGroup& uploads) {
+  root.catalog_checkpoint_id = root.checkpoint.id;
+  root.catalog_shard_count = 0;
+  for (const Manifest& shard : catalog_.split_into_shards(kCatalogShardEntryCount)) {
+    start_upload(get_catalog_shard_key({root.term, root.checkpoint.id}, root.catalog_shard_count++),
+                 encode_object(shard), uploads);
+  }
+  entry_count_since_full_catalog_ = 0;
+}
+
+void Checkpointer::start_upload(std::string key, std::string bytes, TaskGroup& uploads) {
+  uploads.spawn(write_object(context_.store, std::move(key), share_bytes(std::move(bytes)), context_.errors));
+}
+
+}  // namespace fstore

@@ -1,0 +1,103 @@
+#include "checkpoint/garbage_collector.h"
+
+#include "base/coverage.h"
+
+namespace fstore {
+namespace {
+
+constexpr int kSweepsPerRetention = 4;
+// Packs are released by the checkpoints. Listing them, which is long for a large database, finds only orphans.
+constexpr int kSweepsPerPackListing = 40;
+constexpr size_t kMaxConcurrentDeletionCount = 32;
+
+}  // namespace
+
+GarbageCollector::GarbageCollector(const CheckpointContext& context, Duration retention, const Root& root,
+                                   const Catalog& catalog)
+    : context_(context), retention_(retention), root_(root), next_pack_(make_pack_id(root.term, 0)) {
+  for (const auto& [pack, usage] : catalog.packs) live_packs_.insert(live_packs_.end(), pack);
+  tasks_.spawn(find_garbage());
+  tasks_.spawn(run_deletions());
+}
+
+void GarbageCollector::note_published_checkpoint(const Root& root, std::span<const PackUsage> changed_packs,
+                                                 PackId next_pack) {
+  root_ = root;
+  next_pack_ = next_pack;
+  for (const PackUsage& usage : changed_packs) {
+    if (usage.live_bytes > 0) {
+      live_packs_.insert(usage.pack);
+    } else {
+      live_packs_.erase(usage.pack);
+      schedule_deletion(get_pack_key(usage.pack));
+    }
+  }
+}
+
+bool GarbageCollector::is_garbage(const ObjectSummary& object) const {
+  if (const std::optional<LogSlot> slot = parse_log_key(object.key)) {
+    const bool is_seal = object.size == kEnvelopeBytes;  // It must stop a deposed primary however late that wakes up.
+    return !is_seal && *slot < root_.checkpoint.point.next_slot;
+  }
+  if (const std::optional<PackId> pack = parse_pack_key(object.key))
+    return *pack < next_pack_ && !live_packs_.contains(*pack);
+  if (const std::optional<CheckpointName> name = parse_checkpoint_key(object.key)) {
+    if (name->term > root_.term || (name->term == root_.term && name->id > root_.checkpoint.id)) return false;
+    return !root_.retains_checkpoint(name->id) || root_.get_checkpoint_name(name->id).term != name->term;
+  }
+  return false;
+}
+
+void GarbageCollector::schedule_deletion(std::string key) {
+  if (scheduled_keys_.insert(key).second) deletions_.push_back({std::move(key), get_current_time() + retention_});
+}
+
+Task<> GarbageCollector::find_garbage() {
+  for (int sweeps_until_pack_listing = 0;; --sweeps_until_pack_listing) {
+    Status status = co_await sweep_prefix("log/");
+    if (status) status = co_await sweep_prefix("checkpoints/");
+    if (status && sweeps_until_pack_listing <= 0) {
+      status = co_await sweep_prefix("packs/");
+      if (status) sweeps_until_pack_listing = kSweepsPerPackListing;
+    }
+    if (!status) context_.errors.report_error("listing garbage", status.error());
+    co_await sleep_for(retention_ / kSweepsPerRetention);
+  }
+}
+
+Task<Status> GarbageCollector::sweep_prefix(std::string prefix) {
+  std::optional<std::string> continuation_token;
+  do {
+    Result<ObjectListing> listing = co_await context_.store.list_objects(prefix, continuation_token);
+    FSTORE_CO_RETURN_IF_ERROR(listing);
+    for (ObjectSummary& object : listing->objects) {
+      if (is_garbage(object)) schedule_deletion(std::move(object.key));
+    }
+    continuation_token = std::move(listing->continuation_token);
+  } while (continuation_token);
+  co_return Status();
+}
+
+Task<> GarbageCollector::run_deletions() {
+  while (true) {
+    co_await requests_.wait_for_task_count(kMaxConcurrentDeletionCount - 1);
+    const TimePoint now = get_current_time();
+    if (deletions_.empty() || deletions_.front().due_time > now) {
+      co_await sleep_until(deletions_.empty() ? now + retention_ : deletions_.front().due_time);
+      continue;
+    }
+    std::string key = std::move(deletions_.front().key);
+    deletions_.pop_front();
+    requests_.spawn(delete_object(std::move(key)));
+  }
+}
+
+Task<> GarbageCollector::delete_object(std::string key) {
+  const Status status = co_await context_.store.delete_object(key);
+  scheduled_keys_.erase(key);
+  if (status) co_return record_rare_branch("object collected");
+  context_.errors.report_error("deleting garbage", status.error());
+  schedule_deletion(std::move(key));
+}
+
+}  // namespace fstore

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include <deque>
+#include <string>
+
+#include "base/task_group.h"
+#include "checkpoint/checkpoint_context.h"
+
+namespace fstore {
+
+// Deletes objects that no current or future root needs, after the retention time.
+//
+// It judges only by roots that this node wrote itself, and never touches a later term's objects. Every later root
+// descends from those, and nothing unreferenced is ever referenced again, so a deposed primary's deletions are safe.
+// Readers hold no leases: names are never reused, so one that is too late gets "not found", never other data.
+class GarbageCollector {
+ public:
+  // `root` is this node's claim of its term, and `catalog` that root's. Starts at once.
+  GarbageCollector(const CheckpointContext& context, Duration retention, const Root& root, const Catalog& catalog);
+
+  // Called after this node wrote `root`. Its packs below `next_pack` are either in the catalog or garbage.
+  void note_published_checkpoint(const Root& root, std::span<const PackUsage> changed_packs, PackId next_pack);
+
+ private:
+  struct Deletion {
+    std::string key;
+    TimePoint due_time;
+  };
+
+  [[nodiscard]] bool is_garbage(const ObjectSummary& object) const;
+  void schedule_deletion(std::string key);
+  Task<> find_garbage();
+  Task<Status> sweep_prefix(std::string prefix);
+  Task<> run_deletions();
+  Task<> delete_object(std::string key);
+
+  CheckpointContext context_;
+  Duration retention_;
+  Root root_;
+  absl::btree_set<PackId> live_packs_;
+  PackId next_pack_;
+  std::deque<Deletion> deletions_;  // By due time.
+  absl::btree_set<std::string> scheduled_keys_;
+  TaskGroup requests_;
+  TaskGroup tasks_;
+};
+
+}  // namespace fstore

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <array>
+#include <string>
+
+#include "base/task_group.h"
+#include "format/pack.h"
+#include "metadata/error_reporter.h"
+#include "object_store/object_store.h"
+#include "table/page_sink.h"
+
+namespace fstore {
+
+// Appends pages to packs, one open pack per lifetime, and uploads each pack when it is full.
+class PackWriter {
+ public:
+  PackWriter(ObjectStore& store, ErrorReporter& errors, PackId first_pack, size_t pack_bytes)
+      : store_(store), errors_(errors), next_pack_(first_pack), pack_bytes_(pack_bytes) {}
+
+  PageReference append_page(TableId table, const PageKey& key, std::string_view bytes, PageLifetime lifetime);
+  // Bounds the memory held by uploads.
+  Task<> wait_for_room();
+  // Resumes when every appended page is durable.
+  Task<> flush_packs();
+  [[nodiscard]] PackId get_next_pack() const { return next_pack_; }
+
+ private:
+  struct OpenPack {
+    PackId id = 0;
+    std::string bytes;
+    PackDirectory directory;
+  };
+
+  void upload_pack(OpenPack& pack);
+
+  ObjectStore& store_;
+  ErrorReporter& errors_;
+  PackId next_pack_;
+  size_t pack_bytes_;
+  std::array<OpenPack, 2> open_packs_;  // Indexed by lifetime.
+  TaskGroup uploads_;
+};
+
+}  // namespace fstore

@@ -1,0 +1,85 @@
+#include "checkpoint/sparse_packs.h"
+
+#include <algorithm>
+
+#include "format/pack.h"
+
+namespace fstore {
+namespace {
+
+// Packs are rewritten, sparsest first, while they total more than this multiple of their live bytes.
+constexpr double kMaxSpaceAmplification = 1.35;
+// Packs with little live data are combined regardless, which bounds the object count.
+constexpr size_t kSmallPackDivisor = 32;
+constexpr size_t kMinSmallPackCount = 16;
+// Limits per checkpoint.
+constexpr size_t kMaxChosenPackCount = 64;
+constexpr size_t kMaxChosenFullPackCount = 16;
+
+Status split_pack(const PackUsage& usage, std::string_view bytes, SparsePacks& output) {
+  const auto directory = decode_object<PackDirectory>(bytes.substr(std::min<size_t>(usage.total_bytes, bytes.size())));
+  FSTORE_RETURN_IF_ERROR(directory);
+  std::vector<std::pair<TableId, PagePointer>> pages;
+  uint32_t offset = 0;
+  for (const PackEntry& entry : directory->entries) {
+    const std::string_view page = bytes.substr(std::min<size_t>(offset, bytes.size()), entry.length);
+    FSTORE_RETURN_IF_ERROR(verify_page(page, {entry.key, usage.pack, offset, entry.length}));
+    pages.emplace_back(entry.table, CachedPage::create(entry.key, page));
+    offset += entry.length;
+  }
+  output.packs.insert(usage.pack);
+  for (auto& [table, page] : pages) output.pages[table].push_back(std::move(page));
+  return {};
+}
+
+}  // namespace
+
+std::vector<PackUsage> choose_sparse_packs(const Catalog& catalog, PackId first_young_pack,
+                                           const std::set<PackId>& unreadable_packs, size_t pack_bytes) {
+  const auto is_small = [&](const PackUsage& usage) { return usage.live_bytes < pack_bytes / kSmallPackDivisor; };
+  const auto get_density = [](const PackUsage& usage) {
+    return static_cast<double>(usage.live_bytes) / usage.total_bytes;
+  };
+  std::vector<PackUsage> candidates;
+  double excess_bytes = 0;
+  for (const auto& [pack, usage] : catalog.packs) {
+    if (unreadable_packs.contains(pack)) continue;
+    const bool is_young = pack >= first_young_pack;
+    // The garbage in young packs is bounded by their age, and must not force dense old packs to be rewritten.
+    excess_bytes += (is_young ? usage.live_bytes : usage.total_bytes) - kMaxSpaceAmplification * usage.live_bytes;
+    if (!is_young && (is_small(usage) || get_density(usage) * kMaxSpaceAmplification < 1)) candidates.push_back(usage);
+  }
+  std::ranges::sort(candidates, {}, [&](const PackUsage& usage) { return std::pair(get_density(usage), usage.pack); });
+  const bool combines_small_packs =
+      static_cast<size_t>(std::ranges::count_if(candidates, is_small)) >= kMinSmallPackCount;
+
+  std::vector<PackUsage> chosen;
+  size_t chosen_bytes = 0;
+  for (const PackUsage& usage : candidates) {
+    if (chosen.size() == kMaxChosenPackCount || chosen_bytes >= kMaxChosenFullPackCount * pack_bytes) break;
+    if (excess_bytes <= 0 && !(combines_small_packs && is_small(usage))) continue;
+    chosen.push_back(usage);
+    chosen_bytes += usage.total_bytes;
+    excess_bytes -= usage.total_bytes - usage.live_bytes;
+  }
+  return chosen;
+}
+
+Task<SparsePacks> read_sparse_packs(const CheckpointContext& context, std::vector<PackUsage> packs,
+                                    std::set<PackId>& unreadable_packs) {
+  std::vector<Future<Result<StoredObject>>> objects;
+  objects.reserve(packs.size());
+  for (const PackUsage& usage : packs) objects.push_back(context.store.get_object({get_pack_key(usage.pack)}));
+  SparsePacks result;
+  for (size_t index = 0; index < packs.size(); ++index) {
+    const Result<StoredObject> object = co_await objects[index];
+    const Status status =
+        object.and_then([&](const StoredObject& pack) { return split_pack(packs[index], *pack.body, result); });
+    if (status) continue;
+    context.errors.report_error("reading " + get_pack_key(packs[index].pack), status.error());
+    if (status.error().code != ErrorCode::kUnavailable) unreadable_packs.insert(packs[index].pack);
+  }
+  co_return result;
+}
+
+}  // namespace fstore

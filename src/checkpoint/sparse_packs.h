@@ -1,0 +1,27 @@
+// The choice and reading of the packs that the next checkpoint empties.
+#pragma once
+
+#include <map>
+#include <set>
+#include <vector>
+
+#include "cache/cached_page.h"
+#include "checkpoint/checkpoint_context.h"
+
+namespace fstore {
+
+struct SparsePacks {
+  std::set<PackId> packs;
+  std::map<TableId, std::vector<PagePointer>> pages;  // Live or not.
+};
+
+// Returns the sparsest packs, as far as rewriting them is worthwhile. Packs from `first_young_pack` on are left alone,
+// since most of their pages are about to be replaced anyway, and so are those in `unreadable_packs`.
+std::vector<PackUsage> choose_sparse_packs(const Catalog& catalog, PackId first_young_pack,
+                                           const std::set<PackId>& unreadable_packs, size_t pack_bytes);
+
+// A pack that cannot be read is left out, and added to `unreadable_packs` if the cause is not transient.
+Task<SparsePacks> read_sparse_packs(const CheckpointContext& context, std::vector<PackUsage> packs,
+                                    std::set<PackId>& unreadable_packs);
+
+}  // namespace fstore

@@ -1,0 +1,1 @@
+fstore_add_library(primary fstore_checkpoint fstore_replication)

@@ -1,0 +1,50 @@
+#include "primary/failure_detector.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/coverage.h"
+
+namespace fstore {
+namespace {
+constexpr int kStoreSilenceFactor = 3;
+}  // namespace
+
+FailureDetector::FailureDetector(const Replica& replica, Duration timeout, Duration first_contact_timeout)
+    : replica_(replica),
+      timeout_(timeout),
+      first_contact_timeout_(first_contact_timeout),
+      check_time_(get_current_time()),
+      progress_time_(check_time_),
+      store_failure_time_(check_time_) {}
+
+bool FailureDetector::has_primary_failed(const PrimaryContact& contact) {
+  const TimePoint now = get_current_time();
+  const std::shared_ptr<const Root> root = replica_.roots.get_newest_root();
+  const std::shared_ptr<const Snapshot> snapshot = replica_.engine.get_snapshot();
+  if (!snapshot) return false;
+
+  // Silence proves nothing about a period in which this process was not running.
+  const bool was_paused = now - std::exchange(check_time_, now) > kCheckInterval + timeout_ / 2;
+  const uint64_t sequence = snapshot->point.next_slot.sequence;
+  if (was_paused || root->version != root_version_ || sequence != log_sequence_) progress_time_ = now;
+  root_version_ = root->version;
+  log_sequence_ = sequence;
+  const TimePoint proof_time = snapshot->freshness.servable.time;
+  if (now - proof_time > timeout_) store_failure_time_ = now;
+
+  const bool has_heard_primary = contact.heartbeat.term >= root->term && contact.heartbeat_time != kDistantPast;
+  const TimePoint alive_time = has_heard_primary ? std::max(progress_time_, contact.heartbeat_time) : progress_time_;
+  const Duration timeout = has_heard_primary ? timeout_ : first_contact_timeout_;
+  // The proof shows that this node is caught up, and that the log really stood still.
+  if (now - alive_time >= timeout) return proof_time >= alive_time + timeout / 2;
+
+  const Duration store_timeout = kStoreSilenceFactor * timeout_;
+  const bool has_lost_store = has_heard_primary &&
+                              std::chrono::milliseconds(contact.heartbeat.store_silence_ms) >= store_timeout &&
+                              now - std::max(progress_time_, store_failure_time_) >= store_timeout;
+  if (has_lost_store) record_rare_branch("takeover from a primary that lost the store");
+  return has_lost_store;
+}
+
+}  // namespace fstore

@@ -1,0 +1,32 @@
+#pragma once
+
+#include "replication/log_subscriber.h"
+
+namespace fstore {
+
+// Decides when a promotable follower takes over. It affects availability only: a wrong decision is safe.
+//
+// The primary counts as failed when it shows no sign of life, by heartbeat or by writing to the store, for the
+// timeout; or when it cannot read the store for three timeouts during which this node can.
+class FailureDetector {
+ public:
+  static constexpr Duration kCheckInterval = 25ms;
+
+  // `first_contact_timeout` replaces `timeout` until the current primary has been heard from.
+  FailureDetector(const Replica& replica, Duration timeout, Duration first_contact_timeout);
+
+  // Called every kCheckInterval.
+  bool has_primary_failed(const PrimaryContact& contact);
+
+ private:
+  Replica replica_;
+  Duration timeout_;
+  Duration first_contact_timeout_;
+  uint64_t root_version_ = 0;
+  uint64_t log_sequence_ = 0;
+  TimePoint check_time_;
+  TimePoint progress_time_;       // When the root or the log last advanced.
+  TimePoint store_failure_time_;  // When this node last lacked a recent proof of freshness.
+};
+
+}  // namespace fstore

@@ -1,0 +1,107 @@
+#include "primary/log_publisher.h"
+
+#include <algorithm>
+
+namespace fstore {
+namespace {
+
+constexpr size_t kMaxRecentBytes = 32 * kMiB;
+constexpr size_t kMaxRecentSegmentCount = 4096;
+constexpr size_t kMaxUnsentBytes = 16 * kMiB;
+constexpr Duration kSubscriberTimeout = 5s;
+
+}  // namespace
+
+bool LogPublisher::Subscriber::has_room() const { return channel->get_unsent_bytes() < kMaxUnsentBytes; }
+
+void LogPublisher::Subscriber::send_if_room(SharedBytes message) const {
+  if (has_room()) channel->send_message(std::move(message));
+}
+
+LogPublisher::LogPublisher(const Replica& replica, Term term) : replica_(replica), term_(term) {
+  tasks_.spawn(send_heartbeats());
+  tasks_.spawn(send_roots());
+}
+
+void LogPublisher::add_subscriber(std::unique_ptr<Channel> channel) {
+  tasks_.spawn(serve_subscriber(std::move(channel)));
+}
+
+void LogPublisher::publish_segment(const Segment& segment) {
+  recent_segments_.push_back(segment.bytes);
+  recent_bytes_ += segment.bytes->size();
+  end_sequence_ = segment.header.slot.sequence + 1;
+  for (const auto& subscriber : subscribers_) send_updates(*subscriber);
+  while (recent_segments_.size() > 1 &&
+         (recent_bytes_ > kMaxRecentBytes || recent_segments_.size() > kMaxRecentSegmentCount)) {
+    recent_bytes_ -= recent_segments_.front()->size();
+    recent_segments_.pop_front();
+  }
+}
+
+Task<> LogPublisher::serve_subscriber(std::unique_ptr<Channel> channel) {
+  const Result<SharedBytes> message = co_await channel->receive_message(kSubscriberTimeout);
+  if (!message) co_return;
+  const Result<Subscribe> subscribe = decode_object<Subscribe>(**message);
+  if (!subscribe || subscribe->database_id != replica_.roots.get_newest_root()->database_id) co_return;
+
+  const auto entry = subscribers_.insert(
+      subscribers_.end(), std::make_shared<Subscriber>(Subscriber{std::move(channel), subscribe->next_sequence}));
+  (*entry)->send_if_room(encode_heartbeat());
+  send_updates(**entry);
+  co_await receive_probes(*entry);
+  subscribers_.erase(entry);
+}
+
+Task<> LogPublisher::receive_probes(std::shared_ptr<Subscriber> subscriber) {
+  while (true) {
+    const Result<SharedBytes> message = co_await subscriber->channel->receive_message(kSubscriberTimeout);
+    const Result<Probe> probe = message.and_then([](const SharedBytes& bytes) { return decode_object<Probe>(*bytes); });
+    if (!probe) co_return;
+    if (verifier_ == nullptr) continue;
+    verifier_->answer_probe(*probe, [weak_subscriber = std::weak_ptr(subscriber)](const ProbeReply& reply) {
+      if (const auto receiver = weak_subscriber.lock()) receiver->send_if_room(encode_message(reply));
+    });
+  }
+}
+
+Task<> LogPublisher::send_heartbeats() {
+  while (true) {
+    co_await sleep_for(kHeartbeatInterval);
+    const SharedBytes heartbeat = encode_heartbeat();
+    for (const auto& subscriber : subscribers_) {
+      subscriber->send_if_room(heartbeat);
+      send_updates(*subscriber);
+    }
+  }
+}
+
+Task<> LogPublisher::send_roots() {
+  for (Signal& changed = replica_.roots.get_change_signal();;) {
+    const uint64_t generation = changed.get_generation();
+    for (const auto& subscriber : subscribers_) send_updates(*subscriber);
+    co_await changed.wait_for_change(generation);
+  }
+}
+
+SharedBytes LogPublisher::encode_heartbeat() const {
+  const Duration silence = get_current_time() - replica_.roots.get_last_read_time();
+  return encode_message(Heartbeat{term_, static_cast<uint64_t>(std::max<int64_t>(0, to_milliseconds(silence)))});
+}
+
+void LogPublisher::send_updates(Subscriber& subscriber) {
+  while (subscriber.next_sequence < end_sequence_ && subscriber.has_room()) {
+    // A subscriber that has fallen out of the buffer gets only the newest segment, which shows it the gap.
+    if (end_sequence_ - subscriber.next_sequence > recent_segments_.size())
+      subscriber.next_sequence = end_sequence_ - 1;
+    subscriber.channel->send_message(
+        recent_segments_[recent_segments_.size() - (end_sequence_ - subscriber.next_sequence++)]);
+  }
+  const std::shared_ptr<const Root> root = replica_.roots.get_newest_root();
+  if (root->version > subscriber.root_version && subscriber.has_room()) {
+    subscriber.root_version = root->version;
+    subscriber.channel->send_message(encode_message(*root));
+  }
+}
+
+}  // namespace fstore

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <deque>
+#include <list>
+#include <memory>
+
+#include "base/task_group.h"
+#include "primary/term_verifier.h"
+#include "replication/transport.h"
+
+namespace fstore {
+
+// The primary's end of the replication streams. It exists from the start of a takeover, so that other candidates hear
+// its heartbeats.
+//
+// Subscribers share one bounded buffer of recent segments. A slow subscriber costs a bounded send queue; once it falls
+// out of the buffer it sees a gap and catches up from the store.
+class LogPublisher {
+ public:
+  LogPublisher(const Replica& replica, Term term);
+
+  void add_subscriber(std::unique_ptr<Channel> channel);
+  // Probes are ignored until this is called. `verifier` is destroyed first.
+  void start_answering_probes(TermVerifier& verifier) { verifier_ = &verifier; }
+  void publish_segment(const Segment& segment);
+
+ private:
+  struct Subscriber {
+    std::unique_ptr<Channel> channel;
+    uint64_t next_sequence = 0;
+    uint64_t root_version = 0;
+
+    [[nodiscard]] bool has_room() const;
+    void send_if_room(SharedBytes message) const;
+  };
+
+  Task<> serve_subscriber(std::unique_ptr<Channel> channel);
+  Task<> receive_probes(std::shared_ptr<Subscriber> subscriber);
+  Task<> send_heartbeats();
+  Task<> send_roots();
+  [[nodiscard]] SharedBytes encode_heartbeat() const;
+  void send_updates(Subscriber& subscriber);
+
+  Replica replica_;
+  Term term_;
+  TermVerifier* verifier_ = nullptr;
+  std::deque<SharedBytes> recent_segments_;
+  uint64_t end_sequence_ = 0;  // Follows the last of recent_segments_.
+  size_t recent_bytes_ = 0;
+  std::list<std::shared_ptr<Subscriber>> subscribers_;
+  TaskGroup tasks_;
+};
+
+}  // namespace fstore

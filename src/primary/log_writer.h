@@ -1,0 +1,62 @@
+#pragma once
+
+#include <deque>
+
+#include "base/task_group.h"
+#include "format/log_segment.h"
+#include "metadata/error_reporter.h"
+#include "object_store/object_store.h"
+
+namespace fstore {
+
+// Group commit. Records are batched into segments, several segments are in flight, and they commit in order.
+// A segment is retried with the same bytes until it is durable or its slot turns out to hold a seal.
+class LogWriter {
+ public:
+  struct Callbacks {
+    absl::AnyInvocable<void(const Segment&)> on_commit;
+    Callback on_fenced;
+  };
+
+  LogWriter(ObjectStore& store, ErrorReporter& errors, uint64_t database_id, LogSlot first_slot, Position position,
+            Callbacks callbacks);
+
+  // False while the store is too far behind. Records may be appended regardless.
+  [[nodiscard]] bool has_room() const;
+  Position append_record(const LogRecord& record);
+  // Ends the next segment with a checkpoint cut.
+  void request_cut();
+  [[nodiscard]] bool has_uncommitted_cut() const { return is_cut_requested_ || cut_count_in_flight_ > 0; }
+
+  [[nodiscard]] Position get_appended_position() const { return sent_position_ + builder_.get_record_count(); }
+  [[nodiscard]] Position get_sent_position() const { return sent_position_; }
+  [[nodiscard]] Position get_committed_position() const { return committed_position_; }
+  [[nodiscard]] uint64_t get_committed_sequence() const { return next_slot_.sequence - in_flight_.size(); }
+
+ private:
+  struct InFlightSegment {
+    SharedBytes bytes;
+    bool is_durable = false;
+  };
+
+  Task<> send_segments();
+  Task<> write_segment(LogSlot slot, InFlightSegment& segment);
+  void commit_durable_prefix();
+
+  ObjectStore& store_;
+  ErrorReporter& errors_;
+  uint64_t database_id_;
+  LogSlot next_slot_;
+  Position sent_position_;
+  Position committed_position_;
+  Callbacks callbacks_;
+  SegmentBuilder builder_;
+  bool is_cut_requested_ = false;
+  size_t cut_count_in_flight_ = 0;
+  std::deque<InFlightSegment> in_flight_;
+  size_t in_flight_bytes_ = 0;
+  Signal state_changed_;
+  TaskGroup tasks_;
+};
+
+}  // namespace fstore

@@ -1,0 +1,80 @@
+#include "primary/primary.h"
+
+#include <algorithm>
+
+namespace fstore {
+namespace {
+constexpr Duration kCutPollInterval = 10ms;
+// A cut comes early when the active memtable takes this fraction of the overlay limit.
+constexpr size_t kEarlyCutDivisor = 4;
+}  // namespace
+
+Primary::Primary(const Replica& replica, const PrimaryOptions& options, const Leadership& leadership,
+                 LogPublisher& publisher, Executor& checkpoint_executor, uint64_t random_seed)
+    : replica_(replica),
+      options_(options),
+      term_(leadership.root.root.term),
+      publisher_(publisher),
+      checkpoint_executor_(checkpoint_executor),
+      writer_(replica.store, replica.errors, leadership.root.root.database_id, leadership.log_end.free_slot,
+              leadership.log_end.position,
+              {[this](const Segment& segment) { commit_segment(segment); }, [this] { deposed_.notify_all(); }}),
+      verifier_(replica, term_, writer_),
+      sequencer_(replica, writer_, options.write_timeout, options.overlay_limit_bytes),
+      checkpointer_(std::make_unique<Checkpointer>(
+          CheckpointContext{replica.store, replica.errors, replica.roots, replica.fetcher, replica.engine},
+          options.checkpoint, leadership.root, random_seed)) {
+  publisher_.start_answering_probes(verifier_);
+  checkpoint_executor_.post([checkpointer = checkpointer_.get()] { checkpointer->start(); });
+  tasks_.spawn(watch_term());
+  tasks_.spawn(schedule_cuts());
+  tasks_.spawn(replica_.freshness.send_probes([this](const Probe& probe) {
+    verifier_.answer_probe(
+        probe, [this](const ProbeReply& reply) { replica_.engine.certify_freshness(get_freshness(reply)); });
+  }));
+}
+
+Task<> Primary::wait_until_deposed() { co_await deposed_.wait_for_change(0); }
+
+void Primary::step_down() {
+  const std::shared_ptr<const Root> root = replica_.roots.get_newest_root();
+  sequencer_.abort_writes(root->term > term_ ? root->primary_address : "");
+  checkpoint_executor_.post([checkpointer = std::move(checkpointer_)]() mutable { checkpointer.reset(); });
+}
+
+void Primary::commit_segment(const Segment& segment) {
+  publisher_.publish_segment(segment);
+  FSTORE_CHECK(replica_.engine.apply_segment(segment));
+  sequencer_.reply_to_committed_writes();
+}
+
+// One cut is outstanding at a time, so a slow checkpointer makes checkpoints larger instead of piling up memtables.
+Task<> Primary::schedule_cuts() {
+  const Duration interval = options_.checkpoint.interval;
+  TimePoint due_time = get_current_time() + interval;
+  for (;; co_await sleep_for(std::min(kCutPollInterval, interval))) {
+    const std::shared_ptr<const Snapshot> snapshot = replica_.engine.get_snapshot();
+    const LogPoint& last_cut =
+        snapshot->memtables.size() > 1 ? snapshot->memtables[1]->get_end() : snapshot->checkpoint.point;
+    const bool is_busy = writer_.has_uncommitted_cut() ||
+                         last_cut.next_slot.sequence > replica_.roots.get_newest_root()->get_log_floor();
+    if (is_busy || writer_.get_appended_position() == last_cut.position) continue;
+    const TimePoint now = get_current_time();
+    if (now >= due_time ||
+        snapshot->memtables.front()->get_byte_count() >= options_.overlay_limit_bytes / kEarlyCutDivisor) {
+      writer_.request_cut();
+      const bool is_on_schedule = now >= due_time && now < due_time + interval / 2;
+      due_time = (is_on_schedule ? due_time : now) + interval;
+    }
+  }
+}
+
+Task<> Primary::watch_term() {
+  for (Signal& changed = replica_.roots.get_change_signal();;) {
+    const uint64_t generation = changed.get_generation();
+    if (replica_.roots.get_newest_root()->term != term_) co_return deposed_.notify_all();
+    co_await changed.wait_for_change(generation);
+  }
+}
+
+}  // namespace fstore

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <memory>
+
+#include "checkpoint/checkpointer.h"
+#include "primary/log_publisher.h"
+#include "primary/sequencer.h"
+#include "primary/takeover.h"
+
+namespace fstore {
+
+struct PrimaryOptions {
+  Duration write_timeout = 10s;
+  // Writes wait while the rows not yet in an adopted checkpoint take more memory than this.
+  size_t overlay_limit_bytes = 256 * kMiB;
+  CheckpointOptions checkpoint;
+};
+
+// The primary role for one term. It runs on the control executor, apart from its checkpointer.
+class Primary {
+ public:
+  // Starts at once. `publisher` outlives it.
+  Primary(const Replica& replica, const PrimaryOptions& options, const Leadership& leadership, LogPublisher& publisher,
+          Executor& checkpoint_executor, uint64_t random_seed);
+
+  Sequencer& get_sequencer() { return sequencer_; }
+  // Resumes when another node has taken over.
+  Task<> wait_until_deposed();
+  // Replies to all writes and stops the checkpointer. Only destruction may follow.
+  void step_down();
+
+ private:
+  void commit_segment(const Segment& segment);
+  Task<> schedule_cuts();
+  Task<> watch_term();
+
+  Replica replica_;
+  PrimaryOptions options_;
+  Term term_;
+  LogPublisher& publisher_;
+  Executor& checkpoint_executor_;
+  Signal deposed_;
+  LogWriter writer_;
+  TermVerifier verifier_;
+  Sequencer sequencer_;
+  std::unique_ptr<Checkpointer> checkpointer_;
+  TaskGroup tasks_;
+};
+
+}  // namespace fstore

@@ -1,0 +1,206 @@
+#include "primary/sequencer.h"
+
+#include "base/coverage.h"
+
+namespace fstore {
+namespace {
+
+using Outcome = WriteResult::Outcome;
+
+constexpr size_t kMutationOverheadBytes = 128;
+constexpr size_t kMaxUnsequencedBytes = 256 * kMiB;
+constexpr int kExpiryChecksPerTimeout = 20;
+constexpr Duration kRoomPollInterval = 5ms;
+// The control executor also commits segments and sends heartbeats, so a backlog is sequenced in batches.
+constexpr size_t kBatchBytes = kMiB;
+
+size_t estimate_overlay_bytes(const Transaction& transaction) {
+  size_t byte_count = kMutationOverheadBytes;
+  for (const Mutation& mutation : transaction) {
+    byte_count += kMutationOverheadBytes + 2 * mutation.key.size() + mutation.value.size();
+  }
+  return byte_count;
+}
+
+bool is_condition(const Mutation& mutation) {
+  return mutation.type == Mutation::Type::kExpectValue || mutation.type == Mutation::Type::kExpectAbsent;
+}
+
+}  // namespace
+
+Sequencer::Sequencer(const Replica& replica, LogWriter& writer, Duration write_timeout, size_t overlay_limit_bytes)
+    : replica_(replica),
+      writer_(writer),
+      write_timeout_(write_timeout),
+      overlay_limit_bytes_(overlay_limit_bytes),
+      reader_(replica.reclaimer) {
+  const std::shared_ptr<const Snapshot> snapshot = replica_.engine.get_snapshot();
+  schema_ = {snapshot->names, snapshot->point.next_table_id};
+  tasks_.spawn(run_queue());
+  tasks_.spawn(expire_writes());
+}
+
+void Sequencer::submit_write(ClientId client, Transaction transaction, Promise<WriteResult> reply) {
+  if (unsequenced_bytes_ > kMaxUnsequencedBytes) {
+    return reply.set_value({Outcome::kUnavailable, 0, "too many writes are waiting for the store"});
+  }
+  const size_t byte_count = estimate_overlay_bytes(transaction);
+  const TimePoint deadline = get_current_time() + write_timeout_ - write_timeout_ / kExpiryChecksPerTimeout;
+  unsequenced_bytes_ += byte_count;
+  ++unanswered_count_;
+  queue_.push_back({client, std::move(transaction), std::move(reply), deadline, byte_count});
+  if (queue_.size() == 1) submitted_.notify_all();
+}
+
+Task<> Sequencer::run_queue() {
+  size_t batch_bytes = 0;
+  while (true) {
+    if (queue_.empty()) {
+      co_await submitted_.wait();
+      batch_bytes = 0;
+    } else if (!has_room()) {
+      co_await wait_for_room();
+    } else if (batch_bytes > kBatchBytes) {
+      co_await yield_to_executor();
+      batch_bytes = 0;
+    } else {
+      Write write = std::move(queue_.front());
+      queue_.pop_front();
+      batch_bytes += write.byte_count;
+      const ClientId client = write.client;
+      if (const auto entry = suspended_.find(client); entry != suspended_.end()) {
+        prefetch_conditions(write);
+        entry->second.push_back(std::move(write));
+      } else if (PageLoader loader(replica_.fetcher, PageLoader::Mode::kReader); !try_sequence(write, loader)) {
+        record_rare_branch("write suspended for a page");
+        suspended_[client].push_back(std::move(write));
+        tasks_.spawn(run_suspended_client(client));
+      }
+    }
+  }
+}
+
+Task<> Sequencer::run_suspended_client(ClientId client) {
+  for (std::deque<Write>& writes = suspended_.at(client); !writes.empty(); writes.pop_front()) {
+    PageLoader loader(replica_.fetcher, PageLoader::Mode::kReader);
+    Write& write = writes.front();
+    while (true) {
+      while (write.reply && !has_room()) co_await wait_for_room();
+      if (try_sequence(write, loader)) break;
+      const Status status = co_await loader.fetch_missing_pages(write.deadline);
+      if (!status) refuse_write(write, status.error().message);
+    }
+  }
+  suspended_.erase(client);
+}
+
+Task<> Sequencer::wait_for_room() {
+  record_rare_branch("writes wait for the store or a checkpoint");
+  co_await committed_.wait(get_current_time() + kRoomPollInterval);
+}
+
+bool Sequencer::has_room() {
+  const ReadSection section(reader_);
+  const Snapshot& snapshot = *replica_.engine.get_readable_snapshot();
+  // No checkpoint can shrink an empty overlay, so it has room whatever the limit.
+  const bool is_overlay_empty = snapshot.point.position == snapshot.checkpoint.point.position && sequenced_.empty();
+  return writer_.has_room() &&
+         (is_overlay_empty || snapshot.get_overlay_bytes() + sequenced_bytes_ < overlay_limit_bytes_);
+}
+
+// Returns false if pages are missing. Otherwise `write` is consumed.
+bool Sequencer::try_sequence(Write& write, PageLoader& loader) {
+  const ReadSection section(reader_);
+  const Snapshot& snapshot = *replica_.engine.get_readable_snapshot();
+  // Only a successor's checkpoint can move the engine past this writer.
+  if (snapshot.point.next_slot.sequence != writer_.get_committed_sequence())
+    refuse_write(write, "another node took over");
+  if (!write.reply) return true;
+
+  Validation validation = validate_transaction(write.transaction, schema_, uncommitted_rows_, snapshot, loader);
+  if (std::holds_alternative<MissingPages>(validation)) return false;
+  if (auto* resolved = std::get_if<ResolvedTransaction>(&validation)) {
+    schema_ = std::move(resolved->schema);
+    write.record = std::move(resolved->record);
+    writer_.append_record(write.record);
+    for (const Operation& operation : write.record) uncommitted_rows_.add_operation(operation);
+  } else {
+    write.result = std::get<WriteResult>(std::move(validation));
+  }
+  write.result.position = writer_.get_appended_position();
+  unsequenced_bytes_ -= write.byte_count;
+  sequenced_bytes_ += write.byte_count;
+  sequenced_.push_back(std::move(write));
+  if (sequenced_.size() == 1) reply_to_committed_writes();
+  return true;
+}
+
+void Sequencer::prefetch_conditions(const Write& write) {
+  if (std::ranges::none_of(write.transaction, is_condition)) return;
+  const ReadSection section(reader_);
+  PageLoader loader(replica_.fetcher, PageLoader::Mode::kReader);
+  validate_transaction(write.transaction, schema_, uncommitted_rows_, *replica_.engine.get_readable_snapshot(), loader);
+  loader.request_missing_pages();
+}
+
+void Sequencer::reply_to_committed_writes() {
+  if (sequenced_.empty() || sequenced_.front().result.position > writer_.get_committed_position()) return;
+  for (; !sequenced_.empty() && sequenced_.front().result.position <= writer_.get_committed_position();
+       sequenced_.pop_front()) {
+    Write& write = sequenced_.front();
+    for (const Operation& operation : write.record) uncommitted_rows_.remove_operation(operation);
+    sequenced_bytes_ -= write.byte_count;
+    send_reply(write, std::move(write.result));
+  }
+  committed_.notify_all();
+}
+
+Task<> Sequencer::expire_writes() {
+  while (true) {
+    co_await sleep_for(write_timeout_ / kExpiryChecksPerTimeout);
+    const TimePoint now = get_current_time();
+    const auto expire_unsequenced = [&](std::deque<Write>& writes) {
+      for (auto write = writes.begin(); write != writes.end() && write->deadline <= now; ++write) {
+        refuse_write(*write, "timeout while waiting for the store or a checkpoint");
+      }
+    };
+    expire_unsequenced(queue_);
+    while (!queue_.empty() && !queue_.front().reply) queue_.pop_front();
+    for (auto& [client, writes] : suspended_) expire_unsequenced(writes);
+    for (Write& write : sequenced_) {
+      if (write.deadline <= now) abandon_sequenced_write(write, "timeout while waiting for the store");
+    }
+  }
+}
+
+void Sequencer::abort_writes(const std::string& new_primary_address) {
+  tasks_.cancel_all();
+  for (Write& write : sequenced_) abandon_sequenced_write(write, "another node took over");
+  const WriteResult read_only{Outcome::kReadOnly, 0, new_primary_address};
+  for (Write& write : queue_) send_reply(write, read_only);
+  for (auto& [client, writes] : suspended_) {
+    for (Write& write : writes) send_reply(write, read_only);
+  }
+}
+
+void Sequencer::send_reply(Write& write, WriteResult result) {
+  if (!write.reply) return;
+  write.reply->set_value(std::move(result));
+  write.reply.reset();
+  --unanswered_count_;
+}
+
+// For a write that is not sequenced.
+void Sequencer::refuse_write(Write& write, std::string reason) {
+  if (!write.reply) return;
+  unsequenced_bytes_ -= write.byte_count;
+  write.transaction = {};
+  send_reply(write, {Outcome::kUnavailable, 0, std::move(reason)});
+}
+
+void Sequencer::abandon_sequenced_write(Write& write, std::string reason) {
+  const bool is_in_log = write.result.outcome == Outcome::kCommitted;
+  send_reply(write, {is_in_log ? Outcome::kIndeterminate : Outcome::kUnavailable, 0, std::move(reason)});
+}
+
+}  // namespace fstore

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "primary/log_writer.h"
+#include "primary/transaction_validator.h"
+#include "replication/replica.h"
+
+namespace fstore {
+
+// Orders writes: it validates each against everything sequenced before it, appends it to the log, and replies once
+// that is committed. A failed validation waits too, since it reveals the effect of uncommitted records.
+//
+// A write whose condition needs a page from the store steps aside, along with its client's later writes.
+class Sequencer {
+ public:
+  // The engine is at the writer's committed position.
+  Sequencer(const Replica& replica, LogWriter& writer, Duration write_timeout, size_t overlay_limit_bytes);
+
+  void submit_write(ClientId client, Transaction transaction, Promise<WriteResult> reply);
+  // Called after the engine has applied a committed segment.
+  void reply_to_committed_writes();
+  [[nodiscard]] bool has_unanswered_writes() const { return unanswered_count_ > 0; }
+  // Replies to every write. The sequencer is not used afterwards.
+  void abort_writes(const std::string& new_primary_address);
+
+ private:
+  struct Write {
+    ClientId client;
+    Transaction transaction;
+    std::optional<Promise<WriteResult>> reply;  // Empty once sent.
+    TimePoint deadline;
+    size_t byte_count;  // An estimate of what it adds to the overlay.
+    LogRecord record;   // Set by sequencing, like `result`.
+    WriteResult result;
+  };
+
+  Task<> run_queue();
+  Task<> run_suspended_client(ClientId client);
+  Task<> expire_writes();
+  Task<> wait_for_room();
+  [[nodiscard]] bool has_room();
+  bool try_sequence(Write& write, PageLoader& loader);
+  void prefetch_conditions(const Write& write);
+  void send_reply(Write& write, WriteResult result);
+  void refuse_write(Write& write, std::string reason);
+  void abandon_sequenced_write(Write& write, std::string reason);
+
+  Replica replica_;
+  LogWriter& writer_;
+  Duration write_timeout_;
+  size_t overlay_limit_bytes_;
+  Reclaimer::Reader reader_;
+
+  Schema schema_;  // After all sequenced writes.
+  RowIndex uncommitted_rows_;
+  std::deque<Write> queue_;
+  std::map<ClientId, std::deque<Write>> suspended_;
+  std::deque<Write> sequenced_;  // In position order.
+  size_t unsequenced_bytes_ = 0;
+  size_t sequenced_bytes_ = 0;
+  size_t unanswered_count_ = 0;
+  Signal submitted_;
+  Signal committed_;
+  TaskGroup tasks_;
+};
+
+}  // namespace fstore

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_set.hpp>
+#include <variant>
+
+#include "cache/page_loader.h"
+#include "engine/snapshot.h"
+#include "primary/write.h"
+
+namespace fstore {
+
+// The newest operation on each row among some log records. It points into those records.
+class RowIndex {
+ public:
+  void add_operation(const Operation& operation);
+  // Does nothing if a later operation on the row has replaced `operation`.
+  void remove_operation(const Operation& operation);
+  [[nodiscard]] const Operation* find_operation(TableId table, std::string_view key) const;
+
+ private:
+  struct RowHash {
+    size_t operator()(const Operation* operation) const { return compute_hash(operation->key) + operation->table; }
+  };
+  struct RowEqual {
+    bool operator()(const Operation* left, const Operation* right) const {
+      return left->table == right->table && left->key == right->key;
+    }
+  };
+  boost::unordered_flat_set<const Operation*, RowHash, RowEqual> operations_;
+};
+
+struct Schema {
+  TableNames names;
+  TableId next_table_id = 0;
+};
+
+// A valid transaction. The record points into the transaction.
+struct ResolvedTransaction {
+  LogRecord record;
+  Schema schema;  // After the transaction.
+};
+// A condition cannot be evaluated before the loader's missing pages are fetched.
+struct MissingPages {};
+// The failure's position is not set.
+using Validation = std::variant<ResolvedTransaction, WriteResult, MissingPages>;
+
+// Validates against the state after all records sequenced so far: `schema`, and `uncommitted_rows` over `snapshot`.
+Validation validate_transaction(const Transaction& transaction, const Schema& schema, const RowIndex& uncommitted_rows,
+                                const Snapshot& snapshot, PageLoader& loader);
+
+}  // namespace fstore

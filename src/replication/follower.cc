@@ -1,0 +1,33 @@
+#include "replication/follower.h"
+
+#include <algorithm>
+
+namespace fstore {
+namespace {
+// Above the age that proofs reach on a healthy stream, yet low enough for the store to keep staleness under a second.
+constexpr Duration kMaxStreamProofAge = 500ms;
+constexpr Duration kStreamCheckInterval = 25ms;
+}  // namespace
+
+Follower::Follower(const Replica& replica, Transport& transport, LogTailer& tailer)
+    : replica_(replica), tailer_(tailer), subscriber_(replica, transport) {
+  tasks_.spawn(fall_back_to_store());
+  tasks_.spawn(subscriber_.run());
+}
+
+Task<> Follower::fall_back_to_store() {
+  const auto is_stream_healthy = [this] {
+    const Freshness freshness = replica_.engine.get_snapshot()->freshness;
+    return get_primary_contact().is_connected &&
+           get_current_time() - std::min(freshness.acknowledged.time, freshness.servable.time) < kMaxStreamProofAge;
+  };
+  while (true) {
+    const LogEnd end = co_await tailer_.catch_up();
+    replica_.engine.certify_freshness(end.get_freshness());
+    replica_.errors.mark_started();
+    co_await replica_.freshness.wait_until_due(end.time);
+    while (is_stream_healthy()) co_await sleep_for(kStreamCheckInterval);
+  }
+}
+
+}  // namespace fstore

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <string>
+
+#include "replication/replica.h"
+#include "replication/transport.h"
+
+namespace fstore {
+
+// What a follower has heard from the primary.
+struct PrimaryContact {
+  bool is_connected = false;
+  uint64_t failed_connection_count = 0;
+  TimePoint heartbeat_time = kDistantPast;
+  Heartbeat heartbeat;
+};
+
+// The follower's end of the replication stream. It stays connected to whichever primary the root names, applies what
+// that sends, and probes it for freshness.
+class LogSubscriber {
+ public:
+  LogSubscriber(const Replica& replica, Transport& transport) : replica_(replica), transport_(transport) {}
+
+  // Requires that a root has been seen.
+  Task<> run();
+  [[nodiscard]] const PrimaryContact& get_contact() const { return contact_; }
+
+ private:
+  Task<> follow_primary(std::string address);
+  Task<Status> receive_stream(Channel& channel);
+  Status handle_message(const SharedBytes& message);
+
+  Replica replica_;
+  Transport& transport_;
+  PrimaryContact contact_;
+};
+
+// True if the primary that `root` names sends a heartbeat within `timeout`.
+Task<bool> is_primary_answering(Transport& transport, const Root& root, Duration timeout);
+
+}  // namespace fstore
