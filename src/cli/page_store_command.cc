@@ -18,13 +18,21 @@ struct PageStoreArguments {
   std::string credentials_path;
 };
 
+// A new median alone keeps the profile's ratio of p99 to median.
+void override_distribution(const CLI::App& command, const std::string& option_prefix,
+                           const LatencyDistribution& overrides, LatencyDistribution& target) {
+  if (command.count(option_prefix + "-median") > 0) {
+    const double ratio = target.median > 0s ? 1.0 * target.p99 / target.median : 1.0;
+    target = {overrides.median, std::chrono::duration_cast<Duration>(ratio * overrides.median)};
+  }
+  if (command.count(option_prefix + "-p99") > 0) target.p99 = overrides.p99;
+}
+
 LatencyProfile select_latency_profile(const CLI::App& command, const PageStoreArguments& arguments) {
   LatencyProfile profile = get_latency_profiles().at(arguments.profile_name);
   const LatencyProfile& overrides = arguments.overrides;
-  if (command.count("--get-median") > 0) profile.read.median = overrides.read.median;
-  if (command.count("--get-p99") > 0) profile.read.p99 = overrides.read.p99;
-  if (command.count("--put-median") > 0) profile.write.median = overrides.write.median;
-  if (command.count("--put-p99") > 0) profile.write.p99 = overrides.write.p99;
+  override_distribution(command, "--get", overrides.read, profile.read);
+  override_distribution(command, "--put", overrides.write, profile.write);
   if (command.count("--bandwidth") > 0) profile.bytes_per_second = overrides.bytes_per_second;
   profile.cold_factor = overrides.cold_factor;
   return profile;

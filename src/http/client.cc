@@ -1,6 +1,5 @@
 #include "http/client.h"
 
-#include <curl/curl.h>
 #include <sys/epoll.h>
 
 #include <algorithm>
@@ -132,8 +131,8 @@ class HttpClient::Pool {
 };
 
 HttpClient::HttpClient(EventLoop& loop, HttpClientOptions options) : options_(std::move(options)) {
-  static const CURLcode kInitializationResult = curl_global_init(CURL_GLOBAL_DEFAULT);
-  FSTORE_CHECK(kInitializationResult == CURLE_OK);
+  static const CURLcode initialization_result = curl_global_init(CURL_GLOBAL_DEFAULT);
+  FSTORE_CHECK(initialization_result == CURLE_OK);
   pool_ = std::make_unique<Pool>(loop, options_);
 }
 
@@ -163,10 +162,12 @@ HttpTransfer::HttpTransfer(HttpClient& client, const HttpRequestHead& head, Shar
   curl_easy_setopt(handle_, CURLOPT_HTTPHEADER, headers_);
   curl_easy_setopt(handle_, CURLOPT_WRITEDATA, this);
   curl_easy_setopt(handle_, CURLOPT_PRIVATE, this);
+  curl_easy_setopt(handle_, CURLOPT_ERRORBUFFER, error_text_.data());
   pool_.start_transfer(handle_);
 }
 
 HttpTransfer::~HttpTransfer() {
+  curl_easy_setopt(handle_, CURLOPT_ERRORBUFFER, nullptr);
   pool_.release_handle(handle_);
   curl_slist_free_all(headers_);
 }
@@ -197,11 +198,10 @@ size_t HttpTransfer::append_response_body(char* data, size_t item_size, size_t i
   return size;
 }
 
-void HttpTransfer::finish(int curl_code) {
+void HttpTransfer::finish(CURLcode code) {
   long status = 0;
   curl_easy_getinfo(handle_, CURLINFO_RESPONSE_CODE, &status);
   response_.status = static_cast<int>(status);
-  const auto code = static_cast<CURLcode>(curl_code);
   if (code == CURLE_OK) {
     curl_header* header = nullptr;
     while ((header = curl_easy_nextheader(handle_, CURLH_HEADER, -1, header)) != nullptr) {
@@ -212,7 +212,8 @@ void HttpTransfer::finish(int curl_code) {
     status_ = make_error(ErrorCode::kUnsupported, "HTTP {} with a body over the expected maximum of {} bytes", status,
                          max_response_size_);
   } else {
-    status_ = make_error(classify_curl_error(code), "{}", curl_easy_strerror(code));
+    status_ = make_error(classify_curl_error(code), "{}",
+                         error_text_[0] != '\0' ? error_text_.data() : curl_easy_strerror(code));
   }
   finished_.notify_all();
 }

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <curl/curl.h>
+
+#include <array>
 #include <memory>
 #include <optional>
 #include <string>
@@ -9,8 +12,6 @@
 #include "base/result.h"
 #include "base/signal.h"
 #include "http/message.h"
-
-struct curl_slist;
 
 namespace fstore {
 
@@ -57,16 +58,17 @@ class HttpTransfer {
   friend class HttpClient::Pool;
 
   static size_t append_response_body(char* data, size_t item_size, size_t item_count, void* context);
-  void finish(int curl_code);
+  void finish(CURLcode code);
 
   HttpClient::Pool& pool_;
-  void* handle_;
+  CURL* handle_;
   curl_slist* headers_ = nullptr;
   SharedBytes request_body_;
   size_t max_response_size_;
   Signal& finished_;
   HttpResponse response_;
   std::optional<Status> status_;
+  std::array<char, CURL_ERROR_SIZE> error_text_{};
 };
 
 }  // namespace fstore

@@ -18,6 +18,9 @@ constexpr size_t kReadThreadCount = 16;
 
 Result<std::unique_ptr<PageStore>> PageStore::start_serving(PageStoreOptions options) {
   FSTORE_RETURN_IF_ERROR(options.latency.validate());
+  if (options.max_object_size > kGiB) {
+    return make_error(ErrorCode::kInvalidArgument, "maximum object size {} exceeds 1GiB", options.max_object_size);
+  }
   const auto address = resolve_address(options.listen_address);
   FSTORE_RETURN_IF_ERROR(address);
   if (!address->is_loopback() && options.credentials.empty() && !options.allow_anonymous) {

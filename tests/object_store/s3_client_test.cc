@@ -118,6 +118,7 @@ TEST_F(S3ClientTest, SignsRequests) {
 TEST_F(S3ClientTest, ReportsAnUnreachableStore) {
   // Bound but not listening: connections are refused, and no other process can take the port.
   const FileDescriptor reserved(socket(AF_INET, SOCK_STREAM, 0));
+  ASSERT_TRUE(reserved.is_open());
   SocketAddress address = *resolve_address("127.0.0.1:0");
   ASSERT_EQ(bind(reserved.get(), address.get(), address.length), 0);
   ASSERT_EQ(getsockname(reserved.get(), reinterpret_cast<sockaddr*>(&address.storage), &address.length), 0);

@@ -26,11 +26,11 @@ TEST_F(PageStoreFaultTest, RulesFilterByMethodAndKey) {
 TEST_F(PageStoreFaultTest, TheSeedDeterminesWhichRequestsFail) {
   const auto record_outcomes = [&] {
     set_fault_rule(R"({"fault":"reset","probability":0.5})");
-    std::vector<bool> outcomes(64);
-    std::generate(outcomes.begin(), outcomes.end(), [&] { return send_request("GET /b/key").empty(); });
+    std::array<bool, 64> outcomes{};
+    std::ranges::generate(outcomes, [&] { return send_request("GET /b/key").empty(); });
     return outcomes;
   };
-  const std::vector<bool> outcomes = record_outcomes();
+  const auto outcomes = record_outcomes();
   EXPECT_NEAR(get_injected_count(), 32, 16);
   EXPECT_EQ(record_outcomes(), outcomes);
 }
