@@ -131,8 +131,8 @@ class HttpClient::Pool {
 };
 
 HttpClient::HttpClient(EventLoop& loop, HttpClientOptions options) : options_(std::move(options)) {
-  static const CURLcode initialization_result = curl_global_init(CURL_GLOBAL_DEFAULT);
-  FSTORE_CHECK(initialization_result == CURLE_OK);
+  static const CURLcode kInitializationResult = curl_global_init(CURL_GLOBAL_DEFAULT);
+  FSTORE_CHECK(kInitializationResult == CURLE_OK);
   pool_ = std::make_unique<Pool>(loop, options_);
 }
 

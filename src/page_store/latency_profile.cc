@@ -41,13 +41,13 @@ Status LatencyProfile::validate() const {
 }
 
 const std::map<std::string, LatencyProfile>& get_latency_profiles() {
-  static const std::map<std::string, LatencyProfile> profiles = {
+  static const std::map<std::string, LatencyProfile> kProfiles = {
       {"none", {}},
       {"page-server", {.read = {1ms, 3ms}, .write = {2ms, 6ms}, .bytes_per_second = 500'000'000}},
       {"s3-express", {.read = {5ms, 20ms}, .write = {8ms, 35ms}, .bytes_per_second = 200'000'000}},
       {"s3", {.read = {25ms, 75ms}, .write = {45ms, 125ms}, .bytes_per_second = 90'000'000}},
   };
-  return profiles;
+  return kProfiles;
 }
 
 }  // namespace fstore

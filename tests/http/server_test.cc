@@ -26,17 +26,17 @@ Task<> echo_request(const HttpRequestHead& head, HttpServerConnection& connectio
 
 class HttpServerTest : public testing::Test {
  protected:
-  HttpServer server{*listen_on_address("127.0.0.1:0"), {}, echo_request};
-  uint16_t port = server.get_port();
+  HttpServer server_{*listen_on_address("127.0.0.1:0"), {}, echo_request};
+  uint16_t port_ = server_.get_port();
 };
 
 TEST_F(HttpServerTest, DecodesTheTargetAndLowerCasesHeaderNames) {
-  EXPECT_THAT(send_raw_request(port, "PUT /a%20b+c?name=d%26e+f&flag", "body", "X-Test: 1\r\nX-TEST: 2\r\n"),
+  EXPECT_THAT(send_raw_request(port_, "PUT /a%20b+c?name=d%26e+f&flag", "body", "X-Test: 1\r\nX-TEST: 2\r\n"),
               EndsWith("[/a b+c d&e f 1,2 body]"));
 }
 
 TEST_F(HttpServerTest, AnswersPipelinedRequestsInOrder) {
-  const std::string response = exchange_bytes(port,
+  const std::string response = exchange_bytes(port_,
                                               "PUT /first HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n"
                                               "2\r\nab\r\n1\r\nc\r\n0\r\n\r\n"
                                               "GET /second HTTP/1.1\r\nConnection: close\r\n\r\n");
@@ -44,11 +44,11 @@ TEST_F(HttpServerTest, AnswersPipelinedRequestsInOrder) {
 }
 
 TEST_F(HttpServerTest, OmitsTheBodyForHead) {
-  EXPECT_THAT(send_raw_request(port, "HEAD /a"), AllOf(HasSubstr("content-length: 7\r\n"), EndsWith("\r\n\r\n")));
+  EXPECT_THAT(send_raw_request(port_, "HEAD /a"), AllOf(HasSubstr("content-length: 7\r\n"), EndsWith("\r\n\r\n")));
 }
 
 TEST_F(HttpServerTest, AcknowledgesExpectContinue) {
-  EXPECT_THAT(send_raw_request(port, "PUT /a", "body", "Expect: 100-continue\r\n"),
+  EXPECT_THAT(send_raw_request(port_, "PUT /a", "body", "Expect: 100-continue\r\n"),
               StartsWith("HTTP/1.1 100 Continue\r\n\r\nHTTP/1.1 200"));
 }
 
@@ -61,20 +61,20 @@ TEST_F(HttpServerTest, RejectsMalformedRequestsAndKeepsServing) {
            std::string("PUT / HTTP/1.1\r\nContent-Length: 1\r\nContent-Length: 2\r\n\r\nab"),
            "GET / HTTP/1.1\r\nName: " + std::string(100'000, 'x') + "\r\n\r\n",
        }) {
-    EXPECT_THAT(exchange_bytes(port, request), AllOf(StartsWith("HTTP/1.1 400"), HasSubstr("malformed HTTP request")))
+    EXPECT_THAT(exchange_bytes(port_, request), AllOf(StartsWith("HTTP/1.1 400"), HasSubstr("malformed HTTP request")))
         << request.substr(0, 60);
   }
-  EXPECT_THAT(send_raw_request(port, "GET /"), StartsWith("HTTP/1.1 200"));
+  EXPECT_THAT(send_raw_request(port_, "GET /"), StartsWith("HTTP/1.1 200"));
 }
 
 TEST_F(HttpServerTest, DeliversTheErrorForAnOversizedBody) {
-  EXPECT_THAT(send_raw_request(port, "PUT /", std::string(kMaxBodySize, 'x')), StartsWith("HTTP/1.1 200"));
-  EXPECT_THAT(send_raw_request(port, "PUT /", std::string(1'000'000, 'x')),
+  EXPECT_THAT(send_raw_request(port_, "PUT /", std::string(kMaxBodySize, 'x')), StartsWith("HTTP/1.1 200"));
+  EXPECT_THAT(send_raw_request(port_, "PUT /", std::string(1'000'000, 'x')),
               EndsWith("body of 1000000 bytes exceeds the limit of 1000"));
   const std::string chunked_head = "PUT / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n";
-  EXPECT_THAT(exchange_bytes(port, chunked_head + "1000\r\n" + std::string(4096, 'x') + "\r\n0\r\n\r\n"),
+  EXPECT_THAT(exchange_bytes(port_, chunked_head + "1000\r\n" + std::string(4096, 'x') + "\r\n0\r\n\r\n"),
               HasSubstr("body limit exceeded"));
-  EXPECT_THAT(exchange_bytes(port, chunked_head + "1;" + std::string(100'000, 'x')), StartsWith("HTTP/1.1 413"));
+  EXPECT_THAT(exchange_bytes(port_, chunked_head + "1;" + std::string(100'000, 'x')), StartsWith("HTTP/1.1 413"));
 }
 
 TEST(HttpMessageTest, EncodingRoundTripsEveryByte) {

@@ -23,7 +23,7 @@ TEST_F(S3ClientFaultTest, RetriesReads) {
     EXPECT_TRUE(get_body("key") == body) << fault;
     EXPECT_EQ(get_injected_count(), 2);
     set_fault_rule(rule);
-    EXPECT_EQ(wait_for_value(client->list_objects("", std::nullopt)).value().objects.size(), 1) << fault;
+    EXPECT_EQ(wait_for_value(client_->list_objects("", std::nullopt)).value().objects.size(), 1) << fault;
     EXPECT_EQ(get_injected_count(), 2);
   }
 }
@@ -41,7 +41,7 @@ TEST_F(S3ClientFaultTest, ALostReplyMakesTheRetryFailItsOwnCondition) {
 }
 
 TEST_F(S3ClientFaultTest, RetriesAStalledPut) {
-  client_options.stall_timeout = 100ms;
+  client_options_.stall_timeout = 100ms;
   reopen_client();
   for (const char* rule : {R"({"fault":"stall","count":1})", R"({"fault":"reset","hang":true,"count":1})"}) {
     set_fault_rule(rule);
@@ -53,7 +53,7 @@ TEST_F(S3ClientFaultTest, RetriesAStalledPut) {
 
 TEST_F(S3ClientFaultTest, RetriesADownloadThatStopsHalfway) {
   ASSERT_TRUE(put_object("key", "0123456789"));
-  client_options.stall_timeout = 100ms;
+  client_options_.stall_timeout = 100ms;
   reopen_client();
   set_fault_rule(R"({"fault":"truncate_body","hang":true,"count":1})");
   EXPECT_EQ(get_body("key"), "0123456789");
@@ -61,19 +61,19 @@ TEST_F(S3ClientFaultTest, RetriesADownloadThatStopsHalfway) {
 }
 
 TEST_F(S3ClientFaultTest, TimesOutWhileTheStoreIsStalled) {
-  client_options.stall_timeout = 50ms;
-  client_options.request_timeout = 300ms;
+  client_options_.stall_timeout = 50ms;
+  client_options_.request_timeout = 300ms;
   reopen_client();
   set_fault_rule(R"({"fault":"stall"})");
   EXPECT_TRUE(has_error(get_object("key"), ErrorCode::kUnavailable, "timed out"));
 }
 
 TEST_F(S3ClientFaultTest, HedgesASlowRead) {
-  client_options.use_hedging = true;
-  client_options.stall_timeout = client_options.request_timeout = 1h;
+  client_options_.use_hedging = true;
+  client_options_.stall_timeout = client_options_.request_timeout = 1h;
   reopen_client();
   ASSERT_TRUE(put_object("key", "body"));
-  const auto read_object = [&] { return wait_for_value(client->get_object({"key", {}, Priority::kControl})); };
+  const auto read_object = [&] { return wait_for_value(client_->get_object({"key", {}, Priority::kControl})); };
   // Exactly the samples that enable hedging, so that none of these reads spends the budget.
   for (int index = 0; index < 32; ++index) ASSERT_TRUE(read_object());
   set_fault_rule(R"({"fault":"stall","count":1})");
@@ -82,16 +82,16 @@ TEST_F(S3ClientFaultTest, HedgesASlowRead) {
 }
 
 TEST_F(S3ClientFaultTest, AFullBackgroundQueueDoesNotAffectOtherPriorities) {
-  client_options.max_connection_count = 8;
-  client_options.max_queue_length = 4;
+  client_options_.max_connection_count = 8;
+  client_options_.max_queue_length = 4;
   reopen_client();
   set_fault_rule(R"({"fault":"stall","key_contains":"pack"})");
   std::vector<Future<Result<StoredObject>>> futures;
-  while (futures.size() < 20) futures.push_back(client->get_object({.key = "pack"}));
+  while (futures.size() < 20) futures.push_back(client_->get_object({.key = "pack"}));
   EXPECT_TRUE(put_object("root", "body"));
   EXPECT_EQ(get_body("root"), "body");
 
-  client.reset();
+  client_.reset();
   size_t rejected_count = 0;
   for (auto& future : futures) {
     const auto result = future.take_value();

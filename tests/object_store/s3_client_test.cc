@@ -19,8 +19,8 @@ std::string make_random_bytes(size_t size) {
 
 TEST_F(S3ClientTest, SeesAnUnusedBucketAsEmpty) {
   EXPECT_TRUE(has_error(get_object("key"), ErrorCode::kNotFound, "/bucket/prefix/key: HTTP 404 \"NoSuchKey"));
-  EXPECT_TRUE(wait_for_value(client->list_objects("", std::nullopt)).value().objects.empty());
-  EXPECT_TRUE(wait_for_value(client->delete_object("key")));
+  EXPECT_TRUE(wait_for_value(client_->list_objects("", std::nullopt)).value().objects.empty());
+  EXPECT_TRUE(wait_for_value(client_->delete_object("key")));
 }
 
 TEST_F(S3ClientTest, RoundTripsBodiesOfAnySize) {
@@ -33,23 +33,23 @@ TEST_F(S3ClientTest, RoundTripsBodiesOfAnySize) {
     EXPECT_EQ(object.etag, etag);
     total_size += size;
   }
-  const StoreTraffic traffic = client->get_traffic();
+  const StoreTraffic traffic = client_->get_traffic();
   EXPECT_EQ(traffic.request_count, 8);
   EXPECT_EQ(traffic.put_count, 4);
   EXPECT_EQ(traffic.bytes_read, total_size);
   EXPECT_EQ(traffic.bytes_written, total_size);
-  ASSERT_TRUE(wait_for_value(client->delete_object("key")));
+  ASSERT_TRUE(wait_for_value(client_->delete_object("key")));
   EXPECT_TRUE(has_error(get_object("key"), ErrorCode::kNotFound));
 }
 
 TEST_F(S3ClientTest, ServesMoreConcurrentRangesThanConnections) {
-  client_options.max_connection_count = 64;
+  client_options_.max_connection_count = 64;
   reopen_client();
   const std::string body = make_random_bytes(kMiB);
   ASSERT_TRUE(put_object("pack", body));
   std::vector<Future<Result<StoredObject>>> futures(1000, make_ready_future<Result<StoredObject>>({}));
   for (size_t index = 0; index < futures.size(); ++index) {
-    futures[index] = client->get_object({"pack", ByteRange{index * 1000, index + 1}, Priority::kRead});
+    futures[index] = client_->get_object({"pack", ByteRange{index * 1000, index + 1}, Priority::kRead});
   }
   for (size_t index = 0; index < futures.size(); ++index) {
     ASSERT_EQ(*wait_for_value(futures[index]).value().body, body.substr(index * 1000, index + 1));
@@ -78,14 +78,14 @@ TEST_F(S3ClientTest, ListsSeveralPagesUnderOnePrefix) {
   std::vector<Future<Result<std::string>>> puts;
   for (int index = 0; index < 1050; ++index) {
     const std::string& key = *expected.insert(fmt::format("log/<{}> &+%", index)).first;
-    puts.push_back(client->put_object({.key = key, .body = share_bytes("abc")}));
+    puts.push_back(client_->put_object({.key = key, .body = share_bytes("abc")}));
   }
   for (const auto& put : puts) ASSERT_TRUE(wait_for_value(put));
   ASSERT_TRUE(put_object("logs", "other"));
 
-  const ObjectListing first = wait_for_value(client->list_objects("log/", std::nullopt)).value();
+  const ObjectListing first = wait_for_value(client_->list_objects("log/", std::nullopt)).value();
   ASSERT_EQ(first.objects.size(), 1000);
-  const ObjectListing second = wait_for_value(client->list_objects("log/", first.continuation_token)).value();
+  const ObjectListing second = wait_for_value(client_->list_objects("log/", first.continuation_token)).value();
   ASSERT_EQ(second.objects.size(), 50);
   EXPECT_EQ(second.continuation_token, std::nullopt);
   EXPECT_EQ(second.objects[0].size, 3);
@@ -97,22 +97,22 @@ TEST_F(S3ClientTest, ListsSeveralPagesUnderOnePrefix) {
 }
 
 TEST_F(S3ClientTest, SignsRequests) {
-  server_options.credentials = {{"other", "other"}, {"key", "secret"}};
+  server_options_.credentials = {{"other", "other"}, {"key", "secret"}};
   restart_server();
   EXPECT_TRUE(has_error(get_object("a"), ErrorCode::kPermissionDenied, "not signed"));
-  client_options.credentials = {"unknown", "secret"};
+  client_options_.credentials = {"unknown", "secret"};
   reopen_client();
   EXPECT_TRUE(has_error(get_object("a"), ErrorCode::kPermissionDenied, "InvalidAccessKeyId"));
-  client_options.credentials = {"key", "incorrect"};
+  client_options_.credentials = {"key", "incorrect"};
   reopen_client();
   EXPECT_TRUE(has_error(put_object("a", "1"), ErrorCode::kPermissionDenied, "SignatureDoesNotMatch"));
 
-  client_options.credentials = {"key", "secret", "token"};
+  client_options_.credentials = {"key", "secret", "token"};
   reopen_client();
   ASSERT_TRUE(put_object("a b/=+", "123", true));
   EXPECT_EQ(get_body("a b/=+", ByteRange{1, 2}), "23");
-  EXPECT_EQ(wait_for_value(client->list_objects("a b/", std::nullopt)).value().objects.size(), 1);
-  EXPECT_TRUE(wait_for_value(client->delete_object("a b/=+")));
+  EXPECT_EQ(wait_for_value(client_->list_objects("a b/", std::nullopt)).value().objects.size(), 1);
+  EXPECT_TRUE(wait_for_value(client_->delete_object("a b/=+")));
 }
 
 TEST_F(S3ClientTest, ReportsAnUnreachableStore) {
@@ -123,10 +123,10 @@ TEST_F(S3ClientTest, ReportsAnUnreachableStore) {
   ASSERT_EQ(bind(reserved.get(), address.get(), address.length), 0);
   ASSERT_EQ(getsockname(reserved.get(), reinterpret_cast<sockaddr*>(&address.storage), &address.length), 0);
   const uint16_t port = ntohs(reinterpret_cast<const sockaddr_in*>(address.get())->sin_port);
-  client_options.url = fmt::format("http://127.0.0.1:{}/bucket", port);
-  client_options.request_timeout = 300ms;
+  client_options_.url = fmt::format("http://127.0.0.1:{}/bucket", port);
+  client_options_.request_timeout = 300ms;
   reopen_client();
-  EXPECT_TRUE(has_error(get_object("root"), ErrorCode::kUnavailable, "GET " + client_options.url + "/root: "));
+  EXPECT_TRUE(has_error(get_object("root"), ErrorCode::kUnavailable, "GET " + client_options_.url + "/root: "));
 }
 
 }  // namespace

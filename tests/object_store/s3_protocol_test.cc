@@ -41,16 +41,16 @@ TEST(S3UrlTest, NamesTheCauseOfARejection) {
 
 class SignatureTest : public testing::Test {
  protected:
-  SignatureTest() { RequestSigner(credentials, "eu-west-1").sign_request(head, time); }
+  SignatureTest() { RequestSigner(credentials_, "eu-west-1").sign_request(head_, time_); }
 
   std::string get_error_code() {
-    const auto result = verify_signature(head, kUnsignedPayload, std::span(&credentials, 1), time);
+    const auto result = verify_signature(head_, kUnsignedPayload, std::span(&credentials_, 1), time_);
     return result ? "" : result.error().code;
   }
 
-  Credentials credentials{"key", "secret", "token"};
-  std::chrono::system_clock::time_point time = std::chrono::system_clock::from_time_t(1'700'000'000);
-  HttpRequestHead head{
+  Credentials credentials_{"key", "secret", "token"};
+  std::chrono::system_clock::time_point time_ = std::chrono::system_clock::from_time_t(1'700'000'000);
+  HttpRequestHead head_{
       .method = "GET",
       .path = "/bucket/a b=c",
       .query = {{"prefix", "x/y"}},
@@ -58,22 +58,22 @@ class SignatureTest : public testing::Test {
 };
 
 TEST_F(SignatureTest, MatchesTheSignatureThatBotocoreComputes) {
-  EXPECT_THAT(head.headers["authorization"],
+  EXPECT_THAT(head_.headers["authorization"],
               EndsWith("Signature=b89503a267ddc97f0c033e2460876aa0a6f289be69b272810f26fa955ed4c8a2"));
   EXPECT_EQ(get_error_code(), "");
 }
 
 TEST_F(SignatureTest, RejectsAModifiedRequest) {
-  head.headers["range"] = "bytes=0-10";
+  head_.headers["range"] = "bytes=0-10";
   EXPECT_EQ(get_error_code(), "SignatureDoesNotMatch");
-  head.headers["authorization"] = "AWS key:signature";
+  head_.headers["authorization"] = "AWS key:signature";
   EXPECT_EQ(get_error_code(), "AccessDenied");
 }
 
 TEST_F(SignatureTest, RejectsAnOldTimestamp) {
-  time += 14min;
+  time_ += 14min;
   EXPECT_EQ(get_error_code(), "");
-  time += 2min;
+  time_ += 2min;
   EXPECT_EQ(get_error_code(), "RequestTimeTooSkewed");
 }
 

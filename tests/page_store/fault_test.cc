@@ -74,7 +74,7 @@ TEST_F(PageStoreFaultTest, ALatePutEvaluatesItsConditionWhenItIsApplied) {
   set_fault_rule(R"({"fault":"late_put","delay_ms":1000,"count":1})");
   EXPECT_EQ(send_request("PUT /bucket/prefix/key", "late", "If-None-Match: *\r\n"), "");
   const bool is_second_put_first = put_object("key", "second", /*if_absent=*/true).has_value();
-  wait_until([&] { return fs::is_empty(directory.get_path() / "staging"); });
+  wait_until([&] { return fs::is_empty(directory_.get_path() / "staging"); });
   EXPECT_EQ(get_body("key"), is_second_put_first ? "second" : "late");
 }
 

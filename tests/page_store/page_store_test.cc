@@ -18,7 +18,7 @@ using testing::StartsWith;
 using PageStoreTest = PageStoreFixture;
 
 TEST_F(PageStoreTest, RacingConditionalPutsHaveOneWinner) {
-  server_options.latency.write = {1ms, 3ms};
+  server_options_.latency.write = {1ms, 3ms};
   restart_server();
   std::optional<std::string> etag;
   for (int round = 0; round < 20; ++round) {
@@ -27,7 +27,7 @@ TEST_F(PageStoreTest, RacingConditionalPutsHaveOneWinner) {
     std::map<std::string, Future<Result<std::string>>> puts;
     for (int writer = 0; writer < 16; ++writer) {
       const std::string body = fmt::format("{}-{}", round, writer);
-      puts.emplace(body, client->put_object({key, share_bytes(body), !etag, etag, Priority::kControl}));
+      puts.emplace(body, client_->put_object({key, share_bytes(body), !etag, etag, Priority::kControl}));
     }
     std::vector<std::string> winners;
     for (const auto& [body, put] : puts) {
@@ -45,11 +45,11 @@ TEST_F(PageStoreTest, RacingConditionalPutsHaveOneWinner) {
 TEST_F(PageStoreTest, RestartKeepsObjectsAndETagsAndRemovesStagedFiles) {
   const std::string etag = put_object("kept", "body").value();
   ASSERT_TRUE(put_object("deleted", "body"));
-  ASSERT_TRUE(wait_for_value(client->delete_object("deleted")));
-  std::ofstream(directory.get_path() / "staging/1.staged") << "partial";
+  ASSERT_TRUE(wait_for_value(client_->delete_object("deleted")));
+  std::ofstream(directory_.get_path() / "staging/1.staged") << "partial";
   restart_server();
 
-  EXPECT_TRUE(fs::is_empty(directory.get_path() / "staging"));
+  EXPECT_TRUE(fs::is_empty(directory_.get_path() / "staging"));
   EXPECT_EQ(get_body("kept"), "body");
   EXPECT_TRUE(has_error(get_object("deleted"), ErrorCode::kNotFound));
   EXPECT_TRUE(put_object("kept", "longer body", false, etag));
@@ -62,7 +62,7 @@ TEST_F(PageStoreTest, OnlyTheFirstReadAfterARestartIsCold) {
   ASSERT_TRUE(put_object("key", "body"));
   ASSERT_TRUE(get_object("key"));
   EXPECT_EQ(get_json_integer("/_stats", "/cold_read_count"), 0);
-  server_options.latency.read = {30ms, 30ms};
+  server_options_.latency.read = {30ms, 30ms};
   restart_server();
   const TimePoint start_time = BootClock::now();
   ASSERT_TRUE(get_object("key"));
@@ -72,7 +72,7 @@ TEST_F(PageStoreTest, OnlyTheFirstReadAfterARestartIsCold) {
 }
 
 TEST_F(PageStoreTest, LimitsBandwidthInBothDirections) {
-  server_options.latency.bytes_per_second = 10'000'000;
+  server_options_.latency.bytes_per_second = 10'000'000;
   restart_server();
   const TimePoint start_time = BootClock::now();
   ASSERT_TRUE(put_object("key", std::string(1'000'000, 'x')));
@@ -88,7 +88,7 @@ TEST_F(PageStoreTest, KeysAreNotFilePaths) {
   for (const std::string& key : keys) ASSERT_TRUE(put_object(key, key));
   restart_server();
   for (const std::string& key : keys) EXPECT_EQ(get_body(key), key);
-  EXPECT_EQ(std::ranges::distance(fs::directory_iterator(directory.get_path() / "objects")), keys.size());
+  EXPECT_EQ(std::ranges::distance(fs::directory_iterator(directory_.get_path() / "objects")), keys.size());
   EXPECT_TRUE(has_error(put_object(std::string(1025, 'k'), ""), ErrorCode::kInvalidArgument, "KeyTooLongError"));
 }
 
@@ -110,7 +110,7 @@ TEST_F(PageStoreTest, GroupsKeysByDelimiterAcrossPages) {
 }
 
 TEST_F(PageStoreTest, ARejectedPutChangesNothing) {
-  server_options.max_object_size = 10;
+  server_options_.max_object_size = 10;
   restart_server();
   ASSERT_TRUE(put_object("key", "0123456789"));
   const std::string put = "PUT /bucket/prefix/key";
@@ -120,20 +120,20 @@ TEST_F(PageStoreTest, ARejectedPutChangesNothing) {
   EXPECT_THAT(send_request(put, "x", "If-None-Match: \"etag\"\r\n"), HasSubstr("NotImplemented"));
   EXPECT_THAT(send_request(put, "x", "If-None-Match: *\r\n"), HasSubstr("PreconditionFailed"));
   EXPECT_THAT(send_request(put, "x", "x-amz-content-sha256: 00\r\n"), HasSubstr("XAmzContentSHA256Mismatch"));
-  EXPECT_THAT(exchange_bytes(server->get_port(), put + " HTTP/1.0\r\n\r\n"), HasSubstr("MissingContentLength"));
+  EXPECT_THAT(exchange_bytes(server_->get_port(), put + " HTTP/1.0\r\n\r\n"), HasSubstr("MissingContentLength"));
   EXPECT_THAT(send_request("POST /bucket/prefix/key", "x"), HasSubstr("MethodNotAllowed"));
   EXPECT_EQ(get_body("key"), "0123456789");
-  EXPECT_TRUE(fs::is_empty(directory.get_path() / "staging"));
+  EXPECT_TRUE(fs::is_empty(directory_.get_path() / "staging"));
 }
 
 TEST_F(PageStoreTest, RefusesToStartWithAClearError) {
-  EXPECT_TRUE(has_error(PageStore::start_serving(server_options), ErrorCode::kUnavailable, "locked by another"));
-  PageStoreOptions options = server_options;
-  options.listen_address = fmt::format("127.0.0.1:{}", server->get_port());
+  EXPECT_TRUE(has_error(PageStore::start_serving(server_options_), ErrorCode::kUnavailable, "locked by another"));
+  PageStoreOptions options = server_options_;
+  options.listen_address = fmt::format("127.0.0.1:{}", server_->get_port());
   EXPECT_TRUE(has_error(PageStore::start_serving(options), ErrorCode::kUnavailable, "Address already in use"));
   options.listen_address = "0.0.0.0:0";
   EXPECT_TRUE(has_error(PageStore::start_serving(options), ErrorCode::kInvalidArgument, "--allow-anonymous"));
-  options = server_options;
+  options = server_options_;
   options.data_directory /= "lock";
   EXPECT_TRUE(has_error(PageStore::start_serving(options), ErrorCode::kInvalidArgument, "cannot use data directory"));
   options.latency.read = {5ms, 1ms};
@@ -142,19 +142,19 @@ TEST_F(PageStoreTest, RefusesToStartWithAClearError) {
 
 TEST_F(PageStoreTest, DoesNotReportADamagedObjectAsMissing) {
   ASSERT_TRUE(put_object("key", "body"));
-  server.reset();
+  server_.reset();
   const std::string name = get_object_file_name("bucket/prefix/key");
-  fs::resize_file(directory.get_path() / "objects" / name, 50);
-  EXPECT_TRUE(has_error(PageStore::start_serving(server_options), ErrorCode::kCorrupt, name));
+  fs::resize_file(directory_.get_path() / "objects" / name, 50);
+  EXPECT_TRUE(has_error(PageStore::start_serving(server_options_), ErrorCode::kCorrupt, name));
 }
 
 TEST_F(PageStoreTest, CredentialsFromAFileProtectTheControlEndpoints) {
-  const fs::path path = directory.get_path() / "credentials";
+  const fs::path path = directory_.get_path() / "credentials";
   std::ofstream(path) << "key secret\n";
   EXPECT_TRUE(has_error(read_credentials_file(path), ErrorCode::kInvalidArgument, "credentials:1: expected"));
   std::ofstream(path) << "# comment\r\n\r\nkey: secret\r\n";
-  server_options.credentials = read_credentials_file(path).value();
-  client_options.credentials = {"key", "secret"};
+  server_options_.credentials = read_credentials_file(path).value();
+  client_options_.credentials = {"key", "secret"};
   restart_server();
   for (const char* request_line : {"PUT /_faults", "GET /_faults", "DELETE /_faults", "GET /_stats"}) {
     EXPECT_THAT(send_request(request_line, R"({"rules":[{"fault":"reset"}]})"), StartsWith("HTTP/1.1 403"));

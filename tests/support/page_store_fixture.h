@@ -43,26 +43,26 @@ class PageStoreFixture : public testing::Test {
  protected:
   void SetUp() override { restart_server(); }
 
-  // Applies server_options and client_options.
+  // Applies server_options_ and client_options_.
   void restart_server() {
-    server.reset();
-    auto started = PageStore::start_serving(server_options);
+    server_.reset();
+    auto started = PageStore::start_serving(server_options_);
     ASSERT_TRUE(started) << started.error().message;
-    server = std::move(*started);
-    client_options.url = fmt::format("http://127.0.0.1:{}/bucket/prefix", server->get_port());
+    server_ = std::move(*started);
+    client_options_.url = fmt::format("http://127.0.0.1:{}/bucket/prefix", server_->get_port());
     reopen_client();
   }
 
-  void reopen_client() { client = open_s3_store(client_options).value(); }
+  void reopen_client() { client_ = open_s3_store(client_options_).value(); }
 
   Result<std::string> put_object(std::string key, std::string body, bool if_absent = false,
                                  std::optional<std::string> if_match_etag = std::nullopt) {
-    return wait_for_value(client->put_object(
+    return wait_for_value(client_->put_object(
         {std::move(key), share_bytes(std::move(body)), if_absent, std::move(if_match_etag), Priority::kControl}));
   }
 
   Result<StoredObject> get_object(std::string key, std::optional<ByteRange> range = std::nullopt) {
-    return wait_for_value(client->get_object({std::move(key), range, Priority::kRead}));
+    return wait_for_value(client_->get_object({std::move(key), range, Priority::kRead}));
   }
 
   // Returns the error message on failure.
@@ -73,7 +73,7 @@ class PageStoreFixture : public testing::Test {
 
   std::string send_request(std::string_view request_line, std::string_view body = "",
                            std::string_view header_lines = "") {
-    return send_raw_request(server->get_port(), request_line, body, header_lines);
+    return send_raw_request(server_->get_port(), request_line, body, header_lines);
   }
 
   void set_fault_rule(std::string_view rule) {
@@ -86,14 +86,14 @@ class PageStoreFixture : public testing::Test {
   }
   int64_t get_injected_count() { return get_json_integer("/_faults", "/rules/0/injected_count"); }
 
-  TemporaryDirectory directory;
-  PageStoreOptions server_options{
-      .listen_address = "127.0.0.1:0", .data_directory = directory.get_path(), .thread_count = 2};
+  TemporaryDirectory directory_;
+  PageStoreOptions server_options_{
+      .listen_address = "127.0.0.1:0", .data_directory = directory_.get_path(), .thread_count = 2};
   // No request is duplicated unless a test enables it, however loaded the machine is.
-  S3Options client_options{
+  S3Options client_options_{
       .use_environment = false, .stall_timeout = 60s, .request_timeout = 60s, .use_hedging = false};
-  std::unique_ptr<PageStore> server;
-  std::unique_ptr<ObjectStore> client;
+  std::unique_ptr<PageStore> server_;
+  std::unique_ptr<ObjectStore> client_;
 };
 
 }  // namespace fstore
