@@ -35,7 +35,7 @@ Task<> PageFetcher::serve_request(std::vector<PageReference> references, Priorit
   for (size_t index = 0; index < references.size(); ++index) {
     pages[index] = cache_.pin_page(references[index].key);
     if (pages[index]) continue;
-    std::shared_ptr<Fetch>& fetch = in_flight_[references[index].key];
+    std::shared_ptr<Fetch>& fetch = in_flight_[{references[index].pack, references[index].offset}];
     if (!fetch) {
       fetch = created.emplace_back(std::make_shared<Fetch>());
       fetch->reference = references[index];
@@ -104,7 +104,7 @@ Task<> PageFetcher::fetch_range(Fetches fetches, ByteRange range, Priority prior
 void PageFetcher::finish_fetch(Fetch& fetch, Result<PagePointer> page) {
   fetch.page = std::move(page);
   fetch.finished.notify_all();
-  in_flight_.erase(fetch.reference.key);
+  in_flight_.erase({fetch.reference.pack, fetch.reference.offset});
 }
 
 }  // namespace fstore

@@ -42,7 +42,8 @@ class PageFetcher {
   Executor& executor_;
   ObjectStore& store_;
   PageCache& cache_;
-  boost::unordered_flat_map<PageKey, std::shared_ptr<Fetch>> in_flight_;
+  // By pack and offset, not by key: a request for a relocated page must not fail because its old pack was deleted.
+  boost::unordered_flat_map<std::pair<PackId, uint32_t>, std::shared_ptr<Fetch>> in_flight_;
   TaskGroup tasks_;
 };
 

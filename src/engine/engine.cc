@@ -107,6 +107,10 @@ Status Engine::validate_plan(const AdoptionPlan& plan, const Snapshot& snapshot)
     return make_error(ErrorCode::kPreconditionFailed, "the plan starts from checkpoint {}, but {} is installed",
                       plan.base_checkpoint_id, snapshot.checkpoint.id);
   }
+  if (plan.checkpoint.id <= snapshot.checkpoint.id) {
+    return make_error(ErrorCode::kPreconditionFailed, "checkpoint {} is not newer than the installed checkpoint {}",
+                      plan.checkpoint.id, snapshot.checkpoint.id);
+  }
   if (snapshot.point.next_slot.sequence < plan.checkpoint.point.next_slot.sequence) {
     return make_error(ErrorCode::kPreconditionFailed, "checkpoint {} at position {} is ahead of the applied log",
                       plan.checkpoint.id, plan.checkpoint.point.position);

@@ -39,7 +39,7 @@ class Engine {
   void certify_freshness(const Freshness& freshness);
 
   // The second phase of adoption. Fails with kPreconditionFailed, and changes nothing, if the log is not applied up
-  // to the plan's checkpoint or another checkpoint was installed since the plan was prepared.
+  // to the plan's checkpoint, that checkpoint is not newer, or another was installed since the plan was prepared.
   Status commit_adoption(AdoptionPlan plan);
 
   [[nodiscard]] const AdoptionStatistics& get_adoption_statistics() const { return statistics_; }

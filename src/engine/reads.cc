@@ -20,7 +20,8 @@ ValueLookup to_value_lookup(const RowLookup& lookup) {
 // Enough leaves for the remaining rows at the tree's mean row size, or more if deleted rows keep the scan going.
 size_t estimate_read_ahead_bytes(const Tree& tree, size_t remaining_row_count, size_t scanned_bytes) {
   const size_t row_bytes = tree.byte_count / tree.row_count;
-  return std::min(kMaxReadAheadBytes, std::max((remaining_row_count - 1) * row_bytes * 3 / 2, scanned_bytes));
+  const size_t row_count = std::min(remaining_row_count - 1, kMaxReadAheadBytes);  // Keeps the product in range.
+  return std::min(kMaxReadAheadBytes, std::max(row_count * row_bytes * 3 / 2, scanned_bytes));
 }
 
 }  // namespace
@@ -72,7 +73,7 @@ TableScan::Progress TableScan::run_slice(const Snapshot& snapshot, PageLoader& l
 
 TableScan::Progress TableScan::merge_cursors(std::span<RowCursor* const> cursors, size_t budget_bytes, RowVisitor visit,
                                              std::optional<std::string_view>& last_key) {
-  const size_t end_bytes = scanned_bytes_ + budget_bytes;
+  const size_t start_bytes = scanned_bytes_;
   while (true) {
     const Row* next = nullptr;
     for (const RowCursor* cursor : cursors) {
@@ -81,7 +82,7 @@ TableScan::Progress TableScan::merge_cursors(std::span<RowCursor* const> cursors
       if (next == nullptr || comes_before(cursor->get_row().key, next->key)) next = &cursor->get_row();
     }
     if (next == nullptr || is_past_range(next->key)) return Progress::kFinished;
-    if (last_key && scanned_bytes_ >= end_bytes) return Progress::kBudgetExhausted;
+    if (last_key && scanned_bytes_ - start_bytes >= budget_bytes) return Progress::kBudgetExhausted;
 
     const Row row = *next;
     if (!row.is_deleted) {

@@ -18,6 +18,7 @@ uint64_t Decoder::read_integer() {
   for (int shift = 0; shift < 64 && !input_.empty(); shift += 7) {
     const auto byte = static_cast<uint8_t>(input_.front());
     input_.remove_prefix(1);
+    if (shift == 63 && byte > 1) break;
     value |= uint64_t{byte & 0x7FU} << shift;
     if (byte < 0x80) return value;
   }
