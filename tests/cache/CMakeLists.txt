@@ -1,0 +1,1 @@
+fstore_add_test(cache fstore_cache fstore_support)

@@ -1,0 +1,1 @@
+fstore_add_test(table fstore_engine fstore_support)
