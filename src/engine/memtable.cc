@@ -50,7 +50,7 @@ struct Memtable::Node {
   };
 
   // Called on a head. An absent `key` is greater than all keys. `path` receives Gap::before for each level.
-  Gap find_gap(std::optional<std::string_view> key, std::span<const Node*> path = {}) const {
+  [[nodiscard]] Gap find_gap(std::optional<std::string_view> key, std::span<const Node*> path = {}) const {
     Gap gap{this, nullptr};
     for (size_t level = kMaxHeight; level-- > 0;) {
       while (true) {

@@ -6,8 +6,10 @@ namespace fstore {
 
 void Catalog::apply_manifest(Manifest manifest) {
   checkpoint = manifest.checkpoint;
-  for (CatalogEntry& entry : manifest.tables)
-    tables.insert_or_assign(tables.end(), TableId{entry.id}, std::move(entry));
+  for (CatalogEntry& entry : manifest.tables) {
+    const TableId table = entry.id;
+    tables.insert_or_assign(tables.end(), table, std::move(entry));
+  }
   for (const TableId table : manifest.dropped_tables) tables.erase(table);
   for (const PackUsage& usage : manifest.packs) {
     if (usage.live_bytes == 0) {

@@ -11,8 +11,8 @@ thread_local size_t allocation_count = 0;
 }  // namespace
 
 // The linker option --wrap routes operator new through this pair, which leaves the sanitizers' allocators in use.
-void* allocate_uncounted(size_t byte_count) asm("__real__Znwm");
-void* allocate_counted(size_t byte_count) asm("__wrap__Znwm");  // NOLINT(misc-use-internal-linkage)
+void* allocate_uncounted(size_t byte_count) asm("__real__Znwm");  // NOLINT(misc-use-internal-linkage)
+void* allocate_counted(size_t byte_count) asm("__wrap__Znwm");    // NOLINT(misc-use-internal-linkage)
 void* allocate_counted(size_t byte_count) {
   ++allocation_count;
   return allocate_uncounted(byte_count);

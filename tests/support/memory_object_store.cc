@@ -60,7 +60,7 @@ ObjectListing MemoryBucket::list_objects(const std::string& prefix,
     }
     listing.objects.push_back({entry->first, entry->second.body->size()});
   }
-  std::reverse(listing.objects.begin(), listing.objects.end());
+  std::ranges::reverse(listing.objects);
   return listing;
 }
 

@@ -44,7 +44,7 @@ inline RowList scan_model(const RowModel& model, const ScanRequest& request) {
     if (request.range.upper && row->first >= *request.range.upper) break;
     rows.emplace_back(*row);
   }
-  if (request.direction == Direction::kReverse) std::reverse(rows.begin(), rows.end());
+  if (request.direction == Direction::kReverse) std::ranges::reverse(rows);
   rows.resize(std::min(rows.size(), request.limit));
   return rows;
 }

@@ -57,7 +57,7 @@ VirtualExecutor& Scheduler::create_executor(Duration clock_offset) {
 }
 
 bool Scheduler::run_until(absl::FunctionRef<bool()> predicate, Duration timeout) {
-  const TimePoint deadline = time_ + timeout;
+  const TimePoint deadline = get_time() + timeout;
   while (!predicate()) {
     if (!run_step(deadline)) return predicate();
   }
@@ -65,7 +65,7 @@ bool Scheduler::run_until(absl::FunctionRef<bool()> predicate, Duration timeout)
 }
 
 void Scheduler::run_for(Duration duration) {
-  const TimePoint deadline = time_ + duration;
+  const TimePoint deadline = get_time() + duration;
   while (run_step(deadline)) {
   }
 }
@@ -81,7 +81,7 @@ bool Scheduler::run_step(TimePoint deadline) {
     }
     if (run_time == next_time) candidates_.push_back(executor.get());
   }
-  time_ = std::max(time_, next_time);
+  time_ = std::max(get_time(), next_time);
   if (candidates_.empty()) return false;
   ++step_count_;
   candidates_[random_() % candidates_.size()]->run_one_callback();

@@ -3,6 +3,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <atomic>
 #include <deque>
 #include <map>
 #include <memory>
@@ -17,7 +18,7 @@ namespace fstore {
 
 class Scheduler;
 
-// Not thread-safe: everything that uses it runs on the thread of its Scheduler.
+// Only get_time() is thread-safe: everything else that uses it runs on the thread of its Scheduler.
 class VirtualExecutor final : public Executor {
  public:
   VirtualExecutor(const Scheduler& scheduler, Duration clock_offset)
@@ -98,7 +99,7 @@ class Scheduler {
   bool run_step(TimePoint deadline);
 
   std::mt19937_64 random_;
-  TimePoint time_{1h};
+  std::atomic<TimePoint> time_{TimePoint(1h)};
   uint64_t step_count_ = 0;
   std::vector<std::unique_ptr<VirtualExecutor>> executors_;
   std::vector<VirtualExecutor*> candidates_;
