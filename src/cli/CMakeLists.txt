@@ -4,6 +4,7 @@ fstore_add_library(cli
   fstore_base
   fstore_bench
   fstore_page_store
+  fstore_server
 )
 
 add_executable(fstore main.cc)

@@ -12,6 +12,7 @@
 #include "cli/bench_command.h"
 #include "cli/check_command.h"
 #include "cli/cluster_command.h"
+#include "cli/node_command.h"
 #include "cli/page_store_command.h"
 
 namespace fstore {
@@ -40,6 +41,7 @@ int run_command_line(int argument_count, char** arguments) {
   app.require_subcommand(1);
 
   int exit_code = EXIT_SUCCESS;
+  add_node_commands(app, exit_code);
   add_page_store_command(app, exit_code);
   add_cluster_command(app, exit_code);
   add_bench_command(app, exit_code);

@@ -1,0 +1,202 @@
+#include "cli/node_command.h"
+
+#include <sched.h>
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <cstdlib>
+#include <filesystem>
+#include <fstream>
+#include <random>
+
+#include "base/address.h"
+#include "cli/options.h"
+#include "server/node_process.h"
+
+namespace fstore {
+namespace {
+
+constexpr size_t kMaxDefaultCacheBytes = 4 * kGiB;
+constexpr size_t kMinCacheBytes = kMiB;
+constexpr size_t kMaxDefaultThreadCount = 8;
+
+struct NodeArguments {
+  NodeProcessOptions options;
+  std::string listen_address;
+  bool allow_anonymous = false;
+  bool is_promotable = false;
+};
+
+// The machine's memory, or the lowest limit of this process's cgroup and its ancestors.
+size_t get_memory_limit() {
+  auto limit = static_cast<size_t>(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE));
+  const auto apply_limit_file = [&](const std::filesystem::path& path) {
+    if (size_t value = 0; std::ifstream(path) >> value) limit = std::min(limit, value);
+  };
+  const std::filesystem::path root = "/sys/fs/cgroup";
+  apply_limit_file(root / "memory/memory.limit_in_bytes");  // Version 1, as a container sees it.
+  apply_limit_file(root / "memory.max");
+  std::ifstream groups("/proc/self/cgroup");
+  for (std::string line; std::getline(groups, line);) {
+    if (!line.starts_with("0::/")) continue;
+    for (std::filesystem::path group = line.substr(4); !group.empty(); group = group.parent_path()) {
+      apply_limit_file(root / group / "memory.max");
+    }
+  }
+  return limit;
+}
+
+// Half of the usable CPUs; the node's other threads need the rest.
+size_t get_default_thread_count() {
+  cpu_set_t cpus;
+  if (sched_getaffinity(0, sizeof cpus, &cpus) != 0) return kMaxDefaultThreadCount;
+  return std::clamp<size_t>(static_cast<size_t>(CPU_COUNT(&cpus)) / 2, 1, kMaxDefaultThreadCount);
+}
+
+Status validate_addresses(const NodeArguments& arguments) {
+  const Result<SocketAddress> address = resolve_address(arguments.listen_address);
+  FSTORE_RETURN_IF_ERROR(address);
+  if (!address->is_loopback() && !arguments.allow_anonymous) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--listen {} is not a loopback address, and anyone who reaches it could read and write; pass "
+                      "--allow-anonymous to accept that",
+                      arguments.listen_address);
+  }
+  const std::string& advertised = arguments.options.node.advertise_address;
+  if (advertised.empty() && address->is_wildcard()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--listen {} is a wildcard address; pass --advertise with the address that other nodes use",
+                      arguments.listen_address);
+  }
+  if (advertised.empty()) return {};
+  // The name may resolve on other machines only, or only later, so a failed lookup is no error.
+  const Result<SocketAddress> resolved = resolve_address(advertised);
+  if (has_error_code(resolved, ErrorCode::kInvalidArgument) || (resolved && resolved->is_wildcard())) {
+    return make_error(ErrorCode::kInvalidArgument, "--advertise {} is not the HOST:PORT of one machine", advertised);
+  }
+  return {};
+}
+
+Status validate_arguments(const NodeArguments& arguments) {
+  const Duration retention = arguments.options.node.primary.checkpoint.retention;
+  const Duration snapshot_timeout = arguments.options.server.session.snapshot_timeout;
+  if (retention <= snapshot_timeout) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--retention {} must exceed --snapshot-timeout {}, or a snapshot's pages could be deleted",
+                      format_duration(retention), format_duration(snapshot_timeout));
+  }
+  return validate_addresses(arguments);
+}
+
+// Returns once one of `signals`, which are blocked, is pending, or with the node's fatal error.
+Status wait_for_termination(const sigset_t& signals, Future<Error> fatal_error) {
+  constexpr timespec kPollInterval{.tv_nsec = Duration(50ms).count()};
+  while (!fatal_error.is_ready()) {
+    if (const int signal_number = sigtimedwait(&signals, nullptr, &kPollInterval); signal_number > 0) {
+      spdlog::info("stopping on signal {}", signal_number);
+      return {};
+    }
+  }
+  return tl::unexpected(fatal_error.take_value());
+}
+
+Status run_node(const NodeArguments& arguments) {
+  FSTORE_RETURN_IF_ERROR(validate_arguments(arguments));
+  NodeProcessOptions options = arguments.options;
+  if (arguments.is_promotable) options.node.role = StartupRole::kPromotableFollower;
+  if (options.node.advertise_address.empty()) options.node.advertise_address = arguments.listen_address;
+  std::random_device entropy;
+  options.node.random_seed = std::uniform_int_distribution<uint64_t>()(entropy);
+
+  // Blocked before any thread starts, so that only wait_for_termination() receives them.
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGINT);
+  sigaddset(&signals, SIGTERM);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+
+  // A second process with the same address fails here, before it could take over from the first.
+  Result<FileDescriptor> listener = listen_on_address(arguments.listen_address);
+  FSTORE_RETURN_IF_ERROR(listener);
+  Result<std::unique_ptr<ObjectStore>> store = open_s3_store(options.store);
+  FSTORE_RETURN_IF_ERROR(store);
+  spdlog::info("listening on {} with {} reader threads and a memory cache of {}, store {}", arguments.listen_address,
+               options.thread_count, format_size(options.node.memory_cache_bytes), options.store.url);
+
+  NodeProcess process(options, std::move(*listener), std::move(*store));
+  FSTORE_RETURN_IF_ERROR(wait_for_termination(signals, process.get_fatal_error()));
+  process.drain();
+  return {};
+}
+
+void add_node_options(CLI::App& command, NodeArguments& arguments) {
+  NodeProcessOptions& options = arguments.options;
+  options.thread_count = get_default_thread_count();
+  options.node.memory_cache_bytes =
+      std::clamp(get_memory_limit() / 4 / kMiB * kMiB, kMinCacheBytes, kMaxDefaultCacheBytes);
+
+  command.add_option("--store", options.store.url, "The database: http(s)://HOST:PORT/BUCKET[/PREFIX]")
+      ->type_name("URL")
+      ->required();
+  command.add_option("--listen", arguments.listen_address, "Address for clients and replication")
+      ->type_name("HOST:PORT")
+      ->capture_default_str();
+  command.add_option("--advertise", options.node.advertise_address, "Address that others use; defaults to --listen")
+      ->type_name("HOST:PORT");
+  command.add_flag("--allow-anonymous", arguments.allow_anonymous, "Listen beyond loopback without credentials");
+  command.add_option("--threads", options.thread_count, "Threads that serve clients")
+      ->check(CLI::Range(1, 256))
+      ->capture_default_str();
+  add_size_option(command, "--memory-cache", options.node.memory_cache_bytes, "Memory for cached pages",
+                  kMinCacheBytes);
+  command.add_option("--max-clients", options.server.max_connection_count, "Connections accepted at a time")
+      ->check(CLI::Range(1, 1 << 24))
+      ->capture_default_str();
+  add_size_option(command, "--client-buffer-limit", options.server.session.buffer_limit_bytes,
+                  "Memory for the requests and replies of all clients", 2 * kMaxRequestBytes);
+  add_duration_option(command, "--snapshot-timeout", options.server.session.snapshot_timeout,
+                      "Lifetime of a client's snapshot", 1ms);
+  add_duration_option(command, "--page-fetch-timeout", options.server.session.page_fetch_timeout,
+                      "Time that a read waits for a page before UNAVAILABLE", 1ms);
+  add_duration_option(command, "--failover-timeout", options.node.failover_timeout,
+                      "Silence of the primary before a takeover", 100ms);
+
+  PrimaryOptions& primary = options.node.primary;
+  for (CLI::Option* option : {
+           add_duration_option(command, "--checkpoint-interval", primary.checkpoint.interval,
+                               "Time between checkpoints", 1ms),
+           add_duration_option(command, "--retention", primary.checkpoint.retention,
+                               "Time before an unreferenced object is deleted; exceeds every node's snapshot timeout"),
+           add_duration_option(command, "--write-timeout", primary.write_timeout,
+                               "Time within which a write gets its reply", 1ms),
+       }) {
+    option->group("Options that apply while the node is the primary");
+  }
+}
+
+void add_node_command(CLI::App& command, StartupRole role, int& exit_code) {
+  const auto arguments = std::make_shared<NodeArguments>();
+  arguments->options.node.role = role;
+  arguments->listen_address = role == StartupRole::kPrimary ? "127.0.0.1:7401" : "127.0.0.1:7402";
+  add_node_options(command, *arguments);
+  if (role == StartupRole::kFollower) {
+    command.add_flag("--promotable", arguments->is_promotable, "Take over when the primary fails, or on PROMOTE");
+  }
+  command.callback([&exit_code, arguments] {
+    if (const Status status = run_node(*arguments); !status) {
+      spdlog::error("{}", status.error().message);
+      exit_code = EXIT_FAILURE;
+    }
+  });
+}
+
+}  // namespace
+
+void add_node_commands(CLI::App& app, int& exit_code) {
+  add_node_command(*app.add_subcommand("primary", "Run a node that becomes the primary unless one is running"),
+                   StartupRole::kPrimary, exit_code);
+  add_node_command(*app.add_subcommand("follower", "Run a read replica"), StartupRole::kFollower, exit_code);
+}
+
+}  // namespace fstore

@@ -1,0 +1,94 @@
+#include "server/connection.h"
+
+#include <sys/epoll.h>
+
+namespace fstore {
+namespace {
+
+// The loop serves its other connections after sending this much to one.
+constexpr size_t kSendSliceBytes = 256 * kKiB;
+constexpr Duration kLingerTimeout = 1s;
+
+}  // namespace
+
+Connection::Connection(EventLoop& loop, SessionWorker& worker, Owner& owner, std::span<char> receive_buffer,
+                       Socket socket)
+    : loop_(loop),
+      owner_(owner),
+      receive_buffer_(receive_buffer),
+      socket_(std::move(socket)),
+      watched_events_(EPOLLIN),
+      session_(worker, [this] { synchronize_with_session(); }) {
+  loop_.watch(socket_->get_descriptor(), watched_events_, *this);
+}
+
+Connection::~Connection() {
+  if (linger_timer_) loop_.cancel_timer(*linger_timer_);
+  if (socket_) loop_.unwatch(socket_->get_descriptor());
+}
+
+void Connection::drain() {
+  session_.close_input();
+  synchronize_with_session();
+}
+
+Duration Connection::measure_stall(TimePoint now) {
+  stall_start_time_ = std::min(stall_start_time_, now);
+  return now - stall_start_time_;
+}
+
+void Connection::handle_events(uint32_t events) {
+  if ((events & watched_events_ & EPOLLIN) != 0) {
+    receive_requests();
+  } else if ((events & (EPOLLERR | EPOLLHUP)) != 0) {
+    close();
+  }
+  synchronize_with_session();
+}
+
+void Connection::receive_requests() {
+  const Socket::Transfer transfer = socket_->receive_bytes(receive_buffer_);
+  if (transfer.is_failed() || (transfer.is_end_of_stream && linger_timer_)) return close();
+  if (transfer.is_end_of_stream) return session_.close_input();
+  if (transfer.byte_count == 0) return;
+  stall_start_time_ = kNoDeadline;
+  session_.receive_bytes({receive_buffer_.data(), transfer.byte_count});
+}
+
+void Connection::synchronize_with_session() {
+  if (!socket_ || linger_timer_) return;
+  for (size_t sent_bytes = 0; sent_bytes < kSendSliceBytes && !session_.get_output().empty();) {
+    const std::string_view bytes = session_.get_output().substr(0, kSendSliceBytes);
+    const Socket::Transfer transfer = socket_->send_bytes(bytes);
+    if (transfer.is_failed()) return close();
+    if (transfer.byte_count > 0) stall_start_time_ = kNoDeadline;
+    session_.consume_output(transfer.byte_count);
+    if (transfer.byte_count < bytes.size()) break;
+    sent_bytes += transfer.byte_count;
+  }
+  const bool has_output = !session_.get_output().empty();
+  if (!has_output && session_.get_state() != Session::State::kOpen) return finish_session();
+  watch_events((session_.can_receive() ? uint32_t{EPOLLIN} : 0) | (has_output ? uint32_t{EPOLLOUT} : 0));
+}
+
+void Connection::finish_session() {
+  if (session_.get_state() == Session::State::kReplicating) return release_socket(true);
+  if (socket_->receive_bytes(receive_buffer_).byte_count == 0) return close();
+  // Closing with unread input resets the connection, which can destroy replies that the client has not read yet.
+  // So the input is discarded until the client closes too.
+  socket_->close_output();
+  watch_events(EPOLLIN);
+  linger_timer_ = loop_.start_timer(loop_.get_time() + kLingerTimeout, [this] { close(); });
+}
+
+void Connection::watch_events(uint32_t events) {
+  if (std::exchange(watched_events_, events) != events) loop_.watch(socket_->get_descriptor(), events, *this);
+}
+
+void Connection::release_socket(bool is_subscriber) {
+  if (!socket_) return;
+  loop_.unwatch(socket_->get_descriptor());
+  owner_.release_connection(*this, *std::exchange(socket_, std::nullopt), is_subscriber);
+}
+
+}  // namespace fstore

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <optional>
+#include <span>
+
+#include "base/event_loop.h"
+#include "server/session.h"
+#include "server/socket.h"
+
+namespace fstore {
+
+// Moves bytes between a socket and its Session. Level-triggered: a request normally costs one recv and one send.
+class Connection final : private EventLoop::Watcher {
+ public:
+  class Owner {
+   public:
+    virtual ~Owner() = default;
+    // The connection is finished. The owner destroys it, but not inside this call. If `is_subscriber`, the peer has
+    // sent REPLICATE and `socket` carries replication messages from now on.
+    virtual void release_connection(Connection& connection, Socket socket, bool is_subscriber) = 0;
+  };
+
+  // `receive_buffer` is shared by the connections of `loop`.
+  Connection(EventLoop& loop, SessionWorker& worker, Owner& owner, std::span<char> receive_buffer, Socket socket);
+  ~Connection() override;
+
+  // Stops receiving, and closes after the replies to the requests received so far.
+  void drain();
+  // Closes at once, discarding unsent replies.
+  void close() { release_socket(false); }
+
+  [[nodiscard]] size_t get_buffered_bytes() const { return socket_ ? session_.get_buffered_bytes() : 0; }
+  // The time since the first of the calls to this method between which the socket transferred nothing.
+  Duration measure_stall(TimePoint now);
+
+ private:
+  void handle_events(uint32_t events) override;
+  void receive_requests();
+  // Sends what the session has produced, and follows its state.
+  void synchronize_with_session();
+  void finish_session();
+  void watch_events(uint32_t events);
+  void release_socket(bool is_subscriber);
+
+  EventLoop& loop_;
+  Owner& owner_;
+  std::span<char> receive_buffer_;
+  std::optional<Socket> socket_;
+  uint32_t watched_events_;
+  TimePoint stall_start_time_ = kNoDeadline;
+  std::optional<TimerId> linger_timer_;
+  Session session_;
+};
+
+}  // namespace fstore

@@ -1,0 +1,47 @@
+#include "server/node_process.h"
+
+namespace fstore {
+namespace {
+
+constexpr Duration kReplyFlushTimeout = 2s;
+
+}  // namespace
+
+NodeProcess::NodeProcess(const NodeProcessOptions& options, FileDescriptor listener, std::unique_ptr<ObjectStore> store)
+    : reader_loops_(options.thread_count), store_(std::move(store)) {
+  node_.emplace(options.node,
+                NodeEnvironment{*store_, transport_, control_loop_, fetch_loop_, adoption_loop_, checkpoint_loop_});
+  server_.emplace(*node_, std::move(listener), control_loop_, reader_loops_, options.server);
+  node_->start();
+  control_loop_.start_thread("control");
+  fetch_loop_.start_thread("fetch");
+  adoption_loop_.start_thread("adoption");
+  checkpoint_loop_.start_thread("checkpoint");
+  for (size_t index = 0; index < reader_loops_.size(); ++index) {
+    reader_loops_[index].start_thread(fmt::format("reader-{}", index));
+  }
+}
+
+NodeProcess::~NodeProcess() {
+  for (EventLoop& loop : reader_loops_) loop.stop();
+  for (EventLoop* loop : {&control_loop_, &fetch_loop_, &adoption_loop_, &checkpoint_loop_}) loop->stop();
+  // The client's threads complete futures that the node's coroutines wait for, so they end first.
+  store_.reset();
+}
+
+void NodeProcess::drain() {
+  std::promise<void> finished;
+  const std::future<void> future = finished.get_future();
+  control_loop_.post([this, finished = std::move(finished)]() mutable {
+    control_tasks_.spawn(drain_node_and_server(std::move(finished)));
+  });
+  future.wait();
+}
+
+Task<> NodeProcess::drain_node_and_server(std::promise<void> finished) {
+  std::ignore = co_await node_->drain();
+  co_await server_->drain(get_current_time() + kReplyFlushTimeout);
+  finished.set_value();
+}
+
+}  // namespace fstore

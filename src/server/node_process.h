@@ -1,0 +1,51 @@
+#pragma once
+
+#include <future>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "node/node.h"
+#include "object_store/s3_client.h"
+#include "server/server.h"
+#include "server/socket_transport.h"
+
+namespace fstore {
+
+struct NodeProcessOptions {
+  S3Options store;
+  size_t thread_count = 2;
+  NodeOptions node;
+  ServerOptions server;
+};
+
+// A running node with its threads, its store client and its server.
+class NodeProcess {
+ public:
+  NodeProcess(const NodeProcessOptions& options, FileDescriptor listener, std::unique_ptr<ObjectStore> store);
+  // Stops at once; replies that drain() has not waited for are lost.
+  ~NodeProcess();
+
+  [[nodiscard]] Future<Error> get_fatal_error() const { return node_->get_fatal_error(); }
+  // Blocks until the writes in flight have finished and clients have their replies, within a bounded time.
+  void drain();
+
+ private:
+  Task<> drain_node_and_server(std::promise<void> finished);
+
+  // Declared first, because everything below posts to them or has timers on them.
+  EventLoop control_loop_;
+  EventLoop fetch_loop_;
+  EventLoop adoption_loop_;
+  EventLoop checkpoint_loop_;
+  std::vector<EventLoop> reader_loops_;
+
+  SocketTransport transport_{control_loop_};
+  std::unique_ptr<ObjectStore> store_;
+  std::optional<Node> node_;
+  std::optional<Server> server_;
+  TaskGroup control_tasks_;
+};
+
+}  // namespace fstore

@@ -1,0 +1,60 @@
+#include "server/read_prefetcher.h"
+
+#include "server/read_execution.h"
+
+namespace fstore {
+namespace {
+
+constexpr size_t kWindowBytes = 32 * kKiB;
+constexpr size_t kMaxRequestsPerCall = 128;
+constexpr size_t kMaxTaskCount = 128;
+
+bool run_without_reply(ReadExecution& execution) {
+  return execution.run_slice([](std::optional<std::string_view>) {}) == ReadExecution::Progress::kMissingPages;
+}
+
+}  // namespace
+
+void ReadPrefetcher::prefetch_reads(const InputBuffer& input, const Snapshot& snapshot) {
+  const std::string_view window = input.get_bytes().substr(0, kWindowBytes);
+  examined_offset_ = std::max(examined_offset_, input.get_stream_offset());
+  RequestParser parser;
+  for (size_t count = 0; count < kMaxRequestsPerCall && tasks_.get_task_count() < kMaxTaskCount; ++count) {
+    const ParseResult result =
+        parser.parse_request(window.substr(examined_offset_ - input.get_stream_offset()), worker_.arguments);
+    if (result.outcome != ParseResult::Outcome::kRequest && result.outcome != ParseResult::Outcome::kSkipped) return;
+    examined_offset_ += result.byte_count;
+    const Arguments arguments = worker_.arguments;
+    const Command* command = arguments.empty() ? nullptr : find_command(arguments.front());
+    if (command != nullptr && command->group == CommandGroup::kRead &&
+        command->accepts_argument_count(arguments.size()) && is_missing_pages(command->id, arguments, snapshot)) {
+      worker_.counters.store_misses.increment();
+      tasks_.spawn(fetch_pages(command->id, OwnedArguments(arguments), snapshot));
+    }
+  }
+}
+
+bool ReadPrefetcher::is_missing_pages(CommandId command, Arguments arguments, const Snapshot& snapshot) {
+  ReadRequest request;
+  if (!parse_read_request(command, arguments, request)) return false;
+  PageLoader loader(worker_.fetcher, PageLoader::Mode::kReader);
+  ReadExecution execution(request, snapshot, loader);
+  return run_without_reply(execution);
+}
+
+Task<> ReadPrefetcher::fetch_pages(CommandId command, OwnedArguments arguments, const Snapshot& snapshot) {
+  // Bounds the work for a long scan, which reads ahead by itself once it is the first request.
+  constexpr int kMaxRoundCount = 8;
+  const SnapshotPin pin(snapshot, worker_.context.node.get_reclaimer());
+  ReadRequest request;
+  FSTORE_CHECK(parse_read_request(command, arguments.get_arguments(), request));
+  PageLoader loader(worker_.fetcher, PageLoader::Mode::kReader);
+  ReadExecution execution(request, *pin, loader);
+  const TimePoint deadline = worker_.executor.get_time() + worker_.context.options.page_fetch_timeout;
+  for (int round = 0; round < kMaxRoundCount; ++round) {
+    if (const ReadSection section(worker_.reader); !run_without_reply(execution)) co_return;
+    if (!co_await loader.fetch_missing_pages(deadline)) co_return;
+  }
+}
+
+}  // namespace fstore

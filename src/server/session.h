@@ -1,0 +1,119 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "base/task_group.h"
+#include "server/connection_commands.h"
+#include "server/input_buffer.h"
+#include "server/output_buffer.h"
+#include "server/pending_writes.h"
+#include "server/read_prefetcher.h"
+#include "server/session_reader.h"
+#include "server/transaction_builder.h"
+
+namespace fstore {
+
+// The protocol state of one client: request bytes in, reply bytes out. It has no socket and no thread, and all its
+// methods are called on the worker's executor.
+//
+// Requests execute strictly in order. Normally they do so inside receive_bytes(), in place; when one cannot finish, it
+// and its successors stay in the input buffer and a coroutine continues. Only writes overlap: a write is submitted
+// without waiting for earlier ones, and a read waits for all of them.
+class Session {
+ public:
+  enum class State : uint8_t {
+    kOpen,
+    kClosed,       // The owner sends the remaining output and closes the connection.
+    kReplicating,  // The owner sends the remaining output and passes the connection to the node.
+  };
+
+  // `on_change` is called when the output, the state or can_receive() may have changed. The owner also checks them
+  // after each of its own calls. The callback may call consume_output(), but must not destroy the session.
+  Session(SessionWorker& worker, Callback on_change);
+  ~Session();
+
+  void receive_bytes(std::string_view bytes);
+  // No more bytes will arrive. The complete requests are still answered.
+  void close_input();
+  // False while the owner should leave bytes in the socket.
+  [[nodiscard]] bool can_receive() const;
+
+  // The next contiguous reply bytes; empty if there are none.
+  [[nodiscard]] std::string_view get_output() const { return output_.get_front(); }
+  // `byte_count` is at most get_output().size(). The owner calls it after each send, also with 0.
+  void consume_output(size_t byte_count);
+
+  [[nodiscard]] State get_state() const;
+  // This session's share of the BufferBudget.
+  [[nodiscard]] size_t get_buffered_bytes() const { return account_.get_byte_count(); }
+
+ private:
+  // What the first unexecuted request waits for.
+  enum class Blocker : uint8_t {
+    kNone,
+    kFairness,       // The batch has used its share of the thread.
+    kCapacity,       // The output or the pending writes are at their limit.
+    kEarlierWrites,  // This and the two above leave the request in the input buffer.
+    kSlowRead,
+    kPromotion,
+  };
+  struct Batch {
+    TimePoint start_time;
+    TimePoint arrival_time;  // Of the current request.
+    size_t work_bytes = 0;
+  };
+  struct SlowRead {
+    CommandId command;
+    OwnedArguments arguments;
+    TimePoint arrival_time;
+  };
+  struct Multi {
+    TransactionBuilder builder;
+    bool is_aborted = false;
+  };
+
+  Blocker execute_batch(TimePoint now);
+  Blocker execute_requests(Batch& batch);
+  Blocker execute_request(Arguments arguments, Batch& batch);
+  Blocker execute_read(const Command& command, Arguments arguments, Batch& batch);
+  Blocker execute_control_command(const Command& command, Arguments arguments);
+  Status execute_write(const Command& command, Arguments arguments);
+  Status execute_transaction_command(const Command& command);
+  void submit_write(TransactionBuilder& builder, std::optional<size_t> command_count);
+  // Replies with ERR, and aborts an open transaction.
+  void reject_request(std::string_view reason);
+
+  Task<> continue_execution();
+  Task<> complete_slow_read();
+  Task<> complete_promotion();
+  Task<> deliver_write_replies();
+  void prefetch_reads();
+
+  [[nodiscard]] bool is_output_full() const;
+  [[nodiscard]] bool is_at_capacity() const { return is_output_full() || writes_.is_full(); }
+  // Where the next reply goes.
+  std::string& get_reply_buffer() { return writes_.is_empty() ? output_.get_tail() : writes_.get_following_replies(); }
+  ReplyWriter get_writer() { return {get_reply_buffer(), client_.protocol}; }
+  void update_account();
+
+  SessionWorker& worker_;
+  Blocker blocker_ = Blocker::kNone;
+  State final_state_ = State::kOpen;  // Takes effect once the earlier requests are answered.
+  bool is_input_closed_ = false;
+  InputBuffer input_;
+  RequestParser parser_;
+  OutputBuffer output_;
+  PendingWrites writes_;
+  std::unique_ptr<Multi> multi_;
+  BufferBudget::Account account_;
+  ClientState client_;
+  SessionReader reader_;
+  std::optional<SlowRead> slow_read_;
+  ReadPrefetcher prefetcher_;
+  Callback on_change_;
+  Signal capacity_changed_;
+  TaskGroup tasks_;
+};
+
+}  // namespace fstore

@@ -1,0 +1,34 @@
+#include "server/socket_transport.h"
+
+#include "base/address.h"
+#include "base/future.h"
+#include "server/socket_channel.h"
+
+namespace fstore {
+
+SocketTransport::SocketTransport(EventLoop& control_loop) : control_loop_(control_loop) {
+  resolver_loop_.start_thread("resolver");
+}
+
+Task<Result<std::unique_ptr<Channel>>> SocketTransport::connect(std::string address, TimePoint deadline) {
+  Promise<Result<SocketAddress>> promise;
+  Future<Result<SocketAddress>> lookup = promise.get_future();
+  resolver_loop_.post([promise, address, deadline]() mutable {
+    if (get_current_time() < deadline) promise.set_value(resolve_address(address));
+  });
+  co_await lookup.wait_until_ready(deadline);
+  if (!lookup.is_ready()) co_return make_error(ErrorCode::kUnavailable, "timeout while resolving '{}'", address);
+  const Result<SocketAddress> resolved = lookup.take_value();
+  FSTORE_CO_RETURN_IF_ERROR(resolved);
+
+  Result<FileDescriptor> descriptor = start_connecting(*resolved);
+  FSTORE_CO_RETURN_IF_ERROR(descriptor);
+  auto channel = std::make_unique<SocketChannel>(control_loop_, Socket(std::move(*descriptor)),
+                                                 SocketChannel::kMaxPrimaryMessageBytes);
+  if (const Status status = co_await channel->perform_handshake(deadline); !status) {
+    co_return make_error(ErrorCode::kUnavailable, "cannot connect to {}: {}", address, status.error().message);
+  }
+  co_return std::move(channel);
+}
+
+}  // namespace fstore
