@@ -3,17 +3,21 @@ if(NOT FSTORE_SANITIZERS MATCHES "address")
   return()
 endif()
 
-# Builds <name>_fuzzer.cc and registers a short seeded run. Further arguments are the sources under test, which are
-# compiled again with coverage instrumentation.
+# Builds <name>_fuzzer.cc and registers a short seeded run, with <name>.dict if it exists. Further arguments are the
+# sources under test, which are compiled again with coverage instrumentation.
 function(fstore_add_fuzzer name)
   add_executable(${name}_fuzzer ${name}_fuzzer.cc ${ARGN})
   target_compile_options(${name}_fuzzer PRIVATE -fsanitize=fuzzer)
   target_link_options(${name}_fuzzer PRIVATE -fsanitize=fuzzer)
   target_link_libraries(${name}_fuzzer PRIVATE fstore_format)
-  add_test(NAME fuzz.${name} COMMAND ${name}_fuzzer -seed=1 -runs=20000 -max_len=512)
+  file(GLOB dictionary ${name}.dict)
+  list(TRANSFORM dictionary PREPEND -dict=)
+  add_test(NAME fuzz.${name} COMMAND ${name}_fuzzer -seed=1 -runs=20000 -max_len=512 ${dictionary})
 endfunction()
 
 set(format_directory ${PROJECT_SOURCE_DIR}/src/format)
 fstore_add_fuzzer(object ${format_directory}/catalog.cc ${format_directory}/coding.cc
                   ${format_directory}/log_segment.cc ${format_directory}/object_keys.cc)
 fstore_add_fuzzer(page ${format_directory}/page.cc)
+fstore_add_fuzzer(request ${PROJECT_SOURCE_DIR}/src/server/request_parser.cc)
+target_link_libraries(request_fuzzer PRIVATE absl::strings)
