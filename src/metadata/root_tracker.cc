@@ -5,6 +5,22 @@
 #include "metadata/stored_objects.h"
 
 namespace fstore {
+namespace {
+
+// Fails if `current`, read after `known` was stored, shows that the store has lost data.
+Status check_root_succession(const Root& known, const Result<Root>& current) {
+  if (has_error_code(current, ErrorCode::kNotFound)) {
+    return make_error(ErrorCode::kCorrupt, "the root of database {:016x} was deleted from the store",
+                      known.database_id);
+  }
+  if (!current || (current->database_id == known.database_id && current->version >= known.version)) return {};
+  return make_error(ErrorCode::kCorrupt,
+                    "the store was replaced or rolled back: its root is version {} of database {:016x}, "
+                    "after version {} of database {:016x}",
+                    current->version, current->database_id, known.version, known.database_id);
+}
+
+}  // namespace
 
 std::shared_ptr<const Root> RootTracker::get_newest_root() const {
   const std::lock_guard lock(mutex_);
@@ -15,15 +31,11 @@ Task<Result<StoredRoot>> RootTracker::read_root() {
   const std::shared_ptr<const Root> known = get_newest_root();
   std::string etag;
   Result<Root> root = co_await read_object<Root>(store_, {std::string(kRootKey), {}, Priority::kControl}, &etag);
-  FSTORE_CO_RETURN_IF_ERROR(root);
-  if (known && (root->database_id != known->database_id || root->version < known->version)) {
-    const Error error{ErrorCode::kCorrupt,
-                      fmt::format("the store was replaced or rolled back: its root is version {} of database {:016x}, "
-                                  "after version {} of database {:016x}",
-                                  root->version, root->database_id, known->version, known->database_id)};
-    errors_.report_fatal_error(error);
-    co_return tl::unexpected(error);
+  if (const Status status = known ? check_root_succession(*known, root) : Status(); !status) {
+    errors_.report_fatal_error(status.error());
+    co_return tl::unexpected(status.error());
   }
+  FSTORE_CO_RETURN_IF_ERROR(root);
   last_read_time_ = get_current_time();
   observe_root(*root);
   co_return StoredRoot{std::move(*root), std::move(etag)};

@@ -1,0 +1,1 @@
+fstore_add_test(metadata fstore_metadata fstore_support)
