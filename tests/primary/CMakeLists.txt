@@ -1,0 +1,1 @@
+fstore_add_test(primary fstore_primary fstore_support)
