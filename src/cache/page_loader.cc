@@ -16,6 +16,12 @@ PageView PageLoader::find_page_slowly(const PageReference& reference) {
   return {};
 }
 
+size_t PageLoader::get_missing_bytes() const {
+  size_t byte_count = 0;
+  for (const PageReference& reference : missing_) byte_count += reference.length;
+  return byte_count;
+}
+
 Task<Status> PageLoader::fetch_missing_pages(TimePoint deadline) {
   Future<PageFetcher::Pages> future = start_fetch();
   co_await future.wait_until_ready(deadline);

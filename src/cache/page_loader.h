@@ -31,6 +31,7 @@ class PageLoader {
   [[nodiscard]] const PagePointer& get_pinned_page(const PageKey& key) const { return pinned_.at(key); }
 
   [[nodiscard]] bool has_missing_pages() const { return !missing_.empty(); }
+  [[nodiscard]] size_t get_missing_bytes() const;
   // Fails with kUnavailable at `deadline`.
   Task<Status> fetch_missing_pages(TimePoint deadline = kNoDeadline);
   // Starts fetching the missing pages into the cache, and forgets them.

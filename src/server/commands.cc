@@ -5,7 +5,6 @@
 #include <array>
 #include <charconv>
 
-#include "format/types.h"
 #include "server/reply_writer.h"
 
 namespace fstore {
@@ -55,6 +54,10 @@ const Command* find_command(std::string_view name) {
     if (is_keyword(name, command.name)) return &command;
   }
   return nullptr;
+}
+
+std::string format_missing_table_error(Position position, std::string_view table) {
+  return fmt::format("NOTABLE position={} table {} does not exist", position, quote_text(table));
 }
 
 tl::unexpected<Error> make_arity_error(std::string_view command_name) {

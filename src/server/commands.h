@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "base/result.h"
+#include "format/types.h"
 #include "server/request_parser.h"
 
 namespace fstore {
@@ -71,6 +72,8 @@ inline bool is_keyword(std::string_view text, std::string_view keyword) {
     return byte == upper || (upper >= 'A' && upper <= 'Z' && byte == upper + ('a' - 'A'));
   });
 }
+
+std::string format_missing_table_error(Position position, std::string_view table);
 
 // Messages of these errors, and of all others about arguments, lack the ERR code.
 tl::unexpected<Error> make_arity_error(std::string_view command_name);

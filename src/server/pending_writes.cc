@@ -1,5 +1,6 @@
 #include "server/pending_writes.h"
 
+#include "server/commands.h"
 #include "server/reply_writer.h"
 
 namespace fstore {
@@ -13,7 +14,7 @@ constexpr size_t kMaxWriteBytes = 16 * kMiB;
 std::string describe_failure(const WriteResult& result) {
   switch (result.outcome) {
     case Outcome::kNoTable:
-      return fmt::format("NOTABLE position={} table {} does not exist", result.position, quote_text(result.detail));
+      return format_missing_table_error(result.position, result.detail);
     case Outcome::kTableExists:
       return fmt::format("EXISTS position={} table {} exists already", result.position, quote_text(result.detail));
     case Outcome::kConflict:

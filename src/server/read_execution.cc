@@ -9,6 +9,7 @@ namespace {
 constexpr size_t kSliceBytes = 128 * kKiB;
 constexpr size_t kLookupCostBytes = kKiB;
 constexpr size_t kNamesPerSlice = 512;
+constexpr size_t kMaxFetchBytes = 8 * kMiB;
 
 }  // namespace
 
@@ -32,6 +33,7 @@ ReadExecution::Progress ReadExecution::get_rows(ElementVisitor visit) {
     const ValueLookup lookup = get_row_value(snapshot_, *table, request_.rows[2 * index + 1], loader_);
     work_bytes += kLookupCostBytes;
     is_missing_page = is_missing_page || lookup.is_missing_page;
+    if (lookup.is_missing_page && loader_.get_missing_bytes() > kMaxFetchBytes) work_bytes = kSliceBytes;
     if (is_missing_page) continue;
     visit(lookup.value);
     work_bytes += lookup.value ? lookup.value->size() : 0;

@@ -8,6 +8,8 @@ namespace {
 constexpr size_t kWindowBytes = 32 * kKiB;
 constexpr size_t kMaxRequestsPerCall = 128;
 constexpr size_t kMaxTaskCount = 128;
+// A read that misses more, such as a large value, fetches it when it is the first request.
+constexpr size_t kMaxFetchBytes = 256 * kKiB;
 
 bool run_without_reply(ReadExecution& execution) {
   return execution.run_slice([](std::optional<std::string_view>) {}) == ReadExecution::Progress::kMissingPages;
@@ -53,7 +55,7 @@ Task<> ReadPrefetcher::fetch_pages(CommandId command, OwnedArguments arguments, 
   const TimePoint deadline = worker_.executor.get_time() + worker_.context.options.page_fetch_timeout;
   for (int round = 0; round < kMaxRoundCount; ++round) {
     if (const ReadSection section(worker_.reader); !run_without_reply(execution)) co_return;
-    if (!co_await loader.fetch_missing_pages(deadline)) co_return;
+    if (loader.get_missing_bytes() > kMaxFetchBytes || !co_await loader.fetch_missing_pages(deadline)) co_return;
   }
 }
 

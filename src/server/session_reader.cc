@@ -27,8 +27,7 @@ void write_reply_prefix(const ReadRequest& request, const Snapshot& snapshot, Re
 }
 
 void write_missing_table(const ReadExecution& execution, const Snapshot& snapshot, ReplyWriter writer) {
-  writer.write_error(fmt::format("NOTABLE position={} table {} does not exist", snapshot.point.position,
-                                 quote_text(execution.get_missing_table())));
+  writer.write_error(format_missing_table_error(snapshot.point.position, execution.get_missing_table()));
 }
 
 }  // namespace
