@@ -1,0 +1,7 @@
+# The cluster harness, which the scenario tests of nodes also use.
+add_library(fstore_cluster STATIC client_connection.cc cluster.cc network.cc simulated_node.cc)
+target_link_libraries(fstore_cluster PUBLIC fstore_client fstore_node fstore_server fstore_support)
+
+add_executable(simulation_test cluster_test.cc)
+target_link_libraries(simulation_test PRIVATE fstore_cluster GTest::gmock GTest::gtest_main)
+gtest_discover_tests(simulation_test TEST_PREFIX simulation. DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60)

@@ -1,0 +1,64 @@
+#include "simulation/cluster.h"
+
+#include <algorithm>
+
+namespace fstore::simulation {
+
+Cluster::Cluster(const ClusterOptions& options)
+    : scheduler_(options.seed),
+      network_(scheduler_, options.network, options.seed + 1),
+      bucket_(network_.get_executor(), options.listing_page_size) {
+  std::mt19937_64 random(options.seed + 2);
+  for (const StartupRole role : options.roles) {
+    NodeOptions node_options = options.node;
+    node_options.role = role;
+    node_options.advertise_address = fmt::format("node{}:7400", nodes_.size());
+    nodes_.emplace_back(scheduler_, network_, bucket_, std::move(node_options), options.session, random());
+  }
+}
+
+Cluster::~Cluster() {
+  nodes_.clear();
+  get_executor().kill();
+}
+
+void Cluster::start_all_nodes() {
+  for (SimulatedNode& node : nodes_) {
+    if (!node.is_running()) node.start();
+  }
+  FSTORE_CHECK(scheduler_.run_until(
+      [this] { return std::ranges::all_of(nodes_, &SimulatedNode::is_serving) && find_primary() != nullptr; }));
+}
+
+Response Cluster::run_command(ClientConnection& connection, const CommandLine& command) {
+  return scheduler_.wait_for_future(connection.send_command(command));
+}
+
+void Cluster::isolate_node(size_t index) {
+  for (const SimulatedNode& peer : nodes_) {
+    network_.block_link(get_node(index).get_address(), peer.get_address());
+    network_.block_link(peer.get_address(), get_node(index).get_address());
+  }
+}
+
+void Cluster::reconnect_node(size_t index) {
+  for (const SimulatedNode& peer : nodes_) {
+    network_.unblock_link(get_node(index).get_address(), peer.get_address());
+    network_.unblock_link(peer.get_address(), get_node(index).get_address());
+  }
+}
+
+SimulatedNode* Cluster::find_primary() {
+  SimulatedNode* primary = nullptr;
+  const auto is_newer = [&](const SimulatedNode& node) {
+    const NodeStatus status = node.get_node().get_status();
+    return status.primary_address == node.get_address() &&
+           (primary == nullptr || status.term > primary->get_node().get_status().term);
+  };
+  for (SimulatedNode& node : nodes_) {
+    if (node.is_primary() && is_newer(node)) primary = &node;
+  }
+  return primary;
+}
+
+}  // namespace fstore::simulation

@@ -1,0 +1,69 @@
+// The replication transport of a simulated cluster: ordered streams with delays, partitions and resets.
+#pragma once
+
+#include <functional>
+#include <list>
+#include <map>
+#include <memory>
+#include <random>
+#include <set>
+#include <string>
+
+#include "replication/transport.h"
+#include "support/scheduler.h"
+
+namespace fstore::simulation {
+
+struct NetworkOptions {
+  Duration min_delay = 100us;  // One way.
+  Duration max_delay = 500us;
+  size_t socket_buffer_bytes = 256 * kKiB;  // Unread bytes beyond it count as unsent.
+};
+
+// Hosts are named by their addresses.
+class Network {
+ public:
+  using AcceptCallback = std::function<void(std::unique_ptr<Channel>)>;
+
+  Network(Scheduler& scheduler, NetworkOptions options, uint64_t seed);
+
+  std::unique_ptr<Transport> create_transport(std::string local_address);
+  void start_listening(const std::string& address, AcceptCallback accept);
+  // Later connections to `address` are refused.
+  void stop_listening(const std::string& address) { listeners_.erase(address); }
+
+  // What `source` sends to `destination` is held until the link is unblocked, as by TCP's retransmissions.
+  void block_link(const std::string& source, const std::string& destination);
+  void unblock_link(const std::string& source, const std::string& destination);
+  void unblock_all_links();
+  // Fails both ends of every connection of `address`. Messages in flight are lost.
+  void reset_connections(const std::string& address);
+  // The present connections of `address` deliver nothing more, not even their closing, as after a power loss.
+  void silence_connections(const std::string& address);
+
+  void set_delay_range(Duration min_delay, Duration max_delay);
+  Duration draw_delay();
+  // Never paused. Its clock is that of the scheduler.
+  [[nodiscard]] VirtualExecutor& get_executor() const { return executor_; }
+
+ private:
+  struct Pipe;
+  class PipeChannel;
+  class HostTransport;
+
+  Task<Result<std::unique_ptr<Channel>>> connect(std::string source, std::string destination, TimePoint deadline);
+  std::shared_ptr<Pipe> create_pipe(const std::string& source, const std::string& destination);
+  // A null `message` closes the pipe.
+  void send_message(const std::shared_ptr<Pipe>& pipe, SharedBytes message);
+  void deliver_messages(Pipe& pipe);
+  void visit_pipes(absl::FunctionRef<void(Pipe&)> visit);
+
+  VirtualExecutor& executor_;
+  NetworkOptions options_;
+  std::mt19937_64 random_;
+  std::map<std::string, AcceptCallback> listeners_;
+  std::set<std::pair<std::string, std::string>> blocked_links_;
+  std::list<std::weak_ptr<Pipe>> pipes_;
+};
+
+}  // namespace fstore::simulation

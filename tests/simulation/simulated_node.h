@@ -1,0 +1,70 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "node/node.h"
+#include "simulation/client_connection.h"
+#include "support/memory_object_store.h"
+
+namespace fstore::simulation {
+
+// The threads of a node's process. kWorker runs the client sessions.
+enum class ExecutorRole : uint8_t { kControl, kFetch, kAdoption, kCheckpoint, kWorker };
+inline constexpr size_t kExecutorRoleCount = 5;
+
+// A machine that runs one production Node at a time. Only its view of the store survives a crash.
+class SimulatedNode {
+ public:
+  SimulatedNode(Scheduler& scheduler, Network& network, MemoryBucket& bucket, NodeOptions options,
+                SessionOptions session_options, uint64_t seed);
+  ~SimulatedNode();
+
+  // Requires that it is not running. Its clock reads the scheduler's time plus `clock_offset`.
+  void start(Duration clock_offset = {});
+  // Peers and clients see their connections close. Store requests in flight still take effect. Does nothing if it is
+  // not running. Not called from one of its own executors.
+  void crash();
+  void restart();
+
+  // These do nothing if it is not running. They may be called from a store request hook.
+  void pause();
+  void resume();
+  void pause_executor(ExecutorRole role);
+  void resume_executor(ExecutorRole role);
+
+  // If the node is not running, the connection is closed from the start.
+  std::shared_ptr<ClientConnection> connect_client();
+
+  [[nodiscard]] bool is_running() const { return process_ != nullptr; }
+  [[nodiscard]] bool is_serving() const;
+  // By its own account: a deposed primary may not know yet.
+  [[nodiscard]] bool is_primary() const;
+  // Set once the node cannot go on.
+  [[nodiscard]] std::optional<Error> get_fatal_error() const;
+  // Requires that it is running.
+  [[nodiscard]] Node& get_node() const;
+  [[nodiscard]] const std::string& get_address() const { return options_.advertise_address; }
+  [[nodiscard]] uint64_t get_start_count() const { return start_count_; }
+
+  // For faults and latency between this node and the store.
+  MemoryObjectStore& get_store() { return store_; }
+  // Changes take effect at the next start.
+  NodeOptions& get_options() { return options_; }
+  SessionOptions& get_session_options() { return session_options_; }
+
+ private:
+  struct Process;
+
+  Scheduler& scheduler_;
+  Network& network_;
+  MemoryObjectStore store_;
+  std::unique_ptr<Transport> transport_;
+  NodeOptions options_;
+  SessionOptions session_options_;
+  std::mt19937_64 random_;
+  uint64_t start_count_ = 0;
+  std::unique_ptr<Process> process_;
+};
+
+}  // namespace fstore::simulation
