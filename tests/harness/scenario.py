@@ -12,11 +12,13 @@ FAILOVER_TIMEOUT_S = 1.5
 RETENTION_S = 3
 # Garbage collection runs during every scenario.
 NODE_OPTIONS = {
+    "checkpoint_interval": "400ms",
     "failover_timeout": f"{FAILOVER_TIMEOUT_S}s",
     "retention": f"{RETENTION_S}s",
     "snapshot_timeout": "1s",
     "write_timeout": "4s",
 }
+MAX_LIMIT = 100_000
 MARKER_TABLE = "markers"
 TRANSIENT_ERROR_CODES = {"BEHIND", "INDETERMINATE", "LOADING", "READONLY", "STALE", "UNAVAILABLE"}
 
@@ -36,13 +38,16 @@ def call_until_answered(node: Node, *arguments: Any) -> Any:
 
 
 def compute_table_digests(node: Node) -> dict[bytes, str]:
+    """Requires that no writes are in progress."""
+    position, _, tables = call_until_answered(node, "TABLE.LIST", "LIMIT", MAX_LIMIT, *LATEST)
+    with node.connect() as client:
+        replies = client.call_pipelined(["ROW.SCAN", table, "LIMIT", MAX_LIMIT, "AFTER", position] for table in tables)
     digests = {}
-    for table in call_until_answered(node, "TABLE.LIST", "LIMIT", 100_000, *LATEST)[2]:
-        digest, lower_bound = hashlib.sha256(), b""
-        while rows := call_until_answered(node, "ROW.SCAN", table, "FROM", lower_bound, "LIMIT", 1000, "AFTER", 0)[2]:
-            digest.update(repr(rows).encode())
-            lower_bound = rows[-2] + b"\0"
-        digests[table] = digest.hexdigest()
+    for table, reply in zip(tables, replies, strict=True):
+        if get_error_code(reply):
+            reply = call_until_answered(node, "ROW.SCAN", table, "LIMIT", MAX_LIMIT, "AFTER", position)
+        assert len(reply[2]) < 2 * MAX_LIMIT, f"{table} has more than {MAX_LIMIT} rows"
+        digests[table] = hashlib.sha256(b"".join(b"%d:%b" % (len(part), part) for part in reply[2])).hexdigest()
     return digests
 
 
@@ -68,11 +73,14 @@ class Scenario:
         """Starts the cluster and yields its current primary for each round. Checks convergence after each one."""
         self.cluster.start_store("s3" if self.is_long else "s3-express")
         options = NODE_OPTIONS | node_options
+        small_cache_size = "32MiB" if self.is_long else "1MiB"
         self.nodes = [
             self.cluster.start_primary(**options),
             self.cluster.start_follower(promotable=promotable_count > 0, **options),
             # Its cache is smaller than the data, so that faults also hit page fetches.
-            self.cluster.start_follower(promotable=promotable_count > 1, **{"memory_cache": "2MiB"} | options),
+            self.cluster.start_follower(
+                promotable=promotable_count > 1, **{"memory_cache": small_cache_size} | options
+            ),
         ]
         self.nodes[0].connect().write("TABLE.CREATE", MARKER_TABLE)
         self.workload = Workload(self.cluster, self.nodes, self.is_long, **workload_options or {})
@@ -111,7 +119,7 @@ class Scenario:
 
     def assert_markers(self, node: Node) -> None:
         """Requires `node` to prove that it is fresh and to have every acknowledged marker."""
-        rows = call_until_answered(node, "ROW.SCAN", MARKER_TABLE, "TO", "a", "LIMIT", 100_000, *LATEST)[2]
+        rows = call_until_answered(node, "ROW.SCAN", MARKER_TABLE, "TO", "a", "LIMIT", MAX_LIMIT, *LATEST)[2]
         assert rows[::2] == [b"%06d" % index for index in range(self._marker_count)], node
 
     def wait_for_log_collection(self) -> None:

@@ -22,8 +22,9 @@ COMMON_OPTIONS: dict[str, object] = {
     "delete_percent": 10,
     "transaction_percent": 10,
     "write_connections": 4,
+    "schema_change_rate": 5,
 }
-SHORT_OPTIONS = {"merchants": 40, "data_size": "8MiB", "sessions": 16, "read_rate": 500, "write_rate": 300}
+SHORT_OPTIONS = {"merchants": 16, "data_size": "2MiB", "sessions": 16, "read_rate": 200, "write_rate": 100}
 LONG_OPTIONS = {"merchants": 400, "data_size": "64MiB", "sessions": 100, "read_rate": 10_000, "write_rate": 3000}
 
 
