@@ -58,3 +58,10 @@ machine, Zipf gets over the full data set, three runs each:
 `perf` puts half of the time in the B-tree lookup. One thread would cap a closed loop near 800,000 gets/s, so answers on
 tables without indeterminate writes, which cannot change the model, are compared in parallel batches. The rest, and any
 mismatch, go through the serial path. Beyond about 3 million gets/s, run several benchmarks with their own table prefixes.
+
+## First runs against real nodes
+
+Two followers, profile `s3`, 30 s of load with deletes and transactions: a follower killed and restarted, the primary
+killed and restarted, and the new primary paused for 6 s. 280,795 answers and 2,598 indeterminate writes gave no
+violation and no unchecked answer, online and from the recorded file. A history of 200,000 shop reads, with the load and
+the final verification of 256 MiB, had 23 MB and took 1.1 s to check. A run over 2 GiB peaked at 368 MB resident.
