@@ -2,6 +2,16 @@
 add_library(fstore_cluster STATIC client_connection.cc cluster.cc network.cc simulated_node.cc)
 target_link_libraries(fstore_cluster PUBLIC fstore_client fstore_node fstore_server fstore_support)
 
+add_library(fstore_simulation STATIC checkpoint_auditor.cc database_model.cc fault_injector.cc history.cc
+            history_checker.cc request_generator.cc simulation.cc store_auditor.cc store_faults.cc workload.cc)
+target_link_libraries(fstore_simulation PUBLIC fstore_cluster)
+
+add_executable(fstore_simulator main.cc)
+target_link_libraries(fstore_simulator PRIVATE fstore_simulation CLI11::CLI11)
+if(NOT FSTORE_SANITIZERS)
+  target_link_libraries(fstore_simulator PRIVATE PkgConfig::jemalloc)
+endif()
+
 add_executable(simulation_test cluster_test.cc)
 target_link_libraries(simulation_test PRIVATE fstore_cluster GTest::gmock GTest::gtest_main)
 gtest_discover_tests(simulation_test TEST_PREFIX simulation. DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60)

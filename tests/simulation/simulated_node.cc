@@ -40,6 +40,7 @@ SimulatedNode::~SimulatedNode() { crash(); }
 void SimulatedNode::start(Duration clock_offset) {
   FSTORE_CHECK(!is_running());
   ++start_count_;
+  start_time_ = scheduler_.get_time();
   options_.random_seed = random_();
   Process::Executors executors;
   for (VirtualExecutor*& executor : executors) executor = &scheduler_.create_executor(clock_offset);
@@ -110,6 +111,11 @@ std::optional<Error> SimulatedNode::get_fatal_error() const {
 Node& SimulatedNode::get_node() const {
   FSTORE_CHECK(is_running());
   return process_->node;
+}
+
+VirtualExecutor& SimulatedNode::get_executor(ExecutorRole role) const {
+  FSTORE_CHECK(is_running());
+  return process_->get_executor(role);
 }
 
 }  // namespace fstore::simulation

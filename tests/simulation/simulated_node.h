@@ -42,10 +42,13 @@ class SimulatedNode {
   [[nodiscard]] bool is_primary() const;
   // Set once the node cannot go on.
   [[nodiscard]] std::optional<Error> get_fatal_error() const;
-  // Requires that it is running.
+  // These two require that it is running.
   [[nodiscard]] Node& get_node() const;
+  [[nodiscard]] VirtualExecutor& get_executor(ExecutorRole role) const;
   [[nodiscard]] const std::string& get_address() const { return options_.advertise_address; }
   [[nodiscard]] uint64_t get_start_count() const { return start_count_; }
+  // On the scheduler's clock.
+  [[nodiscard]] TimePoint get_start_time() const { return start_time_; }
 
   // For faults and latency between this node and the store.
   MemoryObjectStore& get_store() { return store_; }
@@ -64,6 +67,7 @@ class SimulatedNode {
   SessionOptions session_options_;
   std::mt19937_64 random_;
   uint64_t start_count_ = 0;
+  TimePoint start_time_;
   std::unique_ptr<Process> process_;
 };
 

@@ -36,7 +36,7 @@ Result<StoredObject> MemoryBucket::get_object(const GetRequest& request) const {
 }
 
 Result<std::string> MemoryBucket::put_object(const PutRequest& request) {
-  const std::lock_guard lock(mutex_);
+  std::unique_lock lock(mutex_);
   const auto found = objects_.find(request.key);
   const bool exists = found != objects_.end();
   if ((request.if_absent && exists) ||
@@ -44,7 +44,9 @@ Result<std::string> MemoryBucket::put_object(const PutRequest& request) {
     return make_error(ErrorCode::kPreconditionFailed, "the condition on object {} does not hold", request.key);
   }
   std::string etag = fmt::format("\"{:016x}\"", std::hash<std::string>()(*request.body));
-  objects_[request.key] = {request.body, etag};
+  const StoredObject previous = std::exchange(objects_[request.key], {request.body, etag});
+  lock.unlock();
+  if (observer_) observer_(request.key, previous.body, request.body);
   return etag;
 }
 
@@ -65,8 +67,10 @@ ObjectListing MemoryBucket::list_objects(const std::string& prefix,
 }
 
 void MemoryBucket::delete_object(const std::string& key) {
-  const std::lock_guard lock(mutex_);
-  objects_.erase(key);
+  std::unique_lock lock(mutex_);
+  const auto removed = objects_.extract(key);
+  lock.unlock();
+  if (observer_ && removed) observer_(key, removed.mapped().body, nullptr);
 }
 
 std::vector<std::string> MemoryBucket::get_keys(const std::string& prefix) const {
@@ -111,6 +115,9 @@ Future<Result<T>> MemoryObjectStore::submit_request(StoreRequest request, std::f
   auto respond = [&executor, behavior, promise, state = state_](Result<T> result) {
     if constexpr (std::is_same_v<T, StoredObject>) {
       if (result && behavior.fault == StoreFault::kCorruptResponse) flip_middle_bit(*result);
+      if (result && behavior.fault == StoreFault::kTruncateResponse) {
+        result->body = share_bytes(result->body->substr(0, behavior.truncated_bytes));
+      }
       const std::lock_guard lock(state->mutex);
       if (result) state->traffic.bytes_read += result->body->size();
     }
@@ -122,10 +129,11 @@ Future<Result<T>> MemoryObjectStore::submit_request(StoreRequest request, std::f
     const std::lock_guard lock(state->mutex);
     state->held.push_back(std::move(continuation));
   };
-  run_after_delay(executor, behavior.request_latency, [=, key = std::move(request.key)] {
+  run_after_delay(executor, behavior.request_latency, [=, &executor, key = std::move(request.key)] {
     switch (behavior.fault) {
       case StoreFault::kNone:
       case StoreFault::kCorruptResponse:
+      case StoreFault::kTruncateResponse:
         respond(execute());
         return;
       case StoreFault::kHoldRequest:
@@ -139,6 +147,9 @@ Future<Result<T>> MemoryObjectStore::submit_request(StoreRequest request, std::f
         break;
       case StoreFault::kFailAndHold:
         hold([=] { static_cast<void>(execute()); });
+        break;
+      case StoreFault::kFailAndDelay:
+        run_after_delay(executor, behavior.effect_delay, [=] { static_cast<void>(execute()); });
         break;
       case StoreFault::kFailRequest:
         break;

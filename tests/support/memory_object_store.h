@@ -19,11 +19,16 @@ namespace fstore {
 // inspect and modify the bucket.
 class MemoryBucket {
  public:
+  // Sees each change after it took effect, and may read the bucket. A body is null while the object does not exist.
+  using Observer = std::function<void(const std::string& key, const SharedBytes& previous, const SharedBytes& current)>;
+
   // Requests of clients are served on `executor`.
   explicit MemoryBucket(Executor& executor, size_t listing_page_size = 1000)
       : executor_(executor), listing_page_size_(listing_page_size) {}
 
   [[nodiscard]] Executor& get_executor() const { return executor_; }
+  // Not thread-safe.
+  void set_observer(Observer observer) { observer_ = std::move(observer); }
 
   // A range is truncated at the end of the object, and fails with kInvalidArgument if it starts there or later.
   [[nodiscard]] Result<StoredObject> get_object(const GetRequest& request) const;
@@ -40,6 +45,7 @@ class MemoryBucket {
  private:
   Executor& executor_;
   size_t listing_page_size_;
+  Observer observer_;
   mutable std::mutex mutex_;
   std::map<std::string, StoredObject> objects_;  // Guarded by mutex_.
 };
@@ -55,12 +61,14 @@ struct StoreRequest {
 
 enum class StoreFault : uint8_t {
   kNone,
-  kHoldRequest,      // Takes effect after release_held_requests().
-  kHoldResponse,     // Takes effect now, and completes after release_held_requests().
-  kFailRequest,      // Fails without taking effect.
-  kFailResponse,     // Takes effect, then fails.
-  kFailAndHold,      // Fails now, and takes effect after release_held_requests().
-  kCorruptResponse,  // Flips one bit in the middle of the body of a kGet.
+  kHoldRequest,       // Takes effect after release_held_requests().
+  kHoldResponse,      // Takes effect now, and completes after release_held_requests().
+  kFailRequest,       // Fails without taking effect.
+  kFailResponse,      // Takes effect, then fails.
+  kFailAndHold,       // Fails now, and takes effect after release_held_requests().
+  kFailAndDelay,      // Fails now, and takes effect after `effect_delay`.
+  kCorruptResponse,   // Flips one bit in the middle of the body of a kGet.
+  kTruncateResponse,  // Cuts the body of a kGet to `truncated_bytes`.
 };
 
 // How one request is served.
@@ -69,6 +77,8 @@ struct RequestBehavior {
   ErrorCode error_code = ErrorCode::kUnavailable;  // For the faults that fail.
   Duration request_latency{};                      // Until the request takes effect.
   Duration response_latency{};                     // From then until its future is ready.
+  Duration effect_delay{};
+  size_t truncated_bytes = 0;
 };
 
 struct FaultRule {

@@ -29,9 +29,10 @@ void VirtualExecutor::kill() {
 
 TimePoint VirtualExecutor::get_next_run_time() const {
   if (is_paused_) return kNoDeadline;
-  if (!posted_.empty()) return scheduler_.get_time();
+  const TimePoint earliest_time = std::max(scheduler_.get_time(), stall_end_time_);
+  if (!posted_.empty()) return earliest_time;
   if (timers_.empty() || timers_.begin()->first.time == kNoDeadline) return kNoDeadline;
-  return std::max(scheduler_.get_time(), timers_.begin()->first.time - clock_offset_);
+  return std::max(earliest_time, timers_.begin()->first.time - clock_offset_);
 }
 
 void VirtualExecutor::run_one_callback() {
@@ -48,12 +49,19 @@ void VirtualExecutor::run_one_callback() {
   callback();
 }
 
+void VirtualExecutor::apply_preemption() {
+  const TimePoint now = scheduler_.get_time();
+  if (draw_stall_ && get_next_run_time() == now) stall_end_time_ = now + draw_stall_();
+}
+
 Scheduler::~Scheduler() {
   for (const auto& executor : executors_) executor->kill();
 }
 
 VirtualExecutor& Scheduler::create_executor(Duration clock_offset) {
-  return *executors_.emplace_back(std::make_unique<VirtualExecutor>(*this, clock_offset));
+  std::erase_if(live_executors_, [](const VirtualExecutor* executor) { return executor->is_killed_; });
+  executors_.push_back(std::make_unique<VirtualExecutor>(*this, clock_offset));
+  return *live_executors_.emplace_back(executors_.back().get());
 }
 
 bool Scheduler::run_until(absl::FunctionRef<bool()> predicate, Duration timeout) {
@@ -73,18 +81,20 @@ void Scheduler::run_for(Duration duration) {
 bool Scheduler::run_step(TimePoint deadline) {
   TimePoint next_time = deadline;
   candidates_.clear();
-  for (const auto& executor : executors_) {
+  for (VirtualExecutor* executor : live_executors_) {
     const TimePoint run_time = executor->get_next_run_time();
     if (run_time < next_time) {
       next_time = run_time;
       candidates_.clear();
     }
-    if (run_time == next_time) candidates_.push_back(executor.get());
+    if (run_time == next_time) candidates_.push_back(executor);
   }
   time_ = std::max(get_time(), next_time);
   if (candidates_.empty()) return false;
   ++step_count_;
-  candidates_[random_() % candidates_.size()]->run_one_callback();
+  VirtualExecutor& executor = *candidates_[random_() % candidates_.size()];
+  executor.run_one_callback();
+  executor.apply_preemption();
   return true;
 }
 

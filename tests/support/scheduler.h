@@ -5,6 +5,7 @@
 
 #include <atomic>
 #include <deque>
+#include <functional>
 #include <map>
 #include <memory>
 #include <random>
@@ -32,6 +33,8 @@ class VirtualExecutor final : public Executor {
   // A paused executor keeps its callbacks and timers, and its clock advances.
   void pause() { is_paused_ = true; }
   void resume() { is_paused_ = false; }
+  // Models preemption: after a callback that leaves another one runnable, the executor stalls for `draw_stall()`.
+  void set_preemption(std::function<Duration()> draw_stall) { draw_stall_ = std::move(draw_stall); }
   // Drops all pending and future callbacks. The executor stays valid until its Scheduler is destroyed.
   void kill();
 
@@ -41,12 +44,15 @@ class VirtualExecutor final : public Executor {
   // The scheduler time at which a callback can run next, or kNoDeadline.
   [[nodiscard]] TimePoint get_next_run_time() const;
   void run_one_callback();
+  void apply_preemption();
 
   const Scheduler& scheduler_;
   Duration clock_offset_;
   std::deque<Callback> posted_;
   std::map<TimerId, Callback> timers_;
   uint64_t next_timer_serial_ = 1;
+  std::function<Duration()> draw_stall_;
+  TimePoint stall_end_time_;
   bool is_paused_ = false;
   bool is_killed_ = false;
   bool prefers_timer_ = false;
@@ -57,6 +63,7 @@ class VirtualExecutor final : public Executor {
 class Scheduler {
  public:
   static constexpr Duration kDefaultTimeout = 60s;
+  static constexpr TimePoint kStartTime{1h};
 
   explicit Scheduler(uint64_t seed = 1) : random_(seed) {}
   ~Scheduler();
@@ -99,9 +106,10 @@ class Scheduler {
   bool run_step(TimePoint deadline);
 
   std::mt19937_64 random_;
-  std::atomic<TimePoint> time_{TimePoint(1h)};
+  std::atomic<TimePoint> time_{kStartTime};
   uint64_t step_count_ = 0;
   std::vector<std::unique_ptr<VirtualExecutor>> executors_;
+  std::vector<VirtualExecutor*> live_executors_;
   std::vector<VirtualExecutor*> candidates_;
 };
 

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+
+#include "format/catalog.h"
+#include "format/root.h"
+#include "simulation/database_model.h"
+#include "support/memory_object_store.h"
+
+namespace fstore::simulation {
+
+// Reads published checkpoints straight from the bucket, and compares them with the model.
+class CheckpointAuditor {
+ public:
+  CheckpointAuditor(const MemoryBucket& bucket, const DatabaseModel& model) : bucket_(bucket), model_(model) {}
+
+  // Fails unless every object that `root` references exists, its tables equal the log prefix, and the live bytes of
+  // its packs equal a trace of its trees. Returns the keys of those objects. Called for each root in order.
+  Result<std::set<std::string>> audit_root(const Root& root);
+  // Of the last root.
+  [[nodiscard]] const Catalog& get_catalog() const { return catalog_; }
+
+ private:
+  using PackBytes = std::map<PackId, uint64_t>;
+  struct TableTrace {
+    TableDescriptor descriptor;
+    Position position = 0;
+    PackBytes pack_bytes;
+  };
+
+  Status read_catalog(const Root& root, std::set<std::string>& keys);
+  Status audit_tables();
+  Result<TableTrace> trace_table(const CatalogEntry& entry, Position position) const;
+  // Appends the rows of `subtree`, which point into the bucket's objects.
+  Status trace_subtree(const Subtree& subtree, PackBytes& pack_bytes, std::vector<Row>& rows) const;
+
+  const MemoryBucket& bucket_;
+  const DatabaseModel& model_;
+  Catalog catalog_;
+  std::map<TableId, TableTrace> traces_;  // Spare tracing a table that did not change.
+};
+
+}  // namespace fstore::simulation

@@ -1,0 +1,152 @@
+#include "simulation/database_model.h"
+
+#include <algorithm>
+#include <tuple>
+
+namespace fstore::simulation {
+namespace {
+
+using Type = Mutation::Type;
+
+template <typename T>
+const T* find_version(const std::vector<std::pair<Position, std::optional<T>>>& versions, Position position) {
+  const auto end = std::ranges::upper_bound(versions, position, {}, [](const auto& version) { return version.first; });
+  if (end == versions.begin()) return nullptr;
+  const std::optional<T>& value = std::prev(end)->second;
+  return value ? &*value : nullptr;
+}
+
+template <typename Output>
+std::optional<Output> find_entry(const auto& entries, std::string_view key, Position position) {
+  const auto entry = entries.find(key);
+  const auto* value = entry == entries.end() ? nullptr : find_version(entry->second, position);
+  return value == nullptr ? std::nullopt : std::optional<Output>(*value);
+}
+
+template <typename Output>
+std::vector<std::pair<std::string_view, Output>> list_entries(const auto& entries, Position position) {
+  std::vector<std::pair<std::string_view, Output>> result;
+  for (const auto& [key, versions] : entries) {
+    if (const auto* value = find_version(versions, position)) result.emplace_back(key, *value);
+  }
+  return result;
+}
+
+Transaction get_effect(const Transaction& transaction) {
+  Transaction effect;
+  for (const Mutation& mutation : transaction) {
+    if (mutation.type == Type::kTruncateTable) {
+      effect.push_back({Type::kDropTable, mutation.table});
+      effect.push_back({Type::kCreateTable, mutation.table});
+    } else if (mutation.type != Type::kExpectValue && mutation.type != Type::kExpectAbsent) {
+      effect.push_back(mutation);
+    }
+  }
+  return effect;
+}
+
+}  // namespace
+
+Status DatabaseModel::apply_record(const LogRecord& record) {
+  Transaction& effect = effects_.emplace_back();
+  for (const Operation& operation : record) {
+    Result<Mutation> mutation = apply_operation(operation, get_position());
+    FSTORE_RETURN_IF_ERROR(mutation);
+    effect.push_back(std::move(*mutation));
+  }
+  return {};
+}
+
+Result<Mutation> DatabaseModel::apply_operation(const Operation& operation, Position position) {
+  const bool is_creation = operation.type == OperationType::kCreateTable;
+  const auto [entry, is_new] = tables_.try_emplace(operation.table);
+  Table& table = entry->second;
+  if (is_creation ? !is_new : !table.name) {
+    return make_error(ErrorCode::kCorrupt, "table id {} is reused or does not exist", operation.table);
+  }
+  const std::string name = table.name.value_or("");
+  const std::string key(operation.key);
+  const std::string value(operation.value);
+  if (!operation.changes_schema()) {
+    const bool is_put = operation.type == OperationType::kPutRow;
+    table.rows[key].emplace_back(position, is_put ? std::optional(value) : std::nullopt);
+    table.write_positions.push_back(position);
+    return Mutation{is_put ? Type::kPutRow : Type::kDeleteRow, name, key, value};
+  }
+
+  if (!is_creation) names_[name].emplace_back(position, std::nullopt);
+  table.name.reset();
+  if (operation.type == OperationType::kDropTable) return Mutation{Type::kDropTable, name};
+  const std::string& new_name = is_creation ? key : value;
+  if (find_table(new_name, position)) return make_error(ErrorCode::kCorrupt, "table {} exists already", new_name);
+  names_[new_name].emplace_back(position, operation.table);
+  table.name = new_name;
+  return is_creation ? Mutation{Type::kCreateTable, new_name} : Mutation{Type::kRenameTable, name, "", new_name};
+}
+
+std::optional<TableId> DatabaseModel::find_table(std::string_view name, Position position) const {
+  return find_entry<TableId>(names_, name, position);
+}
+
+std::optional<std::string_view> DatabaseModel::find_value(TableId table, std::string_view key,
+                                                          Position position) const {
+  const auto entry = tables_.find(table);
+  return entry == tables_.end() ? std::nullopt : find_entry<std::string_view>(entry->second.rows, key, position);
+}
+
+std::vector<std::pair<std::string_view, TableId>> DatabaseModel::list_tables(Position position) const {
+  return list_entries<TableId>(names_, position);
+}
+
+DatabaseModel::Rows DatabaseModel::list_rows(TableId table, Position position) const {
+  return list_entries<std::string_view>(tables_.at(table).rows, position);
+}
+
+bool DatabaseModel::is_table_written(TableId table, Position after, Position through) const {
+  const std::vector<Position>& positions = tables_.at(table).write_positions;
+  const auto first = std::ranges::upper_bound(positions, after);
+  return first != positions.end() && *first <= through;
+}
+
+std::string_view DatabaseModel::evaluate_transaction(const Transaction& transaction, Position position) const {
+  // The transaction's own changes. Its new tables get ids that the log never uses.
+  std::map<std::string_view, std::optional<TableId>> names;
+  std::map<std::pair<TableId, std::string_view>, std::optional<std::string_view>> rows;
+  TableId next_table_id = UINT64_MAX;
+  const auto edit_name = [&](std::string_view name) -> std::optional<TableId>& {
+    return names.try_emplace(name, find_table(name, position)).first->second;
+  };
+  for (const Mutation& mutation : transaction) {
+    std::optional<TableId>& table = edit_name(mutation.table);
+    if (mutation.type == Type::kCreateTable) {
+      if (table) return "EXISTS";
+      table = next_table_id--;
+      continue;
+    }
+    if (!table) return "NOTABLE";
+    std::optional<std::string_view>& value =
+        rows.try_emplace({*table, mutation.key}, find_value(*table, mutation.key, position)).first->second;
+    if (mutation.type == Type::kExpectAbsent && value) return "CONFLICT";
+    if (mutation.type == Type::kExpectValue && value != mutation.value) return "CONFLICT";
+    if (mutation.type == Type::kPutRow) value = mutation.value;
+    if (mutation.type == Type::kDeleteRow) value.reset();
+    if (mutation.type == Type::kDropTable) table.reset();
+    if (mutation.type == Type::kTruncateTable) table = next_table_id--;
+    if (mutation.type == Type::kRenameTable) {
+      if (edit_name(mutation.value)) return "EXISTS";
+      edit_name(mutation.value).swap(table);
+    }
+  }
+  return "";
+}
+
+bool DatabaseModel::is_record_of(const Transaction& transaction, Position position) const {
+  const auto get_fields = [](const Mutation& mutation) {
+    return std::tie(mutation.type, mutation.table, mutation.key, mutation.value);
+  };
+  return position > 0 && position <= get_position() &&
+         std::ranges::equal(get_effect(transaction), effects_[position - 1], {}, get_fields, get_fields) &&
+         evaluate_transaction(transaction, position - 1).empty();
+}
+
+}  // namespace fstore::simulation

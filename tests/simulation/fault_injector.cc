@@ -1,0 +1,259 @@
+#include "simulation/fault_injector.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace fstore::simulation {
+namespace {
+
+bool is_promotable(SimulatedNode& node) { return node.get_options().role != StartupRole::kFollower; }
+
+}  // namespace
+
+FaultInjector::FaultInjector(Cluster& cluster, Workload& workload, const ClusterOptions& options, uint64_t seed)
+    : cluster_(cluster),
+      workload_(workload),
+      options_(options.node),
+      random_(seed),
+      store_faults_(cluster.get_executor(), random_.draw_seed()),
+      preemption_probability_(random_.draw_value({0.0, 0.001, 0.02})),
+      takeover_fault_probability_(random_.draw_value({0.0, 0.2, 0.6})),
+      requests_until_interruption_(options.roles.size()) {
+  // Omitting kinds lets each run go deeper into the others.
+  for (const Fault fault :
+       {&FaultInjector::crash_node, &FaultInjector::crash_node, &FaultInjector::drain_node, &FaultInjector::pause_node,
+        &FaultInjector::pause_executor, &FaultInjector::partition_network, &FaultInjector::reset_connections,
+        &FaultInjector::promote_nodes, &FaultInjector::degrade_store, &FaultInjector::degrade_store,
+        &FaultInjector::degrade_store, &FaultInjector::cut_off_store, &FaultInjector::depose_silently}) {
+    if (random_.draw_chance(0.45)) faults_.push_back(fault);
+  }
+  for (size_t count = random_.draw_integer(1, kStoreFaultKindCount); count > 0; --count) {
+    store_fault_kinds_.push_back(static_cast<StoreFaultKind>(random_.draw_integer(0, kStoreFaultKindCount - 1)));
+  }
+  for (size_t index = 0; index < options.roles.size(); ++index) {
+    cluster.get_node(index).get_store().set_request_hook(
+        [this, index](const StoreRequest& request, RequestBehavior& behavior) {
+          store_faults_.choose_behavior(index, request, behavior);
+          if (is_active_) intercept_request(index, request, behavior);
+        });
+  }
+}
+
+void FaultInjector::start_faults() {
+  is_active_ = true;
+  for (size_t index = 0; index < cluster_.get_nodes().size(); ++index) tasks_.spawn(start_node_late(index));
+  if (!faults_.empty()) tasks_.spawn(run_schedule());
+}
+
+Task<> FaultInjector::stop_faults() {
+  spdlog::info("faults stop");
+  is_active_ = false;
+  tasks_.cancel_all();
+  store_faults_.clear_windows();
+  cluster_.get_network().unblock_all_links();
+  const bool has_spare = std::ranges::count_if(cluster_.get_nodes(), is_promotable) > 1;
+  // Only node 0 is certain to be able to create the database.
+  const bool can_lose_node = has_spare && cluster_.get_bucket().get_object({std::string(kRootKey)});
+  const size_t lost_index = can_lose_node && random_.draw_chance(0.3) ? draw_node() : SIZE_MAX;
+  for (size_t index = 0; index < cluster_.get_nodes().size(); ++index) {
+    cluster_.get_node(index).resume();
+    if (index != lost_index) start_node(index);
+  }
+  co_await sleep_until(store_faults_.get_completion_time());
+}
+
+void FaultInjector::start_node(size_t index) {
+  SimulatedNode& node = cluster_.get_node(index);
+  if (node.is_running()) return;
+  spdlog::info("node{} starts", index);
+  node.start(std::chrono::seconds(random_.draw_integer(0, 7000)) - 3500s);
+  for (size_t role = 0; role < kExecutorRoleCount; ++role) {
+    // The gap between the two phases of adoption is a single yield, so that executor is preempted more often.
+    const bool is_adoption = static_cast<ExecutorRole>(role) == ExecutorRole::kAdoption;
+    node.get_executor(static_cast<ExecutorRole>(role))
+        .set_preemption([this, probability = preemption_probability_ * (is_adoption ? 10 : 1)] {
+          return is_active_ && random_.draw_chance(probability) ? random_.draw_duration(1ms, 200ms) : 0ms;
+        });
+  }
+}
+
+Task<> FaultInjector::run_schedule() {
+  const Duration max_gap = random_.draw_duration(300ms, 2s);
+  while (true) {
+    co_await sleep_for(random_.draw_duration(max_gap / 20, max_gap));
+    tasks_.spawn((this->*random_.draw_element(faults_))(draw_node()));
+  }
+}
+
+Task<> FaultInjector::start_node_late(size_t index) {
+  if (random_.draw_chance(0.2)) co_await sleep_for(random_.draw_duration(1ms, 1s));
+  start_node(index);
+}
+
+Task<> FaultInjector::crash_node(size_t index) {
+  SimulatedNode& node = cluster_.get_node(index);
+  const bool is_power_loss = random_.draw_chance(0.4);
+  spdlog::info("fault: node{} {}", index, is_power_loss ? "loses power" : "crashes");
+  if (is_power_loss) cluster_.get_network().silence_connections(node.get_address());
+  node.crash();
+  co_await sleep_for(random_.draw_chance(0.5) ? 1ms : draw_fault_duration());
+  start_node(index);
+}
+
+// The process also exits when the fault is cancelled, because a drained node never takes writes again.
+Task<> FaultInjector::drain_node(size_t index) {
+  SimulatedNode& node = cluster_.get_node(index);
+  if (!node.is_running()) co_return;
+  spdlog::info("fault: node{} drains", index);
+  struct Shutdown {
+    SimulatedNode& node;
+    ~Shutdown() { node.crash(); }
+  };
+  {
+    const Shutdown shutdown{node};
+    Future<Status> drained = node.get_node().drain();
+    co_await drained.wait_until_ready(get_current_time() + options_.primary.write_timeout);
+  }
+  co_await sleep_for(draw_fault_duration());
+  start_node(index);
+}
+
+Task<> FaultInjector::pause_node(size_t index) {
+  const Duration duration = draw_fault_duration();
+  spdlog::info("fault: node{} pauses for {} ms", index, to_milliseconds(duration));
+  cluster_.get_node(index).pause();
+  co_await sleep_for(duration);
+  cluster_.get_node(index).resume();
+}
+
+Task<> FaultInjector::pause_executor(size_t index) {
+  const size_t role = random_.draw_integer(0, kExecutorRoleCount - 1);
+  const Duration duration = draw_fault_duration();
+  spdlog::info("fault: executor {} of node{} pauses for {} ms", role, index, to_milliseconds(duration));
+  cluster_.get_node(index).pause_executor(static_cast<ExecutorRole>(role));
+  co_await sleep_for(duration);
+  cluster_.get_node(index).resume_executor(static_cast<ExecutorRole>(role));
+}
+
+Task<> FaultInjector::partition_network(size_t index) {
+  const std::string& address = cluster_.get_node(index).get_address();
+  const double probability = random_.draw_value({0.5, 1.0});
+  std::vector<std::pair<std::string, std::string>> links;
+  for (const SimulatedNode& peer : cluster_.get_nodes()) {
+    if (random_.draw_chance(probability)) links.emplace_back(address, peer.get_address());
+    if (random_.draw_chance(probability)) links.emplace_back(peer.get_address(), address);
+  }
+  const Duration duration = draw_fault_duration();
+  for (const auto& [source, destination] : links) {
+    spdlog::info("fault: {} cannot reach {} for {} ms", source, destination, to_milliseconds(duration));
+    cluster_.get_network().block_link(source, destination);
+  }
+  co_await sleep_for(duration);
+  for (const auto& [source, destination] : links) cluster_.get_network().unblock_link(source, destination);
+}
+
+Task<> FaultInjector::reset_connections(size_t index) {
+  spdlog::info("fault: the connections of node{} are reset", index);
+  co_return cluster_.get_network().reset_connections(cluster_.get_node(index).get_address());
+}
+
+Task<> FaultInjector::promote_nodes(size_t index) {
+  promote_other_node(index);
+  while (random_.draw_chance(0.4)) {
+    co_await sleep_for(random_.draw_duration(100us, 100ms));
+    promote_other_node(index);
+  }
+}
+
+Task<> FaultInjector::degrade_store(size_t index) {
+  StoreFaultWindow window{.kind = random_.draw_element(store_fault_kinds_),
+                          .end_time = get_current_time() + draw_fault_duration(),
+                          .key_prefix = random_.draw_value({"", "", "log/", "log/", "root", "packs/", "checkpoints/"}),
+                          .probability = random_.draw_value({0.05, 0.3, 0.7, 1.0}),
+                          .max_delay = draw_fault_duration()};
+  if (random_.draw_chance(0.7)) window.node_index = index;
+  if (window.kind < StoreFaultKind::kCorruptBody && random_.draw_chance(0.5)) {
+    window.operation = random_.draw_value({StoreOperation::kGet, StoreOperation::kPut, StoreOperation::kPut});
+  }
+  co_return store_faults_.add_window(std::move(window));
+}
+
+Task<> FaultInjector::cut_off_store(size_t index) {
+  co_return store_faults_.add_window({.end_time = get_current_time() + draw_fault_duration(),
+                                      .node_index = random_.draw_chance(0.7) ? std::optional(index) : std::nullopt});
+}
+
+// The node can go on writing the log, and has no way to learn of its successor.
+Task<> FaultInjector::depose_silently(size_t index) {
+  tasks_.spawn(isolate_from_root(index, draw_collection_duration()));
+  promote_other_node(index);
+  if (random_.draw_chance(0.5)) co_await pause_node(index);
+}
+
+// A takeover starts with a PUT of the root by a node that is not the primary.
+void FaultInjector::intercept_request(size_t index, const StoreRequest& request, RequestBehavior& behavior) {
+  SimulatedNode& node = cluster_.get_node(index);
+  if (request.priority != Priority::kControl || node.is_primary()) return;
+  const bool is_put = request.operation == StoreOperation::kPut;
+  const bool is_faulted = is_put && random_.draw_chance(takeover_fault_probability_);
+  size_t& remaining_count = requests_until_interruption_[index];
+  if (is_faulted && request.key == kRootKey) remaining_count = random_.draw_scaled(1, 16);
+  const bool is_seal_faulted = is_faulted && request.key != kRootKey;
+  if (!is_seal_faulted && (remaining_count == 0 || --remaining_count > 0)) return;
+
+  const Duration duration = is_seal_faulted ? draw_collection_duration() : draw_fault_duration();
+  spdlog::info("fault: the takeover of node{} stalls at {} for {} ms", index, request.key, to_milliseconds(duration));
+  (random_.draw_chance(0.7) ? behavior.request_latency : behavior.response_latency) += duration;
+  store_faults_.record_delay(behavior);
+  cluster_.get_executor().post([this, index, duration] {
+    if (is_active_) tasks_.spawn(interrupt_takeover(index, duration));
+  });
+}
+
+Task<> FaultInjector::interrupt_takeover(size_t index, Duration duration) {
+  if (random_.draw_chance(0.7)) promote_other_node(index);
+  if (random_.draw_chance(0.5)) co_return co_await isolate_from_root(index, duration + 300ms);
+  if (random_.draw_chance(0.3)) co_return co_await crash_node(index);
+  if (random_.draw_chance(0.7)) co_await pause_node(index);
+}
+
+Task<> FaultInjector::isolate_from_root(size_t index, Duration duration) {
+  spdlog::info("fault: node{} is isolated for {} ms", index, to_milliseconds(duration));
+  store_faults_.add_window(
+      {.end_time = get_current_time() + duration, .node_index = index, .key_prefix = std::string(kRootKey)});
+  cluster_.isolate_node(index);
+  co_await sleep_for(duration);
+  cluster_.reconnect_node(index);
+}
+
+void FaultInjector::promote_other_node(size_t excluded_index) {
+  std::vector<size_t> candidates;
+  for (size_t index = 0; index < cluster_.get_nodes().size(); ++index) {
+    if (index != excluded_index && is_promotable(cluster_.get_node(index))) candidates.push_back(index);
+  }
+  if (candidates.empty()) return;
+  const size_t index = random_.draw_element(candidates);
+  spdlog::info("fault: PROMOTE on node{}", index);
+  workload_.open_connection(index).send_request({Request::Type::kPromote});
+}
+
+// Faults of the primary are the most revealing.
+size_t FaultInjector::draw_node() {
+  for (size_t index = 0; index < cluster_.get_nodes().size(); ++index) {
+    if (cluster_.get_node(index).is_primary() && random_.draw_chance(0.3)) return index;
+  }
+  return random_.draw_integer(0, cluster_.get_nodes().size() - 1);
+}
+
+Duration FaultInjector::draw_fault_duration() {
+  return random_.draw_chance(0.3) ? draw_collection_duration() : random_.draw_duration(10ms, 1s);
+}
+
+Duration FaultInjector::draw_collection_duration() {
+  const CheckpointOptions& checkpoint = options_.primary.checkpoint;
+  const Duration minimum = options_.failover_timeout / 2 + checkpoint.interval + checkpoint.retention;
+  return random_.draw_duration(minimum, 4 * minimum);
+}
+
+}  // namespace fstore::simulation

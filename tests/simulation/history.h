@@ -1,0 +1,67 @@
+// What clients sent and received.
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "primary/write.h"
+#include "simulation/client_connection.h"
+
+namespace fstore::simulation {
+
+struct Request {
+  enum class Type : uint8_t { kWrite, kGet, kMultiGet, kScan, kList, kSnapshotBegin, kSnapshotEnd, kInfo, kPromote };
+  struct RowName {
+    std::string table;
+    std::string key;
+  };
+
+  Type type = Type::kInfo;
+  // For kWrite. More than one command makes a MULTI ... EXEC.
+  std::vector<CommandLine> write_commands;
+  Transaction transaction;
+
+  std::vector<RowName> rows;  // For kScan, one with only the table.
+  std::optional<std::string> from;
+  std::optional<std::string> to;
+  std::optional<std::string> prefix;
+  size_t limit = 0;
+  bool is_reversed = false;
+  std::optional<Position> after;
+  std::optional<Duration> max_staleness;
+  bool is_latest = false;
+  std::optional<Duration> wait_timeout;
+
+  // The last one gets the reply that matters.
+  [[nodiscard]] std::vector<CommandLine> get_commands() const;
+};
+
+struct Exchange {
+  Request request;
+  Future<Response> future;
+  std::optional<Response> response;
+
+  // Null until the reply has arrived.
+  const Response* poll_response();
+};
+
+struct ConnectionHistory {
+  size_t node_index = 0;
+  uint64_t start_count = 0;  // Of the node.
+  TimePoint node_start_time;
+  std::shared_ptr<ClientConnection> connection;
+  std::deque<Exchange> exchanges;
+
+  Exchange& send_request(Request request);
+  [[nodiscard]] std::string describe_exchange(const Exchange& exchange) const;
+};
+
+using History = std::deque<ConnectionHistory>;
+
+// Virtual seconds since the start of the run, as in the log.
+std::string format_time(TimePoint time);
+
+}  // namespace fstore::simulation

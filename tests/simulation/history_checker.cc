@@ -1,0 +1,251 @@
+#include "simulation/history_checker.h"
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+namespace fstore::simulation {
+namespace {
+
+using Type = Request::Type;
+using Elements = std::vector<std::optional<std::string_view>>;
+
+bool is_one_of(std::string_view code, std::initializer_list<std::string_view> codes) {
+  return std::ranges::find(codes, code) != codes.end();
+}
+
+bool is_in_range(const Request& request, std::string_view key) {
+  return key >= request.from.value_or("") && (!request.to || key < *request.to) &&
+         key.starts_with(request.prefix.value_or(""));
+}
+
+// The flattened result of a read. Absent if a table is missing.
+std::optional<Elements> evaluate_read(const Request& request, const DatabaseModel& model, Position position) {
+  Elements elements;
+  if (request.type == Type::kSnapshotBegin) return Elements{"OK"};
+  if (request.type == Type::kList) {
+    for (const auto& [name, table] : model.list_tables(position)) {
+      if (is_in_range(request, name) && elements.size() < request.limit) elements.emplace_back(name);
+    }
+  }
+  for (const Request::RowName& row : request.rows) {
+    const std::optional<TableId> table = model.find_table(row.table, position);
+    if (!table) return std::nullopt;
+    if (request.type != Type::kScan) {
+      elements.push_back(model.find_value(*table, row.key, position));
+      continue;
+    }
+    DatabaseModel::Rows rows = model.list_rows(*table, position);
+    if (request.is_reversed) std::ranges::reverse(rows);
+    for (const auto& [key, value] : rows) {
+      if (is_in_range(request, key) && elements.size() < 2 * request.limit)
+        elements.insert(elements.end(), {key, value});
+    }
+  }
+  return elements;
+}
+
+Elements flatten_result(const Value& result) {
+  Elements elements;
+  const bool is_array = result.type == client::ReplyType::kArray;
+  for (const Value& value : is_array ? std::span(result.elements) : std::span(&result, 1)) {
+    elements.push_back(value.type == client::ReplyType::kNil ? Elements::value_type() : value.text);
+  }
+  return elements;
+}
+
+class HistoryChecker {
+ public:
+  HistoryChecker(const StoreAuditor& store, Verdict& verdict)
+      : store_(store), model_(store.get_model()), committed_(store.get_committed_positions()), verdict_(verdict) {}
+
+  // Replies are checked in the order of their production, which preserves the order on each connection.
+  void check_history(History& history) {
+    std::multimap<TimePoint, Event> events;
+    std::deque<SessionState> sessions;
+    for (ConnectionHistory& connection : history) {
+      SessionState& session = sessions.emplace_back();
+      for (Exchange& exchange : connection.exchanges) {
+        const Response* response = exchange.poll_response();
+        const bool is_answered = response != nullptr && response->reply_time != kNoDeadline;
+        if (is_answered) events.emplace(response->reply_time, Event{&connection, &exchange, response, &session});
+        if (exchange.request.type == Type::kWrite && (!is_answered || response->get_error_code() == "INDETERMINATE")) {
+          indeterminate_writes_.push_back(&exchange.request.transaction);
+        }
+      }
+    }
+    for (const auto& [time, event] : events) {
+      if (spdlog::should_log(spdlog::level::trace)) spdlog::trace(event.connection->describe_exchange(*event.exchange));
+      check_reply(event);
+      if (verdict_.get_violation()) return;
+    }
+    check_unacknowledged_records();
+  }
+
+ private:
+  struct SessionState {
+    Position position = 0;
+    uint64_t checkpoint_id = 0;
+    bool has_read = false;
+    std::optional<Position> pinned_position;
+  };
+  struct Event {
+    const ConnectionHistory* connection;
+    const Exchange* exchange;
+    const Response* response;
+    SessionState* session;
+  };
+  struct NodeState {
+    uint64_t start_count = 0;
+    Position position = 0;
+    Position position_before_restart = 0;
+  };
+
+  void require_condition(const Event& event, bool condition, std::string_view check) {
+    if (!condition) verdict_.report_violation(check, "{}", event.connection->describe_exchange(*event.exchange));
+  }
+
+  void require_position(const Event& event, Position position, Position minimum, std::string_view check) {
+    if (position >= minimum) return;
+    verdict_.report_violation(check, "{}; expected position {} or later",
+                              event.connection->describe_exchange(*event.exchange), minimum);
+  }
+
+  void check_reply(const Event& event) {
+    const Response& response = *event.response;
+    const std::string_view code = response.get_error_code();
+    switch (event.exchange->request.type) {
+      case Type::kWrite:
+        if (!is_one_of(code, {"READONLY", "LOADING", "UNAVAILABLE", "INDETERMINATE"})) check_write(event);
+        break;
+      case Type::kInfo:
+        if (const std::optional<std::string> position = response.get_info_field("applied_position")) {
+          require_position(event, std::stoull(*position), nodes_[event.connection->node_index].position, "node-order");
+          check_reported_position(event, std::stoull(*position));
+        }
+        break;
+      case Type::kSnapshotEnd:
+        event.session->pinned_position.reset();
+        require_condition(event, response.value.text == "OK", "reply-format");
+        break;
+      case Type::kPromote:
+        require_condition(event, is_one_of(code, {"", "UNAVAILABLE"}), "reply-format");
+        break;
+      default:
+        if (!is_one_of(code, {"BEHIND", "STALE", "LOADING", "UNAVAILABLE", "EXPIRED"})) check_read(event);
+    }
+  }
+
+  void check_reported_position(const Event& event, Position position) {
+    require_condition(event, position <= committed_.get_position_at(event.response->reply_time), "durability");
+    require_position(event, position, event.session->position, "session-order");
+    NodeState& node = nodes_[event.connection->node_index];
+    if (std::exchange(node.start_count, event.connection->start_count) != node.start_count) {
+      node.position_before_restart = node.position;
+    }
+    require_position(event, position, node.position_before_restart, "restart-order");
+    // The previous process could have served anything that was committed.
+    require_position(event, position, committed_.get_position_before(event.connection->node_start_time),
+                     "log-end-at-start");
+    node.position = std::max(node.position, position);
+  }
+
+  // Checks what applies to the position of any read or write. Absent after a violation.
+  std::optional<Position> check_session_position(const Event& event) {
+    const std::optional<Position> position = event.response->get_position();
+    require_condition(event, position.has_value(), "reply-format");
+    if (!position) return std::nullopt;
+    check_reported_position(event, *position);
+    event.session->position = *position;
+    return verdict_.get_violation() ? std::nullopt : position;
+  }
+
+  void check_write(const Event& event) {
+    const std::optional<Position> position = check_session_position(event);
+    if (!position) return;
+    const Transaction& transaction = event.exchange->request.transaction;
+    const Response& response = *event.response;
+    if (const std::string_view code = response.get_error_code(); !code.empty()) {
+      return require_condition(event, model_.evaluate_transaction(transaction, *position) == code, "write-failure");
+    }
+    require_condition(event,
+                      model_.is_record_of(transaction, *position) && acknowledged_records_.insert(*position).second,
+                      "acknowledged-write");
+    require_position(event, *position, committed_.get_position_before(response.arrival_time) + 1, "write-order");
+    acknowledged_.add_position(response.reply_time, *position);
+  }
+
+  void check_read(const Event& event) {
+    const std::optional<Position> position = check_session_position(event);
+    if (!position) return;
+    const Request& request = event.exchange->request;
+    const Response& response = *event.response;
+    SessionState& session = *event.session;
+    require_condition(event, session.pinned_position.value_or(*position) == *position, "snapshot");
+    if (request.type == Type::kSnapshotBegin) session.pinned_position = position;
+
+    require_position(event, *position, request.after.value_or(0), "after");
+    if (request.max_staleness) {
+      require_position(event, *position,
+                       acknowledged_.get_position_before(response.reply_time - *request.max_staleness), "maxstale");
+    }
+    if (request.is_latest) {
+      require_position(event, *position, acknowledged_.get_position_before(response.arrival_time), "latest");
+    }
+    if (!std::exchange(session.has_read, true) && !request.after) {
+      require_position(event, *position, committed_.get_position_before(response.arrival_time), "first-read");
+    }
+
+    const std::optional<Elements> expected = evaluate_read(request, model_, *position);
+    if (!expected) return require_condition(event, response.get_error_code() == "NOTABLE", "read-result");
+    const std::vector<Value>& fields = response.value.elements;
+    require_condition(event, fields.size() == 3 && flatten_result(fields[2]) == *expected, "read-result");
+    if (fields.size() != 3) return;
+    const auto checkpoint_id = static_cast<uint64_t>(fields[1].integer);
+    require_condition(event,
+                      std::exchange(session.checkpoint_id, checkpoint_id) <= checkpoint_id &&
+                          store_.find_checkpoint_position(checkpoint_id).value_or(UINT64_MAX) <= *position,
+                      "checkpoint-id");
+  }
+
+  // Several writes can have the same effect, so this is a bipartite matching.
+  void check_unacknowledged_records() {
+    matched_records_.resize(indeterminate_writes_.size());
+    for (Position position = 1; position <= model_.get_position(); ++position) {
+      if (acknowledged_records_.contains(position)) continue;
+      if (std::set<size_t> visited_writes; !match_record(position, visited_writes)) {
+        return verdict_.report_violation("refused-write", "no write with an unknown outcome explains position {}",
+                                         position);
+      }
+    }
+  }
+
+  bool match_record(Position position, std::set<size_t>& visited_writes) {
+    for (size_t index = 0; index < indeterminate_writes_.size(); ++index) {
+      if (!model_.is_record_of(*indeterminate_writes_[index], position) || !visited_writes.insert(index).second)
+        continue;
+      if (matched_records_[index] != 0 && !match_record(matched_records_[index], visited_writes)) continue;
+      matched_records_[index] = position;
+      return true;
+    }
+    return false;
+  }
+
+  const StoreAuditor& store_;
+  const DatabaseModel& model_;
+  const Timeline& committed_;
+  Verdict& verdict_;
+  Timeline acknowledged_;
+  std::set<Position> acknowledged_records_;
+  std::vector<const Transaction*> indeterminate_writes_;
+  std::vector<Position> matched_records_;  // By index in indeterminate_writes_; 0 for none.
+  std::map<size_t, NodeState> nodes_;
+};
+
+}  // namespace
+
+void check_history(History& history, const StoreAuditor& store, Verdict& verdict) {
+  HistoryChecker(store, verdict).check_history(history);
+}
+
+}  // namespace fstore::simulation

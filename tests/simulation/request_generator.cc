@@ -1,0 +1,136 @@
+#include "simulation/request_generator.h"
+
+namespace fstore::simulation {
+namespace {
+
+using Type = Mutation::Type;
+
+constexpr size_t kFullLimit = 1000;
+
+}  // namespace
+
+RequestGenerator::RequestGenerator(const DatabaseModel& model, uint64_t seed)
+    : model_(model),
+      random_(seed),
+      table_count_(random_.draw_scaled(2, 12)),
+      key_count_(random_.draw_scaled(4, 120)),
+      max_value_bytes_(random_.draw_scaled(8, 300)),
+      max_batch_row_count_(random_.draw_scaled(2, 24)),
+      schema_change_probability_(random_.draw_value({0.01, 0.05, 0.15, 0.4})),
+      option_probability_(random_.draw_value({0.1, 0.3})) {}
+
+Request RequestGenerator::generate_write() {
+  Request request{Request::Type::kWrite};
+  const size_t command_count = random_.draw_chance(0.15) ? random_.draw_integer(2, 5) : 1;
+  while (request.write_commands.size() < command_count) {
+    const bool lacks_tables = 2 * model_.list_tables(model_.get_position()).size() < table_count_;
+    if (random_.draw_chance(lacks_tables ? 0.5 : schema_change_probability_)) {
+      add_schema_command(request);
+    } else if (random_.draw_chance(0.25)) {
+      add_comparison_command(request);
+    } else {
+      add_row_command(request);
+    }
+  }
+  return request;
+}
+
+void RequestGenerator::add_row_command(Request& request) {
+  const bool is_put = random_.draw_chance(0.8);
+  const std::string table = draw_table();
+  CommandLine& command = request.write_commands.emplace_back(CommandLine{is_put ? "ROW.PUT" : "ROW.DEL", table});
+  for (size_t row_count = random_.draw_scaled(1, max_batch_row_count_); row_count > 0; --row_count) {
+    const Mutation& mutation = request.transaction.emplace_back(is_put ? Type::kPutRow : Type::kDeleteRow, table,
+                                                                draw_key(), is_put ? draw_value() : "");
+    command.push_back(mutation.key);
+    if (is_put) command.push_back(mutation.value);
+  }
+}
+
+void RequestGenerator::add_comparison_command(Request& request) {
+  const std::string table = draw_table();
+  const std::string key = draw_key();
+  const Position position = random_.draw_chance(0.8) ? model_.get_position() : model_.get_position() * 3 / 4;
+  const auto expected = model_.find_value(model_.find_table(table, position).value_or(0), key, position);
+  CommandLine& command = request.write_commands.emplace_back(CommandLine{"ROW.CAS", table, key});
+  const auto add_mutation = [&](Type type, const char* keyword, std::optional<std::string_view> value) {
+    request.transaction.emplace_back(type, table, key, std::string(value.value_or("")));
+    command.emplace_back(keyword);
+    if (value) command.emplace_back(*value);
+  };
+  add_mutation(expected ? Type::kExpectValue : Type::kExpectAbsent, expected ? "EXPECT" : "ABSENT", expected);
+  random_.draw_chance(0.8) ? add_mutation(Type::kPutRow, "PUT", draw_value())
+                           : add_mutation(Type::kDeleteRow, "DEL", std::nullopt);
+}
+
+void RequestGenerator::add_schema_command(Request& request) {
+  const Type type = random_.draw_value(
+      {Type::kCreateTable, Type::kCreateTable, Type::kDropTable, Type::kTruncateTable, Type::kRenameTable});
+  const std::string table = draw_table(type != Type::kCreateTable);
+  if (type == Type::kRenameTable) {
+    request.transaction.emplace_back(type, table, "", draw_table(false));
+    request.write_commands.push_back({"TABLE.RENAME", table, request.transaction.back().value});
+    return;
+  }
+  request.transaction.emplace_back(type, table);
+  if (type == Type::kTruncateTable) return request.write_commands.push_back({"TABLE.TRUNCATE", table});
+  request.write_commands.push_back({type == Type::kCreateTable ? "TABLE.CREATE" : "TABLE.DROP", table});
+  if (random_.draw_chance(0.3)) {
+    request.transaction.emplace_back(type, draw_table(type == Type::kDropTable));
+    request.write_commands.back().push_back(request.transaction.back().table);
+  }
+}
+
+Request RequestGenerator::generate_read(Position seen_position) {
+  using enum Request::Type;
+  Request request{random_.draw_value({kGet, kGet, kGet, kMultiGet, kScan, kScan, kList})};
+  const bool is_list = request.type == kList;
+  const size_t row_count = request.type == kMultiGet ? random_.draw_integer(1, 5) : 1;
+  while (!is_list && request.rows.size() < row_count) request.rows.push_back({draw_table(), draw_key()});
+  if (is_list || request.type == kScan) {
+    const auto draw_bound = [&] { return is_list ? draw_table() : draw_key(); };
+    if (random_.draw_chance(0.3)) request.from = draw_bound();
+    if (random_.draw_chance(0.2)) request.prefix = draw_bound().substr(0, 2);
+    if (!is_list && random_.draw_chance(0.3)) request.to = draw_bound();
+    request.is_reversed = !is_list && random_.draw_chance(0.3);
+    request.limit = random_.draw_chance(0.3) ? kFullLimit : random_.draw_integer(1, 8);
+  }
+  add_read_options(request, seen_position);
+  return request;
+}
+
+Request RequestGenerator::generate_snapshot_begin(Position seen_position) {
+  Request request{Request::Type::kSnapshotBegin};
+  add_read_options(request, seen_position);
+  return request;
+}
+
+void RequestGenerator::add_read_options(Request& request, Position seen_position) {
+  if (random_.draw_chance(option_probability_)) {
+    request.after = random_.draw_value<Position>({0, 0, seen_position, model_.get_position() + 1});
+  }
+  if (random_.draw_chance(option_probability_)) {
+    request.max_staleness = std::chrono::milliseconds(random_.draw_scaled(2, 1000));
+  }
+  request.is_latest = random_.draw_chance(option_probability_ / 2);
+  if (random_.draw_chance(0.6)) request.wait_timeout = random_.draw_value<Duration>({0ms, 20ms, 200ms});
+}
+
+std::string RequestGenerator::draw_table(bool should_exist) {
+  constexpr int kMaxAttemptCount = 4;
+  for (int attempt = 1;; ++attempt) {
+    std::string name = fmt::format("t{}", random_.draw_integer(1, table_count_));
+    if (attempt == kMaxAttemptCount || model_.find_table(name, model_.get_position()).has_value() == should_exist) {
+      return name;
+    }
+  }
+}
+
+std::string RequestGenerator::draw_key() { return fmt::format("k{}", random_.draw_integer(1, key_count_)); }
+
+// Values are unique, so that a read of any other version is detected.
+std::string RequestGenerator::draw_value() {
+  return fmt::format("v{:.<{}}", ++value_count_, random_.draw_scaled(1, max_value_bytes_));
+}
+
+}  // namespace fstore::simulation

@@ -1,0 +1,269 @@
+#include "simulation/simulation.h"
+
+#include <spdlog/pattern_formatter.h>
+
+#include <algorithm>
+#include <boost/container_hash/hash.hpp>
+
+#include "base/coverage.h"
+#include "simulation/fault_injector.h"
+#include "simulation/history_checker.h"
+
+namespace fstore::simulation {
+namespace {
+
+constexpr Duration kInspectionInterval = 100ms;
+// A node that was deposed repeatedly waits up to 32 failover timeouts before it takes over again.
+constexpr Duration kRecoveryTimeout = 90s;
+constexpr uint64_t kMaxStepCount = 5'000'000;
+constexpr Term kMaxTakeoverCountWithoutFaults = 3;
+
+ClusterOptions draw_cluster_options(Random& random) {
+  using enum StartupRole;
+  ClusterOptions options{.roles = {kPrimary}, .seed = random.draw_seed()};
+  for (size_t count = random.draw_value({1, 1, 2, 2, 2, 3, 4}); count > 0; --count) {
+    options.roles.push_back(random.draw_value({kPrimary, kPromotableFollower, kPromotableFollower, kFollower}));
+  }
+  options.listing_page_size = random.draw_scaled(8, 1000);
+  options.network.max_delay = random.draw_duration(200us, 20ms);
+  options.node.memory_cache_bytes = random.draw_scaled(2 * kKiB, 256 * kKiB);
+  options.node.failover_timeout = random.draw_duration(400ms, 1500ms);
+
+  PrimaryOptions& primary = options.node.primary;
+  primary.write_timeout = random.draw_duration(300ms, 5s);
+  primary.overlay_limit_bytes = random.draw_scaled(4 * kKiB, 4 * kMiB);
+  CheckpointOptions& checkpoint = primary.checkpoint;
+  checkpoint.interval = random.draw_duration(30ms, 600ms);
+  checkpoint.retention = random.draw_duration(100ms, 800ms);
+  checkpoint.pack_bytes = random.draw_scaled(kKiB, 64 * kKiB);
+  checkpoint.min_retained_manifest_count = random.draw_scaled(1, 16);
+  checkpoint.layout.page_bytes = random.draw_scaled(200, 2 * kKiB);
+  checkpoint.layout.max_run_count = random.draw_integer(1, 4);
+  checkpoint.layout.merge_threshold_bytes = random.draw_chance(0.2) ? 0 : random.draw_scaled(256, 16 * kKiB);
+
+  options.session.snapshot_timeout = random.draw_duration(50ms, 2s);
+  options.session.page_fetch_timeout = random.draw_duration(300ms, 3s);
+  return options;
+}
+
+// Prefixes log lines with the virtual time and the node that is running.
+class ContextFormatter final : public spdlog::custom_flag_formatter {
+ public:
+  explicit ContextFormatter(Cluster& cluster) : cluster_(cluster) {}
+
+  void format(const spdlog::details::log_msg& /*message*/, const std::tm& /*time*/,
+              spdlog::memory_buf_t& output) override {
+    std::string source = "-";
+    for (const SimulatedNode& node : cluster_.get_nodes()) {
+      for (size_t role = 0; node.is_running() && role < kExecutorRoleCount; ++role) {
+        if (&node.get_executor(static_cast<ExecutorRole>(role)) == &Executor::get_current())
+          source = node.get_address();
+      }
+    }
+    fmt::format_to(std::back_inserter(output), "{} {:<10}", format_time(cluster_.get_scheduler().get_time()), source);
+  }
+  [[nodiscard]] std::unique_ptr<custom_flag_formatter> clone() const override {
+    return std::make_unique<ContextFormatter>(cluster_);
+  }
+
+ private:
+  Cluster& cluster_;
+};
+
+class Simulation final : private BranchObserver {
+ public:
+  explicit Simulation(uint64_t seed)
+      : random_(seed),
+        options_(draw_cluster_options(random_)),
+        cluster_(options_),
+        scope_(cluster_.get_executor()),
+        store_(cluster_.get_bucket(), options_.node.primary.checkpoint.retention, verdict_),
+        workload_(cluster_, store_.get_model(), random_.draw_seed()),
+        faults_(cluster_, workload_, options_, random_.draw_seed()) {
+    BranchObserver::current = this;
+    auto formatter = std::make_unique<spdlog::pattern_formatter>();
+    formatter->add_flag<ContextFormatter>('*', cluster_).set_pattern("%* %v");
+    spdlog::set_formatter(std::move(formatter));
+  }
+  ~Simulation() override {
+    BranchObserver::current = nullptr;
+    spdlog::set_pattern("%+");
+    for (SimulatedNode& node : cluster_.get_nodes()) node.crash();
+  }
+
+  SimulationResult run() {
+    log_options();
+    TaskGroup tasks;
+    tasks.spawn(inspect_nodes());
+    Future<Status> recovery = tasks.spawn(run_phases());
+    Scheduler& scheduler = cluster_.get_scheduler();
+    FSTORE_CHECK(scheduler.run_until(
+        [&] { return recovery.is_ready() || verdict_.get_violation() || scheduler.get_step_count() > kMaxStepCount; },
+        1h));
+
+    // A violation of safety is the more telling one, so liveness is judged last.
+    if (!verdict_.get_violation()) check_history(workload_.get_history(), store_, verdict_);
+    if (!recovery.is_ready()) {
+      verdict_.report_violation("liveness-steps", "the run exceeds {} callbacks", kMaxStepCount);
+    } else if (const Status status = recovery.take_value(); !status) {
+      verdict_.report_violation("liveness", "{}", status.error().message);
+    }
+    result_.violation = verdict_.get_violation();
+    result_.digest = compute_digest();
+    return std::move(result_);
+  }
+
+ private:
+  void observe_branch(std::string_view name) override {
+    spdlog::debug("branch: {}", name);
+    auto entry = result_.branch_counts.find(name);
+    if (entry == result_.branch_counts.end()) entry = result_.branch_counts.emplace(name, 0).first;
+    ++entry->second;
+  }
+
+  void log_options() const {
+    const PrimaryOptions& primary = options_.node.primary;
+    spdlog::info(
+        "{} nodes, failover timeout {} ms, checkpoint interval {} ms, retention {} ms, cache {} B, overlay {} B",
+        options_.roles.size(), to_milliseconds(options_.node.failover_timeout),
+        to_milliseconds(primary.checkpoint.interval), to_milliseconds(primary.checkpoint.retention),
+        options_.node.memory_cache_bytes, primary.overlay_limit_bytes);
+  }
+
+  Task<Status> run_phases() {
+    faults_.start_faults();
+    workload_.start_clients();
+    co_await sleep_for(random_.draw_duration(3s, 9s));
+    co_await faults_.stop_faults();
+    workload_.stop_clients();
+
+    const TimePoint deadline = get_current_time() + kRecoveryTimeout;
+    for (ConnectionHistory& connection : workload_.get_history()) {
+      for (Exchange& exchange : connection.exchanges) {
+        if (!exchange.future.is_ready()) co_await exchange.future.wait_until_ready(deadline);
+        if (exchange.future.is_ready()) continue;
+        co_return make_error(ErrorCode::kUnavailable, "no reply: {}", connection.describe_exchange(exchange));
+      }
+    }
+    const Term max_term = store_.get_root().term + kMaxTakeoverCountWithoutFaults;
+    for (Term written_term = 0;; co_await sleep_for(kInspectionInterval)) {
+      const Status status = co_await check_recovery(written_term, deadline);
+      if (store_.get_root().term > max_term) co_return make_error(ErrorCode::kUnavailable, "takeovers do not stop");
+      if (status || get_current_time() >= deadline) co_return status;
+    }
+  }
+
+  // Succeeds once the newest term has committed a write, garbage is gone, and every node serves all of the database.
+  Task<Status> check_recovery(Term& written_term, TimePoint deadline) {
+    const Term term = store_.get_root().term;
+    if (written_term != term || term == 0) {
+      FSTORE_CO_RETURN_IF_ERROR(co_await commit_write(deadline));
+      written_term = term;
+    }
+    if (const std::optional<std::string> garbage = store_.find_garbage()) {
+      co_return make_error(ErrorCode::kUnavailable, "not reclaimed: {}", *garbage);
+    }
+    for (size_t index = 0; index < options_.roles.size(); ++index) {
+      if (cluster_.get_node(index).is_running()) FSTORE_CO_RETURN_IF_ERROR(co_await read_database(index, deadline));
+    }
+    co_return Status();
+  }
+
+  Task<Status> commit_write(TimePoint deadline) {
+    for (size_t index = 0; index < options_.roles.size(); ++index) {
+      if (&cluster_.get_node(index) != cluster_.find_primary()) continue;
+      const std::string table = fmt::format("final{}", store_.get_model().get_position());
+      ConnectionHistory& connection = workload_.open_connection(index);
+      connection.send_request(
+          {Request::Type::kWrite, {{"TABLE.CREATE", table}}, {{Mutation::Type::kCreateTable, table}}});
+      co_return co_await wait_for_success(connection, deadline);
+    }
+    co_return make_error(ErrorCode::kUnavailable, "no node is the primary");
+  }
+
+  Task<Status> read_database(size_t index, TimePoint deadline) {
+    constexpr size_t kLimit = 100'000;
+    const std::shared_ptr<const Snapshot> snapshot = cluster_.get_node(index).get_node().get_engine().get_snapshot();
+    if (!snapshot || snapshot->checkpoint != store_.get_root().checkpoint) {
+      co_return make_error(ErrorCode::kUnavailable, "node{} has not adopted the newest checkpoint", index);
+    }
+    ConnectionHistory& connection = workload_.open_connection(index);
+    connection.send_request({.type = Request::Type::kList, .limit = kLimit, .is_latest = true});
+    for (const auto& [name, table] : store_.get_model().list_tables(store_.get_model().get_position())) {
+      connection.send_request({.type = Request::Type::kScan, .rows = {{std::string(name)}}, .limit = kLimit});
+    }
+    co_return co_await wait_for_success(connection, deadline);
+  }
+
+  static Task<Status> wait_for_success(ConnectionHistory& connection, TimePoint deadline) {
+    for (Exchange& exchange : connection.exchanges) {
+      co_await exchange.future.wait_until_ready(deadline + kRecoveryTimeout);
+      const Response* response = exchange.poll_response();
+      if (response != nullptr && response->get_error_code().empty()) continue;
+      co_return make_error(ErrorCode::kUnavailable, "{}", connection.describe_exchange(exchange));
+    }
+    co_return Status();
+  }
+
+  Task<> inspect_nodes() {
+    for (;; co_await sleep_for(kInspectionInterval)) {
+      for (size_t index = 0; index < options_.roles.size(); ++index) {
+        if (cluster_.get_node(index).is_running()) inspect_node(index);
+      }
+    }
+  }
+
+  void inspect_node(size_t index) {
+    SimulatedNode& node = cluster_.get_node(index);
+    const std::shared_ptr<const Snapshot> snapshot = node.get_node().get_engine().get_snapshot();
+    if (const std::optional<Error> error = node.get_fatal_error()) {
+      // A starting node cannot tell a root that is corrupt in every read from a foreign object. It exits, and is
+      // restarted as by a supervisor.
+      if (snapshot || error->message.find("does not hold a valid fstore database") == std::string::npos) {
+        return verdict_.report_violation("fatal-error", "node{}: {}", index, error->message);
+      }
+      node.crash();
+      return faults_.start_node(index);
+    }
+    if (!snapshot) return;
+    const auto tables = store_.get_model().list_tables(snapshot->point.position);
+    const size_t live_handle_count = std::ranges::count_if(
+        tables, [&](const auto& table) { return snapshot->handles.find(table.second) != nullptr; });
+    if (live_handle_count != snapshot->handles.size()) {
+      verdict_.report_violation("dropped-handle", "node{} has a handle of a dropped table at position {}", index,
+                                snapshot->point.position);
+    }
+  }
+
+  uint64_t compute_digest() {
+    size_t digest = cluster_.get_scheduler().get_step_count();
+    for (ConnectionHistory& connection : workload_.get_history()) {
+      for (Exchange& exchange : connection.exchanges) {
+        const Response* response = exchange.poll_response();
+        if (response == nullptr) continue;
+        boost::hash_combine(digest, response->reply_time.time_since_epoch().count());
+        boost::hash_combine(digest, response->get_position().value_or(0));
+      }
+    }
+    return digest;
+  }
+
+  Random random_;
+  ClusterOptions options_;
+  Verdict verdict_;
+  SimulationResult result_;
+  Cluster cluster_;
+  Executor::Scope scope_;
+  StoreAuditor store_;
+  Workload workload_;
+  FaultInjector faults_;
+};
+
+}  // namespace
+
+SimulationResult run_simulation(uint64_t seed, spdlog::level::level_enum log_level) {
+  spdlog::set_level(log_level);
+  return Simulation(seed).run();
+}
+
+}  // namespace fstore::simulation

@@ -1,0 +1,134 @@
+#include "simulation/store_auditor.h"
+
+#include "base/coverage.h"
+
+namespace fstore::simulation {
+namespace {
+
+constexpr uint64_t kMaxSpaceAmplification = 2;
+
+bool is_seal(const std::string& body) { return has_object_type(body, Seal::kType); }
+
+}  // namespace
+
+StoreAuditor::StoreAuditor(MemoryBucket& bucket, Duration retention, Verdict& verdict)
+    : bucket_(bucket), retention_(retention), verdict_(verdict), checkpoints_(bucket, model_) {
+  bucket.set_observer([this](const std::string& key, const SharedBytes& previous, const SharedBytes& current) {
+    observe_change(key, previous, current);
+  });
+}
+
+std::optional<Position> StoreAuditor::find_checkpoint_position(uint64_t checkpoint_id) const {
+  if (checkpoint_id >= checkpoint_positions_.size()) return std::nullopt;
+  return checkpoint_positions_[checkpoint_id];
+}
+
+void StoreAuditor::observe_change(const std::string& key, const SharedBytes& previous, const SharedBytes& current) {
+  if (!current) return observe_deletion(key);
+  if (key == kRootKey) return observe_root(*current);
+  spdlog::debug("stored {}{}", key, is_seal(*current) ? " (seal)" : "");
+  if (previous && *previous != *current) verdict_.report_violation("immutable-object", "{} was overwritten", key);
+  if (const std::optional<LogSlot> slot = parse_log_key(key)) observe_log_object(*slot, current);
+}
+
+void StoreAuditor::observe_log_object(LogSlot slot, const SharedBytes& body) {
+  if (slot < next_slot_) {
+    if (is_seal(*body)) record_rare_branch("seal landed in a collected slot");
+    return;
+  }
+  uncommitted_objects_.emplace(slot, body);
+  while (const auto object = uncommitted_objects_.extract(next_slot_)) {
+    if (!is_seal(*object.mapped())) {
+      commit_segment(object.mapped());
+    } else if (++next_slot_.term; !uncommitted_objects_.empty() && uncommitted_objects_.begin()->first < next_slot_) {
+      record_rare_branch("seal filled a hole among segments");
+      uncommitted_objects_.erase(uncommitted_objects_.begin(), uncommitted_objects_.lower_bound(next_slot_));
+    }
+  }
+}
+
+void StoreAuditor::commit_segment(const SharedBytes& body) {
+  const std::string key = get_log_key(next_slot_);
+  const Segment segment = decode_segment(body).value();
+  if (segment.header.slot != next_slot_ || segment.header.previous_position != model_.get_position()) {
+    verdict_.report_violation("log-order", "{} follows position {}, expected {}", key, segment.header.previous_position,
+                              model_.get_position());
+  }
+  for (const LogRecord& record : segment.records) {
+    const Status status = model_.apply_record(record);
+    if (!status) verdict_.report_violation("log-order", "{}: {}", key, status.error().message);
+  }
+  spdlog::debug("committed {} up to position {}", key, model_.get_position());
+  needed_segments_[next_slot_.sequence++] = key;
+  segment_ends_[next_slot_] = model_.get_position();
+  committed_positions_.add_position(get_time(), model_.get_position());
+}
+
+void StoreAuditor::observe_root(const std::string& body) {
+  const Root previous = std::exchange(root_, decode_object<Root>(body).value());
+  const Checkpoint& checkpoint = root_.checkpoint;
+  spdlog::debug("root version {}: term {} of {}, checkpoint {} at position {}, floor {}", root_.version, root_.term,
+                root_.primary_address, checkpoint.id, checkpoint.point.position, root_.get_log_floor());
+  const bool is_successor = root_.version == previous.version + 1 && root_.term >= previous.term &&
+                            root_.get_log_floor() >= previous.get_log_floor() &&
+                            (checkpoint == previous.checkpoint || checkpoint.id == previous.checkpoint.id + 1);
+  if (previous.database_id != 0 && !is_successor) {
+    return verdict_.report_violation("root-order", "version {} does not follow its predecessor", root_.version);
+  }
+  if (checkpoint == previous.checkpoint) return;
+  checkpoint_positions_.push_back(checkpoint.point.position);
+
+  const auto end = segment_ends_.find(checkpoint.point.next_slot);
+  if (end == segment_ends_.end() || end->second != checkpoint.point.position) {
+    return verdict_.report_violation("checkpoint", "checkpoint {} is not at the end of a segment", checkpoint.id);
+  }
+  Result<std::set<std::string>> keys = checkpoints_.audit_root(root_);
+  if (!keys) return verdict_.report_violation("checkpoint", "checkpoint {}: {}", checkpoint.id, keys.error().message);
+  for (const std::string& key : referenced_keys_) {
+    if (!keys->contains(key)) release_times_[key] = get_time();
+  }
+  referenced_keys_ = std::move(*keys);
+  while (!needed_segments_.empty() && needed_segments_.begin()->first < root_.get_log_floor()) {
+    release_times_[needed_segments_.extract(needed_segments_.begin()).mapped()] = get_time();
+  }
+}
+
+void StoreAuditor::observe_deletion(const std::string& key) {
+  spdlog::debug("deleted {}", key);
+  const std::optional<LogSlot> slot = parse_log_key(key);
+  if (key == kRootKey || referenced_keys_.contains(key) || (slot && *slot >= root_.checkpoint.point.next_slot)) {
+    verdict_.report_violation("deletion", "{} was deleted while the root needs it", key);
+  }
+  if (const auto release = release_times_.find(key);
+      release != release_times_.end() && get_time() < release->second + retention_) {
+    verdict_.report_violation("retention", "{} was deleted {} ms after its release", key,
+                              to_milliseconds(get_time() - release->second));
+  }
+}
+
+std::optional<std::string> StoreAuditor::find_garbage() const {
+  if (root_.checkpoint.point.position != model_.get_position()) return "the log after the newest checkpoint";
+  const Catalog& catalog = checkpoints_.get_catalog();
+  if (!catalog.unreleased_subtrees.empty()) return "the pages of a dropped table";
+  uint64_t total_bytes = 0;
+  uint64_t live_bytes = 0;
+  for (const auto& [pack, usage] : catalog.packs) {
+    total_bytes += usage.total_bytes;
+    live_bytes += usage.live_bytes;
+  }
+  if (total_bytes > kMaxSpaceAmplification * live_bytes) {
+    return fmt::format("packs of {} bytes with {} live bytes", total_bytes, live_bytes);
+  }
+  for (const std::string& key : bucket_.get_keys()) {
+    if (key == kRootKey || referenced_keys_.contains(key)) continue;
+    // An older full catalog goes with the manifest of its checkpoint.
+    const std::optional<CheckpointName> name = parse_checkpoint_key(key);
+    if (name && referenced_keys_.contains(get_manifest_key(*name))) continue;
+    const std::optional<LogSlot> slot = parse_log_key(key);
+    if (slot && (*slot >= root_.checkpoint.point.next_slot || is_seal(*bucket_.get_object({key})->body))) continue;
+    return key;
+  }
+  return std::nullopt;
+}
+
+}  // namespace fstore::simulation

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+
+#include "simulation/checkpoint_auditor.h"
+#include "simulation/timeline.h"
+#include "simulation/verdict.h"
+
+namespace fstore::simulation {
+
+// Observes every change of the bucket. It derives the committed log, which is the truth for all other checks: a
+// segment is committed at the instant when it and all earlier ones exist. It also checks each root and each deletion.
+class StoreAuditor {
+ public:
+  StoreAuditor(MemoryBucket& bucket, Duration retention, Verdict& verdict);
+  ~StoreAuditor() { bucket_.set_observer({}); }
+
+  [[nodiscard]] const DatabaseModel& get_model() const { return model_; }
+  [[nodiscard]] const Timeline& get_committed_positions() const { return committed_positions_; }
+  [[nodiscard]] const Root& get_root() const { return root_; }
+  // Absent unless that checkpoint was published.
+  [[nodiscard]] std::optional<Position> find_checkpoint_position(uint64_t checkpoint_id) const;
+  // Describes an object or space that the collector has yet to reclaim.
+  [[nodiscard]] std::optional<std::string> find_garbage() const;
+
+ private:
+  void observe_change(const std::string& key, const SharedBytes& previous, const SharedBytes& current);
+  void observe_log_object(LogSlot slot, const SharedBytes& body);
+  void commit_segment(const SharedBytes& body);
+  void observe_root(const std::string& body);
+  void observe_deletion(const std::string& key);
+  [[nodiscard]] TimePoint get_time() const { return bucket_.get_executor().get_time(); }
+
+  MemoryBucket& bucket_;
+  Duration retention_;
+  Verdict& verdict_;
+  DatabaseModel model_;
+  CheckpointAuditor checkpoints_;
+  Timeline committed_positions_;
+  LogSlot next_slot_;
+  std::map<LogSlot, SharedBytes> uncommitted_objects_;
+  std::map<LogSlot, Position> segment_ends_{{LogSlot(), 0}};  // By the slot after the segment.
+  std::map<uint64_t, std::string> needed_segments_;           // By sequence, from the log floor.
+  Root root_;
+  std::vector<Position> checkpoint_positions_{0};  // By id.
+  std::set<std::string> referenced_keys_;
+  std::map<std::string, TimePoint> release_times_;
+};
+
+}  // namespace fstore::simulation

@@ -1,0 +1,66 @@
+#include "simulation/workload.h"
+
+namespace fstore::simulation {
+
+Workload::Workload(Cluster& cluster, const DatabaseModel& model, uint64_t seed)
+    : cluster_(cluster), random_(seed), generator_(model, random_.draw_seed()) {}
+
+void Workload::start_clients() {
+  for (size_t count = random_.draw_integer(2, 3); count > 0; --count) clients_.spawn(run_client(0.8));
+  for (size_t count = random_.draw_integer(1, 3); count > 0; --count) clients_.spawn(run_client(0.02));
+}
+
+ConnectionHistory& Workload::open_connection(size_t node_index) {
+  SimulatedNode& node = cluster_.get_node(node_index);
+  return history_.emplace_back(node_index, node.get_start_count(), node.get_start_time(), node.connect_client());
+}
+
+Task<> Workload::run_client(double write_probability) {
+  const Duration max_idle_time = random_.draw_duration(40ms, 250ms);
+  const Duration reply_timeout = random_.draw_duration(50ms, 500ms);
+  Position seen_position = 0;
+  while (true) {
+    ConnectionHistory& connection = open_connection(choose_node(random_.draw_chance(write_probability)));
+    bool is_in_snapshot = false;
+    for (size_t pipeline_count = random_.draw_scaled(1, 12); pipeline_count > 0; --pipeline_count) {
+      send_pipeline(connection, write_probability, seen_position, is_in_snapshot);
+      Exchange& last = connection.exchanges.back();
+      co_await last.future.wait_until_ready(get_current_time() + reply_timeout);
+      const Response* response = last.poll_response();
+      if (response == nullptr) break;
+      seen_position = std::max(seen_position, response->get_position().value_or(0));
+      // Occasionally long, so that the log goes idle and snapshots expire.
+      co_await sleep_for(random_.draw_duration(2ms, random_.draw_chance(0.02) ? 2s : max_idle_time));
+      if (!connection.connection->is_open() || response->get_error_code() == "READONLY") break;
+    }
+    if (random_.draw_chance(0.2)) connection.connection->close();
+  }
+}
+
+// A writer picks any node that considers itself the primary, rightly or not.
+size_t Workload::choose_node(bool prefers_primary) {
+  std::vector<size_t> primaries;
+  for (size_t index = 0; prefers_primary && index < cluster_.get_nodes().size(); ++index) {
+    if (cluster_.get_node(index).is_primary()) primaries.push_back(index);
+  }
+  return primaries.empty() ? random_.draw_integer(0, cluster_.get_nodes().size() - 1) : random_.draw_element(primaries);
+}
+
+void Workload::send_pipeline(ConnectionHistory& connection, double write_probability, Position seen_position,
+                             bool& is_in_snapshot) {
+  for (size_t request_count = random_.draw_scaled(1, 5); request_count > 0; --request_count) {
+    if (random_.draw_chance(is_in_snapshot ? 0.15 : 0.03)) {
+      connection.send_request(is_in_snapshot ? Request{Request::Type::kSnapshotEnd}
+                                             : generator_.generate_snapshot_begin(seen_position));
+      is_in_snapshot = !is_in_snapshot;
+    } else if (random_.draw_chance(0.02)) {
+      connection.send_request({Request::Type::kInfo});
+    } else if (!is_in_snapshot && random_.draw_chance(write_probability)) {
+      connection.send_request(generator_.generate_write());
+    } else {
+      connection.send_request(generator_.generate_read(seen_position));
+    }
+  }
+}
+
+}  // namespace fstore::simulation

@@ -1,0 +1,33 @@
+#pragma once
+
+#include "simulation/cluster.h"
+#include "simulation/request_generator.h"
+
+namespace fstore::simulation {
+
+// Concurrent clients. Each connects to any node, sends a few pipelines, and connects again; after its timeout it
+// abandons the connection, whose late replies are still recorded.
+class Workload {
+ public:
+  Workload(Cluster& cluster, const DatabaseModel& model, uint64_t seed);
+
+  void start_clients();
+  void stop_clients() { clients_.cancel_all(); }
+  // For further requests that the checker should see.
+  ConnectionHistory& open_connection(size_t node_index);
+  History& get_history() { return history_; }
+
+ private:
+  Task<> run_client(double write_probability);
+  size_t choose_node(bool prefers_primary);
+  void send_pipeline(ConnectionHistory& connection, double write_probability, Position seen_position,
+                     bool& is_in_snapshot);
+
+  Cluster& cluster_;
+  Random random_;
+  RequestGenerator generator_;
+  History history_;
+  TaskGroup clients_;
+};
+
+}  // namespace fstore::simulation
