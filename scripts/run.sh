@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Builds, starts a local cluster sized to this machine, runs the shop workload against it and prints the result.
 # Usage: scripts/run.sh [fstore bench options]
-# Environment: FSTORE_FOLLOWERS, FSTORE_BASE_PORT (7400), FSTORE_LATENCY_PROFILE (s3), TMPDIR.
+# Environment: FSTORE_FOLLOWERS, FSTORE_BASE_PORT (7400), FSTORE_LATENCY_PROFILE (s3), FSTORE_PIN (1), TMPDIR.
 # shellcheck source=scripts/common.sh
 source "$(dirname "$0")/common.sh"
 
@@ -27,6 +27,17 @@ bench_options=("$@")
 [[ " $* " == *" --data-size"* ]] || bench_options+=(--data-size "${data_mib}MiB")
 [[ " $* " == *" --duration"* ]] || bench_options+=(--duration 60s)
 
+# With enough cores, each thread that serves or sends reads gets its own, and everything else shares the rest.
+cluster_options=()
+generator_cpu=$((2 * follower_count))
+shared_cpu=$((generator_cpu + (11 * follower_count + 7) / 8))
+if ((core_count - shared_cpu >= 4)) && [[ ${FSTORE_PIN:-1} == 1 && $(taskset -cp $$) == *" 0-$((core_count - 1))" ]]; then
+  cluster_options+=(--reader-cpus "0-$((generator_cpu - 1))")
+  [[ " $* " == *" --reader-cpus"* ]] || bench_options+=(--reader-cpus "$generator_cpu-$((shared_cpu - 1))")
+  [[ " $* " == *" --spin"* ]] || bench_options+=(--spin 1ms)
+  taskset -cp "$shared_cpu-$((core_count - 1))" $$ >/dev/null
+fi
+
 data_directory=$(mktemp -d -t fstore-run.XXXXXX)
 cluster_pid=
 stop_cluster() {
@@ -41,7 +52,7 @@ trap 'exit 130' INT TERM
 print_step "Starting a page store, a primary and $follower_count follower(s)"
 exec {cluster_output}< <(exec "$FSTORE" cluster --data-dir "$data_directory" --followers "$follower_count" \
   --base-port "${FSTORE_BASE_PORT:-7400}" --latency-profile "${FSTORE_LATENCY_PROFILE:-s3}" \
-  --memory-cache "${cache_mib}MiB")
+  --memory-cache "${cache_mib}MiB" "${cluster_options[@]}")
 cluster_pid=$!
 read -r -u "$cluster_output" _ store primary followers || exit_with_error "the cluster did not start"
 echo "$store $primary $followers" >&2

@@ -124,8 +124,10 @@ class Benchmark {
     prctl(PR_SET_TIMERSLACK, 1);  // New threads inherit it. The default would delay each send by 50 us.
     std::vector<std::jthread> readers;
     for (const std::vector<ReadStream>& streams : assign_read_streams(options_)) {
-      readers.emplace_back(run_reader, std::ref(context_), streams,
-                           Random(options_.seed, kFirstReaderRandomStream + readers.size()));
+      readers.emplace_back([this, streams, index = readers.size()] {
+        pin_current_thread(options_.reader_cpus, index);
+        run_reader(context_, streams, Random(options_.seed, kFirstReaderRandomStream + index));
+      });
       pthread_setname_np(readers.back().native_handle(), "bench-reader");
     }
     if (!options_.has_null_target) run_writer(context_, write_client_, std::move(is_present));

@@ -82,11 +82,17 @@ void serve_sockets(AcceptedSockets& accepted, const std::atomic<bool>& is_stoppe
 
 }  // namespace
 
-void run_null_server(const FileDescriptor& listener, uint32_t thread_count, const std::atomic<bool>& is_stopped) {
+void run_null_server(const FileDescriptor& listener, uint32_t thread_count, const CpuList& cpus,
+                     const std::atomic<bool>& is_stopped) {
   std::vector<AcceptedSockets> queues(thread_count);
   std::vector<std::jthread> threads;
   threads.reserve(thread_count);
-  for (AcceptedSockets& queue : queues) threads.emplace_back(serve_sockets, std::ref(queue), std::cref(is_stopped));
+  for (size_t index = 0; index < thread_count; ++index) {
+    threads.emplace_back([&, index] {
+      pin_current_thread(cpus, index);
+      serve_sockets(queues[index], is_stopped);
+    });
+  }
   for (size_t connection_count = 0; !is_stopped;) {
     pollfd request{listener.get(), POLLIN, 0};
     poll(&request, 1, static_cast<int>(to_milliseconds(kPollInterval)));

@@ -6,6 +6,7 @@
 
 #include "base/bytes.h"
 #include "base/executor.h"
+#include "base/scheduling.h"
 #include "history/checker.h"
 
 namespace fstore::bench {
@@ -19,6 +20,7 @@ struct Options {
   Duration warmup = 5s;
   uint64_t seed = 0;
   uint32_t thread_count = 1;
+  CpuList reader_cpus;
   // Cuts the send delay at the price of one busy core per thread, so it is for generators with their own CPUs.
   // See journal/load-generator.md.
   Duration spin_time{};

@@ -64,6 +64,7 @@ void add_run_options(CLI::App& command, bench::Options& options) {
   command.add_option("--seed", options.seed, "Seed of the data and the requests (default: random)");
   add_number_option(command, "--threads", options.thread_count, "Reader threads", 1, 1024)
       ->default_str("one per 20000 reads/s");
+  add_cpu_list_option(command, "--reader-cpus", options.reader_cpus, "Pin each reader thread to one of these");
   add_duration_option(command, "--spin", options.spin_time, "Poll instead of sleeping for this long before each send");
   add_duration_option(command, "--read-timeout", options.read_timeout, "A slower read fails its connection", 1ms);
   add_duration_option(command, "--write-timeout", options.write_timeout, "A slower write is indeterminate", 1ms);
@@ -146,7 +147,8 @@ bench::Options complete_options(const CLI::App& command, bench::Options options)
     if (command.count(name) == 0) field = value;
   };
   set_default("--seed", options.seed, std::random_device()());
-  set_default("--threads", options.thread_count, choose_thread_count(options));
+  set_default("--threads", options.thread_count,
+              options.reader_cpus.empty() ? choose_thread_count(options) : options.reader_cpus.size());
   set_default("--checker-threads", options.checker.thread_count,
               options.is_closed_loop() ? std::min(options.thread_count, 8U) : (options.thread_count + 3) / 4);
   if (command.count("--burst") > 0) {
@@ -178,7 +180,9 @@ void add_null_server_command(CLI::App& parent, int& exit_code) {
   auto thread_count = std::make_shared<uint32_t>(2);
   command.add_option("--listen", *address, "HOST:PORT to listen on")->required();
   add_number_option(command, "--threads", *thread_count, "Event loops", 1, 1024);
-  command.callback([address, thread_count, &exit_code] {
+  auto cpus = std::make_shared<CpuList>();
+  add_cpu_list_option(command, "--reader-cpus", *cpus, "Pin each event loop to one of these");
+  command.callback([address, thread_count, cpus, &exit_code] {
     const Result<FileDescriptor> listener = listen_on_address(*address);
     if (!listener) {
       spdlog::error("{}", listener.error().message);
@@ -187,7 +191,7 @@ void add_null_server_command(CLI::App& parent, int& exit_code) {
     }
     install_interrupt_handlers();
     spdlog::info("null server listening on {}", *address);
-    bench::run_null_server(*listener, *thread_count, is_interrupted);
+    bench::run_null_server(*listener, *thread_count, *cpus, is_interrupted);
   });
 }
 

@@ -26,6 +26,8 @@ void add_cluster_command(CLI::App& app, int& exit_code) {
   command.add_option("--latency-profile", options->latency_profile,
                      "Latency of the page store: none, page-server, s3-express or s3");
   command.add_option("--threads", options->thread_count, "Client threads of each node")->check(CLI::Range(1, 256));
+  add_cpu_list_option(command, "--reader-cpus", options->reader_cpus,
+                      "Pin each client thread of the followers to one of these");
   add_size_option(command, "--memory-cache", options->memory_cache_bytes,
                   "Page cache of each node; by default half of the memory divided among the nodes, up to 4GiB", 1)
       ->default_str("");

@@ -125,7 +125,14 @@ class LocalCluster {
     add_node(Role::kPrimary, "primary",
              {"primary", "--checkpoint-interval", format_duration(options.checkpoint_interval)});
     for (size_t index = 0; index < options.follower_count; ++index) {
-      add_node(Role::kFollower, fmt::format("follower-{}", index), {"follower"});
+      std::vector<std::string> arguments{"follower"};
+      if (!options.reader_cpus.empty()) {
+        CpuList cpus(options.thread_count);
+        size_t cpu_index = index * cpus.size();
+        for (size_t& cpu : cpus) cpu = options.reader_cpus[cpu_index++ % options.reader_cpus.size()];
+        arguments.insert(arguments.end(), {"--reader-cpus", fmt::format("{}", fmt::join(cpus, ","))});
+      }
+      add_node(Role::kFollower, fmt::format("follower-{}", index), std::move(arguments));
     }
 
     sigemptyset(&signals_);

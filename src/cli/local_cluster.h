@@ -8,6 +8,7 @@
 
 #include "base/executor.h"
 #include "base/result.h"
+#include "base/scheduling.h"
 
 namespace fstore {
 
@@ -17,6 +18,7 @@ struct LocalClusterOptions {
   uint16_t base_port = 7400;
   std::string latency_profile = "page-server";
   size_t thread_count = 2;
+  CpuList reader_cpus;            // Divided among the followers.
   size_t memory_cache_bytes = 0;  // 0 selects compute_default_memory_cache().
   Duration checkpoint_interval = 1s;
   Duration startup_timeout = 5min;

@@ -15,6 +15,10 @@
 #include "cli/node_command.h"
 #include "cli/page_store_command.h"
 
+// Read by jemalloc at startup. Huge pages spare each read several TLB misses, and the background thread returns free
+// memory to the kernel so that no serving thread has to.
+extern "C" const char* const malloc_conf = "thp:always,metadata_thp:auto,background_thread:true";
+
 namespace fstore {
 namespace {
 

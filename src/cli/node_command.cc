@@ -148,6 +148,8 @@ void add_node_options(CLI::App& command, NodeArguments& arguments) {
   command.add_option("--threads", options.thread_count, "Threads that serve clients")
       ->check(CLI::Range(1, 256))
       ->capture_default_str();
+  add_cpu_list_option(command, "--reader-cpus", options.reader_cpus,
+                      "Pin each thread that serves clients to one of these");
   add_size_option(command, "--memory-cache", options.node.memory_cache_bytes, "Memory for cached pages",
                   kMinCacheBytes);
   command.add_option("--max-clients", options.server.max_connection_count, "Connections accepted at a time")

@@ -1,5 +1,8 @@
 #include "cli/options.h"
 
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+
 namespace fstore {
 namespace {
 
@@ -28,6 +31,27 @@ CLI::Option* add_duration_option(CLI::App& app, const std::string& name, Duratio
                                  const std::string& description, Duration minimum) {
   return add_quantity_option(app, name, target, description, minimum, parse_duration, format_duration)
       ->type_name("DURATION");
+}
+
+CLI::Option* add_cpu_list_option(CLI::App& app, const std::string& name, CpuList& target,
+                                 const std::string& description) {
+  const auto store_value = [=, &target](const std::string& text) {
+    for (const std::string& range : std::vector<std::string>(absl::StrSplit(text, ','))) {
+      const size_t dash = range.find('-');
+      size_t first = 0;
+      size_t last = 0;
+      if (!absl::SimpleAtoi(range.substr(0, dash), &first) ||
+          !absl::SimpleAtoi(dash == std::string::npos ? range : range.substr(dash + 1), &last) || last < first) {
+        throw CLI::ValidationError(name, fmt::format("'{}' is not a list of CPUs such as 0-3,8", text));
+      }
+      for (size_t cpu = first; cpu <= last; ++cpu) {
+        if (const Status status = check_cpu_is_usable(cpu); !status)
+          throw CLI::ValidationError(name, status.error().message);
+        target.push_back(cpu);
+      }
+    }
+  };
+  return app.add_option_function<std::string>(name, store_value, description)->type_name("CPUS");
 }
 
 }  // namespace fstore

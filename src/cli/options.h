@@ -6,6 +6,7 @@
 #include <string>
 
 #include "base/executor.h"
+#include "base/scheduling.h"
 #include "cli/units.h"
 
 namespace fstore {
@@ -16,5 +17,8 @@ CLI::Option* add_size_option(CLI::App& app, const std::string& name, size_t& tar
                              size_t minimum = 0);
 CLI::Option* add_duration_option(CLI::App& app, const std::string& name, Duration& target,
                                  const std::string& description, Duration minimum = Duration::zero());
+// Takes a list such as 0-3,8 of CPUs that the process may use.
+CLI::Option* add_cpu_list_option(CLI::App& app, const std::string& name, CpuList& target,
+                                 const std::string& description);
 
 }  // namespace fstore

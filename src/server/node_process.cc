@@ -12,12 +12,15 @@ NodeProcess::NodeProcess(const NodeProcessOptions& options, FileDescriptor liste
   node_.emplace(options.node,
                 NodeEnvironment{*store_, transport_, control_loop_, fetch_loop_, adoption_loop_, checkpoint_loop_});
   server_.emplace(*node_, std::move(listener), control_loop_, reader_loops_, options.server);
+  adoption_loop_.post(lower_current_thread_priority);
+  checkpoint_loop_.post(lower_current_thread_priority);
   node_->start();
   control_loop_.start_thread("control");
   fetch_loop_.start_thread("fetch");
   adoption_loop_.start_thread("adoption");
   checkpoint_loop_.start_thread("checkpoint");
   for (size_t index = 0; index < reader_loops_.size(); ++index) {
+    reader_loops_[index].post([cpus = options.reader_cpus, index] { pin_current_thread(cpus, index); });
     reader_loops_[index].start_thread(fmt::format("reader-{}", index));
   }
 }

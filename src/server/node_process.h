@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/scheduling.h"
 #include "node/node.h"
 #include "object_store/s3_client.h"
 #include "server/server.h"
@@ -16,6 +17,7 @@ namespace fstore {
 struct NodeProcessOptions {
   S3Options store;
   size_t thread_count = 2;
+  CpuList reader_cpus;
   NodeOptions node;
   ServerOptions server;
 };

@@ -1,0 +1,22 @@
+// The placement and priority of the calling thread.
+#pragma once
+
+#include <cstddef>
+#include <vector>
+
+#include "base/result.h"
+
+namespace fstore {
+
+using CpuList = std::vector<size_t>;
+
+// Fails if the process may not use `cpu`. It may be outside the affinity mask that the process inherited.
+Status check_cpu_is_usable(size_t cpu);
+
+// Pins the calling thread to the CPU at `thread_index`, modulo the list's length. Does nothing for an empty list.
+void pin_current_thread(const CpuList& cpus, size_t thread_index);
+
+// Makes the calling thread yield its CPU to normal threads, while keeping about a tenth of it under contention.
+void lower_current_thread_priority();
+
+}  // namespace fstore
