@@ -30,7 +30,7 @@ def pytest_runtest_makereport(item: pytest.Item) -> Generator[None, Any, None]:
     if not report.failed:
         return
     for fixture in getattr(item, "funcargs", {}).values():
-        for log_path in sorted(fixture.directory.rglob("*.log")) if isinstance(fixture, Cluster) else []:
+        for log_path in fixture.list_log_paths() if isinstance(fixture, Cluster) else []:
             lines = log_path.read_text(errors="replace").splitlines()
             report.sections.append((str(log_path), "\n".join(line[:300] for line in lines[-LOG_TAIL_LINE_COUNT:])))
 

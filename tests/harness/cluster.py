@@ -136,12 +136,16 @@ class Cluster:
         node.wait_until_serving()
         return node
 
+    def list_log_paths(self) -> list[Path]:
+        """Includes the logs that `fstore cluster` keeps in its data directory."""
+        return sorted([*self.directory.glob("*.log"), *self.directory.glob("store/*.log")])
+
     def close(self) -> None:
         try:
             self._resources.close()
         finally:
+            logs = {log_path: log_path.read_text(errors="replace") for log_path in self.list_log_paths()}
             shutil.rmtree(self.directory / "store", ignore_errors=True)
-        for log_path in self.directory.rglob("*.log"):
-            log = log_path.read_text(errors="replace")
+        for log_path, log in logs.items():
             if report := SANITIZER_REPORT.search(log):
                 raise AssertionError(f"sanitizer report in {log_path}:\n{log[report.start() :][:12000]}")
