@@ -1,7 +1,5 @@
 #include "server/connection.h"
 
-#include <sys/epoll.h>
-
 namespace fstore {
 namespace {
 
@@ -17,7 +15,6 @@ Connection::Connection(EventLoop& loop, SessionWorker& worker, Owner& owner, std
       owner_(owner),
       receive_buffer_(receive_buffer),
       socket_(std::move(socket)),
-      watched_events_(EPOLLIN),
       session_(worker, [this] { synchronize_with_session(); }) {
   loop_.watch(socket_->get_descriptor(), watched_events_, *this);
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/epoll.h>
+
 #include <optional>
 #include <span>
 
@@ -46,7 +48,7 @@ class Connection final : private EventLoop::Watcher {
   Owner& owner_;
   std::span<char> receive_buffer_;
   std::optional<Socket> socket_;
-  uint32_t watched_events_;
+  uint32_t watched_events_ = EPOLLIN;
   TimePoint stall_start_time_ = kNoDeadline;
   std::optional<TimerId> linger_timer_;
   Session session_;

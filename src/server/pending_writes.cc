@@ -24,7 +24,7 @@ std::string describe_failure(const WriteResult& result) {
       return fmt::format("READONLY primary={} this node is not the primary",
                          result.detail.empty() ? "unknown" : result.detail);
     case Outcome::kLoading:
-      return "LOADING " + result.detail;
+      return "LOADING " + (result.detail.empty() ? "the node is recovering" : result.detail);
     case Outcome::kUnavailable:
       return "UNAVAILABLE " + result.detail;
     default:
