@@ -48,3 +48,19 @@ path starts over, which wastes at most one slice and keeps resumable state out o
 - A read that fails its final check is always executed once more, even with `WAIT 0`: its pages are cached by then, and
   fetch time is not charged to `WAIT`. Further repetitions stop at `WAIT`, so a scan that takes longer than its
   `MAXSTALE` under constant writes is refused instead of looping.
+
+## First measurement
+
+One reader thread on one CPU of a 32-core AMD EPYC that other work overloaded (load average about 150), so the figures
+are gets per CPU-second of the server and still vary by a factor of two. `redis-benchmark -c 100`, uniform keys, cached
+values of 550 bytes, answers not checked, three alternating runs.
+
+| Case | fstore | Null server |
+| --- | --- | --- |
+| Unpipelined, 100,000 keys | 48,000, 63,000, 51,000 | 52,000, 90,000, 88,000 |
+| Pipeline 16, 100 keys | 769,000, 746,000, 637,000 | 535,000, 877,000, 529,000 |
+| Pipeline 16, 100,000 keys | 241,000, 206,000, 198,000 | |
+
+With 100 keys the session's cost is lost in the noise. With 100,000, `perf` puts 31% of the time in the per-tree probe of
+`find_table_row` and 10% in page searches, but under 1% in the parser. The likely cause is CPU cache misses, which a batch
+could overlap by prefetching; that was not tried.
