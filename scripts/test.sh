@@ -38,7 +38,9 @@ for stage; do
     minio)
       install_conda_tool minio minio-server || continue
       build_preset release fstore
-      run_step "Fault tests on MinIO" run_pytest release --store=minio tests/faults
+      # MinIO alone needs about a core per scenario.
+      pytest_worker_count=$(((job_count + 3) / 4)) \
+        run_step "Fault tests on MinIO" run_pytest release --store=minio tests/faults
       ;;
     lint) run_step Linters scripts/lint.sh ;;
     *) exit_with_error "unknown stage '$stage'; the stages are release, asan, tsan, minio and lint" ;;

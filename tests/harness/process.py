@@ -55,7 +55,10 @@ class Process:
     def _spawn_child(self) -> subprocess.Popen[bytes]:
         with self.log_path.open("ab") as log:
             command = ["setpriv", "--pdeathsig", "KILL", *self.arguments]
-            return subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, env=self._environment)
+            # In the runner's process group, a paused child would get SIGHUP when the group becomes orphaned.
+            return subprocess.Popen(
+                command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, env=self._environment, start_new_session=True
+            )
 
     def is_running(self) -> bool:
         return self._child.poll() is None
