@@ -84,6 +84,12 @@ class HttpClient::Pool {
     return 0;
   }
 
+  // libcurl can close a socket before it reports CURL_POLL_REMOVE, and by then the descriptor may have been reused.
+  static int close_socket(void* loop, int descriptor) {
+    static_cast<EventLoop*>(loop)->unwatch(descriptor);
+    return close(descriptor);
+  }
+
   static int update_timer(CURLM* /*multi*/, long timeout_ms, void* context) {
     Pool& pool = *static_cast<Pool*>(context);
     pool.loop_.cancel_timer(pool.timer_);
@@ -108,6 +114,8 @@ class HttpClient::Pool {
     CURL* handle = curl_easy_init();
     FSTORE_CHECK(handle != nullptr);
     curl_easy_setopt(handle, CURLOPT_NOSIGNAL, 1L);
+    curl_easy_setopt(handle, CURLOPT_CLOSESOCKETFUNCTION, &Pool::close_socket);
+    curl_easy_setopt(handle, CURLOPT_CLOSESOCKETDATA, &loop_);
     curl_easy_setopt(handle, CURLOPT_PROXY, "");
     curl_easy_setopt(handle, CURLOPT_PATH_AS_IS, 1L);
     curl_easy_setopt(handle, CURLOPT_HTTP_VERSION, long{CURL_HTTP_VERSION_1_1});
