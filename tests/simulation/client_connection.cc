@@ -116,11 +116,11 @@ void ClientConnection::deliver_reply(Value value, TimePoint reply_time) {
   unanswered_.pop_front();
   Executor& executor = network_.get_executor();
   last_reply_time_ = std::max(last_reply_time_, executor.get_time() + network_.draw_delay());
-  executor.start_timer(last_reply_time_,
-                       [promise = std::move(request.promise),
-                        response = Response{std::move(value), request.arrival_time, reply_time}]() mutable {
-                         promise.set_value(std::move(response));
-                       });
+  executor.start_timer(last_reply_time_, [promise = std::move(request.promise),
+                                          response = Response{std::move(value), request.arrival_time, reply_time,
+                                                              network_.get_scheduler().get_step_count()}]() mutable {
+    promise.set_value(std::move(response));
+  });
 }
 
 }  // namespace fstore::simulation

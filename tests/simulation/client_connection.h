@@ -32,6 +32,7 @@ struct Response {
   Value value;                           // The error kLostCode if the connection closed without a reply.
   TimePoint arrival_time = kNoDeadline;  // When the session received the request, if it did.
   TimePoint reply_time = kNoDeadline;    // When the session produced the reply, if it did.
+  uint64_t reply_step = 0;               // Orders the replies of different connections at equal times.
 
   // The first word of an error reply, and otherwise "".
   [[nodiscard]] std::string_view get_error_code() const;

@@ -25,8 +25,9 @@ FaultInjector::FaultInjector(Cluster& cluster, Workload& workload, const Cluster
        {&FaultInjector::crash_node, &FaultInjector::crash_node, &FaultInjector::drain_node, &FaultInjector::pause_node,
         &FaultInjector::pause_executor, &FaultInjector::partition_network, &FaultInjector::reset_connections,
         &FaultInjector::promote_nodes, &FaultInjector::degrade_store, &FaultInjector::degrade_store,
-        &FaultInjector::degrade_store, &FaultInjector::cut_off_store, &FaultInjector::depose_silently}) {
-    if (random_.draw_chance(0.45)) faults_.push_back(fault);
+        &FaultInjector::degrade_store, &FaultInjector::cut_off_store, &FaultInjector::depose_silently,
+        &FaultInjector::delay_seal_past_collection, &FaultInjector::restart_during_commit}) {
+    if (random_.draw_chance(0.4)) faults_.push_back(fault);
   }
   for (size_t count = random_.draw_integer(1, kStoreFaultKindCount); count > 0; --count) {
     store_fault_kinds_.push_back(static_cast<StoreFaultKind>(random_.draw_integer(0, kStoreFaultKindCount - 1)));
@@ -46,7 +47,7 @@ void FaultInjector::start_faults() {
   if (!faults_.empty()) tasks_.spawn(run_schedule());
 }
 
-Task<> FaultInjector::stop_faults() {
+void FaultInjector::stop_faults() {
   spdlog::info("faults stop");
   is_active_ = false;
   tasks_.cancel_all();
@@ -60,7 +61,6 @@ Task<> FaultInjector::stop_faults() {
     cluster_.get_node(index).resume();
     if (index != lost_index) start_node(index);
   }
-  co_await sleep_until(store_faults_.get_completion_time());
 }
 
 void FaultInjector::start_node(size_t index) {
@@ -122,6 +122,7 @@ Task<> FaultInjector::drain_node(size_t index) {
 Task<> FaultInjector::pause_node(size_t index) {
   const Duration duration = draw_fault_duration();
   spdlog::info("fault: node{} pauses for {} ms", index, to_milliseconds(duration));
+  has_paused_ = true;
   cluster_.get_node(index).pause();
   co_await sleep_for(duration);
   cluster_.get_node(index).resume();
@@ -131,6 +132,7 @@ Task<> FaultInjector::pause_executor(size_t index) {
   const size_t role = random_.draw_integer(0, kExecutorRoleCount - 1);
   const Duration duration = draw_fault_duration();
   spdlog::info("fault: executor {} of node{} pauses for {} ms", role, index, to_milliseconds(duration));
+  has_paused_ = true;
   cluster_.get_node(index).pause_executor(static_cast<ExecutorRole>(role));
   co_await sleep_for(duration);
   cluster_.get_node(index).resume_executor(static_cast<ExecutorRole>(role));
@@ -191,12 +193,30 @@ Task<> FaultInjector::depose_silently(size_t index) {
   if (random_.draw_chance(0.5)) co_await pause_node(index);
 }
 
+// The old primary fills the slot, a third term collects it, and only then the seal lands there.
+Task<> FaultInjector::delay_seal_past_collection(size_t index) {
+  delays_next_seal_ = true;
+  promote_other_node(index);
+  co_await isolate_from_root(index, 300ms);
+  promote_other_node(SIZE_MAX);
+}
+
+// Segments are durable before the primary learns of it, while a restarted node can reach the primary but not the log.
+Task<> FaultInjector::restart_during_commit(size_t index) {
+  const TimePoint end_time = get_current_time() + 1s;
+  store_faults_.add_window({StoreFaultKind::kStalledResponse, end_time, {}, StoreOperation::kPut, "log/", 1, 2s});
+  co_await sleep_for(random_.draw_duration(50ms, 700ms));
+  store_faults_.add_window({StoreFaultKind::kUnavailable, end_time, index, StoreOperation::kGet, "log/"});
+  co_await crash_node(index);
+}
+
 // A takeover starts with a PUT of the root by a node that is not the primary.
 void FaultInjector::intercept_request(size_t index, const StoreRequest& request, RequestBehavior& behavior) {
   SimulatedNode& node = cluster_.get_node(index);
   if (request.priority != Priority::kControl || node.is_primary()) return;
   const bool is_put = request.operation == StoreOperation::kPut;
-  const bool is_faulted = is_put && random_.draw_chance(takeover_fault_probability_);
+  const bool must_supersede = is_put && request.key != kRootKey && std::exchange(delays_next_seal_, false);
+  const bool is_faulted = must_supersede || (is_put && random_.draw_chance(takeover_fault_probability_));
   size_t& remaining_count = requests_until_interruption_[index];
   if (is_faulted && request.key == kRootKey) remaining_count = random_.draw_scaled(1, 16);
   const bool is_seal_faulted = is_faulted && request.key != kRootKey;
@@ -204,16 +224,16 @@ void FaultInjector::intercept_request(size_t index, const StoreRequest& request,
 
   const Duration duration = is_seal_faulted ? draw_collection_duration() : draw_fault_duration();
   spdlog::info("fault: the takeover of node{} stalls at {} for {} ms", index, request.key, to_milliseconds(duration));
-  (random_.draw_chance(0.7) ? behavior.request_latency : behavior.response_latency) += duration;
+  (must_supersede || random_.draw_chance(0.7) ? behavior.request_latency : behavior.response_latency) += duration;
   store_faults_.record_delay(behavior);
-  cluster_.get_executor().post([this, index, duration] {
-    if (is_active_) tasks_.spawn(interrupt_takeover(index, duration));
+  cluster_.get_executor().post([this, index, duration, must_supersede] {
+    if (is_active_) tasks_.spawn(interrupt_takeover(index, duration, must_supersede));
   });
 }
 
-Task<> FaultInjector::interrupt_takeover(size_t index, Duration duration) {
+Task<> FaultInjector::interrupt_takeover(size_t index, Duration duration, bool must_supersede) {
   if (random_.draw_chance(0.7)) promote_other_node(index);
-  if (random_.draw_chance(0.5)) co_return co_await isolate_from_root(index, duration + 300ms);
+  if (must_supersede || random_.draw_chance(0.5)) co_return co_await isolate_from_root(index, duration + 300ms);
   if (random_.draw_chance(0.3)) co_return co_await crash_node(index);
   if (random_.draw_chance(0.7)) co_await pause_node(index);
 }

@@ -14,10 +14,13 @@ class FaultInjector {
 
   void start_faults();
   // Ends all faults and starts the crashed nodes, except possibly one that the cluster can do without.
-  // Resumes when no delayed store request is left.
-  Task<> stop_faults();
+  // Store requests that are already delayed stay so.
+  void stop_faults();
+  StoreFaults& get_store_faults() { return store_faults_; }
   // Does nothing if the node is running.
   void start_node(size_t index);
+  // If false, timers have fired on time.
+  [[nodiscard]] bool has_stalled_executors() const { return has_paused_ || preemption_probability_ > 0; }
 
  private:
   using Fault = Task<> (FaultInjector::*)(size_t node_index);
@@ -33,10 +36,13 @@ class FaultInjector {
   Task<> promote_nodes(size_t index);
   Task<> degrade_store(size_t index);
   Task<> cut_off_store(size_t index);
+  // These three combine faults that rarely coincide by chance.
   Task<> depose_silently(size_t index);
+  Task<> delay_seal_past_collection(size_t index);
+  Task<> restart_during_commit(size_t index);
 
   void intercept_request(size_t index, const StoreRequest& request, RequestBehavior& behavior);
-  Task<> interrupt_takeover(size_t index, Duration duration);
+  Task<> interrupt_takeover(size_t index, Duration duration, bool must_supersede);
   Task<> isolate_from_root(size_t index, Duration duration);
   void promote_other_node(size_t excluded_index);
 
@@ -55,6 +61,8 @@ class FaultInjector {
   double preemption_probability_;
   double takeover_fault_probability_;
   std::vector<size_t> requests_until_interruption_;  // By node; 0 if none is planned.
+  bool delays_next_seal_ = false;
+  bool has_paused_ = false;
   bool is_active_ = false;
   TaskGroup tasks_;
 };

@@ -61,20 +61,20 @@ class HistoryChecker {
 
   // Replies are checked in the order of their production, which preserves the order on each connection.
   void check_history(History& history) {
-    std::multimap<TimePoint, Event> events;
+    std::multimap<uint64_t, Event> events;
     std::deque<SessionState> sessions;
     for (ConnectionHistory& connection : history) {
       SessionState& session = sessions.emplace_back();
       for (Exchange& exchange : connection.exchanges) {
         const Response* response = exchange.poll_response();
         const bool is_answered = response != nullptr && response->reply_time != kNoDeadline;
-        if (is_answered) events.emplace(response->reply_time, Event{&connection, &exchange, response, &session});
+        if (is_answered) events.emplace(response->reply_step, Event{&connection, &exchange, response, &session});
         if (exchange.request.type == Type::kWrite && (!is_answered || response->get_error_code() == "INDETERMINATE")) {
           indeterminate_writes_.push_back(&exchange.request.transaction);
         }
       }
     }
-    for (const auto& [time, event] : events) {
+    for (const auto& [step, event] : events) {
       if (spdlog::should_log(spdlog::level::trace)) spdlog::trace(event.connection->describe_exchange(*event.exchange));
       check_reply(event);
       if (verdict_.get_violation()) return;

@@ -70,7 +70,7 @@ class Network::HostTransport final : public Transport {
 };
 
 Network::Network(Scheduler& scheduler, NetworkOptions options, uint64_t seed)
-    : executor_(scheduler.create_executor()), options_(options), random_(seed) {}
+    : scheduler_(scheduler), executor_(scheduler.create_executor()), options_(options), random_(seed) {}
 
 std::unique_ptr<Transport> Network::create_transport(std::string local_address) {
   return std::make_unique<HostTransport>(*this, std::move(local_address));

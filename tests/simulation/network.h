@@ -45,6 +45,7 @@ class Network {
   Duration draw_delay();
   // Never paused. Its clock is that of the scheduler.
   [[nodiscard]] VirtualExecutor& get_executor() const { return executor_; }
+  [[nodiscard]] const Scheduler& get_scheduler() const { return scheduler_; }
 
  private:
   struct Pipe;
@@ -58,6 +59,7 @@ class Network {
   void deliver_messages(Pipe& pipe);
   void visit_pipes(absl::FunctionRef<void(Pipe&)> visit);
 
+  const Scheduler& scheduler_;
   VirtualExecutor& executor_;
   NetworkOptions options_;
   std::mt19937_64 random_;

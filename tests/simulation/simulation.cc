@@ -15,8 +15,9 @@ namespace {
 constexpr Duration kInspectionInterval = 100ms;
 // A node that was deposed repeatedly waits up to 32 failover timeouts before it takes over again.
 constexpr Duration kRecoveryTimeout = 90s;
+constexpr Duration kDegradedTimeout = 600s;
 constexpr uint64_t kMaxStepCount = 5'000'000;
-constexpr Term kMaxTakeoverCountWithoutFaults = 3;
+constexpr size_t kMaxTakeoversPerNode = 2;
 
 ClusterOptions draw_cluster_options(Random& random) {
   using enum StartupRole;
@@ -103,6 +104,7 @@ class Simulation final : private BranchObserver {
 
     // A violation of safety is the more telling one, so liveness is judged last.
     if (!verdict_.get_violation()) check_history(workload_.get_history(), store_, verdict_);
+    if (!faults_.has_stalled_executors()) check_write_timeouts();
     if (!recovery.is_ready()) {
       verdict_.report_violation("liveness-steps", "the run exceeds {} callbacks", kMaxStepCount);
     } else if (const Status status = recovery.take_value(); !status) {
@@ -133,11 +135,53 @@ class Simulation final : private BranchObserver {
   Task<Status> run_phases() {
     faults_.start_faults();
     workload_.start_clients();
-    co_await sleep_for(random_.draw_duration(3s, 9s));
-    co_await faults_.stop_faults();
+    co_await sleep_for(random_.draw_chance(0.01) ? 40s : random_.draw_duration(2500ms, 8s));
     workload_.stop_clients();
+    faults_.stop_faults();
+    if (random_.draw_chance(0.05)) FSTORE_CO_RETURN_IF_ERROR(co_await commit_while_degraded());
 
+    const size_t max_term = store_.get_root().term + kMaxTakeoversPerNode * options_.roles.size();
+    co_await sleep_until(faults_.get_store_faults().get_completion_time());
     const TimePoint deadline = get_current_time() + kRecoveryTimeout;
+    FSTORE_CO_RETURN_IF_ERROR(co_await wait_for_all_replies(deadline));
+    for (Term written_term = 0;; co_await sleep_for(kInspectionInterval)) {
+      const Status status = co_await check_recovery(written_term, deadline);
+      if (store_.get_root().term > max_term) {
+        co_return make_error(ErrorCode::kUnavailable, "term {} without faults, expected at most {}",
+                             store_.get_root().term, max_term);
+      }
+      if (status || get_current_time() >= deadline) co_return status;
+    }
+  }
+
+  // The log must advance even if the nodes never reach each other again and a takeover outlasts the failover timeout.
+  Task<Status> commit_while_degraded() {
+    const TimePoint deadline = get_current_time() + kDegradedTimeout;
+    const Term term = store_.get_root().term;
+    faults_.get_store_faults().add_window({.kind = StoreFaultKind::kStalledRequest,
+                                           .end_time = deadline,
+                                           .max_delay = options_.node.failover_timeout});
+    for (size_t index = 0; index < options_.roles.size(); ++index) cluster_.isolate_node(index);
+    // Restarting makes the primary begin a takeover.
+    for (size_t index = 0; index < options_.roles.size(); ++index) {
+      if (!cluster_.get_node(index).is_primary()) continue;
+      cluster_.get_node(index).crash();
+      faults_.start_node(index);
+    }
+    for (std::optional<Position> position; !position || store_.get_model().get_position() == *position;) {
+      if (get_current_time() >= deadline) {
+        co_return make_error(ErrorCode::kUnavailable, "no commit on a slow store in terms {} to {}", term,
+                             store_.get_root().term);
+      }
+      if (!position && cluster_.find_primary() != nullptr) position = store_.get_model().get_position();
+      static_cast<void>(co_await commit_write(deadline));
+      co_await sleep_for(kInspectionInterval);
+    }
+    faults_.stop_faults();
+    co_return Status();
+  }
+
+  Task<Status> wait_for_all_replies(TimePoint deadline) {
     for (ConnectionHistory& connection : workload_.get_history()) {
       for (Exchange& exchange : connection.exchanges) {
         if (!exchange.future.is_ready()) co_await exchange.future.wait_until_ready(deadline);
@@ -145,12 +189,7 @@ class Simulation final : private BranchObserver {
         co_return make_error(ErrorCode::kUnavailable, "no reply: {}", connection.describe_exchange(exchange));
       }
     }
-    const Term max_term = store_.get_root().term + kMaxTakeoverCountWithoutFaults;
-    for (Term written_term = 0;; co_await sleep_for(kInspectionInterval)) {
-      const Status status = co_await check_recovery(written_term, deadline);
-      if (store_.get_root().term > max_term) co_return make_error(ErrorCode::kUnavailable, "takeovers do not stop");
-      if (status || get_current_time() >= deadline) co_return status;
-    }
+    co_return Status();
   }
 
   // Succeeds once the newest term has committed a write, garbage is gone, and every node serves all of the database.
@@ -158,6 +197,7 @@ class Simulation final : private BranchObserver {
     const Term term = store_.get_root().term;
     if (written_term != term || term == 0) {
       FSTORE_CO_RETURN_IF_ERROR(co_await commit_write(deadline));
+      spdlog::info("writes have resumed");
       written_term = term;
     }
     if (const std::optional<std::string> garbage = store_.find_garbage()) {
@@ -205,6 +245,20 @@ class Simulation final : private BranchObserver {
     co_return Status();
   }
 
+  void check_write_timeouts() {
+    for (ConnectionHistory& connection : workload_.get_history()) {
+      TimePoint start_time = kDistantPast;  // A write does not start before the reads ahead of it have replies.
+      for (Exchange& exchange : connection.exchanges) {
+        const Response* response = exchange.poll_response();
+        if (response == nullptr || response->reply_time == kNoDeadline) break;
+        if (exchange.request.type != Request::Type::kWrite) start_time = response->reply_time;
+        if (response->reply_time > std::max(start_time, response->arrival_time) + options_.node.primary.write_timeout) {
+          verdict_.report_violation("liveness-write-timeout", "{}", connection.describe_exchange(exchange));
+        }
+      }
+    }
+  }
+
   Task<> inspect_nodes() {
     for (;; co_await sleep_for(kInspectionInterval)) {
       for (size_t index = 0; index < options_.roles.size(); ++index) {
@@ -219,7 +273,7 @@ class Simulation final : private BranchObserver {
     if (const std::optional<Error> error = node.get_fatal_error()) {
       // A starting node cannot tell a root that is corrupt in every read from a foreign object. It exits, and is
       // restarted as by a supervisor.
-      if (snapshot || error->message.find("does not hold a valid fstore database") == std::string::npos) {
+      if (error->message.find("does not hold a valid fstore database") == std::string::npos) {
         return verdict_.report_violation("fatal-error", "node{}: {}", index, error->message);
       }
       node.crash();

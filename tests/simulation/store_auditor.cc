@@ -7,6 +7,8 @@ namespace {
 
 constexpr uint64_t kMaxSpaceAmplification = 2;
 
+// The objects that are replaced in place are at the top level.
+bool is_immutable(const std::string& key) { return key.find('/') != std::string::npos; }
 bool is_seal(const std::string& body) { return has_object_type(body, Seal::kType); }
 
 }  // namespace
@@ -26,6 +28,7 @@ std::optional<Position> StoreAuditor::find_checkpoint_position(uint64_t checkpoi
 void StoreAuditor::observe_change(const std::string& key, const SharedBytes& previous, const SharedBytes& current) {
   if (!current) return observe_deletion(key);
   if (key == kRootKey) return observe_root(*current);
+  if (!is_immutable(key)) return;
   spdlog::debug("stored {}{}", key, is_seal(*current) ? " (seal)" : "");
   if (previous && *previous != *current) verdict_.report_violation("immutable-object", "{} was overwritten", key);
   if (const std::optional<LogSlot> slot = parse_log_key(key)) observe_log_object(*slot, current);
@@ -120,7 +123,7 @@ std::optional<std::string> StoreAuditor::find_garbage() const {
     return fmt::format("packs of {} bytes with {} live bytes", total_bytes, live_bytes);
   }
   for (const std::string& key : bucket_.get_keys()) {
-    if (key == kRootKey || referenced_keys_.contains(key)) continue;
+    if (!is_immutable(key) || referenced_keys_.contains(key)) continue;
     // An older full catalog goes with the manifest of its checkpoint.
     const std::optional<CheckpointName> name = parse_checkpoint_key(key);
     if (name && referenced_keys_.contains(get_manifest_key(*name))) continue;

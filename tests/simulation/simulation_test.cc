@@ -1,0 +1,79 @@
+#include "simulation/simulation.h"
+
+#include <gtest/gtest.h>
+
+#include <array>
+#include <iostream>
+#include <set>
+
+namespace fstore::simulation {
+namespace {
+
+constexpr uint64_t kSeedCount = FSTORE_IS_SANITIZED ? 30 : 800;
+constexpr uint64_t kReplayedSeedCount = FSTORE_IS_SANITIZED ? 3 : 30;
+
+constexpr std::array kExpectedBranches = {
+    "adoption from the full catalog",
+    "adoption rebased outside the lock",
+    "adoption rebased under the lock",
+    "adoption skips checkpoints",
+    "candidate lost the root update",
+    "candidate superseded while sealing",
+    "checkpoint waits for the log",
+    "corrupt page",
+    "deposed primary failed to publish a checkpoint",
+    "deposed primary refused to certify freshness",
+    "empty slot below the log floor",
+    "gap in the replication stream",
+    "log application paused for adoption",
+    "log writer met a seal",
+    "object collected",
+    "page relocated",
+    "pages fetched because their inputs are not cached",
+    "primary stepped down",
+    "read failed its final check",
+    "restart from a checkpoint",
+    "root update confirmed by reading it back",
+    "run written because a page is unreadable",
+    "seal filled a hole among segments",
+    "seal landed in a collected slot",
+    "seal read from the store",
+    "segment confirmed by reading it back",
+    "slot filled before it was sealed",
+    "takeover from a primary that lost the store",
+    "write suspended for a page",
+    "writes wait for the store or a checkpoint",
+};
+
+TEST(SimulationTest, SeedsPassAndReachEveryRareBranch) {
+  std::set<std::string> reached_branches;
+  for (uint64_t seed = 0; seed < kSeedCount; ++seed) {
+    std::cout << "seed " << seed << ' ' << std::flush;  // Identifies the seed after a crash.
+    const SimulationResult result = run_simulation(seed);
+    if (const std::optional<Violation>& violation = result.violation) {
+      FAIL() << violation->check << ": " << violation->message << "\nReplay: fstore_simulator " << seed
+             << " --log-level debug";
+    }
+    for (const auto& [branch, count] : result.branch_counts) reached_branches.insert(branch);
+  }
+  if (FSTORE_IS_SANITIZED) return;  // Too few seeds for the rarest branches.
+  for (const char* branch : kExpectedBranches) EXPECT_TRUE(reached_branches.contains(branch)) << branch;
+}
+
+TEST(SimulationTest, SeedReplaysExactly) {
+  std::vector<SimulationResult> results;
+  std::set<uint64_t> digests;
+  for (uint64_t seed = 0; seed < kReplayedSeedCount; ++seed) {
+    digests.insert(results.emplace_back(run_simulation(seed)).digest);
+  }
+  EXPECT_EQ(digests.size(), kReplayedSeedCount);
+  // The reverse order gives each seed other heap addresses and other predecessors.
+  for (uint64_t seed = kReplayedSeedCount; seed-- > 0;) {
+    const SimulationResult replay = run_simulation(seed);
+    EXPECT_EQ(replay.digest, results[seed].digest) << "seed " << seed;
+    EXPECT_EQ(replay.branch_counts, results[seed].branch_counts) << "seed " << seed;
+  }
+}
+
+}  // namespace
+}  // namespace fstore::simulation
