@@ -25,6 +25,7 @@ class Proxy:
         self._target_port = target_port
         self._blocked = Direction(0)
         self._is_closed = threading.Event()
+        self._healed = asyncio.Event()
         listener = socket.create_server((LOOPBACK, port), backlog=1024)
         self._thread = threading.Thread(target=asyncio.run, args=[self._serve(listener)], daemon=True)
         self._thread.start()
@@ -42,7 +43,9 @@ class Proxy:
     async def _serve(self, listener: socket.socket) -> None:
         server = await asyncio.start_server(self._handle_connection, sock=listener, backlog=1024)
         while not self._is_closed.is_set():
-            await asyncio.sleep(0.05)
+            await asyncio.sleep(0.02)
+            if not self._blocked:
+                self._healed.set()
         server.close()
 
     async def _handle_connection(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
@@ -72,4 +75,5 @@ class Proxy:
 
     async def _wait_until_open(self, directions: Direction) -> None:
         while self._blocked & directions:
-            await asyncio.sleep(0.02)
+            self._healed.clear()
+            await self._healed.wait()
