@@ -95,7 +95,10 @@ Task<Result<Leadership>> Node::acquire_leadership() {
   }
   spdlog::info("taking over from term {}", current->root.term);
   publisher_.emplace(replica_, current->root.term + 1);
-  co_return co_await take_over(replica_, tailer_, std::move(*current), options_.advertise_address, random_());
+  Result<Leadership> leadership = co_await take_over(replica_, tailer_, *current, options_.advertise_address, random_());
+  // A checkpoint of the current primary also makes the attempt fail, but leaves the term unchanged.
+  if (!leadership && roots_.get_newest_root()->term != current->root.term) yield_to_successor();
+  co_return leadership;
 }
 
 Task<> Node::serve_as_primary(Leadership leadership) {
@@ -115,9 +118,15 @@ Task<> Node::serve_as_primary(Leadership leadership) {
   is_primary_ = false;
   primary.step_down();
   primary_.reset();
-  role_changed_.notify_all();
+  yield_to_successor();
   // Two promotable nodes that reach the store but not each other would otherwise depose each other continually.
   first_contact_timeout_ = std::min(2 * first_contact_timeout_, kMaxFirstContactFactor * options_.failover_timeout);
+}
+
+void Node::yield_to_successor() {
+  // Fails the pending promotions: two candidates that both retried would supersede each other indefinitely.
+  ++lost_term_count_;
+  role_changed_.notify_all();
 }
 
 NodeStatus Node::get_status() const {
@@ -167,9 +176,14 @@ Future<Status> Node::promote() {
 Task<> Node::wait_for_promotion(Promise<Status> promise) {
   const TimePoint deadline = get_current_time() + kPromotionTimeout;
   ++promotion_request_count_;
-  while (!primary_ && get_current_time() < deadline) co_await role_changed_.wait(deadline);
+  const auto has_lost = [this, earlier_count = lost_term_count_] { return lost_term_count_ != earlier_count; };
+  while (!primary_ && !has_lost() && get_current_time() < deadline) co_await role_changed_.wait(deadline);
   --promotion_request_count_;
   if (primary_) co_return promise.set_value({});
+  if (has_lost()) {
+    co_return promise.set_value(
+        make_error(ErrorCode::kUnavailable, "{} took over at the same time", get_status().primary_address));
+  }
   promise.set_value(make_error(ErrorCode::kUnavailable, "timeout after {} ms; the takeover may still complete",
                                to_milliseconds(kPromotionTimeout)));
 }

@@ -67,6 +67,8 @@ class Node final : public NodeApi {
   Task<> wait_for_takeover_reason(const Follower& follower);
   Task<Result<Leadership>> acquire_leadership();
   Task<> serve_as_primary(Leadership leadership);
+  // Called when another node has taken the term that this one held or tried to claim.
+  void yield_to_successor();
   Task<> wait_for_promotion(Promise<Status> promise);
   Task<> wait_for_write_replies(Promise<Status> promise);
   Task<> collect_retired_objects();
@@ -92,6 +94,7 @@ class Node final : public NodeApi {
   std::optional<LogPublisher> publisher_;
   std::optional<Primary> primary_;
   size_t promotion_request_count_ = 0;
+  uint64_t lost_term_count_ = 0;
   bool is_draining_ = false;
   Duration first_contact_timeout_;
   Signal role_changed_;
