@@ -119,11 +119,11 @@ Task<> Node::serve_as_primary(Leadership leadership) {
   primary.step_down();
   primary_.reset();
   yield_to_successor();
-  // Two promotable nodes that reach the store but not each other would otherwise depose each other continually.
-  first_contact_timeout_ = std::min(2 * first_contact_timeout_, kMaxFirstContactFactor * options_.failover_timeout);
 }
 
 void Node::yield_to_successor() {
+  // Two promotable nodes that reach the store but not each other would otherwise depose each other continually.
+  first_contact_timeout_ = std::min(2 * first_contact_timeout_, kMaxFirstContactFactor * options_.failover_timeout);
   // Fails the pending promotions: two candidates that both retried would supersede each other indefinitely.
   ++lost_term_count_;
   role_changed_.notify_all();
