@@ -60,7 +60,9 @@ MUTATIONS: dict[str, list[Edit]] = {
     ],
     # A starting node serves once it has reached the primary's committed position.
     "log-end-at-start": [
-        Edit("engine/engine.cc", "freshness.servable.time != kDistantPast", "freshness.acknowledged.time != kDistantPast")
+        Edit(
+            "engine/engine.cc", "freshness.servable.time != kDistantPast", "freshness.acknowledged.time != kDistantPast"
+        )
     ],
     "barrier-covers-in-flight": [
         Edit("primary/term_verifier.cc", "writer_.get_sent_position()", "writer_.get_committed_position()")

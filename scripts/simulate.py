@@ -30,7 +30,9 @@ class Report:
 
 def build_simulator(source_directory: Path, build_directory: Path, job_count: int) -> Path:
     """Returns the path of the program. An existing build_directory keeps its configuration."""
-    commands = [["cmake", "--build", str(build_directory), "--parallel", str(job_count), "--target", "fstore_simulator"]]
+    commands = [
+        ["cmake", "--build", str(build_directory), "--parallel", str(job_count), "--target", "fstore_simulator"]
+    ]
     if not (build_directory / "build.ninja").exists():
         commands.insert(0, ["cmake", "--preset", "release", "-B", str(build_directory)])
     for command in commands:
@@ -56,7 +58,9 @@ def run_batch(simulator: Path, seeds: range) -> Report:
             if text.startswith("failed "):
                 report.failures.append(Failure(int(number), *text.split(" ", 2)[1:]))
         if next_seed < seeds.stop:
-            report.failures.append(Failure(next_seed, "crash", f"status {process.returncode}: {process.stderr.strip()}"))
+            report.failures.append(
+                Failure(next_seed, "crash", f"status {process.returncode}: {process.stderr.strip()}")
+            )
             next_seed += 1
     return report
 

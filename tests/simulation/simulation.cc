@@ -18,6 +18,7 @@ constexpr Duration kRecoveryTimeout = 90s;
 constexpr Duration kDegradedTimeout = 600s;
 constexpr uint64_t kMaxStepCount = 5'000'000;
 constexpr size_t kMaxTakeoversPerNode = 2;
+constexpr size_t kMaxDegradedTakeoversPerNode = 8;  // Five of them bring its timeout to the maximum.
 
 ClusterOptions draw_cluster_options(Random& random) {
   using enum StartupRole;
@@ -160,7 +161,8 @@ class Simulation final : private BranchObserver {
     const Term term = store_.get_root().term;
     faults_.get_store_faults().add_window({.kind = StoreFaultKind::kStalledRequest,
                                            .end_time = deadline,
-                                           .max_delay = options_.node.failover_timeout});
+                                           .max_delay = options_.node.failover_timeout,
+                                           .min_delay = options_.node.failover_timeout / 2});
     for (size_t index = 0; index < options_.roles.size(); ++index) cluster_.isolate_node(index);
     // Restarting makes the primary begin a takeover.
     for (size_t index = 0; index < options_.roles.size(); ++index) {
@@ -169,7 +171,8 @@ class Simulation final : private BranchObserver {
       faults_.start_node(index);
     }
     for (std::optional<Position> position; !position || store_.get_model().get_position() == *position;) {
-      if (get_current_time() >= deadline) {
+      if (get_current_time() >= deadline ||
+          store_.get_root().term > term + kMaxDegradedTakeoversPerNode * options_.roles.size()) {
         co_return make_error(ErrorCode::kUnavailable, "no commit on a slow store in terms {} to {}", term,
                              store_.get_root().term);
       }

@@ -43,7 +43,7 @@ void StoreFaults::record_delay(const RequestBehavior& behavior) {
 }
 
 void StoreFaults::apply_fault(const StoreFaultWindow& window, const StoreRequest& request, RequestBehavior& behavior) {
-  const Duration delay = random_.draw_duration(window.max_delay / 8, window.max_delay);
+  const Duration delay = random_.draw_duration(window.min_delay, window.max_delay);
   const bool is_conditional =
       request.operation == StoreOperation::kPut && (request.key == kRootKey || parse_log_key(request.key));
   switch (window.kind) {

@@ -29,6 +29,7 @@ struct StoreFaultWindow {
   std::string key_prefix;
   double probability = 1;
   Duration max_delay = 1ms;
+  Duration min_delay = max_delay / 8;
 };
 
 // Decides the latency and the fault of every store request.
