@@ -6,6 +6,7 @@
 #include <mutex>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "base/reclaimer.h"
 #include "cache/cached_page.h"
 
@@ -33,6 +34,14 @@ class PageCache {
       page->frequency_.store(frequency + 1, std::memory_order_relaxed);
     }
     return page->get_view();
+  }
+  // Hints for the CPU cache, in the order in which find_page() reads: the slot, then the start of the page.
+  void prefetch_page_start(const PageKey& key, size_t byte_count) const {
+    const uint64_t hash = hash_value(key);
+    size_t index = hash & slot_mask_;
+    uint64_t slot = slots_[index];
+    for (; slot != 0 && (slot ^ hash) > kAddressMask; slot = slots_[index]) index = (index + 1) & slot_mask_;
+    if (slot != 0) prefetch_bytes(get_slot_page(slot), sizeof(CachedPage) + byte_count);
   }
   void prefetch_slot(const PageKey& key) const { __builtin_prefetch(&slots_[hash_value(key) & slot_mask_]); }
 

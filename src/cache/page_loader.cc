@@ -4,16 +4,13 @@
 
 namespace fstore {
 
-PageView PageLoader::find_page_slowly(const PageReference& reference) {
+PageView PageLoader::peek_page_slowly(const PageReference& reference) {
   if (const auto entry = pinned_.find(reference.key); entry != pinned_.end()) return entry->second->get_view();
-  if (mode_ == Mode::kReader) {
-    if (const PageView page = cache_.find_page(reference.key)) return page;
-  } else if (const PagePointer page = cache_.pin_page(reference.key)) {
-    pin_page(page);
-    return page->get_view();
-  }
-  missing_.push_back(reference);
-  return {};
+  if (mode_ == Mode::kReader) return cache_.find_page(reference.key);
+  const PagePointer page = cache_.pin_page(reference.key);
+  if (!page) return {};
+  pin_page(page);
+  return page->get_view();
 }
 
 size_t PageLoader::get_missing_bytes() const {

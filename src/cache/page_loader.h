@@ -19,14 +19,19 @@ class PageLoader {
 
   PageLoader(PageFetcher& fetcher, Mode mode) : fetcher_(fetcher), cache_(fetcher.get_cache()), mode_(mode) {}
 
-  // Returns an empty view, and notes the page as missing, if it is not in memory.
-  PageView find_page(const PageReference& reference) {
-    if (mode_ == Mode::kReader && pinned_.empty()) {
-      if (const PageView page = cache_.find_page(reference.key)) return page;
-    }
-    return find_page_slowly(reference);
+  // Returns an empty view if the page is not in memory.
+  PageView peek_page(const PageReference& reference) {
+    return mode_ == Mode::kReader && pinned_.empty() ? cache_.find_page(reference.key) : peek_page_slowly(reference);
   }
-  void prefetch_page(const PageReference& reference) const { cache_.prefetch_slot(reference.key); }
+  // The same, but it notes the page as missing.
+  PageView find_page(const PageReference& reference) {
+    const PageView page = peek_page(reference);
+    if (!page) note_missing_page(reference);
+    return page;
+  }
+  void note_missing_page(const PageReference& reference) { missing_.push_back(reference); }
+  void forget_missing_pages() { missing_.clear(); }
+  [[nodiscard]] const PageCache& get_cache() const { return cache_; }
   // For Mode::kBackground, after find_page() returned the page.
   [[nodiscard]] const PagePointer& get_pinned_page(const PageKey& key) const { return pinned_.at(key); }
 
@@ -41,7 +46,7 @@ class PageLoader {
   void release_pages();
 
  private:
-  PageView find_page_slowly(const PageReference& reference);
+  PageView peek_page_slowly(const PageReference& reference);
   Future<PageFetcher::Pages> start_fetch();
 
   PageFetcher& fetcher_;

@@ -14,8 +14,6 @@ namespace {
 constexpr size_t kMaxConcurrentTableCount = 512;
 // Interior pages of dropped tables read per checkpoint, so that dropping a huge table delays nothing.
 constexpr size_t kMaxReleasedSubtreeCount = 1024;
-// Stands for all dropped tables in a page list.
-constexpr TableId kNoTable = 0;
 
 }  // namespace
 

@@ -103,6 +103,10 @@ void Memtable::add_schema_change(const Operation& operation, uint64_t schema_epo
       new (allocate_bytes(sizeof(SchemaChange))) SchemaChange{operation, schema_epoch, newest_schema_change_};
 }
 
+void Memtable::prefetch_filter(TableId table, const HashedKey& key) const {
+  __builtin_prefetch(&filter_[get_filter_word_index(hash_table_key(table, key.hash), kFilterWordCount)]);
+}
+
 std::optional<Row> Memtable::find_row(TableId table, const HashedKey& key, Position position) const {
   const uint64_t hash = hash_table_key(table, key.hash);
   const uint64_t word = filter_[get_filter_word_index(hash, kFilterWordCount)].load(std::memory_order_relaxed);

@@ -48,6 +48,8 @@ class Memtable {
   void add_schema_change(const Operation& operation, uint64_t schema_epoch);
   void freeze(const LogPoint& end) { end_ = end; }
 
+  // Starts loading the part of the filter that find_row() reads.
+  void prefetch_filter(TableId table, const HashedKey& key) const;
   // Returns the newest version at or below `position`, which may be a deletion.
   [[nodiscard]] std::optional<Row> find_row(TableId table, const HashedKey& key, Position position) const;
   // May be newer than the caller's snapshot.

@@ -1,13 +1,18 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <boost/container/static_vector.hpp>
 #include <iterator>
+#include <span>
 #include <utility>
 
+#include "base/prefetch.h"
 #include "base/reference_counted.h"
 
 namespace fstore {
+
+inline constexpr size_t kMaxBatchSize = 16;
 
 // An ordered map with O(1) copies: a B+tree whose nodes are shared between copies and duplicated on the first write.
 // A batch of changes to one copy therefore duplicates each touched node once. Different copies may be used from
@@ -22,11 +27,29 @@ class PersistentMap {
 
   // The value lives as long as a copy of the map that contains it.
   [[nodiscard]] const Value* find(const Key& key) const {
-    if (size_ == 0) return nullptr;
-    const Node* node = &as_node(root_);
-    while (!node->is_leaf) node = &as_node(node->slots[node->find_index(key)]);
-    const size_t index = node->find_index(key);
-    return node->keys[index] == key ? static_cast<const Value*>(node->slots[index].get()) : nullptr;
+    const Value* value = nullptr;
+    find_all({&key, 1}, &value);
+    return value;
+  }
+
+  // Finds up to kMaxBatchSize keys. They descend level by level, so that their CPU cache misses overlap.
+  void find_all(std::span<const Key> keys, const Value** values) const {
+    std::fill_n(values, keys.size(), nullptr);
+    if (size_ == 0) return;
+    std::array<const Node*, kMaxBatchSize> nodes;  // NOLINT(cppcoreguidelines-pro-type-member-init)
+    std::fill_n(nodes.begin(), keys.size(), &as_node(root_));
+    while (!keys.empty() && !nodes[0]->is_leaf) {
+      for (size_t index = 0; index < keys.size(); ++index) {
+        nodes[index] = &as_node(nodes[index]->slots[nodes[index]->find_index(keys[index])]);
+        prefetch_bytes(nodes[index], sizeof(Node));
+      }
+    }
+    for (size_t index = 0; index < keys.size(); ++index) {
+      const size_t slot_index = nodes[index]->find_index(keys[index]);
+      const auto* value = static_cast<const Value*>(nodes[index]->slots[slot_index].get());
+      prefetch_bytes(value, sizeof(Value));
+      values[index] = nodes[index]->keys[slot_index] == keys[index] ? value : nullptr;
+    }
   }
 
   // Calls `visit(key, value)` in order, starting at `first_key`, while it returns true.

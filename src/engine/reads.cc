@@ -17,6 +17,13 @@ ValueLookup to_value_lookup(const RowLookup& lookup) {
   return {lookup.is_missing_page, lookup.row->value};
 }
 
+std::optional<Row> find_overlay_row(const Snapshot& snapshot, const RowQuery& query) {
+  for (const auto& memtable : snapshot.memtables) {
+    if (const auto row = memtable->find_row(query.table, query.key, snapshot.point.position)) return row;
+  }
+  return std::nullopt;
+}
+
 // Enough leaves for the remaining rows at the tree's mean row size, or more if deleted rows keep the scan going.
 size_t estimate_read_ahead_bytes(const Tree& tree, size_t remaining_row_count, size_t scanned_bytes) {
   const size_t row_bytes = tree.byte_count / tree.row_count;
@@ -26,21 +33,38 @@ size_t estimate_read_ahead_bytes(const Tree& tree, size_t remaining_row_count, s
 
 }  // namespace
 
-ValueLookup get_row_value(const Snapshot& snapshot, TableId table, std::string_view key, PageLoader& loader) {
-  const HashedKey hashed_key(key);
-  for (const auto& memtable : snapshot.memtables) {
-    if (const auto row = memtable->find_row(table, hashed_key, snapshot.point.position)) {
-      return to_value_lookup({.row = row});
-    }
+void get_row_values(const Snapshot& snapshot, std::span<RowQuery> queries, PageLoader& loader) {
+  boost::container::static_vector<TableId, kMaxBatchSize> tables;
+  for (const RowQuery& query : queries) {
+    tables.push_back(query.table);
+    for (const auto& memtable : snapshot.memtables) memtable->prefetch_filter(query.table, query.key);
   }
-  const TableHandle* handle = snapshot.handles.find(table);
-  return handle != nullptr ? to_value_lookup(find_table_row(handle->descriptor, hashed_key, loader)) : ValueLookup();
+  std::array<const TableHandle*, kMaxBatchSize> handles;  // NOLINT(cppcoreguidelines-pro-type-member-init)
+  snapshot.handles.find_all({tables.data(), tables.size()}, handles.data());
+
+  boost::container::static_vector<TableQuery, kMaxBatchSize> table_queries;
+  boost::container::static_vector<ValueLookup*, kMaxBatchSize> table_results;
+  for (size_t index = 0; index < queries.size(); ++index) {
+    RowQuery& query = queries[index];
+    const std::optional<Row> row = find_overlay_row(snapshot, query);
+    query.result = to_value_lookup({.row = row});
+    if (row || handles[index] == nullptr) continue;
+    const TableDescriptor& table = handles[index]->descriptor;
+    if (!table.runs.empty()) prefetch_bytes(table.runs.data(), table.runs.size() * sizeof(Tree));
+    table_queries.push_back({&table, query.key});
+    table_results.push_back(&query.result);
+  }
+  find_table_rows({table_queries.data(), table_queries.size()}, loader);
+  for (size_t index = 0; index < table_queries.size(); ++index)
+    *table_results[index] = to_value_lookup(table_queries[index].result);
 }
 
 TableScan::Progress TableScan::run_slice(const Snapshot& snapshot, PageLoader& loader, size_t budget_bytes,
                                          RowVisitor visit) {
   if (remaining_row_count_ == 0 || (range_.upper && *range_.upper <= range_.lower)) return Progress::kFinished;
 
+  const TableHandle* handle = snapshot.handles.find(table_);
+  if (handle != nullptr) prefetch_roots(handle->descriptor, loader.get_cache());
   boost::container::small_vector<Memtable::Cursor, 4> memtable_cursors;
   for (const auto& memtable : snapshot.memtables) {
     memtable_cursors.emplace_back(*memtable, table_, snapshot.point.position, range_, direction_);
@@ -51,7 +75,7 @@ TableScan::Progress TableScan::run_slice(const Snapshot& snapshot, PageLoader& l
     tree_cursors.emplace_back(tree, range_, direction_,
                               estimate_read_ahead_bytes(tree, remaining_row_count_, scanned_bytes_), loader);
   };
-  if (const TableHandle* handle = snapshot.handles.find(table_)) {
+  if (handle != nullptr) {
     std::ranges::for_each(handle->descriptor.runs, add_tree);
     add_tree(handle->descriptor.base);
   }

@@ -18,7 +18,20 @@ struct ValueLookup {
   std::optional<std::string_view> value;
 };
 
-ValueLookup get_row_value(const Snapshot& snapshot, TableId table, std::string_view key, PageLoader& loader);
+struct RowQuery {
+  TableId table;
+  HashedKey key;
+  ValueLookup result;
+};
+
+// For up to kMaxBatchSize queries. A batch is much faster than its queries one by one.
+void get_row_values(const Snapshot& snapshot, std::span<RowQuery> queries, PageLoader& loader);
+
+inline ValueLookup get_row_value(const Snapshot& snapshot, TableId table, std::string_view key, PageLoader& loader) {
+  RowQuery query{table, HashedKey(key)};
+  get_row_values(snapshot, {&query, 1}, loader);
+  return query.result;
+}
 
 // A scan that can stop and resume. Between slices it holds only its remaining range, no page and no ReadSection.
 class TableScan {

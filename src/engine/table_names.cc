@@ -3,9 +3,21 @@
 namespace fstore {
 
 std::optional<TableId> TableNames::find_table(std::string_view name) const {
-  const Entry* entry = by_hash_.find(compute_hash(name));
-  if (entry == nullptr || entry->name != name) entry = by_name_.find(name);
-  return entry != nullptr ? std::optional(entry->id) : std::nullopt;
+  std::optional<TableId> table;
+  find_tables({&name, 1}, &table);
+  return table;
+}
+
+void TableNames::find_tables(std::span<const std::string_view> names, std::optional<TableId>* tables) const {
+  boost::container::static_vector<uint64_t, kMaxBatchSize> hashes;
+  for (const std::string_view name : names) hashes.push_back(compute_hash(name));
+  std::array<const Entry*, kMaxBatchSize> entries;  // NOLINT(cppcoreguidelines-pro-type-member-init)
+  by_hash_.find_all({hashes.data(), hashes.size()}, entries.data());
+  for (size_t index = 0; index < names.size(); ++index) {
+    const Entry* entry = entries[index];
+    if (entry == nullptr || entry->get_name() != names[index]) entry = by_name_.find(names[index]);
+    tables[index] = entry != nullptr ? std::optional(entry->id) : std::nullopt;
+  }
 }
 
 void TableNames::visit_names(const KeyRange& range, size_t limit,
@@ -20,7 +32,7 @@ void TableNames::visit_names(const KeyRange& range, size_t limit,
 
 void TableNames::add_table(std::string_view name, TableId id) {
   const boost::intrusive_ptr<const Entry> entry(new Entry(id, name));
-  by_name_.insert_or_assign(entry->name, entry);
+  by_name_.insert_or_assign(entry->get_name(), entry);
   by_hash_.insert_or_assign(compute_hash(name), entry);
 }
 

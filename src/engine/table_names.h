@@ -2,8 +2,9 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <boost/container/small_vector.hpp>
 #include <optional>
-#include <string>
+#include <span>
 #include <string_view>
 
 #include "engine/persistent_map.h"
@@ -16,6 +17,8 @@ namespace fstore {
 class TableNames {
  public:
   [[nodiscard]] std::optional<TableId> find_table(std::string_view name) const;
+  // For up to kMaxBatchSize names.
+  void find_tables(std::span<const std::string_view> names, std::optional<TableId>* tables) const;
   [[nodiscard]] size_t get_table_count() const { return by_name_.size(); }
   // Visits up to `limit` names of `range` in byte order.
   void visit_names(const KeyRange& range, size_t limit, absl::FunctionRef<void(std::string_view)> visit) const;
@@ -26,9 +29,11 @@ class TableNames {
 
  private:
   struct Entry : ReferenceCounted {
-    Entry(TableId table_id, std::string_view table_name) : id(table_id), name(table_name) {}
+    Entry(TableId table_id, std::string_view table_name)
+        : id(table_id), name_bytes(table_name.begin(), table_name.end()) {}
+    [[nodiscard]] std::string_view get_name() const { return {name_bytes.data(), name_bytes.size()}; }
     TableId id;
-    std::string name;
+    boost::container::small_vector<char, 48> name_bytes;  // Inline, which spares a lookup one cache miss.
   };
 
   void remove_table(std::string_view name);

@@ -71,11 +71,14 @@ bool PageView::may_contain(const HashedKey& key) const {
   return (get_filter_mask(key.hash) & ~load_fixed<uint64_t>(word)) == 0;
 }
 
+std::optional<size_t> PageView::find_candidate_index(const HashedKey& key, size_t first_index) const {
+  const size_t index = std::string_view(get_tags(), get_entry_count()).find(get_leaf_tag(key.hash), first_index);
+  return index != std::string_view::npos ? std::optional(index) : std::nullopt;
+}
+
 std::optional<Row> PageView::find_row(const HashedKey& key) const {
-  const std::string_view tags(get_tags(), get_entry_count());
-  const char tag = get_leaf_tag(key.hash);
-  for (size_t index = tags.find(tag); index != std::string_view::npos; index = tags.find(tag, index + 1)) {
-    if (const Row row = get_row(index); row.key == key.bytes) return row;
+  for (auto index = find_candidate_index(key); index; index = find_candidate_index(key, *index + 1)) {
+    if (const Row row = get_row(*index); row.key == key.bytes) return row;
   }
   return std::nullopt;
 }

@@ -1,6 +1,7 @@
 // The page format shared by base trees and runs. docs/storage-format.md gives the byte layout.
 #pragma once
 
+#include <algorithm>
 #include <compare>
 #include <cstdint>
 #include <optional>
@@ -9,6 +10,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "format/coding.h"
 #include "format/types.h"
 
@@ -59,9 +61,8 @@ class PageView {
   [[nodiscard]] size_t get_entry_count() const { return get_header().entry_count; }
 
   [[nodiscard]] Row get_row(size_t index) const {
-    const char* offsets = get_offsets() + index * sizeof(uint32_t);
-    const char* begin = bytes_ + load_fixed<uint32_t>(offsets);
-    const char* end = bytes_ + load_fixed<uint32_t>(offsets + sizeof(uint32_t));
+    const char* begin = bytes_ + get_entry_offset(index);
+    const char* end = bytes_ + get_entry_offset(index + 1);
     const auto key_field = load_fixed<uint16_t>(begin);
     const std::string_view key(begin + sizeof key_field, key_field & ~kDeletedBit);
     return {key, {key.end(), end}, (key_field & kDeletedBit) != 0};
@@ -79,6 +80,13 @@ class PageView {
   [[nodiscard]] bool may_contain(const HashedKey& key) const;
   // For leaves.
   [[nodiscard]] std::optional<Row> find_row(const HashedKey& key) const;
+  // For leaves: the index of the first row that find_row() compares, if any.
+  [[nodiscard]] std::optional<size_t> find_candidate_index(const HashedKey& key, size_t first_index = 0) const;
+  // Starts loading the first `max_bytes` of the entries [begin, end) into the CPU cache.
+  void prefetch_entries(size_t begin, size_t end, size_t max_bytes) const {
+    const size_t offset = get_entry_offset(begin);
+    prefetch_bytes(bytes_ + offset, std::min(get_entry_offset(end) - offset, max_bytes));
+  }
   // The number of entries whose key is less than `key`.
   [[nodiscard]] size_t count_keys_below(std::string_view key) const;
   // For interior pages: the index of the last child whose first key is at most `key`, or 0.
@@ -102,6 +110,9 @@ class PageView {
     return bytes_ + sizeof(Header) + size_t{get_header().filter_word_count} * sizeof(uint64_t);
   }
   [[nodiscard]] const char* get_offsets() const { return get_tags() + get_entry_count() * get_tag_bytes(get_level()); }
+  [[nodiscard]] size_t get_entry_offset(size_t index) const {
+    return load_fixed<uint32_t>(get_offsets() + index * sizeof(uint32_t));
+  }
 
   const char* bytes_ = nullptr;
 };

@@ -14,6 +14,8 @@ using Term = uint32_t;      // Increases with each change of primary.
 using TableId = uint64_t;   // Never reused.
 using PackId = uint64_t;    // The writer's term in the high half, a serial number in the low half.
 
+inline constexpr TableId kNoTable = 0;
+
 inline constexpr size_t kMaxTableNameBytes = 255;
 inline constexpr size_t kMaxKeyBytes = 4 * kKiB;
 inline constexpr size_t kMaxValueBytes = 16 * kMiB;

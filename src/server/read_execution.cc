@@ -1,6 +1,9 @@
 #include "server/read_execution.h"
 
 #include <algorithm>
+#include <utility>
+
+#include "server/row_batch.h"
 
 namespace fstore {
 namespace {
@@ -24,20 +27,35 @@ ReadExecution::Progress ReadExecution::get_rows(ElementVisitor visit) {
   if (element_count_ > 0 && element_count_ >= probed_row_count_) loader_.release_pages();
   // After a miss the remaining rows of the slice are only probed, so that all their pages are fetched together.
   // A slice after a fetch ends where the probing did, which bounds the pinned pages.
-  const size_t end_index = element_count_ < probed_row_count_ ? probed_row_count_ : row_count;
+  size_t end_index = element_count_ < probed_row_count_ ? probed_row_count_ : row_count;
   bool is_missing_page = false;
   size_t index = element_count_;
-  for (size_t work_bytes = 0; index < end_index && work_bytes < kSliceBytes; ++index) {
-    const std::optional<TableId> table = find_table(request_.rows[2 * index]);
-    if (!table) return Progress::kNoTable;
-    const ValueLookup lookup = get_row_value(snapshot_, *table, request_.rows[2 * index + 1], loader_);
-    work_bytes += kLookupCostBytes;
-    is_missing_page = is_missing_page || lookup.is_missing_page;
-    if (lookup.is_missing_page && loader_.get_missing_bytes() > kMaxFetchBytes) work_bytes = kSliceBytes;
-    if (is_missing_page) continue;
-    visit(lookup.value);
-    work_bytes += lookup.value ? lookup.value->size() : 0;
-    ++element_count_;
+  for (size_t work_bytes = 0; index < end_index && work_bytes < kSliceBytes;) {
+    RowBatch batch;
+    const size_t batch_end = std::min(end_index, index + batch_size_);
+    for (size_t row = index; row < batch_end; ++row) batch.add_row(request_.rows[2 * row], request_.rows[2 * row + 1]);
+    batch.look_up_rows(snapshot_, loader_);
+    if (loader_.has_missing_pages() && loader_.get_missing_bytes() > kMaxFetchBytes) {
+      end_index = batch_end;
+      // The rows are large. Repeating the slice one row at a time lets it stop at the limit.
+      if (std::exchange(batch_size_, 1) > 1) {
+        loader_.forget_missing_pages();
+        return Progress::kBudgetExhausted;
+      }
+    }
+    for (size_t offset = 0; offset < batch.get_row_count() && work_bytes < kSliceBytes; ++offset, ++index) {
+      const ValueLookup* lookup = batch.get_result(offset);
+      if (lookup == nullptr) {
+        missing_table_ = request_.rows[2 * index];
+        return Progress::kNoTable;
+      }
+      work_bytes += kLookupCostBytes;
+      is_missing_page = is_missing_page || lookup->is_missing_page;
+      if (is_missing_page) continue;
+      visit(lookup->value);
+      work_bytes += lookup->value.value_or("").size();
+      ++element_count_;
+    }
   }
   if (!is_missing_page) return index == row_count ? Progress::kFinished : Progress::kBudgetExhausted;
   probed_row_count_ = std::max(probed_row_count_, index);

@@ -38,6 +38,7 @@ class ReadExecution {
   const Snapshot& snapshot_;
   PageLoader& loader_;
   size_t element_count_ = 0;
+  size_t batch_size_ = kMaxBatchSize;
   size_t probed_row_count_ = 0;  // The rows for which pages were requested; the pins are kept until they are visited.
   std::string_view missing_table_;
   std::optional<TableScan> scan_;

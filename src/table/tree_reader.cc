@@ -1,34 +1,95 @@
 #include "table/tree_reader.h"
 
+#include <algorithm>
+
 namespace fstore {
 namespace {
 
-RowLookup find_tree_row(const Tree& tree, const HashedKey& key, PageLoader& loader) {
-  for (PageView page = loader.find_page(tree.root.page); page;
-       page = loader.find_page(page.get_child(page.find_child_index(key.bytes)))) {
-    if (page.is_leaf()) return {.row = page.find_row(key)};
-    if (!page.may_contain(key)) return {};
-  }
-  return {.is_missing_page = true};
+constexpr size_t kMaxRowPrefetchBytes = kKiB;
+constexpr size_t kMaxScanPrefetchBytes = 2 * kKiB;
+
+// Covers the header, tags and offsets of a typical page, and an interior page's first key.
+void prefetch_page_start(const Subtree& subtree, const PageCache& cache) {
+  constexpr size_t kLeafBytes = 128;
+  constexpr size_t kMaxInteriorBytes = 768;
+  cache.prefetch_page_start(subtree.page.key, subtree.level == 0
+                                                  ? kLeafBytes
+                                                  : std::min<size_t>(64 + subtree.page.length / 6, kMaxInteriorBytes));
 }
+
+// Newest first.
+void visit_trees(const TableDescriptor& table, auto visit) {
+  for (const Tree& run : table.runs) visit(run);
+  if (!table.base.is_empty()) visit(table.base);
+}
+
+// The search of one tree for one key.
+struct Descent {
+  enum class State : uint8_t { kDescending, kAtCandidate, kAbsent, kMissingPage };
+
+  TableQuery* query;
+  Subtree subtree;
+  State state = State::kDescending;
+  PageView page;
+  size_t child_index = 0;
+
+  // Searches the page of `subtree`, and prefetches the entry that the search leads to.
+  void search_page(PageLoader& loader) {
+    page = loader.peek_page(subtree.page);
+    if (!page) {
+      state = State::kMissingPage;
+    } else if (page.is_leaf()) {
+      const std::optional<size_t> index = page.find_candidate_index(query->key);
+      if (index) page.prefetch_entries(*index, *index + 1, kMaxRowPrefetchBytes);
+      state = index ? State::kAtCandidate : State::kAbsent;
+    } else if (page.may_contain(query->key)) {
+      child_index = page.find_child_index(query->key.bytes);
+      page.prefetch_entries(child_index, child_index + 1, kMaxRowPrefetchBytes);
+    } else {
+      state = State::kAbsent;
+    }
+  }
+};
 
 }  // namespace
 
-RowLookup find_table_row(const TableDescriptor& table, const HashedKey& key, PageLoader& loader) {
-  loader.prefetch_page(table.base.root.page);
-  for (const Tree& run : table.runs) loader.prefetch_page(run.root.page);
-
-  RowLookup result;
-  const auto search_tree = [&](const Tree& tree) {
-    const RowLookup lookup = find_tree_row(tree, key, loader);
-    result = {result.is_missing_page || lookup.is_missing_page, lookup.row};
-    return lookup.row.has_value();
-  };
-  for (const Tree& run : table.runs) {
-    if (search_tree(run)) return result;
+void find_table_rows(std::span<TableQuery> queries, PageLoader& loader) {
+  const PageCache& cache = loader.get_cache();
+  boost::container::small_vector<Descent, 80> descents;
+  for (TableQuery& query : queries) {
+    visit_trees(*query.table, [&](const Tree& tree) {
+      cache.prefetch_slot(tree.root.page.key);
+      descents.push_back({&query, tree.root});
+    });
   }
-  if (!table.base.is_empty()) search_tree(table.base);
-  return result;
+  boost::container::small_vector<Descent*, 80> active;
+  for (Descent& descent : descents) active.push_back(&descent);
+  // Each loop reads what the previous one prefetched.
+  while (!active.empty()) {
+    for (const Descent* descent : active) prefetch_page_start(descent->subtree, cache);
+    for (Descent* descent : active) descent->search_page(loader);
+    size_t active_count = 0;
+    for (Descent* descent : active) {
+      if (descent->state != Descent::State::kDescending) continue;
+      descent->subtree = get_child_subtree(descent->page, descent->child_index);
+      cache.prefetch_slot(descent->subtree.page.key);
+      active[active_count++] = descent;
+    }
+    active.resize(active_count);
+  }
+  for (const Descent& descent : descents) {
+    RowLookup& result = descent.query->result;
+    if (result.row) continue;
+    if (descent.state == Descent::State::kAtCandidate) result.row = descent.page.find_row(descent.query->key);
+    if (descent.state != Descent::State::kMissingPage) continue;
+    result.is_missing_page = true;
+    loader.note_missing_page(descent.subtree.page);
+  }
+}
+
+void prefetch_roots(const TableDescriptor& table, const PageCache& cache) {
+  visit_trees(table, [&](const Tree& tree) { cache.prefetch_slot(tree.root.page.key); });
+  visit_trees(table, [&](const Tree& tree) { prefetch_page_start(tree.root, cache); });
 }
 
 TreeCursor::TreeCursor(const Tree& tree, const KeyRange& range, Direction direction, size_t read_ahead_bytes,
@@ -62,6 +123,7 @@ bool TreeCursor::push_page(const PageReference& reference) {
     request_read_ahead();
     return false;
   }
+  if (page.is_leaf() && is_forward_) page.prefetch_entries(0, page.get_entry_count(), kMaxScanPrefetchBytes);
   path_.push_back({page, is_forward_ ? 0 : page.get_entry_count() - 1});
   return true;
 }

@@ -2,6 +2,7 @@
 
 #include <boost/container/small_vector.hpp>
 #include <optional>
+#include <span>
 
 #include "cache/page_loader.h"
 #include "format/manifest.h"
@@ -14,9 +15,25 @@ struct RowLookup {
   std::optional<Row> row;        // May be a deletion.
 };
 
-// Searches the runs and the base. After a missing page it continues in the older trees, so that the pages of all
-// trees are fetched in parallel.
-RowLookup find_table_row(const TableDescriptor& table, const HashedKey& key, PageLoader& loader);
+struct TableQuery {
+  const TableDescriptor* table;
+  HashedKey key;
+  RowLookup result;
+};
+
+// Searches the runs and the base of each query's table. A lookup is a chain of dependent memory accesses, so all trees
+// of all queries descend in lockstep and their CPU cache misses overlap. So do their page fetches: a missing page is
+// noted for each tree that is not hidden by a row in a newer one.
+void find_table_rows(std::span<TableQuery> queries, PageLoader& loader);
+
+inline RowLookup find_table_row(const TableDescriptor& table, const HashedKey& key, PageLoader& loader) {
+  TableQuery query{&table, key};
+  find_table_rows({&query, 1}, loader);
+  return query.result;
+}
+
+// Starts loading the root pages of the table's trees into the CPU cache.
+void prefetch_roots(const TableDescriptor& table, const PageCache& cache);
 
 class TreeCursor final : public RowCursor {
  public:

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <boost/container/static_vector.hpp>
+
+#include "engine/reads.h"
+#include "server/request_parser.h"
+
+namespace fstore {
+
+// Up to kMaxBatchSize rows, named as in a request, that are looked up together.
+class RowBatch {
+ public:
+  void add_row(std::string_view table, std::string_view key) {
+    table_names_.push_back(table);
+    queries_.push_back({kNoTable, HashedKey(key)});
+  }
+  [[nodiscard]] size_t get_row_count() const { return queries_.size(); }
+
+  // Needs an open ReadSection.
+  void look_up_rows(const Snapshot& snapshot, PageLoader& loader);
+  // Null if the row's table does not exist.
+  [[nodiscard]] const ValueLookup* get_result(size_t index) const {
+    return queries_[index].table != kNoTable ? &queries_[index].result : nullptr;
+  }
+
+ private:
+  boost::container::static_vector<std::string_view, kMaxBatchSize> table_names_;
+  boost::container::static_vector<RowQuery, kMaxBatchSize> queries_;
+};
+
+// Looks up the rows of the ROW.GET requests at the start of `input` as one batch, which loads them into the CPU cache
+// for their execution. Returns the bytes that those requests take. Needs an open ReadSection.
+size_t preload_pipelined_gets(std::string_view input, const Snapshot& snapshot, PageFetcher& fetcher,
+                              std::vector<std::string_view>& scratch_arguments);
+
+}  // namespace fstore
