@@ -35,7 +35,10 @@ that answers in 2 ms. A token bucket only postpones that. The rule is therefore:
 flight, else keep the spacing. On S3 the rate stays at or below 80; on a faster store it is bounded by the latency.
 
 **A failed validation waits like a write.** `EXISTS` caused by an in-flight create reveals that record, so the reply is
-held until the record is durable.
+held until the record is durable. The first version replied at once when nothing was in flight. A review pointed out
+that a deposed primary that has not noticed yet then answers `CONFLICT` from old data: true at the position that it
+names, but not linearizable. A failed write now waits for the next segment, which is sent even if empty. That is the
+same proof that a successful write gets, it uses up no position, and it removed a special case.
 
 **Considered, not built:** using a successful segment PUT as the proof that the primary still holds its term. It is
 sound, as seals are never deleted, but a PUT takes nearly twice as long as the GET of the root, and an idle database

@@ -34,26 +34,32 @@ bool LogWriter::has_room() const { return builder_.get_byte_count() < kTargetSeg
 
 Position LogWriter::append_record(const LogRecord& record) {
   builder_.add_record(record);
-  if (builder_.get_record_count() == 1) state_changed_.notify_all();
+  request_segment();
   return get_appended_position();
+}
+
+uint64_t LogWriter::request_segment() {
+  if (!std::exchange(is_segment_requested_, true)) state_changed_.notify_all();
+  return next_slot_.sequence;
 }
 
 void LogWriter::request_cut() {
   is_cut_requested_ = true;
-  state_changed_.notify_all();
+  request_segment();
 }
 
 Task<> LogWriter::send_segments() {
   TimePoint next_send_time = kDistantPast;
   while (true) {
     const bool is_full = in_flight_.size() >= kMaxInFlightCount || in_flight_bytes_ >= kMaxInFlightBytes;
-    if (is_full || (builder_.get_record_count() == 0 && !is_cut_requested_)) {
+    if (is_full || !is_segment_requested_) {
       co_await state_changed_.wait();
     } else if (!in_flight_.empty() && get_current_time() < next_send_time) {
       co_await state_changed_.wait(next_send_time);
     } else {
       next_send_time = get_current_time() + kSegmentSpacing;
       const SegmentHeader header{database_id_, next_slot_, sent_position_, std::exchange(is_cut_requested_, false)};
+      is_segment_requested_ = false;
       sent_position_ = get_appended_position();
       ++next_slot_.sequence;
       cut_count_in_flight_ += header.ends_with_cut ? 1 : 0;

@@ -24,6 +24,8 @@ class LogWriter {
   // False while the store is too far behind. Records may be appended regardless.
   [[nodiscard]] bool has_room() const;
   Position append_record(const LogRecord& record);
+  // Has the next segment sent, even if it stays empty, and returns its sequence.
+  uint64_t request_segment();
   // Ends the next segment with a checkpoint cut.
   void request_cut();
   [[nodiscard]] bool has_uncommitted_cut() const { return is_cut_requested_ || cut_count_in_flight_ > 0; }
@@ -51,6 +53,7 @@ class LogWriter {
   Position committed_position_;
   Callbacks callbacks_;
   SegmentBuilder builder_;
+  bool is_segment_requested_ = false;
   bool is_cut_requested_ = false;
   size_t cut_count_in_flight_ = 0;
   std::deque<InFlightSegment> in_flight_;

@@ -58,7 +58,9 @@ Task<> Primary::schedule_cuts() {
         snapshot->memtables.size() > 1 ? snapshot->memtables[1]->get_end() : snapshot->checkpoint.point;
     const bool is_busy = writer_.has_uncommitted_cut() ||
                          last_cut.next_slot.sequence > replica_.roots.get_newest_root()->get_log_floor();
-    if (is_busy || writer_.get_appended_position() == last_cut.position) continue;
+    const bool is_idle = writer_.get_appended_position() == last_cut.position &&
+                         snapshot->point.next_slot.sequence == last_cut.next_slot.sequence;
+    if (is_busy || is_idle) continue;
     const TimePoint now = get_current_time();
     if (now >= due_time ||
         snapshot->memtables.front()->get_byte_count() >= options_.overlay_limit_bytes / kEarlyCutDivisor) {

@@ -128,10 +128,10 @@ bool Sequencer::try_sequence(Write& write, PageLoader& loader) {
     write.result = std::get<WriteResult>(std::move(validation));
   }
   write.result.position = writer_.get_appended_position();
+  write.sequence = writer_.request_segment();
   unsequenced_bytes_ -= write.byte_count;
   sequenced_bytes_ += write.byte_count;
   sequenced_.push_back(std::move(write));
-  if (sequenced_.size() == 1) reply_to_committed_writes();
   return true;
 }
 
@@ -144,8 +144,7 @@ void Sequencer::prefetch_conditions(const Write& write) {
 }
 
 void Sequencer::reply_to_committed_writes() {
-  if (sequenced_.empty() || sequenced_.front().result.position > writer_.get_committed_position()) return;
-  for (; !sequenced_.empty() && sequenced_.front().result.position <= writer_.get_committed_position();
+  for (; !sequenced_.empty() && sequenced_.front().sequence < writer_.get_committed_sequence();
        sequenced_.pop_front()) {
     Write& write = sequenced_.front();
     for (const Operation& operation : write.record) uncommitted_rows_.remove_operation(operation);

@@ -10,7 +10,8 @@
 namespace fstore {
 
 // Orders writes: it validates each against everything sequenced before it, appends it to the log, and replies once
-// that is committed. A failed validation waits too, since it reveals the effect of uncommitted records.
+// that is committed. A failed validation also waits for the next segment, empty if need be: it may reveal the effect
+// of uncommitted records, and only that commit proves that no successor had changed the data.
 //
 // A write whose condition needs a page from the store steps aside, along with its client's later writes.
 class Sequencer {
@@ -32,8 +33,9 @@ class Sequencer {
     std::optional<Promise<WriteResult>> reply;  // Empty once sent.
     TimePoint deadline;
     size_t byte_count;  // An estimate of what it adds to the overlay.
-    LogRecord record;   // Set by sequencing, like `result`.
+    LogRecord record;   // Set by sequencing, like the next two.
     WriteResult result;
+    uint64_t sequence = 0;  // Of the segment whose commit releases the reply.
   };
 
   Task<> run_queue();
