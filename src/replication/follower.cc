@@ -17,8 +17,11 @@ Follower::Follower(const Replica& replica, Transport& transport, LogTailer& tail
 
 Task<> Follower::fall_back_to_store() {
   const auto is_stream_healthy = [this] {
-    const Freshness freshness = replica_.engine.get_snapshot()->freshness;
+    const std::shared_ptr<const Snapshot> snapshot = replica_.engine.get_snapshot();
+    const Freshness& freshness = snapshot->freshness;
+    // Proofs compare positions, so they do not reveal a missed segment that holds only a cut.
     return get_primary_contact().is_connected &&
+           snapshot->point.next_slot.sequence >= replica_.roots.get_newest_root()->get_log_floor() &&
            get_current_time() - std::min(freshness.acknowledged.time, freshness.servable.time) < kMaxStreamProofAge;
   };
   while (true) {
