@@ -124,7 +124,8 @@ Task<bool> CheckpointBuilder::load_inputs(Step& step, PageLoader& loader) {
     const Status status = co_await loader.fetch_missing_pages();
     if (status) continue;
     context_.errors.report_error("writing a checkpoint", status.error());
-    if (status.error().code == ErrorCode::kCorrupt || status.error().code == ErrorCode::kNotFound) co_return false;
+    const ErrorCode code = status.error().code;  // A range beyond the end of a truncated pack is kInvalidArgument.
+    if (code != ErrorCode::kUnavailable && code != ErrorCode::kPermissionDenied) co_return false;
     co_await backoff.sleep();
   }
   co_return true;
@@ -140,10 +141,8 @@ Task<> CheckpointBuilder::write_table(TableId table) {
     if (co_await load_inputs(update, loader)) {
       descriptor = update.write_pages(sink);
     } else {
-      // A run needs no input, so one unreadable page does not stop the checkpoints of the whole database.
       record_rare_branch("run written because a page is unreadable");
-      descriptor.runs.insert(descriptor.runs.begin(),
-                             write_run(collect_table_rows(memtables_, table), page_list_.layout.page_bytes, sink));
+      descriptor.runs = co_await update_readable_runs(table, descriptor.runs, loader, sink);
     }
   }
   if (const auto pages = sparse_packs_.pages.find(table); pages != sparse_packs_.pages.end()) {
@@ -156,6 +155,20 @@ Task<> CheckpointBuilder::write_table(TableId table) {
     stored = std::move(descriptor);
     changed_tables_.insert(table);
     page_list_.tables.push_back(sink.take_pages());
+  }
+}
+
+// Adds the table's new rows without reading its base, or any run from the newest unreadable one on. One damaged page
+// thus neither stops the checkpoints of the whole database nor lets the runs of its table accumulate.
+Task<std::vector<Tree>> CheckpointBuilder::update_readable_runs(TableId table, std::vector<Tree> runs,
+                                                                PageLoader& loader, TableSink& sink) {
+  for (auto end = runs.end();; --end) {  // The update of no runs needs no input.
+    TableUpdate update({.runs = {runs.begin(), end}}, collect_table_rows(memtables_, table), page_list_.layout, loader,
+                       TableUpdate::Scope::kRunsOnly);
+    if (!co_await load_inputs(update, loader)) continue;
+    std::vector<Tree> updated = update.write_pages(sink).runs;
+    updated.insert(updated.end(), end, runs.end());
+    co_return updated;
   }
 }
 

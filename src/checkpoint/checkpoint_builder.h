@@ -35,6 +35,8 @@ class CheckpointBuilder {
 
   void apply_schema_changes(const Memtable& memtable);
   Task<> write_table(TableId table);
+  Task<std::vector<Tree>> update_readable_runs(TableId table, std::vector<Tree> runs, PageLoader& loader,
+                                               TableSink& sink);
   Task<> release_dropped_subtrees();
   template <typename Step>
   Task<bool> load_inputs(Step& step, PageLoader& loader);

@@ -14,12 +14,13 @@ constexpr uint64_t kBaseDivisor = 4;
 
 }  // namespace
 
-TableUpdate::TableUpdate(TableDescriptor table, std::vector<Row> rows, const TableLayout& layout, PageLoader& loader)
+TableUpdate::TableUpdate(TableDescriptor table, std::vector<Row> rows, const TableLayout& layout, PageLoader& loader,
+                         Scope scope)
     : table_(std::move(table)), rows_(std::move(rows)), layout_(layout), loader_(loader) {
-  choose_inputs();
+  choose_inputs(scope);
 }
 
-void TableUpdate::choose_inputs() {
+void TableUpdate::choose_inputs(Scope scope) {
   uint64_t new_bytes = 0;
   for (const Row& row : rows_) new_bytes += get_stored_size(row);
   uint64_t delta_bytes = new_bytes;
@@ -28,9 +29,10 @@ void TableUpdate::choose_inputs() {
     delta_bytes += run.byte_count;
     delta_rows += run.row_count;
   }
-  merges_into_base_ =
+  const bool is_delta_large =
       delta_bytes >= std::min<uint64_t>(layout_.merge_threshold_bytes, table_.base.byte_count / kBaseDivisor) ||
       delta_rows >= table_.base.row_count / kBaseDivisor;
+  merges_into_base_ = is_delta_large && scope == Scope::kRunsAndBase;
   if (merges_into_base_) {
     absorbed_run_count_ = table_.runs.size();
     return;

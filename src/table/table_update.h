@@ -16,8 +16,11 @@ namespace fstore {
 // returns. A follower relies on that to rebuild them instead of fetching them.
 class TableUpdate {
  public:
+  enum class Scope : uint8_t { kRunsAndBase, kRunsOnly };
+
   // `rows` is sorted by key and not empty. `loader` is in Mode::kBackground.
-  TableUpdate(TableDescriptor table, std::vector<Row> rows, const TableLayout& layout, PageLoader& loader);
+  TableUpdate(TableDescriptor table, std::vector<Row> rows, const TableLayout& layout, PageLoader& loader,
+              Scope scope = Scope::kRunsAndBase);
 
   // Returns false while pages are missing from the loader.
   bool load_inputs();
@@ -25,7 +28,7 @@ class TableUpdate {
   TableDescriptor write_pages(PageSink& sink);
 
  private:
-  void choose_inputs();
+  void choose_inputs(Scope scope);
   bool load_runs();
   bool collect_run(const PageReference& reference, std::vector<Row>& rows);
   bool load_touched_pages(const PageReference& reference, std::span<const Row> rows);
