@@ -38,9 +38,14 @@ Task<> Adopter::run() {
   }
 }
 
-Status Adopter::check_overlay_room() const {
+bool Adopter::is_overlay_over_limit() const {
   const std::shared_ptr<const Snapshot> snapshot = engine_.get_snapshot();
-  if (!snapshot || snapshot->get_overlay_bytes() <= 2 * overlay_limit_bytes_) return {};
+  return snapshot && snapshot->get_overlay_bytes() > 2 * overlay_limit_bytes_;
+}
+
+Status Adopter::check_overlay_room() const {
+  if (!is_overlay_over_limit()) return {};
+  const std::shared_ptr<const Snapshot> snapshot = engine_.get_snapshot();
   const std::shared_ptr<const Root> root = roots_.get_newest_root();
   if (root->checkpoint.id <= snapshot->checkpoint.id) return {};
   record_rare_branch("log application paused for adoption");

@@ -27,6 +27,8 @@ class Adopter {
   // Thread-safe. The segment at `sequence` is below the log floor and cannot be read.
   void report_missing_segment(uint64_t sequence) { missing_sequence_ = sequence; }
 
+  // Thread-safe.
+  [[nodiscard]] bool is_overlay_over_limit() const;
   // Thread-safe. Fails while the overlay is over its limit and only adoption can shrink it; log application then
   // pauses. The primary bounds the log after the newest checkpoint, so that part is always accepted.
   [[nodiscard]] Status check_overlay_room() const;

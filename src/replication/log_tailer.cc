@@ -10,6 +10,7 @@ namespace fstore {
 namespace {
 
 constexpr Duration kRestartPollInterval = 20ms;
+constexpr Duration kMaxRootAgeOverLimit = 100ms;
 constexpr size_t kMinWindow = 2;
 constexpr int kMaxCorruptReadCount = 3;
 
@@ -85,6 +86,11 @@ Task<Result<LogTailer::EmptySlot>> LogTailer::apply_segments(LogSlot slot) {
       ++slot.term;
       requests.clear();  // Segments behind a seal were never committed.
       continue;
+    }
+    // The limit applies only if a newer checkpoint is known, and the end of the log may be far away.
+    if (replica_.adopter.is_overlay_over_limit() &&
+        get_current_time() - replica_.roots.get_last_read_time() > kMaxRootAgeOverLimit) {
+      FSTORE_CO_RETURN_IF_ERROR(co_await replica_.roots.read_root());
     }
     const Status status = apply_committed_segment(replica_, object->body);
     if (has_error_code(status, ErrorCode::kCorrupt) && ++corrupt_read_count < kMaxCorruptReadCount) {
