@@ -107,8 +107,10 @@ Task<> Node::serve_as_primary(Leadership leadership) {
   is_primary_ = true;
   engine_.certify_freshness(leadership.log_end.get_freshness());
   errors_.mark_started();
-  Primary& primary =
-      primary_.emplace(replica_, options_.primary, leadership, *publisher_, environment_.checkpoint, random_());
+  PrimaryOptions options = options_.primary;
+  // The rival that caused the backoff has not been reachable since, and sees signs of life only in the store.
+  if (first_contact_timeout_ > options_.failover_timeout) options.keepalive_interval = options_.failover_timeout;
+  Primary& primary = primary_.emplace(replica_, options, leadership, *publisher_, environment_.checkpoint, random_());
   role_changed_.notify_all();
   spdlog::info("primary of term {} from position {}", term, leadership.log_end.position);
 

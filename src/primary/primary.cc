@@ -43,6 +43,7 @@ void Primary::step_down() {
 }
 
 void Primary::commit_segment(const Segment& segment) {
+  last_commit_time_ = get_current_time();
   publisher_.publish_segment(segment);
   FSTORE_CHECK(replica_.engine.apply_segment(segment));
   sequencer_.reply_to_committed_writes();
@@ -56,13 +57,16 @@ Task<> Primary::schedule_cuts() {
     const std::shared_ptr<const Snapshot> snapshot = replica_.engine.get_snapshot();
     const LogPoint& last_cut =
         snapshot->memtables.size() > 1 ? snapshot->memtables[1]->get_end() : snapshot->checkpoint.point;
+    const TimePoint now = get_current_time();
+    // Until a term has a checkpoint, every cold start reads the seals before it, one after the other.
+    const bool is_term_uncut = last_cut.next_slot.term < term_;
+    const bool is_keepalive_due = now - last_commit_time_ >= options_.keepalive_interval;
     const bool is_busy = writer_.has_uncommitted_cut() ||
                          last_cut.next_slot.sequence > replica_.roots.get_newest_root()->get_log_floor();
     const bool is_idle = writer_.get_appended_position() == last_cut.position &&
                          snapshot->point.next_slot.sequence == last_cut.next_slot.sequence;
-    if (is_busy || is_idle) continue;
-    const TimePoint now = get_current_time();
-    if (now >= due_time ||
+    if (is_busy || (is_idle && !is_term_uncut && !is_keepalive_due)) continue;
+    if (now >= due_time || is_keepalive_due ||
         snapshot->memtables.front()->get_byte_count() >= options_.overlay_limit_bytes / kEarlyCutDivisor) {
       writer_.request_cut();
       const bool is_on_schedule = now >= due_time && now < due_time + interval / 2;

@@ -14,6 +14,8 @@ struct PrimaryOptions {
   // Writes wait while the rows not yet in an adopted checkpoint take more memory than this.
   size_t overlay_limit_bytes = 256 * kMiB;
   CheckpointOptions checkpoint;
+  // A log that stands still for this long gets a cut. Set by the node, after a partition has caused a takeover.
+  Duration keepalive_interval = Duration::max();
 };
 
 // The primary role for one term. It runs on the control executor, apart from its checkpointer.
@@ -39,6 +41,7 @@ class Primary {
   Term term_;
   LogPublisher& publisher_;
   Executor& checkpoint_executor_;
+  TimePoint last_commit_time_ = get_current_time();
   Signal deposed_;
   LogWriter writer_;
   TermVerifier verifier_;
