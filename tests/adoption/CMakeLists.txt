@@ -1,0 +1,1 @@
+fstore_add_test(adoption fstore_cluster)

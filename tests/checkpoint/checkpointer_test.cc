@@ -1,0 +1,118 @@
+#include "node/cluster_fixture.h"
+
+namespace fstore::simulation {
+namespace {
+
+using testing::IsEmpty;
+using enum StoreOperation;
+using enum StoreFault;
+
+class CheckpointerTest : public ClusterFixture {
+ protected:
+  CheckpointerTest() { options_.roles = {StartupRole::kPrimary, StartupRole::kFollower}; }
+
+  void create_tables(size_t first_index, size_t table_count) {
+    for (size_t index = first_index; index < first_index + table_count; ++index) {
+      commit_write({"TABLE.CREATE", make_key(index)});
+      fill_table(make_key(index), 1, 'a');
+    }
+    wait_for_checkpoint();
+  }
+  // The mean, which includes the share of the full catalogs.
+  uint64_t measure_checkpoint_bytes(size_t changed_table_count) {
+    constexpr uint64_t kCheckpointCount = 64;
+    uint64_t byte_count = 0;
+    for (uint64_t round = 0; round < kCheckpointCount; ++round) {
+      for (size_t index = 0; index < changed_table_count; ++index) fill_table(make_key(index), 1, 'b');
+      const uint64_t bytes_before = get_store(0).get_traffic().bytes_written;
+      wait_for_checkpoint();
+      byte_count += get_store(0).get_traffic().bytes_written - bytes_before;
+    }
+    return byte_count / kCheckpointCount;
+  }
+  // Replaces every pack with `bytes`, or deletes it, after writing the table "t". No cache has the pages.
+  void start_with_damaged_table(const std::optional<std::string>& bytes) {
+    start_cluster();
+    fill_table("t", 100, 'a');
+    wait_for_checkpoint();
+    for (const std::string& key : list_keys("packs/")) {
+      get_bucket().delete_object(key);
+      if (bytes) ASSERT_TRUE(get_bucket().put_object({key, share_bytes(*bytes)}));
+    }
+    for (const size_t index : {0, 1}) restart_node(index);
+  }
+  void expect_checkpoints_continue() {
+    fill_table("t", 50, 'b');
+    wait_for_checkpoint();
+    EXPECT_GT(get_branch_count("run written because a page is unreadable"), 0);
+    EXPECT_EQ(read_row(1, make_key(0)), '"' + std::string(200, 'b') + '"');
+    EXPECT_EQ(read_row(1, make_key(99)), "UNAVAILABLE");
+  }
+};
+
+TEST_F(CheckpointerTest, BytesFollowChangedTablesNotTableCount) {
+  options_.node.primary.checkpoint.interval = 200ms;
+  options_.node.primary.checkpoint.retention = 10min;  // No relocation.
+  start_cluster();
+  create_tables(0, 50);
+  const uint64_t small_catalog_bytes = measure_checkpoint_bytes(5);
+  create_tables(50, 1000);
+  EXPECT_LT(measure_checkpoint_bytes(5), small_catalog_bytes * 2);
+  EXPECT_LT(measure_checkpoint_bytes(50), small_catalog_bytes * 10);
+}
+
+TEST_F(CheckpointerTest, CheckpointHoldsExactlyItsLogPrefix) {
+  start_cluster();
+  const Position cut_position = put_row("k", "before the cut");
+  inject_fault(0, kPut, "packs/", kHoldRequest);
+  ASSERT_TRUE(run_until([&] { return get_store(0).get_held_request_count() > 0; }));
+  put_row("k", "after the cut");
+  EXPECT_EQ(read_stored_root().checkpoint.id, 0) << "the root must not name pages that are not durable";
+  remove_faults(0);
+  ASSERT_TRUE(run_until([&] { return read_stored_root().checkpoint.id == 1; }));
+
+  for (const size_t index : {0, 1}) get_node(index).crash();
+  for (const std::string& key : list_keys("log/")) get_bucket().delete_object(key);
+  restart_node(1);
+  const Response response = run_command(1, {"ROW.GET", "t", "k"});
+  EXPECT_EQ(response.get_position(), cut_position);
+  EXPECT_EQ(format_result(response), R"("before the cut")");
+}
+
+TEST_F(CheckpointerTest, IdleDatabaseWritesNothing) {
+  start_cluster();
+  for (size_t round = 0; round < 20; ++round) create_tables(round, 1);
+  run_for(5 * kRetention);
+  const auto& written_keys = record_requests(0, kPut, "");
+  run_for(5 * kRetention);
+  EXPECT_THAT(written_keys, IsEmpty());
+}
+
+TEST_F(CheckpointerTest, MissingPackDoesNotStopCheckpoints) {
+  start_with_damaged_table(std::nullopt);
+  expect_checkpoints_continue();
+}
+
+TEST_F(CheckpointerTest, CorruptPackDoesNotStopCheckpoints) {
+  start_with_damaged_table(std::string(kMiB, 'x'));
+  expect_checkpoints_continue();
+}
+
+TEST_F(CheckpointerTest, TruncatedPackDoesNotStopCheckpoints) {
+  start_with_damaged_table("");
+  expect_checkpoints_continue();
+}
+
+TEST_F(CheckpointerTest, RunCountOfDamagedTableStaysBounded) {
+  start_with_damaged_table(std::nullopt);
+  for (size_t round = 0; round < 30; ++round) {
+    fill_table("t", 50, static_cast<char>('A' + round));
+    wait_for_checkpoint();
+  }
+  const std::shared_ptr<const Snapshot> snapshot = get_snapshot(1);
+  EXPECT_LE(snapshot->handles.find(*snapshot->names.find_table("t"))->descriptor.runs.size(), 8);
+  EXPECT_EQ(read_row(1, make_key(0)), '"' + std::string(200, 'A' + 29) + '"');
+}
+
+}  // namespace
+}  // namespace fstore::simulation

@@ -1,0 +1,97 @@
+#include "node/cluster_fixture.h"
+
+namespace fstore::simulation {
+namespace {
+
+using testing::HasSubstr;
+
+class FailureDetectionTest : public ClusterFixture {
+ protected:
+  void SetUp() override { start_cluster(); }
+};
+
+TEST_F(FailureDetectionTest, CrashedPrimaryIsReplacedWithinThreeSeconds) {
+  for (const size_t index : {0, 1, 2}) get_store(index).set_latency(50ms);
+  run_for(2s);
+  get_node(0).crash();
+  ASSERT_TRUE(run_until([&] { return get_node(1).is_primary(); }, 3s));
+  put_row("k", "1");
+  EXPECT_EQ(read_row(2, "k"), R"("1")");
+}
+
+TEST_F(FailureDetectionTest, SlowOrFailingStoreCausesNoTakeover) {
+  for (const size_t index : {0, 1, 2}) get_store(index).set_latency(6s);
+  run_for(30s);
+  for (const size_t index : {0, 1, 2}) {
+    get_store(index).set_latency(1ms);
+    get_store(index).add_fault_rule({});
+  }
+  run_for(30s);
+  remove_faults(1);  // The store recovers for the follower first.
+  run_for(1s);
+  remove_faults(0);
+  run_for(10s);
+  EXPECT_EQ(read_stored_root().term, 1);
+}
+
+TEST_F(FailureDetectionTest, PausedFollowerDoesNotTakeOverWhenItResumes) {
+  get_node(1).pause();
+  run_for(30s);
+  get_node(1).resume();
+  run_for(10s);
+  EXPECT_EQ(read_stored_root().term, 1);
+}
+
+TEST_F(FailureDetectionTest, PrimaryThatLostStoreIsReplaced) {
+  get_store(0).add_fault_rule({});
+  wait_for_takeover(1);
+  EXPECT_GT(get_branch_count("takeover from a primary that lost the store"), 0);
+  put_row("k", "1");
+  remove_faults(0);
+  run_for(10s);
+  EXPECT_EQ(run_command(0, {"ROW.PUT", "t", "k", "2"}).get_error_code(), "READONLY");
+  EXPECT_EQ(read_stored_root().term, 2);
+}
+
+TEST_F(FailureDetectionTest, PartitionCausesNoTakeoverWhilePrimaryWrites) {
+  get_cluster().isolate_node(1);
+  for (int index = 0; index < 60; ++index) {
+    put_row("k", std::to_string(index));
+    run_for(500ms);
+  }
+  EXPECT_EQ(read_stored_root().term, 1);
+  EXPECT_EQ(read_row(1, "k"), R"("59")");
+}
+
+TEST_F(FailureDetectionTest, PartitionOfIdleClusterDoesNotFlap) {
+  get_cluster().isolate_node(1);
+  run_for(30s);
+  const Term settled_term = read_stored_root().term;
+  EXPECT_LE(settled_term, 3);
+  run_for(150s);
+  EXPECT_EQ(read_stored_root().term, settled_term);
+
+  const bool is_first_primary = get_node(0).is_primary();
+  get_node(is_first_primary ? 0 : 1).crash();
+  wait_for_takeover(is_first_primary ? 1 : 0);
+}
+
+TEST_F(FailureDetectionTest, RestartedPrimaryFollowsItsSuccessor) {
+  get_node(0).crash();
+  wait_for_takeover(1);
+  restart_node(0);
+  run_for(10s);
+  EXPECT_EQ(read_stored_root().term, 2);
+  EXPECT_THAT(run_command(0, {"ROW.PUT", "t", "k", "1"}).value.text, HasSubstr(get_node(1).get_address()));
+}
+
+TEST_F(FailureDetectionTest, RolledBackStoreStopsPrimary) {
+  const SharedBytes old_root = get_bucket().get_object({std::string(kRootKey)})->body;
+  wait_for_checkpoint();
+  ASSERT_TRUE(get_bucket().put_object({std::string(kRootKey), old_root}));
+  ASSERT_TRUE(run_until([&] { return get_node(0).get_fatal_error().has_value(); }, 1s));
+  EXPECT_THAT(get_node(0).get_fatal_error()->message, HasSubstr("rolled back"));
+}
+
+}  // namespace
+}  // namespace fstore::simulation
