@@ -4,7 +4,7 @@ target_link_libraries(fstore_cluster PUBLIC fstore_client fstore_node fstore_ser
 
 add_library(fstore_simulation STATIC checkpoint_auditor.cc database_model.cc fault_injector.cc history.cc
             history_checker.cc request_generator.cc simulation.cc store_auditor.cc store_faults.cc workload.cc)
-target_link_libraries(fstore_simulation PUBLIC fstore_cluster)
+target_link_libraries(fstore_simulation PUBLIC fstore_cluster fstore_history)
 
 add_executable(fstore_simulator main.cc)
 target_link_libraries(fstore_simulator PRIVATE fstore_simulation CLI11::CLI11)

@@ -32,6 +32,7 @@ Result<std::set<std::string>> CheckpointAuditor::audit_root(const Root& root) {
 
 Status CheckpointAuditor::read_catalog(const Root& root, std::set<std::string>& keys) {
   std::vector<std::string> chain;
+  chain.reserve(root.catalog_shard_count + root.checkpoint_terms.size());
   for (uint32_t index = 0; index < root.catalog_shard_count; ++index) {
     chain.push_back(get_catalog_shard_key(root.get_checkpoint_name(root.catalog_checkpoint_id), index));
   }

@@ -32,7 +32,7 @@ class CheckpointAuditor {
 
   Status read_catalog(const Root& root, std::set<std::string>& keys);
   Status audit_tables();
-  Result<TableTrace> trace_table(const CatalogEntry& entry, Position position) const;
+  [[nodiscard]] Result<TableTrace> trace_table(const CatalogEntry& entry, Position position) const;
   // Appends the rows of `subtree`, which point into the bucket's objects.
   Status trace_subtree(const Subtree& subtree, PackBytes& pack_bytes, std::vector<Row>& rows) const;
 

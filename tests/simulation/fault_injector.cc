@@ -220,7 +220,9 @@ void FaultInjector::intercept_request(size_t index, const StoreRequest& request,
   size_t& remaining_count = requests_until_interruption_[index];
   if (is_faulted && request.key == kRootKey) remaining_count = random_.draw_scaled(1, 16);
   const bool is_seal_faulted = is_faulted && request.key != kRootKey;
-  if (!is_seal_faulted && (remaining_count == 0 || --remaining_count > 0)) return;
+  const bool is_due = remaining_count == 1;
+  if (remaining_count > 0) --remaining_count;
+  if (!is_seal_faulted && !is_due) return;
 
   const Duration duration = is_seal_faulted ? draw_collection_duration() : draw_fault_duration();
   spdlog::info("fault: the takeover of node{} stalls at {} for {} ms", index, request.key, to_milliseconds(duration));

@@ -137,7 +137,8 @@ class HistoryChecker {
   }
 
   void check_reported_position(const Event& event, Position position) {
-    require_condition(event, position <= committed_.get_position_at(event.response->reply_time), "durability");
+    require_condition(event, position <= committed_.find_position_before(event.response->reply_time + 1ns),
+                      "durability");
     require_position(event, position, event.session->position, "session-order");
     NodeState& node = nodes_[event.connection->node_index];
     if (std::exchange(node.start_count, event.connection->start_count) != node.start_count) {
@@ -145,7 +146,7 @@ class HistoryChecker {
     }
     require_position(event, position, node.position_before_restart, "restart-order");
     // The previous process could have served anything that was committed.
-    require_position(event, position, committed_.get_position_before(event.connection->node_start_time),
+    require_position(event, position, committed_.find_position_before(event.connection->node_start_time),
                      "log-end-at-start");
     node.position = std::max(node.position, position);
   }
@@ -171,8 +172,8 @@ class HistoryChecker {
     require_condition(event,
                       model_.is_record_of(transaction, *position) && acknowledged_records_.insert(*position).second,
                       "acknowledged-write");
-    require_position(event, *position, committed_.get_position_before(response.arrival_time) + 1, "write-order");
-    acknowledged_.add_position(response.reply_time, *position);
+    require_position(event, *position, committed_.find_position_before(response.arrival_time) + 1, "write-order");
+    acknowledged_.add_observation(response.reply_time, *position);
   }
 
   void check_read(const Event& event) {
@@ -187,13 +188,13 @@ class HistoryChecker {
     require_position(event, *position, request.after.value_or(0), "after");
     if (request.max_staleness) {
       require_position(event, *position,
-                       acknowledged_.get_position_before(response.reply_time - *request.max_staleness), "maxstale");
+                       acknowledged_.find_position_before(response.reply_time - *request.max_staleness), "maxstale");
     }
     if (request.is_latest) {
-      require_position(event, *position, acknowledged_.get_position_before(response.arrival_time), "latest");
+      require_position(event, *position, acknowledged_.find_position_before(response.arrival_time), "latest");
     }
     if (!std::exchange(session.has_read, true) && !request.after) {
-      require_position(event, *position, committed_.get_position_before(response.arrival_time), "first-read");
+      require_position(event, *position, committed_.find_position_before(response.arrival_time), "first-read");
     }
 
     const std::optional<Elements> expected = evaluate_read(request, model_, *position);
@@ -233,9 +234,9 @@ class HistoryChecker {
 
   const StoreAuditor& store_;
   const DatabaseModel& model_;
-  const Timeline& committed_;
+  const history::PositionTimeline& committed_;
   Verdict& verdict_;
-  Timeline acknowledged_;
+  history::PositionTimeline acknowledged_;
   std::set<Position> acknowledged_records_;
   std::vector<const Transaction*> indeterminate_writes_;
   std::vector<Position> matched_records_;  // By index in indeterminate_writes_; 0 for none.

@@ -6,7 +6,9 @@
 
 // NOLINTNEXTLINE(bugprone-exception-escape): an exception is a failure of the current seed, like a signal.
 int main(int argument_count, char** arguments) {
-  using namespace fstore::simulation;
+  using fstore::simulation::run_simulation;
+  using fstore::simulation::SimulationResult;
+  using fstore::simulation::Violation;
   uint64_t first_seed = 0;
   uint64_t seed_count = 1;
   std::string log_level = "off";

@@ -117,18 +117,17 @@ Duration Network::draw_delay() {
   return options_.min_delay + Duration(random_() % (range + 1));
 }
 
-Task<Result<std::unique_ptr<Channel>>> Network::connect(std::string source, std::string destination,
-                                                        TimePoint deadline) {
+Task<Result<std::unique_ptr<Channel>>> Network::connect(std::string client, std::string server, TimePoint deadline) {
   co_await sleep_until(std::min(deadline, get_current_time() + draw_delay() + draw_delay()));
-  if (get_current_time() >= deadline || blocked_links_.contains({source, destination}) ||
-      blocked_links_.contains({destination, source})) {
+  if (get_current_time() >= deadline || blocked_links_.contains({client, server}) ||
+      blocked_links_.contains({server, client})) {
     co_await sleep_until(deadline);
-    co_return make_error(ErrorCode::kUnavailable, "timeout while connecting to {}", destination);
+    co_return make_error(ErrorCode::kUnavailable, "timeout while connecting to {}", server);
   }
-  const auto listener = listeners_.find(destination);
+  const auto listener = listeners_.find(server);
   if (listener == listeners_.end()) co_return make_error(ErrorCode::kUnavailable, "connection refused");
-  const std::shared_ptr<Pipe> forward = create_pipe(source, destination);
-  const std::shared_ptr<Pipe> backward = create_pipe(destination, source);
+  const std::shared_ptr<Pipe> forward = create_pipe(client, server);
+  const std::shared_ptr<Pipe> backward = create_pipe(server, client);
   listener->second(std::make_unique<PipeChannel>(*this, forward, backward));
   co_return std::make_unique<PipeChannel>(*this, backward, forward);
 }

@@ -52,7 +52,7 @@ class Network {
   class PipeChannel;
   class HostTransport;
 
-  Task<Result<std::unique_ptr<Channel>>> connect(std::string source, std::string destination, TimePoint deadline);
+  Task<Result<std::unique_ptr<Channel>>> connect(std::string client, std::string server, TimePoint deadline);
   std::shared_ptr<Pipe> create_pipe(const std::string& source, const std::string& destination);
   // A null `message` closes the pipe.
   void send_message(const std::shared_ptr<Pipe>& pipe, SharedBytes message);

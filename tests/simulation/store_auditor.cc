@@ -64,7 +64,7 @@ void StoreAuditor::commit_segment(const SharedBytes& body) {
   spdlog::debug("committed {} up to position {}", key, model_.get_position());
   needed_segments_[next_slot_.sequence++] = key;
   segment_ends_[next_slot_] = model_.get_position();
-  committed_positions_.add_position(get_time(), model_.get_position());
+  committed_positions_.add_observation(get_time(), model_.get_position());
 }
 
 void StoreAuditor::observe_root(const std::string& body) {

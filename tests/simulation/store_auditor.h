@@ -4,8 +4,8 @@
 #include <set>
 #include <string>
 
+#include "history/position_timeline.h"
 #include "simulation/checkpoint_auditor.h"
-#include "simulation/timeline.h"
 #include "simulation/verdict.h"
 
 namespace fstore::simulation {
@@ -18,7 +18,7 @@ class StoreAuditor {
   ~StoreAuditor() { bucket_.set_observer({}); }
 
   [[nodiscard]] const DatabaseModel& get_model() const { return model_; }
-  [[nodiscard]] const Timeline& get_committed_positions() const { return committed_positions_; }
+  [[nodiscard]] const history::PositionTimeline& get_committed_positions() const { return committed_positions_; }
   [[nodiscard]] const Root& get_root() const { return root_; }
   // Absent unless that checkpoint was published.
   [[nodiscard]] std::optional<Position> find_checkpoint_position(uint64_t checkpoint_id) const;
@@ -38,7 +38,7 @@ class StoreAuditor {
   Verdict& verdict_;
   DatabaseModel model_;
   CheckpointAuditor checkpoints_;
-  Timeline committed_positions_;
+  history::PositionTimeline committed_positions_;
   LogSlot next_slot_;
   std::map<LogSlot, SharedBytes> uncommitted_objects_;
   std::map<LogSlot, Position> segment_ends_{{LogSlot(), 0}};  // By the slot after the segment.
