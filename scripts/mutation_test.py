@@ -75,6 +75,15 @@ MUTATIONS: dict[str, list[Edit]] = {
             "  const Result<StoredRoot> stored =",
         )
     ],
+    # A deposed primary answers CONFLICT, EXISTS and NOTABLE from old data.
+    "failed-write-waits-for-commit": [
+        Edit(
+            "primary/sequencer.cc",
+            "  sequenced_.push_back(std::move(write));",
+            "  if (sequenced_.empty() && write.record.empty()) send_reply(write, write.result);\n"
+            "  sequenced_.push_back(std::move(write));",
+        )
+    ],
     "final-read-check": [
         Edit("server/session_reader.cc", "refusal = check_snapshot(read, &snapshot, now)", "refusal = std::nullopt")
     ],

@@ -167,6 +167,7 @@ class HistoryChecker {
     const Transaction& transaction = event.exchange->request.transaction;
     const Response& response = *event.response;
     if (const std::string_view code = response.get_error_code(); !code.empty()) {
+      require_position(event, *position, committed_.find_position_before(response.arrival_time), "write-order");
       return require_condition(event, model_.evaluate_transaction(transaction, *position) == code, "write-failure");
     }
     require_condition(event,
