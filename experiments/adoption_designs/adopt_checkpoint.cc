@@ -10,7 +10,7 @@ namespace {
 
 using experiment::design_counters;
 using experiment::Planning;
-using experiment::SchemaLockRequest;
+using experiment::SchemaLockGuard;
 
 // Requires the schema lock.
 Status commit_plan(Engine& engine, PageFetcher& fetcher, AdoptionPlan plan) {
@@ -20,8 +20,8 @@ Status commit_plan(Engine& engine, PageFetcher& fetcher, AdoptionPlan plan) {
 }
 
 Task<Status> adopt_by_locked_walk(Engine& engine, PageFetcher& fetcher, ObjectStore& store, const Root& root) {
-  SchemaLockRequest lock(&design_counters.adoption_lock_ns);
-  co_await lock.wait_until_granted();
+  SchemaLockGuard lock(SchemaLockGuard::Owner::kAdoption);
+  co_await lock.acquire_lock();
   const Result<Catalog> catalog = co_await read_catalog(store, root);
   FSTORE_CO_RETURN_IF_ERROR(catalog);
   co_return commit_plan(engine, fetcher, AdoptionPlan::prepare(*engine.get_snapshot(), *catalog));
@@ -29,8 +29,8 @@ Task<Status> adopt_by_locked_walk(Engine& engine, PageFetcher& fetcher, ObjectSt
 
 Task<Status> adopt_by_rebased_diff(Engine& engine, PageFetcher& fetcher, const Catalog& changes) {
   AdoptionPlan plan = AdoptionPlan::prepare(*engine.get_snapshot(), changes);
-  SchemaLockRequest lock(&design_counters.adoption_lock_ns);
-  co_await lock.wait_until_granted();
+  SchemaLockGuard lock(SchemaLockGuard::Owner::kAdoption);
+  co_await lock.acquire_lock();
   co_return commit_plan(engine, fetcher, std::move(plan));
 }
 
@@ -43,8 +43,8 @@ Task<Status> adopt_by_repeated_walk(Engine& engine, PageFetcher& fetcher, Object
       FSTORE_CO_RETURN_IF_ERROR(catalog);
     }
     AdoptionPlan plan = AdoptionPlan::prepare(*snapshot, *catalog);
-    SchemaLockRequest lock(&design_counters.adoption_lock_ns);
-    co_await lock.wait_until_granted();
+    SchemaLockGuard lock(SchemaLockGuard::Owner::kAdoption);
+    co_await lock.acquire_lock();
     if (plan.schema_epoch == engine.get_snapshot()->point.schema_epoch) {
       co_return commit_plan(engine, fetcher, std::move(plan));
     }

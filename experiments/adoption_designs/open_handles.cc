@@ -73,8 +73,8 @@ bool try_open_handles(const ReadRequest& request, const Snapshot& snapshot) {
   if (current_generation == 0) return true;
   const TableIds tables = find_closed_tables(request, snapshot);
   if (tables.empty()) return true;
-  const SchemaLockRequest lock(&design_counters.reopen_lock_ns);
-  if (!lock.is_granted() || !find_missing_roots(tables, snapshot).empty()) return false;
+  SchemaLockGuard lock(SchemaLockGuard::Owner::kSession);
+  if (!lock.try_lock() || !find_missing_roots(tables, snapshot).empty()) return false;
   mark_handles_open(tables);
   return true;
 }
@@ -84,8 +84,8 @@ Task<> open_handles(const ReadRequest& request) {
   const Engine& engine = *node_engine;
   const TableIds tables = find_closed_tables(request, *engine.get_snapshot());
   if (tables.empty()) co_return;
-  SchemaLockRequest lock(&design_counters.reopen_lock_ns);
-  co_await lock.wait_until_granted();
+  SchemaLockGuard lock(SchemaLockGuard::Owner::kSession);
+  co_await lock.acquire_lock();
   // The roots of all the request's tables are fetched in one round, with a reader's priority.
   std::vector<PageReference> roots = find_missing_roots(tables, *engine.get_snapshot());
   if (!roots.empty()) {

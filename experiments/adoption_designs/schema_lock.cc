@@ -1,42 +1,67 @@
 #include "adoption_designs/schema_lock.h"
 
+#include <condition_variable>
 #include <mutex>
+
+#include "adoption_designs/design.h"
+#include "base/signal.h"
 
 namespace fstore::experiment {
 namespace {
 
-std::mutex queue_mutex;
-std::list<SchemaLockRequest*> queue;  // The first request holds the lock.
+std::mutex state_mutex;
+bool is_locked = false;           // Guarded by state_mutex, like the next one.
+size_t priority_guard_count = 0;  // Guards of adoptions and schema changes.
+std::condition_variable released_condition;
+Signal released_signal;
 
 }  // namespace
 
-SchemaLockRequest::SchemaLockRequest(std::atomic<int64_t>* held_ns) : held_ns_(held_ns) {
-  const std::lock_guard lock(queue_mutex);
-  queue_entry_ = queue.insert(queue.end(), this);
-  if (queue.size() == 1) grant_lock();
+SchemaLockGuard::SchemaLockGuard(Owner owner) : owner_(owner) {
+  if (owner_ == Owner::kSession) return;
+  const std::lock_guard lock(state_mutex);
+  ++priority_guard_count;
 }
 
-SchemaLockRequest::~SchemaLockRequest() {
-  const std::lock_guard lock(queue_mutex);
-  queue.erase(queue_entry_);
-  if (!is_granted()) return;
-  if (held_ns_ != nullptr) *held_ns_ += (BootClock::now() - grant_time_).count();
-  if (!queue.empty()) queue.front()->grant_lock();
+SchemaLockGuard::~SchemaLockGuard() {
+  if (!is_held_ && owner_ == Owner::kSession) return;
+  if (is_held_ && owner_ != Owner::kSchemaChange) {
+    auto& held_ns = owner_ == Owner::kSession ? design_counters.reopen_lock_ns : design_counters.adoption_lock_ns;
+    held_ns += (BootClock::now() - lock_time_).count();
+  }
+  {
+    const std::lock_guard lock(state_mutex);
+    if (is_held_) is_locked = false;
+    if (owner_ != Owner::kSession) --priority_guard_count;
+  }
+  released_condition.notify_all();
+  released_signal.notify_all();
 }
 
-Task<> SchemaLockRequest::wait_until_granted() {
-  if (!is_granted()) co_await granted_.wait_for_change(0);
+bool SchemaLockGuard::try_lock() {
+  const std::lock_guard lock(state_mutex);
+  return take_free_lock();
 }
 
-bool SchemaLockRequest::block_until_granted(Duration timeout) {
-  std::unique_lock lock(queue_mutex);
-  return granted_condition_.wait_for(lock, timeout, [this] { return is_granted(); });
+Task<> SchemaLockGuard::acquire_lock() {
+  while (true) {
+    const uint64_t generation = released_signal.get_generation();
+    if (try_lock()) co_return;
+    co_await released_signal.wait_for_change(generation);
+  }
 }
 
-void SchemaLockRequest::grant_lock() {
-  grant_time_ = BootClock::now();
-  granted_.notify_all();
-  granted_condition_.notify_one();
+bool SchemaLockGuard::try_lock_for(Duration timeout) {
+  std::unique_lock lock(state_mutex);
+  return released_condition.wait_for(lock, timeout, [this] { return take_free_lock(); });
+}
+
+// Requires state_mutex.
+bool SchemaLockGuard::take_free_lock() {
+  if (is_locked || (owner_ == Owner::kSession && priority_guard_count > 0)) return false;
+  is_locked = is_held_ = true;
+  lock_time_ = BootClock::now();
+  return true;
 }
 
 }  // namespace fstore::experiment

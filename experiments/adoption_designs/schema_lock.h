@@ -1,38 +1,35 @@
 #pragma once
 
-#include <atomic>
-#include <condition_variable>
-#include <list>
-
-#include "base/signal.h"
+#include "base/executor.h"
 #include "base/task.h"
 
 namespace fstore::experiment {
 
-// A request for the process's exclusive schema lock, which adoption, schema changes and the opening of handles share.
-// Requests are granted in FIFO order and nobody spins, which is the most favourable lock for these designs.
-// Destruction releases the lock or cancels the request.
-class SchemaLockRequest {
+// One use of the process's exclusive schema lock, which adoption, schema changes and the opening of handles share.
+// Destruction releases the lock if it is held.
+//
+// The lock favours these designs: nobody spins, sessions yield to a waiting adoption or schema change, and a release
+// does not hand the lock to a waiter that is not running, which would form a convoy (see journal/adoption.md).
+class SchemaLockGuard {
  public:
-  // The time for which the lock is held is added to `held_ns`, unless it is null.
-  explicit SchemaLockRequest(std::atomic<int64_t>* held_ns = nullptr);
-  ~SchemaLockRequest();
-  SchemaLockRequest(const SchemaLockRequest&) = delete;
-  SchemaLockRequest& operator=(const SchemaLockRequest&) = delete;
+  enum class Owner : uint8_t { kSession, kAdoption, kSchemaChange };
 
-  [[nodiscard]] bool is_granted() const { return granted_.get_generation() != 0; }
-  Task<> wait_until_granted();
+  explicit SchemaLockGuard(Owner owner);
+  ~SchemaLockGuard();
+  SchemaLockGuard(const SchemaLockGuard&) = delete;
+  SchemaLockGuard& operator=(const SchemaLockGuard&) = delete;
+
+  [[nodiscard]] bool try_lock();
+  Task<> acquire_lock();
   // Blocks the thread. Returns false after `timeout`.
-  bool block_until_granted(Duration timeout);
+  [[nodiscard]] bool try_lock_for(Duration timeout);
 
  private:
-  void grant_lock();
+  bool take_free_lock();
 
-  std::atomic<int64_t>* held_ns_;
-  std::list<SchemaLockRequest*>::iterator queue_entry_;
-  TimePoint grant_time_;
-  Signal granted_;
-  std::condition_variable granted_condition_;
+  Owner owner_;
+  bool is_held_ = false;
+  TimePoint lock_time_;
 };
 
 }  // namespace fstore::experiment

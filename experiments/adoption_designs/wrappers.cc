@@ -32,8 +32,8 @@ Status apply_segment(Engine& engine, const Segment& segment) {
   const bool changes_schema = std::ranges::any_of(
       segment.records, [](const LogRecord& record) { return std::ranges::any_of(record, &Operation::changes_schema); });
   if (!changes_schema) return apply_segment_unwrapped(engine, segment);
-  SchemaLockRequest lock;
-  if (!lock.block_until_granted(kLockTimeout)) {
+  SchemaLockGuard lock(SchemaLockGuard::Owner::kSchemaChange);
+  if (!lock.try_lock_for(kLockTimeout)) {
     return make_error(ErrorCode::kUnavailable, "timeout after {} ms while waiting for the schema lock",
                       to_milliseconds(kLockTimeout));
   }

@@ -1,0 +1,18 @@
+# Builds <name>.cc with the product's libraries and allocator. A short run with the further arguments is its test: each
+# program checks its own results.
+function(fstore_add_microbenchmark name)
+  add_executable(${name} ${name}.cc)
+  get_target_property(product_libraries fstore LINK_LIBRARIES)
+  target_link_libraries(${name} PRIVATE ${product_libraries})
+  add_test(NAME microbenchmarks.${name} COMMAND ${name} ${ARGN})
+endfunction()
+
+fstore_add_microbenchmark(adoption_cost --adoptions 5 --max-tables 1000 --eviction-mib 1)
+fstore_add_microbenchmark(table_layout smoke)
+target_link_libraries(table_layout PRIVATE fstore_support)
+
+pkg_check_modules(lz4 IMPORTED_TARGET liblz4)
+if(lz4_FOUND)
+  fstore_add_microbenchmark(page_compression)
+  target_link_libraries(page_compression PRIVATE PkgConfig::lz4)
+endif()
