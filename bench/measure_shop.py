@@ -124,7 +124,9 @@ class ShopMeasurement:
     def measure_burst(self) -> None:
         """The generator can triple the rate of only a third of the followers."""
         followers = self.followers[: max(1, len(self.followers) // 3)]
-        report = self.run_workload("burst", followers, skip_load=True, burst=True, duration="8s")
+        report = self.run_workload(
+            "burst", followers, skip_load=True, burst=True, duration="8s", threads=len(self.generator_cpus) // 2
+        )
         print(f" followers {len(followers)} bursting_merchant {format_latency(report['burst_reads'])}")
 
     def measure_without_checkpoints(self) -> None:

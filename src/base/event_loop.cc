@@ -13,10 +13,27 @@
 
 namespace fstore {
 
-EventLoop::EventLoop() : epoll_(epoll_create1(EPOLL_CLOEXEC)), wakeup_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
+namespace {
+
+constexpr size_t kNormalEventsPerDeferredEvent = 4;
+// Descriptors are polled again after this much time in timers, among which are the slices of long requests.
+constexpr Duration kTimerBudget = 100us;
+
+std::span<const epoll_event> get_filled_events(std::span<const epoll_event> events, int wait_result) {
+  return events.first(static_cast<size_t>(std::max(wait_result, 0)));
+}
+
+}  // namespace
+
+EventLoop::EventLoop()
+    : epoll_(epoll_create1(EPOLL_CLOEXEC)),
+      deferred_epoll_(epoll_create1(EPOLL_CLOEXEC)),
+      wakeup_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
   // Edge-triggered: each write to the eventfd produces an event, so it never has to be read.
   epoll_event event{.events = EPOLLIN | EPOLLET, .data = {.fd = wakeup_.get()}};
   FSTORE_CHECK(epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, wakeup_.get(), &event) == 0);
+  event = {.events = EPOLLIN, .data = {.fd = deferred_epoll_.get()}};
+  FSTORE_CHECK(epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, deferred_epoll_.get(), &event) == 0);
 }
 
 EventLoop::~EventLoop() {
@@ -52,20 +69,21 @@ void EventLoop::enable_precise_timers() {
   has_precise_timers_ = epoll_pwait2(-1, &event, 1, nullptr, nullptr) < 0 && errno == EBADF;
 }
 
-void EventLoop::watch(int descriptor, uint32_t events, Watcher& watcher) {
+void EventLoop::watch(int descriptor, uint32_t events, Watcher& watcher, Urgency urgency) {
   const auto index = static_cast<size_t>(descriptor);
-  if (index >= watchers_.size()) watchers_.resize(index + 1);
+  if (index >= registrations_.size()) registrations_.resize(index + 1);
+  const int epoll = (urgency == Urgency::kNormal ? epoll_ : deferred_epoll_).get();
+  const bool is_registered = registrations_[index].epoll == epoll;
+  if (!is_registered) unwatch(descriptor);
   epoll_event event{.events = events, .data = {.fd = descriptor}};
-  const int operation = watchers_[index] != nullptr ? EPOLL_CTL_MOD : EPOLL_CTL_ADD;
-  FSTORE_CHECK(epoll_ctl(epoll_.get(), operation, descriptor, &event) == 0);
-  watchers_[index] = &watcher;
+  FSTORE_CHECK(epoll_ctl(epoll, is_registered ? EPOLL_CTL_MOD : EPOLL_CTL_ADD, descriptor, &event) == 0);
+  registrations_[index] = {&watcher, epoll};
 }
 
 void EventLoop::unwatch(int descriptor) {
   const auto index = static_cast<size_t>(descriptor);
-  if (index >= watchers_.size() || watchers_[index] == nullptr) return;
-  epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, descriptor, nullptr);
-  watchers_[index] = nullptr;
+  if (index >= registrations_.size() || registrations_[index].watcher == nullptr) return;
+  epoll_ctl(std::exchange(registrations_[index], {}).epoll, EPOLL_CTL_DEL, descriptor, nullptr);
 }
 
 void EventLoop::run() {
@@ -106,9 +124,19 @@ void EventLoop::poll_descriptors() {
   const int event_count = has_precise_timers_ && timeout_ms > 0
                               ? epoll_pwait2(epoll_.get(), events.data(), events.size(), &precise_timeout, nullptr)
                               : epoll_wait(epoll_.get(), events.data(), events.size(), timeout_ms);
-  for (const epoll_event& event : std::span(events).first(static_cast<size_t>(std::max(event_count, 0)))) {
+  const std::span<const epoll_event> ready = get_filled_events(events, event_count);
+  call_watchers(ready);
+  if (std::ranges::any_of(ready, [&](const epoll_event& event) { return event.data.fd == deferred_epoll_.get(); })) {
+    const auto deferred_count = static_cast<int>(1 + ready.size() / kNormalEventsPerDeferredEvent);
+    call_watchers(get_filled_events(events, epoll_wait(deferred_epoll_.get(), events.data(), deferred_count, 0)));
+  }
+}
+
+void EventLoop::call_watchers(std::span<const epoll_event> events) {
+  for (const epoll_event& event : events) {
     const auto index = static_cast<size_t>(event.data.fd);
-    if (index < watchers_.size() && watchers_[index] != nullptr) watchers_[index]->handle_events(event.events);
+    Watcher* watcher = index < registrations_.size() ? registrations_[index].watcher : nullptr;
+    if (watcher != nullptr) watcher->handle_events(event.events);
   }
 }
 
@@ -116,7 +144,10 @@ void EventLoop::run_due_timers() {
   if (timers_.empty()) return;
   // A timer started by one of these callbacks sorts after `end`, so descriptors are polled before it runs.
   const TimerId end{get_time(), next_timer_serial_};
-  while (!timers_.empty() && timers_.begin()->first < end) timers_.extract(timers_.begin()).mapped()();
+  while (!timers_.empty() && timers_.begin()->first < end) {
+    timers_.extract(timers_.begin()).mapped()();
+    if (get_time() - end.time > kTimerBudget) return;
+  }
 }
 
 void EventLoop::run_posted_callbacks() {

@@ -1,8 +1,11 @@
 #pragma once
 
+#include <sys/epoll.h>
+
 #include <atomic>
 #include <map>
 #include <mutex>
+#include <span>
 #include <string>
 #include <thread>
 #include <vector>
@@ -22,6 +25,9 @@ class EventLoop final : public Executor {
     virtual void handle_events(uint32_t events) = 0;
   };
 
+  // While normal descriptors are ready, deferred ones get about a fifth of the calls, in turn.
+  enum class Urgency : uint8_t { kNormal, kDeferred };
+
   EventLoop();
   ~EventLoop() override;
 
@@ -33,8 +39,8 @@ class EventLoop final : public Executor {
   // Timers are otherwise rounded up to 1 ms, which batches wakeups. Called while the loop is not running.
   void enable_precise_timers();
 
-  // Adds `descriptor`, or changes its mask of EPOLL* bits. Called on this loop, or while it is not running.
-  void watch(int descriptor, uint32_t events, Watcher& watcher);
+  // Adds `descriptor`, or changes its EPOLL* mask or urgency. Called on this loop, or while it is not running.
+  void watch(int descriptor, uint32_t events, Watcher& watcher, Urgency urgency = Urgency::kNormal);
   // The watcher gets no further call, even for events that were already collected.
   void unwatch(int descriptor);
 
@@ -46,14 +52,21 @@ class EventLoop final : public Executor {
   void stop();
 
  private:
+  struct Registration {
+    Watcher* watcher = nullptr;
+    int epoll = -1;
+  };
+
   void poll_descriptors();
+  void call_watchers(std::span<const epoll_event> events);
   void run_due_timers();
   void run_posted_callbacks();
   void wake_up();
 
   FileDescriptor epoll_;
+  FileDescriptor deferred_epoll_;  // Nested in epoll_.
   FileDescriptor wakeup_;
-  std::vector<Watcher*> watchers_;  // Indexed by descriptor.
+  std::vector<Registration> registrations_;  // Indexed by descriptor.
   std::map<TimerId, Callback> timers_;
   uint64_t next_timer_serial_ = 1;
   bool has_precise_timers_ = false;

@@ -10,10 +10,11 @@ constexpr Duration kLingerTimeout = 1s;
 }  // namespace
 
 Connection::Connection(EventLoop& loop, SessionWorker& worker, Owner& owner, std::span<char> receive_buffer,
-                       Socket socket)
+                       LoadMeter& load_meter, Socket socket)
     : loop_(loop),
       owner_(owner),
       receive_buffer_(receive_buffer),
+      load_meter_(load_meter),
       socket_(std::move(socket)),
       session_(worker, [this] { synchronize_with_session(); }) {
   loop_.watch(socket_->get_descriptor(), watched_events_, *this);
@@ -49,6 +50,7 @@ void Connection::receive_requests() {
   if (transfer.is_end_of_stream) return session_.close_input();
   if (transfer.byte_count == 0) return;
   stall_start_time_ = kNoDeadline;
+  load_meter_.record_transfer(load_, transfer.byte_count, 0);
   session_.receive_bytes({receive_buffer_.data(), transfer.byte_count});
 }
 
@@ -59,6 +61,7 @@ void Connection::synchronize_with_session() {
     const Socket::Transfer transfer = socket_->send_bytes(bytes);
     if (transfer.is_failed()) return close();
     if (transfer.byte_count > 0) stall_start_time_ = kNoDeadline;
+    load_meter_.record_transfer(load_, 0, transfer.byte_count);
     session_.consume_output(transfer.byte_count);
     if (transfer.byte_count < bytes.size()) break;
     sent_bytes += transfer.byte_count;
@@ -79,7 +82,11 @@ void Connection::finish_session() {
 }
 
 void Connection::watch_events(uint32_t events) {
-  if (std::exchange(watched_events_, events) != events) loop_.watch(socket_->get_descriptor(), events, *this);
+  const auto urgency = load_.is_heavy ? EventLoop::Urgency::kDeferred : EventLoop::Urgency::kNormal;
+  if (events == watched_events_ && urgency == urgency_) return;
+  watched_events_ = events;
+  urgency_ = urgency;
+  loop_.watch(socket_->get_descriptor(), events, *this, urgency);
 }
 
 void Connection::release_socket(bool is_subscriber) {

@@ -6,6 +6,7 @@
 #include <span>
 
 #include "base/event_loop.h"
+#include "server/load_meter.h"
 #include "server/session.h"
 #include "server/socket.h"
 
@@ -22,8 +23,9 @@ class Connection final : private EventLoop::Watcher {
     virtual void release_connection(Connection& connection, Socket socket, bool is_subscriber) = 0;
   };
 
-  // `receive_buffer` is shared by the connections of `loop`.
-  Connection(EventLoop& loop, SessionWorker& worker, Owner& owner, std::span<char> receive_buffer, Socket socket);
+  // `receive_buffer` and `load_meter` are shared by the connections of `loop`.
+  Connection(EventLoop& loop, SessionWorker& worker, Owner& owner, std::span<char> receive_buffer,
+             LoadMeter& load_meter, Socket socket);
   ~Connection() override;
 
   // Stops receiving, and closes after the replies to the requests received so far.
@@ -47,8 +49,11 @@ class Connection final : private EventLoop::Watcher {
   EventLoop& loop_;
   Owner& owner_;
   std::span<char> receive_buffer_;
+  LoadMeter& load_meter_;
+  LoadMeter::Share load_;
   std::optional<Socket> socket_;
   uint32_t watched_events_ = EPOLLIN;
+  EventLoop::Urgency urgency_ = EventLoop::Urgency::kNormal;
   TimePoint stall_start_time_ = kNoDeadline;
   std::optional<TimerId> linger_timer_;
   Session session_;

@@ -21,7 +21,8 @@ void ConnectionGroup::add_connection(Socket socket) {
   ++connection_count_;
   loop_.post([this, socket = std::move(socket)]() mutable {
     Owner& owner = *this;
-    auto connection = std::make_unique<Connection>(loop_, worker_, owner, receive_buffer_, std::move(socket));
+    auto connection =
+        std::make_unique<Connection>(loop_, worker_, owner, receive_buffer_, load_meter_, std::move(socket));
     const Connection* key = connection.get();
     connections_.emplace(key, std::move(connection));
   });

@@ -30,6 +30,7 @@ class ConnectionGroup final : private Connection::Owner {
   EventLoop& control_loop_;
   SessionWorker worker_;
   std::vector<char> receive_buffer_;
+  LoadMeter load_meter_;
   std::atomic<size_t> connection_count_ = 0;
   std::unordered_map<const Connection*, std::unique_ptr<Connection>> connections_;
 };
