@@ -15,6 +15,9 @@ namespace fstore::simulation {
 
 // By default node 0 is the primary, node 1 a promotable follower and node 2 a follower.
 class ClusterFixture : public testing::Test, private BranchObserver {
+ public:
+  ~ClusterFixture() override { BranchObserver::current = nullptr; }
+
  protected:
   static constexpr Duration kRetention = 4s;
   static constexpr std::string_view kFirstTermLog = "log/0000000001/";
@@ -24,7 +27,6 @@ class ClusterFixture : public testing::Test, private BranchObserver {
     BranchObserver::current = this;
     options_.node.primary.checkpoint.retention = kRetention;
   }
-  ~ClusterFixture() override { BranchObserver::current = nullptr; }
 
   // Applies options_, and creates the table "t".
   void start_cluster() {

@@ -26,6 +26,11 @@ class WriteTest : public ClusterFixture {
     for (const Future<Response>& reply : replies) codes.emplace_back(wait_for_reply(reply).get_error_code());
     return codes;
   }
+  static std::vector<CommandLine> make_large_puts(size_t command_count) {
+    std::vector<CommandLine> commands(command_count, {"ROW.PUT", "t", "", std::string(10'000, 'v')});
+    for (size_t index = 0; index < command_count; ++index) commands[index][2] = make_key(index);
+    return commands;
+  }
   // Leaves the row "k" = "0" in a page that the primary has not cached.
   void start_with_cold_row() {
     start_cluster();
@@ -130,9 +135,7 @@ TEST_F(WriteTest, StalledCheckpointsBoundOverlayAndRefusedWritesLeaveNoTrace) {
   options_.node.primary.overlay_limit_bytes = kOverlayLimitBytes;
   start_cluster();
   inject_fault(0, kPut, "packs/", kFailRequest);
-  std::vector<CommandLine> commands;
-  for (size_t index = 0; index < 400; ++index)
-    commands.push_back({"ROW.PUT", "t", make_key(index), std::string(10'000, 'v')});
+  std::vector<CommandLine> commands = make_large_puts(400);
   const std::vector<std::string> codes = wait_for_error_codes(send_pipeline(commands));
   const auto committed_count = std::ranges::count(codes, "");
   EXPECT_GT(committed_count, 0);
@@ -147,9 +150,7 @@ TEST_F(WriteTest, StalledCheckpointsBoundOverlayAndRefusedWritesLeaveNoTrace) {
 TEST_F(WriteTest, BurstLargerThanOverlayLimitCommitsCompletely) {
   options_.node.primary.overlay_limit_bytes = 256 * kKiB;
   start_cluster();
-  std::vector<CommandLine> commands;
-  for (size_t index = 0; index < 400; ++index)
-    commands.push_back({"ROW.PUT", "t", make_key(index), std::string(10'000, 'v')});
+  std::vector<CommandLine> commands = make_large_puts(400);
   commands.push_back({"ROW.PUT", "t", "larger than the limit", std::string(kMiB, 'v')});
   commands.push_back({"ROW.PUT", "t", "last", "1"});
   EXPECT_THAT(wait_for_error_codes(send_pipeline(commands)), testing::Each(IsEmpty()));
