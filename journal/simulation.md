@@ -1,0 +1,44 @@
+# Simulation
+
+## The oracle
+
+Two options: feed the clients' records to `src/history`, or derive the truth from the store. The history checker sees
+only what clients saw, so it cannot know what a node *could* have served. An observer of the bucket knows the instant at
+which each segment commits, which turns the first-read barrier and the log end at startup into exact checks. I chose the
+observer. It also audits every root at the moment it is stored.
+
+## Bugs
+
+Seeds are those of the commit before each fix.
+
+| Seed | Symptom | Cause | Fix |
+| --- | --- | --- | --- |
+| 597, 632, 939 (12 of 1,200) | No primary for 30 s and up to 1,230 terms; then up to 32 s more to seal them. | Two nodes with a pending `PROMOTE` each retried 25 ms after being superseded. | A `PROMOTE` that loses fails with `UNAVAILABLE`. |
+| 1259, 617 | Up to 83 attempts and 189 s without a commit, on a slow store with isolated nodes. | The timeout doubled only after a deposition, and a candidate never got that far. | It doubles after any loss: at most 15 attempts and 60 s in the same 95 runs. |
+| 20588, 64815, 78422, 89807 (4 of 100,000) | A follower never adopts the newest checkpoint. | It missed a segment that held only a cut, and freshness proofs compare positions. | Found by review at the same time (`protocol-review.md`). With that change alone the four seeds pass. |
+
+No seed lost an acknowledged write or returned wrong rows.
+
+## Where the simulation was wrong
+
+- The first two bugs passed at first, because recovery had 90 s and takeovers were counted only after all requests had
+  replies. Sorting the seeds by recovery time exposed them. Takeovers are now bounded from the end of the faults.
+- It accepted `CONFLICT` from a deposed primary, since the answer was right at its position. Review found that; a failed
+  write must now be judged on everything committed before it arrived.
+- Seed 643 and others: replies of two connections at the same virtual instant were ordered by connection, which looked
+  like a regressing `INFO`. They are now ordered by callback.
+- Seed 266 and others: a starting node exits after 12 corrupt reads of the root, by design. The simulation restarts it.
+- It has no check of memory bounds, and did not find that catching up from the store ignored the overlay limit.
+
+## Mutations
+
+`docs/simulation.md` has the rates. With independent faults only, `log-end-at-start` failed 0 of 800 seeds. It needs
+durable segments that the primary has not heard of, a restart, and a log that the restarted node cannot read, all at
+once; one composite fault raised it to 25 of 1,000. `root-reread-after-sealing` needs a seal that lands in a collected
+slot and a write before the next read of the root. Its composite fault raised the late seals from 1% to 3% of seeds, but
+the failures only from 1 of 800 to 2 of 1,000, so the script runs 3,000 seeds by default.
+
+`sealing` fails trivially, because seals also link the terms. `seal-stops-writer` keeps the link and removes the fence.
+
+Of the session's final check, only the freshness part can fail. The position part is redundant today: a session
+executes reads one at a time and after its pending writes, so its last position cannot move during a read.
