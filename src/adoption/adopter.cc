@@ -118,13 +118,13 @@ Task<Result<Catalog>> Adopter::read_changes_and_warm(const Root& root, const Sna
   for (Manifest& manifest : *manifests) {
     const Result<PageList> pages = co_await page_lists[manifest.checkpoint.id - first_id];
     if (pages) {
-      co_await warmer.rebuild_pages(changes, manifest.checkpoint, *pages);
+      co_await warmer.rebuild_pages(changes, manifest, *pages);
     } else if (pages.error().code == ErrorCode::kUnavailable) {
       co_return tl::unexpected(pages.error());
     }
     changes.apply_manifest(std::move(manifest));
   }
-  const Status warmed = co_await warmer.fetch_remaining_pages(deadline);
+  const Status warmed = co_await warmer.fetch_remaining_pages(changes, deadline);
   // While the store is unavailable the overlay can serve rows that the new pages could not, so adoption waits.
   const bool can_wait = snapshot.get_overlay_bytes() < overlay_limit_bytes_ / 2;
   if (has_error_code(warmed, ErrorCode::kUnavailable) && can_wait) co_return tl::unexpected(warmed.error());

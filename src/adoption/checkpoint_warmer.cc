@@ -9,29 +9,42 @@
 namespace fstore {
 namespace {
 
+using Admission = PageCache::Admission;
+
 constexpr size_t kTablesPerYield = 256;
+// Tables that wait for the secondary cache at a time. Each pins its inputs.
+constexpr size_t kMaxConcurrentTableCount = 8;
 
 // Gives each page the reference that the primary gave it, and caches it if the content is the same.
 class RebuildSink final : public PageSink {
  public:
-  RebuildSink(std::span<const PageReference> expected_pages, PageCache& cache, PageCache::Admission admission)
-      : expected_pages_(expected_pages), cache_(cache), admission_(admission) {}
+  RebuildSink(const TablePages& pages, PageCache& cache)
+      : expected_pages_(pages.updated), replaced_pages_(pages.obsolete), cache_(cache) {}
 
-  PageReference write_page(std::string_view bytes, PageLifetime /*lifetime*/) override {
+  PageReference write_page(std::string_view bytes, PageLifetime lifetime) override {
     if (expected_pages_.empty()) return {};
     const PageReference reference = expected_pages_.front();
     expected_pages_ = expected_pages_.subspan(1);
     if (bytes.size() == reference.length && compute_hash(bytes) == reference.key.checksum) {
-      cache_.insert_page(CachedPage::create(reference.key, bytes), admission_);
+      // The next checkpoints read short-lived pages again to merge them.
+      const bool is_protected = lifetime == PageLifetime::kShort || has_hot_row(PageView(bytes.data()));
+      cache_.insert_page(CachedPage::create(reference.key, bytes),
+                         is_protected ? Admission::kProtected : Admission::kProbation);
     }
     return reference;
   }
   void release_page(const PageReference& /*reference*/) override {}
 
  private:
+  bool has_hot_row(PageView leaf) {
+    if (!hot_keys_) hot_keys_.emplace(replaced_pages_, cache_);
+    return hot_keys_->intersects_range(leaf.get_key(0), leaf.get_key(leaf.get_entry_count() - 1));
+  }
+
   std::span<const PageReference> expected_pages_;
+  std::span<const PageKey> replaced_pages_;
   PageCache& cache_;
-  PageCache::Admission admission_;
+  std::optional<HotKeys> hot_keys_;
 };
 
 TableDescriptor find_descriptor(const Snapshot& snapshot, const Catalog& changes, TableId table) {
@@ -40,54 +53,102 @@ TableDescriptor find_descriptor(const Snapshot& snapshot, const Catalog& changes
   return handle != nullptr ? handle->descriptor : TableDescriptor();
 }
 
+// A full cache is always slightly below its capacity, so the last eighth does not count.
+size_t get_free_bytes(const PageCache& cache) {
+  const size_t limit_bytes = cache.get_capacity_bytes() / 8 * 7;
+  return limit_bytes - std::min(limit_bytes, cache.get_used_bytes());
+}
+
 }  // namespace
 
-Task<> CheckpointWarmer::rebuild_pages(const Catalog& earlier_changes, const Checkpoint& checkpoint,
+CheckpointWarmer::CheckpointWarmer(const Snapshot& snapshot, PageFetcher& fetcher)
+    : snapshot_(snapshot), fetcher_(fetcher), cache_(fetcher.get_cache()), free_bytes_(get_free_bytes(cache_)) {}
+
+Task<> CheckpointWarmer::rebuild_pages(const Catalog& earlier_changes, const Manifest& manifest,
                                        const PageList& pages) {
-  const auto memtables = snapshot_.get_frozen_memtables(earlier_changes.checkpoint.point.next_slot.sequence,
-                                                        checkpoint.point.next_slot.sequence);
-  const auto is_missing = [&](const PageReference& page) { return !cache_.pin_page(page.key); };
+  const uint64_t end_sequence = manifest.checkpoint.point.next_slot.sequence;
+  const auto memtables =
+      snapshot_.get_frozen_memtables(earlier_changes.checkpoint.point.next_slot.sequence, end_sequence);
+  const auto is_missing = [&](const PageReference& page) { return !cache_.is_page_local(page.key); };
+  TaskGroup tasks;
   size_t table_count = 0;
   for (const TablePages& table : pages.tables) {
-    const bool is_hot =
-        std::ranges::any_of(table.obsolete, [&](const PageKey& key) { return cache_.is_page_hot(key); });
-    const auto admission = is_hot ? PageCache::Admission::kProtected : PageCache::Admission::kProbation;
-    if (std::ranges::any_of(table.updated, is_missing)) {
-      rebuild_table(find_descriptor(snapshot_, earlier_changes, table.table),
-                    collect_table_rows(memtables, table.table), pages.layout, table.updated, admission);
-    }
-    auto remaining = std::back_inserter(remaining_pages_[static_cast<size_t>(admission)]);
-    std::ranges::copy_if(table.updated, remaining, is_missing);
-    std::ranges::copy_if(table.relocated, remaining, is_missing);
-    obsolete_pages_.insert(obsolete_pages_.end(), table.obsolete.begin(), table.obsolete.end());
     if (++table_count % kTablesPerYield == 0) co_await yield_to_executor();
+    if (std::ranges::none_of(table.updated, is_missing)) continue;
+    if (tasks.get_task_count() == kMaxConcurrentTableCount) {
+      co_await tasks.wait_for_task_count(kMaxConcurrentTableCount - 1);
+    }
+    tasks.spawn(rebuild_table(find_descriptor(snapshot_, earlier_changes, table.table),
+                              collect_table_rows(memtables, table.table), pages.layout, table));
+  }
+  co_await tasks.join();
+
+  boost::unordered_flat_set<TableId> tables_without_runs;
+  for (const CatalogEntry& entry : manifest.tables) {
+    if (entry.descriptor.runs.empty()) tables_without_runs.insert(entry.id);
+  }
+  for (const TablePages& table : pages.tables) {
+    obsolete_pages_.insert(obsolete_pages_.end(), table.obsolete.begin(), table.obsolete.end());
+    size_t missing_bytes = 0;
+    for (const PageReference& page : table.updated) missing_bytes += is_missing(page) ? page.length : 0;
+    const bool is_merge = !table.updated.empty() && tables_without_runs.contains(table.table);
+    if (is_merge && (missing_bytes > free_bytes_ || merged_tables_.contains(table.table))) {
+      merged_tables_[table.table] = end_sequence;
+      for (const PageReference& page : table.updated) new_pages_.insert(page.key);
+    } else if (missing_bytes > 0) {
+      free_bytes_ -= std::min(free_bytes_, missing_bytes);
+      std::ranges::copy_if(table.updated, std::back_inserter(remaining_pages_), is_missing);
+    }
+    if (table.relocated.empty()) continue;
+    for (const PageReference& page : table.relocated) new_pages_.insert(page.key);
+    const auto is_local = [&](const PageKey& key) { return cache_.is_page_local(key); };
+    if (free_bytes_ > 0 || std::ranges::any_of(table.obsolete, is_local)) {
+      std::ranges::copy_if(table.relocated, std::back_inserter(remaining_pages_), is_missing);
+    }
   }
 }
 
-void CheckpointWarmer::rebuild_table(TableDescriptor table, std::vector<Row> rows, const TableLayout& layout,
-                                     std::span<const PageReference> expected_pages, PageCache::Admission admission) {
-  if (rows.empty()) return;
+Task<> CheckpointWarmer::rebuild_table(TableDescriptor table, std::vector<Row> rows, const TableLayout& layout,
+                                       const TablePages& pages) {
+  if (rows.empty()) co_return;
   PageLoader loader(fetcher_, PageLoader::Mode::kBackground);
   TableUpdate update(std::move(table), std::move(rows), layout, loader);
-  if (!update.load_inputs()) return record_rare_branch("pages fetched because their inputs are not cached");
-  RebuildSink sink(expected_pages, cache_, admission);
+  while (!update.load_inputs()) {
+    if (loader.needs_store()) co_return record_rare_branch("pages fetched because their inputs are not cached");
+    if (!co_await loader.fetch_missing_pages()) co_return;
+  }
+  RebuildSink sink(pages, cache_);
   update.write_pages(sink);
 }
 
-Task<Status> CheckpointWarmer::fetch_remaining_pages(TimePoint deadline) {
-  const boost::unordered_flat_set<PageKey> obsolete(obsolete_pages_.begin(), obsolete_pages_.end());
-  std::vector<Future<PageFetcher::Pages>> fetches;
-  for (const auto admission : {PageCache::Admission::kProtected, PageCache::Admission::kProbation}) {
-    std::vector<PageReference>& pages = remaining_pages_[static_cast<size_t>(admission)];
-    std::erase_if(pages, [&](const PageReference& page) { return obsolete.contains(page.key); });
-    if (!pages.empty()) fetches.push_back(fetcher_.fetch_pages(std::move(pages), Priority::kBackground, admission));
+Task<Status> CheckpointWarmer::fetch_remaining_pages(const Catalog& changes, TimePoint deadline) {
+  obsolete_page_set_.insert(obsolete_pages_.begin(), obsolete_pages_.end());
+  std::erase_if(remaining_pages_, [&](const PageReference& page) { return obsolete_page_set_.contains(page.key); });
+  TaskGroup tasks;
+  Future<Status> fetched =
+      tasks.spawn(fetch_new_pages(fetcher_, std::move(remaining_pages_), Admission::kProtected, deadline));
+  const Status merges_warmed = co_await warm_merged_tables(changes, deadline);
+  FSTORE_CO_RETURN_IF_ERROR(co_await fetched);
+  co_return merges_warmed;
+}
+
+Task<Status> CheckpointWarmer::warm_merged_tables(const Catalog& changes, TimePoint deadline) {
+  const uint64_t begin_sequence = snapshot_.checkpoint.point.next_slot.sequence;
+  std::vector<MergedTable> tables;
+  for (const auto& [table, end_sequence] : merged_tables_) {
+    const auto entry = changes.tables.find(table);
+    if (entry == changes.tables.end() || entry->second.descriptor.base.is_empty()) continue;
+    tables.push_back({find_descriptor(snapshot_, Catalog(), table), entry->second.descriptor.base.root,
+                      collect_table_rows(snapshot_.get_frozen_memtables(begin_sequence, end_sequence), table)});
   }
-  for (Future<PageFetcher::Pages>& fetch : fetches) {
-    co_await fetch.wait_until_ready(deadline);
-    if (!fetch.is_ready()) co_return make_error(ErrorCode::kUnavailable, "timeout while fetching new pages");
-    FSTORE_CO_RETURN_IF_ERROR(fetch.take_value());
+  if (tables.empty()) co_return Status();
+  size_t log_bytes = 0;
+  for (const auto& memtable :
+       snapshot_.get_frozen_memtables(begin_sequence, changes.checkpoint.point.next_slot.sequence)) {
+    log_bytes += memtable->get_byte_count();
   }
-  co_return Status();
+  MergeWarmer warmer(fetcher_, new_pages_, obsolete_page_set_, deadline);
+  co_return co_await warmer.warm_tables(std::move(tables), log_bytes);
 }
 
 void CheckpointWarmer::mark_replaced_pages_obsolete() {

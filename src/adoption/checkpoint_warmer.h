@@ -1,10 +1,11 @@
 #pragma once
 
+#include <map>
 #include <span>
 #include <vector>
 
-#include "cache/page_fetcher.h"
-#include "engine/snapshot.h"
+#include "adoption/merge_warmer.h"
+#include "base/task_group.h"
 #include "format/catalog.h"
 
 namespace fstore {
@@ -12,30 +13,37 @@ namespace fstore {
 // Puts the pages of new checkpoints into the cache before they are adopted, so that no warm row becomes cold.
 //
 // The node already has the rows that the primary wrote, and usually the pages that it merged them with. It therefore
-// repeats the primary's table updates, keeps each page whose checksum equals the primary's, and fetches only the rest.
-// A failure here costs cache misses, never a wrong answer.
+// repeats the primary's table updates and keeps each page whose checksum equals the primary's. Where an input is not
+// local it fetches the new pages: all of them while memory is free, and otherwise the runs and what MergeWarmer
+// selects. A failure here costs cache misses, never a wrong answer.
 class CheckpointWarmer {
  public:
   // `snapshot` has applied the log up to the newest of the checkpoints, and outlives the warmer.
-  CheckpointWarmer(const Snapshot& snapshot, PageFetcher& fetcher)
-      : snapshot_(snapshot), fetcher_(fetcher), cache_(fetcher.get_cache()) {}
+  CheckpointWarmer(const Snapshot& snapshot, PageFetcher& fetcher);
 
   // Called for consecutive checkpoints. `earlier_changes` is the union of the manifests between the snapshot's
-  // checkpoint and `checkpoint`, exclusive.
-  Task<> rebuild_pages(const Catalog& earlier_changes, const Checkpoint& checkpoint, const PageList& pages);
-  Task<Status> fetch_remaining_pages(TimePoint deadline);
+  // checkpoint and that of `manifest`, exclusive.
+  Task<> rebuild_pages(const Catalog& earlier_changes, const Manifest& manifest, const PageList& pages);
+  // `changes` is the union of all the manifests.
+  Task<Status> fetch_remaining_pages(const Catalog& changes, TimePoint deadline);
   // Called after the adoption.
   void mark_replaced_pages_obsolete();
 
  private:
-  void rebuild_table(TableDescriptor table, std::vector<Row> rows, const TableLayout& layout,
-                     std::span<const PageReference> expected_pages, PageCache::Admission admission);
+  Task<> rebuild_table(TableDescriptor table, std::vector<Row> rows, const TableLayout& layout,
+                       const TablePages& pages);
+  Task<Status> warm_merged_tables(const Catalog& changes, TimePoint deadline);
 
   const Snapshot& snapshot_;
   PageFetcher& fetcher_;
   PageCache& cache_;
-  std::array<std::vector<PageReference>, 2> remaining_pages_;  // Indexed by admission.
+  std::vector<PageReference> remaining_pages_;
+  PageKeySet new_pages_;
+  PageKeySet obsolete_page_set_;
   std::vector<PageKey> obsolete_pages_;
+  size_t free_bytes_;  // What the memory cache can take without evicting.
+  // The tables that are left to MergeWarmer, each with the log sequence at which its newest merge ends.
+  std::map<TableId, uint64_t> merged_tables_;
 };
 
 }  // namespace fstore

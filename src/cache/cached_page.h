@@ -34,7 +34,9 @@ class CachedPage : public boost::intrusive::list_base_hook<boost::intrusive::lin
   uint32_t length_;
   std::atomic<uint32_t> reference_count_ = 0;
   std::atomic<uint8_t> frequency_ = 0;  // Saturates, so hits on a hot page do not write.
-  uint8_t queue_index_ = 0;             // Guarded by the cache's mutex.
+  uint8_t queue_index_ = 0;             // Guarded by the cache's mutex, like the next two.
+  bool was_hit_ = false;                // Stays set when eviction decrements the frequency.
+  bool was_swept_ = false;
 };
 
 }  // namespace fstore

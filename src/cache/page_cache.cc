@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <utility>
 
 namespace fstore {
 namespace {
@@ -10,19 +11,32 @@ namespace {
 constexpr size_t kMinChargeBytes = kKiB;
 constexpr size_t kBytesPerGhost = 8 * kKiB;
 constexpr size_t kProbationDivisor = 10;
+constexpr size_t kInteriorDivisor = 4;
+// These bound the time for which the mutex is held.
+constexpr size_t kShrinkStepBytes = 256 * kKiB;
+constexpr size_t kSweptSlotsPerLock = 1024;
+// Bounds the CPU time of sweeping a very large cache, whose sweeps take longer instead.
+constexpr size_t kMaxSweptSlotsPerStep = 128 * kSweptSlotsPerLock;
 // Obsolete pages serve only pinned snapshots, so they get a small share even while memory is free.
 constexpr size_t kObsoleteDivisor = 32;
 
 uint32_t get_fingerprint(const PageKey& key) { return static_cast<uint32_t>(hash_value(key) >> 32) | 1; }
 
+// Enough for the read-ahead of a few scans, unless the cache is tiny.
+size_t get_entry_queue_bytes(size_t capacity_bytes) {
+  return std::max(capacity_bytes / 32, std::min(capacity_bytes / 8, 4 * kMiB));
+}
+
 }  // namespace
 
-PageCache::PageCache(size_t capacity_bytes, Reclaimer& reclaimer)
-    : capacity_bytes_(capacity_bytes),
+PageCache::PageCache(size_t max_capacity_bytes, Reclaimer& reclaimer, SecondaryCache* secondary)
+    : max_capacity_bytes_(max_capacity_bytes),
       reclaimer_(reclaimer),
-      slots_(std::bit_ceil(capacity_bytes / kMinChargeBytes * 3 / 2 + 2)),
+      secondary_(secondary),
+      slots_(std::bit_ceil(max_capacity_bytes / kMinChargeBytes * 3 / 2 + 2)),
       slot_mask_(slots_.size() - 1),
-      ghosts_(capacity_bytes / kBytesPerGhost + 1) {}
+      capacity_bytes_(max_capacity_bytes),
+      ghosts_(max_capacity_bytes / kBytesPerGhost + 1) {}
 
 PageCache::~PageCache() {
   for (Queue& queue : queues_) queue.pages.clear_and_dispose([](CachedPage* page) { intrusive_ptr_release(page); });
@@ -33,36 +47,73 @@ PagePointer PageCache::pin_page(const PageKey& key) const {
   return probe_slots(key).page;
 }
 
-bool PageCache::is_page_hot(const PageKey& key) const {
-  const std::lock_guard lock(mutex_);
-  const CachedPage* page = probe_slots(key).page;
-  return page != nullptr && (page->frequency_ > 0 || page->queue_index_ == kProtectedQueue);
+PageCache::Heat PageCache::get_heat(const PageKey& key) const {
+  {
+    const std::lock_guard lock(mutex_);
+    if (const CachedPage* page = probe_slots(key).page) return get_heat(*page);
+  }
+  return secondary_ != nullptr && secondary_->contains_page(key) ? Heat::kSecondary : Heat::kAbsent;
+}
+
+PageCache::Heat PageCache::get_heat(const CachedPage& page) {
+  if (page.frequency_ > 0 || page.was_hit_) return Heat::kHot;
+  return page.queue_index_ == kProtectedQueue ? Heat::kProtected : Heat::kCold;
 }
 
 void PageCache::insert_page(const PagePointer& page, Admission admission) {
   const size_t charge = get_charge(*page);
-  if (charge > capacity_bytes_ / 2) return;
   const PageKey& key = page->key_;
   const std::lock_guard lock(mutex_);
-  if (probe_slots(key).page != nullptr) return;
-  const bool is_protected =
-      admission == Admission::kProtected || !page->get_view().is_leaf() || get_ghost(key) == get_fingerprint(key);
+  if (charge > capacity_bytes_ / 2 || probe_slots(key).page != nullptr) return;
+  const bool is_protected = admission == Admission::kProtected || get_ghost(key) == get_fingerprint(key);
+  const QueueIndex leaf_queue_index = is_protected ? kProtectedQueue : kEntryQueue;
   while (sum_queue_bytes() + charge > capacity_bytes_) run_eviction_step();
 
   const auto address = reinterpret_cast<uint64_t>(page.get());
   FSTORE_CHECK(address <= kAddressMask);
   intrusive_ptr_add_ref(page.get());
-  enqueue_page(*page, is_protected ? kProtectedQueue : kProbationQueue);
+  enqueue_page(*page, page->get_view().is_leaf() ? leaf_queue_index : kInteriorQueue);
   slots_[probe_slots(key).slot_index] = address | (hash_value(key) & ~kAddressMask);
+  while (queues_[kEntryQueue].byte_count > get_entry_queue_bytes(capacity_bytes_)) {
+    CachedPage& oldest = queues_[kEntryQueue].pages.front();
+    oldest.frequency_.store(0, std::memory_order_relaxed);
+    move_page(oldest, kProbationQueue);
+  }
 }
 
 void PageCache::mark_obsolete(const PageKey& key) {
+  if (secondary_ != nullptr) secondary_->erase_page(key);
   const std::lock_guard lock(mutex_);
   CachedPage* page = probe_slots(key).page;
   if (page == nullptr) return;
-  dequeue_page(*page);
-  enqueue_page(*page, kObsoleteQueue);
+  move_page(*page, kObsoleteQueue);
   while (queues_[kObsoleteQueue].byte_count > capacity_bytes_ / kObsoleteDivisor) run_eviction_step();
+}
+
+void PageCache::set_capacity_bytes(size_t capacity_bytes) {
+  capacity_bytes = std::min(capacity_bytes, max_capacity_bytes_);
+  while (capacity_bytes_ != capacity_bytes) {
+    const std::lock_guard lock(mutex_);
+    capacity_bytes_ = std::max(capacity_bytes, std::max(sum_queue_bytes(), kShrinkStepBytes) - kShrinkStepBytes);
+    while (sum_queue_bytes() > capacity_bytes_) run_eviction_step();
+  }
+}
+
+void PageCache::sweep_pages(size_t step_count) {
+  if (secondary_ == nullptr) return;
+  std::vector<std::pair<PagePointer, Heat>> pages;
+  for (size_t slot_count = std::min(slots_.size() / step_count + 1, kMaxSweptSlotsPerStep); slot_count > 0;) {
+    {
+      const std::lock_guard lock(mutex_);
+      for (size_t count = 0; count < kSweptSlotsPerLock && slot_count > 0; ++count, --slot_count) {
+        CachedPage* page = get_slot_page(slots_[sweep_index_++ & slot_mask_]);
+        if (page == nullptr || page->queue_index_ == kObsoleteQueue) continue;
+        if (std::exchange(page->was_swept_, true)) pages.emplace_back(page, get_heat(*page));
+      }
+    }
+    for (const auto& [page, heat] : pages) secondary_->offer_page(page, heat >= Heat::kProtected);
+    pages.clear();
+  }
 }
 
 size_t PageCache::get_used_bytes() const {
@@ -75,7 +126,9 @@ size_t PageCache::get_charge(const CachedPage& page) {
 }
 
 size_t PageCache::sum_queue_bytes() const {
-  return queues_[kProbationQueue].byte_count + queues_[kProtectedQueue].byte_count + queues_[kObsoleteQueue].byte_count;
+  size_t byte_count = 0;
+  for (const Queue& queue : queues_) byte_count += queue.byte_count;
+  return byte_count;
 }
 
 uint32_t& PageCache::get_ghost(const PageKey& key) { return ghosts_[hash_value(key) % ghosts_.size()]; }
@@ -92,19 +145,32 @@ void PageCache::dequeue_page(CachedPage& page) {
   queue.byte_count -= get_charge(page);
 }
 
-void PageCache::run_eviction_step() {
-  if (!queues_[kObsoleteQueue].pages.empty()) return evict_page(queues_[kObsoleteQueue].pages.front());
+void PageCache::move_page(CachedPage& page, QueueIndex queue_index) {
+  dequeue_page(page);
+  enqueue_page(page, queue_index);
+}
 
-  const bool is_probation = queues_[kProtectedQueue].pages.empty() ||
-                            queues_[kProbationQueue].byte_count > capacity_bytes_ / kProbationDivisor;
-  CachedPage& page = queues_[is_probation ? kProbationQueue : kProtectedQueue].pages.front();
+PageCache::QueueIndex PageCache::choose_eviction_queue() const {
+  if (!queues_[kObsoleteQueue].pages.empty()) return kObsoleteQueue;
+  if (queues_[kInteriorQueue].byte_count > capacity_bytes_ / kInteriorDivisor) return kInteriorQueue;
+  if (queues_[kProbationQueue].byte_count > capacity_bytes_ / kProbationDivisor) return kProbationQueue;
+  for (const QueueIndex queue_index : {kProtectedQueue, kProbationQueue, kEntryQueue}) {
+    if (!queues_[queue_index].pages.empty()) return queue_index;
+  }
+  return kInteriorQueue;
+}
+
+void PageCache::run_eviction_step() {
+  const QueueIndex queue_index = choose_eviction_queue();
+  CachedPage& page = queues_[queue_index].pages.front();
+  if (queue_index == kObsoleteQueue) return evict_page(page);
   if (const uint8_t frequency = page.frequency_; frequency > 0) {
     page.frequency_.store(frequency - 1, std::memory_order_relaxed);
-    dequeue_page(page);
-    enqueue_page(page, kProtectedQueue);
-    return;
+    page.was_hit_ = true;
+    return move_page(page, queue_index == kInteriorQueue ? kInteriorQueue : kProtectedQueue);
   }
-  if (is_probation) get_ghost(page.key_) = get_fingerprint(page.key_);
+  if (queue_index == kProbationQueue) get_ghost(page.key_) = get_fingerprint(page.key_);
+  if (secondary_ != nullptr) secondary_->offer_page(&page, page.was_hit_);
   evict_page(page);
 }
 

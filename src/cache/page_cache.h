@@ -8,7 +8,7 @@
 
 #include "base/prefetch.h"
 #include "base/reclaimer.h"
-#include "cache/cached_page.h"
+#include "cache/secondary_cache.h"
 
 namespace fstore {
 
@@ -17,13 +17,23 @@ namespace fstore {
 // Hits take no lock: they probe an open-addressing table whose pages are kept alive by the Reclaimer. A probe that
 // races with a removal can report a false miss, which the locked lookup on the miss path corrects.
 //
-// Eviction is S3-FIFO (Yang et al., SOSP 2023): a page enters a small probation queue, and only a further hit there,
-// or a return soon after eviction, admits it to the protected queue. A scan therefore cannot displace the hot set.
+// Eviction is S3-FIFO (Yang et al., SOSP 2023): only a hit in a small probation queue, or a return soon after eviction,
+// admits a page to the protected queue. Before probation a page passes an entry queue whose hits are discarded, because
+// a scan or a crawler hits each page several times right after fetching it. Neither can therefore displace the hot set.
+// Interior pages have their own queue, and are not evicted while they take less than a quarter of the capacity.
 class PageCache {
  public:
   enum class Admission : uint8_t { kProbation, kProtected };
+  enum class Heat : uint8_t {
+    kAbsent,
+    kSecondary,  // Only in the secondary cache.
+    kCold,       // In memory, with no sign of reuse.
+    kProtected,  // Admitted as likely to be used, but not hit since.
+    kHot,        // Hit by a reader.
+  };
 
-  PageCache(size_t capacity_bytes, Reclaimer& reclaimer);
+  // `secondary`, unless null, is offered each evicted page that is not obsolete.
+  PageCache(size_t max_capacity_bytes, Reclaimer& reclaimer, SecondaryCache* secondary = nullptr);
   ~PageCache();
 
   // Lock-free; counts as a hit. The view is valid until the caller's ReadSection closes.
@@ -47,13 +57,20 @@ class PageCache {
 
   // The remaining methods are thread-safe, take a mutex, and do not count as hits.
   [[nodiscard]] PagePointer pin_page(const PageKey& key) const;
-  // True if the page is cached and readers have used it.
-  [[nodiscard]] bool is_page_hot(const PageKey& key) const;
+  [[nodiscard]] Heat get_heat(const PageKey& key) const;
+  // True if the page is in memory or in the secondary cache.
+  [[nodiscard]] bool is_page_local(const PageKey& key) const { return get_heat(key) != Heat::kAbsent; }
   // Does nothing if the key is cached already, or the page is too large for the cache.
   void insert_page(const PagePointer& page, Admission admission);
   // Makes a page that the newest checkpoint no longer references the first to be evicted.
   void mark_obsolete(const PageKey& key);
+  // Evicts down to the new capacity, which is at most the maximum.
+  void set_capacity_bytes(size_t capacity_bytes);
+  // Visits the next 1/`step_count` of the pages, and offers those that the previous sweep also saw to the secondary
+  // cache. Hot pages, which are never evicted, reach it this way, and short-lived ones do not. One thread calls it.
+  void sweep_pages(size_t step_count);
 
+  [[nodiscard]] SecondaryCache* get_secondary_cache() const { return secondary_; }
   [[nodiscard]] size_t get_capacity_bytes() const { return capacity_bytes_; }
   [[nodiscard]] size_t get_used_bytes() const;
 
@@ -62,7 +79,14 @@ class PageCache {
   // A slot holds a page's address below 16 bits of its key's hash.
   static constexpr uint64_t kAddressMask = (uint64_t{1} << 48) - 1;
 
-  enum QueueIndex : uint8_t { kProbationQueue, kProtectedQueue, kObsoleteQueue, kQueueCount };
+  enum QueueIndex : uint8_t {
+    kEntryQueue,
+    kProbationQueue,
+    kProtectedQueue,
+    kInteriorQueue,
+    kObsoleteQueue,
+    kQueueCount
+  };
   struct Queue {
     boost::intrusive::list<CachedPage> pages;
     size_t byte_count = 0;
@@ -89,19 +113,25 @@ class PageCache {
   }
 
   static size_t get_charge(const CachedPage& page);
+  static Heat get_heat(const CachedPage& page);
   [[nodiscard]] size_t sum_queue_bytes() const;
   uint32_t& get_ghost(const PageKey& key);
   void enqueue_page(CachedPage& page, QueueIndex queue_index);
   void dequeue_page(CachedPage& page);
+  void move_page(CachedPage& page, QueueIndex queue_index);
+  [[nodiscard]] QueueIndex choose_eviction_queue() const;
   void run_eviction_step();
   void evict_page(CachedPage& page);
 
-  const size_t capacity_bytes_;
+  const size_t max_capacity_bytes_;
   Reclaimer& reclaimer_;
+  SecondaryCache* const secondary_;
   std::vector<std::atomic<uint64_t>> slots_;
   const size_t slot_mask_;
 
   alignas(64) mutable std::mutex mutex_;
+  std::atomic<size_t> capacity_bytes_;  // Changed under the mutex.
+  size_t sweep_index_ = 0;
   std::array<Queue, kQueueCount> queues_;
   std::vector<uint32_t> ghosts_;  // Fingerprints of pages recently evicted from probation.
 };

@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <tuple>
 
 #include "base/coverage.h"
 #include "format/object_keys.h"
@@ -11,38 +10,52 @@
 namespace fstore {
 namespace {
 
-// Transferring this many unneeded bytes costs less than another request.
-constexpr uint64_t kMaxGapBytes = 32 * kKiB;
-constexpr uint64_t kMaxRangeBytes = 2 * kMiB;
 constexpr int kMaxAttemptCount = 3;
+// After this the store is asked instead of the secondary cache.
+constexpr Duration kSecondaryTimeout = 1s;
+// The children of such a page are about 1/20,000 of their subtrees. With them cached, a miss reads at most two levels.
+constexpr uint8_t kMinPrefetchLevel = 3;
 
 }  // namespace
 
 Future<PageFetcher::Pages> PageFetcher::fetch_pages(std::vector<PageReference> references, Priority priority,
-                                                    PageCache::Admission admission) {
+                                                    PageCache::Admission admission, size_t max_gap_bytes) {
   const Promise<Pages> promise;
-  executor_.post([=, this, references = std::move(references)]() mutable {
-    tasks_.spawn(serve_request(std::move(references), priority, admission, promise));
+  const Options options{priority, admission, max_gap_bytes};
+  get_lane(priority).executor.post([this, options, promise, references = std::move(references)]() mutable {
+    get_lane(options.priority).tasks.spawn(serve_request(std::move(references), options, promise));
   });
   return promise.get_future();
 }
 
-Task<> PageFetcher::serve_request(std::vector<PageReference> references, Priority priority,
-                                  PageCache::Admission admission, Promise<Pages> promise) {
+void PageFetcher::set_max_read_request_count(size_t request_count) {
+  read_lane_.executor.post([this, request_count] {
+    read_lane_.max_request_count = request_count;
+    start_queued_ranges(read_lane_);
+  });
+}
+
+Task<> PageFetcher::serve_request(std::vector<PageReference> references, Options options, Promise<Pages> promise) {
+  Lane& lane = get_lane(options.priority);
+  const SecondaryCache* secondary = cache_.get_secondary_cache();
   std::vector<PagePointer> pages(references.size());
-  Fetches awaited(references.size());
-  Fetches created;
+  std::vector<std::shared_ptr<Fetch>> awaited(references.size());
+  std::vector<PageReference> from_secondary;
+  std::vector<PageReference> from_store;
   for (size_t index = 0; index < references.size(); ++index) {
-    pages[index] = cache_.pin_page(references[index].key);
+    const PageReference& reference = references[index];
+    pages[index] = cache_.pin_page(reference.key);
     if (pages[index]) continue;
-    std::shared_ptr<Fetch>& fetch = in_flight_[{references[index].pack, references[index].offset}];
+    std::shared_ptr<Fetch>& fetch = lane.in_flight[{reference.pack, reference.offset}];
     if (!fetch) {
-      fetch = created.emplace_back(std::make_shared<Fetch>());
-      fetch->reference = references[index];
+      fetch = std::make_shared<Fetch>();
+      const bool is_secondary = secondary != nullptr && secondary->contains_page(reference.key);
+      (is_secondary ? from_secondary : from_store).push_back(reference);
     }
     awaited[index] = fetch;
   }
-  start_fetches(std::move(created), priority, admission);
+  if (!from_secondary.empty()) lane.tasks.spawn(read_secondary_cache(std::move(from_secondary), options));
+  start_store_reads(std::move(from_store), options);
 
   for (size_t index = 0; index < references.size(); ++index) {
     if (!awaited[index]) continue;
@@ -53,58 +66,95 @@ Task<> PageFetcher::serve_request(std::vector<PageReference> references, Priorit
   promise.set_value(std::move(pages));
 }
 
-void PageFetcher::start_fetches(Fetches fetches, Priority priority, PageCache::Admission admission) {
-  std::ranges::sort(fetches, {},
-                    [](const auto& fetch) { return std::tie(fetch->reference.pack, fetch->reference.offset); });
-  for (auto begin = fetches.begin(); begin != fetches.end();) {
-    const PageReference& first = (*begin)->reference;
-    ByteRange range{first.offset, first.length};
-    auto end = begin + 1;
-    for (; end != fetches.end(); ++end) {
-      const PageReference& next = (*end)->reference;
-      const uint64_t gap_end = next.offset - range.offset;
-      if (next.pack != first.pack || gap_end > range.length + kMaxGapBytes || gap_end + next.length > kMaxRangeBytes)
-        break;
-      range.length = std::max(range.length, gap_end + next.length);
+Task<> PageFetcher::read_secondary_cache(std::vector<PageReference> references, Options options) {
+  Future<std::vector<PagePointer>> future = cache_.get_secondary_cache()->read_pages(references, options.priority);
+  co_await future.wait_until_ready(get_current_time() + kSecondaryTimeout);
+  const std::vector<PagePointer> pages =
+      future.is_ready() ? future.take_value() : std::vector<PagePointer>(references.size());
+  std::vector<PageReference> missing;
+  for (size_t index = 0; index < references.size(); ++index) {
+    if (pages[index]) {
+      finish_fetch(references[index], pages[index], options);
+    } else {
+      missing.push_back(references[index]);
     }
-    tasks_.spawn(fetch_range({begin, end}, range, priority, admission));
-    begin = end;
+  }
+  start_store_reads(std::move(missing), options);
+}
+
+void PageFetcher::start_store_reads(std::vector<PageReference> references, const Options& options) {
+  Lane& lane = get_lane(options.priority);
+  for (PackRange& range : coalesce_pages(std::move(references), options.max_gap_bytes)) {
+    lane.queued_ranges.emplace_back(std::move(range), options);
+  }
+  start_queued_ranges(lane);
+}
+
+void PageFetcher::start_queued_ranges(Lane& lane) {
+  while (!lane.queued_ranges.empty() && lane.request_count < lane.max_request_count) {
+    lane.tasks.spawn(read_queued_ranges(lane));
   }
 }
 
-Task<> PageFetcher::fetch_range(Fetches fetches, ByteRange range, Priority priority, PageCache::Admission admission) {
-  const std::string key = get_pack_key(fetches.front()->reference.pack);
+Task<> PageFetcher::read_queued_ranges(Lane& lane) {
+  while (!lane.queued_ranges.empty() && lane.request_count < lane.max_request_count) {
+    auto [range, options] = std::move(lane.queued_ranges.front());
+    lane.queued_ranges.pop_front();
+    std::erase_if(range.pages, [&](const PageReference& reference) {
+      const PagePointer page = cache_.pin_page(reference.key);
+      if (page) finish_fetch(reference, page, options);
+      return page != nullptr;
+    });
+    if (range.pages.empty()) continue;
+    ++lane.request_count;
+    co_await read_range(std::move(range), options);
+    --lane.request_count;
+  }
+}
+
+Task<> PageFetcher::read_range(PackRange range, Options options) {
+  const std::string key = get_pack_key(range.pages.front().pack);
   Error error{};
-  for (int attempt = 0; attempt < kMaxAttemptCount && !fetches.empty(); ++attempt) {
-    const Result<StoredObject> object = co_await store_.get_object({key, range, priority});
+  for (int attempt = 0; attempt < kMaxAttemptCount && !range.pages.empty(); ++attempt) {
+    const Result<StoredObject> object = co_await store_.get_object({key, range.bytes, options.priority});
     if (!object) {
       error = object.error();
       break;
     }
     const std::string_view body = *object->body;
-    std::erase_if(fetches, [&](const std::shared_ptr<Fetch>& fetch) {
-      const PageReference& reference = fetch->reference;
+    std::erase_if(range.pages, [&](const PageReference& reference) {
       const std::string_view bytes =
-          body.substr(std::min(reference.offset - range.offset, body.size()), reference.length);
+          body.substr(std::min(reference.offset - range.bytes.offset, body.size()), reference.length);
       if (const Status status = verify_page(bytes, reference); !status) {
         record_rare_branch("corrupt page");
         error = status.error();
         spdlog::warn("{}", error.message);
         return false;
       }
-      const PagePointer page = CachedPage::create(reference.key, bytes);
-      cache_.insert_page(page, admission);
-      finish_fetch(*fetch, page);
+      finish_fetch(reference, CachedPage::create(reference.key, bytes), options);
       return true;
     });
   }
-  for (const auto& fetch : fetches) finish_fetch(*fetch, tl::unexpected(error));
+  for (const PageReference& reference : range.pages) finish_fetch(reference, tl::unexpected(error), options);
 }
 
-void PageFetcher::finish_fetch(Fetch& fetch, Result<PagePointer> page) {
-  fetch.page = std::move(page);
-  fetch.finished.notify_all();
-  in_flight_.erase({fetch.reference.pack, fetch.reference.offset});
+void PageFetcher::finish_fetch(const PageReference& reference, Result<PagePointer> page, const Options& options) {
+  if (page) {
+    cache_.insert_page(*page, options.admission);
+    const PageView view = (*page)->get_view();
+    if (options.priority != Priority::kBackground && view.get_level() >= kMinPrefetchLevel) prefetch_children(view);
+  }
+  Lane& lane = get_lane(options.priority);
+  const auto entry = lane.in_flight.find({reference.pack, reference.offset});
+  entry->second->page = std::move(page);
+  entry->second->finished.notify_all();
+  lane.in_flight.erase(entry);
+}
+
+void PageFetcher::prefetch_children(PageView page) {
+  std::vector<PageReference> children(page.get_entry_count());
+  for (size_t index = 0; index < children.size(); ++index) children[index] = page.get_child(index);
+  fetch_pages(std::move(children), Priority::kBackground);
 }
 
 }  // namespace fstore

@@ -1,50 +1,76 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <deque>
 #include <memory>
 #include <vector>
 
 #include "base/task_group.h"
+#include "cache/pack_ranges.h"
 #include "cache/page_cache.h"
-#include "object_store/object_store.h"
 
 namespace fstore {
 
-// Brings pages from the store into the cache. Concurrent requests for a page share one fetch, neighbouring pages of a
-// pack share one GET, and a page is verified before anyone sees it. The work runs on `executor`, not on the caller's.
+// Brings pages into the memory cache from its secondary cache or else from the store. Concurrent requests for a page
+// share one fetch, neighbouring pages of a pack share one GET, and a page is verified before anyone sees it.
+//
+// Background requests have their own executor and share no fetch with readers, so a reader never waits behind them.
 class PageFetcher {
  public:
   using Pages = Result<std::vector<PagePointer>>;
+  // Transferring this many unneeded bytes costs less than another request.
+  static constexpr size_t kDefaultMaxGapBytes = 32 * kKiB;
 
+  PageFetcher(Executor& read_executor, Executor& background_executor, ObjectStore& store, PageCache& cache)
+      : store_(store), cache_(cache), read_lane_{read_executor}, background_lane_{background_executor} {}
   PageFetcher(Executor& executor, ObjectStore& store, PageCache& cache)
-      : executor_(executor), store_(store), cache_(cache) {}
+      : PageFetcher(executor, executor, store, cache) {}
 
   // Thread-safe. The pages are in the order of `references`.
   Future<Pages> fetch_pages(std::vector<PageReference> references, Priority priority,
-                            PageCache::Admission admission = PageCache::Admission::kProbation);
+                            PageCache::Admission admission = PageCache::Admission::kProbation,
+                            size_t max_gap_bytes = kDefaultMaxGapBytes);
+
+  // Thread-safe. Further GETs for readers are queued, and are dropped if their pages get cached in the meantime.
+  void set_max_read_request_count(size_t request_count);
 
   [[nodiscard]] PageCache& get_cache() const { return cache_; }
 
  private:
+  struct Options {
+    Priority priority;
+    PageCache::Admission admission;
+    size_t max_gap_bytes;
+  };
   struct Fetch {
-    PageReference reference;
     Result<PagePointer> page;  // Null while in flight.
     Signal finished;
   };
-  using Fetches = std::vector<std::shared_ptr<Fetch>>;
+  // Not the key alone: a request for a relocated page must not fail because its old pack was deleted.
+  using FetchId = std::pair<PackId, uint32_t>;
+  struct Lane {
+    Executor& executor;
+    boost::unordered_flat_map<FetchId, std::shared_ptr<Fetch>> in_flight;
+    std::deque<std::pair<PackRange, Options>> queued_ranges;
+    size_t request_count = 0;
+    size_t max_request_count = SIZE_MAX;
+    TaskGroup tasks;
+  };
 
-  Task<> serve_request(std::vector<PageReference> references, Priority priority, PageCache::Admission admission,
-                       Promise<Pages> promise);
-  void start_fetches(Fetches fetches, Priority priority, PageCache::Admission admission);
-  Task<> fetch_range(Fetches fetches, ByteRange range, Priority priority, PageCache::Admission admission);
-  void finish_fetch(Fetch& fetch, Result<PagePointer> page);
+  Lane& get_lane(Priority priority) { return priority == Priority::kBackground ? background_lane_ : read_lane_; }
+  Task<> serve_request(std::vector<PageReference> references, Options options, Promise<Pages> promise);
+  Task<> read_secondary_cache(std::vector<PageReference> references, Options options);
+  void start_store_reads(std::vector<PageReference> references, const Options& options);
+  void start_queued_ranges(Lane& lane);
+  Task<> read_queued_ranges(Lane& lane);
+  Task<> read_range(PackRange range, Options options);
+  void finish_fetch(const PageReference& reference, Result<PagePointer> page, const Options& options);
+  void prefetch_children(PageView page);
 
-  Executor& executor_;
   ObjectStore& store_;
   PageCache& cache_;
-  // By pack and offset, not by key: a request for a relocated page must not fail because its old pack was deleted.
-  boost::unordered_flat_map<std::pair<PackId, uint32_t>, std::shared_ptr<Fetch>> in_flight_;
-  TaskGroup tasks_;
+  Lane read_lane_;
+  Lane background_lane_;
 };
 
 }  // namespace fstore

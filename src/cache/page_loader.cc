@@ -1,5 +1,6 @@
 #include "cache/page_loader.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace fstore {
@@ -17,6 +18,13 @@ size_t PageLoader::get_missing_bytes() const {
   size_t byte_count = 0;
   for (const PageReference& reference : missing_) byte_count += reference.length;
   return byte_count;
+}
+
+bool PageLoader::needs_store() const {
+  const SecondaryCache* secondary = cache_.get_secondary_cache();
+  return std::ranges::any_of(missing_, [&](const PageReference& reference) {
+    return secondary == nullptr || !secondary->contains_page(reference.key);
+  });
 }
 
 Task<Status> PageLoader::fetch_missing_pages(TimePoint deadline) {

@@ -32,11 +32,14 @@ class PageLoader {
   void note_missing_page(const PageReference& reference) { missing_.push_back(reference); }
   void forget_missing_pages() { missing_.clear(); }
   [[nodiscard]] const PageCache& get_cache() const { return cache_; }
+  [[nodiscard]] bool is_page_pinned(const PageKey& key) const { return pinned_.contains(key); }
   // For Mode::kBackground, after find_page() returned the page.
   [[nodiscard]] const PagePointer& get_pinned_page(const PageKey& key) const { return pinned_.at(key); }
 
   [[nodiscard]] bool has_missing_pages() const { return !missing_.empty(); }
   [[nodiscard]] size_t get_missing_bytes() const;
+  // True if a missing page is not in the secondary cache either.
+  [[nodiscard]] bool needs_store() const;
   // Fails with kUnavailable at `deadline`.
   Task<Status> fetch_missing_pages(TimePoint deadline = kNoDeadline);
   // Starts fetching the missing pages into the cache, and forgets them.

@@ -7,6 +7,7 @@
 
 #include "cli/local_cluster.h"
 #include "cli/options.h"
+#include "disk_cache/disk_cache.h"
 
 namespace fstore {
 
@@ -29,7 +30,11 @@ void add_cluster_command(CLI::App& app, int& exit_code) {
   add_cpu_list_option(command, "--reader-cpus", options->reader_cpus,
                       "Pin each client thread of the followers to one of these");
   add_size_option(command, "--memory-cache", options->memory_cache_bytes,
-                  "Page cache of each node; by default half of the memory divided among the nodes, up to 4GiB", 1)
+                  "Memory limit of each node; by default half of the memory divided among the nodes, up to 4GiB", 1)
+      ->default_str("");
+  add_size_option(command, "--disk-cache", options->disk_cache_bytes,
+                  "Disk cache of each node, in the data directory; by default none",
+                  DiskCacheOptions::kMinCapacityBytes)
       ->default_str("");
   add_duration_option(command, "--checkpoint-interval", options->checkpoint_interval, "Time between checkpoints", 1ms);
   add_duration_option(command, "--startup-timeout", options->startup_timeout, "Time limit until every node serves");

@@ -119,6 +119,10 @@ class LocalCluster {
     const auto add_node = [&](Role role, std::string name, std::vector<std::string> arguments) {
       arguments.insert(arguments.end(), {"--store", store_url_, "--threads", std::to_string(options.thread_count),
                                          "--memory-cache", cache_size});
+      if (options.disk_cache_bytes != 0) {
+        arguments.insert(arguments.end(), {"--cache-dir", options.data_directory / (name + ".cache"), "--disk-cache",
+                                           format_size(options.disk_cache_bytes)});
+      }
       arguments.insert(arguments.end(), options.node_arguments.begin(), options.node_arguments.end());
       add_member(role, std::move(name), std::move(arguments));
     };

@@ -20,6 +20,7 @@ struct LocalClusterOptions {
   size_t thread_count = 2;
   CpuList reader_cpus;            // Divided among the followers.
   size_t memory_cache_bytes = 0;  // 0 selects compute_default_memory_cache().
+  size_t disk_cache_bytes = 0;    // 0 for no disk cache.
   Duration checkpoint_interval = 1s;
   Duration startup_timeout = 5min;
   std::vector<std::string> node_arguments;  // Appended for the primary and each follower.

@@ -122,6 +122,8 @@ enum class ObjectType : uint8_t {
   kManifest = 4,
   kPageList = 5,
   kPackDirectory = 6,
+  kHotSet = 7,
+  kBlockDirectory = 8,  // In the disk cache.
   kSubscribe = 16,
   kHeartbeat = 17,
   kProbe = 18,

@@ -10,6 +10,8 @@
 namespace fstore {
 
 inline constexpr std::string_view kRootKey = "root";
+// Replaced in place, like the root. It is only a hint for prewarming.
+inline constexpr std::string_view kHotSetKey = "hot-set";
 
 // A deposed primary can write a checkpoint id that its successor also writes, so the term is part of the name.
 struct CheckpointName {

@@ -13,6 +13,10 @@ namespace fstore {
 namespace {
 
 constexpr Duration kReclaimInterval = 20ms;
+constexpr int kReclaimsPerCapacityAdjustment = 5;
+// A page reaches the secondary cache after one to two sweeps, unless it is evicted earlier.
+constexpr Duration kSweepDuration = 5s;
+constexpr Duration kSweepStepInterval = 25ms;
 constexpr Duration kDrainPollInterval = 5ms;
 constexpr Duration kPromotionTimeout = 30s;
 constexpr int kMaxFirstContactFactor = 32;
@@ -24,11 +28,13 @@ Node::Node(NodeOptions options, const NodeEnvironment& environment)
       environment_(environment),
       random_(options_.random_seed),
       roots_(environment.store, errors_),
-      cache_(options_.memory_cache_bytes, reclaimer_),
-      fetcher_(environment.fetch, environment.store, cache_),
+      cache_(options_.memory_cache_bytes, reclaimer_, environment.secondary_cache),
+      fetcher_(environment.fetch, environment.warm, environment.store, cache_),
       engine_(reclaimer_, environment.adoption),
       adopter_(engine_, environment.store, fetcher_, roots_, errors_, options_.primary.overlay_limit_bytes),
       replica_{environment.store, errors_, roots_, reclaimer_, fetcher_, engine_, adopter_, freshness_},
+      prewarmer_(engine_, environment.store, fetcher_),
+      hot_set_saver_(engine_, environment.store, cache_, is_primary_, ~options_.random_seed),
       tailer_(replica_),
       first_contact_timeout_(options_.failover_timeout) {}
 
@@ -36,12 +42,29 @@ void Node::start() {
   environment_.control.post([this] { control_tasks_.spawn(run_roles()); });
   environment_.adoption.post([this] {
     adoption_tasks_.spawn(adopter_.run());
-    adoption_tasks_.spawn(collect_retired_objects());
+    adoption_tasks_.spawn(reclaim_memory());
+    if (environment_.secondary_cache != nullptr) adoption_tasks_.spawn(sweep_cache());
+  });
+  environment_.warm.post([this] {
+    prewarm_tasks_.spawn(prewarmer_.run());
+    prewarm_tasks_.spawn(hot_set_saver_.run());
   });
 }
 
-Task<> Node::collect_retired_objects() {
-  for (;; co_await sleep_for(kReclaimInterval)) reclaimer_.collect();
+Task<> Node::reclaim_memory() {
+  std::optional<MemoryLimiter> limiter;
+  if (environment_.heap != nullptr) limiter.emplace(cache_, *environment_.heap, options_.memory_cache_bytes);
+  while (true) {
+    for (int count = 0; count < kReclaimsPerCapacityAdjustment; ++count) {
+      co_await sleep_for(kReclaimInterval);
+      reclaimer_.collect();
+    }
+    if (limiter) limiter->adjust_capacity();
+  }
+}
+
+Task<> Node::sweep_cache() {
+  for (;; co_await sleep_for(kSweepStepInterval)) cache_.sweep_pages(kSweepDuration / kSweepStepInterval);
 }
 
 Task<> Node::run_roles() {
@@ -95,7 +118,8 @@ Task<Result<Leadership>> Node::acquire_leadership() {
   }
   spdlog::info("taking over from term {}", current->root.term);
   publisher_.emplace(replica_, current->root.term + 1);
-  Result<Leadership> leadership = co_await take_over(replica_, tailer_, *current, options_.advertise_address, random_());
+  Result<Leadership> leadership =
+      co_await take_over(replica_, tailer_, *current, options_.advertise_address, random_());
   // A checkpoint of the current primary also makes the attempt fail, but leaves the term unchanged.
   if (!leadership && roots_.get_newest_root()->term != current->root.term) yield_to_successor();
   co_return leadership;
@@ -133,7 +157,7 @@ void Node::yield_to_successor() {
 
 NodeStatus Node::get_status() const {
   NodeStatus status{.is_primary = is_primary_,
-                    .is_warm = engine_.get_readable_snapshot() != nullptr,
+                    .is_warm = prewarmer_.is_warm(),
                     .last_store_error = errors_.get_recent_error(environment_.control.get_time()),
                     .store_traffic = environment_.store.get_traffic()};
   if (const std::shared_ptr<const Root> root = roots_.get_newest_root()) {

@@ -7,7 +7,10 @@
 #include <string>
 #include <vector>
 
+#include "cache/memory_limiter.h"
 #include "node/node_api.h"
+#include "prewarm/hot_set_saver.h"
+#include "prewarm/prewarmer.h"
 #include "primary/primary.h"
 #include "replication/follower.h"
 
@@ -22,7 +25,7 @@ enum class StartupRole : uint8_t {
 struct NodeOptions {
   StartupRole role = StartupRole::kFollower;
   std::string advertise_address;
-  size_t memory_cache_bytes = kGiB;
+  size_t memory_cache_bytes = kGiB;  // Bounds the whole heap, or without NodeEnvironment::heap the page cache only.
   Duration failover_timeout = 1500ms;
   PrimaryOptions primary;
   uint64_t random_seed = 0;  // Must differ between all starts of all nodes.
@@ -32,10 +35,13 @@ struct NodeOptions {
 struct NodeEnvironment {
   ObjectStore& store;
   Transport& transport;
-  Executor& control;     // The log, freshness and changes of role.
-  Executor& fetch;       // Cache misses.
-  Executor& adoption;    // Adoption's first phase, and freeing old snapshots.
-  Executor& checkpoint;  // Checkpoints and garbage collection, on the primary.
+  Executor& control;            // The log, freshness and changes of role.
+  Executor& fetch;              // Readers' cache misses.
+  Executor& adoption;           // Adoption's first phase, and freeing old snapshots.
+  Executor& checkpoint;         // Checkpoints and garbage collection, on the primary.
+  Executor& warm = checkpoint;  // Background fetches and prewarming.
+  SecondaryCache* secondary_cache = nullptr;
+  Heap* heap = nullptr;
 };
 
 // One member of the cluster, without its client connections. It starts no threads. It is destroyed after its
@@ -71,7 +77,8 @@ class Node final : public NodeApi {
   void yield_to_successor();
   Task<> wait_for_promotion(Promise<Status> promise);
   Task<> wait_for_write_replies(Promise<Status> promise);
-  Task<> collect_retired_objects();
+  Task<> reclaim_memory();
+  Task<> sweep_cache();
   [[nodiscard]] WriteResult get_write_refusal() const;
 
   NodeOptions options_;
@@ -87,6 +94,8 @@ class Node final : public NodeApi {
   FreshnessSchedule freshness_;
   Replica replica_;
   std::atomic<bool> is_primary_ = false;
+  Prewarmer prewarmer_;
+  HotSetSaver hot_set_saver_;
 
   // Used on the control executor.
   LogTailer tailer_;
@@ -101,6 +110,7 @@ class Node final : public NodeApi {
   TaskGroup control_tasks_;
 
   TaskGroup adoption_tasks_;
+  TaskGroup prewarm_tasks_;
 };
 
 }  // namespace fstore

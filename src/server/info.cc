@@ -112,6 +112,17 @@ InfoSection describe_memory(const SessionWorker& worker, const Snapshot* snapsho
   return section;
 }
 
+InfoSection describe_disk_cache(const SecondaryCache* cache) {
+  const SecondaryCacheStatistics statistics = cache != nullptr ? cache->get_statistics() : SecondaryCacheStatistics();
+  InfoSection section{"Disk"};
+  add_field(section, "disk_cache_bytes", statistics.used_bytes);
+  add_field(section, "disk_cache_capacity_bytes", statistics.capacity_bytes);
+  add_field(section, "disk_cache_hits_total", statistics.hit_count);
+  add_field(section, "disk_cache_bytes_written_total", statistics.written_bytes);
+  add_field(section, "disk_cache_errors_total", statistics.error_count);
+  return section;
+}
+
 bool is_selected(std::string_view section_name, Arguments selection) {
   const std::string keyword = absl::AsciiStrToUpper(std::string(section_name));
   return selection.empty() || std::ranges::any_of(selection, [&](std::string_view name) {
@@ -131,7 +142,8 @@ std::vector<InfoSection> collect_info(SessionWorker& worker) {
           describe_adoption(worker.engine.get_adoption_statistics().get_figures()),
           describe_clients(worker.context),
           describe_store(status, worker.engine),
-          describe_memory(worker, snapshot)};
+          describe_memory(worker, snapshot),
+          describe_disk_cache(worker.fetcher.get_cache().get_secondary_cache())};
 }
 
 std::string format_info(const std::vector<InfoSection>& sections, Arguments selection) {

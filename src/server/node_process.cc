@@ -1,5 +1,7 @@
 #include "server/node_process.h"
 
+#include "server/jemalloc_heap.h"
+
 namespace fstore {
 namespace {
 
@@ -8,9 +10,10 @@ constexpr Duration kReplyFlushTimeout = 2s;
 }  // namespace
 
 NodeProcess::NodeProcess(const NodeProcessOptions& options, FileDescriptor listener, std::unique_ptr<ObjectStore> store)
-    : reader_loops_(options.thread_count), store_(std::move(store)) {
-  node_.emplace(options.node,
-                NodeEnvironment{*store_, transport_, control_loop_, fetch_loop_, adoption_loop_, checkpoint_loop_});
+    : reader_loops_(options.thread_count), store_(std::move(store)), heap_(open_jemalloc_heap()) {
+  if (!options.disk_cache.directory.empty()) disk_cache_ = std::make_unique<DiskCache>(options.disk_cache);
+  node_.emplace(options.node, NodeEnvironment{*store_, transport_, control_loop_, fetch_loop_, adoption_loop_,
+                                              checkpoint_loop_, warm_loop_, disk_cache_.get(), heap_.get()});
   server_.emplace(*node_, std::move(listener), control_loop_, reader_loops_, options.server);
   adoption_loop_.post(lower_current_thread_priority);
   checkpoint_loop_.post(lower_current_thread_priority);
@@ -19,6 +22,7 @@ NodeProcess::NodeProcess(const NodeProcessOptions& options, FileDescriptor liste
   fetch_loop_.start_thread("fetch");
   adoption_loop_.start_thread("adoption");
   checkpoint_loop_.start_thread("checkpoint");
+  warm_loop_.start_thread("warm");
   for (size_t index = 0; index < reader_loops_.size(); ++index) {
     reader_loops_[index].post([cpus = options.reader_cpus, index] { pin_current_thread(cpus, index); });
     reader_loops_[index].start_thread(fmt::format("reader-{}", index));
@@ -27,9 +31,10 @@ NodeProcess::NodeProcess(const NodeProcessOptions& options, FileDescriptor liste
 
 NodeProcess::~NodeProcess() {
   for (EventLoop& loop : reader_loops_) loop.stop();
-  for (EventLoop* loop : {&control_loop_, &fetch_loop_, &adoption_loop_, &checkpoint_loop_}) loop->stop();
-  // The client's threads complete futures that the node's coroutines wait for, so they end first.
+  for (EventLoop* loop : {&control_loop_, &fetch_loop_, &adoption_loop_, &checkpoint_loop_, &warm_loop_}) loop->stop();
+  // Their threads complete futures that the node's coroutines wait for, so they end first.
   store_.reset();
+  disk_cache_.reset();
 }
 
 void NodeProcess::drain() {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/scheduling.h"
+#include "disk_cache/disk_cache.h"
 #include "node/node.h"
 #include "object_store/s3_client.h"
 #include "server/server.h"
@@ -18,6 +19,7 @@ struct NodeProcessOptions {
   S3Options store;
   size_t thread_count = 2;
   CpuList reader_cpus;
+  DiskCacheOptions disk_cache;  // Unused if its directory is empty.
   NodeOptions node;
   ServerOptions server;
 };
@@ -41,10 +43,13 @@ class NodeProcess {
   EventLoop fetch_loop_;
   EventLoop adoption_loop_;
   EventLoop checkpoint_loop_;
+  EventLoop warm_loop_;
   std::vector<EventLoop> reader_loops_;
 
   SocketTransport transport_{control_loop_};
   std::unique_ptr<ObjectStore> store_;
+  std::unique_ptr<DiskCache> disk_cache_;
+  std::unique_ptr<Heap> heap_;
   std::optional<Node> node_;
   std::optional<Server> server_;
   TaskGroup control_tasks_;

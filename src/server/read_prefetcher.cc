@@ -30,7 +30,6 @@ void ReadPrefetcher::prefetch_reads(const InputBuffer& input, const Snapshot& sn
     const Command* command = arguments.empty() ? nullptr : find_command(arguments.front());
     if (command != nullptr && command->group == CommandGroup::kRead &&
         command->accepts_argument_count(arguments.size()) && is_missing_pages(command->id, arguments, snapshot)) {
-      worker_.counters.store_misses.increment();
       tasks_.spawn(fetch_pages(command->id, OwnedArguments(arguments), snapshot));
     }
   }
@@ -53,8 +52,10 @@ Task<> ReadPrefetcher::fetch_pages(CommandId command, OwnedArguments arguments, 
   PageLoader loader(worker_.fetcher, PageLoader::Mode::kReader);
   ReadExecution execution(request, *pin, loader);
   const TimePoint deadline = worker_.executor.get_time() + worker_.context.options.page_fetch_timeout;
+  bool is_miss_counted = false;
   for (int round = 0; round < kMaxRoundCount; ++round) {
     if (const ReadSection section(worker_.reader); !run_without_reply(execution)) co_return;
+    if (loader.needs_store() && !std::exchange(is_miss_counted, true)) worker_.counters.store_misses.increment();
     if (loader.get_missing_bytes() > kMaxFetchBytes || !co_await loader.fetch_missing_pages(deadline)) co_return;
   }
 }

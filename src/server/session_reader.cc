@@ -165,7 +165,8 @@ Task<bool> SessionReader::run_attempt(const Read& read, Attempt& attempt, bool& 
       continue;
     }
 
-    if (!std::exchange(is_miss_counted, true)) worker_.counters.store_misses.increment();
+    if (attempt.loader.needs_store() && !std::exchange(is_miss_counted, true))
+      worker_.counters.store_misses.increment();
     const TimePoint start_time = failed_fetch.get_start_time(read.arrival_time, worker_.executor.get_time());
     const Status status =
         co_await attempt.loader.fetch_missing_pages(start_time + worker_.context.options.page_fetch_timeout);

@@ -5,18 +5,12 @@
 
 #include "format/object_keys.h"
 #include "support/page_environment.h"
+#include "support/test_pages.h"
 
 namespace fstore {
 namespace {
 
 constexpr auto kProbation = PageCache::Admission::kProbation;
-
-// A leaf of about 2 KiB whose only key is `id` in decimal.
-PagePointer make_page(uint64_t id) {
-  std::string bytes;
-  build_leaf_page(std::vector<Row>{{std::to_string(id), std::string(2000, 'v')}}, bytes);
-  return CachedPage::create({id, compute_hash(bytes)}, bytes);
-}
 
 TEST(ReclaimerTest, DestroysObjectOnlyAfterEarlierSectionsClose) {
   Reclaimer reclaimer;
@@ -41,15 +35,19 @@ TEST(ReclaimerTest, DestroysObjectOnlyAfterEarlierSectionsClose) {
 TEST(PageCacheTest, StaysBoundedAndKeepsHotPagesDuringScan) {
   PageEnvironment pages(256 * kKiB);
   const ReadSection section(pages.reader);
-  for (uint64_t id = 0; id < 50; ++id) {
-    pages.cache.insert_page(make_page(id), kProbation);
-    ASSERT_TRUE(pages.cache.find_page(make_page(id)->get_key()));
-  }
+  for (uint64_t id = 0; id < 50; ++id) pages.cache.insert_page(make_page(id), kProbation);
   for (uint64_t id = 50; id < 3000; ++id) {
+    // The scan hits each of its pages repeatedly, and the hot pages are hit only at its start.
     pages.cache.insert_page(make_page(id), kProbation);
+    for (int count = 0; count < 5; ++count) ASSERT_TRUE(pages.cache.find_page(make_page(id - 2)->get_key()));
+    for (uint64_t hot_id = 0; id < 70 && hot_id < 50; ++hot_id) {
+      ASSERT_TRUE(pages.cache.find_page(make_page(hot_id)->get_key()));
+    }
     ASSERT_LE(pages.cache.get_used_bytes(), pages.cache.get_capacity_bytes());
   }
-  for (uint64_t id = 0; id < 50; ++id) EXPECT_TRUE(pages.cache.is_page_hot(make_page(id)->get_key())) << id;
+  for (uint64_t id = 0; id < 50; ++id) {
+    EXPECT_EQ(pages.cache.get_heat(make_page(id)->get_key()), PageCache::Heat::kHot) << id;
+  }
 }
 
 TEST(PageCacheTest, EvictsObsoletePagesWhileMemoryIsFree) {
@@ -92,8 +90,7 @@ class PageFetcherTest : public testing::Test, protected PageEnvironment {
     std::vector<PageReference> references;
     for (uint64_t id = 0; id < page_count; ++id) {
       const PagePointer page = make_page(id);
-      references.push_back(
-          {page->get_key(), pack, static_cast<uint32_t>(body.size()), static_cast<uint32_t>(page->get_bytes().size())});
+      references.push_back(make_reference(*page, pack, body.size()));
       body += page->get_bytes();
     }
     EXPECT_TRUE(bucket.put_object({get_pack_key(pack), share_bytes(body)}));

@@ -1,0 +1,1 @@
+fstore_add_library(prewarm fstore_engine fstore_metadata)

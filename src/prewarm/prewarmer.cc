@@ -1,0 +1,220 @@
+#include "prewarm/prewarmer.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "metadata/stored_objects.h"
+
+namespace fstore {
+namespace {
+
+using Admission = PageCache::Admission;
+
+constexpr Duration kRestartPollInterval = 250ms;
+constexpr Duration kStartPollInterval = 10ms;
+constexpr Duration kSecondaryLoadTimeout = 5s;
+// At full load, fetching a cold node's misses one page at a time takes more CPU than prewarming all of them, so at
+// first readers get fewer connections. See journal/prewarming.md.
+constexpr size_t kInitialReadRequestCount = 128;
+constexpr Duration kReadLimitDuration = 10s;
+// The store client has 128 background connections, and adoption needs some of them.
+constexpr size_t kMaxRequestCount = 104;
+constexpr size_t kMaxInFlightBytes = 128 * kMiB;
+constexpr size_t kInFlightDivisor = 16;
+// Prewarming is limited by round trips, not by bandwidth.
+constexpr size_t kMaxGapBytes = 256 * kKiB;
+// The hottest tables are warmed first, up to this share of the budget. More tiers would read each pack more often.
+constexpr size_t kFirstTierDivisor = 8;
+// Checkpoints replace pages during a pass, so passes repeat until one fetches less than this share of the budget.
+constexpr size_t kConvergenceDivisor = 64;
+constexpr int kMaxPassCount = 3;
+constexpr size_t kPagesPerYield = 1024;
+const HotTable kNoRanges;
+
+uint64_t get_table_bytes(const TableDescriptor& table) {
+  uint64_t byte_count = table.base.byte_count;
+  for (const Tree& run : table.runs) byte_count += run.byte_count;
+  return byte_count;
+}
+
+// The hottest tables that add up to at least `byte_count`.
+std::span<const HotTable> get_hottest_tables(const HotSet& hot_set, size_t byte_count) {
+  size_t table_count = 0;
+  for (size_t sum = 0; table_count < hot_set.tables.size() && sum < byte_count; ++table_count) {
+    sum += hot_set.tables[table_count].byte_count;
+  }
+  return std::span(hot_set.tables).first(table_count);
+}
+
+}  // namespace
+
+uint64_t Prewarmer::get_restart_count() const { return engine_.get_adoption_statistics().get_figures().restart_count; }
+
+size_t Prewarmer::get_budget_bytes() const { return cache_.get_capacity_bytes() / 16 * 15; }
+
+Task<> Prewarmer::run() {
+  // Catching up with the log comes first.
+  while (engine_.get_readable_snapshot() == nullptr) co_await sleep_for(kStartPollInterval);
+  for (;; co_await sleep_for(kRestartPollInterval)) {
+    const uint64_t restart_count = get_restart_count();
+    if (restart_count == warm_restart_count_) continue;
+    const TimePoint start_time = get_current_time();
+    in_flight_bytes_ = 0;
+    TaskGroup tasks;
+    const Promise<bool> finished;
+    tasks.spawn(prewarm(finished));
+    fetcher_.set_max_read_request_count(kInitialReadRequestCount);
+    co_await finished.get_future().wait_until_ready(start_time + kReadLimitDuration);
+    fetcher_.set_max_read_request_count(SIZE_MAX);
+    co_await finished.get_future().wait_until_ready(start_time + kTimeout);
+    warm_restart_count_ = restart_count;
+    spdlog::info("prewarming {} after {} ms with {} MiB in memory",
+                 finished.get_future().is_ready() ? "finished" : "timed out",
+                 to_milliseconds(get_current_time() - start_time), cache_.get_used_bytes() / kMiB);
+  }
+}
+
+Task<> Prewarmer::prewarm(Promise<bool> finished) {
+  const TimePoint load_deadline = get_current_time() + kSecondaryLoadTimeout;
+  uint64_t database_bytes = 0;
+  {
+    const std::shared_ptr<const Snapshot> snapshot = engine_.get_snapshot();
+    co_await visit_tables(*snapshot, [&](TableId, const auto& table) { database_bytes += get_table_bytes(table); });
+  }
+  if (database_bytes == 0) co_return finished.set_value(true);
+  const HotSet hot_set = co_await read_hot_set();
+  const SecondaryCache* secondary = cache_.get_secondary_cache();
+  while (secondary != nullptr && secondary->is_loading() && get_current_time() < load_deadline) {
+    co_await sleep_for(kStartPollInterval);
+  }
+
+  const size_t budget_bytes = get_budget_bytes();
+  const bool does_database_fit = database_bytes <= budget_bytes;
+  const size_t first_tier_bytes = std::min<size_t>(budget_bytes, database_bytes) / kFirstTierDivisor;
+  co_await warm_hot_tables(get_hottest_tables(hot_set, first_tier_bytes), budget_bytes);
+  // A cache that is full after one pass has no room for another.
+  for (int pass = 0; pass < kMaxPassCount && cache_.get_used_bytes() < get_budget_bytes(); ++pass) {
+    size_t fetched_bytes = 0;
+    if (does_database_fit || hot_set.tables.empty()) {
+      fetched_bytes = co_await warm_all_tables(budget_bytes);
+    } else {
+      fetched_bytes = co_await warm_hot_tables(get_hottest_tables(hot_set, budget_bytes), budget_bytes);
+    }
+    if (fetched_bytes < budget_bytes / kConvergenceDivisor) break;
+  }
+  finished.set_value(true);
+}
+
+Task<HotSet> Prewarmer::read_hot_set() {
+  Result<HotSet> hot_set = co_await read_object<HotSet>(store_, {std::string(kHotSetKey)});
+  if (hot_set) co_return std::move(*hot_set);
+  if (hot_set.error().code != ErrorCode::kNotFound) {
+    spdlog::warn("prewarming without the saved hot set: {}", hot_set.error().message);
+  }
+  co_return HotSet();
+}
+
+Task<size_t> Prewarmer::warm_hot_tables(std::span<const HotTable> tables, size_t budget_bytes) {
+  std::vector<Target> targets;
+  {
+    const std::shared_ptr<const Snapshot> snapshot = engine_.get_snapshot();
+    for (const HotTable& table : tables) {
+      const TableHandle* handle = snapshot->handles.find(table.table);
+      if (handle == nullptr) continue;
+      if (!handle->descriptor.base.is_empty()) targets.push_back({handle->descriptor.base.root, &table});
+      for (const Tree& run : handle->descriptor.runs) {
+        // A read of the base probes the root of every run first.
+        targets.push_back({run.root, table.has_hot_runs || run.root.level == 0 ? nullptr : &kNoRanges});
+      }
+    }
+  }
+  co_return co_await warm_subtrees(std::move(targets), budget_bytes, Admission::kProtected);
+}
+
+Task<size_t> Prewarmer::warm_all_tables(size_t budget_bytes) {
+  std::vector<Target> targets;
+  {
+    const std::shared_ptr<const Snapshot> snapshot = engine_.get_snapshot();
+    co_await visit_tables(*snapshot, [&](TableId, const TableDescriptor& table) {
+      if (!table.base.is_empty()) targets.push_back({table.base.root});
+      for (const Tree& run : table.runs) targets.push_back({run.root});
+    });
+  }
+  co_return co_await warm_subtrees(std::move(targets), budget_bytes, Admission::kProbation);
+}
+
+Task<size_t> Prewarmer::warm_subtrees(std::vector<Target> targets, size_t budget_bytes, Admission admission) {
+  size_t fetched_bytes = 0;
+  std::vector<PageReference> leaves;
+  std::vector<Target> parents;
+  std::vector<PageReference> interior_pages;
+  const auto accept_targets = [&] {
+    for (Target& target : targets) {
+      const PageReference& page = target.subtree.page;
+      budget_bytes -= std::min<size_t>(budget_bytes, page.length);
+      if (budget_bytes == 0) break;
+      (target.subtree.level == 0 ? leaves : interior_pages).push_back(page);
+      if (target.subtree.level > 0) parents.push_back(std::move(target));
+    }
+    targets.clear();
+  };
+  for (accept_targets(); !parents.empty();) {
+    fetched_bytes += co_await fetch_pages(std::exchange(interior_pages, {}), admission);
+    size_t page_count = 0;
+    for (const Target& parent : std::exchange(parents, {})) {
+      expand_target(parent, targets);
+      accept_targets();
+      if (++page_count % kPagesPerYield == 0) co_await yield_to_executor();
+    }
+  }
+  co_return fetched_bytes + co_await fetch_pages(std::move(leaves), admission);
+}
+
+void Prewarmer::expand_target(const Target& target, std::vector<Target>& children) const {
+  const PagePointer page = cache_.pin_page(target.subtree.page.key);
+  if (!page) return;
+  const PageView view = page->get_view();
+  for (size_t index = 0; index < view.get_entry_count(); ++index) {
+    Target child{get_child_subtree(view, index), target.filter};
+    if (target.filter != nullptr) {
+      std::optional<std::string_view> upper_key = target.upper_key;
+      if (index + 1 < view.get_entry_count()) upper_key = view.get_key(index + 1);
+      if (!target.filter->intersects_range(view.get_key(index), upper_key)) continue;
+      if (child.subtree.level > 0) child.upper_key = upper_key;
+    }
+    children.push_back(std::move(child));
+  }
+}
+
+Task<size_t> Prewarmer::fetch_pages(std::vector<PageReference> pages, Admission admission) {
+  std::vector<PageReference> missing;
+  size_t missing_bytes = 0;
+  for (size_t index = 0; index < pages.size(); ++index) {
+    if ((index + 1) % kPagesPerYield == 0) co_await yield_to_executor();
+    if (cache_.pin_page(pages[index].key)) continue;
+    missing.push_back(pages[index]);
+    missing_bytes += pages[index].length;
+  }
+  pages = {};
+  const size_t max_in_flight_bytes = std::min(kMaxInFlightBytes, cache_.get_capacity_bytes() / kInFlightDivisor);
+  TaskGroup requests;
+  for (PackRange& range : coalesce_pages(std::move(missing), kMaxGapBytes)) {
+    while (requests.get_task_count() >= kMaxRequestCount || in_flight_bytes_ > max_in_flight_bytes) {
+      co_await requests.wait_for_task_count(requests.get_task_count() - 1);
+    }
+    requests.spawn(fetch_range(std::move(range), admission));
+  }
+  co_await requests.join();
+  co_return missing_bytes;
+}
+
+Task<> Prewarmer::fetch_range(PackRange range, Admission admission) {
+  in_flight_bytes_ += range.bytes.length;
+  const PageFetcher::Pages pages =
+      co_await fetcher_.fetch_pages(std::move(range.pages), Priority::kBackground, admission, kMaxGapBytes);
+  if (!pages) spdlog::debug("prewarming skips pages: {}", pages.error().message);
+  in_flight_bytes_ -= range.bytes.length;
+}
+
+}  // namespace fstore

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <atomic>
+#include <span>
+
+#include "cache/page_fetcher.h"
+#include "engine/engine.h"
+#include "prewarm/hot_set.h"
+
+namespace fstore {
+
+// Fills the memory cache after the node has loaded a checkpoint: with the saved hot set, hottest tables first, and
+// with everything that fits if the database is small or no hot set was saved. Failures only leave pages cold.
+//
+// It descends all trees level by level, so that the pages of many tables share a few large reads of each pack.
+class Prewarmer {
+ public:
+  static constexpr Duration kTimeout = 60s;
+
+  Prewarmer(Engine& engine, ObjectStore& store, PageFetcher& fetcher)
+      : engine_(engine), store_(store), fetcher_(fetcher), cache_(fetcher.get_cache()) {}
+
+  // Prewarms after each restart from a checkpoint, including the first.
+  Task<> run();
+  // Thread-safe. True once the latest prewarming has finished or timed out.
+  [[nodiscard]] bool is_warm() const { return warm_restart_count_ == get_restart_count(); }
+
+ private:
+  // A subtree to warm: all of it if `filter` is null, and otherwise what intersects the filter's ranges.
+  struct Target {
+    Subtree subtree;
+    const HotTable* filter = nullptr;
+    std::optional<std::string> upper_key;  // Exclusive. Set only with a filter.
+  };
+
+  [[nodiscard]] uint64_t get_restart_count() const;
+  [[nodiscard]] size_t get_budget_bytes() const;
+  Task<> prewarm(Promise<bool> finished);
+  Task<HotSet> read_hot_set();
+  // These three return the bytes that they had to fetch. They stop at `budget_bytes` of pages, cached or not.
+  Task<size_t> warm_hot_tables(std::span<const HotTable> tables, size_t budget_bytes);
+  Task<size_t> warm_all_tables(size_t budget_bytes);
+  Task<size_t> warm_subtrees(std::vector<Target> targets, size_t budget_bytes, PageCache::Admission admission);
+  void expand_target(const Target& target, std::vector<Target>& children) const;
+  Task<size_t> fetch_pages(std::vector<PageReference> pages, PageCache::Admission admission);
+  Task<> fetch_range(PackRange range, PageCache::Admission admission);
+
+  Engine& engine_;
+  ObjectStore& store_;
+  PageFetcher& fetcher_;
+  PageCache& cache_;
+  std::atomic<uint64_t> warm_restart_count_ = UINT64_MAX;
+  size_t in_flight_bytes_ = 0;
+};
+
+}  // namespace fstore

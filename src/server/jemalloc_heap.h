@@ -1,0 +1,12 @@
+#pragma once
+
+#include <memory>
+
+#include "cache/memory_limiter.h"
+
+namespace fstore {
+
+// Returns null if the program is not linked with jemalloc, as in sanitizer builds.
+std::unique_ptr<Heap> open_jemalloc_heap();
+
+}  // namespace fstore

@@ -1,0 +1,1 @@
+fstore_add_test(disk_cache fstore_disk_cache)
