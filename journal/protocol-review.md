@@ -15,8 +15,9 @@ named scenario on the simulated cluster, and was fixed only after that test had 
 | A truncated pack gives an invalid-range error, which the checkpointer retried forever. | No checkpoint in 60 s | Only unavailability and denied access are retried |
 | A table with an unreadable page gained one run per checkpoint. | 30 runs after 30 checkpoints | The readable runs are still merged |
 
-Keepalives on every primary were rejected, because an idle database should make no PUTs. The chosen ones last until the
-term ends, even after the partition heals: a subscription does not say which node it is from.
+Keepalives on every primary were rejected, because an idle database should make no PUTs. The first version wrote them
+until the term ended, and the seeded simulation failed because garbage never reached zero. A subscription now names its
+node, and keepalives pause while the previous primary is subscribed. If that node never returns, they last for the term.
 
 ## Suspicions that the tests did not confirm
 

@@ -75,7 +75,7 @@ Task<> Node::run_roles() {
   if (starts_as_primary) takes_over_at_once = co_await is_recorded_primary_absent();
   while (true) {
     if (!std::exchange(takes_over_at_once, false)) {
-      if (!follower_) follower_.emplace(replica_, environment_.transport, tailer_);
+      if (!follower_) follower_.emplace(replica_, environment_.transport, tailer_, options_.advertise_address);
       co_await wait_for_takeover_reason(*follower_);
     }
     Result<Leadership> leadership = co_await acquire_leadership();

@@ -27,6 +27,10 @@ void LogPublisher::add_subscriber(std::unique_ptr<Channel> channel) {
   tasks_.spawn(serve_subscriber(std::move(channel)));
 }
 
+bool LogPublisher::has_subscriber(std::string_view address) const {
+  return std::ranges::any_of(subscribers_, [&](const auto& subscriber) { return subscriber->address == address; });
+}
+
 void LogPublisher::publish_segment(const Segment& segment) {
   recent_segments_.push_back(segment.bytes);
   recent_bytes_ += segment.bytes->size();
@@ -46,7 +50,8 @@ Task<> LogPublisher::serve_subscriber(std::unique_ptr<Channel> channel) {
   if (!subscribe || subscribe->database_id != replica_.roots.get_newest_root()->database_id) co_return;
 
   const auto entry = subscribers_.insert(
-      subscribers_.end(), std::make_shared<Subscriber>(Subscriber{std::move(channel), subscribe->next_sequence}));
+      subscribers_.end(),
+      std::make_shared<Subscriber>(Subscriber{std::move(channel), subscribe->address, subscribe->next_sequence}));
   (*entry)->send_if_room(encode_heartbeat());
   send_updates(**entry);
   co_await receive_probes(*entry);

@@ -20,6 +20,7 @@ class LogPublisher {
   LogPublisher(const Replica& replica, Term term);
 
   void add_subscriber(std::unique_ptr<Channel> channel);
+  [[nodiscard]] bool has_subscriber(std::string_view address) const;
   // Probes are ignored until this is called. `verifier` is destroyed first.
   void start_answering_probes(TermVerifier& verifier) { verifier_ = &verifier; }
   void publish_segment(const Segment& segment);
@@ -27,6 +28,7 @@ class LogPublisher {
  private:
   struct Subscriber {
     std::unique_ptr<Channel> channel;
+    std::string address;
     uint64_t next_sequence = 0;
     uint64_t root_version = 0;
 

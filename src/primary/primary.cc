@@ -14,6 +14,7 @@ Primary::Primary(const Replica& replica, const PrimaryOptions& options, const Le
     : replica_(replica),
       options_(options),
       term_(leadership.root.root.term),
+      predecessor_address_(leadership.predecessor_address),
       publisher_(publisher),
       checkpoint_executor_(checkpoint_executor),
       writer_(replica.store, replica.errors, leadership.root.root.database_id, leadership.log_end.free_slot,
@@ -60,7 +61,8 @@ Task<> Primary::schedule_cuts() {
     const TimePoint now = get_current_time();
     // Until a term has a checkpoint, every cold start reads the seals before it, one after the other.
     const bool is_term_uncut = last_cut.next_slot.term < term_;
-    const bool is_keepalive_due = now - last_commit_time_ >= options_.keepalive_interval;
+    const bool is_keepalive_due =
+        now - last_commit_time_ >= options_.keepalive_interval && !publisher_.has_subscriber(predecessor_address_);
     const bool is_busy = writer_.has_uncommitted_cut() ||
                          last_cut.next_slot.sequence > replica_.roots.get_newest_root()->get_log_floor();
     const bool is_idle = writer_.get_appended_position() == last_cut.position &&

@@ -14,7 +14,8 @@ struct PrimaryOptions {
   // Writes wait while the rows not yet in an adopted checkpoint take more memory than this.
   size_t overlay_limit_bytes = 256 * kMiB;
   CheckpointOptions checkpoint;
-  // A log that stands still for this long gets a cut. Set by the node, after a partition has caused a takeover.
+  // A log that stands still for this long gets a cut, unless the previous primary is subscribed. The node sets it
+  // after a partition has caused a takeover.
   Duration keepalive_interval = Duration::max();
 };
 
@@ -39,6 +40,7 @@ class Primary {
   Replica replica_;
   PrimaryOptions options_;
   Term term_;
+  std::string predecessor_address_;
   LogPublisher& publisher_;
   Executor& checkpoint_executor_;
   TimePoint last_commit_time_ = get_current_time();

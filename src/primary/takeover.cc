@@ -9,7 +9,7 @@ Task<Result<Leadership>> take_over(const Replica& replica, LogTailer& tailer, St
                                    uint64_t nonce) {
   Root claim = current.root;
   const Term term = ++claim.term;
-  claim.primary_address = std::move(address);
+  const std::string predecessor_address = std::exchange(claim.primary_address, std::move(address));
   claim.primary_nonce = nonce;
   Result<StoredRoot> claimed = co_await replica.roots.replace_root(std::move(current), std::move(claim));
   if (!claimed) record_rare_branch("candidate lost the root update");
@@ -24,7 +24,7 @@ Task<Result<Leadership>> take_over(const Replica& replica, LogTailer& tailer, St
       record_rare_branch("candidate superseded while sealing");
       co_return make_error(ErrorCode::kPreconditionFailed, "another node took over in term {}", end.root_term);
     }
-    if (end.free_slot.term == term) co_return Leadership{std::move(*claimed), end};
+    if (end.free_slot.term == term) co_return Leadership{std::move(*claimed), end, predecessor_address};
 
     const Result<std::string> etag = co_await replica.store.put_object(
         {.key = get_log_key(end.free_slot), .body = seal, .if_absent = true, .priority = Priority::kControl});

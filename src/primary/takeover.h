@@ -10,6 +10,7 @@ namespace fstore {
 struct Leadership {
   StoredRoot root;
   LogEnd log_end;  // Its free slot is the term's first.
+  std::string predecessor_address;
 };
 
 // Makes this node the primary of the term after that of `current`. Safety depends on no timeout:

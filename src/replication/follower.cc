@@ -9,8 +9,8 @@ constexpr Duration kMaxStreamProofAge = 500ms;
 constexpr Duration kStreamCheckInterval = 25ms;
 }  // namespace
 
-Follower::Follower(const Replica& replica, Transport& transport, LogTailer& tailer)
-    : replica_(replica), tailer_(tailer), subscriber_(replica, transport) {
+Follower::Follower(const Replica& replica, Transport& transport, LogTailer& tailer, std::string own_address)
+    : replica_(replica), tailer_(tailer), subscriber_(replica, transport, std::move(own_address)) {
   tasks_.spawn(fall_back_to_store());
   tasks_.spawn(subscriber_.run());
 }

@@ -11,7 +11,7 @@ namespace fstore {
 class Follower {
  public:
   // Starts at once. Requires that a root has been seen.
-  Follower(const Replica& replica, Transport& transport, LogTailer& tailer);
+  Follower(const Replica& replica, Transport& transport, LogTailer& tailer, std::string own_address);
 
   [[nodiscard]] const PrimaryContact& get_primary_contact() const { return subscriber_.get_contact(); }
 

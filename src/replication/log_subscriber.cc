@@ -45,7 +45,8 @@ Task<> LogSubscriber::follow_primary(std::string address) {
 }
 
 Task<Status> LogSubscriber::receive_stream(Channel& channel) {
-  Subscribe subscribe{replica_.roots.get_newest_root()->database_id, replica_.roots.get_newest_root()->get_log_floor()};
+  Subscribe subscribe{replica_.roots.get_newest_root()->database_id, replica_.roots.get_newest_root()->get_log_floor(),
+                      own_address_};
   if (const auto snapshot = replica_.engine.get_snapshot())
     subscribe.next_sequence = snapshot->point.next_slot.sequence;
   channel.send_message(encode_message(subscribe));

@@ -19,7 +19,8 @@ struct PrimaryContact {
 // that sends, and probes it for freshness.
 class LogSubscriber {
  public:
-  LogSubscriber(const Replica& replica, Transport& transport) : replica_(replica), transport_(transport) {}
+  LogSubscriber(const Replica& replica, Transport& transport, std::string own_address)
+      : replica_(replica), transport_(transport), own_address_(std::move(own_address)) {}
 
   // Requires that a root has been seen.
   Task<> run();
@@ -32,6 +33,7 @@ class LogSubscriber {
 
   Replica replica_;
   Transport& transport_;
+  std::string own_address_;
   PrimaryContact contact_;
 };
 

@@ -14,8 +14,9 @@ struct Subscribe {
   static constexpr ObjectType kType = ObjectType::kSubscribe;
   uint64_t database_id = 0;
   uint64_t next_sequence = 0;
+  std::string address;  // The follower's advertised address.
 
-  static void visit_fields(auto& self, auto& archive) { archive(self.database_id, self.next_sequence); }
+  static void visit_fields(auto& self, auto& archive) { archive(self.database_id, self.next_sequence, self.address); }
 };
 
 // Sent whether or not the store answers, so that a slow store is not mistaken for a dead primary.

@@ -71,6 +71,12 @@ TEST_F(FailureDetectionTest, PartitionOfIdleClusterDoesNotFlap) {
   run_for(150s);
   EXPECT_EQ(read_stored_root().term, settled_term);
 
+  get_cluster().reconnect_node(1);
+  run_for(5s);
+  const uint64_t healed_version = read_stored_root().version;
+  run_for(10s);
+  EXPECT_EQ(read_stored_root().version, healed_version) << "keepalives end with the partition";
+
   const bool is_first_primary = get_node(0).is_primary();
   get_node(is_first_primary ? 0 : 1).crash();
   wait_for_takeover(is_first_primary ? 1 : 0);
