@@ -28,6 +28,8 @@ No seed lost an acknowledged write or returned wrong rows.
 - Seed 643 and others: replies of two connections at the same virtual instant were ordered by connection, which looked
   like a regressing `INFO`. They are now ordered by callback.
 - Seed 266 and others: a starting node exits after 12 corrupt reads of the root, by design. The simulation restarts it.
+- Seed 37 and others: it required an instant with no garbage at all, which never comes once a primary cuts an idle log
+  regularly after a partition. Log and checkpoint objects released after the last write's checkpoint are now exempt.
 - It has no check of memory bounds, and did not find that catching up from the store ignored the overlay limit.
 
 ## Mutations

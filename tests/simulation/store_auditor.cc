@@ -80,6 +80,7 @@ void StoreAuditor::observe_root(const std::string& body) {
   }
   if (checkpoint == previous.checkpoint) return;
   checkpoint_positions_.push_back(checkpoint.point.position);
+  if (checkpoint.point.position != previous.checkpoint.point.position) last_write_checkpoint_time_ = get_time();
 
   const auto end = segment_ends_.find(checkpoint.point.next_slot);
   if (end == segment_ends_.end() || end->second != checkpoint.point.position) {
@@ -127,6 +128,10 @@ std::optional<std::string> StoreAuditor::find_garbage() const {
     // An older full catalog goes with the manifest of its checkpoint.
     const std::optional<CheckpointName> name = parse_checkpoint_key(key);
     if (name && referenced_keys_.contains(get_manifest_key(*name))) continue;
+    // A primary may go on cutting an idle log, so some metadata is always within its retention time.
+    const auto release = release_times_.find(name ? get_manifest_key(*name) : key);
+    if (!parse_pack_key(key) && release != release_times_.end() && release->second > last_write_checkpoint_time_)
+      continue;
     const std::optional<LogSlot> slot = parse_log_key(key);
     if (slot && (*slot >= root_.checkpoint.point.next_slot || is_seal(*bucket_.get_object({key})->body))) continue;
     return key;

@@ -47,6 +47,7 @@ class StoreAuditor {
   std::vector<Position> checkpoint_positions_{0};  // By id.
   std::set<std::string> referenced_keys_;
   std::map<std::string, TimePoint> release_times_;
+  TimePoint last_write_checkpoint_time_;  // When the checkpoint's position last advanced.
 };
 
 }  // namespace fstore::simulation
