@@ -10,6 +10,8 @@
 namespace fstore {
 namespace {
 
+constexpr Duration kMaxIdleTime = 118s;  // libcurl's default.
+
 ErrorCode classify_curl_error(CURLcode code) {
   switch (code) {
     case CURLE_PEER_FAILED_VERIFICATION:
@@ -52,7 +54,12 @@ class HttpClient::Pool {
     return handle;
   }
 
-  void start_transfer(CURL* handle) { FSTORE_CHECK(curl_multi_add_handle(multi_, handle) == CURLM_OK); }
+  void start_transfer(CURL* handle) {
+    curl_easy_setopt(handle, CURLOPT_MAXAGE_CONN, static_cast<long>(get_max_idle_time() / 1s));
+    FSTORE_CHECK(curl_multi_add_handle(multi_, handle) == CURLM_OK);
+  }
+
+  void expire_idle_connections(TimePoint time) { expiry_time_ = std::max(expiry_time_.value_or(time), time); }
 
   void release_handle(CURL* handle) {
     curl_multi_remove_handle(multi_, handle);
@@ -110,6 +117,11 @@ class HttpClient::Pool {
     }
   }
 
+  // libcurl closes a connection once its idle time, rounded down to seconds, exceeds the limit. 0 can mean no limit.
+  [[nodiscard]] Duration get_max_idle_time() const {
+    return expiry_time_ ? std::clamp<Duration>(loop_.get_time() - *expiry_time_ - 1s, 1s, kMaxIdleTime) : kMaxIdleTime;
+  }
+
   [[nodiscard]] CURL* create_handle() const {
     CURL* handle = curl_easy_init();
     FSTORE_CHECK(handle != nullptr);
@@ -134,6 +146,7 @@ class HttpClient::Pool {
   std::vector<CURL*> idle_handles_;
   size_t transfer_count_ = 0;
   TimerId timer_;
+  std::optional<TimePoint> expiry_time_;
   // Keyed by descriptor and never erased, since libcurl removes a socket while its watcher is running.
   std::unordered_map<int, SocketWatcher> watchers_;
 };
@@ -145,6 +158,8 @@ HttpClient::HttpClient(EventLoop& loop, HttpClientOptions options) : options_(st
 }
 
 HttpClient::~HttpClient() = default;
+
+void HttpClient::expire_idle_connections(TimePoint time) { pool_->expire_idle_connections(time); }
 
 HttpTransfer::HttpTransfer(HttpClient& client, const HttpRequestHead& head, SharedBytes body, size_t max_response_size,
                            Signal& finished)

@@ -30,6 +30,10 @@ class HttpClient {
   HttpClient(EventLoop& loop, HttpClientOptions options);
   ~HttpClient();
 
+  // Later transfers close, instead of reusing, the connections that have been idle since before `time`. libcurl counts
+  // whole seconds, so this starts up to 2 s after `time`, and includes those that became idle up to 1 s after it.
+  void expire_idle_connections(TimePoint time);
+
  private:
   friend class HttpTransfer;
   class Pool;

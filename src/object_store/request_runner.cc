@@ -125,6 +125,8 @@ Task<Result<HttpResponse>> RequestRunner::run_attempt(const Call& call, Duration
     const TimePoint deadline = call.deadline + get_transfer_time(request.body ? 0 : transferred_size, kMiB);
     if (now >= std::min(deadline, progress_time + stall_timeout)) {
       stall_timeout *= 2;
+      // A NAT or load balancer that loses its state drops all connections silently, and each retry would take the next.
+      client_.expire_idle_connections(progress_time);
       co_return make_error(ErrorCode::kUnavailable, "timed out after {} ms and {} body bytes",
                            to_milliseconds(now - start_time), transferred_size);
     }

@@ -115,3 +115,24 @@ def test_writes_during_a_store_outage_use_bounded_memory(cluster):
     assert primary.get_resident_bytes() - resident_bytes < len(value) * len(clients) * batch_count / 2
     cluster.store.resume()
     assert call_until_answered(primary, "TABLE.TRUNCATE", "table") > 0
+
+
+@pytest.mark.page_store
+def test_silently_dropped_store_connections_are_replaced_together(cluster):
+    primary = cluster.start_primary()
+    keys = [f"{index:05}" for index in range(10_000)]
+    writer = primary.connect()
+    writer.write("TABLE.CREATE", "table")
+    position = writer.write("ROW.PUT", "table", *(part for key in keys for part in (key, bytes(1000))))
+    primary.wait_for_checkpoint(position)
+    follower = cluster.start_follower(use_proxies=True, memory_cache="1MiB")
+    client = follower.connect()
+    # Concurrent misses on a slow store fill the connection pools.
+    cluster.page_store.set_faults({"fault": "stall", "delay_ms": 500})
+    client.call_pipelined(["ROW.GET", "table", key, "AFTER", position, *WAIT] for key in keys[:5000:40])
+    cluster.page_store.set_faults()
+
+    follower.store_proxy.drop_connections()
+    replies = [client.call("ROW.GET", "table", key) for key in keys[5000::1000]]
+    # Each of the first two attempts can still get a dropped connection.
+    assert [get_error_code(reply) for reply in replies[2:]] == [None] * 3

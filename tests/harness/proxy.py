@@ -24,6 +24,7 @@ class Proxy:
         self.port = port
         self._target_port = target_port
         self._blocked = Direction(0)
+        self._generation = 0
         self._is_closed = threading.Event()
         self._healed = asyncio.Event()
         listener = socket.create_server((LOOPBACK, port), backlog=1024)
@@ -35,6 +36,10 @@ class Proxy:
 
     def heal(self) -> None:
         self._blocked = Direction(0)
+
+    def drop_connections(self) -> None:
+        """Discards all further data of the open connections, like a NAT that lost its state. New connections work."""
+        self._generation += 1
 
     def close(self) -> None:
         self._is_closed.set()
@@ -63,12 +68,14 @@ class Proxy:
     async def _forward_stream(
         self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter, direction: Direction
     ) -> None:
+        generation = self._generation
         try:
             with suppress(OSError):
                 while data := await reader.read(1 << 18):
                     await self._wait_until_open(direction)
-                    writer.write(data)
-                    await writer.drain()
+                    if generation == self._generation:
+                        writer.write(data)
+                        await writer.drain()
             await self._wait_until_open(direction)
         finally:
             writer.close()
