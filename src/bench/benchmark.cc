@@ -35,6 +35,13 @@ Status validate_options(const Options& options) {
   if (options.data_size / options.min_value_size > (size_t{1} << 32)) {
     return reject("--data-size divided by --min-value-size exceeds 2^32 rows");
   }
+  if (options.peer == Peer::kNone) return {};
+  if (options.scan_percent + options.multi_get_percent + options.list_percent + options.delete_percent > 0) {
+    return reject("--peer needs --scan-percent, --mget-percent, --list-percent and --delete-percent to be 0");
+  }
+  if (options.min_value_size < kRowChecksumSize) {
+    return reject(fmt::format("--peer needs a --min-value-size of at least {}", kRowChecksumSize));
+  }
   return {};
 }
 
@@ -68,7 +75,11 @@ class Benchmark {
     });
     Report report{.figures = std::exchange(statistics_, nullptr)->finish_report()};
     report.figures["seed"] = options_.seed;
-    if (options_.has_null_target) return report;
+    report.figures["measurement_start_boot_ms"] = to_milliseconds(schedule.measurement_start_time.time_since_epoch());
+    if (!options_.has_fstore_nodes()) {
+      if (malformed_reply_count_ > 0) report.error = fmt::format("{} answers were wrong", malformed_reply_count_);
+      return report;
+    }
 
     if (!options_.skips_verification) {
       const Status status = run_phase([&] { return verify_all_rows(); });
@@ -102,7 +113,11 @@ class Benchmark {
       for (history::Event& event : batch) {
         if (statistics_) statistics_->add_event(event);
         if (history_writer_) history_writer_->append_event(event);
-        if (!options_.has_null_target) checker_.add_event(std::move(event));
+        if (options_.has_fstore_nodes()) {
+          checker_.add_event(std::move(event));
+        } else if (const auto* read = std::get_if<history::Read>(&event)) {
+          malformed_reply_count_ += read->outcome == history::Outcome::kMalformed ? 1 : 0;
+        }
       }
       batch = {};
     }
@@ -125,7 +140,9 @@ class Benchmark {
     std::vector<std::jthread> readers;
     for (const std::vector<ReadStream>& streams : assign_read_streams(options_)) {
       readers.emplace_back([this, streams, index = readers.size()] {
-        pin_current_thread(options_.reader_cpus, index);
+        // The threads for burst and roaming sessions come last, and must not share a measured thread's CPU.
+        if (index < std::max<size_t>(options_.thread_count, options_.reader_cpus.size()))
+          pin_current_thread(options_.reader_cpus, index);
         run_reader(context_, streams, Random(options_.seed, kFirstReaderRandomStream + index));
       });
       pthread_setname_np(readers.back().native_handle(), "bench-reader");
@@ -150,16 +167,15 @@ class Benchmark {
   std::optional<history::HistoryWriter> history_writer_;
   std::unique_ptr<Statistics> statistics_;  // Exists while the workload runs.
   std::array<size_t, history::kCheckCount> logged_message_counts_{};
+  uint64_t malformed_reply_count_ = 0;  // Counted only if the checker is not used.
 };
 
 }  // namespace
 
 Result<Report> run_benchmark(Options options, const std::atomic<bool>& is_interrupted) {
   FSTORE_RETURN_IF_ERROR(validate_options(options));
-  if (options.has_null_target) {
-    if (options.primary.empty()) options.primary = options.followers.front();
-    options.roaming_session_count = 0;
-  }
+  if (options.primary.empty()) options.primary = options.followers.front();
+  if (!options.has_fstore_nodes()) options.roaming_session_count = 0;
   std::vector<SocketAddress> addresses;
   for (uint32_t node = 0; node < options.get_node_count(); ++node) {
     const Result<SocketAddress> address = resolve_address(options.get_node_address(node));

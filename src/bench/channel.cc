@@ -33,11 +33,12 @@ client::Connection& Channel::get_connection() {
   return *connection_;
 }
 
-bool Channel::open_connection(const SocketAddress& address, TimePoint now) {
+bool Channel::open_connection(const SocketAddress& address, ChannelRole role, TimePoint now) {
   if (is_open() || now < reconnect_time_) return is_open();
   connect_time_ = now;
   if (Result<FileDescriptor> socket = start_connecting(address)) {
     attach_socket(std::move(*socket));
+    if (protocol_ != nullptr) handshake_reply_count_ = protocol_->append_handshake(get_output(), role);
   } else {
     reconnect_time_ = now + kReconnectDelay;
   }
@@ -46,6 +47,7 @@ bool Channel::open_connection(const SocketAddress& address, TimePoint now) {
 
 void Channel::attach_socket(FileDescriptor socket) {
   connection_.emplace(std::move(socket));
+  input_.clear();
   is_established_ = false;
   watch_socket(EPOLL_CTL_ADD, true);
 }
@@ -76,10 +78,17 @@ void Channel::handle_events(uint32_t events) {
   if (is_open() && events != EPOLLOUT) {
     TimePoint receive_time;
     bool is_expected = true;
-    const Status status = get_connection().receive_replies([&](client::Reply reply) {
+    const auto dispatch_reply = [&](client::Reply reply) {
+      if (handshake_reply_count_ > 0) {
+        --handshake_reply_count_;
+        is_expected &= reply[0].type != client::ReplyType::kError;
+        return;
+      }
       if (receive_time == TimePoint()) receive_time = BootClock::now();
       is_expected &= handle_reply(reply, receive_time);
-    });
+    };
+    const Status status = protocol_ != nullptr ? protocol_->receive_replies(get_connection(), input_, dispatch_reply)
+                                               : get_connection().receive_replies(dispatch_reply);
     if (!is_expected || has_error_code(status, ErrorCode::kCorrupt)) {
       fail_connection(Outcome::kMalformed);
     } else if (!status) {

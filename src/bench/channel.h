@@ -4,6 +4,7 @@
 
 #include "base/address.h"
 #include "base/executor.h"
+#include "bench/protocol.h"
 #include "client/connection.h"
 #include "history/event.h"
 
@@ -25,13 +26,14 @@ class Poller {
 // A connection that can be reopened after a failure.
 class Channel {
  public:
-  explicit Channel(Poller& poller) : poller_(poller) {}
+  // Without a `protocol`, the channel receives RESP and sends no handshake.
+  explicit Channel(Poller& poller, const Protocol* protocol = nullptr) : poller_(poller), protocol_(protocol) {}
   virtual ~Channel() = default;
   Channel(const Channel&) = delete;
   Channel& operator=(const Channel&) = delete;
 
   // Starts to connect, unless the channel is open or has failed within the reconnect delay. Returns whether it is open.
-  bool open_connection(const SocketAddress& address, TimePoint now);
+  bool open_connection(const SocketAddress& address, ChannelRole role, TimePoint now);
   // Takes over an accepted socket.
   void attach_socket(FileDescriptor socket);
   void close_connection() { connection_.reset(); }
@@ -61,7 +63,10 @@ class Channel {
   void watch_socket(int operation, bool needs_writable);
 
   Poller& poller_;
+  const Protocol* protocol_;
   std::optional<client::Connection> connection_;
+  std::string input_;                 // For Protocol::receive_replies().
+  size_t handshake_reply_count_ = 0;  // Those that are still expected.
   bool is_established_ = false;
   bool is_watching_writable_ = false;
   TimePoint connect_time_;

@@ -7,7 +7,7 @@
 #include "bench/dataset.h"
 #include "bench/event_queue.h"
 #include "bench/options.h"
-#include "history/commands.h"
+#include "bench/protocol.h"
 
 namespace fstore::bench {
 
@@ -21,12 +21,15 @@ struct Schedule {
 // What the threads of a run share.
 struct Context {
   Context(const Options& run_options, std::vector<SocketAddress> addresses)
-      : options(run_options), node_addresses(std::move(addresses)), codec(options.table_prefix), dataset(options) {}
+      : options(run_options),
+        node_addresses(std::move(addresses)),
+        dataset(options),
+        protocol(create_protocol(options, dataset)) {}
 
   const Options& options;
   const std::vector<SocketAddress> node_addresses;
-  const history::CommandCodec codec;
   Dataset dataset;
+  const std::unique_ptr<const Protocol> protocol;
   EventQueue events;
   Schedule schedule;
   std::atomic<uint32_t> next_session_id = 0;

@@ -8,6 +8,7 @@ namespace fstore::bench {
 namespace {
 
 constexpr uint32_t kChurningRowCount = 4;
+constexpr uint32_t kRecentRowCount = 100;
 constexpr std::array<double, kTablesPerMerchant> kTableShares = {0.30, 0.20, 0.15, 0.10, 0.10, 0.05, 0.05, 0.05};
 // A prime above any row or merchant count, so that multiplication by it permutes the residues.
 constexpr uint64_t kPermutationPrime = 4'294'967'311;
@@ -43,6 +44,7 @@ Dataset::Dataset(const Options& options) : options_(options) {
     const double weight = weights[table / kTablesPerMerchant] * kTableShares.at(table % kTablesPerMerchant);
     const auto row_count = weight > 0 ? static_cast<uint32_t>(std::ceil(weight * rows_per_weight)) : kChurningRowCount;
     tables_[table].initial_row_count = row_count;
+    tables_[table].is_churning = weight == 0;
     set_row_count(table, row_count);
   }
 }
@@ -74,6 +76,24 @@ KeyNumber Dataset::draw_popular_key(Random& random, TableNumber table, Duration 
 KeyNumber Dataset::draw_recent_key(Random& random, TableNumber table) const {
   const uint32_t row_count = std::max(get_row_count(table), 1U);
   return row_count - 1 - random.draw_zipf_rank(row_count, options_.zipf_exponent);
+}
+
+history::Row Dataset::draw_read_row(Random& random, uint32_t merchant, Duration elapsed) const {
+  const TableNumber table = draw_table(random, merchant);
+  const bool is_recent = random.draw_with_percent(options_.recent_read_percent);
+  return {table, is_recent ? draw_recent_key(random, table) : draw_popular_key(random, table, elapsed)};
+}
+
+history::Operation Dataset::draw_row_write(Random& random, uint32_t merchant, std::span<uint32_t> next_keys) const {
+  using history::OperationKind;
+  const TableNumber table = draw_table(random, merchant);
+  uint32_t& next_key = next_keys[table];
+  const double percent = options_.has_scattered_writes ? 100 : random.draw_fraction() * 100;
+  if (percent < options_.append_percent || next_key == 0) return {OperationKind::kPut, {table, next_key++}};
+  const bool is_recent = percent < options_.append_percent + options_.recent_write_percent;
+  const KeyNumber key = next_key - 1 - random.draw_below(is_recent ? std::min(next_key, kRecentRowCount) : next_key);
+  return {random.draw_with_percent(options_.delete_percent) ? OperationKind::kDelete : OperationKind::kPut,
+          {table, key}};
 }
 
 }  // namespace fstore::bench

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <span>
 #include <vector>
 
 #include "bench/options.h"
@@ -29,9 +30,14 @@ class Dataset {
   [[nodiscard]] const std::vector<uint32_t>& get_churning_merchants() const { return churning_merchants_; }
   // How many churning merchants are absent at a time.
   [[nodiscard]] uint32_t get_absent_merchant_count() const { return absent_merchant_count_; }
+  [[nodiscard]] std::span<const uint32_t> get_merchants_by_rank() const { return merchants_by_rank_; }
   [[nodiscard]] uint32_t get_burst_merchant() const { return merchants_by_rank_.front(); }
 
   [[nodiscard]] uint32_t get_initial_row_count(TableNumber table) const { return tables_[table].initial_row_count; }
+  // Whether `row` is part of the initial data and no schema change affects it.
+  [[nodiscard]] bool is_permanent_row(const history::Row& row) const {
+    return !tables_[row.table].is_churning && row.key < get_initial_row_count(row.table);
+  }
   // One more than the highest acknowledged key.
   [[nodiscard]] uint32_t get_row_count(TableNumber table) const {
     return tables_[table].row_count.load(std::memory_order_relaxed);
@@ -48,11 +54,15 @@ class Dataset {
   KeyNumber draw_popular_key(Random& random, TableNumber table, Duration elapsed) const;
   // Zipf over the age of the rows.
   KeyNumber draw_recent_key(Random& random, TableNumber table) const;
+  history::Row draw_read_row(Random& random, uint32_t merchant, Duration elapsed) const;
+  // `next_keys` has the next key to append for each table, and an append advances it.
+  history::Operation draw_row_write(Random& random, uint32_t merchant, std::span<uint32_t> next_keys) const;
 
  private:
   struct Table {
     uint32_t initial_row_count = 0;
     std::atomic<uint32_t> row_count = 0;
+    bool is_churning = false;
   };
 
   [[nodiscard]] uint64_t get_hot_set_generation(Duration elapsed) const;

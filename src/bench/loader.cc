@@ -30,6 +30,11 @@ class Loader {
       : context_(context), options_(context.options), dataset_(context.dataset), monitor_(monitor), client_(client) {}
 
   Result<std::vector<bool>> prepare_dataset() {
+    if (!options_.has_fstore_nodes()) {
+      mark_initial_merchants();
+      if (!options_.skips_load) FSTORE_RETURN_IF_ERROR(replace_tables({}));
+      return is_present_;
+    }
     FSTORE_RETURN_IF_ERROR(wait_for_nodes(0));
     const auto tables = list_tables(context_, monitor_, [&](history::Read&& answer) { record_initial_state(answer); });
     FSTORE_RETURN_IF_ERROR(tables);
@@ -109,16 +114,20 @@ class Loader {
     return {};
   }
 
-  Status replace_tables(const std::vector<TableNumber>& old_tables) {
-    const TimePoint start_time = BootClock::now();
-    if (!old_tables.empty()) spdlog::info("dropping {} tables of an earlier run", old_tables.size());
-    FSTORE_RETURN_IF_ERROR(change_tables(OperationKind::kDrop, old_tables));
-
+  void mark_initial_merchants() {
     is_present_.assign(dataset_.get_merchant_count(), true);
     const std::span churning_merchants(dataset_.get_churning_merchants());
     for (const uint32_t merchant : churning_merchants.last(dataset_.get_absent_merchant_count())) {
       is_present_[merchant] = false;
     }
+  }
+
+  Status replace_tables(const std::vector<TableNumber>& old_tables) {
+    const TimePoint start_time = BootClock::now();
+    if (!old_tables.empty()) spdlog::info("dropping {} tables of an earlier run", old_tables.size());
+    FSTORE_RETURN_IF_ERROR(change_tables(OperationKind::kDrop, old_tables));
+
+    mark_initial_merchants();
     std::vector<TableNumber> tables;
     for (TableNumber table = 0; table < dataset_.get_table_count(); ++table) {
       if (is_present_[table / kTablesPerMerchant]) tables.push_back(table);

@@ -31,7 +31,7 @@ void update_status(const client::InfoFields& info, std::map<std::string, double>
 }  // namespace
 
 Monitor::Monitor(Context& context) : context_(context), statuses_(context.options.get_node_count()) {
-  if (context.options.has_null_target) return;
+  if (!context.options.has_fstore_nodes()) return;
   for (uint32_t node = 0; node < statuses_.size(); ++node) threads_.emplace_back(&Monitor::poll_node, this, node);
 }
 

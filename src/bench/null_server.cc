@@ -4,7 +4,6 @@
 #include <poll.h>
 
 #include <list>
-#include <map>
 #include <mutex>
 #include <thread>
 
@@ -16,14 +15,14 @@ namespace fstore::bench {
 namespace {
 
 constexpr Duration kPollInterval = 20ms;
+constexpr size_t kMaxOutputSize = 64 * kMiB;
 
-using ReplyMap = std::map<std::string_view, std::string>;
-
-ReplyMap build_replies() {
+std::map<std::string_view, std::string> build_replies() {
   const Options shop;
   const std::string value((shop.min_value_size + shop.max_value_size) / 2, 'v');
   const std::string prefix = "*3\r\n:1\r\n:1\r\n";
-  ReplyMap replies{{"ROW.GET", prefix}, {"ROW.MGET", prefix}, {"ROW.SCAN", prefix}, {"TABLE.LIST", prefix + "*0\r\n"}};
+  std::map<std::string_view, std::string> replies{
+      {"ROW.GET", prefix}, {"ROW.MGET", prefix}, {"ROW.SCAN", prefix}, {"TABLE.LIST", prefix + "*0\r\n"}};
   client::append_argument(replies["ROW.GET"], value);
   client::append_array_header(replies["ROW.MGET"], shop.multi_get_key_count);
   for (uint32_t index = 0; index < shop.multi_get_key_count; ++index) {
@@ -40,24 +39,19 @@ ReplyMap build_replies() {
 // A request is a RESP array, so the reply parser reads it.
 class NullChannel final : public Channel {
  public:
-  NullChannel(Poller& poller, const ReplyMap& replies, FileDescriptor socket) : Channel(poller), replies_(replies) {
+  NullChannel(Poller& poller, const NullReplies& replies, FileDescriptor socket) : Channel(poller), replies_(replies) {
     attach_socket(std::move(socket));
   }
 
  private:
   bool handle_reply(client::Reply request, TimePoint /*receive_time*/) override {
-    if (request.size() < 2 || get_output().size() > kMaxOutputSize) return false;
-    const auto reply = replies_.find(request[1].text);
-    get_output().append(reply != replies_.end() ? std::string_view(reply->second) : "+OK\r\n");
-    return true;
+    return replies_.append_reply(request, get_output());
   }
 
   void finish_replies() override { flush_output(); }
   void handle_failure(history::Outcome /*outcome*/) override {}
 
-  static constexpr size_t kMaxOutputSize = 64 * kMiB;
-
-  const ReplyMap& replies_;
+  const NullReplies& replies_;
 };
 
 struct AcceptedSockets {
@@ -66,7 +60,7 @@ struct AcceptedSockets {
 };
 
 void serve_sockets(AcceptedSockets& accepted, const std::atomic<bool>& is_stopped) {
-  const ReplyMap replies = build_replies();
+  const NullReplies replies;
   Poller poller;
   std::list<NullChannel> channels;
   while (!is_stopped) {
@@ -81,6 +75,15 @@ void serve_sockets(AcceptedSockets& accepted, const std::atomic<bool>& is_stoppe
 }
 
 }  // namespace
+
+NullReplies::NullReplies() : replies_(build_replies()) {}
+
+bool NullReplies::append_reply(client::Reply request, std::string& output) const {
+  if (request.size() < 2 || output.size() > kMaxOutputSize) return false;
+  const auto reply = replies_.find(request[1].text);
+  output.append(reply != replies_.end() ? std::string_view(reply->second) : "+OK\r\n");
+  return true;
+}
 
 void run_null_server(const FileDescriptor& listener, uint32_t thread_count, const CpuList& cpus,
                      const std::atomic<bool>& is_stopped) {

@@ -2,14 +2,29 @@
 
 #include <atomic>
 #include <cstdint>
+#include <map>
+#include <string>
 
 #include "base/file_descriptor.h"
 #include "base/scheduling.h"
+#include "client/resp.h"
 
 namespace fstore::bench {
 
-// Answers each read with a fixed reply of the shop workload's mean size, and anything else with +OK, until
-// `is_stopped`. It does no other work, so it shows the limit that the kernel and the generator set.
+// A fixed reply of the shop workload's mean size for each kind of read, and +OK for anything else.
+class NullReplies {
+ public:
+  NullReplies();
+
+  // Returns false if `request` is not a command or `output` is too large, so that the connection must close.
+  bool append_reply(client::Reply request, std::string& output) const;
+
+ private:
+  std::map<std::string_view, std::string> replies_;
+};
+
+// Answers with NullReplies until `is_stopped`. It does no other work, so it shows the limit that the kernel and the
+// generator set.
 void run_null_server(const FileDescriptor& listener, uint32_t thread_count, const CpuList& cpus,
                      const std::atomic<bool>& is_stopped);
 

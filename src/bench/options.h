@@ -11,10 +11,13 @@
 
 namespace fstore::bench {
 
+enum class Peer : uint8_t { kNone, kValkey, kPostgresql };
+
 // The defaults are the shop workload. cli/bench_command.cc describes each field.
 struct Options {
   std::string primary;
   std::vector<std::string> followers;
+  Peer peer = Peer::kNone;
 
   Duration duration = 60s;
   Duration warmup = 5s;
@@ -77,6 +80,8 @@ struct Options {
   }
   // Reads go to this node and all later ones: the followers, or the primary if there are none.
   [[nodiscard]] uint32_t get_first_read_node() const { return followers.empty() ? 0 : 1; }
+  // Whether the nodes are fstore's, whose INFO and positions the monitor and the checker need.
+  [[nodiscard]] bool has_fstore_nodes() const { return !has_null_target && peer == Peer::kNone; }
   [[nodiscard]] bool is_closed_loop() const { return pipeline_depth > 0; }
 };
 

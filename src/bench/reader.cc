@@ -49,12 +49,7 @@ void draw_read(const Context& context, Random& random, Read& read) {
   const bool is_roaming = read.traffic == Traffic::kRoaming;
   const Duration elapsed = read.intended_time - context.schedule.start_time;
   const uint32_t merchant = dataset.draw_merchant(random, elapsed, read.traffic);
-  const auto draw_row = [&] {
-    const TableNumber table = Dataset::draw_table(random, merchant);
-    const bool is_recent = random.draw_with_percent(options.recent_read_percent);
-    return history::Row{
-        table, is_recent ? dataset.draw_recent_key(random, table) : dataset.draw_popular_key(random, table, elapsed)};
-  };
+  const auto draw_row = [&] { return dataset.draw_read_row(random, merchant, elapsed); };
 
   const double percent = random.draw_fraction() * 100;
   const double list_percent = is_roaming ? kRoamingListPercent : options.list_percent;
@@ -90,7 +85,7 @@ void draw_read(const Context& context, Random& random, Read& read) {
 class Session final : public Channel {
  public:
   Session(ReaderState& state, const ReadStream& stream)
-      : Channel(state.poller),
+      : Channel(state.poller, state.context.protocol.get()),
         state_(state),
         id_(state.context.next_session_id++),
         traffic_(stream.traffic),
@@ -118,7 +113,7 @@ class Session final : public Channel {
     if (traffic_ == Traffic::kRoaming) {
       node_ = static_cast<uint32_t>(state_.random.draw_below(state_.context.options.get_node_count()));
     }
-    return open_connection(state_.context.node_addresses[node_], now);
+    return open_connection(state_.context.node_addresses[node_], ChannelRole::kReader, now);
   }
 
   void append_read(TimePoint intended_time, TimePoint now) {
@@ -132,7 +127,7 @@ class Session final : public Channel {
       return;
     }
     if (!has_answer_ && id_ % 2 == 1) read.after = position_;
-    state_.context.codec.append_read(get_output(), read);
+    state_.context.protocol->append_read(get_output(), read);
     pending_reads_.push_back(std::move(read));
     ++state_.pending_read_count;
   }
@@ -156,7 +151,7 @@ class Session final : public Channel {
   bool handle_reply(client::Reply reply, TimePoint receive_time) override {
     if (pending_reads_.empty()) return false;
     Read& read = pending_reads_.front();
-    state_.context.codec.decode_read_reply(reply, read);
+    state_.context.protocol->decode_read_reply(reply, read);
     if (history::has_position(read.outcome)) {
       if (!std::exchange(has_answer_, true)) read.connect_time = get_connect_time();
       position_ = std::max(position_, read.position);

@@ -10,8 +10,8 @@ namespace fstore::bench {
 
 struct Report {
   boost::json::object figures;
-  std::optional<history::Verdict> verdict;  // Absent for a null target.
-  std::string error;                        // Why the final verification or the history file is incomplete.
+  std::optional<history::Verdict> verdict;  // Absent for a null target or a peer.
+  std::string error;                        // A failure that the verdict does not include.
 
   [[nodiscard]] bool has_passed() const { return error.empty() && (!verdict || verdict->count_violations() == 0); }
 };

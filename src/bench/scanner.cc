@@ -46,9 +46,9 @@ class PrimarySession {
     read.intended_time = read.send_time = BootClock::now();
     std::string command;
     std::string error_text = "a malformed reply, or a table or key that this benchmark did not write";
-    context_.codec.append_read(command, read);
+    context_.protocol->append_read(command, read);
     FSTORE_RETURN_IF_ERROR(client_->execute_commands(command, 1, [&](client::Reply reply) {
-      context_.codec.decode_read_reply(reply, read);
+      context_.protocol->decode_read_reply(reply, read);
       if (reply[0].type == client::ReplyType::kError) error_text = reply[0].text;
     }));
     read.receive_time = BootClock::now();

@@ -11,17 +11,18 @@ using history::Outcome;
 constexpr size_t kMaxPendingWriteCount = 200'000;
 constexpr Duration kMaintenanceInterval = 10ms;
 constexpr Duration kRedirectLifetime = 500ms;
-constexpr uint64_t kValueRandomStream = 1;
 
 }  // namespace
 
 class WriteClient::WriteChannel final : public Channel {
  public:
-  explicit WriteChannel(WriteClient& owner) : Channel(owner.poller_), owner_(owner) { assign_connection_id(); }
+  explicit WriteChannel(WriteClient& owner) : Channel(owner.poller_, owner.context_.protocol.get()), owner_(owner) {
+    assign_connection_id();
+  }
 
   void send_write(CompletedWrite&& write) {
-    const size_t reply_count =
-        owner_.context_.codec.append_write(get_output(), write.operations, [this] { return owner_.generate_value(); });
+    const size_t reply_count = owner_.context_.protocol->append_write(
+        get_output(), write.operations, [this] { return owner_.values_.generate_value(); });
     owner_.context_.events.push_event(history::WriteRequest{write.result.write_id, connection_id_, write.operations});
     pending_writes_.push_back({std::move(write), reply_count, BootClock::now()});
     flush_output();
@@ -58,7 +59,7 @@ class WriteClient::WriteChannel final : public Channel {
     const bool is_last = --pending.missing_reply_count == 0;
     if (!is_last && reply[0].type == client::ReplyType::kStatus) return true;
     if (reply[0].type == client::ReplyType::kError) owner_.handle_error_reply(reply);
-    history::CommandCodec::decode_write_reply(reply, result);
+    owner_.context_.protocol->decode_write_reply(reply, result);
     if (!is_last) {
       // A command inside MULTI that returns a position was executed outside the transaction.
       if (result.outcome == Outcome::kOk) pending.queueing_outcome = Outcome::kMalformed;
@@ -86,11 +87,7 @@ class WriteClient::WriteChannel final : public Channel {
 };
 
 WriteClient::WriteClient(Context& context, const Monitor& monitor)
-    : context_(context),
-      monitor_(monitor),
-      random_(context.options.seed, kValueRandomStream),
-      value_words_((context.options.max_value_size / sizeof(uint64_t)) + 1),
-      channels_(context.options.get_node_count()) {
+    : context_(context), monitor_(monitor), values_(context.options), channels_(context.options.get_node_count()) {
   for (auto& node_channels : channels_) {
     std::generate_n(std::back_inserter(node_channels), context.options.write_connection_count,
                     [this] { return std::make_unique<WriteChannel>(*this); });
@@ -98,14 +95,6 @@ WriteClient::WriteClient(Context& context, const Monitor& monitor)
 }
 
 WriteClient::~WriteClient() = default;
-
-std::string_view WriteClient::generate_value() {
-  const Options& options = context_.options;
-  const size_t size = options.min_value_size + random_.draw_below(options.max_value_size - options.min_value_size + 1);
-  Random words(random_(), 0);
-  std::generate_n(value_words_.begin(), (size / sizeof(uint64_t)) + 1, words);
-  return {reinterpret_cast<const char*>(value_words_.data()), size};
-}
 
 WriteClient::WriteChannel* WriteClient::find_channel() {
   if (pending_count_ > kMaxPendingWriteCount) return nullptr;
@@ -157,7 +146,7 @@ void WriteClient::maintain_channels(TimePoint now) {
     for (const auto& channel : node_channels) channel->check_timeout(now);
   }
   for (const auto& channel : channels_[primary_node_]) {
-    channel->open_connection(context_.node_addresses[primary_node_], now);
+    channel->open_connection(context_.node_addresses[primary_node_], ChannelRole::kWriter, now);
   }
 }
 

@@ -6,6 +6,7 @@
 #include "bench/channel.h"
 #include "bench/context.h"
 #include "bench/monitor.h"
+#include "bench/values.h"
 
 namespace fstore::bench {
 
@@ -36,15 +37,13 @@ class WriteClient {
   class WriteChannel;
 
   WriteChannel* find_channel();
-  std::string_view generate_value();
   void complete_write(CompletedWrite&& write);
   void handle_error_reply(client::Reply reply);
   void maintain_channels(TimePoint now);
 
   Context& context_;
   const Monitor& monitor_;
-  Random random_;
-  std::vector<uint64_t> value_words_;
+  ValueGenerator values_;
   Poller poller_;
   std::vector<std::vector<std::unique_ptr<WriteChannel>>> channels_;  // Indexed by node.
   std::vector<CompletedWrite> completed_writes_;

@@ -11,7 +11,6 @@ using history::Outcome;
 using history::Traffic;
 
 constexpr uint64_t kWriterRandomStream = 2;
-constexpr uint32_t kRecentRowCount = 100;
 constexpr size_t kTransactionRowCount = 4;
 
 class Writer {
@@ -66,22 +65,11 @@ class Writer {
     }
   }
 
-  Operation draw_operation(uint32_t merchant) {
-    const TableNumber table = Dataset::draw_table(random_, merchant);
-    uint32_t& next_key = next_keys_[table];
-    const double percent = options_.has_scattered_writes ? 100 : random_.draw_fraction() * 100;
-    if (percent < options_.append_percent || next_key == 0) return {OperationKind::kPut, {table, next_key++}};
-    const bool is_recent = percent < options_.append_percent + options_.recent_write_percent;
-    const KeyNumber key = next_key - 1 - random_.draw_below(is_recent ? std::min(next_key, kRecentRowCount) : next_key);
-    return {random_.draw_with_percent(options_.delete_percent) ? OperationKind::kDelete : OperationKind::kPut,
-            {table, key}};
-  }
-
   void send_row_write(Traffic traffic, TimePoint intended_time) {
     const uint32_t merchant = draw_present_merchant(traffic, intended_time);
     std::vector<Operation> operations(random_.draw_with_percent(options_.transaction_percent) ? kTransactionRowCount
                                                                                               : 1);
-    std::ranges::generate(operations, [&] { return draw_operation(merchant); });
+    std::ranges::generate(operations, [&] { return dataset_.draw_row_write(random_, merchant, next_keys_); });
     client_.send_write(std::move(operations), traffic, intended_time);
   }
 

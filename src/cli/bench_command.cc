@@ -76,6 +76,15 @@ void add_run_options(CLI::App& command, bench::Options& options) {
       command.add_option("--history", options.history_path, "Record all requests and replies in this file");
   command.add_flag("--null-target", options.has_null_target, "Send only reads and check nothing, as for a null server")
       ->excludes(history);
+  command
+      .add_option_function<std::string>(
+          "--peer",
+          [&options](const std::string& name) {
+            options.peer = name == "valkey" ? bench::Peer::kValkey : bench::Peer::kPostgresql;
+          },
+          "The nodes run this system instead of fstore; reads are plain gets")
+      ->check(CLI::IsMember({"valkey", "postgresql"}))
+      ->excludes(history, "--null-target");
   command.add_flag("!--no-progress", options.shows_progress, "Do not print a line each second");
   add_checker_options(command, options.checker);
 }
@@ -155,7 +164,7 @@ bench::Options complete_options(const CLI::App& command, bench::Options options)
     set_default("--burst-read-factor", options.burst_read_factor, 2.0);
     set_default("--burst-write-factor", options.burst_write_factor, 5.0);
   }
-  if (options.is_closed_loop()) {
+  if (options.is_closed_loop() || options.peer != bench::Peer::kNone) {
     set_default("--scan-percent", options.scan_percent, 0.0);
     set_default("--mget-percent", options.multi_get_percent, 0.0);
     set_default("--maxstale-percent", options.max_staleness_percent, 0.0);

@@ -15,12 +15,6 @@ using client::Reply;
 using client::ReplyType;
 using client::ReplyValue;
 
-void append_name(std::string& output, std::string_view prefix, uint64_t number, size_t digit_count) {
-  fmt::memory_buffer name;
-  fmt::format_to(fmt::appender(name), FMT_COMPILE("{}{:0{}}"), prefix, number, digit_count);
-  append_argument(output, std::string_view(name.data(), name.size()));
-}
-
 void append_key(std::string& output, KeyNumber key) { append_name(output, "", key, CommandCodec::kKeyDigitCount); }
 
 template <typename Number>
@@ -66,6 +60,12 @@ size_t count_command_operations(std::span<const Operation> operations) {
 }
 
 }  // namespace
+
+void append_name(std::string& output, std::string_view prefix, uint64_t number, size_t digit_count) {
+  fmt::memory_buffer name;
+  fmt::format_to(fmt::appender(name), FMT_COMPILE("{}{:0{}}"), prefix, number, digit_count);
+  append_argument(output, std::string_view(name.data(), name.size()));
+}
 
 void CommandCodec::append_table(std::string& output, TableNumber table) const {
   append_name(output, table_prefix_, table, kTableDigitCount);

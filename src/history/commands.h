@@ -11,6 +11,9 @@
 
 namespace fstore::history {
 
+// Appends the argument that consists of `prefix` and `number`, padded with zeros to `digit_count` digits.
+void append_name(std::string& output, std::string_view prefix, uint64_t number, size_t digit_count);
+
 // Table 12 is named PREFIX00000012, and key 34 is 000000000034.
 class CommandCodec {
  public:

@@ -1,0 +1,35 @@
+// The bytes of row values.
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "bench/options.h"
+#include "bench/random.h"
+#include "history/event.h"
+
+namespace fstore::bench {
+
+inline constexpr size_t kRowChecksumSize = 4;
+
+// Generates incompressible values whose sizes are uniform between the options' limits.
+class ValueGenerator {
+ public:
+  explicit ValueGenerator(const Options& options);
+
+  // The result is valid until the next call.
+  std::string_view generate_value();
+
+ private:
+  const Options& options_;
+  Random random_;
+  std::vector<uint64_t> words_;
+};
+
+// A peer's reply has no position, so its values cannot be compared with a model. Instead, the last kRowChecksumSize
+// bytes of each value are a checksum of the other bytes, the table and the key.
+std::string add_row_checksum(const history::Row& row, std::string_view value);
+bool has_row_checksum(const history::Row& row, std::string_view value);
+
+}  // namespace fstore::bench
