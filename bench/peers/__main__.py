@@ -71,6 +71,9 @@ def parse_arguments() -> argparse.Namespace:
     add_option("--seed", random.randrange(1 << 32), "seed of the data and the requests; random unless set")
     add_option("--base-port", 7600, "first of the consecutive ports that the servers use")
     add_option("--output", Path("data/peers.json"), "file for the figures of every run")
+    parser.add_argument(
+        "--check-all-sessions", action="store_true", help="also when pipelined, where the checker may then limit fstore"
+    )
     arguments = parser.parse_args()
     if min(arguments.throughput_seconds, arguments.latency_seconds) < 0.5:
         parser.error("--throughput-seconds and --latency-seconds must be at least 0.5")
@@ -151,6 +154,7 @@ def run_comparison(arguments: argparse.Namespace, exit_stack: ExitStack, results
         schema_change_rate=arguments.schema_change_rate,
         throughput_seconds=arguments.throughput_seconds,
         latency_seconds=arguments.latency_seconds,
+        checks_all_sessions=arguments.check_all_sessions,
     )
     document = {
         "options": vars(arguments),

@@ -76,10 +76,8 @@ class Benchmark {
     Report report{.figures = std::exchange(statistics_, nullptr)->finish_report()};
     report.figures["seed"] = options_.seed;
     report.figures["measurement_start_boot_ms"] = to_milliseconds(schedule.measurement_start_time.time_since_epoch());
-    if (!options_.has_fstore_nodes()) {
-      if (malformed_reply_count_ > 0) report.error = fmt::format("{} answers were wrong", malformed_reply_count_);
-      return report;
-    }
+    if (malformed_reply_count_ > 0) report.error = fmt::format("{} answers were wrong", malformed_reply_count_);
+    if (!options_.has_fstore_nodes()) return report;
 
     if (!options_.skips_verification) {
       const Status status = run_phase([&] { return verify_all_rows(); });
@@ -113,16 +111,23 @@ class Benchmark {
       for (history::Event& event : batch) {
         if (statistics_) statistics_->add_event(event);
         if (history_writer_) history_writer_->append_event(event);
-        if (options_.has_fstore_nodes()) {
-          checker_.add_event(std::move(event));
-        } else if (const auto* read = std::get_if<history::Read>(&event)) {
-          malformed_reply_count_ += read->outcome == history::Outcome::kMalformed ? 1 : 0;
-        }
+        check_event(std::move(event));
       }
       batch = {};
     }
     if (statistics_) statistics_->advance_to(now);
     log_new_violations();
+  }
+
+  void check_event(history::Event&& event) {
+    const auto* read = std::get_if<history::Read>(&event);
+    const bool is_skipped =
+        read != nullptr && read->traffic == history::Traffic::kShop && read->session % options_.check_stride != 0;
+    if (options_.has_fstore_nodes() && !is_skipped) {
+      checker_.add_event(std::move(event));
+    } else if (read != nullptr && read->outcome == history::Outcome::kMalformed) {
+      ++malformed_reply_count_;
+    }
   }
 
   void log_new_violations() {
@@ -167,7 +172,7 @@ class Benchmark {
   std::optional<history::HistoryWriter> history_writer_;
   std::unique_ptr<Statistics> statistics_;  // Exists while the workload runs.
   std::array<size_t, history::kCheckCount> logged_message_counts_{};
-  uint64_t malformed_reply_count_ = 0;  // Counted only if the checker is not used.
+  uint64_t malformed_reply_count_ = 0;  // Among the reads that the checker does not get.
 };
 
 }  // namespace

@@ -72,6 +72,9 @@ struct Options {
   bool shows_progress = true;
   std::string history_path;
   history::CheckerOptions checker;
+  // Above 1, it lifts the checker's limit of about 3 million gets/s but misses wrong answers, so it is for
+  // measurements of peak throughput only. See journal/peers.md.
+  uint32_t check_stride = 1;
 
   // Node 0 is the primary, and node i + 1 is follower i.
   [[nodiscard]] uint32_t get_node_count() const { return static_cast<uint32_t>(followers.size()) + 1; }

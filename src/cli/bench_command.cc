@@ -86,6 +86,8 @@ void add_run_options(CLI::App& command, bench::Options& options) {
       ->check(CLI::IsMember({"valkey", "postgresql"}))
       ->excludes(history, "--null-target");
   command.add_flag("!--no-progress", options.shows_progress, "Do not print a line each second");
+  add_number_option(command, "--check-stride", options.check_stride,
+                    "Check one session in this many, and only the shape of the others' replies", 1, 1000);
   add_checker_options(command, options.checker);
 }
 
