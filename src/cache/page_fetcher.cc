@@ -11,8 +11,9 @@ namespace fstore {
 namespace {
 
 constexpr int kMaxAttemptCount = 3;
-// After this the store is asked instead of the secondary cache.
-constexpr Duration kSecondaryTimeout = 1s;
+// After these the store is asked instead of the secondary cache.
+constexpr Duration kSecondaryReadTimeout = 1s;
+constexpr Duration kSecondaryBackgroundTimeout = 3s;
 // The children of such a page are about 1/20,000 of their subtrees. With them cached, a miss reads at most two levels.
 constexpr uint8_t kMinPrefetchLevel = 3;
 
@@ -68,7 +69,9 @@ Task<> PageFetcher::serve_request(std::vector<PageReference> references, Options
 
 Task<> PageFetcher::read_secondary_cache(std::vector<PageReference> references, Options options) {
   Future<std::vector<PagePointer>> future = cache_.get_secondary_cache()->read_pages(references, options.priority);
-  co_await future.wait_until_ready(get_current_time() + kSecondaryTimeout);
+  const bool is_background = options.priority == Priority::kBackground;
+  co_await future.wait_until_ready(get_current_time() +
+                                   (is_background ? kSecondaryBackgroundTimeout : kSecondaryReadTimeout));
   const std::vector<PagePointer> pages =
       future.is_ready() ? future.take_value() : std::vector<PagePointer>(references.size());
   std::vector<PageReference> missing;

@@ -12,6 +12,7 @@ namespace {
 // A read that would wait longer is a miss. It is far above the store's latency, because sending a fast disk's backlog
 // to the store costs more CPU than it saves.
 constexpr Duration kMaxWaitTime = 400ms;
+constexpr Duration kMaxBackgroundWaitTime = 2s;
 constexpr size_t kMaxRequestsPerThread = 16384;
 constexpr int kMeanRequestCount = 32;
 constexpr size_t kMaxOfferedBytes = 24 * kMiB;
@@ -53,7 +54,8 @@ Future<std::vector<PagePointer>> DiskCache::read_pages(std::vector<PageReference
   const TimePoint now = BootClock::now();
   ReadThread& thread =
       *std::ranges::min_element(threads, {}, [&](const ReadThread& other) { return other.estimate_wait_time(now); });
-  if (!is_open_ || thread.request_count >= kMaxRequestsPerThread || thread.estimate_wait_time(now) > kMaxWaitTime) {
+  const Duration max_wait_time = priority == Priority::kBackground ? kMaxBackgroundWaitTime : kMaxWaitTime;
+  if (!is_open_ || thread.request_count >= kMaxRequestsPerThread || thread.estimate_wait_time(now) > max_wait_time) {
     return make_ready_future(std::vector<PagePointer>(references.size()));
   }
   ++thread.request_count;

@@ -90,18 +90,17 @@ Task<> Prewarmer::prewarm(Promise<bool> finished) {
   }
 
   const size_t budget_bytes = get_budget_bytes();
-  const bool does_database_fit = database_bytes <= budget_bytes;
+  const bool warms_all_tables = database_bytes <= budget_bytes || hot_set.tables.empty();
+  const auto warm_tables = [&](Extent extent) {
+    return warms_all_tables ? warm_all_tables(extent, budget_bytes)
+                            : warm_hot_tables(get_hottest_tables(hot_set, budget_bytes), extent, budget_bytes);
+  };
+  co_await warm_tables(Extent::kIndex);
   const size_t first_tier_bytes = std::min<size_t>(budget_bytes, database_bytes) / kFirstTierDivisor;
-  co_await warm_hot_tables(get_hottest_tables(hot_set, first_tier_bytes), budget_bytes);
+  co_await warm_hot_tables(get_hottest_tables(hot_set, first_tier_bytes), Extent::kAll, budget_bytes);
   // A cache that is full after one pass has no room for another.
   for (int pass = 0; pass < kMaxPassCount && cache_.get_used_bytes() < get_budget_bytes(); ++pass) {
-    size_t fetched_bytes = 0;
-    if (does_database_fit || hot_set.tables.empty()) {
-      fetched_bytes = co_await warm_all_tables(budget_bytes);
-    } else {
-      fetched_bytes = co_await warm_hot_tables(get_hottest_tables(hot_set, budget_bytes), budget_bytes);
-    }
-    if (fetched_bytes < budget_bytes / kConvergenceDivisor) break;
+    if (co_await warm_tables(Extent::kAll) < budget_bytes / kConvergenceDivisor) break;
   }
   finished.set_value(true);
 }
@@ -115,52 +114,55 @@ Task<HotSet> Prewarmer::read_hot_set() {
   co_return HotSet();
 }
 
-Task<size_t> Prewarmer::warm_hot_tables(std::span<const HotTable> tables, size_t budget_bytes) {
+Task<size_t> Prewarmer::warm_hot_tables(std::span<const HotTable> tables, Extent extent, size_t budget_bytes) {
   std::vector<Target> targets;
   {
     const std::shared_ptr<const Snapshot> snapshot = engine_.get_snapshot();
     for (const HotTable& table : tables) {
       const TableHandle* handle = snapshot->handles.find(table.table);
       if (handle == nullptr) continue;
-      if (!handle->descriptor.base.is_empty()) targets.push_back({handle->descriptor.base.root, &table});
+      if (!handle->descriptor.base.is_empty()) targets.push_back({handle->descriptor.base.root, false, &table});
       for (const Tree& run : handle->descriptor.runs) {
         // A read of the base probes the root of every run first.
-        targets.push_back({run.root, table.has_hot_runs || run.root.level == 0 ? nullptr : &kNoRanges});
+        targets.push_back({run.root, true, table.has_hot_runs || run.root.level == 0 ? nullptr : &kNoRanges});
       }
     }
   }
-  co_return co_await warm_subtrees(std::move(targets), budget_bytes, Admission::kProtected);
+  co_return co_await warm_subtrees(std::move(targets), extent, budget_bytes, Admission::kProtected);
 }
 
-Task<size_t> Prewarmer::warm_all_tables(size_t budget_bytes) {
+Task<size_t> Prewarmer::warm_all_tables(Extent extent, size_t budget_bytes) {
   std::vector<Target> targets;
   {
     const std::shared_ptr<const Snapshot> snapshot = engine_.get_snapshot();
     co_await visit_tables(*snapshot, [&](TableId, const TableDescriptor& table) {
       if (!table.base.is_empty()) targets.push_back({table.base.root});
-      for (const Tree& run : table.runs) targets.push_back({run.root});
+      for (const Tree& run : table.runs) targets.push_back({run.root, true});
     });
   }
-  co_return co_await warm_subtrees(std::move(targets), budget_bytes, Admission::kProbation);
+  co_return co_await warm_subtrees(std::move(targets), extent, budget_bytes, Admission::kProbation);
 }
 
-Task<size_t> Prewarmer::warm_subtrees(std::vector<Target> targets, size_t budget_bytes, Admission admission) {
+Task<size_t> Prewarmer::warm_subtrees(std::vector<Target> targets, Extent extent, size_t budget_bytes,
+                                      Admission admission) {
   size_t fetched_bytes = 0;
-  std::vector<PageReference> leaves;
   std::vector<Target> parents;
-  std::vector<PageReference> interior_pages;
+  std::vector<PageReference> index_pages;  // Of the next round.
+  std::vector<PageReference> base_leaves;
   const auto accept_targets = [&] {
     for (Target& target : targets) {
       const PageReference& page = target.subtree.page;
+      const bool is_base_leaf = target.subtree.level == 0 && !target.is_run;
+      if (is_base_leaf && extent == Extent::kIndex) continue;
       budget_bytes -= std::min<size_t>(budget_bytes, page.length);
       if (budget_bytes == 0) break;
-      (target.subtree.level == 0 ? leaves : interior_pages).push_back(page);
+      (is_base_leaf ? base_leaves : index_pages).push_back(page);
       if (target.subtree.level > 0) parents.push_back(std::move(target));
     }
     targets.clear();
   };
-  for (accept_targets(); !parents.empty();) {
-    fetched_bytes += co_await fetch_pages(std::exchange(interior_pages, {}), admission);
+  for (accept_targets(); !index_pages.empty();) {
+    fetched_bytes += co_await fetch_pages(std::exchange(index_pages, {}), admission);
     size_t page_count = 0;
     for (const Target& parent : std::exchange(parents, {})) {
       expand_target(parent, targets);
@@ -168,7 +170,7 @@ Task<size_t> Prewarmer::warm_subtrees(std::vector<Target> targets, size_t budget
       if (++page_count % kPagesPerYield == 0) co_await yield_to_executor();
     }
   }
-  co_return fetched_bytes + co_await fetch_pages(std::move(leaves), admission);
+  co_return fetched_bytes + co_await fetch_pages(std::move(base_leaves), admission);
 }
 
 void Prewarmer::expand_target(const Target& target, std::vector<Target>& children) const {
@@ -176,7 +178,7 @@ void Prewarmer::expand_target(const Target& target, std::vector<Target>& childre
   if (!page) return;
   const PageView view = page->get_view();
   for (size_t index = 0; index < view.get_entry_count(); ++index) {
-    Target child{get_child_subtree(view, index), target.filter};
+    Target child{get_child_subtree(view, index), target.is_run, target.filter};
     if (target.filter != nullptr) {
       std::optional<std::string_view> upper_key = target.upper_key;
       if (index + 1 < view.get_entry_count()) upper_key = view.get_key(index + 1);
@@ -188,24 +190,33 @@ void Prewarmer::expand_target(const Target& target, std::vector<Target>& childre
 }
 
 Task<size_t> Prewarmer::fetch_pages(std::vector<PageReference> pages, Admission admission) {
-  std::vector<PageReference> missing;
+  const TimePoint start_time = get_current_time();
+  std::vector<PageReference> from_store;
+  std::vector<PageReference> from_secondary;
   size_t missing_bytes = 0;
   for (size_t index = 0; index < pages.size(); ++index) {
     if ((index + 1) % kPagesPerYield == 0) co_await yield_to_executor();
-    if (cache_.pin_page(pages[index].key)) continue;
-    missing.push_back(pages[index]);
+    const PageCache::Heat heat = cache_.get_heat(pages[index].key);
+    if (heat > PageCache::Heat::kSecondary) continue;
+    (heat == PageCache::Heat::kAbsent ? from_store : from_secondary).push_back(pages[index]);
     missing_bytes += pages[index].length;
   }
   pages = {};
+  // The store's pages come first, because a reader gets the others quickly by itself.
+  std::vector<PackRange> ranges = coalesce_pages(std::move(from_store), kMaxGapBytes);
+  const size_t store_request_count = ranges.size();
+  std::ranges::move(coalesce_pages(std::move(from_secondary), kMaxGapBytes), std::back_inserter(ranges));
   const size_t max_in_flight_bytes = std::min(kMaxInFlightBytes, cache_.get_capacity_bytes() / kInFlightDivisor);
   TaskGroup requests;
-  for (PackRange& range : coalesce_pages(std::move(missing), kMaxGapBytes)) {
+  for (PackRange& range : ranges) {
     while (requests.get_task_count() >= kMaxRequestCount || in_flight_bytes_ > max_in_flight_bytes) {
       co_await requests.wait_for_task_count(requests.get_task_count() - 1);
     }
     requests.spawn(fetch_range(std::move(range), admission));
   }
   co_await requests.join();
+  spdlog::debug("prewarmed {} KiB with {} store requests in {} ms", missing_bytes / kKiB, store_request_count,
+                to_milliseconds(get_current_time() - start_time));
   co_return missing_bytes;
 }
 

@@ -29,18 +29,23 @@ class Prewarmer {
   // A subtree to warm: all of it if `filter` is null, and otherwise what intersects the filter's ranges.
   struct Target {
     Subtree subtree;
+    bool is_run = false;
     const HotTable* filter = nullptr;
     std::optional<std::string> upper_key;  // Exclusive. Set only with a filter.
   };
+
+  // kIndex is the interior pages and the runs: few bytes that nearly every read needs, and the least likely on disk.
+  enum class Extent : uint8_t { kIndex, kAll };
 
   [[nodiscard]] uint64_t get_restart_count() const;
   [[nodiscard]] size_t get_budget_bytes() const;
   Task<> prewarm(Promise<bool> finished);
   Task<HotSet> read_hot_set();
   // These three return the bytes that they had to fetch. They stop at `budget_bytes` of pages, cached or not.
-  Task<size_t> warm_hot_tables(std::span<const HotTable> tables, size_t budget_bytes);
-  Task<size_t> warm_all_tables(size_t budget_bytes);
-  Task<size_t> warm_subtrees(std::vector<Target> targets, size_t budget_bytes, PageCache::Admission admission);
+  Task<size_t> warm_hot_tables(std::span<const HotTable> tables, Extent extent, size_t budget_bytes);
+  Task<size_t> warm_all_tables(Extent extent, size_t budget_bytes);
+  Task<size_t> warm_subtrees(std::vector<Target> targets, Extent extent, size_t budget_bytes,
+                             PageCache::Admission admission);
   void expand_target(const Target& target, std::vector<Target>& children) const;
   Task<size_t> fetch_pages(std::vector<PageReference> pages, PageCache::Admission admission);
   Task<> fetch_range(PackRange range, PageCache::Admission admission);

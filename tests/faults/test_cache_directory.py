@@ -1,0 +1,154 @@
+"""A follower's cache directory may be in any state: the checked workload must still get right answers."""
+
+import os
+import random
+import resource
+import shutil
+from pathlib import Path
+
+import pytest
+
+from harness.cluster import Cluster, Node
+from harness.scenario import compute_table_digests
+from harness.waiting import wait_until
+
+MIB = 1 << 20
+DISK_CACHE_BYTES = 16 * MIB
+
+
+def start_cached_follower(cluster: Cluster, directory: Path) -> Node:
+    """Its memory cache is far smaller than the data, so most pages come from the disk or the store."""
+    return cluster.start_follower(memory_cache="1MiB", cache_dir=directory, disk_cache=f"{DISK_CACHE_BYTES}B")
+
+
+def attach_cache_directory(node: Node, directory: Path) -> None:
+    node.arguments += ["--cache-dir", str(directory), "--disk-cache", f"{DISK_CACHE_BYTES}B"]
+    node.restart()
+    node.wait_until_serving()
+
+
+def wait_for_counter(node: Node, name: str, minimum: int = 1) -> None:
+    wait_until(lambda: node.get_info()[name] >= minimum, f"{node} reports {name} >= {minimum}")
+
+
+def wait_for_new_disk_hits(node: Node) -> None:
+    wait_for_counter(node, "disk_cache_hits_total", node.get_info()["disk_cache_hits_total"] + 50)
+
+
+def overwrite_random_bytes(path: Path, interval_bytes: int) -> None:
+    generator = random.Random(1)
+    with path.open("r+b") as file:
+        for offset in range(0, path.stat().st_size, interval_bytes):
+            file.seek(offset)
+            file.write(generator.randbytes(8))
+
+
+def load_table(node: Node, value: str) -> None:
+    client = node.connect()
+    client.write("TABLE.CREATE", "rows")
+    rows = (part for index in range(4000) for part in (f"{index:05}", value * 1000))
+    node.wait_for_checkpoint(client.write("ROW.PUT", "rows", *rows))
+
+
+def fill_disk_cache(node: Node) -> None:
+    def is_filled() -> bool:
+        compute_table_digests(node)
+        return node.get_info()["disk_cache_bytes"] > 3.5 * MIB
+
+    wait_until(is_filled, f"{node} has the table on its disk")
+
+
+@pytest.mark.sanitizer
+def test_empty_old_corrupt_and_deleted_directory(scenario):
+    directory, old_copy = scenario.cluster.directory / "cache", scenario.cluster.directory / "old-cache"
+    scenario.round_count = 1
+    for _ in scenario.run_rounds():
+        follower = scenario.nodes[2]
+        attach_cache_directory(follower, directory)
+        wait_for_new_disk_hits(follower)
+        shutil.copytree(directory, old_copy)
+
+        for path in directory.iterdir():
+            overwrite_random_bytes(path, 1000)
+        wait_for_counter(follower, "disk_cache_errors_total")
+        wait_for_new_disk_hits(follower)
+        for path in directory.iterdir():
+            os.truncate(path, 100)
+        scenario.workload.wait_for_progress()
+        shutil.rmtree(directory)
+        wait_for_new_disk_hits(follower)
+
+        for is_corrupt in [False, True]:
+            follower.kill()
+            shutil.copytree(old_copy, directory, dirs_exist_ok=True)
+            if is_corrupt:
+                overwrite_random_bytes(directory / "fstore-cache.blocks", 1000)
+            follower.restart()
+            follower.wait_until_serving()
+            wait_for_new_disk_hits(follower)
+
+
+def test_full_file_system(scenario):
+    directory = scenario.cluster.directory / "cache"
+    scenario.round_count = 1
+    for _ in scenario.run_rounds():
+        follower = scenario.nodes[2]
+        attach_cache_directory(follower, directory)
+        process_id = follower.get_info()["process_id"]
+        # Writes beyond the limit fail, as they do without free space. The node's log stays below it.
+        resource.prlimit(process_id, resource.RLIMIT_FSIZE, (MIB // 4, resource.RLIM_INFINITY))
+        wait_for_counter(follower, "disk_cache_errors_total", 2)
+        scenario.workload.wait_for_progress()
+        resource.prlimit(process_id, resource.RLIMIT_FSIZE, (resource.RLIM_INFINITY, resource.RLIM_INFINITY))
+        wait_for_new_disk_hits(follower)
+
+
+def test_read_only_directory_is_used_once_it_is_writable(scenario):
+    directory = scenario.cluster.directory / "cache"
+    directory.mkdir(mode=0o500)
+    scenario.round_count = 1
+    for _ in scenario.run_rounds():
+        follower = scenario.nodes[2]
+        if os.geteuid() == 0:
+            # File modes apply to root only without this capability.
+            follower.arguments[:0] = ["setpriv", "--bounding-set", "-dac_override"]
+        attach_cache_directory(follower, directory)
+        scenario.workload.wait_for_progress()
+        assert follower.has_info(disk_cache_capacity_bytes=0)
+        assert "Permission denied" in follower.read_log()
+        directory.chmod(0o700)
+        wait_for_new_disk_hits(follower)
+
+
+def test_directory_of_another_database_under_load(scenario, tmp_path):
+    directory = scenario.cluster.directory / "cache"
+    other_cluster = Cluster(scenario.cluster.binary, tmp_path / "other")
+    other_cluster.directory.mkdir()
+    try:
+        load_table(other_cluster.start_primary(), "x")
+        fill_disk_cache(start_cached_follower(other_cluster, directory))
+    finally:
+        other_cluster.close()
+    (directory / "unrelated").write_text("content")
+
+    scenario.round_count = 1
+    for _ in scenario.run_rounds():
+        attach_cache_directory(scenario.nodes[2], directory)
+        wait_for_new_disk_hits(scenario.nodes[2])
+    assert (directory / "unrelated").read_text() == "content"
+    assert sum(path.stat().st_size for path in directory.glob("fstore-cache.*")) <= DISK_CACHE_BYTES
+
+
+def test_killed_follower_reads_from_its_disk_and_a_second_follower_does_not_share_it(cluster):
+    primary = cluster.start_primary()
+    load_table(primary, "a")
+    follower = start_cached_follower(cluster, cluster.directory / "cache")
+    fill_disk_cache(follower)
+    follower.restart()
+    follower.wait_for_info(warm=1)
+    assert compute_table_digests(follower) == compute_table_digests(primary)
+    assert follower.get_info()["store_bytes_read_total"] < MIB
+
+    second_follower = start_cached_follower(cluster, cluster.directory / "cache")
+    assert compute_table_digests(second_follower) == compute_table_digests(primary)
+    wait_until(lambda: "locked by another process" in second_follower.read_log(), "the lock is reported")
