@@ -120,6 +120,26 @@ TEST(BenchmarkTest, SendsWholePipelinesInAClosedLoop) {
   EXPECT_EQ(std::fmod(get_figure(report, "reads", "count"), 16), 0);
 }
 
+TEST(BenchmarkTest, ChecksOnlyTheSessionsThatTheStrideSelects) {
+  const MockCluster cluster(Fault::kNone);
+  Options options = make_small_options(cluster);
+  options.roaming_session_count = 0;
+  options.check_stride = options.session_count;
+  const Report report = run_to_completion(options);
+  ASSERT_TRUE(report.has_passed()) << format_report_as_table(report);
+  EXPECT_NEAR(static_cast<double>(report.verdict->get_result(Check::kSnapshotConsistency).checked_count),
+              get_figure(report, "reads", "count") / options.check_stride, 1);
+}
+
+TEST(BenchmarkTest, RejectsScansOfAPeer) {
+  const MockCluster cluster(Fault::kNone);
+  Options options = make_small_options(cluster);
+  options.peer = Peer::kValkey;
+  const Result<Report> report = run_benchmark(options, kNotInterrupted);
+  ASSERT_FALSE(report);
+  EXPECT_THAT(report.error().message, HasSubstr("--peer needs --scan-percent"));
+}
+
 TEST(BenchmarkTest, RejectsReuseOfAnEmptyDatabase) {
   const MockCluster cluster(Fault::kNone);
   Options options = make_small_options(cluster);
