@@ -175,6 +175,7 @@ class RingLoop {
 
 // Assigns connections to the loops in turn, like the epoll server.
 [[noreturn]] void run_server(const FileDescriptor& listener, uint32_t thread_count, const CpuList& cpus) {
+  FSTORE_CHECK(thread_count > 0);
   std::vector<std::array<int, 2>> pipes(thread_count);
   for (size_t index = 0; index < thread_count; ++index) {
     FSTORE_CHECK(pipe2(pipes[index].data(), O_CLOEXEC) == 0);
