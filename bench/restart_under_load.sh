@@ -71,5 +71,5 @@ while IFS= read -r line; do
     15) restart_node primary primary || exit_code=1 ;;
   esac
 done < <(tail -n +1 -f -s 0.1 --pid "$run_pid" "$work_directory/progress")
-wait "$run_pid" || exit_code=$?
-exit "$exit_code"
+wait "$run_pid"
+((exit_code == 0))
