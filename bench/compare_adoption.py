@@ -218,15 +218,18 @@ def save_plot(runs_by_design: dict[str, list[Run]], path: Path) -> None:
     figure = Figure(figsize=(12, 11), layout="constrained")
     all_axes = figure.subplots(len(SERIES_TITLES) // 2, 2, sharex=True)
     for axes, (name, title) in zip(all_axes.flat, SERIES_TITLES.items(), strict=True):
+        is_logarithmic = name.endswith("_ms") or name == "adoption_lock_percent"
+        axes.set_yscale("log" if is_logarithmic else "linear")
         for design, runs in runs_by_design.items():
-            columns = zip(*(run.series[name] for run in runs), strict=True)
-            values = [drop_missing_values(list(column)) or [math.nan] for column in columns]
-            seconds = range(1, len(values) + 1)
+            columns = [
+                sorted(value for value in column if value > 0 or (value == 0 and not is_logarithmic)) or [math.nan]
+                for column in zip(*(run.series[name] for run in runs), strict=True)
+            ]
+            seconds = range(1, len(columns) + 1)
             color = "black" if design == "product" else f"C{DESIGNS.index(design)}"
-            axes.plot(seconds, [statistics.median(column) for column in values], color=color, label=design)
-            axes.fill_between(seconds, list(map(min, values)), list(map(max, values)), color=color, alpha=0.12, lw=0)
-        if name.endswith("_ms") or name == "adoption_lock_percent":
-            axes.set_yscale("log", nonpositive="mask")
+            axes.plot(seconds, [statistics.median(column) for column in columns], color=color, label=design)
+            lowest, highest = [column[0] for column in columns], [column[-1] for column in columns]
+            axes.fill_between(seconds, lowest, highest, color=color, alpha=0.12, linewidth=0)
         axes.set_title(title, loc="left", fontsize=11)
         axes.grid(alpha=0.3)
     for axes in all_axes[-1]:

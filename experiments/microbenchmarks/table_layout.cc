@@ -1,8 +1,9 @@
 // Runs the real TableUpdate over the shop workload's tables for several layouts, counts the page bytes written, and
-// times reads of the result. journal/table-layout.md has the results.
+// times reads of the result. It needs up to 12 GiB of memory. journal/table-layout.md has the results.
 #include <fmt/core.h>
 
 #include <CLI/CLI.hpp>
+#include <list>
 #include <map>
 #include <numeric>
 
@@ -20,6 +21,7 @@ using bench::TableNumber;
 
 constexpr size_t kCacheBytes = 2 * kGiB;
 constexpr uint32_t kRecentRowCount = 100;
+constexpr int kReadPassCount = 12;
 
 struct Workload {
   std::string_view name;
@@ -28,12 +30,13 @@ struct Workload {
   size_t writes_per_checkpoint;
   size_t warmup_checkpoint_count;
   size_t measured_checkpoint_count;
-  size_t read_count = 100'000;
+  size_t read_count = 20'000;
 };
 
-// "small" is an eighth of the shop workload: the same mean table size and writes per table. "large" has tables of 11
-// to 90 MiB. "smoke" only shows that the program works.
-constexpr std::array<Workload, 3> kWorkloads = {{{"small", 250, 256 * kMiB, 1250, 200, 200},
+// "small" is an eighth of the shop workload: the same mean table size and writes per table. "medium" has tables of 1
+// to 18 MiB, and "large" of 11 to 90 MiB. "smoke" only shows that the program works.
+constexpr std::array<Workload, 4> kWorkloads = {{{"small", 250, 256 * kMiB, 1250, 200, 200},
+                                                 {"medium", 8, 256 * kMiB, 400, 400, 800},
                                                  {"large", 2, 512 * kMiB, 200, 800, 2000},
                                                  {"smoke", 2, kMiB, 20, 2, 20, 100}}};
 
@@ -50,7 +53,7 @@ class LayoutBenchmark final : public PageSink {
         layout_(layout),
         value_bytes_(options_.max_value_size, 'v') {}
 
-  void print_measurements() {
+  void measure_writes() {
     for (TableNumber table = 0; table < dataset_.get_table_count(); ++table) {
       std::vector<KeyNumber> keys(dataset_.get_row_count(table));
       std::iota(keys.begin(), keys.end(), 0);
@@ -58,24 +61,39 @@ class LayoutBenchmark final : public PageSink {
     }
     write_checkpoints(workload_.warmup_checkpoint_count);
     log_bytes_ = written_bytes_ = 0;
-    const Duration write_time = measure_cpu_time([&] { write_checkpoints(workload_.measured_checkpoint_count); });
+    write_time_ = measure_cpu_time([&] { write_checkpoints(workload_.measured_checkpoint_count); });
+    // Frees most obsolete pages. A page is charged for its header and its allocation's rounding too.
+    pages_.cache.set_capacity_bytes(live_bytes_ * 3 / 2 + kMiB);
+    pages_.reclaimer.collect();
+  }
+
+  // One pass with new keys. The fastest pass counts.
+  void measure_reads() {
+    get_time_ = std::min(get_time_, measure_read_pass(&LayoutBenchmark::get_row));
+    scan_time_ = std::min(scan_time_, measure_read_pass(&LayoutBenchmark::scan_rows));
+  }
+
+  void print_measurements() const {
     const size_t write_count = workload_.measured_checkpoint_count * workload_.writes_per_checkpoint;
-    const int64_t get_ns = measure_reads(&LayoutBenchmark::get_row);
-    const int64_t scan_ns = measure_reads(&LayoutBenchmark::scan_rows);
     fmt::print("| {} | {} | {} | {} | {} | {:.1f} | {:.1f} | {} | {} |\n", workload_.name,
                options_.has_scattered_writes ? "scattered" : "shop", layout_.page_bytes / kKiB, layout_.max_run_count,
                layout_.merge_threshold_bytes / kKiB,
                static_cast<double>(written_bytes_) / static_cast<double>(log_bytes_),
-               static_cast<double>(write_time / 1us) / static_cast<double>(write_count), get_ns, scan_ns);
+               static_cast<double>(write_time_ / 1us) / static_cast<double>(write_count), get_time_.count(),
+               scan_time_.count());
   }
 
   PageReference write_page(std::string_view bytes, PageLifetime /*lifetime*/) override {
     const PageKey key{next_page_id_++, compute_hash(bytes)};
     pages_.cache.insert_page(CachedPage::create(key, bytes), PageCache::Admission::kProtected);
     written_bytes_ += bytes.size();
+    live_bytes_ += bytes.size();
     return {.key = key, .length = static_cast<uint32_t>(bytes.size())};
   }
-  void release_page(const PageReference& reference) override { pages_.cache.mark_obsolete(reference.key); }
+  void release_page(const PageReference& reference) override {
+    pages_.cache.mark_obsolete(reference.key);
+    live_bytes_ -= reference.length;
+  }
 
  private:
   TableNumber draw_table(bool is_uniform) {
@@ -129,23 +147,20 @@ class LayoutBenchmark final : public PageSink {
     snapshot_.handles.insert_or_assign(table, new TableHandle(update.write_pages(*this)));
   }
 
-  // Returns the nanoseconds per read of the fastest of three passes, each with new keys.
-  int64_t measure_reads(void (LayoutBenchmark::*read)(TableNumber, KeyNumber, PageLoader&)) {
+  // Returns the time per read.
+  Duration measure_read_pass(void (LayoutBenchmark::*read)(TableNumber, KeyNumber, PageLoader&)) {
+    std::vector<std::pair<TableNumber, KeyNumber>> targets(workload_.read_count);
+    for (auto& [table, key] : targets) {
+      table = draw_table(false);
+      key = random_.draw_with_percent(options_.recent_read_percent) ? dataset_.draw_recent_key(random_, table)
+                                                                    : dataset_.draw_popular_key(random_, table, {});
+    }
     const ReadSection section(pages_.reader);
     PageLoader loader(pages_.fetcher, PageLoader::Mode::kReader);
-    Duration fastest = Duration::max();
-    for (int pass = 0; pass < 3; ++pass) {
-      std::vector<std::pair<TableNumber, KeyNumber>> targets(workload_.read_count);
-      for (auto& [table, key] : targets) {
-        table = draw_table(false);
-        key = random_.draw_with_percent(options_.recent_read_percent) ? dataset_.draw_recent_key(random_, table)
-                                                                      : dataset_.draw_popular_key(random_, table, {});
-      }
-      fastest = std::min(fastest, measure_cpu_time([&] {
-                           for (const auto& [table, key] : targets) (this->*read)(table, key, loader);
-                         }));
-    }
-    return fastest.count() / static_cast<int64_t>(workload_.read_count);
+    const Duration time = measure_cpu_time([&] {
+      for (const auto& [table, key] : targets) (this->*read)(table, key, loader);
+    });
+    return time / workload_.read_count;
   }
 
   void get_row(TableNumber table, KeyNumber key, PageLoader& loader) {
@@ -177,6 +192,10 @@ class LayoutBenchmark final : public PageSink {
   uint64_t next_page_id_ = 1;
   size_t log_bytes_ = 0;
   size_t written_bytes_ = 0;
+  size_t live_bytes_ = 0;
+  Duration write_time_{};
+  Duration get_time_ = Duration::max();
+  Duration scan_time_ = Duration::max();
 };
 
 // The default layout, and then each parameter varied by itself.
@@ -198,8 +217,14 @@ void run_benchmarks(const Workload& workload) {
       "| Tables | Writes | Page, KiB | Runs | Threshold, KiB | Page bytes per log byte | CPU per write, us | Get, ns "
       "| Scan, ns |\n| --- | --- | --- | --- | --- | --- | --- | --- | --- |\n");
   for (const bool is_scattered : {false, true}) {
-    for (const TableLayout& layout : list_layouts())
-      LayoutBenchmark(workload, is_scattered, layout).print_measurements();
+    // All layouts stay in memory and are read alternately, so that a noisy machine affects them alike.
+    std::list<LayoutBenchmark> benchmarks;
+    for (const TableLayout& layout : list_layouts()) {
+      benchmarks.emplace_back(workload, is_scattered, layout).measure_writes();
+    }
+    for (int pass = 0; pass < kReadPassCount; ++pass)
+      std::ranges::for_each(benchmarks, &LayoutBenchmark::measure_reads);
+    std::ranges::for_each(benchmarks, &LayoutBenchmark::print_measurements);
   }
 }
 
@@ -209,7 +234,7 @@ void run_benchmarks(const Workload& workload) {
 int main(int argc, char** argv) {
   std::string name;
   CLI::App app("Compares table layouts by the bytes that checkpoints write and by the time of reads.");
-  app.add_option("workload", name)->required()->check(CLI::IsMember({"small", "large", "smoke"}));
+  app.add_option("workload", name)->required()->check(CLI::IsMember({"small", "medium", "large", "smoke"}));
   CLI11_PARSE(app, argc, argv);
   for (const auto& workload : fstore::experiment::kWorkloads) {
     if (workload.name == name) fstore::experiment::run_benchmarks(workload);
