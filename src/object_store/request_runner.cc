@@ -23,7 +23,9 @@ size_t get_body_size(const S3Request& request) { return request.body ? request.b
 }  // namespace
 
 RequestRunner::RequestRunner(RequestRunnerOptions options)
-    : options_(std::move(options)), client_(loop_, options_.http) {
+    : options_(std::move(options)),
+      client_(loop_, options_.http),
+      concurrency_(options_.min_connection_count, options_.max_connection_count, options_.stall_timeout / 4) {
   loop_.start_thread(options_.thread_name);
 }
 
@@ -43,8 +45,12 @@ void RequestRunner::enqueue_call(std::unique_ptr<Call> call) {
   call->deadline = loop_.get_time() + options_.request_timeout;
   loop_.post([this, queued = std::move(call)]() mutable {
     queue_.push_back(std::move(queued));
-    if (workers_.get_task_count() < options_.max_connection_count) workers_.spawn(drain_queue());
+    start_worker();
   });
+}
+
+void RequestRunner::start_worker() {
+  if (!queue_.empty() && workers_.get_task_count() < concurrency_.get_count()) workers_.spawn(drain_queue());
 }
 
 void RequestRunner::fail_call(Call& call, ErrorCode code, std::string_view cause) const {
@@ -55,14 +61,17 @@ void RequestRunner::fail_call(Call& call, ErrorCode code, std::string_view cause
 }
 
 Task<> RequestRunner::drain_queue() {
-  while (!queue_.empty()) {
+  // An attempt that is abandoned at once would only add to the store's load.
+  const Duration min_attempt_time = std::min(options_.stall_timeout, options_.request_timeout / 2);
+  while (!queue_.empty() && workers_.get_task_count() <= concurrency_.get_count()) {
     const std::unique_ptr<Call> call = std::move(queue_.front());
     queue_.pop_front();
     --queue_length_;
-    if (loop_.get_time() < call->deadline) {
+    if (loop_.get_time() + min_attempt_time < call->deadline) {
       ++running_count_;
       co_await run_call(*call);
       --running_count_;
+      start_worker();  // The limit may have risen.
     } else {
       fail_call(*call, ErrorCode::kUnavailable, "timed out while waiting for a connection");
     }
@@ -127,6 +136,7 @@ Task<Result<HttpResponse>> RequestRunner::run_attempt(const Call& call, Duration
       stall_timeout *= 2;
       // A NAT or load balancer that loses its state drops all connections silently, and each retry would take the next.
       client_.expire_idle_connections(progress_time);
+      concurrency_.record_stall(start_time, now, running_count_);
       co_return make_error(ErrorCode::kUnavailable, "timed out after {} ms and {} body bytes",
                            to_milliseconds(now - start_time), transferred_size);
     }
@@ -149,7 +159,10 @@ Result<HttpResponse> RequestRunner::finish_transfer(const S3Request& request, Ht
   if (!response) return response;
   bytes_read_ += response->body.size();
   bytes_written_ += get_body_size(request);
-  if (request.is_hedgeable && response->status < 500) hedging_.record_latency(loop_.get_time() - start_time);
+  if (response->status >= 500) return response;
+  const Duration latency = loop_.get_time() - start_time;
+  concurrency_.record_response(latency);
+  if (request.is_hedgeable) hedging_.record_latency(latency);
   return response;
 }
 

@@ -12,6 +12,7 @@
 #include "base/event_loop.h"
 #include "base/task_group.h"
 #include "http/client.h"
+#include "object_store/concurrency_limit.h"
 #include "object_store/hedging_policy.h"
 #include "object_store/object_store.h"
 #include "object_store/signature_v4.h"
@@ -30,6 +31,7 @@ struct RequestRunnerOptions {
   HttpClientOptions http;
   std::optional<RequestSigner> signer;
   bool signs_payload = false;
+  size_t min_connection_count = 0;  // Stalls lower the number of concurrent requests to this at most.
   size_t max_connection_count = 0;
   size_t max_queue_length = 0;
   Duration stall_timeout{};
@@ -91,6 +93,7 @@ class RequestRunner {
 
   void enqueue_call(std::unique_ptr<Call> call);
   void fail_call(Call& call, ErrorCode code, std::string_view cause) const;
+  void start_worker();
   Task<> drain_queue();
   Task<> run_call(Call& call);
   // `stall_timeout` is doubled if the attempt exceeds it.
@@ -109,6 +112,7 @@ class RequestRunner {
   EventLoop loop_;
   HttpClient client_;
   HedgingPolicy hedging_;
+  ConcurrencyLimit concurrency_;
   std::minstd_rand random_{std::random_device()()};
   std::deque<std::unique_ptr<Call>> queue_;
   TaskGroup workers_;

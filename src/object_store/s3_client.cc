@@ -23,6 +23,7 @@ struct PriorityLimits {
   const char* thread_name;
   size_t thread_count;
   size_t connection_divisor;
+  size_t congestion_divisor;  // Divides the connections further while requests stall. Only reads can be that many.
   int timeout_factor;
   size_t buffer_size;
 };
@@ -32,16 +33,19 @@ constexpr std::array<PriorityLimits, 3> kPriorityLimits = {{
     {.thread_name = "s3-control",
      .thread_count = 1,
      .connection_divisor = 4,
+     .congestion_divisor = 1,
      .timeout_factor = 1,
      .buffer_size = 64 * kKiB},
     {.thread_name = "s3-read",
      .thread_count = 4,
      .connection_divisor = 1,
+     .congestion_divisor = 16,
      .timeout_factor = 1,
      .buffer_size = 64 * kKiB},
     {.thread_name = "s3-background",
      .thread_count = 2,
      .connection_divisor = 8,
+     .congestion_divisor = 1,
      .timeout_factor = 3,
      .buffer_size = 256 * kKiB},
 }};
@@ -52,6 +56,7 @@ RequestRunnerOptions make_runner_options(const S3Options& options, const S3Url& 
       .thread_name = limits.thread_name,
       .http = {.origin = url.get_origin(), .ca_bundle_path = options.ca_bundle_path, .buffer_size = limits.buffer_size},
       .signs_payload = !url.uses_tls,  // TLS already protects the body.
+      .min_connection_count = std::max<size_t>(connection_count / limits.thread_count / limits.congestion_divisor, 1),
       .max_connection_count = std::max<size_t>(connection_count / limits.thread_count, 1),
       .max_queue_length = std::max<size_t>(options.max_queue_length / limits.thread_count, 1),
       .stall_timeout = options.stall_timeout * limits.timeout_factor,

@@ -1,3 +1,4 @@
+#include "object_store/concurrency_limit.h"
 #include "support/page_store_fixture.h"
 
 namespace fstore {
@@ -66,6 +67,37 @@ TEST_F(S3ClientFaultTest, TimesOutWhileTheStoreIsStalled) {
   reopen_client();
   set_fault_rule(R"({"fault":"stall"})");
   EXPECT_TRUE(has_error(get_object("key"), ErrorCode::kUnavailable, "timed out"));
+}
+
+TEST(ConcurrencyLimitTest, HalvesOncePerRoundOfStallsAndGrowsOnFastResponses) {
+  ConcurrencyLimit limit(3, 12, 100ms);
+  const TimePoint start_time = BootClock::now();
+  limit.record_stall(start_time, start_time + 1s, 8);
+  limit.record_stall(start_time, start_time + 2s, 8);
+  EXPECT_EQ(limit.get_count(), 4);
+  limit.record_stall(start_time + 1s, start_time + 3s, 8);
+  limit.record_response(101ms);
+  EXPECT_EQ(limit.get_count(), 3);
+  for (int index = 0; index < 10; ++index) limit.record_response(100ms);
+  EXPECT_EQ(limit.get_count(), 12);
+}
+
+TEST_F(S3ClientFaultTest, StallsKeepFurtherReadsInTheQueue) {
+  ASSERT_TRUE(put_object("key", "body"));
+  client_options_.stall_timeout = 100ms;
+  client_options_.request_timeout = 1s;
+  reopen_client();
+  const auto count_errors = [&](std::string_view message_part) {
+    std::vector<Future<Result<StoredObject>>> futures;
+    while (futures.size() < 200) futures.push_back(client_->get_object({"key", {}, Priority::kRead}));
+    return std::ranges::count_if(futures, [&](const auto& future) {
+      return static_cast<bool>(has_error(wait_for_value(future), ErrorCode::kUnavailable, message_part));
+    });
+  };
+  set_fault_rule(R"({"fault":"stall"})");
+  wait_until([&] { return count_errors("waiting for a connection") > 100; });
+  send_request("DELETE /_faults");
+  wait_until([&] { return count_errors("") == 0; });
 }
 
 TEST_F(S3ClientFaultTest, HedgesASlowRead) {
