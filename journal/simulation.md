@@ -16,6 +16,7 @@ Seeds are those of the commit before each fix.
 | 597, 632, 939 (12 of 1,200) | No primary for 30 s and up to 1,230 terms; then up to 32 s more to seal them. | Two nodes with a pending `PROMOTE` each retried 25 ms after being superseded. | A `PROMOTE` that loses fails with `UNAVAILABLE`. |
 | 1259, 617 | Up to 83 attempts and 189 s without a commit, on a slow store with isolated nodes. | The timeout doubled only after a deposition, and a candidate never got that far. | It doubles after any loss: at most 15 attempts and 60 s in the same 95 runs. |
 | 20588, 64815, 78422, 89807 (4 of 100,000) | A follower never adopts the newest checkpoint. | It missed a segment that held only a cut, and freshness proofs compare positions. | Found by review at the same time (`protocol-review.md`). With that change alone the four seeds pass. |
+| 54937 (1 of 100,000) | A follower stays in `LOADING`, restarting from one checkpoint after another. | A pause for the overlay limit was handled as a store error. The backoff reached 500 ms, checkpoints came every 420 ms, and the seed's tiny limit made even an empty overlay exceed it. | The tailer resumes as soon as there is room. The seed passes with that change alone. |
 
 No seed lost an acknowledged write or returned wrong rows.
 

@@ -92,6 +92,13 @@ Task<Result<LogTailer::EmptySlot>> LogTailer::apply_segments(LogSlot slot) {
         get_current_time() - replica_.roots.get_last_read_time() > kMaxRootAgeOverLimit) {
       FSTORE_CO_RETURN_IF_ERROR(co_await replica_.roots.read_root());
     }
+    if (const Status room = replica_.adopter.check_overlay_room(); !room) {
+      // No backoff: resuming later than the next checkpoint could repeat this pause forever.
+      replica_.errors.report_error("reading the log", room.error());
+      while (!replica_.adopter.check_overlay_room()) co_await sleep_for(kRestartPollInterval);
+      co_return make_error(ErrorCode::kPreconditionFailed, "the applied log may have passed sequence {}",
+                           slot.sequence);
+    }
     const Status status = apply_committed_segment(replica_, object->body);
     if (has_error_code(status, ErrorCode::kCorrupt) && ++corrupt_read_count < kMaxCorruptReadCount) {
       requests.front() = start_request(0);
