@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/executor.h"
+#include "base/result.h"
 
 namespace fstore::experiment {
 
@@ -12,7 +13,7 @@ namespace fstore::experiment {
 Duration measure_cpu_time(auto work) {
   const auto read_clock = [] {
     timespec time{};
-    clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+    FSTORE_CHECK(clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time) == 0);
     return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
   };
   const Duration start_time = read_clock();

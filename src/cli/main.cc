@@ -17,6 +17,7 @@
 
 // Read by jemalloc at startup. Huge pages spare each read several TLB misses, and the background thread returns free
 // memory to the kernel so that no serving thread has to.
+// NOLINTNEXTLINE(readability-identifier-naming): jemalloc defines the name.
 extern "C" const char* const malloc_conf = "thp:always,metadata_thp:auto,background_thread:true";
 
 namespace fstore {

@@ -8,8 +8,7 @@
 namespace fstore::client {
 namespace {
 
-class ConnectionTest : public testing::Test {
- protected:
+struct ConnectionTest : testing::Test {
   ConnectionTest() {
     std::array<int, 2> sockets{};
     FSTORE_CHECK(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, sockets.data()) == 0);

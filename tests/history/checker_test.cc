@@ -25,8 +25,7 @@ Read make_scan(Position position, uint32_t limit, std::initializer_list<std::pai
   return read;
 }
 
-class CheckerTest : public testing::Test {
- protected:
+struct CheckerTest : testing::Test {
   // Position 10 has rows 1 and 2, and position 20 changes both.
   CheckerTest() {
     commit_write(10, {make_schema_change(OperationKind::kCreate), make_put(1, 11), make_put(2, 12)});

@@ -134,8 +134,7 @@ TEST(RandomHistoryTest, RejectsAnyAnswerWithARowRemoved) {
   EXPECT_GT(mutation_count, 10);
 }
 
-class HistoryFileTest : public testing::Test {
- protected:
+struct HistoryFileTest : testing::Test {
   void SetUp() override {
     events.emplace_back(InitialState{5, {{OperationKind::kPut, {1, uint64_t{1} << 63, 3}}}});
     events.emplace_back(NodeReport{2, NodeState::kServing, 7, TimePoint(1h), TimePoint(2h)});
