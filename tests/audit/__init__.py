@@ -1,0 +1,1 @@
+"""A black-box audit of the guarantees. It shares no checking code with `fstore bench` or the simulation."""

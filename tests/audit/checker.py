@@ -1,0 +1,169 @@
+"""Checks a recorded history against the guarantees. Each check has a name, under which the verdict counts it."""
+
+from collections import defaultdict
+from dataclasses import dataclass, field
+
+from audit.history import CONNECTION_LOST, REJECTION_CODES, Operation
+from audit.replay import check_results
+from audit.verdict import RunningMaximum, Verdict
+
+WRITE_TIMEOUT_S = 2
+SNAPSHOT_TIMEOUT_S = 2
+# Allows for the scheduling delays of a loaded machine. The longest store outage exceeds the sum.
+WRITE_TIMEOUT_MARGIN_S = 5
+MAX_POSITION = 2**53 - 1
+ALLOWED_CODES = {
+    "read": {"OK", "NOTABLE", "BEHIND", "STALE", "LOADING", "UNAVAILABLE", "EXPIRED"},
+    "write": {"OK", *REJECTION_CODES, "READONLY", "LOADING", "UNAVAILABLE", "INDETERMINATE"},
+    "info": {"OK"},
+    "end": {"OK"},
+}
+
+
+@dataclass
+class History:
+    """The operations of each connection are in request order."""
+
+    operations: list[Operation] = field(default_factory=list)
+    pauses: list[tuple[int, float, float]] = field(default_factory=list)  # A node's port, start time and end time.
+
+
+class Checker:
+    def __init__(self, history: History) -> None:
+        self._history = history
+        self._verdict = Verdict()
+        operations = history.operations
+        self._seen = RunningMaximum((each.reply_time, each.position) for each in operations)
+        self._acknowledged = RunningMaximum(
+            (each.reply_time, each.position) for each in operations if each.is_committed
+        )
+        self._node_positions, self._node_checkpoints = {}, {}
+        for port in {each.node_port for each in operations}:
+            replies = [each for each in operations if each.node_port == port]
+            self._node_positions[port] = RunningMaximum((each.reply_time, each.position) for each in replies)
+            self._node_checkpoints[port] = RunningMaximum((each.reply_time, each.checkpoint_id) for each in replies)
+
+    def check_history(self) -> Verdict:
+        connections = defaultdict(list)
+        for operation in self._history.operations:
+            connections[operation.connection_id].append(operation)
+            self._check_code(operation)
+            self._check_lower_bounds(operation)
+        for operations in connections.values():
+            self._check_session(operations)
+            self._check_write_timeouts(operations)
+        self._check_commit_order()
+        self._check_checkpoints()
+        check_results(self._history.operations, self._verdict)
+        return self._verdict
+
+    def _check_code(self, operation: Operation) -> None:
+        request = operation.request
+        if operation.code == CONNECTION_LOST:
+            return
+        if request.is_invalid:
+            expected = "EXECABORT" if request.is_transaction else "ERR"
+            self._verdict.record_check("limit", operation.code == expected, operation, expected)
+        else:
+            self._verdict.record_check("error_code", operation.code in ALLOWED_CODES[request.kind], operation)
+
+    def _check_lower_bounds(self, operation: Operation) -> None:
+        """The send time is a lower bound both of the request's arrival and of the reply's production."""
+        if operation.position is None:
+            return
+        options = operation.request.options
+        minimums = {}
+        if "AFTER" in options:
+            minimums["after"] = options["AFTER"] or 0
+        if "LATEST" in options:
+            minimums["latest"] = self._acknowledged.get_position(operation.send_time)
+        if "MAXSTALE" in options:
+            minimums["maxstale"] = self._acknowledged.get_position(
+                operation.send_time - (options["MAXSTALE"] or 0) / 1e3
+            )
+        if operation.request.kind == "write" and not operation.is_committed:
+            minimums["rejection_order"] = self._acknowledged.get_position(operation.send_time)
+        for name, minimum in minimums.items():
+            self._verdict.require_minimum(name, operation.position, minimum, operation)
+
+    def _check_session(self, operations: list[Operation]) -> None:
+        position, checkpoint_id, has_read = 0, 0, False
+        begin: Operation | None = None
+        for operation in operations:
+            request = operation.request
+            if request.kind == "end":
+                begin = None
+            elif request.kind == "read":
+                self._check_snapshot(operation, begin)
+            if operation.position is None:
+                continue
+            if begin is None and request.kind != "write":
+                self._check_node_order(operation)
+            if request.kind == "info":
+                continue
+            self._verdict.require_minimum("session_order", operation.position, position, operation)
+            position = operation.position
+            if operation.checkpoint_id is not None:
+                self._verdict.require_minimum("checkpoint_order", operation.checkpoint_id, checkpoint_id, operation)
+                checkpoint_id = operation.checkpoint_id
+            if request.kind == "read" and not has_read and "AFTER" not in request.options:
+                minimum = self._seen.get_position(operation.send_time)
+                self._verdict.require_minimum("first_read", operation.position, minimum, operation)
+            has_read |= request.kind == "read"
+            if request.commands[0][0] == "SNAPSHOT.BEGIN":
+                begin = operation
+
+    def _check_snapshot(self, operation: Operation, begin: Operation | None) -> None:
+        if operation.code == "EXPIRED":
+            is_due = begin is not None and operation.reply_time >= begin.send_time + SNAPSHOT_TIMEOUT_S
+            self._verdict.record_check("snapshot_expiry", is_due, operation, "no expiry before the timeout")
+        elif begin and operation.position is not None:
+            is_pinned = operation.position == begin.position and operation.checkpoint_id in (None, begin.checkpoint_id)
+            self._verdict.record_check("snapshot_position", is_pinned, operation, str(begin))
+            is_live = operation.send_time <= begin.reply_time + SNAPSHOT_TIMEOUT_S
+            self._verdict.record_check("snapshot_lifetime", is_live, operation, "EXPIRED")
+
+    def _check_node_order(self, operation: Operation) -> None:
+        """A node keeps its port across restarts."""
+        for name, value, maxima in [
+            ("node_order", operation.position, self._node_positions),
+            ("checkpoint_order", operation.checkpoint_id, self._node_checkpoints),
+        ]:
+            if value is not None:
+                minimum = maxima[operation.node_port].get_position(operation.send_time)
+                self._verdict.require_minimum(name, value, minimum, operation)
+
+    def _check_write_timeouts(self, operations: list[Operation]) -> None:
+        """A write's timeout starts once the request before it is answered, and stops while the node is paused."""
+        previous_reply_time = 0.0
+        for operation in operations:
+            start_time, previous_reply_time = max(operation.send_time, previous_reply_time), operation.reply_time
+            if operation.request.kind == "write":
+                paused_s = sum(
+                    max(0, min(end, operation.reply_time) - max(start, start_time))
+                    for port, start, end in self._history.pauses
+                    if port == operation.node_port
+                )
+                is_timely = operation.reply_time - start_time - paused_s <= WRITE_TIMEOUT_S + WRITE_TIMEOUT_MARGIN_S
+                self._verdict.record_check("write_timeout", is_timely, operation, f"a reply in {WRITE_TIMEOUT_S} s")
+
+    def _check_commit_order(self) -> None:
+        positions = set()
+        for operation in self._history.operations:
+            if operation.is_committed and operation.position is not None:
+                minimum = self._seen.get_position(operation.send_time) + 1
+                is_valid = minimum <= operation.position <= MAX_POSITION and operation.position not in positions
+                self._verdict.record_check("commit_order", is_valid, operation, f"a unique position from {minimum}")
+                positions.add(operation.position)
+
+    def _check_checkpoints(self) -> None:
+        """An id names one checkpoint position on every node, and no state precedes the checkpoint under it."""
+        checkpoint_positions: dict[int | None, int] = {}
+        for operation in self._history.operations:
+            if operation.request.kind == "info" and operation.checkpoint_id is not None:
+                expected = checkpoint_positions.setdefault(operation.checkpoint_id, operation.result)
+                self._verdict.record_check("checkpoint_identity", operation.result == expected, operation, expected)
+        for operation in self._history.operations:
+            if operation.position is not None and operation.checkpoint_id in checkpoint_positions:
+                minimum = checkpoint_positions[operation.checkpoint_id]
+                self._verdict.require_minimum("checkpoint_identity", operation.position, minimum, operation)

@@ -1,0 +1,306 @@
+"""Runs a cluster through a seeded schedule of faults, and returns what its clients recorded."""
+
+import shutil
+import time
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing, contextmanager
+from pathlib import Path
+from random import Random
+from typing import Any
+
+from audit.checker import SNAPSHOT_TIMEOUT_S, WRITE_TIMEOUT_MARGIN_S, WRITE_TIMEOUT_S, History
+from audit.clients import FENCE_TABLE, GROUPS, ClientProcesses, make_dump
+from audit.history import Connection, Recorder, Request
+from audit.requests import make_write
+from harness.cluster import Cluster, Node
+from harness.proxy import Direction
+from harness.waiting import wait_until
+from harness.workload import Workload
+
+RECOVERY_TIMEOUT_S = 30
+RETENTION_S = SNAPSHOT_TIMEOUT_S + 1
+NODE_OPTIONS: dict[str, Any] = {
+    "use_proxies": True,
+    "failover_timeout": "1s",
+    "retention": f"{RETENTION_S}s",
+    "snapshot_timeout": f"{SNAPSHOT_TIMEOUT_S}s",
+    "write_timeout": f"{WRITE_TIMEOUT_S}s",
+    "page_fetch_timeout": "1s",
+}
+STORE_FAULT_RULES: list[dict[str, object]] = [
+    {"fault": "status_503"},
+    {"fault": "status_409", "methods": ["PUT"]},
+    {"fault": "reset"},
+    {"fault": "lose_reply"},
+    {"fault": "lose_reply", "methods": ["PUT"], "hang": True},
+    {"fault": "late_put", "delay_ms": 2000 * RETENTION_S},
+    {"fault": "late_put", "delay_ms": 1000, "hang": True},
+    {"fault": "stall", "delay_ms": 700},
+    {"fault": "truncate_body"},
+    {"fault": "corrupt_body"},
+]
+
+
+def log_event(text: str) -> None:
+    """Prints the time both as the nodes log it and as the history records it."""
+    print(time.strftime("%H:%M:%S", time.gmtime()), f"{time.monotonic():.3f}", text, flush=True)
+
+
+def delete_directory(directory: Path) -> None:
+    shutil.rmtree(directory)
+
+
+def corrupt_directory(directory: Path) -> None:
+    for path in filter(Path.is_file, directory.rglob("*")):
+        content = bytearray(path.read_bytes())
+        for offset in range(5000, len(content), 20_000):
+            content[offset] ^= 1
+        path.write_bytes(content)
+
+
+def exchange_with_old_copy(directory: Path) -> None:
+    old_copy, new_copy = directory.with_suffix(".old"), directory.with_suffix(".new")
+    directory.rename(new_copy)
+    if old_copy.exists():
+        old_copy.rename(directory)
+    new_copy.rename(old_copy)
+
+
+class Audit:
+    """Three promotable nodes and one that is not. Two have far less memory than data, and two have a disk cache."""
+
+    def __init__(self, cluster: Cluster, seed: int) -> None:
+        self._cluster = cluster
+        self._seed = seed
+        self._random = Random(seed)
+        self._recorder = Recorder()
+        self._history = History(self._recorder.operations)
+        self.recovery_times_s: list[float] = []
+        cluster.start_store("s3-express")
+        cache_directories = [cluster.directory / f"cache-{index}" for index in range(2)]
+        cached_options = [NODE_OPTIONS | {"cache_dir": path, "disk_cache": "16MiB"} for path in cache_directories]
+        self._nodes = [
+            cluster.start_primary(**cached_options[0]),
+            cluster.start_follower(promotable=True, memory_cache="1MiB", **cached_options[1]),
+            cluster.start_follower(promotable=True, **NODE_OPTIONS),
+            cluster.start_follower(memory_cache="1MiB", **NODE_OPTIONS),
+        ]
+        self._candidates = self._nodes[:3]
+        self._cache_directories = dict(zip(self._nodes, cache_directories, strict=False))
+
+    def record_history(self, round_count: int, background_load: bool) -> History:
+        """Each round injects every fault once, in random order, half of them on top of random store faults."""
+        self._nodes[0].connect().write("TABLE.CREATE", FENCE_TABLE)
+        for group in GROUPS:
+            with closing(self._connect_node(self._nodes[0], group.prefix)) as connection:
+                assert connection.execute_request(group.create_requests("setup").make_setup()).is_committed
+        workload = Workload(self._cluster, self._nodes, is_long=False) if background_load else None
+        if workload:
+            workload.wait_for_progress()
+        faults: list[Callable[[], None]] = [
+            self._kill_primary,
+            self._kill_follower,
+            self._kill_all_nodes,
+            self._terminate_primary,
+            self._pause_primary,
+            self._pause_follower,
+            self._promote_candidates,
+            self._isolate_primary,
+            self._isolate_follower,
+            self._block_random_links,
+            self._interrupt_store,
+        ]
+        ports = [node.port for node in self._nodes]
+        with closing(ClientProcesses(self._seed, ports, self._cluster.directory)) as clients:
+            for _ in range(round_count):
+                for inject_fault in self._random.sample(faults, len(faults)):
+                    self._run_fault(inject_fault)
+            self._history.operations.extend(clients.collect_operations())
+        if workload:
+            workload.finish()
+        self._dump_nodes()
+        self._kill_all_nodes(delete_directory)
+        self._wait_for_recovery()
+        self._dump_nodes()
+        return self._history
+
+    def _run_fault(self, inject_fault: Callable[[], None]) -> None:
+        time.sleep(1)
+        rules = self._random.sample(STORE_FAULT_RULES, self._random.choice([0, 3]))
+        log_event(f"{inject_fault.__name__} with store faults {rules}")
+        self._cluster.page_store.set_faults(*(rule | {"probability": 0.03} for rule in rules), seed=self._seed)
+        inject_fault()
+        self._cluster.page_store.set_faults()
+        self._wait_for_recovery()
+
+    def _wait_for_recovery(self) -> None:
+        """Waits until a write commits and every node serves a LATEST read."""
+        start_time = time.monotonic()
+        wait_until(
+            lambda: any(map(self._commit_fence, self._candidates)) and all(map(self._read_latest, self._nodes)),
+            "a write commits and every node is fresh",
+            RECOVERY_TIMEOUT_S,
+        )
+        self.recovery_times_s.append(time.monotonic() - start_time)
+        log_event(f"recovered in {self.recovery_times_s[-1]:.1f} s")
+
+    def _connect_node(self, node: Node, group: bytes | None = None) -> Connection:
+        node.assert_running()
+        return Connection(self._recorder, node.port, group)
+
+    def _commit_fence(self, node: Node) -> bool:
+        with closing(self._connect_node(node)) as connection:
+            return connection.execute_request(make_write(("ROW.PUT", FENCE_TABLE, b"", b""))).is_committed
+
+    def _read_latest(self, node: Node) -> bool:
+        with closing(self._connect_node(node)) as connection:
+            return connection.execute_request(Request([("ROW.GET", FENCE_TABLE, b"")], {"LATEST": None})).code == "OK"
+
+    def _dump_nodes(self) -> None:
+        pending = [(node, group.create_requests("dump")) for node in self._nodes for group in GROUPS]
+
+        def dump_pending() -> bool:
+            while pending:
+                node, requests = pending[-1]
+                with closing(self._connect_node(node, requests.group)) as connection:
+                    if any(each.position is None for each in connection.execute_pipeline(make_dump(requests))):
+                        return False
+                pending.pop()
+            return True
+
+        wait_until(dump_pending, "every node returns every row")
+
+    def _find_primary(self) -> Node:
+        return wait_until(
+            lambda: next((node for node in self._candidates if node.has_info(role="primary")), None), "a primary exists"
+        )
+
+    def _choose_follower(self) -> Node:
+        primary = self._find_primary()
+        return self._random.choice([node for node in self._nodes if node is not primary])
+
+    def _hold_fault(self) -> None:
+        """Ends before the failover timeout, after it, or after the retention time."""
+        time.sleep(self._random.choice([0.3, 2, RETENTION_S + 1.5]))
+
+    @contextmanager
+    def _probe_node(self, node: Node) -> Iterator[Callable[[], None]]:
+        """Yields a function that sends `node` the requests that an outdated node is most likely to answer wrongly."""
+        requests = GROUPS[-1].create_requests("probe")
+        commands = requests.make_read().commands
+        probes = [
+            Request(commands),
+            Request(commands, {"AFTER": 0, "LATEST": None}),
+            Request(commands, {"AFTER": 0, "MAXSTALE": 200}),
+            make_write(("TABLE.CREATE", requests.tables[0])),
+            make_write(("ROW.CAS", requests.tables[0], b"missing", "EXPECT", b"", "DEL")),
+            make_write(("ROW.PUT", requests.tables[-1], b"probe-%d" % len(self.recovery_times_s), b"")),
+        ]
+        connections = [self._connect_node(node, requests.group) for _ in probes]
+        with ThreadPoolExecutor(len(probes)) as executor:
+
+            def send_probes() -> None:
+                executor.map(Connection.execute_request, connections, probes)
+                time.sleep(0.1)
+
+            yield send_probes
+        for connection in connections:
+            connection.close()
+
+    def _damage_cache(self, node: Node, damage_directory: Callable[[Path], None] | None = None) -> None:
+        """By default, leaves the cache directory intact, deletes it, corrupts it or replaces it with an old copy."""
+        choices = [None, delete_directory, corrupt_directory, exchange_with_old_copy]
+        damage_directory = damage_directory or self._random.choice(choices)
+        if damage_directory and node in self._cache_directories and self._cache_directories[node].exists():
+            damage_directory(self._cache_directories[node])
+
+    def _restart_node(self, node: Node) -> None:
+        node.kill()
+        self._damage_cache(node)
+        time.sleep(self._random.choice([0, 2]))
+        node.restart()
+        time.sleep(0.5)
+
+    def _kill_primary(self) -> None:
+        self._restart_node(self._find_primary())
+
+    def _kill_follower(self) -> None:
+        self._restart_node(self._choose_follower())
+
+    def _kill_all_nodes(self, damage_directory: Callable[[Path], None] | None = None) -> None:
+        for node in self._nodes:
+            node.kill()
+        for node in self._nodes:
+            self._damage_cache(node, damage_directory)
+            node.restart()
+
+    def _terminate_primary(self) -> None:
+        primary = self._find_primary()
+        assert primary.stop() == 0, f"{primary} failed on SIGTERM"
+        self._restart_node(primary)
+
+    def _pause_node(self, node: Node) -> None:
+        with self._probe_node(node) as send_probes:
+            start_time = time.monotonic()
+            node.pause()
+            self._hold_fault()
+            send_probes()
+            node.resume()
+            self._history.pauses.append((node.port, start_time, time.monotonic()))
+
+    def _pause_primary(self) -> None:
+        self._pause_node(self._find_primary())
+
+    def _pause_follower(self) -> None:
+        self._pause_node(self._choose_follower())
+
+    def _promote_candidates(self) -> None:
+        for candidate_count in (1, 2, 1):
+            clients = [node.connect() for node in self._random.sample(self._candidates, candidate_count)]
+            for client in clients:
+                client.send("PROMOTE")
+            for client in clients:
+                client.receive()
+                client.close()
+            time.sleep(0.3)
+
+    def _heal_links(self) -> None:
+        for node in self._nodes:
+            node.store_proxy.heal()
+            node.peer_proxy.heal()
+
+    def _isolate_node(self, node: Node) -> None:
+        """Clients still reach it. A follower's isolation also cuts the others off from the primary."""
+        with self._probe_node(node) as send_probes:
+            self._find_primary().peer_proxy.block(self._choose_direction())
+            node.store_proxy.block(self._choose_direction())
+            time.sleep(1)
+            self._hold_fault()
+            send_probes()
+            self._heal_links()
+
+    def _isolate_primary(self) -> None:
+        self._isolate_node(self._find_primary())
+
+    def _isolate_follower(self) -> None:
+        self._isolate_node(self._choose_follower())
+
+    def _choose_direction(self) -> Direction:
+        return self._random.choice([Direction.REQUESTS, Direction.REPLIES, Direction.BOTH])
+
+    def _block_random_links(self) -> None:
+        proxies = [proxy for node in self._nodes for proxy in (node.store_proxy, node.peer_proxy)]
+        for proxy in self._random.sample(proxies, 3):
+            proxy.block(self._choose_direction())
+        self._hold_fault()
+        self._heal_links()
+
+    def _interrupt_store(self) -> None:
+        """Lasts long enough for the checker to notice a write without a timeout."""
+        store = self._cluster.store
+        stop_store, start_store = self._random.choice([(store.pause, store.resume), (store.kill, store.restart)])
+        stop_store()
+        time.sleep(WRITE_TIMEOUT_S + WRITE_TIMEOUT_MARGIN_S + 1)
+        start_store()
+        store.wait_until_serving()

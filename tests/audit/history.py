@@ -1,0 +1,159 @@
+"""Records each request with its reply, as the client saw them."""
+
+import hashlib
+import itertools
+import os
+import time
+from collections.abc import Sequence
+from dataclasses import dataclass, field, replace
+from typing import Any, Literal
+
+from harness.client import Client, ErrorReply, encode_command
+
+Command = tuple[Any, ...]  # Keywords are str, numbers int, and names, keys and values bytes.
+Kind = Literal["read", "write", "info", "end"]
+
+MAX_KEY_BYTES = 4096
+MAX_VALUE_BYTES = 16 << 20
+CONNECTION_LOST = "CONNECTION_LOST"
+REJECTION_CODES = ("NOTABLE", "EXISTS", "CONFLICT")
+KIND_BY_COMMAND: dict[str, Kind] = {
+    **dict.fromkeys(["ROW.GET", "ROW.MGET", "ROW.SCAN", "TABLE.LIST", "SNAPSHOT.BEGIN"], "read"),
+    "SNAPSHOT.END": "end",
+    "INFO": "info",
+}
+
+
+@dataclass(slots=True)
+class Request:
+    """One command, or the commands of a transaction. `options` are a read's AFTER, MAXSTALE, LATEST and WAIT."""
+
+    commands: list[Command]
+    options: dict[str, int | None] = field(default_factory=dict)
+    is_transaction: bool = False
+    is_invalid: bool = False  # It exceeds a limit.
+
+    @property
+    def kind(self) -> Kind:
+        return KIND_BY_COMMAND.get(self.commands[0][0], "write")
+
+    def encode_commands(self) -> list[bytes]:
+        if self.is_transaction:
+            return [encode_command(command) for command in [("MULTI",), *self.commands, ("EXEC",)]]
+        options = [part for option in self.options.items() for part in option if part is not None]
+        return [encode_command([*self.commands[0], *options])]
+
+
+@dataclass(slots=True)
+class Operation:
+    """Times are CLOCK_MONOTONIC, which all processes share. `send_time` precedes the first byte of the pipeline."""
+
+    request: Request
+    group: bytes | None  # The prefix of the tables that it uses; None if the model does not cover them.
+    node_port: int
+    connection_id: str
+    send_time: float
+    reply_time: float
+    code: str  # "OK", an error's first word, or CONNECTION_LOST.
+    position: int | None = None
+    checkpoint_id: int | None = None
+    result: Any = None
+
+    @property
+    def is_committed(self) -> bool:
+        return self.request.kind == "write" and self.code == "OK"
+
+    @property
+    def is_indeterminate(self) -> bool:
+        return self.request.kind == "write" and self.code in ("INDETERMINATE", CONNECTION_LOST)
+
+    def __str__(self) -> str:
+        return (
+            f"{self.request.commands!r:.400} {self.request.options} on {self.connection_id} to port {self.node_port} "
+            f"from {self.send_time:.3f} to {self.reply_time:.3f}: {self.code} position={self.position} "
+            f"checkpoint_id={self.checkpoint_id} {self.result!r:.400}"
+        )
+
+
+class Recorder:
+    def __init__(self) -> None:
+        self.operations: list[Operation] = []
+        self._connection_indices = itertools.count()
+        self._interned: dict[bytes, bytes] = {}
+
+    def allocate_connection_id(self) -> str:
+        return f"{os.getpid()}-{next(self._connection_indices)}"
+
+    def record_operation(self, operation: Operation) -> None:
+        request = replace(operation.request, commands=self._compact_value(operation.request.commands))
+        self.operations.append(replace(operation, request=request, result=self._compact_value(operation.result)))
+
+    def _compact_value(self, value: Any) -> Any:
+        """Shares equal strings, and replaces those too long to be a key with their digest."""
+        if isinstance(value, list | tuple):
+            return type(value)(map(self._compact_value, value))
+        if not isinstance(value, bytes):
+            return value
+        if len(value) > MAX_KEY_BYTES:
+            value = b"%d bytes:%b" % (len(value), hashlib.sha256(value).digest())
+        return self._interned.setdefault(value, value)
+
+
+class Connection:
+    """A recorded connection. After a socket error `is_open` is false, and unanswered requests are CONNECTION_LOST."""
+
+    def __init__(self, recorder: Recorder, port: int, group: bytes | None, protocol: int = 2) -> None:
+        self.is_open = True
+        self._recorder = recorder
+        self._port = port
+        self._group = group
+        self._id = recorder.allocate_connection_id()
+        self._client = Client(port)
+        if protocol == 3:
+            self._client.call("HELLO", 3)
+
+    def close(self) -> None:
+        self.is_open = False
+        self._client.close()
+
+    def execute_request(self, request: Request, is_modelled: bool = True) -> Operation:
+        return self.execute_pipeline([request], is_modelled)[0]
+
+    def execute_pipeline(self, requests: Sequence[Request], is_modelled: bool = True) -> list[Operation]:
+        if not self.is_open:
+            raise ConnectionResetError(f"connection {self._id} is closed")
+        encoded = [request.encode_commands() for request in requests]
+        group = self._group if is_modelled else None
+        send_time = time.monotonic()
+        operations = [Operation(each, group, self._port, self._id, send_time, 0, CONNECTION_LOST) for each in requests]
+        try:
+            self._client.socket.sendall(b"".join(itertools.chain.from_iterable(encoded)))
+            for operation, commands in zip(operations, encoded, strict=True):
+                replies = [self._client.receive() for _ in commands]
+                operation.reply_time = time.monotonic()
+                parse_reply(operation, replies[-1])
+        except OSError:
+            self.close()
+        for operation in operations:
+            operation.reply_time = operation.reply_time or time.monotonic()
+            self._recorder.record_operation(operation)
+        return operations
+
+
+def parse_reply(operation: Operation, reply: Any) -> None:
+    request = operation.request
+    operation.code = "OK"
+    if isinstance(reply, ErrorReply):
+        operation.code, operation.result = reply.code, reply.text
+        operation.position = reply.position if reply.code in REJECTION_CODES else None
+    elif request.kind == "read":
+        operation.position, operation.checkpoint_id, operation.result = reply
+    elif request.kind == "info":
+        fields = dict(line.split(":", 1) for line in reply.decode().splitlines() if ":" in line)
+        if "applied_position" in fields:
+            operation.position, operation.checkpoint_id = int(fields["applied_position"]), int(fields["checkpoint_id"])
+            operation.result = int(fields["checkpoint_position"])
+    elif request.kind == "write":
+        operation.position = reply[0] if request.is_transaction else reply
+        assert isinstance(operation.position, int), f"{operation} replied {reply!r}"
+        assert not request.is_transaction or reply == [reply[0]] * len(request.commands), f"EXEC replied {reply!r}"

@@ -1,0 +1,147 @@
+"""Replays acknowledged writes in position order, and compares every answer with the model at its position.
+
+An indeterminate write takes effect at most once, in the order of its connection, at a position that no acknowledged
+write has. That position is above all those seen before it was sent, and below that of any write sent after its reply.
+The replay keeps every state that these rules allow, and an answer must agree with at least one. Refused writes are
+never replayed, so any effect of one is a violation.
+"""
+
+import bisect
+import math
+from collections import defaultdict
+from collections.abc import Iterable
+from contextlib import suppress
+from typing import Any, NamedTuple
+
+from audit.history import Operation
+from audit.model import Database, RejectedError, apply_write, compute_digest, evaluate_read
+from audit.verdict import RunningMaximum, Verdict
+
+
+class IndeterminateWrite(NamedTuple):
+    lowest_position: int
+    highest_position: float
+    operation: Operation
+
+
+class State(NamedTuple):
+    database: Database
+    pending: frozenset[int]  # Indices of the indeterminate writes that can still take effect.
+
+
+def deduplicate_states(states: Iterable[State]) -> list[State]:
+    return list({(compute_digest(state.database), state.pending): state for state in states}.values())
+
+
+def evaluate_operation(database: Database, operation: Operation) -> tuple[bool, Database, Any]:
+    """Returns whether `database` explains the reply, the database afterwards, and the expected reply."""
+    try:
+        if operation.request.kind == "write":
+            return operation.is_committed, apply_write(database, operation.request.commands), "a commit"
+        result = evaluate_read(database, operation.request.commands[0])
+        return operation.code == "OK" and operation.result == result, database, result
+    except RejectedError as rejection:
+        return operation.code in rejection.args, database, rejection.args
+
+
+def name_check(operation: Operation) -> str:
+    if operation.request.kind == "read":
+        return "read_result"
+    return "committed_write" if operation.is_committed else "rejected_write"
+
+
+class GroupReplay:
+    """The replay of one group of tables, which no request shares with another group."""
+
+    def __init__(self, indeterminate_writes: list[IndeterminateWrite], committed_positions: list[int]) -> None:
+        # The sort is stable, so the writes of one connection stay in order.
+        self._writes = sorted(indeterminate_writes, key=lambda write: write.operation.send_time)
+        self._committed_positions = committed_positions
+        self._next_index = 0
+        self._position = 0
+        self._states = [State({}, frozenset())]
+
+    def check_operation(self, operation: Operation, verdict: Verdict) -> None:
+        assert operation.position is not None
+        self._advance_position(operation.position)
+        consistent_states, expected = [], None
+        for state in self._states:
+            is_consistent, database, expected = evaluate_operation(state.database, operation)
+            if is_consistent:
+                consistent_states.append(State(database, self._cancel_predecessors(state.pending, operation)))
+        verdict.record_check(name_check(operation), bool(consistent_states), operation, expected)
+        self._states = consistent_states or self._states
+
+    def _cancel_predecessors(self, pending: frozenset[int], operation: Operation) -> frozenset[int]:
+        """A write that was sent after an indeterminate one on its connection cannot be followed by it."""
+        if not operation.is_committed:
+            return pending
+        return frozenset(
+            index
+            for index in pending
+            if self._writes[index].operation.connection_id != operation.connection_id
+            or self._writes[index].operation.reply_time >= operation.reply_time
+        )
+
+    def _advance_position(self, position: int) -> None:
+        first_index = self._next_index
+        while self._next_index < len(self._writes) and self._writes[self._next_index].lowest_position <= position:
+            self._next_index += 1
+        added = frozenset(range(first_index, self._next_index))
+        states = [State(state.database, state.pending | added) for state in self._states]
+        committed_count = bisect.bisect(self._committed_positions, position) - bisect.bisect(
+            self._committed_positions, self._position
+        )
+        if any(state.pending for state in states):
+            states = deduplicate_states(
+                State(database, frozenset(each for each in pending if self._writes[each].highest_position > position))
+                for database, pending in self._expand_states(states, position - self._position - committed_count)
+            )
+        self._states, self._position = states, position
+
+    def _expand_states(self, states: list[State], free_position_count: int) -> list[State]:
+        """Adds the states that up to `free_position_count` pending writes lead to."""
+        expanded = list(states)
+        while states and free_position_count > 0:
+            states = deduplicate_states(each for state in states for each in self._list_successors(state))
+            expanded += states
+            free_position_count -= 1
+        return expanded
+
+    def _list_successors(self, state: State) -> list[State]:
+        successors = []
+        for index in state.pending:
+            operation = self._writes[index].operation
+            pending = frozenset(
+                other
+                for other in state.pending
+                if other > index or self._writes[other].operation.connection_id != operation.connection_id
+            )
+            with suppress(RejectedError):
+                successors.append(State(apply_write(state.database, operation.request.commands), pending))
+        return successors
+
+
+def check_results(operations: list[Operation], verdict: Verdict) -> None:
+    commits = [(each.send_time, each.position) for each in operations if each.is_committed and each.position]
+    committed_positions = sorted(position for _, position in commits)
+    seen = RunningMaximum((each.reply_time, each.position) for each in operations)
+    later_commits = RunningMaximum((-send_time, -position) for send_time, position in commits)
+
+    answers: defaultdict[bytes, list[Operation]] = defaultdict(list)
+    indeterminate_writes: defaultdict[bytes, list[IndeterminateWrite]] = defaultdict(list)
+    for operation in operations:
+        if operation.group is None or operation.request.kind == "info" or operation.request.is_invalid:
+            continue
+        if operation.is_indeterminate:
+            negated_limit = later_commits.get_maximum(-operation.reply_time)
+            highest_position = math.inf if negated_limit is None else -negated_limit - 1
+            write = IndeterminateWrite(seen.get_position(operation.send_time) + 1, highest_position, operation)
+            indeterminate_writes[operation.group].append(write)
+        elif operation.position is not None:
+            answers[operation.group].append(operation)
+
+    for group, group_answers in answers.items():
+        replay = GroupReplay(indeterminate_writes[group], committed_positions)
+        for operation in sorted(group_answers, key=lambda each: (each.position, not each.is_committed)):
+            replay.check_operation(operation, verdict)

@@ -1,0 +1,182 @@
+"""Seeded generators of requests. Each one uses only the tables whose names start with its `group`."""
+
+import itertools
+from collections.abc import Iterator
+from random import Random
+from typing import Any
+
+from audit.history import MAX_KEY_BYTES, MAX_VALUE_BYTES, Command, Connection, Request
+
+EDGE_KEYS = [
+    *[b"", b"\0", b"\0\0", b"a", b"a\0", b"a\xff", b"a\xff\xff", b"b", b"\x7f", b"\x80", b"\xff", b"\xff\xff"],
+    *[b"\r\n", b"REV", b"k", b"k01", b"l" * (MAX_KEY_BYTES - 1), b"l" * MAX_KEY_BYTES, b"\xff" * MAX_KEY_BYTES],
+]
+BULK_KEY_COUNT = 1500
+LONG_KEY_COUNT = 40
+INITIAL_BALANCE = 1000
+ACCOUNT_KEYS = [b"account-%d" % index for index in range(4)]
+
+
+def make_write(*commands: Command) -> Request:
+    return Request(list(commands), is_transaction=len(commands) > 1)
+
+
+class MixedRequests:
+    """Every command, on a few tables that are created, renamed, truncated and dropped all the time."""
+
+    def __init__(self, group: bytes, seed: str) -> None:
+        self.group = group
+        self.random = Random(seed)
+        self._stable_table = group + b"stable"
+        # Its rows are never replaced, so a lost or wrongly applied transaction is still visible at the end.
+        self._receipt_table = group + b"receipts"
+        self._volatile_tables = [group + name for name in (b"", b"\0\r\n", b"\xff", b"t".ljust(255 - len(group), b"t"))]
+        self.tables = [self._stable_table, self._receipt_table, *self._volatile_tables]
+        self._unique_ids: Iterator[bytes] = (f"{seed}/{index}".encode() for index in itertools.count())
+
+    def make_setup(self) -> Request:
+        return make_write(("TABLE.CREATE", *self.tables))
+
+    def make_pipeline(self, connection: Connection) -> list[Request]:
+        if self.random.random() < 0.15:
+            return self._make_compare_and_swap(connection)
+        return [
+            self.make_read() if self.random.random() < 0.35 else self._make_write()
+            for _ in range(self.random.choice([1, 1, 2, 4]))
+        ]
+
+    def make_read(self) -> Request:
+        command: Command
+        match self.random.choice(["get", "get", "mget", "scan", "scan", "scan", "list"]):
+            case "get":
+                command = ("ROW.GET", self._choose_table(), self._choose_key())
+            case "mget":
+                pairs = [(self._choose_table(), self._choose_key()) for _ in range(self.random.choice([1, 3, 20]))]
+                command = ("ROW.MGET", len(pairs), *itertools.chain(*pairs))
+            case "scan":
+                clauses: list[Command] = [("FROM", self._choose_key()), ("TO", self._choose_key()), ("REV",)]
+                clauses += [("PREFIX", self._choose_key()[: self.random.choice([1, 3, 4, MAX_KEY_BYTES])])]
+                clauses += [("LIMIT", self.random.choice([1, 2, 20, 300]))]
+                chosen = self.random.sample(clauses, self.random.randint(0, len(clauses)))
+                command = ("ROW.SCAN", self._choose_table(), *itertools.chain(*chosen))
+            case _:
+                command = ("TABLE.LIST", "FROM", self._choose_table(), "LIMIT", self.random.randint(1, 7))
+                command = (*command[: self.random.choice([1, 3, 5])], "PREFIX", self.group)
+        return Request([command])
+
+    def _choose_table(self) -> bytes:
+        return self._stable_table if self.random.random() < 0.4 else self.random.choice(self._volatile_tables)
+
+    def _choose_key(self) -> bytes:
+        draw = self.random.random()
+        if draw < 0.3:
+            return self.random.choice(EDGE_KEYS)
+        if draw < 0.35:  # A long common prefix gives interior pages their largest separators.
+            return (b"%02d" % self.random.randrange(LONG_KEY_COUNT)).rjust(MAX_KEY_BYTES, b"m")
+        return b"k%04d" % int(BULK_KEY_COUNT * self.random.random() ** 3)
+
+    def _make_value(self) -> bytes:
+        sizes, weights = [0, 30, 600, 5000, 70_000, 1 << 20, MAX_VALUE_BYTES], [5, 40, 50, 4, 0.3, 0.01, 0.002]
+        size = self.random.choices(sizes, weights)[0]
+        return (next(self._unique_ids) + self.random.randbytes(size))[:size]
+
+    def _make_command(self) -> Command:
+        table, volatile_table = self._choose_table(), self.random.choice(self._volatile_tables)
+        first_index = self.random.randrange(BULK_KEY_COUNT)
+        key_range = [b"k%04d" % (index % BULK_KEY_COUNT) for index in range(first_index, first_index + 150)]
+        weights = {"put": 40, "put_range": 4, "delete": 10, "delete_range": 2, "cas": 10}
+        weights |= {"create": 10, "drop": 2, "rename": 10, "truncate": 1}
+        match self.random.choices(list(weights), list(weights.values()))[0]:
+            case "put" | "put_range" as name:
+                keys = key_range if name == "put_range" else self._choose_keys()
+                return ("ROW.PUT", table, *(part for key in keys for part in (key, self._make_value())))
+            case "delete" | "delete_range" as name:
+                return ("ROW.DEL", table, *(key_range if name == "delete_range" else self._choose_keys()))
+            case "cas":
+                condition = self.random.choice([("ABSENT",), ("EXPECT", b"")])
+                return ("ROW.CAS", table, self._choose_key(), *condition, *self._choose_action())
+            case "create":
+                return ("TABLE.CREATE", *self.random.choices(self._volatile_tables, k=self.random.choice([1, 1, 2])))
+            case "drop":
+                return ("TABLE.DROP", *self.random.choices(self._volatile_tables, k=self.random.choice([1, 1, 2])))
+            case "rename":
+                return ("TABLE.RENAME", volatile_table, self.random.choice(self._volatile_tables))
+        return ("TABLE.TRUNCATE", volatile_table)
+
+    def _choose_keys(self) -> list[bytes]:
+        return [self._choose_key() for _ in range(self.random.randint(1, 4))]
+
+    def _choose_action(self) -> Command:
+        return ("DEL",) if self.random.random() < 0.3 else ("PUT", self._make_value())
+
+    def _make_write(self) -> Request:
+        if self.random.random() < 0.5:
+            request = make_write(self._make_command())
+        else:
+            commands = [self._make_command() for _ in range(self.random.randint(1, 3))]
+            index = self.random.randint(0, len(commands))
+            commands[index:index] = self._make_schema_sequence() if self.random.random() < 0.15 else []
+            request = make_write(*commands, ("ROW.PUT", self._receipt_table, next(self._unique_ids), b""))
+        if self.random.random() < 0.01:
+            request.commands[-1] = ("ROW.PUT", self._stable_table, b"a", b"invalid", bytes(MAX_KEY_BYTES + 1), b"")
+            request.is_invalid = True
+        return request
+
+    def _make_schema_sequence(self) -> list[Command]:
+        """Commands that depend on the earlier ones of their transaction."""
+        first, second = self.random.sample(self._volatile_tables, 2)
+        temporary, key, value = self.group + b"temporary", self._choose_key(), self._make_value()
+        swap = [("TABLE.RENAME", *pair) for pair in [(first, temporary), (second, first), (temporary, second)]]
+        put, insert = ("ROW.PUT", first, key, value), ("ROW.CAS", first, key, "ABSENT", "PUT", self._make_value())
+        sequences: list[list[Command]] = [
+            [*swap],
+            [put, *swap, ("ROW.CAS", second, key, "EXPECT", value, "DEL")],
+            [put, ("TABLE.TRUNCATE", first), insert],
+            [put, ("TABLE.DROP", first), ("TABLE.CREATE", first), insert],
+            [("TABLE.CREATE", temporary), ("ROW.PUT", temporary, key, value), ("TABLE.DROP", temporary)],
+        ]
+        return self.random.choice(sequences)
+
+    def _make_compare_and_swap(self, connection: Connection) -> list[Request]:
+        table, key = self._choose_table(), self._choose_key()
+        value = connection.execute_request(Request([("ROW.GET", table, key)])).result
+        condition = ("EXPECT", value) if isinstance(value, bytes) else ("ABSENT",)
+        return [make_write(("ROW.CAS", table, key, *condition, *self._choose_action()))]
+
+
+class BankRequests:
+    """Contended ROW.CAS: a counter, and transfers between the accounts of two tables."""
+
+    def __init__(self, group: bytes, seed: str) -> None:
+        self.group = group
+        self.random = Random(seed)
+        self.tables = [group + b"checking", group + b"savings", group + b"counters"]
+        self._accounts = list(itertools.product(self.tables[:2], ACCOUNT_KEYS))
+        self._counter = (self.tables[2], b"counter")
+
+    def make_setup(self) -> Request:
+        balances = [("ROW.PUT", *account, b"%d" % INITIAL_BALANCE) for account in self._accounts]
+        return make_write(("TABLE.CREATE", *self.tables), *balances, ("ROW.PUT", *self._counter, b"0"))
+
+    def make_read(self) -> Request:
+        return make_multi_get([*self._accounts, self._counter])
+
+    def make_pipeline(self, connection: Connection) -> list[Request]:
+        amount = self.random.randint(1, 100)
+        source, target = self.random.sample(self._accounts, 2)
+        changes = self.random.choice([{self._counter: 1}, {source: -amount, target: amount}])
+        read = connection.execute_request(make_multi_get(list(changes)))
+        if read.code != "OK":
+            return [self.make_read()]
+        commands: list[Any] = [
+            ("ROW.CAS", *row, "EXPECT", value, "PUT", b"%d" % (int(value) + change))
+            for (row, change), value in zip(changes.items(), read.result, strict=True)
+        ]
+        return [make_write(*commands), self.make_read()]
+
+
+def make_multi_get(rows: list[tuple[bytes, bytes]]) -> Request:
+    return Request([("ROW.MGET", len(rows), *itertools.chain(*rows))])
+
+
+Requests = MixedRequests | BankRequests

@@ -1,0 +1,101 @@
+"""Each check detects a violation that is planted in a valid history."""
+
+from dataclasses import replace
+
+import pytest
+
+from audit.checker import Checker, History
+from audit.history import Operation, Request
+
+GROUP = TABLE = b"t"
+
+
+def build_history():
+    """Returns named operations, one second apart. A connection's name starts with its node's port."""
+    put = lambda key, value: Request([("ROW.PUT", TABLE, key, value)])  # noqa: E731
+    get = lambda key, **options: Request([("ROW.GET", TABLE, key)], options)  # noqa: E731
+    swap = Request([("ROW.CAS", TABLE, b"a", "EXPECT", b"1", "PUT", b"2")])
+    transaction = Request([("ROW.PUT", TABLE, b"b", b"3"), ("ROW.PUT", TABLE, b"c", b"3")], is_transaction=True)
+    info, scan = Request([("INFO",)]), Request([("ROW.SCAN", TABLE, "FROM", b"b", "REV")], {"AFTER": 0})
+    rows = {
+        "create": (Request([("TABLE.CREATE", TABLE)]), "1a", "OK", 1),
+        "put": (put(b"a", b"1"), "1a", "OK", 2),
+        "swap": (swap, "1a", "OK", 3),
+        "conflict": (swap, "2a", "CONFLICT", 3),
+        "refused": (put(b"a", b"refused"), "2a", "READONLY"),
+        "invalid": (replace(put(bytes(4097), b""), is_invalid=True), "1a", "ERR"),
+        "first_read": (get(b"z"), "3a", "OK", 3, 1),
+        "latest": (get(b"z", AFTER=0, LATEST=None), "4a", "OK", 3, 1),
+        "maxstale": (get(b"z", AFTER=0, MAXSTALE=1000), "5a", "OK", 3, 1),
+        "after": (get(b"z", AFTER=3), "6a", "OK", 3, 1),
+        "second_read": (get(b"z"), "3a", "OK", 3, 1),
+        "get": (get(b"a"), "3a", "OK", 3, 1, b"2"),
+        "info": (info, "7a", "OK", 3, 1, 1),
+        "info_after_restart": (info, "7b", "OK", 3, 1, 1),
+        "indeterminate": (transaction, "1a", "INDETERMINATE"),
+        "begin": (Request([("SNAPSHOT.BEGIN",)], {"AFTER": 0}), "3b", "OK", 3, 1, "OK"),
+        "pinned": (get(b"z"), "3b", "OK", 3, 1),
+        "fence": (put(b"a", b"4"), "1b", "OK", 6),
+        "expired": (get(b"z"), "3b", "EXPIRED"),
+        "scan": (scan, "3c", "OK", 6, 2, [b"c", b"3", b"b", b"3"]),
+        "second_scan": (scan, "3c", "OK", 6, 2, [b"c", b"3", b"b", b"3"]),
+        "last_put": (put(b"d", b"5"), "1b", "OK", 7),
+    }
+    return {
+        name: Operation(request, GROUP, int(connection_id[0]), connection_id, time, time + 0.1, *reply)
+        for time, (name, (request, connection_id, *reply)) in enumerate(rows.items())
+    }
+
+
+def list_violated_checks(operations):
+    return set(Checker(History(list(operations.values()))).check_history().violations)
+
+
+def test_valid_history_passes():
+    assert not list_violated_checks(build_history())
+
+
+def test_indeterminate_write_may_have_no_effect():
+    operations = build_history()
+    operations["scan"].result = operations["second_scan"].result = []
+    assert not list_violated_checks(operations)
+
+
+@pytest.mark.parametrize(
+    ("name", "changes", "expected_check"),
+    [
+        ("get", {"result": b"1"}, "read_result"),
+        ("get", {"result": b"refused"}, "read_result"),
+        ("get", {"code": "NOTABLE"}, "read_result"),
+        ("scan", {"result": [b"b", b"3"]}, "read_result"),
+        ("scan", {"result": [b"b", b"3", b"c", b"3"]}, "read_result"),
+        ("second_scan", {"result": []}, "read_result"),
+        ("indeterminate", {"code": "UNAVAILABLE"}, "read_result"),
+        ("fence", {"position": 4}, "read_result"),
+        ("conflict", {"code": "OK", "position": 4}, "committed_write"),
+        ("conflict", {"code": "EXISTS"}, "rejected_write"),
+        ("conflict", {"position": 1}, "rejection_order"),
+        ("last_put", {"position": 5}, "commit_order"),
+        ("last_put", {"position": 2**53}, "commit_order"),
+        ("last_put", {"reply_time": 100}, "write_timeout"),
+        ("first_read", {"position": 2}, "first_read"),
+        ("latest", {"position": 2}, "latest"),
+        ("maxstale", {"position": 2}, "maxstale"),
+        ("after", {"position": 2}, "after"),
+        ("second_read", {"position": 2}, "session_order"),
+        ("info_after_restart", {"position": 2}, "node_order"),
+        ("info_after_restart", {"result": 2}, "checkpoint_identity"),
+        ("second_scan", {"checkpoint_id": 1}, "checkpoint_order"),
+        ("pinned", {"position": 4}, "snapshot_position"),
+        ("pinned", {"code": "EXPIRED", "position": None}, "snapshot_expiry"),
+        ("expired", {"code": "OK", "position": 3}, "snapshot_lifetime"),
+        ("invalid", {"code": "UNAVAILABLE"}, "limit"),
+        ("refused", {"code": "ERR"}, "error_code"),
+    ],
+)
+def test_planted_violation_is_detected(name, changes, expected_check):
+    operations = build_history()
+    operations[name] = replace(operations[name], **changes)
+    if name == "fence":  # No position is left for the indeterminate write whose rows the scans return.
+        operations["scan"].position = operations["second_scan"].position = 4
+    assert expected_check in list_violated_checks(operations)
