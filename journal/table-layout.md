@@ -17,7 +17,8 @@ updates, 10% anywhere) and *scattered* (uniform over merchants and keys).
 | Large: 11 to 90 MiB | 16 | 512 MiB | 200 | 800, 2,000 |
 
 The byte counts are deterministic. They leave out the log, manifests, page lists and garbage collection. Each row
-changes one parameter of the first.
+changes one parameter of the first. The program varies the current default, so it now prints the run counts and page
+sizes at a threshold of 256 KiB; those below are at 1 MiB.
 
 ## Page bytes written per log byte
 

@@ -91,7 +91,7 @@ struct TableLayout {
   uint32_t page_bytes = 8 * kKiB;
   uint32_t max_run_count = 4;
   // Runs merge into the base when they reach this size, or a quarter of the base. 0 merges at every checkpoint.
-  uint32_t merge_threshold_bytes = kMiB;
+  uint32_t merge_threshold_bytes = 256 * kKiB;
 
   [[nodiscard]] bool is_valid() const { return page_bytes > 0 && max_run_count > 0; }
   static void visit_fields(auto& self, auto& archive) {
