@@ -74,6 +74,9 @@ class Server:
 
         self.wait_until(is_listening)
 
+    def reset_peak_resident_size(self) -> None:
+        Path(f"/proc/{self._process.pid}/clear_refs").write_text("5")
+
     def get_peak_resident_mib(self) -> int:
         status = Path(f"/proc/{self._process.pid}/status").read_text()
         return int(re.findall(r"VmHWM:\s*(\d+)", status)[0]) // 1024
@@ -141,6 +144,8 @@ class Cluster:
                 for line in process.stderr or []:
                     print(line, end="", file=log, flush=True)
                     if match := PROGRESS_LINE.match(line):
+                        if int(match[1]) == 0:
+                            self._print_and_reset_peak_resident_size(name)
                         handle_second(int(match[1]))
                 if process.wait() != 0:
                     raise SystemExit(f"fstore bench failed; see {log.name}")
@@ -148,6 +153,12 @@ class Cluster:
                 process.kill()
         report: Report = json.loads(report_path.read_text())
         return report
+
+    def _print_and_reset_peak_resident_size(self, name: str) -> None:
+        peak_mib = max(follower.get_peak_resident_mib() for follower in self.followers)
+        print_result(name, peak_resident_mib_before_measurement=peak_mib)
+        for server in [self.primary, *self.followers]:
+            server.reset_peak_resident_size()
 
     def _start_node(self, name: str, port_offset: int, arguments: list[object]) -> Server:
         common = ["--store", f"http://{self.store.address}/fstore", "--threads", 2]

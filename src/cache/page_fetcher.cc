@@ -23,6 +23,7 @@ Future<PageFetcher::Pages> PageFetcher::fetch_pages(std::vector<PageReference> r
                                                     PageCache::Admission admission, size_t max_gap_bytes) {
   const Promise<Pages> promise;
   const Options options{priority, admission, max_gap_bytes};
+  ++get_lane(priority).pending_call_count;
   get_lane(priority).executor.post([this, options, promise, references = std::move(references)]() mutable {
     get_lane(options.priority).tasks.spawn(serve_request(std::move(references), options, promise));
   });
@@ -37,6 +38,11 @@ void PageFetcher::set_max_read_request_count(size_t request_count) {
 }
 
 Task<> PageFetcher::serve_request(std::vector<PageReference> references, Options options, Promise<Pages> promise) {
+  promise.set_value(co_await collect_pages(std::move(references), options));
+  --get_lane(options.priority).pending_call_count;
+}
+
+Task<PageFetcher::Pages> PageFetcher::collect_pages(std::vector<PageReference> references, Options options) {
   Lane& lane = get_lane(options.priority);
   const SecondaryCache* secondary = cache_.get_secondary_cache();
   std::vector<PagePointer> pages(references.size());
@@ -61,10 +67,10 @@ Task<> PageFetcher::serve_request(std::vector<PageReference> references, Options
   for (size_t index = 0; index < references.size(); ++index) {
     if (!awaited[index]) continue;
     co_await awaited[index]->finished.wait_for_change(0);
-    if (!awaited[index]->page) co_return promise.set_value(tl::unexpected(awaited[index]->page.error()));
+    if (!awaited[index]->page) co_return tl::unexpected(awaited[index]->page.error());
     pages[index] = *awaited[index]->page;
   }
-  promise.set_value(std::move(pages));
+  co_return pages;
 }
 
 Task<> PageFetcher::read_secondary_cache(std::vector<PageReference> references, Options options) {

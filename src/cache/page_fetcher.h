@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
 #include <memory>
@@ -31,12 +32,17 @@ class PageFetcher {
                             PageCache::Admission admission = PageCache::Admission::kProbation,
                             size_t max_gap_bytes = kDefaultMaxGapBytes);
 
+  // Thread-safe. True if speculative reads would only queue in front of the pages that clients are blocked on.
+  [[nodiscard]] bool is_congested() const { return read_lane_.pending_call_count >= kCongestedCallCount; }
   // Thread-safe. Further GETs for readers are queued, and are dropped if their pages get cached in the meantime.
   void set_max_read_request_count(size_t request_count);
 
   [[nodiscard]] PageCache& get_cache() const { return cache_; }
 
  private:
+  // The store client's connections for readers.
+  static constexpr size_t kCongestedCallCount = 1024;
+
   struct Options {
     Priority priority;
     PageCache::Admission admission;
@@ -50,6 +56,7 @@ class PageFetcher {
   using FetchId = std::pair<PackId, uint32_t>;
   struct Lane {
     Executor& executor;
+    std::atomic<size_t> pending_call_count = 0;  // Of fetch_pages().
     boost::unordered_flat_map<FetchId, std::shared_ptr<Fetch>> in_flight;
     std::deque<std::pair<PackRange, Options>> queued_ranges;
     size_t request_count = 0;
@@ -59,6 +66,7 @@ class PageFetcher {
 
   Lane& get_lane(Priority priority) { return priority == Priority::kBackground ? background_lane_ : read_lane_; }
   Task<> serve_request(std::vector<PageReference> references, Options options, Promise<Pages> promise);
+  Task<Pages> collect_pages(std::vector<PageReference> references, Options options);
   Task<> read_secondary_cache(std::vector<PageReference> references, Options options);
   void start_store_reads(std::vector<PageReference> references, const Options& options);
   void start_queued_ranges(Lane& lane);

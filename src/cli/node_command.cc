@@ -19,6 +19,7 @@ namespace {
 
 constexpr size_t kMaxDefaultCacheBytes = 4 * kGiB;
 constexpr size_t kMinCacheBytes = kMiB;
+constexpr size_t kMinDefaultBufferBytes = 4 * kMaxRequestBytes;
 constexpr size_t kMaxDefaultThreadCount = 8;
 
 struct NodeArguments {
@@ -165,7 +166,8 @@ void add_node_options(CLI::App& command, NodeArguments& arguments) {
       ->check(CLI::Range(1, 1 << 24))
       ->capture_default_str();
   add_size_option(command, "--client-buffer-limit", options.server.session.buffer_limit_bytes,
-                  "Memory for the requests and replies of all clients", 2 * kMaxRequestBytes);
+                  "Memory for the requests and replies of all clients", 2 * kMaxRequestBytes)
+      ->default_str("a quarter of --memory-cache, 256MiB to 1GiB");
   add_duration_option(command, "--snapshot-timeout", options.server.session.snapshot_timeout,
                       "Lifetime of a client's snapshot", 1ms);
   add_duration_option(command, "--page-fetch-timeout", options.server.session.page_fetch_timeout,
@@ -194,7 +196,11 @@ void add_node_command(CLI::App& command, StartupRole role, int& exit_code) {
   if (role == StartupRole::kFollower) {
     command.add_flag("--promotable", arguments->is_promotable, "Take over when the primary fails, or on PROMOTE");
   }
-  command.callback([&exit_code, arguments] {
+  command.callback([&exit_code, &command, arguments] {
+    if (command.count("--client-buffer-limit") == 0) {
+      size_t& limit_bytes = arguments->options.server.session.buffer_limit_bytes;
+      limit_bytes = std::clamp(arguments->options.node.memory_cache_bytes / 4, kMinDefaultBufferBytes, limit_bytes);
+    }
     if (const Status status = run_node(*arguments); !status) {
       spdlog::error("{}", status.error().message);
       exit_code = EXIT_FAILURE;

@@ -42,12 +42,13 @@ void Node::start() {
   environment_.control.post([this] { control_tasks_.spawn(run_roles()); });
   environment_.adoption.post([this] {
     adoption_tasks_.spawn(adopter_.run());
-    adoption_tasks_.spawn(reclaim_memory());
     if (environment_.secondary_cache != nullptr) adoption_tasks_.spawn(sweep_cache());
   });
   environment_.warm.post([this] {
-    prewarm_tasks_.spawn(prewarmer_.run());
-    prewarm_tasks_.spawn(hot_set_saver_.run());
+    // Not on the adoption executor: its low priority would let evicted pages pile up while the CPUs are saturated.
+    warm_tasks_.spawn(reclaim_memory());
+    warm_tasks_.spawn(prewarmer_.run());
+    warm_tasks_.spawn(hot_set_saver_.run());
   });
 }
 

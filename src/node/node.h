@@ -37,9 +37,9 @@ struct NodeEnvironment {
   Transport& transport;
   Executor& control;            // The log, freshness and changes of role.
   Executor& fetch;              // Readers' cache misses.
-  Executor& adoption;           // Adoption's first phase, and freeing old snapshots.
+  Executor& adoption;           // Adoption's first phase.
   Executor& checkpoint;         // Checkpoints and garbage collection, on the primary.
-  Executor& warm = checkpoint;  // Background fetches and prewarming.
+  Executor& warm = checkpoint;  // Background fetches, prewarming, and freeing retired memory.
   SecondaryCache* secondary_cache = nullptr;
   Heap* heap = nullptr;
 };
@@ -110,7 +110,7 @@ class Node final : public NodeApi {
   TaskGroup control_tasks_;
 
   TaskGroup adoption_tasks_;
-  TaskGroup prewarm_tasks_;
+  TaskGroup warm_tasks_;
 };
 
 }  // namespace fstore

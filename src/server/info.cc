@@ -3,9 +3,8 @@
 #include <absl/strings/ascii.h>
 #include <unistd.h>
 
-#include <fstream>
-
 #include "server/commands.h"
+#include "server/jemalloc_heap.h"
 #include "server/reply_writer.h"
 
 namespace fstore {
@@ -20,13 +19,6 @@ uint64_t sum_counters(const SessionContext& context, absl::FunctionRef<const Cou
   uint64_t sum = 0;
   for (const WorkerCounters& counters : context.counters) sum += select(counters).get_value();
   return sum;
-}
-
-size_t get_resident_bytes() {
-  size_t total_page_count = 0;
-  size_t resident_page_count = 0;
-  std::ifstream("/proc/self/statm") >> total_page_count >> resident_page_count;
-  return resident_page_count * static_cast<size_t>(sysconf(_SC_PAGESIZE));
 }
 
 InfoSection describe_server(const NodeStatus& status, const Snapshot* snapshot) {

@@ -1,6 +1,10 @@
 #include "server/jemalloc_heap.h"
 
+#include <unistd.h>
+
+#include <algorithm>
 #include <cstdint>
+#include <fstream>
 
 // Weak, so that the library also links without jemalloc.
 extern "C" [[gnu::weak]] int mallctl(const char* name, void* old_value, size_t* old_size, void* new_value,
@@ -11,6 +15,9 @@ namespace {
 
 // 4096 is MALLCTL_ARENAS_ALL.
 constexpr const char* kPurgeAllArenas = "arena.4096.purge";
+// Resident memory that jemalloc does not know of: code, stacks, and the unused parts of huge pages. Any more counts as
+// part of the heap.
+constexpr size_t kUntrackedAllowanceBytes = 64 * kMiB;
 
 size_t read_statistic(const char* name) {
   size_t value = 0;
@@ -24,12 +31,22 @@ class JemallocHeap final : public Heap {
   size_t measure_and_trim(size_t max_resident_bytes) override {
     uint64_t epoch = 1;  // Writing it refreshes the statistics.
     mallctl("epoch", nullptr, nullptr, &epoch, sizeof epoch);
-    if (read_statistic("stats.resident") > max_resident_bytes) mallctl(kPurgeAllArenas, nullptr, nullptr, nullptr, 0);
-    return read_statistic("stats.active") + read_statistic("stats.metadata");
+    const size_t tracked_bytes = read_statistic("stats.resident");
+    const size_t resident_bytes = get_resident_bytes();
+    const size_t excess_bytes = resident_bytes - std::min(resident_bytes, tracked_bytes + kUntrackedAllowanceBytes);
+    if (tracked_bytes + excess_bytes > max_resident_bytes) mallctl(kPurgeAllArenas, nullptr, nullptr, nullptr, 0);
+    return read_statistic("stats.active") + read_statistic("stats.metadata") + excess_bytes;
   }
 };
 
 }  // namespace
+
+size_t get_resident_bytes() {
+  size_t total_page_count = 0;
+  size_t resident_page_count = 0;
+  std::ifstream("/proc/self/statm") >> total_page_count >> resident_page_count;
+  return resident_page_count * static_cast<size_t>(sysconf(_SC_PAGESIZE));
+}
 
 std::unique_ptr<Heap> open_jemalloc_heap() { return &mallctl == nullptr ? nullptr : std::make_unique<JemallocHeap>(); }
 

@@ -6,6 +6,9 @@
 
 namespace fstore {
 
+// Of this process.
+size_t get_resident_bytes();
+
 // Returns null if the program is not linked with jemalloc, as in sanitizer builds.
 std::unique_ptr<Heap> open_jemalloc_heap();
 

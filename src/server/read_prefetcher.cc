@@ -22,6 +22,7 @@ void ReadPrefetcher::prefetch_reads(const InputBuffer& input, const Snapshot& sn
   examined_offset_ = std::max(examined_offset_, input.get_stream_offset());
   RequestParser parser;
   for (size_t count = 0; count < kMaxRequestsPerCall && tasks_.get_task_count() < kMaxTaskCount; ++count) {
+    if (worker_.fetcher.is_congested()) return;
     const ParseResult result =
         parser.parse_request(window.substr(examined_offset_ - input.get_stream_offset()), worker_.arguments);
     if (result.outcome != ParseResult::Outcome::kRequest && result.outcome != ParseResult::Outcome::kSkipped) return;

@@ -106,6 +106,19 @@ TEST_F(SecondaryCacheTest, ReaderDoesNotWaitForBackgroundFetchOfTheSamePage) {
   EXPECT_FALSE(background.is_ready());
 }
 
+TEST_F(SecondaryCacheTest, QueuedReadsReportCongestionAndAreDroppedOnceTheirPagesAreCached) {
+  fetcher_.set_max_read_request_count(0);
+  std::vector<Future<PageFetcher::Pages>> reads;
+  while (!fetcher_.is_congested())
+    reads.push_back(fetcher_.fetch_pages({make_reference(*make_page(0))}, Priority::kRead));
+  scheduler_.run_for(1s);
+  cache_.insert_page(make_page(0), kProbation);
+  fetcher_.set_max_read_request_count(1);
+  for (const auto& read : reads) EXPECT_TRUE(scheduler_.wait_for_future(read));
+  EXPECT_FALSE(fetcher_.is_congested());
+  EXPECT_EQ(store_.get_traffic().request_count, 0);
+}
+
 TEST_F(SecondaryCacheTest, UpperLevelsArePrefetchedAndOutliveProtectedLeaves) {
   const PageReference level_1 = store_page(make_parent(1, store_page(make_page(0))));
   const PageReference level_2 = store_page(make_parent(2, level_1));

@@ -155,7 +155,7 @@ class DiskCacheTest : public testing::Test {
     }
     return hit_count;
   }
-  void damage_file(std::string_view name) {
+  void damage_file(std::string_view name) const {
     const fs::path path = options_.directory / name;
     std::fstream file(path, std::ios::in | std::ios::out | std::ios::binary);
     std::mt19937_64 random(1);
@@ -201,7 +201,7 @@ TEST_F(DiskCacheTest, DamageCausesMissesAndThePagesCanBeStoredAgain) {
 TEST_F(DiskCacheTest, WaitsForTheLockOfAnotherCache) {
   open_cache();
   store_pages();
-  std::unique_ptr<DiskCache> first = std::move(cache_);
+  std::unique_ptr<DiskCache> first = std::exchange(cache_, nullptr);
   open_cache();
   EXPECT_EQ(cache_->get_statistics().capacity_bytes, 0);
   EXPECT_EQ(count_hits(), 0);
