@@ -9,6 +9,9 @@ namespace {
 
 // Packs are rewritten, sparsest first, while they total more than this multiple of their live bytes.
 constexpr double kMaxSpaceAmplification = 1.35;
+// Young packs are exempt while their garbage is within this fraction of all live bytes, or within a few packs.
+constexpr double kMaxYoungGarbageRatio = 0.1;
+constexpr size_t kMinYoungGarbagePackCount = 4;
 // Packs with little live data are combined regardless, which bounds the object count.
 constexpr size_t kSmallPackDivisor = 32;
 constexpr size_t kMinSmallPackCount = 16;
@@ -32,6 +35,20 @@ Status split_pack(const PackUsage& usage, std::string_view bytes, SparsePacks& o
   return {};
 }
 
+// Without this limit, the exempt garbage would depend on the write rate and the retention, not on the database's size.
+PackId find_first_exempt_pack(const Catalog& catalog, PackId first_young_pack, size_t pack_bytes) {
+  double live_bytes = 0;
+  for (const auto& [pack, usage] : catalog.packs) live_bytes += usage.live_bytes;
+  double remaining_bytes =
+      std::max(kMaxYoungGarbageRatio * live_bytes, static_cast<double>(kMinYoungGarbagePackCount * pack_bytes));
+  for (auto entry = catalog.packs.rbegin(); entry != catalog.packs.rend() && entry->first >= first_young_pack;
+       ++entry) {
+    remaining_bytes -= entry->second.total_bytes - entry->second.live_bytes;
+    if (remaining_bytes < 0) return entry->first + 1;
+  }
+  return first_young_pack;
+}
+
 }  // namespace
 
 std::vector<PackUsage> choose_sparse_packs(const Catalog& catalog, PackId first_young_pack,
@@ -40,14 +57,15 @@ std::vector<PackUsage> choose_sparse_packs(const Catalog& catalog, PackId first_
   const auto get_density = [](const PackUsage& usage) {
     return static_cast<double>(usage.live_bytes) / usage.total_bytes;
   };
+  const PackId first_exempt_pack = find_first_exempt_pack(catalog, first_young_pack, pack_bytes);
   std::vector<PackUsage> candidates;
   double excess_bytes = 0;
   for (const auto& [pack, usage] : catalog.packs) {
     if (unreadable_packs.contains(pack)) continue;
-    const bool is_young = pack >= first_young_pack;
-    // The garbage in young packs is bounded by their age, and must not force dense old packs to be rewritten.
-    excess_bytes += (is_young ? usage.live_bytes : usage.total_bytes) - kMaxSpaceAmplification * usage.live_bytes;
-    if (!is_young && (is_small(usage) || get_density(usage) * kMaxSpaceAmplification < 1)) candidates.push_back(usage);
+    const bool is_exempt = pack >= first_exempt_pack;
+    // The garbage in exempt packs has its own limit, and must not force dense old packs to be rewritten.
+    excess_bytes += (is_exempt ? usage.live_bytes : usage.total_bytes) - kMaxSpaceAmplification * usage.live_bytes;
+    if (!is_exempt && (is_small(usage) || get_density(usage) * kMaxSpaceAmplification < 1)) candidates.push_back(usage);
   }
   std::ranges::sort(candidates, {}, [&](const PackUsage& usage) { return std::pair(get_density(usage), usage.pack); });
   const bool combines_small_packs =

@@ -16,7 +16,8 @@ struct SparsePacks {
 };
 
 // Returns the sparsest packs, as far as rewriting them is worthwhile. Packs from `first_young_pack` on are left alone,
-// since most of their pages are about to be replaced anyway, and so are those in `unreadable_packs`.
+// newest first up to a limit on their garbage, since most of their pages are about to be replaced anyway. So are those
+// in `unreadable_packs`.
 std::vector<PackUsage> choose_sparse_packs(const Catalog& catalog, PackId first_young_pack,
                                            const std::set<PackId>& unreadable_packs, size_t pack_bytes);
 

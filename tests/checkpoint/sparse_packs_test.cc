@@ -1,0 +1,40 @@
+#include "checkpoint/sparse_packs.h"
+
+#include <gtest/gtest.h>
+
+namespace fstore {
+namespace {
+
+constexpr uint32_t kPackBytes = 8 * kMiB;
+
+void append_packs(Catalog& catalog, size_t pack_count, uint32_t live_bytes) {
+  for (size_t index = 0; index < pack_count; ++index) {
+    const PackId pack = catalog.packs.size();
+    catalog.packs[pack] = {pack, kPackBytes, live_bytes};
+  }
+}
+
+TEST(SparsePacksTest, YoungPacksAreExemptWhileTheirGarbageIsSmallRelativeToTheDatabase) {
+  Catalog catalog;
+  append_packs(catalog, 1000, kPackBytes / 4 * 3);
+  append_packs(catalog, 50, kPackBytes / 8);
+  EXPECT_TRUE(choose_sparse_packs(catalog, 1000, {}, kPackBytes).empty());
+}
+
+TEST(SparsePacksTest, TheOldestYoungPacksAreRewrittenWhenTheirGarbageExceedsItsLimit) {
+  Catalog catalog;
+  append_packs(catalog, 20, kPackBytes);
+  append_packs(catalog, 50, kPackBytes / 8);
+  const std::vector<PackUsage> chosen = choose_sparse_packs(catalog, 20, {}, kPackBytes);
+  ASSERT_FALSE(chosen.empty());
+  EXPECT_EQ(chosen.front().pack, 20);
+}
+
+TEST(SparsePacksTest, TheNewestPacksOfASmallDatabaseStayExempt) {
+  Catalog catalog;
+  append_packs(catalog, 4, kPackBytes / 8);
+  EXPECT_TRUE(choose_sparse_packs(catalog, 0, {}, kPackBytes).empty());
+}
+
+}  // namespace
+}  // namespace fstore
