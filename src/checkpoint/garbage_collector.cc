@@ -22,6 +22,10 @@ GarbageCollector::GarbageCollector(const CheckpointContext& context, Duration re
 
 void GarbageCollector::note_published_checkpoint(const Root& root, std::span<const PackUsage> changed_packs,
                                                  PackId next_pack) {
+  // A listing would find these segments up to a sweep later. The range has no seal: that is above a term's segments.
+  const LogSlot end_slot = root.checkpoint.point.next_slot;
+  for (LogSlot slot = root_.checkpoint.point.next_slot; slot.term == end_slot.term && slot < end_slot; ++slot.sequence)
+    schedule_deletion(get_log_key(slot));
   root_ = root;
   next_pack_ = next_pack;
   for (const PackUsage& usage : changed_packs) {

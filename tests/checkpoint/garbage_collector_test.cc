@@ -47,6 +47,17 @@ TEST_F(GarbageCollectorTest, DeletesOldLogManifestsAndPacksOnlyAfterRetention) {
   expect_cold_start_reads_table("t", scan_table(0, "t"));
 }
 
+TEST_F(GarbageCollectorTest, DeletesLogOneRetentionAfterItsCheckpointWithoutListing) {
+  start_cluster();
+  fill_table("t", 100, 'a');
+  wait_for_checkpoint();
+  const auto& deleted_keys = record_requests(0, kDelete, "log/");
+  const std::vector<std::string> log_keys = list_keys("log/");
+  ASSERT_THAT(log_keys, Not(IsEmpty()));
+  run_for(kRetention + 50ms);
+  EXPECT_THAT(deleted_keys, testing::IsSupersetOf(log_keys));
+}
+
 TEST_F(GarbageCollectorTest, PinnedSnapshotReadsColdPagesThatWereReplaced) {
   start_cluster();
   fill_table("t", 100, 'a');
