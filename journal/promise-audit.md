@@ -1,0 +1,110 @@
+# Audit of the guarantees
+
+A model that wrote none of the product listed its promises, recorded clients under faults and checked the record. The
+code is in `tests/audit/`; [testing](../docs/testing.md) has the commands. **It found no wrong answer and no lost write.
+It found two availability defects in the S3 client, both fixed.**
+
+## Promises and their checks
+
+Counts are evaluations in the 14 complete runs listed under [Runs](#runs).
+
+| Promise | Check | Count |
+| --- | --- | --- |
+| A read is the exact state at its position: gets, every scan clause, table lists, `NOTABLE` | `read_result` | 549,747 |
+| Writes and transactions are atomic and apply in position order; a committed `ROW.CAS` was true | `committed_write` | 39,029 |
+| A commit has a unique position below 2^53, above all seen before it was sent, across primaries | `commit_order` | 40,154 |
+| `EXISTS`, `CONFLICT` and `NOTABLE` are true at their position, and name the first failing command | `rejected_write` | 26,510 |
+| They reflect all acknowledged writes, also on a deposed primary | `rejection_order` | 26,510 |
+| A refused write changes nothing; an indeterminate one applies wholly or not at all | The replay | 36,248 refused, 1,748 indeterminate |
+| An acknowledged write survives the loss of every node and disk | A full scan after that loss | Every run |
+| Positions never decrease on a connection, pipelined or not | `session_order` | 617,420 |
+| A first read without `AFTER` has all that any node has served or reported | `first_read` | 11,082 |
+| A node never serves or reports less than before, across restarts | `node_order` | 517,894 |
+| `AFTER`, `MAXSTALE`, `LATEST` | `after`, `maxstale`, `latest` | 117,017; 93,840; 31,623 |
+| `checkpoint_id` increases on a connection and on a node, and names one checkpoint | `checkpoint_order`, `checkpoint_identity` | 991,583; 522,781 |
+| A snapshot keeps its position across adoptions, and expires at its timeout, not before | `snapshot_*` | 46,493; 9,865 expired |
+| A write gets a reply within `--write-timeout` | `write_timeout` | 104,660 |
+| Only documented error codes; an oversized key aborts its command or transaction | `error_code`, `limit` | 799,318; 376 |
+| Corrupt pages, from the store or the disk cache, are never served | `read_result` | |
+| Recovery within 30 s, without an operator; exit status 0 on SIGTERM | After each fault | 220 faults |
+
+Not checked here: latency, memory bounds, startup errors, authentication, and limits other than the key's. The write
+timeout of 2 s has a margin of 5 s for a loaded machine, against a store outage of 8 s. `MAXSTALE` is measured from the
+send time, because a client cannot see when the reply was produced.
+
+## Method
+
+Four nodes: three promotable, two with 1 MiB of memory cache, two with a disk cache. Retention is 3 s. Twenty sessions
+work on three groups of tables and reconnect to random nodes. Two groups get every command, with empty, binary and
+maximal names, keys and values; the third gets contended counters and transfers across tables.
+
+The faults are SIGKILL of the primary, a follower or all nodes; SIGTERM; SIGSTOP of either role; one or two `PROMOTE` at
+once; isolation of either role; random one-way partitions; and a paused or killed store. Half run on top of three random
+store faults. A restart finds its disk cache intact, deleted, corrupt or old. Just before a paused or isolated node comes
+back, it is sent first reads, `LATEST`, `MAXSTALE` and failing writes.
+
+Positions give the order of acknowledged writes, so only indeterminate ones need a search. The replay keeps every state
+that they allow. It assumes that such a write cannot follow one that was sent after its reply, which is stricter than the
+manual and has held.
+
+**The checker detects violations.** `test_checker.py` plants 27 in a small history, at least one for each check. Every
+run also relabels one real commit as refused and requires a violation. A binary that skipped the freshness checks and
+replied `UNAVAILABLE` instead of `INDETERMINATE` failed `latest` (258 times), `maxstale` (206), `first_read` (113) and
+`read_result` (6,227).
+
+## Runs
+
+On 8 cores shared with other work, at load averages of 40 to 90. The 14 complete runs have 802,228 operations.
+
+| Commit | Form and seeds | Result |
+| --- | --- | --- |
+| dadf93c | Short 1 | Three false reports, not counted: the recorder sent a value's digest as `EXPECT` |
+| dadf93c | Short 2 | Passed; no disk cache yet |
+| b52561c | Long 3 | Passed; no disk cache yet |
+| 81db4a0 | Short 1, 5 to 11 | Passed |
+| 81db4a0, and a draft of ab42d77 | Long 4, four times | Three missed the recovery limit and one was interrupted; see below. Their histories were not checked. |
+| 81db4a0 with the fix of ab42d77 | Long 4, in its own session | Passed; longest recovery 19.8 s |
+| ab42d77 | Short 1, 12, 13 | Passed; longest recovery 2.2 s |
+| 33579a6 | Long 5, not in the counts | Passed with 156,173 operations; longest recovery 2.7 s |
+
+## Findings
+
+**Silently dropped connections made the store unreachable for two minutes** (fixed in 81db4a0). When a NAT loses its
+state, pooled connections swallow requests while new ones work. Each retry took the next dead one. A follower with 864
+refused every miss for 115 s, until libcurl's idle limit. A stall now expires the connections that were idle throughout
+it, and the first miss is served after 2.9 s. No test had this fault: the proxy always delivered the data in the end.
+
+**Page fetches crowded out a node's own log and root requests** (fixed in ab42d77). With more misses than its path to the
+store could carry, a node kept up to 1,024 fetches in flight and retried each on a new connection. Reads now have a
+concurrency limit that halves on stalls. With 150 misses/s on a proxy that forwards 100 requests/s in order:
+
+| Version | Queue on the path, which every request waits for |
+| --- | --- |
+| Before | 3 to 16 s, against a stall timeout of 1.5 s |
+| Halving the limit | Up to 6 s for the first 20 s, then 0.3 to 1.1 s |
+| Halving the number in flight (chosen) | 0.6 to 1.2 s |
+
+Still open, and stated in the guarantees: under that overload about 95% of the misses are refused, not a third. The
+queue is first in, first out, and longer than a reader waits. Dropping fetches that no reader awaits should help.
+
+**The recovery limit was missed because the proxies had no CPU time.** The first guess was the defect above, but seed 4
+failed with its fix too. The second was contention for the GIL, but one thread for all proxies was worse. Measuring
+settled it: the store answered a direct GET in 10 ms while one through a proxy timed out, and the test runner had 0.1 to
+0.2 of a core and was otherwise waiting to run. The kernel shares CPU time by session. Each server has its own, and the
+runner shared one with the compilers on the machine. In its own session it used 0.9 of a core and passed with the same
+seed, load and limits. The audit's client processes now leave the runner's session too. The long form still saturates
+the Python proxies at times, which probably explains its slow recoveries.
+
+**The manual** said that a node never serves a lower position than before, without excepting pinned snapshots. Corrected.
+
+## Review of the proxy change in eb6a034
+
+The replacement is as strict. A blocked direction still holds data, ends of streams and new connections, a heal still
+takes effect within 20 ms, and no limit or workload changed. One difference is stricter: going from a two-way to a one-way
+block releases nothing until the full heal.
+
+The failure that led to it did not recur on MinIO with either proxy. During a one-way partition of 60 s the follower with
+the small cache opened 55 connections a second, one per attempt, so there is no reconnect storm. It was fresh 4.9 s after
+the heal with the new proxy and 8.1 s with the old one. Its symptom, GETs that keep timing out long after a heal, did
+recur in the audit with the new proxy. Polling was therefore at most a part of the cause; the starved proxies and the
+missing concurrency limit are the likely rest.
