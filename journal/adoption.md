@@ -43,7 +43,7 @@ lock that a running thread may take. It shows how little margin a design has onc
 - **Log application owns name → id, and adoption owns id → handle.** Ids are never reused. A create or a rename
   therefore cannot invalidate a plan; only a drop can, since the plan would bring the handle back.
 - **Rebase instead of retry.** The memtables list their schema changes, so a stale plan is repaired by erasing the
-  dropped ids. The cost follows the number of changes, and no I/O is repeated. More than eight operations are rebased
+  dropped ids. The cost follows the number of changes, and no I/O is repeated. More than two operations are rebased
   outside the lock first, at most 16 times.
 - **The target checkpoint stays fixed while the log catches up.** A lagging node that always chased the newest
   checkpoint would adopt none, and its overlay would grow.
@@ -73,13 +73,17 @@ same loaded machine. The goal for the locked step is a p99 of 20 µs.
 | 160,000 | 1,600 | 4.8 ms | 4.3 µs | **39.0 µs** | 2.4 µs | 10.7 µs | 3.2 µs |
 | 1,000,000 | 10,000 | 34 ms | 4.8 µs | **48.2 µs** | 3.1 µs | 13.4 µs | 2.9 µs |
 
-**The goal is missed when one merchant's eight tables are dropped between the phases and the caches are cold.** Eight
+**With the first limit of eight, the goal was missed when one merchant's eight tables are dropped between the phases and the caches are cold.** Eight
 operations are rebased under the lock, and 80 outside it, which is why more drops look cheaper. The erases account for
 the whole excess, and the step is 3.6 to 9 times faster with warm caches, so cache misses dominate: on the map's nodes
 and, judging by the code, on the reference counts of each copied node's children.
 The last column is a build with `kMaxLockedSchemaChanges = 0`, which
 meets the goal everywhere. When a plan is rebased outside the lock, the figure leaves out the earlier acquisition that
 only validates the plan and counts the changes.
+
+The limit is now two, so that a single drop or truncation still needs only one acquisition, and the reported time
+includes the earlier acquisitions. One run of 200 adoptions per cell then gave a p99 of 2.7 to 4.5 µs without drops and
+5.1 to 7.8 µs with 8 or 80, for every size above.
 
 In the product `prepare` runs directly before the commit, so the caches are warmer than here and few drops fall between
 the two: in the cluster runs above the lock was held for 1.3 to 2.2 µs per second.

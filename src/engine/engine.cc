@@ -9,7 +9,7 @@ namespace fstore {
 namespace {
 
 // The locked step rebases over at most this many schema operations; more are handled outside the lock first.
-constexpr size_t kMaxLockedSchemaChanges = 8;
+constexpr size_t kMaxLockedSchemaChanges = 2;
 // Each unlocked round is far shorter than the previous one. The limit only rules out starvation.
 constexpr int kMaxUnlockedRebaseCount = 16;
 constexpr size_t kMaxPendingBoundCount = 64;
@@ -121,6 +121,7 @@ Status Engine::validate_plan(const AdoptionPlan& plan, const Snapshot& snapshot)
 Status Engine::commit_adoption(AdoptionPlan plan) {
   auto next = std::make_shared<Snapshot>();
   next->checkpoint = plan.checkpoint;
+  Duration earlier_lock_time{};
   for (int rebase_count = 0;; ++rebase_count) {
     std::unique_lock lock(writer_mutex_);
     const TimePoint lock_time = clock_.get_time();
@@ -130,6 +131,7 @@ Status Engine::commit_adoption(AdoptionPlan plan) {
           !plan.is_within_schema_changes(*current_, kMaxLockedSchemaChanges)) {
         record_rare_branch("adoption rebased outside the lock");
         const std::shared_ptr<const Snapshot> snapshot = current_;
+        earlier_lock_time += clock_.get_time() - lock_time;
         lock.unlock();
         plan.rebase(*snapshot);
         continue;
@@ -149,7 +151,8 @@ Status Engine::commit_adoption(AdoptionPlan plan) {
       next->memtables.push_back(memtable);
     }
     const TimePoint unlock_time = publish_and_unlock(std::move(next), lock);
-    statistics_.record_adoption(unlock_time - lock_time, plan.replaced_handle_count, plan.was_rebased);
+    statistics_.record_adoption(earlier_lock_time + (unlock_time - lock_time), plan.replaced_handle_count,
+                                plan.was_rebased);
     return {};
   }
 }
