@@ -112,14 +112,17 @@ Future<Result<T>> MemoryObjectStore::submit_request(StoreRequest request, std::f
   const Promise<Result<T>> promise;
   Executor& executor = bucket_.get_executor();
 
-  auto respond = [&executor, behavior, promise, state = state_](Result<T> result) {
+  // The state owns the held requests, so they must not own it.
+  auto respond = [&executor, behavior, promise, weak_state = std::weak_ptr(state_)](Result<T> result) {
     if constexpr (std::is_same_v<T, StoredObject>) {
       if (result && behavior.fault == StoreFault::kCorruptResponse) flip_middle_bit(*result);
       if (result && behavior.fault == StoreFault::kTruncateResponse) {
         result->body = share_bytes(result->body->substr(0, behavior.truncated_bytes));
       }
-      const std::lock_guard lock(state->mutex);
-      if (result) state->traffic.bytes_read += result->body->size();
+      if (const auto state = weak_state.lock(); state && result) {
+        const std::lock_guard lock(state->mutex);
+        state->traffic.bytes_read += result->body->size();
+      }
     }
     run_after_delay(executor, behavior.response_latency, [promise = promise, result = std::move(result)]() mutable {
       promise.set_value(std::move(result));
