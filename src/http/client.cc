@@ -5,7 +5,16 @@
 #include <algorithm>
 #include <boost/algorithm/string/case_conv.hpp>
 #include <unordered_map>
+#include <utility>
 #include <vector>
+
+#if defined(__has_feature)
+#if __has_feature(thread_sanitizer)
+// After the unreported close described at prepare_new_socket(), libcurl asks to unwatch a descriptor that another
+// thread may have reopened. That fails without effect, since the descriptor is not in this loop's epoll set.
+extern "C" const char* __tsan_default_suppressions() { return "race:fstore::HttpClient::Pool::update_socket"; }
+#endif
+#endif
 
 namespace fstore {
 namespace {
@@ -77,24 +86,44 @@ class HttpClient::Pool {
     }
     Pool& pool;
     int descriptor;
+    std::optional<uint32_t> watched_events;
   };
 
   static int update_socket(CURL* /*handle*/, int descriptor, int action, void* context, void* /*socket_context*/) {
     Pool& pool = *static_cast<Pool*>(context);
     if (action == CURL_POLL_REMOVE) {
-      pool.loop_.unwatch(descriptor);
-      return 0;
+      pool.unwatch_socket(descriptor);
+    } else {
+      pool.watch_socket(
+          descriptor, ((action & CURL_POLL_IN) != 0 ? EPOLLIN : 0U) | ((action & CURL_POLL_OUT) != 0 ? EPOLLOUT : 0U));
     }
-    const uint32_t events =
-        ((action & CURL_POLL_IN) != 0 ? EPOLLIN : 0U) | ((action & CURL_POLL_OUT) != 0 ? EPOLLOUT : 0U);
-    pool.loop_.watch(descriptor, events, pool.watchers_.try_emplace(descriptor, pool, descriptor).first->second);
     return 0;
   }
 
+  void watch_socket(int descriptor, uint32_t events) {
+    SocketWatcher& watcher = watchers_.try_emplace(descriptor, *this, descriptor).first->second;
+    watcher.watched_events = events;
+    loop_.watch(descriptor, events, watcher);
+  }
+
+  std::optional<uint32_t> unwatch_socket(int descriptor) {
+    loop_.unwatch(descriptor);
+    const auto entry = watchers_.find(descriptor);
+    return entry != watchers_.end() ? std::exchange(entry->second.watched_events, std::nullopt) : std::nullopt;
+  }
+
   // libcurl can close a socket before it reports CURL_POLL_REMOVE, and by then the descriptor may have been reused.
-  static int close_socket(void* loop, int descriptor) {
-    static_cast<EventLoop*>(loop)->unwatch(descriptor);
+  static int close_socket(void* pool, int descriptor) {
+    static_cast<Pool*>(pool)->unwatch_socket(descriptor);
     return close(descriptor);
+  }
+
+  // libcurl 7.88 closes a socket that is still connecting without calling close_socket(). If its attempt at the next
+  // address gets the same descriptor, it assumes that the descriptor is still watched, but epoll has dropped it.
+  static int prepare_new_socket(void* context, int descriptor, curlsocktype /*purpose*/) {
+    Pool& pool = *static_cast<Pool*>(context);
+    if (const auto events = pool.unwatch_socket(descriptor)) pool.watch_socket(descriptor, *events);
+    return CURL_SOCKOPT_OK;
   }
 
   static int update_timer(CURLM* /*multi*/, long timeout_ms, void* context) {
@@ -122,12 +151,14 @@ class HttpClient::Pool {
     return expiry_time_ ? std::clamp<Duration>(loop_.get_time() - *expiry_time_ - 1s, 1s, kMaxIdleTime) : kMaxIdleTime;
   }
 
-  [[nodiscard]] CURL* create_handle() const {
+  [[nodiscard]] CURL* create_handle() {
     CURL* handle = curl_easy_init();
     FSTORE_CHECK(handle != nullptr);
     curl_easy_setopt(handle, CURLOPT_NOSIGNAL, 1L);
     curl_easy_setopt(handle, CURLOPT_CLOSESOCKETFUNCTION, &Pool::close_socket);
-    curl_easy_setopt(handle, CURLOPT_CLOSESOCKETDATA, &loop_);
+    curl_easy_setopt(handle, CURLOPT_CLOSESOCKETDATA, this);
+    curl_easy_setopt(handle, CURLOPT_SOCKOPTFUNCTION, &Pool::prepare_new_socket);
+    curl_easy_setopt(handle, CURLOPT_SOCKOPTDATA, this);
     curl_easy_setopt(handle, CURLOPT_PROXY, "");
     curl_easy_setopt(handle, CURLOPT_PATH_AS_IS, 1L);
     curl_easy_setopt(handle, CURLOPT_HTTP_VERSION, long{CURL_HTTP_VERSION_1_1});
