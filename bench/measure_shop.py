@@ -22,6 +22,7 @@ from harness.cluster import Cluster, Node, format_options
 from harness.ports import LOOPBACK, format_address
 from harness.process import Process
 
+DEFAULT_BINARY = Path("build/release/bin/fstore")
 THREAD_COUNT = 2
 PUT_PROBE_COUNT = 4
 # With checkpoints stopped, the overlay reaches the size that forces one after about 9 s.
@@ -68,7 +69,7 @@ class ShopMeasurement:
             "spin": "1ms",
             "json": True,
         }
-        command = [str(self.cluster.binary), "bench", *format_options(common | options)]
+        command = [str(self.options.generator), "bench", *format_options(common | options)]
         result = subprocess.run(command, capture_output=True, text=True)
         if result.returncode != 0:
             raise SystemExit(f"phase {phase} failed:\n{result.stderr[-2000:]}")
@@ -117,7 +118,7 @@ class ShopMeasurement:
         for index, (address, cpus) in enumerate(zip(addresses, self.server_cpus, strict=True)):
             options = format_options({"listen": address, "threads": THREAD_COUNT, "reader_cpus": format_cpus(cpus)})
             log_path = self.cluster.directory / f"null-server-{index}.log"
-            self.cluster.own_process(Process([self.cluster.binary, "bench", "null-server", *options], log_path))
+            self.cluster.own_process(Process([self.options.generator, "bench", "null-server", *options], log_path))
         self.run_bench("null", addresses, null_target=True, duration="6s", warmup="1s")
         print()
 
@@ -146,7 +147,8 @@ def main() -> None:
         "stopped": ShopMeasurement.measure_without_checkpoints,
     }
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--fstore", type=Path, default=Path("build/release/bin/fstore"))
+    parser.add_argument("--fstore", type=Path, default=DEFAULT_BINARY)
+    parser.add_argument("--generator", type=Path, default=DEFAULT_BINARY, help="the fstore that sends the load")
     parser.add_argument("--followers", type=int, default=8)
     parser.add_argument("--generator-threads", type=int, default=11)
     parser.add_argument("--duration", type=int, default=20, help="seconds of the first phase")

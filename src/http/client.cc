@@ -118,7 +118,7 @@ class HttpClient::Pool {
     return close(descriptor);
   }
 
-  // libcurl 7.88 closes a socket that is still connecting without calling close_socket(). If its attempt at the next
+  // libcurl 7.88 closes a connecting socket without calling close_socket() (curl #11439). If its attempt at the next
   // address gets the same descriptor, it assumes that the descriptor is still watched, but epoll has dropped it.
   static int prepare_new_socket(void* context, int descriptor, curlsocktype /*purpose*/) {
     Pool& pool = *static_cast<Pool*>(context);
