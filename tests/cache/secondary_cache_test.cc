@@ -104,6 +104,9 @@ TEST_F(SecondaryCacheTest, ReaderDoesNotWaitForBackgroundFetchOfTheSamePage) {
   background_executor_.pause();
   EXPECT_TRUE(read_page(reference));
   EXPECT_FALSE(background.is_ready());
+  store_.release_held_requests();
+  background_executor_.resume();
+  EXPECT_TRUE(scheduler_.wait_for_future(background));
 }
 
 TEST_F(SecondaryCacheTest, QueuedReadsReportCongestionAndAreDroppedOnceTheirPagesAreCached) {

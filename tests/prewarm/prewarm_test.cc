@@ -83,6 +83,8 @@ TEST_F(PrewarmTest, NodeServesWhileStoreWithholdsPagesAndReportsWarmAtTheTimeout
   EXPECT_FALSE(is_warm());
   run_for(Prewarmer::kTimeout);
   EXPECT_TRUE(is_warm());
+  remove_faults(kFollower);
+  run_for(1s);
 }
 
 TEST_F(PrewarmTest, RestartFromCheckpointPrewarmsAgain) {
