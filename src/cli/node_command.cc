@@ -18,6 +18,7 @@ namespace fstore {
 namespace {
 
 constexpr size_t kMaxDefaultCacheBytes = 4 * kGiB;
+constexpr size_t kMinOverlayLimitBytes = 64 * kMiB;
 constexpr size_t kMinCacheBytes = kMiB;
 constexpr size_t kMinDefaultBufferBytes = 4 * kMaxRequestBytes;
 constexpr size_t kMaxDefaultThreadCount = 8;
@@ -107,6 +108,9 @@ Status run_node(const NodeArguments& arguments) {
   NodeProcessOptions options = arguments.options;
   if (arguments.is_promotable) options.node.role = StartupRole::kPromotableFollower;
   if (options.node.advertise_address.empty()) options.node.advertise_address = arguments.listen_address;
+  // A follower's overlay can reach twice this limit, which is then half of its memory.
+  size_t& overlay_limit_bytes = options.node.primary.overlay_limit_bytes;
+  overlay_limit_bytes = std::clamp(options.node.memory_cache_bytes / 4, kMinOverlayLimitBytes, overlay_limit_bytes);
   std::random_device entropy;
   options.node.random_seed = std::uniform_int_distribution<uint64_t>()(entropy);
 
