@@ -268,7 +268,8 @@ def run_restart_scenario(cluster: Cluster) -> None:
         p99_ms = [round(point["read_p99_ms"], 2) for point in points]
         is_fast = [0 < value < P99_TARGET_MS for value in p99_ms]
         recovery_s = next((index for index in range(len(is_fast)) if is_fast[index : index + 3] == [True] * 3), None)
-        print_result(name, p99_under_5_ms_after_s=recovery_s, p99_ms=p99_ms)
+        lag_ms = [round(point["lag_p99_ms"], 1) for point in points]
+        print_result(name, p99_under_5_ms_after_s=recovery_s, p99_ms=p99_ms, lag_p99_ms=lag_ms)
     plot_restarts(series, options.output_directory / "restart.svg")
     print_result("restart", peak_resident_mib=max(server.get_peak_resident_mib() for server in cluster.followers))
 
