@@ -1,7 +1,7 @@
 # Audit of the guarantees
 
-A model that wrote none of the product listed its promises, recorded clients under faults and checked the record. The
-code is in `tests/audit/`; [testing](../docs/testing.md) has the commands. **It found no wrong answer and no lost write.
+The audit is independent of the product's code: it lists the promises, records clients under faults and checks the record.
+Its code is in `tests/audit/`; [testing](../docs/testing.md) has the commands. **It found no wrong answer and no lost write.
 It found two availability defects in the S3 client, both fixed.**
 
 ## Promises and their checks

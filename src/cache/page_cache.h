@@ -17,7 +17,7 @@ namespace fstore {
 // Hits take no lock: they probe an open-addressing table whose pages are kept alive by the Reclaimer. A probe that
 // races with a removal can report a false miss, which the locked lookup on the miss path corrects.
 //
-// Eviction is S3-FIFO (Yang et al., SOSP 2023): only a hit in a small probation queue, or a return soon after eviction,
+// Eviction is S3-FIFO (SOSP 2023): only a hit in a small probation queue, or a return soon after eviction,
 // admits a page to the protected queue. Before probation a page passes an entry queue whose hits are discarded, because
 // a scan or a crawler hits each page several times right after fetching it. Neither can therefore displace the hot set.
 // Interior pages have their own queue, and are not evicted while they take less than a quarter of the capacity.
