@@ -72,7 +72,9 @@ def parse_arguments() -> argparse.Namespace:
     add_option("--base-port", 7600, "first of the consecutive ports that the servers use")
     add_option("--output", Path("data/peers.json"), "file for the figures of every run")
     parser.add_argument(
-        "--check-all-sessions", action="store_true", help="also when pipelined, where the checker may then limit fstore"
+        "--sample-checks",
+        action="store_true",
+        help="check only some of fstore's pipelined sessions, if the checker limits the rate",
     )
     arguments = parser.parse_args()
     if min(arguments.throughput_seconds, arguments.latency_seconds) < 0.5:
@@ -154,7 +156,7 @@ def run_comparison(arguments: argparse.Namespace, exit_stack: ExitStack, results
         schema_change_rate=arguments.schema_change_rate,
         throughput_seconds=arguments.throughput_seconds,
         latency_seconds=arguments.latency_seconds,
-        checks_all_sessions=arguments.check_all_sessions,
+        samples_checks=arguments.sample_checks,
     )
     document = {
         "options": vars(arguments),
@@ -185,13 +187,13 @@ def main() -> int:
     descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
     results = Results()
-    try:
-        with ExitStack() as exit_stack:
+    with ExitStack() as exit_stack:
+        try:
             run_comparison(arguments, exit_stack, results)
-    except (MeasurementError, OSError, KeyboardInterrupt) as error:
-        results.errors["comparison"] = str(error) or "interrupted"
-        print_progress(f"error: {results.errors['comparison']}")
-    print(format_summary(results))
+        except (MeasurementError, OSError, KeyboardInterrupt) as error:
+            results.errors["comparison"] = str(error) or "interrupted"
+            print_progress(f"error: {results.errors['comparison']}")
+        print(format_summary(results), flush=True)  # Before the data is deleted, which is slow.
     return 1 if results.errors else 0
 
 

@@ -25,6 +25,7 @@ namespace fstore::bench {
 namespace {
 
 constexpr Duration kCatchUpInterval = 1s;
+constexpr Duration kWriteBatchInterval = 10ms;  // See journal/peers.md.
 constexpr uint64_t kWriterRandomStream = 2;
 constexpr uint64_t kFirstReaderRandomStream = 16;
 
@@ -90,7 +91,9 @@ class RocksdbPeer {
     rocksdb::WriteOptions unlogged;
     unlogged.disableWAL = true;
     for (TableNumber table = 0; table < dataset_.get_table_count(); ++table) {
-      for (KeyNumber key = 0; key < dataset_.get_initial_row_count(table); ++key) put_row(unlogged, {table, key});
+      rocksdb::WriteBatch batch;
+      for (KeyNumber key = 0; key < dataset_.get_initial_row_count(table); ++key) add_put(batch, {table, key});
+      check_status(database_->Write(unlogged, &batch), "load");
     }
     check_status(database_->Flush({}, tables_), "flush");
   }
@@ -106,12 +109,18 @@ class RocksdbPeer {
   std::string run_writes(Duration duration) {
     const TimePoint start_time = BootClock::now();
     size_t write_count = 0;
-    for (ArrivalProcess arrivals(options_.write_rate, start_time, random_); BootClock::now() < start_time + duration;) {
-      std::this_thread::sleep_for(std::min(arrivals.take_arrival(random_), start_time + duration) - BootClock::now());
-      put_row({}, dataset_.draw_row_write(random_, draw_merchant(random_), next_keys_).row);
-      ++write_count;
+    ArrivalProcess arrivals(options_.write_rate, start_time, random_);
+    for (TimePoint time = start_time; time < start_time + duration; time += kWriteBatchInterval) {
+      std::this_thread::sleep_for(time - BootClock::now());
+      rocksdb::WriteBatch batch;
+      for (; arrivals.get_next_time() <= time; arrivals.take_arrival(random_)) {
+        add_put(batch, dataset_.draw_row_write(random_, draw_merchant(random_), next_keys_).row);
+      }
+      check_status(database_->Write({}, &batch), "write");
+      write_count += batch.Count();
     }
-    return fmt::format(R"({{"answered_per_second":{:.0f}}})", static_cast<double>(write_count) / (duration / 1.0s));
+    return fmt::format(R"({{"answered_per_second":{:.0f}}})",
+                       static_cast<double>(write_count) / ((BootClock::now() - start_time) / 1.0s));
   }
 
   // Catches up on the first of the reader CPUs, and reads on each of the others.
@@ -156,10 +165,9 @@ class RocksdbPeer {
 
   uint32_t draw_merchant(Random& random) const { return dataset_.draw_merchant(random, {}, history::Traffic::kShop); }
 
-  void put_row(const rocksdb::WriteOptions& write_options, const history::Row& row) {
-    check_status(database_->Put(write_options, tables_[row.table], format_key(row.key),
-                                add_row_checksum(row, values_.generate_value())),
-                 "write");
+  void add_put(rocksdb::WriteBatch& batch, const history::Row& row) {
+    check_status(batch.Put(tables_[row.table], format_key(row.key), add_row_checksum(row, values_.generate_value())),
+                 "add a row to a batch");
   }
 
   std::vector<TimedRead> read_rows(size_t cpu_index, Random random, TimePoint start_time, TimePoint end_time) const {

@@ -51,7 +51,7 @@ class Settings:
     schema_change_rate: float
     throughput_seconds: float
     latency_seconds: float
-    checks_all_sessions: bool
+    samples_checks: bool
 
     def list_workload_options(self) -> list[object]:
         return [
@@ -136,7 +136,7 @@ class NetworkSystem(System):
         reader_cpus = settings.cpus.readers
         if scenario.pipeline_depth > 0:
             options += ["--pipeline", scenario.pipeline_depth, "--duration", f"{settings.throughput_seconds}s"]
-            if scenario.pipeline_depth > 1 and not settings.checks_all_sessions:
+            if scenario.pipeline_depth > 1 and settings.samples_checks:
                 options += ["--check-stride", 2 * scenario.core_count]
         else:
             options += ["--spin", "1ms", "--duration", f"{settings.latency_seconds}s"]
