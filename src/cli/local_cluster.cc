@@ -18,6 +18,7 @@
 #include "base/address.h"
 #include "base/bytes.h"
 #include "cli/child_process.h"
+#include "cli/memory_limit.h"
 #include "cli/units.h"
 
 namespace fstore {
@@ -36,14 +37,6 @@ struct Member {
   std::vector<std::string> arguments;
   std::optional<ChildProcess> process;
 };
-
-// Returns the physical memory, or the container's limit if that is lower.
-size_t get_machine_memory() {
-  const auto physical_bytes = static_cast<size_t>(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE));
-  size_t limit_bytes = 0;
-  return std::ifstream("/sys/fs/cgroup/memory.max") >> limit_bytes ? std::min(limit_bytes, physical_bytes)
-                                                                   : physical_bytes;
-}
 
 bool wait_for_event(const FileDescriptor& socket, int16_t event) {
   pollfd request{.fd = socket.get(), .events = event};
@@ -107,10 +100,9 @@ Result<FileDescriptor> lock_data_directory(const std::filesystem::path& director
 class LocalCluster {
  public:
   explicit LocalCluster(const LocalClusterOptions& options) : options_(options) {
-    const std::string cache_size =
-        format_size(options.memory_cache_bytes != 0
-                        ? options.memory_cache_bytes
-                        : compute_default_memory_cache(get_machine_memory(), options.follower_count + 1));
+    const std::string cache_size = format_size(
+        options.memory_cache_bytes != 0 ? options.memory_cache_bytes
+                                        : compute_default_memory_cache(get_memory_limit(), options.follower_count + 1));
     add_member(
         Role::kPageStore, "page-store",
         {"page-store", "--data-dir", options.data_directory / "store", "--latency-profile", options.latency_profile});

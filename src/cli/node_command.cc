@@ -2,15 +2,13 @@
 
 #include <sched.h>
 #include <spdlog/spdlog.h>
-#include <unistd.h>
 
 #include <csignal>
 #include <cstdlib>
-#include <filesystem>
-#include <fstream>
 #include <random>
 
 #include "base/address.h"
+#include "cli/memory_limit.h"
 #include "cli/options.h"
 #include "server/node_process.h"
 
@@ -29,25 +27,6 @@ struct NodeArguments {
   bool allow_anonymous = false;
   bool is_promotable = false;
 };
-
-// The machine's memory, or the lowest limit of this process's cgroup and its ancestors.
-size_t get_memory_limit() {
-  auto limit = static_cast<size_t>(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE));
-  const auto apply_limit_file = [&](const std::filesystem::path& path) {
-    if (size_t value = 0; std::ifstream(path) >> value) limit = std::min(limit, value);
-  };
-  const std::filesystem::path root = "/sys/fs/cgroup";
-  apply_limit_file(root / "memory/memory.limit_in_bytes");  // Version 1, as a container sees it.
-  apply_limit_file(root / "memory.max");
-  std::ifstream groups("/proc/self/cgroup");
-  for (std::string line; std::getline(groups, line);) {
-    if (!line.starts_with("0::/")) continue;
-    for (std::filesystem::path group = line.substr(4); !group.empty(); group = group.parent_path()) {
-      apply_limit_file(root / group / "memory.max");
-    }
-  }
-  return limit;
-}
 
 // Half of the usable CPUs; the node's other threads need the rest.
 size_t get_default_thread_count() {

@@ -1,0 +1,10 @@
+#pragma once
+
+#include <cstddef>
+
+namespace fstore {
+
+// The machine's memory, or the lowest limit of this process's cgroup and its ancestors.
+size_t get_memory_limit();
+
+}  // namespace fstore
