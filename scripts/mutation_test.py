@@ -34,7 +34,7 @@ MUTATIONS: dict[str, list[Edit]] = {
     "sealing": [
         Edit(
             "primary/takeover.cc",
-            "if (end.free_slot.term == term) co_return Leadership{std::move(*claimed), end};",
+            "if (end.free_slot.term == term) co_return Leadership{std::move(*claimed), end, predecessor_address};",
             "if (term > 0) co_return Leadership{*claimed, {end.time, end.position, {term, end.free_slot.sequence}}};",
         )
     ],
