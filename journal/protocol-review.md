@@ -31,6 +31,22 @@ primary's garbage collector all behaved correctly.
   The test now excludes relocation. The likely cause is that a combined pack under 256 KiB still counts as small and is
   combined again, which costs a bounded amount per checkpoint.
 
+## Independent check of the changed tests
+
+| Change | Verdict |
+| --- | --- |
+| `BytesFollowChangedTablesNotTableCount` excludes relocation and averages | Excluding relocation is right, but 2x was loose and 64 checkpoints could miss the full catalog. It now takes 128, and allows 1.25x on the mean and 1.1x on the median. Measured from 50 to 1,050 tables: 2,257 to 2,398 bytes, and 1,954 to 1,992. No test bounds the bytes of relocation. |
+| `RebuildsNewPagesWithoutFetchingPacks` excludes relocation | Sound: it still allows no pack read, and `RelocationMakesNoRowCold` covers relocation. |
+| `RowsInOverlayStayWarmWhenInputPagesAreNotCached` lost its branch assertion | Too weak: the restarted follower prewarms the inputs, so the test never reached its case. The old packs are now unreadable for it, and the assertion is back. |
+| `ResumedPrimaryCannotCertifyFreshness` checkpoints first | Sound, and stricter: the node cannot meet the seal, so only the term check can refuse. |
+| The simulation's garbage check exempts later metadata (`e39ce28`) | Sound for the garbage of writes, but a leak of keepalive objects would pass. `ObjectsOfKeepaliveCutsAreCollected` now checks those. |
+| Lighter short scenarios (`a0c4f17`) | No assertion was removed, and the long form keeps its load. Nothing showed that 2 MiB of data still exceeds the small cache, so a scenario now requires a miss there before its first fault. |
+
+Eight later commits were read for correctness, and no defect was found: `81db4a0`, `ab42d77`, `d12eea7`, `21cbdfc`,
+`dadf93c`, `96b2a79`, `6c1952c` and `778cfe5`. The last releases only slots between two published checkpoints of one term,
+which are all committed segments below the log floor. `6c1952c` changes which packs are rewritten, not when one is
+released. The `sealing` mutation no longer matched `takeover.cc`, and was updated.
+
 ## Found by reading, not tested or changed
 
 - A primary that can read the store but not write to it reports no store silence, so it is not replaced.

@@ -41,9 +41,12 @@ TEST_F(AdopterTest, RowsInOverlayStayWarmWhenInputPagesAreNotCached) {
   start_cluster();
   fill_table("t", 1000, 'a');
   wait_for_checkpoint();
+  // Prewarming would otherwise cache the input pages.
+  for (const std::string& pack : list_keys("packs/")) inject_fault(1, kGet, pack, kFailRequest);
   restart_node(1);
   fill_table("t", 1000, 'b');
   wait_for_checkpoint();
+  EXPECT_GT(get_branch_count("pages fetched because their inputs are not cached"), 0);
   EXPECT_EQ(get_snapshot(1)->checkpoint.id, 2);
   expect_table_is_warm("t");
 }

@@ -1,3 +1,6 @@
+#include <algorithm>
+#include <numeric>
+
 #include "node/cluster_fixture.h"
 
 namespace fstore::simulation {
@@ -18,17 +21,21 @@ class CheckpointerTest : public ClusterFixture {
     }
     wait_for_checkpoint();
   }
-  // The mean, which includes the share of the full catalogs.
-  uint64_t measure_checkpoint_bytes(size_t changed_table_count) {
-    constexpr uint64_t kCheckpointCount = 64;
-    uint64_t byte_count = 0;
-    for (uint64_t round = 0; round < kCheckpointCount; ++round) {
+  struct CheckpointBytes {
+    uint64_t mean;    // Includes the share of the full catalogs.
+    uint64_t median;  // Of a checkpoint without a full catalog.
+  };
+  CheckpointBytes measure_checkpoint_bytes(size_t changed_table_count) {
+    constexpr uint64_t kCheckpointCount = 128;  // The longest interval between two full catalogs.
+    std::vector<uint64_t> byte_counts;
+    while (byte_counts.size() < kCheckpointCount) {
       for (size_t index = 0; index < changed_table_count; ++index) fill_table(make_key(index), 1, 'b');
       const uint64_t bytes_before = get_store(0).get_traffic().bytes_written;
       wait_for_checkpoint();
-      byte_count += get_store(0).get_traffic().bytes_written - bytes_before;
+      byte_counts.push_back(get_store(0).get_traffic().bytes_written - bytes_before);
     }
-    return byte_count / kCheckpointCount;
+    std::ranges::sort(byte_counts);
+    return {std::reduce(byte_counts.begin(), byte_counts.end()) / kCheckpointCount, byte_counts[kCheckpointCount / 2]};
   }
   // Replaces every pack with `bytes`, or deletes it, after writing the table "t". No cache has the pages.
   void start_with_damaged_table(const std::optional<std::string>& bytes) {
@@ -55,10 +62,12 @@ TEST_F(CheckpointerTest, BytesFollowChangedTablesNotTableCount) {
   options_.node.primary.checkpoint.retention = 10min;  // No relocation.
   start_cluster();
   create_tables(0, 50);
-  const uint64_t small_catalog_bytes = measure_checkpoint_bytes(5);
+  const CheckpointBytes small_catalog = measure_checkpoint_bytes(5);
   create_tables(50, 1000);
-  EXPECT_LT(measure_checkpoint_bytes(5), small_catalog_bytes * 2);
-  EXPECT_LT(measure_checkpoint_bytes(50), small_catalog_bytes * 10);
+  const CheckpointBytes large_catalog = measure_checkpoint_bytes(5);
+  EXPECT_LT(large_catalog.median, small_catalog.median * 11 / 10);
+  EXPECT_LT(large_catalog.mean, small_catalog.mean * 5 / 4);
+  EXPECT_LT(measure_checkpoint_bytes(50).mean, small_catalog.mean * 10);
 }
 
 TEST_F(CheckpointerTest, CheckpointHoldsExactlyItsLogPrefix) {

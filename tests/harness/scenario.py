@@ -85,6 +85,8 @@ class Scenario:
         self.nodes[0].connect().write("TABLE.CREATE", MARKER_TABLE)
         self.workload = Workload(self.cluster, self.nodes, self.is_long, **workload_options or {})
         self._wait_for_convergence()
+        if "memory_cache" not in node_options:
+            self._wait_for_store_miss(self.nodes[2])
         for _ in range(self.round_count):
             yield self.find_primary()
             self._wait_for_convergence()
@@ -131,6 +133,12 @@ class Scenario:
     def hold_fault(self) -> None:
         """Sleeps past the failover timeout, or past every timeout in the long form."""
         time.sleep(15 if self.is_long else 2 * FAILOVER_TIMEOUT_S)
+
+    @staticmethod
+    def _wait_for_store_miss(node: Node) -> None:
+        """Requires that the workload reads more data than the cache of `node` holds."""
+        miss_count = node.get_info()["reads_store_miss_total"]
+        wait_until(lambda: node.get_info()["reads_store_miss_total"] > miss_count, f"a read on {node} misses the cache")
 
     def _wait_for_convergence(self) -> None:
         key, position = self.write_marker()

@@ -82,6 +82,20 @@ TEST_F(FailureDetectionTest, PartitionOfIdleClusterDoesNotFlap) {
   wait_for_takeover(is_first_primary ? 1 : 0);
 }
 
+TEST_F(FailureDetectionTest, ObjectsOfKeepaliveCutsAreCollected) {
+  get_cluster().isolate_node(1);
+  run_for(30s);
+  const uint64_t checkpoint_id = read_stored_root().checkpoint.id;
+  const std::vector<std::string> old_keys = list_keys("");
+  // The root retains a bounded number of manifests.
+  ASSERT_TRUE(run_until([&] { return !read_stored_root().retains_checkpoint(checkpoint_id); }, 10min));
+  run_for(2 * kRetention);
+  for (const std::string& key : old_keys) {
+    const bool is_seal = parse_log_key(key) && count_stored_bytes(key) == kEnvelopeBytes;
+    if (key != kRootKey && !is_seal) EXPECT_THAT(list_keys(key), testing::IsEmpty());
+  }
+}
+
 TEST_F(FailureDetectionTest, RestartedPrimaryFollowsItsSuccessor) {
   get_node(0).crash();
   wait_for_takeover(1);
