@@ -138,7 +138,7 @@ class Scenario:
     def _wait_for_store_miss(node: Node) -> None:
         """Requires that the workload reads more data than the cache of `node` holds."""
         miss_count = node.get_info()["reads_store_miss_total"]
-        wait_until(lambda: node.get_info()["reads_store_miss_total"] > miss_count, f"a read on {node} misses the cache")
+        wait_until(lambda: not node.has_info(reads_store_miss_total=miss_count), f"a read on {node} misses the cache")
 
     def _wait_for_convergence(self) -> None:
         key, position = self.write_marker()
