@@ -73,7 +73,7 @@ Checkpointer::Memtables Checkpointer::find_new_memtables() const {
   return snapshot->get_frozen_memtables(catalog_.checkpoint.point.next_slot.sequence, UINT64_MAX);
 }
 
-void Checkpointer::start_reading_sparse_packs() {
+void Checkpointer::start_reading_sparse_packs(std::set<PackId> excluded_packs) {
   const TimePoint now = get_current_time();
   pack_history_.emplace_back(now, packs_.get_next_pack());
   while (pack_history_.size() > 1 && pack_history_[1].first <= now - options_.retention / 2) pack_history_.pop_front();
@@ -82,8 +82,9 @@ void Checkpointer::start_reading_sparse_packs() {
     unreadable_packs_.clear();
     unreadable_packs_reset_time_ = now;
   }
-  std::vector<PackUsage> packs =
-      choose_sparse_packs(catalog_, pack_history_.front().second, unreadable_packs_, options_.pack_bytes);
+  excluded_packs.insert(unreadable_packs_.begin(), unreadable_packs_.end());
+  std::vector<PackUsage> packs = choose_sparse_packs(catalog_, pack_history_.front().second, excluded_packs,
+                                                     options_.pack_bytes, written_pack_count_);
   if (!packs.empty()) sparse_packs_ = tasks_.spawn(read_sparse_packs(context_, std::move(packs), unreadable_packs_));
 }
 
@@ -92,7 +93,10 @@ Task<Status> Checkpointer::publish_checkpoint(Memtables memtables, GarbageCollec
   if (sparse_packs_ && sparse_packs_->is_ready()) {
     sparse_packs = sparse_packs_->take_value();
     sparse_packs_.reset();
+    // When checkpoints follow each other without a pause, a read that starts after this one misses the next.
+    start_reading_sparse_packs(sparse_packs.packs);
   }
+  const PackId first_pack = packs_.get_next_pack();
   const CheckpointBuilder::Output output =
       co_await CheckpointBuilder(context_, options_.layout, catalog_, packs_, next_page_id_, std::move(memtables),
                                  std::move(sparse_packs))
@@ -121,6 +125,7 @@ Task<Status> Checkpointer::publish_checkpoint(Memtables memtables, GarbageCollec
     terms.erase(terms.begin(), terms.end() - static_cast<ptrdiff_t>(retained_count));
   }
   co_await uploads.join();
+  written_pack_count_ = packs_.get_next_pack() - first_pack;
 
   Result<StoredRoot> stored = co_await context_.roots.replace_root(root_, std::move(root));
   FSTORE_CO_RETURN_IF_ERROR(stored);

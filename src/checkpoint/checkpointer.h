@@ -27,7 +27,7 @@ class Checkpointer {
   Task<> load_catalog();
   Task<Memtables> wait_for_work();
   [[nodiscard]] Memtables find_new_memtables() const;
-  void start_reading_sparse_packs();
+  void start_reading_sparse_packs(std::set<PackId> excluded_packs = {});
   Task<Status> publish_checkpoint(Memtables memtables, GarbageCollector& collector);
   void start_upload(std::string key, std::string bytes, TaskGroup& uploads);
   void write_full_catalog(Root& root, TaskGroup& uploads);
@@ -40,6 +40,7 @@ class Checkpointer {
   size_t entry_count_since_full_catalog_ = 0;
   PackWriter packs_;
   std::deque<std::pair<TimePoint, PackId>> pack_history_;  // The next pack id at recent times.
+  size_t written_pack_count_ = 0;                          // By the last checkpoint.
   std::set<PackId> unreadable_packs_;
   TimePoint unreadable_packs_reset_time_ = kDistantPast;
   std::optional<Future<SparsePacks>> sparse_packs_;

@@ -15,9 +15,9 @@ constexpr size_t kMinYoungGarbagePackCount = 4;
 // Packs with little live data are combined regardless, which bounds the object count.
 constexpr size_t kSmallPackDivisor = 32;
 constexpr size_t kMinSmallPackCount = 16;
-// Limits per checkpoint.
+// Limits per checkpoint. Between them, as much is read as the last checkpoint wrote, so that reclaiming keeps pace.
 constexpr size_t kMaxChosenPackCount = 64;
-constexpr size_t kMaxChosenFullPackCount = 16;
+constexpr size_t kMinReadLimitPackCount = 16;
 
 Status split_pack(const PackUsage& usage, std::string_view bytes, SparsePacks& output) {
   const auto directory = decode_object<PackDirectory>(bytes.substr(std::min<size_t>(usage.total_bytes, bytes.size())));
@@ -52,7 +52,8 @@ PackId find_first_exempt_pack(const Catalog& catalog, PackId first_young_pack, s
 }  // namespace
 
 std::vector<PackUsage> choose_sparse_packs(const Catalog& catalog, PackId first_young_pack,
-                                           const std::set<PackId>& unreadable_packs, size_t pack_bytes) {
+                                           const std::set<PackId>& excluded_packs, size_t pack_bytes,
+                                           size_t written_pack_count) {
   const auto is_small = [&](const PackUsage& usage) { return usage.live_bytes < pack_bytes / kSmallPackDivisor; };
   const auto get_density = [](const PackUsage& usage) {
     return static_cast<double>(usage.live_bytes) / usage.total_bytes;
@@ -61,7 +62,7 @@ std::vector<PackUsage> choose_sparse_packs(const Catalog& catalog, PackId first_
   std::vector<PackUsage> candidates;
   double excess_bytes = 0;
   for (const auto& [pack, usage] : catalog.packs) {
-    if (unreadable_packs.contains(pack)) continue;
+    if (excluded_packs.contains(pack)) continue;
     const bool is_exempt = pack >= first_exempt_pack;
     // The garbage in exempt packs has its own limit, and must not force dense old packs to be rewritten.
     excess_bytes += (is_exempt ? usage.live_bytes : usage.total_bytes) - kMaxSpaceAmplification * usage.live_bytes;
@@ -71,10 +72,11 @@ std::vector<PackUsage> choose_sparse_packs(const Catalog& catalog, PackId first_
   const bool combines_small_packs =
       static_cast<size_t>(std::ranges::count_if(candidates, is_small)) >= kMinSmallPackCount;
 
+  const size_t read_limit_bytes = std::max(kMinReadLimitPackCount, written_pack_count) * pack_bytes;
   std::vector<PackUsage> chosen;
   size_t chosen_bytes = 0;
   for (const PackUsage& usage : candidates) {
-    if (chosen.size() == kMaxChosenPackCount || chosen_bytes >= kMaxChosenFullPackCount * pack_bytes) break;
+    if (chosen.size() == kMaxChosenPackCount || chosen_bytes >= read_limit_bytes) break;
     if (excess_bytes <= 0 && !(combines_small_packs && is_small(usage))) continue;
     chosen.push_back(usage);
     chosen_bytes += usage.total_bytes;

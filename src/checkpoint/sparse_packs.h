@@ -17,9 +17,10 @@ struct SparsePacks {
 
 // Returns the sparsest packs, as far as rewriting them is worthwhile. Packs from `first_young_pack` on are left alone,
 // newest first up to a limit on their garbage, since most of their pages are about to be replaced anyway. So are those
-// in `unreadable_packs`.
+// in `excluded_packs`. `written_pack_count` is that of the last checkpoint.
 std::vector<PackUsage> choose_sparse_packs(const Catalog& catalog, PackId first_young_pack,
-                                           const std::set<PackId>& unreadable_packs, size_t pack_bytes);
+                                           const std::set<PackId>& excluded_packs, size_t pack_bytes,
+                                           size_t written_pack_count);
 
 // A pack that cannot be read is left out, and added to `unreadable_packs` if the cause is not transient.
 Task<SparsePacks> read_sparse_packs(const CheckpointContext& context, std::vector<PackUsage> packs,
