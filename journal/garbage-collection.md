@@ -19,3 +19,6 @@ Moving a page must not make it cold on the followers.
   it early would copy pages that are about to be replaced.
 - **Leases for followers** were rejected: a paused follower would either hold garbage without bound or lose its lease
   anyway, and then it needs the restart path that makes leases unnecessary.
+
+[Soak runs](soak.md) later changed three things: checkpoints release log segments directly, the garbage in young packs
+has a limit, and the rate of rewriting follows the rate of writing.

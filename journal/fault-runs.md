@@ -1,0 +1,80 @@
+# Fault runs on separate machines
+
+**Problem.** The fault suite and the simulation share one kernel, one clock and one page cache, so they cannot show what
+a real power loss, a real partition or a replaced machine does. The method is in
+[docs/reliability.md](../docs/reliability.md).
+
+Hardware: AMD EPYC virtual machines with 4 GiB per core; 8 cores each for the store and the generator, 6 for each of
+four nodes. Their network is a userspace tunnel with one thread per machine and a round trip of at least 2 ms.
+
+## Sizing, and two wrong guesses
+
+- Three followers at 40,000 reads/s each failed 47% of the reads with no fault: the generator's machine got 64,000
+  answers a second. At 40,000 in total its tunnel thread is 88% busy. A single follower would leave nothing to fail
+  over to, so the runs use three at 13,334 reads/s each, with the full write rate.
+- The volume that drops unsynced writes has 8 GiB, and I sized it for 2 GiB of data. The workload's appends add about
+  5 GB in 30 minutes. I guessed that 5% appends would fit in run 2, and they did not, because of the bug below.
+
+## Run 1: 9cd2c6e, 30 minutes of faults, passed
+
+About 80 faults, the first and last ten minutes drawn at random and the middle ten combined by design; 30 terms.
+`fstore check` found no violation in 63.6 million answers, with 17.1 million acknowledged and 1.56 million indeterminate
+writes. No process exited by itself. After the last fault, a power loss of all four nodes, they reached the same
+position unaided. The slowest recovery of a node took 9.5 s.
+
+- **One intervention.** At minute 10 the store's volume was 91% full, so I killed the store and moved its directory to
+  a larger disk, which took 45 s. That disk keeps unsynced writes, so only the first four of the store's power losses
+  tested its syncs.
+- **Memory.** With `--memory-cache 4GiB` a node reached 6.8 GiB, because the limit covered only cached pages. In run 2,
+  with the limit applied to the whole process, the maximum was 4.2 GiB.
+- **All nodes cold at once** is slow here. With 7 GB of rows and no disk cache, reads timed out for about 45 s, and the
+  store's listen queue overflowed 80,812 times over the whole run.
+
+## Run 2: 778cfe5 with disk caches, 20 minutes of faults, filled the store's disk
+
+Ten minutes of random faults, then run 1's combined ones; 24 terms. No violation in 46.7 million answers, with
+10.9 million acknowledged and 2.82 million indeterminate writes. No process exited by itself, the nodes converged, and
+the slowest recovery took 13.5 s. After power losses, pages in the disk caches failed their checksums and were fetched
+from the store, as designed.
+
+**It failed on space.** Stored bytes climbed to 7.2 GiB in ten minutes, for about 2.3 GiB of rows. In minute 13 the
+volume was full, and writes stopped for 242 s, until I moved the store to a larger disk.
+
+- **Cause.** A batch of at most 128 MiB of sparse packs was read after one checkpoint. Checkpoints took 1.7 s and ran
+  without a pause, so the batch missed the next one. The primary read 36 MB/s while it wrote 50 MB/s.
+- **Fix, d8fa6fa.** The next batch is read during a checkpoint, and is as large as the last checkpoint. I restarted the
+  nodes on it in minute 14. That did not help while the disk was full. Once there was space, stored bytes fell from
+  9,312 to 4,745 MiB in two minutes under load and faults, and stayed between 4,500 and 5,200 MiB.
+- **Not fixed:** a full store stays full, because garbage is released only by a checkpoint, which needs space. Every
+  takeover meanwhile added packs that were never published.
+
+## Killing the primary, ab42d77
+
+| Run | Write outage, s | Read p99 in the three seconds from the kill, ms | Whole run | Null server |
+| --- | --- | --- | --- | --- |
+| 1 | 2.26 | 22.7, 14.0, 14.1 | 27.5 | 14.7 |
+| 2 | 2.07 | 14.4, 20.4, 31.3 | 39.6 | 11.2 |
+| 3 | 2.26 | 18.1, 22.0, 17.2 | 42.2 | 19.7 |
+
+The tunnel hides a 1 ms target, so I repeated it on one 8-core machine over loopback (778cfe5, two followers at
+20,000 reads/s). That did not help: the null server's p99 was 5.3, 6.8 and 6.8 ms, against 5.0, 6.0 and 8.0 ms for
+the followers. The outages were 2.25, 2.16 and 2.37 s. No read failed in any of the six runs.
+
+## Store paused for 60 s, ab42d77
+
+Writes stopped for 60.6 s. A fifth of the reads, those with `MAXSTALE 1000`, got `STALE` from the second second on, and
+the rest were answered. Resident memory peaked at 3,623 MiB on the primary, from 3,169 MiB ten seconds before, and grew
+by at most 256 MiB on the followers; it was flat from 13 s into the outage until its end. No read failed from one second
+after the store resumed until 35 s later.
+
+- **Plain reads took about 960 ms.** Replies on a connection are ordered, and each `MAXSTALE` read waits its default
+  `WAIT` of 1 s before it is refused.
+- **Unexplained:** 30 s after the recovery, reads on all three followers and the writes slowed down together for 5 s, and
+  14,547 reads timed out. The followers kept adopting, with a staleness under 200 ms, so I suspect the generator's
+  nearly saturated tunnel, but did not prove it.
+
+## Open observations
+
+- After a partition of 14 s healed, one follower refused fresh reads for at least 8 s more, and then restarted from the
+  newest checkpoint. Its adoption was waiting for a page fetch to time out.
+- A follower that lags during a bulk load reconnects to the primary every 60 ms and logs each attempt.

@@ -1,0 +1,62 @@
+# Soak runs
+
+**Problem.** Leaks and slow garbage collection show only after many retention periods. The method is in
+[docs/reliability.md](../docs/reliability.md), the hardware in [fault runs](fault-runs.md). Below, the *space ratio* is
+the stored bytes, less what the primary wrote during the last retention period, over the size of the live values. Its
+limit is 2.
+
+## One hour, 9cd2c6e
+
+**Failed.** Store, primary, follower, generator and the restarted follower each had a machine. All 72 million reads and
+36 million writes succeeded with no violation. Descriptors, object count (about 6,300) and the time until a new follower
+serves (0.90 s) were level. [The plot](soak-9cd2c6e.png) shows both failures, which began only after half an hour.
+
+- **Space.** In minutes 44 to 46 the primary wrote less and the ratio rose to 2.25. That matches the slow rewriting
+  below; I did not reproduce this instance.
+- **Memory.** With a constant page cache, the follower grew by 300 MiB in minutes 31 to 38 and then shrank, and the
+  primary grew from 3,450 to 4,150 MiB between minutes 43 and 55. I suspect `khugepaged`, which refills the holes that
+  jemalloc purged when it collapses a range (`thp:always`). In minute 55 I set its `max_ptes_none` to 0 on the primary's
+  machine, and the growth stopped; five minutes are evidence, not proof. That commit had no limit on the whole process.
+  The later one should shrink the cache instead, but no soak has run long enough to show it.
+- **Write stalls of 1 s** occurred in 161 of the first 2,173 seconds, and in none of 274 on loopback. The primary's
+  machine retransmitted 218 SYNs in that time, so a log PUT on a new connection probably waits for the kernel's retry.
+
+## Garbage in young packs
+
+The space ratio reached 1.99 in minute 8. Trees take about 1.25 times their values, and packs 1.35 times their trees,
+which explains 1.7. The rest was garbage in packs younger than half the retention, which did not count. That amount
+depends on the write rate and not on the data, so a smaller database had to fail, and it did.
+
+| Option | Data | Minutes | Highest space ratio | Stored, MiB | Written per log byte |
+| --- | --- | --- | --- | --- | --- |
+| Young for half the retention | 2 GiB | 60 | **2.25** | 7,250 | 10.0 |
+| The same | 512 MiB | 5 | **3.00** | 3,810 | 7.0 |
+| Young for an eighth of the retention | 2 GiB | 13 | 1.78 | 7,570 | 12.1 |
+| Packs at 1.25 instead of 1.35 times their live bytes | 2 GiB | 13 | 1.84 | 7,350 | 11.0 |
+| Young garbage limited to a tenth of the live bytes (6c1952c, with 778cfe5) | 2 GiB | 27 | 1.80 | 7,230 | 10.8 |
+| The same | 512 MiB | 7 | 1.99 | 4,060 | 9.2 |
+
+The last option is the only one that ties the exempt garbage to the database's size, and it leaves large databases
+alone. No option makes the bucket smaller at this write rate: what is rewritten stays for a retention period too. Below
+about 512 MiB in 16,000 tables the ratio will exceed 2 anyway, because the trees' overhead grows; at 512 MiB the page
+cache already holds 1.46 times the values.
+
+## Log segments were released late
+
+With 6c1952c alone, the ratio was 2.05 one minute after the bulk load, which writes about 70 MB of log a second. A
+listing found segments up to a quarter of the retention after their checkpoint. Since 778cfe5 the checkpoint releases
+them itself, and the ratio in that minute was 1.46.
+
+## Rewriting fell behind
+
+[Fault run 2](fault-runs.md) found that packs were rewritten too slowly when checkpoints took longer than their interval.
+The limit was per checkpoint, while garbage accrues per second. With `--checkpoint-interval 3s --retention 10s` for
+nine minutes on one machine:
+
+| Commit | Stored, middle and last third, MiB | Highest share of the limit | Verdict |
+| --- | --- | --- | --- |
+| 778cfe5 | 4,156 and 4,477 | 99.2% | Still growing |
+| d8fa6fa | 4,122 and 4,169 | 90.7% | Level |
+
+It costs about a tenth more written bytes there, and the primary peaked about 200 MiB higher. A checkpoint still empties
+at most 64 packs, so rewriting can fall behind beyond 512 MiB per checkpoint.
