@@ -23,7 +23,7 @@ ROW_COUNT = 20_000
 ROW_BYTES = 300
 # The deletions of "queue" are merged into its base. Those of "archive" are few enough to stay in a run.
 TABLE_ROW_COUNTS = {"queue": 100_001, "archive": 400_000}
-DELETED_ROW_COUNTS = {"queue": 100_000, "archive": 50_000}
+DELETED_ROW_COUNTS = {"queue": 100_000, "archive": 12_000}
 TABLE_COUNT = 16_000
 
 Case = tuple[str, Callable[[], object]]

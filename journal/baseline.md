@@ -1,6 +1,6 @@
 # Baseline
 
-Commit `9cd2c6e51da9` on an otherwise idle virtual machine: 32 AMD EPYC vCPUs, 126 GiB, Linux 6.18, transparent huge
+Commit `9cd2c6e51da9`, tagged `baseline`, on an otherwise idle virtual machine: 32 AMD EPYC vCPUs, 126 GiB, Linux 6.18, transparent huge
 pages `madvise`. Full shop workload: 16,000 tables, 8 followers, 320,000 reads/s, 10,000 writes/s, profile `s3`.
 Latencies are in ms.
 

@@ -24,6 +24,10 @@ for it.
 would make a follower restart from a checkpoint more often, and was not tried. A primary with 2,048 MiB reached 2,502 MiB
 during scattered writes, with the first version.
 
+The overlay limit has since been derived from the memory limit (a quarter, from 64 to 256 MiB); its effect on small
+followers is not measured. Followers with 1 GiB peaked at 1,190 to 1,230 MiB during bulk loads of 3 and 32 GiB, so the
+first stated margin of 192 MiB was too low, and is now 256 MiB.
+
 ## Scan resistance
 
 Plain S3-FIFO promotes a page after one hit. A scan hits each page several times within milliseconds: the prefetch, the

@@ -108,3 +108,7 @@ the small cache opened 55 connections a second, one per attempt, so there is no 
 the heal with the new proxy and 8.1 s with the old one. Its symptom, GETs that keep timing out long after a heal, did
 recur in the audit with the new proxy. Polling was therefore at most a part of the cause; the starved proxies and the
 missing concurrency limit are the likely rest.
+
+## Repeat after the later fixes
+
+`pytest -s tests/audit --long --seed=7` on 6a6c361 passed, with a longest recovery of 1.7 s.

@@ -47,3 +47,15 @@ the mean into a nested epoll set, from which it takes one event per four others.
 
 Keeping heavy connections in the main set and queueing them in user space was rejected on paper: level-triggered epoll
 would report them again on every call. The mechanism cannot separate merchants that share connections.
+
+On an idle machine, in three alternating runs, the other merchants' p50 / p99 during the burst went from 0.78 / 4.3,
+0.22 / 3.0 and 0.59 / 2.8 ms to 0.067 / 2.2, 0.048 / 0.29 and 0.055 / 0.77 ms. The bursting merchant pays: its p99 rose
+from 1.9 to 3.9 ms to 1.6 to 13 ms. The older build also lacked the lockstep lookups, so this is not the gain of the
+deferral alone. The others' p99.9 did not improve consistently (5 to 13 ms before, 4 to 34 ms after).
+
+## Headroom
+
+Pipelined gets cost about 3.8 µs of core time against the null server's 1.1 (`peers.md`), so all four throughput
+targets are missed. On the idle machine the lockstep build served only 1.16 times the gets of the baseline at pipeline 16
+on 4 cores, far less than the factor of two measured above under memory contention. Next to try: use the batch's results
+instead of looking each pipelined get up twice, and touch fewer distinct pages per get.

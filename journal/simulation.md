@@ -18,7 +18,7 @@ Seeds are those of the commit before each fix.
 | 20588, 64815, 78422, 89807 (4 of 100,000) | A follower never adopts the newest checkpoint. | It missed a segment that held only a cut, and freshness proofs compare positions. | Found by review at the same time (`protocol-review.md`). With that change alone the four seeds pass. |
 | 54937 (1 of 100,000) | A follower stays in `LOADING`, restarting from one checkpoint after another. | A pause for the overlay limit was handled as a store error. The backoff reached 500 ms, checkpoints came every 420 ms, and the seed's tiny limit made even an empty overlay exceed it. | The tailer resumes as soon as there is room. The seed passes with that change alone. |
 
-No seed lost an acknowledged write or returned wrong rows.
+No seed lost an acknowledged write or returned wrong rows. With these fixes, seeds 0 to 99,999 all pass on 6a6c361.
 
 ## Where the simulation was wrong
 

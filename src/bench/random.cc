@@ -4,7 +4,7 @@
 
 namespace fstore::bench {
 
-// Rejection-inversion sampling (Hörmann and Derflinger), which is exact and needs no table per `count`.
+// Rejection-inversion sampling, which is exact and needs no table per `count`.
 uint64_t Random::draw_zipf_rank(uint64_t count, double exponent) {
   const double power = std::abs(1 - exponent) < 1e-9 ? 1e-9 : 1 - exponent;
   const auto integrate_density = [&](double x) { return std::expm1(power * std::log(x)) / power; };
