@@ -67,7 +67,7 @@ void PageCache::insert_page(const PagePointer& page, Admission admission) {
   if (charge > capacity_bytes_ / 2 || probe_slots(key).page != nullptr) return;
   const bool is_protected = admission == Admission::kProtected || get_ghost(key) == get_fingerprint(key);
   const QueueIndex leaf_queue_index = is_protected ? kProtectedQueue : kEntryQueue;
-  while (sum_queue_bytes() + charge > capacity_bytes_) run_eviction_step();
+  while (get_used_bytes() + charge > capacity_bytes_) run_eviction_step();
 
   const auto address = reinterpret_cast<uint64_t>(page.get());
   FSTORE_CHECK(address <= kAddressMask);
@@ -94,8 +94,8 @@ void PageCache::set_capacity_bytes(size_t capacity_bytes) {
   capacity_bytes = std::min(capacity_bytes, max_capacity_bytes_);
   while (capacity_bytes_ != capacity_bytes) {
     const std::lock_guard lock(mutex_);
-    capacity_bytes_ = std::max(capacity_bytes, std::max(sum_queue_bytes(), kShrinkStepBytes) - kShrinkStepBytes);
-    while (sum_queue_bytes() > capacity_bytes_) run_eviction_step();
+    capacity_bytes_ = std::max(capacity_bytes, std::max(get_used_bytes(), kShrinkStepBytes) - kShrinkStepBytes);
+    while (get_used_bytes() > capacity_bytes_) run_eviction_step();
   }
 }
 
@@ -116,19 +116,8 @@ void PageCache::sweep_pages(size_t step_count) {
   }
 }
 
-size_t PageCache::get_used_bytes() const {
-  const std::lock_guard lock(mutex_);
-  return sum_queue_bytes();
-}
-
 size_t PageCache::get_charge(const CachedPage& page) {
   return std::max(kMinChargeBytes, sizeof(CachedPage) + page.length_);
-}
-
-size_t PageCache::sum_queue_bytes() const {
-  size_t byte_count = 0;
-  for (const Queue& queue : queues_) byte_count += queue.byte_count;
-  return byte_count;
 }
 
 uint32_t& PageCache::get_ghost(const PageKey& key) { return ghosts_[hash_value(key) % ghosts_.size()]; }
@@ -137,12 +126,14 @@ void PageCache::enqueue_page(CachedPage& page, QueueIndex queue_index) {
   page.queue_index_ = queue_index;
   queues_[queue_index].pages.push_back(page);
   queues_[queue_index].byte_count += get_charge(page);
+  used_bytes_.store(get_used_bytes() + get_charge(page), std::memory_order_relaxed);
 }
 
 void PageCache::dequeue_page(CachedPage& page) {
   Queue& queue = queues_[page.queue_index_];
   queue.pages.erase(queue.pages.iterator_to(page));
   queue.byte_count -= get_charge(page);
+  used_bytes_.store(get_used_bytes() - get_charge(page), std::memory_order_relaxed);
 }
 
 void PageCache::move_page(CachedPage& page, QueueIndex queue_index) {

@@ -72,7 +72,8 @@ class PageCache {
 
   [[nodiscard]] SecondaryCache* get_secondary_cache() const { return secondary_; }
   [[nodiscard]] size_t get_capacity_bytes() const { return capacity_bytes_; }
-  [[nodiscard]] size_t get_used_bytes() const;
+  // Lock-free, because INFO calls it on a reader thread, and a low-priority thread may hold the mutex.
+  [[nodiscard]] size_t get_used_bytes() const { return used_bytes_.load(std::memory_order_relaxed); }
 
  private:
   static constexpr uint8_t kMaxFrequency = 3;
@@ -114,7 +115,6 @@ class PageCache {
 
   static size_t get_charge(const CachedPage& page);
   static Heat get_heat(const CachedPage& page);
-  [[nodiscard]] size_t sum_queue_bytes() const;
   uint32_t& get_ghost(const PageKey& key);
   void enqueue_page(CachedPage& page, QueueIndex queue_index);
   void dequeue_page(CachedPage& page);
@@ -133,7 +133,8 @@ class PageCache {
   std::atomic<size_t> capacity_bytes_;  // Changed under the mutex.
   size_t sweep_index_ = 0;
   std::array<Queue, kQueueCount> queues_;
-  std::vector<uint32_t> ghosts_;  // Fingerprints of pages recently evicted from probation.
+  std::atomic<size_t> used_bytes_ = 0;  // The sum over queues_.
+  std::vector<uint32_t> ghosts_;        // Fingerprints of pages recently evicted from probation.
 };
 
 }  // namespace fstore
