@@ -11,3 +11,8 @@ when it is preempted while holding the mutex, the reader thread waits for it: a 
 
 **Change.** The byte count is an atomic, so `INFO` no longer takes that mutex. The fetch thread still takes it on a miss,
 so misses remain exposed to the same inversion.
+
+**On a quieter host the stalls did not reproduce.** Three alternating runs of 55 s gave a read p99 / p99.9 of
+0.76 / 2.9, 0.30 / 3.1 and 3.0 / 10.4 ms before the change, and 1.6 / 5.1, 0.64 / 2.2 and 0.27 / 2.4 ms after it. Those
+differences follow the host's load. Single locked steps of 4 and 12 ms in these runs show that the adoption thread does
+get preempted inside a critical section; that lock delays only log application.
