@@ -19,6 +19,7 @@ void Catalog::apply_manifest(Manifest manifest) {
     }
   }
   unreleased_subtrees = std::move(manifest.unreleased_subtrees);
+  for (const Lease& lease : manifest.leases) apply_lease(lease, leases);
 }
 
 std::vector<Manifest> Catalog::split_into_shards(size_t max_entry_count) const {
@@ -32,6 +33,7 @@ std::vector<Manifest> Catalog::split_into_shards(size_t max_entry_count) const {
   for (const auto& [id, entry] : tables) get_open_shard().tables.push_back(entry);
   for (const auto& [id, usage] : packs) get_open_shard().packs.push_back(usage);
   shards.back().unreleased_subtrees = unreleased_subtrees;
+  for (const auto& [id, lease] : leases) shards.back().leases.push_back(lease);
   return shards;
 }
 

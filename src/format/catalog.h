@@ -15,6 +15,7 @@ struct Catalog {
   absl::btree_map<TableId, CatalogEntry> tables;
   absl::btree_map<PackId, PackUsage> packs;
   std::vector<Subtree> unreleased_subtrees;
+  Leases leases;
 
   void apply_manifest(Manifest manifest);
   // Returns manifests that together rebuild this catalog.

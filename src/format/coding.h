@@ -7,6 +7,7 @@
 #include <concepts>
 #include <cstdint>
 #include <cstring>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <type_traits>
@@ -115,6 +116,25 @@ class Decoder {
   bool is_valid_ = true;
 };
 
+template <typename T>
+std::string encode_value(const T& value) {
+  std::string bytes;
+  Encoder{bytes}(value);
+  return bytes;
+}
+
+template <typename T>
+std::optional<T> decode_value(std::string_view bytes) {
+  T value;
+  Decoder decoder(bytes);
+  decoder(value);
+  if (!decoder.is_valid() || !decoder.is_at_end()) return std::nullopt;
+  if constexpr (requires { value.is_valid(); }) {
+    if (!value.is_valid()) return std::nullopt;
+  }
+  return value;
+}
+
 enum class ObjectType : uint8_t {
   kRoot = 1,
   kSegment = 2,
@@ -124,6 +144,7 @@ enum class ObjectType : uint8_t {
   kPackDirectory = 6,
   kHotSet = 7,
   kBlockDirectory = 8,  // In the disk cache.
+  kImportContents = 9,  // The argument of IMPORT.COMMIT.
   kSubscribe = 16,
   kHeartbeat = 17,
   kProbe = 18,
@@ -151,14 +172,9 @@ template <typename T>
 Result<T> decode_object(std::string_view bytes) {
   const auto payload = open_envelope(bytes, T::kType);
   FSTORE_RETURN_IF_ERROR(payload);
-  T object;
-  Decoder decoder(*payload);
-  decoder(object);
-  bool is_valid = decoder.is_valid() && decoder.is_at_end();
-  if constexpr (requires { object.is_valid(); }) is_valid = is_valid && object.is_valid();
-  if (!is_valid)
-    return make_error(ErrorCode::kCorrupt, "malformed payload of object type {}", fmt::underlying(T::kType));
-  return object;
+  std::optional<T> object = decode_value<T>(*payload);
+  if (!object) return make_error(ErrorCode::kCorrupt, "malformed payload of object type {}", fmt::underlying(T::kType));
+  return std::move(*object);
 }
 
 }  // namespace fstore

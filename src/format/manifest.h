@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "format/lease.h"
 #include "format/object_keys.h"
 #include "format/page.h"
 
@@ -80,9 +81,10 @@ struct Manifest {
   std::vector<PackUsage> packs;
   // Complete, not a difference: the pages of dropped tables that still count as live.
   std::vector<Subtree> unreleased_subtrees;
+  std::vector<Lease> leases;
 
   static void visit_fields(auto& self, auto& archive) {
-    archive(self.checkpoint, self.tables, self.dropped_tables, self.packs, self.unreleased_subtrees);
+    archive(self.checkpoint, self.tables, self.dropped_tables, self.packs, self.unreleased_subtrees, self.leases);
   }
 };
 

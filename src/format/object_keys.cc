@@ -34,6 +34,11 @@ std::string get_log_key(LogSlot slot) { return format_key("log/", slot.term, slo
 
 std::string get_pack_key(PackId pack) { return format_key("packs/", get_pack_term(pack), static_cast<uint32_t>(pack)); }
 
+std::string get_pack_key_prefix(PackId pack) {
+  const std::string key = get_pack_key(pack);
+  return key.substr(0, key.size() - kNumberDigits);
+}
+
 std::string get_manifest_key(CheckpointName checkpoint) {
   return format_key("checkpoints/", checkpoint.term, checkpoint.id, ".manifest");
 }

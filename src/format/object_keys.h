@@ -21,6 +21,8 @@ struct CheckpointName {
 
 std::string get_log_key(LogSlot slot);
 std::string get_pack_key(PackId pack);
+// The common prefix of the keys of `pack` and of all other packs of its term or import.
+std::string get_pack_key_prefix(PackId pack);
 std::string get_manifest_key(CheckpointName checkpoint);
 std::string get_page_list_key(CheckpointName checkpoint);
 std::string get_catalog_shard_key(CheckpointName checkpoint, uint32_t shard_index);
