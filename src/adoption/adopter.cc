@@ -73,10 +73,12 @@ bool Adopter::should_restart(const Snapshot& snapshot, const Root& root) const {
 }
 
 Task<Status> Adopter::restart_from_checkpoint(const Root& root) {
+  const TimePoint start_time = get_current_time();
   const Result<Catalog> catalog = co_await read_catalog(store_, root);
   FSTORE_CO_RETURN_IF_ERROR(catalog);
   if (engine_.get_snapshot()) record_rare_branch("restart from a checkpoint");
   if (engine_.restart_from_checkpoint(*catalog)) {
+    engine_.get_background_times().catalog_load.record_duration(get_current_time() - start_time);
     spdlog::info("loaded checkpoint {}: position {}, {} tables", root.checkpoint.id, root.checkpoint.point.position,
                  catalog->tables.size());
   }
@@ -84,12 +86,16 @@ Task<Status> Adopter::restart_from_checkpoint(const Root& root) {
 }
 
 Task<Status> Adopter::adopt_checkpoint(const Root& root) {
+  const TimePoint start_time = get_current_time();
   const std::shared_ptr<const Snapshot> snapshot = engine_.get_snapshot();
   CheckpointWarmer warmer(*snapshot, fetcher_);
   const Result<Catalog> changes = co_await read_changes_and_warm(root, *snapshot, warmer);
   FSTORE_CO_RETURN_IF_ERROR(changes);
 
+  const TimePoint plan_time = get_current_time();
   AdoptionPlan plan = AdoptionPlan::prepare(*snapshot, *changes);
+  engine_.get_background_times().plan.record_duration(get_current_time() - plan_time);
+  engine_.get_background_times().prepare.record_duration(get_current_time() - start_time);
   co_await yield_to_executor();
   FSTORE_CO_RETURN_IF_ERROR(engine_.commit_adoption(std::move(plan)));
   warmer.mark_replaced_pages_obsolete();

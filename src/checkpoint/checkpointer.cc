@@ -89,6 +89,7 @@ void Checkpointer::start_reading_sparse_packs(std::set<PackId> excluded_packs) {
 }
 
 Task<Status> Checkpointer::publish_checkpoint(Memtables memtables, GarbageCollector& collector) {
+  const TimePoint start_time = get_current_time();
   SparsePacks sparse_packs;
   if (sparse_packs_ && sparse_packs_->is_ready()) {
     sparse_packs = sparse_packs_->take_value();
@@ -130,6 +131,7 @@ Task<Status> Checkpointer::publish_checkpoint(Memtables memtables, GarbageCollec
   Result<StoredRoot> stored = co_await context_.roots.replace_root(root_, std::move(root));
   FSTORE_CO_RETURN_IF_ERROR(stored);
   root_ = std::move(*stored);
+  context_.engine.get_background_times().checkpoint.record_duration(get_current_time() - start_time);
   collector.note_published_checkpoint(root_.root, output.manifest.packs, packs_.get_next_pack());
   co_return Status();
 }

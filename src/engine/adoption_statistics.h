@@ -1,9 +1,8 @@
 #pragma once
 
-#include <deque>
 #include <mutex>
 
-#include "base/executor.h"
+#include "engine/duration_statistics.h"
 
 namespace fstore {
 
@@ -28,7 +27,15 @@ class AdoptionStatistics {
  private:
   mutable std::mutex mutex_;
   AdoptionFigures figures_;
-  std::deque<Duration> recent_lock_times_;
+  DurationStatistics lock_times_;
+};
+
+// The durations of the work that prepares the engine's snapshots, recorded by the components that do it.
+struct BackgroundTimes {
+  DurationStatistics prepare;       // Adoption's whole first phase: reading manifests, warming pages and the plan.
+  DurationStatistics plan;          // AdoptionPlan::prepare() alone.
+  DurationStatistics catalog_load;  // A start from the full catalog.
+  DurationStatistics checkpoint;    // On the primary, from a frozen memtable to the published root.
 };
 
 }  // namespace fstore

@@ -43,6 +43,8 @@ class Engine {
   Status commit_adoption(AdoptionPlan plan);
 
   [[nodiscard]] const AdoptionStatistics& get_adoption_statistics() const { return statistics_; }
+  [[nodiscard]] const BackgroundTimes& get_background_times() const { return background_times_; }
+  BackgroundTimes& get_background_times() { return background_times_; }
   [[nodiscard]] uint64_t get_applied_log_bytes() const { return applied_log_bytes_; }
 
  private:
@@ -65,6 +67,7 @@ class Engine {
 
   Signal published_;
   AdoptionStatistics statistics_;
+  BackgroundTimes background_times_;
   std::atomic<uint64_t> applied_log_bytes_ = 0;
 };
 
