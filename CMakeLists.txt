@@ -1,6 +1,14 @@
 cmake_minimum_required(VERSION 3.25)
 project(fstore VERSION 0.1.0 LANGUAGES C CXX)
 
+if(CMAKE_CXX_COMPILER_ID STREQUAL "GNU" AND CMAKE_CXX_COMPILER_VERSION VERSION_LESS 13)
+  message(FATAL_ERROR "GCC ${CMAKE_CXX_COMPILER_VERSION} destroys temporaries in co_await expressions twice. "
+                      "Use Clang 19, as `cmake --preset release` does.")
+endif()
+if(NOT CMAKE_BUILD_TYPE)
+  set(CMAKE_BUILD_TYPE Release CACHE STRING "Build type" FORCE)
+endif()
+
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
 set(CMAKE_CXX_EXTENSIONS OFF)
@@ -15,6 +23,7 @@ include(cmake/dependencies.cmake)
 include(cmake/targets.cmake)
 
 fstore_add_subdirectories(src)
+add_subdirectory(packaging)
 if(FSTORE_BUILD_TESTS)
   enable_testing()
   add_library(fstore_test_main STATIC tests/main.cc)

@@ -77,11 +77,12 @@ install_conda_tool() {
   return 1
 }
 
-configure_preset() { cmake --preset "$1" --log-level=WARNING >/dev/null; }
+# configure_preset PRESET [CMAKE_ARGUMENT...]
+configure_preset() { cmake --preset "$@" --log-level=WARNING >/dev/null; }
 
-# build_preset PRESET [TARGET]: builds into build/PRESET.
+# build_preset PRESET [TARGET [CMAKE_ARGUMENT...]]: builds into build/PRESET.
 build_preset() {
   print_step "Building ${2:-all targets} ($1)"
-  configure_preset "$1"
+  configure_preset "$1" "${@:3}"
   cmake --build --preset "$1" --parallel "$(get_job_count)" --target "${2:-all}" >&2
 }

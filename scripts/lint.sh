@@ -33,7 +33,7 @@ mapfile -t shell_scripts < <(list_files '*.sh')
 mapfile -t python_files < <(list_files '*.py' | grep -vE '/test_[^/]*$')
 
 run_linter clang-format clang-format-19 --dry-run --Werror "${sources[@]}" "${headers[@]}"
-run_linter shellcheck shellcheck --external-sources "${shell_scripts[@]}" .ci/run
+run_linter shellcheck shellcheck --external-sources "${shell_scripts[@]}" .ci/run packaging/debian/p*
 if install_conda_tool ruff 'ruff=0.16'; then
   run_linter 'ruff check' ruff check
   run_linter 'ruff format' ruff format --check

@@ -26,14 +26,14 @@ test_preset() {
   run_step "Integration and fault tests ($1)" run_pytest "$@"
 }
 
-install_packages build test
+install_packages build package test
 export ASAN_SYMBOLIZER_PATH=/usr/bin/llvm-symbolizer-19 UBSAN_OPTIONS=print_stacktrace=1
 export TSAN_OPTIONS="halt_on_error=1 external_symbolizer_path=$ASAN_SYMBOLIZER_PATH"
 
 (($# > 0)) || set -- release asan tsan minio lint
 for stage; do
   case $stage in
-    release) test_preset release ;;
+    release) test_preset release tests ;;
     asan | tsan) test_preset "$stage" -m sanitizer ;;
     minio)
       install_conda_tool minio minio-server || continue

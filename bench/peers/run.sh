@@ -19,7 +19,7 @@ build_rocksdb_peer() {
     "$prefix/lib/librocksdb.so" -Wl,-rpath,"$prefix/lib"
 }
 
-install_packages build
+install_packages build test
 build_preset release fstore
 build_preset release io_uring_null_server
 install_peer valkey 'valkey-server=9.1' || true

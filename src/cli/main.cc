@@ -12,6 +12,8 @@
 #include "cli/bench_command.h"
 #include "cli/check_command.h"
 #include "cli/cluster_command.h"
+#include "cli/configuration.h"
+#include "cli/help.h"
 #include "cli/node_command.h"
 #include "cli/page_store_command.h"
 
@@ -51,6 +53,8 @@ int run_command_line(int argument_count, char** arguments) {
   add_cluster_command(app, exit_code);
   add_bench_command(app, exit_code);
   add_check_command(app, exit_code);
+  add_configuration_sources(app);
+  add_help_examples(app);
 
   try {
     app.parse(argument_count, arguments);

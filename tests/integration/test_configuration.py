@@ -1,0 +1,149 @@
+"""Options from the environment and from --config, and the output of --help and --version."""
+
+import re
+import shlex
+
+import pytest
+
+from harness.client import Client
+from harness.ports import format_address
+from harness.process import Process, run_program
+from harness.store import format_store_url
+from harness.waiting import wait_until
+
+USAGE_EXIT_CODE = 2
+
+
+@pytest.fixture
+def config_path(tmp_path):
+    return tmp_path / "fstore.conf"
+
+
+def start_process(cluster, arguments, environment, ready_pattern):
+    """Returns the match of `ready_pattern` in the process's log."""
+    process = cluster.own_process(Process([cluster.binary, *arguments], cluster.directory / "process.log", environment))
+
+    def find_ready_line():
+        process.assert_running()
+        return re.search(ready_pattern, process.read_log())
+
+    return wait_until(find_ready_line, f"the log matches {ready_pattern}")
+
+
+def list_subcommands(binary):
+    return re.findall(r"^  (\S+)", run_program(binary, "--help").stdout.split("Subcommands:")[1].split("\n\n")[0], re.M)
+
+
+@pytest.mark.sanitizer
+@pytest.mark.parametrize("thread_count", [1, 2, 3, 4], ids=["top-level", "section", "variable", "argument"])
+def test_precedence(cluster, config_path, thread_count):
+    config_path.write_text(
+        f'store = "{format_store_url(cluster.store_port)}"\n'
+        f"listen = {format_address(cluster.reserve_ports())}\n"
+        "threads = 1\n[primary]\nthreads = 9\n[follower]\n" + ("threads = 2\n" if thread_count >= 2 else "")
+    )
+    environment = {"FSTORE_THREADS": "3" if thread_count >= 3 else "", "FSTORE_CONFIG": "overridden.conf"}
+    arguments = ["follower", "--config", config_path, *(["--threads", 4] if thread_count == 4 else [])]
+    assert start_process(cluster, arguments, environment, r"with (\d+) reader threads")[1] == str(thread_count)
+
+
+def test_file_from_another_editor_and_flag_from_the_environment(cluster, config_path):
+    cluster.start_primary()
+    port = cluster.reserve_ports()
+    lines = ["\ufeff# comment", "", f"Store={format_store_url(cluster.store_port)}", "[Follower]"]
+    lines += ["  memory_cache = '48MiB'  # comment", "promotable = false"]
+    config_path.write_bytes("\r\n".join(lines).encode())
+    environment = {"FSTORE_CONFIG": str(config_path), "FSTORE_LISTEN": format_address(port), "FSTORE_PROMOTABLE": "1"}
+    start_process(cluster, ["follower"], environment, "memory cache of 48MiB")
+    with Client(port) as client:
+        wait_until(lambda: client.get_info()["state"] == "serving", "the follower serves")
+        assert client.call("PROMOTE") == "OK"
+
+
+def test_false_flag_is_not_set(binary, config_path):
+    config_path.write_text("allow-anonymous = false\n")
+    store_url = format_store_url(1)
+    result = run_program(binary, "follower", "--config", config_path, "--store", store_url, "--listen", "0.0.0.0:1")
+    assert result.returncode == 1
+    assert "--allow-anonymous" in result.stderr
+
+
+def test_children_of_a_cluster_do_not_inherit_options(cluster, config_path):
+    base_port = cluster.reserve_ports(3)
+    config_path.write_text(f"[cluster]\ndata-dir = {cluster.directory / 'store'}\n[follower]\nretention = 1ms\n")
+    environment = {
+        "FSTORE_CONFIG": str(config_path),
+        "FSTORE_BASE_PORT": str(base_port),
+        "FSTORE_FOLLOWERS": "1",
+        "FSTORE_ADVERTISE": format_address(base_port + 2),
+    }
+    start_process(cluster, ["cluster"], environment, "ready store=")
+    with Client(base_port + 2) as follower:
+        assert follower.get_info()["primary_address"] == format_address(base_port + 1)
+
+
+@pytest.mark.sanitizer
+@pytest.mark.parametrize(
+    ("text", "message"),
+    [
+        ("memory-cash = 1GiB", "key 'memory-cash' is not an option"),
+        ("[primary]\npromotable = true", "key 'primary.promotable' is not an option"),
+        ("[folower]\nthreads = 1", "key 'folower.threads' is not an option"),
+        ("config = other.conf", "key 'config' is not an option"),
+        ("help = true", "key 'help' is not an option"),
+        ("memory-cache = lots", "key 'memory-cache': --memory-cache: "),
+        ("threads = 0", "key 'threads': --threads: "),
+        ("promotable = maybe", "key 'promotable': expected true or false"),
+        ("threads = 1\nthreads = 2", "key 'threads' takes one value"),
+        ("threads = 1\nretention = 5m\nthreads = 2", "key 'threads' is set twice"),
+        ("cache-dir = /two words", "quote a value"),
+        ('cache-dir = "/a#b"', "cannot contain '#'"),
+        ("threads: 2", "key 'threads' is not followed by '='"),
+        ("cache-dir", "key 'cache-dir' needs a value"),
+        ("cache-dir =", "key 'cache-dir' needs a value"),
+        pytest.param("#" * (1 << 20) + "\n", "larger than 1 MiB", id="oversized"),
+    ],
+)
+def test_invalid_file(binary, config_path, text, message):
+    config_path.write_text(text)
+    result = run_program(binary, "follower", "--config", config_path)
+    assert result.returncode == USAGE_EXIT_CODE
+    assert str(config_path) in result.stderr
+    assert message in result.stderr
+
+
+def test_unreadable_file(binary, config_path):
+    assert "No such file or directory" in run_program(binary, "follower", "--config", config_path).stderr
+    assert "Is a directory" in run_program(binary, "follower", "--config", config_path.parent).stderr
+
+
+def test_invalid_variable_is_named_and_does_not_prevent_help(binary, monkeypatch):
+    monkeypatch.setenv("FSTORE_MEMORY_CACHE", "lots")
+    result = run_program(binary, "follower")
+    assert result.returncode == USAGE_EXIT_CODE
+    assert "FSTORE_MEMORY_CACHE: --memory-cache: " in result.stderr
+    assert run_program(binary, "follower", "--help").returncode == 0
+
+
+def test_version(binary):
+    assert re.match(r"fstore \d+\.\d+\.\d+", run_program(binary, "--version").stdout)
+
+
+def test_unknown_subcommand(binary):
+    result = run_program(binary, "folower")
+    assert result.returncode == USAGE_EXIT_CODE
+    assert "'folower' is not a subcommand" in result.stderr
+
+
+def test_every_subcommand_has_examples_with_existing_options(binary):
+    subcommands = list_subcommands(binary)
+    assert {"primary", "follower", "cluster"} <= set(subcommands)
+    for subcommand in subcommands:
+        help_text = run_program(binary, subcommand, "--help").stdout
+        examples = re.findall(rf"^ +fstore {subcommand} (.*)", help_text, re.M)
+        assert examples, f"`fstore {subcommand} --help` has no example"
+        for example in examples:
+            arguments = shlex.split(example.split(" -- ")[0].split(" | ")[0])
+            nested_help = run_program(binary, subcommand, *arguments[:1] * arguments[0].isalpha(), "--help").stdout
+            for option in (argument for argument in arguments if argument.startswith("--")):
+                assert re.search(rf"^  (-\w,)?{option}\b", help_text + nested_help, re.M), f"{option} in {example}"
