@@ -3,7 +3,6 @@
 #include <boost/container/static_vector.hpp>
 
 #include "engine/reads.h"
-#include "server/request_parser.h"
 
 namespace fstore {
 
@@ -15,6 +14,11 @@ class RowBatch {
     queries_.push_back({kNoTable, HashedKey(key)});
   }
   [[nodiscard]] size_t get_row_count() const { return queries_.size(); }
+  [[nodiscard]] std::string_view get_key(size_t index) const { return queries_[index].key.bytes; }
+  void clear() {
+    table_names_.clear();
+    queries_.clear();
+  }
 
   // Needs an open ReadSection.
   void look_up_rows(const Snapshot& snapshot, PageLoader& loader);
@@ -27,10 +31,5 @@ class RowBatch {
   boost::container::static_vector<std::string_view, kMaxBatchSize> table_names_;
   boost::container::static_vector<RowQuery, kMaxBatchSize> queries_;
 };
-
-// Looks up the rows of the ROW.GET requests at the start of `input` as one batch, which loads them into the CPU cache
-// for their execution. Returns the bytes that those requests take. Needs an open ReadSection.
-size_t preload_pipelined_gets(std::string_view input, const Snapshot& snapshot, PageFetcher& fetcher,
-                              std::vector<std::string_view>& scratch_arguments);
 
 }  // namespace fstore

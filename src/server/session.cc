@@ -1,7 +1,7 @@
 #include "server/session.h"
 
+#include "server/get_batch.h"
 #include "server/info.h"
-#include "server/row_batch.h"
 
 namespace fstore {
 namespace {
@@ -98,17 +98,11 @@ Session::Blocker Session::execute_batch(TimePoint now) {
 
 Session::Blocker Session::execute_requests(Batch& batch) {
   using Outcome = ParseResult::Outcome;
-  const ReadSection section(worker_.reader);
-  uint64_t preloaded_offset = 0;
+  GetBatch gets(worker_);  // Also the ReadSection of all these requests.
   while (!input_.get_bytes().empty() && final_state_ == State::kOpen) {
     if (is_at_capacity()) return Blocker::kCapacity;
     if (batch.work_bytes >= kBatchBytes) return Blocker::kFairness;
-    if (batch.follows_get && input_.get_stream_offset() >= preloaded_offset) {
-      if (const Snapshot* snapshot = reader_.select_snapshot()) {
-        preloaded_offset = input_.get_stream_offset() +
-                           preload_pipelined_gets(input_.get_bytes(), *snapshot, worker_.fetcher, worker_.arguments);
-      }
-    }
+    gets.select_request(input_.get_bytes(), reader_.select_snapshot());
     const ParseResult parsed = parser_.parse_request(input_.get_bytes(), worker_.arguments);
     if (parsed.outcome == Outcome::kIncomplete) break;
     Blocker blocker = Blocker::kNone;
@@ -166,7 +160,6 @@ Session::Blocker Session::execute_read(const Command& command, Arguments argumen
     reject_request("SNAPSHOT.BEGIN cannot be nested; send SNAPSHOT.END first");
     return Blocker::kNone;
   }
-  batch.follows_get = command.id == CommandId::kRowGet;
   std::string& output = output_.get_tail();
   const size_t previous_size = output.size();
   if (!reader_.try_read(read, batch.start_time, output)) {

@@ -62,7 +62,6 @@ class Session {
     TimePoint start_time;
     TimePoint arrival_time;  // Of the current request.
     size_t work_bytes = 0;
-    bool follows_get = false;  // The last read was a ROW.GET, so more are likely.
   };
   struct SlowRead {
     CommandId command;

@@ -13,6 +13,8 @@
 
 namespace fstore {
 
+class GetBatch;
+
 struct SessionOptions {
   Duration snapshot_timeout = 30s;
   Duration page_fetch_timeout = 5s;
@@ -74,6 +76,7 @@ struct SessionWorker {
   WorkerCounters& counters;
   std::vector<std::string_view> arguments;  // Of the request that is being parsed or executed.
   std::string spare_output;                 // Lent to a session until its replies are sent.
+  GetBatch* get_batch = nullptr;            // The innermost one, while requests execute.
   Reclaimer::Reader reader;
 };
 

@@ -1,6 +1,7 @@
 #include "server/session_reader.h"
 
 #include "base/coverage.h"
+#include "server/get_batch.h"
 
 namespace fstore {
 namespace {
@@ -13,9 +14,12 @@ constexpr size_t kLargeReplyBytes = 256 * kKiB;
 // More than the position, the checkpoint id and the two array headers take.
 constexpr size_t kReplyHeaderBytes = 64;
 
+void write_element(std::optional<std::string_view> element, ReplyWriter writer) {
+  element ? writer.write_string(*element) : writer.write_nil();
+}
+
 Progress write_slice(ReadExecution& execution, ReplyWriter writer) {
-  return execution.run_slice(
-      [&](std::optional<std::string_view> element) { element ? writer.write_string(*element) : writer.write_nil(); });
+  return execution.run_slice([&](std::optional<std::string_view> element) { write_element(element, writer); });
 }
 
 // Everything before the elements of the result, except an array header.
@@ -51,16 +55,23 @@ bool SessionReader::try_read(const Read& read, TimePoint now, std::string& outpu
   if (check_snapshot(read, snapshot, now)) return false;
 
   ReplyWriter writer(output, read.protocol);
+  if (read.request.command == CommandId::kRowGet) {
+    if (const ValueLookup* row = worker_.get_batch->get_selected_row(read.request.rows, *snapshot)) {
+      if (has_become_stale(read, *snapshot)) return false;
+      write_reply_prefix(read.request, *snapshot, writer);
+      write_element(row->value, writer);
+      record_served_read(read, *snapshot);
+      return true;
+    }
+  }
   const size_t reply_offset = output.size();
   write_reply_prefix(read.request, *snapshot, writer);
   const size_t result_offset = output.size();
   PageLoader loader(worker_.fetcher, PageLoader::Mode::kReader);
   ReadExecution execution(read.request, *snapshot, loader);
   const Progress progress = write_slice(execution, writer);
-  // The thread may have been paused since `now`, and only MAXSTALE can stop holding.
   const bool is_answered =
-      (progress == Progress::kFinished || progress == Progress::kNoTable) &&
-      !(read.request.options.max_staleness && check_snapshot(read, snapshot, worker_.executor.get_time()));
+      (progress == Progress::kFinished || progress == Progress::kNoTable) && !has_become_stale(read, *snapshot);
   if (!is_answered || progress == Progress::kNoTable) output.resize(reply_offset);
   if (!is_answered) return false;
 
@@ -213,6 +224,11 @@ std::optional<Refusal> SessionReader::check_snapshot(const Read& read, const Sna
     return Refusal::kStale;
   }
   return std::nullopt;
+}
+
+// The thread may have been paused since the first check, and only MAXSTALE can stop holding.
+bool SessionReader::has_become_stale(const Read& read, const Snapshot& snapshot) const {
+  return read.request.options.max_staleness && check_snapshot(read, &snapshot, worker_.executor.get_time());
 }
 
 bool SessionReader::can_wait_help(Refusal refusal) const {

@@ -25,7 +25,7 @@ class SessionReader {
 
   explicit SessionReader(SessionWorker& worker) : worker_(worker) {}
 
-  // The fast path, inside a ReadSection. Appends the reply, or appends nothing and returns false if the read needs a
+  // The fast path, inside a GetBatch. Appends the reply, or appends nothing and returns false if the read needs a
   // wait, a page fetch or more than one slice. `now` is a clock reading from the start of the batch.
   bool try_read(const Read& read, TimePoint now, std::string& output);
   // The slow path, which always appends a reply. `is_miss_counted` is true if a prefetch has counted it already.
@@ -58,6 +58,7 @@ class SessionReader {
   [[nodiscard]] Freshness get_freshness(const Snapshot& snapshot) const;
   // These need an open ReadSection. `snapshot` may be null.
   [[nodiscard]] std::optional<Refusal> check_snapshot(const Read& read, const Snapshot* snapshot, TimePoint now) const;
+  [[nodiscard]] bool has_become_stale(const Read& read, const Snapshot& snapshot) const;
   [[nodiscard]] bool can_wait_help(Refusal refusal) const;
   [[nodiscard]] std::string describe_refusal(Refusal refusal, const Read& read, const Snapshot* snapshot) const;
   void write_refusal(Refusal refusal, std::string_view reason, std::string& output);
