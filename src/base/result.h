@@ -17,6 +17,7 @@ enum class ErrorCode : uint8_t {
   kPreconditionFailed,  // A conditional operation found another value.
   kUnavailable,         // Transient. The operation may or may not have taken effect.
   kPermissionDenied,
+  kStoreFull,    // The object store is out of space, or a quota is exhausted.
   kCorrupt,      // A checksum or structure check failed.
   kUnsupported,  // Valid data that this version cannot use, such as a newer format.
 };

@@ -12,6 +12,8 @@ struct CheckpointOptions {
   Duration retention = 60s;
   TableLayout layout;
   size_t pack_bytes = 8 * kMiB;
+  // Bounds the memory of rewriting: up to three batches of this many sparse packs are held at a time.
+  size_t max_rewritten_pack_count = 64;
   // A follower that is further behind reads the full catalog instead of the manifests.
   size_t min_retained_manifest_count = 32;
 };

@@ -98,10 +98,21 @@ Task<Status> Checkpointer::publish_checkpoint(Memtables memtables, GarbageCollec
     start_reading_sparse_packs(sparse_packs.packs);
   }
   const PackId first_pack = packs_.get_next_pack();
+  const bool has_log = !memtables.empty();
+  const std::set<PackId> rewritten_packs = sparse_packs.packs;
   const CheckpointBuilder::Output output =
       co_await CheckpointBuilder(context_, options_.layout, catalog_, packs_, next_page_id_, std::move(memtables),
                                  std::move(sparse_packs))
           .build_checkpoint();
+  // What is still live in these packs lies below an unreadable page. They must not displace the other candidates.
+  for (const PackId pack : rewritten_packs) {
+    if (catalog_.packs.contains(pack)) unreadable_packs_.insert(pack);
+  }
+  if (!has_log && output.manifest.packs.empty()) {
+    record_rare_branch("checkpoint omitted because it reclaims nothing");
+    catalog_.checkpoint = root_.root.checkpoint;
+    co_return Status();
+  }
 
   Root root = root_.root;
   root.checkpoint = catalog_.checkpoint;
@@ -126,7 +137,7 @@ Task<Status> Checkpointer::publish_checkpoint(Memtables memtables, GarbageCollec
     terms.erase(terms.begin(), terms.end() - static_cast<ptrdiff_t>(retained_count));
   }
   co_await uploads.join();
-  written_pack_count_ = packs_.get_next_pack() - first_pack;
+  written_pack_count_ = std::min<size_t>(packs_.get_next_pack() - first_pack, options_.max_rewritten_pack_count);
 
   Result<StoredRoot> stored = co_await context_.roots.replace_root(root_, std::move(root));
   FSTORE_CO_RETURN_IF_ERROR(stored);

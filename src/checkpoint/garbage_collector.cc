@@ -16,6 +16,10 @@ GarbageCollector::GarbageCollector(const CheckpointContext& context, Duration re
                                    const Catalog& catalog)
     : context_(context), retention_(retention), root_(root), next_pack_(make_pack_id(root.term, 0)) {
   for (const auto& [pack, usage] : catalog.packs) live_packs_.insert(live_packs_.end(), pack);
+  // Later packs of the term may belong to a checkpoint that its primary is about to publish.
+  for (const PackId pack : live_packs_) {
+    if (get_pack_term(pack) == root.term) next_pack_ = pack;
+  }
   tasks_.spawn(find_garbage());
   tasks_.spawn(run_deletions());
 }

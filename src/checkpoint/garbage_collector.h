@@ -12,12 +12,12 @@ namespace fstore {
 
 // Deletes objects that no current or future root needs, after the retention time.
 //
-// It judges only by roots that this node wrote itself, and never touches a later term's objects. Every later root
+// It judges only by roots that were stored, and never touches a later term's objects. Every later root
 // descends from those, and nothing unreferenced is ever referenced again, so a deposed primary's deletions are safe.
 // Readers hold no leases: names are never reused, so one that is too late gets "not found", never other data.
 class GarbageCollector {
  public:
-  // `root` is this node's claim of its term, and `catalog` that root's. Starts at once.
+  // `root` is or was stored, and `catalog` is that root's. Starts at once.
   GarbageCollector(const CheckpointContext& context, Duration retention, const Root& root, const Catalog& catalog);
 
   // Called after this node wrote `root`. Its packs below `next_pack` are either in the catalog or garbage.

@@ -16,6 +16,7 @@ void ErrorReporter::report_error(std::string_view activity, const Error& error) 
   std::unique_lock lock(mutex_);
   last_error_ = message;
   last_error_time_ = now;
+  if (error.code == ErrorCode::kStoreFull) last_store_full_time_ = now;
   const bool is_misconfigured = error.code == ErrorCode::kPermissionDenied || error.code == ErrorCode::kInvalidArgument;
   if (error.code == ErrorCode::kUnsupported || (is_misconfigured && !has_started_)) {
     lock.unlock();

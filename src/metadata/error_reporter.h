@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <mutex>
 #include <string>
 #include <string_view>
@@ -20,6 +21,8 @@ class ErrorReporter {
 
   // Empty if nothing failed in the 30 s before `now`.
   [[nodiscard]] std::string get_recent_error(TimePoint now) const;
+  // When kStoreFull was last reported.
+  [[nodiscard]] TimePoint get_last_store_full_time() const { return last_store_full_time_; }
   [[nodiscard]] Future<Error> get_fatal_error() const { return fatal_error_.get_future(); }
 
  private:
@@ -28,6 +31,7 @@ class ErrorReporter {
   std::string last_error_;
   TimePoint last_error_time_ = kDistantPast;
   TimePoint last_log_time_ = kDistantPast;
+  std::atomic<TimePoint> last_store_full_time_ = kDistantPast;
   Promise<Error> fatal_error_;
 };
 

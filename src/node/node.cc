@@ -20,6 +20,12 @@ constexpr Duration kSweepStepInterval = 25ms;
 constexpr Duration kDrainPollInterval = 5ms;
 constexpr Duration kPromotionTimeout = 30s;
 constexpr int kMaxFirstContactFactor = 32;
+// A batch of sparse packs takes at most this fraction of the memory.
+constexpr size_t kRewriteMemoryDivisor = 8;
+
+bool is_space_released(const Mutation& mutation) {
+  return mutation.type == Mutation::Type::kDropTable || mutation.type == Mutation::Type::kTruncateTable;
+}
 
 }  // namespace
 
@@ -98,7 +104,7 @@ Task<bool> Node::is_recorded_primary_absent() {
 Task<> Node::wait_for_takeover_reason(const Follower& follower) {
   // The jitter makes it unlikely that two followers compete.
   const Duration jitter = options_.failover_timeout * (random_() % 128) / 1024;
-  FailureDetector detector(replica_, options_.failover_timeout + jitter, first_contact_timeout_ + jitter);
+  FailureDetector detector(replica_, options_.failover_timeout + jitter, first_contact_timeout_ + jitter, random_());
   while (true) {
     co_await sleep_for(FailureDetector::kCheckInterval);
     if (is_draining_) continue;
@@ -119,8 +125,11 @@ Task<Result<Leadership>> Node::acquire_leadership() {
   }
   spdlog::info("taking over from term {}", current->root.term);
   publisher_.emplace(replica_, current->root.term + 1);
-  Result<Leadership> leadership =
-      co_await take_over(replica_, tailer_, *current, options_.advertise_address, random_());
+  TaskGroup collection;
+  collection.spawn(collect_garbage_when_store_is_full({environment_.store, errors_, roots_, fetcher_, engine_},
+                                                      options_.primary.checkpoint.retention));
+  Result<Leadership> leadership = co_await take_over(replica_, tailer_, *current, options_.advertise_address, random_(),
+                                                     publisher_->get_pending_seal());
   // A checkpoint of the current primary also makes the attempt fail, but leaves the term unchanged.
   if (!leadership && roots_.get_newest_root()->term != current->root.term) yield_to_successor();
   co_return leadership;
@@ -133,6 +142,8 @@ Task<> Node::serve_as_primary(Leadership leadership) {
   engine_.certify_freshness(leadership.log_end.get_freshness());
   errors_.mark_started();
   PrimaryOptions options = options_.primary;
+  options.checkpoint.max_rewritten_pack_count =
+      options_.memory_cache_bytes / kRewriteMemoryDivisor / options.checkpoint.pack_bytes;
   // The rival that caused the backoff has not been reachable since, and sees signs of life only in the store.
   if (first_contact_timeout_ > options_.failover_timeout) options.keepalive_interval = options_.failover_timeout;
   Primary& primary = primary_.emplace(replica_, options, leadership, *publisher_, environment_.checkpoint, random_());
@@ -174,6 +185,9 @@ Future<WriteResult> Node::submit_write(ClientId client, Transaction transaction)
   environment_.control.post(
       [this, client, transaction = std::move(transaction), promise = std::move(promise)]() mutable {
         if (!primary_ || is_draining_) return promise.set_value(get_write_refusal());
+        if (primary_->is_store_full() && !std::ranges::all_of(transaction, is_space_released)) {
+          return promise.set_value({WriteResult::Outcome::kUnavailable, 0, "the store is full"});
+        }
         primary_->get_sequencer().submit_write(client, std::move(transaction), std::move(promise));
       });
   return future;

@@ -62,9 +62,9 @@ struct StoreTraffic {
 // Strongly consistent object storage. Keys are relative to the database's prefix. All methods are thread-safe and
 // every future completes within a bounded time.
 //
-// Errors: kNotFound (missing object), kPreconditionFailed, kPermissionDenied, and kUnavailable after retries.
-// A put that reports any error may still have been applied, or be applied later; in particular kPreconditionFailed
-// can be caused by an earlier attempt of the same call.
+// Errors: kNotFound (missing object), kPreconditionFailed, kPermissionDenied, kStoreFull, and kUnavailable after
+// retries. A put that reports any error may still have been applied, or be applied later; in particular
+// kPreconditionFailed can be caused by an earlier attempt of the same call.
 class ObjectStore {
  public:
   virtual ~ObjectStore() = default;

@@ -20,6 +20,10 @@ ErrorCode classify_error(int status, std::string_view code) {
   if (status == 412) return ErrorCode::kPreconditionFailed;
   if (status == 416) return ErrorCode::kCorrupt;
   if (status == 501) return ErrorCode::kUnsupported;
+  // The quota errors are those of Ceph and MinIO.
+  if (status == 507 || code == "QuotaExceeded" || code == "XMinioAdminBucketQuotaExceeded") {
+    return ErrorCode::kStoreFull;
+  }
   if (status == 401 || status == 403 || code == "ExpiredToken" || code == "InvalidToken") {
     return ErrorCode::kPermissionDenied;
   }

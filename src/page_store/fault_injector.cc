@@ -14,8 +14,9 @@ namespace json = boost::json;
 using Rule = FaultInjector::Rule;
 
 // Indexed by FaultKind.
-constexpr std::array<std::string_view, 8> kFaultNames = {"status_503", "status_409", "reset",         "lose_reply",
-                                                         "late_put",   "stall",      "truncate_body", "corrupt_body"};
+constexpr std::array<std::string_view, 9> kFaultNames = {"status_503", "status_409",    "status_507",
+                                                         "reset",      "lose_reply",    "late_put",
+                                                         "stall",      "truncate_body", "corrupt_body"};
 constexpr Duration kMaxDelay = 1h;
 
 // The parsing functions throw, as Boost.JSON's accessors do.

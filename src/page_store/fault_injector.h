@@ -14,6 +14,7 @@ namespace fstore {
 enum class FaultKind : uint8_t {
   kStatus503,
   kStatus409,
+  kStatus507,
   kReset,
   kLoseReply,
   kLatePut,

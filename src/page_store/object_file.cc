@@ -97,8 +97,9 @@ bool is_byte_resident(int descriptor, uint64_t offset) {
 
 tl::unexpected<Error> make_file_error(std::string_view action, const std::filesystem::path& file_path) {
   const int error_number = errno;
-  return make_error(ErrorCode::kUnavailable, "cannot {} {}: {}", action, file_path.string(),
-                    describe_errno(error_number));
+  const bool is_full = error_number == ENOSPC || error_number == EDQUOT;
+  return make_error(is_full ? ErrorCode::kStoreFull : ErrorCode::kUnavailable, "cannot {} {}: {}", action,
+                    file_path.string(), describe_errno(error_number));
 }
 
 }  // namespace fstore

@@ -23,6 +23,12 @@ Task<> sleep_unless_past(TimePoint time) {
   if (time > get_current_time()) co_await sleep_until(time);
 }
 
+tl::unexpected<HttpResponse> make_injected_error(FaultKind kind) {
+  if (kind == FaultKind::kStatus503) return make_s3_error(503, "SlowDown", "injected fault");
+  if (kind == FaultKind::kStatus507) return make_s3_error(507, "InsufficientStorage", "injected fault");
+  return make_s3_error(409, "ConditionalRequestConflict", "injected fault");
+}
+
 class OperationRunner {
  public:
   OperationRunner(PageStoreState& state, const HttpRequestHead& head, const S3Operation& operation,
@@ -101,14 +107,11 @@ class OperationRunner {
   Task<bool> inject_request_fault(const Fault& fault, Duration latency) {
     switch (fault.kind) {
       case FaultKind::kStatus503:
-      case FaultKind::kStatus409: {
+      case FaultKind::kStatus409:
+      case FaultKind::kStatus507:
         co_await sleep_until(start_time_ + latency + fault.delay);
-        const auto response = fault.kind == FaultKind::kStatus503
-                                  ? make_s3_error(503, "SlowDown", "injected fault")
-                                  : make_s3_error(409, "ConditionalRequestConflict", "injected fault");
-        co_await connection_.send_response(response.value());
+        co_await connection_.send_response(make_injected_error(fault.kind).value());
         co_return false;
-      }
       case FaultKind::kReset:
         co_await sleep_for(fault.delay);
         co_await drop_connection(fault);

@@ -195,6 +195,8 @@ tl::unexpected<HttpResponse> make_s3_error(const Error& error) {
       return make_s3_error(412, "PreconditionFailed", error.message);
     case ErrorCode::kInvalidArgument:
       return make_s3_error(400, "InvalidArgument", error.message);
+    case ErrorCode::kStoreFull:
+      return make_s3_error(507, "InsufficientStorage", error.message);
     default:
       spdlog::error("{}", error.message);
       return make_s3_error(500, "InternalError", error.message);

@@ -10,13 +10,15 @@ namespace {
 constexpr int kStoreSilenceFactor = 3;
 }  // namespace
 
-FailureDetector::FailureDetector(const Replica& replica, Duration timeout, Duration first_contact_timeout)
+FailureDetector::FailureDetector(const Replica& replica, Duration timeout, Duration first_contact_timeout,
+                                 uint64_t random_seed)
     : replica_(replica),
       timeout_(timeout),
       first_contact_timeout_(first_contact_timeout),
       check_time_(get_current_time()),
       progress_time_(check_time_),
-      store_failure_time_(check_time_) {}
+      store_failure_time_(check_time_),
+      write_prober_(replica, timeout, random_seed) {}
 
 bool FailureDetector::has_primary_failed(const PrimaryContact& contact) {
   const TimePoint now = get_current_time();
@@ -39,12 +41,22 @@ bool FailureDetector::has_primary_failed(const PrimaryContact& contact) {
   // The proof shows that this node is caught up, and that the log really stood still.
   if (now - alive_time >= timeout) return proof_time >= alive_time + timeout / 2;
 
+  if (!has_heard_primary) return false;
+  const Heartbeat& heartbeat = contact.heartbeat;
+  const Duration pending_write_age = std::chrono::milliseconds(heartbeat.pending_write_ms);
+  if (pending_write_age >= timeout_) write_prober_.start_probe(heartbeat.pending_write_bytes);
+
   const Duration store_timeout = kStoreSilenceFactor * timeout_;
-  const bool has_lost_store = has_heard_primary &&
-                              std::chrono::milliseconds(contact.heartbeat.store_silence_ms) >= store_timeout &&
-                              now - std::max(progress_time_, store_failure_time_) >= store_timeout;
-  if (has_lost_store) record_rare_branch("takeover from a primary that lost the store");
-  return has_lost_store;
+  if (now - std::max(progress_time_, store_failure_time_) < store_timeout) return false;
+  if (std::chrono::milliseconds(heartbeat.store_silence_ms) >= store_timeout) {
+    record_rare_branch("takeover from a primary that lost the store");
+    return true;
+  }
+  // The probes start one timeout later than the write.
+  if (pending_write_age < store_timeout || write_prober_.get_success_duration() < store_timeout - timeout_)
+    return false;
+  record_rare_branch("takeover from a primary that cannot write");
+  return true;
 }
 
 }  // namespace fstore

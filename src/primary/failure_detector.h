@@ -1,5 +1,6 @@
 #pragma once
 
+#include "primary/write_prober.h"
 #include "replication/log_subscriber.h"
 
 namespace fstore {
@@ -7,13 +8,13 @@ namespace fstore {
 // Decides when a promotable follower takes over. It affects availability only: a wrong decision is safe.
 //
 // The primary counts as failed when it shows no sign of life, by heartbeat or by writing to the store, for the
-// timeout; or when it cannot read the store for three timeouts during which this node can.
+// timeout; or when it cannot read the store, or cannot write the log, for three timeouts during which this node can.
 class FailureDetector {
  public:
   static constexpr Duration kCheckInterval = 25ms;
 
   // `first_contact_timeout` replaces `timeout` until the current primary has been heard from.
-  FailureDetector(const Replica& replica, Duration timeout, Duration first_contact_timeout);
+  FailureDetector(const Replica& replica, Duration timeout, Duration first_contact_timeout, uint64_t random_seed);
 
   // Called every kCheckInterval.
   bool has_primary_failed(const PrimaryContact& contact);
@@ -27,6 +28,7 @@ class FailureDetector {
   TimePoint check_time_;
   TimePoint progress_time_;       // When the root or the log last advanced.
   TimePoint store_failure_time_;  // When this node last lacked a recent proof of freshness.
+  WriteProber write_prober_;
 };
 
 }  // namespace fstore

@@ -10,6 +10,8 @@ constexpr size_t kMaxRecentSegmentCount = 4096;
 constexpr size_t kMaxUnsentBytes = 16 * kMiB;
 constexpr Duration kSubscriberTimeout = 5s;
 
+uint64_t get_age_ms(TimePoint time) { return std::max<int64_t>(0, to_milliseconds(get_current_time() - time)); }
+
 }  // namespace
 
 bool LogPublisher::Subscriber::has_room() const { return channel->get_unsent_bytes() < kMaxUnsentBytes; }
@@ -90,8 +92,12 @@ Task<> LogPublisher::send_roots() {
 }
 
 SharedBytes LogPublisher::encode_heartbeat() const {
-  const Duration silence = get_current_time() - replica_.roots.get_last_read_time();
-  return encode_message(Heartbeat{term_, static_cast<uint64_t>(std::max<int64_t>(0, to_milliseconds(silence)))});
+  Heartbeat heartbeat{term_, get_age_ms(replica_.roots.get_last_read_time())};
+  if (const std::optional<PendingLogWrite> write = writer_ != nullptr ? writer_->get_oldest_write() : pending_seal_) {
+    heartbeat.pending_write_ms = get_age_ms(write->start_time);
+    heartbeat.pending_write_bytes = write->byte_count;
+  }
+  return encode_message(heartbeat);
 }
 
 void LogPublisher::send_updates(Subscriber& subscriber) {

@@ -21,8 +21,13 @@ class LogPublisher {
 
   void add_subscriber(std::unique_ptr<Channel> channel);
   [[nodiscard]] bool has_subscriber(std::string_view address) const;
-  // Probes are ignored until this is called. `verifier` is destroyed first.
-  void start_answering_probes(TermVerifier& verifier) { verifier_ = &verifier; }
+  // The seal that the takeover is writing, for the heartbeats.
+  std::optional<PendingLogWrite>& get_pending_seal() { return pending_seal_; }
+  // Ends the takeover. Probes are ignored until then. Both arguments are destroyed first.
+  void start_term(const LogWriter& writer, TermVerifier& verifier) {
+    writer_ = &writer;
+    verifier_ = &verifier;
+  }
   void publish_segment(const Segment& segment);
 
  private:
@@ -45,6 +50,8 @@ class LogPublisher {
 
   Replica replica_;
   Term term_;
+  std::optional<PendingLogWrite> pending_seal_;
+  const LogWriter* writer_ = nullptr;
   TermVerifier* verifier_ = nullptr;
   std::deque<SharedBytes> recent_segments_;
   uint64_t end_sequence_ = 0;  // Follows the last of recent_segments_.

@@ -48,6 +48,11 @@ void LogWriter::request_cut() {
   request_segment();
 }
 
+std::optional<PendingLogWrite> LogWriter::get_oldest_write() const {
+  if (in_flight_.empty()) return std::nullopt;
+  return PendingLogWrite{in_flight_.front().send_time, in_flight_.front().bytes->size()};
+}
+
 Task<> LogWriter::send_segments() {
   TimePoint next_send_time = kDistantPast;
   while (true) {
@@ -63,7 +68,7 @@ Task<> LogWriter::send_segments() {
       sent_position_ = get_appended_position();
       ++next_slot_.sequence;
       cut_count_in_flight_ += header.ends_with_cut ? 1 : 0;
-      in_flight_.push_back({builder_.finish_segment(header)});
+      in_flight_.push_back({builder_.finish_segment(header), get_current_time()});
       in_flight_bytes_ += in_flight_.back().bytes->size();
       tasks_.spawn(write_segment(header.slot, in_flight_.back()));
     }

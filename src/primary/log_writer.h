@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <optional>
 
 #include "base/task_group.h"
 #include "format/log_segment.h"
@@ -8,6 +9,12 @@
 #include "object_store/object_store.h"
 
 namespace fstore {
+
+// A segment or a seal that is not durable yet.
+struct PendingLogWrite {
+  TimePoint start_time;
+  size_t byte_count = 0;
+};
 
 // Group commit. Records are batched into segments, several segments are in flight, and they commit in order.
 // A segment is retried with the same bytes until it is durable or its slot turns out to hold a seal.
@@ -34,10 +41,12 @@ class LogWriter {
   [[nodiscard]] Position get_sent_position() const { return sent_position_; }
   [[nodiscard]] Position get_committed_position() const { return committed_position_; }
   [[nodiscard]] uint64_t get_committed_sequence() const { return next_slot_.sequence - in_flight_.size(); }
+  [[nodiscard]] std::optional<PendingLogWrite> get_oldest_write() const;
 
  private:
   struct InFlightSegment {
     SharedBytes bytes;
+    TimePoint send_time;
     bool is_durable = false;
   };
 

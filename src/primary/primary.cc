@@ -22,10 +22,11 @@ Primary::Primary(const Replica& replica, const PrimaryOptions& options, const Le
               {[this](const Segment& segment) { commit_segment(segment); }, [this] { deposed_.notify_all(); }}),
       verifier_(replica, term_, writer_),
       sequencer_(replica, writer_, options.write_timeout, options.overlay_limit_bytes),
+      full_store_gate_(replica, options.checkpoint),
       checkpointer_(std::make_unique<Checkpointer>(
           CheckpointContext{replica.store, replica.errors, replica.roots, replica.fetcher, replica.engine},
           options.checkpoint, leadership.root, random_seed)) {
-  publisher_.start_answering_probes(verifier_);
+  publisher_.start_term(writer_, verifier_);
   checkpoint_executor_.post([checkpointer = checkpointer_.get()] { checkpointer->start(); });
   tasks_.spawn(watch_term());
   tasks_.spawn(schedule_cuts());
@@ -55,6 +56,7 @@ Task<> Primary::schedule_cuts() {
   const Duration interval = options_.checkpoint.interval;
   TimePoint due_time = get_current_time() + interval;
   for (;; co_await sleep_for(std::min(kCutPollInterval, interval))) {
+    full_store_gate_.update_state();
     const std::shared_ptr<const Snapshot> snapshot = replica_.engine.get_snapshot();
     const LogPoint& last_cut =
         snapshot->memtables.size() > 1 ? snapshot->memtables[1]->get_end() : snapshot->checkpoint.point;

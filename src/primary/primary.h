@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "checkpoint/checkpointer.h"
+#include "primary/full_store_recovery.h"
 #include "primary/log_publisher.h"
 #include "primary/sequencer.h"
 #include "primary/takeover.h"
@@ -27,6 +28,8 @@ class Primary {
           Executor& checkpoint_executor, uint64_t random_seed);
 
   Sequencer& get_sequencer() { return sequencer_; }
+  // If true, only writes that release space should reach the sequencer.
+  [[nodiscard]] bool is_store_full() const { return full_store_gate_.is_closed(); }
   // Resumes when another node has taken over.
   Task<> wait_until_deposed();
   // Replies to all writes and stops the checkpointer. Only destruction may follow.
@@ -48,6 +51,7 @@ class Primary {
   LogWriter writer_;
   TermVerifier verifier_;
   Sequencer sequencer_;
+  FullStoreGate full_store_gate_;
   std::unique_ptr<Checkpointer> checkpointer_;
   TaskGroup tasks_;
 };

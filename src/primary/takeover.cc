@@ -6,7 +6,7 @@
 namespace fstore {
 
 Task<Result<Leadership>> take_over(const Replica& replica, LogTailer& tailer, StoredRoot current, std::string address,
-                                   uint64_t nonce) {
+                                   uint64_t nonce, std::optional<PendingLogWrite>& pending_seal) {
   Root claim = current.root;
   const Term term = ++claim.term;
   const std::string predecessor_address = std::exchange(claim.primary_address, std::move(address));
@@ -26,6 +26,7 @@ Task<Result<Leadership>> take_over(const Replica& replica, LogTailer& tailer, St
     }
     if (end.free_slot.term == term) co_return Leadership{std::move(*claimed), end, predecessor_address};
 
+    if (!pending_seal) pending_seal = {get_current_time(), seal->size()};
     const Result<std::string> etag = co_await replica.store.put_object(
         {.key = get_log_key(end.free_slot), .body = seal, .if_absent = true, .priority = Priority::kControl});
     if (has_error_code(etag, ErrorCode::kPreconditionFailed)) {
@@ -33,7 +34,9 @@ Task<Result<Leadership>> take_over(const Replica& replica, LogTailer& tailer, St
     } else if (!etag) {
       replica.errors.report_error("sealing the log", etag.error());
       co_await backoff.sleep();
+      continue;
     }
+    pending_seal.reset();
   }
 }
 

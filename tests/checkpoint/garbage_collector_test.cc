@@ -154,5 +154,27 @@ TEST_F(GarbageCollectorTest, StoredBytesLevelOffUnderScatteredOverwrites) {
   expect_cold_start_reads_table("t", scan_table(0, "t"));
 }
 
+TEST_F(GarbageCollectorTest, DroppedTableWithUnreadableInteriorPageCausesNoIdleCheckpoints) {
+  options_.roles = {StartupRole::kPrimary};
+  options_.node.primary.checkpoint.layout.page_bytes = 512;
+  start_cluster();
+  fill_table("t", 3000, 'a');
+  wait_for_checkpoint();
+  const std::string root_pack_key = list_keys("packs/").back();
+  const SharedBytes root_pack = get_bucket().get_object({root_pack_key})->body;
+  get_bucket().delete_object(root_pack_key);
+  restart_node(0);
+  commit_write({"TABLE.DROP", "t"});
+  wait_for_collection();
+  const uint64_t checkpoint_id = read_stored_root().checkpoint.id;
+  run_for(10 * kRetention);
+  EXPECT_EQ(read_stored_root().checkpoint.id, checkpoint_id);
+  ASSERT_THAT(list_keys("packs/"), Not(IsEmpty()));
+
+  ASSERT_TRUE(get_bucket().put_object({root_pack_key, root_pack}));
+  run_for(10 * kRetention);
+  EXPECT_THAT(list_keys("packs/"), IsEmpty()) << "the release resumes once the page is readable";
+}
+
 }  // namespace
 }  // namespace fstore::simulation

@@ -4,6 +4,7 @@ import pytest
 
 from harness.client import WAIT, get_error_code
 from harness.scenario import MARKER_TABLE, RETENTION_S, call_until_answered
+from harness.waiting import wait_until
 
 FAULT_RULES = {
     "status_503": {"fault": "status_503"},
@@ -136,3 +137,25 @@ def test_silently_dropped_store_connections_are_replaced_together(cluster):
     replies = [client.call("ROW.GET", "table", key) for key in keys[5000::1000]]
     # Each of the first two attempts can still get a dropped connection.
     assert [get_error_code(reply) for reply in replies[2:]] == [None] * 3
+
+
+def test_primary_that_can_only_read_the_store_is_replaced(scenario):
+    for primary in scenario.run_rounds(use_proxies=True):
+        primary.store_proxy.reject_requests("PUT")
+        scenario.write_marker(scenario.get_other_nodes(primary))
+        scenario.assert_markers(primary)
+        primary.store_proxy.heal()
+
+
+@pytest.mark.page_store
+def test_full_store_refuses_writes_and_is_collected_without_a_primary(scenario):
+    for primary in scenario.run_rounds():
+        store, client = scenario.cluster.page_store, primary.connect()
+        store.set_faults({"fault": "status_507", "methods": ["PUT"]})
+        store.wait_for_injections(20)
+        assert "the store is full" in client.expect_error("UNAVAILABLE", "TABLE.CREATE", "refused").text
+        primary.kill()
+        oldest_segment_key = min(list(store.list_log_keys().values())[-1])
+        wait_until(lambda: oldest_segment_key not in store.list_objects("log/"), "the log is collected")  # noqa: B023
+        store.set_faults()
+        primary.restart()

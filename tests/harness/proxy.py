@@ -24,6 +24,7 @@ class Proxy:
         self.port = port
         self._target_port = target_port
         self._blocked = Direction(0)
+        self._rejected_prefix: bytes | None = None
         self._generation = 0
         self._is_closed = threading.Event()
         self._healed = asyncio.Event()
@@ -34,7 +35,12 @@ class Proxy:
     def block(self, directions: Direction = Direction.BOTH) -> None:
         self._blocked = directions
 
+    def reject_requests(self, method: str) -> None:
+        """Closes each connection on which an HTTP request with `method` arrives."""
+        self._rejected_prefix = f"{method} /".encode()
+
     def heal(self) -> None:
+        self._rejected_prefix = None
         self._blocked = Direction(0)
 
     def drop_connections(self) -> None:
@@ -73,6 +79,8 @@ class Proxy:
             with suppress(OSError):
                 while data := await reader.read(1 << 18):
                     await self._wait_until_open(direction)
+                    if (prefix := self._rejected_prefix) and data.startswith(prefix):
+                        break
                     if generation == self._generation:
                         writer.write(data)
                         await writer.drain()

@@ -53,6 +53,46 @@ TEST_F(FailureDetectionTest, PrimaryThatLostStoreIsReplaced) {
   EXPECT_EQ(read_stored_root().term, 2);
 }
 
+TEST_F(FailureDetectionTest, PrimaryThatCanOnlyReadStoreIsReplaced) {
+  inject_fault(0, StoreOperation::kPut, "", StoreFault::kFailRequest);
+  const Future<Response> reply = send_command(0, {"ROW.PUT", "t", "k", "0"});
+  ASSERT_TRUE(run_until([&] { return get_node(1).is_primary(); }, 7s));
+  EXPECT_EQ(wait_for_reply(reply).get_error_code(), "INDETERMINATE");
+  EXPECT_GT(get_branch_count("takeover from a primary that cannot write"), 0);
+  put_row("k", "1");
+  EXPECT_EQ(read_row(0, "k"), R"("1")");
+  run_for(60s);
+  EXPECT_EQ(read_stored_root().term, 2);
+  EXPECT_THAT(list_keys("log/0000000000/"), testing::IsEmpty());
+}
+
+TEST_F(FailureDetectionTest, CandidateThatCannotWriteItsSealIsReplaced) {
+  inject_fault(1, StoreOperation::kPut, "log/", StoreFault::kFailRequest);
+  send_command(1, {"PROMOTE"});
+  ASSERT_TRUE(run_until([&] { return !get_node(0).is_primary(); }));
+  wait_for_takeover(0);
+  put_row("k", "1");
+}
+
+TEST_F(FailureDetectionTest, StoreThatRefusesOrDelaysAllWritesCausesNoTakeover) {
+  for (const size_t index : {0, 1}) inject_fault(index, StoreOperation::kPut, "", StoreFault::kFailRequest);
+  send_command(0, {"ROW.PUT", "t", "k", "1"});
+  run_for(30s);
+  remove_faults(1);  // The store recovers for the follower first.
+  run_for(2s);
+  remove_faults(0);
+  run_for(5s);
+  for (const size_t index : {0, 1}) {
+    get_store(index).set_request_hook([](const StoreRequest& request, RequestBehavior& behavior) {
+      if (request.operation == StoreOperation::kPut) behavior.request_latency = 20s;
+    });
+  }
+  send_command(0, {"ROW.PUT", "t", "k", "2"});
+  run_for(120s);
+  EXPECT_EQ(read_stored_root().term, 1);
+  EXPECT_EQ(read_row(2, "k"), R"("2")");
+}
+
 TEST_F(FailureDetectionTest, PartitionCausesNoTakeoverWhilePrimaryWrites) {
   get_cluster().isolate_node(1);
   for (int index = 0; index < 60; ++index) {

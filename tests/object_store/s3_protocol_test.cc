@@ -108,6 +108,8 @@ TEST(S3ResponseTest, ClassifiesErrorsWithoutQuotingOtherElements) {
                                                   {429, "TooManyRequests", ErrorCode::kUnavailable},
                                                   {500, "InternalError", ErrorCode::kUnavailable},
                                                   {400, "RequestTimeout", ErrorCode::kUnavailable},
+                                                  {507, "XMinioStorageFull", ErrorCode::kStoreFull},
+                                                  {403, "QuotaExceeded", ErrorCode::kStoreFull},
                                                   {400, "ExpiredToken", ErrorCode::kPermissionDenied},
                                                   {301, "PermanentRedirect", ErrorCode::kInvalidArgument},
                                                   {501, "NotImplemented", ErrorCode::kUnsupported}}) {

@@ -25,7 +25,8 @@ FaultInjector::FaultInjector(Cluster& cluster, Workload& workload, const Cluster
        {&FaultInjector::crash_node, &FaultInjector::crash_node, &FaultInjector::drain_node, &FaultInjector::pause_node,
         &FaultInjector::pause_executor, &FaultInjector::partition_network, &FaultInjector::reset_connections,
         &FaultInjector::promote_nodes, &FaultInjector::degrade_store, &FaultInjector::degrade_store,
-        &FaultInjector::degrade_store, &FaultInjector::cut_off_store, &FaultInjector::depose_silently,
+        &FaultInjector::degrade_store, &FaultInjector::cut_off_store, &FaultInjector::revoke_write_access,
+        &FaultInjector::limit_store_capacity, &FaultInjector::depose_silently,
         &FaultInjector::delay_seal_past_collection, &FaultInjector::restart_during_commit}) {
     if (random_.draw_chance(0.4)) faults_.push_back(fault);
   }
@@ -52,6 +53,7 @@ void FaultInjector::stop_faults() {
   is_active_ = false;
   tasks_.cancel_all();
   store_faults_.clear_windows();
+  cluster_.get_bucket().set_capacity(SIZE_MAX);
   cluster_.get_network().unblock_all_links();
   const bool has_spare = std::ranges::count_if(cluster_.get_nodes(), is_promotable) > 1;
   // Only node 0 is certain to be able to create the database.
@@ -184,6 +186,23 @@ Task<> FaultInjector::degrade_store(size_t index) {
 Task<> FaultInjector::cut_off_store(size_t index) {
   co_return store_faults_.add_window({.end_time = get_current_time() + draw_fault_duration(),
                                       .node_index = random_.draw_chance(0.7) ? std::optional(index) : std::nullopt});
+}
+
+Task<> FaultInjector::revoke_write_access(size_t index) {
+  const Duration duration = random_.draw_duration(options_.failover_timeout, 8 * options_.failover_timeout);
+  co_return store_faults_.add_window(
+      {.end_time = get_current_time() + duration, .node_index = index, .operation = StoreOperation::kPut});
+}
+
+Task<> FaultInjector::limit_store_capacity(size_t index) {
+  MemoryBucket& bucket = cluster_.get_bucket();
+  const size_t capacity = bucket.get_stored_bytes() * random_.draw_integer(50, 120) / 100;
+  const Duration duration = draw_collection_duration();
+  spdlog::info("fault: the store holds at most {} bytes for {} ms", capacity, to_milliseconds(duration));
+  bucket.set_capacity(capacity);
+  if (random_.draw_chance(0.3)) promote_other_node(index);
+  co_await sleep_for(duration);
+  bucket.set_capacity(SIZE_MAX);
 }
 
 // The node can go on writing the log, and has no way to learn of its successor.

@@ -17,6 +17,7 @@ constexpr std::array kExpectedBranches = {
     "adoption rebased outside the lock",
     "adoption rebased under the lock",
     "adoption skips checkpoints",
+    "candidate collects garbage",
     "candidate lost the root update",
     "candidate superseded while sealing",
     "checkpoint waits for the log",
@@ -40,8 +41,10 @@ constexpr std::array kExpectedBranches = {
     "seal read from the store",
     "segment confirmed by reading it back",
     "slot filled before it was sealed",
+    "takeover from a primary that cannot write",
     "takeover from a primary that lost the store",
     "write suspended for a page",
+    "writes refused because the store is full",
     "writes wait for the store or a checkpoint",
 };
 

@@ -43,6 +43,10 @@ Result<std::string> MemoryBucket::put_object(const PutRequest& request) {
       (request.if_match_etag && (!exists || found->second.etag != *request.if_match_etag))) {
     return make_error(ErrorCode::kPreconditionFailed, "the condition on object {} does not hold", request.key);
   }
+  if (stored_bytes_ + request.body->size() > capacity_bytes_) {
+    return make_error(ErrorCode::kStoreFull, "no space for the {} bytes of {}", request.body->size(), request.key);
+  }
+  stored_bytes_ += request.body->size() - (exists ? found->second.body->size() : 0);
   std::string etag = fmt::format("\"{:016x}\"", std::hash<std::string>()(*request.body));
   const StoredObject previous = std::exchange(objects_[request.key], {request.body, etag});
   lock.unlock();
@@ -69,6 +73,7 @@ ObjectListing MemoryBucket::list_objects(const std::string& prefix,
 void MemoryBucket::delete_object(const std::string& key) {
   std::unique_lock lock(mutex_);
   const auto removed = objects_.extract(key);
+  if (removed) stored_bytes_ -= removed.mapped().body->size();
   lock.unlock();
   if (observer_ && removed) observer_(key, removed.mapped().body, nullptr);
 }

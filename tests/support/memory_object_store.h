@@ -1,6 +1,7 @@
 // An in-memory bucket with the conditional semantics of S3, and clients of it that can inject faults.
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <limits>
 #include <map>
@@ -29,6 +30,9 @@ class MemoryBucket {
   [[nodiscard]] Executor& get_executor() const { return executor_; }
   // Not thread-safe.
   void set_observer(Observer observer) { observer_ = std::move(observer); }
+  // A put fails with kStoreFull unless its body fits beside all objects, including one that it replaces.
+  void set_capacity(size_t byte_count) { capacity_bytes_ = byte_count; }
+  [[nodiscard]] size_t get_stored_bytes() const { return stored_bytes_; }
 
   // A range is truncated at the end of the object, and fails with kInvalidArgument if it starts there or later.
   [[nodiscard]] Result<StoredObject> get_object(const GetRequest& request) const;
@@ -46,6 +50,8 @@ class MemoryBucket {
   Executor& executor_;
   size_t listing_page_size_;
   Observer observer_;
+  std::atomic<size_t> capacity_bytes_ = std::numeric_limits<size_t>::max();
+  std::atomic<size_t> stored_bytes_ = 0;
   mutable std::mutex mutex_;
   std::map<std::string, StoredObject> objects_;  // Guarded by mutex_.
 };

@@ -1,0 +1,46 @@
+#include "primary/write_prober.h"
+
+#include <algorithm>
+
+#include "format/log_segment.h"
+#include "format/object_keys.h"
+
+namespace fstore {
+namespace {
+constexpr size_t kMaxProbeBytes = 8 * kMiB;
+constexpr int kProbesPerTimeout = 4;
+// A probe's PUT, its DELETE and the delay before the next one fit into this many timeouts.
+constexpr int kMaxGapFactor = 3;
+}  // namespace
+
+void WriteProber::start_probe(size_t byte_count) {
+  // The garbage collector keeps objects of the size of a seal.
+  if (tasks_.get_task_count() == 0) tasks_.spawn(run_probe(std::clamp(byte_count, kEnvelopeBytes + 1, kMaxProbeBytes)));
+}
+
+Duration WriteProber::get_success_duration() const {
+  return get_current_time() - last_success_time_ < timeout_ ? last_success_time_ - first_success_time_ : Duration();
+}
+
+Task<> WriteProber::run_probe(size_t byte_count) {
+  const std::string key = get_log_key({.term = 0, .sequence = static_cast<uint32_t>(random_())});
+  const TimePoint start_time = get_current_time();
+  const Result<std::string> etag = co_await replica_.store.put_object(
+      {.key = key, .body = share_bytes(std::string(byte_count, '\0')), .priority = Priority::kControl});
+  const TimePoint now = get_current_time();
+  if (etag && now - start_time < timeout_) {
+    if (now - last_success_time_ > kMaxGapFactor * timeout_) first_success_time_ = now;
+    last_success_time_ = now;
+  } else {
+    first_success_time_ = last_success_time_ = kDistantPast;
+  }
+  if (etag) {
+    const Status status = co_await replica_.store.delete_object(key);
+    if (!status) replica_.errors.report_error("deleting a write probe", status.error());
+  } else {
+    replica_.errors.report_error("probing write access", etag.error());
+  }
+  co_await sleep_for(timeout_ / kProbesPerTimeout);
+}
+
+}  // namespace fstore
