@@ -56,7 +56,7 @@ Result<SocketAddress> resolve_address(std::string_view address) {
   if (const int error = getaddrinfo(host.c_str(), port.c_str(), &hints, &entries); error != 0) {
     return make_error(ErrorCode::kUnavailable, "cannot resolve '{}': {}", address, gai_strerror(error));
   }
-  SocketAddress result{.length = entries->ai_addrlen};
+  SocketAddress result{.length = entries->ai_addrlen, .host = std::move(host)};
   std::memcpy(&result.storage, entries->ai_addr, entries->ai_addrlen);
   freeaddrinfo(entries);
   return result;

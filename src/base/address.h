@@ -13,6 +13,7 @@ namespace fstore {
 struct SocketAddress {
   sockaddr_storage storage{};
   socklen_t length = 0;
+  std::string host;  // As given to resolve_address(), without brackets.
 
   [[nodiscard]] const sockaddr* get() const { return reinterpret_cast<const sockaddr*>(&storage); }
   [[nodiscard]] bool is_loopback() const;

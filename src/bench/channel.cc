@@ -36,16 +36,16 @@ client::Connection& Channel::get_connection() {
 bool Channel::open_connection(const SocketAddress& address, ChannelRole role, TimePoint now) {
   if (is_open() || now < reconnect_time_) return is_open();
   connect_time_ = now;
-  if (Result<FileDescriptor> socket = start_connecting(address)) {
+  if (Result<Socket> socket = protocol_->open_socket(address)) {
     attach_socket(std::move(*socket));
-    if (protocol_ != nullptr) handshake_reply_count_ = protocol_->append_handshake(get_output(), role);
+    handshake_reply_count_ = protocol_->append_handshake(get_output(), role);
   } else {
     reconnect_time_ = now + kReconnectDelay;
   }
   return is_open();
 }
 
-void Channel::attach_socket(FileDescriptor socket) {
+void Channel::attach_socket(Socket socket) {
   connection_.emplace(std::move(socket));
   input_.clear();
   is_established_ = false;
@@ -70,7 +70,7 @@ void Channel::flush_output() {
     fail_connection(Outcome::kDisconnected);
     return;
   }
-  const bool needs_writable = get_connection().get_unsent_size() > 0;
+  const bool needs_writable = get_connection().needs_writable();
   if (needs_writable != is_watching_writable_) watch_socket(EPOLL_CTL_MOD, needs_writable);
 }
 
@@ -95,7 +95,7 @@ void Channel::handle_events(uint32_t events) {
       fail_connection(Outcome::kDisconnected);
     }
   }
-  if (is_open() && (events & EPOLLOUT) != 0) {
+  if (is_open() && ((events & EPOLLOUT) != 0 || (!is_watching_writable_ && get_connection().needs_writable()))) {
     is_established_ = true;
     flush_output();
   }

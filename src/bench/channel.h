@@ -33,9 +33,10 @@ class Channel {
   Channel& operator=(const Channel&) = delete;
 
   // Starts to connect, unless the channel is open or has failed within the reconnect delay. Returns whether it is open.
+  // Requires a protocol.
   bool open_connection(const SocketAddress& address, ChannelRole role, TimePoint now);
   // Takes over an accepted socket.
-  void attach_socket(FileDescriptor socket);
+  void attach_socket(FileDescriptor socket) { attach_socket(Socket(std::move(socket))); }
   void close_connection() { connection_.reset(); }
   // Closes the connection and calls handle_failure().
   void fail_connection(history::Outcome outcome);
@@ -58,6 +59,7 @@ class Channel {
  private:
   friend class Poller;
 
+  void attach_socket(Socket socket);
   client::Connection& get_connection();
   void handle_events(uint32_t events);
   void watch_socket(int operation, bool needs_writable);

@@ -62,7 +62,8 @@ std::optional<uint32_t> Monitor::find_primary() const {
 
 void Monitor::poll_node(uint32_t node) {
   const std::string& address = context_.options.get_node_address(node);
-  Result<client::BlockingClient> client = client::BlockingClient::connect(address, kPollTimeout);
+  Result<client::BlockingClient> client =
+      client::BlockingClient::connect(address, kPollTimeout, context_.options.connector);
   std::map<std::string, double> raw_counters;
   NodeStatus status;
   while (true) {
@@ -81,7 +82,7 @@ void Monitor::poll_node(uint32_t node) {
     statuses_[node] = status;
     if (stopped_.wait_for(lock, kPollInterval, [this] { return is_stopped_; })) return;
     lock.unlock();
-    if (!client) client = client::BlockingClient::connect(address, kPollTimeout);
+    if (!client) client = client::BlockingClient::connect(address, kPollTimeout, context_.options.connector);
   }
 }
 

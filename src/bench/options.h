@@ -7,6 +7,7 @@
 #include "base/bytes.h"
 #include "base/executor.h"
 #include "base/scheduling.h"
+#include "client/connector.h"
 #include "history/checker.h"
 
 namespace fstore::bench {
@@ -17,6 +18,7 @@ enum class Peer : uint8_t { kNone, kValkey, kPostgresql };
 struct Options {
   std::string primary;
   std::vector<std::string> followers;
+  client::Connector connector;
   Peer peer = Peer::kNone;
 
   Duration duration = 60s;

@@ -11,8 +11,14 @@ using history::Outcome;
 
 class FstoreProtocol final : public Protocol {
  public:
-  explicit FstoreProtocol(const Options& options) : codec_(options.table_prefix) {}
+  explicit FstoreProtocol(const Options& options) : connector_(options.connector), codec_(options.table_prefix) {}
 
+  [[nodiscard]] Result<Socket> open_socket(const SocketAddress& address) const override {
+    return connector_.open_socket(address);
+  }
+  size_t append_handshake(std::string& output, ChannelRole /*role*/) const override {
+    return connector_.append_login(output);
+  }
   size_t append_write(std::string& output, std::span<history::Operation> operations,
                       ValueSource generate_value) const override {
     return codec_.append_write(output, operations, generate_value);
@@ -26,6 +32,7 @@ class FstoreProtocol final : public Protocol {
   }
 
  private:
+  client::Connector connector_;
   history::CommandCodec codec_;
 };
 

@@ -9,6 +9,7 @@
 
 #include "bench/dataset.h"
 #include "client/connection.h"
+#include "client/connector.h"
 
 namespace fstore::bench {
 
@@ -25,6 +26,9 @@ class Protocol {
   Protocol(const Protocol&) = delete;
   Protocol& operator=(const Protocol&) = delete;
 
+  [[nodiscard]] virtual Result<Socket> open_socket(const SocketAddress& address) const {
+    return client::Connector().open_socket(address);
+  }
   // Appends what a new connection sends first, and returns the number of replies to it.
   virtual size_t append_handshake(std::string& /*output*/, ChannelRole /*role*/) const { return 0; }
   // Like Connection::receive_replies(), which is the default. `input` is a buffer that lasts as long as `connection`.

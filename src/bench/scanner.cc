@@ -34,8 +34,8 @@ class PrimarySession {
   Result<Read> attempt_read(Read read) {
     if (!client_) {
       node_ = monitor_.find_primary().value_or(node_);
-      auto client =
-          client::BlockingClient::connect(context_.options.get_node_address(node_), context_.options.write_timeout);
+      auto client = client::BlockingClient::connect(context_.options.get_node_address(node_),
+                                                    context_.options.write_timeout, context_.options.connector);
       FSTORE_RETURN_IF_ERROR(client);
       client_.emplace(std::move(*client));
     }

@@ -12,6 +12,7 @@
 #include "bench/benchmark.h"
 #include "bench/null_server.h"
 #include "cli/check_command.h"
+#include "cli/client_options.h"
 #include "cli/options.h"
 
 namespace fstore {
@@ -174,9 +175,12 @@ bench::Options complete_options(const CLI::App& command, bench::Options options)
   return options;
 }
 
-int run_bench_command(const bench::Options& options, bool prints_json) {
+int run_bench_command(bench::Options options, const client::ClientOptions& client_options, bool prints_json) {
   install_interrupt_handlers();
-  const Result<bench::Report> report = bench::run_benchmark(options, is_interrupted);
+  const auto report = client::Connector::create(client_options).and_then([&](const client::Connector& connector) {
+    options.connector = connector;
+    return bench::run_benchmark(options, is_interrupted);
+  });
   if (!report) {
     spdlog::error("{}", report.error().message);
     return EXIT_FAILURE;
@@ -221,10 +225,12 @@ void add_bench_command(CLI::App& app, int& exit_code) {
     add_options(command, *options);
   }
   command.option_defaults()->group("Options");
+  const auto client_options = std::make_shared<client::ClientOptions>();
+  add_client_options(command, *client_options);
   add_null_server_command(command, exit_code);
-  command.callback([options, &command, &exit_code] {
+  command.callback([options, client_options, &command, &exit_code] {
     if (!command.get_subcommands().empty()) return;
-    exit_code = run_bench_command(complete_options(command, *options), command.count("--json") > 0);
+    exit_code = run_bench_command(complete_options(command, *options), *client_options, command.count("--json") > 0);
   });
 }
 

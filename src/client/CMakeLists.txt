@@ -1,1 +1,1 @@
-fstore_add_library(client fstore_base absl::function_ref absl::strings)
+fstore_add_library(client fstore_net absl::function_ref absl::strings)

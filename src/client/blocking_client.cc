@@ -7,22 +7,40 @@
 
 namespace fstore::client {
 
-Result<BlockingClient> BlockingClient::connect(std::string_view address, Duration timeout) {
-  Result<FileDescriptor> socket = resolve_address(address).and_then(start_connecting);
+Result<BlockingClient> BlockingClient::connect(std::string_view address, Duration timeout, const Connector& connector) {
+  Result<Socket> socket =
+      resolve_address(address).and_then([&](const SocketAddress& resolved) { return connector.open_socket(resolved); });
   if (!socket) return make_error(socket.error().code, "{}: {}", address, socket.error().message);
-  return BlockingClient(address, timeout, std::move(*socket));
+  BlockingClient client(address, timeout, std::move(*socket));
+  client.login_reply_count_ = connector.append_login(client.connection_.get_output());
+  return client;
+}
+
+Status BlockingClient::complete_login() {
+  Status login;
+  FSTORE_RETURN_IF_ERROR(exchange_messages(std::exchange(login_reply_count_, 0), [&](Reply reply) {
+    if (reply[0].type != ReplyType::kError) return;
+    login = make_error(get_error_code(reply) == "WRONGPASS" ? ErrorCode::kPermissionDenied : ErrorCode::kUnavailable,
+                       "{}: AUTH failed: {}", address_, reply[0].text);
+  }));
+  return login;
 }
 
 Status BlockingClient::wait_for_socket() {
   pollfd request{connection_.get_descriptor(), POLLIN, 0};
-  if (connection_.get_unsent_size() > 0) request.events |= POLLOUT;
+  if (connection_.needs_writable()) request.events |= POLLOUT;
   if (poll(&request, 1, static_cast<int>(to_milliseconds(timeout_))) != 0) return {};
   return make_error(ErrorCode::kUnavailable, "no reply within {} ms", to_milliseconds(timeout_));
 }
 
 Status BlockingClient::execute_commands(std::string_view commands, size_t reply_count,
                                         absl::FunctionRef<void(Reply)> handle_reply) {
+  FSTORE_RETURN_IF_ERROR(complete_login());
   connection_.get_output().append(commands);
+  return exchange_messages(reply_count, handle_reply);
+}
+
+Status BlockingClient::exchange_messages(size_t reply_count, absl::FunctionRef<void(Reply)> handle_reply) {
   size_t received_count = 0;
   const auto count_reply = [&](Reply reply) {
     if (++received_count <= reply_count) handle_reply(reply);

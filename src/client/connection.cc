@@ -1,9 +1,5 @@
 #include "client/connection.h"
 
-#include <sys/socket.h>
-
-#include <cerrno>
-
 #include "base/bytes.h"
 
 namespace fstore::client {
@@ -12,18 +8,13 @@ namespace {
 constexpr size_t kReceiveBufferSize = 256 * kKiB;
 constexpr size_t kMaxReplySize = 128 * kMiB;
 
-Status check_socket_error() {
-  if (errno == EAGAIN || errno == EINTR) return {};
-  return make_error(ErrorCode::kUnavailable, "{}", describe_errno(errno));
-}
-
 }  // namespace
 
 Status Connection::flush_output() {
   if (get_unsent_size() == 0) return {};
-  const ssize_t size = send(socket_.get(), &output_[sent_size_], get_unsent_size(), MSG_NOSIGNAL);
-  if (size < 0) return check_socket_error();
-  sent_size_ += static_cast<size_t>(size);
+  const Transfer transfer = socket_.send_bytes(std::string_view(output_).substr(sent_size_));
+  if (transfer.is_failed()) return tl::unexpected(socket_.get_error(transfer));
+  sent_size_ += transfer.byte_count;
   if (sent_size_ >= output_.size() / 2) output_.erase(0, std::exchange(sent_size_, 0));
   return {};
 }
@@ -31,11 +22,11 @@ Status Connection::flush_output() {
 Status Connection::receive_replies(absl::FunctionRef<void(Reply)> handle_reply) {
   // All connections of a thread share one buffer, which therefore stays in the CPU cache.
   static thread_local std::string buffer(kReceiveBufferSize, '\0');
-  const ssize_t size = recv(socket_.get(), buffer.data(), buffer.size(), 0);
-  if (size < 0) return check_socket_error();
-  if (size == 0) return make_error(ErrorCode::kUnavailable, "the peer closed the connection");
+  const Transfer transfer = socket_.receive_bytes(buffer);
+  if (transfer.is_failed()) return tl::unexpected(socket_.get_error(transfer));
+  if (transfer.is_end_of_stream) return make_error(ErrorCode::kUnavailable, "the peer closed the connection");
 
-  std::string_view input(buffer.data(), static_cast<size_t>(size));
+  std::string_view input(buffer.data(), transfer.byte_count);
   const bool is_continuation = !incomplete_reply_.empty();
   if (is_continuation) input = incomplete_reply_.append(input);
   while (!input.empty()) {

@@ -5,9 +5,9 @@
 #include <string>
 #include <utility>
 
-#include "base/file_descriptor.h"
 #include "base/result.h"
 #include "client/resp.h"
+#include "net/socket.h"
 
 namespace fstore::client {
 
@@ -16,13 +16,18 @@ namespace fstore::client {
 class Connection {
  public:
   // `socket` may still be connecting, as after start_connecting().
+  explicit Connection(Socket socket) : socket_(std::move(socket)) {}
   explicit Connection(FileDescriptor socket) : socket_(std::move(socket)) {}
 
-  [[nodiscard]] int get_descriptor() const { return socket_.get(); }
+  [[nodiscard]] int get_descriptor() const { return socket_.get_descriptor(); }
 
   // Append encoded commands to this buffer, then call flush_output().
   std::string& get_output() { return output_; }
   [[nodiscard]] size_t get_unsent_size() const { return output_.size() - sent_size_; }
+  // Whether to poll for writability. A receive can change it, since TLS handshakes have several round trips.
+  [[nodiscard]] bool needs_writable() const {
+    return get_unsent_size() > 0 && !socket_.is_handshake_waiting_for_input();
+  }
   // Sends as much as the socket accepts.
   Status flush_output();
 
@@ -31,7 +36,7 @@ class Connection {
   Status receive_replies(absl::FunctionRef<void(Reply)> handle_reply);
 
  private:
-  FileDescriptor socket_;
+  Socket socket_;
   std::string output_;
   size_t sent_size_ = 0;
   std::string incomplete_reply_;

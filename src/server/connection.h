@@ -6,9 +6,9 @@
 #include <span>
 
 #include "base/event_loop.h"
+#include "net/socket.h"
 #include "server/load_meter.h"
 #include "server/session.h"
-#include "server/socket.h"
 
 namespace fstore {
 

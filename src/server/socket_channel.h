@@ -7,8 +7,8 @@
 
 #include "base/event_loop.h"
 #include "base/signal.h"
+#include "net/socket.h"
 #include "replication/transport.h"
-#include "server/socket.h"
 
 namespace fstore {
 

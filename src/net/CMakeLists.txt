@@ -1,0 +1,1 @@
+fstore_add_library(net fstore_base OpenSSL::SSL)
