@@ -1,0 +1,38 @@
+"""A client for fstore that keeps sessions monotonic across followers and changes of primary."""
+
+from fstore.client import Client
+from fstore.commands import Data, Row
+from fstore.errors import (
+    AuthenticationError,
+    ConflictError,
+    Error,
+    IndeterminateError,
+    NoPermissionError,
+    NoTableError,
+    PositionError,
+    RequestError,
+    SnapshotLostError,
+    TableExistsError,
+    UnavailableError,
+)
+from fstore.session import Session, Snapshot, Transaction
+
+__all__ = [
+    "AuthenticationError",
+    "Client",
+    "ConflictError",
+    "Data",
+    "Error",
+    "IndeterminateError",
+    "NoPermissionError",
+    "NoTableError",
+    "PositionError",
+    "RequestError",
+    "Row",
+    "Session",
+    "Snapshot",
+    "SnapshotLostError",
+    "TableExistsError",
+    "Transaction",
+    "UnavailableError",
+]

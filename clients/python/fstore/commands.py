@@ -1,0 +1,138 @@
+"""The read and write commands. Sessions, snapshots and transactions differ only in how they execute them."""
+
+from abc import ABC, abstractmethod
+from collections.abc import Iterable, Iterator, Mapping
+from itertools import chain
+from typing import Any, Generic, NamedTuple, TypeVar
+
+from fstore.errors import RequestError
+
+Data = bytes | str
+"""A table name, key or value. A `str` is encoded as UTF-8."""
+
+Command = tuple[Data | int, ...]
+WriteResult = TypeVar("WriteResult")
+
+TABLE_LIST_PAGE_SIZE = 1000
+
+
+class Row(NamedTuple):
+    key: bytes
+    value: bytes
+
+
+class Reader(ABC):
+    """With `latest`, a read contains every write that any client had acknowledged before the call."""
+
+    @abstractmethod
+    def _read(self, command: Command, latest: bool) -> Any:
+        """Returns the result, without its position and checkpoint."""
+
+    def get(self, table: Data, key: Data, *, latest: bool = False) -> bytes | None:
+        value: bytes | None = self._read(("ROW.GET", table, key), latest)
+        return value
+
+    def get_many(self, rows: Iterable[tuple[Data, Data]], *, latest: bool = False) -> list[bytes | None]:
+        """Returns the value of each (table, key), all at one position."""
+        arguments = [argument for table, key in rows for argument in (table, key)]
+        if not arguments:
+            return []
+        values: list[bytes | None] = self._read(("ROW.MGET", len(arguments) // 2, *arguments), latest)
+        return values
+
+    def scan(
+        self,
+        table: Data,
+        *,
+        limit: int,
+        start: Data = b"",
+        end: Data | None = None,
+        prefix: Data = b"",
+        reverse: bool = False,
+        latest: bool = False,
+    ) -> list[Row]:
+        """Returns up to `limit` rows with `start` <= key < `end`, all at one position."""
+        command: Command = ("ROW.SCAN", table, "LIMIT", limit)
+        command += ("FROM", start) if start else ()
+        command += ("TO", end) if end is not None else ()
+        command += ("PREFIX", prefix) if prefix else ()
+        command += ("REV",) if reverse else ()
+        items = self._read(command, latest)
+        return list(map(Row, items[::2], items[1::2]))
+
+    def iterate_rows(
+        self,
+        table: Data,
+        *,
+        start: Data = b"",
+        end: Data | None = None,
+        prefix: Data = b"",
+        reverse: bool = False,
+        latest: bool = False,
+        page_size: int = 1000,
+    ) -> Iterator[Row]:
+        """Yields every row of the range. Outside a snapshot, a later page can be at a later position."""
+        if page_size < 1:
+            raise ValueError(f"page_size is {page_size}, expected at least 1")
+        while True:
+            try:
+                rows = self.scan(
+                    table, limit=page_size, start=start, end=end, prefix=prefix, reverse=reverse, latest=latest
+                )
+            except RequestError as error:
+                if page_size == 1 or not str(error).startswith("reply exceeds the limit"):
+                    raise
+                page_size //= 2
+                continue
+            yield from rows
+            if len(rows) < page_size:
+                return
+            start, end = (start, rows[-1].key) if reverse else (rows[-1].key + b"\0", end)
+            latest = False  # The position of the first page already has those writes.
+
+    def iterate_tables(self, prefix: Data = b"", *, latest: bool = False) -> Iterator[bytes]:
+        """Yields the table names in byte order. Outside a snapshot, a later page can be at a later position."""
+        start = b""
+        while True:
+            names = self._read(("TABLE.LIST", "FROM", start, "PREFIX", prefix, "LIMIT", TABLE_LIST_PAGE_SIZE), latest)
+            yield from names
+            if len(names) < TABLE_LIST_PAGE_SIZE:
+                return
+            start, latest = names[-1] + b"\0", False
+
+
+class Writer(ABC, Generic[WriteResult]):
+    """Each method is atomic. On a session it returns the write's position, and on a transaction None."""
+
+    @abstractmethod
+    def _write(self, command: Command) -> WriteResult: ...
+
+    def create_tables(self, *names: Data) -> WriteResult:
+        return self._write(("TABLE.CREATE", *names))
+
+    def drop_tables(self, *names: Data) -> WriteResult:
+        return self._write(("TABLE.DROP", *names))
+
+    def rename_table(self, name: Data, new_name: Data) -> WriteResult:
+        return self._write(("TABLE.RENAME", name, new_name))
+
+    def truncate_table(self, name: Data) -> WriteResult:
+        return self._write(("TABLE.TRUNCATE", name))
+
+    def put(self, table: Data, key: Data, value: Data) -> WriteResult:
+        return self._write(("ROW.PUT", table, key, value))
+
+    def put_many(
+        self, table: Data, rows: Mapping[str, Data] | Mapping[bytes, Data] | Iterable[tuple[Data, Data]]
+    ) -> WriteResult:
+        pairs = rows.items() if isinstance(rows, Mapping) else rows
+        return self._write(("ROW.PUT", table, *chain.from_iterable((key, value) for key, value in pairs)))
+
+    def delete(self, table: Data, *keys: Data) -> WriteResult:
+        return self._write(("ROW.DEL", table, *keys))
+
+    def compare_and_set(self, table: Data, key: Data, *, expected: Data | None, value: Data | None) -> WriteResult:
+        """Raises ConflictError unless the row holds `expected`. For both values, None means no row."""
+        condition = ("ABSENT",) if expected is None else ("EXPECT", expected)
+        action = ("DEL",) if value is None else ("PUT", value)
+        return self._write(("ROW.CAS", table, key, *condition, *action))

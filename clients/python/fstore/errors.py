@@ -1,0 +1,96 @@
+"""The client's exceptions, and their conversion from those of redis-py."""
+
+import ssl
+
+import redis
+
+
+class Error(Exception):
+    """The base class. Except for IndeterminateError, the request has changed nothing."""
+
+
+class PositionError(Error):
+    """An answer about the state of the database at `position`. The session has advanced to it."""
+
+    @property
+    def position(self) -> int:
+        return int(str(self).split(" ", 2)[1].removeprefix("position="))
+
+
+class NoTableError(PositionError):
+    """The table does not exist."""
+
+
+class TableExistsError(PositionError):
+    """The table exists already."""
+
+
+class ConflictError(PositionError):
+    """The row does not have the expected value."""
+
+
+class IndeterminateError(Error):
+    """The write may have committed, or may still commit. The client has not sent it again."""
+
+
+class UnavailableError(Error):
+    """No node served the request within the client's `retry_timeout`."""
+
+
+class SnapshotLostError(Error):
+    """The snapshot has expired or ended, or its connection has broken."""
+
+
+class AuthenticationError(Error):
+    """A node rejected the credentials, or its certificate failed verification."""
+
+
+class NoPermissionError(Error):
+    """The user lacks the right to this command or table."""
+
+
+class RequestError(Error):
+    """The request is invalid or exceeds a limit."""
+
+
+class RefusalError(UnavailableError):
+    """One node has refused the request. Another node, or a later attempt, may serve it."""
+
+
+class DisconnectedError(UnavailableError):
+    """The connection broke or timed out after the request may have been sent."""
+
+
+ERRORS_BY_CODE: dict[str, type[Error]] = {
+    "BEHIND": RefusalError,
+    "CONFLICT": ConflictError,
+    "EXISTS": TableExistsError,
+    "EXPIRED": SnapshotLostError,
+    "INDETERMINATE": IndeterminateError,
+    "NOTABLE": NoTableError,
+    "STALE": RefusalError,
+    "UNAVAILABLE": RefusalError,
+    "WRONGPASS": AuthenticationError,
+}
+
+# redis-py removes the code from these messages.
+ERRORS_BY_CLASS: dict[type[Exception], type[Error]] = {
+    redis.AuthenticationError: AuthenticationError,
+    redis.BusyLoadingError: RefusalError,
+    redis.ReadOnlyError: RefusalError,
+    redis.exceptions.NoPermissionError: NoPermissionError,
+}
+
+
+def convert_error(error: Exception, is_sent: bool) -> Error:
+    """Converts an exception of redis-py. `is_sent` is false if the node cannot have received the request."""
+    message = str(error)
+    if error_class := ERRORS_BY_CLASS.get(type(error)):
+        return error_class(message)
+    if isinstance(error, redis.ResponseError):
+        return ERRORS_BY_CODE.get(message.partition(" ")[0], RequestError)(message)
+    if isinstance(error.__context__, ssl.SSLCertVerificationError):
+        return AuthenticationError(message)
+    if not is_sent or message == "max number of clients reached":
+        return RefusalError(message)
+    return DisconnectedError(message)

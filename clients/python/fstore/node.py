@@ -1,0 +1,160 @@
+"""The connections to one node, and what the client knows about its state."""
+
+import os
+import time
+from collections import deque
+from collections.abc import Callable, Sequence
+from typing import Any
+
+import redis
+
+from fstore.commands import Command
+from fstore.errors import AuthenticationError, Error, RefusalError, UnavailableError, convert_error
+
+CHECK_INTERVAL_S = 1.0
+MAX_CHECK_INTERVAL_S = 30.0
+# A failure that took time t defers the next check by this multiple of t.
+FAILURE_BACKOFF_FACTOR = 10
+
+# The errors that say something about one node, and nothing about the request.
+NODE_ERRORS = (UnavailableError, AuthenticationError)
+
+
+def parse_address(address: str) -> tuple[str, int]:
+    host, _, port = address.strip().rpartition(":")
+    if not host or "/" in host or not port.isdecimal() or not 0 < int(port) < 65536:
+        raise ValueError(f"address {address!r} is not HOST:PORT")
+    return host.strip("[]"), int(port)
+
+
+class Connection:
+    """A connection of redis-py that never reconnects, which would silently end a snapshot."""
+
+    def __init__(self, connection: Any) -> None:
+        self._connection = connection
+        self.process_id = os.getpid()
+        self.is_open = True
+        try:
+            connection.connect()
+        except redis.RedisError as error:
+            raise convert_error(error, is_sent=False) from error
+
+    def execute(self, commands: Sequence[Command]) -> Any:
+        """Pipelines `commands`. Returns the last reply, or raises the first error."""
+        connection = self._connection
+        try:
+            request = (
+                connection.pack_command(*commands[0]) if len(commands) == 1 else connection.pack_commands(commands)
+            )
+        except redis.DataError as error:
+            raise TypeError("table names, keys and values must be bytes or str") from error
+        if not self.is_open:
+            raise RefusalError("the connection is closed")
+        errors = []
+        try:
+            connection.send_packed_command(request)
+            for _ in commands:
+                try:
+                    reply = connection.read_response()
+                except redis.ResponseError as error:
+                    errors.append(convert_error(error, is_sent=True))
+        except BaseException as error:
+            self.close()  # The next request would otherwise get this one's reply, as after KeyboardInterrupt.
+            if isinstance(error, redis.RedisError):
+                raise convert_error(error, is_sent=True) from error
+            raise
+        if errors:
+            raise errors[0]
+        return reply
+
+    def is_closed_by_node(self) -> bool:
+        try:
+            return bool(self._connection.can_read())
+        except redis.RedisError:
+            return True
+
+    def close(self) -> None:
+        self.is_open = False
+        self._connection.disconnect()
+
+
+class Pool:
+    """Thread-safe. Opens a connection whenever none is idle."""
+
+    def __init__(self, create_connection: Callable[[], Any]) -> None:
+        self._create_connection = create_connection
+        self._idle: deque[Connection] = deque()
+
+    def acquire(self, detects_closure: bool = False) -> Connection:
+        """With `detects_closure`, spends a system call to skip connections that the node has closed."""
+        while True:
+            try:
+                connection = self._idle.pop()
+            except IndexError:
+                return Connection(self._create_connection())
+            if connection.process_id == os.getpid() and not (detects_closure and connection.is_closed_by_node()):
+                return connection
+            connection.close()  # After a fork, this leaves the parent's socket open.
+
+    def release(self, connection: Connection) -> None:
+        if connection.is_open:
+            self._idle.append(connection)
+
+    def execute(self, commands: Sequence[Command], detects_closure: bool = False) -> Any:
+        connection = self.acquire(detects_closure)
+        try:
+            return connection.execute(commands)
+        finally:
+            self.release(connection)
+
+    def close_idle_connections(self) -> None:
+        try:
+            while True:
+                self._idle.pop().close()
+        except IndexError:
+            pass
+
+
+class Node:
+    """The state is a hint that only affects the choice of a node, so threads update it without a lock."""
+
+    def __init__(self, address: str, read_pool: Pool, write_pool: Pool) -> None:
+        self.address = address
+        self.read_pool = read_pool
+        self.write_pool = write_pool
+        self.is_healthy = True
+        self.is_warm = True
+        self.is_primary = False
+        self.primary_address = ""
+        self.next_check_time = 0.0
+
+    def check_state(self) -> None:
+        """Updates the state from INFO. Raises an error unless the node serves."""
+        self.next_check_time = time.monotonic() + MAX_CHECK_INTERVAL_S  # Other threads do not check meanwhile.
+        start_time = time.monotonic()
+        try:
+            lines = self.read_pool.execute([("INFO", "server")], detects_closure=True).decode().splitlines()
+            fields = dict(line.partition(":")[::2] for line in lines)
+            if fields.get("state") != "serving":
+                raise RefusalError(f"INFO reports state {fields.get('state')!r}")
+        except Error:
+            self.record_failure(time.monotonic() - start_time)
+            raise
+        self.is_healthy = True
+        self.is_warm = fields.get("warm") == "1"
+        self.is_primary = fields.get("role") == "primary"
+        self.primary_address = fields.get("primary_address", "")
+        self.next_check_time = time.monotonic() + CHECK_INTERVAL_S
+
+    def record_failure(self, duration_s: float) -> None:
+        self.is_healthy = False
+        interval_s = min(max(FAILURE_BACKOFF_FACTOR * duration_s, CHECK_INTERVAL_S), MAX_CHECK_INTERVAL_S)
+        self.next_check_time = time.monotonic() + interval_s
+
+    def get_read_rank(self) -> int:
+        """Reads go to the nodes of the lowest rank: warm followers, other followers, the primary, failed nodes."""
+        return 4 * (not self.is_healthy) + 2 * self.is_primary + (not self.is_warm)
+
+    def close_idle_connections(self) -> None:
+        self.read_pool.close_idle_connections()
+        self.write_pool.close_idle_connections()

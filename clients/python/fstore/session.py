@@ -1,0 +1,148 @@
+"""Sessions, and their snapshots and transactions."""
+
+import threading
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager, suppress
+from typing import Any
+
+from fstore.commands import Command, Reader, Writer
+from fstore.errors import DisconnectedError, Error, PositionError, RefusalError, SnapshotLostError
+from fstore.node import Connection, Node
+from fstore.router import Retry, Router
+
+
+class Transaction(Writer[None]):
+    """Collects writes in memory. Not thread-safe."""
+
+    def __init__(self) -> None:
+        self._commands: list[Command] | None = []
+
+    def _write(self, command: Command) -> None:
+        if self._commands is None:
+            raise RuntimeError("the transaction's `with` block has ended")
+        self._commands.append(command)
+
+    def _take_commands(self) -> list[Command]:
+        commands, self._commands = self._commands, None
+        return commands or []
+
+
+class Snapshot(Reader):
+    """Reads at `position`, on one connection. Not thread-safe."""
+
+    def __init__(self, node: Node, options: Command, retry_timeout_s: float) -> None:
+        self._node = node
+        self._retry_timeout_s = retry_timeout_s
+        connection = node.read_pool.acquire()
+        try:
+            self.position: int = connection.execute([("SNAPSHOT.BEGIN", *options)])[0]
+        except Error:
+            node.read_pool.release(connection)
+            raise
+        self._connection: Connection | None = connection
+
+    def _read(self, command: Command, latest: bool) -> Any:
+        if latest:
+            raise ValueError("a snapshot's position is fixed; pass `latest` to open_snapshot() instead")
+        retry = Retry(self._retry_timeout_s)
+        while self._connection and self._connection.is_open:
+            try:
+                return self._connection.execute([command])[2]
+            except DisconnectedError as error:
+                raise SnapshotLostError(f"{self._node.address}: {error}") from error
+            except RefusalError as error:
+                retry.record_error(self._node.address, error)
+            retry.wait()
+        raise SnapshotLostError("the snapshot has ended")
+
+    def _close(self) -> None:
+        connection, self._connection = self._connection, None
+        if connection is None:
+            return
+        with suppress(Error):
+            connection.execute([("SNAPSHOT.END",)])
+            self._node.read_pool.release(connection)
+            return
+        connection.close()
+
+
+class Session(Reader, Writer[int]):
+    """Each read contains the session's earlier writes, and all that its earlier reads contained. Thread-safe."""
+
+    def __init__(self, router: Router, position: int, read_options: Command) -> None:
+        self._router = router
+        self._position = position
+        self._read_options = read_options
+        self._lock = threading.Lock()
+
+    @property
+    def position(self) -> int:
+        """The highest position that the session has seen."""
+        return self._position
+
+    @property
+    def token(self) -> str:
+        """Continues the session in another process, through Client.create_session(). Safe in a cookie or header."""
+        return str(self._position)
+
+    @contextmanager
+    def open_transaction(self) -> Iterator[Transaction]:
+        """Commits all the block's writes or none when it ends. If the block raises an exception, sends nothing."""
+        transaction = Transaction()
+        try:
+            yield transaction
+        finally:
+            commands = transaction._take_commands()
+        if commands:
+            self._advance_position(self._send_write([("MULTI",), *commands, ("EXEC",)])[0])
+
+    @contextmanager
+    def open_snapshot(self, *, latest: bool = False) -> Iterator[Snapshot]:
+        """Pins one position, at or after the session's, for the block or until the node's --snapshot-timeout."""
+        options = self._get_read_options(latest)
+        snapshot = self._router.route_read(lambda node: Snapshot(node, options, self._router.retry_timeout_s))
+        try:
+            self._advance_position(snapshot.position)
+            yield snapshot
+        finally:
+            snapshot._close()
+
+    def _get_read_options(self, latest: bool) -> Command:
+        # Without AFTER, a new connection waits at the first-read barrier, as that of a stock client does.
+        options = self._read_options
+        if self._position:
+            options += ("AFTER", self._position)
+        if latest:
+            options += ("LATEST",)
+        return options
+
+    def _read(self, command: Command, latest: bool) -> Any:
+        commands = [command + self._get_read_options(latest)]
+
+        def read_from_node(node: Node) -> Any:
+            return node.read_pool.execute(commands)
+
+        try:
+            position, _, result = self._router.route_read(read_from_node)
+        except PositionError as error:
+            self._advance_position(error.position)
+            raise
+        self._advance_position(position)
+        return result
+
+    def _write(self, command: Command) -> int:
+        position: int = self._send_write([command])
+        self._advance_position(position)
+        return position
+
+    def _send_write(self, commands: Sequence[Command]) -> Any:
+        try:
+            return self._router.route_write(commands)
+        except PositionError as error:
+            self._advance_position(error.position)
+            raise
+
+    def _advance_position(self, position: int) -> None:
+        if position > self._position:
+            with self._lock:
+                self._position = max(self._position, position)
