@@ -101,18 +101,32 @@ void CheckpointBuilder::apply_schema_changes(const Memtable& memtable) {
   }
   std::ranges::reverse(operations);
   for (const Operation* operation : operations) {
-    const TableId table = operation->table;
-    changed_tables_.insert(table);
-    if (operation->type == OperationType::kCreateTable) {
-      catalog_.tables[table] = {table, std::string(operation->key)};
-    } else if (operation->type == OperationType::kRenameTable) {
-      catalog_.tables.at(table).name = operation->value;
+    if (operation->type == OperationType::kSetLease) {
+      apply_lease(changed_leases_.emplace_back(decode_valid_value<Lease>(operation->value)), catalog_.leases);
+    } else if (operation->type == OperationType::kAttachPacks) {
+      for (const PackUsage& usage : decode_valid_value<std::vector<PackUsage>>(operation->value)) {
+        edit_pack_usage(usage.pack) = usage;
+      }
     } else {
-      const TableDescriptor& descriptor = catalog_.tables.at(table).descriptor;
-      if (!descriptor.base.is_empty()) catalog_.unreleased_subtrees.push_back(descriptor.base.root);
-      for (const Tree& run : descriptor.runs) catalog_.unreleased_subtrees.push_back(run.root);
-      catalog_.tables.erase(table);
+      apply_table_change(*operation);
     }
+  }
+}
+
+void CheckpointBuilder::apply_table_change(const Operation& operation) {
+  const TableId table = operation.table;
+  changed_tables_.insert(table);
+  if (operation.type == OperationType::kCreateTable) {
+    catalog_.tables[table] = {table, std::string(operation.key)};
+  } else if (operation.type == OperationType::kAttachTable) {
+    catalog_.tables[table] = {table, std::string(operation.key), {decode_valid_value<Tree>(operation.value)}};
+  } else if (operation.type == OperationType::kRenameTable) {
+    catalog_.tables.at(table).name = operation.value;
+  } else {
+    const TableDescriptor& descriptor = catalog_.tables.at(table).descriptor;
+    if (!descriptor.base.is_empty()) catalog_.unreleased_subtrees.push_back(descriptor.base.root);
+    for (const Tree& run : descriptor.runs) catalog_.unreleased_subtrees.push_back(run.root);
+    catalog_.tables.erase(table);
   }
 }
 
@@ -211,12 +225,15 @@ PackUsage& CheckpointBuilder::edit_pack_usage(PackId pack) {
 
 void CheckpointBuilder::release_pack_bytes(const PageReference& reference) {
   PackUsage& usage = edit_pack_usage(reference.pack);
-  FSTORE_CHECK(usage.live_bytes >= reference.length);
-  usage.live_bytes -= reference.length;
+  // An importer's counts are in the log for good, so a wrong one must not stop every future primary.
+  FSTORE_CHECK(usage.live_bytes >= reference.length || is_import_pack(reference.pack));
+  usage.live_bytes -= std::min(usage.live_bytes, reference.length);
 }
 
 Manifest CheckpointBuilder::extract_manifest() {
-  Manifest manifest{.checkpoint = catalog_.checkpoint, .unreleased_subtrees = catalog_.unreleased_subtrees};
+  Manifest manifest{.checkpoint = catalog_.checkpoint,
+                    .unreleased_subtrees = catalog_.unreleased_subtrees,
+                    .leases = std::move(changed_leases_)};
   for (const TableId table : changed_tables_) {
     if (const auto entry = catalog_.tables.find(table); entry != catalog_.tables.end()) {
       manifest.tables.push_back(entry->second);

@@ -34,6 +34,7 @@ class CheckpointBuilder {
   class TableSink;
 
   void apply_schema_changes(const Memtable& memtable);
+  void apply_table_change(const Operation& operation);
   Task<> write_table(TableId table);
   Task<std::vector<Tree>> update_readable_runs(TableId table, std::vector<Tree> runs, PageLoader& loader,
                                                TableSink& sink);
@@ -53,6 +54,7 @@ class CheckpointBuilder {
 
   absl::btree_set<TableId> changed_tables_;
   absl::btree_set<PackId> changed_packs_;
+  std::vector<Lease> changed_leases_;
   PageList page_list_;
 };
 

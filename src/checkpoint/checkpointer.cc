@@ -143,7 +143,7 @@ Task<Status> Checkpointer::publish_checkpoint(Memtables memtables, GarbageCollec
   FSTORE_CO_RETURN_IF_ERROR(stored);
   root_ = std::move(*stored);
   context_.engine.get_background_times().checkpoint.record_duration(get_current_time() - start_time);
-  collector.note_published_checkpoint(root_.root, output.manifest.packs, packs_.get_next_pack());
+  collector.note_published_checkpoint(root_.root, output.manifest, packs_.get_next_pack());
   co_return Status();
 }
 

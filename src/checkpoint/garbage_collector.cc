@@ -14,7 +14,11 @@ constexpr size_t kMaxConcurrentDeletionCount = 32;
 
 GarbageCollector::GarbageCollector(const CheckpointContext& context, Duration retention, const Root& root,
                                    const Catalog& catalog)
-    : context_(context), retention_(retention), root_(root), next_pack_(make_pack_id(root.term, 0)) {
+    : context_(context),
+      retention_(retention),
+      root_(root),
+      next_pack_(make_pack_id(root.term, 0)),
+      holds_(catalog.leases) {
   for (const auto& [pack, usage] : catalog.packs) live_packs_.insert(live_packs_.end(), pack);
   // Later packs of the term may belong to a checkpoint that its primary is about to publish.
   for (const PackId pack : live_packs_) {
@@ -24,22 +28,35 @@ GarbageCollector::GarbageCollector(const CheckpointContext& context, Duration re
   tasks_.spawn(run_deletions());
 }
 
-void GarbageCollector::note_published_checkpoint(const Root& root, std::span<const PackUsage> changed_packs,
-                                                 PackId next_pack) {
+void GarbageCollector::note_published_checkpoint(const Root& root, const Manifest& manifest, PackId next_pack) {
   // A listing would find these segments up to a sweep later. The range has no seal: that is above a term's segments.
   const LogSlot end_slot = root.checkpoint.point.next_slot;
   for (LogSlot slot = root_.checkpoint.point.next_slot; slot.term == end_slot.term && slot < end_slot; ++slot.sequence)
     schedule_deletion(get_log_key(slot));
   root_ = root;
   next_pack_ = next_pack;
-  for (const PackUsage& usage : changed_packs) {
+  note_changed_leases(manifest.leases);
+  for (const PackUsage& usage : manifest.packs) {
     if (usage.live_bytes > 0) {
       live_packs_.insert(usage.pack);
     } else {
       live_packs_.erase(usage.pack);
-      schedule_deletion(get_pack_key(usage.pack));
+      release_pack(usage.pack);
     }
   }
+}
+
+void GarbageCollector::note_changed_leases(std::span<const Lease> leases) {
+  for (const Lease& lease : leases) {
+    if (holds_.is_import_open(lease.id) && lease.state != Lease::State::kImporting) {
+      closed_import_prefixes_.push_back(get_pack_key_prefix(get_first_import_pack(lease.id)));
+    }
+    for (const PackId pack : holds_.update_lease(lease)) schedule_deletion(get_pack_key(pack));
+  }
+}
+
+void GarbageCollector::release_pack(PackId pack) {
+  if (!holds_.try_hold_pack(pack)) schedule_deletion(get_pack_key(pack));
 }
 
 bool GarbageCollector::is_garbage(const ObjectSummary& object) const {
@@ -47,8 +64,13 @@ bool GarbageCollector::is_garbage(const ObjectSummary& object) const {
     const bool is_seal = object.size == kEnvelopeBytes;  // It must stop a deposed primary however late that wakes up.
     return !is_seal && *slot < root_.checkpoint.point.next_slot;
   }
-  if (const std::optional<PackId> pack = parse_pack_key(object.key))
-    return *pack < next_pack_ && !live_packs_.contains(*pack);
+  if (const std::optional<PackId> pack = parse_pack_key(object.key)) {
+    if (live_packs_.contains(*pack)) return false;
+    if (!is_import_pack(*pack)) return *pack < next_pack_;
+    const LeaseId import = get_pack_import(*pack);
+    const bool has_begun = get_first_import_table(import) < root_.checkpoint.point.next_table_id;
+    return has_begun && !holds_.is_import_open(import);
+  }
   if (const std::optional<CheckpointName> name = parse_checkpoint_key(object.key)) {
     if (name->term > root_.term || (name->term == root_.term && name->id > root_.checkpoint.id)) return false;
     return !root_.retains_checkpoint(name->id) || root_.get_checkpoint_name(name->id).term != name->term;
@@ -64,6 +86,10 @@ Task<> GarbageCollector::find_garbage() {
   for (int sweeps_until_pack_listing = 0;; --sweeps_until_pack_listing) {
     Status status = co_await sweep_prefix("log/");
     if (status) status = co_await sweep_prefix("checkpoints/");
+    for (const std::string& prefix : std::exchange(closed_import_prefixes_, {})) {
+      if (status) status = co_await sweep_prefix(prefix);
+      if (!status) closed_import_prefixes_.push_back(prefix);
+    }
     if (status && sweeps_until_pack_listing <= 0) {
       status = co_await sweep_prefix("packs/");
       if (status) sweeps_until_pack_listing = kSweepsPerPackListing;
@@ -79,7 +105,9 @@ Task<Status> GarbageCollector::sweep_prefix(std::string prefix) {
     Result<ObjectListing> listing = co_await context_.store.list_objects(prefix, continuation_token);
     FSTORE_CO_RETURN_IF_ERROR(listing);
     for (ObjectSummary& object : listing->objects) {
-      if (is_garbage(object)) schedule_deletion(std::move(object.key));
+      if (!is_garbage(object)) continue;
+      const std::optional<PackId> pack = parse_pack_key(object.key);
+      pack ? release_pack(*pack) : schedule_deletion(std::move(object.key));
     }
     continuation_token = std::move(listing->continuation_token);
   } while (continuation_token);

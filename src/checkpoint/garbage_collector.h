@@ -7,6 +7,7 @@
 
 #include "base/task_group.h"
 #include "checkpoint/checkpoint_context.h"
+#include "checkpoint/lease_holds.h"
 
 namespace fstore {
 
@@ -21,7 +22,7 @@ class GarbageCollector {
   GarbageCollector(const CheckpointContext& context, Duration retention, const Root& root, const Catalog& catalog);
 
   // Called after this node wrote `root`. Its packs below `next_pack` are either in the catalog or garbage.
-  void note_published_checkpoint(const Root& root, std::span<const PackUsage> changed_packs, PackId next_pack);
+  void note_published_checkpoint(const Root& root, const Manifest& manifest, PackId next_pack);
 
  private:
   struct Deletion {
@@ -30,6 +31,8 @@ class GarbageCollector {
   };
 
   [[nodiscard]] bool is_garbage(const ObjectSummary& object) const;
+  void note_changed_leases(std::span<const Lease> leases);
+  void release_pack(PackId pack);
   void schedule_deletion(std::string key);
   Task<> find_garbage();
   Task<Status> sweep_prefix(std::string prefix);
@@ -41,7 +44,9 @@ class GarbageCollector {
   Root root_;
   absl::btree_set<PackId> live_packs_;
   PackId next_pack_;
-  std::deque<Deletion> deletions_;  // By due time.
+  LeaseHolds holds_;
+  std::vector<std::string> closed_import_prefixes_;  // To be listed.
+  std::deque<Deletion> deletions_;                   // By due time.
   absl::btree_set<std::string> scheduled_keys_;
   TaskGroup requests_;
   TaskGroup tasks_;

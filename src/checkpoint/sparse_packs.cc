@@ -41,8 +41,8 @@ PackId find_first_exempt_pack(const Catalog& catalog, PackId first_young_pack, s
   for (const auto& [pack, usage] : catalog.packs) live_bytes += usage.live_bytes;
   double remaining_bytes =
       std::max(kMaxYoungGarbageRatio * live_bytes, static_cast<double>(kMinYoungGarbagePackCount * pack_bytes));
-  for (auto entry = catalog.packs.rbegin(); entry != catalog.packs.rend() && entry->first >= first_young_pack;
-       ++entry) {
+  for (auto entry = std::make_reverse_iterator(catalog.packs.lower_bound(kFirstImportPack));
+       entry != catalog.packs.rend() && entry->first >= first_young_pack; ++entry) {
     remaining_bytes -= entry->second.total_bytes - entry->second.live_bytes;
     if (remaining_bytes < 0) return entry->first + 1;
   }
@@ -63,7 +63,7 @@ std::vector<PackUsage> choose_sparse_packs(const Catalog& catalog, PackId first_
   double excess_bytes = 0;
   for (const auto& [pack, usage] : catalog.packs) {
     if (excluded_packs.contains(pack)) continue;
-    const bool is_exempt = pack >= first_exempt_pack;
+    const bool is_exempt = pack >= first_exempt_pack && !is_import_pack(pack);
     // The garbage in exempt packs has its own limit, and must not force dense old packs to be rewritten.
     excess_bytes += (is_exempt ? usage.live_bytes : usage.total_bytes) - kMaxSpaceAmplification * usage.live_bytes;
     if (!is_exempt && (is_small(usage) || get_density(usage) * kMaxSpaceAmplification < 1)) candidates.push_back(usage);

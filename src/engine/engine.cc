@@ -34,6 +34,11 @@ std::shared_ptr<const Snapshot> Engine::get_snapshot() const {
   return current_;
 }
 
+std::shared_ptr<const Leases> Engine::get_leases() const {
+  const std::lock_guard lock(writer_mutex_);
+  return leases_;
+}
+
 bool Engine::restart_from_checkpoint(const Catalog& catalog) {
   auto next = std::make_shared<Snapshot>();
   next->checkpoint = catalog.checkpoint;
@@ -48,6 +53,7 @@ bool Engine::restart_from_checkpoint(const Catalog& catalog) {
     if (current_->point.next_slot.sequence >= next->point.next_slot.sequence) return false;
     next->freshness = current_->freshness;
   }
+  leases_ = std::make_shared<Leases>(catalog.leases);
   statistics_.record_restart(next->handles.size());
   start_memtable(*next);
   publish_and_unlock(std::move(next), lock);
@@ -89,9 +95,10 @@ void Engine::apply_record(const LogRecord& record, Snapshot& snapshot) {
       continue;
     }
     active_memtable_->add_schema_change(operation, point.schema_epoch);
-    snapshot.names.apply_schema_change(operation);
-    if (operation.type == OperationType::kDropTable) snapshot.handles.erase(operation.table);
-    point.next_table_id = std::max(point.next_table_id, operation.table + 1);
+    snapshot.apply_schema_change(operation);
+    if (operation.type == OperationType::kSetLease) {
+      leases_ = copy_with_lease(*leases_, decode_valid_value<Lease>(operation.value));
+    }
   }
 }
 

@@ -28,6 +28,9 @@ class Engine {
   // For the node's own components: takes the writer lock. Null before the first restart_from_checkpoint().
   [[nodiscard]] std::shared_ptr<const Snapshot> get_snapshot() const;
 
+  // Those of the current snapshot's position. It takes the writer lock.
+  [[nodiscard]] std::shared_ptr<const Leases> get_leases() const;
+
   // Replaces the whole state with a complete catalog, unless the log is already applied up to its checkpoint.
   bool restart_from_checkpoint(const Catalog& catalog);
 
@@ -60,8 +63,9 @@ class Engine {
   alignas(64) std::atomic<const Snapshot*> readable_ = nullptr;
 
   alignas(64) mutable std::mutex writer_mutex_;
-  std::shared_ptr<const Snapshot> current_;         // Guarded by writer_mutex_, like the next three.
-  std::shared_ptr<Memtable> active_memtable_;       // The first memtable of current_.
+  std::shared_ptr<const Snapshot> current_;    // Guarded by writer_mutex_, like the next four.
+  std::shared_ptr<Memtable> active_memtable_;  // The first memtable of current_.
+  std::shared_ptr<const Leases> leases_;
   std::deque<PositionBound> pending_acknowledged_;  // Bounds above the applied position.
   std::deque<PositionBound> pending_servable_;
 

@@ -4,6 +4,16 @@
 
 namespace fstore {
 
+void Snapshot::apply_schema_change(const Operation& operation) {
+  names.apply_schema_change(operation);
+  point.next_table_id = std::max(point.next_table_id, operation.table + 1);
+  if (operation.type == OperationType::kDropTable) handles.erase(operation.table);
+  if (operation.type != OperationType::kAttachTable) return;
+  if (const auto base = decode_valid_value<Tree>(operation.value); !base.is_empty()) {
+    handles.insert_or_assign(operation.table, new TableHandle({base}));
+  }
+}
+
 size_t Snapshot::get_overlay_bytes() const {
   size_t byte_count = 0;
   for (const auto& memtable : memtables) byte_count += memtable->get_byte_count();

@@ -40,6 +40,9 @@ struct Snapshot : std::enable_shared_from_this<Snapshot> {
   boost::container::small_vector<std::shared_ptr<const Memtable>, 4> memtables;
   Freshness freshness;  // Both bounds are at most point.position.
 
+  // For a snapshot that is not published yet. Requires operation.changes_schema().
+  void apply_schema_change(const Operation& operation);
+
   [[nodiscard]] size_t get_overlay_bytes() const;
   // The frozen memtables that end after log sequence `begin` and at or before `end`, oldest first.
   [[nodiscard]] std::vector<std::shared_ptr<const Memtable>> get_frozen_memtables(uint64_t begin, uint64_t end) const;

@@ -42,9 +42,10 @@ void TableNames::remove_table(std::string_view name) {
 }
 
 void TableNames::apply_schema_change(const Operation& operation) {
-  if (operation.type == OperationType::kCreateTable) return add_table(operation.key, operation.table);
-  remove_table(operation.key);
-  if (operation.type == OperationType::kRenameTable) add_table(operation.value, operation.table);
+  using enum OperationType;
+  if (operation.type == kCreateTable || operation.type == kAttachTable) add_table(operation.key, operation.table);
+  if (operation.type == kDropTable || operation.type == kRenameTable) remove_table(operation.key);
+  if (operation.type == kRenameTable) add_table(operation.value, operation.table);
 }
 
 }  // namespace fstore

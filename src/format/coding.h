@@ -125,13 +125,23 @@ std::string encode_value(const T& value) {
 
 template <typename T>
 std::optional<T> decode_value(std::string_view bytes) {
-  T value;
+  T value{};
   Decoder decoder(bytes);
   decoder(value);
   if (!decoder.is_valid() || !decoder.is_at_end()) return std::nullopt;
   if constexpr (requires { value.is_valid(); }) {
     if (!value.is_valid()) return std::nullopt;
   }
+  return value;
+}
+
+// For bytes that encode_value() made or that decode_value() has accepted.
+template <typename T>
+T decode_valid_value(std::string_view bytes) {
+  T value{};
+  Decoder decoder(bytes);
+  decoder(value);
+  FSTORE_CHECK(decoder.is_valid());
   return value;
 }
 

@@ -4,6 +4,8 @@
 
 #include <absl/container/btree_map.h>
 
+#include <memory>
+
 #include "format/types.h"
 
 namespace fstore {
@@ -50,6 +52,12 @@ inline void apply_lease(const Lease& lease, Leases& leases) {
   } else {
     leases.insert_or_assign(lease.id, lease);
   }
+}
+
+inline std::shared_ptr<const Leases> copy_with_lease(const Leases& leases, const Lease& lease) {
+  auto copy = std::make_shared<Leases>(leases);
+  apply_lease(lease, *copy);
+  return copy;
 }
 
 }  // namespace fstore

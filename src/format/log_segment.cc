@@ -3,15 +3,26 @@
 #include <algorithm>
 #include <utility>
 
+#include "format/manifest.h"
+
 namespace fstore {
 namespace {
 
 bool is_valid_operation(const Operation& operation) {
-  if (operation.changes_schema()) {
-    return operation.type <= OperationType::kRenameTable && operation.key.size() <= kMaxTableNameBytes &&
-           operation.value.size() <= kMaxTableNameBytes;
+  if (!operation.changes_schema()) {
+    return operation.key.size() <= kMaxKeyBytes && operation.value.size() <= kMaxValueBytes;
   }
-  return operation.key.size() <= kMaxKeyBytes && operation.value.size() <= kMaxValueBytes;
+  if (operation.key.size() > kMaxTableNameBytes) return false;
+  switch (operation.type) {
+    case OperationType::kAttachTable:
+      return decode_value<Tree>(operation.value).has_value();
+    case OperationType::kAttachPacks:
+      return decode_value<std::vector<PackUsage>>(operation.value).has_value();
+    case OperationType::kSetLease:
+      return decode_value<Lease>(operation.value).has_value();
+    default:
+      return operation.type <= OperationType::kRenameTable && operation.value.size() <= kMaxTableNameBytes;
+  }
 }
 
 }  // namespace

@@ -11,14 +11,23 @@
 namespace fstore {
 
 // Truncation is logged as kDropTable followed by kCreateTable with a new id.
-enum class OperationType : uint8_t { kPutRow, kDeleteRow, kCreateTable, kDropTable, kRenameTable };
+enum class OperationType : uint8_t {
+  kPutRow,
+  kDeleteRow,
+  kCreateTable,
+  kDropTable,
+  kRenameTable,
+  kAttachTable,  // Creates a table from imported pages. `value` is its Tree.
+  kAttachPacks,  // `value` lists the PackUsage of the tables that the record attaches.
+  kSetLease,     // `value` is the Lease, and `table` the last id that it reserves.
+};
 
 // Operations are validated and resolved to table ids by the primary, so applying one cannot fail.
 struct Operation {
   OperationType type = OperationType::kPutRow;
   TableId table = 0;
   std::string_view key;    // The row's key, or the table's (old) name.
-  std::string_view value;  // The row's value, or the table's new name.
+  std::string_view value;  // The row's value, the table's new name, or an encoded structure.
 
   [[nodiscard]] bool changes_schema() const { return type >= OperationType::kCreateTable; }
   static void visit_fields(auto& self, auto& archive) { archive(self.type, self.table, self.key, self.value); }

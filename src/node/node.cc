@@ -23,8 +23,10 @@ constexpr int kMaxFirstContactFactor = 32;
 // A batch of sparse packs takes at most this fraction of the memory.
 constexpr size_t kRewriteMemoryDivisor = 8;
 
-bool is_space_released(const Mutation& mutation) {
-  return mutation.type == Mutation::Type::kDropTable || mutation.type == Mutation::Type::kTruncateTable;
+// These release space or, like renewing a lease, must not be lost for lack of it.
+bool is_allowed_when_full(const Mutation& mutation) {
+  return mutation.type == Mutation::Type::kDropTable || mutation.type == Mutation::Type::kTruncateTable ||
+         mutation.type == Mutation::Type::kChangeLease;
 }
 
 }  // namespace
@@ -185,7 +187,7 @@ Future<WriteResult> Node::submit_write(ClientId client, Transaction transaction)
   environment_.control.post(
       [this, client, transaction = std::move(transaction), promise = std::move(promise)]() mutable {
         if (!primary_ || is_draining_) return promise.set_value(get_write_refusal());
-        if (primary_->is_store_full() && !std::ranges::all_of(transaction, is_space_released)) {
+        if (primary_->is_store_full() && !std::ranges::all_of(transaction, is_allowed_when_full)) {
           return promise.set_value({WriteResult::Outcome::kUnavailable, 0, "the store is full"});
         }
         primary_->get_sequencer().submit_write(client, std::move(transaction), std::move(promise));

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "primary/lease_expiry.h"
+
 namespace fstore {
 namespace {
 constexpr Duration kCutPollInterval = 10ms;
@@ -30,6 +32,7 @@ Primary::Primary(const Replica& replica, const PrimaryOptions& options, const Le
   checkpoint_executor_.post([checkpointer = checkpointer_.get()] { checkpointer->start(); });
   tasks_.spawn(watch_term());
   tasks_.spawn(schedule_cuts());
+  tasks_.spawn(expire_leases(replica_.engine, sequencer_));
   tasks_.spawn(replica_.freshness.send_probes([this](const Probe& probe) {
     verifier_.answer_probe(
         probe, [this](const ProbeReply& reply) { replica_.engine.certify_freshness(get_freshness(reply)); });

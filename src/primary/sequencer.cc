@@ -35,7 +35,7 @@ Sequencer::Sequencer(const Replica& replica, LogWriter& writer, Duration write_t
       overlay_limit_bytes_(overlay_limit_bytes),
       reader_(replica.reclaimer) {
   const std::shared_ptr<const Snapshot> snapshot = replica_.engine.get_snapshot();
-  schema_ = {snapshot->names, snapshot->point.next_table_id};
+  schema_ = {snapshot->names, snapshot->point.next_table_id, replica_.engine.get_leases()};
   tasks_.spawn(run_queue());
   tasks_.spawn(expire_writes());
 }
@@ -122,6 +122,8 @@ bool Sequencer::try_sequence(Write& write, PageLoader& loader) {
   if (auto* resolved = std::get_if<ResolvedTransaction>(&validation)) {
     schema_ = std::move(resolved->schema);
     write.record = std::move(resolved->record);
+    write.buffers = std::move(resolved->buffers);
+    write.result.new_lease = resolved->new_lease;
     writer_.append_record(write.record);
     for (const Operation& operation : write.record) uncommitted_rows_.add_operation(operation);
   } else {

@@ -33,7 +33,8 @@ class Sequencer {
     std::optional<Promise<WriteResult>> reply;  // Empty once sent.
     TimePoint deadline;
     size_t byte_count;  // An estimate of what it adds to the overlay.
-    LogRecord record;   // Set by sequencing, like the next two.
+    LogRecord record;   // Set by sequencing, like the next three.
+    std::forward_list<std::string> buffers;
     WriteResult result;
     uint64_t sequence = 0;  // Of the segment whose commit releases the reply.
   };

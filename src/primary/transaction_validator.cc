@@ -1,6 +1,7 @@
 #include "primary/transaction_validator.h"
 
 #include "engine/reads.h"
+#include "primary/lease_request.h"
 
 namespace fstore {
 namespace {
@@ -14,9 +15,10 @@ class Validator {
       : resolved_{{}, schema}, uncommitted_rows_(uncommitted_rows), snapshot_(snapshot), loader_(loader) {}
 
   Validation validate(const Transaction& transaction) {
-    // own_rows_ points into the record, so it must not reallocate. A truncation takes two operations.
-    resolved_.record.reserve(transaction.size() +
-                             std::ranges::count(transaction, Type::kTruncateTable, &Mutation::type));
+    // own_rows_ points into the record, so it must not reallocate. Some mutations take two operations.
+    resolved_.record.reserve(transaction.size() + std::ranges::count_if(transaction, [](const Mutation& mutation) {
+                               return mutation.type == Type::kTruncateTable || mutation.type == Type::kReplaceTable;
+                             }));
     for (const Mutation& mutation : transaction) {
       const std::optional<WriteResult> failure = apply_mutation(mutation);
       // An earlier condition that could not be evaluated may be the first failure.
@@ -27,6 +29,7 @@ class Validator {
 
  private:
   std::optional<WriteResult> apply_mutation(const Mutation& mutation) {
+    if (mutation.type >= Type::kChangeLease) return apply_bulk_mutation(mutation);
     const TableNames& names = resolved_.schema.names;
     const std::optional<TableId> table = names.find_table(mutation.table);
     if (mutation.type == Type::kCreateTable) {
@@ -58,6 +61,33 @@ class Validator {
     return std::nullopt;
   }
 
+  std::optional<WriteResult> apply_bulk_mutation(const Mutation& mutation) {
+    if (mutation.type == Type::kChangeLease) return change_lease(decode_valid_value<LeaseRequest>(mutation.value));
+    if (mutation.type == Type::kAttachPacks) {
+      change_schema({.type = OperationType::kAttachPacks, .value = mutation.value});
+      return std::nullopt;
+    }
+    if (const std::optional<TableId> table = resolved_.schema.names.find_table(mutation.table)) {
+      if (mutation.type != Type::kReplaceTable) return WriteResult{Outcome::kTableExists, 0, mutation.table};
+      change_schema({OperationType::kDropTable, *table, mutation.table});
+    }
+    change_schema(
+        {OperationType::kAttachTable, decode_valid_value<TableId>(mutation.key), mutation.table, mutation.value});
+    return std::nullopt;
+  }
+
+  std::optional<WriteResult> change_lease(const LeaseRequest& request) {
+    Schema& schema = resolved_.schema;
+    const Result<Lease> lease = resolve_lease_request(request, *schema.leases, schema.next_table_id);
+    if (!lease) return WriteResult{Outcome::kLeaseConflict, 0, lease.error().message};
+    if (request.action == LeaseRequest::Action::kBegin) resolved_.new_lease = lease->id;
+    schema.leases = copy_with_lease(*schema.leases, *lease);
+    change_schema({.type = OperationType::kSetLease,
+                   .table = get_first_import_table(lease->id) + kImportTableCount - 1,
+                   .value = resolved_.buffers.emplace_front(encode_value(*lease))});
+    return std::nullopt;
+  }
+
   void create_table(std::string_view name) {
     change_schema({OperationType::kCreateTable, resolved_.schema.next_table_id++, name});
   }
@@ -78,8 +108,18 @@ class Validator {
     while (indexed_count_ < resolved_.record.size()) own_rows_.add_operation(resolved_.record[indexed_count_++]);
     const Operation* operation = own_rows_.find_operation(table, key);
     if (operation == nullptr) operation = uncommitted_rows_.find_operation(table, key);
-    if (operation == nullptr) return get_row_value(snapshot_, table, key, loader_);
+    if (operation == nullptr) return find_stored_value(table, key);
     return operation->type == OperationType::kPutRow ? ValueLookup{.value = operation->value} : ValueLookup();
+  }
+
+  ValueLookup find_stored_value(TableId table, std::string_view key) {
+    const Operation* attachment = own_rows_.find_attachment(table);
+    if (attachment == nullptr) attachment = uncommitted_rows_.find_attachment(table);
+    if (attachment == nullptr) return get_row_value(snapshot_, table, key, loader_);
+    // The table is not in snapshot_ yet. The value points into a page, so it outlives this snapshot.
+    Snapshot imported;
+    imported.apply_schema_change(*attachment);
+    return get_row_value(imported, table, key, loader_);
   }
 
   ResolvedTransaction resolved_;
@@ -94,6 +134,7 @@ class Validator {
 }  // namespace
 
 void RowIndex::add_operation(const Operation& operation) {
+  if (operation.type == OperationType::kAttachTable) attachments_[operation.table] = &operation;
   if (operation.changes_schema()) return;
   if (const auto [entry, is_new] = operations_.insert(&operation); !is_new) {
     operations_.erase(entry);
@@ -102,6 +143,7 @@ void RowIndex::add_operation(const Operation& operation) {
 }
 
 void RowIndex::remove_operation(const Operation& operation) {
+  if (operation.type == OperationType::kAttachTable) attachments_.erase(operation.table);
   if (const auto entry = operations_.find(&operation); entry != operations_.end() && *entry == &operation) {
     operations_.erase(entry);
   }
@@ -111,6 +153,11 @@ const Operation* RowIndex::find_operation(TableId table, std::string_view key) c
   const Operation probe{.table = table, .key = key};
   const auto entry = operations_.find(&probe);
   return entry != operations_.end() ? *entry : nullptr;
+}
+
+const Operation* RowIndex::find_attachment(TableId table) const {
+  const auto entry = attachments_.find(table);
+  return entry != attachments_.end() ? entry->second : nullptr;
 }
 
 Validation validate_transaction(const Transaction& transaction, const Schema& schema, const RowIndex& uncommitted_rows,

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <boost/unordered/unordered_flat_set.hpp>
+#include <forward_list>
 #include <variant>
 
 #include "cache/page_loader.h"
@@ -9,13 +11,14 @@
 
 namespace fstore {
 
-// The newest operation on each row among some log records. It points into those records.
+// The newest operation on each row, and the imported tables, among some log records. It points into those records.
 class RowIndex {
  public:
   void add_operation(const Operation& operation);
   // Does nothing if a later operation on the row has replaced `operation`.
   void remove_operation(const Operation& operation);
   [[nodiscard]] const Operation* find_operation(TableId table, std::string_view key) const;
+  [[nodiscard]] const Operation* find_attachment(TableId table) const;
 
  private:
   struct RowHash {
@@ -27,17 +30,21 @@ class RowIndex {
     }
   };
   boost::unordered_flat_set<const Operation*, RowHash, RowEqual> operations_;
+  boost::unordered_flat_map<TableId, const Operation*> attachments_;
 };
 
 struct Schema {
   TableNames names;
   TableId next_table_id = 0;
+  std::shared_ptr<const Leases> leases;
 };
 
-// A valid transaction. The record points into the transaction.
+// A valid transaction. The record points into the transaction and into `buffers`.
 struct ResolvedTransaction {
   LogRecord record;
   Schema schema;  // After the transaction.
+  std::forward_list<std::string> buffers;
+  LeaseId new_lease = 0;
 };
 // A condition cannot be evaluated before the loader's missing pages are fetched.
 struct MissingPages {};

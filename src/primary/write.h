@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "format/types.h"
+#include "format/lease.h"
 
 namespace fstore {
 
@@ -20,6 +20,10 @@ struct Mutation {
     kDeleteRow,
     kExpectValue,  // The condition of ROW.CAS: the row holds `value`.
     kExpectAbsent,
+    kChangeLease,   // `value` is a LeaseRequest.
+    kAttachPacks,   // `value` is as in the log, like that of the next two.
+    kAttachTable,   // `key` is the encoded table id.
+    kReplaceTable,  // As kAttachTable, but it drops a table of that name first.
   };
 
   Type type = Type::kPutRow;
@@ -39,6 +43,7 @@ struct WriteResult {
     kCommitted,
     kNoTable,        // `detail` is the table's name.
     kTableExists,    // `detail` is the table's name.
+    kLeaseConflict,  // `detail` is the reason.
     kConflict,       // `detail` is the table's name.
     kReadOnly,       // `detail` is the primary's address, empty if unknown.
     kLoading,        // `detail` is the reason, as for the following two.
@@ -47,8 +52,9 @@ struct WriteResult {
   };
 
   Outcome outcome = Outcome::kCommitted;
-  Position position = 0;  // For the first four outcomes. It is durable, and this node has published it.
+  Position position = 0;  // For the first five outcomes. It is durable, and this node has published it.
   std::string detail;
+  LeaseId new_lease = 0;  // If the transaction began one.
 };
 
 }  // namespace fstore

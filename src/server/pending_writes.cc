@@ -17,6 +17,8 @@ std::string describe_failure(const WriteResult& result) {
       return format_missing_table_error(result.position, result.detail);
     case Outcome::kTableExists:
       return fmt::format("EXISTS position={} table {} exists already", result.position, quote_text(result.detail));
+    case Outcome::kLeaseConflict:
+      return fmt::format("CONFLICT position={} {}", result.position, result.detail);
     case Outcome::kConflict:
       return fmt::format("CONFLICT position={} the condition on a row of table {} does not hold", result.position,
                          quote_text(result.detail));
@@ -49,7 +51,11 @@ Position PendingWrites::move_oldest_reply(std::string& output) {
   Write& write = writes_.front();
   const WriteResult result = write.result.take_value();
   ReplyWriter writer(output, Protocol::kResp2);  // These replies are the same in both versions.
-  if (result.outcome == Outcome::kCommitted) {
+  if (result.new_lease != 0) {
+    writer.write_array_header(2);
+    writer.write_integer(result.position);
+    writer.write_integer(result.new_lease);
+  } else if (result.outcome == Outcome::kCommitted) {
     if (write.command_count) writer.write_array_header(*write.command_count);
     for (size_t index = 0; index < write.command_count.value_or(1); ++index) writer.write_integer(result.position);
   } else {

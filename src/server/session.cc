@@ -188,6 +188,9 @@ Status Session::execute_write(const Command& command, Arguments arguments) {
     return make_error(ErrorCode::kInvalidArgument, "{} is not allowed inside a snapshot; send SNAPSHOT.END first",
                       command.name);
   }
+  if (multi_ && command.id == CommandId::kLeaseBegin) {
+    return make_error(ErrorCode::kInvalidArgument, "{} is not allowed inside MULTI", command.name);
+  }
   // An aborted transaction keeps nothing, but its commands are still validated.
   TransactionBuilder single_command;
   TransactionBuilder& builder = multi_ && !multi_->is_aborted ? multi_->builder : single_command;

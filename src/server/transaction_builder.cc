@@ -1,5 +1,7 @@
 #include "server/transaction_builder.h"
 
+#include "server/lease_commands.h"
+
 namespace fstore {
 
 Status TransactionBuilder::add_command(const Command& command, Arguments arguments) {
@@ -9,8 +11,13 @@ Status TransactionBuilder::add_command(const Command& command, Arguments argumen
     return make_size_error("transaction", argument_bytes_, kMaxTransactionBytes);
   }
   ++command_count_;
-  const std::string_view table = arguments[1];
+  const std::string_view table = arguments.size() > 1 ? arguments[1] : "";
   switch (command.id) {
+    case CommandId::kLeaseBegin:
+    case CommandId::kLeaseRenew:
+    case CommandId::kLeaseEnd:
+    case CommandId::kImportCommit:
+      return add_lease_command(command, arguments);
     case CommandId::kRowPut:
       if (arguments.size() % 2 != 0) return make_arity_error(command.name);
       for (size_t index = 2; index < arguments.size(); index += 2) {
@@ -37,6 +44,13 @@ Status TransactionBuilder::add_command(const Command& command, Arguments argumen
   }
 }
 
+Status TransactionBuilder::add_lease_command(const Command& command, Arguments arguments) {
+  Result<Transaction> mutations = parse_lease_command(command, arguments);
+  FSTORE_RETURN_IF_ERROR(mutations);
+  for (Mutation& mutation : *mutations) FSTORE_RETURN_IF_ERROR(append_mutation(std::move(mutation)));
+  return {};
+}
+
 Status TransactionBuilder::add_compare_and_set(Arguments arguments) {
   using enum Mutation::Type;
   const std::string_view table = arguments[1];
@@ -59,11 +73,15 @@ Status TransactionBuilder::add_mutation(Mutation::Type type, std::string_view ta
   FSTORE_RETURN_IF_ERROR(validate_table_name(table));
   FSTORE_RETURN_IF_ERROR(validate_key(key));
   if (value.size() > kMaxValueBytes) return make_size_error("value", value.size(), kMaxValueBytes);
+  return append_mutation({type, std::string(table), std::string(key), std::string(value)});
+}
+
+Status TransactionBuilder::append_mutation(Mutation mutation) {
   if (mutations_.size() == kMaxMutationCount) {
     return make_error(ErrorCode::kInvalidArgument, "transaction exceeds the limit of {} operations", kMaxMutationCount);
   }
-  mutations_.push_back({type, std::string(table), std::string(key), std::string(value)});
-  memory_bytes_ += sizeof(Mutation) + table.size() + key.size() + value.size();
+  memory_bytes_ += sizeof(Mutation) + mutation.table.size() + mutation.key.size() + mutation.value.size();
+  mutations_.push_back(std::move(mutation));
   return {};
 }
 

@@ -20,9 +20,12 @@ class TransactionBuilder {
   Transaction take_transaction() { return std::move(mutations_); }
 
  private:
+  Status add_lease_command(const Command& command, Arguments arguments);
   Status add_compare_and_set(Arguments arguments);
   Status add_mutation(Mutation::Type type, std::string_view table, std::string_view key = {},
                       std::string_view value = {});
+
+  Status append_mutation(Mutation mutation);
 
   Transaction mutations_;
   size_t command_count_ = 0;

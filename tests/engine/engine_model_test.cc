@@ -14,7 +14,11 @@ class EngineModelTest : public testing::TestWithParam<uint64_t>, protected TestD
     const std::string name = choose_name();
     const std::string other_name = choose_name();
     const uint64_t choice = random_() % (GetParam() % 3 == 0 ? 12 : 100);
-    if (!get_model().contains(name)) {
+    if (!get_model().contains(name) && choice % 2 == 0) {
+      RowModel rows;
+      for (size_t count = random_() % 40; count > 0; --count) rows[generate_key(random_, 5)] = "imported";
+      import_table(name, rows);
+    } else if (!get_model().contains(name)) {
       create_table(name);
     } else if (choice == 0) {
       drop_table(name);

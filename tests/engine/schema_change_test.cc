@@ -6,7 +6,7 @@
 namespace fstore {
 namespace {
 
-enum class Change : uint8_t { kCreate, kDrop, kRename, kTruncate, kDropAndRecreate };
+enum class Change : uint8_t { kCreate, kDrop, kRename, kTruncate, kDropAndRecreate, kImport, kImportAndDrop };
 // When the follower applies the change.
 enum class Phase : uint8_t { kBeforePrepare, kBetweenPhases, kAfterCommit };
 // The last three: logged before the checkpoint's position, with skipped checkpoints, followed by many schema changes.
@@ -14,7 +14,7 @@ using Scenario = std::tuple<Change, Phase, bool, bool, bool>;
 
 std::string get_scenario_name(const testing::TestParamInfo<Scenario>& info) {
   const auto [change, phase, is_in_checkpoint, skips_checkpoints, has_many_changes] = info.param;
-  constexpr std::array kChanges{"Create", "Drop", "Rename", "Truncate", "DropAndRecreate"};
+  constexpr std::array kChanges{"Create", "Drop", "Rename", "Truncate", "DropAndRecreate", "Import", "ImportAndDrop"};
   constexpr std::array kPhases{"BeforePrepare", "BetweenPhases", "AfterCommit"};
   return fmt::format("{}_{}_{}{}{}", kChanges[static_cast<size_t>(change)], kPhases[static_cast<size_t>(phase)],
                      is_in_checkpoint ? "InCheckpoint" : "PastCheckpoint", skips_checkpoints ? "_Skipping" : "",
@@ -44,7 +44,9 @@ class SchemaChangeTest : public testing::TestWithParam<Scenario>, protected Test
     if (change == Change::kRename) rename_table("target", "renamed");
     if (change == Change::kTruncate) truncate_table("target");
     if (change == Change::kDrop || change == Change::kDropAndRecreate) drop_table("target");
+    if (change >= Change::kImport) import_table("imported", {{"a", "1"}, {"b", "2"}});
     commit_segment();
+    if (change == Change::kImportAndDrop) drop_table("imported");
     if (change == Change::kDropAndRecreate) create_table("target");
     for (int index = 0; has_many_changes && index < 12; ++index) {
       create_table(fmt::format("extra{}", index));
@@ -84,8 +86,9 @@ TEST_P(SchemaChangeTest, AdoptionPreservesStateAndLeavesNoDroppedHandle) {
   EXPECT_EQ(follower.get_snapshot()->checkpoint, get_catalog().checkpoint);
   EXPECT_EQ(follower.get_snapshot()->memtables.size(), 1);
   check_follower();
-  EXPECT_EQ(branches.names.contains("adoption rebased under the lock"), needs_rebase && !has_many_changes);
-  EXPECT_EQ(branches.names.contains("adoption rebased outside the lock"), needs_rebase && has_many_changes);
+  const bool has_over_two_operations = has_many_changes || change == Change::kImportAndDrop;
+  EXPECT_EQ(branches.names.contains("adoption rebased under the lock"), needs_rebase && !has_over_two_operations);
+  EXPECT_EQ(branches.names.contains("adoption rebased outside the lock"), needs_rebase && has_over_two_operations);
 
   apply_log();
   check_follower();
@@ -96,13 +99,13 @@ TEST_P(SchemaChangeTest, AdoptionPreservesStateAndLeavesNoDroppedHandle) {
   check_snapshot(*before_commit);
 }
 
-INSTANTIATE_TEST_SUITE_P(All, SchemaChangeTest,
-                         testing::Combine(testing::Values(Change::kCreate, Change::kDrop, Change::kRename,
-                                                          Change::kTruncate, Change::kDropAndRecreate),
-                                          testing::Values(Phase::kBeforePrepare, Phase::kBetweenPhases,
-                                                          Phase::kAfterCommit),
-                                          testing::Bool(), testing::Bool(), testing::Bool()),
-                         get_scenario_name);
+INSTANTIATE_TEST_SUITE_P(
+    All, SchemaChangeTest,
+    testing::Combine(testing::Values(Change::kCreate, Change::kDrop, Change::kRename, Change::kTruncate,
+                                     Change::kDropAndRecreate, Change::kImport, Change::kImportAndDrop),
+                     testing::Values(Phase::kBeforePrepare, Phase::kBetweenPhases, Phase::kAfterCommit),
+                     testing::Bool(), testing::Bool(), testing::Bool()),
+    get_scenario_name);
 
 }  // namespace
 }  // namespace fstore

@@ -1,5 +1,7 @@
 #include "engine/test_database.h"
 
+#include "support/test_import.h"
+
 namespace fstore {
 
 TestDatabase::TestDatabase(size_t cache_bytes) : pages(cache_bytes) {
@@ -15,6 +17,15 @@ void TestDatabase::add_operation(OperationType type, TableId table, const std::s
 void TestDatabase::create_table(const std::string& name) {
   add_operation(OperationType::kCreateTable, next_table_id_, name, "");
   model_[name] = {next_table_id_++};
+}
+
+void TestDatabase::import_table(const std::string& name, const RowModel& rows) {
+  TestImport import(pages.bucket, static_cast<LeaseId>(next_table_id_ / kImportTableCount + 1), primary_fetcher_);
+  const ImportedTable& table = import.write_table(name, rows);
+  add_operation(OperationType::kAttachPacks, kNoTable, "", encode_value(import.get_contents().packs));
+  add_operation(OperationType::kAttachTable, table.id, name, encode_value(table.base));
+  model_[name] = {table.id, rows, table.base};
+  next_table_id_ = table.id + 1;
 }
 
 void TestDatabase::drop_table(const std::string& name) {
@@ -126,7 +137,7 @@ void TestDatabase::check_handles(const Snapshot& snapshot, const DatabaseModel& 
     const auto entry = catalog.tables.find(table.id);
     live_handle_count += handle != nullptr ? 1 : 0;
     EXPECT_TRUE((handle != nullptr ? handle->descriptor : TableDescriptor()) ==
-                (entry != catalog.tables.end() ? entry->second.descriptor : TableDescriptor()))
+                (entry != catalog.tables.end() ? entry->second.descriptor : TableDescriptor{table.imported_base}))
         << "the handle of table " << name << " is not that of checkpoint " << snapshot.checkpoint.id;
   }
   EXPECT_EQ(snapshot.handles.size(), live_handle_count) << "a handle of a dropped table remains";

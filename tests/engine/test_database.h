@@ -15,6 +15,7 @@ namespace fstore {
 struct TableModel {
   TableId id = 0;
   RowModel rows;
+  Tree imported_base;
 };
 using DatabaseModel = std::map<std::string, TableModel>;
 
@@ -32,6 +33,7 @@ class TestDatabase {
 
   // These add operations to the open record.
   void create_table(const std::string& name);
+  void import_table(const std::string& name, const RowModel& rows);
   void drop_table(const std::string& name);
   void rename_table(const std::string& name, const std::string& new_name);
   void truncate_table(const std::string& name);
