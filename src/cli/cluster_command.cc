@@ -7,6 +7,7 @@
 
 #include "cli/local_cluster.h"
 #include "cli/options.h"
+#include "cli/security_options.h"
 #include "disk_cache/disk_cache.h"
 
 namespace fstore {
@@ -38,6 +39,7 @@ void add_cluster_command(CLI::App& app, int& exit_code) {
       ->default_str("");
   add_duration_option(command, "--checkpoint-interval", options->checkpoint_interval, "Time between checkpoints", 1ms);
   add_duration_option(command, "--startup-timeout", options->startup_timeout, "Time limit until every node serves");
+  add_security_options(command, options->security);
   command.add_option("node-options", options->node_arguments, "After --: options for the primary and each follower")
       ->default_str("");
   command.callback([options, &exit_code] {

@@ -7,7 +7,6 @@
 #include <sys/file.h>
 
 #include <algorithm>
-#include <array>
 #include <cerrno>
 #include <csignal>
 #include <cstdio>
@@ -19,14 +18,16 @@
 #include "base/bytes.h"
 #include "cli/child_process.h"
 #include "cli/memory_limit.h"
+#include "cli/security_options.h"
 #include "cli/units.h"
+#include "client/blocking_client.h"
 
 namespace fstore {
 namespace {
 
 constexpr Duration kStartupPollInterval = 20ms;
 constexpr Duration kStopTimeout = 15s;
-constexpr int kProbeTimeoutMs = 500;
+constexpr Duration kProbeTimeout = 500ms;
 
 enum class Role : uint8_t { kPageStore, kPrimary, kFollower };
 
@@ -38,37 +39,22 @@ struct Member {
   std::optional<ChildProcess> process;
 };
 
-bool wait_for_event(const FileDescriptor& socket, int16_t event) {
-  pollfd request{.fd = socket.get(), .events = event};
-  return poll(&request, 1, kProbeTimeoutMs) == 1 && (request.revents & POLLERR) == 0;
+bool is_listening(const std::string& address) {
+  const auto socket = resolve_address(address).and_then(start_connecting);
+  pollfd request{.fd = socket ? socket->get() : -1, .events = POLLOUT};
+  return socket && poll(&request, 1, kProbeTimeout / 1ms) == 1 && (request.revents & POLLERR) == 0;
 }
 
-// Returns a closed descriptor if nothing accepts the connection.
-FileDescriptor connect_to_address(const std::string& address) {
-  auto socket = resolve_address(address).and_then(start_connecting);
-  return socket && wait_for_event(*socket, POLLOUT) ? std::move(*socket) : FileDescriptor();
-}
-
-// Returns the raw reply to INFO, or as much of it as arrived in time.
-std::string request_info(const FileDescriptor& socket) {
-  constexpr std::string_view kRequest = "*1\r\n$4\r\nINFO\r\n*1\r\n$4\r\nQUIT\r\n";
-  std::string reply;
-  if (write(socket.get(), kRequest.data(), kRequest.size()) < 0) return reply;
-  std::array<char, 4096> buffer{};
-  while (reply.size() < kMiB && wait_for_event(socket, POLLIN)) {
-    const ssize_t byte_count = read(socket.get(), buffer.data(), buffer.size());
-    if (byte_count <= 0) break;
-    reply.append(buffer.data(), byte_count);
+// Fails if the member rejects the credentials, or its certificate is rejected.
+Result<bool> is_serving(const Member& member, const client::Connector& connector) {
+  if (member.role == Role::kPageStore) return is_listening(member.address);
+  auto info = client::BlockingClient::connect(member.address, kProbeTimeout, connector)
+                  .and_then(&client::BlockingClient::fetch_info);
+  if (has_error_code(info, ErrorCode::kPermissionDenied)) {
+    return make_error(info.error().code, "{} at {}; check --user, --password-file, --tls-cert and --tls-ca",
+                      member.name, info.error().message);
   }
-  return reply;
-}
-
-bool is_serving(const Member& member) {
-  const FileDescriptor socket = connect_to_address(member.address);
-  if (!socket.is_open() || member.role == Role::kPageStore) return socket.is_open();
-  const std::string info = request_info(socket);
-  return info.find("\nstate:serving") != std::string::npos &&
-         (member.role != Role::kPrimary || info.find("\nrole:primary") != std::string::npos);
+  return info && (*info)["state"] == "serving" && (member.role != Role::kPrimary || (*info)["role"] == "primary");
 }
 
 std::string read_log_tail(const std::filesystem::path& path) {
@@ -115,6 +101,7 @@ class LocalCluster {
         arguments.insert(arguments.end(), {"--cache-dir", options.data_directory / (name + ".cache"), "--disk-cache",
                                            format_size(options.disk_cache_bytes)});
       }
+      append_security_arguments(options.security, arguments);
       arguments.insert(arguments.end(), options.node_arguments.begin(), options.node_arguments.end());
       add_member(role, std::move(name), std::move(arguments));
     };
@@ -137,6 +124,8 @@ class LocalCluster {
   }
 
   Status run() {
+    const Result<client::Connector> connector = options_.security.create_connector();
+    FSTORE_RETURN_IF_ERROR(connector);
     // Otherwise another cluster on the same ports could answer the readiness probes.
     for (const Member& member : members_) {
       if (const auto listener = listen_on_address(member.address); !listener) {
@@ -146,7 +135,7 @@ class LocalCluster {
     }
     const TimePoint deadline = BootClock::now() + options_.startup_timeout;
     for (const Role role : {Role::kPageStore, Role::kPrimary, Role::kFollower}) {
-      FSTORE_RETURN_IF_ERROR(start_members(role, deadline));
+      FSTORE_RETURN_IF_ERROR(start_members(role, *connector, deadline));
       if (is_stop_requested_) return {};
     }
     print_ready_line();
@@ -182,7 +171,7 @@ class LocalCluster {
 
   void remove_pid_file(const Member& member) const { unlink(get_path(member, "pid").c_str()); }
 
-  Status start_members(Role role, TimePoint deadline) {
+  Status start_members(Role role, const client::Connector& connector, TimePoint deadline) {
     for (Member& member : members_) {
       if (member.role != role) continue;
       auto process = ChildProcess::start(member.arguments, get_path(member, "log"));
@@ -193,7 +182,10 @@ class LocalCluster {
       }
     }
     for (const Member& member : members_) {
-      while (member.role == role && !is_stop_requested_ && !is_serving(member)) {
+      while (member.role == role && !is_stop_requested_) {
+        const Result<bool> is_ready = is_serving(member, connector);
+        FSTORE_RETURN_IF_ERROR(is_ready);
+        if (*is_ready) break;
         wait_for_signal(kStartupPollInterval);
         FSTORE_RETURN_IF_ERROR(check_no_member_exited());
         if (BootClock::now() < deadline) continue;

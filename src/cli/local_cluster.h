@@ -9,6 +9,7 @@
 #include "base/executor.h"
 #include "base/result.h"
 #include "base/scheduling.h"
+#include "server/node_security.h"
 
 namespace fstore {
 
@@ -23,6 +24,7 @@ struct LocalClusterOptions {
   size_t disk_cache_bytes = 0;    // 0 for no disk cache.
   Duration checkpoint_interval = 1s;
   Duration startup_timeout = 5min;
+  SecurityOptions security;                 // Of each node. The readiness probes use its replication credentials.
   std::vector<std::string> node_arguments;  // Appended for the primary and each follower.
 };
 

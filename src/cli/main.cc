@@ -16,6 +16,7 @@
 #include "cli/help.h"
 #include "cli/node_command.h"
 #include "cli/page_store_command.h"
+#include "cli/user_command.h"
 
 // Read by jemalloc at startup. Huge pages spare each read several TLB misses, and the background thread returns free
 // memory to the kernel so that no serving thread has to.
@@ -51,6 +52,7 @@ int run_command_line(int argument_count, char** arguments) {
   add_node_commands(app, exit_code);
   add_page_store_command(app, exit_code);
   add_cluster_command(app, exit_code);
+  add_user_command(app, exit_code);
   add_bench_command(app, exit_code);
   add_check_command(app, exit_code);
   add_configuration_sources(app);

@@ -10,6 +10,7 @@
 #include "base/address.h"
 #include "cli/memory_limit.h"
 #include "cli/options.h"
+#include "cli/security_options.h"
 #include "server/node_process.h"
 
 namespace fstore {
@@ -23,6 +24,7 @@ constexpr size_t kMaxDefaultThreadCount = 8;
 
 struct NodeArguments {
   NodeProcessOptions options;
+  SecurityOptions security;
   std::string listen_address;
   bool allow_anonymous = false;
   bool is_promotable = false;
@@ -38,11 +40,14 @@ size_t get_default_thread_count() {
 Status validate_addresses(const NodeArguments& arguments) {
   const Result<SocketAddress> address = resolve_address(arguments.listen_address);
   FSTORE_RETURN_IF_ERROR(address);
-  if (!address->is_loopback() && !arguments.allow_anonymous) {
+  if (!address->is_loopback() && arguments.security.users_path.empty() && !arguments.allow_anonymous) {
     return make_error(ErrorCode::kInvalidArgument,
                       "--listen {} is not a loopback address, and anyone who reaches it could read and write; pass "
-                      "--allow-anonymous to accept that",
+                      "--users-file, or --allow-anonymous to accept that",
                       arguments.listen_address);
+  }
+  if (!address->is_loopback() && !arguments.security.users_path.empty() && arguments.security.tls_key_path.empty()) {
+    spdlog::warn("without --tls-cert, passwords and rows cross the network unencrypted");
   }
   const std::string& advertised = arguments.options.node.advertise_address;
   if (advertised.empty() && address->is_wildcard()) {
@@ -70,11 +75,13 @@ Status validate_arguments(const NodeArguments& arguments) {
   return validate_addresses(arguments);
 }
 
-// Returns once one of `signals`, which are blocked, is pending, or with the node's fatal error.
-Status wait_for_termination(const sigset_t& signals, Future<Error> fatal_error) {
+// Returns once one of `signals`, which are blocked, is pending, or with the node's fatal error. SIGHUP only reloads.
+Status wait_for_termination(const sigset_t& signals, Future<Error> fatal_error, NodeSecurity& security) {
   constexpr timespec kPollInterval{.tv_nsec = Duration(50ms).count()};
   while (!fatal_error.is_ready()) {
-    if (const int signal_number = sigtimedwait(&signals, nullptr, &kPollInterval); signal_number > 0) {
+    if (const int signal_number = sigtimedwait(&signals, nullptr, &kPollInterval); signal_number == SIGHUP) {
+      security.request_reload();
+    } else if (signal_number > 0) {
       spdlog::info("stopping on signal {}", signal_number);
       return {};
     }
@@ -98,7 +105,12 @@ Status run_node(const NodeArguments& arguments) {
   sigemptyset(&signals);
   sigaddset(&signals, SIGINT);
   sigaddset(&signals, SIGTERM);
+  sigaddset(&signals, SIGHUP);
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+
+  const Result<std::unique_ptr<NodeSecurity>> security = NodeSecurity::create(arguments.security);
+  FSTORE_RETURN_IF_ERROR(security);
+  options.server.security = security->get();
 
   // A second process with the same address fails here, before it could take over from the first.
   Result<FileDescriptor> listener = listen_on_address(arguments.listen_address);
@@ -109,7 +121,7 @@ Status run_node(const NodeArguments& arguments) {
                options.thread_count, format_size(options.node.memory_cache_bytes), options.store.url);
 
   NodeProcess process(options, std::move(*listener), std::move(*store));
-  FSTORE_RETURN_IF_ERROR(wait_for_termination(signals, process.get_fatal_error()));
+  FSTORE_RETURN_IF_ERROR(wait_for_termination(signals, process.get_fatal_error(), **security));
   process.drain();
   return {};
 }
@@ -157,6 +169,9 @@ void add_node_options(CLI::App& command, NodeArguments& arguments) {
                       "Time that a read waits for a page before UNAVAILABLE", 1ms);
   add_duration_option(command, "--failover-timeout", options.node.failover_timeout,
                       "Silence of the primary before a takeover", 100ms);
+  add_duration_option(command, "--auth-timeout", options.server.session.auth_timeout,
+                      "Time that a client has for the TLS handshake, and then for AUTH", 1ms);
+  add_security_options(command, arguments.security);
 
   PrimaryOptions& primary = options.node.primary;
   for (CLI::Option* option : {

@@ -6,6 +6,15 @@
 #include "base/address.h"
 
 namespace fstore::client {
+namespace {
+
+// Classifies an error reply. A retry does not help against kPermissionDenied.
+ErrorCode classify_refusal(Reply reply) {
+  const std::string_view code = get_error_code(reply);
+  return code == "WRONGPASS" || code == "NOAUTH" ? ErrorCode::kPermissionDenied : ErrorCode::kUnavailable;
+}
+
+}  // namespace
 
 Result<BlockingClient> BlockingClient::connect(std::string_view address, Duration timeout, const Connector& connector) {
   Result<Socket> socket =
@@ -20,8 +29,7 @@ Status BlockingClient::complete_login() {
   Status login;
   FSTORE_RETURN_IF_ERROR(exchange_messages(std::exchange(login_reply_count_, 0), [&](Reply reply) {
     if (reply[0].type != ReplyType::kError) return;
-    login = make_error(get_error_code(reply) == "WRONGPASS" ? ErrorCode::kPermissionDenied : ErrorCode::kUnavailable,
-                       "{}: AUTH failed: {}", address_, reply[0].text);
+    login = make_error(classify_refusal(reply), "{}: AUTH failed: {}", address_, reply[0].text);
   }));
   return login;
 }
@@ -65,11 +73,13 @@ Status BlockingClient::execute_command(std::initializer_list<std::string_view> a
 Result<InfoFields> BlockingClient::fetch_info() {
   std::string text;
   ReplyType type = ReplyType::kNil;
+  ErrorCode error_code = ErrorCode::kUnavailable;
   FSTORE_RETURN_IF_ERROR(execute_command({"INFO"}, [&](Reply reply) {
     type = reply[0].type;
     text = reply[0].text;
+    error_code = classify_refusal(reply);
   }));
-  if (type != ReplyType::kString) return make_error(ErrorCode::kUnavailable, "{}: INFO failed: {}", address_, text);
+  if (type != ReplyType::kString) return make_error(error_code, "{}: INFO failed: {}", address_, text);
   InfoFields fields;
   for (const absl::string_view line : absl::StrSplit(text, absl::ByAnyChar("\r\n"), absl::SkipEmpty())) {
     if (line[0] != '#')

@@ -16,12 +16,15 @@ Connection::Connection(EventLoop& loop, SessionWorker& worker, Owner& owner, std
       receive_buffer_(receive_buffer),
       load_meter_(load_meter),
       socket_(std::move(socket)),
+      auth_timeout_(worker.context.options.auth_timeout),
       session_(worker, [this] { synchronize_with_session(); }) {
   loop_.watch(socket_->get_descriptor(), watched_events_, *this);
+  update_login_timer();
 }
 
 Connection::~Connection() {
   if (linger_timer_) loop_.cancel_timer(*linger_timer_);
+  if (login_timer_) loop_.cancel_timer(*login_timer_);
   if (socket_) loop_.unwatch(socket_->get_descriptor());
 }
 
@@ -56,6 +59,7 @@ void Connection::receive_requests() {
 
 void Connection::synchronize_with_session() {
   if (!socket_ || linger_timer_) return;
+  update_login_timer();
   for (size_t sent_bytes = 0; sent_bytes < kSendSliceBytes && !session_.get_output().empty();) {
     const std::string_view bytes = session_.get_output().substr(0, kSendSliceBytes);
     const Socket::Transfer transfer = socket_->send_bytes(bytes);
@@ -69,6 +73,12 @@ void Connection::synchronize_with_session() {
   const bool has_output = !session_.get_output().empty();
   if (!has_output && session_.get_state() != Session::State::kOpen) return finish_session();
   watch_events((session_.can_receive() ? uint32_t{EPOLLIN} : 0) | (has_output ? uint32_t{EPOLLOUT} : 0));
+}
+
+void Connection::update_login_timer() {
+  if (session_.get_login().is_authenticated() != login_timer_.has_value()) return;
+  if (login_timer_) return loop_.cancel_timer(*std::exchange(login_timer_, std::nullopt));
+  login_timer_ = loop_.start_timer(loop_.get_time() + auth_timeout_, [this] { close(); });
 }
 
 void Connection::finish_session() {

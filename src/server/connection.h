@@ -33,6 +33,7 @@ class Connection final : private EventLoop::Watcher {
   // Closes at once, discarding unsent replies.
   void close() { release_socket(false); }
 
+  [[nodiscard]] const Login& get_login() const { return session_.get_login(); }
   [[nodiscard]] size_t get_buffered_bytes() const { return socket_ ? session_.get_buffered_bytes() : 0; }
   // The time since the first of the calls to this method between which the socket transferred nothing.
   Duration measure_stall(TimePoint now);
@@ -42,6 +43,8 @@ class Connection final : private EventLoop::Watcher {
   void receive_requests();
   // Sends what the session has produced, and follows its state.
   void synchronize_with_session();
+  // The timer runs while the session is unauthenticated.
+  void update_login_timer();
   void finish_session();
   void watch_events(uint32_t events);
   void release_socket(bool is_subscriber);
@@ -56,6 +59,8 @@ class Connection final : private EventLoop::Watcher {
   EventLoop::Urgency urgency_ = EventLoop::Urgency::kNormal;
   TimePoint stall_start_time_ = kNoDeadline;
   std::optional<TimerId> linger_timer_;
+  std::optional<TimerId> login_timer_;
+  const Duration auth_timeout_;
   Session session_;
 };
 

@@ -29,23 +29,6 @@ Status validate_client_name(std::string_view name) {
   return {};
 }
 
-// As in Redis without a password, the default user accepts any password and no other user exists.
-bool authenticate_user(std::string_view user, ReplyWriter writer) {
-  if (user != "default") writer.write_error("WRONGPASS invalid username-password pair or user is disabled.");
-  return user == "default";
-}
-
-Status execute_auth(Arguments arguments, ReplyWriter writer) {
-  if (arguments.size() > 3) return make_arity_error(arguments[0]);
-  if (arguments.size() == 2) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "AUTH <password> called without any password configured for the default user. "
-                      "Are you sure your configuration is correct?");
-  }
-  if (authenticate_user(arguments[1], writer)) writer.write_status("OK");
-  return {};
-}
-
 void write_hello_reply(const NodeApi& node, const ClientState& client, ReplyWriter writer) {
   const auto write_entry = [&](std::string_view name, std::string_view value) {
     writer.write_string(name);
@@ -64,33 +47,30 @@ void write_hello_reply(const NodeApi& node, const ClientState& client, ReplyWrit
   writer.write_array_header(0);
 }
 
-Status execute_hello(Arguments arguments, const NodeApi& node, ClientState& client, std::string& output) {
-  ReplyWriter writer(output, client.protocol);
-  ClientState updated = client;
+Result<LoginRequest> parse_hello(Arguments arguments, const ClientState& client) {
+  LoginRequest request{.is_hello = true, .client = client};
   if (arguments.size() > 1) {
     const Result<uint64_t> version = parse_unsigned_integer("protocol version", arguments[1]);
     FSTORE_RETURN_IF_ERROR(version);
-    if (*version != 2 && *version != 3) {
-      writer.write_error("NOPROTO unsupported protocol version");
-      return {};
-    }
-    updated.protocol = static_cast<Protocol>(*version);
+    if (*version != 2 && *version != 3) return make_error(ErrorCode::kUnsupported, "unsupported protocol version");
+    request.client.protocol = static_cast<Protocol>(*version);
   }
   for (size_t index = 2; index < arguments.size();) {
     if (is_keyword(arguments[index], "AUTH") && index + 2 < arguments.size()) {
-      if (!authenticate_user(arguments[index + 1], writer)) return {};
+      request.user = arguments[index + 1];
+      request.password = arguments[index + 2];
       index += 3;
     } else if (is_keyword(arguments[index], "SETNAME") && index + 1 < arguments.size()) {
       FSTORE_RETURN_IF_ERROR(validate_client_name(arguments[index + 1]));
-      updated.name = arguments[index + 1];
+      request.client.name = arguments[index + 1];
       index += 2;
     } else {
-      return make_error(ErrorCode::kInvalidArgument, "syntax error in HELLO option {}", quote_text(arguments[index]));
+      // The argument is not quoted, since it may be a password.
+      return make_error(ErrorCode::kInvalidArgument,
+                        "syntax error: expected HELLO [version [AUTH user password] [SETNAME name]]");
     }
   }
-  client = std::move(updated);
-  write_hello_reply(node, client, ReplyWriter(output, client.protocol));
-  return {};
+  return request;
 }
 
 Status execute_client(Arguments arguments, ClientState& client, ReplyWriter writer) {
@@ -174,14 +154,24 @@ Status execute_config(Arguments arguments, ReplyWriter writer) {
 
 }  // namespace
 
-Status execute_connection_command(const Command& command, Arguments arguments, const NodeApi& node, ClientState& client,
+Result<LoginRequest> parse_login_request(const Command& command, Arguments arguments, const ClientState& client) {
+  if (command.id == CommandId::kHello) return parse_hello(arguments, client);
+  if (arguments.size() > 3) return make_arity_error(command.name);
+  return LoginRequest{.user = arguments.size() == 3 ? std::optional<std::string>(arguments[1]) : std::nullopt,
+                      .password = std::string(arguments.back()),
+                      .client = client};
+}
+
+void accept_login_request(const LoginRequest& request, const NodeApi& node, ClientState& client, std::string& output) {
+  client = request.client;
+  ReplyWriter writer(output, client.protocol);
+  request.is_hello ? write_hello_reply(node, client, writer) : writer.write_status("OK");
+}
+
+Status execute_connection_command(const Command& command, Arguments arguments, ClientState& client,
                                   std::string& output) {
   ReplyWriter writer(output, client.protocol);
   switch (command.id) {
-    case CommandId::kHello:
-      return execute_hello(arguments, node, client, output);
-    case CommandId::kAuth:
-      return execute_auth(arguments, writer);
     case CommandId::kClient:
       return execute_client(arguments, client, writer);
     case CommandId::kCommand:

@@ -68,9 +68,9 @@ void ConnectionGroup::release_connection(Connection& connection, Socket socket, 
     --connection_count_;
   });
   if (!is_subscriber) return;
-  control_loop_.post([this, socket = std::move(socket)]() mutable {
-    worker_.context.node.accept_subscriber(
-        std::make_unique<SocketChannel>(control_loop_, std::move(socket), SocketChannel::kMaxSubscriberMessageBytes));
+  control_loop_.post([this, socket = std::move(socket), login = connection.get_login()]() mutable {
+    worker_.context.node.accept_subscriber(std::make_unique<SocketChannel>(
+        control_loop_, std::move(socket), SocketChannel::kMaxSubscriberMessageBytes, login));
   });
 }
 

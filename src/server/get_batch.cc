@@ -25,12 +25,13 @@ bool starts_with_get(std::string_view input) {
 GetBatch::GetBatch(SessionWorker& worker)
     : worker_(worker), section_(worker.reader), enclosing_batch_(std::exchange(worker.get_batch, this)) {}
 
-void GetBatch::add_requests(std::string_view input) {
+void GetBatch::add_requests(std::string_view input, const Permissions& permissions) {
   std::vector<std::string_view>& arguments = worker_.arguments;
   RequestParser parser;
   while (rows_.get_row_count() < kMaxBatchSize && starts_with_get(input)) {
     const ParseResult parsed = parser.parse_request(input.substr(0, kMaxRequestWindowBytes), arguments);
-    if (parsed.outcome != ParseResult::Outcome::kRequest || arguments.size() < 3) return;
+    if (parsed.outcome != ParseResult::Outcome::kRequest || arguments.size() < 3 || !permissions.can_read(arguments[1]))
+      return;
     request_addresses_.push_back(input.data());
     rows_.add_row(arguments[1], arguments[2]);
     input.remove_prefix(parsed.byte_count);
@@ -44,7 +45,7 @@ void GetBatch::look_up_rows(const Snapshot& snapshot) {
   snapshot_ = &snapshot;
 }
 
-void GetBatch::select_request(std::string_view input, const Snapshot* snapshot) {
+void GetBatch::select_request(std::string_view input, const Snapshot* snapshot, const Permissions& permissions) {
   selection_ = {};
   if (snapshot == nullptr) return;
   std::optional<Selection> selection = take_request(input.data(), snapshot);
@@ -53,7 +54,7 @@ void GetBatch::select_request(std::string_view input, const Snapshot* snapshot) 
     request_addresses_.clear();
     rows_.clear();
     next_index_ = 0;
-    add_requests(input);
+    add_requests(input, permissions);
     look_up_rows(*snapshot);
     selection = take_request(input.data(), snapshot);
   }

@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "auth/permissions.h"
 #include "server/request_parser.h"
 #include "server/row_batch.h"
 #include "server/session_context.h"
@@ -21,13 +22,14 @@ class GetBatch {
   GetBatch(const GetBatch&) = delete;
   GetBatch& operator=(const GetBatch&) = delete;
 
-  // Adds the ROW.GET requests at the start of `input`, up to kMaxBatchSize in all. It overwrites `worker.arguments`.
-  void add_requests(std::string_view input);
+  // Adds the ROW.GET requests at the start of `input`, up to kMaxBatchSize in all and up to the first that is not
+  // permitted. It overwrites `worker.arguments`.
+  void add_requests(std::string_view input, const Permissions& permissions);
   void look_up_rows(const Snapshot& snapshot);
 
   // Called before each request is parsed. If `input` starts with a ROW.GET that has not been looked up in `snapshot`,
   // it and the gets that follow replace the content of this batch. `snapshot` may be null.
-  void select_request(std::string_view input, const Snapshot* snapshot);
+  void select_request(std::string_view input, const Snapshot* snapshot, const Permissions& permissions);
   // The row of the selected request, if that is the one with these arguments and its lookup in `snapshot` found the
   // table and all pages. Otherwise null.
   [[nodiscard]] const ValueLookup* get_selected_row(Arguments table_and_key, const Snapshot& snapshot) const {

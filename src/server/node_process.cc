@@ -10,7 +10,10 @@ constexpr Duration kReplyFlushTimeout = 2s;
 }  // namespace
 
 NodeProcess::NodeProcess(const NodeProcessOptions& options, FileDescriptor listener, std::unique_ptr<ObjectStore> store)
-    : reader_loops_(options.thread_count), store_(std::move(store)), heap_(open_jemalloc_heap()) {
+    : reader_loops_(options.thread_count),
+      transport_(control_loop_, options.server.security),
+      store_(std::move(store)),
+      heap_(open_jemalloc_heap()) {
   if (!options.disk_cache.directory.empty()) disk_cache_ = std::make_unique<DiskCache>(options.disk_cache);
   node_.emplace(options.node, NodeEnvironment{*store_, transport_, control_loop_, fetch_loop_, adoption_loop_,
                                               checkpoint_loop_, warm_loop_, disk_cache_.get(), heap_.get()});

@@ -46,7 +46,7 @@ class NodeProcess {
   EventLoop warm_loop_;
   std::vector<EventLoop> reader_loops_;
 
-  SocketTransport transport_{control_loop_};
+  SocketTransport transport_;
   std::unique_ptr<ObjectStore> store_;
   std::unique_ptr<DiskCache> disk_cache_;
   std::unique_ptr<Heap> heap_;

@@ -80,13 +80,18 @@ ReadExecution::Progress ReadExecution::scan_rows(ElementVisitor visit) {
 ReadExecution::Progress ReadExecution::list_tables(ElementVisitor visit) {
   if (!remaining_names_) remaining_names_ = request_.get_key_range();
   const size_t end_count = std::min(request_.limit, element_count_ + kNamesPerSlice);
-  if (end_count == element_count_) return Progress::kFinished;
+  if (end_count == element_count_ || request_.visible_tables == nullptr) return Progress::kFinished;
   std::string_view last_name;
-  snapshot_.names.visit_names(*remaining_names_, end_count - element_count_, [&](std::string_view name) {
-    visit(name);
-    last_name = name;
-    ++element_count_;
-  });
+  for (const std::string& prefix : request_.visible_tables->get_prefixes()) {
+    KeyRange range = *remaining_names_;
+    range.intersect_with_prefix(prefix);
+    if (element_count_ == end_count || (range.upper && *range.upper <= range.lower)) continue;
+    snapshot_.names.visit_names(range, end_count - element_count_, [&](std::string_view name) {
+      visit(name);
+      last_name = name;
+      ++element_count_;
+    });
+  }
   if (element_count_ < end_count || element_count_ == request_.limit) return Progress::kFinished;
   remaining_names_->lower.assign(last_name).push_back('\0');
   return Progress::kBudgetExhausted;

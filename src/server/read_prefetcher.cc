@@ -1,5 +1,6 @@
 #include "server/read_prefetcher.h"
 
+#include "server/authorization.h"
 #include "server/read_execution.h"
 
 namespace fstore {
@@ -17,7 +18,8 @@ bool run_without_reply(ReadExecution& execution) {
 
 }  // namespace
 
-void ReadPrefetcher::prefetch_reads(const InputBuffer& input, const Snapshot& snapshot) {
+void ReadPrefetcher::prefetch_reads(const InputBuffer& input, const Snapshot& snapshot,
+                                    const Permissions& permissions) {
   const std::string_view window = input.get_bytes().substr(0, kWindowBytes);
   examined_offset_ = std::max(examined_offset_, input.get_stream_offset());
   RequestParser parser;
@@ -30,7 +32,8 @@ void ReadPrefetcher::prefetch_reads(const InputBuffer& input, const Snapshot& sn
     const Arguments arguments = worker_.arguments;
     const Command* command = arguments.empty() ? nullptr : find_command(arguments.front());
     if (command != nullptr && command->group == CommandGroup::kRead &&
-        command->accepts_argument_count(arguments.size()) && is_missing_pages(command->id, arguments, snapshot)) {
+        command->accepts_argument_count(arguments.size()) && check_permissions(*command, arguments, permissions) &&
+        is_missing_pages(command->id, arguments, snapshot)) {
       tasks_.spawn(fetch_pages(command->id, OwnedArguments(arguments), snapshot));
     }
   }

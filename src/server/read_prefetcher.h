@@ -1,5 +1,6 @@
 #pragma once
 
+#include "auth/permissions.h"
 #include "base/task_group.h"
 #include "server/input_buffer.h"
 #include "server/read_request.h"
@@ -15,7 +16,7 @@ class ReadPrefetcher {
   explicit ReadPrefetcher(SessionWorker& worker) : worker_(worker) {}
 
   // Examines a bounded number of the requests in `input` that no earlier call has examined. Needs an open ReadSection.
-  void prefetch_reads(const InputBuffer& input, const Snapshot& snapshot);
+  void prefetch_reads(const InputBuffer& input, const Snapshot& snapshot, const Permissions& permissions);
   // True if the request that ends at `stream_offset` was examined, and so was counted if it missed.
   [[nodiscard]] bool has_examined(uint64_t stream_offset) const { return stream_offset <= examined_offset_; }
 

@@ -3,6 +3,7 @@
 #include <optional>
 #include <string_view>
 
+#include "auth/permissions.h"
 #include "base/executor.h"
 #include "format/types.h"
 #include "server/commands.h"
@@ -31,6 +32,7 @@ struct ReadRequest {
   std::string_view prefix;
   size_t limit = kDefaultRowLimit;
   Direction direction = Direction::kForward;
+  const PrefixSet* visible_tables = nullptr;  // TABLE.LIST lists only these, and nothing if it is null.
 
   ReadOptions options;
 

@@ -41,6 +41,12 @@ void enable_keepalive(const FileDescriptor& listener) {
   set_option(IPPROTO_TCP, TCP_KEEPCNT, 3);
 }
 
+SessionOptions get_session_options(const ServerOptions& options) {
+  SessionOptions session = options.session;
+  if (options.security != nullptr) session.authenticator = options.security->get_authenticator();
+  return session;
+}
+
 }  // namespace
 
 Server::Server(NodeApi& node, FileDescriptor listener, EventLoop& control_loop, std::span<EventLoop> reader_loops,
@@ -48,9 +54,14 @@ Server::Server(NodeApi& node, FileDescriptor listener, EventLoop& control_loop, 
     : listener_(std::move(listener)),
       control_loop_(control_loop),
       max_connection_count_(limit_connection_count(options.max_connection_count)),
-      context_(node, options.session) {
-  for (EventLoop& loop : reader_loops)
+      security_(options.security),
+      context_(node, get_session_options(options)) {
+  for (EventLoop& loop : reader_loops) {
     groups_.push_back(std::make_unique<ConnectionGroup>(context_, loop, control_loop));
+    if (security_ == nullptr || !security_->get_tls_context()) continue;
+    tls_acceptors_.push_back(
+        std::make_unique<TlsAcceptor>(options.session.auth_timeout, context_.failed_handshake_count));
+  }
   enable_keepalive(listener_);
   control_loop_.watch(listener_.get(), EPOLLIN, *this);
   const Executor::Scope scope(control_loop_);
@@ -65,6 +76,7 @@ Task<> Server::drain(TimePoint deadline) {
   tasks_.cancel_all();
   control_loop_.unwatch(listener_.get());
   listener_ = FileDescriptor();
+  tls_acceptors_.clear();
   for (const auto& group : groups_) group->drain_connections();
   while (get_connection_count() > 0 && get_current_time() < deadline) co_await sleep_for(kDrainCheckInterval);
 }
@@ -92,14 +104,22 @@ bool Server::accept_connection() {
   if (get_connection_count() >= max_connection_count_) {
     reject_connection(Socket(std::move(descriptor)));
   } else {
-    groups_[next_group_index_++ % groups_.size()]->add_connection(Socket(std::move(descriptor)));
+    assign_connection(Socket(std::move(descriptor)));
   }
   return true;
 }
 
+void Server::assign_connection(Socket socket) {
+  const size_t index = next_group_index_++ % groups_.size();
+  ConnectionGroup& group = *groups_[index];
+  if (tls_acceptors_.empty()) return group.add_connection(std::move(socket));
+  tls_acceptors_[index]->add_socket(std::move(socket), *security_->get_tls_context(),
+                                    [&group](Socket established) { group.add_connection(std::move(established)); });
+}
+
 void Server::reject_connection(Socket socket) {
   ++context_.rejected_connection_count;
-  socket.send_bytes("-ERR max number of clients reached\r\n");
+  if (tls_acceptors_.empty()) socket.send_bytes("-ERR max number of clients reached\r\n");
 }
 
 // The listener stays readable while accept() fails, so the loop would spin.
@@ -121,6 +141,7 @@ Task<> Server::enforce_buffer_limit() {
 size_t Server::get_connection_count() const {
   size_t count = 0;
   for (const auto& group : groups_) count += group->get_connection_count();
+  for (const auto& acceptor : tls_acceptors_) count += acceptor->get_socket_count();
   return count;
 }
 

@@ -7,12 +7,15 @@
 #include "base/event_loop.h"
 #include "base/task_group.h"
 #include "server/connection_group.h"
+#include "server/node_security.h"
+#include "server/tls_acceptor.h"
 
 namespace fstore {
 
 struct ServerOptions {
   SessionOptions session;
   size_t max_connection_count = 65536;
+  NodeSecurity* security = nullptr;  // Outlives the server. Null for neither users nor TLS.
 };
 
 // Accepts connections on the control loop and distributes them over the reader loops. It is constructed before the
@@ -30,6 +33,7 @@ class Server final : private EventLoop::Watcher {
   void handle_events(uint32_t events) override;
   // Returns false if no further connection can be accepted now.
   bool accept_connection();
+  void assign_connection(Socket socket);
   void reject_connection(Socket socket);
   Task<> pause_accepting();
   Task<> enforce_buffer_limit();
@@ -38,8 +42,10 @@ class Server final : private EventLoop::Watcher {
   FileDescriptor listener_;
   EventLoop& control_loop_;
   const size_t max_connection_count_;
+  const NodeSecurity* security_;
   SessionContext context_;
   std::vector<std::unique_ptr<ConnectionGroup>> groups_;
+  std::vector<std::unique_ptr<TlsAcceptor>> tls_acceptors_;  // One per group, or none.
   size_t next_group_index_ = 0;
   TimePoint last_warning_time_ = kDistantPast;
   TaskGroup tasks_;

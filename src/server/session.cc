@@ -1,4 +1,5 @@
 #include "server/session.h"
+#include "server/authorization.h"
 
 #include "server/get_batch.h"
 #include "server/info.h"
@@ -15,6 +16,10 @@ constexpr size_t kInfoCostBytes = 64 * kKiB;
 
 constexpr size_t kMaxOutputBytes = 256 * kKiB;
 constexpr size_t kMaxBlockedInputBytes = 64 * kKiB;
+// All that a client may send until it is authenticated.
+constexpr size_t kMaxAnonymousInputBytes = 16 * kKiB;
+constexpr const char* kDefaultUser = "default";
+constexpr std::string_view kTlsHandshakePrefix = "\x16\x03";
 // Larger scratch buffers are freed instead of being kept for the next batch.
 constexpr size_t kMaxSpareOutputBytes = kMiB;
 constexpr size_t kMaxSpareArgumentCount = 64 * kKiB;
@@ -23,6 +28,7 @@ constexpr size_t kMaxSpareArgumentCount = 64 * kKiB;
 
 Session::Session(SessionWorker& worker, Callback on_change)
     : worker_(worker),
+      login_(worker.context.options.authenticator),
       account_(worker.context.budget),
       client_{.id = worker.context.next_client_id++},
       reader_(worker),
@@ -35,6 +41,10 @@ Session::~Session() { --worker_.context.session_count; }
 
 void Session::receive_bytes(std::string_view bytes) {
   if (final_state_ != State::kOpen || is_input_closed_) return;
+  if (input_.get_stream_offset() == 0 && input_.get_bytes().empty() && bytes.starts_with(kTlsHandshakePrefix)) {
+    final_state_ = State::kClosed;
+    return reject_request("this port does not use TLS");
+  }
   const TimePoint now = worker_.executor.get_time();
   input_.append_bytes(bytes, now);
   if (blocker_ == Blocker::kNone) {
@@ -51,6 +61,7 @@ void Session::close_input() { is_input_closed_ = true; }
 
 bool Session::can_receive() const {
   if (final_state_ != State::kOpen || is_input_closed_) return false;
+  if (!login_.is_authenticated()) return blocker_ == Blocker::kNone;
   // Many client libraries send a whole pipeline before they read a reply, and would deadlock with a low limit.
   return blocker_ == Blocker::kNone ||
          input_.get_bytes().size() <
@@ -85,6 +96,7 @@ Session::Blocker Session::execute_batch(TimePoint now) {
   std::string& tail = output_.get_tail();
   const bool borrows_output = tail.empty() && tail.capacity() < worker_.spare_output.capacity();
   if (borrows_output) tail.swap(worker_.spare_output);
+  refresh_login();
   Batch batch{.start_time = now};
   const Blocker blocker = execute_requests(batch);
   if (borrows_output && tail.empty()) tail.swap(worker_.spare_output);
@@ -102,8 +114,9 @@ Session::Blocker Session::execute_requests(Batch& batch) {
   while (!input_.get_bytes().empty() && final_state_ == State::kOpen) {
     if (is_at_capacity()) return Blocker::kCapacity;
     if (batch.work_bytes >= kBatchBytes) return Blocker::kFairness;
-    gets.select_request(input_.get_bytes(), reader_.select_snapshot());
+    gets.select_request(input_.get_bytes(), reader_.select_snapshot(), login_.get_permissions());
     const ParseResult parsed = parser_.parse_request(input_.get_bytes(), worker_.arguments);
+    if (!login_.is_authenticated() && !check_anonymous_input(parsed)) break;
     if (parsed.outcome == Outcome::kIncomplete) break;
     Blocker blocker = Blocker::kNone;
     if (parsed.outcome == Outcome::kRequest) {
@@ -130,14 +143,18 @@ Session::Blocker Session::execute_request(Arguments arguments, Batch& batch) {
     if (is_keyword(arguments.front(), "POST") || is_keyword(arguments.front(), "HOST:")) final_state_ = State::kClosed;
   } else if (!command->accepts_argument_count(arguments.size())) {
     status = make_arity_error(command->name);
+  } else if (!authorize_request(*command, arguments)) {
+    return Blocker::kNone;
   } else if (command->group == CommandGroup::kWrite) {
     status = execute_write(*command, arguments);
   } else if (command->group == CommandGroup::kTransaction) {
     status = execute_transaction_command(*command);
   } else if (multi_ && command->id != CommandId::kQuit) {
     status = make_error(ErrorCode::kInvalidArgument, "{} is not allowed inside MULTI; only writes are", command->name);
+  } else if (command->id == CommandId::kAuth || command->id == CommandId::kHello) {
+    return execute_login(*command, arguments);
   } else if (command->group == CommandGroup::kConnection) {
-    status = execute_connection_command(*command, arguments, worker_.context.node, client_, get_reply_buffer());
+    status = execute_connection_command(*command, arguments, client_, get_reply_buffer());
   } else if (!writes_.is_empty()) {
     return Blocker::kEarlierWrites;
   } else if (command->group == CommandGroup::kRead) {
@@ -150,12 +167,75 @@ Session::Blocker Session::execute_request(Arguments arguments, Batch& batch) {
   return Blocker::kNone;
 }
 
+bool Session::authorize_request(const Command& command, Arguments arguments) {
+  if (worker_.context.options.authenticator == nullptr) return true;
+  if (login_.is_authenticated()) {
+    const Status status = check_permissions(command, arguments, login_.get_permissions());
+    if (status) return true;
+    reject_request(status.error().message, "NOPERM");
+  } else {
+    if (is_allowed_before_login(command.id)) return true;
+    reject_request("Authentication required.", "NOAUTH");
+  }
+  worker_.counters.denied_requests.increment();
+  return false;
+}
+
+bool Session::check_anonymous_input(const ParseResult& parsed) {
+  using Outcome = ParseResult::Outcome;
+  const size_t byte_count = parsed.outcome == Outcome::kIncomplete ? input_.get_bytes().size() : parsed.byte_count;
+  if (parsed.outcome != Outcome::kOversized &&
+      input_.get_stream_offset() + byte_count - anonymous_offset_ <= kMaxAnonymousInputBytes) {
+    return true;
+  }
+  reject_request("Authentication required; the input before AUTH exceeds the limit of 16 KiB.", "NOAUTH");
+  worker_.counters.denied_requests.increment();
+  final_state_ = State::kClosed;
+  return false;
+}
+
+bool Session::refresh_login() {
+  if (!login_.refresh_user()) return false;
+  if (login_.is_authenticated()) {
+    // Its queued commands were checked against the previous rights.
+    if (multi_) *multi_ = {.is_aborted = true};
+  } else {
+    multi_.reset();
+    anonymous_offset_ = input_.get_stream_offset();
+  }
+  return true;
+}
+
+Session::Blocker Session::execute_login(const Command& command, Arguments arguments) {
+  Result<LoginRequest> request = parse_login_request(command, arguments, client_);
+  const bool has_users = worker_.context.options.authenticator != nullptr;
+  if (!request) {
+    reject_request(request.error().message, request.error().code == ErrorCode::kUnsupported ? "NOPROTO" : "ERR");
+  } else if (has_users && request->password) {
+    login_request_ = std::make_unique<LoginRequest>(std::move(*request));
+    return Blocker::kLogin;
+  } else if (!login_.is_authenticated()) {
+    reject_request("Authentication required; send HELLO version AUTH user password, or AUTH first.", "NOAUTH");
+  } else if (request->password && !request->user) {
+    reject_request(
+        "AUTH <password> called without any password configured for the default user. "
+        "Are you sure your configuration is correct?");
+  } else if (request->user.value_or(kDefaultUser) != kDefaultUser) {
+    // As in Redis without a password, the default user accepts any password and no other user exists.
+    reject_request("invalid username-password pair or user is disabled; this node has no --users-file.", "WRONGPASS");
+  } else {
+    accept_login_request(*request, worker_.context.node, client_, get_reply_buffer());
+  }
+  return Blocker::kNone;
+}
+
 Session::Blocker Session::execute_read(const Command& command, Arguments arguments, Batch& batch) {
   SessionReader::Read read{.arrival_time = batch.arrival_time, .protocol = client_.protocol};
   if (const Status status = parse_read_request(command.id, arguments, read.request); !status) {
     reject_request(status.error().message);
     return Blocker::kNone;
   }
+  read.request.visible_tables = &login_.get_permissions().get_readable_tables();
   if (command.id == CommandId::kSnapshotBegin && reader_.is_in_snapshot() && reader_.select_snapshot() != nullptr) {
     reject_request("SNAPSHOT.BEGIN cannot be nested; send SNAPSHOT.END first");
     return Blocker::kNone;
@@ -173,7 +253,8 @@ Session::Blocker Session::execute_read(const Command& command, Arguments argumen
 Session::Blocker Session::execute_control_command(const Command& command, Arguments arguments) {
   if (command.id == CommandId::kPromote) return Blocker::kPromotion;
   if (command.id == CommandId::kInfo) {
-    get_writer().write_text(format_info(collect_info(worker_), arguments.subspan(1)));
+    const std::string text = format_info(collect_info(worker_), arguments.subspan(1));
+    get_writer().write_text(login_.get_permissions().has_right(Right::kMonitor) ? text : remove_restricted_info(text));
     return Blocker::kNone;
   }
   if (command.id == CommandId::kSnapshotEnd) reader_.end_snapshot();
@@ -231,8 +312,8 @@ void Session::submit_write(TransactionBuilder& builder, std::optional<size_t> co
   if (is_first) tasks_.spawn(deliver_write_replies());
 }
 
-void Session::reject_request(std::string_view reason) {
-  get_writer().write_error(fmt::format("ERR {}", reason));
+void Session::reject_request(std::string_view reason, std::string_view code) {
+  get_writer().write_error(fmt::format("{} {}", code, reason));
   if (multi_) *multi_ = {.is_aborted = true};
 }
 
@@ -247,6 +328,7 @@ Task<> Session::continue_execution() {
     }
     if (blocker_ == Blocker::kSlowRead) co_await complete_slow_read();
     if (blocker_ == Blocker::kPromotion) co_await complete_promotion();
+    if (blocker_ == Blocker::kLogin) co_await complete_login();
     blocker_ = execute_batch(worker_.executor.get_time());
     on_change_();
   }
@@ -257,7 +339,17 @@ Task<> Session::complete_slow_read() {
   FSTORE_CHECK(parse_read_request(slow_read_->command, slow_read_->arguments.get_arguments(), read.request));
   const bool is_miss_counted = prefetcher_.has_examined(input_.get_stream_offset());
   prefetch_reads();
-  co_await reader_.complete_read(read, is_miss_counted, output_);
+  // A read can wait for long, so it is checked and executed again if the user's rights have changed meanwhile.
+  const Arguments arguments = slow_read_->arguments.get_arguments();
+  do {
+    read.request.visible_tables = &login_.get_permissions().get_readable_tables();
+    OutputBuffer reply;
+    co_await reader_.complete_read(read, is_miss_counted, reply);
+    if (slow_read_->command == CommandId::kSnapshotBegin || !refresh_login()) {
+      output_.append_buffer(reply);
+      break;
+    }
+  } while (authorize_request(*find_command(arguments.front()), arguments));
   slow_read_.reset();
 }
 
@@ -266,6 +358,19 @@ Task<> Session::complete_promotion() {
   if (status) co_return get_writer().write_status("OK");
   const bool is_transient = status.error().code == ErrorCode::kUnavailable;
   get_writer().write_error(fmt::format("{} {}", is_transient ? "UNAVAILABLE" : "ERR", status.error().message));
+}
+
+Task<> Session::complete_login() {
+  const std::unique_ptr<LoginRequest> request = std::move(login_request_);
+  const std::string name = request->user.value_or(kDefaultUser);
+  Result<UserPointer> user =
+      co_await worker_.context.options.authenticator->authenticate_user(name, *request->password);
+  if (user) {
+    login_.set_user(std::move(*user));
+    co_return accept_login_request(*request, worker_.context.node, client_, get_reply_buffer());
+  }
+  worker_.counters.failed_logins.increment();
+  reject_request(user.error().message, user.error().code == ErrorCode::kUnavailable ? "UNAVAILABLE" : "WRONGPASS");
 }
 
 Task<> Session::deliver_write_replies() {
@@ -282,7 +387,9 @@ Task<> Session::deliver_write_replies() {
 
 void Session::prefetch_reads() {
   const ReadSection section(worker_.reader);
-  if (const Snapshot* snapshot = reader_.select_snapshot()) prefetcher_.prefetch_reads(input_, *snapshot);
+  if (const Snapshot* snapshot = reader_.select_snapshot()) {
+    prefetcher_.prefetch_reads(input_, *snapshot, login_.get_permissions());
+  }
 }
 
 }  // namespace fstore

@@ -3,6 +3,7 @@
 #include <memory>
 #include <optional>
 
+#include "auth/login.h"
 #include "base/task_group.h"
 #include "server/connection_commands.h"
 #include "server/input_buffer.h"
@@ -45,6 +46,7 @@ class Session {
   void consume_output(size_t byte_count);
 
   [[nodiscard]] State get_state() const;
+  [[nodiscard]] const Login& get_login() const { return login_; }
   // This session's share of the BufferBudget.
   [[nodiscard]] size_t get_buffered_bytes() const { return account_.get_byte_count(); }
 
@@ -57,6 +59,7 @@ class Session {
     kEarlierWrites,  // This and the two above leave the request in the input buffer.
     kSlowRead,
     kPromotion,
+    kLogin,
   };
   struct Batch {
     TimePoint start_time;
@@ -76,17 +79,24 @@ class Session {
   Blocker execute_batch(TimePoint now);
   Blocker execute_requests(Batch& batch);
   Blocker execute_request(Arguments arguments, Batch& batch);
+  // These two reply with a refusal if they return false.
+  bool authorize_request(const Command& command, Arguments arguments);
+  bool check_anonymous_input(const ParseResult& parsed);
+  // Applies a change of the user's entry, and returns whether there was one.
+  bool refresh_login();
+  Blocker execute_login(const Command& command, Arguments arguments);
   Blocker execute_read(const Command& command, Arguments arguments, Batch& batch);
   Blocker execute_control_command(const Command& command, Arguments arguments);
   Status execute_write(const Command& command, Arguments arguments);
   Status execute_transaction_command(const Command& command);
   void submit_write(TransactionBuilder& builder, std::optional<size_t> command_count);
-  // Replies with ERR, and aborts an open transaction.
-  void reject_request(std::string_view reason);
+  // Replies with an error, and aborts an open transaction.
+  void reject_request(std::string_view reason, std::string_view code = "ERR");
 
   Task<> continue_execution();
   Task<> complete_slow_read();
   Task<> complete_promotion();
+  Task<> complete_login();
   Task<> deliver_write_replies();
   void prefetch_reads();
 
@@ -101,6 +111,7 @@ class Session {
   Blocker blocker_ = Blocker::kNone;
   State final_state_ = State::kOpen;  // Takes effect once the earlier requests are answered.
   bool is_input_closed_ = false;
+  Login login_;
   InputBuffer input_;
   RequestParser parser_;
   OutputBuffer output_;
@@ -108,6 +119,8 @@ class Session {
   std::unique_ptr<Multi> multi_;
   BufferBudget::Account account_;
   ClientState client_;
+  std::unique_ptr<LoginRequest> login_request_;
+  uint64_t anonymous_offset_ = 0;  // The stream offset at which the session became unauthenticated.
   SessionReader reader_;
   std::optional<SlowRead> slow_read_;
   ReadPrefetcher prefetcher_;

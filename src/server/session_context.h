@@ -13,12 +13,15 @@
 
 namespace fstore {
 
+class Authenticator;
 class GetBatch;
 
 struct SessionOptions {
   Duration snapshot_timeout = 30s;
   Duration page_fetch_timeout = 5s;
-  size_t buffer_limit_bytes = kGiB;  // For the requests and replies of all sessions together.
+  size_t buffer_limit_bytes = kGiB;        // For the requests and replies of all sessions together.
+  Authenticator* authenticator = nullptr;  // Null lets every client do everything.
+  Duration auth_timeout = 10s;             // For the TLS handshake, and again for AUTH.
 };
 
 // Why a read was not served.
@@ -41,6 +44,8 @@ struct alignas(64) WorkerCounters {
   Counter store_misses;
   Counter writes;
   Counter evicted_clients;
+  Counter failed_logins;
+  Counter denied_requests;  // With NOAUTH or NOPERM.
   std::array<Counter, kRefusalCodes.size()> refusals;
 };
 
@@ -55,6 +60,7 @@ struct SessionContext {
   std::atomic<ClientId> next_client_id = 1;
   std::atomic<size_t> session_count = 0;
   std::atomic<uint64_t> rejected_connection_count = 0;
+  std::atomic<uint64_t> failed_handshake_count = 0;
   std::deque<WorkerCounters> counters;  // One per worker.
 };
 

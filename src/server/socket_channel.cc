@@ -6,6 +6,7 @@
 #include <boost/container/static_vector.hpp>
 #include <boost/endian/conversion.hpp>
 
+#include "client/resp.h"
 #include "server/reply_writer.h"
 
 namespace fstore {
@@ -25,28 +26,49 @@ SharedBytes encode_header(size_t message_size) {
 
 }  // namespace
 
-SocketChannel::SocketChannel(EventLoop& loop, Socket socket, size_t max_message_bytes)
-    : loop_(loop), socket_(std::move(socket)), max_message_bytes_(max_message_bytes) {
+SocketChannel::SocketChannel(EventLoop& loop, Socket socket, size_t max_message_bytes, Login peer)
+    : loop_(loop), socket_(std::move(socket)), max_message_bytes_(max_message_bytes), peer_(std::move(peer)) {
   // Edge-triggered: both directions wait only after a call that would block.
   loop_.watch(socket_.get_descriptor(), EPOLLIN | EPOLLOUT | EPOLLET, *this);
 }
 
 SocketChannel::~SocketChannel() { loop_.unwatch(socket_.get_descriptor()); }
 
-Task<Status> SocketChannel::perform_handshake(TimePoint deadline) {
+Task<Status> SocketChannel::perform_handshake(const client::Connector& connector, TimePoint deadline) {
+  std::string requests;
+  const size_t reply_count = connector.append_login(requests) + 1;
+  client::append_command(requests, {"REPLICATE"});
   // While the socket is connecting, a send would block; a failed attempt fails the send or the receive.
-  unsent_bytes_ += unsent_.emplace_back(share_bytes("*1\r\n$9\r\nREPLICATE\r\n"))->size();
+  unsent_bytes_ += unsent_.emplace_back(share_bytes(std::move(requests)))->size();
   send_queued_buffers();
-  std::string reply;
-  while (!reply.ends_with("\r\n") && reply.size() < kMaxHandshakeReplyBytes) {
-    FSTORE_CO_RETURN_IF_ERROR(co_await fill_buffer(reply, reply.size() + 1, deadline - loop_.get_time()));
+  // Only the last reply decides. A node without users refuses AUTH and accepts REPLICATE, so that authentication can
+  // be enabled one node at a time.
+  std::string first_error;
+  for (size_t count = 1; count <= reply_count; ++count) {
+    const Result<std::string> reply = co_await receive_reply_line(deadline);
+    if (!reply && first_error.empty()) co_return tl::unexpected(reply.error());
+    if (!reply) break;
+    if (*reply == "+OK" && count == reply_count) co_return Status();
+    if (*reply != "+OK" && first_error.empty()) first_error = *reply;
   }
-  if (reply == "+OK\r\n") co_return Status();
-  co_return fail_channel(fmt::format("REPLICATE was refused: {}", quote_text(reply.substr(0, reply.size() - 2))));
+  co_return fail_channel(fmt::format("REPLICATE was refused: {}", quote_text(first_error)),
+                         first_error.starts_with('-') ? ErrorCode::kPermissionDenied : ErrorCode::kUnavailable);
+}
+
+Task<Result<std::string>> SocketChannel::receive_reply_line(TimePoint deadline) {
+  std::string line;
+  while (!line.ends_with("\r\n") && line.size() < kMaxHandshakeReplyBytes) {
+    FSTORE_CO_RETURN_IF_ERROR(co_await fill_buffer(line, line.size() + 1, deadline - loop_.get_time()));
+  }
+  co_return line.substr(0, line.size() - 2);
 }
 
 void SocketChannel::send_message(SharedBytes message) {
   if (failure_) return;
+  if (peer_.refresh_user() && !peer_.get_permissions().has_right(Right::kReplicate)) {
+    fail_channel("the subscriber's user has lost the right 'replicate'", ErrorCode::kPermissionDenied);
+    return;
+  }
   unsent_bytes_ += kHeaderBytes + message->size();
   unsent_.push_back(encode_header(message->size()));
   unsent_.push_back(std::move(message));
@@ -80,7 +102,7 @@ void SocketChannel::send_queued_buffers() {
     }
     const Socket::Transfer transfer = socket_.send_buffers({buffers.data(), buffers.size()});
     if (transfer.is_failed()) {
-      fail_channel(describe_errno(transfer.error_number));
+      fail_transfer(transfer);
       return;
     }
     is_writable_ = transfer.byte_count > 0;
@@ -108,7 +130,7 @@ Task<Status> SocketChannel::fill_buffer(std::string& buffer, size_t size, Durati
     buffer.resize(std::min(size, offset + kReceiveSliceBytes));
     const Socket::Transfer transfer = socket_.receive_bytes(std::span(buffer).subspan(offset));
     buffer.resize(offset + transfer.byte_count);
-    if (transfer.is_failed()) co_return fail_channel(describe_errno(transfer.error_number));
+    if (transfer.is_failed()) co_return fail_transfer(transfer);
     if (transfer.is_end_of_stream) co_return fail_channel("the peer closed the connection");
     if (transfer.byte_count > 0) {
       bytes_since_yield_ += kKiB + transfer.byte_count;  // The call itself costs about as much as copying 1 KiB.
@@ -123,8 +145,13 @@ Task<Status> SocketChannel::fill_buffer(std::string& buffer, size_t size, Durati
   co_return Status();
 }
 
-tl::unexpected<Error> SocketChannel::fail_channel(std::string reason) {
-  if (!failure_) failure_ = Error{ErrorCode::kUnavailable, std::move(reason)};
+tl::unexpected<Error> SocketChannel::fail_transfer(const Transfer& transfer) {
+  Error error = socket_.get_error(transfer);
+  return fail_channel(std::move(error.message), error.code);
+}
+
+tl::unexpected<Error> SocketChannel::fail_channel(std::string reason, ErrorCode code) {
+  if (!failure_) failure_ = Error{code, std::move(reason)};
   unsent_.clear();
   unsent_bytes_ = 0;
   readable_.notify_all();

@@ -5,8 +5,10 @@
 #include <optional>
 #include <string>
 
+#include "auth/login.h"
 #include "base/event_loop.h"
 #include "base/signal.h"
+#include "client/connector.h"
 #include "net/socket.h"
 #include "replication/transport.h"
 
@@ -18,12 +20,14 @@ class SocketChannel final : public Channel, private EventLoop::Watcher {
   static constexpr size_t kMaxPrimaryMessageBytes = 256 * kMiB;
   static constexpr size_t kMaxSubscriberMessageBytes = 64 * kKiB;
 
-  // Called on `loop`. An incoming message above `max_message_bytes` breaks the channel.
-  SocketChannel(EventLoop& loop, Socket socket, size_t max_message_bytes);
+  // Called on `loop`. An incoming message above `max_message_bytes` breaks the channel, and so does sending one
+  // after `peer` has lost Right::kReplicate.
+  SocketChannel(EventLoop& loop, Socket socket, size_t max_message_bytes, Login peer = Login(nullptr));
   ~SocketChannel() override;
 
-  // The connecting side's first call: waits for the connection, sends REPLICATE and checks the reply.
-  Task<Status> perform_handshake(TimePoint deadline);
+  // The connecting side's first call: waits for the connection, authenticates and sends REPLICATE. Fails with
+  // kPermissionDenied if the peer answers, but one side does not accept the other.
+  Task<Status> perform_handshake(const client::Connector& connector, TimePoint deadline);
 
   void send_message(SharedBytes message) override;
   [[nodiscard]] size_t get_unsent_bytes() const override { return unsent_bytes_; }
@@ -34,11 +38,14 @@ class SocketChannel final : public Channel, private EventLoop::Watcher {
   void send_queued_buffers();
   // Appends to `buffer` until it has `size` bytes.
   Task<Status> fill_buffer(std::string& buffer, size_t size, Duration idle_timeout);
-  tl::unexpected<Error> fail_channel(std::string reason);
+  Task<Result<std::string>> receive_reply_line(TimePoint deadline);
+  tl::unexpected<Error> fail_channel(std::string reason, ErrorCode code = ErrorCode::kUnavailable);
+  tl::unexpected<Error> fail_transfer(const Transfer& transfer);
 
   EventLoop& loop_;
   Socket socket_;
   const size_t max_message_bytes_;
+  Login peer_;
   std::optional<Error> failure_;
 
   std::deque<SharedBytes> unsent_;

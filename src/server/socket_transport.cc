@@ -6,7 +6,8 @@
 
 namespace fstore {
 
-SocketTransport::SocketTransport(EventLoop& control_loop) : control_loop_(control_loop) {
+SocketTransport::SocketTransport(EventLoop& control_loop, const NodeSecurity* security)
+    : control_loop_(control_loop), security_(security) {
   resolver_loop_.start_thread("resolver");
 }
 
@@ -21,12 +22,13 @@ Task<Result<std::unique_ptr<Channel>>> SocketTransport::connect(std::string addr
   const Result<SocketAddress> resolved = lookup.take_value();
   FSTORE_CO_RETURN_IF_ERROR(resolved);
 
-  Result<FileDescriptor> descriptor = start_connecting(*resolved);
-  FSTORE_CO_RETURN_IF_ERROR(descriptor);
-  auto channel = std::make_unique<SocketChannel>(control_loop_, Socket(std::move(*descriptor)),
-                                                 SocketChannel::kMaxPrimaryMessageBytes);
-  if (const Status status = co_await channel->perform_handshake(deadline); !status) {
-    co_return make_error(ErrorCode::kUnavailable, "cannot connect to {}: {}", address, status.error().message);
+  const client::Connector connector = security_ != nullptr ? security_->get_connector() : client::Connector();
+  Result<Socket> socket = connector.open_socket(*resolved);
+  FSTORE_CO_RETURN_IF_ERROR(socket);
+  auto channel =
+      std::make_unique<SocketChannel>(control_loop_, std::move(*socket), SocketChannel::kMaxPrimaryMessageBytes);
+  if (const Status status = co_await channel->perform_handshake(connector, deadline); !status) {
+    co_return make_error(status.error().code, "cannot connect to {}: {}", address, status.error().message);
   }
   co_return std::move(channel);
 }

@@ -87,6 +87,9 @@ class Process:
         self._is_exit_expected = True
         return self._child.wait(timeout_s)
 
+    def send_signal(self, signal_number: int) -> None:
+        self._child.send_signal(signal_number)
+
     def pause(self) -> None:
         self._child.send_signal(signal.SIGSTOP)
 

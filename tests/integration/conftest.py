@@ -9,6 +9,7 @@ import pytest
 
 from harness.client import LATEST, Client
 from harness.cluster import Cluster, Node
+from harness.security import SecureCluster
 
 
 @pytest.fixture(scope="session")
@@ -48,6 +49,13 @@ def reader(node: Node) -> Iterator[Client]:
     with Client(node.port) as client:
         client.read("TABLE.LIST", "LIMIT", 1, *LATEST)
         yield client
+
+
+@pytest.fixture
+def secure(cluster: Cluster) -> Iterator[SecureCluster]:
+    """An empty cluster of this test alone, whose nodes require TLS and authentication."""
+    with closing(SecureCluster(cluster)) as secure_cluster:
+        yield secure_cluster
 
 
 @pytest.fixture

@@ -58,7 +58,7 @@ TEST_F(GetBatchTest, IgnoresRowsOfAnotherSnapshot) {
   const std::string bytes = encode_requests({"ROW.GET t a", "ROW.GET t b"});
   {
     GetBatch batch(*worker);
-    batch.add_requests(bytes);
+    batch.add_requests(bytes, Permissions::get_unrestricted());
     batch.look_up_rows(*database.follower.get_readable_snapshot());
     put_row("a", "new");
     session->receive_bytes(bytes);
