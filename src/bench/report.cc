@@ -41,6 +41,7 @@ std::string format_latencies(const json::value& figures) {
     text += format_latency_row(fmt::format("  on {}", get_address(node)), node.at("reads"));
   }
   for (const auto& [name, field] : {std::pair{"  within 25 ms of an adoption", "reads_near_adoption"},
+                                    {"  the same, 300 ms later", "reads_between_adoptions"},
                                     {"reads of the burst merchant", "burst_reads"},
                                     {"reads of roaming sessions", "roaming_reads"},
                                     {"writes", "writes"},

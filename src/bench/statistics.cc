@@ -17,6 +17,8 @@ using history::Traffic;
 constexpr Duration kBucketWidth = 50ms;
 constexpr Duration kDeliveryDelay = 200ms;
 constexpr Duration kAdoptionWindow = 25ms;
+// A slow read is more likely to overlap any window, so the control is an equal window in which no adoption runs.
+constexpr Duration kControlWindowDelay = 300ms;
 constexpr size_t kMaxUnseenWriteCount = 1'000'000;  // Per node.
 constexpr std::array<std::string_view, 7> kSeriesFields = {
     "applied_position",       "checkpoint_id",        "staleness_ms",          "table_count",
@@ -166,9 +168,13 @@ void Statistics::count_read(const ReadSample& read) {
   while (node.adoption_times.size() > 1 && node.adoption_times.front() < read.receive_time - 2 * timeout) {
     node.adoption_times.pop_front();
   }
-  const auto adoption = std::ranges::lower_bound(node.adoption_times, read.intended_time - kAdoptionWindow);
-  if (adoption == node.adoption_times.end() || *adoption > read.receive_time + kAdoptionWindow) return;
+  const auto overlaps_window = [&](Duration delay) {
+    const auto adoption = std::ranges::lower_bound(node.adoption_times, read.intended_time - delay - kAdoptionWindow);
+    return adoption != node.adoption_times.end() && *adoption + delay <= read.receive_time + kAdoptionWindow;
+  };
   const Duration latency = history::has_position(read.outcome) ? elapsed : std::max(elapsed, timeout);
+  if (overlaps_window(kControlWindowDelay)) control_latency_.record_duration(latency);
+  if (!overlaps_window(0s)) return;
   for (Histogram* histogram : {&adoption_latency_, &node.adoption_latency}) histogram->record_duration(latency);
 }
 
@@ -251,6 +257,7 @@ json::object Statistics::finish_report() {
   return {{"seconds", seconds},
           {"reads", describe_requests(reads_[Traffic::kShop], seconds)},
           {"reads_near_adoption", describe_histogram(adoption_latency_)},
+          {"reads_between_adoptions", describe_histogram(control_latency_)},
           {"burst_reads", describe_requests(reads_[Traffic::kBurst], seconds)},
           {"roaming_reads", describe_requests(reads_[Traffic::kRoaming], seconds)},
           {"writes", describe_requests(writes_[Traffic::kShop], seconds)},

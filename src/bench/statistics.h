@@ -91,6 +91,7 @@ class Statistics {
   RequestStatistics current_reads_;
   RequestStatistics current_writes_;
   Histogram adoption_latency_;
+  Histogram control_latency_;
   Histogram lag_;
   Histogram current_lag_;
   Histogram send_delay_;
