@@ -73,6 +73,11 @@ Status check_permissions(const Command& command, Arguments arguments, const Perm
       return check_right(command, Right::kPromote, permissions);
     case kReplicate:
       return check_right(command, Right::kReplicate, permissions);
+    case kLeaseBegin:
+    case kLeaseRenew:
+    case kLeaseEnd:
+    case kImportCommit:
+      return check_right(command, command.name.starts_with("EXPORT.") ? Right::kExport : Right::kImport, permissions);
     case kTableList:  // Lists only ReadRequest::visible_tables.
     case kInfo:       // See remove_restricted_info().
     case kSnapshotBegin:

@@ -20,7 +20,7 @@ from harness.ports import LOOPBACK
 from harness.waiting import wait_until
 
 DEFAULT_USERS = {
-    "admin": "write=* monitor promote import",
+    "admin": "write=* monitor promote import export",
     "node": "replicate",
     "shop1": "write=shop1:* read=catalog:*",
     "shop2": "write=shop2:*",

@@ -38,7 +38,17 @@ WRITES = [
     ["TABLE.RENAME", TABLE, "shop1:new"],
     ["TABLE.RENAME", OWN, TABLE],
 ]
-PRIVILEGED_COMMANDS = [["PROMOTE"], ["REPLICATE"]]
+PRIVILEGED_COMMANDS = [
+    ["PROMOTE"],
+    ["REPLICATE"],
+    ["IMPORT.BEGIN"],
+    ["IMPORT.RENEW", 1],
+    ["IMPORT.COMMIT", 1, "tables"],
+    ["IMPORT.ABORT", 1],
+    ["EXPORT.BEGIN"],
+    ["EXPORT.RENEW", 1],
+    ["EXPORT.END", 1],
+]
 UNPRIVILEGED_NAMES = ["TABLE.LIST", "INFO", "SNAPSHOT.BEGIN", "SNAPSHOT.END", "MULTI", "EXEC", "DISCARD", "PING", "ECHO", "HELLO", "AUTH", "SELECT", "CLIENT", "COMMAND", "CONFIG", "QUIT"]
 TABLES = ["a", "catalog:prices", "shop1", "shop10:orders", "shop1:items", OWN, "shop1;", "shop2:orders"]
 
