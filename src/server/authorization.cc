@@ -64,11 +64,6 @@ Status check_permissions(const Command& command, Arguments arguments, const Perm
     case kTableRename:
     case kTableTruncate:
       return check_writable(arguments.subspan(1), permissions);
-    case kLeaseBegin:
-    case kLeaseRenew:
-    case kLeaseEnd:
-    case kImportCommit:
-      return check_right(command, Right::kImport, permissions);
     case kPromote:
       return check_right(command, Right::kPromote, permissions);
     case kReplicate:
