@@ -15,8 +15,10 @@ import subprocess
 import tempfile
 import threading
 import time
+from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from typing import Any
 
@@ -24,9 +26,20 @@ MIB = 1 << 20
 HOST = "127.0.0.1"
 STARTUP_TIMEOUT_S = 120
 P99_TARGET_MS = 5
+THREAD_COUNT = 2
 PROGRESS_LINE = re.compile(r" *(-?\d+) s +reads")
 
+# A second client, whose 1 MiB of rows is read often enough to stay in memory while every checkpoint rewrites some.
+CACHED_CLIENT_ARGUMENTS = [
+    *["--table-prefix", "cached:", "--data-size", "1MiB", "--merchants", 4, "--zipf", 0, "--sessions", 16],
+    *["--read-rate", 2000, "--write-rate", 100, "--schema-change-rate", 0, "--roaming-sessions", 0],
+]
+
 Report = dict[str, Any]
+
+
+def join_values(values: Sequence[object]) -> str:
+    return ",".join(map(str, values))
 
 
 class Server:
@@ -74,6 +87,14 @@ class Server:
 
         self.wait_until(is_listening)
 
+    def get_cpu_seconds(self) -> Counter[str]:
+        """The keys are thread names without their numbers."""
+        seconds: Counter[str] = Counter()
+        for task in Path(f"/proc/{self._process.pid}/task").iterdir():
+            name = re.sub(r"-\d+$", "", (task / "comm").read_text().strip())
+            seconds[name] += int((task / "schedstat").read_text().split()[0]) / 1e9  # type: ignore[assignment]
+        return seconds
+
     def reset_peak_resident_size(self) -> None:
         Path(f"/proc/{self._process.pid}/clear_refs").write_text("5")
 
@@ -83,14 +104,25 @@ class Server:
 
 
 class Cluster:
-    def __init__(self, options: argparse.Namespace, directory: Path) -> None:
+    def __init__(self, options: argparse.Namespace, store_directory: Path, cache_directory: Path) -> None:
         self.options = options
         self.followers: list[Server] = []
-        self._directory = directory
+        self._store_directory = store_directory
+        self._cache_directory = cache_directory
         self._servers: list[Server] = []
 
-    def start_store_and_primary(self, profile: str) -> None:
-        arguments = ["page-store", "--data-dir", self._directory / "store", "--latency-profile", profile]
+    def load_dataset(self) -> None:
+        """Loads the rows without store latency and without followers, unless an earlier run left them."""
+        marker = self._store_directory / f"loaded-{self.options.data_mib}MiB"
+        if marker.exists():
+            return
+        self.start_store_and_primary("none")
+        self.run_bench("load", ["--duration", "2s", "--warmup", "0s", "--read-rate", 10], skips_load=False)
+        self.stop()
+        marker.touch()
+
+    def start_store_and_primary(self, profile: str, *store_arguments: object) -> None:
+        arguments = ["page-store", "--data-dir", self._store_directory, "--latency-profile", profile, *store_arguments]
         self.store = self._start_server("page-store", 0, arguments)
         self.store.wait_until_listening()
         self.primary = self._start_node("primary", 1, ["primary", "--memory-cache", f"{self.options.primary_mib}MiB"])
@@ -106,37 +138,51 @@ class Cluster:
             arguments: list[object] = ["follower", "--memory-cache", f"{memory_mib}MiB"]
             if disk_mib:
                 arguments += ["--cache-dir", self.get_cache_directory(index), "--disk-cache", f"{disk_mib}MiB"]
+            if cpus := self.options.reader_cpus[index * THREAD_COUNT : (index + 1) * THREAD_COUNT]:
+                arguments += ["--reader-cpus", join_values(cpus)]
             self.followers.append(self._start_node(f"follower-{index}", 2 + index, arguments))
         for follower in self.followers:
             follower.wait_for_info("warm", "1")
 
     def get_cache_directory(self, follower_index: int) -> Path:
-        return self._directory / f"cache-{follower_index}"
+        return self._cache_directory / f"cache-{follower_index}"
 
     def clear_disk_cache(self, follower_index: int) -> None:
         shutil.rmtree(self.get_cache_directory(follower_index), ignore_errors=True)
 
+    def move_disk_cache_away(self, follower_index: int) -> None:
+        """The next start finds an empty disk. Deleting gigabytes instead would delay that start by seconds."""
+        self.get_cache_directory(follower_index).rename(tempfile.mkdtemp(dir=self._cache_directory))
+
     def evict_disk_caches_from_kernel(self) -> None:
         """Makes the next reads of the disk caches go to the device, except for pages that are not written back yet."""
-        for path in self._directory.glob("cache-*/*"):
+        for path in self._cache_directory.glob("cache-*/*"):
             with path.open("rb") as file:
                 os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
     def stop(self) -> None:
         for server in self._servers:
             server.kill()
+        self.followers = []
 
     def run_bench(
-        self, name: str, arguments: Sequence[object], handle_second: Callable[[int], object] = lambda _: None
+        self,
+        name: str,
+        arguments: Sequence[object],
+        handle_second: Callable[[int], object] = lambda _: None,
+        skips_load: bool = True,
     ) -> Report:
         """Calls `handle_second` after each second of the workload. Exits if an answer is wrong."""
         options = self.options
-        command = [
-            *[options.fstore, "bench", "--json", "--skip-verification", "--primary", self.primary.address],
-            *["--followers", ",".join(follower.address for follower in self.followers)],
-            *["--data-size", f"{options.data_mib}MiB", *arguments, *options.bench_arguments],
-            *([] if "--read-rate" in arguments else ["--read-rate", options.read_rate]),
-        ]
+        command = [options.generator, "bench", "--json", "--skip-verification", "--primary", self.primary.address]
+        if self.followers:
+            command += ["--followers", join_values([follower.address for follower in self.followers])]
+        if "--table-prefix" not in arguments:
+            command += ["--data-size", f"{options.data_mib}MiB", *options.bench_arguments]
+            if options.generator_cpus and "--read-rate" not in arguments:
+                command += ["--reader-cpus", join_values(options.generator_cpus), "--spin", "1ms"]
+        command += [*arguments, *(["--skip-load"] if skips_load else [])]
+        command += [] if "--read-rate" in arguments else ["--read-rate", options.read_rate]
         report_path = options.output_directory / f"{name}.json"
         with report_path.open("w") as output, report_path.with_suffix(".log").open("w") as log:
             process = subprocess.Popen(list(map(str, command)), stdout=output, stderr=subprocess.PIPE, text=True)
@@ -144,8 +190,6 @@ class Cluster:
                 for line in process.stderr or []:
                     print(line, end="", file=log, flush=True)
                     if match := PROGRESS_LINE.match(line):
-                        if int(match[1]) == 0:
-                            self._print_and_reset_peak_resident_size(name)
                         handle_second(int(match[1]))
                 if process.wait() != 0:
                     raise SystemExit(f"fstore bench failed; see {log.name}")
@@ -154,14 +198,8 @@ class Cluster:
         report: Report = json.loads(report_path.read_text())
         return report
 
-    def _print_and_reset_peak_resident_size(self, name: str) -> None:
-        peak_mib = max(follower.get_peak_resident_mib() for follower in self.followers)
-        print_result(name, peak_resident_mib_before_measurement=peak_mib)
-        for server in [self.primary, *self.followers]:
-            server.reset_peak_resident_size()
-
     def _start_node(self, name: str, port_offset: int, arguments: list[object]) -> Server:
-        common = ["--store", f"http://{self.store.address}/fstore", "--threads", 2]
+        common = ["--store", f"http://{self.store.address}/fstore", "--threads", THREAD_COUNT]
         return self._start_server(
             name, port_offset, [*arguments, *common, "--retention", "10s", "--snapshot-timeout", "5s"]
         )
@@ -174,13 +212,11 @@ class Cluster:
 
 @contextmanager
 def start_cluster(options: argparse.Namespace) -> Iterator[Cluster]:
-    with tempfile.TemporaryDirectory(prefix="fstore-cold-cache.") as directory:
-        cluster = Cluster(options, Path(directory))
-        try:
-            cluster.start_store_and_primary("s3")
-            yield cluster
-        finally:
-            cluster.stop()
+    with ExitStack() as stack:
+        directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="fstore-cold-cache.")))
+        cluster = Cluster(options, options.store_directory or directory / "store", directory)
+        stack.callback(cluster.stop)
+        yield cluster
 
 
 def print_result(name: str, **fields: object) -> None:
@@ -188,46 +224,66 @@ def print_result(name: str, **fields: object) -> None:
     print(json.dumps({"run": name, **rounded}), flush=True)
 
 
-def print_summary(name: str, cluster: Cluster, report: Report) -> None:
-    """The counters are those of the first follower."""
+def measure_workload(
+    cluster: Cluster, name: str, arguments: Sequence[object] = (), handle_second: Callable[[int], object] = id
+) -> None:
+    """Runs the workload after its warm-up, and prints the figures of the first follower."""
+    options, server = cluster.options, cluster.followers[0]
+    cpu_seconds: dict[int, Counter[str]] = {}
+    last_second = options.duration_s - 1
+
+    def sample_cpu_time(second: int) -> None:
+        if second in (0, last_second):
+            cpu_seconds[second] = server.get_cpu_seconds()
+        handle_second(second)
+
+    times = ["--duration", f"{options.duration_s}s", "--warmup", f"{options.warmup_s}s"]
+    report = cluster.run_bench(name, [*times, *arguments], sample_cpu_time)
     primary, follower = report["nodes"][0]["info"], report["nodes"][1]["info"]
     seconds, log_bytes = report["seconds"], follower["log_bytes_total"]
+    cores = {thread: time_s / last_second for thread, time_s in (cpu_seconds[last_second] - cpu_seconds[0]).items()}
     print_result(
         name,
-        p50_ms=report["reads"]["p50_ms"],
-        p99_ms=report["reads"]["p99_ms"],
-        failed_reads=report["reads"]["failed"],
+        **get_read_figures(report),
         hit_rate=1 - follower["reads_store_miss_total"] / follower["reads_total"],
-        disk_hits_per_second=follower["disk_cache_hits_total"] / seconds,
-        disk_written_mib_per_second=follower["disk_cache_bytes_written_total"] / MIB / seconds,
-        store_requests_per_second=follower["store_requests_total"] / seconds,
+        disk_hits_per_s=round(follower["disk_cache_hits_total"] / seconds),
+        disk_written_mib_per_s=round(follower["disk_cache_bytes_written_total"] / MIB / seconds),
+        store_requests_per_s=round(follower["store_requests_total"] / seconds),
+        primary_puts_per_s=round(primary["store_puts_total"] / seconds),
+        primary_requests_per_s=round(primary["store_requests_total"] / seconds),
         adoptions=follower["adoptions_total"],
         write_amplification=primary["store_bytes_written_total"] / log_bytes if log_bytes else None,
         read_amplification=follower["store_bytes_read_total"] / log_bytes if log_bytes else None,
-        peak_resident_mib=max(server.get_peak_resident_mib() for server in cluster.followers),
-        primary_peak_resident_mib=cluster.primary.get_peak_resident_mib(),
+        peak_resident_mib=server.get_peak_resident_mib(),
+        cores={thread: round(count, 2) for thread, count in cores.items() if count >= 0.01},
     )
+
+
+def get_read_figures(report: Report) -> Report:
+    names = ["p50_ms", "p99_ms", "p999_ms", "max_ms", "failed"]
+    return {name: report["reads"][name] for name in names} | {"send_delay_p99_ms": report["send_delay"]["p99_ms"]}
 
 
 def restart_followers(cluster: Cluster, name: str, count: int, keeps_disk: bool, restarts_store: bool) -> None:
     followers = cluster.followers[:count]
-    for index, follower in enumerate(followers):
-        follower.kill()
-        if not keeps_disk:
-            cluster.clear_disk_cache(index)
+    start_time = time.monotonic()
+    with ThreadPoolExecutor(count + 1) as pool:
+        list(pool.map(Server.kill, [*followers, cluster.store] if restarts_store else followers))
+    for index in range(0 if keeps_disk else count):
+        cluster.move_disk_cache_away(index)
     if restarts_store:
-        cluster.store.kill()
         cluster.store.start()
         cluster.store.wait_until_listening()
-    start_time = time.monotonic()
+    elapsed_s = {"start": time.monotonic() - start_time}
     for follower in followers:
         follower.start()
-    elapsed_s = {}
     for field, value in [("state", "serving"), ("warm", "1")]:
         for follower in followers:
             follower.wait_for_info(field, value)
         elapsed_s[field] = time.monotonic() - start_time
-    print_result(name, serving_after_s=elapsed_s["state"], warm_after_s=elapsed_s["warm"])
+    print_result(
+        name, started_after_s=elapsed_s["start"], serving_after_s=elapsed_s["state"], warm_after_s=elapsed_s["warm"]
+    )
 
 
 def plot_restarts(series: dict[str, list[Report]], path: Path) -> None:
@@ -245,9 +301,17 @@ def plot_restarts(series: dict[str, list[Report]], path: Path) -> None:
     figure.savefig(path)
 
 
+def start_with_dataset(cluster: Cluster, *store_arguments: object) -> None:
+    cluster.load_dataset()
+    cluster.start_store_and_primary("s3", *store_arguments)
+    start_time = time.monotonic()
+    cluster.start_followers(cluster.options.memory_mib, cluster.options.disk_mib)
+    print_result("start", warm_after_s=time.monotonic() - start_time)
+
+
 def run_restart_scenario(cluster: Cluster) -> None:
     options = cluster.options
-    cluster.start_followers(options.memory_mib, options.disk_mib)
+    start_with_dataset(cluster)
     cases = [
         ("one follower, disk cache kept", 1, True, False),
         ("one follower, empty disk", 1, False, False),
@@ -266,8 +330,7 @@ def run_restart_scenario(cluster: Cluster) -> None:
         points = [point if count > 1 else point["nodes"][1] for point in report["series"] if point["second"] > second]
         points = series[name] = points[: options.duration_s - 1]
         p99_ms = [round(point["read_p99_ms"], 2) for point in points]
-        is_fast = [0 < value < P99_TARGET_MS for value in p99_ms]
-        recovery_s = next((index for index in range(len(is_fast)) if is_fast[index : index + 3] == [True] * 3), None)
+        recovery_s = max((index + 1 for index, value in enumerate(p99_ms) if not 0 < value < P99_TARGET_MS), default=0)
         lag_ms = [round(point["lag_p99_ms"], 1) for point in points]
         print_result(name, p99_under_5_ms_after_s=recovery_s, p99_ms=p99_ms, lag_p99_ms=lag_ms)
     plot_restarts(series, options.output_directory / "restart.svg")
@@ -275,62 +338,93 @@ def run_restart_scenario(cluster: Cluster) -> None:
 
 
 def run_large_scenario(cluster: Cluster) -> None:
-    """Reads of cold rows dominate the store traffic, so the cost of adoption is measured in runs with few reads."""
     options = cluster.options
-    cluster.start_followers(options.memory_mib, options.disk_mib)
-    common = ["--duration", f"{options.duration_s}s", "--warmup", f"{options.duration_s}s"]
-    runs = {
-        "moving-hot-set": ["--hot-set-period", f"{options.duration_s}s"],
-        "shop-writes": ["--skip-load", "--read-rate", "10"],
-        "scattered-writes": ["--skip-load", "--read-rate", "10", "--write-pattern", "scattered"],
-    }
-    for name, arguments in runs.items():
-        print_summary(name, cluster, cluster.run_bench(name, [*common, *arguments]))
+    start_with_dataset(cluster)
+    cached_arguments = [*CACHED_CLIENT_ARGUMENTS, "--warmup", "3s", "--duration", f"{options.duration_s - 5}s"]
+    with ThreadPoolExecutor(1) as pool:
+        cached_reports = []
+
+        def start_cached_client(second: int) -> None:
+            if second == 0:
+                cached_reports.append(pool.submit(cluster.run_bench, "cached", cached_arguments, skips_load=False))
+
+        period = f"{options.warmup_s + options.duration_s // 2}s"
+        measure_workload(cluster, "moving-hot-set", ["--hot-set-period", period], start_cached_client)
+        print_result("cached-client", **get_read_figures(cached_reports[0].result()))
+
+
+def run_miss_scenario(cluster: Cluster) -> None:
+    """Every GET takes the same time, so the latency of a read tells its number of sequential store requests."""
+    request_ms = 200
+    start_with_dataset(cluster, "--get-median", f"{request_ms}ms", "--get-p99", f"{request_ms}ms", "--cold-factor", 1)
+    measure_workload(cluster, f"gets-with-{request_ms}-ms-requests", ["--scan-percent", 0, "--read-rate", 1000])
+
+
+def run_traffic_scenario(cluster: Cluster) -> None:
+    """Reads of cold rows would dominate the store traffic, so these runs have few reads."""
+    start_with_dataset(cluster)
+    for pattern in ["shop", "scattered"]:
+        measure_workload(cluster, f"{pattern}-writes", ["--read-rate", 10, "--write-pattern", pattern])
 
 
 def run_disk_scenario(cluster: Cluster) -> None:
-    options = cluster.options
-    cluster.start_followers(options.memory_mib, options.disk_mib)
-    common = ["--duration", f"{options.duration_s}s", "--warmup", f"{options.duration_s}s"]
-    print_summary("disk-in-kernel-cache", cluster, cluster.run_bench("disk-in-kernel-cache", common))
-    report = cluster.run_bench(
-        "disk-on-device", [*common, "--skip-load"], lambda _: cluster.evict_disk_caches_from_kernel()
-    )
-    print_summary("disk-on-device", cluster, report)
+    start_with_dataset(cluster)
+    measure_workload(cluster, "disk-in-kernel-cache")
+    measure_workload(cluster, "disk-on-device", handle_second=lambda _: cluster.evict_disk_caches_from_kernel())
 
 
 def run_hit_rate_scenario(cluster: Cluster) -> None:
     options = cluster.options
-    cluster.start_followers(options.memory_mib, 0)
-    cluster.run_bench("hit-rate-load", ["--duration", "1s", "--warmup", "0s"])
-    common = ["--skip-load", "--write-rate", "0", "--duration", f"{options.duration_s}s"]
+    cluster.load_dataset()
     for profile in ["page-server", "s3-express", "s3"]:
         cluster.stop()
         cluster.start_store_and_primary(profile)
         for percent in options.memory_percents:
             cluster.start_followers(options.data_mib * percent // 100, 0)
-            name = f"{profile}-memory-{percent}-percent"
-            print_summary(name, cluster, cluster.run_bench(name, [*common, "--warmup", f"{options.duration_s}s"]))
+            measure_workload(cluster, f"{profile}-memory-{percent}-percent", ["--write-rate", 0])
+
+
+def run_load_scenario(cluster: Cluster) -> None:
+    """The follower applies a bulk load through the log, as fast as the primary commits it."""
+    cluster.start_store_and_primary("s3")
+    cluster.start_followers(cluster.options.memory_mib, cluster.options.disk_mib)
+    cluster.run_bench("load", ["--duration", "2s", "--warmup", "0s", "--read-rate", 10], skips_load=False)
+    print_result(
+        "load",
+        peak_resident_mib=cluster.followers[0].get_peak_resident_mib(),
+        primary_peak_resident_mib=cluster.primary.get_peak_resident_mib(),
+        checkpoint_restarts=int(cluster.followers[0].get_info()["checkpoint_restarts_total"]) - 1,
+    )
 
 
 # The function, and the default data size, memory limit and disk cache size in MiB.
 SCENARIOS = {
     "restart": (run_restart_scenario, 2048, 4096, 4096),
     "large": (run_large_scenario, 32768, 1024, 7168),
-    "disk": (run_disk_scenario, 4096, 1024, 7168),
+    "miss": (run_miss_scenario, 32768, 1024, 0),
+    "traffic": (run_traffic_scenario, 4096, 512, 512),
+    "disk": (run_disk_scenario, 3072, 1024, 7168),
     "hit-rate": (run_hit_rate_scenario, 2048, 1024, 0),
+    "load": (run_load_scenario, 4096, 512, 1024),
 }
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__, epilog="Unknown options go to fstore bench.")
+    parser = argparse.ArgumentParser(
+        description=__doc__, allow_abbrev=False, epilog="Unknown options go to fstore bench."
+    )
     parser.add_argument("scenario", choices=SCENARIOS)
     parser.add_argument("--fstore", type=Path, default=Path(__file__).parent.parent / "build/release/bin/fstore")
+    parser.add_argument("--generator", type=Path, help="the binary that runs `bench`; defaults to --fstore")
+    parser.add_argument("--store-directory", type=Path, help="keeps the dataset for later runs of the same size")
+    parser.add_argument("--reader-cpus", type=int, nargs="+", default=[], help="two for each follower")
+    parser.add_argument("--generator-cpus", type=int, nargs="+", default=[], help="one for each generator thread")
     parser.add_argument("--output-directory", type=Path, default=Path("build/cold-cache"))
     parser.add_argument("--base-port", type=int, default=7400)
     parser.add_argument("--followers", type=int, default=1)
     parser.add_argument("--read-rate", type=int, default=40000, help="per follower")
     parser.add_argument("--duration-s", type=int, default=40, help="of each phase")
+    parser.add_argument("--warmup-s", type=int, default=20, help="before each phase")
     parser.add_argument("--primary-mib", type=int, default=4096, help="memory limit of the primary")
     parser.add_argument("--memory-percents", type=int, nargs="+", default=[25, 50, 75, 100, 125, 150])
     size_names = ["data_mib", "memory_mib", "disk_mib"]
@@ -338,6 +432,8 @@ def main() -> None:
         parser.add_argument("--" + name.replace("_", "-"), type=int, help="the default depends on the scenario")
     options, bench_arguments = parser.parse_known_args()
     options.bench_arguments = bench_arguments
+    options.generator = options.generator or options.fstore
+    os.sched_setaffinity(0, os.sched_getaffinity(0) - {*options.reader_cpus, *options.generator_cpus})
     run_scenario, *default_sizes = SCENARIOS[options.scenario]
     for name, size in zip(size_names, default_sizes, strict=True):
         if getattr(options, name) is None:
