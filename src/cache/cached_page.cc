@@ -6,9 +6,16 @@
 namespace fstore {
 
 PagePointer CachedPage::create(const PageKey& key, std::string_view bytes) {
-  char* memory = static_cast<char*>(::operator new(sizeof(CachedPage) + bytes.size()));
-  std::memcpy(memory + sizeof(CachedPage), bytes.data(), bytes.size());
-  return {new (memory) CachedPage(key, static_cast<uint32_t>(bytes.size()))};
+  return create(key, bytes.size(), [&](std::span<char> output) {
+    std::memcpy(output.data(), bytes.data(), bytes.size());
+    return true;
+  });
+}
+
+PagePointer CachedPage::create(const PageKey& key, size_t length, absl::FunctionRef<bool(std::span<char>)> fill_bytes) {
+  char* memory = static_cast<char*>(::operator new(sizeof(CachedPage) + length));
+  PagePointer page(new (memory) CachedPage(key, static_cast<uint32_t>(length)));
+  return fill_bytes({memory + sizeof(CachedPage), length}) ? std::move(page) : nullptr;
 }
 
 void intrusive_ptr_release(CachedPage* page) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <atomic>
 #include <boost/intrusive/list_hook.hpp>
 #include <boost/smart_ptr/intrusive_ptr.hpp>
@@ -16,6 +18,8 @@ using PagePointer = boost::intrusive_ptr<CachedPage>;
 class CachedPage : public boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::normal_link>> {
  public:
   static PagePointer create(const PageKey& key, std::string_view bytes);
+  // Lets `fill_bytes` write the page in place. Returns null if that returns false.
+  static PagePointer create(const PageKey& key, size_t length, absl::FunctionRef<bool(std::span<char>)> fill_bytes);
 
   [[nodiscard]] const PageKey& get_key() const { return key_; }
   [[nodiscard]] std::string_view get_bytes() const { return {reinterpret_cast<const char*>(this + 1), length_}; }

@@ -7,6 +7,8 @@
 namespace fstore {
 namespace {
 
+using Urgency = SecondaryCache::Urgency;
+
 // Bounds the page count, which keeps at least a third of the slots empty.
 constexpr size_t kMinChargeBytes = kKiB;
 constexpr size_t kBytesPerGhost = 8 * kKiB;
@@ -61,10 +63,20 @@ PageCache::Heat PageCache::get_heat(const CachedPage& page) {
 }
 
 void PageCache::insert_page(const PagePointer& page, Admission admission) {
+  const std::lock_guard lock(mutex_);
+  insert_page_locked(page, admission);
+}
+
+bool PageCache::try_insert_page(const PagePointer& page, Admission admission) {
+  const std::unique_lock lock(mutex_, std::try_to_lock);
+  if (lock) insert_page_locked(page, admission);
+  return lock.owns_lock();
+}
+
+void PageCache::insert_page_locked(const PagePointer& page, Admission admission) {
   const size_t charge = get_charge(*page);
   const PageKey& key = page->key_;
-  const std::lock_guard lock(mutex_);
-  if (charge > capacity_bytes_ / 2 || probe_slots(key).page != nullptr) return;
+  if (admission == Admission::kNone || charge > capacity_bytes_ / 2 || probe_slots(key).page != nullptr) return;
   const bool is_protected = admission == Admission::kProtected || get_ghost(key) == get_fingerprint(key);
   const QueueIndex leaf_queue_index = is_protected ? kProtectedQueue : kEntryQueue;
   while (get_used_bytes() + charge > capacity_bytes_) run_eviction_step();
@@ -111,7 +123,8 @@ void PageCache::sweep_pages(size_t step_count) {
         if (std::exchange(page->was_swept_, true)) pages.emplace_back(page, get_heat(*page));
       }
     }
-    for (const auto& [page, heat] : pages) secondary_->offer_page(page, heat >= Heat::kProtected);
+    for (const auto& [page, heat] : pages)
+      secondary_->offer_page(page, heat >= Heat::kProtected ? Urgency::kHigh : Urgency::kLow);
     pages.clear();
   }
 }
@@ -161,7 +174,7 @@ void PageCache::run_eviction_step() {
     return move_page(page, queue_index == kInteriorQueue ? kInteriorQueue : kProtectedQueue);
   }
   if (queue_index == kProbationQueue) get_ghost(page.key_) = get_fingerprint(page.key_);
-  if (secondary_ != nullptr) secondary_->offer_page(&page, page.was_hit_);
+  if (secondary_ != nullptr) secondary_->offer_page(&page, page.was_hit_ ? Urgency::kHigh : Urgency::kNormal);
   evict_page(page);
 }
 

@@ -15,7 +15,8 @@ namespace fstore {
 // The memory cache. Pages are immutable and keyed by identity, so nothing in it is ever invalidated.
 //
 // Hits take no lock: they probe an open-addressing table whose pages are kept alive by the Reclaimer. A probe that
-// races with a removal can report a false miss, which the locked lookup on the miss path corrects.
+// races with a removal can report a false miss, which costs a second lookup or at worst a fetch. Low-priority threads
+// take the mutex and may be preempted while they hold it, so nothing that a reader waits for blocks on it.
 //
 // Eviction is S3-FIFO (SOSP 2023): only a hit in a small probation queue, or a return soon after eviction,
 // admits a page to the protected queue. Before probation a page passes an entry queue whose hits are discarded, because
@@ -23,7 +24,7 @@ namespace fstore {
 // Interior pages have their own queue, and are not evicted while they take less than a quarter of the capacity.
 class PageCache {
  public:
-  enum class Admission : uint8_t { kProbation, kProtected };
+  enum class Admission : uint8_t { kProbation, kProtected, kNone };
   enum class Heat : uint8_t {
     kAbsent,
     kSecondary,  // Only in the secondary cache.
@@ -55,6 +56,13 @@ class PageCache {
   }
   void prefetch_slot(const PageKey& key) const { __builtin_prefetch(&slots_[hash_value(key) & slot_mask_]); }
 
+  // Lock-free, and does not count as a hit.
+  [[nodiscard]] PagePointer pin_page(const PageKey& key, const ReadSection& /*section*/) const {
+    return probe_slots(key).page;
+  }
+  // Like insert_page(), but returns false instead of waiting for the mutex.
+  [[nodiscard]] bool try_insert_page(const PagePointer& page, Admission admission);
+
   // The remaining methods are thread-safe, take a mutex, and do not count as hits.
   [[nodiscard]] PagePointer pin_page(const PageKey& key) const;
   [[nodiscard]] Heat get_heat(const PageKey& key) const;
@@ -71,6 +79,7 @@ class PageCache {
   void sweep_pages(size_t step_count);
 
   [[nodiscard]] SecondaryCache* get_secondary_cache() const { return secondary_; }
+  [[nodiscard]] Reclaimer& get_reclaimer() const { return reclaimer_; }
   [[nodiscard]] size_t get_capacity_bytes() const { return capacity_bytes_; }
   // Lock-free, because INFO calls it on a reader thread, and a low-priority thread may hold the mutex.
   [[nodiscard]] size_t get_used_bytes() const { return used_bytes_.load(std::memory_order_relaxed); }
@@ -116,6 +125,7 @@ class PageCache {
   static size_t get_charge(const CachedPage& page);
   static Heat get_heat(const CachedPage& page);
   uint32_t& get_ghost(const PageKey& key);
+  void insert_page_locked(const PagePointer& page, Admission admission);
   void enqueue_page(CachedPage& page, QueueIndex queue_index);
   void dequeue_page(CachedPage& page);
   void move_page(CachedPage& page, QueueIndex queue_index);

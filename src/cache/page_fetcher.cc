@@ -16,18 +16,38 @@ constexpr Duration kSecondaryReadTimeout = 1s;
 constexpr Duration kSecondaryBackgroundTimeout = 3s;
 // The children of such a page are about 1/20,000 of their subtrees. With them cached, a miss reads at most two levels.
 constexpr uint8_t kMinPrefetchLevel = 3;
+// The path to the store is congested if this many requests have been in flight for this long.
+constexpr size_t kOverdueRequestCount = 32;
+constexpr Duration kOverdueTime = 1s;
+// Insertions are batched over this time, and retried after it while another thread holds the cache's mutex.
+constexpr Duration kInsertionInterval = 1ms;
+constexpr size_t kMaxPendingInsertionCount = 4096;
 
 }  // namespace
 
-Future<PageFetcher::Pages> PageFetcher::fetch_pages(std::vector<PageReference> references, Priority priority,
-                                                    PageCache::Admission admission, size_t max_gap_bytes) {
+Future<PageFetcher::Pages> PageFetcher::fetch_pages(std::vector<PageReference> references, const Options& options) {
   const Promise<Pages> promise;
-  const Options options{priority, admission, max_gap_bytes};
+  const Priority priority = options.priority;
   ++get_lane(priority).pending_call_count;
   get_lane(priority).executor.post([this, options, promise, references = std::move(references)]() mutable {
     get_lane(options.priority).tasks.spawn(serve_request(std::move(references), options, promise));
   });
   return promise.get_future();
+}
+
+PagePointer PageFetcher::try_fetch_page(const PageReference& reference) {
+  SecondaryCache* secondary = cache_.get_secondary_cache();
+  PagePointer page = secondary != nullptr ? secondary->try_read_page(reference) : nullptr;
+  if (!page) return nullptr;
+  // Eviction can take milliseconds, so the reader's thread does not insert.
+  bool is_first = false;
+  {
+    const std::lock_guard lock(mutex_);
+    is_first = synchronously_read_pages_.empty();
+    synchronously_read_pages_.push_back(page);
+  }
+  if (is_first) read_lane_.executor.post([this] { read_lane_.tasks.spawn(insert_synchronously_read_pages()); });
+  return page;
 }
 
 void PageFetcher::set_max_read_request_count(size_t request_count) {
@@ -43,6 +63,9 @@ Task<> PageFetcher::serve_request(std::vector<PageReference> references, Options
 }
 
 Task<PageFetcher::Pages> PageFetcher::collect_pages(std::vector<PageReference> references, Options options) {
+  if (should_shed(references, options)) {
+    co_return make_error(ErrorCode::kUnavailable, "more pages are missing than the store can deliver in time");
+  }
   Lane& lane = get_lane(options.priority);
   const SecondaryCache* secondary = cache_.get_secondary_cache();
   std::vector<PagePointer> pages(references.size());
@@ -51,7 +74,7 @@ Task<PageFetcher::Pages> PageFetcher::collect_pages(std::vector<PageReference> r
   std::vector<PageReference> from_store;
   for (size_t index = 0; index < references.size(); ++index) {
     const PageReference& reference = references[index];
-    pages[index] = cache_.pin_page(reference.key);
+    pages[index] = pin_page(reference.key, options.priority);
     if (pages[index]) continue;
     std::shared_ptr<Fetch>& fetch = lane.in_flight[{reference.pack, reference.offset}];
     if (!fetch) {
@@ -100,24 +123,26 @@ void PageFetcher::start_store_reads(std::vector<PageReference> references, const
 }
 
 void PageFetcher::start_queued_ranges(Lane& lane) {
-  while (!lane.queued_ranges.empty() && lane.request_count < lane.max_request_count) {
+  while (!lane.queued_ranges.empty() && lane.request_start_times.size() < lane.max_request_count) {
     lane.tasks.spawn(read_queued_ranges(lane));
   }
 }
 
 Task<> PageFetcher::read_queued_ranges(Lane& lane) {
-  while (!lane.queued_ranges.empty() && lane.request_count < lane.max_request_count) {
+  while (!lane.queued_ranges.empty() && lane.request_start_times.size() < lane.max_request_count) {
     auto [range, options] = std::move(lane.queued_ranges.front());
     lane.queued_ranges.pop_front();
     std::erase_if(range.pages, [&](const PageReference& reference) {
-      const PagePointer page = cache_.pin_page(reference.key);
+      const PagePointer page = pin_page(reference.key, options.priority);
       if (page) finish_fetch(reference, page, options);
       return page != nullptr;
     });
     if (range.pages.empty()) continue;
-    ++lane.request_count;
+    const auto entry = lane.request_start_times.insert(lane.request_start_times.end(), get_current_time());
+    update_congestion_time(lane);
     co_await read_range(std::move(range), options);
-    --lane.request_count;
+    lane.request_start_times.erase(entry);
+    update_congestion_time(lane);
   }
 }
 
@@ -147,17 +172,68 @@ Task<> PageFetcher::read_range(PackRange range, Options options) {
   for (const PageReference& reference : range.pages) finish_fetch(reference, tl::unexpected(error), options);
 }
 
-void PageFetcher::finish_fetch(const PageReference& reference, Result<PagePointer> page, const Options& options) {
-  if (page) {
-    cache_.insert_page(*page, options.admission);
-    const PageView view = (*page)->get_view();
-    if (options.priority != Priority::kBackground && view.get_level() >= kMinPrefetchLevel) prefetch_children(view);
-  }
+void PageFetcher::finish_fetch(const PageReference& reference, const Result<PagePointer>& page,
+                               const Options& options) {
   Lane& lane = get_lane(options.priority);
-  const auto entry = lane.in_flight.find({reference.pack, reference.offset});
-  entry->second->page = std::move(page);
-  entry->second->finished.notify_all();
-  lane.in_flight.erase(entry);
+  const FetchId fetch_id{reference.pack, reference.offset};
+  const std::shared_ptr<Fetch> fetch = lane.in_flight.at(fetch_id);
+  if (page && options.priority != Priority::kBackground) {
+    insert_without_blocking({*page, options.admission, fetch_id});
+  } else {
+    if (page) cache_.insert_page(*page, options.admission);
+    lane.in_flight.erase(fetch_id);
+  }
+  fetch->page = page;
+  fetch->finished.notify_all();
+}
+
+PagePointer PageFetcher::pin_page(const PageKey& key, Priority priority) {
+  return priority == Priority::kBackground ? cache_.pin_page(key) : cache_.pin_page(key, ReadSection(reader_));
+}
+
+bool PageFetcher::should_shed(std::span<const PageReference> references, const Options& options) {
+  const Lane& lane = get_lane(options.priority);
+  // Requests are limited only during prewarming, which is about to end the congestion.
+  if (get_current_time() < options.shedding_time || !is_congested() || lane.max_request_count != SIZE_MAX) return false;
+  const SecondaryCache* secondary = cache_.get_secondary_cache();
+  return std::ranges::any_of(references, [&](const PageReference& reference) {
+    return !lane.in_flight.contains({reference.pack, reference.offset}) && !pin_page(reference.key, options.priority) &&
+           (secondary == nullptr || !secondary->contains_page(reference.key));
+  });
+}
+
+void PageFetcher::update_congestion_time(Lane& lane) {
+  const std::list<TimePoint>& times = lane.request_start_times;
+  lane.congestion_time = times.size() < kOverdueRequestCount
+                             ? kNoDeadline
+                             : *std::next(times.begin(), kOverdueRequestCount - 1) + kOverdueTime;
+}
+
+Task<> PageFetcher::insert_synchronously_read_pages() {
+  co_await sleep_for(kInsertionInterval);
+  std::vector<PagePointer> pages;
+  {
+    const std::lock_guard lock(mutex_);
+    pages.swap(synchronously_read_pages_);
+  }
+  for (PagePointer& page : pages) insert_without_blocking({std::move(page)});
+}
+
+void PageFetcher::insert_without_blocking(Insertion insertion) {
+  if (const PageView view = insertion.page->get_view(); view.get_level() >= kMinPrefetchLevel) prefetch_children(view);
+  insertions_.push_back(std::move(insertion));
+  if (insertions_.size() == 1) read_lane_.tasks.spawn(run_insertions());
+}
+
+Task<> PageFetcher::run_insertions() {
+  for (; !insertions_.empty(); insertions_.pop_front()) {
+    const Insertion& insertion = insertions_.front();
+    while (!cache_.try_insert_page(insertion.page, insertion.admission) &&
+           insertions_.size() <= kMaxPendingInsertionCount) {
+      co_await sleep_for(kInsertionInterval);
+    }
+    if (insertion.fetch_id) read_lane_.in_flight.erase(*insertion.fetch_id);
+  }
 }
 
 void PageFetcher::prefetch_children(PageView page) {

@@ -3,7 +3,9 @@
 #include <atomic>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
+#include <list>
 #include <memory>
+#include <mutex>
 #include <vector>
 
 #include "base/task_group.h"
@@ -22,32 +24,48 @@ class PageFetcher {
   // Transferring this many unneeded bytes costs less than another request.
   static constexpr size_t kDefaultMaxGapBytes = 32 * kKiB;
 
+  struct Options {
+    Priority priority;
+    PageCache::Admission admission = PageCache::Admission::kProbation;
+    size_t max_gap_bytes = kDefaultMaxGapBytes;
+    // After this time, a call that needs a new store request fails with kUnavailable if the fetcher is congested.
+    TimePoint shedding_time = kNoDeadline;
+  };
+
   PageFetcher(Executor& read_executor, Executor& background_executor, ObjectStore& store, PageCache& cache)
-      : store_(store), cache_(cache), read_lane_{read_executor}, background_lane_{background_executor} {}
+      : store_(store),
+        cache_(cache),
+        reader_(cache.get_reclaimer()),
+        read_lane_{read_executor},
+        background_lane_{background_executor} {}
   PageFetcher(Executor& executor, ObjectStore& store, PageCache& cache)
       : PageFetcher(executor, executor, store, cache) {}
 
   // Thread-safe. The pages are in the order of `references`.
+  Future<Pages> fetch_pages(std::vector<PageReference> references, const Options& options);
   Future<Pages> fetch_pages(std::vector<PageReference> references, Priority priority,
                             PageCache::Admission admission = PageCache::Admission::kProbation,
-                            size_t max_gap_bytes = kDefaultMaxGapBytes);
+                            size_t max_gap_bytes = kDefaultMaxGapBytes) {
+    return fetch_pages(std::move(references), {priority, admission, max_gap_bytes});
+  }
+  // Thread-safe. Returns the page if the secondary cache can supply it without waiting, and otherwise null. The page
+  // enters the memory cache about a millisecond later.
+  PagePointer try_fetch_page(const PageReference& reference);
 
   // Thread-safe. True if speculative reads would only queue in front of the pages that clients are blocked on.
-  [[nodiscard]] bool is_congested() const { return read_lane_.pending_call_count >= kCongestedCallCount; }
+  [[nodiscard]] bool is_congested() const {
+    return read_lane_.pending_call_count >= kCongestedCallCount ||
+           read_lane_.executor.get_time() > read_lane_.congestion_time.load();
+  }
   // Thread-safe. Further GETs for readers are queued, and are dropped if their pages get cached in the meantime.
   void set_max_read_request_count(size_t request_count);
 
   [[nodiscard]] PageCache& get_cache() const { return cache_; }
 
  private:
-  // The store client's connections for readers.
-  static constexpr size_t kCongestedCallCount = 1024;
+  // Twice the store client's connections for readers, since a prefetch and its read can both be waiting.
+  static constexpr size_t kCongestedCallCount = 2048;
 
-  struct Options {
-    Priority priority;
-    PageCache::Admission admission;
-    size_t max_gap_bytes;
-  };
   struct Fetch {
     Result<PagePointer> page;  // Null while in flight.
     Signal finished;
@@ -59,9 +77,18 @@ class PageFetcher {
     std::atomic<size_t> pending_call_count = 0;  // Of fetch_pages().
     boost::unordered_flat_map<FetchId, std::shared_ptr<Fetch>> in_flight;
     std::deque<std::pair<PackRange, Options>> queued_ranges;
-    size_t request_count = 0;
+    std::list<TimePoint> request_start_times;  // Of the GETs in flight, oldest first.
+    // When too many of them become overdue.
+    std::atomic<TimePoint> congestion_time = kNoDeadline;
     size_t max_request_count = SIZE_MAX;
     TaskGroup tasks;
+  };
+
+  // A page that a reader has, and the memory cache does not have yet.
+  struct Insertion {
+    PagePointer page;
+    PageCache::Admission admission = PageCache::Admission::kProbation;
+    std::optional<FetchId> fetch_id;  // Stays in flight until the insertion, so that other readers find the page.
   };
 
   Lane& get_lane(Priority priority) { return priority == Priority::kBackground ? background_lane_ : read_lane_; }
@@ -72,11 +99,21 @@ class PageFetcher {
   void start_queued_ranges(Lane& lane);
   Task<> read_queued_ranges(Lane& lane);
   Task<> read_range(PackRange range, Options options);
-  void finish_fetch(const PageReference& reference, Result<PagePointer> page, const Options& options);
+  void finish_fetch(const PageReference& reference, const Result<PagePointer>& page, const Options& options);
+  [[nodiscard]] PagePointer pin_page(const PageKey& key, Priority priority);
+  [[nodiscard]] bool should_shed(std::span<const PageReference> references, const Options& options);
+  static void update_congestion_time(Lane& lane);
+  Task<> insert_synchronously_read_pages();
+  void insert_without_blocking(Insertion insertion);
+  Task<> run_insertions();
   void prefetch_children(PageView page);
 
   ObjectStore& store_;
   PageCache& cache_;
+  std::mutex mutex_;
+  std::vector<PagePointer> synchronously_read_pages_;  // Guarded by mutex_.
+  Reclaimer::Reader reader_;                           // Used on the readers' executor, like the next one.
+  std::deque<Insertion> insertions_;
   Lane read_lane_;
   Lane background_lane_;
 };

@@ -4,6 +4,12 @@
 #include <utility>
 
 namespace fstore {
+namespace {
+
+// A reader thread reads at most this much for one operation before it serves other sessions: about 50 µs.
+constexpr size_t kMaxSynchronousReadBytes = 128 * kKiB;
+
+}  // namespace
 
 PageView PageLoader::peek_page_slowly(const PageReference& reference) {
   if (const auto entry = pinned_.find(reference.key); entry != pinned_.end()) return entry->second->get_view();
@@ -27,8 +33,11 @@ bool PageLoader::needs_store() const {
   });
 }
 
-Task<Status> PageLoader::fetch_missing_pages(TimePoint deadline) {
-  Future<PageFetcher::Pages> future = start_fetch();
+Task<Status> PageLoader::fetch_missing_pages(TimePoint deadline, TimePoint shedding_time) {
+  if (mode_ == Mode::kReader) read_pages_without_waiting();
+  if (missing_.empty()) co_return Status();
+  synchronous_read_bytes_ = 0;
+  Future<PageFetcher::Pages> future = start_fetch(shedding_time);
   co_await future.wait_until_ready(deadline);
   if (!future.is_ready()) co_return make_error(ErrorCode::kUnavailable, "timeout while fetching pages from the store");
   PageFetcher::Pages pages = future.take_value();
@@ -48,9 +57,22 @@ void PageLoader::pin_page(PagePointer page) {
 
 void PageLoader::release_pages() { pinned_.clear(); }
 
-Future<PageFetcher::Pages> PageLoader::start_fetch() {
-  return fetcher_.fetch_pages(std::exchange(missing_, {}),
-                              mode_ == Mode::kReader ? Priority::kRead : Priority::kBackground);
+void PageLoader::read_pages_without_waiting() {
+  std::erase_if(missing_, [&](const PageReference& reference) {
+    if (is_page_pinned(reference.key)) return true;
+    if (synchronous_read_bytes_ + size_t{reference.length} > kMaxSynchronousReadBytes) return false;
+    PagePointer page = fetcher_.try_fetch_page(reference);
+    if (!page) return false;
+    synchronous_read_bytes_ += reference.length;
+    pin_page(std::move(page));
+    return true;
+  });
+}
+
+Future<PageFetcher::Pages> PageLoader::start_fetch(TimePoint shedding_time) {
+  return fetcher_.fetch_pages(
+      std::exchange(missing_, {}),
+      {.priority = mode_ == Mode::kReader ? Priority::kRead : Priority::kBackground, .shedding_time = shedding_time});
 }
 
 }  // namespace fstore

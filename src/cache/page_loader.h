@@ -40,8 +40,9 @@ class PageLoader {
   [[nodiscard]] size_t get_missing_bytes() const;
   // True if a missing page is not in the secondary cache either.
   [[nodiscard]] bool needs_store() const;
-  // Fails with kUnavailable at `deadline`.
-  Task<Status> fetch_missing_pages(TimePoint deadline = kNoDeadline);
+  // Fails with kUnavailable at `deadline`. After `shedding_time` it also fails instead of adding a store request to a
+  // congested fetcher.
+  Task<Status> fetch_missing_pages(TimePoint deadline = kNoDeadline, TimePoint shedding_time = kNoDeadline);
   // Starts fetching the missing pages into the cache, and forgets them.
   void request_missing_pages();
 
@@ -50,11 +51,13 @@ class PageLoader {
 
  private:
   PageView peek_page_slowly(const PageReference& reference);
-  Future<PageFetcher::Pages> start_fetch();
+  void read_pages_without_waiting();
+  Future<PageFetcher::Pages> start_fetch(TimePoint shedding_time = kNoDeadline);
 
   PageFetcher& fetcher_;
   const PageCache& cache_;
   Mode mode_;
+  uint32_t synchronous_read_bytes_ = 0;  // Since the last suspension.
   boost::unordered_flat_map<PageKey, PagePointer> pinned_;
   std::vector<PageReference> missing_;
 };

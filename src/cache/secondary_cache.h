@@ -20,15 +20,24 @@ struct SecondaryCacheStatistics {
 // thread-safe, and none waits for I/O.
 class SecondaryCache {
  public:
+  // A busy cache refuses pages in this order.
+  enum class Urgency : uint8_t {
+    kLow,     // The caller can offer the page again.
+    kNormal,  // The page leaves memory.
+    kHigh,    // The page is hot. If it is stored already, this protects it from the next eviction.
+  };
+
   virtual ~SecondaryCache() = default;
 
   // True while pages from before a restart are still being indexed.
   [[nodiscard]] virtual bool is_loading() const = 0;
   [[nodiscard]] virtual bool contains_page(const PageKey& key) const = 0;
+  // Returns the verified page if that takes only microseconds, and otherwise null.
+  virtual PagePointer try_read_page(const PageReference& reference) = 0;
   // Returns verified pages in the order of `references`, and null for each miss. It may never complete.
   virtual Future<std::vector<PagePointer>> read_pages(std::vector<PageReference> references, Priority priority) = 0;
-  // Stores the page unless the cache is busy. If it is stored already, `is_hot` protects it from the next eviction.
-  virtual void offer_page(const PagePointer& page, bool is_hot) = 0;
+  // Returns false if the cache is too busy to take the page.
+  virtual bool offer_page(const PagePointer& page, Urgency urgency) = 0;
   virtual void erase_page(const PageKey& key) = 0;
 
   [[nodiscard]] virtual SecondaryCacheStatistics get_statistics() const = 0;

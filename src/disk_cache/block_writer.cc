@@ -35,6 +35,7 @@ BlockWriter::BlockWriter(const CacheFiles& files, DiskIndex& index, size_t block
 Status BlockWriter::write_pages(std::span<const PagePointer> pages) {
   Status status = append_pages(pages);
   if (!status) is_block_open_ = false;
+  release_kept_pages();
   if (has_error_code(status, ErrorCode::kPreconditionFailed)) usable_block_count_ = std::max<size_t>(block_index_, 1);
   return status;
 }
@@ -45,6 +46,8 @@ Status BlockWriter::append_pages(std::span<const PagePointer> pages) {
     if (index_.find_page(key_hash)) continue;
     if (!has_room(page->get_bytes().size())) {
       FSTORE_RETURN_IF_ERROR(flush_block());
+      release_kept_pages();
+      if (is_block_open_) files_.start_writeback(block_index_);
       open_next_block();
     }
     if (has_room(page->get_bytes().size())) append_page(key_hash, page->get_bytes());
@@ -106,9 +109,18 @@ void BlockWriter::open_next_block() {
   std::string bytes;
   for (const LivePage& page : pages) {
     bytes.resize(page.location.length);
-    if (page.location.is_used != 0 && files_.read_page(page.location, bytes)) append_page(page.key_hash, bytes);
+    if (page.location.is_used == 0 || !files_.read_page(page.location, bytes)) continue;
+    append_page(page.key_hash, bytes);
+    if (index_.add_unwritten_page(page.key_hash, CachedPage::create({}, bytes))) {
+      kept_key_hashes_.push_back(page.key_hash);
+    }
   }
   for (const LivePage& page : pages) index_.erase_page(page.key_hash);
+}
+
+void BlockWriter::release_kept_pages() {
+  for (const uint64_t key_hash : kept_key_hashes_) index_.remove_unwritten_page(key_hash);
+  kept_key_hashes_.clear();
 }
 
 std::vector<BlockWriter::LivePage> BlockWriter::collect_live_pages(size_t block_index) {

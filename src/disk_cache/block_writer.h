@@ -36,6 +36,7 @@ class BlockWriter {
   void append_page(uint64_t key_hash, std::string_view bytes);
   Status flush_block();
   void open_next_block();
+  void release_kept_pages();
   // Clears the pages' used flags, and returns their locations as they were before.
   std::vector<LivePage> collect_live_pages(size_t block_index);
 
@@ -51,7 +52,8 @@ class BlockWriter {
   BlockDirectory directory_;
   size_t flushed_entry_count_ = 0;
   size_t flushed_bytes_ = 0;
-  std::string buffer_;  // Follows the flushed bytes.
+  std::vector<uint64_t> kept_key_hashes_;  // Of the pages that the index serves from memory while they move.
+  std::string buffer_;                     // Follows the flushed bytes.
 };
 
 }  // namespace fstore

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/file.h>
 #include <sys/stat.h>
+#include <sys/uio.h>
 
 #include <algorithm>
 #include <array>
@@ -28,6 +29,8 @@ Result<size_t> open_locked_file(const std::filesystem::path& path, size_t max_si
     if (errno == EWOULDBLOCK) return make_error(ErrorCode::kUnavailable, "{} is locked by another process", name);
     return make_file_error("lock " + name, errno);
   }
+  // A read that updates the access time can wait for the file system's journal.
+  fcntl(file.get(), F_SETFL, O_NOATIME);
   const auto size = static_cast<size_t>(status.st_size);
   if (size > max_size && ftruncate(file.get(), static_cast<off_t>(max_size)) != 0) {
     return make_file_error("truncate " + name, errno);
@@ -47,6 +50,16 @@ Status write_bytes(const FileDescriptor& file, size_t offset, std::string_view b
 
 off_t get_file_offset(DiskLocation location) {
   return static_cast<off_t>(size_t{location.block_index} * kDiskBlockBytes + location.offset);
+}
+
+// Uses cachestat(2), for which Debian 12 has no declarations.
+bool is_range_resident(const FileDescriptor& file, uint64_t offset, uint64_t length) {
+  constexpr long kCachestatNumber = 451;  // On every architecture but Alpha and MIPS.
+  static const auto kKernelPageBytes = static_cast<uint64_t>(sysconf(_SC_PAGESIZE));
+  const std::array<uint64_t, 2> range{offset, length};
+  std::array<uint64_t, 5> page_counts{};  // The first is the number of cached pages.
+  return syscall(kCachestatNumber, file.get(), range.data(), page_counts.data(), 0) == 0 &&
+         page_counts[0] > (offset + length - 1) / kKernelPageBytes - offset / kKernelPageBytes;
 }
 
 }  // namespace
@@ -97,12 +110,24 @@ Status CacheFiles::read_page(DiskLocation location, std::span<char> output) cons
   return make_error(ErrorCode::kCorrupt, "{} ends inside block {}", kBlockFileName, size_t{location.block_index});
 }
 
+bool CacheFiles::try_read_page(DiskLocation location, std::span<char> output) const {
+  // RWF_NOWAIT alone would start reading what is not resident, and block if the device's queue is full.
+  const iovec buffer{.iov_base = output.data(), .iov_len = output.size()};
+  return is_range_resident(blocks_, get_file_offset(location), output.size()) &&
+         std::cmp_equal(preadv2(blocks_.get(), &buffer, 1, get_file_offset(location), RWF_NOWAIT), output.size());
+}
+
 void CacheFiles::prefetch_page(DiskLocation location) const {
   posix_fadvise(blocks_.get(), get_file_offset(location), location.length, POSIX_FADV_WILLNEED);
 }
 
 Status CacheFiles::write_pages(size_t block_index, size_t offset, std::string_view bytes) const {
   return write_bytes(blocks_, block_index * kDiskBlockBytes + offset, bytes);
+}
+
+void CacheFiles::start_writeback(size_t block_index) const {
+  sync_file_range(blocks_.get(), static_cast<off_t>(block_index * kDiskBlockBytes), kDiskBlockBytes,
+                  SYNC_FILE_RANGE_WRITE);
 }
 
 }  // namespace fstore

@@ -31,7 +31,8 @@ struct BlockDirectory {
 };
 
 // The two files of a cache directory: one with the blocks, and one with a fixed slot for each block's directory, so
-// that a restart reads under 1% of the cache. Nothing is synced. The methods block, and are thread-safe.
+// that a restart reads under 1% of the cache. Nothing is synced. The methods are thread-safe, and
+// all but try_read_page() block.
 class CacheFiles {
  public:
   static constexpr std::string_view kBlockFileName = "fstore-cache.blocks";
@@ -47,12 +48,16 @@ class CacheFiles {
   [[nodiscard]] BlockDirectory read_directory(size_t block_index) const;
   // Fills `output`, which has the length of `location`.
   [[nodiscard]] Status read_page(DiskLocation location, std::span<char> output) const;
+  // Fills `output` only if the kernel has the bytes in memory, and starts no I/O. Always false before Linux 6.5.
+  [[nodiscard]] bool try_read_page(DiskLocation location, std::span<char> output) const;
   // Starts reading in the kernel, and returns.
   void prefetch_page(DiskLocation location) const;
 
   // These two fail with kPreconditionFailed if the file system has no space.
   [[nodiscard]] Status write_directory(size_t block_index, const BlockDirectory& directory) const;
   [[nodiscard]] Status write_pages(size_t block_index, size_t offset, std::string_view bytes) const;
+  // Left alone, the kernel would write half a minute's blocks at once, and reads would queue behind them.
+  void start_writeback(size_t block_index) const;
 
  private:
   FileDescriptor blocks_;

@@ -15,7 +15,8 @@ constexpr Duration kMaxWaitTime = 400ms;
 constexpr Duration kMaxBackgroundWaitTime = 2s;
 constexpr size_t kMaxRequestsPerThread = 16384;
 constexpr int kMeanRequestCount = 32;
-constexpr size_t kMaxOfferedBytes = 24 * kMiB;
+// Indexed by Urgency, so that a scan cannot keep hot pages off the disk.
+constexpr std::array<size_t, 3> kMaxOfferedBytes = {12 * kMiB, 24 * kMiB, 32 * kMiB};
 // A write starts at this size or after this time.
 constexpr size_t kWriteBytes = kMiB;
 constexpr Duration kWriteDelay = 100ms;
@@ -23,6 +24,10 @@ constexpr Duration kOpenRetryInterval = 200ms;
 constexpr Duration kPauseAfterError = 1s;
 constexpr Duration kGrowthRetryInterval = 1min;  // After the file system was full.
 constexpr Duration kWarningInterval = 1min;
+
+PagePointer copy_unwritten_page(const CachedPage& page, const PageReference& reference) {
+  return verify_page(page.get_bytes(), reference) ? CachedPage::create(reference.key, page.get_bytes()) : nullptr;
+}
 
 }  // namespace
 
@@ -46,7 +51,23 @@ Duration DiskCache::ReadThread::estimate_wait_time(TimePoint now) const {
   return running_time + static_cast<int64_t>(request_count.load()) * std::max(mean_request_time.load(), Duration(1));
 }
 
-bool DiskCache::contains_page(const PageKey& key) const { return index_.find_page(hash_value(key)).has_value(); }
+bool DiskCache::contains_page(const PageKey& key) const {
+  return static_cast<bool>(index_.try_find_page(hash_value(key), /*marks_used=*/false));
+}
+
+PagePointer DiskCache::try_read_page(const PageReference& reference) {
+  const DiskLookup lookup = index_.try_find_page(hash_value(reference.key), /*marks_used=*/true);
+  PagePointer page;
+  if (lookup.unwritten_page) page = copy_unwritten_page(*lookup.unwritten_page, reference);
+  // A failure is left to read_pages(), which reports it.
+  if (lookup.location) {
+    page = CachedPage::create(reference.key, reference.length, [&](std::span<char> bytes) {
+      return files_->try_read_page(*lookup.location, bytes) && verify_page({bytes.data(), bytes.size()}, reference);
+    });
+  }
+  if (page) ++hit_count_;
+  return page;
+}
 
 Future<std::vector<PagePointer>> DiskCache::read_pages(std::vector<PageReference> references, Priority priority) {
   std::span<ReadThread> threads = client_read_threads_;
@@ -62,7 +83,7 @@ Future<std::vector<PagePointer>> DiskCache::read_pages(std::vector<PageReference
   Promise<std::vector<PagePointer>> promise;
   thread.loop.post([this, &thread, references = std::move(references), promise]() mutable {
     thread.request_start_time = BootClock::now();
-    std::vector<PagePointer> pages = read_pages_blocking(*files_, references);
+    std::vector<PagePointer> pages = read_pages_blocking(references);
     const Duration request_time = BootClock::now() - thread.request_start_time.exchange(kNoDeadline);
     const Duration mean_time = thread.mean_request_time;
     thread.mean_request_time = mean_time + (request_time - mean_time) / kMeanRequestCount;
@@ -72,47 +93,51 @@ Future<std::vector<PagePointer>> DiskCache::read_pages(std::vector<PageReference
   return promise.get_future();
 }
 
-std::vector<PagePointer> DiskCache::read_pages_blocking(const CacheFiles& files,
-                                                        std::span<const PageReference> references) {
+std::vector<PagePointer> DiskCache::read_pages_blocking(std::span<const PageReference> references) {
   // The device works on all pages of the request at once.
   for (size_t index = 1; index < references.size(); ++index) {
-    if (const auto location = index_.find_page(hash_value(references[index].key))) files.prefetch_page(*location);
+    if (const auto location = index_.find_page(hash_value(references[index].key))) files_->prefetch_page(*location);
   }
   std::vector<PagePointer> pages;
-  std::string bytes;
   for (const PageReference& reference : references) {
-    PagePointer& page = pages.emplace_back();
-    const uint64_t key_hash = hash_value(reference.key);
-    const std::optional<DiskLocation> location = index_.set_used_flag(key_hash, true);
-    if (!location) continue;
-    bytes.resize(location->length);
-    Status status = files.read_page(*location, bytes);
-    if (status) status = verify_page(bytes, reference);
-    if (status) {
-      page = CachedPage::create(reference.key, bytes);
-      ++hit_count_;
-      continue;
-    }
-    // It is no error if the writer reused the block during the read.
-    const std::optional<DiskLocation> current = index_.find_page(key_hash);
-    if (!current || !current->is_at(location->block_index, location->offset)) continue;
-    index_.erase_page(key_hash);
-    report_error(status.error());
+    if (pages.emplace_back(read_page_blocking(reference))) ++hit_count_;
   }
   return pages;
 }
 
-void DiskCache::offer_page(const PagePointer& page, bool is_hot) {
+PagePointer DiskCache::read_page_blocking(const PageReference& reference) {
+  const uint64_t key_hash = hash_value(reference.key);
+  DiskLookup lookup = index_.try_find_page(key_hash, /*marks_used=*/true);
+  while (const std::optional<DiskLocation> location = lookup.location) {
+    Status status;
+    PagePointer page = CachedPage::create(reference.key, location->length, [&](std::span<char> bytes) {
+      status = files_->read_page(*location, bytes);
+      if (status) status = verify_page({bytes.data(), bytes.size()}, reference);
+      return status.has_value();
+    });
+    if (page) return page;
+    // It is no error if the writer reused the block during the read.
+    lookup = index_.try_find_page(key_hash, /*marks_used=*/true);
+    if (lookup.location && lookup.location->is_at(location->block_index, location->offset)) {
+      index_.erase_page(key_hash);
+      report_error(status.error());
+      return nullptr;
+    }
+  }
+  return lookup.unwritten_page ? copy_unwritten_page(*lookup.unwritten_page, reference) : nullptr;
+}
+
+bool DiskCache::offer_page(const PagePointer& page, Urgency urgency) {
   const uint64_t key_hash = hash_value(page->get_key());
   const size_t length = page->get_bytes().size();
-  if (!is_open_ || length >= kDiskBlockBytes) return;
-  if (is_hot ? index_.set_used_flag(key_hash, true) : index_.find_page(key_hash)) return;
+  if (!is_open_ || length >= kDiskBlockBytes || index_.try_find_page(key_hash, urgency == Urgency::kHigh)) return true;
   const std::lock_guard lock(mutex_);
-  // Half of the queue is reserved, so that a scan cannot keep hot pages off the disk.
-  if (offered_bytes_ + length > (is_hot ? kMaxOfferedBytes : kMaxOfferedBytes / 2)) return;
+  if (offered_bytes_ + length > kMaxOfferedBytes[static_cast<size_t>(urgency)]) return false;
+  if (!index_.add_unwritten_page(key_hash, page)) return true;
   offered_pages_.push_back(page);
   offered_bytes_ += length;
   if (offered_bytes_ >= kWriteBytes) offered_.notify_one();
+  return true;
 }
 
 SecondaryCacheStatistics DiskCache::get_statistics() const {
@@ -157,7 +182,9 @@ void DiskCache::write_offered_pages(BlockWriter& writer, const std::stop_token& 
   TimePoint budget_time = BootClock::now();
   TimePoint error_time = kDistantPast;
   while (!stop.stop_requested()) {
-    const Status status = writer.write_pages(take_offered_pages(stop));
+    std::vector<PagePointer> pages = take_offered_pages(stop);
+    const Status status = writer.write_pages(pages);
+    for (const PagePointer& page : std::exchange(pages, {})) index_.remove_unwritten_page(hash_value(page->get_key()));
     const TimePoint now = BootClock::now();
     const uint64_t new_bytes = writer.get_written_bytes() - written_bytes_.exchange(writer.get_written_bytes());
     budget_bytes += rate * Seconds(now - std::exchange(budget_time, now)).count();

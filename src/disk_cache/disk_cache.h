@@ -24,8 +24,8 @@ struct DiskCacheOptions {
 };
 
 // Pages on a local disk. It needs no fsync and no invalidation: each read is verified against the checksum in the
-// page's reference, so a torn, corrupt, old or foreign file yields misses. Every system call runs on the cache's own
-// threads, behind bounded queues, so a disk that is slow, full or gone blocks nobody.
+// page's reference, so a torn, corrupt, old or foreign file yields misses. Every system call that can block runs on the
+// cache's own threads, behind bounded queues, so a disk that is slow, full or gone blocks nobody.
 class DiskCache final : public SecondaryCache {
  public:
   // Starts the threads, which open the directory and retry until they can.
@@ -35,8 +35,9 @@ class DiskCache final : public SecondaryCache {
 
   [[nodiscard]] bool is_loading() const override { return is_loading_; }
   [[nodiscard]] bool contains_page(const PageKey& key) const override;
+  PagePointer try_read_page(const PageReference& reference) override;
   Future<std::vector<PagePointer>> read_pages(std::vector<PageReference> references, Priority priority) override;
-  void offer_page(const PagePointer& page, bool is_hot) override;
+  bool offer_page(const PagePointer& page, Urgency urgency) override;
   void erase_page(const PageKey& key) override { index_.erase_page(hash_value(key)); }
   [[nodiscard]] SecondaryCacheStatistics get_statistics() const override;
 
@@ -50,7 +51,8 @@ class DiskCache final : public SecondaryCache {
     [[nodiscard]] Duration estimate_wait_time(TimePoint now) const;
   };
 
-  std::vector<PagePointer> read_pages_blocking(const CacheFiles& files, std::span<const PageReference> references);
+  std::vector<PagePointer> read_pages_blocking(std::span<const PageReference> references);
+  PagePointer read_page_blocking(const PageReference& reference);
   void run_writer(const std::stop_token& stop);
   void write_offered_pages(BlockWriter& writer, const std::stop_token& stop);
   std::vector<PagePointer> take_offered_pages(const std::stop_token& stop);
@@ -59,7 +61,7 @@ class DiskCache final : public SecondaryCache {
 
   const DiskCacheOptions options_;
   const size_t block_count_;
-  DiskIndex index_;
+  mutable DiskIndex index_;
   std::unique_ptr<const CacheFiles> files_;  // Set before is_open_, and before the index has an entry.
   std::atomic<bool> is_open_ = false;
   std::atomic<bool> is_loading_ = true;

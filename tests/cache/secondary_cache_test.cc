@@ -1,7 +1,9 @@
 // The memory cache, its limiter and the fetcher, together with a secondary cache.
 #include <gtest/gtest.h>
 
+#include <latch>
 #include <map>
+#include <thread>
 
 #include "cache/memory_limiter.h"
 #include "cache/page_loader.h"
@@ -27,11 +29,21 @@ class MapCache final : public SecondaryCache {
     }
     return make_ready_future(std::move(result));
   }
-  void offer_page(const PagePointer& page, bool /*is_hot*/) override { pages[page->get_key()] = page->get_bytes(); }
+  PagePointer try_read_page(const PageReference& reference) override {
+    if (!is_resident || !contains_page(reference.key)) return nullptr;
+    return CachedPage::create(reference.key, pages.at(reference.key));
+  }
+  bool offer_page(const PagePointer& page, Urgency /*urgency*/) override {
+    on_offer();
+    pages[page->get_key()] = page->get_bytes();
+    return true;
+  }
   void erase_page(const PageKey& key) override { pages.erase(key); }
   [[nodiscard]] SecondaryCacheStatistics get_statistics() const override { return {}; }
 
   std::map<PageKey, std::string> pages;
+  std::function<void()> on_offer = [] {};
+  bool is_resident = false;
   bool is_stalled = false;
   bool is_corrupt = false;
 };
@@ -88,7 +100,7 @@ TEST_F(SecondaryCacheTest, OnlyPagesThatOutliveASweepAreStored) {
 
 TEST_F(SecondaryCacheTest, StoreServesWhatAStalledOrCorruptSecondaryCacheDoesNot) {
   for (uint64_t id = 0; id < 2; ++id) {
-    secondary_.offer_page(make_page(id), false);
+    secondary_.offer_page(make_page(id), SecondaryCache::Urgency::kNormal);
     secondary_.is_stalled = id == 0;
     secondary_.is_corrupt = id == 1;
     EXPECT_TRUE(read_page(store_page(make_page(id))));
@@ -120,6 +132,73 @@ TEST_F(SecondaryCacheTest, QueuedReadsReportCongestionAndAreDroppedOnceTheirPage
   for (const auto& read : reads) EXPECT_TRUE(scheduler_.wait_for_future(read));
   EXPECT_FALSE(fetcher_.is_congested());
   EXPECT_EQ(store_.get_traffic().request_count, 0);
+}
+
+TEST_F(SecondaryCacheTest, ReaderTakesResidentPagesWithoutTheFetchExecutorUpToALimit) {
+  secondary_.is_resident = true;
+  VirtualExecutor& reader_executor = scheduler_.create_executor();
+  PageLoader loader(fetcher_, PageLoader::Mode::kReader);
+  const auto fetch_page = [&](uint64_t id) {
+    const PagePointer page = make_page(id, 50 * kKiB);
+    secondary_.offer_page(page, SecondaryCache::Urgency::kNormal);
+    loader.note_missing_page(make_reference(*page));
+    return scheduler_.run_task(reader_executor, loader.fetch_missing_pages(reader_executor.get_time() + 1s));
+  };
+  executor_.pause();
+  EXPECT_TRUE(fetch_page(0));
+  EXPECT_TRUE(fetch_page(1));
+  EXPECT_FALSE(fetch_page(2));
+  executor_.resume();
+  scheduler_.run_for(1s);
+  EXPECT_TRUE(cache_.pin_page(make_page(0, 50 * kKiB)->get_key()));
+}
+
+TEST_F(SecondaryCacheTest, CongestedFetcherShedsOnlyLateCallsThatNeedANewStoreRequest) {
+  const auto fetch_late = [&](const PageReference& reference) {
+    return fetcher_.fetch_pages({reference}, {.priority = Priority::kRead, .shedding_time = kDistantPast});
+  };
+  EXPECT_TRUE(scheduler_.wait_for_future(fetch_late(store_page(make_page(100)))));
+
+  constexpr uint64_t kHeldCount = 32;
+  store_.add_fault_rule({.fault = StoreFault::kHoldRequest, .request_count = kHeldCount});
+  for (uint64_t id = 0; id < kHeldCount; ++id) fetcher_.fetch_pages({store_page(make_page(id))}, Priority::kRead);
+  scheduler_.run_for(500ms);
+  EXPECT_FALSE(fetcher_.is_congested());
+  scheduler_.run_for(1s);
+  EXPECT_TRUE(fetcher_.is_congested());
+
+  const PageReference cold = store_page(make_page(101));
+  EXPECT_TRUE(has_error_code(scheduler_.wait_for_future(fetch_late(cold)), ErrorCode::kUnavailable));
+  EXPECT_TRUE(read_page(cold));
+  secondary_.offer_page(make_page(102), SecondaryCache::Urgency::kNormal);
+  EXPECT_TRUE(scheduler_.wait_for_future(fetch_late(make_reference(*make_page(102), 102))));
+  const auto joined = fetch_late(make_reference(*make_page(0), make_page(0)->get_key().id));
+  scheduler_.run_for(1s);
+  store_.release_held_requests();
+  EXPECT_TRUE(scheduler_.wait_for_future(joined));
+  scheduler_.run_for(1s);
+  EXPECT_FALSE(fetcher_.is_congested());
+}
+
+// Eviction calls the secondary cache with the mutex held, which stands in for a preempted low-priority thread.
+TEST_F(SecondaryCacheTest, ReadersFetchWhileAnotherThreadHoldsTheMutex) {
+  cache_.insert_page(make_page(0), kProbation);
+  std::latch is_locked(1);
+  std::latch may_unlock(1);
+  secondary_.on_offer = [&] {
+    is_locked.count_down();
+    may_unlock.wait();
+  };
+  std::jthread thread([&] { cache_.set_capacity_bytes(0), cache_.set_capacity_bytes(kCapacityBytes); });
+  is_locked.wait();
+  const PageReference reference = store_page(make_page(1));
+  EXPECT_TRUE(read_page(reference));
+  EXPECT_TRUE(read_page(reference));
+  EXPECT_EQ(store_.get_traffic().request_count, 1);
+  may_unlock.count_down();
+  thread.join();
+  scheduler_.run_for(1s);
+  EXPECT_TRUE(cache_.pin_page(reference.key));
 }
 
 TEST_F(SecondaryCacheTest, UpperLevelsArePrefetchedAndOutliveProtectedLeaves) {

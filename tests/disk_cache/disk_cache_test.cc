@@ -13,6 +13,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr auto kUrgency = SecondaryCache::Urgency::kNormal;
 constexpr size_t kValueBytes = 8000;
 constexpr size_t kBlockCount = 8;
 constexpr size_t kPagesPerBlock = kDiskBlockBytes / (kValueBytes + 40);
@@ -133,13 +134,13 @@ class DiskCacheTest : public testing::Test {
   }
   void store_pages() {
     ASSERT_TRUE(wait_until([&] {
-      size_t stored_count = 0;
+      size_t byte_count = 0;
       for (uint64_t id = 0; id < kPageCount; ++id) {
         const PagePointer page = make_large_page(id);
-        cache_->offer_page(page, false);
-        stored_count += cache_->contains_page(page->get_key()) ? 1 : 0;
+        cache_->offer_page(page, kUrgency);
+        byte_count += page->get_bytes().size();
       }
-      return stored_count == kPageCount;
+      return cache_->get_statistics().used_bytes == byte_count;
     }));
   }
   size_t count_hits(size_t value_bytes = kValueBytes) {
@@ -198,6 +199,30 @@ TEST_F(DiskCacheTest, DamageCausesMissesAndThePagesCanBeStoredAgain) {
   }
 }
 
+TEST_F(DiskCacheTest, SynchronousReadsReturnOnlyVerifiedPages) {
+  open_cache();
+  store_pages();
+  damage_file(CacheFiles::kBlockFileName);
+  size_t hit_count = 0;
+  for (uint64_t id = 0; id < kPageCount; ++id) {
+    const PagePointer page = cache_->try_read_page(make_reference(*make_large_page(id)));
+    EXPECT_TRUE(!page || page->get_bytes() == make_large_page(id)->get_bytes()) << id;
+    hit_count += page ? 1 : 0;
+  }
+  EXPECT_LT(hit_count, kPageCount);
+  // Some kernels and file systems allow no synchronous read.
+  EXPECT_TRUE(hit_count == 0 || hit_count == count_hits());
+}
+
+TEST_F(DiskCacheTest, PagesAreReadableFromTheirOfferOn) {
+  open_cache();
+  for (uint64_t id = 0; id < kPageCount; ++id) {
+    ASSERT_TRUE(cache_->offer_page(make_large_page(id), kUrgency));
+    EXPECT_TRUE(cache_->contains_page(make_large_page(id)->get_key()));
+  }
+  EXPECT_EQ(count_hits(), kPageCount);
+}
+
 TEST_F(DiskCacheTest, WaitsForTheLockOfAnotherCache) {
   open_cache();
   store_pages();
@@ -224,7 +249,7 @@ TEST_F(DiskCacheTest, StopsWritingWhenTheBudgetIsSpent) {
   open_cache();
   uint64_t id = 0;
   const auto offer_pages = [&] {
-    for (int count = 0; count < 10; ++count) cache_->offer_page(make_large_page(id++), false);
+    for (int count = 0; count < 10; ++count) cache_->offer_page(make_large_page(id++), kUrgency);
   };
   ASSERT_TRUE(wait_until([&] { return offer_pages(), cache_->get_statistics().written_bytes > kCapacityBytes + 100; }));
   const uint64_t written_bytes = cache_->get_statistics().written_bytes;
