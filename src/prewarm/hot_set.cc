@@ -90,6 +90,16 @@ Task<> visit_tables(const Snapshot& snapshot, absl::AnyInvocable<void(TableId, c
   }
 }
 
+Task<uint64_t> get_database_bytes(Engine& engine) {
+  uint64_t byte_count = 0;
+  const std::shared_ptr<const Snapshot> snapshot = engine.get_snapshot();
+  co_await visit_tables(*snapshot, [&](TableId, const TableDescriptor& table) {
+    byte_count += table.base.byte_count;
+    for (const Tree& run : table.runs) byte_count += run.byte_count;
+  });
+  co_return byte_count;
+}
+
 Task<HotSet> collect_hot_set(const Snapshot& snapshot, const PageCache& cache) {
   std::vector<std::pair<double, HotTable>> tables;
   co_await visit_tables(snapshot, [&](TableId table, const TableDescriptor& descriptor) {

@@ -5,7 +5,7 @@
 
 #include "base/task.h"
 #include "cache/page_cache.h"
-#include "engine/snapshot.h"
+#include "engine/engine.h"
 
 namespace fstore {
 
@@ -39,5 +39,8 @@ Task<> visit_tables(const Snapshot& snapshot, absl::AnyInvocable<void(TableId, c
 // Describes the pages of `snapshot` that readers use and that are in memory, in at most about 8 MiB.
 // The result is empty if the node has no readers.
 Task<HotSet> collect_hot_set(const Snapshot& snapshot, const PageCache& cache);
+
+// The bytes of all pages of the engine's current snapshot.
+Task<uint64_t> get_database_bytes(Engine& engine);
 
 }  // namespace fstore

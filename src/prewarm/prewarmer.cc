@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "metadata/stored_objects.h"
+#include "prewarm/secondary_filler.h"
 
 namespace fstore {
 namespace {
@@ -29,14 +30,10 @@ constexpr size_t kFirstTierDivisor = 8;
 // Checkpoints replace pages during a pass, so passes repeat until one fetches less than this share of the budget.
 constexpr size_t kConvergenceDivisor = 64;
 constexpr int kMaxPassCount = 3;
+constexpr Duration kRefillInterval = 1min;
+constexpr int kRefillPauseFactor = 20;
 constexpr size_t kPagesPerYield = 1024;
 const HotTable kNoRanges;
-
-uint64_t get_table_bytes(const TableDescriptor& table) {
-  uint64_t byte_count = table.base.byte_count;
-  for (const Tree& run : table.runs) byte_count += run.byte_count;
-  return byte_count;
-}
 
 // The hottest tables that add up to at least `byte_count`.
 std::span<const HotTable> get_hottest_tables(const HotSet& hot_set, size_t byte_count) {
@@ -56,33 +53,38 @@ size_t Prewarmer::get_budget_bytes() const { return cache_.get_capacity_bytes() 
 Task<> Prewarmer::run() {
   // Catching up with the log comes first.
   while (engine_.get_readable_snapshot() == nullptr) co_await sleep_for(kStartPollInterval);
-  for (;; co_await sleep_for(kRestartPollInterval)) {
+  for (TaskGroup fill_task;; co_await sleep_for(kRestartPollInterval)) {
     const uint64_t restart_count = get_restart_count();
     if (restart_count == warm_restart_count_) continue;
     const TimePoint start_time = get_current_time();
+    fill_task.cancel_all();
     in_flight_bytes_ = 0;
     TaskGroup tasks;
-    const Promise<bool> finished;
-    tasks.spawn(prewarm(finished));
-    fetcher_.set_max_read_request_count(kInitialReadRequestCount);
-    co_await finished.get_future().wait_until_ready(start_time + kReadLimitDuration);
+    tasks.spawn(limit_read_requests());
+    Future<bool> is_memory_warm = tasks.spawn(fill_memory_cache());
+    co_await is_memory_warm.wait_until_ready(start_time + kTimeout);
+    tasks.cancel_all();
     fetcher_.set_max_read_request_count(SIZE_MAX);
+    const Promise<bool> finished;
+    fill_task.spawn(fill_secondary_cache(finished));
     co_await finished.get_future().wait_until_ready(start_time + kTimeout);
     warm_restart_count_ = restart_count;
     spdlog::info("prewarming {} after {} ms with {} MiB in memory",
-                 finished.get_future().is_ready() ? "finished" : "timed out",
+                 is_memory_warm.is_ready() && finished.get_future().is_ready() ? "finished" : "timed out",
                  to_milliseconds(get_current_time() - start_time), cache_.get_used_bytes() / kMiB);
   }
 }
 
-Task<> Prewarmer::prewarm(Promise<bool> finished) {
+Task<> Prewarmer::limit_read_requests() {
+  fetcher_.set_max_read_request_count(kInitialReadRequestCount);
+  co_await sleep_for(kReadLimitDuration);
+  fetcher_.set_max_read_request_count(SIZE_MAX);
+}
+
+Task<bool> Prewarmer::fill_memory_cache() {
   const TimePoint load_deadline = get_current_time() + kSecondaryLoadTimeout;
-  uint64_t database_bytes = 0;
-  {
-    const std::shared_ptr<const Snapshot> snapshot = engine_.get_snapshot();
-    co_await visit_tables(*snapshot, [&](TableId, const auto& table) { database_bytes += get_table_bytes(table); });
-  }
-  if (database_bytes == 0) co_return finished.set_value(true);
+  const uint64_t database_bytes = co_await get_database_bytes(engine_);
+  if (database_bytes == 0) co_return true;
   const HotSet hot_set = co_await read_hot_set();
   const SecondaryCache* secondary = cache_.get_secondary_cache();
   while (secondary != nullptr && secondary->is_loading() && get_current_time() < load_deadline) {
@@ -102,7 +104,25 @@ Task<> Prewarmer::prewarm(Promise<bool> finished) {
   for (int pass = 0; pass < kMaxPassCount && cache_.get_used_bytes() < get_budget_bytes(); ++pass) {
     if (co_await warm_tables(Extent::kAll) < budget_bytes / kConvergenceDivisor) break;
   }
+  co_return true;
+}
+
+Task<> Prewarmer::fill_secondary_cache(Promise<bool> finished) {
+  if (cache_.get_secondary_cache() == nullptr) co_return finished.set_value(true);
+  SecondaryFiller filler(engine_, fetcher_);
+  // Otherwise the pages are in memory, and reach the secondary cache from there.
+  if (co_await get_database_bytes(engine_) > get_budget_bytes()) {
+    for (int pass = 0; pass<kMaxPassCount&& co_await filler.fill_cache()> kMiB;) ++pass;
+  }
   finished.set_value(true);
+  // Later passes find what was imported, or was refused by a busy disk.
+  for (Duration pass_time{};;) {
+    co_await sleep_for(std::max(kRefillInterval, kRefillPauseFactor * pass_time));
+    const TimePoint start_time = get_current_time();
+    const size_t missing_bytes = co_await filler.fill_cache();
+    pass_time = get_current_time() - start_time;
+    spdlog::debug("copied {} KiB to the disk cache in {} ms", missing_bytes / kKiB, to_milliseconds(pass_time));
+  }
 }
 
 Task<HotSet> Prewarmer::read_hot_set() {

@@ -10,7 +10,8 @@
 namespace fstore {
 
 // Fills the memory cache after the node has loaded a checkpoint: with the saved hot set, hottest tables first, and
-// with everything that fits if the database is small or no hot set was saved. Failures only leave pages cold.
+// with everything that fits if the database is small or no hot set was saved. A database that fits into the secondary
+// cache is then copied there. Failures only leave pages cold.
 //
 // It descends all trees level by level, so that the pages of many tables share a few large reads of each pack.
 class Prewarmer {
@@ -39,7 +40,10 @@ class Prewarmer {
 
   [[nodiscard]] uint64_t get_restart_count() const;
   [[nodiscard]] size_t get_budget_bytes() const;
-  Task<> prewarm(Promise<bool> finished);
+  Task<> limit_read_requests();
+  Task<bool> fill_memory_cache();
+  // Sets `finished` after the first passes, and keeps repeating them.
+  Task<> fill_secondary_cache(Promise<bool> finished);
   Task<HotSet> read_hot_set();
   // These three return the bytes that they had to fetch. They stop at `budget_bytes` of pages, cached or not.
   Task<size_t> warm_hot_tables(std::span<const HotTable> tables, Extent extent, size_t budget_bytes);

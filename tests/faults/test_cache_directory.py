@@ -152,3 +152,11 @@ def test_killed_follower_reads_from_its_disk_and_a_second_follower_does_not_shar
     second_follower = start_cached_follower(cluster, cluster.directory / "cache")
     assert compute_table_digests(second_follower) == compute_table_digests(primary)
     wait_until(lambda: "locked by another process" in second_follower.read_log(), "the lock is reported")
+
+
+def test_new_follower_copies_a_database_that_fits_to_its_disk(cluster, tmp_path):
+    load_table(cluster.start_primary(), "a")
+    follower = start_cached_follower(cluster, tmp_path / "cache")
+    wait_for_counter(follower, "warm")
+    assert len(compute_table_digests(follower)) == 1
+    assert follower.get_info()["reads_store_miss_total"] == 0
