@@ -60,13 +60,23 @@ void RequestRunner::fail_call(Call& call, ErrorCode code, std::string_view cause
                                head.query.empty() ? "" : "?prefix=", encode_path(prefix), cause)});
 }
 
+// Under overload, first in, first out would make every call wait longer than its caller does. Once the queue is that
+// old, the newest call goes first, and the oldest ones expire.
+std::unique_ptr<RequestRunner::Call> RequestRunner::take_next_call(Duration min_attempt_time) {
+  const Duration remaining_time = queue_.front()->deadline - loop_.get_time();
+  const bool takes_newest =
+      options_.request_timeout - remaining_time > options_.max_fifo_wait_time && remaining_time > min_attempt_time;
+  std::unique_ptr<Call> call = std::move(takes_newest ? queue_.back() : queue_.front());
+  takes_newest ? queue_.pop_back() : queue_.pop_front();
+  --queue_length_;
+  return call;
+}
+
 Task<> RequestRunner::drain_queue() {
   // An attempt that is abandoned at once would only add to the store's load.
   const Duration min_attempt_time = std::min(options_.stall_timeout, options_.request_timeout / 2);
   while (!queue_.empty() && workers_.get_task_count() <= concurrency_.get_count()) {
-    const std::unique_ptr<Call> call = std::move(queue_.front());
-    queue_.pop_front();
-    --queue_length_;
+    const std::unique_ptr<Call> call = take_next_call(min_attempt_time);
     if (loop_.get_time() + min_attempt_time < call->deadline) {
       ++running_count_;
       co_await run_call(*call);

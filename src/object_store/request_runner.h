@@ -36,6 +36,7 @@ struct RequestRunnerOptions {
   size_t max_queue_length = 0;
   Duration stall_timeout{};
   Duration request_timeout{};
+  Duration max_fifo_wait_time = Duration::max();  // While a call has been queued for longer, the newest starts first.
 };
 
 // Runs requests on its own thread and connections: queueing, signing, timeouts, retries and
@@ -94,6 +95,7 @@ class RequestRunner {
   void enqueue_call(std::unique_ptr<Call> call);
   void fail_call(Call& call, ErrorCode code, std::string_view cause) const;
   void start_worker();
+  std::unique_ptr<Call> take_next_call(Duration min_attempt_time);
   Task<> drain_queue();
   Task<> run_call(Call& call);
   // `stall_timeout` is doubled if the attempt exceeds it.
