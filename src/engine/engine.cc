@@ -43,10 +43,13 @@ bool Engine::restart_from_checkpoint(const Catalog& catalog) {
   auto next = std::make_shared<Snapshot>();
   next->checkpoint = catalog.checkpoint;
   next->point = catalog.checkpoint.point;
+  std::vector<TableName::Pointer> names;
+  names.reserve(catalog.tables.size());
   for (const auto& [table, entry] : catalog.tables) {
-    next->names.add_table(entry.name, table);
+    names.push_back(TableName::create(table, entry.name));
     if (!entry.descriptor.is_empty()) next->handles.insert_or_assign(table, new TableHandle(entry.descriptor));
   }
+  next->names = TableNames(std::move(names));
 
   std::unique_lock lock(writer_mutex_);
   if (current_) {

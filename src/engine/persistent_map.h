@@ -57,15 +57,16 @@ class PersistentMap {
     if (size_ > 0) visit_node(as_node(root_), first_key, visit);
   }
 
+  // Keys that are inserted in ascending order leave the nodes full.
   void insert_or_assign(const Key& key, boost::intrusive_ptr<const Value> value) {
     if (!root_) root_ = new Node;
-    insert_below(root_, key, std::move(value));
+    const bool is_append = insert_below(root_, key, std::move(value), true);
     if (as_node(root_).keys.size() <= kMaxSlotCount) return;
     auto* parent = new Node;
     parent->is_leaf = false;
     parent->keys.push_back(as_node(root_).keys.front());
     parent->slots.push_back(std::exchange(root_, parent));
-    split_child(*parent, 0);
+    split_child(*parent, 0, is_append);
   }
 
   void erase(const Key& key) {
@@ -78,8 +79,8 @@ class PersistentMap {
   }
 
  private:
-  static constexpr size_t kMaxSlotCount = 31;
-  static constexpr size_t kMaxMergedSlotCount = 24;
+  static constexpr size_t kMaxSlotCount = 29;  // A node with 8-byte keys then takes 512 bytes.
+  static constexpr size_t kMaxMergedSlotCount = 22;
   using Slot = boost::intrusive_ptr<const ReferenceCounted>;  // A Value in a leaf, otherwise a Node.
 
   struct Node : ReferenceCounted {
@@ -127,25 +128,31 @@ class PersistentMap {
     return true;
   }
 
-  void insert_below(Slot& slot, const Key& key, Slot value) {
+  // `is_last` tells that the node is the last one of its level. Returns true if `key` is new and the map's greatest.
+  bool insert_below(Slot& slot, const Key& key, Slot value, bool is_last) {
     Node& node = make_writable(slot);
     const size_t index = node.find_index(key);
     if (!node.is_leaf) {
-      insert_below(node.slots[index], key, std::move(value));
+      const bool is_append =
+          insert_below(node.slots[index], key, std::move(value), is_last && index + 1 == node.keys.size());
       node.keys[index] = as_node(node.slots[index]).keys.front();
-      if (as_node(node.slots[index]).keys.size() > kMaxSlotCount) split_child(node, index);
-    } else if (!node.keys.empty() && node.keys[index] == key) {
+      if (as_node(node.slots[index]).keys.size() > kMaxSlotCount) split_child(node, index, is_append);
+      return is_append;
+    }
+    if (!node.keys.empty() && node.keys[index] == key) {
       node.keys[index] = key;
       node.slots[index] = std::move(value);
-    } else {
-      node.insert_slot(node.keys.empty() || key < node.keys[index] ? index : index + 1, key, std::move(value));
-      ++size_;
+      return false;
     }
+    const size_t new_index = node.keys.empty() || key < node.keys[index] ? index : index + 1;
+    node.insert_slot(new_index, key, std::move(value));
+    ++size_;
+    return is_last && new_index + 1 == node.keys.size();
   }
 
-  static void split_child(Node& parent, size_t index) {
+  static void split_child(Node& parent, size_t index, bool is_append) {
     Node& left = make_writable(parent.slots[index]);
-    const size_t left_count = left.keys.size() / 2;
+    const size_t left_count = is_append ? kMaxSlotCount : left.keys.size() / 2;
     auto* right = new Node;
     right->is_leaf = left.is_leaf;
     right->append_slots(left, left_count);

@@ -2,10 +2,10 @@
 
 #include <absl/functional/function_ref.h>
 
-#include <boost/container/small_vector.hpp>
 #include <optional>
 #include <span>
 #include <string_view>
+#include <vector>
 
 #include "engine/persistent_map.h"
 #include "format/log_segment.h"
@@ -13,9 +13,33 @@
 
 namespace fstore {
 
+// A table's id and name in one allocation.
+class TableName final : public ReferenceCounted {
+ public:
+  using Pointer = boost::intrusive_ptr<const TableName>;
+
+  static Pointer create(TableId table, std::string_view name);
+  // The allocation is larger than the class, so sized deallocation must not be used.
+  static void operator delete(void* memory) { ::operator delete(memory); }  // NOLINT(misc-new-delete-overloads)
+
+  [[nodiscard]] TableId get_table() const { return table_; }
+  [[nodiscard]] std::string_view get_name() const { return {reinterpret_cast<const char*>(this + 1), length_}; }
+
+ private:
+  TableName(TableId table, size_t length) : length_(static_cast<uint32_t>(length)), table_(table) {}
+
+  uint32_t length_;
+  TableId table_;
+};
+
 // The persistent map from table name to table id. Copies are O(1).
 class TableNames {
  public:
+  TableNames() = default;
+  // Faster than adding the names one by one, and leaves the maps' nodes full.
+  explicit TableNames(std::vector<TableName::Pointer> names);
+
+  [[nodiscard]] const TableName* find_name(std::string_view name) const;
   [[nodiscard]] std::optional<TableId> find_table(std::string_view name) const;
   // For up to kMaxBatchSize names.
   void find_tables(std::span<const std::string_view> names, std::optional<TableId>* tables) const;
@@ -28,19 +52,13 @@ class TableNames {
   void apply_schema_change(const Operation& operation);
 
  private:
-  struct Entry : ReferenceCounted {
-    Entry(TableId table_id, std::string_view table_name)
-        : id(table_id), name_bytes(table_name.begin(), table_name.end()) {}
-    [[nodiscard]] std::string_view get_name() const { return {name_bytes.data(), name_bytes.size()}; }
-    TableId id;
-    boost::container::small_vector<char, 48> name_bytes;  // Inline, which spares a lookup one cache miss.
-  };
-
   void remove_table(std::string_view name);
+  // `candidate` is what by_hash_ has for `name`.
+  [[nodiscard]] const TableName* resolve_name(std::string_view name, const TableName* candidate) const;
 
-  PersistentMap<std::string_view, Entry> by_name_;
+  PersistentMap<std::string_view, TableName> by_name_;
   // Spares lookups the string comparisons. Of names with equal hashes it holds at most one.
-  PersistentMap<uint64_t, Entry> by_hash_;
+  PersistentMap<uint64_t, TableName> by_hash_;
 };
 
 }  // namespace fstore

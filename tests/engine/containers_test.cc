@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include <set>
 #include <thread>
 
 #include "engine/memtable.h"
@@ -47,6 +48,25 @@ TEST(PersistentMapTest, RetainedCopiesMatchOrderedMap) {
       return true;
     });
     ASSERT_EQ(rows, scan_model(expected, request));
+  }
+}
+
+TEST(PersistentMapTest, AscendingInsertionsMixWithErasures) {
+  PersistentMap<uint64_t, Entry> map;
+  std::set<uint64_t> model;
+  std::mt19937_64 random(1);
+  for (uint64_t key = 0; key < 30000; ++key) {
+    map.insert_or_assign(key, new Entry("", std::to_string(key)));
+    model.insert(key);
+    if (random() % 3 != 0) continue;
+    const uint64_t erased_key = key - random() % std::min<uint64_t>(key + 1, 3);
+    map.erase(erased_key);
+    model.erase(erased_key);
+  }
+  ASSERT_EQ(map.size(), model.size());
+  for (uint64_t key = 0; key < 30000; ++key) {
+    const Entry* entry = map.find(key);
+    ASSERT_EQ(entry != nullptr ? entry->value : "", model.contains(key) ? std::to_string(key) : "");
   }
 }
 
