@@ -4,13 +4,18 @@
 #include <iterator>
 #include <utility>
 
-#include "table/tree_writer.h"
-
 namespace fstore {
 namespace {
 
 // Runs hold at most this fraction of the base, which bounds the space taken by overwritten and deleted rows.
 constexpr uint64_t kBaseDivisor = 4;
+
+// Between a half and one and a half times the layout's threshold. Tables that receive rows at equal rates, as after an
+// import, would otherwise all merge within a few checkpoints.
+uint64_t compute_merge_threshold_bytes(const Tree& base, const TableLayout& layout) {
+  const uint64_t mean_bytes = layout.merge_threshold_bytes;
+  return std::min(mean_bytes / 2 + base.root.page.key.checksum % (mean_bytes + 1), base.byte_count / kBaseDivisor);
+}
 
 }  // namespace
 
@@ -29,9 +34,8 @@ void TableUpdate::choose_inputs(Scope scope) {
     delta_bytes += run.byte_count;
     delta_rows += run.row_count;
   }
-  const bool is_delta_large =
-      delta_bytes >= std::min<uint64_t>(layout_.merge_threshold_bytes, table_.base.byte_count / kBaseDivisor) ||
-      delta_rows >= table_.base.row_count / kBaseDivisor;
+  const bool is_delta_large = delta_bytes >= compute_merge_threshold_bytes(table_.base, layout_) ||
+                              delta_rows >= table_.base.row_count / kBaseDivisor;
   merges_into_base_ = is_delta_large && scope == Scope::kRunsAndBase;
   if (merges_into_base_) {
     absorbed_run_count_ = table_.runs.size();
@@ -45,9 +49,9 @@ void TableUpdate::choose_inputs(Scope scope) {
   }
 }
 
-bool TableUpdate::load_inputs() {
+bool TableUpdate::load_inputs(size_t window_bytes) {
   if (!has_loaded_runs_ && !load_runs()) return false;
-  return !merges_into_base_ || table_.base.is_empty() || load_touched_pages(table_.base.root.page, rows_);
+  return !merge_ || merge_->load_window(window_bytes);
 }
 
 bool TableUpdate::load_runs() {
@@ -59,6 +63,9 @@ bool TableUpdate::load_runs() {
   if (!is_complete) return false;
   for (const std::vector<Row>& run : runs) rows_ = merge_rows(rows_, run);
   has_loaded_runs_ = true;
+  if (!merges_into_base_) return true;
+  for (const PageReference& reference : run_pages_) run_pins_.push_back(loader_.get_pinned_page(reference.key));
+  merge_.emplace(table_.base, rows_, layout_.page_bytes, loader_);
   return true;
 }
 
@@ -76,26 +83,21 @@ bool TableUpdate::collect_run(const PageReference& reference, std::vector<Row>& 
   return is_complete;
 }
 
-bool TableUpdate::load_touched_pages(const PageReference& reference, std::span<const Row> rows) {
-  const PageView page = loader_.find_page(reference);
-  if (!page) return false;
-  bool is_complete = true;
-  while (!page.is_leaf() && !rows.empty()) {
-    const size_t index = page.find_child_index(rows.front().key);
-    is_complete &= load_touched_pages(page.get_child(index), take_child_rows(page, index, rows));
+std::optional<TableDescriptor> TableUpdate::write_window(PageSink& sink) {
+  for (const PageReference& reference : std::exchange(run_pages_, {})) sink.release_page(reference);
+  if (merge_) {
+    const std::optional<Tree> base = merge_->write_window(sink);
+    return base ? std::optional(TableDescriptor{*base}) : std::nullopt;
   }
-  return is_complete;
+  table_.runs.erase(table_.runs.begin(), table_.runs.begin() + static_cast<ptrdiff_t>(absorbed_run_count_));
+  table_.runs.insert(table_.runs.begin(), write_run(rows_, layout_.page_bytes, sink));
+  return std::move(table_);
 }
 
 TableDescriptor TableUpdate::write_pages(PageSink& sink) {
-  for (const PageReference& reference : run_pages_) sink.release_page(reference);
-  table_.runs.erase(table_.runs.begin(), table_.runs.begin() + static_cast<ptrdiff_t>(absorbed_run_count_));
-  if (merges_into_base_) {
-    table_.base = merge_into_base(table_.base, rows_, layout_.page_bytes, loader_, sink);
-  } else {
-    table_.runs.insert(table_.runs.begin(), write_run(rows_, layout_.page_bytes, sink));
-  }
-  return std::move(table_);
+  std::optional<TableDescriptor> table = write_window(sink);
+  FSTORE_CHECK(table);
+  return std::move(*table);
 }
 
 }  // namespace fstore

@@ -1,11 +1,9 @@
 #pragma once
 
-#include <span>
+#include <optional>
 #include <vector>
 
-#include "cache/page_loader.h"
-#include "format/manifest.h"
-#include "table/page_sink.h"
+#include "table/tree_writer.h"
 
 namespace fstore {
 
@@ -22,16 +20,18 @@ class TableUpdate {
   TableUpdate(TableDescriptor table, std::vector<Row> rows, const TableLayout& layout, PageLoader& loader,
               Scope scope = Scope::kRunsAndBase);
 
-  // Returns false while pages are missing from the loader.
-  bool load_inputs();
-  // Called once, after load_inputs() returned true.
+  // Returns false while pages are missing from the loader. A merge loads about `window_bytes` of the base at a time.
+  bool load_inputs(size_t window_bytes = SIZE_MAX);
+  // Called after load_inputs() returned true. Returns nothing, and releases the loader's pins, if a merge has further
+  // windows; the caller then repeats both calls.
+  std::optional<TableDescriptor> write_window(PageSink& sink);
+  // The same, for inputs that were loaded as one window.
   TableDescriptor write_pages(PageSink& sink);
 
  private:
   void choose_inputs(Scope scope);
   bool load_runs();
   bool collect_run(const PageReference& reference, std::vector<Row>& rows);
-  bool load_touched_pages(const PageReference& reference, std::span<const Row> rows);
 
   TableDescriptor table_;
   std::vector<Row> rows_;  // After load_runs(), merged with the absorbed runs.
@@ -40,7 +40,9 @@ class TableUpdate {
   size_t absorbed_run_count_ = 0;
   bool merges_into_base_ = false;
   bool has_loaded_runs_ = false;
-  std::vector<PageReference> run_pages_;
+  std::vector<PageReference> run_pages_;  // Emptied when they are released.
+  std::vector<PagePointer> run_pins_;     // rows_ points into these.
+  std::optional<BaseMerge> merge_;
 };
 
 }  // namespace fstore

@@ -36,7 +36,7 @@ void split_into_pages(std::span<const Entry> entries, size_t page_bytes, size_t 
 // Writes the pages of one tree and keeps its totals.
 class TreeWriter {
  public:
-  TreeWriter(const Tree& tree, size_t page_bytes, PageLifetime leaf_lifetime, PageSink& sink)
+  TreeWriter(Tree& tree, size_t page_bytes, PageLifetime leaf_lifetime, PageSink& sink)
       : tree_(tree), page_bytes_(page_bytes), leaf_lifetime_(leaf_lifetime), sink_(sink) {}
 
   void write_leaves(std::span<const Row> rows, Children& output) {
@@ -51,16 +51,15 @@ class TreeWriter {
   void merge_leaves(std::span<const PageReference> leaves, std::span<const Row> rows, PageLoader& loader,
                     Children& output) {
     std::vector<Row> old_rows;
-    for (const PageReference& leaf : leaves) take_page(leaf, loader).append_rows(old_rows);
+    for (const PageReference& leaf : leaves) take_page(leaf, loader)->get_view().append_rows(old_rows);
     tree_.row_count -= old_rows.size();
     std::vector<Row> merged = merge_rows(rows, old_rows);
     std::erase_if(merged, [](const Row& row) { return row.is_deleted; });
     write_leaves(merged, output);
   }
 
-  // Returns the children that the interior page has after the merge.
-  Children merge_children(const PageReference& reference, std::span<const Row> rows, PageLoader& loader) {
-    const PageView page = take_page(reference, loader);
+  // Returns the children that a parent of leaves has after the merge.
+  Children merge_child_leaves(PageView page, std::span<const Row> rows, PageLoader& loader) {
     Children children;
     std::vector<PageReference> leaves;  // Touched, consecutive and not yet merged.
     const Row* first_leaf_row = rows.data();
@@ -74,11 +73,8 @@ class TreeWriter {
       if (child_rows.empty()) {
         flush_leaves();
         children.push_back({std::string(page.get_key(index)), page.get_child(index)});
-      } else if (page.get_level() == 1) {
-        leaves.push_back(page.get_child(index));
       } else {
-        write_interior_pages(page.get_level() - 1, merge_children(page.get_child(index), child_rows, loader), {},
-                             children);
+        leaves.push_back(page.get_child(index));
       }
     }
     flush_leaves();
@@ -97,7 +93,6 @@ class TreeWriter {
     return tree_;
   }
 
- private:
   // The filter is stored only if one page holds all children.
   void write_interior_pages(uint8_t level, std::span<const ChildEntry> children, std::span<const Row> filter_rows,
                             Children& output) {
@@ -108,18 +103,19 @@ class TreeWriter {
     });
   }
 
+  const PagePointer& take_page(const PageReference& reference, PageLoader& loader) {
+    tree_.byte_count -= reference.length;
+    sink_.release_page(reference);
+    return loader.get_pinned_page(reference.key);
+  }
+
+ private:
   ChildEntry write_buffer(std::string_view first_key, PageLifetime lifetime) {
     tree_.byte_count += buffer_.size();
     return {std::string(first_key), sink_.write_page(buffer_, lifetime)};
   }
 
-  PageView take_page(const PageReference& reference, PageLoader& loader) {
-    tree_.byte_count -= reference.length;
-    sink_.release_page(reference);
-    return loader.get_pinned_page(reference.key)->get_view();
-  }
-
-  Tree tree_;
+  Tree& tree_;
   size_t page_bytes_;
   PageLifetime leaf_lifetime_;
   PageSink& sink_;
@@ -139,7 +135,8 @@ std::span<const Row> take_child_rows(PageView page, size_t child_index, std::spa
   auto end = rows.end();
   if (child_index + 1 < page.get_entry_count()) {
     const std::string_view next_key = page.get_key(child_index + 1);
-    end = std::ranges::find_if(rows, [&](const Row& row) { return row.key >= next_key; });
+    if (rows.empty() || rows.front().key >= next_key) return {};
+    end = std::ranges::lower_bound(rows, next_key, {}, &Row::key);
   }
   const std::span<const Row> taken(rows.begin(), end);
   rows = rows.subspan(taken.size());
@@ -147,7 +144,8 @@ std::span<const Row> take_child_rows(PageView page, size_t child_index, std::spa
 }
 
 Tree write_run(std::span<const Row> rows, size_t page_bytes, PageSink& sink) {
-  TreeWriter writer({}, page_bytes, PageLifetime::kShort, sink);
+  Tree run;
+  TreeWriter writer(run, page_bytes, PageLifetime::kShort, sink);
   Children leaves;
   writer.write_leaves(rows, leaves);
   return writer.finish_tree(std::move(leaves), 0, rows);
@@ -155,13 +153,74 @@ Tree write_run(std::span<const Row> rows, size_t page_bytes, PageSink& sink) {
 
 Tree merge_into_base(const Tree& base, std::span<const Row> rows, size_t page_bytes, PageLoader& loader,
                      PageSink& sink) {
-  TreeWriter writer(base, page_bytes, PageLifetime::kLong, sink);
-  if (base.root.level > 0) {
-    return writer.finish_tree(writer.merge_children(base.root.page, rows, loader), base.root.level - 1, {});
-  }
+  FSTORE_CHECK(base.root.level == 0);
+  Tree merged = base;
+  TreeWriter writer(merged, page_bytes, PageLifetime::kLong, sink);
   Children leaves;
   writer.merge_leaves({&base.root.page, base.is_empty() ? 0U : 1U}, rows, loader, leaves);
   return writer.finish_tree(std::move(leaves), 0, {});
+}
+
+bool BaseMerge::load_window(size_t window_bytes) {
+  if (path_.empty() && tree_.is_empty()) return true;
+  WindowLoad load{window_bytes};
+  load_subtree(tree_.root, window_rows_, load);
+  window_rows_ = window_rows_.first(load.row_count);
+  return load.is_complete;
+}
+
+void BaseMerge::load_subtree(const Subtree& subtree, std::span<const Row> rows, WindowLoad& load) {
+  const PageView page = loader_.find_page(subtree.page);
+  load.is_complete &= static_cast<bool>(page);
+  load.byte_count += subtree.page.length;
+  if (!page || page.is_leaf()) {
+    // Below a missing page, each row may need a page of its own on every level.
+    const size_t path_count =
+        subtree.level == 1 ? std::min(rows.size(), subtree.page.length / sizeof(PageReference)) : rows.size();
+    load.byte_count += path_count * subtree.level * page_bytes_;
+    load.row_count += rows.size();
+    return;
+  }
+  do {
+    const size_t index = page.find_child_index(rows.front().key);
+    load_subtree(get_child_subtree(page, index), take_child_rows(page, index, rows), load);
+  } while (!rows.empty() && (subtree.level == 1 || load.byte_count < load.max_bytes));
+}
+
+std::optional<Tree> BaseMerge::write_window(PageSink& sink) {
+  if (tree_.root.level == 0) return merge_into_base(tree_, remaining_rows_, page_bytes_, loader_, sink);
+  TreeWriter writer(tree_, page_bytes_, PageLifetime::kLong, sink);
+  remaining_rows_ = remaining_rows_.subspan(window_rows_.size());
+  if (path_.empty()) {
+    path_.push_back({writer.take_page(tree_.root.page, loader_), {window_rows_.begin(), remaining_rows_.end()}});
+  }
+  while (true) {
+    Frame& frame = path_.back();
+    const PageView page = frame.page->get_view();
+    if (page.get_level() == 1 || frame.next_index == page.get_entry_count()) {
+      const auto level = page.get_level();
+      Children children =
+          level == 1 ? writer.merge_child_leaves(page, frame.rows, loader_) : std::move(frame.new_children);
+      path_.pop_back();
+      if (path_.empty()) return writer.finish_tree(std::move(children), level - 1, {});
+      writer.write_interior_pages(level, children, {}, path_.back().new_children);
+      continue;
+    }
+    std::span<const Row> later_rows = frame.rows;
+    const std::span<const Row> child_rows = take_child_rows(page, frame.next_index, later_rows);
+    if (!child_rows.empty() && child_rows.data() >= remaining_rows_.data()) break;
+    frame.rows = later_rows;
+    const size_t index = frame.next_index++;
+    if (child_rows.empty()) {
+      frame.new_children.push_back({std::string(page.get_key(index)), page.get_child(index)});
+    } else {
+      path_.push_back({writer.take_page(page.get_child(index), loader_), child_rows});
+    }
+  }
+  window_rows_ = remaining_rows_;
+  loader_.release_pages();
+  for (const Frame& frame : path_) loader_.pin_page(frame.page);
+  return std::nullopt;
 }
 
 }  // namespace fstore

@@ -53,8 +53,18 @@ struct StoredTable {
     for (const auto& [key, value] : changes) rows.push_back({key, value ? *value : std::string_view(), !value});
     PageLoader loader(pages.fetcher, PageLoader::Mode::kBackground);
     TableUpdate update(descriptor, rows, layout, loader);
-    pages.repeat_with_fetches(loader, [&] { return update.load_inputs(); });
-    descriptor = update.write_pages(sink);
+    std::optional<TableDescriptor> updated;
+    while (!updated) {
+      size_t fetched_bytes = 0;
+      pages.repeat_with_fetches(loader, [&] {
+        const bool is_complete = update.load_inputs(window_bytes);
+        fetched_bytes += loader.get_missing_bytes();
+        return is_complete;
+      });
+      max_fetched_window_bytes = std::max(max_fetched_window_bytes, fetched_bytes);
+      updated = update.write_window(sink);
+    }
+    descriptor = *updated;
     sink.finish_pack();
   }
 
@@ -118,6 +128,8 @@ struct StoredTable {
   PageEnvironment pages;
   AccountingSink sink{pages.bucket};
   TableDescriptor descriptor;
+  size_t window_bytes = SIZE_MAX;
+  size_t max_fetched_window_bytes = 0;
 };
 
 Changes generate_changes(std::mt19937_64& random, size_t count) {
@@ -133,12 +145,14 @@ Changes generate_changes(std::mt19937_64& random, size_t count) {
 
 class TableModelTest : public testing::TestWithParam<uint32_t> {};
 
-// The twin has another cache size, so that equal descriptors show that the output does not depend on what is cached.
+// The twin has another cache size and merges in one window, so that equal descriptors show that the output depends on
+// neither.
 TEST_P(TableModelTest, MatchesModelThroughUpdatesRelocationsAndDeletionOfAllRows) {
   const uint32_t seed = GetParam();
   std::mt19937_64 random(seed);
   const TableLayout layout{32U << (seed % 3 * 3), 1 + seed % 4, seed % 5 == 0 ? 0U : 20000U};
   StoredTable table(layout, 8 * kKiB);
+  table.window_bytes = seed % 2 * 4 * layout.page_bytes;
   StoredTable twin(layout, 8 * kMiB);
   RowModel model;
   const auto apply_and_check = [&](const Changes& changes) {
@@ -185,6 +199,41 @@ TEST(TableTest, StoresLargestKeyAndValue) {
   std::mt19937_64 random(1);
   table.check_accounting();
   table.check_reads(model, random);
+}
+
+TEST(TableTest, ScatteredMergeFetchesOneWindowAtATime) {
+  StoredTable table({.page_bytes = 512, .merge_threshold_bytes = 0}, 8 * kKiB);
+  RowModel model;
+  for (int index = 0; index < 40000; ++index) model[fmt::format("{:06}", index)] = std::string(50, 'a');
+  table.apply_changes({model.begin(), model.end()});
+  ASSERT_GT(table.descriptor.base.byte_count, 2 * kMiB);
+
+  Changes changes;
+  for (int index = 0; index < 40000; index += 7) {
+    const std::string key = fmt::format("{:06}", index);
+    changes[key] = model[key] = "b";
+  }
+  table.window_bytes = 32 * kKiB;
+  table.apply_changes(changes);
+  EXPECT_LE(table.max_fetched_window_bytes, 2 * table.window_bytes);
+  std::mt19937_64 random(1);
+  table.check_accounting();
+  table.check_reads(model, random);
+}
+
+TEST(TableTest, TablesWithEqualWriteRatesMergeInDifferentCheckpoints) {
+  std::map<int, int> merge_counts;  // By checkpoint.
+  for (char fill = 'a'; fill <= 't'; ++fill) {
+    StoredTable table({.page_bytes = 1024, .merge_threshold_bytes = 8 * kKiB}, kMiB);
+    Changes changes;
+    for (int index = 0; index < 1000; ++index) changes[std::to_string(index)] = std::string(100, fill);
+    table.apply_changes(changes);
+    int checkpoint = 0;
+    do {
+      table.apply_changes({{std::to_string(++checkpoint), std::string(200, 'x')}});
+    } while (!table.descriptor.runs.empty());
+    EXPECT_LE(++merge_counts[checkpoint], 10) << "over half of the tables merge in checkpoint " << checkpoint;
+  }
 }
 
 TEST(KeyRangeTest, PrefixIntersectionHandlesTrailingMaximumBytes) {
