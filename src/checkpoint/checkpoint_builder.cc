@@ -14,6 +14,9 @@ namespace {
 constexpr size_t kMaxConcurrentTableCount = 512;
 // Interior pages of dropped tables read per checkpoint, so that dropping a huge table delays nothing.
 constexpr size_t kMaxReleasedSubtreeCount = 1024;
+// The input pages that one table's merge loads at a time, and that all tables together fetch, in units of a pack.
+constexpr size_t kWindowPackCount = 2;
+constexpr size_t kFetchBudgetPackCount = 8;
 
 }  // namespace
 
@@ -23,7 +26,18 @@ class CheckpointBuilder::TableSink final : public RelocationSink {
       : builder_(builder), loader_(loader), pages_{table} {}
 
   void begin_relocation() { written_ = &pages_.relocated; }
-  TablePages take_pages() { return std::move(pages_); }
+  // Undoes an update that cannot be finished: the pages that it wrote are garbage, and those that it released live.
+  void discard_update() {
+    for (const PageReference& reference : std::exchange(pages_.updated, {})) builder_.release_pack_bytes(reference);
+    released_.clear();
+  }
+  TablePages finish_table() {
+    for (const PageReference& reference : released_) {
+      builder_.release_pack_bytes(reference);
+      pages_.obsolete.push_back(reference.key);
+    }
+    return std::move(pages_);
+  }
 
   PageReference write_page(std::string_view bytes, PageLifetime lifetime) override {
     const PagePointer page = CachedPage::create({builder_.next_page_id_++, compute_hash(bytes)}, bytes);
@@ -34,10 +48,7 @@ class CheckpointBuilder::TableSink final : public RelocationSink {
     return written_->emplace_back(append_page(*page, lifetime));
   }
 
-  void release_page(const PageReference& reference) override {
-    builder_.release_pack_bytes(reference);
-    pages_.obsolete.push_back(reference.key);
-  }
+  void release_page(const PageReference& reference) override { released_.push_back(reference); }
 
   PageReference move_page(const PageReference& reference) override {
     record_rare_branch("page relocated");
@@ -59,6 +70,92 @@ class CheckpointBuilder::TableSink final : public RelocationSink {
   PageLoader& loader_;
   TablePages pages_;
   std::vector<PageReference>* written_ = &pages_.updated;
+  std::vector<PageReference> released_;
+};
+
+// Writes the pages of one table.
+class CheckpointBuilder::TableWriter {
+ public:
+  TableWriter(CheckpointBuilder& builder, TableId table)
+      : builder_(builder),
+        table_(table),
+        loader_(builder.context_.fetcher, PageLoader::Mode::kBackground),
+        sink_(builder, table, loader_),
+        reservation_(builder.fetch_budget_) {}
+
+  Task<> add_rows(TableDescriptor& descriptor) {
+    std::vector<Row> rows = collect_table_rows(builder_.memtables_, table_);
+    if (rows.empty()) co_return;
+    TableUpdate update(descriptor, std::move(rows), builder_.page_list_.layout, loader_);
+    if (std::optional<TableDescriptor> updated = co_await write_update(update)) {
+      descriptor = std::move(*updated);
+    } else {
+      record_rare_branch("run written because a page is unreadable");
+      descriptor.runs = co_await update_readable_runs(descriptor.runs);
+    }
+  }
+
+  Task<> relocate_pages(TableDescriptor& descriptor, std::span<const PagePointer> pages) {
+    // The new pages of earlier windows are no longer pinned, and may have to be fetched.
+    if (has_released_new_pages_) co_await builder_.packs_.flush_packs();
+    sink_.begin_relocation();
+    TableRelocation relocation(descriptor, builder_.sparse_packs_.packs, pages, loader_);
+    if (!co_await load_inputs([&] { return relocation.load_inputs(); })) co_return;
+    co_await builder_.packs_.wait_for_room();
+    descriptor = relocation.write_pages(sink_);
+  }
+
+  TablePages finish_table() { return sink_.finish_table(); }
+
+ private:
+  // Returns nothing, and has no effect on the table, if an input is unreadable.
+  Task<std::optional<TableDescriptor>> write_update(TableUpdate& update) {
+    const size_t window_bytes = kWindowPackCount * builder_.packs_.get_pack_bytes();
+    while (co_await load_inputs([&] { return update.load_inputs(window_bytes); })) {
+      co_await builder_.packs_.wait_for_room();
+      if (std::optional<TableDescriptor> updated = update.write_window(sink_)) co_return updated;
+      record_rare_branch("merge in several windows");
+      has_released_new_pages_ = true;
+      reservation_.release_bytes();
+    }
+    sink_.discard_update();
+    co_return std::nullopt;
+  }
+
+  // Adds the table's new rows without reading its base, or any run from the newest unreadable one on. One damaged page
+  // thus neither stops the checkpoints of the whole database nor lets the runs of its table accumulate.
+  Task<std::vector<Tree>> update_readable_runs(std::vector<Tree> runs) {
+    for (auto end = runs.end();; --end) {  // The update of no runs needs no input.
+      TableUpdate update({.runs = {runs.begin(), end}}, collect_table_rows(builder_.memtables_, table_),
+                         builder_.page_list_.layout, loader_, TableUpdate::Scope::kRunsOnly);
+      std::optional<TableDescriptor> updated = co_await write_update(update);
+      if (!updated) continue;
+      updated->runs.insert(updated->runs.end(), end, runs.end());
+      co_return std::move(updated->runs);
+    }
+  }
+
+  // Fetches pages until `try_load` returns true. Returns false if a page is damaged or lost in the store.
+  Task<bool> load_inputs(absl::AnyInvocable<bool()> try_load) {
+    Backoff backoff;
+    while (!try_load()) {
+      co_await reservation_.reserve_bytes(loader_.get_missing_bytes());
+      const Status status = co_await loader_.fetch_missing_pages();
+      if (status) continue;
+      builder_.context_.errors.report_error("writing a checkpoint", status.error());
+      const ErrorCode code = status.error().code;  // A range beyond the end of a truncated pack is kInvalidArgument.
+      if (code != ErrorCode::kUnavailable && code != ErrorCode::kPermissionDenied) co_return false;
+      co_await backoff.sleep();
+    }
+    co_return true;
+  }
+
+  CheckpointBuilder& builder_;
+  TableId table_;
+  PageLoader loader_;
+  TableSink sink_;
+  FetchBudget::Reservation reservation_;
+  bool has_released_new_pages_ = false;
 };
 
 CheckpointBuilder::CheckpointBuilder(const CheckpointContext& context, const TableLayout& layout, Catalog& catalog,
@@ -70,21 +167,32 @@ CheckpointBuilder::CheckpointBuilder(const CheckpointContext& context, const Tab
       next_page_id_(next_page_id),
       memtables_(std::move(memtables)),
       sparse_packs_(std::move(sparse_packs)),
+      fetch_budget_(kFetchBudgetPackCount * packs.get_pack_bytes()),
       page_list_{layout} {}
 
-Task<CheckpointBuilder::Output> CheckpointBuilder::build_checkpoint() {
+absl::btree_set<TableId> CheckpointBuilder::list_affected_tables(
+    std::span<const std::shared_ptr<const Memtable>> memtables, const SparsePacks& sparse_packs) {
   absl::btree_set<TableId> tables;
+  for (const auto& memtable : memtables) {
+    tables.insert(memtable->get_written_tables().begin(), memtable->get_written_tables().end());
+    for (const auto* change = memtable->get_newest_schema_change(); change != nullptr; change = change->previous) {
+      tables.insert(change->operation.table);
+    }
+  }
+  for (const auto& [table, pages] : sparse_packs.pages) tables.insert(table);
+  return tables;
+}
+
+Task<CheckpointBuilder::Output> CheckpointBuilder::build_checkpoint() {
   for (const auto& memtable : memtables_) {
     apply_schema_changes(*memtable);
-    tables.insert(memtable->get_written_tables().begin(), memtable->get_written_tables().end());
     catalog_.checkpoint.point = memtable->get_end();
   }
   ++catalog_.checkpoint.id;
-  for (const auto& [table, pages] : sparse_packs_.pages) tables.insert(table);
 
   TaskGroup tasks;
   tasks.spawn(release_dropped_subtrees());
-  for (const TableId table : tables) {
+  for (const TableId table : list_affected_tables(memtables_, sparse_packs_)) {
     if (!catalog_.tables.contains(table)) continue;
     co_await tasks.wait_for_task_count(kMaxConcurrentTableCount);
     co_await packs_.wait_for_room();
@@ -130,59 +238,19 @@ void CheckpointBuilder::apply_table_change(const Operation& operation) {
   }
 }
 
-// Returns false if a page is damaged or lost in the store.
-template <typename Step>
-Task<bool> CheckpointBuilder::load_inputs(Step& step, PageLoader& loader) {
-  Backoff backoff;
-  while (!step.load_inputs()) {
-    const Status status = co_await loader.fetch_missing_pages();
-    if (status) continue;
-    context_.errors.report_error("writing a checkpoint", status.error());
-    const ErrorCode code = status.error().code;  // A range beyond the end of a truncated pack is kInvalidArgument.
-    if (code != ErrorCode::kUnavailable && code != ErrorCode::kPermissionDenied) co_return false;
-    co_await backoff.sleep();
-  }
-  co_return true;
-}
-
 Task<> CheckpointBuilder::write_table(TableId table) {
-  PageLoader loader(context_.fetcher, PageLoader::Mode::kBackground);
-  TableSink sink(*this, table, loader);
+  TableWriter writer(*this, table);
   TableDescriptor descriptor = catalog_.tables.at(table).descriptor;
-
-  if (std::vector<Row> rows = collect_table_rows(memtables_, table); !rows.empty()) {
-    TableUpdate update(descriptor, std::move(rows), page_list_.layout, loader);
-    if (co_await load_inputs(update, loader)) {
-      descriptor = update.write_pages(sink);
-    } else {
-      record_rare_branch("run written because a page is unreadable");
-      descriptor.runs = co_await update_readable_runs(table, descriptor.runs, loader, sink);
-    }
-  }
+  co_await writer.add_rows(descriptor);
   if (const auto pages = sparse_packs_.pages.find(table); pages != sparse_packs_.pages.end()) {
-    sink.begin_relocation();
-    TableRelocation relocation(descriptor, sparse_packs_.packs, pages->second, loader);
-    if (co_await load_inputs(relocation, loader)) descriptor = relocation.write_pages(sink);
+    co_await writer.relocate_pages(descriptor, pages->second);
   }
 
+  TablePages pages = writer.finish_table();
   if (TableDescriptor& stored = catalog_.tables.at(table).descriptor; stored != descriptor) {
     stored = std::move(descriptor);
     changed_tables_.insert(table);
-    page_list_.tables.push_back(sink.take_pages());
-  }
-}
-
-// Adds the table's new rows without reading its base, or any run from the newest unreadable one on. One damaged page
-// thus neither stops the checkpoints of the whole database nor lets the runs of its table accumulate.
-Task<std::vector<Tree>> CheckpointBuilder::update_readable_runs(TableId table, std::vector<Tree> runs,
-                                                                PageLoader& loader, TableSink& sink) {
-  for (auto end = runs.end();; --end) {  // The update of no runs needs no input.
-    TableUpdate update({.runs = {runs.begin(), end}}, collect_table_rows(memtables_, table), page_list_.layout, loader,
-                       TableUpdate::Scope::kRunsOnly);
-    if (!co_await load_inputs(update, loader)) continue;
-    std::vector<Tree> updated = update.write_pages(sink).runs;
-    updated.insert(updated.end(), end, runs.end());
-    co_return updated;
+    page_list_.tables.push_back(std::move(pages));
   }
 }
 
@@ -215,7 +283,7 @@ Task<> CheckpointBuilder::release_dropped_subtrees() {
     const Status status = co_await loader.fetch_missing_pages();
     if (!status) context_.errors.report_error("releasing a dropped table", status.error());
   }
-  if (TablePages pages = sink.take_pages(); !pages.obsolete.empty()) page_list_.tables.push_back(std::move(pages));
+  if (TablePages pages = sink.finish_table(); !pages.obsolete.empty()) page_list_.tables.push_back(std::move(pages));
 }
 
 PackUsage& CheckpointBuilder::edit_pack_usage(PackId pack) {

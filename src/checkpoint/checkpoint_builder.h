@@ -8,12 +8,13 @@
 
 #include "cache/page_loader.h"
 #include "checkpoint/checkpoint_context.h"
+#include "checkpoint/fetch_budget.h"
 #include "checkpoint/pack_writer.h"
 #include "checkpoint/sparse_packs.h"
 
 namespace fstore {
 
-// Advances a complete catalog by one checkpoint, writing the changed tables' pages and counting each pack's live bytes.
+// Advances a catalog by one checkpoint, writing the changed tables' pages and counting each pack's live bytes.
 // The work is proportional to the changes. Transient store errors are retried, so there is nothing to roll back.
 class CheckpointBuilder {
  public:
@@ -22,25 +23,26 @@ class CheckpointBuilder {
     PageList pages;
   };
 
-  // `memtables` (oldest first, possibly none) hold the log from the catalog's checkpoint to the new one.
+  // `memtables` (oldest first, possibly none) hold the log from the catalog's checkpoint to the new one. Of its
+  // tables, `catalog` needs only those that list_affected_tables() returns.
   CheckpointBuilder(const CheckpointContext& context, const TableLayout& layout, Catalog& catalog, PackWriter& packs,
                     uint64_t& next_page_id, std::vector<std::shared_ptr<const Memtable>> memtables,
                     SparsePacks sparse_packs);
+
+  static absl::btree_set<TableId> list_affected_tables(std::span<const std::shared_ptr<const Memtable>> memtables,
+                                                       const SparsePacks& sparse_packs);
 
   // The pages are durable only after PackWriter::flush_packs().
   Task<Output> build_checkpoint();
 
  private:
   class TableSink;
+  class TableWriter;
 
   void apply_schema_changes(const Memtable& memtable);
   void apply_table_change(const Operation& operation);
   Task<> write_table(TableId table);
-  Task<std::vector<Tree>> update_readable_runs(TableId table, std::vector<Tree> runs, PageLoader& loader,
-                                               TableSink& sink);
   Task<> release_dropped_subtrees();
-  template <typename Step>
-  Task<bool> load_inputs(Step& step, PageLoader& loader);
   PackUsage& edit_pack_usage(PackId pack);
   void release_pack_bytes(const PageReference& reference);
   Manifest extract_manifest();
@@ -51,6 +53,7 @@ class CheckpointBuilder {
   uint64_t& next_page_id_;
   std::vector<std::shared_ptr<const Memtable>> memtables_;
   SparsePacks sparse_packs_;
+  FetchBudget fetch_budget_;
 
   absl::btree_set<TableId> changed_tables_;
   absl::btree_set<PackId> changed_packs_;

@@ -12,10 +12,11 @@ namespace fstore {
 namespace {
 
 // A full catalog is written once the manifests since the last one have as many entries, so its cost is proportional
-// to the changes. The upper limit bounds the requests of a cold start.
+// to the changes. The upper limit bounds the requests of a cold start, and rises for catalogs whose size dominates it.
 constexpr uint64_t kMinManifestChainLength = 8;
 constexpr uint64_t kMaxManifestChainLength = 128;
-constexpr size_t kCatalogShardEntryCount = 16384;
+constexpr uint64_t kCatalogEntriesPerManifest = 1024;
+constexpr size_t kMaxShardUploadCount = 4;
 
 }  // namespace
 
@@ -40,20 +41,24 @@ Task<> Checkpointer::run() {
 
 Task<> Checkpointer::load_catalog() {
   for (Backoff backoff;; co_await backoff.sleep()) {
-    Result<Catalog> catalog = co_await read_catalog(context_.store, root_.root);
-    if (catalog) {
-      catalog_ = std::move(*catalog);
-      entry_count_since_full_catalog_ = catalog_.tables.size() / 2;  // Unknown; this only times the next one.
-      co_return;
-    }
-    context_.errors.report_error("reading the catalog", catalog.error());
+    catalog_ = {};
+    tables_ = {};
+    const Status status = co_await visit_catalog_manifests(context_.store, root_.root, [&](Manifest manifest) {
+      tables_.apply_manifest(manifest, *context_.engine.get_snapshot());
+      manifest.tables.clear();
+      catalog_.apply_manifest(std::move(manifest));
+    });
+    if (status) break;
+    context_.errors.report_error("reading the catalog", status.error());
   }
+  entry_count_since_full_catalog_ = tables_.get_table_count() / 2;  // Unknown; this only times the next one.
 }
 
 // While no writes arrive, a checkpoint is written only to finish reclaiming space.
 Task<Checkpointer::Memtables> Checkpointer::wait_for_work() {
   Signal& published = context_.engine.get_publication_signal();
   while (true) {
+    tables_.share_handles(*context_.engine.get_snapshot());
     start_reading_sparse_packs();
     const TimePoint idle_time = get_current_time() + 2 * std::min(options_.interval, options_.retention);
     do {
@@ -100,10 +105,7 @@ Task<Status> Checkpointer::publish_checkpoint(Memtables memtables, GarbageCollec
   const PackId first_pack = packs_.get_next_pack();
   const bool has_log = !memtables.empty();
   const std::set<PackId> rewritten_packs = sparse_packs.packs;
-  const CheckpointBuilder::Output output =
-      co_await CheckpointBuilder(context_, options_.layout, catalog_, packs_, next_page_id_, std::move(memtables),
-                                 std::move(sparse_packs))
-          .build_checkpoint();
+  const CheckpointBuilder::Output output = co_await build_checkpoint(std::move(memtables), std::move(sparse_packs));
   // What is still live in these packs lies below an unreadable page. They must not displace the other candidates.
   for (const PackId pack : rewritten_packs) {
     if (catalog_.packs.contains(pack)) unreadable_packs_.insert(pack);
@@ -123,13 +125,11 @@ Task<Status> Checkpointer::publish_checkpoint(Memtables memtables, GarbageCollec
   start_upload(get_manifest_key(name), encode_object(output.manifest), uploads);
   start_upload(get_page_list_key(name), encode_object(output.pages), uploads);
 
-  entry_count_since_full_catalog_ +=
-      output.manifest.tables.size() + output.manifest.dropped_tables.size() + output.manifest.packs.size();
-  const uint64_t chain_length = root.checkpoint.id - root.catalog_checkpoint_id;
-  if (chain_length >= kMaxManifestChainLength ||
-      (chain_length >= kMinManifestChainLength &&
-       entry_count_since_full_catalog_ >= catalog_.tables.size() + catalog_.packs.size())) {
-    write_full_catalog(root, uploads);
+  if (full_catalog_ && full_catalog_->is_ready()) {
+    const FullCatalog full_catalog = full_catalog_->take_value();
+    full_catalog_.reset();
+    root.catalog_checkpoint_id = full_catalog.checkpoint_id;
+    root.catalog_shard_count = full_catalog.shard_count;
   }
   const size_t retained_count =
       std::max<size_t>(options_.min_retained_manifest_count, root.checkpoint.id - root.catalog_checkpoint_id + 1);
@@ -144,17 +144,60 @@ Task<Status> Checkpointer::publish_checkpoint(Memtables memtables, GarbageCollec
   root_ = std::move(*stored);
   context_.engine.get_background_times().checkpoint.record_duration(get_current_time() - start_time);
   collector.note_published_checkpoint(root_.root, output.manifest, packs_.get_next_pack());
+
+  entry_count_since_full_catalog_ +=
+      output.manifest.tables.size() + output.manifest.dropped_tables.size() + output.manifest.packs.size();
+  if (!full_catalog_ && is_full_catalog_due()) {
+    entry_count_since_full_catalog_ = 0;
+    full_catalog_ = tasks_.spawn(write_full_catalog(name, tables_, catalog_));
+  }
   co_return Status();
 }
 
-void Checkpointer::write_full_catalog(Root& root, TaskGroup& uploads) {
-  root.catalog_checkpoint_id = root.checkpoint.id;
-  root.catalog_shard_count = 0;
-  for (const Manifest& shard : catalog_.split_into_shards(kCatalogShardEntryCount)) {
-    start_upload(get_catalog_shard_key({root.term, root.checkpoint.id}, root.catalog_shard_count++),
-                 encode_object(shard), uploads);
+Task<CheckpointBuilder::Output> Checkpointer::build_checkpoint(Memtables memtables, SparsePacks sparse_packs) {
+  for (const TableId table : CheckpointBuilder::list_affected_tables(memtables, sparse_packs)) {
+    if (std::optional<CatalogEntry> entry = tables_.find_entry(table)) {
+      catalog_.tables.emplace_hint(catalog_.tables.end(), table, std::move(*entry));
+    }
   }
-  entry_count_since_full_catalog_ = 0;
+  CheckpointBuilder::Output output =
+      co_await CheckpointBuilder(context_, options_.layout, catalog_, packs_, next_page_id_, std::move(memtables),
+                                 std::move(sparse_packs))
+          .build_checkpoint();
+  catalog_.tables.clear();
+  tables_.apply_manifest(output.manifest, *context_.engine.get_snapshot());
+  co_return output;
+}
+
+bool Checkpointer::is_full_catalog_due() const {
+  const uint64_t chain_length = root_.root.checkpoint.id - root_.root.catalog_checkpoint_id;
+  const size_t entry_count = tables_.get_table_count() + catalog_.packs.size();
+  return chain_length >= std::max(kMaxManifestChainLength, entry_count / kCatalogEntriesPerManifest) ||
+         (chain_length >= kMinManifestChainLength && entry_count_since_full_catalog_ >= entry_count);
+}
+
+// Runs beside the following checkpoints, one shard at a time, and delays none of them. The first root after it has
+// finished names it; until then, roots retain every checkpoint since the previous full catalog, and so this one.
+Task<Checkpointer::FullCatalog> Checkpointer::write_full_catalog(CheckpointName name, CatalogTables tables,
+                                                                 Catalog catalog) {
+  TaskGroup uploads;
+  uint32_t shard_count = 0;
+  const auto write_shard = [&](const Manifest& shard) -> Task<> {
+    start_upload(get_catalog_shard_key(name, shard_count++), encode_object(shard), uploads);
+    co_await uploads.wait_for_task_count(kMaxShardUploadCount - 1);
+    co_await yield_to_executor();
+  };
+  Manifest shard{.checkpoint = catalog.checkpoint,
+                 .tables = tables.list_entries(0, options_.catalog_shard_entry_count)};
+  while (shard.tables.size() == options_.catalog_shard_entry_count) {
+    co_await write_shard(shard);
+    shard.tables = tables.list_entries(shard.tables.back().id + 1, options_.catalog_shard_entry_count);
+  }
+  for (const CatalogEntry& entry : shard.tables) catalog.tables[entry.id] = entry;
+  for (const Manifest& last_shard : catalog.split_into_shards(options_.catalog_shard_entry_count))
+    co_await write_shard(last_shard);
+  co_await uploads.join();
+  co_return FullCatalog{name.id, shard_count};
 }
 
 void Checkpointer::start_upload(std::string key, std::string bytes, TaskGroup& uploads) {

@@ -4,6 +4,7 @@
 #include <optional>
 #include <set>
 
+#include "checkpoint/catalog_tables.h"
 #include "checkpoint/checkpoint_builder.h"
 #include "checkpoint/garbage_collector.h"
 
@@ -22,6 +23,10 @@ class Checkpointer {
 
  private:
   using Memtables = std::vector<std::shared_ptr<const Memtable>>;
+  struct FullCatalog {
+    uint64_t checkpoint_id;
+    uint32_t shard_count;
+  };
 
   Task<> run();
   Task<> load_catalog();
@@ -30,13 +35,17 @@ class Checkpointer {
   void start_reading_sparse_packs(std::set<PackId> excluded_packs = {});
   Task<Status> publish_checkpoint(Memtables memtables, GarbageCollector& collector);
   void start_upload(std::string key, std::string bytes, TaskGroup& uploads);
-  void write_full_catalog(Root& root, TaskGroup& uploads);
+  Task<CheckpointBuilder::Output> build_checkpoint(Memtables memtables, SparsePacks sparse_packs);
+  [[nodiscard]] bool is_full_catalog_due() const;
+  Task<FullCatalog> write_full_catalog(CheckpointName name, CatalogTables tables, Catalog catalog);
 
   CheckpointContext context_;
   CheckpointOptions options_;
   StoredRoot root_;
   uint64_t next_page_id_;
-  Catalog catalog_;
+  Catalog catalog_;  // Without its tables, except for those of the checkpoint that is being built.
+  CatalogTables tables_;
+  std::optional<Future<FullCatalog>> full_catalog_;  // Being written, or not yet named by a root.
   size_t entry_count_since_full_catalog_ = 0;
   PackWriter packs_;
   std::deque<std::pair<TimePoint, PackId>> pack_history_;  // The next pack id at recent times.

@@ -22,6 +22,7 @@ class PackWriter {
   Task<> wait_for_room();
   // Resumes when every appended page is durable.
   Task<> flush_packs();
+  [[nodiscard]] size_t get_pack_bytes() const { return pack_bytes_; }
   [[nodiscard]] PackId get_next_pack() const { return next_pack_; }
 
  private:

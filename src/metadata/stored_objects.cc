@@ -46,7 +46,7 @@ Task<Result<std::vector<Manifest>>> read_manifests(ObjectStore& store, const Roo
   co_return manifests;
 }
 
-Task<Result<Catalog>> read_catalog(ObjectStore& store, const Root& root) {
+Task<Status> visit_catalog_manifests(ObjectStore& store, const Root& root, absl::AnyInvocable<void(Manifest)> visit) {
   TaskGroup tasks;
   PendingManifests pending;
   for (uint32_t index = 0; index < root.catalog_shard_count; ++index) {
@@ -54,12 +54,18 @@ Task<Result<Catalog>> read_catalog(ObjectStore& store, const Root& root) {
     pending.push_back(tasks.spawn(read_manifest(store, get_catalog_shard_key(name, index), name.id)));
   }
   start_manifest_reads(store, root, root.catalog_checkpoint_id, tasks, pending);
-  Catalog catalog;
   for (Future<Result<Manifest>>& future : pending) {
     Result<Manifest> manifest = co_await future;
     FSTORE_CO_RETURN_IF_ERROR(manifest);
-    catalog.apply_manifest(std::move(*manifest));
+    visit(std::move(*manifest));
   }
+  co_return Status();
+}
+
+Task<Result<Catalog>> read_catalog(ObjectStore& store, const Root& root) {
+  Catalog catalog;
+  FSTORE_CO_RETURN_IF_ERROR(co_await visit_catalog_manifests(
+      store, root, [&](Manifest manifest) { catalog.apply_manifest(std::move(manifest)); }));
   co_return catalog;
 }
 

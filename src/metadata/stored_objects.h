@@ -35,6 +35,9 @@ Task<> write_object(ObjectStore& store, std::string key, SharedBytes body, Error
 // Reads, in parallel, the manifests of the checkpoints after `checkpoint_id`, all of which `root` retains.
 Task<Result<std::vector<Manifest>>> read_manifests(ObjectStore& store, const Root& root, uint64_t checkpoint_id);
 
+// Calls `visit` with the shards of the full catalog and then with the manifests after it, which are read in parallel.
+Task<Status> visit_catalog_manifests(ObjectStore& store, const Root& root, absl::AnyInvocable<void(Manifest)> visit);
+
 // Reads the complete catalog of the newest checkpoint in one round of parallel requests.
 Task<Result<Catalog>> read_catalog(ObjectStore& store, const Root& root);
 

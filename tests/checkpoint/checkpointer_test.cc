@@ -48,6 +48,19 @@ class CheckpointerTest : public ClusterFixture {
     }
     for (const size_t index : {0, 1}) restart_node(index);
   }
+  // A table "t" of 2,000 rows whose merges take many windows, on nodes that cache little of it.
+  void start_with_large_table() {
+    options_.node.memory_cache_bytes = 32 * kKiB;
+    options_.node.primary.checkpoint.pack_bytes = 8 * kKiB;
+    options_.node.primary.checkpoint.layout = {.page_bytes = 512, .merge_threshold_bytes = 0};
+    start_cluster();
+    fill_table("t", 2000, 'a');
+    wait_for_checkpoint();
+  }
+  void expect_no_packs_after_drop() {
+    commit_write({"TABLE.DROP", "t"});
+    EXPECT_TRUE(run_until([&] { return list_keys("packs/").empty(); }, 20 * kRetention));
+  }
   void expect_checkpoints_continue() {
     fill_table("t", 50, 'b');
     wait_for_checkpoint();
@@ -86,6 +99,91 @@ TEST_F(CheckpointerTest, CheckpointHoldsExactlyItsLogPrefix) {
   const Response response = run_command(1, {"ROW.GET", "t", "k"});
   EXPECT_EQ(response.get_position(), cut_position);
   EXPECT_EQ(format_result(response), R"("before the cut")");
+}
+
+TEST_F(CheckpointerTest, ScatteredMergesInWindowsCombineWithRelocation) {
+  start_with_large_table();
+  std::string fills(2000, 'a');
+  for (size_t round = 0; round < 12; ++round) {
+    const size_t stride = 3 + round % 5;
+    const auto fill = static_cast<char>('b' + round);
+    fill_table("t", fills.size() / stride, fill, stride);
+    for (size_t index = 0; index < fills.size() / stride; ++index) fills[index * stride] = fill;
+    wait_for_checkpoint();
+  }
+  EXPECT_GT(get_branch_count("merge in several windows"), 100);
+  EXPECT_GT(get_branch_count("page relocated"), 0);
+  EXPECT_EQ(get_node(0).get_node().get_status().last_store_error, "");
+
+  restart_node(1);
+  const std::vector<std::string> fields = scan_table(1, "t");
+  ASSERT_EQ(fields.size(), 2 * fills.size());
+  for (size_t index = 0; index < fills.size(); ++index)
+    ASSERT_EQ(fields[2 * index + 1], std::string(200, fills[index]));
+  expect_no_packs_after_drop();
+}
+
+TEST_F(CheckpointerTest, UnreadablePageInLaterWindowUndoesTheMerge) {
+  start_with_large_table();
+  const std::vector<std::string> keys = list_keys("packs/");
+  // The packs of the leaves have the table's key order.
+  std::map<std::string, SharedBytes> removed_packs;
+  for (const std::string& key : std::span(keys).subspan(keys.size() / 2, 3)) {
+    removed_packs[key] = get_bucket().get_object({key})->body;
+    get_bucket().delete_object(key);
+  }
+  fill_table("t", 1000, 'b', 2);
+  wait_for_checkpoint();
+  EXPECT_GT(get_branch_count("merge in several windows"), 0);
+  EXPECT_EQ(get_branch_count("run written because a page is unreadable"), 1);
+
+  for (const auto& [key, body] : removed_packs) ASSERT_TRUE(get_bucket().put_object({key, body}));
+  wait_for_collection();
+  restart_node(1);
+  const std::vector<std::string> fields = scan_table(1, "t");
+  ASSERT_EQ(fields.size(), 4000);
+  for (size_t index = 0; index < 2000; ++index) ASSERT_EQ(fields[2 * index + 1].front(), index % 2 == 0 ? 'b' : 'a');
+  expect_no_packs_after_drop();
+}
+
+TEST_F(CheckpointerTest, SlowFullCatalogDelaysNoCheckpointAndKeepsItsOwnState) {
+  options_.node.primary.checkpoint.catalog_shard_entry_count = 3;
+  options_.node.primary.checkpoint.min_retained_manifest_count = 1;
+  start_cluster();
+  create_tables(0, 30);
+  get_store(0).set_request_hook([](const StoreRequest& request, RequestBehavior& behavior) {
+    if (request.operation == kPut && request.key.ends_with(".catalog-0")) behavior.fault = kHoldRequest;
+    if (request.operation == kPut && request.key.find(".catalog-") != std::string::npos) behavior.request_latency = 2s;
+  });
+  const auto write_checkpoint = [&] {
+    for (size_t index = 0; index < 10; ++index) fill_table(make_key(index), 1, 'b');
+    wait_for_checkpoint();
+  };
+  while (get_store(0).get_held_request_count() == 0) write_checkpoint();
+  const uint64_t previous_catalog_id = read_stored_root().catalog_checkpoint_id;
+  const uint64_t held_checkpoint_id = read_stored_root().checkpoint.id;
+
+  commit_write({"TABLE.DROP", make_key(28)});
+  commit_write({"TABLE.RENAME", make_key(29), "renamed"});
+  for (int round = 0; round < 15; ++round) write_checkpoint();
+  EXPECT_EQ(read_stored_root().catalog_checkpoint_id, previous_catalog_id);
+  remove_faults(0);
+  while (read_stored_root().catalog_checkpoint_id == previous_catalog_id) write_checkpoint();
+
+  const Root root = read_stored_root();
+  EXPECT_LE(root.catalog_checkpoint_id, held_checkpoint_id);
+  std::vector<std::string> names;
+  for (uint32_t index = 0; index < root.catalog_shard_count; ++index) {
+    const std::string key = get_catalog_shard_key(root.get_checkpoint_name(root.catalog_checkpoint_id), index);
+    const Manifest shard = decode_object<Manifest>(*get_bucket().get_object({key})->body).value();
+    for (const CatalogEntry& entry : shard.tables) names.push_back(entry.name);
+  }
+  EXPECT_EQ(names.size(), 31);
+  EXPECT_EQ(names.back(), make_key(29));
+
+  restart_node(1);
+  EXPECT_EQ(get_snapshot(1)->names.get_table_count(), 30);
+  EXPECT_EQ(run_read(1, {"ROW.GET", "renamed", make_key(0)}), '"' + std::string(200, 'a') + '"');
 }
 
 TEST_F(CheckpointerTest, IdleDatabaseWritesNothing) {
