@@ -61,6 +61,7 @@ RequestRunnerOptions make_runner_options(const S3Options& options, const S3Url& 
       .max_queue_length = std::max<size_t>(options.max_queue_length / limits.thread_count, 1),
       .stall_timeout = options.stall_timeout * limits.timeout_factor,
       .request_timeout = options.request_timeout * limits.timeout_factor};
+  if (limits.congestion_divisor > 1) result.max_fifo_wait_time = options.stall_timeout;
   result.http.max_pooled_connection_count = 2 * result.max_connection_count;  // A hedged request uses two.
   if (options.credentials) result.signer.emplace(*options.credentials, options.region);
   return result;

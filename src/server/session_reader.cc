@@ -179,8 +179,9 @@ Task<bool> SessionReader::run_attempt(const Read& read, Attempt& attempt, bool& 
     if (attempt.loader.needs_store() && !std::exchange(is_miss_counted, true))
       worker_.counters.store_misses.increment();
     const TimePoint start_time = failed_fetch.get_start_time(read.arrival_time, worker_.executor.get_time());
+    const Duration timeout = worker_.context.options.page_fetch_timeout;
     const Status status =
-        co_await attempt.loader.fetch_missing_pages(start_time + worker_.context.options.page_fetch_timeout);
+        co_await attempt.loader.fetch_missing_pages(start_time + timeout, read.arrival_time + timeout / 2);
     failed_fetch = status ? FailedWait() : FailedWait{start_time, worker_.executor.get_time()};
     if (!status) {
       write_refusal(Refusal::kUnavailable, status.error().message, output);
