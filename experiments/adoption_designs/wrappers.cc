@@ -22,8 +22,8 @@ Task<> complete_read_unwrapped(SessionReader& reader, const Read& read, bool is_
                                OutputBuffer& output) asm("__real_" COMPLETE_READ);
 Task<> complete_read(SessionReader& reader, const Read& read, bool is_miss_counted,
                      OutputBuffer& output) asm("__wrap_" COMPLETE_READ);
-std::vector<InfoSection> collect_info_unwrapped(SessionWorker& worker) asm("__real_" COLLECT_INFO);
-std::vector<InfoSection> collect_info(SessionWorker& worker) asm("__wrap_" COLLECT_INFO);
+std::vector<InfoSection> collect_info_unwrapped(SessionContext& context) asm("__real_" COLLECT_INFO);
+std::vector<InfoSection> collect_info(SessionContext& context) asm("__wrap_" COLLECT_INFO);
 
 // Row writes need no lock, but the log is applied in order, so they queue behind a schema change that waits.
 Status apply_segment(Engine& engine, const Segment& segment) {
@@ -51,8 +51,8 @@ Task<> complete_read(SessionReader& reader, const Read& read, bool is_miss_count
   co_await complete_read_unwrapped(reader, read, is_miss_counted, output);
 }
 
-std::vector<InfoSection> collect_info(SessionWorker& worker) {
-  std::vector<InfoSection> sections = collect_info_unwrapped(worker);
+std::vector<InfoSection> collect_info(SessionContext& context) {
+  std::vector<InfoSection> sections = collect_info_unwrapped(context);
   sections.push_back({"Design",
                       {{"design_adoption_lock_us_total", std::to_string(design_counters.adoption_lock_ns / 1000)},
                        {"design_reopen_lock_us_total", std::to_string(design_counters.reopen_lock_ns / 1000)},

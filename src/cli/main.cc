@@ -1,5 +1,3 @@
-#include <spdlog/cfg/env.h>
-#include <spdlog/sinks/stdout_color_sinks.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
 
@@ -14,6 +12,7 @@
 #include "cli/cluster_command.h"
 #include "cli/configuration.h"
 #include "cli/help.h"
+#include "cli/logging_options.h"
 #include "cli/node_command.h"
 #include "cli/page_store_command.h"
 #include "cli/user_command.h"
@@ -36,13 +35,6 @@ void raise_descriptor_limit() {
   setrlimit(RLIMIT_NOFILE, &limit);
 }
 
-// Logs go to stderr, so that stdout holds only results. SPDLOG_LEVEL selects the level.
-void configure_logging() {
-  spdlog::set_default_logger(spdlog::stderr_color_mt("fstore"));
-  spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%eZ %^%l%$ %v", spdlog::pattern_time_type::utc);
-  spdlog::cfg::load_env_levels();
-}
-
 int run_command_line(int argument_count, char** arguments) {
   CLI::App app("A key-value database on shared object storage, with read replicas that never stall.", "fstore");
   app.set_version_flag("--version", "fstore " FSTORE_VERSION);
@@ -55,6 +47,7 @@ int run_command_line(int argument_count, char** arguments) {
   add_user_command(app, exit_code);
   add_bench_command(app, exit_code);
   add_check_command(app, exit_code);
+  add_logging_options(app);
   add_configuration_sources(app);
   add_help_examples(app);
 

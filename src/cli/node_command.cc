@@ -11,6 +11,7 @@
 #include "cli/memory_limit.h"
 #include "cli/options.h"
 #include "cli/security_options.h"
+#include "metrics/logging.h"
 #include "server/node_process.h"
 
 namespace fstore {
@@ -115,12 +116,14 @@ Status run_node(const NodeArguments& arguments) {
   // A second process with the same address fails here, before it could take over from the first.
   Result<FileDescriptor> listener = listen_on_address(arguments.listen_address);
   FSTORE_RETURN_IF_ERROR(listener);
+  Result<MetricsListener> metrics_listener = open_metrics_listener(options.monitor, arguments.allow_anonymous);
+  FSTORE_RETURN_IF_ERROR(metrics_listener);
   Result<std::unique_ptr<ObjectStore>> store = open_s3_store(options.store);
   FSTORE_RETURN_IF_ERROR(store);
   spdlog::info("listening on {} with {} reader threads and a memory cache of {}, store {}", arguments.listen_address,
                options.thread_count, format_size(options.node.memory_cache_bytes), options.store.url);
 
-  NodeProcess process(options, std::move(*listener), std::move(*store));
+  NodeProcess process(options, std::move(*listener), std::move(*metrics_listener), std::move(*store));
   FSTORE_RETURN_IF_ERROR(wait_for_termination(signals, process.get_fatal_error(), **security));
   process.drain();
   return {};
@@ -141,6 +144,15 @@ void add_node_options(CLI::App& command, NodeArguments& arguments) {
   command.add_option("--advertise", options.node.advertise_address, "Address that others use; defaults to --listen")
       ->type_name("HOST:PORT");
   command.add_flag("--allow-anonymous", arguments.allow_anonymous, "Listen beyond loopback without credentials");
+  CLI::Option* metrics_address =
+      command
+          .add_option("--metrics-listen", options.monitor.listen_address, "Address for /metrics, /healthz and /readyz")
+          ->type_name("HOST:PORT");
+  command
+      .add_option("--metrics-token-file", options.monitor.token_path,
+                  "File with the bearer token that /metrics requires")
+      ->type_name("FILE")
+      ->needs(metrics_address);
   command.add_option("--threads", options.thread_count, "Threads that serve clients")
       ->check(CLI::Range(1, 256))
       ->capture_default_str();
@@ -199,6 +211,7 @@ void add_node_command(CLI::App& command, StartupRole role, int& exit_code) {
       size_t& limit_bytes = arguments->options.server.session.buffer_limit_bytes;
       limit_bytes = std::clamp(arguments->options.node.memory_cache_bytes / 4, kMinDefaultBufferBytes, limit_bytes);
     }
+    const BackgroundLogging logging;
     if (const Status status = run_node(*arguments); !status) {
       spdlog::error("{}", status.error().message);
       exit_code = EXIT_FAILURE;

@@ -1,1 +1,1 @@
-fstore_add_library(engine fstore_table absl::function_ref)
+fstore_add_library(engine fstore_metrics fstore_table absl::function_ref)

@@ -23,6 +23,7 @@ class AdoptionStatistics {
   void record_restart(size_t opened_handle_count);
   void record_adoption(Duration lock_time, size_t replaced_handle_count, bool was_rebased);
   [[nodiscard]] AdoptionFigures get_figures() const;
+  [[nodiscard]] const DurationStatistics& get_lock_times() const { return lock_times_; }
 
  private:
   mutable std::mutex mutex_;

@@ -16,7 +16,9 @@ void DurationStatistics::record_duration(Duration duration) {
   std::ranges::nth_element(durations, p99);
 
   const std::lock_guard lock(mutex_);
-  figures_ = {figures_.count + 1, figures_.total + duration, duration, *p99, std::max(figures_.max, duration)};
+  figures_ = {figures_.count + 1, figures_.total + duration, duration, *p99, std::max(figures_.max, duration),
+              figures_.histogram};
+  figures_.histogram.add_duration(duration);
 }
 
 DurationFigures DurationStatistics::get_figures() const {

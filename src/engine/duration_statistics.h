@@ -3,7 +3,7 @@
 #include <deque>
 #include <mutex>
 
-#include "base/executor.h"
+#include "metrics/duration_histogram.h"
 
 namespace fstore {
 
@@ -13,6 +13,7 @@ struct DurationFigures {
   Duration last{};
   Duration p99{};  // Of the last 1,024 durations.
   Duration max{};
+  HistogramCounts histogram;
 };
 
 // The durations of a recurring operation. One thread records; any thread reads.

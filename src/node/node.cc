@@ -177,6 +177,8 @@ NodeStatus Node::get_status() const {
   if (const std::shared_ptr<const Root> root = roots_.get_newest_root()) {
     status.term = root->term;
     status.primary_address = root->primary_address;
+    status.database_id = root->database_id;
+    status.newest_checkpoint_id = root->checkpoint.id;
   }
   return status;
 }
@@ -245,6 +247,10 @@ Task<> Node::wait_for_write_replies(Promise<Status> promise) {
 
 void Node::accept_subscriber(std::unique_ptr<Channel> channel) {
   if (publisher_) publisher_->add_subscriber(std::move(channel));
+}
+
+std::vector<std::string> Node::list_subscribers() const {
+  return publisher_ ? publisher_->list_subscribers() : std::vector<std::string>();
 }
 
 }  // namespace fstore

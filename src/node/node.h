@@ -66,6 +66,7 @@ class Node final : public NodeApi {
   Future<Status> promote() override;
   Executor& get_control_executor() override { return environment_.control; }
   void accept_subscriber(std::unique_ptr<Channel> channel) override;
+  [[nodiscard]] std::vector<std::string> list_subscribers() const override;
 
  private:
   Task<> run_roles();

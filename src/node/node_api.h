@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "base/future.h"
 #include "cache/page_fetcher.h"
@@ -19,6 +20,8 @@ struct NodeStatus {
   std::string primary_address;   // Empty while unknown.
   std::string last_store_error;  // Empty while the node reaches the store.
   StoreTraffic store_traffic;
+  uint64_t database_id = 0;
+  uint64_t newest_checkpoint_id = 0;  // Published, but not necessarily adopted.
 };
 
 // What client sessions use of a node. Thread-safe, except where noted.
@@ -43,6 +46,8 @@ class NodeApi {
   virtual Executor& get_control_executor() = 0;
   // Called on the control executor.
   virtual void accept_subscriber(std::unique_ptr<Channel> channel) = 0;
+  // Called on the control executor. Returns their advertised addresses.
+  [[nodiscard]] virtual std::vector<std::string> list_subscribers() const { return {}; }
 };
 
 }  // namespace fstore

@@ -33,6 +33,12 @@ bool LogPublisher::has_subscriber(std::string_view address) const {
   return std::ranges::any_of(subscribers_, [&](const auto& subscriber) { return subscriber->address == address; });
 }
 
+std::vector<std::string> LogPublisher::list_subscribers() const {
+  std::vector<std::string> addresses;
+  for (const auto& subscriber : subscribers_) addresses.push_back(subscriber->address);
+  return addresses;
+}
+
 void LogPublisher::publish_segment(const Segment& segment) {
   recent_segments_.push_back(segment.bytes);
   recent_bytes_ += segment.bytes->size();

@@ -21,6 +21,7 @@ class LogPublisher {
 
   void add_subscriber(std::unique_ptr<Channel> channel);
   [[nodiscard]] bool has_subscriber(std::string_view address) const;
+  [[nodiscard]] std::vector<std::string> list_subscribers() const;
   // The seal that the takeover is writing, for the heartbeats.
   std::optional<PendingLogWrite>& get_pending_seal() { return pending_seal_; }
   // Ends the takeover. Probes are ignored until then. Both arguments are destroyed first.

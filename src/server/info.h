@@ -1,11 +1,11 @@
-// The state and counters of a node, as INFO reports them.
+// The state and counters of a node: the one source of INFO, /metrics and /readyz.
 #pragma once
 
 #include <string>
 #include <string_view>
 #include <vector>
 
-#include "server/request_parser.h"
+#include "metrics/metric.h"
 #include "server/session_context.h"
 
 namespace fstore {
@@ -18,12 +18,34 @@ struct InfoField {
 struct InfoSection {
   std::string_view name;
   std::vector<InfoField> fields;
+  std::vector<Metric> metrics;  // They hold no table name, address of a client or error message.
 };
 
-// Called on the worker's executor.
-std::vector<InfoSection> collect_info(SessionWorker& worker);
+// The part of a node's state that decides its readiness and its log events.
+struct NodeCondition {
+  NodeStatus status;
+  bool is_serving = false;
+  bool is_draining = false;
+  // The rest is zero while the node is recovering.
+  Checkpoint checkpoint;
+  Position position = 0;
+  size_t overlay_bytes = 0;
+  Duration staleness{};
 
-// Formats the sections named in `selection`, or all if it is empty, in the format of Redis.
-std::string format_info(const std::vector<InfoSection>& sections, Arguments selection);
+  [[nodiscard]] bool is_ready() const { return is_serving && status.is_warm && !is_draining; }
+  // The checkpoints that are published but not adopted.
+  [[nodiscard]] uint64_t get_adoption_backlog() const {
+    return is_serving ? status.newest_checkpoint_id - std::min(status.newest_checkpoint_id, checkpoint.id) : 0;
+  }
+};
+
+// collect_info() returns this section only while the node is serving.
+inline constexpr std::string_view kSnapshotSectionName = "Snapshot";
+// Takes no lock.
+InfoSection describe_snapshot(const Snapshot& snapshot, TimePoint now);
+
+// Both are called on `context.info.executor`, never on a reader thread: they take locks of background threads.
+NodeCondition get_node_condition(SessionContext& context);
+std::vector<InfoSection> collect_info(SessionContext& context);
 
 }  // namespace fstore

@@ -48,6 +48,8 @@ size_t get_resident_bytes() {
   return resident_page_count * static_cast<size_t>(sysconf(_SC_PAGESIZE));
 }
 
+size_t get_allocated_bytes() { return &mallctl == nullptr ? 0 : read_statistic("stats.allocated"); }
+
 std::unique_ptr<Heap> open_jemalloc_heap() { return &mallctl == nullptr ? nullptr : std::make_unique<JemallocHeap>(); }
 
 }  // namespace fstore

@@ -9,7 +9,8 @@ constexpr Duration kReplyFlushTimeout = 2s;
 
 }  // namespace
 
-NodeProcess::NodeProcess(const NodeProcessOptions& options, FileDescriptor listener, std::unique_ptr<ObjectStore> store)
+NodeProcess::NodeProcess(const NodeProcessOptions& options, FileDescriptor listener, MetricsListener metrics_listener,
+                         std::unique_ptr<ObjectStore> store)
     : reader_loops_(options.thread_count),
       transport_(control_loop_, options.server.security),
       store_(std::move(store)),
@@ -18,6 +19,8 @@ NodeProcess::NodeProcess(const NodeProcessOptions& options, FileDescriptor liste
   node_.emplace(options.node, NodeEnvironment{*store_, transport_, control_loop_, fetch_loop_, adoption_loop_,
                                               checkpoint_loop_, warm_loop_, disk_cache_.get(), heap_.get()});
   server_.emplace(*node_, std::move(listener), control_loop_, reader_loops_, options.server);
+  server_->get_context().info.security = options.server.security;
+  monitor_.emplace(server_->get_context(), reader_loops_, options.node, std::move(metrics_listener));
   adoption_loop_.post(lower_current_thread_priority);
   checkpoint_loop_.post(lower_current_thread_priority);
   node_->start();
@@ -33,6 +36,7 @@ NodeProcess::NodeProcess(const NodeProcessOptions& options, FileDescriptor liste
 }
 
 NodeProcess::~NodeProcess() {
+  monitor_->stop();
   for (EventLoop& loop : reader_loops_) loop.stop();
   for (EventLoop* loop : {&control_loop_, &fetch_loop_, &adoption_loop_, &checkpoint_loop_, &warm_loop_}) loop->stop();
   // Their threads complete futures that the node's coroutines wait for, so they end first.
@@ -41,6 +45,7 @@ NodeProcess::~NodeProcess() {
 }
 
 void NodeProcess::drain() {
+  monitor_->mark_draining();
   std::promise<void> finished;
   const std::future<void> future = finished.get_future();
   control_loop_.post([this, finished = std::move(finished)]() mutable {

@@ -10,6 +10,7 @@
 #include "disk_cache/disk_cache.h"
 #include "node/node.h"
 #include "object_store/s3_client.h"
+#include "server/monitor.h"
 #include "server/server.h"
 #include "server/socket_transport.h"
 
@@ -22,12 +23,14 @@ struct NodeProcessOptions {
   DiskCacheOptions disk_cache;  // Unused if its directory is empty.
   NodeOptions node;
   ServerOptions server;
+  MonitorOptions monitor;
 };
 
 // A running node with its threads, its store client and its server.
 class NodeProcess {
  public:
-  NodeProcess(const NodeProcessOptions& options, FileDescriptor listener, std::unique_ptr<ObjectStore> store);
+  NodeProcess(const NodeProcessOptions& options, FileDescriptor listener, MetricsListener metrics_listener,
+              std::unique_ptr<ObjectStore> store);
   // Stops at once; replies that drain() has not waited for are lost.
   ~NodeProcess();
 
@@ -52,6 +55,7 @@ class NodeProcess {
   std::unique_ptr<Heap> heap_;
   std::optional<Node> node_;
   std::optional<Server> server_;
+  std::optional<Monitor> monitor_;
   TaskGroup control_tasks_;
 };
 

@@ -47,7 +47,7 @@ bool PendingWrites::is_full() const {
          (writes_.size() >= kMaxWriteCount || byte_count_ + writes_.back().following_replies.size() >= kMaxWriteBytes);
 }
 
-Position PendingWrites::move_oldest_reply(std::string& output) {
+Position PendingWrites::move_oldest_reply(std::string& output, WorkerCounters& counters) {
   Write& write = writes_.front();
   const WriteResult result = write.result.take_value();
   ReplyWriter writer(output, Protocol::kResp2);  // These replies are the same in both versions.
@@ -59,8 +59,13 @@ Position PendingWrites::move_oldest_reply(std::string& output) {
     if (write.command_count) writer.write_array_header(*write.command_count);
     for (size_t index = 0; index < write.command_count.value_or(1); ++index) writer.write_integer(result.position);
   } else {
-    writer.write_error(describe_failure(result));
+    const std::string error = describe_failure(result);
+    writer.write_error(error);
+    for (size_t index = 0; index < kWriteErrorCodes.size(); ++index) {
+      if (error.starts_with(kWriteErrorCodes[index])) counters.write_errors[index].increment();
+    }
   }
+  counters.write_durations.record_duration(get_current_time() - write.submit_time);
   output.append(write.following_replies);
   byte_count_ -= write.byte_count;
   writes_.pop_front();

@@ -6,6 +6,7 @@
 
 #include "base/future.h"
 #include "primary/write.h"
+#include "server/session_context.h"
 
 namespace fstore {
 
@@ -24,7 +25,7 @@ class PendingWrites {
   std::string& get_following_replies() { return writes_.back().following_replies; }
   Future<WriteResult>& get_oldest_result() { return writes_.front().result; }
   // Requires that the oldest result is ready. Returns the position in the reply, or 0.
-  Position move_oldest_reply(std::string& output);
+  Position move_oldest_reply(std::string& output, WorkerCounters& counters);
 
  private:
   struct Write {
@@ -32,6 +33,7 @@ class PendingWrites {
     std::optional<size_t> command_count;
     size_t byte_count;  // Includes the following replies of the previous write.
     std::string following_replies;
+    TimePoint submit_time = get_current_time();
   };
 
   std::list<Write> writes_;

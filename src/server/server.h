@@ -29,6 +29,8 @@ class Server final : private EventLoop::Watcher {
   // On the control loop. Stops accepting, and completes once every connection has got its replies, or at `deadline`.
   Task<> drain(TimePoint deadline);
 
+  SessionContext& get_context() { return context_; }
+
  private:
   void handle_events(uint32_t events) override;
   // Returns false if no further connection can be accepted now.

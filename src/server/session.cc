@@ -2,7 +2,7 @@
 #include "server/authorization.h"
 
 #include "server/get_batch.h"
-#include "server/info.h"
+#include "server/info_reply.h"
 
 namespace fstore {
 namespace {
@@ -12,7 +12,6 @@ constexpr size_t kBatchBytes = 256 * kKiB;
 constexpr size_t kRequestCostBytes = kKiB;
 constexpr size_t kArgumentCostBytes = 128;
 constexpr size_t kScanCostBytes = 8 * kKiB;
-constexpr size_t kInfoCostBytes = 64 * kKiB;
 
 constexpr size_t kMaxOutputBytes = 256 * kKiB;
 constexpr size_t kMaxBlockedInputBytes = 64 * kKiB;
@@ -160,7 +159,6 @@ Session::Blocker Session::execute_request(Arguments arguments, Batch& batch) {
   } else if (command->group == CommandGroup::kRead) {
     return execute_read(*command, arguments, batch);
   } else {
-    if (command->id == CommandId::kInfo) batch.work_bytes += kInfoCostBytes;
     return execute_control_command(*command, arguments);
   }
   if (!status) reject_request(status.error().message);
@@ -246,6 +244,7 @@ Session::Blocker Session::execute_read(const Command& command, Arguments argumen
     slow_read_.emplace(command.id, OwnedArguments(arguments), batch.arrival_time);
     return Blocker::kSlowRead;
   }
+  worker_.counters.fast_read_durations.record_event(batch.arrival_time, worker_.executor);
   batch.work_bytes += output.size() - previous_size + (command.id == CommandId::kRowScan ? kScanCostBytes : 0);
   return Blocker::kNone;
 }
@@ -253,9 +252,8 @@ Session::Blocker Session::execute_read(const Command& command, Arguments argumen
 Session::Blocker Session::execute_control_command(const Command& command, Arguments arguments) {
   if (command.id == CommandId::kPromote) return Blocker::kPromotion;
   if (command.id == CommandId::kInfo) {
-    const std::string text = format_info(collect_info(worker_), arguments.subspan(1));
-    get_writer().write_text(login_.get_permissions().has_right(Right::kMonitor) ? text : remove_restricted_info(text));
-    return Blocker::kNone;
+    info_ = produce_info(worker_, OwnedArguments(arguments.subspan(1)));
+    return Blocker::kInfo;
   }
   if (command.id == CommandId::kSnapshotEnd) reader_.end_snapshot();
   if (command.id == CommandId::kQuit) final_state_ = State::kClosed;
@@ -329,6 +327,7 @@ Task<> Session::continue_execution() {
     if (blocker_ == Blocker::kSlowRead) co_await complete_slow_read();
     if (blocker_ == Blocker::kPromotion) co_await complete_promotion();
     if (blocker_ == Blocker::kLogin) co_await complete_login();
+    if (blocker_ == Blocker::kInfo) co_await complete_info();
     blocker_ = execute_batch(worker_.executor.get_time());
     on_change_();
   }
@@ -350,6 +349,7 @@ Task<> Session::complete_slow_read() {
       break;
     }
   } while (authorize_request(*find_command(arguments.front()), arguments));
+  worker_.counters.slow_read_durations.record_duration(worker_.executor.get_time() - read.arrival_time);
   slow_read_.reset();
 }
 
@@ -373,12 +373,17 @@ Task<> Session::complete_login() {
   reject_request(user.error().message, user.error().code == ErrorCode::kUnavailable ? "UNAVAILABLE" : "WRONGPASS");
 }
 
+Task<> Session::complete_info() {
+  const std::string text = co_await *std::exchange(info_, std::nullopt);
+  get_writer().write_text(login_.get_permissions().has_right(Right::kMonitor) ? text : remove_restricted_info(text));
+}
+
 Task<> Session::deliver_write_replies() {
   co_await yield_to_executor();  // Leaves the batch that spawned this task, even if the result is ready at once.
   while (!writes_.is_empty()) {
     co_await writes_.get_oldest_result().wait_until_ready(kNoDeadline);
     while (!writes_.is_empty() && writes_.get_oldest_result().is_ready()) {
-      reader_.advance_position(writes_.move_oldest_reply(output_.get_tail()));
+      reader_.advance_position(writes_.move_oldest_reply(output_.get_tail(), worker_.counters));
     }
     capacity_changed_.notify_all();
     on_change_();

@@ -60,6 +60,7 @@ class Session {
     kSlowRead,
     kPromotion,
     kLogin,
+    kInfo,
   };
   struct Batch {
     TimePoint start_time;
@@ -96,6 +97,7 @@ class Session {
   Task<> continue_execution();
   Task<> complete_slow_read();
   Task<> complete_promotion();
+  Task<> complete_info();
   Task<> complete_login();
   Task<> deliver_write_replies();
   void prefetch_reads();
@@ -123,6 +125,7 @@ class Session {
   uint64_t anonymous_offset_ = 0;  // The stream offset at which the session became unauthenticated.
   SessionReader reader_;
   std::optional<SlowRead> slow_read_;
+  std::optional<Task<std::string>> info_;
   ReadPrefetcher prefetcher_;
   Callback on_change_;
   Signal capacity_changed_;

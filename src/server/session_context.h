@@ -8,8 +8,10 @@
 #include <string_view>
 #include <vector>
 
+#include "metrics/duration_histogram.h"
 #include "node/node_api.h"
 #include "server/buffer_budget.h"
+#include "server/info_state.h"
 
 namespace fstore {
 
@@ -29,6 +31,9 @@ enum class Refusal : uint8_t { kBehind, kStale, kUnavailable, kLoading, kExpired
 inline constexpr std::array<std::string_view, 5> kRefusalCodes = {"BEHIND", "STALE", "UNAVAILABLE", "LOADING",
                                                                   "EXPIRED"};
 
+inline constexpr std::array<std::string_view, 7> kWriteErrorCodes = {
+    "NOTABLE", "EXISTS", "CONFLICT", "READONLY", "LOADING", "UNAVAILABLE", "INDETERMINATE"};
+
 // One thread increments, without a locked instruction; any thread reads.
 class Counter {
  public:
@@ -41,12 +46,16 @@ class Counter {
 
 struct alignas(64) WorkerCounters {
   Counter reads;
+  SampledHistogram fast_read_durations;
   Counter store_misses;
   Counter writes;
   Counter evicted_clients;
   Counter failed_logins;
   Counter denied_requests;  // With NOAUTH or NOPERM.
   std::array<Counter, kRefusalCodes.size()> refusals;
+  std::array<Counter, kWriteErrorCodes.size()> write_errors;
+  DurationHistogram slow_read_durations;
+  DurationHistogram write_durations;
 };
 
 // Shared by all sessions of a node, on any thread. It outlives its workers.
@@ -62,6 +71,7 @@ struct SessionContext {
   std::atomic<uint64_t> rejected_connection_count = 0;
   std::atomic<uint64_t> failed_handshake_count = 0;
   std::deque<WorkerCounters> counters;  // One per worker.
+  InfoState info{node.get_control_executor(), node.get_reclaimer()};
 };
 
 // Shared by the sessions of one executor. All workers of a context are constructed before its first session, and a

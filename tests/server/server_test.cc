@@ -31,6 +31,7 @@ class ServerTest : public testing::Test {
     ASSERT_EQ(getsockname(listener.get(), reinterpret_cast<sockaddr*>(&bound), &length), 0);
     address = fmt::format("127.0.0.1:{}", ntohs(bound.sin_port));
     server.emplace(node, std::move(listener), loop, std::span(&loop, 1), options);
+    server->get_context().info.executor = &loop;
   }
 
   void run_scenario(Task<> scenario) {

@@ -1,0 +1,122 @@
+# Example Prometheus alert rules. They assume one scrape job per database, with a name that starts with "fstore", and
+# the default checkpoint interval. monitoring.md explains the metrics.
+groups:
+  - name: fstore
+    rules:
+      - alert: FstoreNodeDown
+        expr: up{job=~"fstore.*"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer scrapes."
+
+      - alert: FstoreNoPrimary
+        expr: max by (job) (fstore_primary) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.job }} has no primary. Start one, or send PROMOTE to a promotable follower."
+
+      - alert: FstorePrimaryFlapping
+        expr: max by (job) (delta(fstore_term[10m]) and fstore_uptime_seconds > 600) > 3
+        labels: {severity: warning}
+        annotations:
+          summary: "The primary of {{ $labels.job }} keeps changing. Check the network between the promotable nodes."
+
+      - alert: FstoreNodeNotReady
+        expr: fstore_ready == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is still recovering or prewarming. Its log has the cause."
+
+      - alert: FstoreNodeStale
+        expr: fstore_staleness_seconds > 2
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot prove that it is current. If all nodes fire, the store is down."
+
+      - alert: FstoreReadsRefused
+        expr: >
+          sum without (code) (rate(fstore_reads_refused_total[2m]))
+          / (sum without (code) (rate(fstore_reads_refused_total[2m])) + rate(fstore_reads_total[2m])) > 0.001
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} refuses {{ $value | humanizePercentage }} of its reads."
+
+      - alert: FstoreWritesFailing
+        expr: sum without (code) (rate(fstore_writes_failed_total{code=~"UNAVAILABLE|INDETERMINATE"}[2m])) > 0
+        for: 3m
+        labels: {severity: critical}
+        annotations:
+          summary: "Writes fail on {{ $labels.instance }}. Check the store's space and the node's write access."
+
+      - alert: FstoreReadsSlow
+        expr: histogram_quantile(0.99, sum without (path) (rate(fstore_read_duration_seconds_bucket[2m]))) > 0.005
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The read p99 of {{ $labels.instance }} is {{ $value | humanizeDuration }}."
+
+      - alert: FstoreCacheTooSmall
+        expr: rate(fstore_reads_store_miss_total[5m]) / rate(fstore_reads_total[5m]) > 0.01
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the reads on {{ $labels.instance }} wait for the store."
+
+      - alert: FstoreReadersSaturated
+        expr: rate(fstore_reader_cpu_seconds_total[2m]) / fstore_reader_threads > 0.8
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The reader threads of {{ $labels.instance }} are nearly saturated. Add threads or followers."
+
+      - alert: FstoreAdoptionBehind
+        expr: fstore_adoption_backlog > 10
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is {{ $value }} checkpoints behind."
+
+      - alert: FstoreCheckpointsBehind
+        expr: fstore_checkpoint_lag_seconds > 30 and fstore_primary == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} publishes no checkpoints. Writes stop when its overlay is full."
+
+      - alert: FstoreStoreFailing
+        expr: fstore_store_failing == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "Store requests of {{ $labels.instance }} fail. INFO has last_store_error."
+
+      - alert: FstoreDiskCacheErrors
+        expr: increase(fstore_disk_cache_errors_total[10m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk cache of {{ $labels.instance }} fails or returns corrupt pages."
+
+      - alert: FstoreMemoryOverLimit
+        expr: fstore_process_rss_bytes > fstore_memory_limit_bytes + 512 * 1024 * 1024
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} uses {{ $value | humanize1024 }}B, far more than --memory-cache."
+
+      - alert: FstoreClientsRejected
+        expr: increase(fstore_connections_rejected_total[5m]) + increase(fstore_clients_evicted_total[5m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has reached --max-clients or --client-buffer-limit."
+
+      - alert: FstoreSecurityFileInvalid
+        expr: fstore_security_files_valid == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} ignores a changed users file or certificate, and would not restart with it."

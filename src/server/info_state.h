@@ -1,0 +1,35 @@
+#pragma once
+
+#include <ctime>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "base/reclaimer.h"
+
+namespace fstore {
+
+class NodeSecurity;
+
+// What collect_info() needs beyond the node and the workers' counters. The Monitor maintains it.
+struct InfoState {
+  struct Follower {
+    bool is_connected = false;
+    TimePoint last_seen_time;
+  };
+
+  InfoState(Executor& info_executor, Reclaimer& reclaimer) : executor(&info_executor), reader(reclaimer) {}
+
+  // Runs collect_info(), and is the only user of the other members. It changes only before the first session.
+  Executor* executor;
+  Reclaimer::Reader reader;
+  TimePoint start_time = executor->get_time();
+  size_t memory_limit_bytes = 0;
+  const NodeSecurity* security = nullptr;
+  bool is_draining = false;
+  Duration checkpoint_lag{};  // For how long the oldest applied write has been in no adopted checkpoint.
+  std::map<std::string, Follower> followers;  // By advertised address. Only the primary has any.
+  std::vector<clockid_t> reader_cpu_clocks;
+};
+
+}  // namespace fstore
