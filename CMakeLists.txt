@@ -24,6 +24,11 @@ include(cmake/targets.cmake)
 
 fstore_add_subdirectories(src)
 add_subdirectory(packaging)
+if(FSTORE_SANITIZERS)
+  # Optimizing CLI11's instrumented templates takes two thirds of each file's compile time, and they run once.
+  target_compile_options(fstore_cli PRIVATE -O0)
+  target_compile_options(fstore PRIVATE -O0)
+endif()
 if(FSTORE_BUILD_TESTS)
   enable_testing()
   add_library(fstore_test_main STATIC tests/main.cc)

@@ -6,18 +6,15 @@ source "$(dirname "$0")/common.sh"
 
 # list_files PATTERN: prints the matching files of the project, largest first.
 list_files() {
-  find . \( -path ./build -o -path ./data -o -name '.?*' \) -prune -o -type f -name "$1" -printf '%s %P\n' |
-    sort -rn | cut -d ' ' -f 2-
+  find . \( -name build -o -name node_modules -o -name venv -o -path ./data -o -name '.?*' \) -prune -o \
+    -type f -name "$1" -printf '%s %P\n' | sort -rn | cut -d ' ' -f 2-
 }
 
-# run_clang_tidy FILE...: checks the files that the build compiles, and through them the headers.
+# run_clang_tidy FILE...: checks the files that the build compiles, and through them the headers. It has its own build
+# directory, so that it can run during a build.
 run_clang_tidy() {
-  local file
-  configure_preset release
-  for file; do
-    if grep -qF "/$file\"" build/release/compile_commands.json; then echo "$file"; fi
-  done | xargs -r -P "$(get_job_count)" -n 1 clang-tidy-19 -p build/release --quiet --extra-arg=-UNDEBUG \
-    --extra-arg=-fno-caret-diagnostics
+  configure_preset release -B build/lint &&
+    scripts/run_clang_tidy.py --build-directory build/lint --jobs "$(get_job_count)" "$@"
 }
 
 failed_linters=()
@@ -32,6 +29,7 @@ mapfile -t headers < <(list_files '*.h')
 mapfile -t shell_scripts < <(list_files '*.sh')
 mapfile -t python_files < <(list_files '*.py' | grep -vE '/test_[^/]*$')
 
+run_linter layout scripts/check_layout.py
 run_linter clang-format clang-format-19 --dry-run --Werror "${sources[@]}" "${headers[@]}"
 run_linter shellcheck shellcheck --external-sources "${shell_scripts[@]}" .ci/run packaging/debian/p*
 if install_conda_tool ruff 'ruff=0.16'; then

@@ -4,46 +4,102 @@
 # shellcheck source=scripts/common.sh
 source "$(dirname "$0")/common.sh"
 
+(($# > 0)) || set -- release minio asan tsan lint
+for stage; do
+  [[ $stage =~ ^(release|asan|tsan|minio|lint)$ ]] ||
+    exit_with_error "unknown stage '$stage'; the stages are release, asan, tsan, minio and lint"
+done
+
 job_count=$(get_job_count)
 # A fault scenario runs several servers and a load generator.
 pytest_worker_count=$((job_count < 4 ? 2 : job_count / 2))
 failed_steps=()
+declare -A background_pids=()
 
 run_step() {
   print_step "$1"
   "${@:2}" || failed_steps+=("$1")
 }
 
+# start_in_background STAGE COMMAND...: runs the command after the previous one, on CPU time that nothing else uses.
+# Tests on real processes mostly wait, so the builds of later stages and the linters fit beside them.
+start_in_background() {
+  local previous_pid=${!:-}
+  set -m # Gives the job a process group, which the exit trap ends.
+  (
+    chrt --idle --pid 0 "$BASHPID" || true
+    [[ -z $previous_pid ]] || tail --pid="$previous_pid" --sleep-interval=0.2 --follow /dev/null
+    "${@:2}"
+  ) </dev/null >"build/$1.log" 2>&1 &
+  set +m
+  background_pids[$1]=$!
+}
+
+# wait_for_background STAGE: prints the command's output and returns its status.
+wait_for_background() {
+  local status=0
+  wait "${background_pids[$1]}" || status=$?
+  unset "background_pids[$1]"
+  grep -vE '^\[[0-9]+/[0-9]+\] ' "build/$1.log" >&2 || true
+  return "$status"
+}
+
+stop_background_jobs() {
+  local pid
+  for pid in "${background_pids[@]}"; do kill -- "-$pid" 2>/dev/null || true; done
+}
+
 # run_pytest PRESET ARGUMENT...
 run_pytest() {
-  /usr/bin/python3 -m pytest --numprocesses "$pytest_worker_count" --fstore="build/$1/bin/fstore" "${@:2}"
+  /usr/bin/python3 -m pytest --numprocesses "$pytest_worker_count" --fstore="build/$1/bin/fstore" --durations=5 "${@:2}"
 }
 
 # test_preset PRESET PYTEST_ARGUMENT...
 test_preset() {
-  build_preset "$1"
   run_step "Unit tests ($1)" ctest --preset "$1" --parallel "$job_count" --timeout 600 --no-tests=error
-  run_step "Integration and fault tests ($1)" run_pytest "$@"
+  run_step "Tests on real processes ($1)" run_pytest "$@"
 }
 
 install_packages build package test
+[[ " $* " != *" lint "* ]] || install_packages lint
+# Some Node.js packages include npm and conflict with Debian's.
+command -v npm >/dev/null || install_packages node
+has_minio=false
+if [[ " $* " =~ \ (release|minio)\  ]] && install_conda_tool minio minio-server; then has_minio=true; fi
+
 export ASAN_SYMBOLIZER_PATH=/usr/bin/llvm-symbolizer-19 UBSAN_OPTIONS=print_stacktrace=1
 export TSAN_OPTIONS="halt_on_error=1 external_symbolizer_path=$ASAN_SYMBOLIZER_PATH"
+# The user's own FSTORE_* variables would be options of every process under test.
+unset "${!FSTORE_@}"
+export FSTORE_JOBS=$job_count
 
-(($# > 0)) || set -- release asan tsan minio lint
+trap stop_background_jobs EXIT
+trap 'exit 130' INT TERM
+mkdir -p build
+[[ " $* " != *" release "* ]] || build_preset release
+for stage; do
+  [[ ! -v background_pids[$stage] ]] || exit_with_error "stage '$stage' is given twice"
+  case $stage in
+    asan | tsan) start_in_background "$stage" build_preset "$stage" ;;
+    lint) start_in_background lint scripts/lint.sh ;;
+  esac
+done
+
 for stage; do
   case $stage in
     release) test_preset release tests ;;
-    asan | tsan) test_preset "$stage" -m sanitizer ;;
+    asan | tsan)
+      print_step "Waiting for the build ($stage)"
+      if wait_for_background "$stage"; then test_preset "$stage" -m sanitizer; else failed_steps+=("Build ($stage)"); fi
+      ;;
     minio)
-      install_conda_tool minio minio-server || continue
+      $has_minio || continue
       build_preset release fstore
       # MinIO alone needs about a core per scenario.
       pytest_worker_count=$(((job_count + 3) / 4)) \
         run_step "Fault tests on MinIO" run_pytest release --store=minio tests/faults
       ;;
-    lint) run_step Linters scripts/lint.sh ;;
-    *) exit_with_error "unknown stage '$stage'; the stages are release, asan, tsan, minio and lint" ;;
+    lint) run_step Linters wait_for_background lint ;;
   esac
 done
 

@@ -1,0 +1,18 @@
+# The time of a full test run
+
+A full run took 12 minutes on 32 cores, with its stages in sequence. Builds and clang-tidy use every core, while the
+tests on real processes mostly wait.
+
+| Change | Reason or measurement |
+| --- | --- |
+| The sanitizer builds and the linters run beside the tests, under `SCHED_IDLE` | They yield to any test process at once. On a machine that other work saturates they starve: the linters took a minute to reach their first check at a load average of 46. |
+| Test stages stay sequential | Running them together would add load to the fault scenarios, whose timeouts are real. |
+| clang-tidy results are cached by the hash of the rewritten includes, the flags and the configuration | Plain preprocessor output was rejected as a key, because it drops `NOLINT` comments and macro definitions. |
+| `src/cli` is not optimized in the sanitizer builds | One file: 25.1 to 8.7 CPU seconds with ASan, 12.6 to 6.8 with TSan. |
+
+Not done:
+
+- `-O0` for all sanitizer code gains little (a protocol file 5.4 to 5.2 s, a test file 12.0 to 8.1 s) and slows the tests.
+- Precompiled headers would attack the real cost: parsing is 3.0 of that protocol file's 4.6 s at `-O2`. But a
+  precompiled header holds absolute paths, so a fresh clone would be expected to miss the compiler cache that it now hits.
+- One clang-tidy run per directory would parse the shared headers once, but files reuse names in anonymous namespaces.
