@@ -10,14 +10,17 @@ install(DIRECTORY ../docs TYPE DOC)
 install(FILES fstore.conf environment DESTINATION ${CMAKE_INSTALL_DOCDIR}/examples)
 install(FILES sysusers.conf DESTINATION lib/sysusers.d RENAME fstore.conf)
 
-function(fstore_install_unit subcommand description directory_setting)
+# Further arguments are lines of the unit's [Service] section.
+function(fstore_install_unit subcommand description)
+  list(JOIN ARGN "\n" settings)
   configure_file(fstore.service.in fstore-${subcommand}.service @ONLY)
   install(FILES ${CMAKE_CURRENT_BINARY_DIR}/fstore-${subcommand}.service DESTINATION lib/systemd/system)
 endfunction()
 
-fstore_install_unit(primary "primary" CacheDirectory)
-fstore_install_unit(follower "read replica" CacheDirectory)
-fstore_install_unit(page-store "local object store" StateDirectory)
+set(reload "ExecReload=/bin/sh -c 'kill -HUP $MAINPID'")
+fstore_install_unit(primary "primary" CacheDirectory=fstore/primary ${reload})
+fstore_install_unit(follower "read replica" CacheDirectory=fstore/follower ${reload})
+fstore_install_unit(page-store "local object store" StateDirectory=fstore/page-store)
 
 # Only the package writes to /etc, because dpkg keeps an edited file and `cmake --install` would replace it.
 set(debian_only COMPONENT debian EXCLUDE_FROM_ALL)

@@ -133,6 +133,8 @@ FileSettings parse_file(CLI::App& app, const std::string& path) {
 
 std::optional<Setting> find_setting(const CLI::App& command, const CLI::Option& option, const FileSettings& settings) {
   if (auto setting = read_variable(option.get_lnames().front())) return setting;
+  // FSTORE_PASSWORD is not an option, but like any variable it overrides the file.
+  if (option.check_lname("password-file") && read_variable("password")) return std::nullopt;
   for (const Path& key_path : list_key_paths(command, option)) {
     if (const auto entry = settings.find(key_path); entry != settings.end()) return entry->second;
   }

@@ -14,6 +14,10 @@ from harness.process import Process, run_program
 from harness.waiting import wait_until
 
 SUBCOMMANDS = ["page-store", "primary", "follower"]
+SMALL_WORKLOAD = [
+    *("--merchants", 50, "--data-size", "2MiB", "--duration", "2s", "--warmup", "0s"),
+    *("--sessions", 10, "--read-rate", 400, "--write-rate", 100),
+]
 
 
 def run_checked(*arguments, cwd=None):
@@ -26,9 +30,7 @@ def run_checked(*arguments, cwd=None):
 
 def run_shop_workload(binary, primary_port, follower_port):
     addresses = ["--primary", format_address(primary_port), "--followers", format_address(follower_port)]
-    data = ["--merchants", 50, "--data-size", "2MiB", "--duration", "2s", "--warmup", "0s"]
-    load = ["--sessions", 10, "--read-rate", 400, "--write-rate", 100]
-    result = run_program(binary, "bench", *addresses, *data, *load)
+    result = run_program(binary, "bench", *addresses, *SMALL_WORKLOAD)
     assert result.returncode == 0, result.stdout + result.stderr
     with Client(follower_port) as follower:
         assert follower.get_info()["reads_total"] > 0
@@ -96,6 +98,8 @@ def test_package_declares_its_libraries_and_creates_its_user(package_path, root)
 
 
 def test_units_are_valid_and_sandboxed(root):
+    (root.path / "bin").mkdir()
+    shutil.copy("/bin/sh", root.path / "bin")
     for subcommand in SUBCOMMANDS:
         unit_path = root.get_unit_path(subcommand)
         options = [f"--root={root.path}", "--recursive-errors=no", "--man=no"]
@@ -122,7 +126,8 @@ def test_installation_from_a_clone_runs_the_shop_workload(cluster, pytestconfig,
     run_checked(*git, "commit", "--no-gpg-sign", "--message=Test", cwd=pytestconfig.rootpath)
     run_checked("git", "clone", origin.as_uri(), clone)
 
-    run_checked("scripts/build.sh", cwd=clone)
+    settings = ["FSTORE_FOLLOWERS=1", "FSTORE_PIN=0", f"FSTORE_BASE_PORT={cluster.reserve_ports(3)}"]
+    run_checked("env", *settings, "scripts/run.sh", *SMALL_WORKLOAD, cwd=clone)
     assert not re.search("GTest|liburing|lz4", (clone / "build/release/CMakeCache.txt").read_text())
     run_checked("cmake", "--install", "build/release", "--prefix", prefix, cwd=clone)
     shutil.rmtree(clone)
@@ -130,3 +135,15 @@ def test_installation_from_a_clone_runs_the_shop_workload(cluster, pytestconfig,
 
     cluster.binary = prefix / "bin/fstore"
     run_shop_workload(cluster.binary, cluster.start_primary().port, cluster.start_follower().port)
+
+
+def test_python_client_is_installed_with_its_types(pytestconfig, tmp_path):
+    source = shutil.copytree(pytestconfig.rootpath / "clients/python", tmp_path / "source")
+    python = tmp_path / "venv/bin/python"
+    run_checked("/usr/bin/python3", "-m", "venv", "--system-site-packages", "--without-pip", tmp_path / "venv")
+    run_checked(python, "-m", "pip", "install", "--no-index", "--no-build-isolation", source)
+    shutil.rmtree(source)
+    program = "import fstore; reveal_type(fstore.Client('localhost:7401').create_session().get('table', 'key'))"
+    assert "builtins.bytes" in run_checked(python, "-m", "mypy", "--strict", "-c", program, cwd=tmp_path)
+    version = run_checked(python, "-c", "import fstore, importlib.metadata as m; print(m.version('fstore'))")
+    assert f"VERSION {version.strip()} " in (pytestconfig.rootpath / "CMakeLists.txt").read_text()

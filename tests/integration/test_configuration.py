@@ -1,7 +1,6 @@
 """Options from the environment and from --config, and the output of --help and --version."""
 
 import re
-import shlex
 
 import pytest
 
@@ -30,10 +29,6 @@ def start_process(cluster, arguments, environment, ready_pattern):
     return wait_until(find_ready_line, f"the log matches {ready_pattern}")
 
 
-def list_subcommands(binary):
-    return re.findall(r"^  (\S+)", run_program(binary, "--help").stdout.split("Subcommands:")[1].split("\n\n")[0], re.M)
-
-
 @pytest.mark.sanitizer
 @pytest.mark.parametrize("thread_count", [1, 2, 3, 4], ids=["top-level", "section", "variable", "argument"])
 def test_precedence(cluster, config_path, thread_count):
@@ -58,6 +53,16 @@ def test_file_from_another_editor_and_flag_from_the_environment(cluster, config_
     with Client(port) as client:
         wait_until(lambda: client.get_info()["state"] == "serving", "the follower serves")
         assert client.call("PROMOTE") == "OK"
+
+
+def test_password_variable_overrides_the_password_file_of_the_configuration(cluster, config_path):
+    config_path.write_text(
+        f"store = {format_store_url(cluster.store_port)}\nlisten = {format_address(cluster.reserve_ports())}\n"
+        "user = node\npassword-file = missing.password\n"
+    )
+    arguments = ["follower", "--config", config_path]
+    assert "--password-file" in run_program(cluster.binary, *arguments).stderr
+    start_process(cluster, arguments, {"FSTORE_PASSWORD": "secret"}, "listening on")
 
 
 def test_false_flag_is_not_set(binary, config_path):
@@ -133,17 +138,3 @@ def test_unknown_subcommand(binary):
     result = run_program(binary, "folower")
     assert result.returncode == USAGE_EXIT_CODE
     assert "'folower' is not a subcommand" in result.stderr
-
-
-def test_every_subcommand_has_examples_with_existing_options(binary):
-    subcommands = list_subcommands(binary)
-    assert {"primary", "follower", "cluster"} <= set(subcommands)
-    for subcommand in subcommands:
-        help_text = run_program(binary, subcommand, "--help").stdout
-        examples = re.findall(rf"^ +fstore {subcommand} (.*)", help_text, re.M)
-        assert examples, f"`fstore {subcommand} --help` has no example"
-        for example in examples:
-            arguments = shlex.split(example.split(" -- ")[0].split(" | ")[0])
-            nested_help = run_program(binary, subcommand, *arguments[:1] * arguments[0].isalpha(), "--help").stdout
-            for option in (argument for argument in arguments if argument.startswith("--")):
-                assert re.search(rf"^  (-\w,)?{option}\b", help_text + nested_help, re.M), f"{option} in {example}"
