@@ -58,6 +58,7 @@ struct Options {
   double write_rate = 10'000;
   uint32_t write_connection_count = 16;
   bool has_scattered_writes = false;
+  bool writes_tables_in_turn = false;
   double append_percent = 50;
   double recent_write_percent = 40;
   double delete_percent = 0;

@@ -65,7 +65,17 @@ class Writer {
     }
   }
 
+  Operation draw_update_of_next_table() {
+    do {
+      last_table_ = (last_table_ + 1) % dataset_.get_table_count();
+    } while (!is_present_[last_table_ / kTablesPerMerchant]);
+    return {OperationKind::kPut, {last_table_, random_.draw_below(std::max(next_keys_[last_table_], 1U))}};
+  }
+
   void send_row_write(Traffic traffic, TimePoint intended_time) {
+    if (options_.writes_tables_in_turn && traffic == Traffic::kShop) {
+      return client_.send_write({draw_update_of_next_table()}, traffic, intended_time);
+    }
     const uint32_t merchant = draw_present_merchant(traffic, intended_time);
     std::vector<Operation> operations(random_.draw_with_percent(options_.transaction_percent) ? kTransactionRowCount
                                                                                               : 1);
@@ -134,6 +144,7 @@ class Writer {
   std::vector<uint32_t> droppable_merchants_;
   std::vector<uint32_t> creatable_merchants_;
   size_t pending_drop_count_ = 0;
+  TableNumber last_table_ = 0;
 };
 
 }  // namespace

@@ -130,9 +130,12 @@ void add_write_options(CLI::App& group, bench::Options& options) {
   group
       .add_option_function<std::string>(
           "--write-pattern",
-          [&options](const std::string& name) { options.has_scattered_writes = name == "scattered"; },
-          "scattered updates uniformly chosen merchants and rows")
-      ->check(CLI::IsMember({"shop", "scattered"}))
+          [&options](const std::string& name) {
+            options.has_scattered_writes = name == "scattered";
+            options.writes_tables_in_turn = name == "round-robin";
+          },
+          "scattered updates uniformly chosen merchants and rows; round-robin updates one row of each table in turn")
+      ->check(CLI::IsMember({"shop", "scattered", "round-robin"}))
       ->default_str("shop");
   add_percent_option(group, "--append-percent", options.append_percent, "Appends among the shop writes");
   add_percent_option(group, "--recent-write-percent", options.recent_write_percent,
