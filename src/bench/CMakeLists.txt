@@ -1,1 +1,1 @@
-fstore_add_library(bench fstore_history)
+fstore_add_library(bench fstore_bulk_load fstore_history)

@@ -11,6 +11,7 @@
 #include "bench/scanner.h"
 #include "bench/statistics.h"
 #include "bench/writer.h"
+#include "bulk_load/database_client.h"
 #include "history/history_file.h"
 
 namespace fstore::bench {
@@ -23,7 +24,7 @@ constexpr uint64_t kFirstReaderRandomStream = 16;
 Status validate_options(const Options& options) {
   const auto reject = [](std::string_view message) { return make_error(ErrorCode::kInvalidArgument, "{}", message); };
   if (options.primary.empty() && (!options.has_null_target || options.followers.empty())) {
-    return reject("--primary is required, except with --null-target and --followers");
+    return reject("--primary or --store is required, except with --null-target and --followers");
   }
   if (options.min_value_size > options.max_value_size) return reject("--min-value-size exceeds --max-value-size");
   if (options.scan_percent + options.multi_get_percent + options.list_percent > 100) {
@@ -32,8 +33,14 @@ Status validate_options(const Options& options) {
   if (options.append_percent + options.recent_write_percent > 100) {
     return reject("--append-percent and --recent-write-percent add up to more than 100");
   }
-  if (options.data_size / options.min_value_size > (size_t{1} << 32)) {
-    return reject("--data-size divided by --min-value-size exceeds 2^32 rows");
+  // The largest table has less than 0.3 / sqrt(merchant count) of the rows.
+  const size_t row_count = options.data_size / (options.min_value_size + options.max_value_size) * 2;
+  if (static_cast<double>(row_count) / std::sqrt(options.merchant_count) > 0x1p33) {
+    return reject("a table would have close to 2^32 rows; raise --merchants or the value sizes, or lower --data-size");
+  }
+  if (options.shard_index >= options.shard_count) return reject("--shard-index must be below --shard-count");
+  if (options.has_imported_dataset() && options.min_value_size < history::ValueStamp::kSize) {
+    return reject(fmt::format("--store needs a --min-value-size of at least {}", history::ValueStamp::kSize));
   }
   if (options.peer == Peer::kNone) return {};
   if (options.scan_percent + options.multi_get_percent + options.list_percent + options.delete_percent > 0) {
@@ -64,6 +71,7 @@ class Benchmark {
       is_present = run_phase([&] { return prepare_dataset(context_, monitor_, write_client_); });
       FSTORE_RETURN_IF_ERROR(is_present);
     }
+    if (options_.loads_only) return Report();
     Schedule& schedule = context_.schedule;
     schedule.start_time = BootClock::now() + kConnectTime;
     schedule.measurement_start_time = schedule.start_time + options_.warmup;
@@ -111,12 +119,23 @@ class Benchmark {
       for (history::Event& event : batch) {
         if (statistics_) statistics_->add_event(event);
         if (history_writer_) history_writer_->append_event(event);
+        if (options_.has_imported_dataset()) record_overwritten_rows(event);
         check_event(std::move(event));
       }
       batch = {};
     }
     if (statistics_) statistics_->advance_to(now);
     log_new_violations();
+  }
+
+  void record_overwritten_rows(const history::Event& event) {
+    const auto* write = std::get_if<history::WriteRequest>(&event);
+    if (write == nullptr || options_.skips_verification) return;
+    for (const auto& [kind, row] : write->operations) {
+      if (kind == history::OperationKind::kPut && row.key < context_.dataset.get_first_scanned_key(row.table)) {
+        overwritten_rows_.emplace(row.table, row.key);
+      }
+    }
   }
 
   void check_event(history::Event&& event) {
@@ -156,11 +175,15 @@ class Benchmark {
   }
 
   Status verify_all_rows() {
-    spdlog::info("verifying all rows on the primary");
+    spdlog::info("verifying all {}rows on the primary", options_.has_imported_dataset() ? "written " : "");
     const auto record_answer = [&](history::Read&& answer) { context_.events.push_event(std::move(answer)); };
     const auto tables = list_tables(context_, monitor_, record_answer);
     FSTORE_RETURN_IF_ERROR(tables);
-    return scan_tables(context_, monitor_, *tables, record_answer);
+    FSTORE_RETURN_IF_ERROR(scan_tables(context_, monitor_, *tables, record_answer));
+    std::vector<history::Row> rows;
+    rows.reserve(overwritten_rows_.size());
+    for (const auto& [table, key] : overwritten_rows_) rows.push_back({table, key});
+    return get_rows(context_, monitor_, rows, record_answer);
   }
 
   const Options& options_;
@@ -170,7 +193,8 @@ class Benchmark {
   WriteClient write_client_;
   history::Checker checker_;
   std::optional<history::HistoryWriter> history_writer_;
-  std::unique_ptr<Statistics> statistics_;  // Exists while the workload runs.
+  std::unique_ptr<Statistics> statistics_;                               // Exists while the workload runs.
+  absl::btree_set<std::pair<TableNumber, KeyNumber>> overwritten_rows_;  // Those that the final scan skips.
   std::array<size_t, history::kCheckCount> logged_message_counts_{};
   uint64_t malformed_reply_count_ = 0;  // Among the reads that the checker does not get.
 };
@@ -178,6 +202,12 @@ class Benchmark {
 }  // namespace
 
 Result<Report> run_benchmark(Options options, const std::atomic<bool>& is_interrupted) {
+  if (options.primary.empty() && options.has_imported_dataset() && !options.has_null_target) {
+    const Result<Root> root =
+        DatabaseClient::open({{options.store_url}}, is_interrupted).and_then(&DatabaseClient::read_root);
+    FSTORE_RETURN_IF_ERROR(root);
+    options.primary = root->primary_address;
+  }
   FSTORE_RETURN_IF_ERROR(validate_options(options));
   if (options.primary.empty()) options.primary = options.followers.front();
   if (!options.has_fstore_nodes()) options.roaming_session_count = 0;

@@ -1,5 +1,7 @@
 #include "bench/dataset.h"
 
+#include <xxhash.h>
+
 #include <algorithm>
 #include <array>
 #include <numeric>
@@ -49,6 +51,30 @@ Dataset::Dataset(const Options& options) : options_(options) {
   }
 }
 
+std::vector<bool> Dataset::get_initial_merchants() const {
+  std::vector<bool> is_present(get_merchant_count(), true);
+  for (const uint32_t merchant : std::span(churning_merchants_).last(absent_merchant_count_)) {
+    is_present[merchant] = false;
+  }
+  return is_present;
+}
+
+uint64_t Dataset::get_dataset_id() const {
+  const std::array<uint64_t, 4> fields = {options_.merchant_count, churning_merchants_.size(), options_.data_size,
+                                          options_.min_value_size + options_.max_value_size};
+  return XXH3_64bits(fields.data(), sizeof fields);
+}
+
+std::optional<history::ValueStamp> Dataset::get_value_stamp() const {
+  if (!options_.has_imported_dataset()) return std::nullopt;
+  return history::ValueStamp{get_dataset_id(), options_.writer_id};
+}
+
+KeyNumber Dataset::get_first_scanned_key(TableNumber table) const {
+  const bool is_skipped = options_.has_imported_dataset() && table < tables_.size() && !tables_[table].is_churning;
+  return is_skipped ? get_initial_row_count(table) - 1 : 0;
+}
+
 uint64_t Dataset::get_hot_set_generation(Duration elapsed) const {
   return options_.hot_set_period > 0s ? static_cast<uint64_t>(elapsed / options_.hot_set_period) : 0;
 }
@@ -92,8 +118,10 @@ history::Operation Dataset::draw_row_write(Random& random, uint32_t merchant, st
   if (percent < options_.append_percent || next_key == 0) return {OperationKind::kPut, {table, next_key++}};
   const bool is_recent = percent < options_.append_percent + options_.recent_write_percent;
   const KeyNumber key = next_key - 1 - random.draw_below(is_recent ? std::min(next_key, kRecentRowCount) : next_key);
-  return {random.draw_with_percent(options_.delete_percent) ? OperationKind::kDelete : OperationKind::kPut,
-          {table, key}};
+  // A later run could not tell a deleted row of an imported data set from a lost one.
+  const bool can_delete = !options_.has_imported_dataset() || !is_permanent_row({table, key});
+  const bool is_delete = random.draw_with_percent(options_.delete_percent) && can_delete;
+  return {is_delete ? OperationKind::kDelete : OperationKind::kPut, {table, key}};
 }
 
 }  // namespace fstore::bench

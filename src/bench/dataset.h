@@ -7,6 +7,7 @@
 #include "bench/options.h"
 #include "bench/random.h"
 #include "history/event.h"
+#include "history/value_stamp.h"
 
 namespace fstore::bench {
 
@@ -32,6 +33,15 @@ class Dataset {
   [[nodiscard]] uint32_t get_absent_merchant_count() const { return absent_merchant_count_; }
   [[nodiscard]] std::span<const uint32_t> get_merchants_by_rank() const { return merchants_by_rank_; }
   [[nodiscard]] uint32_t get_burst_merchant() const { return merchants_by_rank_.front(); }
+
+  // Which merchants exist after loading.
+  [[nodiscard]] std::vector<bool> get_initial_merchants() const;
+  // A hash of the options that decide the tables' sizes.
+  [[nodiscard]] uint64_t get_dataset_id() const;
+  // The stamp on this run's values, if the data set is imported.
+  [[nodiscard]] std::optional<history::ValueStamp> get_value_stamp() const;
+  // Scans of the whole data set start at this key. Of an imported table's permanent rows, they read only the last.
+  [[nodiscard]] KeyNumber get_first_scanned_key(TableNumber table) const;
 
   [[nodiscard]] uint32_t get_initial_row_count(TableNumber table) const { return tables_[table].initial_row_count; }
   // Whether `row` is part of the initial data and no schema change affects it.

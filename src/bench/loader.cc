@@ -6,6 +6,7 @@
 #include <mutex>
 #include <thread>
 
+#include "bench/dataset_import.h"
 #include "bench/scanner.h"
 
 namespace fstore::bench {
@@ -31,14 +32,21 @@ class Loader {
 
   Result<std::vector<bool>> prepare_dataset() {
     if (!options_.has_fstore_nodes()) {
-      mark_initial_merchants();
+      is_present_ = dataset_.get_initial_merchants();
       if (!options_.skips_load) FSTORE_RETURN_IF_ERROR(replace_tables({}));
       return is_present_;
     }
     FSTORE_RETURN_IF_ERROR(wait_for_nodes(0));
+    if (options_.has_imported_dataset() && !options_.skips_load) {
+      FSTORE_RETURN_IF_ERROR(import_dataset(options_, dataset_, context_.is_interrupted));
+    }
     const auto tables = list_tables(context_, monitor_, [&](history::Read&& answer) { record_initial_state(answer); });
     FSTORE_RETURN_IF_ERROR(tables);
-    FSTORE_RETURN_IF_ERROR(options_.skips_load ? reuse_tables(*tables) : replace_tables(*tables));
+    if (options_.skips_load) {
+      FSTORE_RETURN_IF_ERROR(reuse_tables(*tables));
+    } else {
+      FSTORE_RETURN_IF_ERROR(options_.has_imported_dataset() ? drop_other_tables(*tables) : replace_tables(*tables));
+    }
     FSTORE_RETURN_IF_ERROR(wait_for_nodes(std::max(initial_position_, client_.get_highest_position())));
     return is_present_;
   }
@@ -72,10 +80,17 @@ class Loader {
     return {};
   }
 
+  // The rows of `table` that the model gets without reading them.
+  [[nodiscard]] KeyNumber count_preloaded_rows(TableNumber table) const {
+    if (!options_.has_imported_dataset() || table >= dataset_.get_table_count()) return 0;
+    return options_.skips_load ? dataset_.get_first_scanned_key(table) : dataset_.get_initial_row_count(table);
+  }
+
   void record_initial_state(const history::Read& answer) {
     const bool is_list = answer.kind == history::ReadKind::kListTables;
     history::InitialState state{.position = answer.position};
-    for (const history::Row& row : answer.rows) {
+    for (history::Row row : answer.rows) {
+      if (is_list) row.key = count_preloaded_rows(row.table);
       state.operations.push_back({is_list ? OperationKind::kCreate : OperationKind::kPut, row});
     }
     if (!is_list && !answer.rows.empty()) {
@@ -103,23 +118,39 @@ class Loader {
 
     spdlog::info("reading {} existing tables as the initial state", tables.size());
     std::atomic<bool> has_too_few_rows = false;
+    std::atomic<bool> has_other_rows = false;
     FSTORE_RETURN_IF_ERROR(scan_tables(context_, monitor_, tables, [&](history::Read&& answer) {
       record_initial_state(answer);
+      if (lacks_last_imported_row(answer)) has_other_rows = true;
       if (answer.rows.size() < answer.limit &&
           dataset_.get_row_count(answer.table) < dataset_.get_initial_row_count(answer.table) / 2) {
         has_too_few_rows = true;
       }
     }));
+    if (has_other_rows) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "the tables with prefix \"{}\" were not loaded by --store with this run's --merchants, "
+                        "--data-size, value sizes and --schema-change-rate",
+                        options_.table_prefix);
+    }
     if (has_too_few_rows) spdlog::warn("some tables are much smaller than --data-size implies; reads will return nil");
     return {};
   }
 
-  void mark_initial_merchants() {
-    is_present_.assign(dataset_.get_merchant_count(), true);
-    const std::span churning_merchants(dataset_.get_churning_merchants());
-    for (const uint32_t merchant : churning_merchants.last(dataset_.get_absent_merchant_count())) {
-      is_present_[merchant] = false;
-    }
+  [[nodiscard]] bool lacks_last_imported_row(const history::Read& scan) const {
+    const history::Row last_row{scan.table, dataset_.get_first_scanned_key(scan.table), history::kPreloaded};
+    return options_.has_imported_dataset() && dataset_.is_permanent_row(last_row) && scan.from_key == last_row.key &&
+           (scan.rows.empty() || scan.rows.front() != last_row);
+  }
+
+  // Drops the tables of earlier runs that no shard of the import replaces.
+  Status drop_other_tables(std::vector<TableNumber> tables) {
+    is_present_ = dataset_.get_initial_merchants();
+    std::erase_if(tables, [&](TableNumber table) {
+      return options_.shard_index > 0 ||
+             (table < dataset_.get_table_count() && is_present_[table / kTablesPerMerchant]);
+    });
+    return change_tables(OperationKind::kDrop, tables);
   }
 
   Status replace_tables(const std::vector<TableNumber>& old_tables) {
@@ -127,7 +158,7 @@ class Loader {
     if (!old_tables.empty()) spdlog::info("dropping {} tables of an earlier run", old_tables.size());
     FSTORE_RETURN_IF_ERROR(change_tables(OperationKind::kDrop, old_tables));
 
-    mark_initial_merchants();
+    is_present_ = dataset_.get_initial_merchants();
     std::vector<TableNumber> tables;
     for (TableNumber table = 0; table < dataset_.get_table_count(); ++table) {
       if (is_present_[table / kTablesPerMerchant]) tables.push_back(table);

@@ -69,6 +69,12 @@ struct Options {
   double burst_write_factor = 0;
   Duration burst_delay{};
 
+  std::string store_url;
+  uint32_t load_thread_count = 8;
+  uint32_t shard_index = 0;
+  uint32_t shard_count = 1;
+  uint32_t writer_id = 1;  // Not 0, which stamps the imported values.
+  bool loads_only = false;
   bool skips_load = false;
   bool skips_verification = false;
   bool has_null_target = false;
@@ -88,6 +94,7 @@ struct Options {
   [[nodiscard]] uint32_t get_first_read_node() const { return followers.empty() ? 0 : 1; }
   // Whether the nodes are fstore's, whose INFO and positions the monitor and the checker need.
   [[nodiscard]] bool has_fstore_nodes() const { return !has_null_target && peer == Peer::kNone; }
+  [[nodiscard]] bool has_imported_dataset() const { return !store_url.empty(); }
   [[nodiscard]] bool is_closed_loop() const { return pipeline_depth > 0; }
 };
 

@@ -11,7 +11,8 @@ using history::Outcome;
 
 class FstoreProtocol final : public Protocol {
  public:
-  explicit FstoreProtocol(const Options& options) : connector_(options.connector), codec_(options.table_prefix) {}
+  FstoreProtocol(const Options& options, const Dataset& dataset)
+      : connector_(options.connector), codec_(options.table_prefix, dataset.get_value_stamp()) {}
 
   [[nodiscard]] Result<Socket> open_socket(const SocketAddress& address) const override {
     return connector_.open_socket(address);
@@ -41,7 +42,7 @@ class FstoreProtocol final : public Protocol {
 std::unique_ptr<Protocol> create_protocol(const Options& options, const Dataset& dataset) {
   if (options.peer == Peer::kValkey) return create_valkey_protocol(options, dataset);
   if (options.peer == Peer::kPostgresql) return create_postgresql_protocol(options, dataset);
-  return std::make_unique<FstoreProtocol>(options);
+  return std::make_unique<FstoreProtocol>(options, dataset);
 }
 
 Outcome check_peer_answer(const Dataset& dataset, const history::Row& row, const client::ReplyValue& answer) {

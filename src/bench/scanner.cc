@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <thread>
 
+#include "bulk_load/parallel.h"
+
 namespace fstore::bench {
 namespace {
 
@@ -12,6 +14,7 @@ using history::Read;
 // Uncached tables wait for the store, so this is far above the core count.
 constexpr size_t kMaxThreadCount = 64;
 constexpr uint32_t kListLimit = 10'000;
+constexpr size_t kMaxMultiGetKeyCount = 100;
 constexpr size_t kScanReplySize = 2 * kMiB;
 constexpr Duration kRetryDelay = 50ms;
 
@@ -38,9 +41,10 @@ class PrimarySession {
                                                     context_.options.write_timeout, context_.options.connector);
       FSTORE_RETURN_IF_ERROR(client);
       client_.emplace(std::move(*client));
+      has_answer_ = false;
     }
     read.traffic = history::Traffic::kVerification;
-    read.is_latest = true;
+    read.is_latest = !has_answer_;  // Later reads of a connection cannot go backward.
     read.node = node_;
     read.session = id_;
     read.intended_time = read.send_time = BootClock::now();
@@ -52,7 +56,8 @@ class PrimarySession {
       if (reply[0].type == client::ReplyType::kError) error_text = reply[0].text;
     }));
     read.receive_time = BootClock::now();
-    if (history::has_position(read.outcome)) return read;
+    has_answer_ = history::has_position(read.outcome);
+    if (has_answer_) return read;
     const bool is_permanent = read.outcome == Outcome::kMalformed || read.outcome == Outcome::kError;
     return make_error(is_permanent ? ErrorCode::kCorrupt : ErrorCode::kUnavailable,
                       "reading the tables with prefix \"{}\" from {} gave {}", context_.options.table_prefix,
@@ -63,6 +68,7 @@ class PrimarySession {
   const Monitor& monitor_;
   uint32_t id_;
   uint32_t node_ = 0;
+  bool has_answer_ = false;
   std::optional<client::BlockingClient> client_;
 };
 
@@ -77,6 +83,19 @@ Status read_pages(PrimarySession& session, Read request, AnswerHandler handle_an
     handle_answer(std::move(*answer));
   }
   return {};
+}
+
+// Calls `send_request` with each index below `request_count`, on several threads.
+Status send_requests(Context& context, const Monitor& monitor, size_t request_count,
+                     absl::FunctionRef<Status(PrimarySession&, size_t)> send_request) {
+  std::atomic<size_t> next_index = 0;
+  return run_in_parallel(std::min(kMaxThreadCount, (request_count / 16) + 1), [&](const auto& has_failed) -> Status {
+    PrimarySession session(context, monitor);
+    for (size_t index = next_index++; index < request_count && !has_failed; index = next_index++) {
+      FSTORE_RETURN_IF_ERROR(send_request(session, index));
+    }
+    return {};
+  });
 }
 
 }  // namespace
@@ -96,23 +115,22 @@ Status scan_tables(Context& context, const Monitor& monitor, const std::vector<T
                    AnswerHandler handle_answer) {
   const auto limit =
       static_cast<uint32_t>(std::clamp<size_t>(kScanReplySize / context.options.max_value_size, 1, 2000));
-  std::vector<Status> statuses(std::min(kMaxThreadCount, (tables.size() / 16) + 1));
-  std::atomic<size_t> next_index = 0;
-  std::vector<std::jthread> threads;
-  threads.reserve(statuses.size());
-  for (Status& status : statuses) {
-    threads.emplace_back([&] {
-      PrimarySession session(context, monitor);
-      for (size_t index = next_index++; index < tables.size(); index = next_index++) {
-        status = read_pages(session, {.kind = history::ReadKind::kScan, .table = tables[index], .limit = limit},
-                            handle_answer);
-        if (!status) next_index = tables.size();
-      }
-    });
-  }
-  threads.clear();
-  for (const Status& status : statuses) FSTORE_RETURN_IF_ERROR(status);
-  return {};
+  return send_requests(context, monitor, tables.size(), [&](PrimarySession& session, size_t index) {
+    const KeyNumber from_key = context.dataset.get_first_scanned_key(tables[index]);
+    return read_pages(session,
+                      {.kind = history::ReadKind::kScan, .table = tables[index], .limit = limit, .from_key = from_key},
+                      handle_answer);
+  });
+}
+
+Status get_rows(Context& context, const Monitor& monitor, std::span<const history::Row> rows,
+                AnswerHandler handle_answer) {
+  const size_t limit = std::clamp<size_t>(kScanReplySize / context.options.max_value_size, 1, kMaxMultiGetKeyCount);
+  return send_requests(context, monitor, (rows.size() + limit - 1) / limit, [&](PrimarySession& session, size_t index) {
+    const auto batch = rows.subspan(index * limit, std::min(limit, rows.size() - (index * limit)));
+    return session.fetch_answer({.kind = history::ReadKind::kMultiGet, .rows = {batch.begin(), batch.end()}})
+        .map(handle_answer);
+  });
 }
 
 }  // namespace fstore::bench

@@ -1,6 +1,7 @@
 // The bytes of row values.
 #pragma once
 
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -16,9 +17,13 @@ inline constexpr size_t kRowChecksumSize = 4;
 // Generates incompressible values whose sizes are uniform between the options' limits.
 class ValueGenerator {
  public:
+  // For the workload's writes.
   explicit ValueGenerator(const Options& options);
+  // For the imported rows of `table`.
+  ValueGenerator(const Options& options, history::TableNumber table);
 
-  // The result is valid until the next call.
+  // The results are valid until the next call.
+  std::span<char> generate_mutable_value();
   std::string_view generate_value();
 
  private:

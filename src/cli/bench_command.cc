@@ -4,7 +4,6 @@
 #include <spdlog/spdlog.h>
 #include <sys/sysinfo.h>
 
-#include <csignal>
 #include <memory>
 #include <random>
 
@@ -13,6 +12,7 @@
 #include "bench/null_server.h"
 #include "cli/check_command.h"
 #include "cli/client_options.h"
+#include "cli/interrupt.h"
 #include "cli/options.h"
 
 namespace fstore {
@@ -20,16 +20,6 @@ namespace {
 
 constexpr uint32_t kMaxCount = 10'000'000;
 constexpr double kMaxRate = 1e8;
-
-std::atomic<bool> is_interrupted = false;
-
-// The first SIGINT or SIGTERM sets is_interrupted; a second one ends the process.
-void install_interrupt_handlers() {
-  struct sigaction action{};
-  action.sa_handler = [](int /*signal_number*/) { is_interrupted = true; };
-  action.sa_flags = static_cast<int>(SA_RESETHAND | SA_RESTART);
-  for (const int signal_number : {SIGINT, SIGTERM}) sigaction(signal_number, &action, nullptr);
-}
 
 // One thread per 20,000 reads/s, since a thread near saturation delays its sends. Unless the process is restricted to
 // some CPUs, half of them are left to the servers.
@@ -105,6 +95,19 @@ void add_data_options(CLI::App& group, bench::Options& options) {
                       "Move the popular merchants and keys this often; 0 is never");
 }
 
+void add_load_options(CLI::App& group, bench::Options& options) {
+  group.add_option("--store", options.store_url, "Load by bulk import into this store, and never scan the loaded rows")
+      ->excludes("--peer");
+  CLI::Option* load_only = group.add_flag("--load-only", options.loads_only, "Exit after loading");
+  add_number_option(group, "--load-threads", options.load_thread_count, "Threads that import", 1, 256);
+  add_number_option(group, "--shard-count", options.shard_count, "Processes that share the import", 1, 4096)
+      ->needs(load_only, "--store");
+  add_number_option(group, "--shard-index", options.shard_index, "This process's share of the merchants", 0, 4095);
+  add_number_option(group, "--writer-id", options.writer_id, "With --store, it tells this run's values from older ones",
+                    1, UINT32_MAX)
+      ->default_str("random");
+}
+
 void add_read_options(CLI::App& group, bench::Options& options) {
   add_number_option(group, "--read-rate", options.read_rate, "Reads per second and follower", 0, kMaxRate);
   add_number_option(group, "--sessions", options.session_count, "Connections per follower", 1, 100'000);
@@ -162,6 +165,7 @@ bench::Options complete_options(const CLI::App& command, bench::Options options)
     if (command.count(name) == 0) field = value;
   };
   set_default("--seed", options.seed, std::random_device()());
+  set_default("--writer-id", options.writer_id, std::max(std::random_device()(), 1U));
   set_default("--threads", options.thread_count,
               options.reader_cpus.empty() ? choose_thread_count(options) : options.reader_cpus.size());
   set_default("--checker-threads", options.checker.thread_count,
@@ -179,7 +183,7 @@ bench::Options complete_options(const CLI::App& command, bench::Options options)
 }
 
 int run_bench_command(bench::Options options, const client::ClientOptions& client_options, bool prints_json) {
-  install_interrupt_handlers();
+  const std::atomic<bool>& is_interrupted = install_interrupt_handlers();
   const auto report = client::Connector::create(client_options).and_then([&](const client::Connector& connector) {
     options.connector = connector;
     return bench::run_benchmark(options, is_interrupted);
@@ -188,6 +192,7 @@ int run_bench_command(bench::Options options, const client::ClientOptions& clien
     spdlog::error("{}", report.error().message);
     return EXIT_FAILURE;
   }
+  if (options.loads_only) return EXIT_SUCCESS;
   fmt::print("{}", prints_json ? format_report_as_json(*report) : format_report_as_table(*report));
   return report->has_passed() ? EXIT_SUCCESS : EXIT_FAILURE;
 }
@@ -207,7 +212,7 @@ void add_null_server_command(CLI::App& parent, int& exit_code) {
       exit_code = EXIT_FAILURE;
       return;
     }
-    install_interrupt_handlers();
+    const std::atomic<bool>& is_interrupted = install_interrupt_handlers();
     spdlog::info("null server listening on {}", *address);
     bench::run_null_server(*listener, *thread_count, *cpus, is_interrupted);
   });
@@ -221,6 +226,7 @@ void add_bench_command(CLI::App& app, int& exit_code) {
   command.add_flag("--json")->description("Print the result as JSON, with a time series");
   add_run_options(command, *options);
   for (const auto& [name, add_options] : {std::pair{"Data", &add_data_options},
+                                          {"Loading", &add_load_options},
                                           {"Reads", &add_read_options},
                                           {"Writes", &add_write_options},
                                           {"Burst", &add_burst_options}}) {

@@ -47,7 +47,7 @@ void Checker::finish_history() {
 }
 
 void Checker::handle_event(InitialState&& state) {
-  model_.add_committed_write(state.operations, 0);
+  model_.add_initial_state(state.operations);
   horizon_ = std::max(horizon_, state.position);
   highest_position_ = std::max(highest_position_, state.position);
 }

@@ -15,6 +15,8 @@ using client::Reply;
 using client::ReplyType;
 using client::ReplyValue;
 
+constexpr size_t kArgumentSuffixSize = 2;  // CR LF.
+
 void append_key(std::string& output, KeyNumber key) { append_name(output, "", key, CommandCodec::kKeyDigitCount); }
 
 template <typename Number>
@@ -27,11 +29,6 @@ template <typename Number>
 bool parse_name(const ReplyValue& name, std::string_view prefix, size_t digit_count, Number& number) {
   return name.type == ReplyType::kString && name.text.size() == prefix.size() + digit_count &&
          name.text.starts_with(prefix) && parse_number(name.text.substr(prefix.size()), number);
-}
-
-bool decode_value(const ReplyValue& value, Row& row) {
-  row.value = value.type == ReplyType::kString ? hash_value(value.text) : kNil;
-  return value.type == ReplyType::kString || value.type == ReplyType::kNil;
 }
 
 bool is_position(const ReplyValue& value) {
@@ -88,8 +85,10 @@ void CommandCodec::append_write_command(std::string& output, std::span<Operation
     append_key(output, operation.row.key);
     if (!is_put) continue;
     const std::string_view value = generate_value();
-    operation.row.value = hash_value(value);
     append_argument(output, value);
+    const std::span sent_value = std::span(output).last(value.size() + kArgumentSuffixSize).first(value.size());
+    if (stamp_) stamp_->stamp_value(operation.row, sent_value);
+    operation.row.value = hash_value({sent_value.data(), sent_value.size()});
   }
 }
 
@@ -167,6 +166,13 @@ void CommandCodec::append_read(std::string& output, const Read& read) const {
   if (read.after) append_option("AFTER", *read.after);
   if (read.max_staleness_ms) append_option("MAXSTALE", *read.max_staleness_ms);
   if (read.is_latest) append_argument(output, "LATEST");
+}
+
+bool CommandCodec::decode_value(const ReplyValue& value, Row& row) const {
+  row.value = kNil;
+  if (value.type != ReplyType::kString) return value.type == ReplyType::kNil;
+  row.value = stamp_ && stamp_->is_preloaded(row, value.text) ? kPreloaded : hash_value(value.text);
+  return true;
 }
 
 bool CommandCodec::decode_result(Reply result, Read& read) const {

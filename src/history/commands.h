@@ -8,6 +8,7 @@
 
 #include "client/resp.h"
 #include "history/event.h"
+#include "history/value_stamp.h"
 
 namespace fstore::history {
 
@@ -20,7 +21,8 @@ class CommandCodec {
   static constexpr size_t kTableDigitCount = 8;
   static constexpr size_t kKeyDigitCount = 12;
 
-  explicit CommandCodec(std::string table_prefix) : table_prefix_(std::move(table_prefix)) {}
+  explicit CommandCodec(std::string table_prefix, std::optional<ValueStamp> stamp = {})
+      : table_prefix_(std::move(table_prefix)), stamp_(stamp) {}
 
   // Appends one command, or a transaction if `operations` need several, and returns the number of replies to expect.
   // Takes the value of each put from `generate_value` and stores its hash in the operation.
@@ -37,9 +39,11 @@ class CommandCodec {
   void append_table(std::string& output, TableNumber table) const;
   void append_write_command(std::string& output, std::span<Operation> operations,
                             absl::FunctionRef<std::string_view()> generate_value) const;
+  bool decode_value(const client::ReplyValue& value, Row& row) const;
   bool decode_result(client::Reply result, Read& read) const;
 
   std::string table_prefix_;
+  std::optional<ValueStamp> stamp_;
 };
 
 }  // namespace fstore::history

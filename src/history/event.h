@@ -22,6 +22,8 @@ using ValueHash = uint32_t;
 
 inline constexpr Position kMaxPosition = std::numeric_limits<Position>::max();
 inline constexpr ValueHash kNil = 0;
+// Any valid value that an earlier process wrote to the row; see value_stamp.h.
+inline constexpr ValueHash kPreloaded = std::numeric_limits<ValueHash>::max();
 
 // Never returns kNil.
 ValueHash hash_value(std::string_view value);
@@ -79,7 +81,8 @@ enum class Traffic : uint8_t {
   kLoad,
 };
 
-// The rows that existed before the history began. Reads below `position` cannot be checked.
+// The rows that existed before the history began. Reads below `position` cannot be checked. After a
+// kCreate, the rows of its table below `row.key` have the value kPreloaded.
 struct InitialState {
   Position position = 0;
   std::vector<Operation> operations;

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <ranges>
 
 namespace fstore::history {
 namespace {
@@ -28,7 +29,10 @@ void for_each_effective_operation(std::span<const Operation> operations, Functio
   }
 }
 
-std::string describe_value(ValueHash value) { return value == kNil ? "nil" : fmt::format("value {:08x}", value); }
+std::string describe_value(ValueHash value) {
+  if (value == kPreloaded) return "a preloaded value";
+  return value == kNil ? "nil" : fmt::format("value {:08x}", value);
+}
 
 std::string describe_source(const Candidates& candidates) {
   std::string text = fmt::format("since position {}", candidates.committed.position);
@@ -39,16 +43,21 @@ std::string describe_source(const Candidates& candidates) {
 }
 
 // Merges the model's entries with the rows of a range read, both in the read's order. Calls `check_entry` for each
-// entry that the reply covers, with its row or with nullptr.
-template <typename Iterator, typename Number, typename Function>
-Mismatch check_range(Iterator entry, Iterator end, const Read& read, Number Row::* number, Function check_entry) {
+// entry that the reply covers, with its row or with nullptr. The entries are the concatenation of `ranges`.
+template <typename Number, typename Function>
+Mismatch check_ranges(const Read& read, Number Row::* number, Function check_entry, auto... ranges) {
   if (read.rows.size() > read.limit) return fmt::format("{} results exceed LIMIT {}", read.rows.size(), read.limit);
   size_t index = 0;
-  for (; entry != end && index < read.limit; ++entry) {
-    const bool is_returned = index < read.rows.size() && read.rows[index].*number == entry->first;
-    if (Mismatch mismatch = check_entry(*entry, is_returned ? &read.rows[index++] : nullptr)) return mismatch;
-  }
-  if (index == read.rows.size()) return {};
+  Mismatch mismatch;
+  const auto check_range = [&](auto& range) {
+    for (auto entry = range.begin(); entry != range.end() && index < read.limit && !mismatch; ++entry) {
+      const auto& value = *entry;
+      const bool is_returned = index < read.rows.size() && read.rows[index].*number == value.first;
+      mismatch = check_entry(value, is_returned ? &read.rows[index++] : nullptr);
+    }
+  };
+  (check_range(ranges), ...);
+  if (mismatch || index == read.rows.size()) return mismatch;
   return fmt::format("result {} is {}, which is unknown, out of order or out of range", index,
                      read.rows[index].*number);
 }
@@ -68,6 +77,13 @@ void prune_indeterminate(std::vector<IndeterminateVersion>& versions, Position c
 Model::Table& Model::get_table(TableNumber number) {
   if (const auto entry = table_index_.find(number); entry != table_index_.end()) return *entry->second;
   return *(table_index_[number] = tables_.emplace(number, std::make_unique<Table>()).first->second.get());
+}
+
+void Model::add_initial_state(std::span<const Operation> operations) {
+  add_committed_write(operations, 0);
+  for (const auto& [kind, row] : operations) {
+    if (kind == OperationKind::kCreate) get_table(row.table).preloaded_row_count = row.key;
+  }
 }
 
 void Model::add_committed_write(std::span<const Operation> operations, Position position) {
@@ -100,8 +116,15 @@ Candidates Model::find_table_candidates(TableNumber number, Position position) {
   return candidates;
 }
 
+const VersionList& Model::find_versions(const Table& table, KeyNumber key) {
+  static const VersionList no_versions;
+  const auto entry = table.rows.find(key);
+  return entry == table.rows.end() ? no_versions : entry->second;
+}
+
 Candidates Model::find_row_candidates(Table& table, KeyNumber key, const VersionList& versions, Position position) {
   Candidates candidates{position, versions.find_version(position)};
+  if (key < table.preloaded_row_count && candidates.committed.position == 0) candidates.committed.value = kPreloaded;
   const Position clear_position = table.schema.find_version(position).position;
   if (clear_position > candidates.committed.position) candidates.committed = {clear_position, kNil};
   if (!table.indeterminate_rows.empty()) {
@@ -132,13 +155,10 @@ Mismatch Model::check_row(Table& table, const VersionList& versions, const Row& 
 }
 
 Mismatch Model::check_gets(const Read& read) {
-  const VersionList no_versions;
   for (const Row& row : read.rows) {
     if (Mismatch mismatch = check_table(row.table, true, read.position)) return mismatch;
     Table& table = get_table(row.table);
-    const auto entry = table.rows.find(row.key);
-    const VersionList& versions = entry == table.rows.end() ? no_versions : entry->second;
-    if (Mismatch mismatch = check_row(table, versions, row, read.position)) return mismatch;
+    if (Mismatch mismatch = check_row(table, find_versions(table, row.key), row, read.position)) return mismatch;
   }
   return {};
 }
@@ -159,15 +179,20 @@ Mismatch Model::check_scan(const Read& read) {
   const auto check_entry = [&](const auto& entry, const Row* row) {
     return check_row(table, entry.second, row != nullptr ? *row : Row{read.table, entry.first, kNil}, read.position);
   };
-  const auto first = table.rows.lower_bound(read.from_key);
-  if (read.kind == ReadKind::kScan) return check_range(first, table.rows.end(), read, &Row::key, check_entry);
-  return check_range(table.rows.rbegin(), std::make_reverse_iterator(first), read, &Row::key, check_entry);
+  const KeyNumber preloaded_end = std::max(read.from_key, table.preloaded_row_count);
+  const auto preloaded = std::views::iota(read.from_key, preloaded_end) | std::views::transform([&](KeyNumber key) {
+                           return std::pair<KeyNumber, const VersionList&>(key, find_versions(table, key));
+                         });
+  const std::ranges::subrange others(table.rows.lower_bound(preloaded_end), table.rows.end());
+  if (read.kind == ReadKind::kScan) return check_ranges(read, &Row::key, check_entry, preloaded, others);
+  return check_ranges(read, &Row::key, check_entry, std::views::reverse(others), std::views::reverse(preloaded));
 }
 
 Mismatch Model::check_table_list(const Read& read) {
-  return check_range(
-      tables_.lower_bound(read.table), tables_.end(), read, &Row::table,
-      [&](const auto& entry, const Row* row) { return check_table(entry.first, row != nullptr, read.position); });
+  return check_ranges(
+      read, &Row::table,
+      [&](const auto& entry, const Row* row) { return check_table(entry.first, row != nullptr, read.position); },
+      std::ranges::subrange(tables_.lower_bound(read.table), tables_.end()));
 }
 
 Mismatch Model::check_read(const Read& read) {
@@ -222,7 +247,8 @@ void Model::prune_versions(Position horizon, Position newest_position) {
       entry->second.prune_versions(horizon);
       const Version newest = entry->second.find_version(kMaxPosition);
       const bool is_removed = newest.position < clear_position || (newest.value == kNil && newest.position <= horizon);
-      const bool is_needed = !is_removed || table->indeterminate_rows.contains(entry->first);
+      const bool is_needed =
+          !is_removed || entry->first < table->preloaded_row_count || table->indeterminate_rows.contains(entry->first);
       entry = is_needed ? std::next(entry) : table->rows.erase(entry);
     }
   }

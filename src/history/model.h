@@ -19,6 +19,7 @@ using Mismatch = std::optional<std::string>;
 // checked only after every write that can be at or below it was added.
 class Model {
  public:
+  void add_initial_state(std::span<const Operation> operations);
   void add_committed_write(std::span<const Operation> operations, Position position);
   // Adds a write that commits at `earliest_position`, at a higher one, or never.
   void add_indeterminate_write(std::span<const Operation> operations, Position earliest_position);
@@ -39,6 +40,7 @@ class Model {
   struct Table {
     // Creates, drops and truncates. Each also sets every row to nil.
     VersionList schema;
+    KeyNumber preloaded_row_count = 0;             // These rows need no entry in `rows` until they are written.
     absl::btree_map<KeyNumber, VersionList> rows;  // Has every key of indeterminate_rows.
     std::vector<IndeterminateVersion> indeterminate_schema;
     std::vector<IndeterminateVersion> indeterminate_clears;  // The same writes, as versions of every row.
@@ -47,6 +49,7 @@ class Model {
 
   Table& get_table(TableNumber number);
   Candidates find_table_candidates(TableNumber number, Position position);
+  static const VersionList& find_versions(const Table& table, KeyNumber key);
   static Candidates find_row_candidates(Table& table, KeyNumber key, const VersionList& versions, Position position);
 
   Mismatch check_table(TableNumber number, bool exists, Position position);

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <span>
+
+#include "bulk_load/database_client.h"
+#include "format/import.h"
+
+namespace fstore {
+
+// An import whose packs are all in the store.
+struct FinishedImport {
+  LeaseId id = 0;
+  ImportContents contents;
+};
+
+enum class ExistingTables : uint8_t { kRefuse, kReplace };
+
+// Makes the tables of all `imports` visible in one log record, and returns a position that has them. It succeeds if
+// they were committed before. Only after kUnavailable is the outcome unknown.
+Result<Position> commit_imports(DatabaseClient& database, std::span<const FinishedImport> imports,
+                                ExistingTables existing_tables);
+
+}  // namespace fstore

@@ -1,0 +1,15 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <atomic>
+
+#include "base/result.h"
+
+namespace fstore {
+
+// Calls `work` on each of `thread_count` threads and returns the first error. The argument of `work` becomes true when
+// a thread has failed, so that the others can stop early.
+Status run_in_parallel(size_t thread_count, absl::FunctionRef<Status(const std::atomic<bool>& has_failed)> work);
+
+}  // namespace fstore

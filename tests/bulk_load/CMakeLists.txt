@@ -1,0 +1,1 @@
+fstore_add_test(bulk_load fstore_bulk_load)

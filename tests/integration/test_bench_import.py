@@ -1,0 +1,48 @@
+"""`fstore bench --store`: loading by import, and checked runs that do not read the whole data set."""
+
+import json
+
+from harness.client import LATEST
+from harness.cluster import format_options
+from harness.process import run_program
+from harness.store import format_store_url
+
+DATASET = {"merchants": 40, "data_size": "20MiB"}
+WORKLOAD = {"duration": "1s", "warmup": "0", "read_rate": 1000, "sessions": 4, "write_rate": 500, "delete_percent": 20}
+
+
+def run_bench(cluster, **options):
+    options = {"store": format_store_url(cluster.store_port), "json": True} | DATASET | WORKLOAD | options
+    return run_program(cluster.binary, "bench", *format_options(options))
+
+
+def assert_passed(result):
+    assert result.returncode == 0, result.stderr
+    assert json.loads(result.stdout)["passed"]
+
+
+def test_shards_form_a_dataset_that_serves_several_runs(cluster):
+    client = cluster.start_primary().connect()
+    follower = cluster.start_follower()
+    for index in range(2):
+        assert "do not match" in run_bench(cluster, skip_load=True).stderr
+        result = run_bench(cluster, load_only=True, shard_index=index, shard_count=2, seed=1)
+        assert result.returncode == 0, result.stderr
+    sharded_rows = client.read_latest("ROW.SCAN", "bench:00000000")
+    for _ in range(2):
+        assert_passed(run_bench(cluster, skip_load=True, followers=follower.address))
+    assert "were not loaded by --store" in run_bench(cluster, skip_load=True, data_size="10MiB").stderr
+
+    assert run_bench(cluster, load_only=True, seed=1).returncode == 0
+    assert client.read_latest("ROW.SCAN", "bench:00000000") == sharded_rows
+    assert_passed(run_bench(cluster, followers=follower.address))
+
+
+def test_a_misplaced_imported_value_is_a_violation(cluster):
+    client = cluster.start_primary().connect()
+    assert run_bench(cluster, load_only=True, data_size="1MiB").returncode == 0
+    rows = client.read("ROW.SCAN", "bench:00000000", "LIMIT", 20, *LATEST).result
+    client.write("ROW.PUT", "bench:00000000", *[field for key in rows[2::2] for field in (key, rows[1])])
+    result = run_bench(cluster, skip_load=True, data_size="1MiB", write_rate=0)
+    assert result.returncode == 1
+    assert "expected a preloaded value" in result.stderr
