@@ -173,6 +173,10 @@ void PageCache::run_eviction_step() {
     page.was_hit_ = true;
     return move_page(page, queue_index == kInteriorQueue ? kInteriorQueue : kProtectedQueue);
   }
+  // A pinned page is about to be read, and evicting it would free nothing.
+  if (queue_index == kProbationQueue && page.reference_count_.load(std::memory_order_relaxed) > 1) {
+    return move_page(page, kProtectedQueue);
+  }
   if (queue_index == kProbationQueue) get_ghost(page.key_) = get_fingerprint(page.key_);
   if (secondary_ != nullptr) secondary_->offer_page(&page, page.was_hit_ ? Urgency::kHigh : Urgency::kNormal);
   evict_page(page);

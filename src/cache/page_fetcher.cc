@@ -19,6 +19,8 @@ constexpr uint8_t kMinPrefetchLevel = 3;
 // The path to the store is congested if this many requests have been in flight for this long.
 constexpr size_t kOverdueRequestCount = 32;
 constexpr Duration kOverdueTime = 1s;
+// With fewer requests in flight, a late call is late because of its own session, and displaces nobody.
+constexpr size_t kBusyRequestCount = 256;
 // Insertions are batched over this time, and retried after it while another thread holds the cache's mutex.
 constexpr Duration kInsertionInterval = 1ms;
 constexpr size_t kMaxPendingInsertionCount = 4096;
@@ -193,8 +195,10 @@ PagePointer PageFetcher::pin_page(const PageKey& key, Priority priority) {
 
 bool PageFetcher::should_shed(std::span<const PageReference> references, const Options& options) {
   const Lane& lane = get_lane(options.priority);
+  if (get_current_time() < options.shedding_time) return false;
+  if (lane.request_start_times.size() < kBusyRequestCount && !is_congested()) return false;
   // Requests are limited only during prewarming, which is about to end the congestion.
-  if (get_current_time() < options.shedding_time || !is_congested() || lane.max_request_count != SIZE_MAX) return false;
+  if (lane.max_request_count != SIZE_MAX) return false;
   const SecondaryCache* secondary = cache_.get_secondary_cache();
   return std::ranges::any_of(references, [&](const PageReference& reference) {
     return !lane.in_flight.contains({reference.pack, reference.offset}) && !pin_page(reference.key, options.priority) &&

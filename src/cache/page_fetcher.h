@@ -28,7 +28,7 @@ class PageFetcher {
     Priority priority;
     PageCache::Admission admission = PageCache::Admission::kProbation;
     size_t max_gap_bytes = kDefaultMaxGapBytes;
-    // After this time, a call that needs a new store request fails with kUnavailable if the fetcher is congested.
+    // After this time, a call that needs a new store request fails with kUnavailable if many are in flight.
     TimePoint shedding_time = kNoDeadline;
   };
 
@@ -56,6 +56,12 @@ class PageFetcher {
   [[nodiscard]] bool is_congested() const {
     return read_lane_.pending_call_count >= kCongestedCallCount ||
            read_lane_.executor.get_time() > read_lane_.congestion_time.load();
+  }
+  // Thread-safe. The sessions that hold prefetched pages have equal shares of an eighth of the memory cache.
+  void join_prefetch_budget() { ++prefetching_session_count_; }
+  void leave_prefetch_budget() { --prefetching_session_count_; }
+  [[nodiscard]] size_t get_prefetch_share_bytes() const {
+    return cache_.get_capacity_bytes() / 8 / std::max<size_t>(prefetching_session_count_, 1);
   }
   // Thread-safe. Further GETs for readers are queued, and are dropped if their pages get cached in the meantime.
   void set_max_read_request_count(size_t request_count);
@@ -110,6 +116,7 @@ class PageFetcher {
 
   ObjectStore& store_;
   PageCache& cache_;
+  std::atomic<size_t> prefetching_session_count_ = 0;
   std::mutex mutex_;
   std::vector<PagePointer> synchronously_read_pages_;  // Guarded by mutex_.
   Reclaimer::Reader reader_;                           // Used on the readers' executor, like the next one.

@@ -41,12 +41,15 @@ class PageLoader {
   // True if a missing page is not in the secondary cache either.
   [[nodiscard]] bool needs_store() const;
   // Fails with kUnavailable at `deadline`. After `shedding_time` it also fails instead of adding a store request to a
-  // congested fetcher.
+  // busy fetcher.
   Task<Status> fetch_missing_pages(TimePoint deadline = kNoDeadline, TimePoint shedding_time = kNoDeadline);
   // Starts fetching the missing pages into the cache, and forgets them.
   void request_missing_pages();
 
   void pin_page(PagePointer page);
+  void copy_pinned_pages(std::vector<PagePointer>& output) const {
+    for (const auto& [key, page] : pinned_) output.push_back(page);
+  }
   void release_pages();
 
  private:

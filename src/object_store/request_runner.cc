@@ -60,15 +60,23 @@ void RequestRunner::fail_call(Call& call, ErrorCode code, std::string_view cause
                                head.query.empty() ? "" : "?prefix=", encode_path(prefix), cause)});
 }
 
-// Under overload, first in, first out would make every call wait longer than its caller does. Once the queue is that
-// old, the newest call goes first, and the oldest ones expire.
-std::unique_ptr<RequestRunner::Call> RequestRunner::take_next_call(Duration min_attempt_time) {
-  const Duration remaining_time = queue_.front()->deadline - loop_.get_time();
-  const bool takes_newest =
-      options_.request_timeout - remaining_time > options_.max_fifo_wait_time && remaining_time > min_attempt_time;
-  std::unique_ptr<Call> call = std::move(takes_newest ? queue_.back() : queue_.front());
-  takes_newest ? queue_.pop_back() : queue_.pop_front();
+// Under overload, first in, first out would make every call wait longer than its caller does. While the queue is old,
+// the newest call goes first. If that lasts, as it does not after an outage, the oldest calls fail.
+std::unique_ptr<RequestRunner::Call> RequestRunner::take_next_call() {
+  const TimePoint now = loop_.get_time();
+  const auto get_longest_wait_time = [&] { return now - (queue_.front()->deadline - options_.request_timeout); };
+  const bool is_queue_old = get_longest_wait_time() > options_.max_fifo_wait_time;
+  overload_start_time_ = is_queue_old ? std::min(overload_start_time_, now) : kNoDeadline;
+  while (is_queue_old && now - overload_start_time_ > options_.max_fifo_wait_time && queue_.size() > 1 &&
+         get_longest_wait_time() / 2 > options_.max_fifo_wait_time) {
+    fail_call(*queue_.front(), ErrorCode::kUnavailable, "more requests are queued than the store can serve in time");
+    queue_.pop_front();
+    --queue_length_;
+  }
+  std::unique_ptr<Call> call = std::move(is_queue_old ? queue_.back() : queue_.front());
+  is_queue_old ? queue_.pop_back() : queue_.pop_front();
   --queue_length_;
+  if (queue_.empty()) overload_start_time_ = kNoDeadline;
   return call;
 }
 
@@ -76,7 +84,7 @@ Task<> RequestRunner::drain_queue() {
   // An attempt that is abandoned at once would only add to the store's load.
   const Duration min_attempt_time = std::min(options_.stall_timeout, options_.request_timeout / 2);
   while (!queue_.empty() && workers_.get_task_count() <= concurrency_.get_count()) {
-    const std::unique_ptr<Call> call = take_next_call(min_attempt_time);
+    const std::unique_ptr<Call> call = take_next_call();
     if (loop_.get_time() + min_attempt_time < call->deadline) {
       ++running_count_;
       co_await run_call(*call);

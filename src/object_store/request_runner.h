@@ -95,7 +95,7 @@ class RequestRunner {
   void enqueue_call(std::unique_ptr<Call> call);
   void fail_call(Call& call, ErrorCode code, std::string_view cause) const;
   void start_worker();
-  std::unique_ptr<Call> take_next_call(Duration min_attempt_time);
+  std::unique_ptr<Call> take_next_call();
   Task<> drain_queue();
   Task<> run_call(Call& call);
   // `stall_timeout` is doubled if the attempt exceeds it.
@@ -117,6 +117,7 @@ class RequestRunner {
   ConcurrencyLimit concurrency_;
   std::minstd_rand random_{std::random_device()()};
   std::deque<std::unique_ptr<Call>> queue_;
+  TimePoint overload_start_time_ = kNoDeadline;
   TaskGroup workers_;
 };
 

@@ -18,6 +18,9 @@ constexpr const char* kPurgeAllArenas = "arena.4096.purge";
 // Resident memory that jemalloc does not know of: code, stacks, and the unused parts of huge pages. Any more counts as
 // part of the heap.
 constexpr size_t kUntrackedAllowanceBytes = 64 * kMiB;
+// Misses reuse this much free memory within a measurement interval. Purging it would cost a TLB shootdown for each
+// evicted page, and page faults for each fetched one.
+constexpr size_t kReusedBytes = 32 * kMiB;
 
 size_t read_statistic(const char* name) {
   size_t value = 0;
@@ -34,8 +37,11 @@ class JemallocHeap final : public Heap {
     const size_t tracked_bytes = read_statistic("stats.resident");
     const size_t resident_bytes = get_resident_bytes();
     const size_t excess_bytes = resident_bytes - std::min(resident_bytes, tracked_bytes + kUntrackedAllowanceBytes);
-    if (tracked_bytes + excess_bytes > max_resident_bytes) mallctl(kPurgeAllArenas, nullptr, nullptr, nullptr, 0);
-    return read_statistic("stats.active") + read_statistic("stats.metadata") + excess_bytes;
+    const size_t used_bytes = read_statistic("stats.active") + read_statistic("stats.metadata");
+    if (tracked_bytes > used_bytes + kReusedBytes && tracked_bytes + excess_bytes > max_resident_bytes) {
+      mallctl(kPurgeAllArenas, nullptr, nullptr, nullptr, 0);
+    }
+    return used_bytes + excess_bytes;
   }
 };
 

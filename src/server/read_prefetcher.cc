@@ -11,6 +11,7 @@ constexpr size_t kMaxRequestsPerCall = 128;
 constexpr size_t kMaxTaskCount = 128;
 // A read that misses more, such as a large value, fetches it when it is the first request.
 constexpr size_t kMaxFetchBytes = 256 * kKiB;
+constexpr Duration kReleaseInterval = 100ms;
 
 bool run_without_reply(ReadExecution& execution) {
   return execution.run_slice([](std::optional<std::string_view>) {}) == ReadExecution::Progress::kMissingPages;
@@ -18,13 +19,20 @@ bool run_without_reply(ReadExecution& execution) {
 
 }  // namespace
 
+ReadPrefetcher::~ReadPrefetcher() {
+  if (release_task_.get_task_count() > 0) worker_.fetcher.leave_prefetch_budget();
+}
+
 void ReadPrefetcher::prefetch_reads(const InputBuffer& input, const Snapshot& snapshot,
                                     const Permissions& permissions) {
   const std::string_view window = input.get_bytes().substr(0, kWindowBytes);
   examined_offset_ = std::max(examined_offset_, input.get_stream_offset());
+  release_finished_prefetches(input);
+  size_t byte_count = 0;
+  for (const auto& prefetch : prefetches_) byte_count += prefetch->byte_count;
   RequestParser parser;
   for (size_t count = 0; count < kMaxRequestsPerCall && tasks_.get_task_count() < kMaxTaskCount; ++count) {
-    if (worker_.fetcher.is_congested()) return;
+    if (byte_count >= worker_.fetcher.get_prefetch_share_bytes() || worker_.fetcher.is_congested()) return;
     const ParseResult result =
         parser.parse_request(window.substr(examined_offset_ - input.get_stream_offset()), worker_.arguments);
     if (result.outcome != ParseResult::Outcome::kRequest && result.outcome != ParseResult::Outcome::kSkipped) return;
@@ -34,9 +42,25 @@ void ReadPrefetcher::prefetch_reads(const InputBuffer& input, const Snapshot& sn
     if (command != nullptr && command->group == CommandGroup::kRead &&
         command->accepts_argument_count(arguments.size()) && check_permissions(*command, arguments, permissions) &&
         is_missing_pages(command->id, arguments, snapshot)) {
-      tasks_.spawn(fetch_pages(command->id, OwnedArguments(arguments), snapshot));
+      const auto& prefetch = prefetches_.emplace_back(std::make_shared<Prefetch>(examined_offset_));
+      tasks_.spawn(fetch_pages(command->id, OwnedArguments(arguments), snapshot, prefetch));
+      byte_count += prefetch->byte_count;
+      if (release_task_.get_task_count() == 0) release_task_.spawn(release_prefetches_until_empty(input));
     }
   }
+}
+
+void ReadPrefetcher::release_finished_prefetches(const InputBuffer& input) {
+  while (!prefetches_.empty() && prefetches_.front()->end_offset <= input.get_stream_offset()) prefetches_.pop_front();
+}
+
+Task<> ReadPrefetcher::release_prefetches_until_empty(const InputBuffer& input) {
+  worker_.fetcher.join_prefetch_budget();
+  while (!prefetches_.empty()) {
+    co_await sleep_for(kReleaseInterval);
+    release_finished_prefetches(input);
+  }
+  worker_.fetcher.leave_prefetch_budget();
 }
 
 bool ReadPrefetcher::is_missing_pages(CommandId command, Arguments arguments, const Snapshot& snapshot) {
@@ -47,7 +71,8 @@ bool ReadPrefetcher::is_missing_pages(CommandId command, Arguments arguments, co
   return run_without_reply(execution);
 }
 
-Task<> ReadPrefetcher::fetch_pages(CommandId command, OwnedArguments arguments, const Snapshot& snapshot) {
+Task<> ReadPrefetcher::fetch_pages(CommandId command, OwnedArguments arguments, const Snapshot& snapshot,
+                                   std::shared_ptr<Prefetch> prefetch) {
   // Bounds the work for a long scan, which reads ahead by itself once it is the first request.
   constexpr int kMaxRoundCount = 8;
   const SnapshotPin pin(snapshot, worker_.context.node.get_reclaimer());
@@ -60,7 +85,10 @@ Task<> ReadPrefetcher::fetch_pages(CommandId command, OwnedArguments arguments, 
   for (int round = 0; round < kMaxRoundCount; ++round) {
     if (const ReadSection section(worker_.reader); !run_without_reply(execution)) co_return;
     if (loader.needs_store() && !std::exchange(is_miss_counted, true)) worker_.counters.store_misses.increment();
-    if (loader.get_missing_bytes() > kMaxFetchBytes || !co_await loader.fetch_missing_pages(deadline)) co_return;
+    if (loader.get_missing_bytes() > kMaxFetchBytes) co_return;
+    prefetch->byte_count += loader.get_missing_bytes();
+    if (!co_await loader.fetch_missing_pages(deadline)) co_return;
+    loader.copy_pinned_pages(prefetch->pages);
   }
 }
 
