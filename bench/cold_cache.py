@@ -6,6 +6,7 @@ reports, logs and plots go to --output-directory. docs/caching.md describes the 
 """
 
 import argparse
+import asyncio
 import json
 import os
 import re
@@ -18,7 +19,7 @@ import time
 from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
@@ -103,6 +104,27 @@ class Server:
         return int(re.findall(r"VmHWM:\s*(\d+)", status)[0]) // 1024
 
 
+async def forward_at_limited_rate(port: int, target_port: int, requests_per_s: int) -> None:
+    """A path to the store that carries `requests_per_s` in order of arrival, over all connections together."""
+    next_time = 0.0
+
+    async def copy_stream(reader: asyncio.StreamReader, writer: asyncio.StreamWriter, is_limited: bool) -> None:
+        nonlocal next_time
+        with suppress(ConnectionError):
+            while chunk := await reader.read(MIB):
+                if is_limited:
+                    next_time = max(next_time, time.monotonic()) + 1 / requests_per_s
+                    await asyncio.sleep(next_time - time.monotonic())
+                writer.write(chunk)
+        writer.close()
+
+    async def handle_connection(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        target_reader, target_writer = await asyncio.open_connection(HOST, target_port)
+        await asyncio.gather(copy_stream(reader, target_writer, True), copy_stream(target_reader, writer, False))
+
+    await (await asyncio.start_server(handle_connection, HOST, port, backlog=4096)).serve_forever()
+
+
 class Cluster:
     def __init__(self, options: argparse.Namespace, store_directory: Path, cache_directory: Path) -> None:
         self.options = options
@@ -125,6 +147,7 @@ class Cluster:
         arguments = ["page-store", "--data-dir", self._store_directory, "--latency-profile", profile, *store_arguments]
         self.store = self._start_server("page-store", 0, arguments)
         self.store.wait_until_listening()
+        self.store_address = self.store.address
         self.primary = self._start_node("primary", 1, ["primary", "--memory-cache", f"{self.options.primary_mib}MiB"])
         self.primary.wait_for_info("state", "serving")
 
@@ -199,7 +222,7 @@ class Cluster:
         return report
 
     def _start_node(self, name: str, port_offset: int, arguments: list[object]) -> Server:
-        common = ["--store", f"http://{self.store.address}/fstore", "--threads", THREAD_COUNT]
+        common = ["--store", f"http://{self.store_address}/fstore", "--threads", THREAD_COUNT]
         return self._start_server(
             name, port_offset, [*arguments, *common, "--retention", "10s", "--snapshot-timeout", "5s"]
         )
@@ -260,7 +283,7 @@ def measure_workload(
 
 
 def get_read_figures(report: Report) -> Report:
-    names = ["p50_ms", "p99_ms", "p999_ms", "max_ms", "failed"]
+    names = ["p50_ms", "p99_ms", "p999_ms", "max_ms", "count", "failed"]
     return {name: report["reads"][name] for name in names} | {"send_delay_p99_ms": report["send_delay"]["p99_ms"]}
 
 
@@ -360,6 +383,21 @@ def run_miss_scenario(cluster: Cluster) -> None:
     measure_workload(cluster, f"gets-with-{request_ms}-ms-requests", ["--scan-percent", 0, "--read-rate", 1000])
 
 
+def run_overload_scenario(cluster: Cluster) -> None:
+    """Gets need about three times as many requests as the path to the store can carry."""
+    options = cluster.options
+    cluster.load_dataset()
+    cluster.start_store_and_primary("s3")
+    for index, request_rate in enumerate([100, 2000]):
+        port = options.base_port + 2 + options.followers + index
+        proxy = forward_at_limited_rate(port, cluster.store.port, request_rate)
+        threading.Thread(target=asyncio.run, args=[proxy], daemon=True).start()
+        cluster.store_address = f"{HOST}:{port}"
+        cluster.start_followers(options.memory_mib, 0)
+        arguments = ["--read-rate", 3 * request_rate, "--scan-percent", 0, "--mget-percent", 0, "--write-rate", 0]
+        measure_workload(cluster, f"{request_rate}-requests-per-s", [*arguments, "--schema-change-rate", 0])
+
+
 def run_traffic_scenario(cluster: Cluster) -> None:
     """Reads of cold rows would dominate the store traffic, so these runs have few reads."""
     start_with_dataset(cluster)
@@ -402,6 +440,7 @@ SCENARIOS = {
     "restart": (run_restart_scenario, 2048, 4096, 4096),
     "large": (run_large_scenario, 32768, 1024, 7168),
     "miss": (run_miss_scenario, 32768, 1024, 0),
+    "overload": (run_overload_scenario, 3072, 128, 0),
     "traffic": (run_traffic_scenario, 4096, 512, 512),
     "disk": (run_disk_scenario, 3072, 1024, 7168),
     "hit-rate": (run_hit_rate_scenario, 2048, 1024, 0),
@@ -432,7 +471,8 @@ def main() -> None:
         parser.add_argument("--" + name.replace("_", "-"), type=int, help="the default depends on the scenario")
     options, bench_arguments = parser.parse_known_args()
     options.bench_arguments = bench_arguments
-    options.generator = options.generator or options.fstore
+    options.fstore = options.fstore.resolve()
+    options.generator = (options.generator or options.fstore).resolve()
     os.sched_setaffinity(0, os.sched_getaffinity(0) - {*options.reader_cpus, *options.generator_cpus})
     run_scenario, *default_sizes = SCENARIOS[options.scenario]
     for name, size in zip(size_names, default_sizes, strict=True):
