@@ -41,7 +41,7 @@ constexpr std::array<PriorityLimits, 3> kPriorityLimits = {{
      .connection_divisor = 1,
      .congestion_divisor = 16,
      .timeout_factor = 1,
-     .buffer_size = 64 * kKiB},
+     .buffer_size = 16 * kKiB},  // libcurl allocates it for each request, and jemalloc caches only small sizes.
     {.thread_name = "s3-background",
      .thread_count = 2,
      .connection_divisor = 8,
@@ -61,7 +61,7 @@ RequestRunnerOptions make_runner_options(const S3Options& options, const S3Url& 
       .max_queue_length = std::max<size_t>(options.max_queue_length / limits.thread_count, 1),
       .stall_timeout = options.stall_timeout * limits.timeout_factor,
       .request_timeout = options.request_timeout * limits.timeout_factor};
-  if (limits.congestion_divisor > 1) result.max_fifo_wait_time = options.stall_timeout;
+  if (limits.congestion_divisor > 1) result.max_fifo_wait_time = options.request_timeout / 10;
   result.http.max_pooled_connection_count = 2 * result.max_connection_count;  // A hedged request uses two.
   if (options.credentials) result.signer.emplace(*options.credentials, options.region);
   return result;

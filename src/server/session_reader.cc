@@ -180,8 +180,10 @@ Task<bool> SessionReader::run_attempt(const Read& read, Attempt& attempt, bool& 
       worker_.counters.store_misses.increment();
     const TimePoint start_time = failed_fetch.get_start_time(read.arrival_time, worker_.executor.get_time());
     const Duration timeout = worker_.context.options.page_fetch_timeout;
-    const Status status =
-        co_await attempt.loader.fetch_missing_pages(start_time + timeout, read.arrival_time + timeout / 2);
+    // Shedding a long read that has made progress would waste what it has fetched.
+    const TimePoint shedding_time =
+        attempt.execution.get_element_count() == 0 ? read.arrival_time + timeout * 2 / 5 : kNoDeadline;
+    const Status status = co_await attempt.loader.fetch_missing_pages(start_time + timeout, shedding_time);
     failed_fetch = status ? FailedWait() : FailedWait{start_time, worker_.executor.get_time()};
     if (!status) {
       write_refusal(Refusal::kUnavailable, status.error().message, output);
