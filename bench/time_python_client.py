@@ -7,8 +7,9 @@ import uuid
 from collections.abc import Callable
 from functools import partial
 
-import fstore
 import redis
+
+import fstore
 
 ROUND_COUNT = 3
 

@@ -1,8 +1,8 @@
 """The Python client on nodes that require TLS and authentication."""
 
-import fstore
 import pytest
 
+import fstore
 from harness.security import Authority, get_password
 from harness.waiting import TIMEOUT_S
 
