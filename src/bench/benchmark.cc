@@ -85,15 +85,14 @@ class Benchmark {
     report.figures["seed"] = options_.seed;
     report.figures["measurement_start_boot_ms"] = to_milliseconds(schedule.measurement_start_time.time_since_epoch());
     if (malformed_reply_count_ > 0) report.error = fmt::format("{} answers were wrong", malformed_reply_count_);
-    if (!options_.has_fstore_nodes()) return report;
-
-    if (!options_.skips_verification) {
+    if (options_.has_fstore_nodes() && !options_.skips_verification) {
       const Status status = run_phase([&] { return verify_all_rows(); });
       if (!status) report.error = "the final verification is incomplete: " + status.error().message;
     }
     if (history_writer_) {
       if (const Status status = history_writer_->finish_file(); !status) report.error = status.error().message;
     }
+    if (!options_.has_fstore_nodes()) return report;
     checker_.finish_history();
     report.verdict = checker_.get_verdict();
     return report;

@@ -155,6 +155,12 @@ class Session final : public Channel {
     if (history::has_position(read.outcome)) {
       if (!std::exchange(has_answer_, true)) read.connect_time = get_connect_time();
       position_ = std::max(position_, read.position);
+      // Without a writer in this process, only the replies reveal the newest rows.
+      const Options& options = state_.context.options;
+      if (options.has_null_target && !options.history_path.empty() && read.kind == ReadKind::kReverseScan &&
+          !read.rows.empty()) {
+        state_.context.dataset.set_row_count(read.table, static_cast<uint32_t>(read.rows.front().key + 1));
+      }
     }
     complete_read(receive_time);
     return true;

@@ -65,8 +65,8 @@ void add_run_options(CLI::App& command, bench::Options& options) {
   command.add_flag("--skip-verification", options.skips_verification, "Do not compare all rows after the run");
   CLI::Option* history =
       command.add_option("--history", options.history_path, "Record all requests and replies in this file");
-  command.add_flag("--null-target", options.has_null_target, "Send only reads and check nothing, as for a null server")
-      ->excludes(history);
+  command.add_flag("--null-target", options.has_null_target,
+                   "Send only reads and check nothing: for a null server, or for `fstore check --reads`");
   command
       .add_option_function<std::string>(
           "--peer",

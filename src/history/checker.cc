@@ -46,6 +46,12 @@ void Checker::finish_history() {
   check_batch();
 }
 
+void Checker::begin_reader_history() {
+  served_ = {};
+  session_positions_.clear();
+  nodes_.clear();
+}
+
 void Checker::handle_event(InitialState&& state) {
   model_.add_initial_state(state.operations);
   horizon_ = std::max(horizon_, state.position);

@@ -33,6 +33,8 @@ class Checker {
   void add_event(Event&& event);
   // Treats writes without a result as indeterminate and runs the remaining checks.
   void finish_history();
+  // After finish_history(): the next reads have their own sessions, node numbers and order in time.
+  void begin_reader_history();
 
   [[nodiscard]] const Verdict& get_verdict() const { return verdict_; }
   [[nodiscard]] size_t count_model_versions() const { return model_.count_versions(); }
