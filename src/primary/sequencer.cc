@@ -153,7 +153,24 @@ void Sequencer::reply_to_committed_writes() {
     sequenced_bytes_ -= write.byte_count;
     send_reply(write, std::move(write.result));
   }
+  share_table_names();
   committed_.notify_all();
+}
+
+// schema_ and the snapshots apply each schema change separately, so in time they would share no memory.
+void Sequencer::share_table_names() {
+  const ReadSection section(reader_);
+  const Snapshot& snapshot = *replica_.engine.get_readable_snapshot();
+  if (snapshot.point.next_slot.sequence != writer_.get_committed_sequence()) return;
+  // Uncommitted changes must be applied again, so while there are any, once per checkpoint is enough.
+  if (!sequenced_.empty() && shared_checkpoint_id_ == snapshot.checkpoint.id) return;
+  shared_checkpoint_id_ = snapshot.checkpoint.id;
+  schema_.names = snapshot.names;
+  for (const Write& write : sequenced_) {
+    for (const Operation& operation : write.record) {
+      if (operation.changes_schema()) schema_.names.apply_schema_change(operation);
+    }
+  }
 }
 
 Task<> Sequencer::expire_writes() {

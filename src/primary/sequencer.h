@@ -46,6 +46,7 @@ class Sequencer {
   [[nodiscard]] bool has_room();
   bool try_sequence(Write& write, PageLoader& loader);
   void prefetch_conditions(const Write& write);
+  void share_table_names();
   void send_reply(Write& write, WriteResult result);
   void refuse_write(Write& write, std::string reason);
   void abandon_sequenced_write(Write& write, std::string reason);
@@ -56,7 +57,8 @@ class Sequencer {
   size_t overlay_limit_bytes_;
   Reclaimer::Reader reader_;
 
-  Schema schema_;  // After all sequenced writes.
+  Schema schema_;                      // After all sequenced writes.
+  uint64_t shared_checkpoint_id_ = 0;  // That of the snapshot from which schema_.names last descended.
   RowIndex uncommitted_rows_;
   std::deque<Write> queue_;
   std::map<ClientId, std::deque<Write>> suspended_;
