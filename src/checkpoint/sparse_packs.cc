@@ -1,6 +1,7 @@
 #include "checkpoint/sparse_packs.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "format/pack.h"
 
@@ -68,7 +69,14 @@ std::vector<PackUsage> choose_sparse_packs(const Catalog& catalog, PackId first_
     excess_bytes += (is_exempt ? usage.live_bytes : usage.total_bytes) - kMaxSpaceAmplification * usage.live_bytes;
     if (!is_exempt && (is_small(usage) || get_density(usage) * kMaxSpaceAmplification < 1)) candidates.push_back(usage);
   }
-  std::ranges::sort(candidates, {}, [&](const PackUsage& usage) { return std::pair(get_density(usage), usage.pack); });
+  const auto get_rank = [&](const PackUsage& usage) { return std::pair(get_density(usage), usage.pack); };
+  if (candidates.size() > kMaxChosenPackCount) {
+    // Beyond the sparsest, only small packs can be chosen. Sorting all candidates of 4 TB would take 0.1 s.
+    const auto rest = candidates.begin() + kMaxChosenPackCount;
+    std::ranges::partial_sort(candidates, rest, {}, get_rank);
+    candidates.erase(std::remove_if(rest, candidates.end(), std::not_fn(is_small)), candidates.end());
+  }
+  std::ranges::sort(candidates, {}, get_rank);
   const bool combines_small_packs =
       static_cast<size_t>(std::ranges::count_if(candidates, is_small)) >= kMinSmallPackCount;
 
