@@ -38,6 +38,7 @@ ClusterOptions draw_cluster_options(Random& random) {
   checkpoint.interval = random.draw_duration(30ms, 600ms);
   checkpoint.retention = random.draw_duration(100ms, 800ms);
   checkpoint.pack_bytes = random.draw_scaled(kKiB, 64 * kKiB);
+  checkpoint.catalog_shard_entry_count = random.draw_scaled(1, 64);
   checkpoint.min_retained_manifest_count = random.draw_scaled(1, 16);
   checkpoint.layout.page_bytes = random.draw_scaled(200, 2 * kKiB);
   checkpoint.layout.max_run_count = random.draw_integer(1, 4);
