@@ -39,6 +39,7 @@ class DatabaseClient {
 
   [[nodiscard]] ObjectStore& get_store() const { return *store_; }
   [[nodiscard]] uint64_t get_database_id() const { return database_id_; }
+  [[nodiscard]] const std::atomic<bool>& get_interrupt_flag() const { return is_interrupted_; }
   [[nodiscard]] Status check_interrupt() const;
 
   template <typename T>

@@ -5,6 +5,7 @@ fstore_add_library(cli
   fstore_bench
   fstore_page_store
   fstore_server
+  fstore_transfer
 )
 
 add_executable(fstore main.cc)

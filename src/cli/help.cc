@@ -49,7 +49,7 @@ The store's credentials and region are AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY 
   fstore inspect --store http://127.0.0.1:7400/fstore)"},
       {"import", R"(
   fstore import --store http://127.0.0.1:7400/fstore merchant.jsonl
-  fstore import --store http://127.0.0.1:7400/fstore --table acme:products --replace products.csv)"},
+  fstore import --store http://127.0.0.1:7400/fstore --table acme:products --key-column sku --replace products.csv)"},
       {"export", R"(
   fstore export --store http://127.0.0.1:7400/fstore --prefix acme: --output acme.jsonl)"},
   };

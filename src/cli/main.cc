@@ -15,6 +15,7 @@
 #include "cli/logging_options.h"
 #include "cli/node_command.h"
 #include "cli/page_store_command.h"
+#include "cli/transfer_commands.h"
 #include "cli/user_command.h"
 
 // Read by jemalloc at startup. Huge pages spare each read several TLB misses, and the background thread returns free
@@ -45,6 +46,7 @@ int run_command_line(int argument_count, char** arguments) {
   add_page_store_command(app, exit_code);
   add_cluster_command(app, exit_code);
   add_user_command(app, exit_code);
+  add_transfer_commands(app, exit_code);
   add_bench_command(app, exit_code);
   add_check_command(app, exit_code);
   add_logging_options(app);

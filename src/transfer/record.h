@@ -1,0 +1,29 @@
+// What import and export files consist of. docs/import-export.md defines the formats.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <string_view>
+
+namespace fstore::transfer {
+
+enum class FileFormat : uint8_t { kCsv, kJsonLines };
+
+// A row or, if `has_row` is false, only the statement that the table exists.
+struct Record {
+  std::string_view table;
+  std::string_view key;
+  std::string_view value;
+  bool has_row = true;
+};
+
+enum Field : uint8_t { kTableField, kKeyField, kValueField, kEncodingField, kFieldCount };
+inline constexpr std::array<std::string_view, kFieldCount> kFieldNames = {"table", "key", "value", "encoding"};
+
+// The field `encoding` is a list of words: kNoRowWord, or a field's name followed by one of the suffixes.
+inline constexpr std::string_view kNoRowWord = "no-row";
+inline constexpr std::string_view kBase64Suffix = ":base64";
+// The field has an extra leading apostrophe, which keeps a spreadsheet from evaluating it.
+inline constexpr std::string_view kApostropheSuffix = ":apostrophe";
+
+}  // namespace fstore::transfer
