@@ -73,7 +73,10 @@ Task<> Primary::schedule_cuts() {
     const bool is_idle = writer_.get_appended_position() == last_cut.position &&
                          snapshot->point.next_slot.sequence == last_cut.next_slot.sequence;
     if (is_busy || (is_idle && !is_term_uncut && !is_keepalive_due)) continue;
-    if (now >= due_time || is_keepalive_due ||
+    // An export waits for a checkpoint that has its lease, which reserved a block of table ids.
+    const bool has_new_lease =
+        snapshot->point.next_table_id / kImportTableCount > last_cut.next_table_id / kImportTableCount;
+    if (now >= due_time || is_keepalive_due || has_new_lease ||
         snapshot->memtables.front()->get_byte_count() >= options_.overlay_limit_bytes / kEarlyCutDivisor) {
       writer_.request_cut();
       const bool is_on_schedule = now >= due_time && now < due_time + interval / 2;
