@@ -40,7 +40,10 @@ def format_latency(figures: Report) -> str:
 
 
 class ShopMeasurement:
-    """Each thread that serves or sends reads has its own CPU. Everything else shares the remaining ones."""
+    """Each thread that serves or sends reads has its own CPU. Everything else shares the remaining ones.
+
+    With --unpinned, the kernel places all threads, and the generator sleeps between sends instead of polling.
+    """
 
     def __init__(self, cluster: Cluster, options: argparse.Namespace) -> None:
         self.cluster = cluster
@@ -51,22 +54,26 @@ class ShopMeasurement:
             raise SystemExit(f"{len(cpus)} CPUs are too few; lower --followers and --generator-threads")
         self.server_cpus = [cpus[first : first + THREAD_COUNT] for first in range(0, server_cpu_count, THREAD_COUNT)]
         self.generator_cpus = cpus[server_cpu_count : server_cpu_count + options.generator_threads]
-        os.sched_setaffinity(0, cpus[server_cpu_count + options.generator_threads :])
+        if not options.unpinned:
+            os.sched_setaffinity(0, cpus[server_cpu_count + options.generator_threads :])
 
         cluster.start_store("s3")
         self.primary = cluster.start_primary(memory_cache="4GiB", checkpoint_interval="1s")
         self.followers = [
-            cluster.start_follower(memory_cache="4GiB", threads=THREAD_COUNT, reader_cpus=format_cpus(follower_cpus))
+            cluster.start_follower(memory_cache="4GiB", threads=THREAD_COUNT, **self.get_pinning(follower_cpus))
             for follower_cpus in self.server_cpus
         ]
+
+    def get_pinning(self, cpus: Sequence[int]) -> dict[str, Any]:
+        return {} if self.options.unpinned else {"reader_cpus": format_cpus(cpus)}
 
     def run_bench(self, phase: str, addresses: Sequence[str], **options: object) -> Report:
         common = {
             "followers": ",".join(addresses),
             "duration": f"{self.options.duration}s",
             "warmup": "3s",
-            "reader_cpus": format_cpus(self.generator_cpus),
-            "spin": "1ms",
+            **self.get_pinning(self.generator_cpus),
+            **({"threads": len(self.generator_cpus)} if self.options.unpinned else {"spin": "1ms"}),
             "json": True,
         }
         command = [str(self.options.generator), "bench", *format_options(common | options)]
@@ -101,7 +108,9 @@ class ShopMeasurement:
         primary, *followers = (node["info"] for node in report["nodes"])
         log_bytes = primary["log_bytes_total"]
         print(
-            f" near_adoption_p99 {report['reads_near_adoption']['p99_ms']:.3f} lag_p99 {report['lag']['p99_ms']:.2f}"
+            f" near_adoption_p99 {report['reads_near_adoption']['p99_ms']:.3f}"
+            f" between_adoptions_p99 {report['reads_between_adoptions']['p99_ms']:.3f}"
+            f" lag_p99 {report['lag']['p99_ms']:.2f}"
             f" lock_us_p99 {sorted(info['adoption_lock_us_p99'] for info in followers)}"
             f" write_p99 {report['writes']['p99_ms']:.0f} puts/s {primary['store_puts_total'] / report['seconds']:.0f}"
             f" written/log {primary['store_bytes_written_total'] / log_bytes:.1f}"
@@ -116,7 +125,7 @@ class ShopMeasurement:
     def measure_null_servers(self) -> None:
         addresses = [format_address(self.cluster.reserve_ports()) for _ in self.server_cpus]
         for index, (address, cpus) in enumerate(zip(addresses, self.server_cpus, strict=True)):
-            options = format_options({"listen": address, "threads": THREAD_COUNT, "reader_cpus": format_cpus(cpus)})
+            options = format_options({"listen": address, "threads": THREAD_COUNT, **self.get_pinning(cpus)})
             log_path = self.cluster.directory / f"null-server-{index}.log"
             self.cluster.own_process(Process([self.options.generator, "bench", "null-server", *options], log_path))
         self.run_bench("null", addresses, null_target=True, duration="6s", warmup="1s")
@@ -151,6 +160,7 @@ def main() -> None:
     parser.add_argument("--generator", type=Path, default=DEFAULT_BINARY, help="the fstore that sends the load")
     parser.add_argument("--followers", type=int, default=8)
     parser.add_argument("--generator-threads", type=int, default=11)
+    parser.add_argument("--unpinned", action="store_true", help="let the kernel place all threads")
     parser.add_argument("--duration", type=int, default=20, help="seconds of the first phase")
     parser.add_argument("--phases", nargs="*", choices=phases, default=list(phases), help="after the first")
     parser.add_argument("--output-directory", type=Path, help="receives each phase's full report")
