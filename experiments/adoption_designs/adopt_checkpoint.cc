@@ -68,7 +68,7 @@ Task<Status> Adopter::adopt_checkpoint(const Root& root) {
   } else {
     status = co_await adopt_by_repeated_walk(engine_, fetcher_, store_, root);
   }
-  if (status) warmer.mark_replaced_pages_obsolete();
+  if (status) co_await warmer.mark_replaced_pages_obsolete({});
   co_return status;
 }
 

@@ -88,6 +88,8 @@ Task<Status> Adopter::restart_from_checkpoint(const Root& root) {
 Task<Status> Adopter::adopt_checkpoint(const Root& root) {
   const TimePoint start_time = get_current_time();
   const std::shared_ptr<const Snapshot> snapshot = engine_.get_snapshot();
+  pacing_period_ = pacing_.start_run();
+  if (root.checkpoint.id > snapshot->checkpoint.id + 1) pacing_period_ = {};  // This node is behind.
   CheckpointWarmer warmer(*snapshot, fetcher_);
   const Result<Catalog> changes = co_await read_changes_and_warm(root, *snapshot, warmer);
   FSTORE_CO_RETURN_IF_ERROR(changes);
@@ -98,7 +100,7 @@ Task<Status> Adopter::adopt_checkpoint(const Root& root) {
   engine_.get_background_times().prepare.record_duration(get_current_time() - start_time);
   co_await yield_to_executor();
   FSTORE_CO_RETURN_IF_ERROR(engine_.commit_adoption(std::move(plan)));
-  warmer.mark_replaced_pages_obsolete();
+  co_await warmer.mark_replaced_pages_obsolete(pacing_period_);
   co_return Status();
 }
 
@@ -124,7 +126,7 @@ Task<Result<Catalog>> Adopter::read_changes_and_warm(const Root& root, const Sna
   for (Manifest& manifest : *manifests) {
     const Result<PageList> pages = co_await page_lists[manifest.checkpoint.id - first_id];
     if (pages) {
-      co_await warmer.rebuild_pages(changes, manifest, *pages);
+      co_await warmer.rebuild_pages(changes, manifest, *pages, pacing_period_);
     } else if (pages.error().code == ErrorCode::kUnavailable) {
       co_return tl::unexpected(pages.error());
     }

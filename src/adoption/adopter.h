@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "adoption/checkpoint_warmer.h"
+#include "base/pacer.h"
 #include "engine/engine.h"
 #include "metadata/root_tracker.h"
 
@@ -47,6 +48,8 @@ class Adopter {
   ErrorReporter& errors_;
   size_t overlay_limit_bytes_;
   std::atomic<uint64_t> missing_sequence_ = UINT64_MAX;
+  PacingSchedule pacing_;
+  Duration pacing_period_{};  // Of the current adoption.
 };
 
 }  // namespace fstore

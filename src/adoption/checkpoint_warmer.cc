@@ -4,6 +4,7 @@
 #include <boost/unordered/unordered_flat_set.hpp>
 
 #include "base/coverage.h"
+#include "base/pacer.h"
 #include "table/table_update.h"
 
 namespace fstore {
@@ -11,7 +12,8 @@ namespace {
 
 using Admission = PageCache::Admission;
 
-constexpr size_t kTablesPerYield = 256;
+// Passes that only look pages up take a small part of the time of rebuilding them.
+constexpr int kCheckingPeriodDivisor = 8;
 // Tables that wait for the secondary cache at a time. Each pins its inputs.
 constexpr size_t kMaxConcurrentTableCount = 8;
 
@@ -64,16 +66,16 @@ size_t get_free_bytes(const PageCache& cache) {
 CheckpointWarmer::CheckpointWarmer(const Snapshot& snapshot, PageFetcher& fetcher)
     : snapshot_(snapshot), fetcher_(fetcher), cache_(fetcher.get_cache()), free_bytes_(get_free_bytes(cache_)) {}
 
-Task<> CheckpointWarmer::rebuild_pages(const Catalog& earlier_changes, const Manifest& manifest,
-                                       const PageList& pages) {
+Task<> CheckpointWarmer::rebuild_pages(const Catalog& earlier_changes, const Manifest& manifest, const PageList& pages,
+                                       Duration pacing_period) {
   const uint64_t end_sequence = manifest.checkpoint.point.next_slot.sequence;
   const auto memtables =
       snapshot_.get_frozen_memtables(earlier_changes.checkpoint.point.next_slot.sequence, end_sequence);
   const auto is_missing = [&](const PageReference& page) { return !cache_.is_page_local(page.key); };
   TaskGroup tasks;
-  size_t table_count = 0;
+  Pacer pacer(pages.tables.size(), pacing_period);
   for (const TablePages& table : pages.tables) {
-    if (++table_count % kTablesPerYield == 0) co_await yield_to_executor();
+    if (pacer.count_step()) co_await pacer.end_slice();
     if (std::ranges::none_of(table.updated, is_missing)) continue;
     if (tasks.get_task_count() == kMaxConcurrentTableCount) {
       co_await tasks.wait_for_task_count(kMaxConcurrentTableCount - 1);
@@ -83,11 +85,13 @@ Task<> CheckpointWarmer::rebuild_pages(const Catalog& earlier_changes, const Man
   }
   co_await tasks.join();
 
+  pacer = Pacer(pages.tables.size(), pacing_period / kCheckingPeriodDivisor);
   boost::unordered_flat_set<TableId> tables_without_runs;
   for (const CatalogEntry& entry : manifest.tables) {
     if (entry.descriptor.runs.empty()) tables_without_runs.insert(entry.id);
   }
   for (const TablePages& table : pages.tables) {
+    if (pacer.count_step()) co_await pacer.end_slice();
     obsolete_pages_.insert(obsolete_pages_.end(), table.obsolete.begin(), table.obsolete.end());
     size_t missing_bytes = 0;
     for (const PageReference& page : table.updated) missing_bytes += is_missing(page) ? page.length : 0;
@@ -151,8 +155,12 @@ Task<Status> CheckpointWarmer::warm_merged_tables(const Catalog& changes, TimePo
   co_return co_await warmer.warm_tables(std::move(tables), log_bytes);
 }
 
-void CheckpointWarmer::mark_replaced_pages_obsolete() {
-  for (const PageKey& key : obsolete_pages_) cache_.mark_obsolete(key);
+Task<> CheckpointWarmer::mark_replaced_pages_obsolete(Duration pacing_period) {
+  Pacer pacer(obsolete_pages_.size(), pacing_period / kCheckingPeriodDivisor);
+  for (const PageKey& key : obsolete_pages_) {
+    if (pacer.count_step()) co_await pacer.end_slice();
+    cache_.mark_obsolete(key);
+  }
 }
 
 }  // namespace fstore

@@ -23,11 +23,12 @@ class CheckpointWarmer {
 
   // Called for consecutive checkpoints. `earlier_changes` is the union of the manifests between the snapshot's
   // checkpoint and that of `manifest`, exclusive.
-  Task<> rebuild_pages(const Catalog& earlier_changes, const Manifest& manifest, const PageList& pages);
+  Task<> rebuild_pages(const Catalog& earlier_changes, const Manifest& manifest, const PageList& pages,
+                       Duration pacing_period);
   // `changes` is the union of all the manifests.
   Task<Status> fetch_remaining_pages(const Catalog& changes, TimePoint deadline);
   // Called after the adoption.
-  void mark_replaced_pages_obsolete();
+  Task<> mark_replaced_pages_obsolete(Duration pacing_period);
 
  private:
   Task<> rebuild_table(TableDescriptor table, std::vector<Row> rows, const TableLayout& layout,

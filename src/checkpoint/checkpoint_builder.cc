@@ -4,6 +4,7 @@
 
 #include "base/backoff.h"
 #include "base/coverage.h"
+#include "base/pacer.h"
 #include "table/table_relocation.h"
 #include "table/table_update.h"
 #include "table/tree_writer.h"
@@ -183,7 +184,7 @@ absl::btree_set<TableId> CheckpointBuilder::list_affected_tables(
   return tables;
 }
 
-Task<CheckpointBuilder::Output> CheckpointBuilder::build_checkpoint() {
+Task<CheckpointBuilder::Output> CheckpointBuilder::build_checkpoint(Duration pacing_period) {
   for (const auto& memtable : memtables_) {
     apply_schema_changes(*memtable);
     catalog_.checkpoint.point = memtable->get_end();
@@ -192,7 +193,10 @@ Task<CheckpointBuilder::Output> CheckpointBuilder::build_checkpoint() {
 
   TaskGroup tasks;
   tasks.spawn(release_dropped_subtrees());
-  for (const TableId table : list_affected_tables(memtables_, sparse_packs_)) {
+  const auto tables = list_affected_tables(memtables_, sparse_packs_);
+  Pacer pacer(tables.size(), pacing_period);
+  for (const TableId table : tables) {
+    if (pacer.count_step()) co_await pacer.end_slice();
     if (!catalog_.tables.contains(table)) continue;
     co_await tasks.wait_for_task_count(kMaxConcurrentTableCount);
     co_await packs_.wait_for_room();

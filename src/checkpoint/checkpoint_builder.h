@@ -33,7 +33,7 @@ class CheckpointBuilder {
                                                        const SparsePacks& sparse_packs);
 
   // The pages are durable only after PackWriter::flush_packs().
-  Task<Output> build_checkpoint();
+  Task<Output> build_checkpoint(Duration pacing_period = {});
 
  private:
   class TableSink;

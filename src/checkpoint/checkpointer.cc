@@ -163,7 +163,7 @@ Task<CheckpointBuilder::Output> Checkpointer::build_checkpoint(Memtables memtabl
   CheckpointBuilder::Output output =
       co_await CheckpointBuilder(context_, options_.layout, catalog_, packs_, next_page_id_, std::move(memtables),
                                  std::move(sparse_packs))
-          .build_checkpoint();
+          .build_checkpoint(pacing_.start_run());
   catalog_.tables.clear();
   tables_.apply_manifest(output.manifest, *context_.engine.get_snapshot());
   co_return output;

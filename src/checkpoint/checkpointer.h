@@ -4,6 +4,7 @@
 #include <optional>
 #include <set>
 
+#include "base/pacer.h"
 #include "checkpoint/catalog_tables.h"
 #include "checkpoint/checkpoint_builder.h"
 #include "checkpoint/garbage_collector.h"
@@ -48,6 +49,7 @@ class Checkpointer {
   std::optional<Future<FullCatalog>> full_catalog_;  // Being written, or not yet named by a root.
   size_t entry_count_since_full_catalog_ = 0;
   PackWriter packs_;
+  PacingSchedule pacing_;
   std::deque<std::pair<TimePoint, PackId>> pack_history_;  // The next pack id at recent times.
   size_t written_pack_count_ = 0;                          // By the last checkpoint.
   std::set<PackId> unreadable_packs_;

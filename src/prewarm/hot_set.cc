@@ -2,12 +2,15 @@
 
 #include <algorithm>
 
+#include "base/pacer.h"
+
 namespace fstore {
 namespace {
 
 using Heat = PageCache::Heat;
 
-constexpr size_t kTablesPerYield = 64;
+constexpr size_t kTablesPerStep = 8;
+constexpr Duration kCollectionPeriod = 1s;
 constexpr size_t kMaxEncodedBytes = 8 * kMiB;
 constexpr size_t kMaxEntryOverheadBytes = 24;
 
@@ -78,12 +81,15 @@ bool HotSet::is_valid() const {
   return std::ranges::all_of(tables, [](const HotTable& table) { return std::ranges::is_sorted(table.boundaries); });
 }
 
-Task<> visit_tables(const Snapshot& snapshot, absl::AnyInvocable<void(TableId, const TableDescriptor&)> visit) {
-  for (std::optional<TableId> next = 0; next; co_await yield_to_executor()) {
+Task<> visit_tables(const Snapshot& snapshot, absl::AnyInvocable<void(TableId, const TableDescriptor&)> visit,
+                    Duration pacing_period) {
+  Pacer pacer(snapshot.handles.size() / kTablesPerStep + 1, pacing_period);
+  for (std::optional<TableId> next = 0; next;) {
+    if (pacer.count_step()) co_await pacer.end_slice();
     size_t count = 0;
     const TableId first = *std::exchange(next, std::nullopt);
     snapshot.handles.visit_from(first, [&](TableId table, const TableHandle& handle) {
-      if (count++ == kTablesPerYield) next = table;
+      if (count++ == kTablesPerStep) next = table;
       if (!next) visit(table, handle.descriptor);
       return !next;
     });
@@ -102,12 +108,15 @@ Task<uint64_t> get_database_bytes(Engine& engine) {
 
 Task<HotSet> collect_hot_set(const Snapshot& snapshot, const PageCache& cache) {
   std::vector<std::pair<double, HotTable>> tables;
-  co_await visit_tables(snapshot, [&](TableId table, const TableDescriptor& descriptor) {
-    TableSummarizer summarizer(table, cache);
-    summarizer.add_base(descriptor.base);
-    summarizer.add_runs(descriptor.runs);
-    if (summarizer.is_hot()) tables.emplace_back(summarizer.get_score(), std::move(summarizer.get_summary()));
-  });
+  co_await visit_tables(
+      snapshot,
+      [&](TableId table, const TableDescriptor& descriptor) {
+        TableSummarizer summarizer(table, cache);
+        summarizer.add_base(descriptor.base);
+        summarizer.add_runs(descriptor.runs);
+        if (summarizer.is_hot()) tables.emplace_back(summarizer.get_score(), std::move(summarizer.get_summary()));
+      },
+      kCollectionPeriod);
   std::ranges::sort(tables, std::greater(),
                     [](const auto& entry) { return std::pair(entry.first, entry.second.table); });
 

@@ -34,7 +34,8 @@ struct HotSet {
 };
 
 // Calls `visit` with the id and descriptor of each table that has pages, and yields to the executor in between.
-Task<> visit_tables(const Snapshot& snapshot, absl::AnyInvocable<void(TableId, const TableDescriptor&)> visit);
+Task<> visit_tables(const Snapshot& snapshot, absl::AnyInvocable<void(TableId, const TableDescriptor&)> visit,
+                    Duration pacing_period = {});
 
 // Describes the pages of `snapshot` that readers use and that are in memory, in at most about 8 MiB.
 // The result is empty if the node has no readers.

@@ -1,1 +1,1 @@
-fstore_add_test(base fstore_base)
+fstore_add_test(base fstore_base fstore_support)
