@@ -134,12 +134,14 @@ class Cluster:
         self._servers: list[Server] = []
 
     def load_dataset(self) -> None:
-        """Loads the rows without store latency and without followers, unless an earlier run left them."""
+        """Imports the rows without store latency and without followers, unless an earlier run left them."""
         marker = self._store_directory / f"loaded-{self.options.data_mib}MiB"
         if marker.exists():
             return
         self.start_store_and_primary("none")
-        self.run_bench("load", ["--duration", "2s", "--warmup", "0s", "--read-rate", 10], skips_load=False)
+        arguments = ["--load-only", "--load-threads", len(os.sched_getaffinity(0)), *self._get_dataset_arguments()]
+        with (self.options.output_directory / "import.log").open("w") as log:
+            subprocess.run([self.options.generator, "bench", *map(str, arguments)], stdout=log, stderr=log, check=True)
         self.stop()
         marker.touch()
 
@@ -193,18 +195,18 @@ class Cluster:
         name: str,
         arguments: Sequence[object],
         handle_second: Callable[[int], object] = lambda _: None,
-        skips_load: bool = True,
+        uses_dataset: bool = True,
     ) -> Report:
         """Calls `handle_second` after each second of the workload. Exits if an answer is wrong."""
         options = self.options
         command = [options.generator, "bench", "--json", "--skip-verification", "--primary", self.primary.address]
         if self.followers:
             command += ["--followers", join_values([follower.address for follower in self.followers])]
-        if "--table-prefix" not in arguments:
-            command += ["--data-size", f"{options.data_mib}MiB", *options.bench_arguments]
-            if options.generator_cpus and "--read-rate" not in arguments:
-                command += ["--reader-cpus", join_values(options.generator_cpus), "--spin", "1ms"]
-        command += [*arguments, *(["--skip-load"] if skips_load else [])]
+        if uses_dataset:
+            command += ["--skip-load", *self._get_dataset_arguments(), *options.bench_arguments]
+        if options.generator_cpus and "--read-rate" not in arguments:
+            command += ["--reader-cpus", join_values(options.generator_cpus), "--spin", "1ms"]
+        command += arguments
         command += [] if "--read-rate" in arguments else ["--read-rate", options.read_rate]
         report_path = options.output_directory / f"{name}.json"
         with report_path.open("w") as output, report_path.with_suffix(".log").open("w") as log:
@@ -220,6 +222,9 @@ class Cluster:
                 process.kill()
         report: Report = json.loads(report_path.read_text())
         return report
+
+    def _get_dataset_arguments(self) -> list[str]:
+        return ["--store", f"http://{self.store.address}/fstore", "--data-size", f"{self.options.data_mib}MiB"]
 
     def _start_node(self, name: str, port_offset: int, arguments: list[object]) -> Server:
         common = ["--store", f"http://{self.store_address}/fstore", "--threads", THREAD_COUNT]
@@ -369,7 +374,7 @@ def run_large_scenario(cluster: Cluster) -> None:
 
         def start_cached_client(second: int) -> None:
             if second == 0:
-                cached_reports.append(pool.submit(cluster.run_bench, "cached", cached_arguments, skips_load=False))
+                cached_reports.append(pool.submit(cluster.run_bench, "cached", cached_arguments, uses_dataset=False))
 
         period = f"{options.warmup_s + options.duration_s // 2}s"
         measure_workload(cluster, "moving-hot-set", ["--hot-set-period", period], start_cached_client)
@@ -426,7 +431,8 @@ def run_load_scenario(cluster: Cluster) -> None:
     """The follower applies a bulk load through the log, as fast as the primary commits it."""
     cluster.start_store_and_primary("s3")
     cluster.start_followers(cluster.options.memory_mib, cluster.options.disk_mib)
-    cluster.run_bench("load", ["--duration", "2s", "--warmup", "0s", "--read-rate", 10], skips_load=False)
+    arguments = ["--data-size", f"{cluster.options.data_mib}MiB", "--duration", "2s", "--read-rate", 10]
+    cluster.run_bench("load", arguments, uses_dataset=False)
     print_result(
         "load",
         peak_resident_mib=cluster.followers[0].get_peak_resident_mib(),
