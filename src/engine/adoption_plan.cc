@@ -7,22 +7,11 @@ namespace {
 
 using SchemaChange = Memtable::SchemaChange;
 
-// Visits the schema changes of `snapshot` after `schema_epoch`, newest first, while `visit` returns true.
-bool visit_schema_changes(const Snapshot& snapshot, uint64_t schema_epoch, auto visit) {
-  for (const auto& memtable : snapshot.memtables) {
-    for (const auto* change = memtable->get_newest_schema_change(); change != nullptr; change = change->previous) {
-      if (change->schema_epoch <= schema_epoch) return true;
-      if (change->schema_epoch <= snapshot.point.schema_epoch && !visit(*change)) return false;
-    }
-  }
-  return true;
-}
-
 }  // namespace
 
 AdoptionPlan AdoptionPlan::prepare(const Snapshot& snapshot, const Catalog& changes) {
   boost::unordered_flat_set<TableId> dropped_tables;
-  visit_schema_changes(snapshot, snapshot.checkpoint.point.schema_epoch, [&](const SchemaChange& change) {
+  snapshot.visit_schema_changes(snapshot.checkpoint.point.schema_epoch, [&](const SchemaChange& change) {
     if (change.operation.type == OperationType::kDropTable) dropped_tables.insert(change.operation.table);
     return true;
   });
@@ -39,12 +28,12 @@ AdoptionPlan AdoptionPlan::prepare(const Snapshot& snapshot, const Catalog& chan
 }
 
 bool AdoptionPlan::is_within_schema_changes(const Snapshot& snapshot, size_t change_count) const {
-  return visit_schema_changes(snapshot, schema_epoch,
-                              [&](const SchemaChange& /*change*/) { return change_count-- > 0; });
+  return snapshot.visit_schema_changes(schema_epoch,
+                                       [&](const SchemaChange& /*change*/) { return change_count-- > 0; });
 }
 
 void AdoptionPlan::rebase(const Snapshot& snapshot) {
-  visit_schema_changes(snapshot, schema_epoch, [&](const SchemaChange& change) {
+  snapshot.visit_schema_changes(schema_epoch, [&](const SchemaChange& change) {
     const Operation& operation = change.operation;
     if (operation.type == OperationType::kDropTable) handles.erase(operation.table);
     // If the checkpoint covers the import, the plan has the same or a newer handle.

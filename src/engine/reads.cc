@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <boost/container/small_vector.hpp>
 
-#include "table/tree_reader.h"
-
 namespace fstore {
 namespace {
 
@@ -19,9 +17,13 @@ ValueLookup to_value_lookup(const RowLookup& lookup) {
 
 std::optional<Row> find_overlay_row(const Snapshot& snapshot, const RowQuery& query) {
   for (const auto& memtable : snapshot.memtables) {
-    if (const auto row = memtable->find_row(query.table, query.key, snapshot.point.position)) return row;
+    if (const auto row = memtable->find_row(query.table.id, query.key, snapshot.point.position)) return row;
   }
   return std::nullopt;
+}
+
+TableTrees get_handle_trees(const TableHandle* handle) {
+  return handle != nullptr ? get_table_trees(handle->descriptor) : TableTrees();
 }
 
 // Enough leaves for the remaining rows at the tree's mean row size, or more if deleted rows keep the scan going.
@@ -33,25 +35,38 @@ size_t estimate_read_ahead_bytes(const Tree& tree, size_t remaining_row_count, s
 
 }  // namespace
 
-void get_row_values(const Snapshot& snapshot, std::span<RowQuery> queries, PageLoader& loader) {
-  boost::container::static_vector<TableId, kMaxBatchSize> tables;
-  for (const RowQuery& query : queries) {
-    tables.push_back(query.table);
-    for (const auto& memtable : snapshot.memtables) memtable->prefetch_filter(query.table, query.key);
-  }
+void resolve_tables(const Snapshot& snapshot, std::span<const std::string_view> names, ResolvedTable* tables) {
+  std::array<std::optional<TableId>, kMaxBatchSize> found_ids;
+  snapshot.names.find_tables(names, found_ids.data());
+  boost::container::static_vector<TableId, kMaxBatchSize> ids;
+  for (size_t index = 0; index < names.size(); ++index) ids.push_back(found_ids[index].value_or(kNoTable));
   std::array<const TableHandle*, kMaxBatchSize> handles;  // NOLINT(cppcoreguidelines-pro-type-member-init)
-  snapshot.handles.find_all({tables.data(), tables.size()}, handles.data());
+  snapshot.handles.find_all({ids.data(), ids.size()}, handles.data());
+  for (size_t index = 0; index < names.size(); ++index) {
+    tables[index] = {ids[index], get_handle_trees(handles[index])};
+    const std::span<const Tree> runs = tables[index].trees.runs;
+    if (!runs.empty()) prefetch_bytes(runs.data(), runs.size_bytes());
+  }
+}
 
+ValueLookup get_row_value(const Snapshot& snapshot, TableId table, std::string_view key, PageLoader& loader) {
+  RowQuery query{{table, get_handle_trees(snapshot.handles.find(table))}, HashedKey(key)};
+  get_row_values(snapshot, {&query, 1}, loader);
+  return query.result;
+}
+
+void get_row_values(const Snapshot& snapshot, std::span<RowQuery> queries, PageLoader& loader) {
+  for (const RowQuery& query : queries) {
+    for (const auto& memtable : snapshot.memtables) memtable->prefetch_filter(query.table.id, query.key);
+  }
   boost::container::static_vector<TableQuery, kMaxBatchSize> table_queries;
   boost::container::static_vector<ValueLookup*, kMaxBatchSize> table_results;
   for (size_t index = 0; index < queries.size(); ++index) {
     RowQuery& query = queries[index];
     const std::optional<Row> row = find_overlay_row(snapshot, query);
     query.result = to_value_lookup({.row = row});
-    if (row || handles[index] == nullptr) continue;
-    const TableDescriptor& table = handles[index]->descriptor;
-    if (!table.runs.empty()) prefetch_bytes(table.runs.data(), table.runs.size() * sizeof(Tree));
-    table_queries.push_back({&table, query.key});
+    if (row) continue;
+    table_queries.push_back({query.table.trees, query.key});
     table_results.push_back(&query.result);
   }
   find_table_rows({table_queries.data(), table_queries.size()}, loader);
@@ -63,22 +78,19 @@ TableScan::Progress TableScan::run_slice(const Snapshot& snapshot, PageLoader& l
                                          RowVisitor visit) {
   if (remaining_row_count_ == 0 || (range_.upper && *range_.upper <= range_.lower)) return Progress::kFinished;
 
-  const TableHandle* handle = snapshot.handles.find(table_);
-  if (handle != nullptr) prefetch_roots(handle->descriptor, loader.get_cache());
+  const TableTrees trees = get_handle_trees(snapshot.handles.find(table_));
+  prefetch_roots(trees, loader.get_cache());
   boost::container::small_vector<Memtable::Cursor, 4> memtable_cursors;
   for (const auto& memtable : snapshot.memtables) {
     memtable_cursors.emplace_back(*memtable, table_, snapshot.point.position, range_, direction_);
   }
   boost::container::small_vector<TreeCursor, 5> tree_cursors;
   const auto add_tree = [&](const Tree& tree) {
-    if (tree.is_empty()) return;
     tree_cursors.emplace_back(tree, range_, direction_,
                               estimate_read_ahead_bytes(tree, remaining_row_count_, scanned_bytes_), loader);
   };
-  if (handle != nullptr) {
-    std::ranges::for_each(handle->descriptor.runs, add_tree);
-    add_tree(handle->descriptor.base);
-  }
+  std::ranges::for_each(trees.runs, add_tree);
+  if (trees.base != nullptr) add_tree(*trees.base);
   boost::container::small_vector<RowCursor*, 9> cursors;  // Newest layer first.
   for (RowCursor& cursor : memtable_cursors) cursors.push_back(&cursor);
   for (RowCursor& cursor : tree_cursors) cursors.push_back(&cursor);

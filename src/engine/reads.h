@@ -10,6 +10,7 @@
 
 #include "cache/page_loader.h"
 #include "engine/snapshot.h"
+#include "table/tree_reader.h"
 
 namespace fstore {
 
@@ -18,8 +19,16 @@ struct ValueLookup {
   std::optional<std::string_view> value;
 };
 
+struct ResolvedTable {
+  TableId id = kNoTable;
+  TableTrees trees;
+};
+
+// For up to kMaxBatchSize names. A table that does not exist has the id kNoTable.
+void resolve_tables(const Snapshot& snapshot, std::span<const std::string_view> names, ResolvedTable* tables);
+
 struct RowQuery {
-  TableId table;
+  ResolvedTable table;
   HashedKey key;
   ValueLookup result;
 };
@@ -27,11 +36,7 @@ struct RowQuery {
 // For up to kMaxBatchSize queries. A batch is much faster than its queries one by one.
 void get_row_values(const Snapshot& snapshot, std::span<RowQuery> queries, PageLoader& loader);
 
-inline ValueLookup get_row_value(const Snapshot& snapshot, TableId table, std::string_view key, PageLoader& loader) {
-  RowQuery query{table, HashedKey(key)};
-  get_row_values(snapshot, {&query, 1}, loader);
-  return query.result;
-}
+ValueLookup get_row_value(const Snapshot& snapshot, TableId table, std::string_view key, PageLoader& loader);
 
 // A scan that can stop and resume. Between slices it holds only its remaining range, no page and no ReadSection.
 class TableScan {

@@ -43,6 +43,16 @@ struct Snapshot : std::enable_shared_from_this<Snapshot> {
   // For a snapshot that is not published yet. Requires operation.changes_schema().
   void apply_schema_change(const Operation& operation);
 
+  // Visits the schema changes after `schema_epoch` and the checkpoint, newest first, while `visit` returns true.
+  bool visit_schema_changes(uint64_t schema_epoch, auto visit) const {
+    for (const auto& memtable : memtables) {
+      for (const auto* change = memtable->get_newest_schema_change(); change != nullptr; change = change->previous) {
+        if (change->schema_epoch <= schema_epoch) return true;
+        if (change->schema_epoch <= point.schema_epoch && !visit(*change)) return false;
+      }
+    }
+    return true;
+  }
   [[nodiscard]] size_t get_overlay_bytes() const;
   // The frozen memtables that end after log sequence `begin` and at or before `end`, oldest first.
   [[nodiscard]] std::vector<std::shared_ptr<const Memtable>> get_frozen_memtables(uint64_t begin, uint64_t end) const;

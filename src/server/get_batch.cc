@@ -41,7 +41,7 @@ void GetBatch::add_requests(std::string_view input, const Permissions& permissio
 void GetBatch::look_up_rows(const Snapshot& snapshot) {
   if (rows_.get_row_count() == 0) return;
   PageLoader loader(worker_.fetcher, PageLoader::Mode::kReader);
-  rows_.look_up_rows(snapshot, loader);
+  rows_.look_up_rows(snapshot, worker_.tables, loader);
   snapshot_ = &snapshot;
 }
 

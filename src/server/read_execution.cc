@@ -34,7 +34,7 @@ ReadExecution::Progress ReadExecution::get_rows(ElementVisitor visit) {
     RowBatch batch;
     const size_t batch_end = std::min(end_index, index + batch_size_);
     for (size_t row = index; row < batch_end; ++row) batch.add_row(request_.rows[2 * row], request_.rows[2 * row + 1]);
-    batch.look_up_rows(snapshot_, loader_);
+    batch.look_up_rows(snapshot_, tables_, loader_);
     if (loader_.has_missing_pages() && loader_.get_missing_bytes() > kMaxFetchBytes) {
       end_index = batch_end;
       // The rows are large. Repeating the slice one row at a time lets it stop at the limit.

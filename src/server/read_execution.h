@@ -5,7 +5,7 @@
 #include <optional>
 #include <string_view>
 
-#include "engine/reads.h"
+#include "engine/table_cache.h"
 #include "server/read_request.h"
 
 namespace fstore {
@@ -17,9 +17,9 @@ class ReadExecution {
   // Receives the strings and nils of the result, each once and in order.
   using ElementVisitor = absl::FunctionRef<void(std::optional<std::string_view> element)>;
 
-  // The three references must outlive it.
-  ReadExecution(const ReadRequest& request, const Snapshot& snapshot, PageLoader& loader)
-      : request_(request), snapshot_(snapshot), loader_(loader) {}
+  // The references must outlive it.
+  ReadExecution(const ReadRequest& request, const Snapshot& snapshot, TableCache& tables, PageLoader& loader)
+      : request_(request), snapshot_(snapshot), tables_(tables), loader_(loader) {}
 
   // Needs an open ReadSection. After kMissingPages, the caller has the loader fetch them before the next slice.
   Progress run_slice(ElementVisitor visit);
@@ -36,6 +36,7 @@ class ReadExecution {
 
   const ReadRequest& request_;
   const Snapshot& snapshot_;
+  TableCache& tables_;
   PageLoader& loader_;
   size_t element_count_ = 0;
   size_t batch_size_ = kMaxBatchSize;

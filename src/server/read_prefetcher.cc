@@ -67,7 +67,7 @@ bool ReadPrefetcher::is_missing_pages(CommandId command, Arguments arguments, co
   ReadRequest request;
   if (!parse_read_request(command, arguments, request)) return false;
   PageLoader loader(worker_.fetcher, PageLoader::Mode::kReader);
-  ReadExecution execution(request, snapshot, loader);
+  ReadExecution execution(request, snapshot, worker_.tables, loader);
   return run_without_reply(execution);
 }
 
@@ -79,7 +79,7 @@ Task<> ReadPrefetcher::fetch_pages(CommandId command, OwnedArguments arguments, 
   ReadRequest request;
   FSTORE_CHECK(parse_read_request(command, arguments.get_arguments(), request));
   PageLoader loader(worker_.fetcher, PageLoader::Mode::kReader);
-  ReadExecution execution(request, *pin, loader);
+  ReadExecution execution(request, *pin, worker_.tables, loader);
   const TimePoint deadline = worker_.executor.get_time() + worker_.context.options.page_fetch_timeout;
   bool is_miss_counted = false;
   for (int round = 0; round < kMaxRoundCount; ++round) {

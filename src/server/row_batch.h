@@ -2,7 +2,7 @@
 
 #include <boost/container/static_vector.hpp>
 
-#include "engine/reads.h"
+#include "engine/table_cache.h"
 
 namespace fstore {
 
@@ -11,7 +11,7 @@ class RowBatch {
  public:
   void add_row(std::string_view table, std::string_view key) {
     table_names_.push_back(table);
-    queries_.push_back({kNoTable, HashedKey(key)});
+    queries_.push_back({{}, HashedKey(key)});
   }
   [[nodiscard]] size_t get_row_count() const { return queries_.size(); }
   [[nodiscard]] std::string_view get_key(size_t index) const { return queries_[index].key.bytes; }
@@ -21,10 +21,10 @@ class RowBatch {
   }
 
   // Needs an open ReadSection.
-  void look_up_rows(const Snapshot& snapshot, PageLoader& loader);
+  void look_up_rows(const Snapshot& snapshot, TableCache& tables, PageLoader& loader);
   // Null if the row's table does not exist.
   [[nodiscard]] const ValueLookup* get_result(size_t index) const {
-    return queries_[index].table != kNoTable ? &queries_[index].result : nullptr;
+    return queries_[index].table.id != kNoTable ? &queries_[index].result : nullptr;
   }
 
  private:

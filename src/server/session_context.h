@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "engine/table_cache.h"
 #include "metrics/duration_histogram.h"
 #include "node/node_api.h"
 #include "server/buffer_budget.h"
@@ -93,6 +94,7 @@ struct SessionWorker {
   std::vector<std::string_view> arguments;  // Of the request that is being parsed or executed.
   std::string spare_output;                 // Lent to a session until its replies are sent.
   GetBatch* get_batch = nullptr;            // The innermost one, while requests execute.
+  TableCache tables;
   Reclaimer::Reader reader;
 };
 

@@ -40,7 +40,7 @@ void write_missing_table(const ReadExecution& execution, const Snapshot& snapsho
 struct SessionReader::Attempt {
   Attempt(const ReadRequest& request, const Snapshot& snapshot, SessionWorker& worker)
       : loader(worker.fetcher, PageLoader::Mode::kReader),
-        execution(request, snapshot, loader),
+        execution(request, snapshot, worker.tables, loader),
         account(worker.context.budget) {}
 
   PageLoader loader;
@@ -68,7 +68,7 @@ bool SessionReader::try_read(const Read& read, TimePoint now, std::string& outpu
   write_reply_prefix(read.request, *snapshot, writer);
   const size_t result_offset = output.size();
   PageLoader loader(worker_.fetcher, PageLoader::Mode::kReader);
-  ReadExecution execution(read.request, *snapshot, loader);
+  ReadExecution execution(read.request, *snapshot, worker_.tables, loader);
   const Progress progress = write_slice(execution, writer);
   const bool is_answered =
       (progress == Progress::kFinished || progress == Progress::kNoTable) && !has_become_stale(read, *snapshot);

@@ -18,9 +18,9 @@ void prefetch_page_start(const Subtree& subtree, const PageCache& cache) {
 }
 
 // Newest first.
-void visit_trees(const TableDescriptor& table, auto visit) {
-  for (const Tree& run : table.runs) visit(run);
-  if (!table.base.is_empty()) visit(table.base);
+void visit_trees(const TableTrees& trees, auto visit) {
+  for (const Tree& run : trees.runs) visit(run);
+  if (trees.base != nullptr) visit(*trees.base);
 }
 
 // The search of one tree for one key.
@@ -57,7 +57,7 @@ void find_table_rows(std::span<TableQuery> queries, PageLoader& loader) {
   const PageCache& cache = loader.get_cache();
   boost::container::small_vector<Descent, 80> descents;
   for (TableQuery& query : queries) {
-    visit_trees(*query.table, [&](const Tree& tree) {
+    visit_trees(query.trees, [&](const Tree& tree) {
       cache.prefetch_slot(tree.root.page.key);
       descents.push_back({&query, tree.root});
     });
@@ -87,9 +87,9 @@ void find_table_rows(std::span<TableQuery> queries, PageLoader& loader) {
   }
 }
 
-void prefetch_roots(const TableDescriptor& table, const PageCache& cache) {
-  visit_trees(table, [&](const Tree& tree) { cache.prefetch_slot(tree.root.page.key); });
-  visit_trees(table, [&](const Tree& tree) { prefetch_page_start(tree.root, cache); });
+void prefetch_roots(const TableTrees& trees, const PageCache& cache) {
+  visit_trees(trees, [&](const Tree& tree) { cache.prefetch_slot(tree.root.page.key); });
+  visit_trees(trees, [&](const Tree& tree) { prefetch_page_start(tree.root, cache); });
 }
 
 TreeCursor::TreeCursor(const Tree& tree, const KeyRange& range, Direction direction, size_t read_ahead_bytes,

@@ -15,8 +15,18 @@ struct RowLookup {
   std::optional<Row> row;        // May be a deletion.
 };
 
+// A view of a TableDescriptor, or of a copy of its trees.
+struct TableTrees {
+  std::span<const Tree> runs;  // Newest first.
+  const Tree* base = nullptr;  // Null if it is empty.
+};
+
+inline TableTrees get_table_trees(const TableDescriptor& table) {
+  return {table.runs, table.base.is_empty() ? nullptr : &table.base};
+}
+
 struct TableQuery {
-  const TableDescriptor* table;
+  TableTrees trees;
   HashedKey key;
   RowLookup result;
 };
@@ -26,14 +36,8 @@ struct TableQuery {
 // noted for each tree that is not hidden by a row in a newer one.
 void find_table_rows(std::span<TableQuery> queries, PageLoader& loader);
 
-inline RowLookup find_table_row(const TableDescriptor& table, const HashedKey& key, PageLoader& loader) {
-  TableQuery query{&table, key};
-  find_table_rows({&query, 1}, loader);
-  return query.result;
-}
-
 // Starts loading the root pages of the table's trees into the CPU cache.
-void prefetch_roots(const TableDescriptor& table, const PageCache& cache);
+void prefetch_roots(const TableTrees& trees, const PageCache& cache);
 
 class TreeCursor final : public RowCursor {
  public:
