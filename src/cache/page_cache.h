@@ -46,15 +46,16 @@ class PageCache {
     }
     return page->get_view();
   }
-  // Hints for the CPU cache, in the order in which find_page() reads: the slot, then the start of the page.
-  void prefetch_page_start(const PageKey& key, size_t byte_count) const {
+  // Addresses to prefetch, in the order in which find_page() reads them: the slot, and then what is probably the page,
+  // which must not be dereferenced.
+  [[nodiscard]] const void* get_slot_address(const PageKey& key) const { return &slots_[hash_value(key) & slot_mask_]; }
+  [[nodiscard]] const char* guess_page_address(const PageKey& key) const {
     const uint64_t hash = hash_value(key);
     size_t index = hash & slot_mask_;
     uint64_t slot = slots_[index];
     for (; slot != 0 && (slot ^ hash) > kAddressMask; slot = slots_[index]) index = (index + 1) & slot_mask_;
-    if (slot != 0) prefetch_bytes(get_slot_page(slot), sizeof(CachedPage) + byte_count);
+    return reinterpret_cast<const char*>(get_slot_page(slot));
   }
-  void prefetch_slot(const PageKey& key) const { __builtin_prefetch(&slots_[hash_value(key) & slot_mask_]); }
 
   // Lock-free, and does not count as a hit.
   [[nodiscard]] PagePointer pin_page(const PageKey& key, const ReadSection& /*section*/) const {
@@ -117,7 +118,6 @@ class PageCache {
       if (slot == 0) return {index, nullptr};
       if ((slot ^ hash) > kAddressMask) continue;
       CachedPage* page = get_slot_page(slot);
-      __builtin_prefetch(reinterpret_cast<const char*>(page) + 64);
       if (page->key_ == key) return {index, page};
     }
   }

@@ -8,6 +8,10 @@ namespace fstore {
 
 inline constexpr size_t kFilterKeysPerWord = 4;
 
+constexpr size_t count_filter_words(size_t key_count) {
+  return (key_count + kFilterKeysPerWord - 1) / kFilterKeysPerWord;
+}
+
 constexpr size_t get_filter_word_index(uint64_t hash, size_t word_count) { return (hash >> 32) * word_count >> 32; }
 
 constexpr uint64_t get_filter_mask(uint64_t hash) {

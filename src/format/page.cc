@@ -4,15 +4,12 @@
 #include <array>
 #include <vector>
 
-#include "format/key_filter.h"
 #include "format/object_keys.h"
 
 namespace fstore {
 namespace {
 
 using Header = PageView::Header;
-
-char get_leaf_tag(uint64_t hash) { return static_cast<char>(hash >> 32); }
 
 // Order-preserving: a smaller tag implies a smaller key, among keys that share the prefix.
 uint32_t get_interior_tag(std::string_view key, size_t prefix_length) {
@@ -64,25 +61,6 @@ bool has_valid_structure(std::string_view bytes) {
 
 }  // namespace
 
-bool PageView::may_contain(const HashedKey& key) const {
-  const size_t word_count = get_header().filter_word_count;
-  if (word_count == 0) return true;
-  const char* word = bytes_ + sizeof(Header) + get_filter_word_index(key.hash, word_count) * sizeof(uint64_t);
-  return (get_filter_mask(key.hash) & ~load_fixed<uint64_t>(word)) == 0;
-}
-
-std::optional<size_t> PageView::find_candidate_index(const HashedKey& key, size_t first_index) const {
-  const size_t index = std::string_view(get_tags(), get_entry_count()).find(get_leaf_tag(key.hash), first_index);
-  return index != std::string_view::npos ? std::optional(index) : std::nullopt;
-}
-
-std::optional<Row> PageView::find_row(const HashedKey& key) const {
-  for (auto index = find_candidate_index(key); index; index = find_candidate_index(key, *index + 1)) {
-    if (const Row row = get_row(*index); row.key == key.bytes) return row;
-  }
-  return std::nullopt;
-}
-
 size_t PageView::count_keys_below(std::string_view key) const {
   return find_partition_point(0, get_entry_count(), [&](size_t index) { return get_key(index) < key; });
 }
@@ -117,13 +95,13 @@ Status verify_page(std::string_view bytes, const PageReference& reference) {
 void build_leaf_page(std::span<const Row> rows, std::string& output) {
   output.clear();
   append_fixed(output, Header{kFormatVersion, 0, 0, static_cast<uint32_t>(rows.size()), 0});
-  for (const Row& row : rows) output.push_back(get_leaf_tag(compute_hash(row.key)));
+  for (const Row& row : rows) output.push_back(PageView::get_leaf_tag(compute_hash(row.key)));
   append_offsets_and_entries(rows, output);
 }
 
 void build_interior_page(uint8_t level, std::span<const ChildEntry> children, std::span<const Row> filter_rows,
                          std::string& output) {
-  std::vector<uint64_t> filter((filter_rows.size() + kFilterKeysPerWord - 1) / kFilterKeysPerWord);
+  std::vector<uint64_t> filter(count_filter_words(filter_rows.size()));
   for (const Row& row : filter_rows) {
     const uint64_t hash = compute_hash(row.key);
     filter[get_filter_word_index(hash, filter.size())] |= get_filter_mask(hash);

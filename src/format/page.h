@@ -12,6 +12,7 @@
 
 #include "base/prefetch.h"
 #include "format/coding.h"
+#include "format/key_filter.h"
 #include "format/types.h"
 
 namespace fstore {
@@ -77,11 +78,28 @@ class PageView {
   }
 
   // False only if the page has a filter that excludes the key from its subtree.
-  [[nodiscard]] bool may_contain(const HashedKey& key) const;
-  // For leaves.
-  [[nodiscard]] std::optional<Row> find_row(const HashedKey& key) const;
-  // For leaves: the index of the first row that find_row() compares, if any.
-  [[nodiscard]] std::optional<size_t> find_candidate_index(const HashedKey& key, size_t first_index = 0) const;
+  [[nodiscard]] bool may_contain(const HashedKey& key) const {
+    const size_t word_count = get_header().filter_word_count;
+    return word_count == 0 ||
+           (get_filter_mask(key.hash) & ~load_fixed<uint64_t>(bytes_ + get_filter_word_offset(key, word_count))) == 0;
+  }
+  // For leaves. The rows before `first_index` are not compared.
+  [[nodiscard]] std::optional<Row> find_row(const HashedKey& key, size_t first_index = 0) const {
+    for (std::optional<size_t> index = first_index; index; index = find_candidate_index(key, *index + 1)) {
+      if (const Row row = get_row(*index); row.key == key.bytes) return row;
+    }
+    return std::nullopt;
+  }
+  // For leaves: the first row from `first_index` on that has the tag of `key`, if any.
+  [[nodiscard]] std::optional<size_t> find_candidate_index(const HashedKey& key, size_t first_index = 0) const {
+    const size_t index = std::string_view(get_tags(), get_entry_count()).find(get_leaf_tag(key.hash), first_index);
+    return index != std::string_view::npos ? std::optional(index) : std::nullopt;
+  }
+  // Starts loading the first `max_bytes` of what find_child_index() reads into the CPU cache.
+  void prefetch_interior_index(size_t max_bytes) const {
+    constexpr size_t kFirstKeyBytes = 16;
+    prefetch_bytes(get_tags(), std::min(get_entry_count() * 2 * sizeof(uint32_t) + kFirstKeyBytes, max_bytes));
+  }
   // Starts loading the first `max_bytes` of the entries [begin, end) into the CPU cache.
   void prefetch_entries(size_t begin, size_t end, size_t max_bytes) const {
     const size_t offset = get_entry_offset(begin);
@@ -103,6 +121,14 @@ class PageView {
 
   // A leaf's tag is one byte of the key's hash; an interior page's is the four key bytes after the shared prefix.
   static size_t get_tag_bytes(uint8_t level) { return level == 0 ? sizeof(uint8_t) : sizeof(uint32_t); }
+  static char get_leaf_tag(uint64_t hash) { return static_cast<char>(hash >> 32); }
+  // The header, tags and offsets.
+  static size_t get_leaf_index_bytes(size_t row_count) {
+    return sizeof(Header) + row_count * get_tag_bytes(0) + (row_count + 1) * sizeof(uint32_t);
+  }
+  static size_t get_filter_word_offset(const HashedKey& key, size_t word_count) {
+    return sizeof(Header) + get_filter_word_index(key.hash, word_count) * sizeof(uint64_t);
+  }
 
  private:
   [[nodiscard]] Header get_header() const { return load_fixed<Header>(bytes_); }

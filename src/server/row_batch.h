@@ -22,12 +22,22 @@ class RowBatch {
 
   // Needs an open ReadSection.
   void look_up_rows(const Snapshot& snapshot, TableCache& tables, PageLoader& loader);
-  // Null if the row's table does not exist.
+  // Null if the row's table does not exist. It also prefetches a later value, whose load thus overlaps with the
+  // caller's work on this one.
   [[nodiscard]] const ValueLookup* get_result(size_t index) const {
+    prefetch_value(index + kPrefetchDistance);
     return queries_[index].table.id != kNoTable ? &queries_[index].result : nullptr;
   }
 
  private:
+  static constexpr size_t kPrefetchDistance = 2;
+
+  void prefetch_value(size_t index) const {
+    if (index >= queries_.size()) return;
+    const std::string_view value = queries_[index].result.value.value_or(std::string_view());
+    prefetch_bytes(value.data(), std::min(value.size(), kMaxValuePrefetchBytes));
+  }
+
   boost::container::static_vector<std::string_view, kMaxBatchSize> table_names_;
   boost::container::static_vector<RowQuery, kMaxBatchSize> queries_;
 };

@@ -5,16 +5,23 @@
 namespace fstore {
 namespace {
 
-constexpr size_t kMaxRowPrefetchBytes = kKiB;
+constexpr size_t kMaxIndexPrefetchBytes = 768;
 constexpr size_t kMaxScanPrefetchBytes = 2 * kKiB;
+// Covers a child's entry, or a row's key, unless the key is long.
+constexpr size_t kMaxEntryPrefetchBytes = 64;
 
-// Covers the header, tags and offsets of a typical page, and an interior page's first key.
-void prefetch_page_start(const Subtree& subtree, const PageCache& cache) {
-  constexpr size_t kLeafBytes = 128;
-  constexpr size_t kMaxInteriorBytes = 768;
-  cache.prefetch_page_start(subtree.page.key, subtree.level == 0
-                                                  ? kLeafBytes
-                                                  : std::min<size_t>(64 + subtree.page.length / 6, kMaxInteriorBytes));
+// Estimates the bytes before the entries of a page without a filter, and an interior page's first key.
+size_t estimate_index_bytes(const Subtree& subtree, size_t mean_row_bytes) {
+  const size_t length = subtree.page.length;
+  return std::min(subtree.level == 0 ? PageView::get_leaf_index_bytes(length / mean_row_bytes) : 32 + length / 6,
+                  kMaxIndexPrefetchBytes);
+}
+
+size_t get_mean_row_bytes(const Tree& tree) { return std::max<size_t>(tree.byte_count / tree.row_count, 1); }
+
+// `address` is from PageCache::guess_page_address().
+void prefetch_index(const char* address, const Subtree& subtree, const Tree& tree) {
+  prefetch_bytes(address + sizeof(CachedPage), estimate_index_bytes(subtree, get_mean_row_bytes(tree)));
 }
 
 // Newest first.
@@ -24,31 +31,58 @@ void visit_trees(const TableTrees& trees, auto visit) {
 }
 
 // The search of one tree for one key.
-struct Descent {
-  enum class State : uint8_t { kDescending, kAtCandidate, kAbsent, kMissingPage };
+struct Descent {  // NOLINT(cppcoreguidelines-pro-type-member-init): search_page() sets entry_index.
+  enum class State : uint8_t { kAtFilter, kPastFilter, kAtPage, kAtChild, kAtCandidate, kAbsent, kMissingPage };
 
-  TableQuery* query;
-  Subtree subtree;
-  State state = State::kDescending;
-  PageView page;
-  size_t child_index = 0;
+  Descent(TableQuery& table_query, const Tree& searched_tree)
+      : query(&table_query), tree(&searched_tree), subtree(searched_tree.root) {
+    // The interior root of a run has a filter, which usually ends the descent.
+    state = tree != query->trees.base && subtree.level > 0 ? State::kAtFilter : State::kAtPage;
+  }
 
-  // Searches the page of `subtree`, and prefetches the entry that the search leads to.
-  void search_page(PageLoader& loader) {
-    page = loader.peek_page(subtree.page);
+  // Prefetches what search_page() reads.
+  void prefetch_page() const {
+    if (address == nullptr) return;
+    if (state == State::kAtPage) return prefetch_index(address, subtree, *tree);
+    if (state != State::kAtFilter) return;
+    __builtin_prefetch(address + sizeof(CachedPage) +
+                       PageView::get_filter_word_offset(query->key, count_filter_words(tree->row_count)));
+  }
+
+  // Searches the page of `subtree`, and prefetches what the search leads to. Returns true if the descent continues.
+  bool search_page(PageLoader& loader, size_t row_prefetch_bytes) {
+    if (state != State::kPastFilter) page = loader.peek_page(subtree.page);
     if (!page) {
       state = State::kMissingPage;
     } else if (page.is_leaf()) {
       const std::optional<size_t> index = page.find_candidate_index(query->key);
-      if (index) page.prefetch_entries(*index, *index + 1, kMaxRowPrefetchBytes);
       state = index ? State::kAtCandidate : State::kAbsent;
-    } else if (page.may_contain(query->key)) {
-      child_index = page.find_child_index(query->key.bytes);
-      page.prefetch_entries(child_index, child_index + 1, kMaxRowPrefetchBytes);
+      entry_index = index.value_or(0);
+      if (index) page.prefetch_entries(entry_index, entry_index + 1, row_prefetch_bytes);
+    } else if (state != State::kAtFilter) {
+      state = State::kAtChild;
+      entry_index = page.find_child_index(query->key.bytes);
+      page.prefetch_entries(entry_index, entry_index + 1, kMaxEntryPrefetchBytes);
     } else {
-      state = State::kAbsent;
+      state = page.may_contain(query->key) ? State::kPastFilter : State::kAbsent;
+      if (state == State::kPastFilter) page.prefetch_interior_index(kMaxIndexPrefetchBytes);
     }
+    return state == State::kAtChild || state == State::kPastFilter;
   }
+
+  void enter_child() {
+    if (state != State::kAtChild) return;
+    subtree = get_child_subtree(page, entry_index);
+    state = State::kAtPage;
+  }
+
+  TableQuery* query;
+  const Tree* tree;
+  Subtree subtree;
+  State state;
+  const char* address = nullptr;
+  PageView page;
+  size_t entry_index;
 };
 
 }  // namespace
@@ -57,39 +91,51 @@ void find_table_rows(std::span<TableQuery> queries, PageLoader& loader) {
   const PageCache& cache = loader.get_cache();
   boost::container::small_vector<Descent, 80> descents;
   for (TableQuery& query : queries) {
-    visit_trees(query.trees, [&](const Tree& tree) {
-      cache.prefetch_slot(tree.root.page.key);
-      descents.push_back({&query, tree.root});
-    });
+    visit_trees(query.trees, [&](const Tree& tree) { descents.emplace_back(query, tree); });
   }
+  // The caller of a batch prefetches each value while it copies an earlier one.
+  const size_t row_prefetch_bytes = queries.size() == 1 ? kMaxValuePrefetchBytes : kMaxEntryPrefetchBytes / 2;
   boost::container::small_vector<Descent*, 80> active;
   for (Descent& descent : descents) active.push_back(&descent);
   // Each loop reads what the previous one prefetched.
   while (!active.empty()) {
-    for (const Descent* descent : active) prefetch_page_start(descent->subtree, cache);
-    for (Descent* descent : active) descent->search_page(loader);
+    PrefetchQueue queue;
+    for (const Descent* descent : active) queue.add_address(cache.get_slot_address(descent->subtree.page.key));
+    queue.prefetch_addresses();
+    for (Descent* descent : active) {
+      descent->address = cache.guess_page_address(descent->subtree.page.key);
+      queue.add_address(descent->address);
+    }
+    queue.prefetch_addresses();
+    for (const Descent* descent : active) descent->prefetch_page();
     size_t active_count = 0;
     for (Descent* descent : active) {
-      if (descent->state != Descent::State::kDescending) continue;
-      descent->subtree = get_child_subtree(descent->page, descent->child_index);
-      cache.prefetch_slot(descent->subtree.page.key);
-      active[active_count++] = descent;
+      active[active_count] = descent;
+      active_count += descent->search_page(loader, row_prefetch_bytes) ? 1 : 0;
     }
     active.resize(active_count);
+    for (Descent* descent : active) descent->enter_child();
   }
   for (const Descent& descent : descents) {
     RowLookup& result = descent.query->result;
-    if (result.row) continue;
-    if (descent.state == Descent::State::kAtCandidate) result.row = descent.page.find_row(descent.query->key);
-    if (descent.state != Descent::State::kMissingPage) continue;
-    result.is_missing_page = true;
-    loader.note_missing_page(descent.subtree.page);
+    if (descent.state == Descent::State::kAbsent || result.row) continue;
+    if (descent.state == Descent::State::kAtCandidate) {
+      result.row = descent.page.find_row(descent.query->key, descent.entry_index);
+    } else {
+      result.is_missing_page = true;
+      loader.note_missing_page(descent.subtree.page);
+    }
   }
 }
 
 void prefetch_roots(const TableTrees& trees, const PageCache& cache) {
-  visit_trees(trees, [&](const Tree& tree) { cache.prefetch_slot(tree.root.page.key); });
-  visit_trees(trees, [&](const Tree& tree) { prefetch_page_start(tree.root, cache); });
+  visit_trees(trees, [&](const Tree& tree) { __builtin_prefetch(cache.get_slot_address(tree.root.page.key)); });
+  visit_trees(trees, [&](const Tree& tree) {
+    const char* address = cache.guess_page_address(tree.root.page.key);
+    if (address == nullptr) return;
+    __builtin_prefetch(address);
+    prefetch_index(address, tree.root, tree);
+  });
 }
 
 TreeCursor::TreeCursor(const Tree& tree, const KeyRange& range, Direction direction, size_t read_ahead_bytes,

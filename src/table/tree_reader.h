@@ -10,6 +10,9 @@
 
 namespace fstore {
 
+// The CPU prefetches the rest of a longer value by itself.
+inline constexpr size_t kMaxValuePrefetchBytes = kKiB;
+
 struct RowLookup {
   bool is_missing_page = false;  // If true, `row` is meaningless.
   std::optional<Row> row;        // May be a deletion.
