@@ -27,6 +27,7 @@ struct Memtable::Node {
   using Link = std::atomic<Node*>;
 
   std::atomic<const Version*> newest = nullptr;
+  TableId table = kNoTable;
   uint32_t key_length = 0;
   uint32_t height = 0;
 
@@ -79,23 +80,32 @@ void Memtable::add_row(const Operation& operation, Position position) {
   const uint64_t hash = hash_table_key(operation.table, compute_hash(operation.key));
   filter_[get_filter_word_index(hash, kFilterWordCount)].fetch_or(get_filter_mask(hash), std::memory_order_relaxed);
 
-  auto* version = new (allocate_bytes(sizeof(Version)))
-      Version{position, operation.value, operation.type == OperationType::kDeleteRow, nullptr};
+  Node* node = find_shortcut(hash, operation.table, operation.key);
+  if (node == nullptr) node = find_or_create_node(operation.table, operation.key);
+  const auto* version = new (allocate_bytes(sizeof(Version)))
+      Version{position, operation.value, operation.type == OperationType::kDeleteRow, node->newest};
+  node->newest.store(version, std::memory_order_release);
+  shortcuts_[hash % kShortcutCount].store(node, std::memory_order_release);
+}
+
+// A new node has no version, so readers skip it.
+Memtable::Node* Memtable::find_or_create_node(TableId table, std::string_view key) {
   std::array<const Node*, kMaxHeight> path{};
-  Node* node = find_or_create_head(operation.table)->find_gap(operation.key, path).after;
-  if (node != nullptr && node->get_key() == operation.key) {
-    version->older = node->newest;
-    node->newest.store(version, std::memory_order_release);
-    return;
-  }
+  Node* node = find_or_create_head(table)->find_gap(key, path).after;
+  if (node != nullptr && node->get_key() == key) return node;
   size_t height = 1;
   while (height < kMaxHeight && height_random_() % kBranchingFactor == 0) ++height;
-  node = create_node(operation.key, height);
-  node->newest.store(version, std::memory_order_relaxed);
+  node = create_node(table, key, height);
   for (size_t level = 0; level < height; ++level) {
     node->get_links()[level].store(path[level]->get_next(level), std::memory_order_relaxed);
     path[level]->get_links()[level].store(node, std::memory_order_release);
   }
+  return node;
+}
+
+Memtable::Node* Memtable::find_shortcut(uint64_t hash, TableId table, std::string_view key) const {
+  Node* node = shortcuts_[hash % kShortcutCount].load(std::memory_order_acquire);
+  return node != nullptr && node->table == table && node->get_key() == key ? node : nullptr;
 }
 
 void Memtable::add_schema_change(const Operation& operation, uint64_t schema_epoch) {
@@ -111,6 +121,7 @@ std::optional<Row> Memtable::find_row(TableId table, const HashedKey& key, Posit
   const uint64_t hash = hash_table_key(table, key.hash);
   const uint64_t word = filter_[get_filter_word_index(hash, kFilterWordCount)].load(std::memory_order_relaxed);
   if ((get_filter_mask(hash) & ~word) != 0) return std::nullopt;
+  if (const Node* node = find_shortcut(hash, table, key.bytes)) return node->find_version(position);
   const Node* head = find_head(table);
   const Node* node = head != nullptr ? head->find_gap(key.bytes).after : nullptr;
   if (node == nullptr || node->get_key() != key.bytes) return std::nullopt;
@@ -131,9 +142,9 @@ void* Memtable::allocate_bytes(size_t byte_count) {
   return arena_.allocate(byte_count, alignof(void*));
 }
 
-Memtable::Node* Memtable::create_node(std::string_view key, size_t height) {
+Memtable::Node* Memtable::create_node(TableId table, std::string_view key, size_t height) {
   auto* node = new (allocate_bytes(sizeof(Node) + height * sizeof(Node::Link) + key.size()))
-      Node{.key_length = static_cast<uint32_t>(key.size()), .height = static_cast<uint32_t>(height)};
+      Node{.table = table, .key_length = static_cast<uint32_t>(key.size()), .height = static_cast<uint32_t>(height)};
   std::uninitialized_value_construct_n(node->get_links(), height);
   key.copy(reinterpret_cast<char*>(node->get_links() + height), key.size());
   return node;
@@ -150,7 +161,7 @@ Memtable::Node* Memtable::find_or_create_head(TableId table) {
   if (Node* head = find_head(table)) return head;
   std::atomic<const TableEntry*>& bucket = buckets_[table % kBucketCount];
   void* memory = allocate_bytes(sizeof(TableEntry));
-  Node* head = create_node({}, kMaxHeight);
+  Node* head = create_node(table, {}, kMaxHeight);
   bucket = new (memory) TableEntry{table, head, bucket};
   written_tables_.push_back(table);
   return head;

@@ -65,15 +65,20 @@ class Memtable {
  private:
   static constexpr size_t kBucketCount = 8192;
   static constexpr size_t kFilterWordCount = 8192;
+  static constexpr size_t kShortcutCount = 8192;
   struct TableEntry;
 
   void* allocate_bytes(size_t byte_count);
-  Node* create_node(std::string_view key, size_t height);
+  Node* create_node(TableId table, std::string_view key, size_t height);
+  Node* find_or_create_node(TableId table, std::string_view key);
+  [[nodiscard]] Node* find_shortcut(uint64_t hash, TableId table, std::string_view key) const;
   [[nodiscard]] Node* find_head(TableId table) const;
   Node* find_or_create_head(TableId table);
 
   std::array<std::atomic<const TableEntry*>, kBucketCount> buckets_{};
   std::array<std::atomic<uint64_t>, kFilterWordCount> filter_{};  // Over (table, key).
+  // The node written last among those with equal hashes of (table, key). It spares most searches of a skip list.
+  std::array<std::atomic<Node*>, kShortcutCount> shortcuts_{};
   std::atomic<const SchemaChange*> newest_schema_change_ = nullptr;
   std::atomic<size_t> byte_count_ = sizeof(Memtable);
   std::pmr::monotonic_buffer_resource arena_;
