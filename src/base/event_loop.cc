@@ -138,6 +138,8 @@ void EventLoop::call_watchers(std::span<const epoll_event> events) {
     Watcher* watcher = index < registrations_.size() ? registrations_[index].watcher : nullptr;
     if (watcher != nullptr) watcher->handle_events(event.events);
   }
+  for (Callback& callback : after_watchers_) callback();
+  after_watchers_.clear();
 }
 
 void EventLoop::run_due_timers() {

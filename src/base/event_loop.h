@@ -44,6 +44,10 @@ class EventLoop final : public Executor {
   // The watcher gets no further call, even for events that were already collected.
   void unwatch(int descriptor);
 
+  // Called from a watcher. `callback` runs after the watchers of all events that were collected together, and before
+  // any timer or posted callback.
+  void call_after_watchers(Callback callback) { after_watchers_.push_back(std::move(callback)); }
+
   // Runs on the calling thread until stop().
   void run();
   // Runs on a new thread until stop(). `thread_name` has at most 15 characters.
@@ -67,6 +71,7 @@ class EventLoop final : public Executor {
   FileDescriptor deferred_epoll_;  // Nested in epoll_.
   FileDescriptor wakeup_;
   std::vector<Registration> registrations_;  // Indexed by descriptor.
+  std::vector<Callback> after_watchers_;
   std::map<TimerId, Callback> timers_;
   uint64_t next_timer_serial_ = 1;
   bool has_precise_timers_ = false;

@@ -9,11 +9,11 @@ constexpr Duration kLingerTimeout = 1s;
 
 }  // namespace
 
-Connection::Connection(EventLoop& loop, SessionWorker& worker, Owner& owner, std::span<char> receive_buffer,
-                       LoadMeter& load_meter, Socket socket)
+Connection::Connection(EventLoop& loop, SessionWorker& worker, Owner& owner, RequestRound& round, LoadMeter& load_meter,
+                       Socket socket)
     : loop_(loop),
       owner_(owner),
-      receive_buffer_(receive_buffer),
+      round_(round),
       load_meter_(load_meter),
       socket_(std::move(socket)),
       auth_timeout_(worker.context.options.auth_timeout),
@@ -40,21 +40,31 @@ Duration Connection::measure_stall(TimePoint now) {
 
 void Connection::handle_events(uint32_t events) {
   if ((events & watched_events_ & EPOLLIN) != 0) {
-    receive_requests();
+    if (receive_requests()) return;
   } else if ((events & (EPOLLERR | EPOLLHUP)) != 0) {
     close();
   }
   synchronize_with_session();
 }
 
-void Connection::receive_requests() {
-  const Socket::Transfer transfer = socket_->receive_bytes(receive_buffer_);
-  if (transfer.is_failed() || (transfer.is_end_of_stream && linger_timer_)) return close();
-  if (transfer.is_end_of_stream) return session_.close_input();
-  if (transfer.byte_count == 0) return;
-  stall_start_time_ = kNoDeadline;
-  load_meter_.record_transfer(load_, transfer.byte_count, 0);
-  session_.receive_bytes({receive_buffer_.data(), transfer.byte_count});
+bool Connection::receive_requests() {
+  const Socket::Transfer transfer = socket_->receive_bytes(round_.get_receive_buffer());
+  if (transfer.is_failed() || (transfer.is_end_of_stream && linger_timer_)) {
+    close();
+  } else if (transfer.is_end_of_stream) {
+    session_.close_input();
+  } else if (transfer.byte_count > 0) {
+    stall_start_time_ = kNoDeadline;
+    load_meter_.record_transfer(load_, transfer.byte_count, 0);
+    round_.add_requests(*this, session_, transfer.byte_count);
+    return true;
+  }
+  return false;
+}
+
+void Connection::execute_requests(std::string_view bytes) {
+  session_.receive_bytes(bytes);
+  synchronize_with_session();
 }
 
 void Connection::synchronize_with_session() {
@@ -83,7 +93,7 @@ void Connection::update_login_timer() {
 
 void Connection::finish_session() {
   if (session_.get_state() == Session::State::kReplicating) return release_socket(true);
-  if (socket_->receive_bytes(receive_buffer_).byte_count == 0) return close();
+  if (socket_->receive_bytes(round_.get_receive_buffer()).byte_count == 0) return close();
   // Closing with unread input resets the connection, which can destroy replies that the client has not read yet.
   // So the input is discarded until the client closes too.
   socket_->close_output();

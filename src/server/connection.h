@@ -3,17 +3,16 @@
 #include <sys/epoll.h>
 
 #include <optional>
-#include <span>
 
 #include "base/event_loop.h"
 #include "net/socket.h"
 #include "server/load_meter.h"
-#include "server/session.h"
+#include "server/request_round.h"
 
 namespace fstore {
 
 // Moves bytes between a socket and its Session. Level-triggered: a request normally costs one recv and one send.
-class Connection final : private EventLoop::Watcher {
+class Connection final : private EventLoop::Watcher, private RequestRound::Member {
  public:
   class Owner {
    public:
@@ -23,9 +22,9 @@ class Connection final : private EventLoop::Watcher {
     virtual void release_connection(Connection& connection, Socket socket, bool is_subscriber) = 0;
   };
 
-  // `receive_buffer` and `load_meter` are shared by the connections of `loop`.
-  Connection(EventLoop& loop, SessionWorker& worker, Owner& owner, std::span<char> receive_buffer,
-             LoadMeter& load_meter, Socket socket);
+  // `round` and `load_meter` are shared by the connections of `loop`.
+  Connection(EventLoop& loop, SessionWorker& worker, Owner& owner, RequestRound& round, LoadMeter& load_meter,
+             Socket socket);
   ~Connection() override;
 
   // Stops receiving, and closes after the replies to the requests received so far.
@@ -40,7 +39,9 @@ class Connection final : private EventLoop::Watcher {
 
  private:
   void handle_events(uint32_t events) override;
-  void receive_requests();
+  // Returns true if the round will call execute_requests(), or has called it.
+  bool receive_requests();
+  void execute_requests(std::string_view bytes) override;
   // Sends what the session has produced, and follows its state.
   void synchronize_with_session();
   // The timer runs while the session is unauthenticated.
@@ -51,7 +52,7 @@ class Connection final : private EventLoop::Watcher {
 
   EventLoop& loop_;
   Owner& owner_;
-  std::span<char> receive_buffer_;
+  RequestRound& round_;
   LoadMeter& load_meter_;
   LoadMeter::Share load_;
   std::optional<Socket> socket_;

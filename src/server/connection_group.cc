@@ -9,20 +9,18 @@
 namespace fstore {
 namespace {
 
-constexpr size_t kReceiveBufferBytes = 64 * kKiB;
 constexpr Duration kStallTimeout = 5s;
 
 }  // namespace
 
 ConnectionGroup::ConnectionGroup(SessionContext& context, EventLoop& loop, EventLoop& control_loop)
-    : loop_(loop), control_loop_(control_loop), worker_(context, loop), receive_buffer_(kReceiveBufferBytes) {}
+    : loop_(loop), control_loop_(control_loop), worker_(context, loop), round_(loop, worker_) {}
 
 void ConnectionGroup::add_connection(Socket socket) {
   ++connection_count_;
   loop_.post([this, socket = std::move(socket)]() mutable {
     Owner& owner = *this;
-    auto connection =
-        std::make_unique<Connection>(loop_, worker_, owner, receive_buffer_, load_meter_, std::move(socket));
+    auto connection = std::make_unique<Connection>(loop_, worker_, owner, round_, load_meter_, std::move(socket));
     const Connection* key = connection.get();
     connections_.emplace(key, std::move(connection));
   });

@@ -3,7 +3,6 @@
 #include <atomic>
 #include <memory>
 #include <unordered_map>
-#include <vector>
 
 #include "server/connection.h"
 
@@ -29,7 +28,7 @@ class ConnectionGroup final : private Connection::Owner {
   EventLoop& loop_;
   EventLoop& control_loop_;
   SessionWorker worker_;
-  std::vector<char> receive_buffer_;
+  RequestRound round_;
   LoadMeter load_meter_;
   std::atomic<size_t> connection_count_ = 0;
   std::unordered_map<const Connection*, std::unique_ptr<Connection>> connections_;

@@ -38,6 +38,10 @@ Session::Session(SessionWorker& worker, Callback on_change)
 
 Session::~Session() { --worker_.context.session_count; }
 
+void Session::add_gets(std::string_view bytes, GetBatch& gets) const {
+  if (blocker_ == Blocker::kNone && input_.get_bytes().empty()) gets.add_requests(bytes, login_.get_permissions());
+}
+
 void Session::receive_bytes(std::string_view bytes) {
   if (final_state_ != State::kOpen || is_input_closed_) return;
   if (input_.get_stream_offset() == 0 && input_.get_bytes().empty() && bytes.starts_with(kTlsHandshakePrefix)) {

@@ -34,6 +34,8 @@ class Session {
   Session(SessionWorker& worker, Callback on_change);
   ~Session();
 
+  // Adds the gets that receive_bytes() would execute first, if it were given `bytes` now.
+  void add_gets(std::string_view bytes, GetBatch& gets) const;
   void receive_bytes(std::string_view bytes);
   // No more bytes will arrive. The complete requests are still answered.
   void close_input();

@@ -94,6 +94,42 @@ TEST_F(ServerTest, SendsLargeRepliesToAHalfClosedClient) {
   run_scenario(check_half_close(*this));
 }
 
+// All requests are sent before the server runs again, so its rounds are full.
+Task<> check_simultaneous_requests(ServerTest& test) {
+  constexpr int kConnectionCount = 40;
+  for (int index = 0; index < kConnectionCount; ++index) {
+    test.database.write_row("t", fmt::format("k{:02}", index), fmt::format("v{:02}", index));
+  }
+  test.database.commit_segment();
+  test.database.apply_log();
+  std::vector<Socket> sockets;
+  for (int index = 0; index < kConnectionCount; ++index) {
+    sockets.push_back(co_await test.connect_and_send("ROW.GET t absent AFTER 0\n"));
+    co_await test.receive_text(sockets.back(), "$-1\r\n");
+  }
+  std::vector<std::string> expected_replies;
+  for (int index = 0; Socket & socket : sockets) {
+    std::string requests;
+    std::string& replies = expected_replies.emplace_back();
+    for (int count = 0; count < (index % 10 == 9 ? 100 : 1 + index % 2); ++count) {
+      requests += fmt::format("*3\r\n$7\r\nROW.GET\r\n$1\r\nt\r\n$3\r\nk{:02}\r\n", index);
+      replies += fmt::format("*3\r\n:2\r\n:0\r\n$3\r\nv{:02}\r\n", index);
+    }
+    // A session that ends receives once more, while the requests of others are still in the round.
+    requests += index++ % 3 == 0 ? "QUIT\n" : "SELECT 0\n";
+    replies += "+OK\r\n";
+    EXPECT_EQ(socket.send_bytes(requests).byte_count, requests.size());
+  }
+  for (size_t index = 0; index < sockets.size(); ++index) {
+    EXPECT_EQ(co_await test.receive_text(sockets[index], "+OK\r\n"), expected_replies[index]);
+  }
+}
+
+TEST_F(ServerTest, AnswersEachOfManySimultaneousConnections) {
+  start_server();
+  run_scenario(check_simultaneous_requests(*this));
+}
+
 Task<> check_connection_limit(ServerTest& test) {
   Socket first = co_await test.connect_and_send("PING\n");
   EXPECT_EQ(co_await test.receive_text(first, "\n"), "+PONG\r\n");
