@@ -133,10 +133,13 @@ void EventLoop::poll_descriptors() {
 }
 
 void EventLoop::call_watchers(std::span<const epoll_event> events) {
-  for (const epoll_event& event : events) {
-    const auto index = static_cast<size_t>(event.data.fd);
-    Watcher* watcher = index < registrations_.size() ? registrations_[index].watcher : nullptr;
-    if (watcher != nullptr) watcher->handle_events(event.events);
+  const auto find_watcher = [&](size_t event_index) -> Watcher* {
+    const size_t index = event_index < events.size() ? static_cast<size_t>(events[event_index].data.fd) : SIZE_MAX;
+    return index < registrations_.size() ? registrations_[index].watcher : nullptr;
+  };
+  for (size_t index = 0; index < events.size(); ++index) {
+    __builtin_prefetch(find_watcher(index + 1));
+    if (Watcher* watcher = find_watcher(index)) watcher->handle_events(events[index].events);
   }
   for (Callback& callback : after_watchers_) callback();
   after_watchers_.clear();

@@ -1,5 +1,7 @@
 #include "server/connection.h"
 
+#include "base/prefetch.h"
+
 namespace fstore {
 namespace {
 
@@ -48,6 +50,7 @@ void Connection::handle_events(uint32_t events) {
 }
 
 bool Connection::receive_requests() {
+  prefetch_bytes(this, sizeof(*this));  // The session's state loads during the system call.
   const Socket::Transfer transfer = socket_->receive_bytes(round_.get_receive_buffer());
   if (transfer.is_failed() || (transfer.is_end_of_stream && linger_timer_)) {
     close();
