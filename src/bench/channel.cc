@@ -8,20 +8,20 @@ namespace fstore::bench {
 namespace {
 
 constexpr Duration kReconnectDelay = 50ms;
-// Few events per call, so that a burst of replies does not delay the requests that become due.
-constexpr int kMaxEventCount = 16;
 
 }  // namespace
 
 using history::Outcome;
 
-Poller::Poller() : epoll_(epoll_create1(EPOLL_CLOEXEC)) { FSTORE_CHECK(epoll_.is_open()); }
+Poller::Poller(int event_count) : epoll_(epoll_create1(EPOLL_CLOEXEC)), event_count_(event_count) {
+  FSTORE_CHECK(epoll_.is_open());
+}
 
 void Poller::poll_channels(TimePoint deadline) {
   const Duration wait_time = std::max(deadline - BootClock::now(), Duration::zero());
   const timespec timeout{wait_time / 1s, (wait_time % 1s).count()};
   std::array<epoll_event, kMaxEventCount> events;
-  const int event_count = epoll_pwait2(epoll_.get(), events.data(), kMaxEventCount, &timeout, nullptr);
+  const int event_count = epoll_pwait2(epoll_.get(), events.data(), event_count_, &timeout, nullptr);
   FSTORE_CHECK(event_count >= 0 || errno == EINTR);
   for (const epoll_event& event : std::span(events).first(static_cast<size_t>(std::max(event_count, 0)))) {
     static_cast<Channel*>(event.data.ptr)->handle_events(event.events);

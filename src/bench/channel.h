@@ -13,7 +13,11 @@ namespace fstore::bench {
 // An epoll instance with nanosecond timeouts, which EventLoop lacks. One thread uses it.
 class Poller {
  public:
-  Poller();
+  static constexpr int kMaxEventCount = 256;
+
+  // Few events per call keep a burst of replies from delaying the requests that become due.
+  Poller() : Poller(16) {}
+  explicit Poller(int event_count);
 
   // Handles the events of this poller's channels, and waits for one until `deadline`.
   void poll_channels(TimePoint deadline);
@@ -21,6 +25,7 @@ class Poller {
  private:
   friend class Channel;
   FileDescriptor epoll_;
+  int event_count_;
 };
 
 // A connection that can be reopened after a failure.

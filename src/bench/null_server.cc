@@ -61,7 +61,7 @@ struct AcceptedSockets {
 
 void serve_sockets(AcceptedSockets& accepted, const std::atomic<bool>& is_stopped) {
   const NullReplies replies;
-  Poller poller;
+  Poller poller(Poller::kMaxEventCount);
   std::list<NullChannel> channels;
   while (!is_stopped) {
     const TimePoint deadline = BootClock::now() + kPollInterval;
