@@ -7,7 +7,8 @@ import shutil
 import signal
 import socket
 import subprocess
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import Any
@@ -26,6 +27,8 @@ from .system import (
     run_command,
 )
 
+SCAN_CONNECTION_COUNT = 16
+
 
 def find_program(peer: str, name: str) -> Path:
     path = PROJECT_DIRECTORY / f".tools/peer-{peer}/bin/{name}"
@@ -39,6 +42,25 @@ def fetch_info(server: Server) -> dict[str, str]:
         connection.sendall(b"*1\r\n$4\r\nINFO\r\n")
         text = reply.read(int(reply.readline()[1:])).decode()
     return dict(re.findall(r"^(\w+):(.*)\r$", text, re.MULTILINE))
+
+
+def send_commands(server: Server, commands: Sequence[bytes]) -> Iterator[bytes]:
+    """Sends inline commands, and yields the bytes of their replies."""
+    with socket.create_connection((HOST, server.port)) as connection:
+        connection.sendall(b"\r\n".join([*commands, b"QUIT", b""]))
+        yield from iter(lambda: connection.recv(1 << 20), b"")
+
+
+def scan_all_tables(server: Server) -> None:
+    """Fills the cache of a follower that fell behind during the load and restarted from a checkpoint."""
+    names = re.findall(rb"bench:\S+", b"".join(send_commands(server, [b"TABLE.LIST LIMIT 100000"])))
+
+    def scan_tables(first_index: int) -> int:
+        commands = [b"ROW.SCAN %b LIMIT 100000" % name for name in names[first_index::SCAN_CONNECTION_COUNT]]
+        return sum(map(len, send_commands(server, commands)))
+
+    with ThreadPoolExecutor(SCAN_CONNECTION_COUNT) as pool:
+        list(pool.map(scan_tables, range(SCAN_CONNECTION_COUNT)))
 
 
 class ProjectSystem(NetworkSystem):
@@ -72,6 +94,11 @@ class NullServer(ProjectSystem):
 
 
 class Fstore(ProjectSystem):
+    def start(self) -> None:
+        super().start()
+        for server in self.replicas.values():
+            scan_all_tables(server)
+
     def start_servers(self) -> None:
         cpus = self.settings.cpus.primary
         store = self.start_server("store", ["page-store", "--data-dir", "store", "--latency-profile", "s3"], cpus)
