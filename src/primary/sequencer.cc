@@ -10,6 +10,11 @@ using Outcome = WriteResult::Outcome;
 constexpr size_t kMutationOverheadBytes = 128;
 constexpr size_t kMaxUnsequencedBytes = 256 * kMiB;
 constexpr int kExpiryChecksPerTimeout = 20;
+// The primary is overloaded once this many writes are queued for a checkpoint, the oldest for this fraction of the
+// write timeout.
+constexpr size_t kOverloadWriteCount = 1024;
+constexpr int kOverloadTimeoutDivisor = 5;
+constexpr const char* kOverloadReason = "writes arrive faster than checkpoints can store them";
 constexpr Duration kRoomPollInterval = 5ms;
 // The control executor also commits segments and sends heartbeats, so a backlog is sequenced in batches.
 constexpr size_t kBatchBytes = kMiB;
@@ -41,6 +46,8 @@ Sequencer::Sequencer(const Replica& replica, LogWriter& writer, Duration write_t
 }
 
 void Sequencer::submit_write(ClientId client, Transaction transaction, Promise<WriteResult> reply) {
+  is_overloaded_ = is_overloaded_ && !has_overlay_room();
+  if (is_overloaded_) return reply.set_value({Outcome::kUnavailable, 0, kOverloadReason});
   if (unsequenced_bytes_ > kMaxUnsequencedBytes) {
     return reply.set_value({Outcome::kUnavailable, 0, "too many writes are waiting for the store"});
   }
@@ -99,13 +106,14 @@ Task<> Sequencer::wait_for_room() {
   co_await committed_.wait(get_current_time() + kRoomPollInterval);
 }
 
-bool Sequencer::has_room() {
+bool Sequencer::has_room() { return writer_.has_room() && has_overlay_room(); }
+
+bool Sequencer::has_overlay_room() {
   const ReadSection section(reader_);
   const Snapshot& snapshot = *replica_.engine.get_readable_snapshot();
   // No checkpoint can shrink an empty overlay, so it has room whatever the limit.
   const bool is_overlay_empty = snapshot.point.position == snapshot.checkpoint.point.position && sequenced_.empty();
-  return writer_.has_room() &&
-         (is_overlay_empty || snapshot.get_overlay_bytes() + sequenced_bytes_ < overlay_limit_bytes_);
+  return is_overlay_empty || snapshot.get_overlay_bytes() + sequenced_bytes_ < overlay_limit_bytes_;
 }
 
 // Returns false if pages are missing. Otherwise `write` is consumed.
@@ -182,6 +190,7 @@ Task<> Sequencer::expire_writes() {
         refuse_write(*write, "timeout while waiting for the store or a checkpoint");
       }
     };
+    refuse_queue_if_overloaded();
     expire_unsequenced(queue_);
     while (!queue_.empty() && !queue_.front().reply) queue_.pop_front();
     for (auto& [client, writes] : suspended_) expire_unsequenced(writes);
@@ -189,6 +198,16 @@ Task<> Sequencer::expire_writes() {
       if (write.deadline <= now) abandon_sequenced_write(write, "timeout while waiting for the store");
     }
   }
+}
+
+// A checkpoint that has fallen behind can take longer than the write timeout, and a queue would only delay the replies.
+void Sequencer::refuse_queue_if_overloaded() {
+  if (queue_.size() < kOverloadWriteCount || !writer_.has_room() || has_overlay_room()) return;
+  const Duration waiting_time = write_timeout_ - (queue_.front().deadline - get_current_time());
+  if (waiting_time < write_timeout_ / kOverloadTimeoutDivisor) return;
+  record_rare_branch("writes refused because checkpoints are behind");
+  is_overloaded_ = true;
+  for (Write& write : queue_) refuse_write(write, kOverloadReason);
 }
 
 void Sequencer::abort_writes(const std::string& new_primary_address) {

@@ -44,6 +44,8 @@ class Sequencer {
   Task<> expire_writes();
   Task<> wait_for_room();
   [[nodiscard]] bool has_room();
+  [[nodiscard]] bool has_overlay_room();
+  void refuse_queue_if_overloaded();
   bool try_sequence(Write& write, PageLoader& loader);
   void prefetch_conditions(const Write& write);
   void share_table_names();
@@ -66,6 +68,7 @@ class Sequencer {
   size_t unsequenced_bytes_ = 0;
   size_t sequenced_bytes_ = 0;
   size_t unanswered_count_ = 0;
+  bool is_overloaded_ = false;  // New writes are refused until the overlay has room.
   Signal submitted_;
   Signal committed_;
   TaskGroup tasks_;
