@@ -37,10 +37,11 @@ Task<> LogSubscriber::follow_primary(std::string address) {
     Status status = channel.map([](const auto& /*channel*/) {});
     if (channel) status = co_await receive_stream(**channel);
     if (std::exchange(contact_.is_connected, false)) {
-      // A gap recurs at every attempt until the store has supplied the missing segments.
-      const bool is_gap = status.error().code == ErrorCode::kPreconditionFailed;
-      spdlog::log(is_gap ? spdlog::level::debug : spdlog::level::info, "replication stream from {} ended: {}", address,
-                  status.error().message);
+      // These recur at every attempt, until the store has supplied the missing segments or a checkpoint is adopted.
+      const bool is_lagging =
+          status.error().code == ErrorCode::kPreconditionFailed || !replica_.adopter.check_overlay_room();
+      spdlog::log(is_lagging ? spdlog::level::debug : spdlog::level::info, "replication stream from {} ended: {}",
+                  address, status.error().message);
     } else if (contact_.failed_connection_count++ % 200 == 0) {
       spdlog::warn("no replication stream from {}: {}", address, status.error().message);
     }

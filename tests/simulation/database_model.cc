@@ -32,12 +32,16 @@ std::vector<std::pair<std::string_view, Output>> list_entries(const auto& entrie
   return result;
 }
 
-Transaction get_effect(const Transaction& transaction) {
+// A replacement drops a table only if there is one at `position`.
+Transaction get_effect(const Transaction& transaction, const DatabaseModel& model, Position position) {
   Transaction effect;
   for (const Mutation& mutation : transaction) {
     if (mutation.type == Type::kTruncateTable) {
       effect.push_back({Type::kDropTable, mutation.table});
       effect.push_back({Type::kCreateTable, mutation.table});
+    } else if (mutation.type == Type::kReplaceTable) {
+      if (model.find_table(mutation.table, position)) effect.push_back({Type::kDropTable, mutation.table});
+      effect.push_back({Type::kAttachTable, mutation.table, mutation.key});
     } else if (mutation.type != Type::kExpectValue && mutation.type != Type::kExpectAbsent) {
       effect.push_back(mutation);
     }
@@ -47,9 +51,14 @@ Transaction get_effect(const Transaction& transaction) {
 
 }  // namespace
 
+Mutation make_lease_mutation(bool is_export, std::string_view action, LeaseId lease) {
+  return {Type::kChangeLease, std::to_string(lease), std::string(action), is_export ? "EXPORT" : "IMPORT"};
+}
+
 Status DatabaseModel::apply_record(const LogRecord& record) {
   Transaction& effect = effects_.emplace_back();
   for (const Operation& operation : record) {
+    if (operation.type == OperationType::kAttachPacks) continue;  // The checkpoint auditor traces the packs.
     Result<Mutation> mutation = apply_operation(operation, get_position());
     FSTORE_RETURN_IF_ERROR(mutation);
     effect.push_back(std::move(*mutation));
@@ -58,7 +67,11 @@ Status DatabaseModel::apply_record(const LogRecord& record) {
 }
 
 Result<Mutation> DatabaseModel::apply_operation(const Operation& operation, Position position) {
-  const bool is_creation = operation.type == OperationType::kCreateTable;
+  if (operation.type == OperationType::kSetLease) {
+    return apply_lease_change(decode_valid_value<Lease>(operation.value), position);
+  }
+  const bool is_attachment = operation.type == OperationType::kAttachTable;
+  const bool is_creation = is_attachment || operation.type == OperationType::kCreateTable;
   const auto [entry, is_new] = tables_.try_emplace(operation.table);
   Table& table = entry->second;
   if (is_creation ? !is_new : !table.name) {
@@ -81,7 +94,52 @@ Result<Mutation> DatabaseModel::apply_operation(const Operation& operation, Posi
   if (find_table(new_name, position)) return make_error(ErrorCode::kCorrupt, "table {} exists already", new_name);
   names_[new_name].emplace_back(position, operation.table);
   table.name = new_name;
+  if (is_attachment) {
+    for (const auto& [row_key, row_value] : imported_rows_.at(operation.table)) {
+      table.rows[row_key].emplace_back(position, row_value);
+    }
+    table.write_positions.push_back(position);
+    return Mutation{Type::kAttachTable, new_name, std::to_string(operation.table)};
+  }
   return is_creation ? Mutation{Type::kCreateTable, new_name} : Mutation{Type::kRenameTable, name, "", new_name};
+}
+
+Result<Mutation> DatabaseModel::apply_lease_change(const Lease& lease, Position position) {
+  auto& versions = leases_[std::to_string(lease.id)];
+  const LeaseVersion* previous = find_version(versions, position);
+  if (previous == nullptr && !versions.empty()) {
+    return make_error(ErrorCode::kCorrupt, "lease {} changes after its end", lease.id);
+  }
+  const bool is_export = (previous != nullptr ? previous->lease : lease).state == Lease::State::kExporting;
+  const bool is_ended = lease.state == Lease::State::kEnded;
+  const char* action = lease.state == Lease::State::kImported ? "COMMIT" : "RENEW";
+  Mutation mutation = previous == nullptr ? make_lease_mutation(is_export, "BEGIN", 0)
+                                          : make_lease_mutation(is_export, is_ended ? "END" : action, lease.id);
+  versions.emplace_back(position, is_ended ? std::nullopt : std::optional(LeaseVersion{lease, position}));
+  return mutation;
+}
+
+const DatabaseModel::LeaseVersion* DatabaseModel::find_lease(LeaseId lease, Position position) const {
+  const auto entry = leases_.find(std::to_string(lease));
+  return entry == leases_.end() ? nullptr : find_version(entry->second, position);
+}
+
+std::vector<DatabaseModel::LeaseVersion> DatabaseModel::list_leases(Position position) const {
+  std::vector<LeaseVersion> leases;
+  for (const auto& [id, version] : list_entries<LeaseVersion>(leases_, position)) leases.push_back(version);
+  return leases;
+}
+
+const DatabaseModel::LeaseVersion* DatabaseModel::find_ended_lease(Position position) const {
+  const Transaction& effect = effects_.at(position - 1);
+  if (effect.size() != 1 || effect[0].type != Type::kChangeLease || effect[0].key != "END") return nullptr;
+  return find_lease(std::stoul(effect[0].table), position - 1);
+}
+
+bool DatabaseModel::is_lease_change_valid(const Mutation& mutation, Position position) const {
+  const LeaseVersion* version = find_lease(std::stoul(mutation.table), position);
+  const Lease::State expected = mutation.value == "EXPORT" ? Lease::State::kExporting : Lease::State::kImporting;
+  return mutation.key == "BEGIN" || (version != nullptr && version->lease.state == expected);
 }
 
 std::optional<TableId> DatabaseModel::find_table(std::string_view name, Position position) const {
@@ -117,8 +175,11 @@ std::string_view DatabaseModel::evaluate_transaction(const Transaction& transact
     return names.try_emplace(name, find_table(name, position)).first->second;
   };
   for (const Mutation& mutation : transaction) {
+    if (mutation.type == Type::kChangeLease && !is_lease_change_valid(mutation, position)) return "CONFLICT";
+    // No step of an import's commit depends on a table that it replaces.
+    if (mutation.type == Type::kChangeLease || mutation.type == Type::kReplaceTable) continue;
     std::optional<TableId>& table = edit_name(mutation.table);
-    if (mutation.type == Type::kCreateTable) {
+    if (mutation.type == Type::kCreateTable || mutation.type == Type::kAttachTable) {
       if (table) return "EXISTS";
       table = next_table_id--;
       continue;
@@ -145,7 +206,8 @@ bool DatabaseModel::is_record_of(const Transaction& transaction, Position positi
     return std::tie(mutation.type, mutation.table, mutation.key, mutation.value);
   };
   return position > 0 && position <= get_position() &&
-         std::ranges::equal(get_effect(transaction), effects_[position - 1], {}, get_fields, get_fields) &&
+         std::ranges::equal(get_effect(transaction, *this, position - 1), effects_[position - 1], {}, get_fields,
+                            get_fields) &&
          evaluate_transaction(transaction, position - 1).empty();
 }
 

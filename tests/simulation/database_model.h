@@ -7,15 +7,29 @@
 #include <vector>
 
 #include "base/result.h"
+#include "format/lease.h"
 #include "format/log_segment.h"
 #include "primary/write.h"
 
 namespace fstore::simulation {
 
+// The model's own form of a step of a lease. `lease` is 0 for "BEGIN"; the other actions are "RENEW", "COMMIT" and
+// "END".
+Mutation make_lease_mutation(bool is_export, std::string_view action, LeaseId lease);
+
+// In its transactions, the `key` of an imported table is its id in decimal.
 class DatabaseModel {
  public:
   using Rows = std::vector<std::pair<std::string_view, std::string_view>>;
+  struct LeaseVersion {
+    Lease lease;
+    Position position = 0;  // Of the record that made it.
+  };
 
+  // States what an importer wrote into the pages of `table`, before a record attaches it.
+  void declare_imported_rows(TableId table, std::map<std::string, std::string> rows) {
+    imported_rows_[table] = std::move(rows);
+  }
   // Fails if the record uses a table that does not exist, or reuses a name or an id.
   Status apply_record(const LogRecord& record);
   [[nodiscard]] Position get_position() const { return effects_.size(); }
@@ -27,6 +41,11 @@ class DatabaseModel {
   [[nodiscard]] std::vector<std::pair<std::string_view, TableId>> list_tables(Position position) const;
   [[nodiscard]] Rows list_rows(TableId table, Position position) const;
   [[nodiscard]] bool is_table_written(TableId table, Position after, Position through) const;
+  // Null before the lease begins and after it ends.
+  [[nodiscard]] const LeaseVersion* find_lease(LeaseId lease, Position position) const;
+  [[nodiscard]] std::vector<LeaseVersion> list_leases(Position position) const;
+  // The lease that the record at `position` ends, as it was until then. Null if the record does something else.
+  [[nodiscard]] const LeaseVersion* find_ended_lease(Position position) const;
 
   // The error code with which `transaction` fails on the state at `position`, or "".
   [[nodiscard]] std::string_view evaluate_transaction(const Transaction& transaction, Position position) const;
@@ -43,7 +62,11 @@ class DatabaseModel {
   };
 
   Result<Mutation> apply_operation(const Operation& operation, Position position);
+  Result<Mutation> apply_lease_change(const Lease& lease, Position position);
+  [[nodiscard]] bool is_lease_change_valid(const Mutation& mutation, Position position) const;
 
+  Versions<LeaseVersion> leases_;  // By id in decimal.
+  std::map<TableId, std::map<std::string, std::string>> imported_rows_;
   Versions<TableId> names_;
   std::map<TableId, Table> tables_;
   std::vector<Transaction> effects_;  // The records, with names in the place of ids.

@@ -214,7 +214,7 @@ class HistoryChecker {
   void check_unacknowledged_records() {
     matched_records_.resize(indeterminate_writes_.size());
     for (Position position = 1; position <= model_.get_position(); ++position) {
-      if (acknowledged_records_.contains(position)) continue;
+      if (acknowledged_records_.contains(position) || store_.is_due_expiry(position)) continue;
       if (std::set<size_t> visited_writes; !match_record(position, visited_writes)) {
         return verdict_.report_violation("refused-write", "no write with an unknown outcome explains position {}",
                                          position);

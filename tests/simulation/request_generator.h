@@ -16,15 +16,15 @@ class RequestGenerator {
   // `seen_position` is the highest that the client has seen.
   Request generate_read(Position seen_position);
   Request generate_snapshot_begin(Position seen_position);
+  std::string draw_table(bool should_exist = true);
+  std::string draw_key();
+  std::string draw_value();
 
  private:
   void add_row_command(Request& request);
   void add_comparison_command(Request& request);
   void add_schema_command(Request& request);
   void add_read_options(Request& request, Position seen_position);
-  std::string draw_table(bool should_exist = true);
-  std::string draw_key();
-  std::string draw_value();
 
   const DatabaseModel& model_;
   Random random_;

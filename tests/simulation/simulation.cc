@@ -81,7 +81,7 @@ class Simulation final : private BranchObserver {
         cluster_(options_),
         scope_(cluster_.get_executor()),
         store_(cluster_.get_bucket(), options_.node.primary.checkpoint.retention, verdict_),
-        workload_(cluster_, store_.get_model(), random_.draw_seed()),
+        workload_(cluster_, store_, random_.draw_seed()),
         faults_(cluster_, workload_, options_, random_.draw_seed()) {
     BranchObserver::current = this;
     auto formatter = std::make_unique<spdlog::pattern_formatter>();

@@ -25,6 +25,25 @@ std::optional<Position> StoreAuditor::find_checkpoint_position(uint64_t checkpoi
   return checkpoint_positions_[checkpoint_id];
 }
 
+bool StoreAuditor::is_due_expiry(Position position) const {
+  const DatabaseModel::LeaseVersion* version = model_.find_ended_lease(position);
+  return version != nullptr && commit_times_[position] - commit_times_[version->position] >=
+                                   std::chrono::milliseconds(version->lease.duration_ms);
+}
+
+const std::set<PackId>* StoreAuditor::find_exported_packs(LeaseId lease) const {
+  const auto entry = exported_packs_.find(lease);
+  return entry != exported_packs_.end() ? &entry->second : nullptr;
+}
+
+bool StoreAuditor::is_pack_leased(PackId pack) const {
+  return std::ranges::any_of(model_.list_leases(model_.get_position()), [&](const auto& version) {
+    const Lease& lease = version.lease;
+    if (const std::set<PackId>* packs = find_exported_packs(lease.id)) return packs->contains(pack);
+    return lease.state == Lease::State::kImporting && is_import_pack(pack) && get_pack_import(pack) == lease.id;
+  });
+}
+
 void StoreAuditor::observe_change(const std::string& key, const SharedBytes& previous, const SharedBytes& current) {
   if (!current) return observe_deletion(key);
   if (key == kRootKey) return observe_root(*current);
@@ -61,6 +80,7 @@ void StoreAuditor::commit_segment(const SharedBytes& body) {
     const Status status = model_.apply_record(record);
     if (!status) verdict_.report_violation("log-order", "{}: {}", key, status.error().message);
   }
+  commit_times_.resize(model_.get_position() + 1, get_time());
   spdlog::debug("committed {} up to position {}", key, model_.get_position());
   needed_segments_[next_slot_.sequence++] = key;
   segment_ends_[next_slot_] = model_.get_position();
@@ -92,6 +112,11 @@ void StoreAuditor::observe_root(const std::string& body) {
     if (!keys->contains(key)) release_times_[key] = get_time();
   }
   referenced_keys_ = std::move(*keys);
+  for (const auto& [lease, position] : model_.list_leases(checkpoint.point.position)) {
+    if (lease.state != Lease::State::kExporting || exported_packs_.contains(lease.id)) continue;
+    std::set<PackId>& packs = exported_packs_[lease.id];
+    for (const auto& [pack, usage] : checkpoints_.get_catalog().packs) packs.insert(pack);
+  }
   while (!needed_segments_.empty() && needed_segments_.begin()->first < root_.get_log_floor()) {
     release_times_[needed_segments_.extract(needed_segments_.begin()).mapped()] = get_time();
   }
@@ -103,6 +128,9 @@ void StoreAuditor::observe_deletion(const std::string& key) {
   if (key == kRootKey || referenced_keys_.contains(key) || (slot && *slot >= root_.checkpoint.point.next_slot)) {
     verdict_.report_violation("deletion", "{} was deleted while the root needs it", key);
   }
+  if (const std::optional<PackId> pack = parse_pack_key(key); pack && is_pack_leased(*pack)) {
+    verdict_.report_violation("lease", "{} was deleted while an import or an export needs it", key);
+  }
   if (const auto release = release_times_.find(key);
       release != release_times_.end() && get_time() < release->second + retention_) {
     verdict_.report_violation("retention", "{} was deleted {} ms after its release", key,
@@ -112,6 +140,7 @@ void StoreAuditor::observe_deletion(const std::string& key) {
 
 std::optional<std::string> StoreAuditor::find_garbage() const {
   if (root_.checkpoint.point.position != model_.get_position()) return "the log after the newest checkpoint";
+  if (!model_.list_leases(model_.get_position()).empty()) return "a lease";
   const Catalog& catalog = checkpoints_.get_catalog();
   if (!catalog.unreleased_subtrees.empty()) return "the pages of a dropped table";
   uint64_t total_bytes = 0;

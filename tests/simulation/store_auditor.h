@@ -18,10 +18,15 @@ class StoreAuditor {
   ~StoreAuditor() { bucket_.set_observer({}); }
 
   [[nodiscard]] const DatabaseModel& get_model() const { return model_; }
+  DatabaseModel& get_model() { return model_; }
   [[nodiscard]] const history::PositionTimeline& get_committed_positions() const { return committed_positions_; }
   [[nodiscard]] const Root& get_root() const { return root_; }
   // Absent unless that checkpoint was published.
   [[nodiscard]] std::optional<Position> find_checkpoint_position(uint64_t checkpoint_id) const;
+  // True if the record at `position` ends a lease that had not changed for its duration.
+  [[nodiscard]] bool is_due_expiry(Position position) const;
+  // Those of the first checkpoint that knew `lease`. Null until there is one.
+  [[nodiscard]] const std::set<PackId>* find_exported_packs(LeaseId lease) const;
   // Describes an object or space that the collector has yet to reclaim.
   [[nodiscard]] std::optional<std::string> find_garbage() const;
 
@@ -31,6 +36,7 @@ class StoreAuditor {
   void commit_segment(const SharedBytes& body);
   void observe_root(const std::string& body);
   void observe_deletion(const std::string& key);
+  [[nodiscard]] bool is_pack_leased(PackId pack) const;
   [[nodiscard]] TimePoint get_time() const { return bucket_.get_executor().get_time(); }
 
   MemoryBucket& bucket_;
@@ -39,6 +45,8 @@ class StoreAuditor {
   DatabaseModel model_;
   CheckpointAuditor checkpoints_;
   history::PositionTimeline committed_positions_;
+  std::vector<TimePoint> commit_times_{kDistantPast};  // By position.
+  std::map<LeaseId, std::set<PackId>> exported_packs_;
   LogSlot next_slot_;
   std::map<LogSlot, SharedBytes> uncommitted_objects_;
   std::map<LogSlot, Position> segment_ends_{{LogSlot(), 0}};  // By the slot after the segment.

@@ -1,13 +1,18 @@
 #include "simulation/workload.h"
 
+#include "simulation/transfer_client.h"
+
 namespace fstore::simulation {
 
-Workload::Workload(Cluster& cluster, const DatabaseModel& model, uint64_t seed)
-    : cluster_(cluster), random_(seed), generator_(model, random_.draw_seed()) {}
+Workload::Workload(Cluster& cluster, StoreAuditor& store, uint64_t seed)
+    : cluster_(cluster), store_(store), random_(seed), generator_(store.get_model(), random_.draw_seed()) {}
 
 void Workload::start_clients() {
   for (size_t count = random_.draw_integer(2, 3); count > 0; --count) clients_.spawn(run_client(0.8));
   for (size_t count = random_.draw_integer(1, 3); count > 0; --count) clients_.spawn(run_client(0.02));
+  for (size_t count = random_.draw_value({0, 0, 1, 2}); count > 0; --count) {
+    clients_.spawn(run_transfers(cluster_, *this, generator_, store_, random_.draw_seed()));
+  }
 }
 
 ConnectionHistory& Workload::open_connection(size_t node_index) {

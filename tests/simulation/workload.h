@@ -2,6 +2,7 @@
 
 #include "simulation/cluster.h"
 #include "simulation/request_generator.h"
+#include "simulation/store_auditor.h"
 
 namespace fstore::simulation {
 
@@ -9,21 +10,22 @@ namespace fstore::simulation {
 // abandons the connection, whose late replies are still recorded.
 class Workload {
  public:
-  Workload(Cluster& cluster, const DatabaseModel& model, uint64_t seed);
+  Workload(Cluster& cluster, StoreAuditor& store, uint64_t seed);
 
   void start_clients();
   void stop_clients() { clients_.cancel_all(); }
   // For further requests that the checker should see.
   ConnectionHistory& open_connection(size_t node_index);
   History& get_history() { return history_; }
+  size_t choose_node(bool prefers_primary);
 
  private:
   Task<> run_client(double write_probability);
-  size_t choose_node(bool prefers_primary);
   void send_pipeline(ConnectionHistory& connection, double write_probability, Position seen_position,
                      bool& is_in_snapshot);
 
   Cluster& cluster_;
+  StoreAuditor& store_;
   Random random_;
   RequestGenerator generator_;
   History history_;
