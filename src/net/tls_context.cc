@@ -2,6 +2,8 @@
 
 #include <openssl/err.h>
 
+#include <ctime>
+
 namespace fstore {
 
 TlsContext::TlsContext(const SSL_METHOD* method) : handle_(SSL_CTX_new(method), SSL_CTX_free) {
@@ -50,6 +52,12 @@ Result<TlsContext> TlsContext::create_for_client(const std::string& ca_path) {
                       take_openssl_error());
   }
   return context;
+}
+
+std::chrono::sys_seconds TlsContext::get_expiry_time() const {
+  std::tm time{};
+  if (ASN1_TIME_to_tm(X509_get0_notAfter(SSL_CTX_get0_certificate(handle_.get())), &time) != 1) return {};
+  return std::chrono::sys_seconds(std::chrono::seconds(timegm(&time)));
 }
 
 std::string take_openssl_error() {

@@ -2,6 +2,7 @@
 
 #include <openssl/ssl.h>
 
+#include <chrono>
 #include <memory>
 #include <string>
 
@@ -17,6 +18,8 @@ class TlsContext {
   // Trusts only the PEM certificates in `ca_path`, or the system's if it is empty.
   static Result<TlsContext> create_for_client(const std::string& ca_path);
 
+  // Of a server's own certificate.
+  [[nodiscard]] std::chrono::sys_seconds get_expiry_time() const;
   [[nodiscard]] SSL_CTX* get_handle() const { return handle_.get(); }
 
  private:

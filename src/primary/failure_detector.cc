@@ -8,6 +8,7 @@
 namespace fstore {
 namespace {
 constexpr int kStoreSilenceFactor = 3;
+constexpr int kRefusalFactor = 30;
 }  // namespace
 
 FailureDetector::FailureDetector(const Replica& replica, Duration timeout, Duration first_contact_timeout,
@@ -38,6 +39,9 @@ bool FailureDetector::has_primary_failed(const PrimaryContact& contact) {
   const bool has_heard_primary = contact.heartbeat.term >= root->term && contact.heartbeat_time != kDistantPast;
   const TimePoint alive_time = has_heard_primary ? std::max(progress_time_, contact.heartbeat_time) : progress_time_;
   const Duration timeout = has_heard_primary ? timeout_ : first_contact_timeout_;
+  // A primary that refuses this node is running, and would be refused in turn and take over again. The wait is finite
+  // because another process may have got its address.
+  if (now - contact.refusal_time < timeout_ && now - alive_time < kRefusalFactor * timeout_) return false;
   // The proof shows that this node is caught up, and that the log really stood still.
   if (now - alive_time >= timeout) return proof_time >= alive_time + timeout / 2;
 

@@ -24,6 +24,7 @@ Task<> LogSubscriber::run() {
       term = root->term;
       connection.cancel_all();
       contact_.is_connected = false;
+      contact_.refusal_time = kDistantPast;
       connection.spawn(follow_primary(root->primary_address));
     }
     co_await replica_.roots.get_change_signal().wait_for_change(generation);
@@ -35,6 +36,7 @@ Task<> LogSubscriber::follow_primary(std::string address) {
     const Result<std::unique_ptr<Channel>> channel =
         co_await transport_.connect(address, get_current_time() + kConnectTimeout);
     Status status = channel.map([](const auto& /*channel*/) {});
+    if (has_error_code(status, ErrorCode::kPermissionDenied)) contact_.refusal_time = get_current_time();
     if (channel) status = co_await receive_stream(**channel);
     if (std::exchange(contact_.is_connected, false)) {
       // These recur at every attempt, until the store has supplied the missing segments or a checkpoint is adopted.
@@ -89,7 +91,7 @@ Status LogSubscriber::handle_message(const SharedBytes& message) {
 Task<bool> is_primary_answering(Transport& transport, const Root& root, Duration timeout) {
   const Result<std::unique_ptr<Channel>> channel =
       co_await transport.connect(root.primary_address, get_current_time() + timeout);
-  if (!channel) co_return false;
+  if (!channel) co_return channel.error().code == ErrorCode::kPermissionDenied;
   (*channel)->send_message(encode_message(Subscribe{root.database_id, UINT64_MAX}));
   co_return (co_await (*channel)->receive_message(timeout)).has_value();
 }

@@ -13,6 +13,7 @@ struct PrimaryContact {
   uint64_t failed_connection_count = 0;
   TimePoint heartbeat_time = kDistantPast;
   Heartbeat heartbeat;
+  TimePoint refusal_time = kDistantPast;  // When the current primary answered, but credentials or TLS failed.
 };
 
 // The follower's end of the replication stream. It stays connected to whichever primary the root names, applies what

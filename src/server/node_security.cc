@@ -93,6 +93,13 @@ Status NodeSecurity::load_certificate() {
   const Result<TlsContext> context =
       TlsContext::create_for_server(options_.tls_certificate_path, options_.tls_key_path);
   FSTORE_RETURN_IF_ERROR(context);
+  if (context->get_expiry_time() < std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now())) {
+    const auto error =
+        make_error(ErrorCode::kInvalidArgument, "--tls-cert {} has expired", options_.tls_certificate_path);
+    if (get_tls_context()) return error;
+    // The node starts anyway, since its own clock may be wrong and a renewed certificate needs no restart.
+    spdlog::error("{}", error.value().message);
+  }
   const std::lock_guard lock(mutex_);
   tls_context_ = *context;
   return {};

@@ -1,6 +1,7 @@
 import asyncio
 import enum
 import socket
+import ssl
 import threading
 from contextlib import suppress
 
@@ -20,7 +21,9 @@ class Proxy:
     stream arrive after the partition heals.
     """
 
-    def __init__(self, port: int, target_port: int) -> None:
+    def __init__(self, port: int, target_port: int, tls_context: ssl.SSLContext | None = None) -> None:
+        """With a `tls_context`, it terminates TLS on `port`."""
+        self._tls_context = tls_context
         self.port = port
         self._target_port = target_port
         self._blocked = Direction(0)
@@ -52,7 +55,7 @@ class Proxy:
         self._thread.join()
 
     async def _serve(self, listener: socket.socket) -> None:
-        server = await asyncio.start_server(self._handle_connection, sock=listener, backlog=1024)
+        server = await asyncio.start_server(self._handle_connection, sock=listener, backlog=1024, ssl=self._tls_context)
         while not self._is_closed.is_set():
             await asyncio.sleep(0.02)
             if not self._blocked:

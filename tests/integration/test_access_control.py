@@ -49,7 +49,8 @@ PRIVILEGED_COMMANDS = [
     ["EXPORT.RENEW", 1],
     ["EXPORT.END", 1],
 ]
-UNPRIVILEGED_NAMES = ["TABLE.LIST", "INFO", "SNAPSHOT.BEGIN", "SNAPSHOT.END", "MULTI", "EXEC", "DISCARD", "PING", "ECHO", "HELLO", "AUTH", "SELECT", "CLIENT", "COMMAND", "CONFIG", "QUIT"]
+SESSION_COMMAND_NAMES = {"TABLE.LIST", "INFO", "SNAPSHOT.BEGIN", "SNAPSHOT.END", "MULTI", "EXEC", "DISCARD"}
+CONNECTION_COMMAND_NAMES = {"PING", "ECHO", "HELLO", "AUTH", "SELECT", "CLIENT", "COMMAND", "CONFIG", "QUIT"}
 TABLES = ["a", "catalog:prices", "shop1", "shop10:orders", "shop1:items", OWN, "shop1;", "shop2:orders"]
 
 
@@ -77,7 +78,8 @@ def port(request, shared):
 
 
 def test_every_command_has_a_refusal_test(shared, port):
-    tested_names = {command[0].upper() for command in READS + WRITES + PRIVILEGED_COMMANDS} | set(UNPRIVILEGED_NAMES)
+    tested_names = {command[0].upper() for command in READS + WRITES + PRIVILEGED_COMMANDS}
+    tested_names |= SESSION_COMMAND_NAMES | CONNECTION_COMMAND_NAMES
     assert {name.decode().upper() for name in shared.connect(port, "admin").call("COMMAND", "LIST")} == tested_names
 
 
@@ -177,7 +179,7 @@ def test_stock_clients_connect_with_tls_and_a_password(shared, port):
         assert client.execute_command("ROW.GET", OWN, "key", *LATEST)[2] == b"value"
         with pytest.raises(redis.exceptions.NoPermissionError):
             client.execute_command("ROW.GET", "shop2:orders", "key")
-    with pytest.raises(redis.RedisError, match="WRONGPASS|invalid username"):
+    with pytest.raises(redis.RedisError, match="invalid username"):
         redis.Redis(LOOPBACK, port, password="wrong", **options).ping()
 
     command = ["env", f"REDISCLI_AUTH={password}", "redis-cli", "--tls", "--cacert", shared.authority.path, "-p", port]

@@ -1,0 +1,1 @@
+fstore_add_test(auth fstore_auth fstore_support)

@@ -1,0 +1,1 @@
+fstore_add_test(net fstore_net fstore_support)
