@@ -66,6 +66,7 @@ class Loader {
         continue;
       }
       FSTORE_RETURN_IF_ERROR(check_interrupt());
+      if (status.is_access_denied) return make_error(ErrorCode::kPermissionDenied, "{}", status.error);
       if (BootClock::now() >= deadline) {
         const std::string cause = fmt::format("it is at position {}", status.report.applied_position.value_or(0));
         return make_error(ErrorCode::kUnavailable, "{} is not serving position {} after {} ms: {}",

@@ -71,6 +71,7 @@ void Monitor::poll_node(uint32_t node) {
     const Result<client::InfoFields> info = client.and_then(&client::BlockingClient::fetch_info);
     status.report.receive_time = BootClock::now();
     status.error = info ? "" : info.error().message;
+    status.is_access_denied = has_error_code(info, ErrorCode::kPermissionDenied);
     if (info) {
       update_status(*info, raw_counters, status);
     } else {

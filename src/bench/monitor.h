@@ -16,7 +16,8 @@ namespace fstore::bench {
 struct NodeStatus {
   history::NodeReport report;
   bool is_primary = false;
-  std::string error;  // Why the node is unreachable.
+  std::string error;              // Why the node is unreachable.
+  bool is_access_denied = false;  // The error is a rejected password or certificate.
   // The numeric INFO fields. Those that end in _total keep counting across restarts.
   std::map<std::string, double, std::less<>> fields;
 };

@@ -122,7 +122,7 @@ void TlsStream::record_outcome(int result) {
   } else if (!is_established_ && ERR_GET_REASON(ERR_peek_error()) == SSL_R_WRONG_VERSION_NUMBER) {
     failure_ = Error{ErrorCode::kPermissionDenied, "the peer does not use TLS"};
   } else {
-    failure_ = Error{ErrorCode::kUnavailable, "TLS failed: " + take_openssl_error()};
+    failure_ = Error{ErrorCode::kUnavailable, "TLS error: " + take_openssl_error()};
   }
   ERR_clear_error();
 }
