@@ -32,12 +32,18 @@ def format_cpus(cpus: Sequence[int]) -> str:
     return ",".join(map(str, cpus))
 
 
+def list_threads(process_id: int, *name_prefixes: str) -> list[Path]:
+    tasks = Path(f"/proc/{process_id}/task").iterdir()
+    return [task for task in tasks if (task / "comm").read_text().startswith(name_prefixes)]
+
+
 class Deployment:
     """A primary, a follower with 2 threads for latency and one with 4 for throughput."""
 
     def __init__(self, mode: str, cluster: Cluster, options: argparse.Namespace, cpus: Sequence[int]) -> None:
         self.mode = mode
         self.options = options
+        self.server_cpus = cpus[:SERVER_CPU_COUNT]
         self.generator_cpus = cpus[SERVER_CPU_COUNT:]
         self.secure = SecureCluster(cluster)
         for index in range(MERCHANT_COUNT):
@@ -63,13 +69,15 @@ class Deployment:
     def connect(self, node: Node) -> Client:
         return TlsClient(node.port, self.secure.tls_context) if self.mode == "users+tls" else Client(node.port)
 
-    def get_reader_totals(self, node: Node) -> tuple[int, int]:
-        """Returns the number of reads, and the CPU time of the reader threads in ns."""
+    def get_info(self, node: Node) -> dict[str, Any]:
         with wait_until(lambda: self.connect(node), f"{node} listens") as client:
             client.call("AUTH", "bench", get_password("bench"))
-            info = client.get_info()
-        tasks = Path(f"/proc/{info['process_id']}/task").iterdir()
-        readers = [task for task in tasks if (task / "comm").read_text().startswith("reader-")]
+            return client.get_info()
+
+    def get_reader_totals(self, node: Node) -> tuple[int, int]:
+        """Returns the number of reads, and the CPU time of the reader threads in ns."""
+        info = self.get_info(node)
+        readers = list_threads(info["process_id"], "reader-")
         return info["reads_total"], sum(int((task / "schedstat").read_text().split()[0]) for task in readers)
 
     def run_bench(self, node: Node, **options: object) -> str:
@@ -103,6 +111,14 @@ class Deployment:
     def measure_throughput(self) -> str:
         cpus = format_cpus(self.generator_cpus)
         return self.run_bench(self.throughput_node, reader_cpus=cpus, pipeline=1, write_rate=0, schema_change_rate=0)
+
+    def measure_login_storm(self, shares_cpus: bool) -> str:
+        """With `shares_cpus`, handshakes and password hashes have only the two CPUs of the reader threads."""
+        cpus = self.server_cpus[:2] if shares_cpus else os.sched_getaffinity(0)
+        for thread in list_threads(self.get_info(self.latency_node)["process_id"], "tls-handshake", "password-hash"):
+            os.sched_setaffinity(int(thread.name), cpus)
+        with self.run_login_storm():
+            return self.measure_latency(warmup="3s")
 
     @contextmanager
     def run_login_storm(self) -> Iterator[None]:
@@ -160,9 +176,8 @@ def main() -> None:
                 print("shop", deployment.mode, deployment.measure_latency(), flush=True)
             for deployment in deployments:
                 print("gets", deployment.mode, deployment.measure_throughput(), flush=True)
-            with deployments[-1].run_login_storm():
-                result = deployments[-1].measure_latency()
-            print("shop storm", result, flush=True)
+            print("storm on the readers' CPUs", deployments[-1].measure_login_storm(shares_cpus=True), flush=True)
+            print("storm on other CPUs", deployments[-1].measure_login_storm(shares_cpus=False), flush=True)
 
 
 if __name__ == "__main__":
