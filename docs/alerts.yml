@@ -1,5 +1,5 @@
-# Example Prometheus alert rules. They assume one scrape job per database, with a name that starts with "fstore", and
-# the default checkpoint interval. monitoring.md explains the metrics.
+# Example Prometheus alert rules. They assume one scrape job per database, with a name that starts with "fstore".
+# monitoring.md explains the metrics.
 groups:
   - name: fstore
     rules:
@@ -82,7 +82,7 @@ groups:
           summary: "{{ $labels.instance }} is {{ $value }} checkpoints behind."
 
       - alert: FstoreCheckpointsBehind
-        expr: fstore_checkpoint_lag_seconds > 30 and fstore_primary == 1
+        expr: fstore_checkpoints_behind == 1
         for: 1m
         labels: {severity: critical}
         annotations:

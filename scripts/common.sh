@@ -78,6 +78,20 @@ install_conda_tool() {
 }
 
 # configure_preset PRESET [CMAKE_ARGUMENT...]
+# Unpacks promtool from Debian's prometheus package, because installing that package would start a server.
+install_promtool() {
+  command -v promtool >/dev/null && return 0
+  print_step "Unpacking promtool into .tools/"
+  mkdir -p .tools/bin
+  if (cd .tools && apt-get -q download prometheus >&2 &&
+    dpkg-deb --fsys-tarfile prometheus_*.deb | tar -x -C bin --strip-components 3 ./usr/bin/promtool); then
+    rm .tools/prometheus_*.deb
+    return 0
+  fi
+  [[ ${CI:-} != true ]] || exit_with_error "promtool could not be unpacked"
+  echo "warning: promtool not found. Skipping the tests of the alert rules." >&2
+}
+
 configure_preset() { cmake --preset "$@" --log-level=WARNING >/dev/null; }
 
 # build_preset PRESET [TARGET [CMAKE_ARGUMENT...]]: builds into build/PRESET.

@@ -64,6 +64,7 @@ install_packages build package test
 [[ " $* " != *" lint "* ]] || install_packages lint
 # Some Node.js packages include npm and conflict with Debian's.
 command -v npm >/dev/null || install_packages node
+install_promtool
 has_minio=false
 if [[ " $* " =~ \ (release|minio)\  ]] && install_conda_tool minio minio-server; then has_minio=true; fi
 

@@ -3,13 +3,11 @@
 #include <absl/functional/function_ref.h>
 
 #include <atomic>
-#include <future>
 #include <memory>
 #include <string>
 #include <vector>
 
-#include "base/event_loop.h"
-#include "base/task_group.h"
+#include "base/task_runner.h"
 #include "client/connector.h"
 #include "format/root.h"
 #include "object_store/s3_client.h"
@@ -35,7 +33,6 @@ class DatabaseClient {
   // Fails unless the store holds a database. Once `is_interrupted` is set, failed requests are no longer retried.
   static Result<std::unique_ptr<DatabaseClient>> open(const DatabaseClientOptions& options,
                                                       const std::atomic<bool>& is_interrupted);
-  ~DatabaseClient() { loop_.stop(); }
 
   [[nodiscard]] ObjectStore& get_store() const { return *store_; }
   [[nodiscard]] uint64_t get_database_id() const { return database_id_; }
@@ -44,12 +41,7 @@ class DatabaseClient {
 
   template <typename T>
   T run_task(Task<T> task) {
-    std::promise<T> promise;
-    std::future<T> result = promise.get_future();
-    loop_.post([this, task = std::move(task), promise = std::move(promise)]() mutable {
-      tasks_.spawn(forward_result(std::move(task), std::move(promise)));
-    });
-    return result.get();
+    return runner_.run_task(std::move(task));
   }
 
   template <typename T>
@@ -84,11 +76,6 @@ class DatabaseClient {
       : options_(std::move(options)), is_interrupted_(is_interrupted) {}
 
   template <typename T>
-  static Task<> forward_result(Task<T> task, std::promise<T> promise) {
-    promise.set_value(co_await task);
-  }
-
-  template <typename T>
   static Task<T> await_future(Future<T> future) {
     co_return co_await future;
   }
@@ -100,9 +87,8 @@ class DatabaseClient {
   const std::atomic<bool>& is_interrupted_;
   std::atomic<TimePoint> warning_time_ = kDistantPast;
   uint64_t database_id_ = 0;
-  EventLoop loop_;
-  TaskGroup tasks_;
-  std::unique_ptr<ObjectStore> store_;  // Its threads post to `loop_`.
+  TaskRunner runner_{"database-client"};
+  std::unique_ptr<ObjectStore> store_;  // Its threads post to `runner_`.
 };
 
 }  // namespace fstore

@@ -3,6 +3,7 @@ fstore_add_library(cli
   CLI11::CLI11
   fstore_base
   fstore_bench
+  fstore_monitoring
   fstore_page_store
   fstore_server
   fstore_transfer

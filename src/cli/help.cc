@@ -43,10 +43,6 @@ The store's credentials and region are AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY 
   fstore bench --primary 127.0.0.1:7401 --followers 127.0.0.1:7402,127.0.0.1:7403 --data-size 256MiB --duration 30s)"},
       {"check", R"(
   fstore check history.bin --json)"},
-      {"status", R"(
-  fstore status --store http://127.0.0.1:7400/fstore --watch)"},
-      {"inspect", R"(
-  fstore inspect --store http://127.0.0.1:7400/fstore)"},
       {"import", R"(
   fstore import --store http://127.0.0.1:7400/fstore merchant.jsonl
   fstore import --store http://127.0.0.1:7400/fstore --table acme:products --key-column sku --replace products.csv)"},

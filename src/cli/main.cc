@@ -12,9 +12,11 @@
 #include "cli/cluster_command.h"
 #include "cli/configuration.h"
 #include "cli/help.h"
+#include "cli/inspect_command.h"
 #include "cli/logging_options.h"
 #include "cli/node_command.h"
 #include "cli/page_store_command.h"
+#include "cli/status_command.h"
 #include "cli/transfer_commands.h"
 #include "cli/user_command.h"
 
@@ -45,6 +47,8 @@ int run_command_line(int argument_count, char** arguments) {
   add_node_commands(app, exit_code);
   add_page_store_command(app, exit_code);
   add_cluster_command(app, exit_code);
+  add_status_command(app, exit_code);
+  add_inspect_command(app, exit_code);
   add_user_command(app, exit_code);
   add_transfer_commands(app, exit_code);
   add_bench_command(app, exit_code);

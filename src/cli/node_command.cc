@@ -135,9 +135,7 @@ void add_node_options(CLI::App& command, NodeArguments& arguments) {
   options.node.memory_cache_bytes =
       std::clamp(get_memory_limit() / 4 / kMiB * kMiB, kMinCacheBytes, kMaxDefaultCacheBytes);
 
-  command.add_option("--store", options.store.url, "The database: http(s)://HOST:PORT/BUCKET[/PREFIX]")
-      ->type_name("URL")
-      ->required();
+  add_store_option(command, options.store.url);
   command.add_option("--listen", arguments.listen_address, "Address for clients and replication")
       ->type_name("HOST:PORT")
       ->capture_default_str();

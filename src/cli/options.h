@@ -11,6 +11,9 @@
 
 namespace fstore {
 
+// Adds the required option --store.
+void add_store_option(CLI::App& app, std::string& url);
+
 // These add an option that stores into `target`, which must outlive `app`. The help shows its value as the default.
 // A value below `minimum` is a usage error.
 CLI::Option* add_size_option(CLI::App& app, const std::string& name, size_t& target, const std::string& description,

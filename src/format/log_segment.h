@@ -36,6 +36,9 @@ struct Operation {
 // One write command or transaction. It has one position.
 using LogRecord = std::vector<Operation>;
 
+// A segment is written only once the one this many sequences before it is in the store.
+inline constexpr size_t kMaxSegmentsInFlight = 32;
+
 struct SegmentHeader {
   uint64_t database_id = 0;
   LogSlot slot;

@@ -13,7 +13,6 @@ namespace {
 // this, the log makes at most 80 PUTs a second.
 constexpr Duration kSegmentSpacing = 12500us;
 constexpr size_t kTargetSegmentBytes = 4 * kMiB;
-constexpr size_t kMaxInFlightCount = 32;
 constexpr size_t kMaxInFlightBytes = 64 * kMiB;
 
 }  // namespace
@@ -56,7 +55,7 @@ std::optional<PendingLogWrite> LogWriter::get_oldest_write() const {
 Task<> LogWriter::send_segments() {
   TimePoint next_send_time = kDistantPast;
   while (true) {
-    const bool is_full = in_flight_.size() >= kMaxInFlightCount || in_flight_bytes_ >= kMaxInFlightBytes;
+    const bool is_full = in_flight_.size() >= kMaxSegmentsInFlight || in_flight_bytes_ >= kMaxInFlightBytes;
     if (is_full || !is_segment_requested_) {
       co_await state_changed_.wait();
     } else if (!in_flight_.empty() && get_current_time() < next_send_time) {

@@ -1,14 +1,14 @@
 #include "server/event_reporter.h"
 
 #include "metrics/logging.h"
+#include "metrics/thresholds.h"
 
 namespace fstore {
 namespace {
 
-constexpr Duration kMaxStaleness = 2s;
-constexpr uint64_t kMaxAdoptionBacklog = 10;
 constexpr size_t kMaxAddressBytes = 261;  // The longest host name, a colon and a port.
 constexpr size_t kMaxFollowerCount = 4096;
+constexpr size_t kMaxPositionSampleCount = 65536;
 
 constexpr spdlog::level::level_enum kInfo = spdlog::level::info;
 constexpr spdlog::level::level_enum kWarning = spdlog::level::warn;
@@ -47,32 +47,37 @@ void EventReporter::observe_condition(const NodeCondition& condition, TimePoint 
                            {{"error", status.last_store_error}})
                : log_event(kInfo, "store_recovered", "no background work has failed on the store for 30 s");
   }
-  if (update_alarm(is_stale_, condition.staleness, kMaxStaleness)) {
+  if (update_alarm(is_stale_, condition.staleness, kMaxHealthyStaleness)) {
     log_event(is_stale_ ? kWarning : kInfo, is_stale_ ? "stale" : "fresh",
               is_stale_ ? "the node cannot prove that it is current" : "the node is current again",
               {{"staleness_ms", to_milliseconds(condition.staleness)}, {"position", condition.position}});
   }
-  if (update_alarm(is_adoption_behind_, condition.get_adoption_backlog(), kMaxAdoptionBacklog)) {
+  if (update_alarm(is_adoption_behind_, condition.get_adoption_backlog(), kMaxHealthyAdoptionBacklog)) {
     log_event(is_adoption_behind_ ? kWarning : kInfo, is_adoption_behind_ ? "adoption_behind" : "adoption_caught_up",
               is_adoption_behind_ ? "published checkpoints are not being adopted" : "adoption has caught up",
               {{"checkpoint_id", condition.checkpoint.id}, {"newest_checkpoint_id", status.newest_checkpoint_id}});
   }
   // Only the primary knows the checkpoint interval.
-  if (update_alarm(is_checkpoint_behind_, status.is_primary ? state_.checkpoint_lag : 0s, max_checkpoint_lag_)) {
+  if (update_alarm(state_.are_checkpoints_behind, status.is_primary ? state_.checkpoint_lag : 0s,
+                   max_checkpoint_lag_)) {
     log_event(
-        is_checkpoint_behind_ ? kWarning : kInfo,
-        is_checkpoint_behind_ ? "checkpoints_behind" : "checkpoints_caught_up",
-        is_checkpoint_behind_ ? "committed writes are not reaching a checkpoint" : "checkpoints have caught up",
+        state_.are_checkpoints_behind ? kWarning : kInfo,
+        state_.are_checkpoints_behind ? "checkpoints_behind" : "checkpoints_caught_up",
+        state_.are_checkpoints_behind ? "committed writes are not reaching a checkpoint" : "checkpoints have caught up",
         {{"checkpoint_lag_ms", to_milliseconds(state_.checkpoint_lag)}, {"overlay_bytes", condition.overlay_bytes}});
   }
   previous_ = condition;
 }
 
 void EventReporter::update_checkpoint_lag(const NodeCondition& condition, TimePoint now) {
-  if (condition.checkpoint.point.position >= oldest_uncheckpointed_.position) {
-    oldest_uncheckpointed_ = {now, condition.position};
+  if (condition.position > previous_.position) {
+    if (uncheckpointed_.size() < kMaxPositionSampleCount) uncheckpointed_.push_back({now});
+    uncheckpointed_.back().position = condition.position;
   }
-  state_.checkpoint_lag = now - oldest_uncheckpointed_.time;
+  while (!uncheckpointed_.empty() && uncheckpointed_.front().position <= condition.checkpoint.point.position) {
+    uncheckpointed_.pop_front();
+  }
+  state_.checkpoint_lag = uncheckpointed_.empty() ? 0s : now - uncheckpointed_.front().time;
 }
 
 void EventReporter::observe_followers(const std::vector<std::string>& addresses, TimePoint now) {

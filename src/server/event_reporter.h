@@ -1,6 +1,8 @@
 #pragma once
 
-#include <string_view>
+#include <deque>
+#include <string>
+#include <vector>
 
 #include "server/info.h"
 
@@ -26,10 +28,9 @@ class EventReporter {
   InfoState& state_;
   const Duration max_checkpoint_lag_;
   NodeCondition previous_;
-  PositionBound oldest_uncheckpointed_;
+  std::deque<PositionBound> uncheckpointed_;  // When the applied position was first seen at each value.
   bool is_stale_ = false;
   bool is_adoption_behind_ = false;
-  bool is_checkpoint_behind_ = false;
 };
 
 }  // namespace fstore

@@ -108,6 +108,7 @@ InfoSection describe_server(const NodeCondition& condition, const InfoState& sta
   section.add_number("warm", status.is_warm ? 1 : 0, "1 once prewarming has finished or timed out.");
   section.add_number("ready", condition.is_ready() ? 1 : 0, "1 while the node is serving, warm and not draining.");
   section.add_number("term", status.term, "The term of the newest root that the node has seen.");
+  section.add_text("advertised_address", state.advertised_address);
   section.add_text("primary_address", status.primary_address);
   section.add_text("database_id", fmt::format("{:016x}", status.database_id));
   section.add_duration("uptime_ms", state.executor->get_time() - state.start_time, "Time since the node started.");
@@ -157,6 +158,8 @@ InfoSection describe_checkpoints(const DurationFigures& figures, const InfoState
   SectionBuilder section("Checkpoints");
   section.add_duration("checkpoint_lag_ms", state.checkpoint_lag,
                        "Time since the node applied the oldest write that is in no adopted checkpoint.");
+  section.add_number("checkpoints_behind", state.are_checkpoints_behind ? 1 : 0,
+                     "1 on a primary whose checkpoint lag exceeds 10 s and ten checkpoint intervals.");
   section.add_number("checkpoints_written_total", figures.count, "Checkpoints that this node published.");
   section.add_statistics("checkpoint_write", figures, "Time from a frozen memtable to the published checkpoint.");
   return section.take_section();

@@ -24,10 +24,12 @@ struct InfoState {
   Executor* executor;
   Reclaimer::Reader reader;
   TimePoint start_time = executor->get_time();
+  std::string advertised_address;
   size_t memory_limit_bytes = 0;
   const NodeSecurity* security = nullptr;
   bool is_draining = false;
-  Duration checkpoint_lag{};  // For how long the oldest applied write has been in no adopted checkpoint.
+  Duration checkpoint_lag{};            // For how long the oldest applied write has been in no adopted checkpoint.
+  bool are_checkpoints_behind = false;  // On the primary, the lag is far above the checkpoint interval.
   std::map<std::string, Follower> followers;  // By advertised address. Only the primary has any.
   std::vector<clockid_t> reader_cpu_clocks;
 };

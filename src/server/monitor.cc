@@ -66,6 +66,7 @@ Monitor::Monitor(SessionContext& context, std::span<EventLoop> reader_loops, con
       token_(std::move(listener.token)),
       events_(context.info, node_options.primary.checkpoint.interval) {
   context.info.executor = &loop_;
+  context.info.advertised_address = node_options.advertise_address;
   context.info.memory_limit_bytes = node_options.memory_cache_bytes;
   for (EventLoop& reader_loop : reader_loops) {
     reader_loop.post([this] {

@@ -1,0 +1,1 @@
+fstore_add_test(inspect fstore_cluster fstore_inspect)

@@ -1,0 +1,1 @@
+fstore_add_test(monitoring fstore_monitoring fstore_server)
