@@ -23,7 +23,7 @@ ROW_COUNT = 20_000
 ROW_BYTES = 300
 # The deletions of "queue" are merged into its base. Those of "archive" are few enough to stay in a run.
 TABLE_ROW_COUNTS = {"queue": 100_001, "archive": 400_000}
-DELETED_ROW_COUNTS = {"queue": 100_000, "archive": 12_000}
+DELETED_ROW_COUNTS = {"queue": 100_000, "archive": 6_000}
 TABLE_COUNT = 16_000
 
 Case = tuple[str, Callable[[], object]]
@@ -45,7 +45,7 @@ class CommandTimer:
         self.names = [b"shop:%05d" % index for index in range(TABLE_COUNT)]
 
     def load_data(self) -> None:
-        self.writer.write("TABLE.CREATE", "values", "rows", "queue", "archive", "scratch", *self.names)
+        self.writer.write("TABLE.CREATE", "values", "rows", "queue", "archive", "overlay", "scratch", *self.names)
         for size, value in self.values.items():
             self.writer.write("ROW.PUT", "values", size, value)
         self.writer.write("ROW.PUT", "rows", *itertools.chain(*self.rows))
@@ -90,6 +90,7 @@ class CommandTimer:
         for table, count in DELETED_ROW_COUNTS.items():
             name = f"ROW.SCAN past {count:,} deleted rows"
             yield name, self.prepare_read([format_key(count), b""], "ROW.SCAN", table, "LIMIT", 1)
+        yield from self.list_overlay_cases()
         for count in [100, TABLE_COUNT]:
             arguments: list[Argument] = ["TABLE.LIST", "PREFIX", "shop:", "LIMIT", count]
             yield f"TABLE.LIST, {count:,} names", self.prepare_read(self.names[:count], *arguments)
@@ -98,6 +99,17 @@ class CommandTimer:
         yield "Connect, first ROW.GET", lambda: self.read_on_new_connection()
         yield "Connect, first ROW.GET AFTER", lambda: self.read_on_new_connection("AFTER", 0)
         yield "INFO", lambda: self.reader.call("INFO")
+
+    def list_overlay_cases(self) -> Iterator[Case]:
+        """Scans past deletions that no checkpoint has merged yet. A snapshot keeps them in that state."""
+        keys = [format_key(index) for index in range(DELETED_ROW_COUNTS["queue"])]
+        rows = [part for key in [b"first", *keys, b"the last"] for part in (key, b"")]
+        self.follower.wait_for_checkpoint(self.writer.write("ROW.PUT", "overlay", *rows))
+        self.reader.read("SNAPSHOT.BEGIN", "AFTER", self.writer.write("ROW.DEL", "overlay", *keys))
+        name = f"past {len(keys):,} deleted rows, before a checkpoint"
+        yield f"ROW.SCAN {name}", self.prepare_read([b"first", b"", b"the last", b""], "ROW.SCAN", "overlay")
+        yield f"ROW.SCAN REV {name}", self.prepare_read([b"the last", b"", b"first", b""], "ROW.SCAN", "overlay", "REV")
+        self.reader.call("SNAPSHOT.END")
 
     def read_in_snapshot(self) -> None:
         replies = self.reader.call_pipelined([["SNAPSHOT.BEGIN"], ["ROW.GET", "values", 10], ["SNAPSHOT.END"]])

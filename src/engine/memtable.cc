@@ -27,6 +27,7 @@ struct Memtable::Node {
   using Link = std::atomic<Node*>;
 
   std::atomic<const Version*> newest = nullptr;
+  std::atomic<const Node*> previous = nullptr;  // On the lowest level. The first node has the head.
   TableId table = kNoTable;
   uint32_t key_length = 0;
   uint32_t height = 0;
@@ -95,11 +96,14 @@ Memtable::Node* Memtable::find_or_create_node(TableId table, std::string_view ke
   if (node != nullptr && node->get_key() == key) return node;
   size_t height = 1;
   while (height < kMaxHeight && height_random_() % kBranchingFactor == 0) ++height;
+  Node* next = node;
   node = create_node(table, key, height);
+  node->previous.store(path[0], std::memory_order_relaxed);
   for (size_t level = 0; level < height; ++level) {
     node->get_links()[level].store(path[level]->get_next(level), std::memory_order_relaxed);
     path[level]->get_links()[level].store(node, std::memory_order_release);
   }
+  if (next != nullptr) next->previous.store(node, std::memory_order_release);
   return node;
 }
 
@@ -181,7 +185,7 @@ void Memtable::Cursor::advance() {
 }
 
 const Memtable::Node* Memtable::Cursor::get_next_node() const {
-  return direction_ == Direction::kForward ? node_->get_next() : head_->find_gap(node_->get_key()).before;
+  return direction_ == Direction::kForward ? node_->get_next() : node_->previous.load(std::memory_order_acquire);
 }
 
 void Memtable::Cursor::skip_invisible_nodes() {

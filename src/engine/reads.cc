@@ -26,6 +26,26 @@ TableTrees get_handle_trees(const TableHandle* handle) {
   return handle != nullptr ? get_table_trees(handle->descriptor) : TableTrees();
 }
 
+// Returns false if a cursor is missing a page.
+bool remove_ended_cursors(std::span<RowCursor*>& cursors) {
+  cursors = {cursors.begin(), std::ranges::remove(cursors, RowCursor::State::kAtEnd, &RowCursor::get_state).begin()};
+  return std::ranges::find(cursors, RowCursor::State::kMissingPage, &RowCursor::get_state) == cursors.end();
+}
+
+// Returns those of `cursors` that are at the next key, in their order. `output` has room for all of them.
+std::span<RowCursor* const> find_next_cursors(std::span<RowCursor* const> cursors, Direction direction,
+                                              RowCursor** output) {
+  output[0] = cursors.front();
+  size_t count = 1;
+  for (RowCursor* cursor : cursors.subspan(1)) {
+    const int order = cursor->get_row().key.compare(output[0]->get_row().key);
+    if (order != 0 && (order < 0) != (direction == Direction::kForward)) continue;
+    if (order != 0) count = 0;
+    output[count++] = cursor;
+  }
+  return {output, count};
+}
+
 // Enough leaves for the remaining rows at the tree's mean row size, or more if deleted rows keep the scan going.
 size_t estimate_read_ahead_bytes(const Tree& tree, size_t remaining_row_count, size_t scanned_bytes) {
   const size_t row_bytes = tree.byte_count / tree.row_count;
@@ -107,28 +127,27 @@ TableScan::Progress TableScan::run_slice(const Snapshot& snapshot, PageLoader& l
   return progress;
 }
 
-TableScan::Progress TableScan::merge_cursors(std::span<RowCursor* const> cursors, size_t budget_bytes, RowVisitor visit,
+TableScan::Progress TableScan::merge_cursors(std::span<RowCursor*> cursors, size_t budget_bytes, RowVisitor visit,
                                              std::optional<std::string_view>& last_key) {
   const size_t start_bytes = scanned_bytes_;
-  while (true) {
-    const Row* next = nullptr;
-    for (const RowCursor* cursor : cursors) {
-      if (cursor->get_state() == RowCursor::State::kMissingPage) return Progress::kMissingPages;
-      if (cursor->get_state() == RowCursor::State::kAtEnd) continue;
-      if (next == nullptr || comes_before(cursor->get_row().key, next->key)) next = &cursor->get_row();
-    }
-    if (next == nullptr || is_past_range(next->key)) return Progress::kFinished;
+  boost::container::small_vector<RowCursor*, 9> tied_cursors(cursors.size());
+  for (bool has_stopped_cursor = true;;) {
+    if (std::exchange(has_stopped_cursor, false) && !remove_ended_cursors(cursors)) return Progress::kMissingPages;
+    if (cursors.empty()) return Progress::kFinished;
+    const std::span<RowCursor* const> next = find_next_cursors(cursors, direction_, tied_cursors.data());
+    const Row& row = next.front()->get_row();
+    if (is_past_range(row.key)) return Progress::kFinished;
     if (last_key && scanned_bytes_ - start_bytes >= budget_bytes) return Progress::kBudgetExhausted;
 
-    const Row row = *next;
     if (!row.is_deleted) {
       visit(row.key, row.value);
       if (--remaining_row_count_ == 0) return Progress::kFinished;
     }
-    last_key = row.key;
+    last_key.emplace(row.key.data(), row.key.size());
     scanned_bytes_ += kRowCostBytes + row.key.size() + row.value.size();
-    for (RowCursor* cursor : cursors) {
-      if (cursor->get_state() == RowCursor::State::kAtRow && cursor->get_row().key == row.key) cursor->advance();
+    for (RowCursor* cursor : next) {
+      cursor->advance();
+      has_stopped_cursor = has_stopped_cursor || cursor->get_state() != RowCursor::State::kAtRow;
     }
   }
 }

@@ -52,11 +52,8 @@ class TableScan {
   Progress run_slice(const Snapshot& snapshot, PageLoader& loader, size_t budget_bytes, RowVisitor visit);
 
  private:
-  Progress merge_cursors(std::span<RowCursor* const> cursors, size_t budget_bytes, RowVisitor visit,
+  Progress merge_cursors(std::span<RowCursor*> cursors, size_t budget_bytes, RowVisitor visit,
                          std::optional<std::string_view>& last_key);
-  [[nodiscard]] bool comes_before(std::string_view left, std::string_view right) const {
-    return direction_ == Direction::kForward ? left < right : right < left;
-  }
   [[nodiscard]] bool is_past_range(std::string_view key) const {
     return direction_ == Direction::kForward ? range_.upper && key >= *range_.upper : key < range_.lower;
   }

@@ -157,8 +157,10 @@ TreeCursor::TreeCursor(const Tree& tree, const KeyRange& range, Direction direct
 }
 
 void TreeCursor::advance() {
-  path_.back().index += step_;
-  move_to_valid_row();
+  Frame& leaf = path_.back();
+  leaf.index += step_;
+  if (leaf.index >= leaf.page.get_entry_count()) return move_to_valid_row();
+  row_ = leaf.page.get_row(leaf.index);
 }
 
 // Enters the page at its first entry in the cursor's direction.
