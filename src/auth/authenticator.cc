@@ -1,10 +1,14 @@
 #include "auth/authenticator.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <spdlog/spdlog.h>
 
 #include "base/signal.h"
 
 namespace fstore {
+namespace {
+constexpr Duration kWarningInterval = 10s;
+}  // namespace
 
 struct User::Password {
   explicit Password(PasswordHash password_hash) : hash(std::move(password_hash)) {
@@ -77,21 +81,30 @@ void Authenticator::replace_users(std::vector<UserEntry> entries) {
 }
 
 Task<Result<UserPointer>> Authenticator::authenticate_user(std::string_view name, std::string_view password) {
-  const auto denial = make_error(ErrorCode::kPermissionDenied, "invalid username-password pair or user is disabled.");
-  if (name.size() > kMaxUserNameBytes || password.size() > kMaxPasswordBytes) co_return denial;
+  if (name.size() > kMaxUserNameBytes || password.size() > kMaxPasswordBytes) co_return make_denial(name);
   std::shared_ptr<Attempt> attempt;
   {
     const std::shared_ptr<const Directory> directory = get_directory();
     const UserPointer user = directory->find_user(name);
     const Digest digest = (user ? user->password->hash : directory->dummy_hash).compute_fast_digest(password);
     if (user && user->password->is_verified(digest)) co_return user;
-    if (!directory->dummy_hash.cost) co_return denial;
+    if (!directory->dummy_hash.cost) co_return make_denial(name);
     attempt = start_attempt({std::string(name), digest}, password);
   }
   if (!attempt) co_return make_error(ErrorCode::kUnavailable, "too many passwords await verification; retry");
   co_await attempt->finished.wait_for_change(0);
-  if (!attempt->user) co_return denial;
+  if (!attempt->user) co_return make_denial(name);
   co_return attempt->user;
+}
+
+tl::unexpected<Error> Authenticator::make_denial(std::string_view name) {
+  if (const TimePoint now = get_current_time(); now - last_warning_time_.load() >= kWarningInterval) {
+    last_warning_time_ = now;
+    // An unknown name is not logged, since it may be a misplaced password.
+    spdlog::warn("AUTH failed for {}",
+                 get_directory()->find_user(name) ? fmt::format("user {}", name) : "an unknown user");
+  }
+  return make_error(ErrorCode::kPermissionDenied, "invalid username-password pair or user is disabled.");
 }
 
 UserPointer Authenticator::find_current_version(const User& user) const {

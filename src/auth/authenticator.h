@@ -54,6 +54,8 @@ class Authenticator {
   [[nodiscard]] std::shared_ptr<const Directory> get_directory() const;
   // Returns null if too many are pending.
   std::shared_ptr<Attempt> start_attempt(const AttemptKey& key, std::string_view password);
+  // Also logs it, at a limited rate.
+  tl::unexpected<Error> make_denial(std::string_view name);
   void run_attempt(const AttemptKey& key, std::string_view password, Attempt& attempt);
 
   const std::vector<Executor*> hashing_executors_;
@@ -61,6 +63,7 @@ class Authenticator {
   std::shared_ptr<const Directory> directory_;
   std::map<AttemptKey, std::shared_ptr<Attempt>> attempts_;
   size_t next_executor_index_ = 0;
+  std::atomic<TimePoint> last_warning_time_ = kDistantPast;
 };
 
 }  // namespace fstore

@@ -59,8 +59,8 @@ Server::Server(NodeApi& node, FileDescriptor listener, EventLoop& control_loop, 
   for (EventLoop& loop : reader_loops) {
     groups_.push_back(std::make_unique<ConnectionGroup>(context_, loop, control_loop));
     if (security_ == nullptr || !security_->get_tls_context()) continue;
-    tls_acceptors_.push_back(
-        std::make_unique<TlsAcceptor>(options.session.auth_timeout, context_.failed_handshake_count));
+    tls_acceptors_.push_back(std::make_unique<TlsAcceptor>(options.session.auth_timeout, reader_loops.size(),
+                                                           context_.failed_handshake_count));
   }
   enable_keepalive(listener_);
   control_loop_.watch(listener_.get(), EPOLLIN, *this);

@@ -198,12 +198,13 @@ bool Session::check_anonymous_input(const ParseResult& parsed) {
 
 bool Session::refresh_login() {
   if (!login_.refresh_user()) return false;
-  if (login_.is_authenticated()) {
-    // Its queued commands were checked against the previous rights.
-    if (multi_) *multi_ = {.is_aborted = true};
-  } else {
-    multi_.reset();
-    anonymous_offset_ = input_.get_stream_offset();
+  anonymous_offset_ = input_.get_stream_offset();
+  if (multi_ && login_.is_authenticated()) {
+    *multi_ = {.is_aborted = true};  // Its queued commands were checked against the previous rights.
+  } else if (multi_) {
+    // After a new AUTH, the client could not tell whether its next writes still belong to the transaction.
+    reject_request("Authentication required; the user changed during MULTI, and nothing was applied.", "NOAUTH");
+    final_state_ = State::kClosed;
   }
   return true;
 }

@@ -1,6 +1,7 @@
 #include "server/tls_acceptor.h"
 
 #include <netdb.h>
+#include <poll.h>
 #include <spdlog/spdlog.h>
 #include <sys/socket.h>
 
@@ -13,12 +14,17 @@ namespace fstore {
 namespace {
 
 // A handshake holds about 50 KiB, and up to 200 KiB with the largest messages that OpenSSL accepts.
-constexpr size_t kMaxActiveCount = 256;
-// While others are queued, an active handshake gets only this long, so that stalled peers cannot keep every slot.
-constexpr Duration kContendedTimeout = 1s;
+constexpr size_t kMaxNodeActiveCount = 1024;
+// While others are queued, a peer gets only this long to answer, so that stalled ones cannot keep every slot.
+constexpr Duration kContendedTimeout = 2s;
 constexpr Duration kExpiryCheckInterval = 100ms;
 constexpr Duration kWarningInterval = 10s;
 constexpr char kHandshakeRecordType = 0x16;
+
+bool has_event(const Socket& socket, int16_t event) {
+  pollfd request{.fd = socket.get_descriptor(), .events = event};
+  return poll(&request, 1, 0) == 1;
+}
 
 std::string describe_peer(const Socket& socket) {
   sockaddr_storage storage{};
@@ -46,13 +52,13 @@ struct TlsAcceptor::Handshake final : EventLoop::Watcher {
   TlsContext context;
   Receiver receiver;
   TimePoint accept_time = get_current_time();
-  TimePoint start_time = kNoDeadline;
+  TimePoint start_time = kNoDeadline;  // The end of the first step.
   HandshakeList* list = &acceptor.silent_;
   HandshakeList::iterator entry;
 };
 
-TlsAcceptor::TlsAcceptor(Duration timeout, std::atomic<uint64_t>& failure_count)
-    : timeout_(timeout), failure_count_(failure_count) {
+TlsAcceptor::TlsAcceptor(Duration timeout, size_t acceptor_count, std::atomic<uint64_t>& failure_count)
+    : timeout_(timeout), max_active_count_(kMaxNodeActiveCount / acceptor_count), failure_count_(failure_count) {
   loop_.post(lower_current_thread_priority);
   loop_.post([this] { close_expired_handshakes(); });
   loop_.start_thread("tls-handshake");
@@ -97,6 +103,7 @@ void TlsAcceptor::advance_handshake(Handshake& handshake) {
   const Result<bool> is_established = socket.advance_handshake();
   if (!is_established) return fail_handshake(handshake, is_established.error().message);
   if (!*is_established) {
+    handshake.start_time = std::min(handshake.start_time, loop_.get_time());
     return loop_.watch(socket.get_descriptor(), socket.is_handshake_waiting_for_input() ? EPOLLIN : EPOLLOUT,
                        handshake);
   }
@@ -106,10 +113,13 @@ void TlsAcceptor::advance_handshake(Handshake& handshake) {
 
 // The first step runs from the loop, so that handshakes that can finish do not wait behind all that can start.
 void TlsAcceptor::start_queued_handshakes() {
-  while (!queued_.empty() && active_.size() < kMaxActiveCount) {
+  while (!queued_.empty() && active_.size() < max_active_count_) {
     Handshake& handshake = queued_.front();
+    if (has_event(handshake.socket, POLLRDHUP)) {
+      fail_handshake(handshake, "the client disconnected while its handshake was queued");
+      continue;
+    }
     move_handshake(handshake, active_);
-    handshake.start_time = loop_.get_time();
     handshake.socket.enable_tls(handshake.context);
     loop_.watch(handshake.socket.get_descriptor(), EPOLLIN, handshake);
   }
@@ -120,14 +130,19 @@ void TlsAcceptor::close_expired_handshakes() {
   for (HandshakeList* list : {&silent_, &queued_, &active_}) {
     for (auto entry = list->begin(); entry != list->end();) {
       Handshake& handshake = *entry++;
-      if (now - handshake.accept_time >= timeout_ ||
-          (!queued_.empty() && handshake.start_time <= now - kContendedTimeout)) {
-        fail_handshake(handshake, "timeout");
-      }
+      if (is_expired(handshake, now)) fail_handshake(handshake, "timeout");
     }
   }
   start_queued_handshakes();
   loop_.start_timer(now + kExpiryCheckInterval, [this] { close_expired_handshakes(); });
+}
+
+// Under overload, the handshakes that start are the oldest. If their time in the queue counted, none would finish.
+bool TlsAcceptor::is_expired(const Handshake& handshake, TimePoint now) const {
+  if (handshake.list != &active_) return handshake.accept_time <= now - timeout_;
+  if (handshake.start_time <= now - timeout_) return true;
+  // A readable socket waits for this thread, not for its peer.
+  return !queued_.empty() && handshake.start_time <= now - kContendedTimeout && !has_event(handshake.socket, POLLIN);
 }
 
 void TlsAcceptor::move_handshake(Handshake& handshake, HandshakeList& list) {

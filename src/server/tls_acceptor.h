@@ -10,15 +10,16 @@
 
 namespace fstore {
 
-// Performs the TLS handshakes of accepted sockets on its own low-priority thread, because one takes as long as a
-// hundred reads.
+// Performs the TLS handshakes of accepted sockets on its own low-priority thread, because one takes as long as
+// hundreds of reads.
 class TlsAcceptor {
  public:
   // Called on the acceptor's thread with an established socket.
   using Receiver = absl::AnyInvocable<void(Socket)>;
 
-  // A socket is closed `timeout` after add_socket(). Each failed handshake increments `failure_count`.
-  TlsAcceptor(Duration timeout, std::atomic<uint64_t>& failure_count);
+  // `timeout` limits the wait until a handshake starts, and then the handshake. The node's `acceptor_count` acceptors
+  // share a limit of concurrent handshakes. Each failed one increments `failure_count`.
+  TlsAcceptor(Duration timeout, size_t acceptor_count, std::atomic<uint64_t>& failure_count);
   // Closes the sockets whose handshakes are unfinished.
   ~TlsAcceptor();
 
@@ -35,11 +36,13 @@ class TlsAcceptor {
   void advance_handshake(Handshake& handshake);
   void start_queued_handshakes();
   void close_expired_handshakes();
+  [[nodiscard]] bool is_expired(const Handshake& handshake, TimePoint now) const;
   void move_handshake(Handshake& handshake, HandshakeList& list);
   void fail_handshake(Handshake& handshake, std::string_view reason);
   Socket remove_handshake(Handshake& handshake);
 
   const Duration timeout_;
+  const size_t max_active_count_;
   std::atomic<uint64_t>& failure_count_;
   std::atomic<size_t> socket_count_ = 0;
   EventLoop loop_;

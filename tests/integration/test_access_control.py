@@ -218,6 +218,7 @@ def test_users_file_is_reloaded_and_applies_to_open_connections(secure):
     assert shop1.read_latest("ROW.SCAN", OWN) == []
     shop2.expect_error("NOAUTH", "TABLE.LIST")
     shop2.expect_error("WRONGPASS", "AUTH", "shop2", get_password("shop2"))
+    wait_for_log(primary, "AUTH failed for an unknown user")
     secure.connect(primary.port, "shop3").write("TABLE.CREATE", "shop3:orders")
 
     secure.user_lines["shop1"] = format_user_line("shop1", "read=shop1:*", "new password")

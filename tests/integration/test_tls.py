@@ -1,5 +1,6 @@
 import random
 import re
+import resource
 import shutil
 import socket
 import ssl
@@ -152,11 +153,14 @@ def test_certificate_is_reloaded_and_open_connections_continue(secure):
 
 
 def test_stalled_handshakes_do_not_keep_clients_out(secure):
-    primary = secure.start_primary(threads=1, auth_timeout="1h")
+    primary = secure.start_primary(threads=4, auth_timeout="1h")
+    descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
     with ExitStack() as resources:
-        for _ in range(300):
+        for _ in range(1100):
             resources.enter_context(socket.create_connection((LOOPBACK, primary.port))).sendall(b"\x16\x03\x01")
         assert secure.connect(primary.port, "admin").call("PING") == "PONG"
+        assert secure.get_info(primary)["tls_handshake_failures_total"] > 0
 
 
 def test_connection_without_a_login_is_closed_after_the_timeout(secure):

@@ -56,6 +56,15 @@ TEST_F(SessionAccess, ReadThatWaitedIsRefusedOnceItsUserIsDeleted) {
   EXPECT_THAT(run_for(1s), ElementsAre(StartsWith("-NOAUTH "), StartsWith("-NOAUTH ")));
 }
 
+TEST_F(SessionAccess, DeletionOfTheUserDuringMultiEndsTheConnection) {
+  log_in({"write=*"});
+  EXPECT_THAT(execute_commands({"MULTI", "ROW.PUT t a 2"}), ElementsAre("OK", "QUEUED"));
+  authenticator.replace_users({});
+  EXPECT_THAT(execute_commands({"ROW.PUT t b 3", "EXEC"}), ElementsAre(StartsWith("-NOAUTH ")));
+  EXPECT_EQ(session->get_state(), Session::State::kClosed);
+  EXPECT_THAT(node.writes, IsEmpty());
+}
+
 TEST_F(SessionAccess, UnauthenticatedRequestsEndTheConnectionAtTheLimit) {
   open_session({.authenticator = &authenticator});
   execute_commands(Replies(10'000, "PING"));
