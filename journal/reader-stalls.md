@@ -1,25 +1,54 @@
-# Reader stalls right after an adoption
+# Reader stalls around adoptions
 
-**Problem.** The 15 s runs showed nothing, but five minutes of the full workload on 23da2e1 had a read p99 of 3.7 ms, a
+**Problem.** Runs of 15 s showed nothing, but five minutes of the full workload on 23da2e1 had a read p99 of 3.7 ms, a
 p99.9 of 65 ms, and a p99 of 37 ms within 25 ms of an adoption. No read missed the cache. From about second 30 on, most
-seconds had a stall of 50 to 110 ms.
+seconds had a stall of 50 to 130 ms.
 
-**Hypothesis.** The generator polls `INFO` ten times a second, and `INFO` runs on a reader thread. It took the page
-cache's mutex to sum the cached bytes. Right after each commit, the adoption thread takes that mutex thousands of times
-to mark replaced pages obsolete. That thread has a low priority and shares five CPUs with all other background work, so
-when it is preempted while holding the mutex, the reader thread waits for it: a priority inversion.
+## The long stalls were the machine's
 
-**Change.** The byte count is an atomic, so `INFO` no longer takes that mutex. The fetch thread still takes it on a miss,
-so misses remain exposed to the same inversion.
+**First guess: a priority inversion.** `INFO` runs on a reader thread and took the page cache's mutex, which the
+low-priority adoption thread holds after each commit. The byte count became an atomic (f151f0a). The next run of five
+minutes had a p99 of 1.3 ms and a p99.9 of 23 ms, so the guess looked half right, and the next suspects were other mutexes
+and the allocator. Three alternating runs of 55 s on another virtual machine showed no stalls before or after the change.
 
-**On a quieter host the stalls did not reproduce.** Three alternating runs of 55 s gave a read p99 / p99.9 of
-0.76 / 2.9, 0.30 / 3.1 and 3.0 / 10.4 ms before the change, and 1.6 / 5.1, 0.64 / 2.2 and 0.27 / 2.4 ms after it. Those
-differences follow the host's load. Single locked steps of 4 and 12 ms in these runs show that the adoption thread does
-get preempted inside a critical section; that lock delays only log application.
+**A trace refuted all of that.** `perf record` on the readers' CPUs, with `sched_switch`, the futex system calls, page
+faults and a 500 Hz clock, over 25 s and 40 s:
 
-**On the original machine it helped, but stalls remain.** One more run of five minutes, on f151f0a, had a p99 of 1.3 ms
-(before: 3.7), a p99.9 of 23 ms (65) and a p99 near adoptions of 2.7 ms (37). The generator's own delay also fell, from a
-p99 of 1.3 to 0.4 ms, so part of that is the host. The p99.9 near adoptions is still 77 ms, so a reader thread still waits
-for something that adoption holds. Candidates: the statistics mutex, which `INFO` takes and the adoption thread holds after
-each commit; the publication signal's and the reclaimer's mutexes; the allocator. Next: trace the reader threads' off-CPU
-time, and run adoption at normal priority as a control.
+| Looked for | Found |
+| --- | --- |
+| A reader in a futex wait of over 1 ms | None |
+| A reader switched out in uninterruptible sleep | None |
+| Another thread on a reader's CPU | `kdamond`, the kernel's memory access monitor, for 12 to 90 ms every 0.55 s. That kernel does not preempt kernel threads |
+| Gaps in the clock samples, so the virtual CPU did not run | 12 to 52 ms on one CPU, every 1.03 to 1.09 s |
+
+Checkpoints come every 1.000 s, so neither period is theirs. The monitor's passes lengthened during a run, which is why
+short runs missed them, and they stay on one CPU for a while, which is why one or two followers had most of the stalls.
+
+**Why they seemed to belong to adoptions.** The generator counts a read as near an adoption if it *overlaps* the 50 ms
+window. A read that stalls for 90 ms for any reason is 2.8 times as likely to do so as a fast one. The generator now also
+reports an equal window 300 ms after each adoption, and that is the figure to compare with.
+
+## The short ones were ours
+
+With that control, and without pinning, there was a real effect. Eight followers and the generator keep about 25 of 32
+CPUs busy, and the p99 near adoptions was 3.4, 2.5 and 2.9 ms against 1.4, 1.1 and 1.1 ms in the control window. Each
+node spends about 55 ms of CPU time on an adoption, and all nine did so at once.
+
+**Scheduler settings** were switched on a running cluster every 4 s. Each figure is one run's median of nine per-second
+p99s, in ms, on Linux 6.18:
+
+| Threads | Run 1 | Run 2 | Run 3 |
+| --- | --- | --- | --- |
+| Adoption and checkpoints at nice 10 with `SCHED_BATCH` (unchanged) | 1.88 | 1.64 | 1.65 |
+| Readers with a 0.1 ms slice (`sched_setattr`) | 1.70 | 1.72 | 1.61 |
+| Background threads with a 20 ms slice | 1.86 | 1.79 | 1.63 |
+| Both | 1.97 | 1.83 | 1.52 |
+| Both, and background threads with `SCHED_IDLE` | 2.36 | 2.43 | 2.28 |
+| Both, and readers at nice -10 | 1.25 | 1.13 | 1.11 |
+
+Slices gained nothing, and `SCHED_IDLE`, the expected winner, was worst. A negative nice value helps, but needs a
+privilege and takes the time from other programs, so it is left to the operator.
+
+**Pacing** needs no help from the scheduler: the background work runs in slices of 0.2 ms with pauses of 1 ms, spread over
+35% of the time since the previous run, and never pauses when it is behind that schedule or skipping checkpoints. Its
+price is that a checkpoint is published, and then adopted, up to 0.35 s later each, which holds about one more memtable.
