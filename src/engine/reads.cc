@@ -81,8 +81,7 @@ void get_row_values(const Snapshot& snapshot, std::span<RowQuery> queries, PageL
   }
   boost::container::static_vector<TableQuery, kMaxBatchSize> table_queries;
   boost::container::static_vector<ValueLookup*, kMaxBatchSize> table_results;
-  for (size_t index = 0; index < queries.size(); ++index) {
-    RowQuery& query = queries[index];
+  for (RowQuery& query : queries) {
     const std::optional<Row> row = find_overlay_row(snapshot, query);
     query.result = to_value_lookup({.row = row});
     if (row) continue;

@@ -135,8 +135,8 @@ void TableCache::add_entry(uint64_t hash, std::string_view name, const ResolvedT
   auto* entry = new (&lines_[used_line_count_])
       Entry{table.id, static_cast<uint32_t>(name.size()), static_cast<uint16_t>(runs.size()), base != nullptr};
   name.copy(entry->get_name_bytes(), name.size());
-  Tree* runs_end = std::uninitialized_copy(runs.begin(), runs.end(), entry->get_trees());
-  if (base != nullptr) std::construct_at(runs_end, *base);
+  std::uninitialized_copy_n(runs.data(), runs.size(), entry->get_trees());
+  if (base != nullptr) std::construct_at(entry->get_trees() + runs.size(), *base);
   used_line_count_ += line_count;
   ++entry_count_;
 }
