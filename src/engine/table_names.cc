@@ -26,7 +26,9 @@ const TableName* TableNames::find_name(std::string_view name) const {
 }
 
 const TableName* TableNames::resolve_name(std::string_view name, const TableName* candidate) const {
-  return candidate != nullptr && candidate->get_name() == name ? candidate : by_name_.find(name);
+  if (candidate != nullptr && candidate->get_name() == name) return candidate;
+  const bool has_all_hashes = by_hash_.size() == by_name_.size();
+  return has_all_hashes ? nullptr : by_name_.find(name);
 }
 
 std::optional<TableId> TableNames::find_table(std::string_view name) const {

@@ -20,7 +20,8 @@ class TableName final : public ReferenceCounted {
 
   static Pointer create(TableId table, std::string_view name);
   // The allocation is larger than the class, so sized deallocation must not be used.
-  static void operator delete(void* memory) { ::operator delete(memory); }  // NOLINT(misc-new-delete-overloads)
+  // NOLINTNEXTLINE(misc-new-delete-overloads,cert-dcl54-cpp)
+  static void operator delete(void* memory) { ::operator delete(memory); }
 
   [[nodiscard]] TableId get_table() const { return table_; }
   [[nodiscard]] std::string_view get_name() const { return {reinterpret_cast<const char*>(this + 1), length_}; }
