@@ -30,7 +30,9 @@ bool FailureDetector::has_primary_failed(const PrimaryContact& contact) {
   // Silence proves nothing about a period in which this process was not running.
   const bool was_paused = now - std::exchange(check_time_, now) > kCheckInterval + timeout_ / 2;
   const uint64_t sequence = snapshot->point.next_slot.sequence;
-  if (was_paused || root->version != root_version_ || sequence != log_sequence_) progress_time_ = now;
+  const bool is_primary_busy = now - contact.heartbeat_time < std::chrono::milliseconds(contact.heartbeat.busy_ms);
+  if (was_paused || is_primary_busy || root->version != root_version_ || sequence != log_sequence_)
+    progress_time_ = now;
   root_version_ = root->version;
   log_sequence_ = sequence;
   const TimePoint proof_time = snapshot->freshness.servable.time;

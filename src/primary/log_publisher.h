@@ -30,6 +30,8 @@ class LogPublisher {
     verifier_ = &verifier;
   }
   void publish_segment(const Segment& segment);
+  // Called before validating or applying operations, which holds up the heartbeats if they are very many.
+  void announce_operations(size_t operation_count);
 
  private:
   struct Subscriber {
@@ -46,7 +48,7 @@ class LogPublisher {
   Task<> receive_probes(std::shared_ptr<Subscriber> subscriber);
   Task<> send_heartbeats();
   Task<> send_roots();
-  [[nodiscard]] SharedBytes encode_heartbeat() const;
+  [[nodiscard]] SharedBytes encode_heartbeat(Duration busy_time = {}) const;
   void send_updates(Subscriber& subscriber);
 
   Replica replica_;

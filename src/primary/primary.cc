@@ -23,7 +23,7 @@ Primary::Primary(const Replica& replica, const PrimaryOptions& options, const Le
               leadership.log_end.position,
               {[this](const Segment& segment) { commit_segment(segment); }, [this] { deposed_.notify_all(); }}),
       verifier_(replica, term_, writer_),
-      sequencer_(replica, writer_, options.write_timeout, options.overlay_limit_bytes),
+      sequencer_(replica, writer_, publisher, options.write_timeout, options.overlay_limit_bytes),
       full_store_gate_(replica, options.checkpoint),
       checkpointer_(std::make_unique<Checkpointer>(
           CheckpointContext{replica.store, replica.errors, replica.roots, replica.fetcher, replica.engine},
@@ -49,6 +49,9 @@ void Primary::step_down() {
 
 void Primary::commit_segment(const Segment& segment) {
   last_commit_time_ = get_current_time();
+  size_t operation_count = 0;
+  for (const LogRecord& record : segment.records) operation_count += record.size();
+  publisher_.announce_operations(operation_count);
   publisher_.publish_segment(segment);
   FSTORE_CHECK(replica_.engine.apply_segment(segment));
   sequencer_.reply_to_committed_writes();

@@ -33,9 +33,11 @@ bool is_condition(const Mutation& mutation) {
 
 }  // namespace
 
-Sequencer::Sequencer(const Replica& replica, LogWriter& writer, Duration write_timeout, size_t overlay_limit_bytes)
+Sequencer::Sequencer(const Replica& replica, LogWriter& writer, LogPublisher& publisher, Duration write_timeout,
+                     size_t overlay_limit_bytes)
     : replica_(replica),
       writer_(writer),
+      publisher_(publisher),
       write_timeout_(write_timeout),
       overlay_limit_bytes_(overlay_limit_bytes),
       reader_(replica.reclaimer) {
@@ -125,6 +127,7 @@ bool Sequencer::try_sequence(Write& write, PageLoader& loader) {
     refuse_write(write, "another node took over");
   if (!write.reply) return true;
 
+  publisher_.announce_operations(write.transaction.size());
   Validation validation = validate_transaction(write.transaction, schema_, uncommitted_rows_, snapshot, loader);
   if (std::holds_alternative<MissingPages>(validation)) return false;
   if (auto* resolved = std::get_if<ResolvedTransaction>(&validation)) {

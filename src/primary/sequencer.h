@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 
+#include "primary/log_publisher.h"
 #include "primary/log_writer.h"
 #include "primary/transaction_validator.h"
 #include "replication/replica.h"
@@ -17,7 +18,8 @@ namespace fstore {
 class Sequencer {
  public:
   // The engine is at the writer's committed position.
-  Sequencer(const Replica& replica, LogWriter& writer, Duration write_timeout, size_t overlay_limit_bytes);
+  Sequencer(const Replica& replica, LogWriter& writer, LogPublisher& publisher, Duration write_timeout,
+            size_t overlay_limit_bytes);
 
   void submit_write(ClientId client, Transaction transaction, Promise<WriteResult> reply);
   // Called after the engine has applied a committed segment.
@@ -55,6 +57,7 @@ class Sequencer {
 
   Replica replica_;
   LogWriter& writer_;
+  LogPublisher& publisher_;
   Duration write_timeout_;
   size_t overlay_limit_bytes_;
   Reclaimer::Reader reader_;
