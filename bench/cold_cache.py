@@ -64,7 +64,7 @@ class Server:
     def get_info(self) -> dict[str, str]:
         with socket.create_connection((HOST, self.port)) as connection, connection.makefile("rb") as reply:
             connection.sendall(b"*1\r\n$4\r\nINFO\r\n")
-            text = reply.read(int(reply.readline()[1:])).decode()
+            text = reply.read(int(reply.readline()[1:] or 0)).decode()
         return dict(re.findall(r"^(\w+):(.*)\r$", text, re.MULTILINE))
 
     def wait_until(self, is_ready: Callable[[], object]) -> None:
@@ -369,6 +369,8 @@ def run_large_scenario(cluster: Cluster) -> None:
     options = cluster.options
     start_with_dataset(cluster)
     cached_arguments = [*CACHED_CLIENT_ARGUMENTS, "--warmup", "3s", "--duration", f"{options.duration_s - 5}s"]
+    if len(options.generator_cpus) > 1:
+        cached_arguments += ["--reader-cpus", options.generator_cpus.pop(), "--spin", "1ms"]
     with ThreadPoolExecutor(1) as pool:
         cached_reports = []
 

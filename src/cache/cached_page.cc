@@ -1,27 +1,49 @@
 #include "cache/cached_page.h"
 
+#include <cstdlib>
 #include <cstring>
 #include <new>
 
-namespace fstore {
+#include "cache/jemalloc_api.h"
 
-PagePointer CachedPage::create(const PageKey& key, std::string_view bytes) {
-  return create(key, bytes.size(), [&](std::span<char> output) {
+namespace fstore {
+namespace {
+
+// All cached pages share one arena. With an arena per thread, an evicted page could be reused only by the thread that
+// had loaded it, so the heap would keep growing in one arena and being purged in another, and lose its huge pages.
+void* allocate_in_page_arena(size_t byte_count) {
+  static const int kFlags = [] {
+    unsigned arena_index = 0;
+    size_t size = sizeof arena_index;
+    FSTORE_CHECK(mallctl("arenas.create", &arena_index, &size, nullptr, 0) == 0);
+    return get_uncached_arena_flags(arena_index);
+  }();
+  return mallocx(byte_count, kFlags);
+}
+
+}  // namespace
+
+PagePointer CachedPage::create(const PageKey& key, std::string_view bytes, Lifetime lifetime) {
+  return create(key, bytes.size(), lifetime, [&](std::span<char> output) {
     std::memcpy(output.data(), bytes.data(), bytes.size());
     return true;
   });
 }
 
-PagePointer CachedPage::create(const PageKey& key, size_t length, absl::FunctionRef<bool(std::span<char>)> fill_bytes) {
-  char* memory = static_cast<char*>(::operator new(sizeof(CachedPage) + length));
+PagePointer CachedPage::create(const PageKey& key, size_t length, Lifetime lifetime,
+                               absl::FunctionRef<bool(std::span<char>)> fill_bytes) {
+  const size_t byte_count = sizeof(CachedPage) + length;
+  void* memory =
+      lifetime == Lifetime::kCached && has_jemalloc() ? allocate_in_page_arena(byte_count) : std::malloc(byte_count);
+  FSTORE_CHECK(memory != nullptr);
   PagePointer page(new (memory) CachedPage(key, static_cast<uint32_t>(length)));
-  return fill_bytes({memory + sizeof(CachedPage), length}) ? std::move(page) : nullptr;
+  return fill_bytes({static_cast<char*>(memory) + sizeof(CachedPage), length}) ? std::move(page) : nullptr;
 }
 
 void intrusive_ptr_release(CachedPage* page) {
   if (page->reference_count_.fetch_sub(1, std::memory_order_acq_rel) != 1) return;
   page->~CachedPage();
-  ::operator delete(page);
+  std::free(page);
 }
 
 }  // namespace fstore

@@ -17,9 +17,14 @@ using PagePointer = boost::intrusive_ptr<CachedPage>;
 // A verified page in memory. Its bytes follow this header in the same allocation, so a hit costs no indirection.
 class CachedPage : public boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::normal_link>> {
  public:
-  static PagePointer create(const PageKey& key, std::string_view bytes);
+  // kTransient pages use the calling thread's memory, and are copied before they are cached. A reader thread creates
+  // only those, because growing the heap takes page faults, which can last milliseconds in a virtual machine.
+  enum class Lifetime : uint8_t { kCached, kTransient };
+
+  static PagePointer create(const PageKey& key, std::string_view bytes, Lifetime lifetime = Lifetime::kCached);
   // Lets `fill_bytes` write the page in place. Returns null if that returns false.
-  static PagePointer create(const PageKey& key, size_t length, absl::FunctionRef<bool(std::span<char>)> fill_bytes);
+  static PagePointer create(const PageKey& key, size_t length, Lifetime lifetime,
+                            absl::FunctionRef<bool(std::span<char>)> fill_bytes);
 
   [[nodiscard]] const PageKey& get_key() const { return key_; }
   [[nodiscard]] std::string_view get_bytes() const { return {reinterpret_cast<const char*>(this + 1), length_}; }

@@ -220,7 +220,8 @@ Task<> PageFetcher::insert_synchronously_read_pages() {
     const std::lock_guard lock(mutex_);
     pages.swap(synchronously_read_pages_);
   }
-  for (PagePointer& page : pages) insert_without_blocking({std::move(page)});
+  for (const PagePointer& page : pages)
+    insert_without_blocking({CachedPage::create(page->get_key(), page->get_bytes())});
 }
 
 void PageFetcher::insert_without_blocking(Insertion insertion) {

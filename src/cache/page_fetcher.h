@@ -48,7 +48,7 @@ class PageFetcher {
                             size_t max_gap_bytes = kDefaultMaxGapBytes) {
     return fetch_pages(std::move(references), {priority, admission, max_gap_bytes});
   }
-  // Thread-safe. Returns the page if the secondary cache can supply it without waiting, and otherwise null. The page
+  // Thread-safe. Returns the page if the secondary cache can supply it without waiting, and otherwise null. A copy
   // enters the memory cache about a millisecond later.
   PagePointer try_fetch_page(const PageReference& reference);
 

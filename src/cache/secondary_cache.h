@@ -32,7 +32,7 @@ class SecondaryCache {
   // True while pages from before a restart are still being indexed.
   [[nodiscard]] virtual bool is_loading() const = 0;
   [[nodiscard]] virtual bool contains_page(const PageKey& key) const = 0;
-  // Returns the verified page if that takes only microseconds, and otherwise null.
+  // Returns the verified, transient page if that takes only microseconds, and otherwise null.
   virtual PagePointer try_read_page(const PageReference& reference) = 0;
   // Returns verified pages in the order of `references`, and null for each miss. It may never complete.
   virtual Future<std::vector<PagePointer>> read_pages(std::vector<PageReference> references, Priority priority) = 0;

@@ -9,6 +9,8 @@
 namespace fstore {
 namespace {
 
+using Lifetime = CachedPage::Lifetime;
+
 // A read that would wait longer is a miss. It is far above the store's latency, because sending a fast disk's backlog
 // to the store costs more CPU than it saves.
 constexpr Duration kMaxWaitTime = 400ms;
@@ -25,8 +27,9 @@ constexpr Duration kPauseAfterError = 1s;
 constexpr Duration kGrowthRetryInterval = 1min;  // After the file system was full.
 constexpr Duration kWarningInterval = 1min;
 
-PagePointer copy_unwritten_page(const CachedPage& page, const PageReference& reference) {
-  return verify_page(page.get_bytes(), reference) ? CachedPage::create(reference.key, page.get_bytes()) : nullptr;
+PagePointer copy_unwritten_page(const CachedPage& page, const PageReference& reference, Lifetime lifetime) {
+  return verify_page(page.get_bytes(), reference) ? CachedPage::create(reference.key, page.get_bytes(), lifetime)
+                                                  : nullptr;
 }
 
 }  // namespace
@@ -58,10 +61,10 @@ bool DiskCache::contains_page(const PageKey& key) const {
 PagePointer DiskCache::try_read_page(const PageReference& reference) {
   const DiskLookup lookup = index_.try_find_page(hash_value(reference.key), /*marks_used=*/true);
   PagePointer page;
-  if (lookup.unwritten_page) page = copy_unwritten_page(*lookup.unwritten_page, reference);
+  if (lookup.unwritten_page) page = copy_unwritten_page(*lookup.unwritten_page, reference, Lifetime::kTransient);
   // A failure is left to read_pages(), which reports it.
   if (lookup.location) {
-    page = CachedPage::create(reference.key, reference.length, [&](std::span<char> bytes) {
+    page = CachedPage::create(reference.key, reference.length, Lifetime::kTransient, [&](std::span<char> bytes) {
       return files_->try_read_page(*lookup.location, bytes) && verify_page({bytes.data(), bytes.size()}, reference);
     });
   }
@@ -110,11 +113,12 @@ PagePointer DiskCache::read_page_blocking(const PageReference& reference) {
   DiskLookup lookup = index_.try_find_page(key_hash, /*marks_used=*/true);
   while (const std::optional<DiskLocation> location = lookup.location) {
     Status status;
-    PagePointer page = CachedPage::create(reference.key, location->length, [&](std::span<char> bytes) {
-      status = files_->read_page(*location, bytes);
-      if (status) status = verify_page({bytes.data(), bytes.size()}, reference);
-      return status.has_value();
-    });
+    PagePointer page =
+        CachedPage::create(reference.key, location->length, Lifetime::kCached, [&](std::span<char> bytes) {
+          status = files_->read_page(*location, bytes);
+          if (status) status = verify_page({bytes.data(), bytes.size()}, reference);
+          return status.has_value();
+        });
     if (page) return page;
     // It is no error if the writer reused the block during the read.
     lookup = index_.try_find_page(key_hash, /*marks_used=*/true);
@@ -124,7 +128,7 @@ PagePointer DiskCache::read_page_blocking(const PageReference& reference) {
       return nullptr;
     }
   }
-  return lookup.unwritten_page ? copy_unwritten_page(*lookup.unwritten_page, reference) : nullptr;
+  return lookup.unwritten_page ? copy_unwritten_page(*lookup.unwritten_page, reference, Lifetime::kCached) : nullptr;
 }
 
 bool DiskCache::offer_page(const PagePointer& page, Urgency urgency) {

@@ -27,6 +27,8 @@ constexpr size_t kInFlightDivisor = 16;
 constexpr size_t kMaxGapBytes = 256 * kKiB;
 // The hottest tables are warmed first, up to this share of the budget. More tiers would read each pack more often.
 constexpr size_t kFirstTierDivisor = 8;
+// Less than this loads in seconds, and a first tier, whose pages are spread over all packs, would only delay that.
+constexpr size_t kMinTieredBytes = 4 * kGiB;
 // Checkpoints replace pages during a pass, so passes repeat until one fetches less than this share of the budget.
 constexpr size_t kConvergenceDivisor = 64;
 constexpr int kMaxPassCount = 3;
@@ -98,8 +100,9 @@ Task<bool> Prewarmer::fill_memory_cache() {
                             : warm_hot_tables(get_hottest_tables(hot_set, budget_bytes), extent, budget_bytes);
   };
   co_await warm_tables(Extent::kIndex);
-  const size_t first_tier_bytes = std::min<size_t>(budget_bytes, database_bytes) / kFirstTierDivisor;
-  co_await warm_hot_tables(get_hottest_tables(hot_set, first_tier_bytes), Extent::kAll, budget_bytes);
+  if (const size_t total_bytes = std::min<size_t>(budget_bytes, database_bytes); total_bytes >= kMinTieredBytes) {
+    co_await warm_hot_tables(get_hottest_tables(hot_set, total_bytes / kFirstTierDivisor), Extent::kAll, budget_bytes);
+  }
   // A cache that is full after one pass has no room for another.
   for (int pass = 0; pass < kMaxPassCount && cache_.get_used_bytes() < get_budget_bytes(); ++pass) {
     if (co_await warm_tables(Extent::kAll) < budget_bytes / kConvergenceDivisor) break;

@@ -6,9 +6,7 @@
 #include <cstdint>
 #include <fstream>
 
-// Weak, so that the library also links without jemalloc.
-extern "C" [[gnu::weak]] int mallctl(const char* name, void* old_value, size_t* old_size, void* new_value,
-                                     size_t new_size);
+#include "cache/jemalloc_api.h"
 
 namespace fstore {
 namespace {
@@ -56,6 +54,6 @@ size_t get_resident_bytes() {
 
 size_t get_allocated_bytes() { return &mallctl == nullptr ? 0 : read_statistic("stats.allocated"); }
 
-std::unique_ptr<Heap> open_jemalloc_heap() { return &mallctl == nullptr ? nullptr : std::make_unique<JemallocHeap>(); }
+std::unique_ptr<Heap> open_jemalloc_heap() { return has_jemalloc() ? std::make_unique<JemallocHeap>() : nullptr; }
 
 }  // namespace fstore
