@@ -385,7 +385,7 @@ def run_large_scenario(cluster: Cluster) -> None:
 
 def run_miss_scenario(cluster: Cluster) -> None:
     """Every GET takes the same time, so the latency of a read tells its number of sequential store requests."""
-    request_ms = 200
+    request_ms = 100
     start_with_dataset(cluster, "--get-median", f"{request_ms}ms", "--get-p99", f"{request_ms}ms", "--cold-factor", 1)
     measure_workload(cluster, f"gets-with-{request_ms}-ms-requests", ["--scan-percent", 0, "--read-rate", 1000])
 
@@ -406,10 +406,9 @@ def run_overload_scenario(cluster: Cluster) -> None:
 
 
 def run_traffic_scenario(cluster: Cluster) -> None:
-    """Reads of cold rows would dominate the store traffic, so these runs have few reads."""
+    """Reads of cold rows would dominate the store traffic, so this run has few reads."""
     start_with_dataset(cluster)
-    for pattern in ["shop", "scattered"]:
-        measure_workload(cluster, f"{pattern}-writes", ["--read-rate", 10, "--write-pattern", pattern])
+    measure_workload(cluster, "writes", ["--read-rate", 10])
 
 
 def run_disk_scenario(cluster: Cluster) -> None:
@@ -421,7 +420,7 @@ def run_disk_scenario(cluster: Cluster) -> None:
 def run_hit_rate_scenario(cluster: Cluster) -> None:
     options = cluster.options
     cluster.load_dataset()
-    for profile in ["page-server", "s3-express", "s3"]:
+    for profile in options.profiles:
         cluster.stop()
         cluster.start_store_and_primary(profile)
         for percent in options.memory_percents:
@@ -447,9 +446,9 @@ def run_load_scenario(cluster: Cluster) -> None:
 SCENARIOS = {
     "restart": (run_restart_scenario, 2048, 4096, 4096),
     "large": (run_large_scenario, 32768, 1024, 7168),
-    "miss": (run_miss_scenario, 32768, 1024, 0),
+    "miss": (run_miss_scenario, 8192, 256, 0),
     "overload": (run_overload_scenario, 3072, 128, 0),
-    "traffic": (run_traffic_scenario, 4096, 512, 512),
+    "traffic": (run_traffic_scenario, 2048, 256, 256),
     "disk": (run_disk_scenario, 3072, 1024, 7168),
     "hit-rate": (run_hit_rate_scenario, 2048, 1024, 0),
     "load": (run_load_scenario, 4096, 512, 1024),
@@ -474,6 +473,7 @@ def main() -> None:
     parser.add_argument("--warmup-s", type=int, default=20, help="before each phase")
     parser.add_argument("--primary-mib", type=int, default=4096, help="memory limit of the primary")
     parser.add_argument("--memory-percents", type=int, nargs="+", default=[25, 50, 75, 100, 125, 150])
+    parser.add_argument("--profiles", nargs="+", default=["page-server", "s3-express", "s3"], help="for hit-rate")
     size_names = ["data_mib", "memory_mib", "disk_mib"]
     for name in size_names:
         parser.add_argument("--" + name.replace("_", "-"), type=int, help="the default depends on the scenario")

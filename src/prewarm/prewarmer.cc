@@ -21,6 +21,9 @@ constexpr size_t kInitialReadRequestCount = 128;
 constexpr Duration kReadLimitDuration = 10s;
 // The store client has 128 background connections, and adoption needs some of them.
 constexpr size_t kMaxRequestCount = 104;
+// Slower requests mean that the store is saturated, as when many nodes start at once, and lower the concurrency.
+constexpr Duration kSlowRequestTime = 2s;
+constexpr size_t kMinRequestCount = 4;
 constexpr size_t kMaxInFlightBytes = 128 * kMiB;
 constexpr size_t kInFlightDivisor = 16;
 // Prewarming is limited by round trips, not by bandwidth.
@@ -32,6 +35,8 @@ constexpr size_t kMinTieredBytes = 4 * kGiB;
 // Checkpoints replace pages during a pass, so passes repeat until one fetches less than this share of the budget.
 constexpr size_t kConvergenceDivisor = 64;
 constexpr int kMaxPassCount = 3;
+constexpr int kMaxFailedPassCount = 30;
+constexpr Duration kRetryDelayIncrement = 1s;
 constexpr Duration kRefillInterval = 1min;
 constexpr int kRefillPauseFactor = 20;
 constexpr size_t kPagesPerYield = 1024;
@@ -48,6 +53,13 @@ std::span<const HotTable> get_hottest_tables(const HotSet& hot_set, size_t byte_
 
 }  // namespace
 
+Prewarmer::Prewarmer(Engine& engine, ObjectStore& store, PageFetcher& fetcher)
+    : engine_(engine),
+      store_(store),
+      fetcher_(fetcher),
+      cache_(fetcher.get_cache()),
+      concurrency_(kMinRequestCount, kMaxRequestCount, kSlowRequestTime / 2) {}
+
 uint64_t Prewarmer::get_restart_count() const { return engine_.get_adoption_statistics().get_figures().restart_count; }
 
 size_t Prewarmer::get_budget_bytes() const { return cache_.get_capacity_bytes() / 16 * 15; }
@@ -55,24 +67,19 @@ size_t Prewarmer::get_budget_bytes() const { return cache_.get_capacity_bytes() 
 Task<> Prewarmer::run() {
   // Catching up with the log comes first.
   while (engine_.get_readable_snapshot() == nullptr) co_await sleep_for(kStartPollInterval);
-  for (TaskGroup fill_task;; co_await sleep_for(kRestartPollInterval)) {
+  for (TaskGroup tasks;; co_await sleep_for(kRestartPollInterval)) {
     const uint64_t restart_count = get_restart_count();
     if (restart_count == warm_restart_count_) continue;
     const TimePoint start_time = get_current_time();
-    fill_task.cancel_all();
-    in_flight_bytes_ = 0;
-    TaskGroup tasks;
-    tasks.spawn(limit_read_requests());
-    Future<bool> is_memory_warm = tasks.spawn(fill_memory_cache());
-    co_await is_memory_warm.wait_until_ready(start_time + kTimeout);
     tasks.cancel_all();
-    fetcher_.set_max_read_request_count(SIZE_MAX);
+    in_flight_bytes_ = 0;
     const Promise<bool> finished;
-    fill_task.spawn(fill_secondary_cache(finished));
+    tasks.spawn(limit_read_requests());
+    tasks.spawn(fill_caches(finished));
     co_await finished.get_future().wait_until_ready(start_time + kTimeout);
     warm_restart_count_ = restart_count;
     spdlog::info("prewarming {} after {} ms with {} MiB in memory",
-                 is_memory_warm.is_ready() && finished.get_future().is_ready() ? "finished" : "timed out",
+                 finished.get_future().is_ready() ? "finished" : "continues in the background",
                  to_milliseconds(get_current_time() - start_time), cache_.get_used_bytes() / kMiB);
   }
 }
@@ -83,10 +90,16 @@ Task<> Prewarmer::limit_read_requests() {
   fetcher_.set_max_read_request_count(SIZE_MAX);
 }
 
-Task<bool> Prewarmer::fill_memory_cache() {
+Task<> Prewarmer::fill_caches(Promise<bool> finished) {
+  co_await fill_memory_cache();
+  fetcher_.set_max_read_request_count(SIZE_MAX);
+  co_await fill_secondary_cache(std::move(finished));
+}
+
+Task<> Prewarmer::fill_memory_cache() {
   const TimePoint load_deadline = get_current_time() + kSecondaryLoadTimeout;
   const uint64_t database_bytes = co_await get_database_bytes(engine_);
-  if (database_bytes == 0) co_return true;
+  if (database_bytes == 0) co_return;
   const HotSet hot_set = co_await read_hot_set();
   const SecondaryCache* secondary = cache_.get_secondary_cache();
   while (secondary != nullptr && secondary->is_loading() && get_current_time() < load_deadline) {
@@ -104,10 +117,12 @@ Task<bool> Prewarmer::fill_memory_cache() {
     co_await warm_hot_tables(get_hottest_tables(hot_set, total_bytes / kFirstTierDivisor), Extent::kAll, budget_bytes);
   }
   // A cache that is full after one pass has no room for another.
-  for (int pass = 0; pass < kMaxPassCount && cache_.get_used_bytes() < get_budget_bytes(); ++pass) {
-    if (co_await warm_tables(Extent::kAll) < budget_bytes / kConvergenceDivisor) break;
+  for (int pass = 0; pass < kMaxFailedPassCount && cache_.get_used_bytes() < get_budget_bytes(); ++pass) {
+    has_failed_request_ = false;
+    const bool has_converged = co_await warm_tables(Extent::kAll) < budget_bytes / kConvergenceDivisor;
+    if (!has_failed_request_ && (has_converged || pass + 1 >= kMaxPassCount)) break;
+    if (has_failed_request_) co_await sleep_for(pass * kRetryDelayIncrement);
   }
-  co_return true;
 }
 
 Task<> Prewarmer::fill_secondary_cache(Promise<bool> finished) {
@@ -232,10 +247,10 @@ Task<size_t> Prewarmer::fetch_pages(std::vector<PageReference> pages, Admission 
   const size_t max_in_flight_bytes = std::min(kMaxInFlightBytes, cache_.get_capacity_bytes() / kInFlightDivisor);
   TaskGroup requests;
   for (PackRange& range : ranges) {
-    while (requests.get_task_count() >= kMaxRequestCount || in_flight_bytes_ > max_in_flight_bytes) {
+    while (requests.get_task_count() >= concurrency_.get_count() || in_flight_bytes_ > max_in_flight_bytes) {
       co_await requests.wait_for_task_count(requests.get_task_count() - 1);
     }
-    requests.spawn(fetch_range(std::move(range), admission));
+    requests.spawn(fetch_range(std::move(range), admission, requests));
   }
   co_await requests.join();
   spdlog::debug("prewarmed {} KiB with {} store requests in {} ms", missing_bytes / kKiB, store_request_count,
@@ -243,11 +258,16 @@ Task<size_t> Prewarmer::fetch_pages(std::vector<PageReference> pages, Admission 
   co_return missing_bytes;
 }
 
-Task<> Prewarmer::fetch_range(PackRange range, Admission admission) {
+Task<> Prewarmer::fetch_range(PackRange range, Admission admission, const TaskGroup& requests) {
+  const TimePoint start_time = get_current_time();
   in_flight_bytes_ += range.bytes.length;
   const PageFetcher::Pages pages =
       co_await fetcher_.fetch_pages(std::move(range.pages), Priority::kBackground, admission, kMaxGapBytes);
   if (!pages) spdlog::debug("prewarming skips pages: {}", pages.error().message);
+  has_failed_request_ = has_failed_request_ || !pages;
+  const TimePoint now = get_current_time();
+  concurrency_.record_response(now - start_time);
+  if (now - start_time > kSlowRequestTime) concurrency_.record_stall(start_time, now, requests.get_task_count());
   in_flight_bytes_ -= range.bytes.length;
 }
 

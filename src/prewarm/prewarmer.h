@@ -5,6 +5,7 @@
 
 #include "cache/page_fetcher.h"
 #include "engine/engine.h"
+#include "object_store/concurrency_limit.h"
 #include "prewarm/hot_set.h"
 
 namespace fstore {
@@ -18,12 +19,11 @@ class Prewarmer {
  public:
   static constexpr Duration kTimeout = 60s;
 
-  Prewarmer(Engine& engine, ObjectStore& store, PageFetcher& fetcher)
-      : engine_(engine), store_(store), fetcher_(fetcher), cache_(fetcher.get_cache()) {}
+  Prewarmer(Engine& engine, ObjectStore& store, PageFetcher& fetcher);
 
   // Prewarms after each restart from a checkpoint, including the first.
   Task<> run();
-  // Thread-safe. True once the latest prewarming has finished or timed out.
+  // Thread-safe. True once the latest prewarming has finished, or has run for kTimeout.
   [[nodiscard]] bool is_warm() const { return warm_restart_count_ == get_restart_count(); }
 
  private:
@@ -41,7 +41,8 @@ class Prewarmer {
   [[nodiscard]] uint64_t get_restart_count() const;
   [[nodiscard]] size_t get_budget_bytes() const;
   Task<> limit_read_requests();
-  Task<bool> fill_memory_cache();
+  Task<> fill_caches(Promise<bool> finished);
+  Task<> fill_memory_cache();
   // Sets `finished` after the first passes, and keeps repeating them.
   Task<> fill_secondary_cache(Promise<bool> finished);
   Task<HotSet> read_hot_set();
@@ -52,14 +53,16 @@ class Prewarmer {
                              PageCache::Admission admission);
   void expand_target(const Target& target, std::vector<Target>& children) const;
   Task<size_t> fetch_pages(std::vector<PageReference> pages, PageCache::Admission admission);
-  Task<> fetch_range(PackRange range, PageCache::Admission admission);
+  Task<> fetch_range(PackRange range, PageCache::Admission admission, const TaskGroup& requests);
 
   Engine& engine_;
   ObjectStore& store_;
   PageFetcher& fetcher_;
   PageCache& cache_;
   std::atomic<uint64_t> warm_restart_count_ = UINT64_MAX;
+  ConcurrencyLimit concurrency_;
   size_t in_flight_bytes_ = 0;
+  bool has_failed_request_ = false;
 };
 
 }  // namespace fstore

@@ -85,6 +85,14 @@ TEST_F(PrewarmTest, NodeServesWhileStoreWithholdsPagesAndReportsWarmAtTheTimeout
   EXPECT_TRUE(is_warm());
   remove_faults(kFollower);
   run_for(1s);
+  EXPECT_THAT(read_hot_rows(), IsEmpty());
+}
+
+TEST_F(PrewarmTest, FailedRequestsAreRepeated) {
+  start_with_rows(16 * kMiB);
+  inject_fault(kFollower, kGet, "packs/", StoreFault::kFailRequest, 6);
+  restart_and_wait_until_warm();
+  EXPECT_THAT(read_hot_rows(), IsEmpty());
 }
 
 TEST_F(PrewarmTest, RestartFromCheckpointPrewarmsAgain) {
