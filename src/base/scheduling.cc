@@ -23,6 +23,12 @@ Status set_thread_cpu(size_t cpu) {
 
 }  // namespace
 
+size_t count_usable_cpus() {
+  cpu_set_t cpus;
+  // The call fails on a machine with more CPUs than a cpu_set_t holds.
+  return sched_getaffinity(0, sizeof cpus, &cpus) == 0 ? static_cast<size_t>(CPU_COUNT(&cpus)) : CPU_SETSIZE;
+}
+
 Status check_cpu_is_usable(size_t cpu) { return std::async(std::launch::async, set_thread_cpu, cpu).get(); }
 
 void pin_current_thread(const CpuList& cpus, size_t thread_index) {

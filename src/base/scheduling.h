@@ -10,6 +10,9 @@ namespace fstore {
 
 using CpuList = std::vector<size_t>;
 
+// The CPUs in the calling thread's affinity mask.
+size_t count_usable_cpus();
+
 // Fails if the process may not use `cpu`. It may be outside the affinity mask that the process inherited.
 Status check_cpu_is_usable(size_t cpu);
 

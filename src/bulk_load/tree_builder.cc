@@ -2,13 +2,9 @@
 
 #include <utility>
 
+#include "table/tree_writer.h"
+
 namespace fstore {
-namespace {
-
-// Keeps trees shallow when keys are large compared with a page.
-constexpr size_t kMinChildCount = 8;
-
-}  // namespace
 
 void TreeBuilder::add_row(std::string_view key, std::string_view value) {
   const size_t stored_size = get_stored_size(Row{key, value});

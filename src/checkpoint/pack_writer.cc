@@ -11,31 +11,26 @@ constexpr size_t kMaxUploadCount = 16;
 
 PageReference PackWriter::append_page(TableId table, const PageKey& key, std::string_view bytes,
                                       PageLifetime lifetime) {
-  OpenPack& pack = open_packs_[static_cast<size_t>(lifetime)];
-  if (pack.bytes.size() + bytes.size() > pack_bytes_) upload_pack(pack);
-  if (pack.bytes.empty()) {
-    pack.id = next_pack_++;
-    FSTORE_CHECK(get_pack_term(next_pack_) == get_pack_term(pack.id));
+  PackBuilder& pack = open_packs_[static_cast<size_t>(lifetime)];
+  if (pack.get_byte_count() + bytes.size() > pack_bytes_) upload_pack(pack);
+  if (pack.get_byte_count() == 0) {
+    pack = PackBuilder(next_pack_++);
+    FSTORE_CHECK(get_pack_term(next_pack_) == get_pack_term(pack.get_id()));
   }
-  const PageReference reference{key, pack.id, static_cast<uint32_t>(pack.bytes.size()),
-                                static_cast<uint32_t>(bytes.size())};
-  pack.bytes.append(bytes);
-  pack.directory.entries.push_back({table, key, reference.length});
-  return reference;
+  return pack.append_page(table, key, bytes);
 }
 
 Task<> PackWriter::wait_for_room() { return uploads_.wait_for_task_count(kMaxUploadCount); }
 
 Task<> PackWriter::flush_packs() {
-  for (OpenPack& pack : open_packs_) upload_pack(pack);
+  for (PackBuilder& pack : open_packs_) upload_pack(pack);
   co_await uploads_.join();
 }
 
-void PackWriter::upload_pack(OpenPack& pack) {
-  if (pack.bytes.empty()) return;
-  OpenPack full = std::exchange(pack, {});
-  full.bytes.append(encode_object(full.directory));
-  uploads_.spawn(write_object(store_, get_pack_key(full.id), share_bytes(std::move(full.bytes)), errors_));
+void PackWriter::upload_pack(PackBuilder& pack) {
+  if (pack.get_byte_count() == 0) return;
+  std::string key = get_pack_key(pack.get_id());
+  uploads_.spawn(write_object(store_, std::move(key), std::exchange(pack, PackBuilder()).finish_pack(), errors_));
 }
 
 }  // namespace fstore

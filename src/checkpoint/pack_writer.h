@@ -1,10 +1,9 @@
 #pragma once
 
 #include <array>
-#include <string>
 
 #include "base/task_group.h"
-#include "format/pack.h"
+#include "format/pack_builder.h"
 #include "metadata/error_reporter.h"
 #include "object_store/object_store.h"
 #include "table/page_sink.h"
@@ -26,19 +25,13 @@ class PackWriter {
   [[nodiscard]] PackId get_next_pack() const { return next_pack_; }
 
  private:
-  struct OpenPack {
-    PackId id = 0;
-    std::string bytes;
-    PackDirectory directory;
-  };
-
-  void upload_pack(OpenPack& pack);
+  void upload_pack(PackBuilder& pack);
 
   ObjectStore& store_;
   ErrorReporter& errors_;
   PackId next_pack_;
   size_t pack_bytes_;
-  std::array<OpenPack, 2> open_packs_;  // Indexed by lifetime.
+  std::array<PackBuilder, 2> open_packs_;  // Indexed by lifetime.
   TaskGroup uploads_;
 };
 

@@ -1,6 +1,5 @@
 #include "cli/bench_command.h"
 
-#include <sched.h>
 #include <spdlog/spdlog.h>
 #include <sys/sysinfo.h>
 
@@ -24,8 +23,7 @@ constexpr double kMaxRate = 1e8;
 // One thread per 20,000 reads/s, since a thread near saturation delays its sends. Unless the process is restricted to
 // some CPUs, half of them are left to the servers.
 uint32_t choose_thread_count(const bench::Options& options) {
-  cpu_set_t cpus;
-  int cpu_count = sched_getaffinity(0, sizeof(cpus), &cpus) == 0 ? CPU_COUNT(&cpus) : 1;
+  auto cpu_count = static_cast<int>(count_usable_cpus());
   if (cpu_count == get_nprocs()) cpu_count /= 2;
   const double rate = options.read_rate * (options.get_node_count() - options.get_first_read_node());
   const double useful_count = options.is_closed_loop() ? cpu_count : std::ceil(rate / 20'000);

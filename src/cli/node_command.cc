@@ -1,6 +1,5 @@
 #include "cli/node_command.h"
 
-#include <sched.h>
 #include <spdlog/spdlog.h>
 
 #include <csignal>
@@ -32,11 +31,7 @@ struct NodeArguments {
 };
 
 // Half of the usable CPUs; the node's other threads need the rest.
-size_t get_default_thread_count() {
-  cpu_set_t cpus;
-  if (sched_getaffinity(0, sizeof cpus, &cpus) != 0) return kMaxDefaultThreadCount;
-  return std::clamp<size_t>(static_cast<size_t>(CPU_COUNT(&cpus)) / 2, 1, kMaxDefaultThreadCount);
-}
+size_t get_default_thread_count() { return std::clamp<size_t>(count_usable_cpus() / 2, 1, kMaxDefaultThreadCount); }
 
 Status validate_addresses(const NodeArguments& arguments) {
   const Result<SocketAddress> address = resolve_address(arguments.listen_address);

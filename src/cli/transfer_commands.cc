@@ -1,6 +1,5 @@
 #include "cli/transfer_commands.h"
 
-#include <sched.h>
 #include <spdlog/spdlog.h>
 
 #include <memory>
@@ -107,9 +106,7 @@ void add_input_options(CLI::App& command, transfer::InputOptions& input) {
 }
 
 void add_resource_options(CLI::App& command, transfer::ImportOptions& options) {
-  cpu_set_t cpus;
-  const auto cpu_count = static_cast<size_t>(sched_getaffinity(0, sizeof cpus, &cpus) == 0 ? CPU_COUNT(&cpus) : 1);
-  options.max_thread_count = std::min(cpu_count, kMaxDefaultThreadCount);
+  options.max_thread_count = std::min(count_usable_cpus(), kMaxDefaultThreadCount);
   if (std::string path = get_environment_variable("TMPDIR"); !path.empty()) options.temporary_directory = path;
   add_size_option(command, "--memory-limit", options.memory_limit, "Memory for sorting and uploading",
                   transfer::ImportOptions::kMinMemoryPerThread);

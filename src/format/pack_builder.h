@@ -11,7 +11,8 @@ namespace fstore {
 // Assembles one pack in memory.
 class PackBuilder {
  public:
-  explicit PackBuilder(PackId id = 0, size_t reserved_bytes = 0) : id_(id) { bytes_.reserve(reserved_bytes); }
+  PackBuilder() = default;
+  explicit PackBuilder(PackId id, size_t reserved_bytes = 0) : id_(id) { bytes_.reserve(reserved_bytes); }
 
   [[nodiscard]] PackId get_id() const { return id_; }
   // Of the pages.
@@ -28,7 +29,7 @@ class PackBuilder {
   SharedBytes finish_pack() && { return share_bytes(std::move(bytes_.append(encode_object(directory_)))); }
 
  private:
-  PackId id_;
+  PackId id_ = 0;
   std::string bytes_;
   PackDirectory directory_;
 };

@@ -9,9 +9,6 @@ namespace {
 
 using Children = std::vector<ChildEntry>;
 
-// Keeps trees shallow when keys are large compared with a page.
-constexpr size_t kMinChildCount = 8;
-
 // Calls `write_page` with consecutive slices of similar size. An entry that does not fit starts the next slice, so a
 // large value gets a leaf of its own.
 template <typename Entry>

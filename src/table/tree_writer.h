@@ -11,6 +11,9 @@
 
 namespace fstore {
 
+// Keeps trees shallow when keys are large compared with a page.
+inline constexpr size_t kMinChildCount = 8;
+
 // On equal keys the row of `newer` wins.
 std::vector<Row> merge_rows(std::span<const Row> newer, std::span<const Row> older);
 
