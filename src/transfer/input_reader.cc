@@ -4,6 +4,7 @@
 #include <poll.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <filesystem>
 
 #include "base/bytes.h"
@@ -37,6 +38,11 @@ FileFormat choose_format(const std::string& path, std::string_view text) {
   const size_t start = text.find_first_not_of(" \t\r\n");
   const bool is_json = start != std::string_view::npos && (text[start] == '{' || text[start] == '[');
   return find_format_by_extension(path).value_or(is_json ? FileFormat::kJsonLines : FileFormat::kCsv);
+}
+
+bool is_total_label(std::string_view key) {
+  constexpr std::array<std::string_view, 4> kLabels = {"total", "totals", "grand total", "sum"};
+  return std::ranges::any_of(kLabels, [&](std::string_view label) { return equals_ignoring_case(key, label); });
 }
 
 tl::unexpected<Error> make_input_error(const InputOptions& options, Origin origin, const Error& error) {
@@ -163,10 +169,16 @@ Status parse_chunk(const InputOptions& options, const InputChunk& chunk,
                    absl::FunctionRef<Status(const Record&, Origin)> handle_record) {
   uint64_t line = chunk.origin.line;
   const auto get_origin = [&] { return Origin{line, chunk.origin.file_index}; };
+  const auto check_and_handle_record = [&](const Record& record) {
+    if (options.mapping.table && options.mapping.key_column && is_total_label(record.key)) {
+      spdlog::warn("{}: the key {} looks like a sum below the rows, but is imported",
+                   describe_origin(options, get_origin()), quote_for_message(record.key));
+    }
+    return handle_record(record, get_origin());
+  };
   Status status = check_utf8(chunk.text);
   if (status) {
-    status = chunk.parser->parse_records(chunk.text, line,
-                                         [&](const Record& record) { return handle_record(record, get_origin()); });
+    status = chunk.parser->parse_records(chunk.text, line, check_and_handle_record);
   } else {
     line += count_byte(chunk.text.substr(0, find_invalid_utf8(chunk.text)), chunk.parser->get_line_end());
   }

@@ -1,20 +1,12 @@
 #include "transfer/record_assembler.h"
 
 #include <absl/strings/escaping.h>
-#include <absl/strings/match.h>
 #include <absl/strings/str_split.h>
 
 #include "format/types.h"
 #include "transfer/text.h"
 
 namespace fstore::transfer {
-namespace {
-
-bool equals_ignoring_case(std::string_view left, std::string_view right) {
-  return absl::EqualsIgnoreCase({left.data(), left.size()}, {right.data(), right.size()});
-}
-
-}  // namespace
 
 Result<std::optional<Field>> FieldMapping::classify_field(std::string_view name) const {
   if (equals_ignoring_case(name, get_field_name(kKeyField))) return kKeyField;

@@ -13,11 +13,11 @@ constexpr size_t kPrefetchDistance = 8;
 }  // namespace
 
 Status SortBuffer::add_row(const RowKey& key, std::string_view value, Origin origin) {
-  const RowHeader header{origin, key.table_index, key.key.size(), value.size()};
+  const size_t row_bytes = sizeof(RowHeader) + key.key.size() + value.size();
   // Both parts are reserved once and keep the memory that they touched, so each has its own limit.
   const size_t max_entry_count = capacity_bytes_ / 4 / sizeof(Entry);
   const size_t max_row_bytes = capacity_bytes_ / 4 * 3;
-  if (entries_.size() == max_entry_count || rows_.size() + header.get_row_size() > max_row_bytes) {
+  if (entries_.size() == max_entry_count || rows_.size() + row_bytes > max_row_bytes) {
     FSTORE_RETURN_IF_ERROR(write_run());
   }
   if (entries_.empty()) {
@@ -29,8 +29,7 @@ Status SortBuffer::add_row(const RowKey& key, std::string_view value, Origin ori
   entries_.push_back({{boost::endian::load_big_u64(prefix.data()), boost::endian::load_big_u64(&prefix[8])},
                       key.table_index,
                       static_cast<uint32_t>(rows_.size())});
-  append_fixed(rows_, header);
-  rows_.append(key.key).append(value);
+  append_row(rows_, key, value, origin);
   return {};
 }
 

@@ -17,6 +17,22 @@ constexpr size_t kMaxKeyEnd = sizeof(RowHeader) + kMaxKeyBytes;
 
 RowKey get_key(const std::string& row) { return RowView(row.data()).get_key(); }
 
+uint32_t compute_checksum(std::string_view bytes) { return static_cast<uint32_t>(compute_hash(bytes)); }
+
+tl::unexpected<Error> make_damage_error(const File& file, uint64_t offset) {
+  return make_error(ErrorCode::kCorrupt, "{} is damaged at offset {}; start over with an empty directory",
+                    file.get_name(), offset);
+}
+
+// `bytes` starts with a row, of which it may lack the value.
+bool has_valid_key(std::string_view bytes) {
+  if (bytes.size() < sizeof(RowHeader)) return false;
+  const auto header = load_fixed<RowHeader>(bytes.data());
+  const size_t key_end = sizeof header + header.key_size;
+  return key_end <= bytes.size() &&
+         compute_checksum(bytes.substr(0, key_end).substr(sizeof header.key_checksum)) == header.key_checksum;
+}
+
 // The buffer holds the current row or, if that is too large, its header and key.
 class RunCursor {
  public:
@@ -28,19 +44,30 @@ class RunCursor {
 
   Status move_to(uint64_t offset) {
     offset_ = offset;
-    if (is_at_end() || (has_bytes(sizeof(RowHeader)) && has_bytes(get_row().get_header().get_row_size()))) return {};
-    buffer_offset_ = offset_;
-    buffer_.resize(std::min<uint64_t>(buffer_bytes_, end_offset_ - offset_));
-    return file_->read_at(offset_, buffer_);
+    if (is_at_end()) return {};
+    if (!has_bytes(sizeof(RowHeader)) || !has_bytes(get_row().get_header().get_row_size())) {
+      buffer_offset_ = offset_;
+      buffer_.resize(std::min<uint64_t>(buffer_bytes_, end_offset_ - offset_));
+      FSTORE_RETURN_IF_ERROR(file_->read_at(offset_, buffer_));
+    }
+    if (has_valid_key(std::string_view(buffer_).substr(offset_ - buffer_offset_))) return {};
+    return make_damage_error(*file_, offset_);
   }
 
   Status advance() { return move_to(offset_ + get_row().get_header().get_row_size()); }
 
   Result<RowView> load_row(std::string& large_row) const {
-    const size_t size = get_row().get_header().get_row_size();
-    if (has_bytes(size)) return get_row();
-    large_row.resize(size);
-    return file_->read_at(offset_, large_row).map([&] { return RowView(large_row.data()); });
+    RowView row = get_row();
+    const RowHeader header = row.get_header();
+    if (!has_bytes(header.get_row_size())) {
+      large_row.assign(&buffer_[offset_ - buffer_offset_], row.get_key().key.end());
+      const size_t key_end = large_row.size();
+      large_row.resize(header.get_row_size());
+      FSTORE_RETURN_IF_ERROR(file_->read_at(offset_ + key_end, std::span(large_row).subspan(key_end)));
+      row = RowView(large_row.data());
+    }
+    if (compute_checksum(row.get_value()) == header.value_checksum) return row;
+    return make_damage_error(*file_, offset_);
   }
 
  private:
@@ -71,11 +98,21 @@ Status seek_cursor(const RunFile& file, const SortedRun& run, const std::optiona
 
 }  // namespace
 
+void append_row(std::string& output, const RowKey& key, std::string_view value, Origin origin) {
+  const size_t offset = output.size();
+  append_fixed(output, RowHeader{0, compute_checksum(value), origin, key.table_index, key.key.size(), value.size()});
+  output.append(key.key);
+  const uint32_t checksum = compute_checksum(std::string_view(output).substr(offset + sizeof checksum));
+  std::memcpy(&output[offset], &checksum, sizeof checksum);
+  output.append(value);
+}
+
 Status RunFile::read_key(uint64_t offset, std::string& row) const {
   row.resize(sizeof(RowHeader));
   FSTORE_RETURN_IF_ERROR(file.read_at(offset, row));
   row.resize(sizeof(RowHeader) + RowView(row.data()).get_header().key_size);
-  return file.read_at(offset, row);
+  FSTORE_RETURN_IF_ERROR(file.read_at(offset, row));
+  return has_valid_key(row) ? Status() : make_damage_error(file, offset);
 }
 
 RunWriter::RunWriter(RunFile& file, uint64_t byte_count)

@@ -25,6 +25,8 @@ struct RowKey {
 
 // The key and the value follow it.
 struct RowHeader {
+  uint32_t key_checksum = 0;  // Of the rest of the header, and the key.
+  uint32_t value_checksum = 0;
   Origin origin;
   uint64_t table_index : 22 = 0;
   uint64_t key_size : 16 = 0;
@@ -32,6 +34,9 @@ struct RowHeader {
 
   [[nodiscard]] size_t get_row_size() const { return sizeof(RowHeader) + key_size + value_size; }
 };
+
+// Appends a header, the key and the value.
+void append_row(std::string& output, const RowKey& key, std::string_view value, Origin origin);
 
 // A header with its key and value.
 class RowView {

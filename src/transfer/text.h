@@ -1,11 +1,18 @@
 #pragma once
 
+#include <absl/strings/match.h>
+
 #include <string>
 #include <string_view>
 
 #include "base/result.h"
 
 namespace fstore::transfer {
+
+inline bool equals_ignoring_case(std::string_view left, std::string_view right) {
+  return left.size() == right.size() &&
+         absl::EqualsIgnoreCase({left.data(), left.size()}, {right.data(), right.size()});
+}
 
 size_t count_byte(std::string_view bytes, char byte);
 

@@ -43,17 +43,23 @@ def list_imported_packs(cluster):
     return {key for key in cluster.store.list_objects("packs/") if key.startswith(IMPORTED_PACK_PREFIX)}
 
 
-def wait_for_collection(cluster, client):
-    """Returns once the collector has deleted a pack that became garbage after the call."""
-    client.write("TABLE.CREATE", "garbage")
+def wait_for_collection(cluster, primary):
+    """Returns once the collector has deleted a pack that the primary wrote after the call."""
     old_packs = set(cluster.store.list_objects("packs/"))
-    client.write("ROW.PUT", "garbage", "key", "value")
-    new_packs = wait_until(
-        lambda: {key for key in cluster.store.list_objects("packs/") if key.startswith("packs/0")} - old_packs,
-        "a checkpoint writes a pack",
-    )
-    client.write("TABLE.DROP", "garbage")
-    wait_until(lambda: not new_packs & set(cluster.store.list_objects("packs/")), "that pack is collected")
+    new_packs = set()
+
+    # One pack may also get live pages of other tables, so this writes packs until one is deleted.
+    def write_garbage():
+        client.write("TABLE.TRUNCATE", "garbage")
+        primary.wait_for_checkpoint(client.write("ROW.PUT", "garbage", "key", "value"))
+        packs = {key for key in cluster.store.list_objects("packs/") if not key.startswith(IMPORTED_PACK_PREFIX)}
+        new_packs.update(packs - old_packs)
+        return new_packs - packs
+
+    with primary.connect() as client:
+        client.write("TABLE.CREATE", "garbage")
+        wait_until(write_garbage, "a new pack is collected")
+        client.write("TABLE.DROP", "garbage")
 
 
 @pytest.mark.parametrize(("serial", "signal_number"), [(0, signal.SIGKILL), (5, signal.SIGKILL), (3, signal.SIGTERM)])
@@ -82,13 +88,13 @@ def test_a_slow_import_survives_collection_and_a_failover(cluster, input_path):
     cluster.page_store.wait_for_injections(1)
     lease_end_time = time.monotonic() + 4
     while time.monotonic() < lease_end_time:
-        wait_for_collection(cluster, primary.connect())
+        wait_for_collection(cluster, primary)
     primary.kill()
     cluster.page_store.set_faults()
     assert importer.wait_for_exit() == 0
     successor.wait_until_primary()
     client = successor.connect()
-    wait_for_collection(cluster, client)
+    wait_for_collection(cluster, successor)
     assert read_tables(cluster.start_follower().connect()) == TABLES
     client.write("TABLE.DROP", *TABLES)
     wait_until(lambda: not list_imported_packs(cluster), "the dropped tables' packs are collected")
@@ -111,7 +117,7 @@ def test_an_import_that_outlives_its_lease_fails(cluster, input_path):
 
 @pytest.mark.parametrize("change", ["none", "input", "abort", "torn journal"])
 def test_a_killed_import_resumes(cluster, tmp_path, input_path, change):
-    client = cluster.start_primary(**SHORT_RETENTION).connect()
+    primary = cluster.start_primary(**SHORT_RETENTION)
     stall_upload(cluster, 5)
     state_directory = tmp_path / "state"
     importer = start_command(cluster, "import", input_path, threads=1, resume_dir=state_directory)
@@ -133,8 +139,8 @@ def test_a_killed_import_resumes(cluster, tmp_path, input_path, change):
     assert result.returncode == 0, result.stderr
     assert ("ranges are already in the store" in result.stderr) == (change in ["none", "torn journal"])
     assert not list(state_directory.iterdir())
-    wait_for_collection(cluster, client)
-    assert read_tables(client) == expected_tables
+    wait_for_collection(cluster, primary)
+    assert read_tables(primary.connect()) == expected_tables
 
 
 def test_a_commit_without_a_reply_is_applied_once(cluster, tmp_path):
@@ -180,10 +186,10 @@ def test_a_slow_export_is_consistent_despite_drops_collection_and_a_failover(clu
         client.write("ROW.PUT", "t2", "key0", "too late")
         client.write("TABLE.DROP", "t0", "t1")
         # Renewals narrow the hold, so that newer garbage is collected meanwhile.
-        wait_for_collection(cluster, client)
+        wait_for_collection(cluster, primary)
         primary.kill()
         successor.wait_until_primary()
-        wait_for_collection(cluster, successor.connect())
+        wait_for_collection(cluster, successor)
         (tmp_path / "copy.jsonl").write_text(first_line + pipe.read())
     assert exporter.wait_for_exit() == 0
     client = successor.connect()

@@ -163,3 +163,22 @@ def test_staged_imports_commit_together_or_not_at_all(shared_cluster, import_tex
     assert read_tables(writer, name) == {(name + suffix).encode(): {b"k": b"v"} for suffix in "ab"}
     assert run_command(shared_cluster, "import", "--commit", first, overlapping, replace=True).returncode == 1
     assert "already committed" in run_command(shared_cluster, "import", "--abort", first).stderr
+
+
+def test_a_sum_below_the_rows_gets_a_warning(import_text, name):
+    assert (
+        'line 3: the key "Total" looks like a sum'
+        in import_text("id,n\n1,2\nTotal,2\n", table=name, key_column="id").stderr
+    )
+
+
+def test_import_and_export_need_their_rights_and_no_other(secure, tmp_path):
+    secure.set_rights("shop2", "import export")
+    secure.start_primary()
+    path = write_shuffled_file(tmp_path / "rows", {b"shop1:a": {b"k": b"v"}})
+    for command, arguments in [("import", [path]), ("export", [])]:
+        result = run_command(secure.cluster, command, *arguments, **secure.get_client_options("shop1"))
+        assert result.returncode == 1
+        assert "NOPERM" in result.stderr
+        output = run_successfully(secure.cluster, command, *arguments, **secure.get_client_options("shop2"))
+    assert json.loads(output) == json.loads(path.read_text())
