@@ -19,6 +19,7 @@ PAGES = {
     "README.md": [],
     "docs/clients.md": [],
     "docs/commands.md": [START_CLUSTER],
+    "docs/import-export.md": [START_CLUSTER],
     "docs/installation.md": [],
     "docs/tutorial.md": [],
 }
