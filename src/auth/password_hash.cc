@@ -78,7 +78,8 @@ PasswordHash PasswordHash::create(std::string_view password, std::optional<Scryp
 Result<PasswordHash> PasswordHash::parse_text(std::string_view text) {
   const std::vector<std::string> fields = absl::StrSplit(std::string(text), '$');
   const bool is_scrypt = text.starts_with("$scrypt$") && fields.size() == 5;
-  if (!is_scrypt && !(text.starts_with("$sha256$") && fields.size() == 4)) {
+  const bool is_sha256 = text.starts_with("$sha256$") && fields.size() == 4;
+  if (!is_scrypt && !is_sha256) {
     return make_error(ErrorCode::kInvalidArgument, "the second field is not a password hash from `fstore user set`");
   }
   PasswordHash hash;

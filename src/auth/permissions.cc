@@ -36,7 +36,7 @@ Result<std::string> parse_prefix(std::string_view text) {
 
 void PrefixSet::add_prefix(std::string_view prefix) {
   if (contains_name(prefix)) return;
-  const auto first = std::ranges::lower_bound(prefixes_, prefix, std::less<std::string_view>());
+  const auto first = std::ranges::lower_bound(prefixes_, prefix, std::less<>());
   const auto last = std::find_if(first, prefixes_.end(), [&](const auto& other) { return !other.starts_with(prefix); });
   prefixes_.emplace(prefixes_.erase(first, last), prefix);
 }

@@ -18,7 +18,7 @@ class PrefixSet {
   void add_prefix(std::string_view prefix);
 
   [[nodiscard]] bool contains_name(std::string_view name) const {
-    const auto successor = std::ranges::upper_bound(prefixes_, name, std::less<std::string_view>());
+    const auto successor = std::ranges::upper_bound(prefixes_, name, std::less<>());
     return successor != prefixes_.begin() && name.starts_with(*std::prev(successor));
   }
   // In byte order. None starts with another, so their ranges of names are disjoint.
