@@ -21,6 +21,7 @@ PAGES = {
     "docs/commands.md": [START_CLUSTER],
     "docs/import-export.md": [START_CLUSTER],
     "docs/installation.md": [],
+    "docs/security.md": [],
     "docs/tutorial.md": [],
 }
 

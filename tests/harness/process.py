@@ -90,9 +90,6 @@ class Process:
     def send_signal(self, signal_number: int) -> None:
         self._child.send_signal(signal_number)
 
-    def send_signal(self, signal_number: int) -> None:
-        self._child.send_signal(signal_number)
-
     def pause(self) -> None:
         self._child.send_signal(signal.SIGSTOP)
 

@@ -1,0 +1,46 @@
+# TLS
+
+## Problem
+
+A get costs one `recv` and one `send`, on a level-triggered loop. TLS must add no system call, leave no request in a
+buffer that epoll cannot see, and keep handshakes away from readers. Measured costs are in `docs/security.md`.
+
+## Records
+
+| Option | Verdict |
+| --- | --- |
+| OpenSSL's socket BIO | Two `recv` calls per record. With read-ahead, a third that fails, or data hidden from epoll. Not built. |
+| Memory BIOs | An extra copy each way, and buffers to account for. Not built. |
+| Kernel TLS | The test machines' kernel lacks it. |
+| **A custom BIO that reports an empty socket after a short read** | Chosen. One `recv` per request, and the socket is read again only while the caller's buffer can take all that it may decrypt to. |
+
+Read-ahead starts after the handshake, or the first request would be stranded when the socket changes threads. If a
+close notification or an error follows data, `shutdown(SHUT_RD)` keeps the socket readable for the next call.
+
+In a profile of unpipelined gets, libcrypto had 12% of the reader threads' samples and libssl 7%, with no function above
+1%. Parameter lookups by name in OpenSSL 3.0 (`strcmp`, `EVP_CIPHER_CTX_get_iv_length`) are among the largest.
+With released buffers, 10,000 idle authenticated connections added 19 KiB of resident memory each.
+
+## Handshakes
+
+The guess was 0.5 ms of CPU time per handshake; it was 3.6 to 3.8 ms. 73% of that was generic elliptic curve arithmetic:
+the machine's OpenSSL configuration prefers P-384. An X25519 operation takes 0.05 ms there. The groups are left to the
+system's policy, so all figures are with P-384.
+
+That cost exposed a design error. Timeouts counted from the accept, and so included the wait for the handshake thread.
+In a large burst, each handshake would have started just before its deadline. The wait and the handshake now have
+separate timeouts, a handshake whose socket is readable is not blamed on its peer, and a client that has left the queue
+costs nothing.
+
+The priority of the handshake threads is a trade-off. With them confined to the two CPUs of readers that serve 40,000
+reads/s, during a connection storm, in three alternating runs:
+
+| Handshake threads (`SCHED_BATCH`) | Read p50, ms | Read p99, ms | Connections/s |
+| --- | --- | --- | --- |
+| **nice 10** | 0.08 to 0.09 | 6.2 to 7.4 | 83 to 113 |
+| nice 0 | 0.85 to 1.7 | 10.7 to 14.0 | 221 to 285 |
+
+Readers come first, so nice 10 stays. Its cost showed on a machine with about 35 runnable threads on 14 CPUs, where
+reads of 250 new TLS connections were up to 1.6 s late. Neither setting keeps p99 under 5 ms on shared CPUs, presumably
+because a waking reader waits for the end of a time slice. A short slice for these threads (`sched_setattr`, Linux 6.12)
+is the next thing to try. Password hashes ran on the same CPUs at nice 10 in both rows.
