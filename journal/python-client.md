@@ -14,6 +14,9 @@
 A page of 1,000 rows exceeds the 64 MiB reply limit once values average 64 KiB, so iteration halves its page size on that
 error.
 
+Five defects were planted to check the tests: no `AFTER`, no fork check, repeating an indeterminate write, no check for
+closed connections, and ignoring the position of an error. Each failed a test.
+
 ## Overhead
 
 `bench/time_python_client.py`, three alternating rounds on a busy shared machine. Wall time varied twofold between

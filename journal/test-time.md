@@ -8,6 +8,7 @@ tests on real processes mostly wait.
 | The sanitizer builds and the linters run beside the tests, under `SCHED_IDLE` | They yield to any test process at once. On a machine that other work saturates they starve: the linters took a minute to reach their first check at a load average of 46. |
 | Test stages stay sequential | Running them together would add load to the fault scenarios, whose timeouts are real. |
 | clang-tidy results are cached by the hash of the rewritten includes, the flags and the configuration | Plain preprocessor output was rejected as a key, because it drops `NOLINT` comments and macro definitions. |
+| clang-tidy 22 replaces 19 | A profile of 19 was flat: no check took over 6%, because all of them match against the system headers. Three files: 23.6 to 9.8, 29.6 to 9.3 and 28.4 to 9.1 CPU seconds. All 305 files now take 2,060 CPU seconds on a saturated machine. New style checks that conflict with the code are off. |
 | `src/cli` is not optimized in the sanitizer builds | One file: 25.1 to 8.7 CPU seconds with ASan, 12.6 to 6.8 with TSan. |
 
 Not done:

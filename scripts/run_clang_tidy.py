@@ -13,7 +13,8 @@ from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[1]
 CACHE_DIRECTORY = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache") / "fstore" / "clang-tidy"
-CLANG_TIDY = ["clang-tidy-19", "--quiet", "--extra-arg=-UNDEBUG", "--extra-arg=-fno-caret-diagnostics"]
+# Version 22 does not match its checks against system headers, which makes it three times as fast as version 19.
+CLANG_TIDY = ["clang-tidy-22", "--quiet", "--extra-arg=-UNDEBUG", "--extra-arg=-fno-caret-diagnostics"]
 
 
 def compute_cache_key(source: Path, entries: list[dict[str, str]], version: bytes) -> str:

@@ -17,8 +17,8 @@ void TreeBuilder::add_row(std::string_view key, std::string_view value) {
     return;
   }
   if (rows_.empty()) row_bytes_.reserve(page_bytes_);
-  const char* copy = row_bytes_.data() + row_bytes_.size();
-  row_bytes_.append(key).append(value);
+  const size_t offset = row_bytes_.size();
+  const char* copy = row_bytes_.append(key).append(value).data() + offset;
   rows_.push_back({{copy, key.size()}, {copy + key.size(), value.size()}});
 }
 

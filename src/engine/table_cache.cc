@@ -135,7 +135,7 @@ void TableCache::add_entry(uint64_t hash, std::string_view name, const ResolvedT
   auto* entry = new (&lines_[used_line_count_])
       Entry{table.id, static_cast<uint32_t>(name.size()), static_cast<uint16_t>(runs.size()), base != nullptr};
   name.copy(entry->get_name_bytes(), name.size());
-  std::uninitialized_copy_n(runs.data(), runs.size(), entry->get_trees());
+  std::uninitialized_copy_n(runs.data(), runs.size(), entry->get_trees());  // NOLINT(modernize-use-ranges)
   if (base != nullptr) std::construct_at(entry->get_trees() + runs.size(), *base);
   used_line_count_ += line_count;
   ++entry_count_;

@@ -117,9 +117,9 @@ Candidates Model::find_table_candidates(TableNumber number, Position position) {
 }
 
 const VersionList& Model::find_versions(const Table& table, KeyNumber key) {
-  static const VersionList no_versions;
+  static const VersionList kNoVersions;
   const auto entry = table.rows.find(key);
-  return entry == table.rows.end() ? no_versions : entry->second;
+  return entry == table.rows.end() ? kNoVersions : entry->second;
 }
 
 Candidates Model::find_row_candidates(Table& table, KeyNumber key, const VersionList& versions, Position position) {
