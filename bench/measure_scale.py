@@ -31,6 +31,7 @@ NODE_OPTIONS = {"checkpoint_interval": "1s", "retention": "15s", "snapshot_timeo
 # The options of `fstore bench` that differ from the shop workload.
 SCENARIOS: dict[str, dict[str, object]] = {
     **{f"tables-{count}": {"merchants": count // TABLES_PER_MERCHANT} for count in TABLE_COUNTS},
+    **{f"memory-{count}": {"merchants": count // TABLES_PER_MERCHANT} for count in TABLE_COUNTS},
     "all-tables-change": {"write_pattern": "round-robin", "write_rate": 18_000},
     "schema-changes": {"schema_change_rate": 1_000},
     "writes": {"write_rate": 50_000},
@@ -150,20 +151,24 @@ def measure_idle_memory(options: argparse.Namespace, scenario: str) -> list[floa
     return [round((int(info["process_rss_bytes"]) - int(info["cache_bytes"])) / MIB, 1) for info in infos]
 
 
+def run_scenario(options: argparse.Namespace, scenario: str) -> Figures:
+    if scenario.startswith("memory-"):
+        return {"memory_mib": measure_idle_memory(options, scenario)}
+    with open_cluster(options) as cluster:
+        measurement = ScaleMeasurement(cluster, options)
+        figures = measurement.run_workload(scenario)
+        if scenario.startswith("tables-"):
+            figures["restart_s"] = measurement.time_restarts()
+        return figures
+
+
 def run_scenarios(options: argparse.Namespace) -> None:
     other_cpus = os.sched_getaffinity(0) - {*options.follower_cpus, *options.generator_cpus}
     if not other_cpus or len(options.follower_cpus) <= READER_THREAD_COUNT:
         raise SystemExit("--follower-cpus needs at least 3 CPUs, and the other processes at least one more")
     os.sched_setaffinity(0, other_cpus)
     for scenario in options.scenarios:
-        with open_cluster(options) as cluster:
-            measurement = ScaleMeasurement(cluster, options)
-            figures = {"scenario": scenario} | measurement.run_workload(scenario)
-            if scenario.startswith("tables-"):
-                figures["restart_s"] = measurement.time_restarts()
-        if scenario.startswith("tables-"):
-            figures["memory_mib"] = measure_idle_memory(options, scenario)
-        print(json.dumps(figures, separators=(",", ":")), flush=True)
+        print(json.dumps({"scenario": scenario} | run_scenario(options, scenario), separators=(",", ":")), flush=True)
 
 
 def plot_table_scenarios(options: argparse.Namespace) -> None:
@@ -171,7 +176,6 @@ def plot_table_scenarios(options: argparse.Namespace) -> None:
     from matplotlib.figure import Figure
 
     results = [json.loads(line) for line in options.results.read_text().splitlines()]
-    runs = [[result for result in results if result["scenario"] == f"tables-{count}"] for count in TABLE_COUNTS]
     panels: dict[str, dict[str, Callable[[Figures], float]]] = {
         "Locked step p99 (µs)": {"follower": lambda run: run["lock_p99_us"]},
         "Prepare, mean (ms)": {"whole phase": lambda run: run["prepare_ms"], "plan only": lambda run: run["plan_ms"]},
@@ -185,6 +189,8 @@ def plot_table_scenarios(options: argparse.Namespace) -> None:
     }
     figure = Figure(figsize=(11, 6), dpi=80, layout="constrained")
     for axes, (title, curves) in zip(figure.subplots(2, 3, sharex=True).flat, panels.items(), strict=True):
+        kind = "memory" if "memory" in title else "tables"
+        runs = [[result for result in results if result["scenario"] == f"{kind}-{count}"] for count in TABLE_COUNTS]
         for label, get_value in curves.items():
             values = [[get_value(run) for run in count_runs] for count_runs in runs]
             axes.plot(TABLE_COUNTS, list(map(statistics.median, values)), marker="o", label=label)
