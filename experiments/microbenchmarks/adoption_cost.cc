@@ -6,6 +6,7 @@
 
 #include "base/event_loop.h"
 #include "bench/random.h"
+#include "checkpoint/catalog_tables.h"
 #include "engine/engine.h"
 #include "measurement.h"
 
@@ -50,15 +51,19 @@ class AdoptionBenchmark {
   AdoptionBenchmark(const Options& options, size_t table_count)
       : options_(options), eviction_buffer_(options.eviction_mib * kMiB), table_ids_(table_count) {
     const auto get_bytes_per_table = [&] { return get_live_bytes() / table_count; };
-    const size_t initial_bytes = get_bytes_per_table();
     Catalog catalog{.checkpoint = {1, {.next_table_id = table_count + 1}}};
     for (size_t index = 0; index < table_count; ++index) {
       table_ids_[index] = index + 1;
       catalog.tables[index + 1] = make_entry(index + 1, index, 1);
     }
-    catalog_bytes_ = get_bytes_per_table() - initial_bytes;
+    const size_t initial_bytes = get_bytes_per_table();
     engine_.restart_from_checkpoint(catalog);
-    snapshot_bytes_ = get_bytes_per_table() - initial_bytes - catalog_bytes_;
+    snapshot_bytes_ = get_bytes_per_table() - initial_bytes;
+    CatalogTables checkpointer_tables;
+    for (const Manifest& shard : catalog.split_into_shards(table_count)) {
+      checkpointer_tables.apply_manifest(shard, *engine_.get_snapshot());
+    }
+    checkpointer_bytes_ = get_bytes_per_table() - initial_bytes - snapshot_bytes_;
   }
 
   // Prints one table row. The tables of `merchant_count` merchants are dropped between the phases of each adoption.
@@ -87,7 +92,8 @@ class AdoptionBenchmark {
     }
     fmt::print("| {} | {} | {} | {:.0f} | {:.1f} | {:.1f} | {} | {} |\n", table_ids_.size(), changed_count,
                merchant_count * kTablesPerMerchant, get_percentile_us(prepare_times, 50),
-               get_percentile_us(lock_times, 50), get_percentile_us(lock_times, 99), snapshot_bytes_, catalog_bytes_);
+               get_percentile_us(lock_times, 50), get_percentile_us(lock_times, 99), snapshot_bytes_,
+               checkpointer_bytes_);
   }
 
  private:
@@ -137,14 +143,14 @@ class AdoptionBenchmark {
   EventLoop clock_;
   Reclaimer reclaimer_;
   Engine engine_{reclaimer_, clock_};
-  size_t catalog_bytes_ = 0;
+  size_t checkpointer_bytes_ = 0;
   size_t snapshot_bytes_ = 0;
 };
 
 void run_benchmarks(const Options& options) {
   fmt::print(
       "| Tables | Changed | Dropped between the phases | Prepare p50, us | Locked p50, us | Locked p99, us "
-      "| Snapshot, B/table | Catalog, B/table |\n| --- | --- | --- | --- | --- | --- | --- | --- |\n");
+      "| Snapshot, B/table | Checkpointer, B/table |\n| --- | --- | --- | --- | --- | --- | --- | --- |\n");
   constexpr std::array<std::pair<size_t, size_t>, 5> kCases = {
       {{1000, 10}, {16'000, 160}, {16'000, 16'000}, {160'000, 1600}, {1'000'000, 10'000}}};
   for (const auto& [table_count, changed_count] : kCases) {
