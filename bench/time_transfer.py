@@ -38,9 +38,9 @@ class Case:
 
 CASES = {
     "merchant": Case(2000, 8, (100, 1000), "jsonl"),
-    "shop-jsonl": Case(3_000_000, 16_000, (100, 1000), "jsonl"),
-    "shop-csv": Case(3_000_000, 16_000, (100, 1000), "csv"),
-    "small-rows": Case(10_000_000, 1, (10, 30), "csv"),
+    "shop-jsonl": Case(2_000_000, 16_000, (100, 1000), "jsonl"),
+    "shop-csv": Case(2_000_000, 16_000, (100, 1000), "csv"),
+    "small-rows": Case(5_000_000, 1, (10, 30), "csv"),
     "many-tables": Case(1_000_000, 500_000, (100, 200), "jsonl"),
 }
 
@@ -130,7 +130,7 @@ def measure_case(name: str, directory: Path, options: argparse.Namespace) -> Non
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--fstore", type=Path, default=Path("build/release/bin/fstore"))
-    parser.add_argument("--directory", type=Path, default=Path("/dev/shm"), help="for up to 9 GB of data")
+    parser.add_argument("--directory", type=Path, default=Path("/dev/shm"), help="for up to 8 GB of data")
     parser.add_argument("--latency-profile", default="s3")
     parser.add_argument("--repetitions", type=int, default=3)
     parser.add_argument("--cases", nargs="+", choices=CASES, default=list(CASES))
