@@ -14,6 +14,7 @@ constexpr size_t kMinChargeBytes = kKiB;
 constexpr size_t kBytesPerGhost = 8 * kKiB;
 constexpr size_t kProbationDivisor = 10;
 constexpr size_t kInteriorDivisor = 4;
+constexpr size_t kUpperDivisor = 8;
 // These bound the time for which the mutex is held.
 constexpr size_t kShrinkStepBytes = 256 * kKiB;
 constexpr size_t kSweptSlotsPerLock = 1024;
@@ -84,7 +85,9 @@ void PageCache::insert_page_locked(const PagePointer& page, Admission admission)
   const auto address = reinterpret_cast<uint64_t>(page.get());
   FSTORE_CHECK(address <= kAddressMask);
   intrusive_ptr_add_ref(page.get());
-  enqueue_page(*page, page->get_view().is_leaf() ? leaf_queue_index : kInteriorQueue);
+  const uint8_t level = page->get_view().get_level();
+  const QueueIndex interior_queue_index = level == 1 ? kParentQueue : kUpperQueue;
+  enqueue_page(*page, level == 0 ? leaf_queue_index : interior_queue_index);
   slots_[probe_slots(key).slot_index] = address | (hash_value(key) & ~kAddressMask);
   while (queues_[kEntryQueue].byte_count > get_entry_queue_bytes(capacity_bytes_)) {
     CachedPage& oldest = queues_[kEntryQueue].pages.front();
@@ -156,12 +159,15 @@ void PageCache::move_page(CachedPage& page, QueueIndex queue_index) {
 
 PageCache::QueueIndex PageCache::choose_eviction_queue() const {
   if (!queues_[kObsoleteQueue].pages.empty()) return kObsoleteQueue;
-  if (queues_[kInteriorQueue].byte_count > capacity_bytes_ / kInteriorDivisor) return kInteriorQueue;
+  const size_t upper_bytes = queues_[kUpperQueue].byte_count;
+  if (queues_[kParentQueue].byte_count + upper_bytes > capacity_bytes_ / kInteriorDivisor) {
+    return upper_bytes > capacity_bytes_ / kUpperDivisor ? kUpperQueue : kParentQueue;
+  }
   if (queues_[kProbationQueue].byte_count > capacity_bytes_ / kProbationDivisor) return kProbationQueue;
-  for (const QueueIndex queue_index : {kProtectedQueue, kProbationQueue, kEntryQueue}) {
+  for (const QueueIndex queue_index : {kProtectedQueue, kProbationQueue, kEntryQueue, kParentQueue}) {
     if (!queues_[queue_index].pages.empty()) return queue_index;
   }
-  return kInteriorQueue;
+  return kUpperQueue;
 }
 
 void PageCache::run_eviction_step() {
@@ -171,7 +177,7 @@ void PageCache::run_eviction_step() {
   if (const uint8_t frequency = page.frequency_; frequency > 0) {
     page.frequency_.store(frequency - 1, std::memory_order_relaxed);
     page.was_hit_ = true;
-    return move_page(page, queue_index == kInteriorQueue ? kInteriorQueue : kProtectedQueue);
+    return move_page(page, page.get_view().is_leaf() ? kProtectedQueue : queue_index);
   }
   // A pinned page is about to be read, and evicting it would free nothing.
   if (queue_index == kProbationQueue && page.reference_count_.load(std::memory_order_relaxed) > 1) {

@@ -21,7 +21,8 @@ namespace fstore {
 // Eviction is S3-FIFO (SOSP 2023): only a hit in a small probation queue, or a return soon after eviction,
 // admits a page to the protected queue. Before probation a page passes an entry queue whose hits are discarded, because
 // a scan or a crawler hits each page several times right after fetching it. Neither can therefore displace the hot set.
-// Interior pages have their own queue, and are not evicted while they take less than a quarter of the capacity.
+// Interior pages are not evicted while they take less than a quarter of the capacity. Those above level 1 are kept
+// longest, so that a miss needs at most two sequential fetches.
 class PageCache {
  public:
   enum class Admission : uint8_t { kProbation, kProtected, kNone };
@@ -94,7 +95,8 @@ class PageCache {
     kEntryQueue,
     kProbationQueue,
     kProtectedQueue,
-    kInteriorQueue,
+    kParentQueue,  // Pages of level 1.
+    kUpperQueue,   // Pages of higher levels.
     kObsoleteQueue,
     kQueueCount
   };

@@ -50,6 +50,16 @@ TEST(PageCacheTest, StaysBoundedAndKeepsHotPagesDuringScan) {
   }
 }
 
+TEST(PageCacheTest, KeepsAPinnedPageThatNoReaderHasHit) {
+  Reclaimer reclaimer;
+  PageCache cache(256 * kKiB, reclaimer);
+  const PagePointer pinned_page = make_page(0);
+  cache.insert_page(pinned_page, PageCache::Admission::kProbation);
+  for (uint64_t id = 1; id < 1000; ++id) cache.insert_page(make_page(id), PageCache::Admission::kProbation);
+  EXPECT_TRUE(cache.pin_page(pinned_page->get_key()));
+  EXPECT_FALSE(cache.pin_page(make_page(1)->get_key()));
+}
+
 TEST(PageCacheTest, EvictsObsoletePagesWhileMemoryIsFree) {
   PageEnvironment pages(256 * kKiB);
   for (uint64_t id = 0; id < 50; ++id) pages.cache.insert_page(make_page(id), kProbation);

@@ -140,6 +140,23 @@ TEST_F(PrewarmTest, ReadOnlyCredentialsOnlyStopTheSaving) {
   EXPECT_EQ(get_node(kFollower).get_node().get_status().last_store_error, "");
 }
 
+// Small pages make the tree at least five levels deep, and the cache holds a small part of its lowest interior level.
+TEST_F(PrewarmTest, MissInAnOpenTableTakesAtMostTwoRequests) {
+  options_.node.primary.checkpoint.layout.page_bytes = 512;
+  options_.node.primary.checkpoint.layout.merge_threshold_bytes = 0;
+  start_with_rows(2 * kMiB);
+  restart_and_wait_until_warm();
+  read_row(kFollower, make_key(0));
+  run_for(1s);
+  size_t max_request_count = 0;
+  for (size_t index = 0; index < kRowCount; index += 199) {
+    const auto& pack_reads = record_requests(kFollower, kGet, "packs/");
+    EXPECT_GE(read_row(kFollower, make_key(index)).size(), 200);
+    max_request_count = std::max(max_request_count, pack_reads.size());
+  }
+  EXPECT_EQ(max_request_count, 2);
+}
+
 // The follower's cache is full and holds under a quarter of the table, and one merge rewrites most leaves.
 TEST_F(PrewarmTest, MergeOfMostlyColdTableKeepsWarmRowsAndFetchesLittle) {
   options_.node.primary.checkpoint.layout.merge_threshold_bytes = 0;
