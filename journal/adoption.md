@@ -7,8 +7,8 @@ plan that a schema change between the two phases has made stale.
 
 ## The options, measured
 
-[docs/adoption-designs.md](../docs/adoption-designs.md) has the method, the ranges and the plot. These are medians of
-three alternate runs over the 25 s after a cold restart, on 7 vCPUs of a machine with a load average of 37 to 78.
+[docs/adoption-designs.md](../docs/adoption-designs.md) has the method and the current figures. These are from the first
+comparison: medians of three alternate runs over the 25 s after a cold restart, on 7 vCPUs shared with other jobs.
 
 | Option | Lock held by adoption | By sessions | Longest schema-change wait | Lag p99, warm | Handles opened/s | Read p99, warm | Plans discarded |
 | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -19,7 +19,9 @@ three alternate runs over the 25 s after a cold restart, on 7 vCPUs of a machine
 | **Chosen:** diff of manifests, rebase, changed handles | 0.00013% | 0 | 72 ms (worst 194) | 3.5 ms | 3,878 | 15 ms | 0 |
 
 Single runs of the last four rows had a read p99 between 3.3 and 33 ms, set by the other jobs on the machine. The runs
-do not rank those four by latency, and the product was not the lowest.
+do not rank those four by latency, and the product was not the lowest. A second comparison, on 8 vCPUs that nothing
+else used, did separate them: the warm read p99 was 56, 4.6, 2.4, 1.7 and 1.7 ms in the order of the table, and the longest
+schema-change wait 240, 301, 72, 15 and 7.6 ms. Invalidating every handle thus costs latency even with a warm cache.
 
 All the alternatives are milder than the known failures, for reasons that are themselves design choices:
 
