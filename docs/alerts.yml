@@ -120,3 +120,9 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} ignores a changed users file or certificate, and would not restart with it."
+
+      - alert: FstoreCertificateExpiring
+        expr: (fstore_tls_certificate_expiry_timestamp_seconds > 0) - time() < 14 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."

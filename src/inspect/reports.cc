@@ -88,6 +88,7 @@ void add_catalog_totals(const Catalog& catalog, json::object& report) {
 }
 
 json::object describe_change(const CatalogEntry* before, const CatalogEntry* after) {
+  FSTORE_CHECK(before != nullptr || after != nullptr);
   const CatalogEntry& table = after != nullptr ? *after : *before;
   const bool is_renamed = before != nullptr && before->name != table.name;
   const TableSize old_size(before != nullptr ? before->descriptor : TableDescriptor());

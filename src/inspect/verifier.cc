@@ -52,6 +52,7 @@ class PackVerifier {
     FSTORE_CO_RETURN_IF_ERROR(co_await walker_->walk_trees());
 
     std::vector<PackId> packs;
+    packs.reserve(expected_pages_.size());
     for (const auto& [pack, pages] : expected_pages_) packs.push_back(pack);
     const Status status = co_await run_concurrently(packs.size(), options_.pack_concurrency, [&](size_t index) {
       report_progress(total_pack_count);

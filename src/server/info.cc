@@ -91,7 +91,7 @@ HistogramCounts sum_histograms(const SessionContext& context, Histogram WorkerCo
 
 Duration read_cpu_clock(clockid_t clock) {
   timespec time{};
-  clock_gettime(clock, &time);
+  if (clock_gettime(clock, &time) != 0) return 0s;
   return time.tv_sec * 1s + time.tv_nsec * 1ns;
 }
 
@@ -192,12 +192,16 @@ InfoSection describe_clients(const SessionContext& context) {
 
 InfoSection describe_security(const SessionContext& context) {
   const NodeSecurity* security = context.info.security;
+  const std::optional<TlsContext> tls = security != nullptr ? security->get_tls_context() : std::nullopt;
   SectionBuilder section("Security");
   section.add_number("auth_failures_total", sum_counters(context, std::mem_fn(&WorkerCounters::failed_logins)),
                      "Logins that failed.");
   section.add_number("requests_denied_total", sum_counters(context, std::mem_fn(&WorkerCounters::denied_requests)),
                      "Requests refused with NOAUTH or NOPERM.");
   section.add_number("tls_handshake_failures_total", context.failed_handshake_count, "TLS handshakes that failed.");
+  section.add_number("tls_certificate_expiry_timestamp_seconds",
+                     tls ? tls->get_expiry_time().time_since_epoch() / 1s : 0,
+                     "Unix time at which the node's certificate expires; 0 without TLS.");
   section.add_number(
       "security_files_valid", security == nullptr || security->is_current() ? 1 : 0,
       "0 while a changed users file, certificate or password file is invalid and the old one is in use.");

@@ -20,7 +20,9 @@ PAGES = {
     "docs/clients.md": [],
     "docs/commands.md": [START_CLUSTER],
     "docs/import-export.md": [START_CLUSTER],
+    "docs/inspect.md": [START_CLUSTER],
     "docs/installation.md": [],
+    "docs/monitoring.md": [START_CLUSTER],
     "docs/security.md": [],
     "docs/tutorial.md": [],
 }

@@ -43,6 +43,7 @@ class VerifierTest : public ClusterFixture {
   // Returns each damaged object's key and problems on one line.
   static std::vector<std::string> list_damage(const Verification& result) {
     std::vector<std::string> lines;
+    lines.reserve(result.findings.damaged_objects.size());
     for (const auto& [key, damage] : result.findings.damaged_objects) {
       lines.push_back(fmt::format("{}: {}", key, fmt::join(damage.problems, "; ")));
     }

@@ -1,7 +1,6 @@
 """/metrics, /healthz, /readyz, the example alert rules and the log."""
 
 import json
-import os
 import re
 import shutil
 import signal
@@ -122,7 +121,7 @@ def test_probes_through_startup_outage_and_drain(cluster):
     with socket.create_connection((LOOPBACK, node.port)) as client:
         client.sendall(b"TABLE.CREATE unanswered\r\n")
         node.wait_for_info(writes_total=1)
-        os.kill(node.get_info()["process_id"], signal.SIGTERM)
+        node.send_signal(signal.SIGTERM)
         endpoint.wait_for_response("/readyz", 503, "draining")
         store.resume()
         assert node.wait_for_exit() == 0
@@ -227,6 +226,7 @@ def test_each_alert_fires_only_on_its_failure(tmp_path):
         "fstore_checkpoints_behind": "0+0",
         "fstore_store_failing": "0+0",
         "fstore_security_files_valid": "1+0",
+        "fstore_tls_certificate_expiry_timestamp_seconds": "0+0",
         "fstore_disk_cache_errors_total": "3+0",
         "fstore_process_rss_bytes": "1100000000+0",
         "fstore_memory_limit_bytes": "1000000000+0",
@@ -248,6 +248,7 @@ def test_each_alert_fires_only_on_its_failure(tmp_path):
         "FstoreCheckpointsBehind": {"fstore_checkpoints_behind": "1+0"},
         "FstoreStoreFailing": {"fstore_store_failing": "1+0"},
         "FstoreSecurityFileInvalid": {"fstore_security_files_valid": "0+0"},
+        "FstoreCertificateExpiring": {"fstore_tls_certificate_expiry_timestamp_seconds": "86400+0"},
         "FstoreDiskCacheErrors": {"fstore_disk_cache_errors_total": "0+1"},
         "FstoreMemoryOverLimit": {"fstore_process_rss_bytes": "2000000000+0"},
         "FstoreClientsRejected": {"fstore_clients_evicted_total": "0+1"},

@@ -19,25 +19,27 @@ using testing::MatchesRegex;
 
 // Redirects stderr to a pipe, and installs the logger.
 class LoggingTest : public testing::Test {
+ public:
+  ~LoggingTest() override { dup2(saved_stderr_.get(), STDERR_FILENO); }
+
  protected:
   LoggingTest() {
     std::array<int, 2> descriptors{};
     EXPECT_EQ(pipe2(descriptors.data(), O_CLOEXEC), 0);
-    output = FileDescriptor(descriptors[0]);
+    output_ = FileDescriptor(descriptors[0]);
     dup2(FileDescriptor(descriptors[1]).get(), STDERR_FILENO);
     spdlog::set_level(spdlog::level::info);
     install_logger(LogFormat::kJson);
   }
-  ~LoggingTest() override { dup2(saved_stderr.get(), STDERR_FILENO); }
 
   [[nodiscard]] std::string read_line() const {
     std::string line;
-    for (char byte = 0; read(output.get(), &byte, 1) == 1 && byte != '\n';) line += byte;
+    for (char byte = 0; read(output_.get(), &byte, 1) == 1 && byte != '\n';) line += byte;
     return line;
   }
 
-  FileDescriptor saved_stderr{dup(STDERR_FILENO)};
-  FileDescriptor output;
+  FileDescriptor saved_stderr_{dup(STDERR_FILENO)};
+  FileDescriptor output_;
 };
 
 TEST(EscapeUnprintable, KeepsPrintableText) {
