@@ -30,7 +30,9 @@ system's policy, so all figures are with P-384.
 That cost exposed a design error. Timeouts counted from the accept, and so included the wait for the handshake thread.
 In a large burst, each handshake would have started just before its deadline. The wait and the handshake now have
 separate timeouts, a handshake whose socket is readable is not blamed on its peer, and a client that has left the queue
-costs nothing.
+costs nothing. When the load generator then opened 10,000 connections at once to a follower with four threads, on an
+overloaded machine, all were established within 20 s. 3,318 attempts failed and were repeated; the first of them because
+the generator, busy with its other handshakes, did not answer within the 2 s that a peer gets while others are queued.
 
 The priority of the handshake threads is a trade-off. With them confined to the two CPUs of readers that serve 40,000
 reads/s, during a connection storm, in three alternating runs:
