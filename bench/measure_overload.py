@@ -15,9 +15,10 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import NamedTuple
 
+from measure_scale import DEFAULT_BINARY, MIB, NODE_OPTIONS, Figures, open_cluster, run_bench
+
 from harness.client import Client, get_error_code
 from harness.cluster import Node
-from measure_scale import DEFAULT_BINARY, MIB, NODE_OPTIONS, Figures, open_cluster, run_bench
 
 PROBE_COUNT = 8
 PROBE_INTERVAL_S = 0.05

@@ -1,0 +1,51 @@
+# Merges on large tables
+
+**Problem.** A merge loaded and pinned every leaf that its rows touch, and up to 512 tables merged at once. On a table
+that is far larger than its batch of rows, each scattered row touches its own leaf and often its own parent, so 64 MiB of
+100-byte rows could pin several GB. With 50,000 scattered writes/s on 3 GiB of tables, a primary with a limit of 512 MiB
+reached 1,339 MiB.
+
+## Options
+
+| Option | Bounds | Why, or why not |
+| --- | --- | --- |
+| Split the rows, and merge each slice into the result of the previous one | Memory | Rewrites the root path per slice, and the slice size becomes part of the function that followers repeat |
+| **One pass that stops between two parents of leaves** | Memory | Chosen. The pages are the same for any window size, so followers and older tests need to know nothing of it |
+| Merge a bounded number of leaves per checkpoint, and keep the rest in the oldest run | Memory and time | Not built, see below |
+| A level of runs that grows with the base | Bytes written | Not built. With 15 rows per leaf, a run must reach a fifteenth of the base before rows share leaves: 13 GB for a table of 200 GB, with its own filters and incremental merges |
+
+A window is about 16 MiB of input. Below a page that is not loaded yet, its size is estimated as one page per row and
+level. The first version of the estimate could grow between rounds of fetches, which adds round trips; now each round can
+only shorten the window.
+
+All tables share a fetch budget of 64 MiB. Reserving each table's worst case in advance was rejected on paper: 450
+appended rows would reserve 7 MB and use 50 KB. Tables therefore reserve what is really missing, round by round. They
+hold bytes while they wait for more, so the oldest table may exceed the limit, and waiters are served by age; otherwise
+the budget fills with half-loaded tables and only the oldest proceeds.
+
+Two consequences needed code. A merge can now fail on a damaged page after it has written others, so releases are deferred
+and the written pages become garbage. And relocation reads interior pages that the same checkpoint wrote, which are no
+longer pinned, so it first waits for the packs to be durable. The simulation reaches several windows in only 2 to 4 of
+2,000 seeds, so `tests/checkpoint` has a scenario for each.
+
+OVERLOAD_RSS
+
+## Time is not bounded
+
+A checkpoint still waits for its slowest table. Deferring merges would not lower the work, which is one leaf read and one
+written per scattered row. It would absorb a burst, which the overlay already does, and it would make runs so large that
+they lose their filters. A long checkpoint costs readers nothing. What it did cost was the writers' time to a refusal, which
+[scale.md](scale.md) covers.
+
+## Staggered thresholds
+
+After an import all tables have no runs. With equal write rates, 16,000 tables reach 450 rows at the same time give or
+take 5%, so by calculation the merge rate peaks at about eight times its mean. The threshold is now spread between 128
+and 384 KiB by the checksum of the base's root, which followers have too. This was tested for the spread, and not measured
+on a cluster.
+
+## No parallel checkpointer
+
+At 50,000 writes/s of the shop workload, `perf` showed the checkpoint thread at a third of one CPU, about the same as the
+control thread and each of the primary's two reader threads. The rest of a checkpoint is waiting for the store. With
+scattered writes on uncached tables the thread waits for reads. Neither would gain from a second thread.
