@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Sends a node more than it can handle, and reports what other clients see meanwhile and how soon it recovers.
 
-Run it as `PYTHONPATH=tests bench/measure_overload.py`. `fstore bench` sends the load and checks every answer, while
+Run it as `PYTHONPATH=.:tests bench/measure_overload.py`. `fstore bench` sends the load and checks every answer, while
 probes send one request at a time on their own connections. docs/scale.md has the results.
 """
 
@@ -15,7 +15,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import NamedTuple
 
-from measure_scale import DEFAULT_BINARY, MIB, NODE_OPTIONS, Figures, open_cluster, run_bench
+from bench.measure_scale import DEFAULT_BINARY, MIB, NODE_OPTIONS, Figures, open_cluster, run_bench
 
 from harness.client import Client, get_error_code
 from harness.cluster import Node

@@ -176,7 +176,7 @@ def plot_table_scenarios(options: argparse.Namespace) -> None:
     from matplotlib.figure import Figure
 
     results = [json.loads(line) for line in options.results.read_text().splitlines()]
-    panels: dict[str, dict[str, Callable[[Figures], float]]] = {
+    panels: dict[str, dict[str, Callable[[Figures], Any]]] = {
         "Locked step p99 (µs)": {"follower": lambda run: run["lock_p99_us"]},
         "Prepare, mean (ms)": {"whole phase": lambda run: run["prepare_ms"], "plan only": lambda run: run["plan_ms"]},
         "Read latency (ms)": {"p99": lambda run: run["read_p99_ms"], "p99.9": lambda run: run["read_p999_ms"]},
@@ -193,8 +193,8 @@ def plot_table_scenarios(options: argparse.Namespace) -> None:
         runs = [[result for result in results if result["scenario"] == f"{kind}-{count}"] for count in TABLE_COUNTS]
         for label, get_value in curves.items():
             values = [[get_value(run) for run in count_runs] for count_runs in runs]
-            axes.plot(TABLE_COUNTS, list(map(statistics.median, values)), marker="o", label=label)
-            axes.fill_between(TABLE_COUNTS, list(map(min, values)), list(map(max, values)), alpha=0.2)
+            axes.plot(TABLE_COUNTS, [statistics.median(each) for each in values], marker="o", label=label)
+            axes.fill_between(TABLE_COUNTS, [min(each) for each in values], [max(each) for each in values], alpha=0.2)
         axes.set(title=title, xscale="log", ylim=(0, axes.get_ylim()[1] * 1.1))
         axes.set_xticks(TABLE_COUNTS, [f"{count:,}" for count in TABLE_COUNTS])
         axes.legend()

@@ -50,7 +50,7 @@ class AdoptionBenchmark {
  public:
   AdoptionBenchmark(const Options& options, size_t table_count)
       : options_(options), eviction_buffer_(options.eviction_mib * kMiB), table_ids_(table_count) {
-    const auto get_bytes_per_table = [&] { return get_live_bytes() / table_count; };
+    const auto get_bytes_per_table = [&] { return get_live_bytes() / table_ids_.size(); };
     Catalog catalog{.checkpoint = {1, {.next_table_id = table_count + 1}}};
     for (size_t index = 0; index < table_count; ++index) {
       table_ids_[index] = index + 1;

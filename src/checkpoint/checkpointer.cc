@@ -182,22 +182,25 @@ Task<Checkpointer::FullCatalog> Checkpointer::write_full_catalog(CheckpointName 
                                                                  Catalog catalog) {
   TaskGroup uploads;
   uint32_t shard_count = 0;
-  const auto write_shard = [&](const Manifest& shard) -> Task<> {
-    start_upload(get_catalog_shard_key(name, shard_count++), encode_object(shard), uploads);
-    co_await uploads.wait_for_task_count(kMaxShardUploadCount - 1);
-    co_await yield_to_executor();
-  };
+  const auto get_next_key = [&] { return get_catalog_shard_key(name, shard_count++); };
   Manifest shard{.checkpoint = catalog.checkpoint,
                  .tables = tables.list_entries(0, options_.catalog_shard_entry_count)};
   while (shard.tables.size() == options_.catalog_shard_entry_count) {
-    co_await write_shard(shard);
+    co_await upload_shard(get_next_key(), shard, uploads);
     shard.tables = tables.list_entries(shard.tables.back().id + 1, options_.catalog_shard_entry_count);
   }
   for (const CatalogEntry& entry : shard.tables) catalog.tables[entry.id] = entry;
-  for (const Manifest& last_shard : catalog.split_into_shards(options_.catalog_shard_entry_count))
-    co_await write_shard(last_shard);
+  for (const Manifest& last_shard : catalog.split_into_shards(options_.catalog_shard_entry_count)) {
+    co_await upload_shard(get_next_key(), last_shard, uploads);
+  }
   co_await uploads.join();
   co_return FullCatalog{name.id, shard_count};
+}
+
+Task<> Checkpointer::upload_shard(std::string key, const Manifest& shard, TaskGroup& uploads) {
+  start_upload(std::move(key), encode_object(shard), uploads);
+  co_await uploads.wait_for_task_count(kMaxShardUploadCount - 1);
+  co_await yield_to_executor();
 }
 
 void Checkpointer::start_upload(std::string key, std::string bytes, TaskGroup& uploads) {

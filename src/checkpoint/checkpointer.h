@@ -39,6 +39,7 @@ class Checkpointer {
   Task<CheckpointBuilder::Output> build_checkpoint(Memtables memtables, SparsePacks sparse_packs);
   [[nodiscard]] bool is_full_catalog_due() const;
   Task<FullCatalog> write_full_catalog(CheckpointName name, CatalogTables tables, Catalog catalog);
+  Task<> upload_shard(std::string key, const Manifest& shard, TaskGroup& uploads);
 
   CheckpointContext context_;
   CheckpointOptions options_;
