@@ -32,7 +32,7 @@ reports an equal window 300 ms after each adoption, and that is the figure to co
 
 With that control, and without pinning, there was a real effect. Eight followers and the generator keep about 25 of 32
 CPUs busy, and the p99 near adoptions was 3.4, 2.5 and 2.9 ms against 1.4, 1.1 and 1.1 ms in the control window. Each
-node spends about 55 ms of CPU time on an adoption, and all nine did so at once.
+follower spends about 55 ms of CPU time on an adoption, and all eight did so at once.
 
 **Scheduler settings** were switched on a running cluster every 4 s. Each figure is one run's median of nine per-second
 p99s, in ms, on Linux 6.18:
@@ -47,7 +47,7 @@ p99s, in ms, on Linux 6.18:
 | Both, and readers at nice -10 | 1.25 | 1.13 | 1.11 |
 
 Slices gained nothing, and `SCHED_IDLE`, the expected winner, was worst. A negative nice value helps, but needs a
-privilege and takes the time from other programs, so it is left to the operator.
+privilege and takes the time from other programs, so only the systemd units set it.
 
 **Pacing** needs no help from the scheduler: the background work runs in slices of 0.2 ms with pauses of 1 ms, spread over
 35% of the time since the previous run, and never pauses when it is behind that schedule or skipping checkpoints. Its
