@@ -387,7 +387,9 @@ def run_miss_scenario(cluster: Cluster) -> None:
     """Every GET takes the same time, so the latency of a read tells its number of sequential store requests."""
     request_ms = 100
     start_with_dataset(cluster, "--get-median", f"{request_ms}ms", "--get-p99", f"{request_ms}ms", "--cold-factor", 1)
-    measure_workload(cluster, f"gets-with-{request_ms}-ms-requests", ["--scan-percent", 0, "--read-rate", 1000])
+    # With many sessions a read rarely waits behind another, and roaming sessions would wait for proofs of freshness.
+    arguments = ["--scan-percent", 0, "--read-rate", 1000, "--sessions", 5000, "--roaming-sessions", 0]
+    measure_workload(cluster, f"gets-with-{request_ms}-ms-requests", [*arguments, "--write-rate", 1000])
 
 
 def run_overload_scenario(cluster: Cluster) -> None:
@@ -446,9 +448,9 @@ def run_load_scenario(cluster: Cluster) -> None:
 SCENARIOS = {
     "restart": (run_restart_scenario, 2048, 4096, 4096),
     "large": (run_large_scenario, 32768, 1024, 7168),
-    "miss": (run_miss_scenario, 8192, 256, 0),
+    "miss": (run_miss_scenario, 4096, 256, 0),
     "overload": (run_overload_scenario, 3072, 128, 0),
-    "traffic": (run_traffic_scenario, 2048, 256, 256),
+    "traffic": (run_traffic_scenario, 4096, 512, 512),
     "disk": (run_disk_scenario, 3072, 1024, 7168),
     "hit-rate": (run_hit_rate_scenario, 2048, 1024, 0),
     "load": (run_load_scenario, 4096, 512, 1024),
