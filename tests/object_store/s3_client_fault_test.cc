@@ -100,6 +100,19 @@ TEST_F(S3ClientFaultTest, StallsKeepFurtherReadsInTheQueue) {
   wait_until([&] { return count_errors("") == 0; });
 }
 
+// Each of four connections completes ten requests a second, so 400 take far longer than a read may be queued.
+TEST_F(S3ClientFaultTest, SustainedOverloadFailsTheOldestReadsAndServesTheNewest) {
+  ASSERT_TRUE(put_object("key", "body"));
+  client_options_.max_connection_count = 4;
+  client_options_.request_timeout = 10s;
+  reopen_client();
+  set_fault_rule(R"({"fault":"stall","delay_ms":100})");
+  std::vector<Future<Result<StoredObject>>> futures;
+  while (futures.size() < 400) futures.push_back(client_->get_object({"key", {}, Priority::kRead}));
+  EXPECT_TRUE(wait_for_value(futures.back()));
+  EXPECT_TRUE(has_error(wait_for_value(futures[200]), ErrorCode::kUnavailable, "more requests are queued"));
+}
+
 TEST_F(S3ClientFaultTest, HedgesASlowRead) {
   client_options_.use_hedging = true;
   client_options_.stall_timeout = client_options_.request_timeout = 1h;
