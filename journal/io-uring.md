@@ -7,7 +7,7 @@ call per loop iteration. A null server does nothing but this I/O, so its gain bo
 
 ## Options
 
-- **epoll:** `fstore bench null-server`. Level-triggered, 16 events per call.
+- **epoll:** `fstore bench null-server`. Level-triggered, with 16 events per call in the first tables.
 - **io_uring:** `experiments/io_uring_null_server`. One multishot receive per connection, a ring of 512 provided
   buffers, all sends of an iteration in one `io_uring_enter`, `SINGLE_ISSUER` and `DEFER_TASKRUN`. Same parser, replies
   and assignment of connections. Not tried: registered descriptors, zero-copy sends, and `SQPOLL`, which takes a core.
@@ -45,8 +45,28 @@ reply that wakes one costs the server an inter-processor interrupt. Replies that
 awake more often. It fits two observations: epoll's rate per core is lower on 1 core (46) than on 4 (71), and the
 generator used less CPU against io_uring (15% against 20%) at twice the rate.
 
+## Order and size of the batches
+
+The guess was that level-triggered epoll freezes the order of busy connections, while io_uring serves them in order of
+arrival, so that the replies to one client thread cluster. Variants of the null server on one core of a busy machine, with
+5 generator threads, unpipelined; thousand gets/s in three alternating rounds of 1.5 s:
+
+| epoll | Reply after each receive | Replies after all receives |
+| --- | --- | --- |
+| Level-triggered, 16 events per call | 83, 55, 69 | |
+| Level-triggered, 256 events | 89, 102, 113 | 88, 103, 83 |
+| Edge-triggered, 16 events | 83, 69, 105 | 92, 106, 101 |
+| Edge-triggered, 256 events | 86, 102, 118 | 90, 117, 81 |
+| io_uring | | 117, 119, 104 |
+
+Most of io_uring's lead was therefore the null server's limit of 16 events, which nodes never had. It now takes 256. On
+the idle machine with 12 generator threads, that did not raise its pipelined rate on one core (612,000), so io_uring's
+gain there is still unexplained.
+
+A follower that was edge-triggered whenever a receive had drained its socket served 346, 365 and 305 thousand pipelined
+gets/s on one core against 361, 336 and 354, and 46, 44 and 45 thousand unpipelined against 48, 50 and 54. Reverted.
+
 ## Decision
 
-The product keeps epoll. Latency is equal, the gain on 4 cores is about 5%, and the large gain appeared only with one
-saturated core on one machine. If that case matters, first try deferring epoll's sends to the end of a large batch of
-events, which would also test the explanation.
+The product keeps level-triggered epoll. Latency is equal, the gain of io_uring on 4 cores is about 5%, and the large
+gain appeared only with one saturated core on one machine. It would also need a second I/O path for TLS.

@@ -55,4 +55,4 @@ be free.
 On 1 core, `baseline` served 8,000, 16,000 and 22,000 unpipelined gets/s in successive rounds, and the CPUs of its
 primary and page store were busier than in any other fstore run (24% to 30%, against about 17%). That suggests a follower
 that lost its cache during the load and was still fetching pages, but the miss counts of that run were not kept. Do not read
-those figures as the cost of a cached get.
+those figures as the cost of a cached get. The script now scans every table on each follower before it measures.
