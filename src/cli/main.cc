@@ -20,10 +20,9 @@
 #include "cli/transfer_commands.h"
 #include "cli/user_command.h"
 
-// Read by jemalloc at startup. The background thread returns free memory to the kernel so that no serving thread has
-// to. That splits huge pages, and khugepaged would refill the holes with zeros; see journal/soak.md.
+// Read by jemalloc at startup. Huge pages spare each read several TLB misses; server/jemalloc_heap.cc keeps them whole.
 // NOLINTNEXTLINE(readability-identifier-naming): jemalloc defines the name.
-extern "C" const char* const malloc_conf = "thp:never,background_thread:true";
+extern "C" const char* const malloc_conf = "thp:always,metadata_thp:auto,background_thread:true";
 
 namespace fstore {
 namespace {

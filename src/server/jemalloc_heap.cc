@@ -1,5 +1,6 @@
 #include "server/jemalloc_heap.h"
 
+#include <fmt/format.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -27,8 +28,24 @@ size_t read_statistic(const char* name) {
   return value;
 }
 
+// Returning free memory on a timer would split nearly every huge page, which costs a read a fifth more time, and
+// khugepaged would refill the holes with zeros; see journal/soak.md. So a node returns memory only at its limit.
+void disable_timed_purging() {
+  ssize_t decay_ms = -1;
+  mallctl("arenas.dirty_decay_ms", nullptr, nullptr, &decay_ms, sizeof decay_ms);
+  unsigned arena_count = 0;
+  size_t size = sizeof arena_count;
+  mallctl("arenas.narenas", &arena_count, &size, nullptr, 0);
+  for (unsigned index = 0; index < arena_count; ++index) {
+    // It fails for an arena that does not exist yet, which will get the default.
+    mallctl(fmt::format("arena.{}.dirty_decay_ms", index).c_str(), nullptr, nullptr, &decay_ms, sizeof decay_ms);
+  }
+}
+
 class JemallocHeap final : public Heap {
  public:
+  JemallocHeap() { disable_timed_purging(); }
+
   size_t measure_and_trim(size_t max_resident_bytes) override {
     uint64_t epoch = 1;  // Writing it refreshes the statistics.
     mallctl("epoch", nullptr, nullptr, &epoch, sizeof epoch);
