@@ -102,6 +102,23 @@ counter, which changes constantly once the data exceeds the memory.
 
 [io-uring.md](io-uring.md) has the experiments on system calls.
 
+**Latency.** One follower with two threads served the shop workload on 512 MiB, in four alternating runs of 15 s on a
+busy machine. With only the first change, p50 was 0.092, 0.099, 0.084 and 0.098 ms and p99 0.44, 1.8, 0.53 and 0.76. With
+all of them, p50 was 0.088, 0.083, 0.086 and 0.090 ms and p99 0.51, 2.7, 0.46 and 0.51.
+
+## Huge pages
+
+Three followers shared one CPU at pipeline 16, with 1 GiB of rows and 10,000 writes/s, for eight rounds of 4 s.
+
+| jemalloc options | CPU time per get, against the last row | RSS after a minute | Of that in huge pages |
+| --- | --- | --- | --- |
+| `thp:never` | 1.18 to 1.26 | 1,784 MiB | 1% |
+| `thp:always` | 1.02 to 1.10 | 1,866 MiB | 53% and falling |
+| `thp:always,dirty_decay_ms:-1` | 1 | 2,065 MiB | 97% |
+
+Returning free memory to the kernel splits huge pages, so the second setting decays towards the first. The tables above
+were measured with the second.
+
 ## Scans past deletions
 
 A reverse step in a memtable searched the skip list from its head. With a backward link, a reverse scan past 100,000
