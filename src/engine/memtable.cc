@@ -4,6 +4,7 @@
 #include <span>
 
 #include "format/key_filter.h"
+#include "format/lease.h"
 
 namespace fstore {
 namespace {
@@ -17,6 +18,9 @@ struct Version {
   bool is_deleted;
   const Version* older;
 };
+
+// Ids are consecutive within blocks of kImportTableCount, of which often only the first few are used.
+uint64_t hash_table(TableId table) { return table + table / kImportTableCount * 0x9E3779B97F4A7C15; }
 
 uint64_t hash_table_key(TableId table, uint64_t key_hash) { return key_hash + table * 0x9E3779B97F4A7C15; }
 
@@ -155,7 +159,7 @@ Memtable::Node* Memtable::create_node(TableId table, std::string_view key, size_
 }
 
 Memtable::Node* Memtable::find_head(TableId table) const {
-  for (const TableEntry* entry = buckets_[table % kBucketCount]; entry != nullptr; entry = entry->next) {
+  for (const TableEntry* entry = buckets_[hash_table(table) % kBucketCount]; entry != nullptr; entry = entry->next) {
     if (entry->table == table) return entry->head;
   }
   return nullptr;
@@ -163,7 +167,7 @@ Memtable::Node* Memtable::find_head(TableId table) const {
 
 Memtable::Node* Memtable::find_or_create_head(TableId table) {
   if (Node* head = find_head(table)) return head;
-  std::atomic<const TableEntry*>& bucket = buckets_[table % kBucketCount];
+  std::atomic<const TableEntry*>& bucket = buckets_[hash_table(table) % kBucketCount];
   void* memory = allocate_bytes(sizeof(TableEntry));
   Node* head = create_node(table, {}, kMaxHeight);
   bucket = new (memory) TableEntry{table, head, bucket};
