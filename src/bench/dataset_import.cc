@@ -35,7 +35,7 @@ class DatasetImporter {
     FSTORE_RETURN_IF_ERROR(grant);
     LeaseKeeper lease(database_, LeaseKind::kImport, grant->id, kLeaseDuration);
     Result<Position> position = write_tables(tables, lease).and_then([&](const FinishedImport& import) {
-      return commit_imports(database_, {&import, 1}, ExistingTables::kReplace);
+      return commit_imports(database_, {&import, 1}, ExistingTables::kReplace).map(&ImportCommit::position);
     });
     if (!position) lease.release_lease();
     return position;

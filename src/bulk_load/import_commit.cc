@@ -25,8 +25,8 @@ std::string encode_transaction(std::span<const FinishedImport> imports, Existing
 }
 
 // After a commit found some import closed: either an earlier attempt committed all, or none can be committed together.
-Result<Position> find_earlier_commit(DatabaseClient& database, std::span<const FinishedImport> imports,
-                                     const std::string& refusal) {
+Result<ImportCommit> find_earlier_commit(DatabaseClient& database, std::span<const FinishedImport> imports,
+                                         const std::string& refusal) {
   Position position = 0;
   for (const FinishedImport& import : imports) {
     const Result<LeaseStatus> status = renew_import(database, import.id);
@@ -38,13 +38,13 @@ Result<Position> find_earlier_commit(DatabaseClient& database, std::span<const F
     }
     position = status->position;
   }
-  return position;
+  return ImportCommit{position, true};
 }
 
 }  // namespace
 
-Result<Position> commit_imports(DatabaseClient& database, std::span<const FinishedImport> imports,
-                                ExistingTables existing_tables) {
+Result<ImportCommit> commit_imports(DatabaseClient& database, std::span<const FinishedImport> imports,
+                                    ExistingTables existing_tables) {
   const std::string commands = encode_transaction(imports, existing_tables);
   if (commands.size() > kMaxTransactionBytes) {
     return make_error(
@@ -52,15 +52,16 @@ Result<Position> commit_imports(DatabaseClient& database, std::span<const Finish
         "the list of tables and packs has {} MiB, and one commit takes 64 MiB; import fewer tables at once",
         commands.size() / kMiB);
   }
-  Result<Position> position = database.call_primary(commands, imports.size() + 2).and_then([&](const auto& replies) {
+  Result<ImportCommit> commit = database.call_primary(commands, imports.size() + 2).and_then([&](const auto& replies) {
     const auto refusal = std::ranges::find_if(replies, [](const auto& reply) { return !reply.error.empty(); });
     const PrimaryReply& reply = refusal != replies.end() ? *refusal : replies.back();
-    return decode_lease_reply(reply).and_then([&](const LeaseStatus& status) -> Result<Position> {
-      return status.state == LeaseState::kOpen ? status.position : find_earlier_commit(database, imports, reply.error);
+    return decode_lease_reply(reply).and_then([&](const LeaseStatus& status) -> Result<ImportCommit> {
+      return status.state == LeaseState::kOpen ? ImportCommit{status.position}
+                                               : find_earlier_commit(database, imports, reply.error);
     });
   });
-  if (!has_error_code(position, ErrorCode::kUnavailable)) return position;
-  return make_error(ErrorCode::kUnavailable, "either all tables were imported or none: {}", position.error().message);
+  if (!has_error_code(commit, ErrorCode::kUnavailable)) return commit;
+  return make_error(ErrorCode::kUnavailable, "either all tables were imported or none: {}", commit.error().message);
 }
 
 }  // namespace fstore

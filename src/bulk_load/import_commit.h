@@ -15,9 +15,14 @@ struct FinishedImport {
 
 enum class ExistingTables : uint8_t { kRefuse, kReplace };
 
-// Makes the tables of all `imports` visible in one log record, and returns a position that has them. It succeeds if
+struct ImportCommit {
+  Position position = 0;
+  bool is_repeated = false;  // An earlier request committed, at or before `position`.
+};
+
+// Makes the tables of all `imports` visible in one log record. It succeeds if
 // they were committed before. Only after kUnavailable is the outcome unknown.
-Result<Position> commit_imports(DatabaseClient& database, std::span<const FinishedImport> imports,
-                                ExistingTables existing_tables);
+Result<ImportCommit> commit_imports(DatabaseClient& database, std::span<const FinishedImport> imports,
+                                    ExistingTables existing_tables);
 
 }  // namespace fstore

@@ -86,8 +86,8 @@ Status run_import(DatabaseClient& database, const ImportArguments& arguments) {
                  summary->table_count, summary->import);
     fmt::print("{}\n", summary->import);
   } else {
-    fmt::print("imported {} rows in {} tables at position {}\n", summary->row_count, summary->table_count,
-               summary->position);
+    fmt::print("imported {} rows in {} tables {} position {}\n", summary->row_count, summary->table_count,
+               summary->commit.is_repeated ? "at or before" : "at", summary->commit.position);
   }
   return {};
 }

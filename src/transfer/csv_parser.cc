@@ -31,7 +31,6 @@ struct Column {
 };
 
 std::string trim_spaces(const std::string& text) { return std::string(absl::StripAsciiWhitespace(text)); }
-bool is_blank(const std::string& cell) { return cell.find_first_not_of(" \t") == std::string::npos; }
 
 // Returns the first row of `text` under the separator that gives it a key column and the most columns.
 std::optional<Header> parse_header(const FieldMapping& mapping, std::string_view text, char line_end) {

@@ -10,7 +10,7 @@
 namespace fstore::transfer {
 namespace {
 
-constexpr size_t kNamesPerRequest = 10'000;
+constexpr size_t kNamesPerRequest = 100'000;
 
 // Spares the upload of an import that cannot commit. The commit decides, so a name that the user may not list passes.
 Status check_tables_are_new(DatabaseClient& database, std::span<const std::string> names) {
@@ -119,8 +119,8 @@ class Importer {
     ImportSummary summary{import.id};
     summary.add_contents(import.contents);
     if (options_.is_staged) return stage_import(database_, import).map([&] { return summary; });
-    return commit_imports(database_, {&import, 1}, options_.existing_tables).map([&](Position position) {
-      summary.position = position;
+    return commit_imports(database_, {&import, 1}, options_.existing_tables).map([&](const ImportCommit& commit) {
+      summary.commit = commit;
       return summary;
     });
   }
@@ -139,6 +139,7 @@ Result<ImportSummary> import_files(DatabaseClient& database, const ImportOptions
   if (table && (table->empty() || table->size() > kMaxTableNameBytes)) {
     return make_error(ErrorCode::kInvalidArgument, "--table must have 1 to {} bytes", kMaxTableNameBytes);
   }
+  FSTORE_RETURN_IF_ERROR(measure_files(options.input));
   const auto state = options.resume_directory.empty() ? ImportState::create_temporary(options.temporary_directory)
                                                       : ImportState::open_resumable(options.resume_directory);
   FSTORE_RETURN_IF_ERROR(state);

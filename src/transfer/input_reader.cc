@@ -63,13 +63,13 @@ std::string describe_origin(const InputOptions& options, Origin origin) {
   return fmt::format("{} line {}", path == "-" ? "standard input" : path, uint64_t{origin.line});
 }
 
-Result<uint64_t> InputReader::measure_files() const {
-  if (options_.paths.size() > Origin::kMaxFileCount) {
+Result<uint64_t> measure_files(const InputOptions& options) {
+  if (options.paths.size() > Origin::kMaxFileCount) {
     return make_error(ErrorCode::kInvalidArgument, "one import takes at most {} files", Origin::kMaxFileCount);
   }
   uint64_t total_bytes = 0;
   bool is_known = true;
-  for (const std::string& path : options_.paths) {
+  for (const std::string& path : options.paths) {
     if (path != "-" && access(path.c_str(), R_OK) != 0) return File({}, path).make_errno_error("read");
     std::error_code error;
     total_bytes += std::filesystem::file_size(path == "-" ? "/dev/stdin" : path, error);

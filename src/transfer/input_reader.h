@@ -29,6 +29,9 @@ struct Origin {
 
 std::string describe_origin(const InputOptions& options, Origin origin);
 
+// Checks that each file is readable, and returns their total size, or 0 if it is unknown.
+Result<uint64_t> measure_files(const InputOptions& options);
+
 // Whole records of one file.
 struct InputChunk {
   std::string_view text;
@@ -48,8 +51,6 @@ class InputReader {
         thread_count_(thread_count),
         is_interrupted_(is_interrupted) {}
 
-  // Checks that each file is readable, and returns their total size, or 0 if it is unknown.
-  [[nodiscard]] Result<uint64_t> measure_files() const;
   // Returns a chunk whose text is in `buffer`, or nothing at the end of the input.
   Result<std::optional<InputChunk>> read_chunk(std::string& buffer);
 

@@ -124,7 +124,7 @@ Result<std::vector<SortedRun>> merge_run_groups(const ImportOptions& options, Im
 Result<SortResult> sort_input(const ImportOptions& options, ImportState& state, const std::atomic<bool>& is_interrupted,
                               ContinuationCheck check_continuation) {
   InputReader reader(options.input, options.get_memory_per_thread() / 4, options.get_thread_count(), is_interrupted);
-  const Result<uint64_t> total_bytes = reader.measure_files();
+  const Result<uint64_t> total_bytes = measure_files(options.input);
   FSTORE_RETURN_IF_ERROR(total_bytes);
   ChunkSorter sorter(options, state, reader, *total_bytes);
   FSTORE_RETURN_IF_ERROR(

@@ -12,7 +12,7 @@ inline RowOrder get_row_order(const ImportOptions& options) {
   return {options.duplicate_policy == DuplicatePolicy::kKeepLast};
 }
 // For the read buffers of one thread's merge.
-inline size_t get_merge_buffer_bytes(const ImportOptions& options) { return options.get_memory_per_thread() / 8; }
+inline size_t get_merge_buffer_bytes(const ImportOptions& options) { return options.get_memory_per_thread() / 4; }
 
 // Parses and checks all input, and returns its rows in few enough runs for one merge. Of several bad records, the error
 // names one in the earliest chunk.

@@ -6,15 +6,25 @@ namespace fstore::transfer {
 namespace {
 
 constexpr int kMaxCorruptReadCount = 3;
-// Small batches read across wider gaps. All gaps together add at most kMaxTotalGapBytes.
-constexpr size_t kMaxGapBytes = 64 * kKiB;
-constexpr size_t kMaxTotalGapBytes = 8 * kMiB;
+constexpr size_t kMaxGapBytes = 256 * kKiB;
+constexpr size_t kMaxTotalGapBytes = 12 * kMiB;
+
+// A request costs as much time as megabytes, so it reads across the widest gaps that keep their total bounded.
+std::vector<PackRange> plan_ranges(const std::vector<PageReference>& pages) {
+  size_t max_byte_count = kMaxTotalGapBytes;
+  for (const PageReference& page : pages) max_byte_count += page.length;
+  for (size_t max_gap_bytes = kMaxGapBytes;; max_gap_bytes /= 2) {
+    std::vector<PackRange> ranges = coalesce_pages(pages, max_gap_bytes);
+    size_t byte_count = 0;
+    for (const PackRange& range : ranges) byte_count += range.bytes.length;
+    if (byte_count <= max_byte_count) return ranges;
+  }
+}
 
 }  // namespace
 
-Result<PageBatch> PageBatch::read_pages(DatabaseClient& database, std::vector<PageReference> pages) {
-  const size_t max_gap_bytes = std::min(kMaxGapBytes, kMaxTotalGapBytes / (pages.size() + 1));
-  const std::vector<PackRange> ranges = coalesce_pages(std::move(pages), max_gap_bytes);
+Result<PageBatch> PageBatch::read_pages(DatabaseClient& database, const std::vector<PageReference>& pages) {
+  const std::vector<PackRange> ranges = plan_ranges(pages);
   const auto start_read = [&](const PackRange& range) {
     return database.get_store().get_object({get_pack_key(range.pages.front().pack), range.bytes});
   };

@@ -11,7 +11,7 @@ namespace fstore::transfer {
 // Verified pages, read straight from the store with few and parallel requests.
 class PageBatch {
  public:
-  static Result<PageBatch> read_pages(DatabaseClient& database, std::vector<PageReference> pages);
+  static Result<PageBatch> read_pages(DatabaseClient& database, const std::vector<PageReference>& pages);
 
   // Requires that `page` was read.
   [[nodiscard]] PageView get_page(const PageReference& page) const { return pages_.at(page.key); }

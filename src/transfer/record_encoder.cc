@@ -45,7 +45,9 @@ void RecordEncoder::append_record(std::string& output, const Record& record) {
 }
 
 void RecordEncoder::append_field(std::string& output, Field field, std::string_view bytes) {
-  if (!is_plain_text(bytes)) {
+  // An import skips a CSV row whose cells are all blank.
+  const bool is_blank_name = format_ == FileFormat::kCsv && field == kTableField && is_blank(bytes);
+  if (is_blank_name || !is_plain_text(bytes)) {
     absl::Base64Escape({bytes.data(), bytes.size()}, &text_);
     bytes = text_;
     add_encoding_word(field, kBase64Suffix);

@@ -9,8 +9,9 @@
 namespace fstore::transfer {
 namespace {
 
-// One batch reads up to this many interior pages, from among the next kMaxLookaheadCount subtrees.
-constexpr size_t kMaxExpansionCount = 256;
+// One batch reads this many bytes of interior pages, but skips at most kMaxLookaheadCount leaves to find them. All
+// threads wait for it, so batches are large.
+constexpr size_t kExpansionBytes = 4 * kMiB;
 constexpr size_t kMaxLookaheadCount = 16384;
 constexpr size_t kMaxSliceNodeCount = 2048;
 
@@ -47,11 +48,14 @@ Status SlicePlanner::expand_nodes() {
   std::vector<Node> leaves;
   std::vector<Node> parents;
   std::vector<PageReference> pages;
-  while (!heap_.empty() && pages.size() < kMaxExpansionCount && leaves.size() < kMaxLookaheadCount) {
+  for (size_t byte_count = 0; !heap_.empty() && byte_count < kExpansionBytes && leaves.size() < kMaxLookaheadCount;) {
     Node node = pop_node();
-    const bool is_interior = node.subtree && node.subtree->level > 0;
-    if (is_interior) pages.push_back(node.subtree->page);
-    (is_interior ? parents : leaves).push_back(std::move(node));
+    if (node.subtree && node.subtree->level > 0) {
+      byte_count += pages.emplace_back(node.subtree->page).length;
+      parents.push_back(std::move(node));
+    } else {
+      leaves.push_back(std::move(node));
+    }
   }
   for (Node& leaf : leaves) push_node(std::move(leaf));
   const Result<PageBatch> batch = PageBatch::read_pages(database_, pages);
@@ -108,7 +112,7 @@ Status read_slice(DatabaseClient& database, const Slice& slice,
   for (const TableRange& range : slice) {
     for (const auto& leaves : range.leaves) pages.insert(pages.end(), leaves.begin(), leaves.end());
   }
-  const Result<PageBatch> batch = PageBatch::read_pages(database, std::move(pages));
+  const Result<PageBatch> batch = PageBatch::read_pages(database, pages);
   FSTORE_RETURN_IF_ERROR(batch);
   for (const TableRange& range : slice) {
     std::vector<Row> rows;

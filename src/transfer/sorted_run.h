@@ -106,7 +106,7 @@ struct RowRange {
   std::optional<std::string> upper;  // Exclusive.
 };
 
-inline constexpr size_t kMinRunBufferBytes = 32 * kKiB;
+inline constexpr size_t kMinRunBufferBytes = 16 * kKiB;
 
 // Passes the rows of `runs` within `range` to `handle_row`, in order. It uses `buffer_bytes` of memory, but at least
 // kMinRunBufferBytes for each run, plus one row.

@@ -63,8 +63,8 @@ Result<ImportSummary> commit_staged_imports(DatabaseClient& database, std::span<
     summary.add_contents(imports.emplace_back(std::move(*import)).contents);
   }
   FSTORE_RETURN_IF_ERROR(check_disjoint_tables(imports));
-  return commit_imports(database, imports, existing_tables).map([&](Position position) {
-    summary.position = position;
+  return commit_imports(database, imports, existing_tables).map([&](const ImportCommit& commit) {
+    summary.commit = commit;
     return summary;
   });
 }

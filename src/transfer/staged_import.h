@@ -8,7 +8,7 @@ namespace fstore::transfer {
 
 struct ImportSummary {
   LeaseId import = 0;
-  Position position = 0;  // 0 for a staged import.
+  ImportCommit commit;  // Unset for a staged import.
   uint64_t table_count = 0;
   uint64_t row_count = 0;
 

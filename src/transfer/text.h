@@ -14,6 +14,8 @@ inline bool equals_ignoring_case(std::string_view left, std::string_view right) 
          absl::EqualsIgnoreCase({left.data(), left.size()}, {right.data(), right.size()});
 }
 
+inline bool is_blank(std::string_view text) { return text.find_first_not_of(" \t") == std::string_view::npos; }
+
 size_t count_byte(std::string_view bytes, char byte);
 
 // Returns the offset of the first sequence that is not UTF-8, or npos.

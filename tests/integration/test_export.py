@@ -27,6 +27,7 @@ def test_an_export_imports_back_byte_for_byte(cluster, tmp_path, file_format, se
         for _ in range(100)
     }
     tables[b"\xfe" * 255] = {b"\xff" * 4096: generator.randbytes(2**24) if seed == 0 else b'"\n' * 2**23}
+    tables[b" "] = {b" ": b""}
     write_tables(client, tables)
     path = tmp_path / f"copy.{file_format}"
     run_successfully(cluster, "export", output=path)

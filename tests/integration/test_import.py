@@ -109,14 +109,14 @@ def test_line_numbers_hold_across_chunks_with_quoted_line_breaks(import_text, wr
     assert set(read_tables(writer, name)[name.encode()].values()) == {b'"a"\r\n' + b"x" * 100 + b"\r\n"}
 
 
-@pytest.mark.parametrize(("policy", "expected"), [("first", b"0"), ("last", b"299")])
+@pytest.mark.parametrize(("policy", "expected"), [("first", b"0"), ("last", b"799")])
 def test_duplicates_follow_the_order_of_files_and_lines(shared_cluster, tmp_path, writer, name, policy, expected):
-    """One thread with the least memory merges 192 runs at once, so these files take two passes."""
-    paths = [tmp_path / f"{index}.csv" for index in range(300)]
+    """One thread with the least memory merges 768 runs at once, so these files take two passes."""
+    paths = [tmp_path / f"{index}.csv" for index in range(800)]
     for index, path in enumerate(paths):
-        path.write_text(f"key,value\nsame,{index if index < 299 else 'earlier'}\nown{index},\nsame,{index}\n")
+        path.write_text(f"key,value\nsame,{index if index < 799 else 'earlier'}\nown{index},\nsame,{index}\n")
     run_successfully(shared_cluster, "import", *paths, table=name, on_duplicate=policy, memory_limit="48MiB")
-    expected_rows = {b"own%d" % index: b"" for index in range(300)} | {b"same": expected}
+    expected_rows = {b"own%d" % index: b"" for index in range(800)} | {b"same": expected}
     assert read_tables(writer, name) == {name.encode(): expected_rows}
 
 
@@ -158,8 +158,8 @@ def test_staged_imports_commit_together_or_not_at_all(shared_cluster, import_tex
 
     writer.write("TABLE.CREATE", name + "b")
     assert "EXISTS" in run_command(shared_cluster, "import", "--commit", first, second).stderr
-    for _ in range(2):
-        run_successfully(shared_cluster, "import", "--commit", first, second, replace=True)
+    for expected_text in ["tables at position", "at or before position"]:
+        assert expected_text in run_successfully(shared_cluster, "import", "--commit", first, second, replace=True)
     assert read_tables(writer, name) == {(name + suffix).encode(): {b"k": b"v"} for suffix in "ab"}
     assert run_command(shared_cluster, "import", "--commit", first, overlapping, replace=True).returncode == 1
     assert "already committed" in run_command(shared_cluster, "import", "--abort", first).stderr
