@@ -32,7 +32,8 @@ The first two were rejected on paper. Decisions within the third:
 - **Other encodings are refused, not converted.** Windows-1252 cannot be told from its relatives.
 
 Of 111 rewritten forms of two sample files (separators, titles, blank rows, line ends, number and date spellings), one
-was silently misread: a `Total` row became a row. It now gets a warning, since `total` is also a valid key.
+was silently misread: a `Total` row became a row. It now gets a warning, since `total` is also a valid key. Five
+others give another JSON value by design: reordered or added columns or members, and numbers written as strings.
 
 ## Export
 
@@ -79,9 +80,10 @@ A model of 7 billion rows does not fit in memory, and computing each initial val
 run on, because the first changed rows. Values therefore carry a checksum and their writer's id. The model holds only
 a row count for each table and the current run's writes. The price: a stale version from an earlier run passes.
 
-## Bugs found by the tests
+## Bugs
 
 - An export waited for a whole `--checkpoint-interval`, because a new lease did not force a cut.
 - A CSV row whose table name, key and value were only spaces was skipped as blank. The random round trip missed it and
   a review found it; the test now has that row.
+- A command that started during a store outage failed at once, because the first read of the root was not retried.
 - The fault tests' wait for a collection assumed that a new pack holds only garbage, and timed out once.

@@ -203,7 +203,8 @@ class Benchmark {
 Result<Report> run_benchmark(Options options, const std::atomic<bool>& is_interrupted) {
   if (options.primary.empty() && options.has_imported_dataset() && !options.has_null_target) {
     const Result<Root> root =
-        DatabaseClient::open({{options.store_url}}, is_interrupted).and_then(&DatabaseClient::read_root);
+        DatabaseClient::open({{options.store_url}, options.connector, options.setup_timeout}, is_interrupted)
+            .and_then(&DatabaseClient::read_root);
     FSTORE_RETURN_IF_ERROR(root);
     options.primary = root->primary_address;
   }

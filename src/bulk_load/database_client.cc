@@ -39,7 +39,7 @@ Result<std::unique_ptr<DatabaseClient>> DatabaseClient::open(const DatabaseClien
   Result<std::unique_ptr<ObjectStore>> store = open_s3_store(options.store);
   FSTORE_RETURN_IF_ERROR(store);
   database->store_ = std::move(*store);
-  const Result<Root> root = database->read_root_once();
+  const Result<Root> root = database->read_root();
   if (has_error_code(root, ErrorCode::kNotFound)) {
     return make_error(ErrorCode::kNotFound, "{} holds no database; a primary creates one", options.store.url);
   }

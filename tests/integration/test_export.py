@@ -5,7 +5,8 @@ import random
 
 import pytest
 
-from harness.transfer import generate_tables, read_tables, run_command, run_successfully, write_tables
+from harness.transfer import generate_tables, read_tables, run_command, run_successfully, start_command, write_tables
+from harness.waiting import wait_until
 
 FRAGMENTS = [b"", b"a", b" ", b",", b'"', b"'", b"\\", b"\n", b"\r", b"\t", b"\0", b"\xff", b"\xf8", b"=", b"-", b"+"]
 FRAGMENTS += [b"@", b"1", b"{", "é".encode(), "😀".encode(), b"\xed\xa0\x80", b"\xef\xbb\xbf", b"key", b"\x7f"]
@@ -94,3 +95,13 @@ def test_output_errors_are_reported(shared_cluster, tmp_path, table):
         result = run_command(shared_cluster, "export", prefix=table, output=path)
         assert result.returncode == 1
         assert message in result.stderr
+
+
+def test_a_store_outage_at_the_start_is_retried(cluster):
+    write_tables(cluster.start_primary().connect(), {b"t": {b"k": b"v"}})
+    cluster.store.kill()
+    exporter = start_command(cluster, "export")
+    wait_until(lambda: "retrying" in exporter.read_log(), "the export retries")
+    cluster.store.restart()
+    assert exporter.wait_for_exit() == 0
+    assert "exported 1 rows" in exporter.read_log()
