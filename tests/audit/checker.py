@@ -3,7 +3,7 @@
 from collections import defaultdict
 from dataclasses import dataclass, field
 
-from audit.history import CONNECTION_LOST, REJECTION_CODES, Operation
+from audit.history import ANY_NODE, CONNECTION_LOST, REJECTION_CODES, Operation
 from audit.replay import check_results
 from audit.verdict import RunningMaximum, Verdict
 
@@ -17,6 +17,9 @@ ALLOWED_CODES = {
     "write": {"OK", *REJECTION_CODES, "READONLY", "LOADING", "UNAVAILABLE", "INDETERMINATE"},
     "info": {"OK"},
     "end": {"OK"},
+    "auth": {"OK"},
+    "import": {"OK", "FAILED", "INDETERMINATE"},
+    "verify": {"OK", "FAILED"},
 }
 
 
@@ -35,7 +38,9 @@ class Checker:
         operations = history.operations
         self._seen = RunningMaximum((each.reply_time, each.position) for each in operations)
         self._acknowledged = RunningMaximum(
-            (each.reply_time, each.position) for each in operations if each.is_committed
+            (each.reply_time, each.position)
+            for each in operations
+            if each.is_committed or each.request.kind == "import"
         )
         self._node_positions, self._node_checkpoints = {}, {}
         for port in {each.node_port for each in operations}:
@@ -61,7 +66,12 @@ class Checker:
         request = operation.request
         if operation.code == CONNECTION_LOST:
             return
-        if request.is_invalid:
+        if request.is_forbidden:
+            expected = "EXECABORT" if request.is_transaction else "NOPERM"
+            self._verdict.record_check("rights", operation.code == expected, operation, expected)
+        elif request.commands[0][0] == "EXPORT":
+            self._verdict.record_check("error_code", operation.code in ("OK", "FAILED"), operation)
+        elif request.is_invalid:
             expected = "EXECABORT" if request.is_transaction else "ERR"
             self._verdict.record_check("limit", operation.code == expected, operation, expected)
         else:
@@ -88,6 +98,7 @@ class Checker:
 
     def _check_session(self, operations: list[Operation]) -> None:
         position, checkpoint_id, has_read = 0, 0, False
+        served_position = 0  # The highest of the reads and of INFO.
         begin: Operation | None = None
         for operation in operations:
             request = operation.request
@@ -97,8 +108,10 @@ class Checker:
                 self._check_snapshot(operation, begin)
             if operation.position is None:
                 continue
-            if begin is None and request.kind != "write":
+            if begin is None and request.kind != "write" and operation.node_port != ANY_NODE:
                 self._check_node_order(operation)
+                self._verdict.require_minimum("node_order", operation.position, served_position, operation)
+                served_position = operation.position
             if request.kind == "info":
                 continue
             self._verdict.require_minimum("session_order", operation.position, position, operation)
@@ -138,7 +151,7 @@ class Checker:
         previous_reply_time = 0.0
         for operation in operations:
             start_time, previous_reply_time = max(operation.send_time, previous_reply_time), operation.reply_time
-            if operation.request.kind == "write":
+            if operation.request.kind == "write" and operation.node_port != ANY_NODE:
                 paused_s = sum(
                     max(0, min(end, operation.reply_time) - max(start, start_time))
                     for port, start, end in self._history.pauses
@@ -160,7 +173,7 @@ class Checker:
         """An id names one checkpoint position on every node, and no state precedes the checkpoint under it."""
         checkpoint_positions: dict[int | None, int] = {}
         for operation in self._history.operations:
-            if operation.request.kind == "info" and operation.checkpoint_id is not None:
+            if operation.request.kind == "info" and isinstance(operation.result, int):
                 expected = checkpoint_positions.setdefault(operation.checkpoint_id, operation.result)
                 self._verdict.record_check("checkpoint_identity", operation.result == expected, operation, expected)
         for operation in self._history.operations:

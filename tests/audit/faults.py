@@ -4,21 +4,25 @@ import shutil
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing, contextmanager
+from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 from random import Random
 from typing import Any
 
+from audit.access import ADMINISTRATOR, create_access
 from audit.checker import SNAPSHOT_TIMEOUT_S, WRITE_TIMEOUT_MARGIN_S, WRITE_TIMEOUT_S, History
-from audit.clients import FENCE_TABLE, GROUPS, ClientProcesses, make_dump
+from audit.clients import FENCE, FENCE_TABLE, GROUPS, ClientProcesses, Environment, create_transfers, make_dump
 from audit.history import Connection, Recorder, Request
 from audit.requests import make_write
+from audit.transfers import Tools
 from harness.cluster import Cluster, Node
 from harness.proxy import Direction
+from harness.store import format_store_url
 from harness.waiting import wait_until
 from harness.workload import Workload
 
 RECOVERY_TIMEOUT_S = 30
+LONG_ROUND_COUNT = 4
 RETENTION_S = SNAPSHOT_TIMEOUT_S + 1
 NODE_OPTIONS: dict[str, Any] = {
     "use_proxies": True,
@@ -68,7 +72,10 @@ def exchange_with_old_copy(directory: Path) -> None:
 
 
 class Audit:
-    """Three promotable nodes and one that is not. Two have far less memory than data, and two have a disk cache."""
+    """Three promotable nodes and one that is not. All require a user, and with an odd seed TLS.
+
+    Two have far less memory than data, two have a disk cache, and two serve all connections on one thread.
+    """
 
     def __init__(self, cluster: Cluster, seed: int) -> None:
         self._cluster = cluster
@@ -79,23 +86,37 @@ class Audit:
         self.recovery_times_s: list[float] = []
         cluster.start_store("s3-express")
         cache_directories = [cluster.directory / f"cache-{index}" for index in range(2)]
-        cached_options = [NODE_OPTIONS | {"cache_dir": path, "disk_cache": "16MiB"} for path in cache_directories]
+        rights = {user: rights for group in GROUPS for user, rights in group.get_rights().items()}
+        self._access, security_options = create_access(cluster.binary, cluster.directory, rights, seed % 2 == 1)
+        options = NODE_OPTIONS | security_options
+        cached_options = [options | {"cache_dir": path, "disk_cache": "16MiB"} for path in cache_directories]
         self._nodes = [
-            cluster.start_primary(**cached_options[0]),
-            cluster.start_follower(promotable=True, memory_cache="1MiB", **cached_options[1]),
-            cluster.start_follower(promotable=True, **NODE_OPTIONS),
-            cluster.start_follower(memory_cache="1MiB", **NODE_OPTIONS),
+            self._start_node("primary", **cached_options[0]),
+            self._start_node("follower", promotable=True, memory_cache="1MiB", **cached_options[1]),
+            self._start_node("follower", promotable=True, threads=1, **options),
+            self._start_node("follower", memory_cache="1MiB", threads=1, **options),
         ]
+        self._client_options = self._access.get_client_options(ADMINISTRATOR)
+        tools = Tools(
+            cluster.binary,
+            format_store_url(cluster.store_port),
+            self._client_options,
+            cluster.directory,
+            cluster.directory / "stop",
+        )
+        ports = [node.port for node in self._nodes]
+        self._environment = Environment(seed, ports, self._access, tools)
         self._candidates = self._nodes[:3]
         self._cache_directories = dict(zip(self._nodes, cache_directories, strict=False))
 
-    def record_history(self, round_count: int, background_load: bool) -> History:
+    def record_history(self, is_long: bool) -> History:
         """Each round injects every fault once, in random order, half of them on top of random store faults."""
-        self._nodes[0].connect().write("TABLE.CREATE", FENCE_TABLE)
+        with self._access.connect_client(self._find_primary().port) as client:
+            client.write("TABLE.CREATE", FENCE_TABLE)
         for group in GROUPS:
             with closing(self._connect_node(self._nodes[0], group.prefix)) as connection:
                 assert connection.execute_request(group.create_requests("setup").make_setup()).is_committed
-        workload = Workload(self._cluster, self._nodes, is_long=False) if background_load else None
+        workload = Workload(self._cluster, self._nodes, is_long=False, **self._client_options) if is_long else None
         if workload:
             workload.wait_for_progress()
         faults: list[Callable[[], None]] = [
@@ -111,10 +132,12 @@ class Audit:
             self._block_random_links,
             self._interrupt_store,
         ]
-        ports = [node.port for node in self._nodes]
-        with closing(ClientProcesses(self._seed, ports, self._cluster.directory)) as clients:
-            for _ in range(round_count):
+        if is_long:
+            faults += [self._fill_store, self._reject_primary_writes, self._overload_reads, self._overload_writes]
+        with closing(ClientProcesses(self._environment, self._cluster.directory)) as clients:
+            for _ in range(LONG_ROUND_COUNT if is_long else 1):
                 for inject_fault in self._random.sample(faults, len(faults)):
+                    time.sleep(1 if is_long else 0.3)
                     self._run_fault(inject_fault)
             self._history.operations.extend(clients.collect_operations())
         if workload:
@@ -123,10 +146,33 @@ class Audit:
         self._kill_all_nodes(delete_directory)
         self._wait_for_recovery()
         self._dump_nodes()
+        code = create_transfers(self._recorder, self._environment, "verifier").verify_store()
+        assert code == "OK", self._recorder.operations[-1].result
         return self._history
 
+    def drop_all_tables(self) -> None:
+        with self._access.connect_client(self._find_primary().port) as client:
+            client.write("TABLE.DROP", *client.read_latest("TABLE.LIST", "LIMIT", 100_000))
+
+    def wait_until_packs_are_collected(self) -> None:
+        """Without tables no pack may remain, whatever killed imports and deposed primaries have uploaded."""
+        with suppress(AssertionError):
+            wait_until(lambda: not self._cluster.store.list_objects("packs/"), "the store has no packs")
+        packs = self._cluster.store.list_objects("packs/")
+        assert not packs, f"packs have leaked: {packs}"
+
+    def _get_info(self, node: Node) -> dict[str, Any]:
+        node.assert_running()
+        with self._access.connect_client(node.port) as client:
+            return client.get_info()
+
+    def _start_node(self, command: str, **options: Any) -> Node:
+        node = self._cluster.spawn_node(command, **options)
+        expected_fields = {"state": "serving", "role": command}
+        wait_until(lambda: expected_fields.items() <= self._get_info(node).items(), f"{node} serves")
+        return node
+
     def _run_fault(self, inject_fault: Callable[[], None]) -> None:
-        time.sleep(1)
         rules = self._random.sample(STORE_FAULT_RULES, self._random.choice([0, 3]))
         log_event(f"{inject_fault.__name__} with store faults {rules}")
         self._cluster.page_store.set_faults(*(rule | {"probability": 0.03} for rule in rules), seed=self._seed)
@@ -147,11 +193,11 @@ class Audit:
 
     def _connect_node(self, node: Node, group: bytes | None = None) -> Connection:
         node.assert_running()
-        return Connection(self._recorder, node.port, group)
+        return Connection(self._recorder, self._access, node.port, group)
 
     def _commit_fence(self, node: Node) -> bool:
         with closing(self._connect_node(node)) as connection:
-            return connection.execute_request(make_write(("ROW.PUT", FENCE_TABLE, b"", b""))).is_committed
+            return connection.execute_request(FENCE).is_committed
 
     def _read_latest(self, node: Node) -> bool:
         with closing(self._connect_node(node)) as connection:
@@ -173,7 +219,8 @@ class Audit:
 
     def _find_primary(self) -> Node:
         return wait_until(
-            lambda: next((node for node in self._candidates if node.has_info(role="primary")), None), "a primary exists"
+            lambda: next((node for node in self._candidates if self._get_info(node)["role"] == "primary"), None),
+            "a primary exists",
         )
 
     def _choose_follower(self) -> Node:
@@ -257,7 +304,8 @@ class Audit:
 
     def _promote_candidates(self) -> None:
         for candidate_count in (1, 2, 1):
-            clients = [node.connect() for node in self._random.sample(self._candidates, candidate_count)]
+            nodes = self._random.sample(self._candidates, candidate_count)
+            clients = [self._access.connect_client(node.port) for node in nodes]
             for client in clients:
                 client.send("PROMOTE")
             for client in clients:
@@ -304,3 +352,29 @@ class Audit:
         time.sleep(WRITE_TIMEOUT_S + WRITE_TIMEOUT_MARGIN_S + 1)
         start_store()
         store.wait_until_serving()
+
+    def _fill_store(self) -> None:
+        """Refuses every PUT, or only those of packs, as a store with space for small objects would."""
+        key_part = self._random.choice(["/", "packs/"])
+        self._cluster.page_store.set_faults({"fault": "status_507", "methods": ["PUT"], "key_contains": key_part})
+        self._hold_fault()
+
+    def _reject_primary_writes(self) -> None:
+        """Lasts until another node has taken over."""
+        primary = self._find_primary()
+        primary.store_proxy.reject_requests("PUT")
+        others = [node for node in self._candidates if node is not primary]
+        wait_until(lambda: any(map(self._commit_fence, others)), f"{primary} is replaced", RECOVERY_TIMEOUT_S)
+        self._heal_links()
+
+    def _overload_reads(self) -> None:
+        rule = {"fault": "stall", "methods": ["GET"], "key_contains": "packs/", "delay_ms": 600}
+        self._cluster.page_store.set_faults(rule)
+        time.sleep(RETENTION_S)
+
+    def _overload_writes(self) -> None:
+        """Stalls the checkpoints, and sends more rows than the overlay holds and more writes than may wait."""
+        self._cluster.page_store.set_faults({"fault": "stall", "methods": ["PUT"], "key_contains": "packs/"})
+        rows = [(b"%d" % index, bytes(1 << 20 if index < 70 else 1)) for index in range(2000)]
+        with closing(self._connect_node(self._find_primary())) as connection:
+            connection.execute_pipeline([make_write(("ROW.PUT", FENCE_TABLE, *row)) for row in rows])

@@ -6,32 +6,41 @@ import os
 import time
 from collections.abc import Sequence
 from dataclasses import dataclass, field, replace
-from typing import Any, Literal
+from typing import Any, Literal, Protocol
 
-from harness.client import Client, ErrorReply, encode_command
+from audit.access import ADMINISTRATOR, Access
+from harness.client import ErrorReply, encode_command
 
 Command = tuple[Any, ...]  # Keywords are str, numbers int, and names, keys and values bytes.
-Kind = Literal["read", "write", "info", "end"]
+Kind = Literal["read", "write", "info", "end", "auth", "import", "verify"]
 
 MAX_KEY_BYTES = 4096
 MAX_VALUE_BYTES = 16 << 20
 CONNECTION_LOST = "CONNECTION_LOST"
+ANY_NODE = 0  # The port of an operation whose client or tool selects the node itself.
 REJECTION_CODES = ("NOTABLE", "EXISTS", "CONFLICT")
 KIND_BY_COMMAND: dict[str, Kind] = {
-    **dict.fromkeys(["ROW.GET", "ROW.MGET", "ROW.SCAN", "TABLE.LIST", "SNAPSHOT.BEGIN"], "read"),
+    **dict.fromkeys(["ROW.GET", "ROW.MGET", "ROW.SCAN", "TABLE.LIST", "SNAPSHOT.BEGIN", "EXPORT"], "read"),
     "SNAPSHOT.END": "end",
     "INFO": "info",
+    "AUTH": "auth",
+    "IMPORT": "import",
+    "VERIFY": "verify",
 }
 
 
 @dataclass(slots=True)
 class Request:
-    """One command, or the commands of a transaction. `options` are a read's AFTER, MAXSTALE, LATEST and WAIT."""
+    """One command, or the commands of a transaction. `options` are a read's AFTER, MAXSTALE, LATEST and WAIT.
+
+    IMPORT, EXPORT and VERIFY stand for runs of the tools.
+    """
 
     commands: list[Command]
     options: dict[str, int | None] = field(default_factory=dict)
     is_transaction: bool = False
     is_invalid: bool = False  # It exceeds a limit.
+    is_forbidden: bool = False  # The connection's user lacks a right that it needs.
 
     @property
     def kind(self) -> Kind:
@@ -102,13 +111,22 @@ class Recorder:
 class Connection:
     """A recorded connection. After a socket error `is_open` is false, and unanswered requests are CONNECTION_LOST."""
 
-    def __init__(self, recorder: Recorder, port: int, group: bytes | None, protocol: int = 2) -> None:
+    def __init__(
+        self,
+        recorder: Recorder,
+        access: Access,
+        port: int,
+        group: bytes | None,
+        user: str = ADMINISTRATOR,
+        protocol: int = 2,
+    ) -> None:
         self.is_open = True
+        self.user = user
         self._recorder = recorder
         self._port = port
         self._group = group
         self._id = recorder.allocate_connection_id()
-        self._client = Client(port)
+        self._client = access.connect_client(port, user)
         if protocol == 3:
             self._client.call("HELLO", 3)
 
@@ -140,6 +158,10 @@ class Connection:
         return operations
 
 
+class Executor(Protocol):
+    def execute_request(self, request: Request, is_modelled: bool = True) -> Operation: ...
+
+
 def parse_reply(operation: Operation, reply: Any) -> None:
     request = operation.request
     operation.code = "OK"
@@ -152,7 +174,7 @@ def parse_reply(operation: Operation, reply: Any) -> None:
         fields = dict(line.split(":", 1) for line in reply.decode().splitlines() if ":" in line)
         if "applied_position" in fields:
             operation.position, operation.checkpoint_id = int(fields["applied_position"]), int(fields["checkpoint_id"])
-            operation.result = int(fields["checkpoint_position"])
+            operation.result = int(fields["checkpoint_position"]) if "checkpoint_position" in fields else None
     elif request.kind == "write":
         operation.position = reply[0] if request.is_transaction else reply
         assert isinstance(operation.position, int), f"{operation} replied {reply!r}"

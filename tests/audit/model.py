@@ -77,6 +77,11 @@ def apply_write(original: Database, commands: list[Command]) -> Database:
                 if table.rows.get(key) != (parts[1] if parts[0] == "EXPECT" else None):
                     raise RejectedError("CONFLICT")
                 database[name] = table.update_rows({key: None if parts[-1] == "DEL" else parts[-1]})
+            case ("IMPORT", is_replacing, contents):
+                for name, rows in contents:
+                    if name in database and not is_replacing:
+                        raise RejectedError("EXISTS")
+                    database[name] = Table().update_rows(dict(rows))
             case _:
                 raise ValueError(f"unknown write {command!r}")
     return database
@@ -88,6 +93,14 @@ def select_keys(sorted_keys: list[bytes], parts: list[Any]) -> list[bytes]:
     lower, upper, prefix = clauses.get("FROM", b""), clauses.get("TO"), clauses.get("PREFIX", b"")
     keys = [key for key in sorted_keys if key >= lower and (upper is None or key < upper) and key.startswith(prefix)]
     return (keys[::-1] if "REV" in parts else keys)[: clauses.get("LIMIT", DEFAULT_LIMIT)]
+
+
+def list_records(tables: dict[bytes, dict[bytes, bytes]]) -> list[tuple[bytes, ...]]:
+    """Returns (table, key, value) for each row and (table,) for each empty table."""
+    records: list[tuple[bytes, ...]] = []
+    for name, rows in tables.items():
+        records += [(name, *row) for row in rows.items()] if rows else [(name,)]
+    return records
 
 
 def evaluate_read(database: Database, command: Command) -> Any:
@@ -103,4 +116,6 @@ def evaluate_read(database: Database, command: Command) -> Any:
             return select_keys(sorted(database), parts)
         case ("SNAPSHOT.BEGIN",):
             return "OK"
+        case ("EXPORT",):
+            return list_records({name: dict(sorted(database[name].rows.items())) for name in sorted(database)})
     raise ValueError(f"unknown read {command!r}")

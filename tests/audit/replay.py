@@ -4,6 +4,9 @@ An indeterminate write takes effect at most once, in the order of its connection
 write has. That position is above all those seen before it was sent, and below that of any write sent after its reply.
 The replay keeps every state that these rules allow, and an answer must agree with at least one. Refused writes are
 never replayed, so any effect of one is a violation.
+
+An import reports only an upper bound of its position, so it is replayed like an indeterminate write. Its first table is
+a marker that nothing drops. The import precedes the first answer that lists the marker, and without one has no effect.
 """
 
 import bisect
@@ -46,7 +49,7 @@ def evaluate_operation(database: Database, operation: Operation) -> tuple[bool, 
 
 def name_check(operation: Operation) -> str:
     if operation.request.kind == "read":
-        return "read_result"
+        return "export_result" if operation.request.commands[0][0] == "EXPORT" else "read_result"
     return "committed_write" if operation.is_committed else "rejected_write"
 
 
@@ -93,11 +96,18 @@ class GroupReplay:
             self._committed_positions, self._position
         )
         if any(state.pending for state in states):
+            states = self._expand_states(states, position - self._position - committed_count)
+            states = [state for state in states if not self._lacks_import(state, position)] or states
             states = deduplicate_states(
                 State(database, frozenset(each for each in pending if self._writes[each].highest_position > position))
-                for database, pending in self._expand_states(states, position - self._position - committed_count)
+                for database, pending in states
             )
         self._states, self._position = states, position
+
+    def _lacks_import(self, state: State, position: int) -> bool:
+        """Returns whether an import that is known to have taken effect by `position` is still pending."""
+        writes = [self._writes[index] for index in state.pending]
+        return any(each.operation.request.kind == "import" and each.highest_position <= position for each in writes)
 
     def _expand_states(self, states: list[State], free_position_count: int) -> list[State]:
         """Adds the states that up to `free_position_count` pending writes lead to."""
@@ -122,6 +132,38 @@ class GroupReplay:
         return successors
 
 
+def list_all_tables(operation: Operation) -> list[bytes] | None:
+    """Returns the names in an answer that covers every table of its group."""
+    if operation.code != "OK":
+        return None
+    match operation.request.commands[0]:
+        case ("EXPORT",):
+            return [record[0] for record in operation.result]
+        case ("TABLE.LIST", "PREFIX", _, "LIMIT", 100_000):
+            return list(operation.result)
+    return None
+
+
+def bound_imports(
+    imports: list[Operation], answers: list[Operation], seen: RunningMaximum, verdict: Verdict
+) -> list[IndeterminateWrite]:
+    """Returns the imports that took effect, and checks that those agree with what the tool reported."""
+    listings = [(each.position or 0, set(names)) for each in answers if (names := list_all_tables(each)) is not None]
+    writes = []
+    for operation in imports:
+        marker = operation.request.commands[0][2][0][0]
+        bounds = [position for position, names in listings if marker in names]
+        if operation.position is not None:
+            is_visible = all(marker in names for position, names in listings if position >= operation.position)
+            verdict.record_check("import_outcome", is_visible, operation, "its tables from its position on")
+            bounds.append(operation.position)
+        elif operation.code == "FAILED":
+            verdict.record_check("import_outcome", not bounds, operation, "no effect")
+        if bounds:
+            writes.append(IndeterminateWrite(seen.get_position(operation.send_time) + 1, min(bounds), operation))
+    return writes
+
+
 def check_results(operations: list[Operation], verdict: Verdict) -> None:
     commits = [(each.send_time, each.position) for each in operations if each.is_committed and each.position]
     committed_positions = sorted(position for _, position in commits)
@@ -130,10 +172,14 @@ def check_results(operations: list[Operation], verdict: Verdict) -> None:
 
     answers: defaultdict[bytes, list[Operation]] = defaultdict(list)
     indeterminate_writes: defaultdict[bytes, list[IndeterminateWrite]] = defaultdict(list)
+    imports: defaultdict[bytes, list[Operation]] = defaultdict(list)
     for operation in operations:
-        if operation.group is None or operation.request.kind == "info" or operation.request.is_invalid:
+        request = operation.request
+        if operation.group is None or request.kind == "info" or request.is_invalid or request.is_forbidden:
             continue
-        if operation.is_indeterminate:
+        if request.kind == "import":
+            imports[operation.group].append(operation)
+        elif operation.is_indeterminate:
             negated_limit = later_commits.get_maximum(-operation.reply_time)
             highest_position = math.inf if negated_limit is None else -negated_limit - 1
             write = IndeterminateWrite(seen.get_position(operation.send_time) + 1, highest_position, operation)
@@ -142,6 +188,7 @@ def check_results(operations: list[Operation], verdict: Verdict) -> None:
             answers[operation.group].append(operation)
 
     for group, group_answers in answers.items():
-        replay = GroupReplay(indeterminate_writes[group], committed_positions)
+        writes = indeterminate_writes[group] + bound_imports(imports[group], group_answers, seen, verdict)
+        replay = GroupReplay(writes, committed_positions)
         for operation in sorted(group_answers, key=lambda each: (each.position, not each.is_committed)):
             replay.check_operation(operation, verdict)

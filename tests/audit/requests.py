@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from random import Random
 from typing import Any
 
-from audit.history import MAX_KEY_BYTES, MAX_VALUE_BYTES, Command, Connection, Request
+from audit.history import MAX_KEY_BYTES, MAX_VALUE_BYTES, Command, Executor, Request
 
 EDGE_KEYS = [
     *[b"", b"\0", b"\0\0", b"a", b"a\0", b"a\xff", b"a\xff\xff", b"b", b"\x7f", b"\x80", b"\xff", b"\xff\xff"],
@@ -37,7 +37,18 @@ class MixedRequests:
     def make_setup(self) -> Request:
         return make_write(("TABLE.CREATE", *self.tables))
 
-    def make_pipeline(self, connection: Connection) -> list[Request]:
+    def make_tables(self) -> dict[bytes, dict[bytes, bytes]]:
+        """Returns the contents of an import."""
+        names = self.random.sample([self._stable_table, *self._volatile_tables], self.random.choice([1, 1, 2, 4]))
+        return {
+            name: {self._choose_key(): self._make_value() for _ in range(self.random.choice([0, 3, 300, 3000]))}
+            for name in names
+        }
+
+    def make_get(self) -> Request:
+        return Request([("ROW.GET", self._choose_table(), self._choose_key())])
+
+    def make_pipeline(self, connection: Executor) -> list[Request]:
         if self.random.random() < 0.15:
             return self._make_compare_and_swap(connection)
         return [
@@ -49,7 +60,7 @@ class MixedRequests:
         command: Command
         match self.random.choice(["get", "get", "mget", "scan", "scan", "scan", "list"]):
             case "get":
-                command = ("ROW.GET", self._choose_table(), self._choose_key())
+                return self.make_get()
             case "mget":
                 pairs = [(self._choose_table(), self._choose_key()) for _ in range(self.random.choice([1, 3, 20]))]
                 command = ("ROW.MGET", len(pairs), *itertools.chain(*pairs))
@@ -137,7 +148,7 @@ class MixedRequests:
         ]
         return self.random.choice(sequences)
 
-    def _make_compare_and_swap(self, connection: Connection) -> list[Request]:
+    def _make_compare_and_swap(self, connection: Executor) -> list[Request]:
         table, key = self._choose_table(), self._choose_key()
         value = connection.execute_request(Request([("ROW.GET", table, key)])).result
         condition = ("EXPECT", value) if isinstance(value, bytes) else ("ABSENT",)
@@ -161,7 +172,10 @@ class BankRequests:
     def make_read(self) -> Request:
         return make_multi_get([*self._accounts, self._counter])
 
-    def make_pipeline(self, connection: Connection) -> list[Request]:
+    def make_get(self) -> Request:
+        return Request([("ROW.GET", *self.random.choice([*self._accounts, self._counter]))])
+
+    def make_pipeline(self, connection: Executor) -> list[Request]:
         amount = self.random.randint(1, 100)
         source, target = self.random.sample(self._accounts, 2)
         changes = self.random.choice([{self._counter: 1}, {source: -amount, target: amount}])

@@ -17,6 +17,10 @@ def build_history():
     swap = Request([("ROW.CAS", TABLE, b"a", "EXPECT", b"1", "PUT", b"2")])
     transaction = Request([("ROW.PUT", TABLE, b"b", b"3"), ("ROW.PUT", TABLE, b"c", b"3")], is_transaction=True)
     info, scan = Request([("INFO",)]), Request([("ROW.SCAN", TABLE, "FROM", b"b", "REV")], {"AFTER": 0})
+    forbidden = replace(Request([("ROW.GET", b"other", b"a")]), is_forbidden=True)
+    export = Request([("EXPORT",)], {"AFTER": 0, "LATEST": None})
+    records = [(TABLE, b"a", b"4"), (TABLE, b"b", b"3"), (TABLE, b"c", b"3"), (TABLE, b"d", b"5")]
+    load = lambda marker, value: Request([("IMPORT", True, [(marker, []), (TABLE, [(b"a", value)])])])  # noqa: E731
     rows = {
         "create": (Request([("TABLE.CREATE", TABLE)]), "1a", "OK", 1),
         "put": (put(b"a", b"1"), "1a", "OK", 2),
@@ -40,6 +44,14 @@ def build_history():
         "scan": (scan, "3c", "OK", 6, 2, [b"c", b"3", b"b", b"3"]),
         "second_scan": (scan, "3c", "OK", 6, 2, [b"c", b"3", b"b", b"3"]),
         "last_put": (put(b"d", b"5"), "1b", "OK", 7),
+        "forbidden": (forbidden, "3c", "NOPERM"),
+        "export": (export, "0a", "OK", 8, None, records),
+        "import": (load(b"t1", b"6"), "0b", "OK", 10),
+        "imported_get": (get(b"a"), "3c", "OK", 10, 2, b"6"),
+        "killed_import": (load(b"t2", b"7"), "0c", "CONNECTION_LOST"),
+        "failed_import": (load(b"t3", b"8"), "0d", "FAILED"),
+        "last_export": (export, "0e", "OK", 20, None, [(TABLE, b"a", b"7"), (b"t1",), (b"t2",)]),
+        "verify": (Request([("VERIFY",)]), "0f", "OK"),
     }
     return {
         name: Operation(request, GROUP, int(connection_id[0]), connection_id, time, time + 0.1, *reply)
@@ -58,6 +70,7 @@ def test_valid_history_passes():
 def test_indeterminate_write_may_have_no_effect():
     operations = build_history()
     operations["scan"].result = operations["second_scan"].result = []
+    del operations["export"].result[1:3]
     assert not list_violated_checks(operations)
 
 
@@ -91,6 +104,15 @@ def test_indeterminate_write_may_have_no_effect():
         ("expired", {"code": "OK", "position": 3}, "snapshot_lifetime"),
         ("invalid", {"code": "UNAVAILABLE"}, "limit"),
         ("refused", {"code": "ERR"}, "error_code"),
+        ("forbidden", {"code": "NOTABLE"}, "rights"),
+        ("export", {"result": [(TABLE, b"a", b"4")]}, "export_result"),
+        ("export", {"position": 6}, "latest"),
+        ("imported_get", {"result": b"4"}, "read_result"),
+        ("last_export", {"result": [(TABLE, b"a", b"7"), (b"t1",)]}, "export_result"),
+        ("last_export", {"result": [(TABLE, b"a", b"6"), (b"t1",), (b"t2",)]}, "export_result"),
+        ("last_export", {"result": [(TABLE, b"a", b"7"), (b"t2",)]}, "import_outcome"),
+        ("killed_import", {"code": "FAILED"}, "import_outcome"),
+        ("verify", {"code": "DAMAGED"}, "error_code"),
     ],
 )
 def test_planted_violation_is_detected(name, changes, expected_check):

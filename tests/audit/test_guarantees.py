@@ -1,3 +1,5 @@
+import gc
+import re
 from collections import Counter
 from dataclasses import replace
 
@@ -5,18 +7,36 @@ import pytest
 
 from audit.checker import Checker, History
 from audit.faults import Audit
+from audit.history import ANY_NODE
+
+
+@pytest.fixture(autouse=True)
+def _disable_garbage_collection():
+    """Its passes over the history would take as long as the checks."""
+    gc.disable()
+    yield
+    gc.enable()
 
 
 @pytest.mark.page_store
 def test_history_under_faults_keeps_the_guarantees(cluster, pytestconfig):
     seed, is_long = pytestconfig.getoption("--seed"), pytestconfig.getoption("--long")
     audit = Audit(cluster, seed)
-    history = audit.record_history(round_count=4 if is_long else 1, background_load=is_long)
+    history = audit.record_history(is_long)
+    audit.drop_all_tables()
     verdict = Checker(history).check_history()
     print(f"seed {seed}, longest recovery {max(audit.recovery_times_s):.1f} s")
     print("replies", dict(Counter(f"{each.request.kind} {each.code}" for each in history.operations)))
+    indirect_operations = [each for each in history.operations if each.node_port == ANY_NODE]
+    print(
+        "tools and library", dict(Counter(f"{each.request.commands[0][0]} {each.code}" for each in indirect_operations))
+    )
+    failures = [each.result.splitlines()[-1:] for each in indirect_operations if each.code == "FAILED"]
+    print("tool errors", dict(Counter(re.sub(r'\d+|".*"', "_", "".join(lines)[25:]) for lines in failures)))
     print("checks", dict(verdict.check_counts))
     assert not verdict.violations, f"--seed={seed}\n{verdict.format_violations()}"
+    for name in ("rights", "import_outcome", "export_result"):
+        assert verdict.check_counts[name] > 0, f"{name} was never checked"
 
     # The replay must not be so permissive on a real history that it accepts a refused write that took effect.
     bank_operations = [each for each in history.operations if each.group == b"audit-bank/"]
@@ -26,3 +46,5 @@ def test_history_under_faults_keeps_the_guarantees(cluster, pytestconfig):
         replace(each, code="READONLY", position=None) if each is planted else each for each in bank_operations
     ]
     assert "read_result" in Checker(History(operations, history.pauses)).check_history().violations
+
+    audit.wait_until_packs_are_collected()

@@ -1,0 +1,232 @@
+"""Runs `fstore import`, `export` and `inspect --verify`, interrupts some runs, and records each as an operation."""
+
+import base64
+import csv
+import io
+import itertools
+import json
+import re
+import signal
+import subprocess
+import time
+from contextlib import suppress
+from dataclasses import dataclass
+from pathlib import Path
+from random import Random
+from typing import Any
+
+from audit.history import ANY_NODE, CONNECTION_LOST, MAX_VALUE_BYTES, Command, Operation, Recorder, Request
+from audit.model import list_records
+from audit.requests import MixedRequests
+from harness.cluster import format_options
+from harness.process import build_environment
+from harness.waiting import TIMEOUT_S, wait_until
+
+Tables = dict[bytes, dict[bytes, bytes]]
+
+SHORT_LEASE_S = 3
+FIELDS = ("table", "key", "value")
+DAMAGE_EXIT_STATUS = 3
+
+
+@dataclass(frozen=True)
+class Tools:
+    binary: Path
+    store_url: str
+    client_options: dict[str, object]
+    directory: Path
+    stop_path: Path  # Exists once the clients are to stop.
+
+
+def write_tables(path: Path, tables: Tables, random: Random) -> None:
+    """Writes the records in random order, as CSV or JSON Lines according to the suffix of `path`."""
+    rows = list_records(tables)
+    random.shuffle(rows)
+    records = [
+        {field: base64.b64encode(value).decode() for field, value in zip(FIELDS, row, strict=False)}
+        | {"encoding": "table:base64 " + ("key:base64 value:base64" if row[1:] else "no-row")}
+        for row in rows
+    ]
+    with path.open("w", newline="") as file:
+        if path.suffix == ".csv":
+            writer = csv.DictWriter(file, [*FIELDS, "encoding"])
+            writer.writeheader()
+            writer.writerows(records)
+        else:
+            file.writelines(json.dumps(record) + "\n" for record in records)
+
+
+def decode_field(record: dict[str, str], field: str) -> bytes:
+    words = record.get("encoding", "").split()
+    text = record[field][1:] if f"{field}:apostrophe" in words else record[field]
+    return base64.b64decode(text, validate=True) if f"{field}:base64" in words else text.encode()
+
+
+def read_records(path: Path) -> list[tuple[bytes, ...]]:
+    """Returns the records as list_records() does, in the order of the file."""
+    csv.field_size_limit(2 * MAX_VALUE_BYTES)
+    file = io.StringIO(path.read_bytes().decode(), newline="")
+    records: Any = csv.DictReader(file) if path.suffix == ".csv" else map(json.loads, file)
+    return [
+        tuple(decode_field(record, field) for field in FIELDS[: 1 if "no-row" in record.get("encoding", "") else 3])
+        for record in records
+    ]
+
+
+def parse_position(output: str) -> int:
+    match = re.search(r"(?:im|ex)ported \d+ rows? in \d+ tables? at (?:or before )?position (\d+)", output)
+    assert match, f"no position in {output!r}"
+    return int(match[1])
+
+
+class Transfers:
+    """One operator, who imports into the tables of `requests` and exports any of `prefixes`."""
+
+    def __init__(
+        self, name: str, recorder: Recorder, tools: Tools, requests: MixedRequests, prefixes: list[bytes]
+    ) -> None:
+        self._recorder = recorder
+        self._tools = tools
+        self._requests = requests
+        self._random = requests.random
+        self._prefixes = prefixes
+        self._markers = (requests.group + f"{name}-{index}".encode() for index in itertools.count())
+        self._directory = tools.directory / name
+        self._directory.mkdir()
+
+    def run_import_step(self) -> None:
+        """Each import creates a marker table that is never dropped, which reveals whether it has committed."""
+        marker = next(self._markers)
+        paths = [self._choose_path("marker"), self._choose_path("rows")]
+        tables = self._export_tables(paths[1]) if self._random.random() < 0.15 else {}
+        if not tables:
+            tables = self._requests.make_tables()
+            write_tables(paths[1], tables, self._random)
+        write_tables(paths[0], {marker: {}}, self._random)
+        run_import = self._random.choice([self._import_once, self._import_with_resume, self._import_in_stages])
+        # A resumable import that failed on an existing table would keep its uploads for its lease of an hour.
+        is_replacing = run_import == self._import_with_resume or self._random.random() < 0.8
+        send_time = time.monotonic()
+        result = run_import(paths, is_replacing)
+        contents = [(marker, []), *((name, list(rows.items())) for name, rows in tables.items())]
+        self._record_run(("IMPORT", is_replacing, contents), self._requests.group, send_time, result)
+
+    def run_export_step(self) -> None:
+        if self._random.random() < 0.15:
+            self.verify_store()
+        else:
+            self._run_export(self._random.choice(self._prefixes), self._choose_path("export"))
+
+    def verify_store(self) -> str:
+        """Returns the recorded code."""
+        send_time = time.monotonic()
+        return self._record_run(("VERIFY",), None, send_time, self._run_tool("inspect", "--verify")).code
+
+    def _choose_path(self, stem: str) -> Path:
+        return self._directory / f"{stem}.{self._random.choice(['csv', 'jsonl'])}"
+
+    def _run_tool(
+        self, command: str, *arguments: object, interrupt_probability: float = 0, **options: object
+    ) -> subprocess.CompletedProcess[str]:
+        """An interruption is SIGKILL, SIGTERM or a pause beyond the short lease."""
+        options |= {"store": self._tools.store_url}
+        if command != "inspect":
+            options |= self._tools.client_options | {"threads": 2}
+        parts = ["setpriv", "--pdeathsig", "KILL", self._tools.binary, command, *format_options(options), *arguments]
+        with subprocess.Popen(
+            list(map(str, parts)), stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, env=build_environment()
+        ) as process:
+            try:
+                if self._random.random() < interrupt_probability:
+                    self._interrupt_process(process)
+                output = process.communicate(timeout=TIMEOUT_S)[0]
+            finally:
+                process.kill()
+        return subprocess.CompletedProcess(command, process.returncode, output)
+
+    def _interrupt_process(self, process: subprocess.Popen[str]) -> None:
+        signal_number = self._random.choices([signal.SIGKILL, signal.SIGTERM, signal.SIGSTOP], [10, 3, 1])[0]
+        with suppress(subprocess.TimeoutExpired):
+            process.wait(self._random.uniform(0.02, 0.35))
+            return
+        process.send_signal(signal_number)
+        if signal_number == signal.SIGSTOP:
+            end_time = time.monotonic() + 2.5 * SHORT_LEASE_S
+            wait_until(lambda: time.monotonic() > end_time or self._tools.stop_path.exists(), "the pause ends")
+            process.send_signal(signal.SIGCONT)
+
+    def _run_import(self, *arguments: object, **options: Any) -> subprocess.CompletedProcess[str]:
+        return self._run_tool("import", *arguments, **options)
+
+    def _import_once(self, paths: list[Path], is_replacing: bool) -> subprocess.CompletedProcess[str]:
+        return self._run_import(*paths, replace=is_replacing, lease=f"{SHORT_LEASE_S}s", interrupt_probability=0.5)
+
+    def _import_with_resume(self, paths: list[Path], is_replacing: bool) -> subprocess.CompletedProcess[str]:
+        """Repeats the command until it has reported its commit, which must happen only once."""
+        for probability in (0.9, 0.7, 0.5, 0):
+            result = self._run_import(
+                *paths, replace=is_replacing, resume_dir=self._directory / "resume", interrupt_probability=probability
+            )
+            if "imported " in result.stdout:
+                return result
+        raise AssertionError(f"a resumed import ended with status {result.returncode}: {result.stdout}")
+
+    def _import_in_stages(self, paths: list[Path], is_replacing: bool) -> subprocess.CompletedProcess[str]:
+        """Stages each file, commits both together, repeats an interrupted commit, and aborts after a failed one."""
+        import_ids = []
+        for path in paths:
+            result = self._run_import(path, stage=True)
+            assert result.returncode == 0, result.stdout
+            import_ids += re.findall(r"^\d+$", result.stdout, re.MULTILINE)
+        for probability in (0.7, 0):
+            result = self._run_import("--commit", *import_ids, replace=is_replacing, interrupt_probability=probability)
+        if result.returncode != 0:
+            abort_result = self._run_import("--abort", *import_ids)
+            assert abort_result.returncode == 0, result.stdout + abort_result.stdout
+        return result
+
+    def _run_export(self, prefix: bytes, path: Path) -> Operation:
+        path.unlink(missing_ok=True)
+        send_time = time.monotonic()
+        result = self._run_tool(
+            "export", prefix=prefix.decode(), output=path, lease=f"{SHORT_LEASE_S}s", interrupt_probability=0.2
+        )
+        assert result.returncode != 1 or not path.exists(), f"a failed export left {path}: {result.stdout}"
+        records = read_records(path) if result.returncode == 0 else None
+        return self._record_run(("EXPORT",), prefix, send_time, result, records)
+
+    def _export_tables(self, path: Path) -> Tables:
+        """Exports the importer's own tables, so that the import restores them. Returns none if the export failed."""
+        tables: Tables = {}
+        export = self._run_export(self._requests.group, path)
+        for name, *row in export.result if export.code == "OK" else []:
+            tables.setdefault(name, {}).update({row[0]: row[1]} if row else {})
+        return tables
+
+    def _record_run(
+        self,
+        command: Command,
+        group: bytes | None,
+        send_time: float,
+        result: subprocess.CompletedProcess[str],
+        records: list[tuple[bytes, ...]] | None = None,
+    ) -> Operation:
+        request = Request([command], {"AFTER": 0, "LATEST": None} if command[0] == "EXPORT" else {})
+        code = classify_result(result)
+        position = parse_position(result.stdout) if code == "OK" and group else None
+        connection_id = self._recorder.allocate_connection_id()
+        operation = Operation(request, group, ANY_NODE, connection_id, send_time, time.monotonic(), code, position)
+        operation.result = result.stdout[-400:] if records is None else records
+        self._recorder.record_operation(operation)
+        return operation
+
+
+def classify_result(result: subprocess.CompletedProcess[str]) -> str:
+    """FAILED means that nothing has changed. Codes other than the first four are violations."""
+    if result.returncode == 0:
+        return "OK"
+    if -result.returncode in (signal.SIGKILL, signal.SIGTERM):
+        return CONNECTION_LOST
+    if result.returncode == 1:
+        return "INDETERMINATE" if "all or none" in result.stdout else "FAILED"
+    return "DAMAGED" if result.returncode == DAMAGE_EXIT_STATUS else f"EXIT_STATUS_{result.returncode}"
