@@ -27,6 +27,7 @@ Tables = dict[bytes, dict[bytes, bytes]]
 SHORT_LEASE_S = 3
 FIELDS = ("table", "key", "value")
 DAMAGE_EXIT_STATUS = 3
+DOCUMENTED_FAILURE = re.compile(r" error .*(exists|after SIGTERM|lease|is not open)")
 
 
 @dataclass(frozen=True)
@@ -137,23 +138,24 @@ class Transfers:
             list(map(str, parts)), stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, env=build_environment()
         ) as process:
             try:
-                if self._random.random() < interrupt_probability:
-                    self._interrupt_process(process)
-                output = process.communicate(timeout=TIMEOUT_S)[0]
+                note = self._interrupt_process(process) if self._random.random() < interrupt_probability else ""
+                output = process.communicate(timeout=TIMEOUT_S)[0].rstrip() + note
             finally:
                 process.kill()
         return subprocess.CompletedProcess(command, process.returncode, output)
 
-    def _interrupt_process(self, process: subprocess.Popen[str]) -> None:
+    def _interrupt_process(self, process: subprocess.Popen[str]) -> str:
+        """Returns a note for the process's output."""
         signal_number = self._random.choices([signal.SIGKILL, signal.SIGTERM, signal.SIGSTOP], [10, 3, 1])[0]
         with suppress(subprocess.TimeoutExpired):
             process.wait(self._random.uniform(0.02, 0.35))
-            return
+            return ""
         process.send_signal(signal_number)
         if signal_number == signal.SIGSTOP:
             end_time = time.monotonic() + 2.5 * SHORT_LEASE_S
             wait_until(lambda: time.monotonic() > end_time or self._tools.stop_path.exists(), "the pause ends")
             process.send_signal(signal.SIGCONT)
+        return f" (after {signal_number.name})"
 
     def _run_import(self, *arguments: object, **options: Any) -> subprocess.CompletedProcess[str]:
         return self._run_tool("import", *arguments, **options)
@@ -168,21 +170,22 @@ class Transfers:
                 *paths, replace=is_replacing, resume_dir=self._directory / "resume", interrupt_probability=probability
             )
             if "imported " in result.stdout:
-                return result
-        raise AssertionError(f"a resumed import ended with status {result.returncode}: {result.stdout}")
+                break
+        return result
 
     def _import_in_stages(self, paths: list[Path], is_replacing: bool) -> subprocess.CompletedProcess[str]:
         """Stages each file, commits both together, repeats an interrupted commit, and aborts after a failed one."""
         import_ids = []
         for path in paths:
             result = self._run_import(path, stage=True)
-            assert result.returncode == 0, result.stdout
+            if result.returncode != 0:
+                return result
             import_ids += re.findall(r"^\d+$", result.stdout, re.MULTILINE)
         for probability in (0.7, 0):
             result = self._run_import("--commit", *import_ids, replace=is_replacing, interrupt_probability=probability)
         if result.returncode != 0:
             abort_result = self._run_import("--abort", *import_ids)
-            assert abort_result.returncode == 0, result.stdout + abort_result.stdout
+            return result if abort_result.returncode == 0 else abort_result
         return result
 
     def _run_export(self, prefix: bytes, path: Path) -> Operation:
@@ -216,17 +219,19 @@ class Transfers:
         position = parse_position(result.stdout) if code == "OK" and group else None
         connection_id = self._recorder.allocate_connection_id()
         operation = Operation(request, group, ANY_NODE, connection_id, send_time, time.monotonic(), code, position)
-        operation.result = result.stdout[-400:] if records is None else records
+        operation.result = result.stdout[-390:] if records is None else records
         self._recorder.record_operation(operation)
         return operation
 
 
 def classify_result(result: subprocess.CompletedProcess[str]) -> str:
-    """FAILED means that nothing has changed. Codes other than the first four are violations."""
+    """FAILED means that nothing has changed, for a documented cause. No fault outlasts `--retry-timeout`."""
     if result.returncode == 0:
         return "OK"
     if -result.returncode in (signal.SIGKILL, signal.SIGTERM):
         return CONNECTION_LOST
-    if result.returncode == 1:
-        return "INDETERMINATE" if "all or none" in result.stdout else "FAILED"
+    if result.returncode == 1 and "all or none" in result.stdout:
+        return "INDETERMINATE"
+    if result.returncode == 1 and (result.args == "inspect" or DOCUMENTED_FAILURE.search(result.stdout)):
+        return "FAILED"
     return "DAMAGED" if result.returncode == DAMAGE_EXIT_STATUS else f"EXIT_STATUS_{result.returncode}"
