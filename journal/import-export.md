@@ -87,3 +87,15 @@ a row count for each table and the current run's writes. The price: a stale vers
   a review found it; the test now has that row.
 - A command that started during a store outage failed at once, because the first read of the root was not retried.
 - The fault tests' wait for a collection assumed that a new pack holds only garbage, and timed out once.
+
+## A resumed import could replace its tables twice
+
+The promise audit killed `import --replace --resume-dir` after it had deleted its journal and before it had printed its
+result. Repeating the command, as the manual says, replaced the tables again and lost the writes in between. Printing
+first would only narrow the window, since a script sees the exit status. Recognizing the same input and reporting the old
+commit would turn a deliberate second import of one file into a silent no-op. So a receipt stays in the directory, and any
+later use is an error. Reading that code showed a second path to the same loss: a commit without a reply, and a rerun
+after the lease had ended. That is an error too.
+
+The tests' `wait_for_collection` was rewritten after a timeout, to watch every new pack instead of one that may share live
+pages. A second reader checked that it still returns only after a pack written after the call was deleted.

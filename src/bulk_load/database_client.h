@@ -54,7 +54,9 @@ class DatabaseClient {
   std::invoke_result_t<Function> retry_request(Function attempt) {
     for (RetryState state;;) {
       auto result = attempt();
-      if (!has_error_code(result, ErrorCode::kUnavailable) || !wait_for_retry(state, result.error())) return result;
+      const bool is_transient =
+          has_error_code(result, ErrorCode::kUnavailable) || has_error_code(result, ErrorCode::kStoreFull);
+      if (!is_transient || !wait_for_retry(state, result.error())) return result;
     }
   }
 

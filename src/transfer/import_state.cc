@@ -1,15 +1,18 @@
 #include "transfer/import_state.h"
 
 #include <sys/file.h>
+#include <unistd.h>
 
 #include <cstdlib>
 #include <filesystem>
+#include <fstream>
 
 namespace fstore::transfer {
 namespace {
 
 constexpr std::string_view kJournalName = "/fstore-import.journal";
 constexpr std::string_view kRunFileName = "/fstore-import.runs";
+constexpr std::string_view kReceiptName = "/fstore-import.done";
 constexpr std::string_view kJournalSignature = "fstore import journal 1\n";
 constexpr uint64_t kAttemptFingerprint = 0;
 
@@ -39,6 +42,16 @@ std::optional<JournalEntry> take_entry(std::string_view& journal) {
   return decode_value<JournalEntry>(payload);
 }
 
+Status check_receipt_is_absent(const std::string& directory) {
+  const std::string path = directory + std::string(kReceiptName);
+  if (access(path.c_str(), F_OK) != 0) return {};
+  std::string description;
+  std::getline(std::ifstream(path), description);
+  return make_error(ErrorCode::kInvalidArgument,
+                    "--resume-dir {} has a finished import: {}; to replace the tables again, delete the directory",
+                    directory, description);
+}
+
 }  // namespace
 
 Result<std::unique_ptr<ImportState>> ImportState::create_temporary(const std::string& directory) {
@@ -62,6 +75,7 @@ Result<std::unique_ptr<ImportState>> ImportState::open_resumable(const std::stri
   if (flock(journal->get_descriptor(), LOCK_EX | LOCK_NB) != 0) {
     return make_error(ErrorCode::kInvalidArgument, "another import is using --resume-dir {}", directory);
   }
+  FSTORE_RETURN_IF_ERROR(check_receipt_is_absent(directory));
   // Without its runs, a journal is useless.
   const int flags = journal->get_size() > kJournalSignature.size() ? O_RDWR : O_RDWR | O_CREAT;
   Result<File> runs = File::open_file(directory + std::string(kRunFileName), flags);
@@ -129,6 +143,15 @@ Status ImportState::append_entry(uint64_t fingerprint, std::string result) {
   journal_size_ += bytes.size();
   journaled_name_count_ += entry.new_table_names.size();
   return journal_.sync_data();
+}
+
+Status ImportState::write_receipt(std::string_view description) const {
+  if (!is_resumable()) return {};
+  Result<File> receipt = File::open_file(directory_ + std::string(kReceiptName), O_RDWR | O_CREAT);
+  FSTORE_RETURN_IF_ERROR(receipt);
+  FSTORE_RETURN_IF_ERROR(receipt->write_at(0, description));
+  FSTORE_RETURN_IF_ERROR(receipt->sync_data());
+  return File::open_file(directory_, O_RDONLY | O_DIRECTORY).and_then(&File::sync_data);
 }
 
 void ImportState::remove_files() const {

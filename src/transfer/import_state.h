@@ -82,7 +82,10 @@ class ImportState {
   Status save_attempt(const ImportAttempt& attempt);
 
   [[nodiscard]] bool is_resumable() const { return !directory_.empty(); }
-  // Deletes the files of a resumable import.
+  // Makes every later use of the directory fail with `description`. The caller of a process that dies after its commit
+  // cannot tell that repeating the command would replace the tables again, along with the writes made since.
+  Status write_receipt(std::string_view description) const;
+  // Deletes the other files of a resumable import.
   void remove_files() const;
 
  private:

@@ -40,7 +40,7 @@ class Importer {
     Result<ImportSummary> summary =
         resume_or_begin_import().and_then([&] { return write_tables(); }).and_then([&] { return publish_tables(); });
     if (summary) {
-      state_.remove_files();
+      release_state(*summary);
     } else if (lease_ && state_.is_resumable()) {
       spdlog::info("to continue import {}, repeat the command; to give up, pass --abort {} and delete {}",
                    attempt_.import, attempt_.import, options_.resume_directory);
@@ -51,6 +51,19 @@ class Importer {
   }
 
  private:
+  [[nodiscard]] bool replaces_tables() const {
+    return options_.existing_tables == ExistingTables::kReplace && !options_.is_staged;
+  }
+
+  void release_state(const ImportSummary& summary) {
+    const std::string description =
+        fmt::format("import {} was committed at or before position {}", summary.import, summary.commit.position);
+    // Without a receipt, the journal also prevents a second commit.
+    const Status status = replaces_tables() ? state_.write_receipt(description) : Status();
+    if (!status) return spdlog::warn("{}", status.error().message);
+    state_.remove_files();
+  }
+
   Status resume_or_begin_import() {
     std::optional<ImportAttempt> earlier = state_.find_earlier_attempt();
     if (!earlier || earlier->database_id != database_.get_database_id()) return begin_import();
@@ -58,6 +71,12 @@ class Importer {
     FSTORE_RETURN_IF_ERROR(status);
     attempt_ = std::move(*earlier);
     if (status->state == LeaseState::kCommitted) return {};
+    if (status->state == LeaseState::kClosed && attempt_.finished_fingerprint != 0 && replaces_tables()) {
+      return make_error(ErrorCode::kPreconditionFailed,
+                        "import {} may have been committed before its lease ended; check its tables, and to replace "
+                        "them anyway, delete --resume-dir {}",
+                        attempt_.import, options_.resume_directory);
+    }
     if (status->state == LeaseState::kClosed || ++attempt_.index == kMaxAttemptCount) {
       spdlog::warn("import {} has ended, so its uploads are repeated", attempt_.import);
       return begin_import();

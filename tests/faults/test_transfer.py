@@ -143,12 +143,15 @@ def test_a_killed_import_resumes(cluster, tmp_path, input_path, change):
     assert read_tables(primary.connect()) == expected_tables
 
 
-def test_a_commit_without_a_reply_is_applied_once(cluster, tmp_path):
+@pytest.mark.parametrize("has_lease_ended", [False, True])
+def test_a_commit_without_a_reply_is_applied_once(cluster, tmp_path, has_lease_ended):
     """The importer dies while its commit is in flight, and the rerun must not replace the later write."""
-    client = cluster.start_primary().connect()
+    primary = cluster.start_primary()
+    client = primary.connect()
     path = write_shuffled_file(tmp_path / "input.jsonl", {b"t": {b"key": b"imported"}})
+    options = {"replace": True, "resume_dir": tmp_path / "state", "lease": "5s" if has_lease_ended else "1h"}
     stall_upload(cluster, 0)
-    importer = start_command(cluster, "import", path, replace=True, resume_dir=tmp_path / "state")
+    importer = start_command(cluster, "import", path, **options)
     cluster.page_store.wait_for_injections(1)
     cluster.page_store.set_faults({"fault": "stall", "methods": ["PUT"], "key_contains": "log/"})
     cluster.page_store.wait_for_injections(1)
@@ -156,13 +159,21 @@ def test_a_commit_without_a_reply_is_applied_once(cluster, tmp_path):
     cluster.page_store.set_faults()
     wait_until(lambda: read_tables(client), "the commit is applied")
     client.write("ROW.PUT", "t", "key", "later")
-    run_successfully(cluster, "import", path, replace=True, resume_dir=tmp_path / "state")
+    if has_lease_ended:
+        position = client.write("ROW.PUT", "t", "key", "later")
+        wait_until(lambda: primary.get_info()["applied_position"] > position, "the lease's end is logged")
+    else:
+        run_successfully(cluster, "import", path, **options)
+    result = run_command(cluster, "import", path, **options)
+    assert result.returncode == 1
+    assert ("may have been committed" if has_lease_ended else "was committed at or before") in result.stderr
     assert read_tables(client) == {b"t": {b"key": b"later"}}
 
 
 def test_store_faults_are_retried(cluster, tmp_path, input_path):
     cluster.start_primary()
-    faults = [("status_503", "PUT"), ("lose_reply", "PUT"), ("truncate_body", "GET"), ("corrupt_body", "GET")]
+    faults = [(fault, "PUT") for fault in ("status_507", "status_503", "lose_reply")]
+    faults += [(fault, "GET") for fault in ("truncate_body", "corrupt_body")]
     cluster.page_store.set_faults(
         *({"fault": fault, "methods": [method], "key_contains": "packs/", "count": 2} for fault, method in faults)
     )
