@@ -18,6 +18,8 @@ namespace {
 constexpr size_t kNormalEventsPerDeferredEvent = 4;
 // Descriptors are polled again after this much time in timers, among which are the slices of long requests.
 constexpr Duration kTimerBudget = 100us;
+// The same for posted callbacks, among which are the sessions whose pages have arrived.
+constexpr Duration kPostedBudget = 200us;
 
 std::span<const epoll_event> get_filled_events(std::span<const epoll_event> events, int wait_result) {
   return events.first(static_cast<size_t>(std::max(wait_result, 0)));
@@ -39,7 +41,8 @@ EventLoop::EventLoop()
 EventLoop::~EventLoop() {
   stop();
   // Callbacks may own coroutines, whose destructors cancel timers and post.
-  while (!posted_.empty() || !timers_.empty()) {
+  while (!posted_.empty() || !taken_.empty() || !timers_.empty()) {
+    const auto taken = std::exchange(taken_, {});
     const auto posted = std::exchange(posted_, {});
     const auto timers = std::exchange(timers_, {});
   }
@@ -113,7 +116,7 @@ void EventLoop::stop() {
 void EventLoop::poll_descriptors() {
   int timeout_ms = -1;
   timespec precise_timeout{};
-  if (has_posted_) {
+  if (has_posted_ || !taken_.empty()) {
     timeout_ms = 0;
   } else if (!timers_.empty()) {
     const Duration delay = std::clamp<Duration>(timers_.begin()->first.time - get_time(), 0s, 1h);
@@ -156,14 +159,19 @@ void EventLoop::run_due_timers() {
 }
 
 void EventLoop::run_posted_callbacks() {
-  if (!has_posted_) return;
-  std::vector<Callback> callbacks;
-  {
+  if (taken_.empty()) {
+    if (!has_posted_) return;
     const std::lock_guard lock(mutex_);
-    callbacks.swap(posted_);
+    taken_.swap(posted_);
     has_posted_ = false;
   }
-  for (Callback& callback : callbacks) std::exchange(callback, nullptr)();
+  const TimePoint deadline = get_time() + kPostedBudget;
+  while (next_taken_index_ < taken_.size()) {
+    std::exchange(taken_[next_taken_index_++], nullptr)();
+    if (next_taken_index_ < taken_.size() && get_time() > deadline) return;
+  }
+  taken_.clear();
+  next_taken_index_ = 0;
 }
 
 void EventLoop::wake_up() { eventfd_write(wakeup_.get(), 1); }

@@ -73,6 +73,8 @@ class EventLoop final : public Executor {
   std::vector<Registration> registrations_;  // Indexed by descriptor.
   std::vector<Callback> after_watchers_;
   std::map<TimerId, Callback> timers_;
+  std::vector<Callback> taken_;  // From posted_. Those before the next index have run.
+  size_t next_taken_index_ = 0;
   uint64_t next_timer_serial_ = 1;
   bool has_precise_timers_ = false;
 
