@@ -22,3 +22,20 @@ store's latency.
 Followers stop applying the log when their overlay passes twice the primary's limit. One 64 MiB transaction of tiny
 rows can exceed that by itself. If the primary then dies, no checkpoint covers it, no node can reach the end of the log,
 and no node can take over. The limit therefore applies only while a newer checkpoint exists to be adopted.
+
+## A primary that can read but not write
+
+Revoked rights, or a path that drops large packets, left a primary whose heartbeats reported a healthy store while every
+write timed out. The objection above to the age of the oldest PUT was that it compared PUTs with GETs. The follower now
+makes a PUT of its own, only while the primary reports a log write that is a timeout old.
+
+| Choice | Alternative | Reason |
+| --- | --- | --- |
+| The probe has the size of the stalled object | A few bytes | A nearly full store accepts small objects, and every successor would stall too |
+| Its key is in the log of term 0 | One fixed key at the top level | It shares the log's prefix, and so its access rules and throttling. An overwrite can succeed where a new object fails. The collector already deletes such keys. |
+| Probes must succeed for two timeouts, each within one | One success | A store that recovers for the follower first, or is slow for all, causes no takeover |
+| The primary reports its seal too | Segments only | A candidate that claimed the root and then lost its rights sent heartbeats forever |
+| A follower decides | The primary resigns by itself | It cannot tell its own fault from the store's, and a resignation needs no successor to exist |
+
+The takeover comes four timeouts after the write stalls. A primary that can write the log but not checkpoints is still
+not replaced: the log's prefix would be the wrong thing to probe, and a fault of one prefix usually affects every node.

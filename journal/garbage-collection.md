@@ -22,3 +22,38 @@ Moving a page must not make it cold on the followers.
 
 [Soak runs](soak.md) later changed three things: checkpoints release log segments directly, the garbage in young packs
 has a limit, and the rate of rewriting follows the rate of writing.
+
+## A full store
+
+[Fault run 2](fault-runs.md) stopped writing for good on a full disk. There were two deadlocks.
+
+1. **The log took the space that collection freed.** While a checkpoint waited, the next memtable grew to the overlay
+   limit, and its checkpoint was larger than everything that the retention window could release.
+2. **Without a primary nobody collected,** and a takeover needs two PUTs.
+
+| Option | Verdict |
+| --- | --- |
+| A reserve object that is deleted when the store is full | It costs space all the time, no size suits every database, and writes consume it unless they are refused anyway |
+| Abandon the checkpoint, delete its packs, and write one that only rewrites sparse packs | It would also recover when the waiting checkpoint can never fit. But the manifest's name cannot be reused, since a PUT may land late, so it needs a new term, and that needs space. Not built. |
+| Refuse writes at the first refused PUT, until the checkpointer is idle | Chosen. The retention window already is a reserve of about 60 checkpoints, and this keeps it for the checkpointer. |
+| Refuse writes after any failed PUT of a checkpoint | A burst of 503s on packs would stop writes that the log could take, so "full" got its own error code |
+| A candidate runs the collector on the stored root | Chosen. The collector's safety never depended on who wrote the root, except for the packs of the current term: those below the highest live one belong to published checkpoints. |
+
+`FullStoreTest` gives the bucket 1.8 times the space of the live data under scattered overwrites. Without the refusal it
+ends with a log segment that never fits; with it, writes commit in every round. On real disks see
+[fault run 3](fault-runs.md).
+
+## Checkpoints that reclaim nothing
+
+A dropped table with an unreadable interior page kept an idle database writing a checkpoint every two seconds, because
+its release never finished. Its packs were also chosen for rewriting again and again, which could displace all other
+candidates. A checkpoint without log that changes no pack is now not published, and a pack that survives its rewrite is
+excluded for up to a retention period. The page is retried, so the release resumes if it is restored. Until then the
+pages below it stay in the store: counting them from the packs' directories instead would release them twice if it
+came back.
+
+## Memory of rewriting
+
+Reading the next batch during a checkpoint (d8fa6fa) is safe: a batch chosen from an older catalog holds at worst dead
+pages, which relocation ignores. But two batches of up to 512 MiB, and the bodies of one, could be in memory whatever
+the node's limit. A batch is now at most an eighth of `--memory-cache`, and at least 128 MiB.

@@ -90,6 +90,9 @@ MUTATIONS: dict[str, list[Edit]] = {
     "adoption-rebase": [
         Edit("engine/engine.cc", "plan.schema_epoch != current_->point.schema_epoch", "rebase_count < 0")
     ],
+    "import-lease": [Edit("checkpoint/garbage_collector.cc", " && !holds_.is_import_open(import)", "")],
+    "export-lease": [Edit("checkpoint/lease_holds.cc", "if (exports_.empty() ||", "if (pack > 0 ||")],
+    "lease-renewal": [Edit("primary/lease_request.cc", "++lease.renewal_count;", "")],
 }
 
 
