@@ -1,4 +1,5 @@
 import gc
+import pickle
 import re
 from collections import Counter
 from dataclasses import replace
@@ -32,8 +33,10 @@ def test_history_under_faults_keeps_the_guarantees(cluster, pytestconfig):
         "tools and library", dict(Counter(f"{each.request.commands[0][0]} {each.code}" for each in indirect_operations))
     )
     failures = [each.result.splitlines()[-1:] for each in indirect_operations if each.code == "FAILED"]
-    print("tool errors", dict(Counter(re.sub(r'\d+|".*"', "_", "".join(lines)[25:]) for lines in failures)))
+    print("tool errors", dict(Counter(re.sub(r'\d+|".*"', "_", "".join(lines)[25:90]) for lines in failures)))
     print("checks", dict(verdict.check_counts))
+    if verdict.violations:
+        (cluster.directory / "history.pickle").write_bytes(pickle.dumps(history))
     assert not verdict.violations, f"--seed={seed}\n{verdict.format_violations()}"
     for name in ("rights", "import_outcome", "export_result"):
         assert verdict.check_counts[name] > 0, f"{name} was never checked"
