@@ -6,6 +6,7 @@ import io
 import itertools
 import json
 import re
+import shutil
 import signal
 import subprocess
 import time
@@ -27,6 +28,7 @@ Tables = dict[bytes, dict[bytes, bytes]]
 SHORT_LEASE_S = 3
 FIELDS = ("table", "key", "value")
 DAMAGE_EXIT_STATUS = 3
+RECEIPT_ERROR = "has a finished import"
 DOCUMENTED_FAILURE = re.compile(r" error .*(exists|after SIGTERM|lease|is not open)")
 
 
@@ -75,7 +77,7 @@ def read_records(path: Path) -> list[tuple[bytes, ...]]:
 
 
 def parse_position(output: str) -> int:
-    match = re.search(r"(?:im|ex)ported \d+ rows? in \d+ tables? at (?:or before )?position (\d+)", output)
+    match = re.search(r"(?:tables?|committed) at (?:or before )?position (\d+)", output)
     assert match, f"no position in {output!r}"
     return int(match[1])
 
@@ -164,13 +166,15 @@ class Transfers:
         return self._run_import(*paths, replace=is_replacing, lease=f"{SHORT_LEASE_S}s", interrupt_probability=0.5)
 
     def _import_with_resume(self, paths: list[Path], is_replacing: bool) -> subprocess.CompletedProcess[str]:
-        """Repeats the command until it has reported its commit, which must happen only once."""
+        """Repeats the command until it succeeds or finds its receipt, or beyond. It must commit only once."""
+        resume_directory = self._directory / "resume"
         for probability in (0.9, 0.7, 0.5, 0):
             result = self._run_import(
-                *paths, replace=is_replacing, resume_dir=self._directory / "resume", interrupt_probability=probability
+                *paths, replace=is_replacing, resume_dir=resume_directory, interrupt_probability=probability
             )
-            if "imported " in result.stdout:
+            if classify_result(result) == "OK" and self._random.random() < 0.8:
                 break
+        shutil.rmtree(resume_directory)
         return result
 
     def _import_in_stages(self, paths: list[Path], is_replacing: bool) -> subprocess.CompletedProcess[str]:
@@ -226,7 +230,7 @@ class Transfers:
 
 def classify_result(result: subprocess.CompletedProcess[str]) -> str:
     """FAILED means that nothing has changed, for a documented cause. No fault outlasts `--retry-timeout`."""
-    if result.returncode == 0:
+    if result.returncode == 0 or RECEIPT_ERROR in result.stdout:
         return "OK"
     if -result.returncode in (signal.SIGKILL, signal.SIGTERM):
         return CONNECTION_LOST
