@@ -234,7 +234,7 @@ def classify_result(result: subprocess.CompletedProcess[str]) -> str:
         return "OK"
     if -result.returncode in (signal.SIGKILL, signal.SIGTERM):
         return CONNECTION_LOST
-    if result.returncode == 1 and "all or none" in result.stdout:
+    if result.returncode == 1 and "imported or none" in result.stdout:
         return "INDETERMINATE"
     if result.returncode == 1 and (result.args == "inspect" or DOCUMENTED_FAILURE.search(result.stdout)):
         return "FAILED"
