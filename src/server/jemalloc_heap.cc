@@ -40,6 +40,9 @@ void disable_timed_purging() {
     // It fails for an arena that does not exist yet, which will get the default.
     mallctl(fmt::format("arena.{}.dirty_decay_ms", index).c_str(), nullptr, nullptr, &decay_ms, sizeof decay_ms);
   }
+  // They have nothing left to do, but freeing pages would keep waking them.
+  bool has_background_threads = false;
+  mallctl("background_thread", nullptr, nullptr, &has_background_threads, sizeof has_background_threads);
 }
 
 class JemallocHeap final : public Heap {
