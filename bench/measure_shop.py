@@ -68,12 +68,13 @@ class ShopMeasurement:
         return {} if self.options.unpinned else {"reader_cpus": format_cpus(cpus)}
 
     def run_bench(self, phase: str, addresses: Sequence[str], **options: object) -> Report:
+        sending: dict[str, object] = {"threads": len(self.generator_cpus)} if self.options.unpinned else {"spin": "1ms"}
         common = {
             "followers": ",".join(addresses),
             "duration": f"{self.options.duration}s",
             "warmup": "3s",
             **self.get_pinning(self.generator_cpus),
-            **({"threads": len(self.generator_cpus)} if self.options.unpinned else {"spin": "1ms"}),
+            **sending,
             "json": True,
         }
         command = [str(self.options.generator), "bench", *format_options(common | options)]

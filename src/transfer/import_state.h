@@ -84,7 +84,7 @@ class ImportState {
   [[nodiscard]] bool is_resumable() const { return !directory_.empty(); }
   // Makes every later use of the directory fail with `description`. The caller of a process that dies after its commit
   // cannot tell that repeating the command would replace the tables again, along with the writes made since.
-  Status write_receipt(std::string_view description) const;
+  [[nodiscard]] Status write_receipt(std::string_view description) const;
   // Deletes the other files of a resumable import.
   void remove_files() const;
 

@@ -116,6 +116,12 @@ class Importer {
 
     const uint64_t fingerprint = compute_fingerprint("import", *input);
     if (attempt_.finished_fingerprint == fingerprint) return {};
+    // The fingerprint also depends on --threads and --memory-limit, so this may be the input that was committed.
+    if (!lease_ && replaces_tables()) {
+      return make_error(ErrorCode::kPreconditionFailed,
+                        "import {} is committed; to replace the tables again, delete --resume-dir {}", attempt_.import,
+                        options_.resume_directory);
+    }
     if (attempt_.finished_fingerprint != 0) FSTORE_RETURN_IF_ERROR(begin_import());
     // An earlier process may have seen names that the input no longer has.
     if (!table && !state_.find_earlier_attempt()) FSTORE_RETURN_IF_ERROR(check_names(state_.get_table_names()));

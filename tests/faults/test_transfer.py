@@ -163,6 +163,8 @@ def test_a_commit_without_a_reply_is_applied_once(cluster, tmp_path, has_lease_e
         position = client.write("ROW.PUT", "t", "key", "later")
         wait_until(lambda: primary.get_info()["applied_position"] > position, "the lease's end is logged")
     else:
+        other_path = write_shuffled_file(tmp_path / "other.jsonl", {b"t": {b"key": b"other"}})
+        assert "is committed" in run_command(cluster, "import", other_path, **options).stderr
         run_successfully(cluster, "import", path, **options)
     result = run_command(cluster, "import", path, **options)
     assert result.returncode == 1
