@@ -65,8 +65,7 @@ void Authenticator::replace_users(std::vector<UserEntry> entries) {
       const auto version = std::make_shared<User>();
       version->permissions = std::move(entry.permissions);
       version->name = entry.name;
-      version->password =
-          keeps_password ? user->password : std::make_shared<User::Password>(std::move(entry.password_hash));
+      version->password = keeps_password ? user->password : std::make_shared<User::Password>(entry.password_hash);
       user = version;
     }
     directory->users.emplace(std::move(entry.name), std::move(user));

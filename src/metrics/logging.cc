@@ -4,18 +4,19 @@
 #include <fmt/format.h>
 #include <poll.h>
 #include <pthread.h>
-#include <semaphore.h>
 #include <spdlog/sinks/sink.h>
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include <atomic>
 #include <boost/json/serialize.hpp>
-#include <boost/lockfree/queue.hpp>
 #include <cerrno>
+#include <condition_variable>
 #include <csignal>
 #include <memory>
+#include <mutex>
 #include <thread>
+#include <vector>
 
 #include "base/bytes.h"
 #include "base/executor.h"
@@ -58,15 +59,14 @@ class LogWriter {
 
   void write_line(std::string line) {
     if (!is_queueing_) return write_to_stderr(line);
-    ++pending_count_;
-    auto record = std::make_unique<std::string>(std::move(line));
-    if (queue_.bounded_push(record.get())) {
-      std::ignore = record.release();
-      sem_post(&queued_);
-    } else {
+    const std::lock_guard lock(mutex_);
+    if (queue_.size() == kMaxQueuedRecordCount) {
       ++dropped_count_;
-      --pending_count_;
+      return;
     }
+    ++pending_count_;
+    queue_.push_back(std::move(line));
+    queued_.notify_one();
   }
 
   void start_queueing() {
@@ -86,7 +86,7 @@ class LogWriter {
   [[nodiscard]] uint64_t get_dropped_count() const { return dropped_count_; }
 
  private:
-  LogWriter() { sem_init(&queued_, 0, 0); }
+  LogWriter() = default;
 
   // The thread inherits a full signal mask, so that it receives no signal that is meant for the process.
   void start_thread() {
@@ -98,13 +98,19 @@ class LogWriter {
     pthread_sigmask(SIG_SETMASK, &previous_mask, nullptr);
   }
 
+  std::vector<std::string> take_queued_lines() {
+    std::unique_lock lock(mutex_);
+    queued_.wait(lock, [this] { return !queue_.empty(); });
+    return std::exchange(queue_, {});
+  }
+
   [[noreturn]] void write_queued_lines() {
     pthread_setname_np(pthread_self(), "log");
-    for (uint64_t reported_count = 0;; sem_wait(&queued_)) {
-      queue_.consume_all([this](const std::string* line) {
-        write_to_stderr(*std::unique_ptr<const std::string>(line));
+    for (uint64_t reported_count = 0;;) {
+      for (const std::string& line : take_queued_lines()) {
+        write_to_stderr(line);
         --pending_count_;
-      });
+      }
       if (const uint64_t count = dropped_count_ - reported_count; count > 0) {
         reported_count += count;
         log_event(spdlog::level::warn, "log_records_dropped", "stderr was too slow", {{"record_count", count}});
@@ -112,8 +118,9 @@ class LogWriter {
     }
   }
 
-  boost::lockfree::queue<std::string*, boost::lockfree::capacity<kMaxQueuedRecordCount>> queue_;
-  sem_t queued_{};
+  std::mutex mutex_;  // Guards queue_, and is never held during a write.
+  std::vector<std::string> queue_;
+  std::condition_variable queued_;
   std::atomic<size_t> pending_count_ = 0;
   std::atomic<uint64_t> dropped_count_ = 0;
   std::atomic<bool> is_queueing_ = false;

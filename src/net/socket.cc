@@ -19,7 +19,14 @@ Transfer to_transfer(ssize_t result) {
 
 Socket::Socket(FileDescriptor descriptor) : descriptor_(std::move(descriptor)) {}
 Socket::Socket(Socket&& other) noexcept = default;
-Socket& Socket::operator=(Socket&& other) noexcept = default;
+
+// The TLS stream sends its last message when it is destroyed, so it must go before its descriptor.
+Socket& Socket::operator=(Socket&& other) noexcept {
+  tls_ = std::move(other.tls_);
+  descriptor_ = std::move(other.descriptor_);
+  return *this;
+}
+
 Socket::~Socket() = default;
 
 void Socket::enable_tls(const TlsContext& context, const std::optional<std::string>& server_host) {
