@@ -17,6 +17,9 @@ constexpr uint64_t kMinManifestChainLength = 8;
 constexpr uint64_t kMaxManifestChainLength = 128;
 constexpr uint64_t kCatalogEntriesPerManifest = 1024;
 constexpr size_t kMaxShardUploadCount = 4;
+constexpr Duration kFullStorePollInterval = 1s;  // A refused PUT is repeated within it.
+// By then the collector has deleted everything that earlier checkpoints released.
+constexpr int kFullStoreRetentionCount = 2;
 
 }  // namespace
 
@@ -32,7 +35,13 @@ Task<> Checkpointer::run() {
   co_await load_catalog();
   GarbageCollector collector(context_, options_.retention, root_.root, catalog_);
   while (true) {
-    const Status status = co_await publish_checkpoint(co_await wait_for_work(), collector);
+    if (is_reclaiming_) {
+      start_reading_sparse_packs();
+      if (sparse_packs_) co_await sparse_packs_->wait_until_ready(kNoDeadline);
+    }
+    Memtables memtables;
+    if (!is_reclaiming_) memtables = co_await wait_for_work();
+    const Status status = co_await publish_checkpoint(std::move(memtables), collector);
     if (status) continue;
     record_rare_branch("deposed primary failed to publish a checkpoint");
     co_return spdlog::info("checkpoint {} was not published: {}", catalog_.checkpoint.id, status.error().message);
@@ -105,7 +114,15 @@ Task<Status> Checkpointer::publish_checkpoint(Memtables memtables, GarbageCollec
   const PackId first_pack = packs_.get_next_pack();
   const bool has_log = !memtables.empty();
   const std::set<PackId> rewritten_packs = sparse_packs.packs;
-  const CheckpointBuilder::Output output = co_await build_checkpoint(std::move(memtables), std::move(sparse_packs));
+  TaskGroup builder;
+  Future<CheckpointBuilder::Output> built =
+      builder.spawn(build_checkpoint(std::move(memtables), std::move(sparse_packs)));
+  if (!co_await wait_for_packs(built)) {
+    builder.cancel_all();
+    co_await abandon_checkpoint(first_pack, collector);
+    co_return Status();
+  }
+  const CheckpointBuilder::Output output = built.take_value();
   // What is still live in these packs lies below an unreadable page. They must not displace the other candidates.
   for (const PackId pack : rewritten_packs) {
     if (catalog_.packs.contains(pack)) unreadable_packs_.insert(pack);
@@ -113,6 +130,7 @@ Task<Status> Checkpointer::publish_checkpoint(Memtables memtables, GarbageCollec
   if (!has_log && output.manifest.packs.empty()) {
     record_rare_branch("checkpoint omitted because it reclaims nothing");
     catalog_.checkpoint = root_.root.checkpoint;
+    is_reclaiming_ = false;
     co_return Status();
   }
 
@@ -121,7 +139,6 @@ Task<Status> Checkpointer::publish_checkpoint(Memtables memtables, GarbageCollec
   root.checkpoint_terms.push_back(root.term);
   const CheckpointName name{root.term, root.checkpoint.id};
   TaskGroup uploads;
-  uploads.spawn(packs_.flush_packs());
   start_upload(get_manifest_key(name), encode_object(output.manifest), uploads);
   start_upload(get_page_list_key(name), encode_object(output.pages), uploads);
 
@@ -166,7 +183,32 @@ Task<CheckpointBuilder::Output> Checkpointer::build_checkpoint(Memtables memtabl
           .build_checkpoint(pacing_.start_run());
   catalog_.tables.clear();
   tables_.apply_manifest(output.manifest, *context_.engine.get_snapshot());
+  // Before the manifest is sent: after that its name is taken, and the checkpoint cannot be abandoned.
+  co_await packs_.flush_packs();
   co_return output;
+}
+
+// Returns false if the store stays full for so long that waiting for the collector is futile.
+Task<bool> Checkpointer::wait_for_packs(Future<CheckpointBuilder::Output>& built) {
+  for (TimePoint space_time = get_current_time(); !built.is_ready();) {
+    const TimePoint now = get_current_time();
+    if (now - context_.errors.get_last_store_full_time() > kFullStorePollInterval) space_time = now;
+    if (now - space_time > kFullStorePollInterval + kFullStoreRetentionCount * options_.retention) co_return false;
+    co_await built.wait_until_ready(now + kFullStorePollInterval);
+  }
+  co_return true;
+}
+
+// The space of its packs goes to checkpoints without log, which are small and release the garbage in sparse packs.
+Task<> Checkpointer::abandon_checkpoint(PackId first_pack, GarbageCollector& collector) {
+  record_rare_branch("checkpoint abandoned because the store is full");
+  spdlog::warn("checkpoint {} does not fit into the store: rewriting sparse packs first", root_.root.checkpoint.id + 1);
+  packs_.discard_packs();
+  collector.note_abandoned_packs(first_pack, packs_.get_next_pack());
+  sparse_packs_.reset();
+  written_pack_count_ = 0;
+  is_reclaiming_ = true;
+  co_await load_catalog();
 }
 
 bool Checkpointer::is_full_catalog_due() const {

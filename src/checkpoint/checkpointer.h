@@ -37,6 +37,8 @@ class Checkpointer {
   Task<Status> publish_checkpoint(Memtables memtables, GarbageCollector& collector);
   void start_upload(std::string key, std::string bytes, TaskGroup& uploads);
   Task<CheckpointBuilder::Output> build_checkpoint(Memtables memtables, SparsePacks sparse_packs);
+  Task<bool> wait_for_packs(Future<CheckpointBuilder::Output>& built);
+  Task<> abandon_checkpoint(PackId first_pack, GarbageCollector& collector);
   [[nodiscard]] bool is_full_catalog_due() const;
   Task<FullCatalog> write_full_catalog(CheckpointName name, CatalogTables tables, Catalog catalog);
   Task<> upload_shard(std::string key, const Manifest& shard, TaskGroup& uploads);
@@ -56,6 +58,7 @@ class Checkpointer {
   std::set<PackId> unreadable_packs_;
   TimePoint unreadable_packs_reset_time_ = kDistantPast;
   std::optional<Future<SparsePacks>> sparse_packs_;
+  bool is_reclaiming_ = false;  // The log waits until no sparse pack is left.
   TaskGroup tasks_;
 };
 

@@ -46,6 +46,11 @@ void GarbageCollector::note_published_checkpoint(const Root& root, const Manifes
   }
 }
 
+void GarbageCollector::note_abandoned_packs(PackId first_pack, PackId next_pack) {
+  next_pack_ = next_pack;
+  for (PackId pack = first_pack; pack < next_pack; ++pack) schedule_deletion(get_pack_key(pack));
+}
+
 void GarbageCollector::note_changed_leases(std::span<const Lease> leases) {
   for (const Lease& lease : leases) {
     if (holds_.is_import_open(lease.id) && lease.state != Lease::State::kImporting) {

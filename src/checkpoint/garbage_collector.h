@@ -23,6 +23,8 @@ class GarbageCollector {
 
   // Called after this node wrote `root`. Its packs below `next_pack` are either in the catalog or garbage.
   void note_published_checkpoint(const Root& root, const Manifest& manifest, PackId next_pack);
+  // No root names the packs from `first_pack` up to `next_pack`, and none ever will.
+  void note_abandoned_packs(PackId first_pack, PackId next_pack);
 
  private:
   struct Deletion {

@@ -27,6 +27,11 @@ Task<> PackWriter::flush_packs() {
   co_await uploads_.join();
 }
 
+void PackWriter::discard_packs() {
+  uploads_.cancel_all();
+  for (PackBuilder& pack : open_packs_) pack = PackBuilder();
+}
+
 void PackWriter::upload_pack(PackBuilder& pack) {
   if (pack.get_byte_count() == 0) return;
   std::string key = get_pack_key(pack.get_id());

@@ -21,6 +21,8 @@ class PackWriter {
   Task<> wait_for_room();
   // Resumes when every appended page is durable.
   Task<> flush_packs();
+  // Forgets the open packs and stops retrying uploads. Their ids are not reused.
+  void discard_packs();
   [[nodiscard]] size_t get_pack_bytes() const { return pack_bytes_; }
   [[nodiscard]] PackId get_next_pack() const { return next_pack_; }
 

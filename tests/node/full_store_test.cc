@@ -48,6 +48,34 @@ TEST_F(FullStoreTest, WritesContinueWhenOnlyTheGarbageExceedsTheCapacity) {
   EXPECT_EQ(scan_table(2, "t"), scan_table(0, "t"));
 }
 
+TEST_F(FullStoreTest, CheckpointThatCannotFitWaitsUntilSparsePacksAreRewritten) {
+  // While no whole pack can be read, overwriting a share of each one leaves them sparse.
+  get_store(0).set_request_hook([](const StoreRequest& request, RequestBehavior& behavior) {
+    if (request.operation == StoreOperation::kGet && request.key.starts_with("packs/") && !request.range) {
+      behavior.fault = StoreFault::kFailRequest;
+    }
+  });
+  const size_t table_bytes = get_bucket().get_stored_bytes();
+  for (const size_t stride : {7, 11, 13, 17}) {
+    fill_table("t", kRowCount / stride, 'b', stride);
+    wait_for_collection();
+  }
+  ASSERT_GT(get_bucket().get_stored_bytes(), 2 * table_bytes);
+
+  // This checkpoint rewrites every page, and there is room for only a part of it.
+  get_bucket().set_capacity(get_bucket().get_stored_bytes() + table_bytes * 3 / 4);
+  fill_table("t", kRowCount / 4, 'c', 4);
+  const Position position = get_snapshot(0)->point.position;
+  run_for(kRetention);
+  get_store(0).set_request_hook({});
+  ASSERT_TRUE(run_until([&] { return read_stored_root().checkpoint.point.position == position; }, 30 * kRetention));
+  EXPECT_GT(get_branch_count("checkpoint abandoned because the store is full"), 0);
+  run_for(3 * kRetention);
+  put_row("k", "1");
+  restart_node(2);
+  EXPECT_EQ(scan_table(2, "t"), scan_table(0, "t"));
+}
+
 TEST_F(FullStoreTest, CandidateDeletesGarbageToMakeRoomForItsTakeover) {
   const size_t initial_bytes = get_bucket().get_stored_bytes();
   fill_table("t", kRowCount, 'b');

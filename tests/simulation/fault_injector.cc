@@ -25,7 +25,7 @@ FaultInjector::FaultInjector(Cluster& cluster, Workload& workload, const Cluster
        {&FaultInjector::crash_node, &FaultInjector::crash_node, &FaultInjector::drain_node, &FaultInjector::pause_node,
         &FaultInjector::pause_executor, &FaultInjector::partition_network, &FaultInjector::reset_connections,
         &FaultInjector::promote_nodes, &FaultInjector::degrade_store, &FaultInjector::degrade_store,
-        &FaultInjector::degrade_store, &FaultInjector::cut_off_store, &FaultInjector::revoke_write_access,
+        &FaultInjector::degrade_store, &FaultInjector::cut_off_store, &FaultInjector::revoke_store_access,
         &FaultInjector::limit_store_capacity, &FaultInjector::depose_silently,
         &FaultInjector::delay_seal_past_collection, &FaultInjector::restart_during_commit}) {
     if (random_.draw_chance(0.4)) faults_.push_back(fault);
@@ -188,16 +188,19 @@ Task<> FaultInjector::cut_off_store(size_t index) {
                                       .node_index = random_.draw_chance(0.7) ? std::optional(index) : std::nullopt});
 }
 
-Task<> FaultInjector::revoke_write_access(size_t index) {
+Task<> FaultInjector::revoke_store_access(size_t index) {
   const Duration duration = random_.draw_duration(options_.failover_timeout, 8 * options_.failover_timeout);
   co_return store_faults_.add_window(
-      {.end_time = get_current_time() + duration, .node_index = index, .operation = StoreOperation::kPut});
+      {.end_time = get_current_time() + duration,
+       .node_index = index,
+       .operation = random_.draw_chance(0.6) ? std::optional(StoreOperation::kPut) : std::nullopt});
 }
 
 Task<> FaultInjector::limit_store_capacity(size_t index) {
   MemoryBucket& bucket = cluster_.get_bucket();
   const size_t capacity = bucket.get_stored_bytes() * random_.draw_integer(50, 120) / 100;
-  const Duration duration = draw_collection_duration();
+  // The extension lets the primary abandon its checkpoint.
+  const Duration duration = draw_collection_duration() + random_.draw_value<Duration>({0s, 4s});
   spdlog::info("fault: the store holds at most {} bytes for {} ms", capacity, to_milliseconds(duration));
   bucket.set_capacity(capacity);
   if (random_.draw_chance(0.3)) promote_other_node(index);

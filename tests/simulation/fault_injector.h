@@ -36,7 +36,7 @@ class FaultInjector {
   Task<> promote_nodes(size_t index);
   Task<> degrade_store(size_t index);
   Task<> cut_off_store(size_t index);
-  Task<> revoke_write_access(size_t index);
+  Task<> revoke_store_access(size_t index);
   Task<> limit_store_capacity(size_t index);
   // These three combine faults that rarely coincide by chance.
   Task<> depose_silently(size_t index);
