@@ -52,9 +52,10 @@ bearer token opens nothing but the metrics.
 
 ## The log
 
-spdlog's asynchronous logger takes a mutex for each record, which a preempted low-priority thread could hold, and its
-shutdown waits without limit for a blocked stderr. The sink formats on the calling thread and pushes to a Boost
-queue, whose mutex is never held during a write. (It was Boost's lock-free queue at first, in which ThreadSanitizer reports races.) It avoids `gmtime_r`, which takes the C library's time zone lock. Only nodes queue; tools write
+spdlog's asynchronous logger waits without limit for a blocked stderr when it shuts down. The sink formats on the calling
+thread and pushes to a bounded queue. That was Boost's lock-free queue at first, so that no preempted low-priority thread
+could hold a lock, but ThreadSanitizer reports races in it. It now has a mutex, held only for the push; reads do not log.
+It avoids `gmtime_r`, which takes the C library's time zone lock. Only nodes queue; tools write
 directly, so that their log stays in order with their output. A crash can lose the last queued records.
 
 ## Finding the followers

@@ -35,6 +35,8 @@ struct Event {
 
 // Passes an event from log_event() to the sink, which spdlog calls on the same thread.
 thread_local const Event* current_event = nullptr;
+// That thread writes its own records directly, or the count of dropped records could itself be dropped.
+thread_local bool is_log_thread = false;
 
 void write_to_stderr(std::string_view bytes) {
   while (!bytes.empty()) {
@@ -58,7 +60,7 @@ class LogWriter {
   }
 
   void write_line(std::string line) {
-    if (!is_queueing_) return write_to_stderr(line);
+    if (!is_queueing_ || is_log_thread) return write_to_stderr(line);
     const std::lock_guard lock(mutex_);
     if (queue_.size() == kMaxQueuedRecordCount) {
       ++dropped_count_;
@@ -106,6 +108,7 @@ class LogWriter {
 
   [[noreturn]] void write_queued_lines() {
     pthread_setname_np(pthread_self(), "log");
+    is_log_thread = true;
     for (uint64_t reported_count = 0;;) {
       for (const std::string& line : take_queued_lines()) {
         write_to_stderr(line);

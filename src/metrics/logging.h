@@ -23,7 +23,7 @@ void log_event(spdlog::level::level_enum level, std::string_view event, std::str
 // Returns `text` as printable UTF-8 on one line: control characters and invalid bytes become escape sequences.
 std::string escape_unprintable(std::string_view text);
 
-// While an instance exists, logging never waits: records go through a queue to a thread that writes them.
+// While an instance exists, logging never waits for stderr: records go through a queue to a thread that writes them.
 // When stderr is too slow and the queue is full, records are dropped and counted. One instance at a time.
 class BackgroundLogging {
  public:
