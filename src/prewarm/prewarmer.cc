@@ -123,6 +123,10 @@ Task<> Prewarmer::fill_memory_cache() {
     if (!has_failed_request_ && (has_converged || pass + 1 >= kMaxPassCount)) break;
     if (has_failed_request_) co_await sleep_for(pass * kRetryDelayIncrement);
   }
+  // The hot set may be from a node with less memory, and of a database this small any page is likely to be read.
+  if (!warms_all_tables && database_bytes / 2 <= budget_bytes && cache_.get_used_bytes() < budget_bytes / 8 * 7) {
+    co_await warm_all_tables(Extent::kAll, budget_bytes);
+  }
 }
 
 Task<> Prewarmer::fill_secondary_cache(Promise<bool> finished) {

@@ -74,6 +74,14 @@ TEST_F(PrewarmTest, SavedRangesAreWarmAfterEveryPageWasRewritten) {
   EXPECT_THAT(read_hot_rows(), IsEmpty());
 }
 
+TEST_F(PrewarmTest, SmallHotSetOfADatabaseThatNearlyFitsLeavesNoMemoryUnused) {
+  start_with_rows(3 * kMiB);
+  save_hot_set();
+  restart_and_wait_until_warm();
+  EXPECT_GT(get_node(kFollower).get_node().get_page_fetcher().get_cache().get_used_bytes(), 5 * kMiB / 2);
+  EXPECT_THAT(read_hot_rows(), IsEmpty());
+}
+
 TEST_F(PrewarmTest, NodeServesWhileStoreWithholdsPagesAndReportsWarmAtTheTimeout) {
   start_with_rows(16 * kMiB);
   inject_fault(kFollower, kGet, "packs/", StoreFault::kHoldRequest, 1);
