@@ -3,7 +3,7 @@
 **Problem.** A restarted follower, or one whose working set exceeds its memory, sends reads to a store that takes 25 ms.
 A local disk must help without ever being trusted, synced or waited for.
 
-All figures here and in the three related entries come from 8 CPUs of a 32-CPU virtual machine whose load average was 45
+Unless a section says otherwise, the figures here and in the three related entries come from 8 CPUs of a 32-CPU virtual machine whose load average was 45
 to 110 from other work. The store, the primary, one follower and the generator shared those 8. Byte counts are reliable;
 latencies are upper bounds.
 
@@ -21,9 +21,8 @@ Only the last one was built, so the others have no measurements.
 
 Indexing 2.2 GiB after SIGKILL took 54, 130 and 221 ms in three runs, and serving does not wait for it.
 
-Reads use `pread` on ten threads, and `POSIX_FADV_WILLNEED` gives a batch its queue depth. `RWF_NOWAIT` on the fetch
-thread would save two wakeups per read, but can block while the device's queue is full, which would stall store misses too.
-The files are buffered, so spare machine memory serves them.
+Reads that need the device use `pread` on ten threads, and `POSIX_FADV_WILLNEED` gives a batch its queue depth. The files
+are buffered, so spare machine memory serves them.
 
 ## What went wrong
 
@@ -35,10 +34,45 @@ The files are buffered, so spare machine memory serves them.
   565,000 disk hits served 12,454 reads, and about 80% of the requests timed out. Prefetching now stops while 1,024 reader
   fetches are pending. The next run, with 768 MiB, had no failed read.
 
-## Open
+## Reads that went to the store
 
-A p99 under 1 ms at 40,000 reads/s was not shown. That last run had 17,000 disk hits a second on saturated CPUs, and a p50 of
-112 ms. A disk hit crosses threads four times (reader, fetch, disk, fetch, reader); sending it from the reader straight to
-a disk thread would halve that. 0.3% of the reads still went to the store, which alone can exceed 1% of delayed replies.
-At 10,000 reads/s the p50 was 0.31 ms from the kernel's cache and 0.37 ms from the device, and the p99 13 and 10 ms, with
-0.5% and 0.2% store misses. Whether those are the tail of the first fill or dropped writes was not established.
+With 3 GiB of rows, 1 GiB of memory and 7 GiB of disk, 0.1 to 0.5% of reads went to the store, and 5 to 12% on a new
+follower. Three causes were fixed together, after which none did:
+
+- Nothing copied rarely read pages to the disk. By the [model](miss-path.md#the-attainable-hit-rate), readers need five
+  minutes to reach 99.9%. `SecondaryFiller` now copies a database that fits, and repeats the pass each minute.
+- A page was in neither cache between its eviction and its write, for up to 100 ms. The index now serves it from memory.
+- So were the pages that a reused block keeps.
+
+The first explains the new follower. The shares of the other two were not measured.
+
+## Reads on the reader thread
+
+A disk hit crossed threads four times. `fio` on the same device, with 12 KiB direct reads at 20,000 a second:
+
+| Engine | p50 | p90 |
+| --- | --- | --- |
+| Eight threads with `pread` | 117 µs | 187 µs |
+| One thread with `io_uring` | 99 µs | 643 µs |
+
+So `io_uring` was not built: it gains nothing at the tail, puts the submission's exit from the virtual machine (a fifth of a disk
+thread's time) on the reader, and needs the threads anyway where containers forbid it. `RWF_NOWAIT` alone starts I/O, and can
+block on a hung device. The reader therefore asks `cachestat` whether the bytes are resident, and only then reads them.
+With verification that takes about 6 µs. `mincore` would work before Linux 6.5, but takes the address space's lock.
+
+On a quiet 32-vCPU machine, one run each of `bench/cold_cache.py disk`:
+
+| Version | Read p99, from the kernel's cache | From the device | Cores outside the readers, first case |
+| --- | --- | --- | --- |
+| Before, on a new follower | 62 ms | 52 ms | 2.2 |
+| No reads from the store, and synchronous reads | 7.1 ms | 2.7 ms | 0.26 |
+| Also no cached pages allocated by readers | 0.21 ms | 1.4 ms | 0.22 |
+
+The second row made another client's cached reads worse, 33 ms against 7 ms in the `large` scenario: the reader now
+allocated long-lived pages, and so took the heap's page faults. See [the memory limit](memory-limit.md#one-arena-for-pages).
+
+Each full block is also handed to writeback at once. That was not measured by itself.
+
+**Open.** From the device the p99 is 1.4 ms, and the device's own is 0.26 ms. The difference was not traced. Candidates are
+the four wakeups, reads of several pages whose submissions are serial, eviction on the fetch thread, and the script's
+dropping of the kernel's cache.

@@ -28,6 +28,34 @@ The overlay limit has since been derived from the memory limit (a quarter, from 
 followers is not measured. Followers with 1 GiB peaked at 1,190 to 1,230 MiB during bulk loads of 3 and 32 GiB, so the
 first stated margin of 192 MiB was too low, and is now 256 MiB.
 
+Peak resident memory of a follower during a load of 2,000 MiB through the log, one run each:
+
+| Limit (MiB) | 128 | 256 | 512 | 1,024 |
+| --- | --- | --- | --- | --- |
+| Peak (MiB) | 524 | 574 | 699 | 1,197 |
+
+The margin therefore holds from 512 MiB. Below, the floor is the log after the newest checkpoint, which the primary's
+overlay limit sets. A follower that stopped applying it would be stale, and could not take over, so that was not built. A
+follower with 1 GiB on saturated CPUs, whose adoptions fell behind, once reached 1,333 MiB, before the changes below.
+
+## One arena for pages
+
+A follower that missed 11,000 times a second took 37,000 page faults a second, and spent a quarter of a core on TLB
+shootdowns, which also interrupt the readers.
+
+| Cause | Change | Effect, on six shared vCPUs |
+| --- | --- | --- |
+| Over the limit, all free memory was purged ten times a second, including what the next misses would reuse | Purge only above 32 MiB of free memory | 7,000 faults a second, at a higher limit and 8,600 misses a second |
+| An evicted page returned to the arena of the thread that had loaded it, so one arena grew while another was purged | One arena for all cached pages | Not measured by itself |
+| A reader that allocates cached pages grows the heap. The first touch of a huge page took about 10 ms in this virtual machine. | Readers use transient pages, which the fetch thread copies | With the previous change, p99 of disk hits fell from 5.9 ms at 30,000 reads/s to 1.6 ms at 25,000 |
+| At 16,000 misses a second, pinned and retired pages still moved the heap by more than 32 MiB | The cache leaves 64 MiB of the limit unallocated | Together with the end of timed purging, the warm thread went from 0.30 to 0.08 cores |
+
+Before that last change, the `large` scenario peaked at 1,227 and 1,295 MiB with a limit of 1,024, the second beyond the
+stated margin. It was not repeated at full size. Since then the excess was 129 to 153 MiB in three smaller runs of it, 152 MiB
+in the `disk` scenario (before: up to 222), and 149 and 150 MiB in bulk loads at 512 and 1,024 MiB.
+
+**Open.** Shrinking the cache frees scattered pages, and purging those splits huge pages.
+
 ## Scan resistance
 
 Plain S3-FIFO promotes a page after one hit. A scan hits each page several times within milliseconds: the prefetch, the

@@ -34,5 +34,19 @@ to 3 s instead of 8 or more.
 **A node without readers overwrote the hot set** in a test, because pages that return soon after eviction count as
 protected. A node now saves only if readers hit at least one page.
 
-**Open.** One thread verifies and copies all pages from the store, at 350 to 470 MiB/s here. Pages that would fit only on
-the disk are not prewarmed.
+**The first tier was a loss for small hot sets.** Its pages are spread over all packs: 73 MiB took 2,100 requests and 1.7 s,
+and all of the remaining 2 GiB only 1,350 requests. It is now skipped below 4 GiB.
+
+**The timeout ended prewarming for good.** Twenty-four followers that started together against one store machine reached it
+with half of their data, and their single-page misses then saturated the store. The timeout now only sets `warm:1`. Passes
+with failed requests are repeated, and requests that take over 2 s halve the concurrency.
+
+**A hot set from a smaller node left memory unused.** With 1 GiB of rows and limits of 100% and 117% of that, the hit rate
+in the first seconds was 64% both times. The rest of memory is now filled if the database is at most twice its size: 86% and 92%.
+
+**Part of the 13 s for which eight restarted followers failed reads was the script's**: it deleted their disk caches
+between the kill and the start.
+
+**Open.** One thread verifies and copies all pages. In a virtual machine whose host supplies memory on first touch, 72% of
+its time is page faults, and it reaches 200 to 700 MiB/s. If the database does not fit the disk cache, only memory is
+prewarmed.

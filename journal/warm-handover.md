@@ -29,3 +29,12 @@ requests. Where requests are billed and bytes are free, a larger gap in `merge_w
 **What counts as warm.** Every row of a merge was in a run or the overlay, so strictly every new leaf holds a warm row, and
 one scattered 550-byte write would cost an 8 KiB leaf. Rows that readers did not hit therefore share a budget of about one
 log's worth of bytes. The overlay records no hits, so a row read only there can become cold once that budget is spent.
+
+**With collection, after minutes.** Per log byte, the primary wrote and one follower read:
+
+| Data; memory and disk cache; warm-up | Shop writes | Scattered writes |
+| --- | --- | --- |
+| 2 GiB; 256 MiB each; 180 s | 8.6; 2.3 | 9.5; 3.3 |
+| 4 GiB; 512 MiB each; 240 s | 7.3; 1.8 | 13.3; 2.7 |
+
+The first row ran on two CPUs per cluster, and its followers adopted only 88 and 40 times in 120 s.
