@@ -49,7 +49,7 @@ class DatabaseClient {
     return future.is_ready() ? future.take_value() : run_task(await_future(std::move(future)));
   }
 
-  // Repeats `attempt` while it fails with kUnavailable, within the retry timeout.
+  // Repeats `attempt` while it fails with kUnavailable or kStoreFull, within the retry timeout.
   template <typename Function>
   std::invoke_result_t<Function> retry_request(Function attempt) {
     for (RetryState state;;) {

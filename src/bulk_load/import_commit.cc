@@ -24,20 +24,28 @@ std::string encode_transaction(std::span<const FinishedImport> imports, Existing
   return commands;
 }
 
-// After a commit found some import closed: either an earlier attempt committed all, or none can be committed together.
+tl::unexpected<Error> make_unknown_outcome_error(const Error& cause) {
+  return make_error(ErrorCode::kUnavailable, "either all tables were imported or none: {}", cause.message);
+}
+
+// After a commit found some import no longer open. The primary forgets a commit after one lease duration, so "not open"
+// does not rule out that an earlier attempt committed.
 Result<ImportCommit> find_earlier_commit(DatabaseClient& database, std::span<const FinishedImport> imports,
-                                         const std::string& refusal) {
+                                         const LeaseStatus& refused, const std::string& refusal) {
+  if (imports.size() == 1 && refused.state == LeaseState::kCommitted) return ImportCommit{refused.position, true};
+  const auto error = make_error(
+      ErrorCode::kPreconditionFailed,
+      "the primary replied {}; an import ends when it is committed or aborted, or its --lease passes", refusal);
+  bool are_all_committed = true;
   Position position = 0;
   for (const FinishedImport& import : imports) {
     const Result<LeaseStatus> status = renew_import(database, import.id);
-    FSTORE_RETURN_IF_ERROR(status);
-    if (status->state != LeaseState::kCommitted) {
-      return make_error(ErrorCode::kPreconditionFailed,
-                        "the primary replied {}; an import ends when it is committed or aborted, or its --lease passes",
-                        refusal);
-    }
+    if (!status) return make_unknown_outcome_error(status.error());
+    if (status->state == LeaseState::kOpen) return error;
+    are_all_committed = are_all_committed && status->state == LeaseState::kCommitted;
     position = status->position;
   }
+  if (!are_all_committed) return make_unknown_outcome_error(error.value());
   return ImportCommit{position, true};
 }
 
@@ -52,16 +60,14 @@ Result<ImportCommit> commit_imports(DatabaseClient& database, std::span<const Fi
         "the list of tables and packs has {} MiB, and one commit takes 64 MiB; import fewer tables at once",
         commands.size() / kMiB);
   }
-  Result<ImportCommit> commit = database.call_primary(commands, imports.size() + 2).and_then([&](const auto& replies) {
-    const auto refusal = std::ranges::find_if(replies, [](const auto& reply) { return !reply.error.empty(); });
-    const PrimaryReply& reply = refusal != replies.end() ? *refusal : replies.back();
-    return decode_lease_reply(reply).and_then([&](const LeaseStatus& status) -> Result<ImportCommit> {
-      return status.state == LeaseState::kOpen ? ImportCommit{status.position}
-                                               : find_earlier_commit(database, imports, reply.error);
-    });
-  });
-  if (!has_error_code(commit, ErrorCode::kUnavailable)) return commit;
-  return make_error(ErrorCode::kUnavailable, "either all tables were imported or none: {}", commit.error().message);
+  const Result<std::vector<PrimaryReply>> replies = database.call_primary(commands, imports.size() + 2);
+  if (!replies) return make_unknown_outcome_error(replies.error());
+  const auto refusal = std::ranges::find_if(*replies, [](const PrimaryReply& reply) { return !reply.error.empty(); });
+  const PrimaryReply& reply = refusal != replies->end() ? *refusal : replies->back();
+  const Result<LeaseStatus> status = decode_lease_reply(reply);
+  FSTORE_RETURN_IF_ERROR(status);
+  if (status->state == LeaseState::kOpen) return ImportCommit{status->position};
+  return find_earlier_commit(database, imports, *status, reply.error);
 }
 
 }  // namespace fstore

@@ -22,8 +22,9 @@ Result<FinishedImport> read_staged_import(DatabaseClient& database, LeaseId id) 
   FSTORE_RETURN_IF_ERROR(status);
   if (status->state == LeaseState::kCommitted) return FinishedImport{id};
   return make_error(ErrorCode::kNotFound, "import {} {}", id,
-                    status->state == LeaseState::kOpen ? "has not finished with --stage"
-                                                       : "is unknown, or was aborted, or its --lease has passed");
+                    status->state == LeaseState::kOpen
+                        ? "has not finished with --stage"
+                        : "is unknown, or was aborted, or its --lease has passed, before or after a commit");
 }
 
 Status check_disjoint_tables(std::span<const FinishedImport> imports) {

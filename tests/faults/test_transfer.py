@@ -232,3 +232,13 @@ def test_a_killed_export_never_looks_complete(cluster, tmp_path, file_format):
     cluster.page_store.wait_for_injections(1)
     exporter.kill()
     assert [path.read_text() for path in directory.iterdir()] == ["the previous copy"]
+
+
+def test_a_forgotten_commit_is_not_reported_as_failed(cluster, tmp_path):
+    primary = cluster.start_primary()
+    path = write_shuffled_file(tmp_path / "input.jsonl", {b"t": {b"key": b"imported"}})
+    import_id = int(run_successfully(cluster, "import", path, stage=True, lease="5s"))
+    run_successfully(cluster, "import", commit=import_id)
+    position = primary.connect().write("ROW.PUT", "t", "key", "later")
+    wait_until(lambda: primary.get_info()["applied_position"] > position, "the lease's end is logged")
+    assert "imported or none" in run_command(cluster, "import", commit=import_id).stderr
