@@ -118,6 +118,7 @@ class ScaleMeasurement:
         return {
             "read_p99_ms": round(report["reads"]["p99_ms"], 2),
             "read_p999_ms": round(report["reads"]["p999_ms"], 2),
+            "send_delay_p99_ms": round(report["send_delay"]["p99_ms"], 2),
             "failed": [report[kind]["failed"] for kind in ("reads", "writes", "schema_changes")],
             "write_p99_ms": round(report["writes"]["p99_ms"]),
             "lag_p99_ms": round(report["lag"]["p99_ms"], 1),
