@@ -28,7 +28,10 @@ and the written pages become garbage. And relocation reads interior pages that t
 longer pinned, so it first waits for the packs to be durable. The simulation reaches several windows in only 2 to 4 of
 2,000 seeds, so `tests/checkpoint` has a scenario for each.
 
-OVERLOAD_RSS
+In the overload above, the peak was 1,339 and 1,452 MiB before these changes and 785 MiB after them. With the early refusal of
+writes as well, four runs peaked at 705 to 836 MiB. At 5,000 writes/s, where a checkpoint touches 80 MB, nothing changed: 622
+against 618 MiB. No table of more than 1 GiB was measured on this machine; 3 GiB of tables already give most rows a leaf of their
+own, but not a parent.
 
 ## Time is not bounded
 

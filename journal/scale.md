@@ -11,7 +11,7 @@ names. The third copy was not known. The sequencer and the snapshots start from 
 change separately, so a primary that created its tables shared none of them, while a restarted one shared all.
 
 Resident bytes per table, from 1,000 to 1,000,000 tables with 14-byte names and no runs, were 748 on the primary and 359
-on a follower (one run). They are now 356 to 364 and 259 to 263. The parts, by allocated bytes for a 23-byte name and two runs:
+on a follower (one run). After the changes below, three runs gave 356 to 364 and 259 to 264. The parts, by allocated bytes for a 23-byte name and two runs:
 
 | Change | Before | After |
 | --- | --- | --- |
@@ -71,11 +71,20 @@ stale meanwhile.
 the overlay is full would fail bulk loads that flow control handles well, and refusing after a fixed wait would fail a single
 large write on a slow machine. The rule therefore needs both a long queue and an old one. It leaves the cycle as it was: the
 overlay fills, writes are refused until the checkpoint ends, and it fills again. An overlay limit that follows the measured
-checkpoint rate would smooth that, and a per-table account would refuse only the merchant that causes it.
+checkpoint rate would smooth that, and a per-table account would refuse only the merchant that causes it. Fewer of the
+offered writes succeed than before, 13,000 to 18,000 a second against 20,000 to 23,000, partly because the old queue went on
+committing after the load had ended.
 
 **Reads beyond the CPU** are not refused. A refusal costs the same two system calls as a get, and a server cannot tell a
 client that is too fast from one that streams a long pipeline and relies on flow control. Connections take turns, so the
 delay of a client with one request in flight is bounded by the number of connections.
+
+## What the runs do not show
+
+No quiet machine was available for the final figures. A scheduler trace of 40 s found other programs on the readers' reserved
+CPUs for up to 28 ms at a time. Single earlier runs, at load averages of 18 to 50, gave a read p99 of 1.5 ms and a write p99 of
+217 ms at 50,000 writes/s, 0.48 ms with 10,000 sessions, and 1.7 ms at 1,000 schema changes/s; one primary restart of a million
+tables took 3.7 s. Runs of 20 s also never reach the longest manifest chain, which can double what a restart reads.
 
 ## Wrong guesses while measuring
 
