@@ -45,8 +45,24 @@ volume was full, and writes stopped for 242 s, until I moved the store to a larg
 - **Fix, d8fa6fa.** The next batch is read during a checkpoint, and is as large as the last checkpoint. I restarted the
   nodes on it in minute 14. That did not help while the disk was full. Once there was space, stored bytes fell from
   9,312 to 4,745 MiB in two minutes under load and faults, and stayed between 4,500 and 5,200 MiB.
-- **Not fixed:** a full store stays full, because garbage is released only by a checkpoint, which needs space. Every
-  takeover meanwhile added packs that were never published.
+- The full store stayed full, because garbage is released only by a checkpoint, which needs space. Every takeover
+  meanwhile added packs that were never published. See [garbage collection](garbage-collection.md#a-full-store).
+
+## Run 3: b0a9486, eight followers at 40,000 reads/s, filled the store's disk again
+
+Each follower had its own generator machine, which lifted the limit above; nodes had 4 cores. Twenty minutes of random
+faults, then nine of chosen ones; 24 terms. No violation, and no process exited by itself.
+
+- **Filling the disk for 15 s,** nine times, was survived: the primaries refused writes and resumed by themselves.
+- **The last fault, a power loss of everything, was not.** Pages in the disk caches failed their checksums, nine nodes
+  missed at once, and the store served 2.8 million GETs in five minutes. Prewarming timed out with 250 to 730 MiB. Reads
+  failed for 190 s. Checkpoints took up to 51 s, each from a full overlay, and garbage outran its rewriting, which is
+  limited per checkpoint. Then a checkpoint did not fit beside that garbage, and refusing writes could not help: I had
+  assumed that the waiting checkpoint is of the usual size.
+- **The fix** is the option that I had rejected as needing a new term. On the same store, with no load, the checkpoint was
+  abandoned after 35 s, 41 small ones freed 3.6 GB, and the log was checkpointed after two minutes. The run was not repeated.
+- **`fstore check --reads` is slow after faults.** It keeps every version, and 1.9 million indeterminate writes make the hot
+  rows expensive. Merging the histories by position would let it prune.
 
 ## Killing the primary, ab42d77
 
@@ -77,4 +93,3 @@ after the store resumed until 35 s later.
 
 - After a partition of 14 s healed, one follower refused fresh reads for at least 8 s more, and then restarted from the
   newest checkpoint. Its adoption was waiting for a page fetch to time out.
-- A follower that lags during a bulk load reconnects to the primary every 60 ms and logs each attempt.

@@ -34,7 +34,7 @@ has a limit, and the rate of rewriting follows the rate of writing.
 | Option | Verdict |
 | --- | --- |
 | A reserve object that is deleted when the store is full | It costs space all the time, no size suits every database, and writes consume it unless they are refused anyway |
-| Abandon the checkpoint, delete its packs, and write one that only rewrites sparse packs | It would also recover when the waiting checkpoint can never fit. But the manifest's name cannot be reused, since a PUT may land late, so it needs a new term, and that needs space. Not built. |
+| Abandon the checkpoint, delete its packs, and write one that only rewrites sparse packs | First rejected: the manifest's name cannot be reused, since a PUT may land late. Added after fault run 3 hit a checkpoint that could never fit. The manifest now follows the packs, which adds one PUT's latency to each checkpoint. |
 | Refuse writes at the first refused PUT, until the checkpointer is idle | Chosen. The retention window already is a reserve of about 60 checkpoints, and this keeps it for the checkpointer. |
 | Refuse writes after any failed PUT of a checkpoint | A burst of 503s on packs would stop writes that the log could take, so "full" got its own error code |
 | A candidate runs the collector on the stored root | Chosen. The collector's safety never depended on who wrote the root, except for the packs of the current term: those below the highest live one belong to published checkpoints. |

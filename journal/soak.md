@@ -60,3 +60,27 @@ nine minutes on one machine:
 
 It costs about a tenth more written bytes there, and the primary peaked about 200 MiB higher. A checkpoint still empties
 at most 64 packs, so rewriting can fall behind beyond 512 MiB per checkpoint.
+
+## Huge pages
+
+The growth after half an hour was `khugepaged`. On ac8359e the follower grew by 370 MiB in minutes 18 to 28. A sample of
+its resident pages then found 478 MiB that held only zeros, against 153 MiB on the primary. jemalloc's purging splits a
+huge page, `khugepaged` collapses eight ranges every 10 s and fills their holes, and the next purge splits them again
+without releasing the filled holes, which jemalloc believes to be gone. It scans one process at a time, which explains the
+late and separate starts.
+
+| Setting | Commit | Minutes | Follower, MiB: minute 10; end | Primary | In huge pages | Verdict |
+| --- | --- | --- | --- | --- | --- | --- |
+| `thp:always`, purging after 10 s | ac8359e | 51 | 3,000; 3,275 | 3,190; 3,281 | 6 to 10% from minute 6 | Failed at minute 33, level again at 51 |
+| `thp:never` | cbfc102 | 60 | 2,929; 2,934 | 3,162; 3,055 | None | Passed |
+| `thp:always`, purging only at the limit | cbfc102 | 60 | 3,733; 3,925 | 4,075; 3,689 | 99% until the first purge | Passed |
+
+I proposed `thp:never`, since three alternating runs of pipelined gets showed no difference (367, 362 and 389 against 431,
+395 and 341 thousand a second). That was wrong: the generator was probably the limit, and a comparison of CPU time per get
+found 22% (see [the read path](read-path.md)). Nodes use the third setting.
+
+It is bounded rather than flat. The follower crept up by 25 to 70 MiB per ten minutes. The primary reached the limit near
+minute 45, purged 680 MiB, kept 43% of its memory in huge pages, and `khugepaged` began to refill. The limiter counts those
+pages, so a node at its limit pays for them with cache.
+
+Stored bytes stayed within 95.0% of their limit in all three runs.
