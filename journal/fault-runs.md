@@ -60,7 +60,7 @@ faults, then nine of chosen ones; 24 terms. No violation, and no process exited 
   limited per checkpoint. Then a checkpoint did not fit beside that garbage, and refusing writes could not help: I had
   assumed that the waiting checkpoint is of the usual size.
 - **The fix** is the option that I had rejected as needing a new term. On the same store, with no load, the checkpoint was
-  abandoned after 35 s, 41 small ones freed 3.6 GB, and the log was checkpointed after two minutes. The run was not repeated.
+  abandoned after 35 s, about 40 small ones freed 3.6 GB, and the log was checkpointed after two minutes. The run was not repeated.
 - **`fstore check --reads` is slow after faults.** It keeps every version, and 1.9 million indeterminate writes make the hot
   rows expensive. Merging the histories by position would let it prune.
 
