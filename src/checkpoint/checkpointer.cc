@@ -189,7 +189,7 @@ Task<CheckpointBuilder::Output> Checkpointer::build_checkpoint(Memtables memtabl
 }
 
 // Returns false if the store stays full for so long that waiting for the collector is futile.
-Task<bool> Checkpointer::wait_for_packs(Future<CheckpointBuilder::Output>& built) {
+Task<bool> Checkpointer::wait_for_packs(Future<CheckpointBuilder::Output>& built) const {
   for (TimePoint space_time = get_current_time(); !built.is_ready();) {
     const TimePoint now = get_current_time();
     if (now - context_.errors.get_last_store_full_time() > kFullStorePollInterval) space_time = now;

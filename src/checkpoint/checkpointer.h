@@ -37,7 +37,7 @@ class Checkpointer {
   Task<Status> publish_checkpoint(Memtables memtables, GarbageCollector& collector);
   void start_upload(std::string key, std::string bytes, TaskGroup& uploads);
   Task<CheckpointBuilder::Output> build_checkpoint(Memtables memtables, SparsePacks sparse_packs);
-  Task<bool> wait_for_packs(Future<CheckpointBuilder::Output>& built);
+  Task<bool> wait_for_packs(Future<CheckpointBuilder::Output>& built) const;
   Task<> abandon_checkpoint(PackId first_pack, GarbageCollector& collector);
   [[nodiscard]] bool is_full_catalog_due() const;
   Task<FullCatalog> write_full_catalog(CheckpointName name, CatalogTables tables, Catalog catalog);
