@@ -52,3 +52,14 @@ privilege and takes the time from other programs, so only the systemd units set 
 **Pacing** needs no help from the scheduler: the background work runs in slices of 0.2 ms with pauses of 1 ms, spread over
 35% of the time since the previous run, and never pauses when it is behind that schedule or skipping checkpoints. Its
 price is that a checkpoint is published, and then adopted, up to 0.35 s later each, which holds about one more memtable.
+
+Three alternating runs of `bench/measure_shop.py --unpinned --duration 20`, before and after pacing alone, in ms. The host
+was noisy: the null server's p99 ranged from 0.46 to 21 ms, and the last column is the time for which it withheld CPUs.
+
+| | Read p99 | Near adoptions | Control window | Ratio | CPU wait, s |
+| --- | --- | --- | --- | --- | --- |
+| Before | 12.9, 2.8, 2.5 | 24.9, 7.9, 3.4 | 7.3, 1.6, 3.6 | 3.4, 4.8, 0.95 | 108, 22, 30 |
+| After | 3.1, 1.4, 3.1 | 4.3, 1.5, 3.6 | 2.8, 1.2, 2.2 | 1.5, 1.2, 1.6 | 41, 9, 18 |
+
+With the three earlier runs (ratios 2.4, 2.2 and 2.6), pacing about halves the excess near adoptions. A gain in the overall
+p99 is not shown. Still unpaced are decoding the manifest and building the plan, about 5 ms right before the commit.

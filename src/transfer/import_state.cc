@@ -3,6 +3,7 @@
 #include <sys/file.h>
 #include <unistd.h>
 
+#include <cstdio>
 #include <cstdlib>
 #include <filesystem>
 #include <fstream>
@@ -147,10 +148,13 @@ Status ImportState::append_entry(uint64_t fingerprint, std::string result) {
 
 Status ImportState::write_receipt(std::string_view description) const {
   if (!is_resumable()) return {};
-  Result<File> receipt = File::open_file(directory_ + std::string(kReceiptName), O_RDWR | O_CREAT);
+  const std::string path = directory_ + std::string(kReceiptName);
+  const std::string partial_path = path + ".partial";
+  Result<File> receipt = File::open_file(partial_path, O_RDWR | O_CREAT | O_TRUNC);
   FSTORE_RETURN_IF_ERROR(receipt);
   FSTORE_RETURN_IF_ERROR(receipt->write_at(0, description));
   FSTORE_RETURN_IF_ERROR(receipt->sync_data());
+  if (std::rename(partial_path.c_str(), path.c_str()) != 0) return receipt->make_errno_error("rename");
   return File::open_file(directory_, O_RDONLY | O_DIRECTORY).and_then(&File::sync_data);
 }
 
