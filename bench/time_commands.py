@@ -105,11 +105,13 @@ class CommandTimer:
         keys = [format_key(index) for index in range(DELETED_ROW_COUNTS["queue"])]
         rows = [part for key in [b"first", *keys, b"the last"] for part in (key, b"")]
         self.follower.wait_for_checkpoint(self.writer.write("ROW.PUT", "overlay", *rows))
-        self.reader.read("SNAPSHOT.BEGIN", "AFTER", self.writer.write("ROW.DEL", "overlay", *keys))
+        position = self.writer.write("ROW.DEL", "overlay", *keys)
+        self.reader.read("SNAPSHOT.BEGIN", "AFTER", position)
         name = f"past {len(keys):,} deleted rows, before a checkpoint"
         yield f"ROW.SCAN {name}", self.prepare_read([b"first", b"", b"the last", b""], "ROW.SCAN", "overlay")
         yield f"ROW.SCAN REV {name}", self.prepare_read([b"the last", b"", b"first", b""], "ROW.SCAN", "overlay", "REV")
         self.reader.call("SNAPSHOT.END")
+        self.follower.wait_for_checkpoint(position)  # Later cases compare replies, which contain the checkpoint id.
 
     def read_in_snapshot(self) -> None:
         replies = self.reader.call_pipelined([["SNAPSHOT.BEGIN"], ["ROW.GET", "values", 10], ["SNAPSHOT.END"]])
