@@ -20,7 +20,7 @@ comparison: medians of three alternate runs over the 25 s after a cold restart, 
 
 Single runs of the last four rows had a read p99 between 3.3 and 33 ms, set by the other jobs on the machine. The runs
 do not rank those four by latency, and the product was not the lowest. A second comparison, on 8 vCPUs that nothing
-else used, did separate them: the warm read p99 was 56, 4.6, 2.4, 1.7 and 1.7 ms in the order of the table, and the longest
+else used on a busy machine, did separate them: the warm read p99 was 56, 4.6, 2.4, 1.7 and 1.7 ms in the order of the table, and the longest
 schema-change wait 240, 301, 72, 15 and 7.6 ms. Invalidating every handle thus costs latency even with a warm cache.
 
 All the alternatives are milder than the known failures, for reasons that are themselves design choices:
