@@ -1,8 +1,9 @@
 # Audit of the guarantees
 
 The audit is independent of the product's code: it lists the promises, records clients under faults and checks the record.
-Its code is in `tests/audit/`; [testing](../docs/testing.md) has the commands. **It found no wrong answer and no lost write.
-It found two availability defects in the S3 client, both fixed.**
+Its code is in `tests/audit/`; [testing](../docs/testing.md) has the commands. **No node has given a wrong answer.**
+The first audit found two availability defects in the S3 client. The [second](#second-audit) found seven defects in the
+import and export tools, one of which lost acknowledged writes. All are fixed.
 
 ## Promises and their checks
 
@@ -28,7 +29,7 @@ Counts are evaluations in the 14 complete runs listed under [Runs](#runs).
 | Corrupt pages, from the store or the disk cache, are never served | `read_result` | |
 | Recovery within 30 s, without an operator; exit status 0 on SIGTERM | After each fault | 220 faults |
 
-Not checked here: latency, memory bounds, startup errors, authentication, and limits other than the key's. The write
+Not checked here: latency, memory bounds, startup errors, failed logins, and limits other than the key's. The write
 timeout of 2 s has a margin of 5 s for a loaded machine, against a store outage of 8 s. `MAXSTALE` is measured from the
 send time, because a client cannot see when the reply was produced.
 
@@ -112,3 +113,78 @@ missing concurrency limit are the likely rest.
 ## Repeat after the later fixes
 
 `pytest -s tests/audit --long --seed=7` on 6a6c361 passed, with a longest recovery of 1.7 s.
+
+## Second audit
+
+It covers what was added since: imports, exports, users, TLS, batched lookups, overload, a full store, the Python client
+and verification. The expected behaviour was taken from the manual, without reading the implementation. Counts are
+from the three long runs on d4ad0e4, which passed.
+
+| Promise | Check | Count |
+| --- | --- | --- |
+| An import's tables appear together at one position, once, and replace exactly their namesakes | `read_result`, `export_result` | 998,994 reads |
+| An import that reports success is visible from that position on; one that reports failure never is | `import_outcome` | 615 |
+| An export, CSV or JSON Lines, is the sorted state at its position, has all acknowledged writes, and imports back | `export_result`, `latest` | 528 |
+| The tools outlast faults, and fail only for an existing table, a signal or an ended lease | `error_code` | Every tool run |
+| A failed export leaves no file | An assertion | Every failed export |
+| A merchant gets `NOPERM` for another's table, also between batched gets and after a pipelined `AUTH`; its `TABLE.LIST` has only its own | `rights`, `read_result` | 10,616 denials |
+| Gets in pipelines of up to 300 are exact during renames, truncations, drops and replacing imports | `read_result`, `session_order` | |
+| `INFO` and reads agree on their order within a pipeline | `node_order` | |
+| A Python session reads its writes, never goes backward, also from its token, and repeats no write | The replay, `after`, `latest` | 25,772 calls |
+| `fstore inspect --verify` finds no damage, live under faults and at the end | `error_code` | 100 |
+| Killed imports and deposed primaries leak nothing | No pack remains after all tables are dropped | Every run |
+| A primary that cannot write is replaced; a full store and overload end without an operator | Recovery within 30 s | |
+
+Not checked: reloading of rights and certificates, nodes without a users file, named columns and malformed input,
+imports larger than the sort's memory, exports to a pipe, and the Python client's scans and snapshots. The full store is
+simulated by status 507 for a while, so collecting garbage to make room is not exercised.
+
+### Changes to the method
+
+Every node requires a user, and TLS with an odd seed. Two nodes have one reader thread, which all merchants share. A
+fourth group of tables receives imports from two importers, beside ordinary writes. They run plainly, with
+`--resume-dir`, or staged, and get SIGKILL, SIGTERM or a pause beyond a lease of 3 s. The long form has four more faults:
+a full store, a primary whose PUTs fail, slow page fetches, and a flood of writes while checkpoints stall. The short form
+waits 0.3 s between faults instead of 1 s, to stay under a minute.
+
+A killed import can commit at any later time, and keeping each one pending would multiply the replay's states. So each
+import also creates a marker table that nothing drops. The first listing with the marker bounds its position, and an
+import whose marker never appears must have no effect. `test_checker.py` now plants 36 violations. One of them showed
+that the replay first let a successful import stay unapplied until the next listing; it no longer does.
+
+### Findings
+
+| Defect | Found by | Fixed in |
+| --- | --- | --- |
+| **A repeated `import --replace --resume-dir` replaced its tables twice, and lost the writes in between.** It deleted its journal about 30 ms before it printed its result, and a kill in between left no sign of the commit. It now leaves a receipt. | Long 21: seven reads returned imported rows that had been overwritten | c5851f3 |
+| An import that had committed exited with the error `import N is committed`, when replies to it were delayed for longer than its lease. | Long 21, `import_outcome` | a941e2b |
+| An import that had committed reported a plain failure, when it could ask again only after its lease. It now reports that all or none was imported. | Long 22, `import_outcome` | a941e2b |
+| An import or export that started during a store outage failed after 2 s, whatever `--retry-timeout` was. | Short 2 and 3 | 5f9cb73 |
+| An import failed at once on a full store, instead of retrying. | Long 22 to 24 | c5851f3 |
+| A repeated commit printed the position of the repetition as its own. It now says "at or before". | A manual trial | c5851f3 |
+| A kill could leave the new receipt empty, so the next run named no commit. It is now renamed into place. | Long 22 | d4ad0e4 |
+
+Wrong guesses: an import that ended with `READONLY` looked like a failure to follow a failover, but 334 runs during 50
+promotions all passed. The tools print their last error on SIGTERM, which probably explains it; the audit now records its
+signals, and no such failure has occurred without one. Stalling the log did not reproduce the second and third defect,
+because a stalled primary lets no lease end. Blocking the replies and pausing the tool did.
+
+The guarantees still said that a primary that cannot write is not replaced, which contradicted both the operations page
+and the cluster.
+
+### Runs of the second audit
+
+On 14 to 18 cores shared with other work, at load averages of 30 to 55, up to four runs at once.
+
+| Product | Form and seeds | Result |
+| --- | --- | --- |
+| Before 5f9cb73 | Short 1, three times | Passed |
+| Before 5f9cb73 | Short 2, 3; long 21, 22 | Failed with the defects above. Only long 21 reached the checker. |
+| 5f9cb73 | Short 4, 5 | Passed |
+| 5f9cb73 | Long 23, 24 | Failed only on the full store |
+| c5851f3 | Short 1 | Passed |
+| c5851f3 | Long 21, 22 | One `import_outcome` violation each |
+| b941b40 | Long 21, 25 | Passed; longest recovery 3.9 s |
+| b941b40 | Long 22 | Failed on the empty receipt, before the checker |
+| d4ad0e4 | Long 22, and the new seeds 31 and 32 | Passed; longest recovery 4.6 s |
+| d4ad0e4 | Short 1 | Passed in 53 s |
