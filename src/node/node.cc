@@ -19,6 +19,7 @@ constexpr Duration kSweepDuration = 5s;
 constexpr Duration kSweepStepInterval = 25ms;
 constexpr Duration kDrainPollInterval = 5ms;
 constexpr Duration kPromotionTimeout = 30s;
+constexpr Duration kSuccessorTimeout = 1s;
 constexpr int kMaxFirstContactFactor = 32;
 // A batch of sparse packs takes at most this fraction of the memory.
 constexpr size_t kRewriteMemoryDivisor = 8;
@@ -188,7 +189,7 @@ Future<WriteResult> Node::submit_write(ClientId client, Transaction transaction)
   Future<WriteResult> future = promise.get_future();
   environment_.control.post(
       [this, client, transaction = std::move(transaction), promise = std::move(promise)]() mutable {
-        if (!primary_ || is_draining_) return promise.set_value(get_write_refusal());
+        if (!primary_ || is_draining_) return control_tasks_.spawn(refuse_write(std::move(promise)));
         if (primary_->is_store_full() && !std::ranges::all_of(transaction, is_allowed_when_full)) {
           return promise.set_value({WriteResult::Outcome::kUnavailable, 0, "the store is full"});
         }
@@ -197,10 +198,22 @@ Future<WriteResult> Node::submit_write(ClientId client, Transaction transaction)
   return future;
 }
 
+// A primary that met its successor's seal learns that node's address only from the next read of the root.
+Task<> Node::refuse_write(Promise<WriteResult> promise) {
+  const TimePoint deadline = get_current_time() + std::min(kSuccessorTimeout, options_.primary.write_timeout / 2);
+  for (Signal& changed = roots_.get_change_signal();
+       lost_term_count_ > 0 && !primary_ && get_current_time() < deadline;) {
+    const uint64_t generation = changed.get_generation();
+    if (roots_.get_newest_root()->primary_address != options_.advertise_address) break;
+    co_await changed.wait_for_change(generation, deadline);
+  }
+  promise.set_value(get_write_refusal());
+}
+
 WriteResult Node::get_write_refusal() const {
   using Outcome = WriteResult::Outcome;
   const NodeStatus status = get_status();
-  if (primary_) return {Outcome::kUnavailable, 0, "the primary is shutting down"};
+  if (primary_ && is_draining_) return {Outcome::kUnavailable, 0, "the primary is shutting down"};
   if (!status.primary_address.empty() && status.primary_address != options_.advertise_address && follower_) {
     return {Outcome::kReadOnly, 0, status.primary_address};
   }

@@ -80,6 +80,7 @@ class Node final : public NodeApi {
   Task<> wait_for_write_replies(Promise<Status> promise);
   Task<> reclaim_memory();
   Task<> sweep_cache();
+  Task<> refuse_write(Promise<WriteResult> promise);
   [[nodiscard]] WriteResult get_write_refusal() const;
 
   NodeOptions options_;

@@ -23,6 +23,19 @@ class FencingTest : public ClusterFixture {
   }
 };
 
+TEST_F(FencingTest, DeposedPrimaryNamesItsSuccessorOnceItReadsTheRoot) {
+  start_cluster();
+  inject_fault(0, kGet, kRootKey, kHoldRequest);
+  replace_paused_primary();
+  get_node(0).resume();
+  ASSERT_EQ(run_command(0, {"ROW.PUT", "t", "k", "lost"}).get_error_code(), "INDETERMINATE");
+
+  const Future<Response> reply = send_command(0, {"ROW.PUT", "t", "k", "refused"});
+  run_for(100ms);
+  remove_faults(0);
+  EXPECT_EQ(wait_for_reply(reply).get_error_code(), "READONLY");
+}
+
 TEST_F(FencingTest, ResumedPrimaryCannotCommit) {
   start_cluster();
   put_row("k", "old");
