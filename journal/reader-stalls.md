@@ -62,4 +62,16 @@ was noisy: the null server's p99 ranged from 0.46 to 21 ms, and the last column 
 | After | 3.1, 1.4, 3.1 | 4.3, 1.5, 3.6 | 2.8, 1.2, 2.2 | 1.5, 1.2, 1.6 | 41, 9, 18 |
 
 With the three earlier runs (ratios 2.4, 2.2 and 2.6), pacing about halves the excess near adoptions. A gain in the overall
-p99 is not shown. Still unpaced are decoding the manifest and building the plan, about 5 ms right before the commit.
+p99 is not shown.
+
+**Two more changes** were tried together, on followers with four CPUs each that ran side by side under one workload (four
+runs of 30 s, the CPUs swapped between runs). One paced the building of the plan, the last 3 ms before the commit. The other
+keeps all other threads off the CPUs of `--reader-cpus`, so it affects only pinned followers.
+
+| Read p99 (near adoptions), ms | Before | After |
+| --- | --- | --- |
+| Pinned | 0.41, 0.35, 0.47, 0.88 (0.38, 1.16, 0.40, 0.81) | 0.27, 0.18, 0.35, 1.10 (0.82, 0.19, 0.26, 1.11) |
+| Not pinned, so pacing the plan alone | 0.56, 0.38, 0.59, 1.01 (0.79, 0.49, 0.56, 1.19) | 0.47, 0.44, 0.89, 0.90 (0.56, 4.6, 1.37, 1.10) |
+
+Pacing the plan gained nothing and was dropped. The exclusion lowered the p99 in three runs of four, and stayed. Freeing
+the replaced handles and the memtable is still one unpaced step of about 2 ms after each commit.

@@ -38,6 +38,13 @@ void pin_current_thread(const CpuList& cpus, size_t thread_index) {
   }
 }
 
+void exclude_cpus(const CpuList& cpus) {
+  cpu_set_t remaining;
+  if (sched_getaffinity(0, sizeof remaining, &remaining) != 0) return;
+  for (const size_t cpu : cpus) CPU_CLR(cpu, &remaining);
+  if (CPU_COUNT(&remaining) >= 2) sched_setaffinity(0, sizeof remaining, &remaining);
+}
+
 void lower_current_thread_priority() {
   // On Linux both calls affect one thread. A SCHED_BATCH thread does not preempt another when it wakes up.
   const sched_param parameters{};

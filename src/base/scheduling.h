@@ -19,6 +19,9 @@ Status check_cpu_is_usable(size_t cpu);
 // Pins the calling thread to the CPU at `thread_index`, modulo the list's length. Does nothing for an empty list.
 void pin_current_thread(const CpuList& cpus, size_t thread_index);
 
+// Keeps the calling thread, and the threads that it starts, off `cpus`, if at least two others are usable.
+void exclude_cpus(const CpuList& cpus);
+
 // Makes the calling thread yield its CPU to normal threads, while keeping about a tenth of it under contention.
 void lower_current_thread_priority();
 

@@ -96,6 +96,7 @@ Status run_node(const NodeArguments& arguments) {
   std::random_device entropy;
   options.node.random_seed = std::uniform_int_distribution<uint64_t>()(entropy);
 
+  exclude_cpus(options.reader_cpus);
   // Blocked before any thread starts, so that only wait_for_termination() receives them.
   sigset_t signals;
   sigemptyset(&signals);
