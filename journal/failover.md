@@ -39,3 +39,9 @@ makes a PUT of its own, only while the primary reports a log write that is a tim
 
 The takeover comes four timeouts after the write stalls. A primary that can write the log but not checkpoints is still
 not replaced: the log's prefix would be the wrong thing to probe, and a fault of one prefix usually affects every node.
+
+## A follower that answered `UNAVAILABLE`
+
+A fault test failed once under AddressSanitizer: a deposed primary reported `role:follower` but refused a write with
+`UNAVAILABLE` instead of `READONLY`. It had met the seal, and its newest root still named itself. The test was right, so
+such a write now waits up to a second for the next root, and the reply names the successor.

@@ -188,3 +188,6 @@ On 14 to 18 cores shared with other work, at load averages of 30 to 55, up to fo
 | b941b40 | Long 22 | Failed on the empty receipt, before the checker |
 | d4ad0e4 | Long 22, and the new seeds 31 and 32 | Passed; longest recovery 4.6 s |
 | d4ad0e4 | Short 1 | Passed in 53 s |
+
+After two later changes (a deposed primary names its successor; other threads keep off pinned readers' CPUs), the unchanged
+long form passed again on 128197a, with the new seeds 41 and 42.

@@ -45,3 +45,7 @@ the failures only from 1 of 800 to 2 of 1,000, so the script runs 3,000 seeds by
 
 Of the session's final check, only the freshness part can fail. The position part is redundant today: a session
 executes reads one at a time and after its pending writes, so its last position cannot move during a read.
+
+On 128197a, with imports, exports and a full store among the faults, none of 100,000 seeds fails. Thirteen of the fifteen
+mutations are caught within 500 seeds. `root-reread-after-sealing` and `failed-write-waits-for-commit` are not, and fail 12
+and 32 of 12,000.
