@@ -62,7 +62,7 @@ faults, then nine of chosen ones; 24 terms. No violation, and no process exited 
 - **The fix** is the option that I had rejected as needing a new term. On the same store, with no load, the checkpoint was
   abandoned after 35 s, about 40 small ones freed 3.6 GB, and the log was checkpointed after two minutes. The run was not repeated.
 - **`fstore check --reads` is slow after faults.** It keeps every version, and 1.9 million indeterminate writes make the hot
-  rows expensive. Merging the histories by position would let it prune.
+  rows expensive: each follower's history took 24 to 36 minutes. Merging the histories by position would let it prune.
 
 ## Killing the primary, ab42d77
 

@@ -73,6 +73,7 @@ late and separate starts.
 | --- | --- | --- | --- | --- | --- | --- |
 | `thp:always`, purging after 10 s | ac8359e | 51 | 3,000; 3,275 | 3,190; 3,281 | 6 to 10% from minute 6 | Failed at minute 33, level again at 51 |
 | `thp:never` | cbfc102 | 60 | 2,929; 2,934 | 3,162; 3,055 | None | Passed |
+| `thp:never` | b0a9486 | 60 | 2,937; 2,942 | 3,159; 3,118 | None | Passed |
 | `thp:always`, purging only at the limit | cbfc102 | 60 | 3,733; 3,925 | 4,075; 3,689 | 99% until the first purge | Passed |
 
 I proposed `thp:never`, since three alternating runs of pipelined gets showed no difference (367, 362 and 389 against 431,
@@ -83,4 +84,4 @@ It is bounded rather than flat. The follower crept up by 25 to 70 MiB per ten mi
 minute 45, purged 680 MiB, kept 43% of its memory in huge pages, and `khugepaged` began to refill. The limiter counts those
 pages, so a node at its limit pays for them with cache.
 
-Stored bytes stayed within 95.0% of their limit in all three runs.
+Stored bytes stayed within 95.0% of their limit in all these runs.
