@@ -51,7 +51,8 @@ shootdowns, which also interrupt the readers.
 | At 16,000 misses a second, pinned and retired pages still moved the heap by more than 32 MiB | The cache leaves 64 MiB of the limit unallocated | Together with the end of timed purging, the warm thread went from 0.30 to 0.08 cores |
 
 Before that last change, the `large` scenario peaked at 1,227 and 1,295 MiB with a limit of 1,024, the second beyond the
-stated margin. It was not repeated at full size. Since then the excess was 129 to 153 MiB in three smaller runs of it, 152 MiB
+stated margin. A [repeat at full size](final-measurements.md#data-four-times-the-caches) on a busy host peaked at 1,765 MiB.
+Otherwise the excess was 129 to 153 MiB in three smaller runs of it, 152 MiB
 in the `disk` scenario (before: up to 222), and 149 and 150 MiB in bulk loads at 512 and 1,024 MiB.
 
 **Open.** Shrinking the cache frees scattered pages, and purging those splits huge pages.
