@@ -63,3 +63,21 @@ Plain S3-FIFO promotes a page after one hit. A scan hits each page several times
 repeated execution and the next slice. So new leaves first pass an entry queue (1/32 of the cache) whose hits are
 discarded, like the correlated reference period of 2Q. Its price is that a page which is hit only while in that queue
 stays unprotected. `PageCacheTest.StaysBoundedAndKeepsHotPagesDuringScan` hits each scanned page five times.
+
+## Open: the limit under an overload of misses
+
+One run of `bench/cold_cache.py large` on a0303b8 failed 18% of its reads and peaked 741 MiB over a limit of 1 GiB. Keeping
+huge pages was the suspect, since reusing one purged page faults in 2 MiB. Single runs of 20 s on another machine, two at a
+time on 15 CPUs each; the last two reused the stores of the first two:
+
+| Build | Failed reads | Adoptions | Peak, MiB |
+| --- | --- | --- | --- |
+| 128197a with `MALLOC_CONF=thp:never` | 9% | 21 | 1,104 |
+| 8193385, before timed purging was turned off | 26% | 12 | 1,242 |
+| 128197a with `PR_SET_THP_DISABLE` at the first purge | 34% | 4 | 1,269 |
+| 128197a | 30% | 1 | 1,287 |
+
+The earlier commit fails too, so the failed reads are no regression: the load is at the follower's capacity. The 741 MiB
+did not recur, and disabling huge pages at the first purge showed no gain, so it was not kept. Two leads remain. Without
+huge pages from the start, everything was better in this scenario. And adoption starves behind readers' misses, so the
+overlay grows.

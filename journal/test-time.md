@@ -17,3 +17,6 @@ Not done:
 - Precompiled headers would attack the real cost: parsing is 3.0 of that protocol file's 4.6 s at `-O2`. But a
   precompiled header holds absolute paths, so a fresh clone would be expected to miss the compiler cache that it now hits.
 - One clang-tidy run per directory would parse the shared headers once, but files reuse names in anonymous namespaces.
+
+With a warm compiler cache, all stages take 7.7 minutes on 30 cores, and the `release` stage alone 14 minutes on two. The
+other stages have not run on two cores.
