@@ -85,3 +85,7 @@ minute 45, purged 680 MiB, kept 43% of its memory in huge pages, and `khugepaged
 pages, so a node at its limit pays for them with cache.
 
 Stored bytes stayed within 95.0% of their limit in all these runs.
+
+A last run on cffe729, where nodes turn timed purging off themselves, was stopped after 53 minutes. Every check of
+`bench/soak.py report` passed, with stored bytes at most 94.2% of the limit. The primary's resident memory rose by 4.8% from
+the middle to the last third, just inside the tolerance, to a peak of 4,221 MiB under a limit of 4,096.
