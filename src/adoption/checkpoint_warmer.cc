@@ -72,32 +72,34 @@ Task<> CheckpointWarmer::rebuild_pages(const Catalog& earlier_changes, const Man
   const auto memtables =
       snapshot_.get_frozen_memtables(earlier_changes.checkpoint.point.next_slot.sequence, end_sequence);
   const auto is_missing = [&](const PageReference& page) { return !cache_.is_page_local(page.key); };
-  TaskGroup tasks;
-  Pacer pacer(pages.tables.size(), pacing_period);
-  for (const TablePages& table : pages.tables) {
-    if (pacer.count_step()) co_await pacer.end_slice();
-    if (std::ranges::none_of(table.updated, is_missing)) continue;
-    if (tasks.get_task_count() == kMaxConcurrentTableCount) {
-      co_await tasks.wait_for_task_count(kMaxConcurrentTableCount - 1);
-    }
-    tasks.spawn(rebuild_table(find_descriptor(snapshot_, earlier_changes, table.table),
-                              collect_table_rows(memtables, table.table), pages.layout, table));
-  }
-  co_await tasks.join();
-
-  pacer = Pacer(pages.tables.size(), pacing_period / kCheckingPeriodDivisor);
   boost::unordered_flat_set<TableId> tables_without_runs;
   for (const CatalogEntry& entry : manifest.tables) {
     if (entry.descriptor.runs.empty()) tables_without_runs.insert(entry.id);
   }
+  TaskGroup tasks;
+  Pacer pacer(pages.tables.size(), pacing_period);
+  for (const TablePages& table : pages.tables) {
+    if (pacer.count_step()) co_await pacer.end_slice();
+    if (pages.is_merge_step(table) || std::ranges::none_of(table.updated, is_missing)) continue;
+    if (tasks.get_task_count() == kMaxConcurrentTableCount) {
+      co_await tasks.wait_for_task_count(kMaxConcurrentTableCount - 1);
+    }
+    tasks.spawn(rebuild_table(find_descriptor(snapshot_, earlier_changes, table.table),
+                              collect_table_rows(memtables, table.table), pages.layout, table,
+                              tables_without_runs.contains(table.table)));
+  }
+  co_await tasks.join();
+
+  pacer = Pacer(pages.tables.size(), pacing_period / kCheckingPeriodDivisor);
   for (const TablePages& table : pages.tables) {
     if (pacer.count_step()) co_await pacer.end_slice();
     obsolete_pages_.insert(obsolete_pages_.end(), table.obsolete.begin(), table.obsolete.end());
     size_t missing_bytes = 0;
     for (const PageReference& page : table.updated) missing_bytes += is_missing(page) ? page.length : 0;
     const bool is_merge = !table.updated.empty() && tables_without_runs.contains(table.table);
-    if (is_merge && (missing_bytes > free_bytes_ || merged_tables_.contains(table.table))) {
-      merged_tables_[table.table] = end_sequence;
+    const bool is_step = pages.is_merge_step(table);
+    if (is_step || (is_merge && (missing_bytes > free_bytes_ || merged_tables_.contains(table.table)))) {
+      merged_tables_[table.table] = is_step ? std::nullopt : std::optional(end_sequence);
       for (const PageReference& page : table.updated) new_pages_.insert(page.key);
     } else if (missing_bytes > 0) {
       free_bytes_ -= std::min(free_bytes_, missing_bytes);
@@ -113,10 +115,11 @@ Task<> CheckpointWarmer::rebuild_pages(const Catalog& earlier_changes, const Man
 }
 
 Task<> CheckpointWarmer::rebuild_table(TableDescriptor table, std::vector<Row> rows, const TableLayout& layout,
-                                       const TablePages& pages) {
+                                       const TablePages& pages, bool is_merge) {
   if (rows.empty()) co_return;
   PageLoader loader(fetcher_, PageLoader::Mode::kBackground);
-  TableUpdate update(std::move(table), std::move(rows), layout, loader);
+  TableUpdate update(std::move(table), std::move(rows), layout, loader,
+                     is_merge ? TableUpdate::Scope::kRunsAndBase : TableUpdate::Scope::kRunsOnly);
   while (!update.load_inputs()) {
     if (loader.needs_store()) co_return record_rare_branch("pages fetched because their inputs are not cached");
     if (!co_await loader.fetch_missing_pages()) co_return;
@@ -142,8 +145,13 @@ Task<Status> CheckpointWarmer::warm_merged_tables(const Catalog& changes, TimePo
   for (const auto& [table, end_sequence] : merged_tables_) {
     const auto entry = changes.tables.find(table);
     if (entry == changes.tables.end() || entry->second.descriptor.base.is_empty()) continue;
-    tables.push_back({find_descriptor(snapshot_, Catalog(), table), entry->second.descriptor.base.root,
-                      collect_table_rows(snapshot_.get_frozen_memtables(begin_sequence, end_sequence), table)});
+    MergedTable& merged =
+        tables.emplace_back(find_descriptor(snapshot_, Catalog(), table), entry->second.descriptor.base.root);
+    if (end_sequence) {
+      merged.logged_rows = collect_table_rows(snapshot_.get_frozen_memtables(begin_sequence, *end_sequence), table);
+    } else if (std::vector<Tree>& runs = merged.old_table.runs; !runs.empty()) {
+      runs.erase(runs.begin(), runs.end() - 1);
+    }
   }
   if (tables.empty()) co_return Status();
   size_t log_bytes = 0;

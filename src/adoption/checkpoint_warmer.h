@@ -31,8 +31,8 @@ class CheckpointWarmer {
   Task<> mark_replaced_pages_obsolete(Duration pacing_period);
 
  private:
-  Task<> rebuild_table(TableDescriptor table, std::vector<Row> rows, const TableLayout& layout,
-                       const TablePages& pages);
+  Task<> rebuild_table(TableDescriptor table, std::vector<Row> rows, const TableLayout& layout, const TablePages& pages,
+                       bool is_merge);
   Task<Status> warm_merged_tables(const Catalog& changes, TimePoint deadline);
 
   const Snapshot& snapshot_;
@@ -43,8 +43,9 @@ class CheckpointWarmer {
   PageKeySet obsolete_page_set_;
   std::vector<PageKey> obsolete_pages_;
   size_t free_bytes_;  // What the memory cache can take without evicting.
-  // The tables that are left to MergeWarmer, each with the log sequence at which its newest merge ends.
-  std::map<TableId, uint64_t> merged_tables_;
+  // The tables that are left to MergeWarmer, each with the log sequence at which its newest merge ends, or with
+  // none if that merge is a step, which takes rows of the oldest run only.
+  std::map<TableId, std::optional<uint64_t>> merged_tables_;
 };
 
 }  // namespace fstore

@@ -91,38 +91,39 @@ Task<> MergeWarmer::warm_table(const MergedTable& table, std::span<const NewSubt
   // Each round loads one more level from the secondary cache.
   do {
     const auto ignore_leaf = [](const PageKey&) {};
-    for (const Tree& run : table.old_table.runs) visit_replaced_leaves(run.root, loader, ignore_leaf);
-    visit_replaced_leaves(table.old_table.base.root, loader, ignore_leaf);
+    for (const Tree& run : table.old_table.runs) visit_input_leaves(run.root, true, loader, ignore_leaf);
+    visit_input_leaves(table.old_table.base.root, false, loader, ignore_leaf);
   } while (loader.has_missing_pages() && co_await loader.fetch_missing_pages(deadline_));
   warm_leaves(table, leaves, loader);
 }
 
-// Visits the replaced leaves that are in memory, in key order, and notes as missing those in the secondary cache.
-void MergeWarmer::visit_replaced_leaves(const Subtree& subtree, PageLoader& loader,
-                                        absl::FunctionRef<void(const PageKey&)> visit) {
+// Visits the leaves of a run, or the replaced ones of a base, that are in memory, in key order. Those in the secondary
+// cache are noted as missing.
+void MergeWarmer::visit_input_leaves(const Subtree& subtree, bool is_run, PageLoader& loader,
+                                     absl::FunctionRef<void(const PageKey&)> visit) {
   const PageKey& key = subtree.page.key;
-  if (!obsolete_pages_.contains(key) || !(loader.is_page_pinned(key) || cache_.is_page_local(key))) return;
+  if (!(is_run || obsolete_pages_.contains(key)) || !(loader.is_page_pinned(key) || cache_.is_page_local(key))) return;
   const PageView page = loader.find_page(subtree.page);
   if (!page) return;
   if (page.is_leaf()) return visit(key);
   for (size_t index = 0; index < page.get_entry_count(); ++index) {
-    visit_replaced_leaves(get_child_subtree(page, index), loader, visit);
+    visit_input_leaves(get_child_subtree(page, index), is_run, loader, visit);
   }
 }
 
 void MergeWarmer::warm_leaves(const MergedTable& table, std::span<const NewSubtree> leaves, PageLoader& loader) {
   std::vector<PageKey> old_leaves;
-  const auto collect_rows = [&](const Tree& tree) {
+  const auto collect_rows = [&](const Tree& tree, bool is_run) {
     std::vector<Row> rows;
-    visit_replaced_leaves(tree.root, loader, [&](const PageKey& key) {
+    visit_input_leaves(tree.root, is_run, loader, [&](const PageKey& key) {
       loader.get_pinned_page(key)->get_view().append_rows(rows);
       old_leaves.push_back(key);
     });
     return rows;
   };
   std::vector<Row> recent_rows = table.logged_rows;
-  for (const Tree& run : table.old_table.runs) recent_rows = merge_rows(recent_rows, collect_rows(run));
-  const std::vector<Row> base_rows = collect_rows(table.old_table.base);
+  for (const Tree& run : table.old_table.runs) recent_rows = merge_rows(recent_rows, collect_rows(run, true));
+  const std::vector<Row> base_rows = collect_rows(table.old_table.base, false);
   const HotKeys hot_keys(old_leaves, cache_);
 
   std::string bytes;

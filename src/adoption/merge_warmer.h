@@ -18,7 +18,7 @@ Task<Status> fetch_new_pages(PageFetcher& fetcher, std::vector<PageReference> pa
                              TimePoint deadline);
 
 struct MergedTable {
-  TableDescriptor old_table;
+  TableDescriptor old_table;  // With only the runs that were merged.
   Subtree new_base;
   std::vector<Row> logged_rows;  // The rows that the new base has and `old_table` lacks, sorted by key.
 };
@@ -52,7 +52,8 @@ class MergeWarmer {
 
   Task<Status> find_new_leaves(const std::vector<MergedTable>& tables, std::vector<std::vector<NewSubtree>>& leaves);
   Task<> warm_table(const MergedTable& table, std::span<const NewSubtree> leaves);
-  void visit_replaced_leaves(const Subtree& subtree, PageLoader& loader, absl::FunctionRef<void(const PageKey&)> visit);
+  void visit_input_leaves(const Subtree& subtree, bool is_run, PageLoader& loader,
+                          absl::FunctionRef<void(const PageKey&)> visit);
   void warm_leaves(const MergedTable& table, std::span<const NewSubtree> leaves, PageLoader& loader);
 
   PageFetcher& fetcher_;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <utility>
 #include <vector>
 
 #include "cache/page_fetcher.h"
@@ -31,6 +32,8 @@ class PageLoader {
   }
   void note_missing_page(const PageReference& reference) { missing_.push_back(reference); }
   void forget_missing_pages() { missing_.clear(); }
+  // For a caller that fetches and pins them itself.
+  std::vector<PageReference> take_missing_pages() { return std::exchange(missing_, {}); }
   [[nodiscard]] const PageCache& get_cache() const { return cache_; }
   [[nodiscard]] bool is_page_pinned(const PageKey& key) const { return pinned_.contains(key); }
   // For Mode::kBackground, after find_page() returned the page.

@@ -118,6 +118,11 @@ struct PageList {
   TableLayout layout;
   std::vector<TablePages> tables;
 
+  // A table's second entry, which follows its first, has the pages of a merge of part of its oldest run into its base.
+  // `entry` is an element of `tables`.
+  [[nodiscard]] bool is_merge_step(const TablePages& entry) const {
+    return &entry != tables.data() && (&entry - 1)->table == entry.table;
+  }
   [[nodiscard]] bool is_valid() const { return layout.is_valid(); }
   static void visit_fields(auto& self, auto& archive) { archive(self.layout, self.tables); }
 };
