@@ -41,6 +41,10 @@ bool SocketAddress::is_wildcard() const {
 }
 
 Result<SocketAddress> resolve_address(std::string_view address) {
+  return resolve_all_addresses(address).map([](const auto& addresses) { return addresses.front(); });
+}
+
+Result<std::vector<SocketAddress>> resolve_all_addresses(std::string_view address) {
   const size_t colon = address.rfind(':');
   const std::string port(colon == std::string_view::npos ? "" : address.substr(colon + 1));
   uint16_t port_number = 0;
@@ -56,8 +60,11 @@ Result<SocketAddress> resolve_address(std::string_view address) {
   if (const int error = getaddrinfo(host.c_str(), port.c_str(), &hints, &entries); error != 0) {
     return make_error(ErrorCode::kUnavailable, "cannot resolve '{}': {}", address, gai_strerror(error));
   }
-  SocketAddress result{.length = entries->ai_addrlen, .host = std::move(host)};
-  std::memcpy(&result.storage, entries->ai_addr, entries->ai_addrlen);
+  std::vector<SocketAddress> result;
+  for (const addrinfo* entry = entries; entry != nullptr; entry = entry->ai_next) {
+    result.push_back({.length = entry->ai_addrlen, .host = host});
+    std::memcpy(&result.back().storage, entry->ai_addr, entry->ai_addrlen);
+  }
   freeaddrinfo(entries);
   return result;
 }

@@ -4,6 +4,7 @@
 
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/file_descriptor.h"
 #include "base/result.h"
@@ -22,6 +23,8 @@ struct SocketAddress {
 
 // Resolves HOST:PORT or [IPV6]:PORT. Blocks while a host name is looked up.
 Result<SocketAddress> resolve_address(std::string_view address);
+// The same, but returns every address, the preferred one first. The result is not empty.
+Result<std::vector<SocketAddress>> resolve_all_addresses(std::string_view address);
 
 // Returns a non-blocking listening socket with SO_REUSEADDR and TCP_NODELAY, which accepted sockets inherit.
 Result<FileDescriptor> listen_on_address(std::string_view address);

@@ -1,1 +1,1 @@
-fstore_add_library(http fstore_base CURL::libcurl)
+fstore_add_library(http fstore_base fstore_net CURL::libcurl)

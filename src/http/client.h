@@ -1,78 +1,77 @@
 #pragma once
 
-#include <curl/curl.h>
-
-#include <array>
+#include <deque>
 #include <memory>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/bytes.h"
-#include "base/event_loop.h"
-#include "base/result.h"
-#include "base/signal.h"
-#include "http/message.h"
+#include "base/task_group.h"
+#include "http/client_connection.h"
+#include "http/host_resolver.h"
+#include "net/tls_context.h"
 
 namespace fstore {
 
 struct HttpClientOptions {
-  std::string origin;          // http(s)://HOST[:PORT]
-  std::string ca_bundle_path;  // Empty selects the system's bundle.
-  size_t buffer_size = 64 * kKiB;
-  // Idle connections are closed beyond this total. libcurl scans them for each transfer, so a few hundred is the limit.
-  size_t max_pooled_connection_count = 16;
+  std::shared_ptr<HostResolver> resolver;
+  std::optional<TlsContext> tls;
 };
 
-// Keep-alive HTTP/1.1 connections to one origin, driven by libcurl on an event loop. Used on that loop only, and
-// destroyed after its transfers. It follows no redirect and uses no proxy.
+// Keep-alive HTTP/1.1 connections to one origin. Used on one event loop only, and destroyed after its transfers. It
+// follows no redirect and uses no proxy.
 class HttpClient {
  public:
   HttpClient(EventLoop& loop, HttpClientOptions options);
-  ~HttpClient();
 
-  // Later transfers close, instead of reusing, the connections that have been idle since before `time`. libcurl counts
-  // whole seconds, so this starts up to 2 s after `time`, and includes those that became idle up to 1 s after it.
+  // Closes the connections that have been idle since before `time`.
   void expire_idle_connections(TimePoint time);
 
  private:
   friend class HttpTransfer;
-  class Pool;
+  using Connection = std::unique_ptr<HttpClientConnection>;
+  struct IdleConnection {
+    Connection connection;
+    TimePoint idle_time;  // When it became idle.
+  };
 
+  // Returns null if there is none.
+  Connection take_idle_connection();
+  Task<Result<Connection>> open_connection();
+  void release_connection(Connection connection);
+
+  EventLoop& loop_;
   HttpClientOptions options_;
-  std::unique_ptr<Pool> pool_;
+  std::vector<char> receive_buffer_;
+  size_t opened_connection_count_ = 0;
+  std::deque<IdleConnection> idle_connections_;  // Oldest first.
 };
 
-// One request in flight, with no timeout of its own. Destroying it early closes its connection.
+// One request in flight, with no timeout of its own. Destroying it early closes its connection. A request whose reused
+// connection ends without any response is repeated once, on a new connection.
 class HttpTransfer {
  public:
-  // Notifies `finished` when the transfer ends. `body` may be null. A response body over `max_response_size` fails it.
+  // Notifies `finished` when the transfer ends, which may be at once. `head` has the host header. `body` may be null. A
+  // response body over `max_response_size` fails the transfer.
   HttpTransfer(HttpClient& client, const HttpRequestHead& head, SharedBytes body, size_t max_response_size,
                Signal& finished);
-  ~HttpTransfer();
-  HttpTransfer(const HttpTransfer&) = delete;
-  HttpTransfer& operator=(const HttpTransfer&) = delete;
 
-  [[nodiscard]] bool is_finished() const { return status_.has_value(); }
+  [[nodiscard]] bool is_finished() const { return task_.get_task_count() == 0; }
   // Body bytes sent and received so far.
-  [[nodiscard]] uint64_t get_transferred_size() const;
+  [[nodiscard]] uint64_t get_transferred_size() const { return exchange_.transferred_size; }
   // Requires is_finished(). The error is kUnavailable if another attempt could succeed.
   Result<HttpResponse> take_response();
 
  private:
-  friend class HttpClient::Pool;
+  Task<> run_transfer(HttpClient& client, Signal& finished);
+  Task<> run_exchange(HttpClient& client, HttpClient::Connection connection);
 
-  static size_t append_response_body(char* data, size_t item_size, size_t item_count, void* context);
-  void finish(CURLcode code);
-
-  HttpClient::Pool& pool_;
-  CURL* handle_;
-  curl_slist* headers_ = nullptr;
-  SharedBytes request_body_;
-  size_t max_response_size_;
-  Signal& finished_;
-  HttpResponse response_;
-  std::optional<Status> status_;
-  std::array<char, CURL_ERROR_SIZE> error_text_{};
+  std::string head_;
+  SharedBytes body_;
+  Signal exchange_finished_;
+  HttpClientConnection::Exchange exchange_;
+  TaskGroup task_;
 };
 
 }  // namespace fstore

@@ -19,7 +19,7 @@ namespace {
 
 namespace beast = boost::beast;
 
-// Longer than libcurl reuses an idle connection.
+// Longer than HttpClient reuses an idle connection.
 constexpr Duration kIdleTimeout = 120s;
 constexpr Duration kDrainTimeout = 2s;
 constexpr uint32_t kMaxHeadSize = 16 * kKiB;

@@ -40,15 +40,15 @@ Result<TlsContext> TlsContext::create_for_server(const std::string& certificate_
   return context;
 }
 
-Result<TlsContext> TlsContext::create_for_client(const std::string& ca_path) {
+Result<TlsContext> TlsContext::create_for_client(const std::string& ca_path, std::string_view setting_name) {
   TlsContext context(TLS_client_method());
   SSL_CTX* handle = context.get_handle();
   SSL_CTX_set_verify(handle, SSL_VERIFY_PEER, nullptr);
-  // As in libcurl, any certificate in the file is a trust anchor, also an intermediate one.
+  // Any certificate in the file is a trust anchor, also an intermediate one.
   X509_VERIFY_PARAM_set_flags(SSL_CTX_get0_param(handle), X509_V_FLAG_PARTIAL_CHAIN);
   if ((ca_path.empty() ? SSL_CTX_set_default_verify_paths(handle)
                        : SSL_CTX_load_verify_file(handle, ca_path.c_str())) != 1) {
-    return make_error(ErrorCode::kInvalidArgument, "cannot load PEM certificates from --tls-ca {}: {}", ca_path,
+    return make_error(ErrorCode::kInvalidArgument, "cannot load PEM certificates from {} {}: {}", setting_name, ca_path,
                       take_openssl_error());
   }
   return context;

@@ -15,8 +15,8 @@ class TlsContext {
  public:
   // `certificate_path` holds the PEM chain, leaf first, and `key_path` its unencrypted PEM key.
   static Result<TlsContext> create_for_server(const std::string& certificate_path, const std::string& key_path);
-  // Trusts only the PEM certificates in `ca_path`, or the system's if it is empty.
-  static Result<TlsContext> create_for_client(const std::string& ca_path);
+  // Trusts only the PEM certificates in `ca_path`, or the system's if it is empty. Errors name `setting_name`.
+  static Result<TlsContext> create_for_client(const std::string& ca_path, std::string_view setting_name = "--tls-ca");
 
   // Of a server's own certificate.
   [[nodiscard]] std::chrono::sys_seconds get_expiry_time() const;

@@ -56,7 +56,7 @@ void RequestRunner::start_worker() {
 void RequestRunner::fail_call(Call& call, ErrorCode code, std::string_view cause) const {
   const HttpRequestHead& head = call.request.head;
   const std::string_view prefix = get_field(head.query, "prefix");
-  call.fail({code, fmt::format("{} {}{}{}{}: {}", head.method, options_.http.origin, encode_path(head.path),
+  call.fail({code, fmt::format("{} {}{}{}{}: {}", head.method, options_.origin, encode_path(head.path),
                                head.query.empty() ? "" : "?prefix=", encode_path(prefix), cause)});
 }
 
@@ -139,7 +139,8 @@ Task<Result<HttpResponse>> RequestRunner::run_attempt(const Call& call, Duration
   std::vector<std::unique_ptr<HttpTransfer>> transfers;
   transfers.push_back(start_transfer(request, finished));
   while (true) {
-    co_await finished.wait(std::min(hedge_time, loop_.get_time() + stall_timeout / kProgressChecksPerStallTimeout));
+    const TimePoint check_time = loop_.get_time() + stall_timeout / kProgressChecksPerStallTimeout;
+    co_await finished.wait_for_change(0, std::min(hedge_time, check_time));
     const TimePoint now = loop_.get_time();
     for (const auto& transfer : transfers) {
       if (transfer->is_finished()) co_return finish_transfer(request, *transfer, start_time);

@@ -28,6 +28,7 @@ struct S3Request {
 
 struct RequestRunnerOptions {
   std::string thread_name;
+  std::string origin;  // http(s)://HOST[:PORT], for error messages.
   HttpClientOptions http;
   std::optional<RequestSigner> signer;
   bool signs_payload = false;

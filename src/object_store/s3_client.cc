@@ -1,10 +1,7 @@
 #include "object_store/s3_client.h"
 
-#include <unistd.h>
-
 #include <algorithm>
 #include <array>
-#include <cerrno>
 #include <deque>
 
 #include "object_store/request_runner.h"
@@ -25,36 +22,34 @@ struct PriorityLimits {
   size_t connection_divisor;
   size_t congestion_divisor;  // Divides the connections further while requests stall. Only reads can be that many.
   int timeout_factor;
-  size_t buffer_size;
 };
 
-// Indexed by Priority. One thread completes about 10,000 small requests a second.
+// Indexed by Priority. One thread completes about 20,000 small requests a second.
 constexpr std::array<PriorityLimits, 3> kPriorityLimits = {{
     {.thread_name = "s3-control",
      .thread_count = 1,
-     .connection_divisor = 4,
+     .connection_divisor = 8,
      .congestion_divisor = 1,
-     .timeout_factor = 1,
-     .buffer_size = 64 * kKiB},
+     .timeout_factor = 1},
     {.thread_name = "s3-read",
      .thread_count = 4,
      .connection_divisor = 1,
-     .congestion_divisor = 16,
-     .timeout_factor = 1,
-     .buffer_size = 16 * kKiB},  // libcurl allocates it for each request, and jemalloc caches only small sizes.
+     .congestion_divisor = 32,
+     .timeout_factor = 1},
     {.thread_name = "s3-background",
      .thread_count = 2,
-     .connection_divisor = 8,
+     .connection_divisor = 16,
      .congestion_divisor = 1,
-     .timeout_factor = 3,
-     .buffer_size = 256 * kKiB},
+     .timeout_factor = 3},
 }};
 
-RequestRunnerOptions make_runner_options(const S3Options& options, const S3Url& url, const PriorityLimits& limits) {
+RequestRunnerOptions make_runner_options(const S3Options& options, const S3Url& url, const HttpClientOptions& http,
+                                         const PriorityLimits& limits) {
   const size_t connection_count = options.max_connection_count / limits.connection_divisor;
   RequestRunnerOptions result{
       .thread_name = limits.thread_name,
-      .http = {.origin = url.get_origin(), .ca_bundle_path = options.ca_bundle_path, .buffer_size = limits.buffer_size},
+      .origin = url.get_origin(),
+      .http = http,
       .signs_payload = !url.uses_tls,  // TLS already protects the body.
       .min_connection_count = std::max<size_t>(connection_count / limits.thread_count / limits.congestion_divisor, 1),
       .max_connection_count = std::max<size_t>(connection_count / limits.thread_count, 1),
@@ -62,7 +57,6 @@ RequestRunnerOptions make_runner_options(const S3Options& options, const S3Url& 
       .stall_timeout = options.stall_timeout * limits.timeout_factor,
       .request_timeout = options.request_timeout * limits.timeout_factor};
   if (limits.congestion_divisor > 1) result.max_fifo_wait_time = options.request_timeout / 10;
-  result.http.max_pooled_connection_count = 2 * result.max_connection_count;  // A hedged request uses two.
   if (options.credentials) result.signer.emplace(*options.credentials, options.region);
   return result;
 }
@@ -70,11 +64,12 @@ RequestRunnerOptions make_runner_options(const S3Options& options, const S3Url& 
 // Each priority has its own threads and connections, so it never waits for another one.
 class S3Client final : public ObjectStore {
  public:
-  S3Client(const S3Options& options, S3Url url) : url_(std::move(url)), use_hedging_(options.use_hedging) {
+  S3Client(const S3Options& options, S3Url url, const HttpClientOptions& http)
+      : url_(std::move(url)), use_hedging_(options.use_hedging) {
     for (size_t priority = 0; priority < runners_.size(); ++priority) {
       const PriorityLimits& limits = kPriorityLimits[priority];
       while (runners_[priority].size() < limits.thread_count) {
-        runners_[priority].emplace_back(make_runner_options(options, url_, limits));
+        runners_[priority].emplace_back(make_runner_options(options, url_, http, limits));
       }
     }
   }
@@ -100,7 +95,7 @@ class S3Client final : public ObjectStore {
   }
 
   Future<Result<std::string>> put_object(PutRequest request) override {
-    // libcurl would drop a header with an empty value, and with it the condition.
+    // A server or proxy could ignore a header with an empty value, and with it the condition.
     FSTORE_CHECK(request.body && request.if_match_etag != "");
     S3Request put = make_request("PUT", url_.prefix + request.key);
     put.body = std::move(request.body);
@@ -176,11 +171,13 @@ Result<std::unique_ptr<ObjectStore>> open_s3_store(S3Options options) {
   FSTORE_RETURN_IF_ERROR(url);
   if (options.use_environment) FSTORE_RETURN_IF_ERROR(apply_environment(options));
   if (options.region.empty()) options.region = "us-east-1";
-  if (url->uses_tls && !options.ca_bundle_path.empty() && access(options.ca_bundle_path.c_str(), R_OK) != 0) {
-    return make_error(ErrorCode::kInvalidArgument, "cannot read the CA bundle '{}' (AWS_CA_BUNDLE): {}",
-                      options.ca_bundle_path, describe_errno(errno));
+  HttpClientOptions http{.resolver = std::make_shared<HostResolver>(url->address)};
+  if (url->uses_tls) {
+    Result<TlsContext> tls = TlsContext::create_for_client(options.ca_bundle_path, "AWS_CA_BUNDLE");
+    FSTORE_RETURN_IF_ERROR(tls);
+    http.tls = std::move(*tls);
   }
-  return std::make_unique<S3Client>(options, std::move(*url));
+  return std::make_unique<S3Client>(options, std::move(*url), http);
 }
 
 }  // namespace fstore

@@ -21,8 +21,8 @@ struct S3Options {
   // Fills those of the three values above that are empty from the AWS_* variables.
   bool use_environment = true;
 
-  // kRead requests in flight. kControl has a quarter as many connections of its own, and kBackground an eighth.
-  size_t max_connection_count = 1024;
+  // kRead requests in flight. kControl has an eighth as many connections of its own, and kBackground a sixteenth.
+  size_t max_connection_count = 2048;
   // Requests of one priority that may wait for a connection. Further ones fail with kUnavailable.
   size_t max_queue_length = 65536;
   // An attempt that transfers no byte for this long is retried with twice the timeout. Tripled for kBackground.

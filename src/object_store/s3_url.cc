@@ -45,6 +45,7 @@ Result<S3Url> parse_s3_url(const std::string& url) {
   if (scheme != "http" && scheme != "https") return reject("the scheme is neither http nor https");
 
   S3Url result{.uses_tls = scheme == "https", .host = get_url_part(parts.get(), CURLUPART_HOST)};
+  result.address = result.host + ':' + get_url_part(parts.get(), CURLUPART_PORT, CURLU_DEFAULT_PORT);
   const std::string port = get_url_part(parts.get(), CURLUPART_PORT, CURLU_NO_DEFAULT_PORT);
   if (!port.empty()) result.host += ':' + port;
 

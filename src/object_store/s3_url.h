@@ -8,7 +8,8 @@ namespace fstore {
 
 struct S3Url {
   bool uses_tls = false;
-  std::string host;  // HOST[:PORT], as in the Host header.
+  std::string host;     // HOST[:PORT], as in the Host header.
+  std::string address;  // HOST:PORT
   std::string bucket;
   std::string prefix;  // Empty, or ends in '/'.
 
