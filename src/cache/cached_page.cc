@@ -9,19 +9,21 @@
 namespace fstore {
 namespace {
 
-// All cached pages share one arena. With an arena per thread, an evicted page could be reused only by the thread that
-// had loaded it, so the heap would keep growing in one arena and being purged in another, and lose its huge pages.
 void* allocate_in_page_arena(size_t byte_count) {
-  static const int kFlags = [] {
-    unsigned arena_index = 0;
-    size_t size = sizeof arena_index;
-    FSTORE_CHECK(mallctl("arenas.create", &arena_index, &size, nullptr, 0) == 0);
-    return get_uncached_arena_flags(arena_index);
-  }();
-  return mallocx(byte_count, kFlags);
+  return mallocx(byte_count, get_uncached_arena_flags(get_page_arena_index()));
 }
 
 }  // namespace
+
+unsigned get_page_arena_index() {
+  static const unsigned kIndex = [] {
+    unsigned index = 0;
+    size_t size = sizeof index;
+    FSTORE_CHECK(mallctl("arenas.create", &index, &size, nullptr, 0) == 0);
+    return index;
+  }();
+  return kIndex;
+}
 
 PagePointer CachedPage::create(const PageKey& key, std::string_view bytes, Lifetime lifetime) {
   return create(key, bytes.size(), lifetime, [&](std::span<char> output) {
