@@ -55,16 +55,10 @@ TableDescriptor find_descriptor(const Snapshot& snapshot, const Catalog& changes
   return handle != nullptr ? handle->descriptor : TableDescriptor();
 }
 
-// A full cache is always slightly below its capacity, so the last eighth does not count.
-size_t get_free_bytes(const PageCache& cache) {
-  const size_t limit_bytes = cache.get_capacity_bytes() / 8 * 7;
-  return limit_bytes - std::min(limit_bytes, cache.get_used_bytes());
-}
-
 }  // namespace
 
 CheckpointWarmer::CheckpointWarmer(const Snapshot& snapshot, PageFetcher& fetcher)
-    : snapshot_(snapshot), fetcher_(fetcher), cache_(fetcher.get_cache()), free_bytes_(get_free_bytes(cache_)) {}
+    : snapshot_(snapshot), fetcher_(fetcher), cache_(fetcher.get_cache()), free_bytes_(cache_.get_free_bytes()) {}
 
 Task<> CheckpointWarmer::rebuild_pages(const Catalog& earlier_changes, const Manifest& manifest, const PageList& pages,
                                        Duration pacing_period) {

@@ -68,6 +68,17 @@ void PageCache::insert_page(const PagePointer& page, Admission admission) {
   insert_page_locked(page, admission);
 }
 
+bool PageCache::should_admit_cheap_page(const CachedPage& page) {
+  const uint32_t fingerprint = get_fingerprint(page.key_);
+  return !page.get_view().is_leaf() || get_free_bytes() > 0 ||
+         get_ghost(page.key_).exchange(fingerprint, std::memory_order_relaxed) == fingerprint;
+}
+
+size_t PageCache::get_free_bytes() const {
+  const size_t limit_bytes = get_capacity_bytes() / 8 * 7;
+  return limit_bytes - std::min(limit_bytes, get_used_bytes());
+}
+
 bool PageCache::try_insert_page(const PagePointer& page, Admission admission) {
   const std::unique_lock lock(mutex_, std::try_to_lock);
   if (lock) insert_page_locked(page, admission);
@@ -136,7 +147,7 @@ size_t PageCache::get_charge(const CachedPage& page) {
   return std::max(kMinChargeBytes, sizeof(CachedPage) + page.length_);
 }
 
-uint32_t& PageCache::get_ghost(const PageKey& key) { return ghosts_[hash_value(key) % ghosts_.size()]; }
+std::atomic<uint32_t>& PageCache::get_ghost(const PageKey& key) { return ghosts_[hash_value(key) % ghosts_.size()]; }
 
 void PageCache::enqueue_page(CachedPage& page, QueueIndex queue_index) {
   page.queue_index_ = queue_index;
@@ -179,11 +190,7 @@ void PageCache::run_eviction_step() {
     page.was_hit_ = true;
     return move_page(page, page.get_view().is_leaf() ? kProtectedQueue : queue_index);
   }
-  // A pinned page is about to be read, and evicting it would free nothing.
-  if (queue_index == kProbationQueue && page.reference_count_.load(std::memory_order_relaxed) > 1) {
-    return move_page(page, kProtectedQueue);
-  }
-  if (queue_index == kProbationQueue) get_ghost(page.key_) = get_fingerprint(page.key_);
+  if (queue_index == kProbationQueue) get_ghost(page.key_).store(get_fingerprint(page.key_), std::memory_order_relaxed);
   if (secondary_ != nullptr) secondary_->offer_page(&page, page.was_hit_ ? Urgency::kHigh : Urgency::kNormal);
   evict_page(page);
 }

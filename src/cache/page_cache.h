@@ -62,6 +62,9 @@ class PageCache {
   [[nodiscard]] PagePointer pin_page(const PageKey& key, const ReadSection& /*section*/) const {
     return probe_slots(key).page;
   }
+  // Lock-free. For a page that is nearly as cheap to read again as to cache: true if it displaces nothing, is an
+  // interior page, or was evicted or offered recently.
+  [[nodiscard]] bool should_admit_cheap_page(const CachedPage& page);
   // Like insert_page(), but returns false instead of waiting for the mutex.
   [[nodiscard]] bool try_insert_page(const PagePointer& page, Admission admission);
 
@@ -83,6 +86,8 @@ class PageCache {
   [[nodiscard]] SecondaryCache* get_secondary_cache() const { return secondary_; }
   [[nodiscard]] Reclaimer& get_reclaimer() const { return reclaimer_; }
   [[nodiscard]] size_t get_capacity_bytes() const { return capacity_bytes_; }
+  // A full cache is always slightly below its capacity, so the last eighth does not count. Lock-free.
+  [[nodiscard]] size_t get_free_bytes() const;
   // Lock-free, because INFO calls it on a reader thread, and a low-priority thread may hold the mutex.
   [[nodiscard]] size_t get_used_bytes() const { return used_bytes_.load(std::memory_order_relaxed); }
 
@@ -126,7 +131,7 @@ class PageCache {
 
   static size_t get_charge(const CachedPage& page);
   static Heat get_heat(const CachedPage& page);
-  uint32_t& get_ghost(const PageKey& key);
+  std::atomic<uint32_t>& get_ghost(const PageKey& key);
   void insert_page_locked(const PagePointer& page, Admission admission);
   void enqueue_page(CachedPage& page, QueueIndex queue_index);
   void dequeue_page(CachedPage& page);
@@ -146,7 +151,8 @@ class PageCache {
   size_t sweep_index_ = 0;
   std::array<Queue, kQueueCount> queues_;
   std::atomic<size_t> used_bytes_ = 0;  // The sum over queues_.
-  std::vector<uint32_t> ghosts_;        // Fingerprints of pages recently evicted from probation.
+  // Fingerprints of pages recently evicted from probation, or not admitted.
+  std::vector<std::atomic<uint32_t>> ghosts_;
 };
 
 }  // namespace fstore

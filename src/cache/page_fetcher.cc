@@ -40,7 +40,7 @@ Future<PageFetcher::Pages> PageFetcher::fetch_pages(std::vector<PageReference> r
 PagePointer PageFetcher::try_fetch_page(const PageReference& reference) {
   SecondaryCache* secondary = cache_.get_secondary_cache();
   PagePointer page = secondary != nullptr ? secondary->try_read_page(reference) : nullptr;
-  if (!page) return nullptr;
+  if (!page || !cache_.should_admit_cheap_page(*page)) return page;
   // Eviction can take milliseconds, so the reader's thread does not insert.
   bool is_first = false;
   {

@@ -48,8 +48,8 @@ class PageFetcher {
                             size_t max_gap_bytes = kDefaultMaxGapBytes) {
     return fetch_pages(std::move(references), {priority, admission, max_gap_bytes});
   }
-  // Thread-safe. Returns the page if the secondary cache can supply it without waiting, and otherwise null. A copy
-  // enters the memory cache about a millisecond later.
+  // Thread-safe. Returns the page if the secondary cache can supply it without waiting, and otherwise null. If the
+  // memory cache admits it, a copy enters that about a millisecond later.
   PagePointer try_fetch_page(const PageReference& reference);
 
   // Thread-safe. True if speculative reads would only queue in front of the pages that clients are blocked on.
@@ -70,7 +70,7 @@ class PageFetcher {
 
  private:
   // Twice the store client's connections for readers, since a prefetch and its read can both be waiting.
-  static constexpr size_t kCongestedCallCount = 2048;
+  static constexpr size_t kCongestedCallCount = 4096;
 
   struct Fetch {
     Result<PagePointer> page;  // Null while in flight.

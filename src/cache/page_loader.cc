@@ -13,6 +13,10 @@ constexpr size_t kMaxSynchronousReadBytes = 128 * kKiB;
 
 PageView PageLoader::peek_page_slowly(const PageReference& reference) {
   if (const auto entry = pinned_.find(reference.key); entry != pinned_.end()) return entry->second->get_view();
+  if (prefetched_ != nullptr) {
+    if (const auto entry = prefetched_->find(reference.key); entry != prefetched_->end())
+      return entry->second->get_view();
+  }
   if (mode_ == Mode::kReader) return cache_.find_page(reference.key);
   const PagePointer page = cache_.pin_page(reference.key);
   if (!page) return {};
@@ -53,6 +57,10 @@ void PageLoader::request_missing_pages() {
 void PageLoader::pin_page(PagePointer page) {
   const PageKey key = page->get_key();
   pinned_.try_emplace(key, std::move(page));
+}
+
+void PageLoader::move_pinned_pages(PinnedPages& output) {
+  output.empty() ? output.swap(pinned_) : output.merge(pinned_);
 }
 
 void PageLoader::release_pages() { pinned_.clear(); }

@@ -8,6 +8,8 @@
 
 namespace fstore {
 
+using PinnedPages = boost::unordered_flat_map<PageKey, PagePointer>;
+
 // The pages of one operation. Tree algorithms are synchronous: they run against whatever is in memory and note what is
 // missing. The caller then awaits fetch_missing_pages() and runs them again. Fetched pages stay pinned, so every
 // round makes progress however small the cache is. Construction allocates nothing.
@@ -19,10 +21,14 @@ class PageLoader {
   };
 
   PageLoader(PageFetcher& fetcher, Mode mode) : fetcher_(fetcher), cache_(fetcher.get_cache()), mode_(mode) {}
+  // For Mode::kReader. `prefetched_pages` may be null, and is used without counting hits. It outlives the loader.
+  PageLoader(PageFetcher& fetcher, const PinnedPages* prefetched_pages)
+      : fetcher_(fetcher), cache_(fetcher.get_cache()), mode_(Mode::kReader), prefetched_(prefetched_pages) {}
 
   // Returns an empty view if the page is not in memory.
   PageView peek_page(const PageReference& reference) {
-    return mode_ == Mode::kReader && pinned_.empty() ? cache_.find_page(reference.key) : peek_page_slowly(reference);
+    const bool uses_only_cache = mode_ == Mode::kReader && pinned_.empty() && prefetched_ == nullptr;
+    return uses_only_cache ? cache_.find_page(reference.key) : peek_page_slowly(reference);
   }
   // The same, but it notes the page as missing.
   PageView find_page(const PageReference& reference) {
@@ -50,9 +56,7 @@ class PageLoader {
   void request_missing_pages();
 
   void pin_page(PagePointer page);
-  void copy_pinned_pages(std::vector<PagePointer>& output) const {
-    for (const auto& [key, page] : pinned_) output.push_back(page);
-  }
+  void move_pinned_pages(PinnedPages& output);
   void release_pages();
 
  private:
@@ -64,7 +68,8 @@ class PageLoader {
   const PageCache& cache_;
   Mode mode_;
   uint32_t synchronous_read_bytes_ = 0;  // Since the last suspension.
-  boost::unordered_flat_map<PageKey, PagePointer> pinned_;
+  const PinnedPages* prefetched_ = nullptr;
+  PinnedPages pinned_;
   std::vector<PageReference> missing_;
 };
 

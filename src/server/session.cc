@@ -117,13 +117,16 @@ Session::Blocker Session::execute_requests(Batch& batch) {
   while (!input_.get_bytes().empty() && final_state_ == State::kOpen) {
     if (is_at_capacity()) return Blocker::kCapacity;
     if (batch.work_bytes >= kBatchBytes) return Blocker::kFairness;
-    gets.select_request(input_.get_bytes(), reader_.select_snapshot(), login_.get_permissions());
+    // A batch would not find the prefetched pages, and the next miss would discard it.
+    if (prefetcher_.is_empty())
+      gets.select_request(input_.get_bytes(), reader_.select_snapshot(), login_.get_permissions());
     const ParseResult parsed = parser_.parse_request(input_.get_bytes(), worker_.arguments);
     if (!login_.is_authenticated() && !check_anonymous_input(parsed)) break;
     if (parsed.outcome == Outcome::kIncomplete) break;
     Blocker blocker = Blocker::kNone;
     if (parsed.outcome == Outcome::kRequest) {
       batch.arrival_time = input_.get_arrival_time(parsed.byte_count);
+      batch.end_offset = input_.get_stream_offset() + parsed.byte_count;
       batch.work_bytes += kRequestCostBytes + kArgumentCostBytes * worker_.arguments.size();
       blocker = execute_request(worker_.arguments, batch);
       if (blocker == Blocker::kEarlierWrites) return blocker;
@@ -245,8 +248,10 @@ Session::Blocker Session::execute_read(const Command& command, Arguments argumen
   }
   std::string& output = output_.get_tail();
   const size_t previous_size = output.size();
+  std::shared_ptr<ReadPrefetcher::Prefetch> prefetch = prefetcher_.take_prefetch(batch.end_offset);
+  if (prefetch) read.prefetched_pages = &prefetch->pages;
   if (!reader_.try_read(read, batch.start_time, output)) {
-    slow_read_.emplace(command.id, OwnedArguments(arguments), batch.arrival_time);
+    slow_read_.emplace(command.id, OwnedArguments(arguments), batch.arrival_time, std::move(prefetch));
     return Blocker::kSlowRead;
   }
   worker_.counters.fast_read_durations.record_event(batch.arrival_time, worker_.executor);
@@ -343,6 +348,10 @@ Task<> Session::complete_slow_read() {
   FSTORE_CHECK(parse_read_request(slow_read_->command, slow_read_->arguments.get_arguments(), read.request));
   const bool is_miss_counted = prefetcher_.has_examined(input_.get_stream_offset());
   prefetch_reads();
+  if (slow_read_->prefetch) {
+    co_await slow_read_->prefetch->wait_until_finished();
+    read.prefetched_pages = &slow_read_->prefetch->pages;
+  }
   // A read can wait for long, so it is checked and executed again if the user's rights have changed meanwhile.
   const Arguments arguments = slow_read_->arguments.get_arguments();
   do {

@@ -66,13 +66,15 @@ class Session {
   };
   struct Batch {
     TimePoint start_time;
-    TimePoint arrival_time;  // Of the current request.
+    TimePoint arrival_time;   // Of the current request.
+    uint64_t end_offset = 0;  // Of the current request in the input stream.
     size_t work_bytes = 0;
   };
   struct SlowRead {
     CommandId command;
     OwnedArguments arguments;
     TimePoint arrival_time;
+    std::shared_ptr<ReadPrefetcher::Prefetch> prefetch;  // May be null.
   };
   struct Multi {
     TransactionBuilder builder;

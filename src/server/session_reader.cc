@@ -38,9 +38,9 @@ void write_missing_table(const ReadExecution& execution, const Snapshot& snapsho
 
 // One execution on the slow path. Its result stays out of the session's output until it has passed the final check.
 struct SessionReader::Attempt {
-  Attempt(const ReadRequest& request, const Snapshot& snapshot, SessionWorker& worker)
-      : loader(worker.fetcher, PageLoader::Mode::kReader),
-        execution(request, snapshot, worker.tables, loader),
+  Attempt(const Read& read, const Snapshot& snapshot, SessionWorker& worker)
+      : loader(worker.fetcher, read.prefetched_pages),
+        execution(read.request, snapshot, worker.tables, loader),
         account(worker.context.budget) {}
 
   PageLoader loader;
@@ -67,7 +67,7 @@ bool SessionReader::try_read(const Read& read, TimePoint now, std::string& outpu
   const size_t reply_offset = output.size();
   write_reply_prefix(read.request, *snapshot, writer);
   const size_t result_offset = output.size();
-  PageLoader loader(worker_.fetcher, PageLoader::Mode::kReader);
+  PageLoader loader(worker_.fetcher, read.prefetched_pages);
   ReadExecution execution(read.request, *snapshot, worker_.tables, loader);
   const Progress progress = write_slice(execution, writer);
   const bool is_answered =
@@ -90,7 +90,7 @@ Task<> SessionReader::complete_read(const Read& read, bool is_miss_counted, Outp
     std::optional<SnapshotPin> pin;
     if (!co_await wait_for_snapshot(read, wait_start_time, pin, output.get_tail())) co_return;
     const Snapshot& snapshot = **pin;
-    Attempt attempt(read.request, snapshot, worker_);
+    Attempt attempt(read, snapshot, worker_);
     if (!co_await run_attempt(read, attempt, is_miss_counted, output.get_tail())) co_return;
 
     const ReadSection section(worker_.reader);

@@ -21,6 +21,7 @@ class SessionReader {
     ReadRequest request;
     TimePoint arrival_time;  // Read from the clock after the request was received.
     Protocol protocol = Protocol::kResp2;
+    const PinnedPages* prefetched_pages = nullptr;
   };
 
   explicit SessionReader(SessionWorker& worker) : worker_(worker) {}

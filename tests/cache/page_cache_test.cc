@@ -50,14 +50,18 @@ TEST(PageCacheTest, StaysBoundedAndKeepsHotPagesDuringScan) {
   }
 }
 
-TEST(PageCacheTest, KeepsAPinnedPageThatNoReaderHasHit) {
-  Reclaimer reclaimer;
-  PageCache cache(256 * kKiB, reclaimer);
-  const PagePointer pinned_page = make_page(0);
-  cache.insert_page(pinned_page, PageCache::Admission::kProbation);
-  for (uint64_t id = 1; id < 1000; ++id) cache.insert_page(make_page(id), PageCache::Admission::kProbation);
-  EXPECT_TRUE(cache.pin_page(pinned_page->get_key()));
-  EXPECT_FALSE(cache.pin_page(make_page(1)->get_key()));
+TEST(PageCacheTest, PrefetchedPageIsReadWithoutAHitAndAfterItsEviction) {
+  PageEnvironment pages(256 * kKiB);
+  const ReadSection section(pages.reader);
+  const PagePointer page = make_page(0);
+  pages.cache.insert_page(page, kProbation);
+  const PinnedPages prefetched_pages{{page->get_key(), page}};
+  PageLoader loader(pages.fetcher, &prefetched_pages);
+  for (uint64_t id = 1; id < 1000; ++id) {
+    ASSERT_TRUE(loader.find_page(make_reference(*page)));
+    pages.cache.insert_page(make_page(id), kProbation);
+  }
+  EXPECT_FALSE(pages.cache.pin_page(page->get_key()));
 }
 
 TEST(PageCacheTest, EvictsObsoletePagesWhileMemoryIsFree) {

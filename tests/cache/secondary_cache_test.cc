@@ -153,6 +153,18 @@ TEST_F(SecondaryCacheTest, ReaderTakesResidentPagesWithoutTheFetchExecutorUpToAL
   EXPECT_TRUE(cache_.pin_page(make_page(0, 50 * kKiB)->get_key()));
 }
 
+TEST_F(SecondaryCacheTest, FullCacheAdmitsAResidentPageAtItsSecondRead) {
+  secondary_.is_resident = true;
+  for (uint64_t id = 1; cache_.get_free_bytes() > 0; ++id) cache_.insert_page(make_page(id), kProbation);
+  const PagePointer page = make_page(0);
+  secondary_.offer_page(page, SecondaryCache::Urgency::kNormal);
+  for (const bool is_admitted : {false, true}) {
+    EXPECT_TRUE(fetcher_.try_fetch_page(make_reference(*page)));
+    scheduler_.run_for(1s);
+    EXPECT_EQ(cache_.pin_page(page->get_key()) != nullptr, is_admitted);
+  }
+}
+
 TEST_F(SecondaryCacheTest, CongestedFetcherShedsOnlyLateCallsThatNeedANewStoreRequest) {
   const auto fetch_late = [&](const PageReference& reference) {
     return fetcher_.fetch_pages({reference}, {.priority = Priority::kRead, .shedding_time = kDistantPast});
