@@ -17,9 +17,10 @@ namespace {
 
 constexpr size_t kNormalEventsPerDeferredEvent = 4;
 // Descriptors are polled again after this much time in timers, among which are the slices of long requests.
-constexpr Duration kTimerBudget = 100us;
+// After a longer dispatch they get as long as it took, or all those requests would share the time of one connection.
+constexpr Duration kMinTimerBudget = 100us;
 // The same for posted callbacks, among which are the sessions whose pages have arrived.
-constexpr Duration kPostedBudget = 200us;
+constexpr Duration kMinPostedBudget = 200us;
 
 std::span<const epoll_event> get_filled_events(std::span<const epoll_event> events, int wait_result) {
   return events.first(static_cast<size_t>(std::max(wait_result, 0)));
@@ -93,9 +94,10 @@ void EventLoop::run() {
   const Scope scope(*this);
   running_thread_ = std::this_thread::get_id();
   while (!is_stopped_) {
-    poll_descriptors();
-    run_due_timers();
-    run_posted_callbacks();
+    const Duration dispatch_duration = poll_descriptors();
+    if (dispatch_observer_) dispatch_observer_(dispatch_duration);
+    run_due_timers(std::max(kMinTimerBudget, dispatch_duration));
+    run_posted_callbacks(std::max(kMinPostedBudget, dispatch_duration));
   }
   running_thread_ = std::thread::id();
 }
@@ -113,7 +115,7 @@ void EventLoop::stop() {
   if (running_thread_ != std::this_thread::get_id() && thread_.joinable()) thread_.join();
 }
 
-void EventLoop::poll_descriptors() {
+Duration EventLoop::poll_descriptors() {
   int timeout_ms = -1;
   timespec precise_timeout{};
   if (has_posted_ || !taken_.empty()) {
@@ -128,11 +130,13 @@ void EventLoop::poll_descriptors() {
                               ? epoll_pwait2(epoll_.get(), events.data(), events.size(), &precise_timeout, nullptr)
                               : epoll_wait(epoll_.get(), events.data(), events.size(), timeout_ms);
   const std::span<const epoll_event> ready = get_filled_events(events, event_count);
+  const TimePoint start_time = get_time();
   call_watchers(ready);
   if (std::ranges::any_of(ready, [&](const epoll_event& event) { return event.data.fd == deferred_epoll_.get(); })) {
     const auto deferred_count = static_cast<int>(1 + ready.size() / kNormalEventsPerDeferredEvent);
     call_watchers(get_filled_events(events, epoll_wait(deferred_epoll_.get(), events.data(), deferred_count, 0)));
   }
+  return get_time() - start_time;
 }
 
 void EventLoop::call_watchers(std::span<const epoll_event> events) {
@@ -148,24 +152,24 @@ void EventLoop::call_watchers(std::span<const epoll_event> events) {
   after_watchers_.clear();
 }
 
-void EventLoop::run_due_timers() {
+void EventLoop::run_due_timers(Duration budget) {
   if (timers_.empty()) return;
   // A timer started by one of these callbacks sorts after `end`, so descriptors are polled before it runs.
   const TimerId end{get_time(), next_timer_serial_};
   while (!timers_.empty() && timers_.begin()->first < end) {
     timers_.extract(timers_.begin()).mapped()();
-    if (get_time() - end.time > kTimerBudget) return;
+    if (get_time() - end.time > budget) return;
   }
 }
 
-void EventLoop::run_posted_callbacks() {
+void EventLoop::run_posted_callbacks(Duration budget) {
   if (taken_.empty()) {
     if (!has_posted_) return;
     const std::lock_guard lock(mutex_);
     taken_.swap(posted_);
     has_posted_ = false;
   }
-  const TimePoint deadline = get_time() + kPostedBudget;
+  const TimePoint deadline = get_time() + budget;
   while (next_taken_index_ < taken_.size()) {
     std::exchange(taken_[next_taken_index_++], nullptr)();
     if (next_taken_index_ < taken_.size() && get_time() > deadline) return;

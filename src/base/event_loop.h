@@ -3,6 +3,7 @@
 #include <sys/epoll.h>
 
 #include <atomic>
+#include <functional>
 #include <map>
 #include <mutex>
 #include <span>
@@ -48,6 +49,9 @@ class EventLoop final : public Executor {
   // any timer or posted callback.
   void call_after_watchers(Callback callback) { after_watchers_.push_back(std::move(callback)); }
 
+  // After each poll, `observer` gets the time that the watchers took. Called while the loop is not running.
+  void observe_dispatches(std::function<void(Duration)> observer) { dispatch_observer_ = std::move(observer); }
+
   // Runs on the calling thread until stop().
   void run();
   // Runs on a new thread until stop(). `thread_name` has at most 15 characters.
@@ -61,10 +65,11 @@ class EventLoop final : public Executor {
     int epoll = -1;
   };
 
-  void poll_descriptors();
+  // Returns the time that the watchers took.
+  Duration poll_descriptors();
   void call_watchers(std::span<const epoll_event> events);
-  void run_due_timers();
-  void run_posted_callbacks();
+  void run_due_timers(Duration budget);
+  void run_posted_callbacks(Duration budget);
   void wake_up();
 
   FileDescriptor epoll_;
@@ -72,6 +77,7 @@ class EventLoop final : public Executor {
   FileDescriptor wakeup_;
   std::vector<Registration> registrations_;  // Indexed by descriptor.
   std::vector<Callback> after_watchers_;
+  std::function<void(Duration)> dispatch_observer_;
   std::map<TimerId, Callback> timers_;
   std::vector<Callback> taken_;  // From posted_. Those before the next index have run.
   size_t next_taken_index_ = 0;

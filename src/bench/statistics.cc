@@ -40,6 +40,8 @@ json::object describe_requests(const RequestStatistics& requests, double seconds
   result["answered_per_second"] =
       std::round(static_cast<double>(requests.latency.get_count() - failure_count) / seconds);
   result["failed"] = failure_count;
+  result["time_to_answer"] = describe_histogram(requests.answer_time);
+  result["time_to_failure"] = describe_histogram(requests.failure_time);
   json::object& outcomes = result["outcomes"].emplace_object();
   for (size_t index = 0; index < history::kOutcomeCount; ++index) {
     const uint64_t count = requests.outcome_counts.at(index);
@@ -59,6 +61,7 @@ json::object describe_second(const RequestStatistics& reads, const Histogram& la
 
 void RequestStatistics::record_request(Outcome outcome, Duration elapsed, Duration timeout) {
   latency.record_duration(history::has_position(outcome) ? elapsed : std::max(elapsed, timeout));
+  (history::has_position(outcome) ? answer_time : failure_time).record_duration(elapsed);
   ++outcome_counts.at(static_cast<size_t>(outcome));
 }
 

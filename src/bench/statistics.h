@@ -15,6 +15,8 @@ namespace fstore::bench {
 // The latencies and outcomes of one class of requests.
 struct RequestStatistics {
   Histogram latency;
+  Histogram answer_time;
+  Histogram failure_time;
   std::array<uint64_t, history::kOutcomeCount> outcome_counts{};
 
   // A failed request counts as at least `timeout`, so a failure never improves a percentile.

@@ -80,7 +80,10 @@ void Connection::synchronize_with_session() {
     if (transfer.byte_count > 0) stall_start_time_ = kNoDeadline;
     load_meter_.record_transfer(load_, 0, transfer.byte_count);
     session_.consume_output(transfer.byte_count);
-    if (transfer.byte_count < bytes.size()) break;
+    if (transfer.byte_count < bytes.size()) {
+      session_.record_blocked_send();
+      break;
+    }
     sent_bytes += transfer.byte_count;
   }
   const bool has_output = !session_.get_output().empty();

@@ -14,7 +14,9 @@ constexpr Duration kStallTimeout = 5s;
 }  // namespace
 
 ConnectionGroup::ConnectionGroup(SessionContext& context, EventLoop& loop, EventLoop& control_loop)
-    : loop_(loop), control_loop_(control_loop), worker_(context, loop), round_(loop, worker_) {}
+    : loop_(loop), control_loop_(control_loop), worker_(context, loop), round_(loop, worker_) {
+  loop_.observe_dispatches([this](Duration duration) { worker_.turn_quota.record_dispatch(duration); });
+}
 
 void ConnectionGroup::add_connection(Socket socket) {
   ++connection_count_;

@@ -35,6 +35,7 @@ class GetBatch {
   [[nodiscard]] const ValueLookup* get_selected_row(Arguments table_and_key, const Snapshot& snapshot) const {
     return selection_.snapshot == &snapshot && selection_.key == table_and_key[1].data() ? selection_.row : nullptr;
   }
+  [[nodiscard]] bool has_unused_rows() const { return next_index_ < request_addresses_.size(); }
 
  private:
   struct Selection {

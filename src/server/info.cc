@@ -183,6 +183,8 @@ InfoSection describe_clients(const SessionContext& context) {
   };
   section.add_error_counts("reads_refused", kRefusalCodes, sum_by_code(&WorkerCounters::refusals),
                            "Reads refused, by error code.");
+  section.add_number("reads_shed_total", sum_counters(context, std::mem_fn(&WorkerCounters::overload_refusals)),
+                     "Reads refused with UNAVAILABLE because they exceeded the CPU capacity of a reader thread.");
   section.add_number("writes_total", sum_counters(context, std::mem_fn(&WorkerCounters::writes)),
                      "Writes and transactions submitted.");
   section.add_error_counts("writes_failed", kWriteErrorCodes, sum_by_code(&WorkerCounters::write_errors),

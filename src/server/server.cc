@@ -20,7 +20,7 @@ constexpr Duration kDrainCheckInterval = 2ms;
 
 // Clients must leave descriptors for the store client and for replication, or the node could not make progress.
 size_t limit_connection_count(size_t requested_count) {
-  constexpr size_t kReservedDescriptorCount = 2048;
+  constexpr size_t kReservedDescriptorCount = 4096;
   rlimit limit{};
   if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return requested_count;
   const size_t available_count = limit.rlim_cur - std::min<size_t>(limit.rlim_cur / 2, kReservedDescriptorCount);

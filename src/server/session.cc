@@ -7,14 +7,13 @@
 namespace fstore {
 namespace {
 
-// The work of one batch, in bytes copied: about 100 µs, after which the thread serves its other sessions.
-constexpr size_t kBatchBytes = 256 * kKiB;
+// Work is measured in bytes copied.
 constexpr size_t kRequestCostBytes = kKiB;
 constexpr size_t kArgumentCostBytes = 128;
 constexpr size_t kScanCostBytes = 8 * kKiB;
+constexpr size_t kRefusalsPerRead = 8;  // In the same CPU time, at least.
 
 constexpr size_t kMaxOutputBytes = 256 * kKiB;
-constexpr size_t kMaxBlockedInputBytes = 64 * kKiB;
 // All that a client may send until it is authenticated.
 constexpr size_t kMaxAnonymousInputBytes = 16 * kKiB;
 constexpr const char* kDefaultUser = "default";
@@ -51,10 +50,13 @@ void Session::receive_bytes(std::string_view bytes) {
   const TimePoint now = worker_.executor.get_time();
   input_.append_bytes(bytes, now);
   if (blocker_ == Blocker::kNone) {
-    blocker_ = execute_batch(now);
-    if (blocker_ != Blocker::kNone) tasks_.spawn(continue_execution());
-    return;
+    const size_t input_bytes = input_.get_bytes().size();
+    blocker_ = execute_batch({.start_time = now, .max_work_bytes = worker_.turn_quota.get_short_turn_bytes()});
+    if (blocker_ == Blocker::kNone) return;
+    overload_.start_backlog(input_bytes, now);
+    return tasks_.spawn(continue_execution());
   }
+  overload_.record_arrival(input_.get_bytes().size(), now);
   input_.retain_bytes();
   update_account();
   if (blocker_ == Blocker::kSlowRead) prefetch_reads();
@@ -68,7 +70,7 @@ bool Session::can_receive() const {
   // Many client libraries send a whole pipeline before they read a reply, and would deadlock with a low limit.
   return blocker_ == Blocker::kNone ||
          input_.get_bytes().size() <
-             (blocker_ == Blocker::kCapacity && is_output_full() ? kMaxRequestBytes : kMaxBlockedInputBytes);
+             (blocker_ == Blocker::kCapacity && is_output_full() ? kMaxRequestBytes : kMaxBacklogBytes);
 }
 
 void Session::consume_output(size_t byte_count) {
@@ -95,12 +97,11 @@ void Session::update_account() {
                           (multi_ ? multi_->builder.get_memory_bytes() : 0));
 }
 
-Session::Blocker Session::execute_batch(TimePoint now) {
+Session::Blocker Session::execute_batch(Batch batch) {
   std::string& tail = output_.get_tail();
   const bool borrows_output = tail.empty() && tail.capacity() < worker_.spare_output.capacity();
   if (borrows_output) tail.swap(worker_.spare_output);
   refresh_login();
-  Batch batch{.start_time = now};
   const Blocker blocker = execute_requests(batch);
   if (borrows_output && tail.empty()) tail.swap(worker_.spare_output);
 
@@ -116,9 +117,13 @@ Session::Blocker Session::execute_requests(Batch& batch) {
   GetBatch gets(worker_);  // Also the ReadSection of all these requests.
   while (!input_.get_bytes().empty() && final_state_ == State::kOpen) {
     if (is_at_capacity()) return Blocker::kCapacity;
-    if (batch.work_bytes >= kBatchBytes) return Blocker::kFairness;
+    if (!batch.refuses_reads && should_refuse_reads(batch, gets)) {
+      batch.refuses_reads = true;
+      batch.max_work_bytes = batch.work_bytes + kRefusalsPerRead * kTurnBytes;
+    }
+    if (batch.work_bytes >= batch.max_work_bytes) return Blocker::kFairness;
     // A batch would not find the prefetched pages, and the next miss would discard it.
-    if (prefetcher_.is_empty())
+    if (prefetcher_.is_empty() && !batch.refuses_reads)
       gets.select_request(input_.get_bytes(), reader_.select_snapshot(), login_.get_permissions());
     const ParseResult parsed = parser_.parse_request(input_.get_bytes(), worker_.arguments);
     if (!login_.is_authenticated() && !check_anonymous_input(parsed)) break;
@@ -138,6 +143,18 @@ Session::Blocker Session::execute_requests(Batch& batch) {
     if (blocker != Blocker::kNone) return blocker;
   }
   return Blocker::kNone;
+}
+
+// A get whose row has been looked up already costs little more to serve than to refuse.
+bool Session::should_refuse_reads(const Batch& batch, const GetBatch& gets) const {
+  return overload_.is_overloading(batch.start_time) && !gets.has_unused_rows() &&
+         worker_.turn_quota.is_exhausted(batch.work_bytes, batch.start_time - input_.get_arrival_time(1));
+}
+
+void Session::refuse_read() {
+  output_.get_tail().append("-UNAVAILABLE the node is overloaded\r\n");
+  worker_.counters.refusals[static_cast<size_t>(Refusal::kUnavailable)].increment();
+  worker_.counters.overload_refusals.increment();
 }
 
 Session::Blocker Session::execute_request(Arguments arguments, Batch& batch) {
@@ -163,6 +180,8 @@ Session::Blocker Session::execute_request(Arguments arguments, Batch& batch) {
     status = execute_connection_command(*command, arguments, client_, get_reply_buffer());
   } else if (!writes_.is_empty()) {
     return Blocker::kEarlierWrites;
+  } else if (command->group == CommandGroup::kRead && batch.refuses_reads && command->id != CommandId::kSnapshotBegin) {
+    refuse_read();
   } else if (command->group == CommandGroup::kRead) {
     return execute_read(*command, arguments, batch);
   } else {
@@ -334,13 +353,27 @@ Task<> Session::continue_execution() {
            (blocker_ == Blocker::kEarlierWrites && !writes_.is_empty())) {
       co_await capacity_changed_.wait();
     }
+    const uint32_t wait_count = reader_.get_wait_count();
     if (blocker_ == Blocker::kSlowRead) co_await complete_slow_read();
     if (blocker_ == Blocker::kPromotion) co_await complete_promotion();
     if (blocker_ == Blocker::kLogin) co_await complete_login();
     if (blocker_ == Blocker::kInfo) co_await complete_info();
-    blocker_ = execute_batch(worker_.executor.get_time());
+    const bool has_needed_only_cpu = blocker_ == Blocker::kFairness ||
+                                     (blocker_ == Blocker::kCapacity && writes_.is_empty()) ||
+                                     (blocker_ == Blocker::kSlowRead && reader_.get_wait_count() == wait_count);
+    blocker_ = execute_batch(start_next_batch(has_needed_only_cpu));
     on_change_();
   }
+}
+
+Session::Batch Session::start_next_batch(bool has_needed_only_cpu) {
+  const TimePoint now = worker_.executor.get_time();
+  has_needed_only_cpu ? overload_.record_turn(input_.get_bytes().size(), now - input_.get_arrival_time(1), now)
+                      : overload_.record_wait();
+  // A read of several slices has used up the quota.
+  const size_t work_bytes = has_needed_only_cpu && blocker_ == Blocker::kSlowRead ? kTurnBytes : 0;
+  const size_t turn_bytes = overload_.is_open_loop() ? worker_.turn_quota.get_short_turn_bytes() : kTurnBytes;
+  return {.start_time = now, .max_work_bytes = work_bytes + turn_bytes, .work_bytes = work_bytes};
 }
 
 Task<> Session::complete_slow_read() {

@@ -46,6 +46,8 @@ class Session {
   [[nodiscard]] std::string_view get_output() const { return output_.get_front(); }
   // `byte_count` is at most get_output().size(). The owner calls it after each send, also with 0.
   void consume_output(size_t byte_count);
+  // The socket took fewer bytes than it was offered.
+  void record_blocked_send() { overload_.record_blocked_send(input_.get_bytes().size()); }
 
   [[nodiscard]] State get_state() const;
   [[nodiscard]] const Login& get_login() const { return login_; }
@@ -68,7 +70,9 @@ class Session {
     TimePoint start_time;
     TimePoint arrival_time;   // Of the current request.
     uint64_t end_offset = 0;  // Of the current request in the input stream.
+    size_t max_work_bytes = 0;
     size_t work_bytes = 0;
+    bool refuses_reads = false;
   };
   struct SlowRead {
     CommandId command;
@@ -81,8 +85,10 @@ class Session {
     bool is_aborted = false;
   };
 
-  Blocker execute_batch(TimePoint now);
+  Blocker execute_batch(Batch batch);
   Blocker execute_requests(Batch& batch);
+  [[nodiscard]] bool should_refuse_reads(const Batch& batch, const GetBatch& gets) const;
+  void refuse_read();
   Blocker execute_request(Arguments arguments, Batch& batch);
   // These two reply with a refusal if they return false.
   bool authorize_request(const Command& command, Arguments arguments);
@@ -99,6 +105,7 @@ class Session {
   void reject_request(std::string_view reason, std::string_view code = "ERR");
 
   Task<> continue_execution();
+  Batch start_next_batch(bool has_needed_only_cpu);
   Task<> complete_slow_read();
   Task<> complete_promotion();
   Task<> complete_info();
@@ -117,6 +124,7 @@ class Session {
   Blocker blocker_ = Blocker::kNone;
   State final_state_ = State::kOpen;  // Takes effect once the earlier requests are answered.
   bool is_input_closed_ = false;
+  OverloadDetector overload_;
   Login login_;
   InputBuffer input_;
   RequestParser parser_;

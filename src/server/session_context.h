@@ -11,6 +11,7 @@
 #include "engine/table_cache.h"
 #include "metrics/duration_histogram.h"
 #include "node/node_api.h"
+#include "server/admission_control.h"
 #include "server/buffer_budget.h"
 #include "server/info_state.h"
 
@@ -48,6 +49,7 @@ class Counter {
 struct alignas(64) WorkerCounters {
   Counter reads;
   SampledHistogram fast_read_durations;
+  Counter overload_refusals;  // Also counted as UNAVAILABLE.
   Counter store_misses;
   Counter writes;
   Counter evicted_clients;
@@ -94,6 +96,7 @@ struct SessionWorker {
   std::vector<std::string_view> arguments;  // Of the request that is being parsed or executed.
   std::string spare_output;                 // Lent to a session until its replies are sent.
   GetBatch* get_batch = nullptr;            // The innermost one, while requests execute.
+  TurnQuota turn_quota;
   TableCache tables;
   Reclaimer::Reader reader;
 };

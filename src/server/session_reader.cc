@@ -146,6 +146,7 @@ Task<bool> SessionReader::wait_for_snapshot(const Read& read, std::optional<Time
         co_return false;
       }
     }
+    ++wait_count_;
     co_await publication.wait_for_change(generation, deadline);
   }
 }
@@ -180,6 +181,7 @@ Task<bool> SessionReader::run_attempt(const Read& read, Attempt& attempt, bool& 
       worker_.counters.store_misses.increment();
     const TimePoint start_time = failed_fetch.get_start_time(read.arrival_time, worker_.executor.get_time());
     const Duration timeout = worker_.context.options.page_fetch_timeout;
+    ++wait_count_;
     // Shedding a long read that has made progress would waste what it has fetched.
     const TimePoint shedding_time =
         attempt.execution.get_element_count() == 0 ? read.arrival_time + timeout * 2 / 5 : kNoDeadline;

@@ -37,6 +37,8 @@ class SessionReader {
   // True from SNAPSHOT.BEGIN to SNAPSHOT.END, even after the timeout.
   [[nodiscard]] bool is_in_snapshot() const { return snapshot_deadline_ != kNoDeadline; }
   void end_snapshot();
+  // Changes whenever a read waits for a snapshot or a page.
+  [[nodiscard]] uint32_t get_wait_count() const { return wait_count_; }
   // For a position that a write reported.
   void advance_position(Position position) { last_position_ = std::max(last_position_, position); }
 
@@ -73,6 +75,7 @@ class SessionReader {
   SessionWorker& worker_;
   Position last_position_ = 0;
   bool has_served_read_ = false;
+  uint32_t wait_count_ = 0;
   TimePoint snapshot_deadline_ = kNoDeadline;
   std::optional<SnapshotPin> pinned_snapshot_;
   std::array<FailedWait, 3> failed_waits_;  // Indexed by kBehind, kStale and kUnavailable.

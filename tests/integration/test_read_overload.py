@@ -1,0 +1,84 @@
+"""Reads beyond the CPU capacity of a follower with one reader thread."""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
+from threading import Event
+
+import pytest
+
+from harness.client import encode_command, get_error_code
+from harness.waiting import TIMEOUT_S
+
+ROW_COUNT = 6000
+# It steps over the deleted rows: much work for a small request and a small reply.
+COSTLY_SCAN = ["ROW.SCAN", "orders", "LIMIT", 1]
+EXPECTED_ROWS = [b"last", b"value"]
+
+
+@pytest.fixture
+def follower(cluster):
+    writer = cluster.start_primary(checkpoint_interval="1h").connect()
+    writer.write("TABLE.CREATE", "orders")
+    writer.write("ROW.PUT", "orders", "last", "value")
+    writer.write("ROW.DEL", "orders", *(f"deleted{index}" for index in range(ROW_COUNT)))
+    return cluster.start_follower(threads=1)
+
+
+def receive_until_pong(client, refused):
+    """Returns the replies. Each is the right answer, a refusal, or an ECHO's."""
+    replies = []
+    while (reply := client.receive()) != "PONG":
+        if get_error_code(reply):
+            assert reply.text == "UNAVAILABLE the node is overloaded"
+            refused.set()
+        replies.append(reply)
+    return replies
+
+
+def test_open_loop_clients_are_refused_and_others_are_served(follower):
+    clients = [follower.connect() for _ in range(16)]
+    bystander = follower.connect()
+    refused = Event()
+    with ThreadPoolExecutor(len(clients)) as pool:
+        futures = [pool.submit(receive_until_pong, client, refused) for client in clients]
+        deadline = time.monotonic() + TIMEOUT_S
+        round_count = 0
+        while not refused.is_set() and time.monotonic() < deadline:
+            for client in clients:
+                client.socket.sendall(encode_command(COSTLY_SCAN) * 20 + encode_command(["ECHO", round_count]))
+            round_count += 1
+            time.sleep(0.005)
+        assert bystander.read_latest(*COSTLY_SCAN) == EXPECTED_ROWS
+        for client in clients:
+            client.send("PING")
+        all_replies = [future.result() for future in futures]
+
+    refusal_count = 0
+    for replies in all_replies:
+        assert replies[20::21] == [b"%d" % index for index in range(round_count)]
+        del replies[20::21]
+        assert all(get_error_code(reply) or reply[2] == EXPECTED_ROWS for reply in replies)
+        refusal_count += sum(get_error_code(reply) is not None for reply in replies)
+    assert follower.get_info()["reads_shed_total"] == refusal_count > 0
+    assert all(client.read(*COSTLY_SCAN).result == EXPECTED_ROWS for client in clients)
+
+
+def send_pipelines(client):
+    return [reply for _ in range(3) for reply in client.call_pipelined([COSTLY_SCAN] * 100)]
+
+
+def send_sliding_window(client):
+    client.socket.sendall(encode_command(COSTLY_SCAN) * 100)
+    return [client.call(*COSTLY_SCAN) for _ in range(200)] + [client.receive() for _ in range(100)]
+
+
+@pytest.mark.parametrize("send_reads", [send_pipelines, send_sliding_window])
+def test_closed_loop_clients_saturate_the_node_without_refusals(follower, send_reads):
+    clients = [follower.connect() for _ in range(24)]
+    bulk_reader = follower.connect()
+    with ThreadPoolExecutor(len(clients) + 1) as pool:
+        bulk_replies = pool.submit(bulk_reader.call_pipelined, [["ROW.GET", "orders", "last"]] * 100_000)
+        for replies in pool.map(send_reads, clients):
+            assert [reply[2] for reply in replies] == [EXPECTED_ROWS] * 300
+        assert {reply[2] for reply in bulk_replies.result()} == {b"value"}
+    assert follower.get_info()["reads_shed_total"] == 0
