@@ -3,6 +3,7 @@
 #include <sched.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <cerrno>
@@ -12,6 +13,19 @@ namespace fstore {
 namespace {
 
 constexpr int kBackgroundNiceIncrement = 10;
+constexpr uint64_t kShortSliceNs = 100'000;  // The kernel's minimum.
+
+// The first version of `struct sched_attr`, which glibc declares only from 2.41.
+struct SchedulingAttributes {
+  uint32_t size;
+  uint32_t policy;
+  uint64_t flags;
+  int32_t nice;
+  uint32_t priority;
+  uint64_t runtime_ns;
+  uint64_t deadline_ns;
+  uint64_t period_ns;
+};
 
 Status set_thread_cpu(size_t cpu) {
   cpu_set_t cpus;
@@ -43,6 +57,13 @@ void exclude_cpus(const CpuList& cpus) {
   if (sched_getaffinity(0, sizeof remaining, &remaining) != 0) return;
   for (const size_t cpu : cpus) CPU_CLR(cpu, &remaining);
   if (CPU_COUNT(&remaining) >= 2) sched_setaffinity(0, sizeof remaining, &remaining);
+}
+
+void shorten_current_thread_slice() {
+  SchedulingAttributes attributes{};
+  if (syscall(SYS_sched_getattr, 0, &attributes, sizeof attributes, 0) != 0 || attributes.policy != SCHED_OTHER) return;
+  attributes.runtime_ns = kShortSliceNs;
+  syscall(SYS_sched_setattr, 0, &attributes, 0);
 }
 
 void lower_current_thread_priority() {

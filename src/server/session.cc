@@ -438,6 +438,7 @@ Task<> Session::deliver_write_replies() {
 }
 
 void Session::prefetch_reads() {
+  if (overload_.is_overloading(worker_.executor.get_time())) return;  // These reads will probably be refused.
   const ReadSection section(worker_.reader);
   if (const Snapshot* snapshot = reader_.select_snapshot()) {
     prefetcher_.prefetch_reads(input_, *snapshot, login_.get_permissions());
