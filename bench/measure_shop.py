@@ -11,14 +11,15 @@ import os
 import subprocess
 import tempfile
 import time
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing
+from contextlib import closing, contextmanager
 from http.client import HTTPConnection
 from pathlib import Path
 from typing import Any
 
 from harness.cluster import Cluster, Node, format_options
+from harness.cpus import format_cpus, use_cpus
 from harness.ports import LOOPBACK, format_address
 from harness.process import Process
 
@@ -31,10 +32,6 @@ STOPPED_PHASE = {"warmup": "1s", "duration": "6s"}
 Report = dict[str, Any]
 
 
-def format_cpus(cpus: Sequence[int]) -> str:
-    return ",".join(map(str, cpus))
-
-
 def format_latency(figures: Report) -> str:
     return f"{figures['p50_ms']:.3f}/{figures['p99_ms']:.3f}/{figures['p999_ms']:.3f}"
 
@@ -43,26 +40,37 @@ class ShopMeasurement:
     """Each thread that serves or sends reads has its own CPU. Everything else shares the remaining ones.
 
     With --unpinned, the kernel places all threads, and the generator sleeps between sends instead of polling.
+    With --cpus-per-follower, each follower is confined to some CPUs, as on a machine of its own, and pins nothing.
     """
 
     def __init__(self, cluster: Cluster, options: argparse.Namespace) -> None:
         self.cluster = cluster
         self.options = options
         cpus = sorted(os.sched_getaffinity(0))
-        server_cpu_count = THREAD_COUNT * options.followers
+        group_size = options.cpus_per_follower or THREAD_COUNT
+        server_cpu_count = group_size * options.followers
         if len(cpus) < server_cpu_count + options.generator_threads + 2:
             raise SystemExit(f"{len(cpus)} CPUs are too few; lower --followers and --generator-threads")
-        self.server_cpus = [cpus[first : first + THREAD_COUNT] for first in range(0, server_cpu_count, THREAD_COUNT)]
+        self.server_cpus = [cpus[first : first + group_size] for first in range(0, server_cpu_count, group_size)]
         self.generator_cpus = cpus[server_cpu_count : server_cpu_count + options.generator_threads]
         if not options.unpinned:
             os.sched_setaffinity(0, cpus[server_cpu_count + options.generator_threads :])
 
         cluster.start_store("s3")
         self.primary = cluster.start_primary(memory_cache="4GiB", checkpoint_interval="1s")
-        self.followers = [
-            cluster.start_follower(memory_cache="4GiB", threads=THREAD_COUNT, **self.get_pinning(follower_cpus))
-            for follower_cpus in self.server_cpus
-        ]
+        self.followers = []
+        for follower_cpus in self.server_cpus:
+            with self.assign_server_cpus(follower_cpus) as pinning:
+                self.followers.append(cluster.start_follower(memory_cache="4GiB", threads=THREAD_COUNT, **pinning))
+
+    @contextmanager
+    def assign_server_cpus(self, cpus: Sequence[int]) -> Iterator[dict[str, Any]]:
+        """Yields the options of a server that starts in this context."""
+        if self.options.cpus_per_follower:
+            with use_cpus(cpus):
+                yield {}
+        else:
+            yield self.get_pinning(cpus)
 
     def get_pinning(self, cpus: Sequence[int]) -> dict[str, Any]:
         return {} if self.options.unpinned else {"reader_cpus": format_cpus(cpus)}
@@ -73,6 +81,7 @@ class ShopMeasurement:
             "followers": ",".join(addresses),
             "duration": f"{self.options.duration}s",
             "warmup": "3s",
+            "data_size": self.options.data_size,
             **self.get_pinning(self.generator_cpus),
             **sending,
             "json": True,
@@ -108,9 +117,11 @@ class ShopMeasurement:
         report = self.run_workload("shop", self.followers)
         primary, *followers = (node["info"] for node in report["nodes"])
         log_bytes = primary["log_bytes_total"]
+        polled_ms = sum(info.get("reader_poll_ms_total", 0) for info in followers)
         print(
             f" near_adoption_p99 {report['reads_near_adoption']['p99_ms']:.3f}"
             f" between_adoptions_p99 {report['reads_between_adoptions']['p99_ms']:.3f}"
+            f" polled_cores {polled_ms / 1000 / report['seconds']:.1f}"
             f" lag_p99 {report['lag']['p99_ms']:.2f}"
             f" lock_us_p99 {sorted(info['adoption_lock_us_p99'] for info in followers)}"
             f" write_p99 {report['writes']['p99_ms']:.0f} puts/s {primary['store_puts_total'] / report['seconds']:.0f}"
@@ -126,9 +137,10 @@ class ShopMeasurement:
     def measure_null_servers(self) -> None:
         addresses = [format_address(self.cluster.reserve_ports()) for _ in self.server_cpus]
         for index, (address, cpus) in enumerate(zip(addresses, self.server_cpus, strict=True)):
-            options = format_options({"listen": address, "threads": THREAD_COUNT, **self.get_pinning(cpus)})
             log_path = self.cluster.directory / f"null-server-{index}.log"
-            self.cluster.own_process(Process([self.options.generator, "bench", "null-server", *options], log_path))
+            with self.assign_server_cpus(cpus) as pinning:
+                options = format_options({"listen": address, "threads": THREAD_COUNT, **pinning})
+                self.cluster.own_process(Process([self.options.generator, "bench", "null-server", *options], log_path))
         self.run_bench("null", addresses, null_target=True, duration="6s", warmup="1s")
         print()
 
@@ -161,7 +173,10 @@ def main() -> None:
     parser.add_argument("--generator", type=Path, default=DEFAULT_BINARY, help="the fstore that sends the load")
     parser.add_argument("--followers", type=int, default=8)
     parser.add_argument("--generator-threads", type=int, default=11)
-    parser.add_argument("--unpinned", action="store_true", help="let the kernel place all threads")
+    placement = parser.add_mutually_exclusive_group()
+    placement.add_argument("--unpinned", action="store_true", help="let the kernel place all threads")
+    placement.add_argument("--cpus-per-follower", type=int, help="confine each follower, and pin none of its threads")
+    parser.add_argument("--data-size", default="2GiB")
     parser.add_argument("--duration", type=int, default=20, help="seconds of the first phase")
     parser.add_argument("--phases", nargs="*", choices=phases, default=list(phases), help="after the first")
     parser.add_argument("--output-directory", type=Path, help="receives each phase's full report")

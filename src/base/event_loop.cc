@@ -126,9 +126,12 @@ Duration EventLoop::poll_descriptors() {
     precise_timeout = {.tv_sec = delay / 1s, .tv_nsec = (delay % 1s).count()};
   }
   std::array<epoll_event, 256> events;  // NOLINT(cppcoreguidelines-pro-type-member-init): filled by the kernel.
-  const int event_count = has_precise_timers_ && timeout_ms > 0
-                              ? epoll_pwait2(epoll_.get(), events.data(), events.size(), &precise_timeout, nullptr)
-                              : epoll_wait(epoll_.get(), events.data(), events.size(), timeout_ms);
+  const auto poll = [&](bool may_block) {
+    return may_block && has_precise_timers_ && timeout_ms > 0
+               ? epoll_pwait2(epoll_.get(), events.data(), events.size(), &precise_timeout, nullptr)
+               : epoll_wait(epoll_.get(), events.data(), events.size(), may_block ? timeout_ms : 0);
+  };
+  const int event_count = busy_poller_ && timeout_ms != 0 ? busy_poller_->wait_for_events(poll) : poll(true);
   const std::span<const epoll_event> ready = get_filled_events(events, event_count);
   const TimePoint start_time = get_time();
   call_watchers(ready);

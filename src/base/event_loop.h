@@ -11,6 +11,7 @@
 #include <thread>
 #include <vector>
 
+#include "base/busy_poller.h"
 #include "base/executor.h"
 #include "base/file_descriptor.h"
 
@@ -39,6 +40,11 @@ class EventLoop final : public Executor {
 
   // Timers are otherwise rounded up to 1 ms, which batches wakeups. Called while the loop is not running.
   void enable_precise_timers();
+
+  // Called on this loop. It then polls for up to `poll_time` before it sleeps, when a BusyPoller finds that useful.
+  void enable_busy_polling(Duration poll_time) { busy_poller_.emplace(poll_time, polled_time_); }
+  // Thread-safe. The CPU time of polls that found nothing.
+  [[nodiscard]] Duration get_polled_time() const { return polled_time_; }
 
   // Adds `descriptor`, or changes its EPOLL* mask or urgency. Called on this loop, or while it is not running.
   void watch(int descriptor, uint32_t events, Watcher& watcher, Urgency urgency = Urgency::kNormal);
@@ -83,6 +89,8 @@ class EventLoop final : public Executor {
   size_t next_taken_index_ = 0;
   uint64_t next_timer_serial_ = 1;
   bool has_precise_timers_ = false;
+  std::atomic<Duration> polled_time_{};
+  std::optional<BusyPoller> busy_poller_;
 
   std::mutex mutex_;
   std::vector<Callback> posted_;  // Guarded by mutex_.

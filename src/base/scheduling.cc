@@ -1,12 +1,16 @@
 #include "base/scheduling.h"
 
+#include <fcntl.h>
 #include <sched.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <array>
 #include <cerrno>
+#include <charconv>
 #include <future>
 
 namespace fstore {
@@ -71,6 +75,20 @@ void lower_current_thread_priority() {
   const sched_param parameters{};
   sched_setscheduler(0, SCHED_BATCH, &parameters);
   setpriority(PRIO_PROCESS, gettid(), getpriority(PRIO_PROCESS, gettid()) + kBackgroundNiceIncrement);
+}
+
+RunDelayReader::RunDelayReader() : file_(open("/proc/thread-self/schedstat", O_RDONLY | O_CLOEXEC)) {}
+
+// The file holds the run time in ns, the run delay in ns and the number of slices, or zeros if they are not collected.
+std::optional<Duration> RunDelayReader::read_total_delay() const {
+  std::array<char, 96> buffer{};
+  const ssize_t byte_count = file_.is_open() ? pread(file_.get(), buffer.data(), buffer.size(), 0) : 0;
+  const std::string_view text(buffer.data(), static_cast<size_t>(std::max<ssize_t>(byte_count, 0)));
+  const size_t separator_index = text.find(' ');
+  if (separator_index == std::string_view::npos || text.starts_with("0 0 0")) return std::nullopt;
+  Duration::rep delay_ns = 0;
+  std::from_chars(text.begin() + separator_index + 1, text.end(), delay_ns);
+  return Duration(delay_ns);
 }
 
 }  // namespace fstore

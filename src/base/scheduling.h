@@ -2,8 +2,11 @@
 #pragma once
 
 #include <cstddef>
+#include <optional>
 #include <vector>
 
+#include "base/executor.h"
+#include "base/file_descriptor.h"
 #include "base/result.h"
 
 namespace fstore {
@@ -28,5 +31,16 @@ void shorten_current_thread_slice();
 
 // Makes the calling thread yield its CPU to normal threads, while keeping about a tenth of it under contention.
 void lower_current_thread_priority();
+
+// Reads how long the constructing thread has been runnable but not running.
+class RunDelayReader {
+ public:
+  RunDelayReader();
+  // Empty if the kernel does not report it.
+  [[nodiscard]] std::optional<Duration> read_total_delay() const;
+
+ private:
+  FileDescriptor file_;
+};
 
 }  // namespace fstore

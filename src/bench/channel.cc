@@ -17,7 +17,7 @@ Poller::Poller(int event_count) : epoll_(epoll_create1(EPOLL_CLOEXEC)), event_co
   FSTORE_CHECK(epoll_.is_open());
 }
 
-void Poller::poll_channels(TimePoint deadline) {
+int Poller::poll_channels(TimePoint deadline) {
   const Duration wait_time = std::max(deadline - BootClock::now(), Duration::zero());
   const timespec timeout{wait_time / 1s, (wait_time % 1s).count()};
   std::array<epoll_event, kMaxEventCount> events;
@@ -26,6 +26,7 @@ void Poller::poll_channels(TimePoint deadline) {
   for (const epoll_event& event : std::span(events).first(static_cast<size_t>(std::max(event_count, 0)))) {
     static_cast<Channel*>(event.data.ptr)->handle_events(event.events);
   }
+  return event_count;
 }
 
 client::Connection& Channel::get_connection() {

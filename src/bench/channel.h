@@ -20,7 +20,8 @@ class Poller {
   explicit Poller(int event_count);
 
   // Handles the events of this poller's channels, and waits for one until `deadline`.
-  void poll_channels(TimePoint deadline);
+  // Returns the number of events.
+  int poll_channels(TimePoint deadline);
 
  private:
   friend class Channel;

@@ -7,6 +7,7 @@
 #include <mutex>
 #include <thread>
 
+#include "base/busy_poller.h"
 #include "bench/channel.h"
 #include "bench/options.h"
 #include "history/commands.h"
@@ -59,13 +60,20 @@ struct AcceptedSockets {
   std::vector<FileDescriptor> sockets;  // Guarded by mutex.
 };
 
-void serve_sockets(AcceptedSockets& accepted, const std::atomic<bool>& is_stopped) {
+void serve_sockets(AcceptedSockets& accepted, Duration poll_time, const std::atomic<bool>& is_stopped) {
   const NullReplies replies;
   Poller poller(Poller::kMaxEventCount);
+  // It is scheduled like a node's reader thread.
+  shorten_current_thread_slice();
+  std::atomic<Duration> polled_time{};
+  BusyPoller busy_poller(poll_time, polled_time);
   std::list<NullChannel> channels;
   while (!is_stopped) {
     const TimePoint deadline = BootClock::now() + kPollInterval;
-    while (BootClock::now() < deadline) poller.poll_channels(deadline);
+    while (BootClock::now() < deadline) {
+      busy_poller.wait_for_events(
+          [&](bool may_block) { return poller.poll_channels(may_block ? deadline : TimePoint()); });
+    }
     const std::lock_guard lock(accepted.mutex);
     if (accepted.sockets.empty()) continue;
     channels.remove_if([](const NullChannel& channel) { return !channel.is_open(); });
@@ -85,7 +93,7 @@ bool NullReplies::append_reply(client::Reply request, std::string& output) const
   return true;
 }
 
-void run_null_server(const FileDescriptor& listener, uint32_t thread_count, const CpuList& cpus,
+void run_null_server(const FileDescriptor& listener, uint32_t thread_count, const CpuList& cpus, Duration poll_time,
                      const std::atomic<bool>& is_stopped) {
   std::vector<AcceptedSockets> queues(thread_count);
   std::vector<std::jthread> threads;
@@ -93,7 +101,7 @@ void run_null_server(const FileDescriptor& listener, uint32_t thread_count, cons
   for (size_t index = 0; index < thread_count; ++index) {
     threads.emplace_back([&, index] {
       pin_current_thread(cpus, index);
-      serve_sockets(queues[index], is_stopped);
+      serve_sockets(queues[index], poll_time, is_stopped);
     });
   }
   for (size_t connection_count = 0; !is_stopped;) {

@@ -25,7 +25,7 @@ class NullReplies {
 
 // Answers with NullReplies until `is_stopped`. It does no other work, so it shows the limit that the kernel and the
 // generator set.
-void run_null_server(const FileDescriptor& listener, uint32_t thread_count, const CpuList& cpus,
+void run_null_server(const FileDescriptor& listener, uint32_t thread_count, const CpuList& cpus, Duration poll_time,
                      const std::atomic<bool>& is_stopped);
 
 }  // namespace fstore::bench

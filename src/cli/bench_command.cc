@@ -7,6 +7,7 @@
 #include <random>
 
 #include "base/address.h"
+#include "base/busy_poller.h"
 #include "bench/benchmark.h"
 #include "bench/null_server.h"
 #include "cli/check_command.h"
@@ -203,7 +204,9 @@ void add_null_server_command(CLI::App& parent, int& exit_code) {
   add_number_option(command, "--threads", *thread_count, "Event loops", 1, 1024);
   auto cpus = std::make_shared<CpuList>();
   add_cpu_list_option(command, "--reader-cpus", *cpus, "Pin each event loop to one of these");
-  command.callback([address, thread_count, cpus, &exit_code] {
+  auto poll_time = std::make_shared<Duration>(kDefaultBusyPollTime);
+  add_duration_option(command, "--busy-poll", *poll_time, "As for a node");
+  command.callback([address, thread_count, cpus, poll_time, &exit_code] {
     const Result<FileDescriptor> listener = listen_on_address(*address);
     if (!listener) {
       spdlog::error("{}", listener.error().message);
@@ -212,7 +215,7 @@ void add_null_server_command(CLI::App& parent, int& exit_code) {
     }
     const std::atomic<bool>& is_interrupted = install_interrupt_handlers();
     spdlog::info("null server listening on {}", *address);
-    bench::run_null_server(*listener, *thread_count, *cpus, is_interrupted);
+    bench::run_null_server(*listener, *thread_count, *cpus, *poll_time, is_interrupted);
   });
 }
 

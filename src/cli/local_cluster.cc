@@ -17,7 +17,7 @@
 #include "base/address.h"
 #include "base/bytes.h"
 #include "cli/child_process.h"
-#include "cli/memory_limit.h"
+#include "cli/resource_limits.h"
 #include "cli/security_options.h"
 #include "cli/units.h"
 #include "client/blocking_client.h"

@@ -7,8 +7,8 @@
 #include <random>
 
 #include "base/address.h"
-#include "cli/memory_limit.h"
 #include "cli/options.h"
+#include "cli/resource_limits.h"
 #include "cli/security_options.h"
 #include "metrics/logging.h"
 #include "server/node_process.h"
@@ -152,6 +152,9 @@ void add_node_options(CLI::App& command, NodeArguments& arguments) {
       ->capture_default_str();
   add_cpu_list_option(command, "--reader-cpus", options.reader_cpus,
                       "Pin each thread that serves clients to one of these");
+  add_duration_option(command, "--busy-poll", options.server.busy_poll_time,
+                      "How long a busy thread that serves clients polls before it sleeps, while its CPU is not "
+                      "contended; 0 under a CPU quota of less than twice --threads");
   add_size_option(command, "--memory-cache", options.node.memory_cache_bytes,
                   "Memory limit; cached pages get what the overlay and buffers leave", kMinCacheBytes);
   CLI::Option* cache_directory =
@@ -204,6 +207,11 @@ void add_node_command(CLI::App& command, StartupRole role, int& exit_code) {
     if (command.count("--client-buffer-limit") == 0) {
       size_t& limit_bytes = arguments->options.server.session.buffer_limit_bytes;
       limit_bytes = std::clamp(arguments->options.node.memory_cache_bytes / 4, kMinDefaultBufferBytes, limit_bytes);
+    }
+    // Polling would use up the quota, and the kernel would then stop all threads until the end of its period.
+    if (command.count("--busy-poll") == 0 &&
+        get_cpu_quota() < 2.0 * static_cast<double>(arguments->options.thread_count)) {
+      arguments->options.server.busy_poll_time = Duration::zero();
     }
     const BackgroundLogging logging;
     if (const Status status = run_node(*arguments); !status) {

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "base/scheduling.h"
 #include "server/socket_channel.h"
 
 namespace fstore {
@@ -16,7 +15,6 @@ constexpr Duration kStallTimeout = 5s;
 
 ConnectionGroup::ConnectionGroup(SessionContext& context, EventLoop& loop, EventLoop& control_loop)
     : loop_(loop), control_loop_(control_loop), worker_(context, loop), round_(loop, worker_) {
-  loop_.post(shorten_current_thread_slice);
   loop_.observe_dispatches([this](Duration duration) { worker_.turn_quota.record_dispatch(duration); });
 }
 

@@ -1,5 +1,7 @@
 #include "server/info.h"
 
+#include "base/event_loop.h"
+
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
 #include <unistd.h>
@@ -254,13 +256,21 @@ InfoSection describe_memory(const SessionContext& context, const PageCache& cach
   return section.take_section();
 }
 
-InfoSection describe_cpu(const InfoState& state) {
+InfoSection describe_cpu(InfoState& state) {
   Duration reader_time{};
-  for (const clockid_t clock : state.reader_cpu_clocks) reader_time += read_cpu_clock(clock);
+  Duration polled_time{};
+  for (const InfoState::ReaderThread& thread : state.reader_threads) {
+    reader_time += read_cpu_clock(thread.cpu_clock);
+    polled_time += thread.loop->get_polled_time();
+  }
+  // The two clocks are not read at one instant, and a counter must not decrease.
+  state.reader_work_time = std::max(state.reader_work_time, reader_time - polled_time);
   SectionBuilder section("CPU");
   section.add_duration("process_cpu_ms_total", read_cpu_clock(CLOCK_PROCESS_CPUTIME_ID), "CPU time of all threads.");
-  section.add_duration("reader_cpu_ms_total", reader_time, "CPU time of the threads that serve clients.");
-  section.add_number("reader_threads", state.reader_cpu_clocks.size(), "Threads that serve clients.");
+  section.add_duration("reader_cpu_ms_total", state.reader_work_time,
+                       "CPU time of the threads that serve clients, without busy polling.");
+  section.add_duration("reader_poll_ms_total", polled_time, "CPU time of their busy polling.");
+  section.add_number("reader_threads", state.reader_threads.size(), "Threads that serve clients.");
   return section.take_section();
 }
 

@@ -9,6 +9,7 @@
 
 namespace fstore {
 
+class EventLoop;
 class NodeSecurity;
 
 // What collect_info() needs beyond the node and the workers' counters. The Monitor maintains it.
@@ -16,6 +17,11 @@ struct InfoState {
   struct Follower {
     bool is_connected = false;
     TimePoint last_seen_time;
+  };
+
+  struct ReaderThread {
+    clockid_t cpu_clock;
+    const EventLoop* loop;
   };
 
   InfoState(Executor& info_executor, Reclaimer& reclaimer) : executor(&info_executor), reader(reclaimer) {}
@@ -31,7 +37,8 @@ struct InfoState {
   Duration checkpoint_lag{};            // For how long the oldest applied write has been in no adopted checkpoint.
   bool are_checkpoints_behind = false;  // On the primary, the lag is far above the checkpoint interval.
   std::map<std::string, Follower> followers;  // By advertised address. Only the primary has any.
-  std::vector<clockid_t> reader_cpu_clocks;
+  std::vector<ReaderThread> reader_threads;
+  Duration reader_work_time{};  // The highest value reported.
 };
 
 }  // namespace fstore

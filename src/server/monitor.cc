@@ -69,10 +69,10 @@ Monitor::Monitor(SessionContext& context, std::span<EventLoop> reader_loops, con
   context.info.advertised_address = node_options.advertise_address;
   context.info.memory_limit_bytes = node_options.memory_cache_bytes;
   for (EventLoop& reader_loop : reader_loops) {
-    reader_loop.post([this] {
+    reader_loop.post([this, &reader_loop] {
       clockid_t clock = 0;
       FSTORE_CHECK(pthread_getcpuclockid(pthread_self(), &clock) == 0);
-      loop_.post([this, clock] { context_.info.reader_cpu_clocks.push_back(clock); });
+      loop_.post([this, clock, &reader_loop] { context_.info.reader_threads.push_back({clock, &reader_loop}); });
     });
   }
   loop_.post([this] { tasks_.spawn(sample_node()); });

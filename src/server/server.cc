@@ -57,6 +57,10 @@ Server::Server(NodeApi& node, FileDescriptor listener, EventLoop& control_loop, 
       security_(options.security),
       context_(node, get_session_options(options)) {
   for (EventLoop& loop : reader_loops) {
+    loop.post([&loop, poll_time = options.busy_poll_time] {
+      shorten_current_thread_slice();
+      if (poll_time > Duration::zero()) loop.enable_busy_polling(poll_time);
+    });
     groups_.push_back(std::make_unique<ConnectionGroup>(context_, loop, control_loop));
     if (security_ == nullptr || !security_->get_tls_context()) continue;
     tls_acceptors_.push_back(std::make_unique<TlsAcceptor>(options.session.auth_timeout, reader_loops.size(),

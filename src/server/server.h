@@ -15,7 +15,8 @@ namespace fstore {
 struct ServerOptions {
   SessionOptions session;
   size_t max_connection_count = 65536;
-  NodeSecurity* security = nullptr;  // Outlives the server. Null for neither users nor TLS.
+  Duration busy_poll_time = kDefaultBusyPollTime;  // Of the reader loops. Zero disables polling.
+  NodeSecurity* security = nullptr;                // Outlives the server. Null for neither users nor TLS.
 };
 
 // Accepts connections on the control loop and distributes them over the reader loops. It is constructed before the
