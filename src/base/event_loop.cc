@@ -93,12 +93,14 @@ void EventLoop::unwatch(int descriptor) {
 void EventLoop::run() {
   const Scope scope(*this);
   running_thread_ = std::this_thread::get_id();
+  if (max_yield_count_ > 0) time_slicer_.emplace(max_yield_count_);
   while (!is_stopped_) {
     const Duration dispatch_duration = poll_descriptors();
     if (dispatch_observer_) dispatch_observer_(dispatch_duration);
     run_due_timers(std::max(kMinTimerBudget, dispatch_duration));
     run_posted_callbacks(std::max(kMinPostedBudget, dispatch_duration));
   }
+  time_slicer_.reset();
   running_thread_ = std::thread::id();
 }
 
@@ -131,7 +133,9 @@ Duration EventLoop::poll_descriptors() {
                ? epoll_pwait2(epoll_.get(), events.data(), events.size(), &precise_timeout, nullptr)
                : epoll_wait(epoll_.get(), events.data(), events.size(), may_block ? timeout_ms : 0);
   };
+  if (time_slicer_ && timeout_ms != 0) time_slicer_->stop();
   const int event_count = busy_poller_ && timeout_ms != 0 ? busy_poller_->wait_for_events(poll) : poll(true);
+  if (time_slicer_) time_slicer_->start();
   const std::span<const epoll_event> ready = get_filled_events(events, event_count);
   const TimePoint start_time = get_time();
   call_watchers(ready);

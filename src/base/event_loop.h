@@ -14,6 +14,7 @@
 #include "base/busy_poller.h"
 #include "base/executor.h"
 #include "base/file_descriptor.h"
+#include "base/time_slicer.h"
 
 namespace fstore {
 
@@ -45,6 +46,9 @@ class EventLoop final : public Executor {
   void enable_busy_polling(Duration poll_time) { busy_poller_.emplace(poll_time, polled_time_); }
   // Thread-safe. The CPU time of polls that found nothing.
   [[nodiscard]] Duration get_polled_time() const { return polled_time_; }
+
+  // Its callbacks are then interrupted by a TimeSlicer. Called while the loop is not running.
+  void enable_time_slicing(size_t max_yield_count) { max_yield_count_ = max_yield_count; }
 
   // Adds `descriptor`, or changes its EPOLL* mask or urgency. Called on this loop, or while it is not running.
   void watch(int descriptor, uint32_t events, Watcher& watcher, Urgency urgency = Urgency::kNormal);
@@ -91,6 +95,8 @@ class EventLoop final : public Executor {
   bool has_precise_timers_ = false;
   std::atomic<Duration> polled_time_{};
   std::optional<BusyPoller> busy_poller_;
+  size_t max_yield_count_ = 0;
+  std::optional<TimeSlicer> time_slicer_;  // While the loop runs.
 
   std::mutex mutex_;
   std::vector<Callback> posted_;  // Guarded by mutex_.

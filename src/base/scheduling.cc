@@ -17,7 +17,6 @@ namespace fstore {
 namespace {
 
 constexpr int kBackgroundNiceIncrement = 10;
-constexpr uint64_t kShortSliceNs = 100'000;  // The kernel's minimum.
 
 // The first version of `struct sched_attr`, which glibc declares only from 2.41.
 struct SchedulingAttributes {
@@ -63,10 +62,11 @@ void exclude_cpus(const CpuList& cpus) {
   if (CPU_COUNT(&remaining) >= 2) sched_setaffinity(0, sizeof remaining, &remaining);
 }
 
-void shorten_current_thread_slice() {
+void set_current_thread_slice(Duration duration) {
   SchedulingAttributes attributes{};
-  if (syscall(SYS_sched_getattr, 0, &attributes, sizeof attributes, 0) != 0 || attributes.policy != SCHED_OTHER) return;
-  attributes.runtime_ns = kShortSliceNs;
+  if (syscall(SYS_sched_getattr, 0, &attributes, sizeof attributes, 0) != 0) return;
+  if (attributes.policy != SCHED_OTHER && attributes.policy != SCHED_BATCH) return;
+  attributes.runtime_ns = static_cast<uint64_t>(duration.count());
   syscall(SYS_sched_setattr, 0, &attributes, 0);
 }
 

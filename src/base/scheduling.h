@@ -25,9 +25,12 @@ void pin_current_thread(const CpuList& cpus, size_t thread_index);
 // Keeps the calling thread, and the threads that it starts, off `cpus`, if at least two others are usable.
 void exclude_cpus(const CpuList& cpus);
 
-// Lets the calling thread preempt others when it wakes up, without giving it a larger share of the CPU. It needs no
+// The kernel's minimum.
+inline constexpr Duration kReaderSliceDuration = 100us;
+
+// A thread can preempt those with longer slices when it wakes up, but gets no larger share of the CPU. It needs no
 // privilege, and has no effect before Linux 6.12.
-void shorten_current_thread_slice();
+void set_current_thread_slice(Duration duration);
 
 // Makes the calling thread yield its CPU to normal threads, while keeping about a tenth of it under contention.
 void lower_current_thread_priority();

@@ -64,7 +64,7 @@ void serve_sockets(AcceptedSockets& accepted, Duration poll_time, const std::ato
   const NullReplies replies;
   Poller poller(Poller::kMaxEventCount);
   // It is scheduled like a node's reader thread.
-  shorten_current_thread_slice();
+  set_current_thread_slice(kReaderSliceDuration);
   std::atomic<Duration> polled_time{};
   BusyPoller busy_poller(poll_time, polled_time);
   std::list<NullChannel> channels;

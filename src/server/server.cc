@@ -58,7 +58,7 @@ Server::Server(NodeApi& node, FileDescriptor listener, EventLoop& control_loop, 
       context_(node, get_session_options(options)) {
   for (EventLoop& loop : reader_loops) {
     loop.post([&loop, poll_time = options.busy_poll_time] {
-      shorten_current_thread_slice();
+      set_current_thread_slice(kReaderSliceDuration);
       if (poll_time > Duration::zero()) loop.enable_busy_polling(poll_time);
     });
     groups_.push_back(std::make_unique<ConnectionGroup>(context_, loop, control_loop));
