@@ -19,11 +19,15 @@ constexpr uint8_t kMinPrefetchLevel = 3;
 // The path to the store is congested if this many requests have been in flight for this long.
 constexpr size_t kOverdueRequestCount = 32;
 constexpr Duration kOverdueTime = 1s;
-// With fewer requests in flight, a late call is late because of its own session, and displaces nobody.
+// With fewer requests in flight or queued, a late call is late because of its own session, and displaces nobody.
 constexpr size_t kBusyRequestCount = 256;
 // Insertions are batched over this time, and retried after it while another thread holds the cache's mutex.
 constexpr Duration kInsertionInterval = 1ms;
 constexpr size_t kMaxPendingInsertionCount = 4096;
+
+tl::unexpected<Error> make_overload_error() {
+  return make_error(ErrorCode::kUnavailable, "more pages are missing than the store can deliver in time");
+}
 
 }  // namespace
 
@@ -52,9 +56,9 @@ PagePointer PageFetcher::try_fetch_page(const PageReference& reference) {
   return page;
 }
 
-void PageFetcher::set_max_read_request_count(size_t request_count) {
-  read_lane_.executor.post([this, request_count] {
-    read_lane_.max_request_count = request_count;
+void PageFetcher::limit_read_requests(const RequestLimit& limit) {
+  read_lane_.executor.post([this, limit] {
+    read_lane_.limit = limit;
     start_queued_ranges(read_lane_);
   });
 }
@@ -66,7 +70,7 @@ Task<> PageFetcher::serve_request(std::vector<PageReference> references, Options
 
 Task<PageFetcher::Pages> PageFetcher::collect_pages(std::vector<PageReference> references, Options options) {
   if (should_shed(references, options)) {
-    co_return make_error(ErrorCode::kUnavailable, "more pages are missing than the store can deliver in time");
+    co_return make_overload_error();
   }
   Lane& lane = get_lane(options.priority);
   const SecondaryCache* secondary = cache_.get_secondary_cache();
@@ -119,20 +123,20 @@ Task<> PageFetcher::read_secondary_cache(std::vector<PageReference> references, 
 void PageFetcher::start_store_reads(std::vector<PageReference> references, const Options& options) {
   Lane& lane = get_lane(options.priority);
   for (PackRange& range : coalesce_pages(std::move(references), options.max_gap_bytes)) {
-    lane.queued_ranges.emplace_back(std::move(range), options);
+    lane.queued_ranges.emplace_back(std::move(range), options, get_current_time());
   }
   start_queued_ranges(lane);
 }
 
 void PageFetcher::start_queued_ranges(Lane& lane) {
-  while (!lane.queued_ranges.empty() && lane.request_start_times.size() < lane.max_request_count) {
+  while (!lane.queued_ranges.empty() && lane.request_start_times.size() < lane.limit.max_count) {
     lane.tasks.spawn(read_queued_ranges(lane));
   }
 }
 
 Task<> PageFetcher::read_queued_ranges(Lane& lane) {
-  while (!lane.queued_ranges.empty() && lane.request_start_times.size() < lane.max_request_count) {
-    auto [range, options] = std::move(lane.queued_ranges.front());
+  while (!lane.queued_ranges.empty() && lane.request_start_times.size() < lane.limit.max_count) {
+    auto [range, options, queue_time] = std::move(lane.queued_ranges.front());
     lane.queued_ranges.pop_front();
     std::erase_if(range.pages, [&](const PageReference& reference) {
       const PagePointer page = pin_page(reference.key, options.priority);
@@ -140,6 +144,11 @@ Task<> PageFetcher::read_queued_ranges(Lane& lane) {
       return page != nullptr;
     });
     if (range.pages.empty()) continue;
+    if (lane.limit.allows_shedding && lane.limit.max_count != SIZE_MAX &&
+        get_current_time() - queue_time > kOverdueTime) {
+      for (const PageReference& reference : range.pages) finish_fetch(reference, make_overload_error(), options);
+      continue;
+    }
     const auto entry = lane.request_start_times.insert(lane.request_start_times.end(), get_current_time());
     update_congestion_time(lane);
     co_await read_range(std::move(range), options);
@@ -195,10 +204,8 @@ PagePointer PageFetcher::pin_page(const PageKey& key, Priority priority) {
 
 bool PageFetcher::should_shed(std::span<const PageReference> references, const Options& options) {
   const Lane& lane = get_lane(options.priority);
-  if (get_current_time() < options.shedding_time) return false;
-  if (lane.request_start_times.size() < kBusyRequestCount && !is_congested()) return false;
-  // Requests are limited only during prewarming, which is about to end the congestion.
-  if (lane.max_request_count != SIZE_MAX) return false;
+  if (get_current_time() < options.shedding_time || !lane.limit.allows_shedding) return false;
+  if (lane.request_start_times.size() + lane.queued_ranges.size() < kBusyRequestCount && !is_congested()) return false;
   const SecondaryCache* secondary = cache_.get_secondary_cache();
   return std::ranges::any_of(references, [&](const PageReference& reference) {
     return !lane.in_flight.contains({reference.pack, reference.offset}) && !pin_page(reference.key, options.priority) &&

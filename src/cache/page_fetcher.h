@@ -32,6 +32,12 @@ class PageFetcher {
     TimePoint shedding_time = kNoDeadline;
   };
 
+  struct RequestLimit {
+    // Further GETs are queued, and are dropped if their pages get cached in the meantime.
+    size_t max_count = SIZE_MAX;
+    bool allows_shedding = true;  // If so, a GET also fails once it has been queued for long.
+  };
+
   PageFetcher(Executor& read_executor, Executor& background_executor, ObjectStore& store, PageCache& cache)
       : store_(store),
         cache_(cache),
@@ -63,8 +69,8 @@ class PageFetcher {
   [[nodiscard]] size_t get_prefetch_share_bytes() const {
     return cache_.get_capacity_bytes() / 8 / std::max<size_t>(prefetching_session_count_, 1);
   }
-  // Thread-safe. Further GETs for readers are queued, and are dropped if their pages get cached in the meantime.
-  void set_max_read_request_count(size_t request_count);
+  // Thread-safe.
+  void limit_read_requests(const RequestLimit& limit);
 
   [[nodiscard]] PageCache& get_cache() const { return cache_; }
 
@@ -78,15 +84,20 @@ class PageFetcher {
   };
   // Not the key alone: a request for a relocated page must not fail because its old pack was deleted.
   using FetchId = std::pair<PackId, uint32_t>;
+  struct QueuedRange {
+    PackRange range;
+    Options options;
+    TimePoint queue_time;
+  };
   struct Lane {
     Executor& executor;
     std::atomic<size_t> pending_call_count = 0;  // Of fetch_pages().
     boost::unordered_flat_map<FetchId, std::shared_ptr<Fetch>> in_flight;
-    std::deque<std::pair<PackRange, Options>> queued_ranges;
+    std::deque<QueuedRange> queued_ranges;
     std::list<TimePoint> request_start_times;  // Of the GETs in flight, oldest first.
     // When too many of them become overdue.
     std::atomic<TimePoint> congestion_time = kNoDeadline;
-    size_t max_request_count = SIZE_MAX;
+    RequestLimit limit;
     TaskGroup tasks;
   };
 

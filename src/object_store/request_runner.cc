@@ -23,9 +23,7 @@ size_t get_body_size(const S3Request& request) { return request.body ? request.b
 }  // namespace
 
 RequestRunner::RequestRunner(RequestRunnerOptions options)
-    : options_(std::move(options)),
-      client_(loop_, options_.http),
-      concurrency_(options_.min_connection_count, options_.max_connection_count, options_.stall_timeout / 4) {
+    : options_(std::move(options)), client_(loop_, options_.http), concurrency_(options_.concurrency) {
   loop_.start_thread(options_.thread_name);
 }
 
@@ -180,7 +178,7 @@ Result<HttpResponse> RequestRunner::finish_transfer(const S3Request& request, Ht
   bytes_written_ += get_body_size(request);
   if (response->status >= 500) return response;
   const Duration latency = loop_.get_time() - start_time;
-  concurrency_.record_response(latency);
+  concurrency_.record_response(latency - get_transfer_time(response->body.size(), 4 * kMiB), running_count_);
   if (request.is_hedgeable) hedging_.record_latency(latency);
   return response;
 }

@@ -32,8 +32,7 @@ struct RequestRunnerOptions {
   HttpClientOptions http;
   std::optional<RequestSigner> signer;
   bool signs_payload = false;
-  size_t min_connection_count = 0;  // Stalls lower the number of concurrent requests to this at most.
-  size_t max_connection_count = 0;
+  ConcurrencyLimit::Options concurrency;
   size_t max_queue_length = 0;
   Duration stall_timeout{};
   Duration request_timeout{};

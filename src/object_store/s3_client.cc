@@ -20,7 +20,7 @@ struct PriorityLimits {
   const char* thread_name;
   size_t thread_count;
   size_t connection_divisor;
-  size_t congestion_divisor;  // Divides the connections further while requests stall. Only reads can be that many.
+  bool has_congestion_control;  // Only reads can be many enough to saturate the store.
   int timeout_factor;
 };
 
@@ -29,34 +29,38 @@ constexpr std::array<PriorityLimits, 3> kPriorityLimits = {{
     {.thread_name = "s3-control",
      .thread_count = 1,
      .connection_divisor = 8,
-     .congestion_divisor = 1,
+     .has_congestion_control = false,
      .timeout_factor = 1},
     {.thread_name = "s3-read",
      .thread_count = 4,
      .connection_divisor = 1,
-     .congestion_divisor = 32,
+     .has_congestion_control = true,
      .timeout_factor = 1},
     {.thread_name = "s3-background",
      .thread_count = 2,
      .connection_divisor = 16,
-     .congestion_divisor = 1,
+     .has_congestion_control = false,
      .timeout_factor = 3},
 }};
 
 RequestRunnerOptions make_runner_options(const S3Options& options, const S3Url& url, const HttpClientOptions& http,
                                          const PriorityLimits& limits) {
-  const size_t connection_count = options.max_connection_count / limits.connection_divisor;
-  RequestRunnerOptions result{
-      .thread_name = limits.thread_name,
-      .origin = url.get_origin(),
-      .http = http,
-      .signs_payload = !url.uses_tls,  // TLS already protects the body.
-      .min_connection_count = std::max<size_t>(connection_count / limits.thread_count / limits.congestion_divisor, 1),
-      .max_connection_count = std::max<size_t>(connection_count / limits.thread_count, 1),
-      .max_queue_length = std::max<size_t>(options.max_queue_length / limits.thread_count, 1),
-      .stall_timeout = options.stall_timeout * limits.timeout_factor,
-      .request_timeout = options.request_timeout * limits.timeout_factor};
-  if (limits.congestion_divisor > 1) result.max_fifo_wait_time = options.request_timeout / 10;
+  const auto get_connection_count = [&](size_t congestion_divisor) {
+    const size_t divisor = limits.connection_divisor * (limits.has_congestion_control ? congestion_divisor : 1);
+    return std::max<size_t>(options.max_connection_count / limits.thread_count / divisor, 1);
+  };
+  RequestRunnerOptions result{.thread_name = limits.thread_name,
+                              .origin = url.get_origin(),
+                              .http = http,
+                              .signs_payload = !url.uses_tls,  // TLS already protects the body.
+                              .concurrency = {.min_count = get_connection_count(32),
+                                              .initial_count = get_connection_count(4),
+                                              .max_count = get_connection_count(1),
+                                              .target_latency = options.stall_timeout / 6},
+                              .max_queue_length = std::max<size_t>(options.max_queue_length / limits.thread_count, 1),
+                              .stall_timeout = options.stall_timeout * limits.timeout_factor,
+                              .request_timeout = options.request_timeout * limits.timeout_factor};
+  if (limits.has_congestion_control) result.max_fifo_wait_time = options.request_timeout / 10;
   if (options.credentials) result.signer.emplace(*options.credentials, options.region);
   return result;
 }

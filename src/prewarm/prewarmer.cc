@@ -17,12 +17,16 @@ constexpr Duration kStartPollInterval = 10ms;
 constexpr Duration kSecondaryLoadTimeout = 5s;
 // At full load, fetching a cold node's misses one page at a time takes more CPU than prewarming all of them, so at
 // first readers get fewer connections. See journal/prewarming.md.
-constexpr size_t kInitialReadRequestCount = 128;
-constexpr Duration kReadLimitDuration = 10s;
+constexpr size_t kLimitedReadRequestCount = 128;
+// The limit applies until kTimeout, and then for this long after each slow request. On a saturated store, the readers'
+// small requests would otherwise displace the prewarming that is to end them.
+constexpr Duration kReadLimitExtension = 5s;
+// Prewarming usually ends before a read's timeout, so until then no read is refused.
+constexpr Duration kSheddingDelay = 5s;
 // The store client has 128 background connections, and adoption needs some of them.
 constexpr size_t kMaxRequestCount = 104;
 // Slower requests mean that the store is saturated, as when many nodes start at once, and lower the concurrency.
-constexpr Duration kSlowRequestTime = 2s;
+constexpr Duration kTargetRequestTime = 1s;
 constexpr size_t kMinRequestCount = 4;
 constexpr size_t kMaxInFlightBytes = 128 * kMiB;
 constexpr size_t kInFlightDivisor = 16;
@@ -58,7 +62,7 @@ Prewarmer::Prewarmer(Engine& engine, ObjectStore& store, PageFetcher& fetcher)
       store_(store),
       fetcher_(fetcher),
       cache_(fetcher.get_cache()),
-      concurrency_(kMinRequestCount, kMaxRequestCount, kSlowRequestTime / 2) {}
+      concurrency_({kMinRequestCount, kMaxRequestCount, kMaxRequestCount, kTargetRequestTime}) {}
 
 uint64_t Prewarmer::get_restart_count() const { return engine_.get_adoption_statistics().get_figures().restart_count; }
 
@@ -74,7 +78,6 @@ Task<> Prewarmer::run() {
     tasks.cancel_all();
     in_flight_bytes_ = 0;
     const Promise<bool> finished;
-    tasks.spawn(limit_read_requests());
     tasks.spawn(fill_caches(finished));
     co_await finished.get_future().wait_until_ready(start_time + kTimeout);
     warm_restart_count_ = restart_count;
@@ -85,14 +88,20 @@ Task<> Prewarmer::run() {
 }
 
 Task<> Prewarmer::limit_read_requests() {
-  fetcher_.set_max_read_request_count(kInitialReadRequestCount);
-  co_await sleep_for(kReadLimitDuration);
-  fetcher_.set_max_read_request_count(SIZE_MAX);
+  read_limit_end_time_ = get_current_time() + kTimeout;
+  fetcher_.limit_read_requests({.max_count = kLimitedReadRequestCount, .allows_shedding = false});
+  for (co_await sleep_for(kSheddingDelay);; co_await sleep_for(kRestartPollInterval)) {
+    const bool is_limited = get_current_time() < read_limit_end_time_;
+    fetcher_.limit_read_requests({.max_count = is_limited ? kLimitedReadRequestCount : SIZE_MAX});
+  }
 }
 
 Task<> Prewarmer::fill_caches(Promise<bool> finished) {
+  TaskGroup limiter;
+  limiter.spawn(limit_read_requests());
   co_await fill_memory_cache();
-  fetcher_.set_max_read_request_count(SIZE_MAX);
+  limiter.cancel_all();
+  fetcher_.limit_read_requests({});
   co_await fill_secondary_cache(std::move(finished));
 }
 
@@ -270,8 +279,11 @@ Task<> Prewarmer::fetch_range(PackRange range, Admission admission, const TaskGr
   if (!pages) spdlog::debug("prewarming skips pages: {}", pages.error().message);
   has_failed_request_ = has_failed_request_ || !pages;
   const TimePoint now = get_current_time();
-  concurrency_.record_response(now - start_time);
-  if (now - start_time > kSlowRequestTime) concurrency_.record_stall(start_time, now, requests.get_task_count());
+  concurrency_.record_response(now - start_time, requests.get_task_count());
+  if (now - start_time > kTargetRequestTime / 2) {
+    read_limit_end_time_ = std::max(read_limit_end_time_, now + kReadLimitExtension);
+  }
+  if (now - start_time > 2 * kTargetRequestTime) concurrency_.record_stall(start_time, now, requests.get_task_count());
   in_flight_bytes_ -= range.bytes.length;
 }
 

@@ -61,6 +61,7 @@ class Prewarmer {
   PageCache& cache_;
   std::atomic<uint64_t> warm_restart_count_ = UINT64_MAX;
   ConcurrencyLimit concurrency_;
+  TimePoint read_limit_end_time_ = kDistantPast;
   size_t in_flight_bytes_ = 0;
   bool has_failed_request_ = false;
 };

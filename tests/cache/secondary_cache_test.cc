@@ -122,16 +122,26 @@ TEST_F(SecondaryCacheTest, ReaderDoesNotWaitForBackgroundFetchOfTheSamePage) {
 }
 
 TEST_F(SecondaryCacheTest, QueuedReadsReportCongestionAndAreDroppedOnceTheirPagesAreCached) {
-  fetcher_.set_max_read_request_count(0);
+  fetcher_.limit_read_requests({.max_count = 0});
   std::vector<Future<PageFetcher::Pages>> reads;
   while (!fetcher_.is_congested())
     reads.push_back(fetcher_.fetch_pages({make_reference(*make_page(0))}, Priority::kRead));
   scheduler_.run_for(1s);
   cache_.insert_page(make_page(0), kProbation);
-  fetcher_.set_max_read_request_count(1);
+  fetcher_.limit_read_requests({.max_count = 1});
   for (const auto& read : reads) EXPECT_TRUE(scheduler_.wait_for_future(read));
   EXPECT_FALSE(fetcher_.is_congested());
   EXPECT_EQ(store_.get_traffic().request_count, 0);
+}
+
+TEST_F(SecondaryCacheTest, ReadThatIsQueuedForLongFailsOnlyIfSheddingIsAllowed) {
+  for (const bool allows_shedding : {false, true}) {
+    fetcher_.limit_read_requests({.max_count = 0});
+    auto future = fetcher_.fetch_pages({store_page(make_page(allows_shedding ? 1 : 2))}, Priority::kRead);
+    scheduler_.run_for(2s);
+    fetcher_.limit_read_requests({.max_count = 1, .allows_shedding = allows_shedding});
+    EXPECT_EQ(scheduler_.wait_for_future(future).has_value(), !allows_shedding);
+  }
 }
 
 TEST_F(SecondaryCacheTest, ReaderTakesResidentPagesWithoutTheFetchExecutorUpToALimit) {

@@ -70,16 +70,27 @@ TEST_F(S3ClientFaultTest, TimesOutWhileTheStoreIsStalled) {
 }
 
 TEST(ConcurrencyLimitTest, HalvesOncePerRoundOfStallsAndGrowsOnFastResponses) {
-  ConcurrencyLimit limit(3, 12, 100ms);
+  ConcurrencyLimit limit({.min_count = 3, .initial_count = 12, .max_count = 12, .target_latency = 100ms});
   const TimePoint start_time = BootClock::now();
   limit.record_stall(start_time, start_time + 1s, 8);
   limit.record_stall(start_time, start_time + 2s, 8);
   EXPECT_EQ(limit.get_count(), 4);
   limit.record_stall(start_time + 1s, start_time + 3s, 8);
-  limit.record_response(101ms);
+  limit.record_response(101ms, 3);
   EXPECT_EQ(limit.get_count(), 3);
-  for (int index = 0; index < 10; ++index) limit.record_response(100ms);
+  for (int index = 0; index < 10; ++index) limit.record_response(100ms, 3);
   EXPECT_EQ(limit.get_count(), 12);
+}
+
+TEST(ConcurrencyLimitTest, SettlesAtTheTargetLatencyDespiteATailAndForgetsAnUnusedLimit) {
+  ConcurrencyLimit limit({.min_count = 4, .initial_count = 16, .max_count = 1000, .target_latency = 100ms});
+  // The store completes one request per millisecond, and every tenth takes a second longer.
+  for (int index = 0; index < 1000; ++index) {
+    limit.record_response(1ms * limit.get_count() + (index % 10 == 0 ? 1s : 0s), limit.get_count());
+  }
+  EXPECT_NEAR(static_cast<double>(limit.get_count()), 100, 2);
+  limit.record_response(1ms, 1);
+  EXPECT_EQ(limit.get_count(), 16);
 }
 
 TEST_F(S3ClientFaultTest, StallsKeepFurtherReadsInTheQueue) {
