@@ -38,7 +38,7 @@ PagePointer CachedPage::create(const PageKey& key, size_t length, Lifetime lifet
   void* memory =
       lifetime == Lifetime::kCached && has_jemalloc() ? allocate_in_page_arena(byte_count) : std::malloc(byte_count);
   FSTORE_CHECK(memory != nullptr);
-  PagePointer page(new (memory) CachedPage(key, static_cast<uint32_t>(length)));
+  PagePointer page(new (memory) CachedPage(key, static_cast<uint32_t>(length), lifetime));
   return fill_bytes({static_cast<char*>(memory) + sizeof(CachedPage), length}) ? std::move(page) : nullptr;
 }
 

@@ -27,6 +27,7 @@ class CachedPage : public boost::intrusive::list_base_hook<boost::intrusive::lin
                             absl::FunctionRef<bool(std::span<char>)> fill_bytes);
 
   [[nodiscard]] const PageKey& get_key() const { return key_; }
+  [[nodiscard]] Lifetime get_lifetime() const { return lifetime_; }
   [[nodiscard]] std::string_view get_bytes() const { return {reinterpret_cast<const char*>(this + 1), length_}; }
   [[nodiscard]] PageView get_view() const { return PageView(reinterpret_cast<const char*>(this + 1)); }
 
@@ -37,11 +38,13 @@ class CachedPage : public boost::intrusive::list_base_hook<boost::intrusive::lin
 
  private:
   friend class PageCache;
-  CachedPage(const PageKey& key, uint32_t length) : key_(key), length_(length) {}
+  CachedPage(const PageKey& key, uint32_t length, Lifetime lifetime)
+      : key_(key), length_(length), lifetime_(lifetime) {}
 
   PageKey key_;
   uint32_t length_;
   std::atomic<uint32_t> reference_count_ = 0;
+  Lifetime lifetime_;
   std::atomic<uint8_t> frequency_ = 0;  // Saturates, so hits on a hot page do not write.
   uint8_t queue_index_ = 0;             // Guarded by the cache's mutex, like the next two.
   bool was_hit_ = false;                // Stays set when eviction decrements the frequency.

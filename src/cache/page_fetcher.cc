@@ -44,16 +44,37 @@ Future<PageFetcher::Pages> PageFetcher::fetch_pages(std::vector<PageReference> r
 PagePointer PageFetcher::try_fetch_page(const PageReference& reference) {
   SecondaryCache* secondary = cache_.get_secondary_cache();
   PagePointer page = secondary != nullptr ? secondary->try_read_page(reference) : nullptr;
-  if (!page || !cache_.should_admit_cheap_page(*page)) return page;
-  // Eviction can take milliseconds, so the reader's thread does not insert.
+  if (page && cache_.should_admit_cheap_page(*page)) insert_later(page);
+  return page;
+}
+
+Task<std::vector<PagePointer>> PageFetcher::read_secondary_pages(std::vector<PageReference> references,
+                                                                 TimePoint deadline) {
+  std::vector<PagePointer> pages = co_await wait_for_secondary_cache(std::move(references), Priority::kRead, deadline);
+  for (const PagePointer& page : pages) {
+    if (page) insert_later(page);
+  }
+  co_return pages;
+}
+
+Task<std::vector<PagePointer>> PageFetcher::wait_for_secondary_cache(std::vector<PageReference> references,
+                                                                     Priority priority, TimePoint deadline) {
+  const size_t page_count = references.size();
+  Future<std::vector<PagePointer>> future = cache_.get_secondary_cache()->read_pages(std::move(references), priority);
+  const Duration timeout = priority == Priority::kBackground ? kSecondaryBackgroundTimeout : kSecondaryReadTimeout;
+  co_await future.wait_until_ready(std::min(deadline, get_current_time() + timeout));
+  co_return future.is_ready() ? future.take_value() : std::vector<PagePointer>(page_count);
+}
+
+// Eviction can take milliseconds, so a reader's thread does not insert.
+void PageFetcher::insert_later(PagePointer page) {
   bool is_first = false;
   {
     const std::lock_guard lock(mutex_);
-    is_first = synchronously_read_pages_.empty();
-    synchronously_read_pages_.push_back(page);
+    is_first = directly_read_pages_.empty();
+    directly_read_pages_.push_back(std::move(page));
   }
-  if (is_first) read_lane_.executor.post([this] { read_lane_.tasks.spawn(insert_synchronously_read_pages()); });
-  return page;
+  if (is_first) read_lane_.executor.post([this] { read_lane_.tasks.spawn(insert_directly_read_pages()); });
 }
 
 void PageFetcher::limit_read_requests(const RequestLimit& limit) {
@@ -73,7 +94,7 @@ Task<PageFetcher::Pages> PageFetcher::collect_pages(std::vector<PageReference> r
     co_return make_overload_error();
   }
   Lane& lane = get_lane(options.priority);
-  const SecondaryCache* secondary = cache_.get_secondary_cache();
+  const SecondaryCache* secondary = options.uses_secondary_cache ? cache_.get_secondary_cache() : nullptr;
   std::vector<PagePointer> pages(references.size());
   std::vector<std::shared_ptr<Fetch>> awaited(references.size());
   std::vector<PageReference> from_secondary;
@@ -103,12 +124,7 @@ Task<PageFetcher::Pages> PageFetcher::collect_pages(std::vector<PageReference> r
 }
 
 Task<> PageFetcher::read_secondary_cache(std::vector<PageReference> references, Options options) {
-  Future<std::vector<PagePointer>> future = cache_.get_secondary_cache()->read_pages(references, options.priority);
-  const bool is_background = options.priority == Priority::kBackground;
-  co_await future.wait_until_ready(get_current_time() +
-                                   (is_background ? kSecondaryBackgroundTimeout : kSecondaryReadTimeout));
-  const std::vector<PagePointer> pages =
-      future.is_ready() ? future.take_value() : std::vector<PagePointer>(references.size());
+  const std::vector<PagePointer> pages = co_await wait_for_secondary_cache(references, options.priority, kNoDeadline);
   std::vector<PageReference> missing;
   for (size_t index = 0; index < references.size(); ++index) {
     if (pages[index]) {
@@ -206,7 +222,7 @@ bool PageFetcher::should_shed(std::span<const PageReference> references, const O
   const Lane& lane = get_lane(options.priority);
   if (get_current_time() < options.shedding_time || !lane.limit.allows_shedding) return false;
   if (lane.request_start_times.size() + lane.queued_ranges.size() < kBusyRequestCount && !is_congested()) return false;
-  const SecondaryCache* secondary = cache_.get_secondary_cache();
+  const SecondaryCache* secondary = options.uses_secondary_cache ? cache_.get_secondary_cache() : nullptr;
   return std::ranges::any_of(references, [&](const PageReference& reference) {
     return !lane.in_flight.contains({reference.pack, reference.offset}) && !pin_page(reference.key, options.priority) &&
            (secondary == nullptr || !secondary->contains_page(reference.key));
@@ -220,15 +236,17 @@ void PageFetcher::update_congestion_time(Lane& lane) {
                              : *std::next(times.begin(), kOverdueRequestCount - 1) + kOverdueTime;
 }
 
-Task<> PageFetcher::insert_synchronously_read_pages() {
+Task<> PageFetcher::insert_directly_read_pages() {
   co_await sleep_for(kInsertionInterval);
   std::vector<PagePointer> pages;
   {
     const std::lock_guard lock(mutex_);
-    pages.swap(synchronously_read_pages_);
+    pages.swap(directly_read_pages_);
   }
-  for (const PagePointer& page : pages)
-    insert_without_blocking({CachedPage::create(page->get_key(), page->get_bytes())});
+  for (const PagePointer& page : pages) {
+    const bool is_transient = page->get_lifetime() == CachedPage::Lifetime::kTransient;
+    insert_without_blocking({is_transient ? CachedPage::create(page->get_key(), page->get_bytes()) : page});
+  }
 }
 
 void PageFetcher::insert_without_blocking(Insertion insertion) {

@@ -30,6 +30,7 @@ class PageFetcher {
     size_t max_gap_bytes = kDefaultMaxGapBytes;
     // After this time, a call that needs a new store request fails with kUnavailable if many are in flight.
     TimePoint shedding_time = kNoDeadline;
+    bool uses_secondary_cache = true;
   };
 
   struct RequestLimit {
@@ -57,6 +58,9 @@ class PageFetcher {
   // Thread-safe. Returns the page if the secondary cache can supply it without waiting, and otherwise null. If the
   // memory cache admits it, a copy enters that about a millisecond later.
   PagePointer try_fetch_page(const PageReference& reference);
+  // Thread-safe. Like try_fetch_page(), but waits for the secondary cache, on the calling executor and until `deadline`
+  // at most. This saves a reader the two wakeups of the fetch executor. The result is in the order of `references`.
+  Task<std::vector<PagePointer>> read_secondary_pages(std::vector<PageReference> references, TimePoint deadline);
 
   // Thread-safe. True if speculative reads would only queue in front of the pages that clients are blocked on.
   [[nodiscard]] bool is_congested() const {
@@ -120,7 +124,10 @@ class PageFetcher {
   [[nodiscard]] PagePointer pin_page(const PageKey& key, Priority priority);
   [[nodiscard]] bool should_shed(std::span<const PageReference> references, const Options& options);
   static void update_congestion_time(Lane& lane);
-  Task<> insert_synchronously_read_pages();
+  Task<std::vector<PagePointer>> wait_for_secondary_cache(std::vector<PageReference> references, Priority priority,
+                                                          TimePoint deadline);
+  void insert_later(PagePointer page);
+  Task<> insert_directly_read_pages();
   void insert_without_blocking(Insertion insertion);
   Task<> run_insertions();
   void prefetch_children(PageView page);
@@ -129,8 +136,8 @@ class PageFetcher {
   PageCache& cache_;
   std::atomic<size_t> prefetching_session_count_ = 0;
   std::mutex mutex_;
-  std::vector<PagePointer> synchronously_read_pages_;  // Guarded by mutex_.
-  Reclaimer::Reader reader_;                           // Used on the readers' executor, like the next one.
+  std::vector<PagePointer> directly_read_pages_;  // Guarded by mutex_.
+  Reclaimer::Reader reader_;                      // Used on the readers' executor, like the next one.
   std::deque<Insertion> insertions_;
   Lane read_lane_;
   Lane background_lane_;

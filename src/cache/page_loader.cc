@@ -41,7 +41,15 @@ Task<Status> PageLoader::fetch_missing_pages(TimePoint deadline, TimePoint shedd
   if (mode_ == Mode::kReader) read_pages_without_waiting();
   if (missing_.empty()) co_return Status();
   synchronous_read_bytes_ = 0;
-  Future<PageFetcher::Pages> future = start_fetch(shedding_time);
+  const bool reads_directly = mode_ == Mode::kReader && !needs_store();
+  if (reads_directly) {
+    for (PagePointer& page : co_await fetcher_.read_secondary_pages(missing_, deadline)) {
+      if (page) pin_page(std::move(page));
+    }
+    std::erase_if(missing_, [&](const PageReference& reference) { return is_page_pinned(reference.key); });
+    if (missing_.empty()) co_return Status();
+  }
+  Future<PageFetcher::Pages> future = start_fetch(shedding_time, /*uses_secondary_cache=*/!reads_directly);
   co_await future.wait_until_ready(deadline);
   if (!future.is_ready()) co_return make_error(ErrorCode::kUnavailable, "timeout while fetching pages from the store");
   PageFetcher::Pages pages = future.take_value();
@@ -77,10 +85,11 @@ void PageLoader::read_pages_without_waiting() {
   });
 }
 
-Future<PageFetcher::Pages> PageLoader::start_fetch(TimePoint shedding_time) {
-  return fetcher_.fetch_pages(
-      std::exchange(missing_, {}),
-      {.priority = mode_ == Mode::kReader ? Priority::kRead : Priority::kBackground, .shedding_time = shedding_time});
+Future<PageFetcher::Pages> PageLoader::start_fetch(TimePoint shedding_time, bool uses_secondary_cache) {
+  return fetcher_.fetch_pages(std::exchange(missing_, {}),
+                              {.priority = mode_ == Mode::kReader ? Priority::kRead : Priority::kBackground,
+                               .shedding_time = shedding_time,
+                               .uses_secondary_cache = uses_secondary_cache});
 }
 
 }  // namespace fstore

@@ -62,7 +62,7 @@ class PageLoader {
  private:
   PageView peek_page_slowly(const PageReference& reference);
   void read_pages_without_waiting();
-  Future<PageFetcher::Pages> start_fetch(TimePoint shedding_time = kNoDeadline);
+  Future<PageFetcher::Pages> start_fetch(TimePoint shedding_time = kNoDeadline, bool uses_secondary_cache = true);
 
   PageFetcher& fetcher_;
   const PageCache& cache_;

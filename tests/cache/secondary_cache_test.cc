@@ -155,12 +155,29 @@ TEST_F(SecondaryCacheTest, ReaderTakesResidentPagesWithoutTheFetchExecutorUpToAL
     return scheduler_.run_task(reader_executor, loader.fetch_missing_pages(reader_executor.get_time() + 1s));
   };
   executor_.pause();
+  secondary_.is_stalled = true;
   EXPECT_TRUE(fetch_page(0));
   EXPECT_TRUE(fetch_page(1));
   EXPECT_FALSE(fetch_page(2));
   executor_.resume();
   scheduler_.run_for(1s);
   EXPECT_TRUE(cache_.pin_page(make_page(0, 50 * kKiB)->get_key()));
+}
+
+TEST_F(SecondaryCacheTest, ReaderWaitsForTheSecondaryCacheItselfAndOnlyOnce) {
+  VirtualExecutor& reader_executor = scheduler_.create_executor();
+  const auto fetch_page = [&](uint64_t id) {
+    secondary_.offer_page(make_page(id), SecondaryCache::Urgency::kNormal);
+    PageLoader loader(fetcher_, PageLoader::Mode::kReader);
+    loader.note_missing_page(store_page(make_page(id)));
+    return scheduler_.run_task(reader_executor, loader.fetch_missing_pages(reader_executor.get_time() + 1500ms));
+  };
+  executor_.pause();
+  EXPECT_TRUE(fetch_page(1));
+  executor_.resume();
+  secondary_.is_stalled = true;
+  EXPECT_TRUE(fetch_page(2));
+  EXPECT_TRUE(cache_.pin_page(make_page(1)->get_key()));
 }
 
 TEST_F(SecondaryCacheTest, FullCacheAdmitsAResidentPageAtItsSecondRead) {
