@@ -95,10 +95,10 @@ void EventLoop::run() {
   running_thread_ = std::this_thread::get_id();
   if (max_yield_count_ > 0) time_slicer_.emplace(max_yield_count_);
   while (!is_stopped_) {
-    const Duration dispatch_duration = poll_descriptors();
-    if (dispatch_observer_) dispatch_observer_(dispatch_duration);
-    run_due_timers(std::max(kMinTimerBudget, dispatch_duration));
-    run_posted_callbacks(std::max(kMinPostedBudget, dispatch_duration));
+    const PollTimes times = poll_descriptors();
+    if (poll_observer_) poll_observer_(times);
+    run_due_timers(std::max(kMinTimerBudget, times.dispatch_duration));
+    run_posted_callbacks(std::max(kMinPostedBudget, times.dispatch_duration));
   }
   time_slicer_.reset();
   running_thread_ = std::thread::id();
@@ -117,13 +117,14 @@ void EventLoop::stop() {
   if (running_thread_ != std::this_thread::get_id() && thread_.joinable()) thread_.join();
 }
 
-Duration EventLoop::poll_descriptors() {
+PollTimes EventLoop::poll_descriptors() {
+  const TimePoint poll_time = get_time();
   int timeout_ms = -1;
   timespec precise_timeout{};
   if (has_posted_ || !taken_.empty()) {
     timeout_ms = 0;
   } else if (!timers_.empty()) {
-    const Duration delay = std::clamp<Duration>(timers_.begin()->first.time - get_time(), 0s, 1h);
+    const Duration delay = std::clamp<Duration>(timers_.begin()->first.time - poll_time, 0s, 1h);
     timeout_ms = static_cast<int>(std::chrono::ceil<std::chrono::milliseconds>(delay).count());
     precise_timeout = {.tv_sec = delay / 1s, .tv_nsec = (delay % 1s).count()};
   }
@@ -143,7 +144,8 @@ Duration EventLoop::poll_descriptors() {
     const auto deferred_count = static_cast<int>(1 + ready.size() / kNormalEventsPerDeferredEvent);
     call_watchers(get_filled_events(events, epoll_wait(deferred_epoll_.get(), events.data(), deferred_count, 0)));
   }
-  return get_time() - start_time;
+  const TimePoint end_time = get_time();
+  return {timeout_ms != 0 ? start_time - poll_time : Duration::zero(), end_time - start_time, end_time};
 }
 
 void EventLoop::call_watchers(std::span<const epoll_event> events) {

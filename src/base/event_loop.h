@@ -18,6 +18,12 @@
 
 namespace fstore {
 
+struct PollTimes {
+  Duration wait_duration;      // Until there were events.
+  Duration dispatch_duration;  // Of their watchers.
+  TimePoint end_time;
+};
+
 // The production executor: one thread around epoll.
 class EventLoop final : public Executor {
  public:
@@ -59,8 +65,8 @@ class EventLoop final : public Executor {
   // any timer or posted callback.
   void call_after_watchers(Callback callback) { after_watchers_.push_back(std::move(callback)); }
 
-  // After each poll, `observer` gets the time that the watchers took. Called while the loop is not running.
-  void observe_dispatches(std::function<void(Duration)> observer) { dispatch_observer_ = std::move(observer); }
+  // `observer` is called after the watchers of each poll. Called while the loop is not running.
+  void observe_polls(std::function<void(const PollTimes&)> observer) { poll_observer_ = std::move(observer); }
 
   // Runs on the calling thread until stop().
   void run();
@@ -75,8 +81,7 @@ class EventLoop final : public Executor {
     int epoll = -1;
   };
 
-  // Returns the time that the watchers took.
-  Duration poll_descriptors();
+  PollTimes poll_descriptors();
   void call_watchers(std::span<const epoll_event> events);
   void run_due_timers(Duration budget);
   void run_posted_callbacks(Duration budget);
@@ -87,7 +92,7 @@ class EventLoop final : public Executor {
   FileDescriptor wakeup_;
   std::vector<Registration> registrations_;  // Indexed by descriptor.
   std::vector<Callback> after_watchers_;
-  std::function<void(Duration)> dispatch_observer_;
+  std::function<void(const PollTimes&)> poll_observer_;
   std::map<TimerId, Callback> timers_;
   std::vector<Callback> taken_;  // From posted_. Those before the next index have run.
   size_t next_taken_index_ = 0;

@@ -6,6 +6,8 @@ namespace fstore {
 namespace {
 
 constexpr size_t kMinQuotaBytes = kKiB;
+constexpr Duration kWindowDuration = 50ms;
+constexpr Duration kMaxIdleTime = kWindowDuration / 20;
 // A step is a new peak of the backlog, an eighth above the previous one and at least this much later.
 constexpr Duration kStepInterval = 10ms;
 constexpr Duration kOverloadDelay = 50ms;
@@ -13,7 +15,14 @@ constexpr Duration kOverloadDuration = 1s;
 
 }  // namespace
 
-void TurnQuota::record_dispatch(Duration duration) {
+void TurnQuota::record_poll(const PollTimes& times) {
+  idle_time_ += times.wait_duration;
+  if (idle_time_ > kMaxIdleTime || times.end_time >= window_end_time_) {
+    busy_window_count_ = idle_time_ > kMaxIdleTime ? 0 : busy_window_count_ + 1;
+    window_end_time_ = times.end_time + kWindowDuration;
+    idle_time_ = {};
+  }
+  const Duration duration = times.dispatch_duration;
   if (duration <= kTargetDelay) {
     work_bytes_ = std::min(kTurnBytes, work_bytes_ + work_bytes_ / 8);
     return;

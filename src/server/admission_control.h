@@ -5,7 +5,7 @@
 #include <cstddef>
 
 #include "base/bytes.h"
-#include "base/executor.h"
+#include "base/event_loop.h"
 
 namespace fstore {
 
@@ -20,20 +20,26 @@ class TurnQuota {
  public:
   static constexpr Duration kTargetDelay = 25ms;
 
-  void record_dispatch(Duration duration);
+  void record_poll(const PollTimes& times);
+  // True if the thread has had almost no idle time lately. Otherwise a backlog has some other cause than the CPU.
+  [[nodiscard]] bool is_saturated() const { return busy_window_count_ >= kSaturatedWindowCount; }
   // For the turn that directly follows a receive, so that a backlog does not form unseen in the kernel's buffers, and
   // for a session that may be overloading, so that it is judged soon.
   [[nodiscard]] size_t get_short_turn_bytes() const { return std::max(work_bytes_, kMinShortTurnBytes); }
   // True if the rest of a turn that has done `work_bytes` is refused, starting with a request that has waited `delay`.
   // While polls are short, a request may wait for another turn instead.
   [[nodiscard]] bool is_exhausted(size_t work_bytes, Duration delay) const {
-    return work_bytes >= work_bytes_ && (work_bytes_ < kTurnBytes || delay > kTargetDelay);
+    return is_saturated() && work_bytes >= work_bytes_ && (work_bytes_ < kTurnBytes || delay > kTargetDelay);
   }
 
  private:
   static constexpr size_t kMinShortTurnBytes = 40 * kKiB;  // At least one GetBatch.
+  static constexpr size_t kSaturatedWindowCount = 2;       // A pause of the process lengthens only one.
 
   size_t work_bytes_ = kTurnBytes;
+  TimePoint window_end_time_ = kDistantPast;
+  Duration idle_time_{};  // In the current window.
+  size_t busy_window_count_ = 0;
 };
 
 // Decides whether one session overloads its thread, from its backlog: the input that it could not execute at once.

@@ -15,7 +15,7 @@ constexpr Duration kStallTimeout = 5s;
 
 ConnectionGroup::ConnectionGroup(SessionContext& context, EventLoop& loop, EventLoop& control_loop)
     : loop_(loop), control_loop_(control_loop), worker_(context, loop), round_(loop, worker_) {
-  loop_.observe_dispatches([this](Duration duration) { worker_.turn_quota.record_dispatch(duration); });
+  loop_.observe_polls([this](const PollTimes& times) { worker_.turn_quota.record_poll(times); });
 }
 
 void ConnectionGroup::add_connection(Socket socket) {

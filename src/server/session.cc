@@ -354,13 +354,14 @@ Task<> Session::continue_execution() {
       co_await capacity_changed_.wait();
     }
     const uint32_t wait_count = reader_.get_wait_count();
+    const bool is_cached_read = slow_read_ && !slow_read_->prefetch;
     if (blocker_ == Blocker::kSlowRead) co_await complete_slow_read();
     if (blocker_ == Blocker::kPromotion) co_await complete_promotion();
     if (blocker_ == Blocker::kLogin) co_await complete_login();
     if (blocker_ == Blocker::kInfo) co_await complete_info();
     const bool has_needed_only_cpu = blocker_ == Blocker::kFairness ||
                                      (blocker_ == Blocker::kCapacity && writes_.is_empty()) ||
-                                     (blocker_ == Blocker::kSlowRead && reader_.get_wait_count() == wait_count);
+                                     (is_cached_read && reader_.get_wait_count() == wait_count);
     blocker_ = execute_batch(start_next_batch(has_needed_only_cpu));
     on_change_();
   }
@@ -368,8 +369,11 @@ Task<> Session::continue_execution() {
 
 Session::Batch Session::start_next_batch(bool has_needed_only_cpu) {
   const TimePoint now = worker_.executor.get_time();
-  has_needed_only_cpu ? overload_.record_turn(input_.get_bytes().size(), now - input_.get_arrival_time(1), now)
-                      : overload_.record_wait();
+  if (!has_needed_only_cpu) {
+    overload_.record_wait();
+  } else if (worker_.turn_quota.is_saturated()) {
+    overload_.record_turn(input_.get_bytes().size(), now - input_.get_arrival_time(1), now);
+  }
   // A read of several slices has used up the quota.
   const size_t work_bytes = has_needed_only_cpu && blocker_ == Blocker::kSlowRead ? kTurnBytes : 0;
   const size_t turn_bytes = overload_.is_open_loop() ? worker_.turn_quota.get_short_turn_bytes() : kTurnBytes;

@@ -73,14 +73,36 @@ TEST_F(OverloadDetectorTest, ClientThatDoesNotReadIsNoOverload) {
   EXPECT_FALSE(run_turns(100, [](size_t) { return kMaxBacklogBytes; }));
 }
 
-TEST(TurnQuota, ShrinksWhilePollsAreLongAndRecovers) {
+class TurnQuotaTest : public testing::Test {
+ public:
+  void record_polls(int count, Duration wait_duration, Duration dispatch_duration) {
+    for (; count > 0; --count)
+      quota.record_poll({wait_duration, dispatch_duration, now += wait_duration + dispatch_duration});
+  }
+
+  TimePoint now = TimePoint() + 1h;
   TurnQuota quota;
+};
+
+TEST_F(TurnQuotaTest, IsNeverExhaustedOnThreadWithIdleTime) {
+  record_polls(1000, 150us, 850us);
+  EXPECT_FALSE(quota.is_exhausted(kTurnBytes, 1h));
+  record_polls(1, 0us, 500ms);
+  EXPECT_FALSE(quota.is_exhausted(kTurnBytes, 1h));
+  record_polls(100, 0us, 1ms);
+  EXPECT_TRUE(quota.is_exhausted(kTurnBytes, 1h));
+  record_polls(1, 3ms, 1ms);
+  EXPECT_FALSE(quota.is_exhausted(kTurnBytes, 1h));
+}
+
+TEST_F(TurnQuotaTest, ShrinksWhilePollsAreLongAndRecovers) {
+  record_polls(200, 0us, 1ms);
   EXPECT_FALSE(quota.is_exhausted(kTurnBytes, 0ms));
   EXPECT_TRUE(quota.is_exhausted(kTurnBytes, 2 * TurnQuota::kTargetDelay));
-  for (int count = 0; count < 100; ++count) quota.record_dispatch(2 * TurnQuota::kTargetDelay);
+  record_polls(100, 0us, 2 * TurnQuota::kTargetDelay);
   EXPECT_TRUE(quota.is_exhausted(2 * kKiB, 0ms));
   EXPECT_FALSE(quota.is_exhausted(0, 1h));  // The first read of a turn is always served.
-  for (int count = 0; count < 100; ++count) quota.record_dispatch(1ms);
+  record_polls(100, 0us, 1ms);
   EXPECT_FALSE(quota.is_exhausted(kTurnBytes, 0ms));
 }
 
