@@ -1,6 +1,6 @@
 # Each design is the product's executable with one function replaced and four wrapped. If the signature of a wrapped
 # function changes, the link fails until its mangled name is updated here.
-set(APPLY_SEGMENT _ZN6fstore6Engine13apply_segmentERKNS_7SegmentE)
+set(APPLY_SEGMENT _ZN6fstore6Engine13apply_segmentERKNS_7SegmentEPKNS_10TableNamesE)
 set(COLLECT_INFO _ZN6fstore12collect_infoERNS_14SessionContextE)
 set(COMPLETE_READ _ZN6fstore13SessionReader13complete_readERKNS0_4ReadEbRNS_12OutputBufferE)
 string(CONCAT TRY_READ _ZN6fstore13SessionReader8try_readERKNS0_4ReadENSt6chrono10time_pointINS_9BootClockENS4_8duration

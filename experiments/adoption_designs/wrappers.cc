@@ -13,8 +13,9 @@ namespace fstore::experiment {
 
 using Read = SessionReader::Read;
 
-Status apply_segment_unwrapped(Engine& engine, const Segment& segment) asm("__real_" APPLY_SEGMENT);
-Status apply_segment(Engine& engine, const Segment& segment) asm("__wrap_" APPLY_SEGMENT);
+Status apply_segment_unwrapped(Engine& engine, const Segment& segment,
+                               const TableNames* names) asm("__real_" APPLY_SEGMENT);
+Status apply_segment(Engine& engine, const Segment& segment, const TableNames* names) asm("__wrap_" APPLY_SEGMENT);
 bool try_read_unwrapped(SessionReader& reader, const Read& read, TimePoint now,
                         std::string& output) asm("__real_" TRY_READ);
 bool try_read(SessionReader& reader, const Read& read, TimePoint now, std::string& output) asm("__wrap_" TRY_READ);
@@ -26,18 +27,18 @@ std::vector<InfoSection> collect_info_unwrapped(SessionContext& context) asm("__
 std::vector<InfoSection> collect_info(SessionContext& context) asm("__wrap_" COLLECT_INFO);
 
 // Row writes need no lock, but the log is applied in order, so they queue behind a schema change that waits.
-Status apply_segment(Engine& engine, const Segment& segment) {
+Status apply_segment(Engine& engine, const Segment& segment, const TableNames* names) {
   // Ends the wait if the holder's thread has stopped at shutdown.
   constexpr Duration kLockTimeout = 30s;
   const bool changes_schema = std::ranges::any_of(
       segment.records, [](const LogRecord& record) { return std::ranges::any_of(record, &Operation::changes_schema); });
-  if (!changes_schema) return apply_segment_unwrapped(engine, segment);
+  if (!changes_schema) return apply_segment_unwrapped(engine, segment, names);
   SchemaLockGuard lock(SchemaLockGuard::Owner::kSchemaChange);
   if (!lock.try_lock_for(kLockTimeout)) {
     return make_error(ErrorCode::kUnavailable, "timeout after {} ms while waiting for the schema lock",
                       to_milliseconds(kLockTimeout));
   }
-  return apply_segment_unwrapped(engine, segment);
+  return apply_segment_unwrapped(engine, segment, names);
 }
 
 bool try_read(SessionReader& reader, const Read& read, TimePoint now, std::string& output) {

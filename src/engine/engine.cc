@@ -63,7 +63,7 @@ bool Engine::restart_from_checkpoint(const Catalog& catalog) {
   return true;
 }
 
-Status Engine::apply_segment(const Segment& segment) {
+Status Engine::apply_segment(const Segment& segment, const TableNames* names) {
   const SegmentHeader& header = segment.header;
   std::unique_lock lock(writer_mutex_);
   if (!current_ || header.slot.sequence > current_->point.next_slot.sequence) {
@@ -77,7 +77,8 @@ Status Engine::apply_segment(const Segment& segment) {
 
   auto next = std::make_shared<Snapshot>(*current_);
   active_memtable_->retain_segment(segment.bytes);
-  for (const LogRecord& record : segment.records) apply_record(record, *next);
+  for (const LogRecord& record : segment.records) apply_record(record, names == nullptr, *next);
+  if (names != nullptr) next->names = *names;
   next->point.next_slot = {header.slot.term, header.slot.sequence + 1};
   if (header.ends_with_cut) {
     active_memtable_->freeze(next->point);
@@ -88,7 +89,7 @@ Status Engine::apply_segment(const Segment& segment) {
   return {};
 }
 
-void Engine::apply_record(const LogRecord& record, Snapshot& snapshot) {
+void Engine::apply_record(const LogRecord& record, bool updates_names, Snapshot& snapshot) {
   LogPoint& point = snapshot.point;
   ++point.position;
   if (std::ranges::any_of(record, &Operation::changes_schema)) ++point.schema_epoch;
@@ -98,6 +99,7 @@ void Engine::apply_record(const LogRecord& record, Snapshot& snapshot) {
       continue;
     }
     active_memtable_->add_schema_change(operation, point.schema_epoch);
+    if (updates_names) snapshot.names.apply_schema_change(operation);
     snapshot.apply_schema_change(operation);
     if (operation.type == OperationType::kSetLease) {
       leases_ = copy_with_lease(*leases_, decode_valid_value<Lease>(operation.value));

@@ -36,7 +36,8 @@ class Engine {
 
   // Applies a committed segment if it is the next one, and ignores one that is applied already.
   // Fails with kPreconditionFailed if earlier segments are missing.
-  Status apply_segment(const Segment& segment);
+  // A primary passes the `names` after the segment, which it has from validating the records.
+  Status apply_segment(const Segment& segment, const TableNames* names = nullptr);
 
   // Each bound is attached to snapshots once its position is applied.
   void certify_freshness(const Freshness& freshness);
@@ -52,7 +53,7 @@ class Engine {
 
  private:
   static Status validate_plan(const AdoptionPlan& plan, const Snapshot& snapshot);
-  void apply_record(const LogRecord& record, Snapshot& snapshot);
+  void apply_record(const LogRecord& record, bool updates_names, Snapshot& snapshot);
   void start_memtable(Snapshot& snapshot);
   // Publishes `snapshot`, releases `lock`, and only then retires the previous snapshot and wakes waiters.
   // Returns the time at which the lock was released.

@@ -5,7 +5,6 @@
 namespace fstore {
 
 void Snapshot::apply_schema_change(const Operation& operation) {
-  names.apply_schema_change(operation);
   point.next_table_id = std::max(point.next_table_id, operation.table + 1);
   if (operation.type == OperationType::kDropTable) handles.erase(operation.table);
   if (operation.type != OperationType::kAttachTable) return;

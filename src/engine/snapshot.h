@@ -40,7 +40,8 @@ struct Snapshot : std::enable_shared_from_this<Snapshot> {
   boost::container::small_vector<std::shared_ptr<const Memtable>, 4> memtables;
   Freshness freshness;  // Both bounds are at most point.position.
 
-  // For a snapshot that is not published yet. Requires operation.changes_schema().
+  // For a snapshot that is not published yet. It leaves `names` to the caller. Requires
+  // operation.changes_schema().
   void apply_schema_change(const Operation& operation);
 
   // Visits the schema changes after `schema_epoch` and the checkpoint, newest first, while `visit` returns true.

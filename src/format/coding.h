@@ -159,6 +159,7 @@ enum class ObjectType : uint8_t {
   kHeartbeat = 17,
   kProbe = 18,
   kProbeReply = 19,
+  kStalledUpload = 20,
 };
 
 // The envelope is the magic "FSTR", the format version, the type, the payload, and the XXH3-64 of all that.

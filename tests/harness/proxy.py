@@ -38,9 +38,9 @@ class Proxy:
     def block(self, directions: Direction = Direction.BOTH) -> None:
         self._blocked = directions
 
-    def reject_requests(self, method: str) -> None:
-        """Closes each connection on which an HTTP request with `method` arrives."""
-        self._rejected_prefix = f"{method} /".encode()
+    def reject_requests(self, method: str, path_prefix: str = "/") -> None:
+        """Closes each connection on which an HTTP request with `method` and `path_prefix` arrives."""
+        self._rejected_prefix = f"{method} {path_prefix}".encode()
 
     def heal(self) -> None:
         self._rejected_prefix = None
