@@ -53,15 +53,16 @@ Status DatabaseClient::check_interrupt() const {
   return {};
 }
 
-bool DatabaseClient::wait_for_retry(RetryState& state, const Error& error) {
+Status DatabaseClient::wait_for_retry(RetryState& state, const Error& error) {
   const TimePoint now = BootClock::now();
-  if (is_interrupted_ || now - state.start_time >= options_.retry_timeout) return false;
+  FSTORE_RETURN_IF_ERROR(check_interrupt());
+  if (now - state.start_time >= options_.retry_timeout) return tl::unexpected(error);
   if (now - warning_time_.load() >= kWarningInterval) {
     warning_time_ = now;
     spdlog::warn("{}; retrying", error.message);
   }
   std::this_thread::sleep_for(std::exchange(state.delay, std::min(2 * state.delay, kMaxRetryDelay)));
-  return true;
+  return {};
 }
 
 Result<Root> DatabaseClient::read_root_once() {

@@ -56,7 +56,8 @@ class DatabaseClient {
       auto result = attempt();
       const bool is_transient =
           has_error_code(result, ErrorCode::kUnavailable) || has_error_code(result, ErrorCode::kStoreFull);
-      if (!is_transient || !wait_for_retry(state, result.error())) return result;
+      if (!is_transient) return result;
+      if (Status status = wait_for_retry(state, result.error()); !status) return tl::unexpected(status.error());
     }
   }
 
@@ -82,7 +83,8 @@ class DatabaseClient {
     co_return co_await future;
   }
 
-  bool wait_for_retry(RetryState& state, const Error& error);
+  // Fails if there is to be no retry.
+  Status wait_for_retry(RetryState& state, const Error& error);
   Result<Root> read_root_once();
 
   DatabaseClientOptions options_;

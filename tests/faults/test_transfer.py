@@ -79,6 +79,16 @@ def test_a_killed_import_leaves_nothing(cluster, tmp_path, input_path, serial, s
     assert not list((tmp_path / "temp").iterdir())
 
 
+@pytest.mark.parametrize("command", ["import", "export"])
+def test_a_command_that_is_retrying_reports_the_interrupt(cluster, input_path, command):
+    cluster.start_primary().kill()
+    process = start_command(cluster, command, *([input_path] if command == "import" else []))
+    wait_until(lambda: "retrying" in process.log_path.read_text(), f"the {command} retries a request")
+    process.send_signal(signal.SIGTERM)
+    assert process.wait_for_exit() == 1
+    assert process.log_path.read_text().endswith("error interrupted\n")
+
+
 @pytest.mark.sanitizer
 def test_a_slow_import_survives_collection_and_a_failover(cluster, input_path):
     primary = cluster.start_primary(**SHORT_RETENTION)
