@@ -10,7 +10,9 @@
 namespace fstore {
 namespace {
 
-constexpr Duration kAttemptDelay = 250ms;
+constexpr Duration kAttemptDelay = 100ms;
+// The kernel repeats a lost SYN only after a second, for which a log PUT would hold up every write.
+constexpr size_t kMaxRepeatedAttemptCount = 2;
 
 class Attempt final : private EventLoop::Watcher {
  public:
@@ -58,18 +60,19 @@ Task<Result<FileDescriptor>> connect_to_any_address(EventLoop& loop, std::span<c
   Result<FileDescriptor> result = make_error(ErrorCode::kUnavailable, "cannot connect: the host has no address");
   TimePoint start_time = kDistantPast;  // Of the next attempt.
   for (size_t count = 0; count < addresses.size() || !attempts.empty();) {
+    const bool can_start = count < addresses.size() + kMaxRepeatedAttemptCount;
     if (const auto attempt = std::ranges::find_if(attempts, &Attempt::is_finished); attempt != attempts.end()) {
       result = attempt->take_result();
       if (result) break;
       attempts.erase(attempt);
       start_time = kDistantPast;
-    } else if (count < addresses.size() && loop.get_time() >= start_time) {
+    } else if (can_start && loop.get_time() >= start_time) {
       result = start_connecting(addresses[(first_index + count++) % addresses.size()]);
       if (!result) continue;
       attempts.emplace_back(loop, std::move(*result), finished);
       start_time = loop.get_time() + kAttemptDelay;
     } else {
-      co_await finished.wait(count < addresses.size() ? start_time : kNoDeadline);
+      co_await finished.wait(can_start ? start_time : kNoDeadline);
     }
   }
   co_return result;

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 #include <netinet/in.h>
+#include <netinet/tcp.h>
 
 #include <deque>
 #include <future>
@@ -193,6 +194,25 @@ TEST_F(HttpClientTest, ConnectsPastAddressesThatRefuseOrDoNotAnswer) {
   EXPECT_EQ(ntohs(peer.sin_port), get_port(accepting));
   EXPECT_THAT(run_task(connect_to_any_address(loop_, std::span(addresses).subspan(1, 1), 0)).error().message,
               HasSubstr("refused"));
+}
+
+TEST_F(HttpClientTest, UnansweredAttemptToConnectIsRepeated) {
+  const FileDescriptor listener = listen_on_address("127.0.0.1:0").value();
+  ASSERT_EQ(listen(listener.get(), 0), 0);
+  const SocketAddress address = resolve_address(fmt::format("127.0.0.1:{}", get_port(listener))).value();
+  const FileDescriptor queued = start_connecting(address).value();
+  // The accept queue is full for the first attempt only.
+  const auto connect_while_accepting = [&]() -> Task<Result<FileDescriptor>> {
+    TaskGroup tasks;
+    Future<Result<FileDescriptor>> socket = tasks.spawn(connect_to_any_address(loop_, {&address, 1}, 0));
+    const FileDescriptor accepted(accept(listener.get(), nullptr, nullptr));
+    co_return co_await socket;
+  };
+  const FileDescriptor socket = run_task(connect_while_accepting()).value();
+  tcp_info info{};
+  socklen_t length = sizeof info;
+  ASSERT_EQ(getsockopt(socket.get(), IPPROTO_TCP, TCP_INFO, &info, &length), 0);
+  EXPECT_EQ(info.tcpi_total_retrans, 0);
 }
 
 }  // namespace
