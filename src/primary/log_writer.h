@@ -17,6 +17,7 @@ struct PendingLogWrite {
 };
 
 // Group commit. Records are batched into segments, several segments are in flight, and they commit in order.
+// A backlog is divided into several segments, so that it does not wait for the bandwidth of one connection.
 // A segment is retried with the same bytes until it is durable or its slot turns out to hold a seal.
 class LogWriter {
  public:
@@ -31,13 +32,13 @@ class LogWriter {
   // False while the store is too far behind. Records may be appended regardless.
   [[nodiscard]] bool has_room() const;
   Position append_record(const LogRecord& record);
-  // Has the next segment sent, even if it stays empty, and returns its sequence.
+  // Has the segment of the last appended record, or a later one, sent even if it stays empty, and returns its sequence.
   uint64_t request_segment();
   // Ends the next segment with a checkpoint cut.
   void request_cut();
   [[nodiscard]] bool has_uncommitted_cut() const { return is_cut_requested_ || cut_count_in_flight_ > 0; }
 
-  [[nodiscard]] Position get_appended_position() const { return sent_position_ + builder_.get_record_count(); }
+  [[nodiscard]] Position get_appended_position() const { return appended_position_; }
   [[nodiscard]] Position get_sent_position() const { return sent_position_; }
   [[nodiscard]] Position get_committed_position() const { return committed_position_; }
   [[nodiscard]] uint64_t get_committed_sequence() const { return next_slot_.sequence - in_flight_.size(); }
@@ -50,6 +51,8 @@ class LogWriter {
     bool is_durable = false;
   };
 
+  [[nodiscard]] bool is_window_full() const;
+  SegmentBuilder take_next_builder();
   Task<> send_segments();
   Task<> write_segment(LogSlot slot, InFlightSegment& segment);
   void commit_durable_prefix();
@@ -58,9 +61,12 @@ class LogWriter {
   ErrorReporter& errors_;
   uint64_t database_id_;
   LogSlot next_slot_;
+  Position appended_position_;
   Position sent_position_;
   Position committed_position_;
   Callbacks callbacks_;
+  std::deque<SegmentBuilder> closed_builders_;  // They precede builder_.
+  size_t closed_bytes_ = 0;
   SegmentBuilder builder_;
   bool is_segment_requested_ = false;
   bool is_cut_requested_ = false;

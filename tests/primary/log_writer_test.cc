@@ -80,11 +80,35 @@ TEST_F(LogWriterTest, LimitsPutRateOnSlowStore) {
   EXPECT_EQ(writer_.get_committed_position(), 1000);
 }
 
+TEST_F(LogWriterTest, BacklogIsSentInManySegmentsAtOnceAndEachRecordKnowsItsSequence) {
+  store_.add_fault_rule({.fault = StoreFault::kHoldRequest});
+  for (int index = 0; index < 32; ++index) append_segment();
+  const std::string value(kKiB, 'v');
+  std::map<uint64_t, size_t> record_counts;  // By sequence.
+  for (int index = 0; index < 3000; ++index) {
+    writer_.append_record({{OperationType::kPutRow, 1, "key", value}});
+    ++record_counts[writer_.request_segment()];
+  }
+  store_.release_held_requests();
+  scheduler_.run_for(5ms);
+  EXPECT_GE(store_.get_held_request_count(), 16);
+
+  store_.clear_fault_rules();
+  store_.release_held_requests();
+  scheduler_.run_for(20ms);
+  EXPECT_EQ(writer_.get_committed_position(), 32 + 3000);
+  for (const auto& [sequence, record_count] : record_counts) {
+    const SharedBytes bytes = bucket_.get_object({get_log_key({1, sequence})}).value().body;
+    EXPECT_LT(bytes->size(), 256 * kKiB);
+    EXPECT_EQ(decode_segment(bytes).value().records.size(), record_count);
+  }
+}
+
 TEST_F(LogWriterTest, BoundsSegmentsInFlightWhileStoreIsStalled) {
   store_.add_fault_rule({.fault = StoreFault::kHoldRequest});
   for (int index = 0; index < 100; ++index) append_segment();
   EXPECT_EQ(store_.get_held_request_count(), 32);
-  const std::string large_value(4 * kMiB, 'v');
+  const std::string large_value(16 * kMiB, 'v');
   writer_.append_record({{OperationType::kPutRow, 1, "key", large_value}});
   EXPECT_FALSE(writer_.has_room());
 }
