@@ -2,13 +2,40 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <utility>
+
+#include "format/object_keys.h"
 
 namespace fstore {
 namespace {
 constexpr Duration kLogInterval = 1s;
 constexpr Duration kRecentErrorAge = 30s;
 }  // namespace
+
+ErrorReporter::PendingUpload::PendingUpload(ErrorReporter& errors, std::string_view key, size_t byte_count)
+    : errors_(errors), byte_count_(byte_count), is_pack_(parse_pack_key(key).has_value()) {
+  const std::lock_guard lock(errors_.mutex_);
+  entry_ = errors_.pending_uploads_.insert(errors_.pending_uploads_.end(), this);
+}
+
+ErrorReporter::PendingUpload::~PendingUpload() {
+  const std::lock_guard lock(errors_.mutex_);
+  errors_.pending_uploads_.erase(entry_);
+}
+
+void ErrorReporter::PendingUpload::record_success() {
+  const std::lock_guard lock(errors_.mutex_);
+  errors_.last_upload_time_ = get_current_time();
+}
+
+std::optional<UploadStall> ErrorReporter::find_upload_stall() const {
+  const std::lock_guard lock(mutex_);
+  if (pending_uploads_.empty()) return std::nullopt;
+  const PendingUpload& upload = *pending_uploads_.front();
+  const TimePoint start_time = std::max({upload.start_time_, last_upload_time_, last_store_full_time_.load()});
+  return UploadStall{get_current_time() - start_time, upload.byte_count_, upload.is_pack_};
+}
 
 void ErrorReporter::report_error(std::string_view activity, const Error& error) {
   const std::string message = fmt::format("{}: {}", activity, error.message);

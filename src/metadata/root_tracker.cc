@@ -45,6 +45,7 @@ Task<Result<StoredRoot>> RootTracker::replace_root(StoredRoot expected, Root roo
   root.version = expected.root.version + 1;
   FSTORE_CHECK(root.is_valid());
   const SharedBytes body = share_bytes(encode_object(root));
+  const ErrorReporter::PendingUpload upload(errors_, kRootKey, body->size());
   for (Backoff backoff;; co_await backoff.sleep()) {
     Result<std::string> etag = co_await store_.put_object(
         {.key = std::string(kRootKey), .body = body, .if_match_etag = expected.etag, .priority = Priority::kControl});

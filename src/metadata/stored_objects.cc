@@ -26,9 +26,10 @@ void start_manifest_reads(ObjectStore& store, const Root& root, uint64_t checkpo
 }  // namespace
 
 Task<> write_object(ObjectStore& store, std::string key, SharedBytes body, ErrorReporter& errors) {
+  ErrorReporter::PendingUpload upload(errors, key, body->size());
   for (Backoff backoff;; co_await backoff.sleep()) {
     const Result<std::string> etag = co_await store.put_object({key, body});
-    if (etag) co_return;
+    if (etag) co_return upload.record_success();
     errors.report_error("writing a checkpoint", etag.error());
   }
 }

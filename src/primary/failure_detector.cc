@@ -9,6 +9,9 @@ namespace fstore {
 namespace {
 constexpr int kStoreSilenceFactor = 3;
 constexpr int kRefusalFactor = 30;
+// Writes go on meanwhile, so this is long, but shorter than the time in which the shop workload fills the overlay.
+constexpr int kUploadStallFactor = 10;
+constexpr Term kMaxUploadStallDoublingCount = 5;
 }  // namespace
 
 FailureDetector::FailureDetector(const Replica& replica, Duration timeout, Duration first_contact_timeout,
@@ -19,7 +22,8 @@ FailureDetector::FailureDetector(const Replica& replica, Duration timeout, Durat
       check_time_(get_current_time()),
       progress_time_(check_time_),
       store_failure_time_(check_time_),
-      write_prober_(replica, timeout, random_seed) {}
+      write_prober_(replica, timeout, random_seed),
+      upload_prober_(replica, timeout, ~random_seed) {}
 
 bool FailureDetector::has_primary_failed(const PrimaryContact& contact) {
   const TimePoint now = get_current_time();
@@ -48,9 +52,11 @@ bool FailureDetector::has_primary_failed(const PrimaryContact& contact) {
   if (now - alive_time >= timeout) return proof_time >= alive_time + timeout / 2;
 
   if (!has_heard_primary) return false;
+  if (has_checkpointer_failed(contact, *root)) return true;
   const Heartbeat& heartbeat = contact.heartbeat;
   const Duration pending_write_age = std::chrono::milliseconds(heartbeat.pending_write_ms);
-  if (pending_write_age >= timeout_) write_prober_.start_probe(heartbeat.pending_write_bytes);
+  if (pending_write_age >= timeout_)
+    write_prober_.start_probe(WriteProber::Target::kLog, heartbeat.pending_write_bytes);
 
   const Duration store_timeout = kStoreSilenceFactor * timeout_;
   if (now - std::max(progress_time_, store_failure_time_) < store_timeout) return false;
@@ -62,6 +68,23 @@ bool FailureDetector::has_primary_failed(const PrimaryContact& contact) {
   if (pending_write_age < store_timeout || write_prober_.get_success_duration() < store_timeout - timeout_)
     return false;
   record_rare_branch("takeover from a primary that cannot write");
+  return true;
+}
+
+bool FailureDetector::has_checkpointer_failed(const PrimaryContact& contact, const Root& root) {
+  const StalledUpload& upload = contact.stalled_upload;
+  if (upload.term != root.term || get_current_time() - contact.stalled_upload_time > 3 * kHeartbeatInterval)
+    return false;
+  // Where probes succeed and checkpoints do not, each successor gets twice as long as its predecessor.
+  const Term failed_term_count = root.term - (root.checkpoint_terms.empty() ? 1 : root.checkpoint_terms.back());
+  const Duration probing_period = kUploadStallFactor * timeout_ / 2;
+  const Duration max_stall = 2 * probing_period * (1 << std::min(failed_term_count, kMaxUploadStallDoublingCount));
+  const Duration stall = std::chrono::milliseconds(upload.duration_ms);
+  if (stall < max_stall - probing_period) return false;
+  upload_prober_.start_probe(upload.is_pack ? WriteProber::Target::kPack : WriteProber::Target::kManifest,
+                             upload.byte_count);
+  if (stall < max_stall || upload_prober_.get_success_duration() < probing_period) return false;
+  record_rare_branch("takeover from a primary that cannot write checkpoints");
   return true;
 }
 

@@ -9,6 +9,7 @@ constexpr size_t kMaxRecentBytes = 32 * kMiB;
 constexpr size_t kMaxRecentSegmentCount = 4096;
 constexpr size_t kMaxUnsentBytes = 16 * kMiB;
 constexpr Duration kSubscriberTimeout = 5s;
+constexpr Duration kMinReportedUploadStall = 3s;
 // Several times the cost of the slowest operation, a schema change among a million tables.
 constexpr Duration kMaxOperationTime = 20us;
 
@@ -95,7 +96,16 @@ Task<> LogPublisher::send_heartbeats() {
       subscriber->send_if_room(heartbeat);
       send_updates(*subscriber);
     }
+    report_upload_stall();
   }
+}
+
+void LogPublisher::report_upload_stall() {
+  const std::optional<UploadStall> stall = replica_.errors.find_upload_stall();
+  if (!stall || stall->duration < kMinReportedUploadStall) return;
+  const SharedBytes message = encode_message(
+      StalledUpload{term_, static_cast<uint64_t>(to_milliseconds(stall->duration)), stall->byte_count, stall->is_pack});
+  for (const auto& subscriber : subscribers_) subscriber->send_if_room(message);
 }
 
 Task<> LogPublisher::send_roots() {

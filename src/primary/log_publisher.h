@@ -47,6 +47,7 @@ class LogPublisher {
   Task<> serve_subscriber(std::unique_ptr<Channel> channel);
   Task<> receive_probes(std::shared_ptr<Subscriber> subscriber);
   Task<> send_heartbeats();
+  void report_upload_stall();
   Task<> send_roots();
   [[nodiscard]] SharedBytes encode_heartbeat(Duration busy_time = {}) const;
   void send_updates(Subscriber& subscriber);

@@ -7,23 +7,29 @@
 
 namespace fstore {
 namespace {
-constexpr size_t kMaxProbeBytes = 8 * kMiB;
+constexpr size_t kMaxProbeBytes = 9 * kMiB;  // A full pack with its directory.
 constexpr int kProbesPerTimeout = 4;
 // A probe's PUT, its DELETE and the delay before the next one fit into this many timeouts.
 constexpr int kMaxGapFactor = 3;
 }  // namespace
 
-void WriteProber::start_probe(size_t byte_count) {
+void WriteProber::start_probe(Target target, size_t byte_count) {
+  if (tasks_.get_task_count() > 0) return;
   // The garbage collector keeps objects of the size of a seal.
-  if (tasks_.get_task_count() == 0) tasks_.spawn(run_probe(std::clamp(byte_count, kEnvelopeBytes + 1, kMaxProbeBytes)));
+  tasks_.spawn(run_probe(make_probe_key(target), std::clamp(byte_count, kEnvelopeBytes + 1, kMaxProbeBytes)));
+}
+
+std::string WriteProber::make_probe_key(Target target) {
+  const auto serial = static_cast<uint32_t>(random_());
+  if (target == Target::kLog) return get_log_key({.term = 0, .sequence = serial});
+  return target == Target::kPack ? get_pack_key(make_pack_id(0, serial)) : get_manifest_key({.term = 0, .id = serial});
 }
 
 Duration WriteProber::get_success_duration() const {
   return get_current_time() - last_success_time_ < timeout_ ? last_success_time_ - first_success_time_ : Duration();
 }
 
-Task<> WriteProber::run_probe(size_t byte_count) {
-  const std::string key = get_log_key({.term = 0, .sequence = static_cast<uint32_t>(random_())});
+Task<> WriteProber::run_probe(std::string key, size_t byte_count) {
   const TimePoint start_time = get_current_time();
   const Result<std::string> etag = co_await replica_.store.put_object(
       {.key = key, .body = share_bytes(std::string(byte_count, '\0')), .priority = Priority::kControl});

@@ -81,6 +81,12 @@ Status LogSubscriber::handle_message(const SharedBytes& message) {
     return decode_object<ProbeReply>(*message).map(
         [&](const ProbeReply& reply) { replica_.engine.certify_freshness(get_freshness(reply)); });
   }
+  if (has_object_type(*message, StalledUpload::kType)) {
+    return decode_object<StalledUpload>(*message).map([&](const StalledUpload& upload) {
+      contact_.stalled_upload_time = get_current_time();
+      contact_.stalled_upload = upload;
+    });
+  }
   return decode_object<Heartbeat>(*message).map([&](const Heartbeat& heartbeat) {
     contact_.is_connected = true;
     contact_.heartbeat_time = get_current_time();

@@ -13,6 +13,8 @@ struct PrimaryContact {
   uint64_t failed_connection_count = 0;
   TimePoint heartbeat_time = kDistantPast;
   Heartbeat heartbeat;
+  TimePoint stalled_upload_time = kDistantPast;
+  StalledUpload stalled_upload;
   TimePoint refusal_time = kDistantPast;  // When the current primary answered, but credentials or TLS failed.
 };
 

@@ -33,6 +33,19 @@ struct Heartbeat {
   }
 };
 
+// Sent with each heartbeat while the primary has not been able to store any object of its checkpoint for some seconds.
+struct StalledUpload {
+  static constexpr ObjectType kType = ObjectType::kStalledUpload;
+  Term term = 0;
+  uint64_t duration_ms = 0;
+  uint64_t byte_count = 0;  // Of the oldest such object.
+  bool is_pack = false;
+
+  static void visit_fields(auto& self, auto& archive) {
+    archive(self.term, self.duration_ms, self.byte_count, self.is_pack);
+  }
+};
+
 struct Probe {
   static constexpr ObjectType kType = ObjectType::kProbe;
   uint64_t send_time = 0;  // On the follower's clock. The primary only echoes it.

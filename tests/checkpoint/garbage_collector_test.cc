@@ -110,6 +110,7 @@ TEST_F(GarbageCollectorTest, DeletesOrphansAndKeepsSealsAndUnknownObjects) {
 }
 
 TEST_F(GarbageCollectorTest, KeepsObjectsOfCheckpointThatIsSlowToPublish) {
+  options_.roles[1] = StartupRole::kFollower;  // A promotable follower would take over.
   start_cluster();
   fill_table("t", 1000, 'a');
   inject_fault(0, kPut, kRootKey, kHoldRequest);

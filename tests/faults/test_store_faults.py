@@ -1,9 +1,12 @@
 """A store that fails, is slow or is down."""
 
+from urllib.parse import urlsplit
+
 import pytest
 
 from harness.client import WAIT, get_error_code
 from harness.scenario import MARKER_TABLE, RETENTION_S, call_until_answered
+from harness.store import format_store_url
 from harness.waiting import wait_until
 
 FAULT_RULES = {
@@ -143,6 +146,15 @@ def test_primary_that_can_only_read_the_store_is_replaced(scenario):
     for primary in scenario.run_rounds(use_proxies=True):
         primary.store_proxy.reject_requests("PUT")
         scenario.write_marker(scenario.get_other_nodes(primary))
+        scenario.assert_markers(primary)
+        primary.store_proxy.heal()
+
+
+def test_primary_that_cannot_write_packs_is_replaced(scenario):
+    for primary in scenario.run_rounds(use_proxies=True):
+        primary.store_proxy.reject_requests("PUT", urlsplit(format_store_url(0)).path + "/packs/")
+        _, position = scenario.write_marker()
+        scenario.find_primary(scenario.get_other_nodes(primary)).wait_for_checkpoint(position)
         scenario.assert_markers(primary)
         primary.store_proxy.heal()
 

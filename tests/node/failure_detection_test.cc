@@ -79,6 +79,51 @@ TEST_F(FailureDetectionTest, PrimaryThatCanOnlyReadStoreIsReplaced) {
   EXPECT_THAT(list_keys("log/0000000000/"), testing::IsEmpty());
 }
 
+class CheckpointFailureTest : public FailureDetectionTest, public testing::WithParamInterface<const char*> {};
+
+TEST_P(CheckpointFailureTest, PrimaryThatCanWriteOnlyTheLogIsReplacedOnce) {
+  wait_for_checkpoint();
+  inject_fault(0, StoreOperation::kPut, GetParam(), StoreFault::kFailRequest);
+  for (int second = 0; second < 14; ++second, run_for(1s)) put_row("k", std::to_string(second));
+  EXPECT_EQ(read_stored_root().term, 1);
+  ASSERT_TRUE(run_until([&] { return get_node(1).is_primary(); }, 6s));
+  EXPECT_EQ(get_branch_count("takeover from a primary that cannot write checkpoints"), 1);
+  wait_for_checkpoint();
+  EXPECT_EQ(read_row(2, "k"), R"("13")");
+
+  // The first node would be no better than a successor with the same fault.
+  inject_fault(1, StoreOperation::kPut, GetParam(), StoreFault::kFailRequest);
+  put_row("k", "later");
+  run_for(10min);
+  if (GetParam() != kRootKey) EXPECT_EQ(get_branch_count("takeover from a primary that cannot write checkpoints"), 1);
+  EXPECT_EQ(read_stored_root().term, 2);
+  EXPECT_THAT(list_keys("packs/0000000000/"), testing::IsEmpty());
+  EXPECT_THAT(list_keys("checkpoints/0000000000/"), testing::IsEmpty());
+}
+
+INSTANTIATE_TEST_SUITE_P(Prefixes, CheckpointFailureTest, testing::Values("packs/", "checkpoints/", "root"));
+
+TEST_F(FailureDetectionTest, PrimaryIsNotReplacedForFullStoreEvenIfProbesFit) {
+  get_store(0).add_fault_rule({StoreOperation::kPut, "packs/", StoreFault::kFailRequest, ErrorCode::kStoreFull});
+  put_row("k", "1");
+  run_for(10min);
+  EXPECT_EQ(read_stored_root().term, 1);
+}
+
+TEST_F(FailureDetectionTest, TakeoversBecomeRareWhenOnlyProbesCanBeWritten) {
+  wait_for_checkpoint();
+  for (const size_t index : {0, 1}) {
+    get_store(index).set_request_hook([](const StoreRequest& request, RequestBehavior& behavior) {
+      if (request.operation == StoreOperation::kPut && parse_pack_key(request.key) >= make_pack_id(1, 0)) {
+        behavior.fault = StoreFault::kFailRequest;
+      }
+    });
+  }
+  put_row("k", "1");
+  run_for(10min);
+  EXPECT_EQ(read_stored_root().term, 6) << "after 15, 30, 60, 120 and 240 s";
+}
+
 TEST_F(FailureDetectionTest, CandidateThatCannotWriteItsSealIsReplaced) {
   inject_fault(1, StoreOperation::kPut, "log/", StoreFault::kFailRequest);
   send_command(1, {"PROMOTE"});
