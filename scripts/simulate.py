@@ -3,6 +3,7 @@
 
 import argparse
 import os
+import re
 import subprocess
 import sys
 from collections import Counter
@@ -49,7 +50,8 @@ def run_batch(simulator: Path, seeds: range) -> Report:
     while next_seed < seeds.stop:
         command = [str(simulator), str(next_seed), "--seed-count", str(seeds.stop - next_seed)]
         process = subprocess.run(command, capture_output=True, text=True, errors="replace", check=False)
-        for line in process.stdout.splitlines():
+        # A failure's message may contain a binary argument with line breaks.
+        for line in re.findall(r"^(?:seed|branch) \d+ .*", process.stdout, re.MULTILINE):
             kind, number, text = line.split(" ", 2)
             if kind == "branch":
                 report.branch_seed_counts[text] += int(number)

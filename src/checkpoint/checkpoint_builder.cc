@@ -15,9 +15,13 @@ namespace {
 constexpr size_t kMaxConcurrentTableCount = 512;
 // Interior pages of dropped tables read per checkpoint, so that dropping a huge table delays nothing.
 constexpr size_t kMaxReleasedSubtreeCount = 1024;
-// The input pages that one table's merge loads at a time, and that all tables together fetch, in units of a pack.
-constexpr size_t kWindowPackCount = 2;
+// In units of a pack: the pages that all tables together fetch at a time, the base pages that one merge may read, and
+// those that all merges may read out of proportion to their rows.
 constexpr size_t kFetchBudgetPackCount = 8;
+constexpr size_t kMaxMergePackCount = 4;
+constexpr size_t kMergeBudgetPackCount = 8;
+// Reading this multiple of the merged bytes is in proportion, since runs merge at a quarter of a small base.
+constexpr size_t kProportionalInputFactor = 4;
 
 }  // namespace
 
@@ -27,18 +31,7 @@ class CheckpointBuilder::TableSink final : public RelocationSink {
       : builder_(builder), loader_(loader), pages_{table} {}
 
   void begin_relocation() { written_ = &pages_.relocated; }
-  // Undoes an update that cannot be finished: the pages that it wrote are garbage, and those that it released live.
-  void discard_update() {
-    for (const PageReference& reference : std::exchange(pages_.updated, {})) builder_.release_pack_bytes(reference);
-    released_.clear();
-  }
-  TablePages finish_table() {
-    for (const PageReference& reference : released_) {
-      builder_.release_pack_bytes(reference);
-      pages_.obsolete.push_back(reference.key);
-    }
-    return std::move(pages_);
-  }
+  TablePages finish_table() { return std::move(pages_); }
 
   PageReference write_page(std::string_view bytes, PageLifetime lifetime) override {
     const PagePointer page = CachedPage::create({builder_.next_page_id_++, compute_hash(bytes)}, bytes);
@@ -49,7 +42,10 @@ class CheckpointBuilder::TableSink final : public RelocationSink {
     return written_->emplace_back(append_page(*page, lifetime));
   }
 
-  void release_page(const PageReference& reference) override { released_.push_back(reference); }
+  void release_page(const PageReference& reference) override {
+    builder_.release_pack_bytes(reference);
+    pages_.obsolete.push_back(reference.key);
+  }
 
   PageReference move_page(const PageReference& reference) override {
     record_rare_branch("page relocated");
@@ -71,7 +67,6 @@ class CheckpointBuilder::TableSink final : public RelocationSink {
   PageLoader& loader_;
   TablePages pages_;
   std::vector<PageReference>* written_ = &pages_.updated;
-  std::vector<PageReference> released_;
 };
 
 // Writes the pages of one table.
@@ -80,72 +75,96 @@ class CheckpointBuilder::TableWriter {
   TableWriter(CheckpointBuilder& builder, TableId table)
       : builder_(builder),
         table_(table),
-        loader_(builder.context_.fetcher, PageLoader::Mode::kBackground),
+        loader_(builder.take_loader(table)),
         sink_(builder, table, loader_),
+        step_sink_(builder, table, loader_),
         reservation_(builder.fetch_budget_) {}
 
   Task<> add_rows(TableDescriptor& descriptor) {
     std::vector<Row> rows = collect_table_rows(builder_.memtables_, table_);
     if (rows.empty()) co_return;
-    TableUpdate update(descriptor, std::move(rows), builder_.page_list_.layout, loader_);
-    if (std::optional<TableDescriptor> updated = co_await write_update(update)) {
-      descriptor = std::move(*updated);
-    } else {
-      record_rare_branch("run written because a page is unreadable");
-      descriptor.runs = co_await update_readable_runs(descriptor.runs);
+    co_await builder_.packs_.wait_for_room();
+    if (try_merge_rows(descriptor, rows)) co_return;
+    // One damaged page neither stops the checkpoints of the whole database nor lets the runs of its table accumulate:
+    // the runs from the newest unreadable one on are left as they are. The update of no runs needs no input.
+    for (auto end = descriptor.runs.end();; --end) {
+      TableUpdate update({descriptor.base, {descriptor.runs.begin(), end}}, rows, builder_.page_list_.layout, loader_,
+                         TableUpdate::Scope::kRunsOnly);
+      if (!co_await load_inputs(loader_, [&] { return update.load_inputs(); })) {
+        record_rare_branch("run written because a page is unreadable");
+        continue;
+      }
+      co_await builder_.packs_.wait_for_room();
+      std::vector<Tree> runs = update.write_pages(sink_).runs;
+      runs.insert(runs.end(), end, descriptor.runs.end());
+      descriptor.runs = std::move(runs);
+      co_return;
     }
   }
 
+  Task<> write_merge_step(TableDescriptor& descriptor, MergeBacklog& backlog) {
+    const std::unique_ptr<MergeBacklog::Step> step = backlog.take_loaded_step(table_, descriptor);
+    if (!step) co_return;
+    // Only interior pages that were relocated since the step was loaded can be missing.
+    if (!co_await load_inputs(step->loader, [&] { return step->merge.load_inputs(descriptor); })) {
+      co_return backlog.remove_table(table_);
+    }
+    co_await builder_.packs_.wait_for_room();
+    step->merge.write_pages(descriptor, step_sink_);
+    const MergeProgress& progress = step->merge.get_progress();
+    if (progress.row_count == 0) co_return backlog.remove_table(table_);
+    record_rare_branch("merge in several steps");
+    backlog.set_progress(table_, progress);
+  }
+
   Task<> relocate_pages(TableDescriptor& descriptor, std::span<const PagePointer> pages) {
-    // The new pages of earlier windows are no longer pinned, and may have to be fetched.
-    if (has_released_new_pages_) co_await builder_.packs_.flush_packs();
     sink_.begin_relocation();
     TableRelocation relocation(descriptor, builder_.sparse_packs_.packs, pages, loader_);
-    if (!co_await load_inputs([&] { return relocation.load_inputs(); })) co_return;
+    if (!co_await load_inputs(loader_, [&] { return relocation.load_inputs(); })) co_return;
     co_await builder_.packs_.wait_for_room();
     descriptor = relocation.write_pages(sink_);
   }
 
-  TablePages finish_table() { return sink_.finish_table(); }
-
- private:
-  // Returns nothing, and has no effect on the table, if an input is unreadable.
-  Task<std::optional<TableDescriptor>> write_update(TableUpdate& update) {
-    const size_t window_bytes = kWindowPackCount * builder_.packs_.get_pack_bytes();
-    while (co_await load_inputs([&] { return update.load_inputs(window_bytes); })) {
-      co_await builder_.packs_.wait_for_room();
-      if (std::optional<TableDescriptor> updated = update.write_window(sink_)) co_return updated;
-      record_rare_branch("merge in several windows");
-      has_released_new_pages_ = true;
-      reservation_.release_bytes();
+  void append_page_lists(std::vector<TablePages>& tables) {
+    tables.push_back(sink_.finish_table());
+    if (TablePages step = step_sink_.finish_table(); !step.updated.empty() || !step.obsolete.empty()) {
+      tables.push_back(std::move(step));
     }
-    sink_.discard_update();
-    co_return std::nullopt;
   }
 
-  // Adds the table's new rows without reading its base, or any run from the newest unreadable one on. One damaged page
-  // thus neither stops the checkpoints of the whole database nor lets the runs of its table accumulate.
-  Task<std::vector<Tree>> update_readable_runs(std::vector<Tree> runs) {
-    for (auto end = runs.end();; --end) {  // The update of no runs needs no input.
-      TableUpdate update({.runs = {runs.begin(), end}}, collect_table_rows(builder_.memtables_, table_),
-                         builder_.page_list_.layout, loader_, TableUpdate::Scope::kRunsOnly);
-      std::optional<TableDescriptor> updated = co_await write_update(update);
-      if (!updated) continue;
-      updated->runs.insert(updated->runs.end(), end, runs.end());
-      co_return std::move(updated->runs);
+ private:
+  // Merges `rows` and all runs into the base if that is due, its inputs are in memory, and they are within the budget.
+  bool try_merge_rows(TableDescriptor& descriptor, const std::vector<Row>& rows) {
+    const TableLayout& layout = builder_.page_list_.layout;
+    PageLoader loader(builder_.context_.fetcher, PageLoader::Mode::kBackground);
+    TableUpdate update(descriptor, rows, layout, loader);
+    if (!update.merges_into_base()) return false;
+    const size_t run_bytes = count_run_bytes(descriptor);
+    const size_t proportional_bytes = kProportionalInputFactor * (update.get_new_row_bytes() + run_bytes);
+    const size_t max_bytes = std::min(proportional_bytes + builder_.merge_budget_bytes_,
+                                      kMaxMergePackCount * builder_.packs_.get_pack_bytes());
+    // A large backlog is not read again in every checkpoint.
+    const bool has_large_backlog =
+        run_bytes > kProportionalInputFactor * (update.get_new_row_bytes() + layout.merge_threshold_bytes);
+    if (has_large_backlog || !update.load_inputs(max_bytes)) {
+      record_rare_branch("merge deferred");
+      return false;
     }
+    const size_t excess_bytes = std::max(update.get_base_input_bytes(), proportional_bytes) - proportional_bytes;
+    builder_.merge_budget_bytes_ -= std::min(builder_.merge_budget_bytes_, excess_bytes);
+    descriptor = update.write_pages(sink_);
+    return true;
   }
 
   // Fetches pages until `try_load` returns true. Returns false if a page is damaged or lost in the store.
-  Task<bool> load_inputs(absl::AnyInvocable<bool()> try_load) {
+  Task<bool> load_inputs(PageLoader& loader, absl::AnyInvocable<bool()> try_load) {
     Backoff backoff;
     while (!try_load()) {
-      co_await reservation_.reserve_bytes(loader_.get_missing_bytes());
-      const Status status = co_await loader_.fetch_missing_pages();
+      co_await reservation_.reserve_bytes(loader.get_missing_bytes());
+      const Status status = co_await loader.fetch_missing_pages();
       if (status) continue;
       builder_.context_.errors.report_error("writing a checkpoint", status.error());
-      const ErrorCode code = status.error().code;  // A range beyond the end of a truncated pack is kInvalidArgument.
-      if (code != ErrorCode::kUnavailable && code != ErrorCode::kPermissionDenied) co_return false;
+      if (!is_transient_read_error(status.error())) co_return false;
       co_await backoff.sleep();
     }
     co_return true;
@@ -155,24 +174,28 @@ class CheckpointBuilder::TableWriter {
   TableId table_;
   PageLoader loader_;
   TableSink sink_;
+  TableSink step_sink_;
   FetchBudget::Reservation reservation_;
-  bool has_released_new_pages_ = false;
 };
 
 CheckpointBuilder::CheckpointBuilder(const CheckpointContext& context, const TableLayout& layout, Catalog& catalog,
                                      PackWriter& packs, uint64_t& next_page_id,
-                                     std::vector<std::shared_ptr<const Memtable>> memtables, SparsePacks sparse_packs)
+                                     std::vector<std::shared_ptr<const Memtable>> memtables, SparsePacks sparse_packs,
+                                     MergeBacklog* backlog)
     : context_(context),
       catalog_(catalog),
       packs_(packs),
       next_page_id_(next_page_id),
       memtables_(std::move(memtables)),
       sparse_packs_(std::move(sparse_packs)),
+      backlog_(backlog),
       fetch_budget_(kFetchBudgetPackCount * packs.get_pack_bytes()),
+      merge_budget_bytes_(kMergeBudgetPackCount * packs.get_pack_bytes()),
       page_list_{layout} {}
 
 absl::btree_set<TableId> CheckpointBuilder::list_affected_tables(
-    std::span<const std::shared_ptr<const Memtable>> memtables, const SparsePacks& sparse_packs) {
+    std::span<const std::shared_ptr<const Memtable>> memtables, const SparsePacks& sparse_packs,
+    const MergeBacklog* backlog) {
   absl::btree_set<TableId> tables;
   for (const auto& memtable : memtables) {
     tables.insert(memtable->get_written_tables().begin(), memtable->get_written_tables().end());
@@ -181,6 +204,9 @@ absl::btree_set<TableId> CheckpointBuilder::list_affected_tables(
     }
   }
   for (const auto& [table, pages] : sparse_packs.pages) tables.insert(table);
+  if (backlog != nullptr) {
+    for (const TableId table : backlog->list_loaded_tables()) tables.insert(table);
+  }
   return tables;
 }
 
@@ -193,7 +219,7 @@ Task<CheckpointBuilder::Output> CheckpointBuilder::build_checkpoint(Duration pac
 
   TaskGroup tasks;
   tasks.spawn(release_dropped_subtrees());
-  const auto tables = list_affected_tables(memtables_, sparse_packs_);
+  const auto tables = list_affected_tables(memtables_, sparse_packs_, backlog_);
   Pacer pacer(tables.size(), pacing_period);
   for (const TableId table : tables) {
     if (pacer.count_step()) co_await pacer.end_slice();
@@ -242,19 +268,28 @@ void CheckpointBuilder::apply_table_change(const Operation& operation) {
   }
 }
 
+PageLoader CheckpointBuilder::take_loader(TableId table) {
+  auto entry = sparse_packs_.loaders.extract(table);
+  return entry ? std::move(entry.mapped()) : PageLoader(context_.fetcher, PageLoader::Mode::kBackground);
+}
+
 Task<> CheckpointBuilder::write_table(TableId table) {
   TableWriter writer(*this, table);
   TableDescriptor descriptor = catalog_.tables.at(table).descriptor;
+  const Tree oldest_run = descriptor.runs.empty() ? Tree() : descriptor.runs.back();
   co_await writer.add_rows(descriptor);
+  if (backlog_ != nullptr) {
+    if (descriptor.runs.empty() || descriptor.runs.back() != oldest_run) backlog_->remove_table(table);
+    co_await writer.write_merge_step(descriptor, *backlog_);
+  }
   if (const auto pages = sparse_packs_.pages.find(table); pages != sparse_packs_.pages.end()) {
     co_await writer.relocate_pages(descriptor, pages->second);
   }
 
-  TablePages pages = writer.finish_table();
   if (TableDescriptor& stored = catalog_.tables.at(table).descriptor; stored != descriptor) {
     stored = std::move(descriptor);
     changed_tables_.insert(table);
-    page_list_.tables.push_back(std::move(pages));
+    writer.append_page_lists(page_list_.tables);
   }
 }
 

@@ -9,6 +9,7 @@
 #include "cache/page_loader.h"
 #include "checkpoint/checkpoint_context.h"
 #include "checkpoint/fetch_budget.h"
+#include "checkpoint/merge_backlog.h"
 #include "checkpoint/pack_writer.h"
 #include "checkpoint/sparse_packs.h"
 
@@ -24,13 +25,14 @@ class CheckpointBuilder {
   };
 
   // `memtables` (oldest first, possibly none) hold the log from the catalog's checkpoint to the new one. Of its
-  // tables, `catalog` needs only those that list_affected_tables() returns.
+  // tables, `catalog` needs only those that list_affected_tables() returns. Without `backlog`, a deferred merge
+  // waits for the table's next rows.
   CheckpointBuilder(const CheckpointContext& context, const TableLayout& layout, Catalog& catalog, PackWriter& packs,
                     uint64_t& next_page_id, std::vector<std::shared_ptr<const Memtable>> memtables,
-                    SparsePacks sparse_packs);
+                    SparsePacks sparse_packs, MergeBacklog* backlog = nullptr);
 
   static absl::btree_set<TableId> list_affected_tables(std::span<const std::shared_ptr<const Memtable>> memtables,
-                                                       const SparsePacks& sparse_packs);
+                                                       const SparsePacks& sparse_packs, const MergeBacklog* backlog);
 
   // The pages are durable only after PackWriter::flush_packs().
   Task<Output> build_checkpoint(Duration pacing_period = {});
@@ -41,6 +43,7 @@ class CheckpointBuilder {
 
   void apply_schema_changes(const Memtable& memtable);
   void apply_table_change(const Operation& operation);
+  PageLoader take_loader(TableId table);
   Task<> write_table(TableId table);
   Task<> release_dropped_subtrees();
   PackUsage& edit_pack_usage(PackId pack);
@@ -53,7 +56,9 @@ class CheckpointBuilder {
   uint64_t& next_page_id_;
   std::vector<std::shared_ptr<const Memtable>> memtables_;
   SparsePacks sparse_packs_;
+  MergeBacklog* backlog_;
   FetchBudget fetch_budget_;
+  size_t merge_budget_bytes_;  // What merges may still read out of proportion to their rows.
 
   absl::btree_set<TableId> changed_tables_;
   absl::btree_set<PackId> changed_packs_;

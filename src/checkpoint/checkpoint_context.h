@@ -17,6 +17,11 @@ struct CheckpointOptions {
   size_t catalog_shard_entry_count = 16384;
   // A follower that is further behind reads the full catalog instead of the manifests.
   size_t min_retained_manifest_count = 32;
+  // Writes to a table wait while its overdue runs exceed its share of this.
+  size_t backlog_limit_bytes = 256 * kMiB;
+
+  // Bounds the inputs of one checkpoint's merge steps.
+  [[nodiscard]] size_t get_merge_budget_bytes() const { return 8 * pack_bytes; }
 };
 
 struct CheckpointContext {
@@ -26,5 +31,10 @@ struct CheckpointContext {
   PageFetcher& fetcher;
   Engine& engine;
 };
+
+// False if the page is damaged or lost. A range beyond the end of a truncated pack is kInvalidArgument.
+inline bool is_transient_read_error(const Error& error) {
+  return error.code == ErrorCode::kUnavailable || error.code == ErrorCode::kPermissionDenied;
+}
 
 }  // namespace fstore

@@ -7,6 +7,8 @@
 #include "base/backoff.h"
 #include "base/coverage.h"
 #include "metadata/stored_objects.h"
+#include "table/table_relocation.h"
+#include "table/table_update.h"
 
 namespace fstore {
 namespace {
@@ -17,6 +19,9 @@ constexpr uint64_t kMinManifestChainLength = 8;
 constexpr uint64_t kMaxManifestChainLength = 128;
 constexpr uint64_t kCatalogEntriesPerManifest = 1024;
 constexpr size_t kMaxShardUploadCount = 4;
+constexpr size_t kMaxLoadingTableCount = 128;
+// While merges are overdue, their steps wait no longer than this for a checkpoint with log.
+constexpr Duration kMaxMergeStepDelay = 1s;
 constexpr Duration kFullStorePollInterval = 1s;  // A refused PUT is repeated within it.
 // By then the collector has deleted everything that earlier checkpoints released.
 constexpr int kFullStoreRetentionCount = 2;
@@ -24,14 +29,18 @@ constexpr int kFullStoreRetentionCount = 2;
 }  // namespace
 
 Checkpointer::Checkpointer(const CheckpointContext& context, const CheckpointOptions& options, StoredRoot root,
-                           uint64_t first_page_id)
+                           uint64_t first_page_id, std::shared_ptr<WriteAllowances> allowances)
     : context_(context),
       options_(options),
       root_(std::move(root)),
       next_page_id_(first_page_id),
-      packs_(context.store, context.errors, make_pack_id(root_.root.term, 0), options.pack_bytes) {}
+      packs_(context.store, context.errors, make_pack_id(root_.root.term, 0), options.pack_bytes),
+      reader_(context.fetcher),
+      backlog_(context, options_, reader_),
+      allowances_(std::move(allowances)) {}
 
 Task<> Checkpointer::run() {
+  backlog_.start();
   co_await load_catalog();
   GarbageCollector collector(context_, options_.retention, root_.root, catalog_);
   while (true) {
@@ -49,11 +58,16 @@ Task<> Checkpointer::run() {
 }
 
 Task<> Checkpointer::load_catalog() {
+  backlog_.clear_tables();
+  std::set<TableId> overdue_tables;  // In any of the manifests.
   for (Backoff backoff;; co_await backoff.sleep()) {
     catalog_ = {};
     tables_ = {};
     const Status status = co_await visit_catalog_manifests(context_.store, root_.root, [&](Manifest manifest) {
       tables_.apply_manifest(manifest, *context_.engine.get_snapshot());
+      for (const CatalogEntry& entry : manifest.tables) {
+        if (is_merge_overdue(entry.descriptor, options_.layout)) overdue_tables.insert(entry.id);
+      }
       manifest.tables.clear();
       catalog_.apply_manifest(std::move(manifest));
     });
@@ -61,22 +75,37 @@ Task<> Checkpointer::load_catalog() {
     context_.errors.report_error("reading the catalog", status.error());
   }
   entry_count_since_full_catalog_ = tables_.get_table_count() / 2;  // Unknown; this only times the next one.
+  Manifest overdue;
+  for (const TableId table : overdue_tables) {
+    if (std::optional<CatalogEntry> entry = tables_.find_entry(table)) overdue.tables.push_back(std::move(*entry));
+  }
+  update_backlog(overdue);
 }
 
-// While no writes arrive, a checkpoint is written only to finish reclaiming space.
+void Checkpointer::update_backlog(const Manifest& manifest) {
+  backlog_.apply_manifest(manifest);
+  allowances_->replace_allowances(backlog_.compute_allowances());
+}
+
+// While no writes arrive, a checkpoint is written only to finish merging and reclaiming space.
 Task<Checkpointer::Memtables> Checkpointer::wait_for_work() {
   Signal& published = context_.engine.get_publication_signal();
   while (true) {
     tables_.share_handles(*context_.engine.get_snapshot());
     start_reading_sparse_packs();
-    const TimePoint idle_time = get_current_time() + 2 * std::min(options_.interval, options_.retention);
+    const Duration idle_period = 2 * std::min(options_.interval, options_.retention);
+    const TimePoint idle_time =
+        get_current_time() + (backlog_.is_empty() ? idle_period : std::min(idle_period, kMaxMergeStepDelay));
     do {
       const uint64_t generation = published.get_generation();
       if (Memtables memtables = find_new_memtables(); !memtables.empty()) co_return memtables;
       co_await published.wait_for_change(generation, idle_time);
     } while (get_current_time() < idle_time);
-    if ((sparse_packs_ && sparse_packs_->is_ready()) || !catalog_.unreleased_subtrees.empty())
+    if ((sparse_packs_ && sparse_packs_->is_ready()) || !catalog_.unreleased_subtrees.empty() ||
+        !backlog_.list_loaded_tables().empty()) {
       co_return find_new_memtables();
+    }
+    update_backlog({});  // A table that has turned out to be unreadable loses its limit.
   }
 }
 
@@ -99,7 +128,33 @@ void Checkpointer::start_reading_sparse_packs(std::set<PackId> excluded_packs) {
   excluded_packs.insert(unreadable_packs_.begin(), unreadable_packs_.end());
   std::vector<PackUsage> packs = choose_sparse_packs(catalog_, pack_history_.front().second, excluded_packs,
                                                      options_.pack_bytes, written_pack_count_);
-  if (!packs.empty()) sparse_packs_ = tasks_.spawn(read_sparse_packs(context_, std::move(packs), unreadable_packs_));
+  if (!packs.empty()) sparse_packs_ = tasks_.spawn(load_sparse_packs(std::move(packs)));
+}
+
+// Relocation rewrites the parent of each page, and on large tables few pages share one. Whatever is not loaded here,
+// the checkpoint fetches itself.
+Task<SparsePacks> Checkpointer::load_sparse_packs(std::vector<PackUsage> packs) {
+  SparsePacks sparse_packs = co_await read_sparse_packs(context_, std::move(packs), unreadable_packs_);
+  TaskGroup tasks;
+  Pacer pacer(sparse_packs.pages.size(), {});
+  for (const auto& [table, pages] : sparse_packs.pages) {
+    if (pacer.count_step()) co_await pacer.end_slice();
+    co_await tasks.wait_for_task_count(kMaxLoadingTableCount - 1);
+    tasks.spawn(load_ancestors(table, sparse_packs));
+  }
+  co_await tasks.join();
+  co_return sparse_packs;
+}
+
+Task<> Checkpointer::load_ancestors(TableId table, SparsePacks& sparse_packs) {
+  std::optional<CatalogEntry> entry = tables_.find_entry(table);
+  if (!entry) co_return;
+  PageLoader& loader =
+      sparse_packs.loaders.try_emplace(table, context_.fetcher, PageLoader::Mode::kBackground).first->second;
+  TableRelocation relocation(std::move(entry->descriptor), sparse_packs.packs, sparse_packs.pages.at(table), loader);
+  while (!relocation.load_inputs()) {
+    if (!co_await reader_.fetch_missing_pages(loader)) co_return;
+  }
 }
 
 Task<Status> Checkpointer::publish_checkpoint(Memtables memtables, GarbageCollector& collector) {
@@ -172,19 +227,22 @@ Task<Status> Checkpointer::publish_checkpoint(Memtables memtables, GarbageCollec
 }
 
 Task<CheckpointBuilder::Output> Checkpointer::build_checkpoint(Memtables memtables, SparsePacks sparse_packs) {
-  for (const TableId table : CheckpointBuilder::list_affected_tables(memtables, sparse_packs)) {
+  MergeBacklog* backlog = is_reclaiming_ ? nullptr : &backlog_;
+  for (const TableId table : CheckpointBuilder::list_affected_tables(memtables, sparse_packs, backlog)) {
     if (std::optional<CatalogEntry> entry = tables_.find_entry(table)) {
       catalog_.tables.emplace_hint(catalog_.tables.end(), table, std::move(*entry));
     }
   }
   CheckpointBuilder::Output output =
       co_await CheckpointBuilder(context_, options_.layout, catalog_, packs_, next_page_id_, std::move(memtables),
-                                 std::move(sparse_packs))
+                                 std::move(sparse_packs), backlog)
           .build_checkpoint(pacing_.start_run());
   catalog_.tables.clear();
-  tables_.apply_manifest(output.manifest, *context_.engine.get_snapshot());
   // Before the manifest is sent: after that its name is taken, and the checkpoint cannot be abandoned.
   co_await packs_.flush_packs();
+  // Background reads follow these descriptors, so their pages must be durable.
+  tables_.apply_manifest(output.manifest, *context_.engine.get_snapshot());
+  update_backlog(output.manifest);
   co_return output;
 }
 

@@ -17,7 +17,7 @@ class Checkpointer {
  public:
   // `root` is this node's claim of its term. Page ids count up from `first_page_id`, which is random.
   Checkpointer(const CheckpointContext& context, const CheckpointOptions& options, StoredRoot root,
-               uint64_t first_page_id);
+               uint64_t first_page_id, std::shared_ptr<WriteAllowances> allowances);
 
   // Called on the executor that runs it and, unless that is stopped, destroys it.
   void start() { tasks_.spawn(run()); }
@@ -31,9 +31,12 @@ class Checkpointer {
 
   Task<> run();
   Task<> load_catalog();
+  void update_backlog(const Manifest& manifest);
   Task<Memtables> wait_for_work();
   [[nodiscard]] Memtables find_new_memtables() const;
   void start_reading_sparse_packs(std::set<PackId> excluded_packs = {});
+  Task<SparsePacks> load_sparse_packs(std::vector<PackUsage> packs);
+  Task<> load_ancestors(TableId table, SparsePacks& sparse_packs);
   Task<Status> publish_checkpoint(Memtables memtables, GarbageCollector& collector);
   void start_upload(std::string key, std::string bytes, TaskGroup& uploads);
   Task<CheckpointBuilder::Output> build_checkpoint(Memtables memtables, SparsePacks sparse_packs);
@@ -52,6 +55,9 @@ class Checkpointer {
   std::optional<Future<FullCatalog>> full_catalog_;  // Being written, or not yet named by a root.
   size_t entry_count_since_full_catalog_ = 0;
   PackWriter packs_;
+  BackgroundReader reader_;
+  MergeBacklog backlog_;
+  std::shared_ptr<WriteAllowances> allowances_;
   PacingSchedule pacing_;
   std::deque<std::pair<TimePoint, PackId>> pack_history_;  // The next pack id at recent times.
   size_t written_pack_count_ = 0;                          // By the last checkpoint.

@@ -5,7 +5,7 @@
 #include <set>
 #include <vector>
 
-#include "cache/cached_page.h"
+#include "cache/page_loader.h"
 #include "checkpoint/checkpoint_context.h"
 
 namespace fstore {
@@ -13,6 +13,7 @@ namespace fstore {
 struct SparsePacks {
   std::set<PackId> packs;
   std::map<TableId, std::vector<PagePointer>> pages;  // Live or not.
+  std::map<TableId, PageLoader> loaders;  // They pin the pages on the paths to those, as far as they were loaded.
 };
 
 // Returns the sparsest packs, as far as rewriting them is worthwhile. Packs from `first_young_pack` on are left alone,

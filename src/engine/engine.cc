@@ -27,6 +27,13 @@ void attach_reached_bounds(std::deque<PositionBound>& pending, Position position
   });
 }
 
+// The attachment overwrites the name, which takes half as long as removing it first. `operation` is in `record`.
+bool is_replaced_by_next(const Operation& operation, const LogRecord& record) {
+  if (operation.type != OperationType::kDropTable || &operation == &record.back()) return false;
+  const Operation& next = *(&operation + 1);
+  return next.type == OperationType::kAttachTable && next.key == operation.key;
+}
+
 }  // namespace
 
 std::shared_ptr<const Snapshot> Engine::get_snapshot() const {
@@ -99,7 +106,7 @@ void Engine::apply_record(const LogRecord& record, bool updates_names, Snapshot&
       continue;
     }
     active_memtable_->add_schema_change(operation, point.schema_epoch);
-    if (updates_names) snapshot.names.apply_schema_change(operation);
+    if (updates_names && !is_replaced_by_next(operation, record)) snapshot.names.apply_schema_change(operation);
     snapshot.apply_schema_change(operation);
     if (operation.type == OperationType::kSetLease) {
       leases_ = copy_with_lease(*leases_, decode_valid_value<Lease>(operation.value));

@@ -147,6 +147,8 @@ Task<> Node::serve_as_primary(Leadership leadership) {
   PrimaryOptions options = options_.primary;
   options.checkpoint.max_rewritten_pack_count =
       options_.memory_cache_bytes / kRewriteMemoryDivisor / options.checkpoint.pack_bytes;
+  options.checkpoint.backlog_limit_bytes =
+      std::min(options.checkpoint.backlog_limit_bytes, options.overlay_limit_bytes);
   // The rival that caused the backoff has not been reachable since, and sees signs of life only in the store.
   if (first_contact_timeout_ > options_.failover_timeout) options.keepalive_interval = options_.failover_timeout;
   Primary& primary = primary_.emplace(replica_, options, leadership, *publisher_, environment_.checkpoint, random_());

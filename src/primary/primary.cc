@@ -23,11 +23,12 @@ Primary::Primary(const Replica& replica, const PrimaryOptions& options, const Le
               leadership.log_end.position,
               {[this](const Segment& segment) { commit_segment(segment); }, [this] { deposed_.notify_all(); }}),
       verifier_(replica, term_, writer_),
-      sequencer_(replica, writer_, publisher, options.write_timeout, options.overlay_limit_bytes),
+      sequencer_(replica, writer_, publisher, *allowances_,
+                 {options.write_timeout, options.overlay_limit_bytes, options.import_slice_table_count}),
       full_store_gate_(replica, options.checkpoint),
       checkpointer_(std::make_unique<Checkpointer>(
           CheckpointContext{replica.store, replica.errors, replica.roots, replica.fetcher, replica.engine},
-          options.checkpoint, leadership.root, random_seed)) {
+          options.checkpoint, leadership.root, random_seed, allowances_)) {
   publisher_.start_term(writer_, verifier_);
   checkpoint_executor_.post([checkpointer = checkpointer_.get()] { checkpointer->start(); });
   tasks_.spawn(watch_term());
@@ -53,7 +54,7 @@ void Primary::commit_segment(const Segment& segment) {
   for (const LogRecord& record : segment.records) operation_count += record.size();
   publisher_.announce_operations(operation_count);
   publisher_.publish_segment(segment);
-  FSTORE_CHECK(replica_.engine.apply_segment(segment));
+  FSTORE_CHECK(replica_.engine.apply_segment(segment, sequencer_.find_committed_names()));
   sequencer_.reply_to_committed_writes();
 }
 

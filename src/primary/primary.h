@@ -14,6 +14,8 @@ struct PrimaryOptions {
   Duration write_timeout = 10s;
   // Writes wait while the rows not yet in an adopted checkpoint take more memory than this.
   size_t overlay_limit_bytes = 256 * kMiB;
+  // An import of more tables is validated in slices of this many, which take a few milliseconds each.
+  size_t import_slice_table_count = 1024;
   CheckpointOptions checkpoint;
   // A log that stands still for this long gets a cut, unless the previous primary is subscribed. The node sets it
   // after a partition has caused a takeover.
@@ -50,6 +52,7 @@ class Primary {
   Signal deposed_;
   LogWriter writer_;
   TermVerifier verifier_;
+  std::shared_ptr<WriteAllowances> allowances_ = std::make_shared<WriteAllowances>();
   Sequencer sequencer_;
   FullStoreGate full_store_gate_;
   std::unique_ptr<Checkpointer> checkpointer_;

@@ -15,6 +15,8 @@ constexpr int kExpiryChecksPerTimeout = 20;
 constexpr size_t kOverloadWriteCount = 1024;
 constexpr int kOverloadTimeoutDivisor = 5;
 constexpr const char* kOverloadReason = "writes arrive faster than checkpoints can store them";
+constexpr const char* kThrottlingReason = "writes to this table arrive faster than they can be merged";
+constexpr Duration kImportSliceGap = 500us;
 constexpr Duration kRoomPollInterval = 5ms;
 // The control executor also commits segments and sends heartbeats, so a backlog is sequenced in batches.
 constexpr size_t kBatchBytes = kMiB;
@@ -33,13 +35,15 @@ bool is_condition(const Mutation& mutation) {
 
 }  // namespace
 
-Sequencer::Sequencer(const Replica& replica, LogWriter& writer, LogPublisher& publisher, Duration write_timeout,
-                     size_t overlay_limit_bytes)
+Sequencer::Sequencer(const Replica& replica, LogWriter& writer, LogPublisher& publisher, WriteAllowances& allowances,
+                     const SequencerOptions& options)
     : replica_(replica),
       writer_(writer),
       publisher_(publisher),
-      write_timeout_(write_timeout),
-      overlay_limit_bytes_(overlay_limit_bytes),
+      allowances_(allowances),
+      write_timeout_(options.write_timeout),
+      overlay_limit_bytes_(options.overlay_limit_bytes),
+      import_slice_table_count_(options.import_slice_table_count),
       reader_(replica.reclaimer) {
   const std::shared_ptr<const Snapshot> snapshot = replica_.engine.get_snapshot();
   schema_ = {snapshot->names, snapshot->point.next_table_id, replica_.engine.get_leases()};
@@ -50,6 +54,7 @@ Sequencer::Sequencer(const Replica& replica, LogWriter& writer, LogPublisher& pu
 void Sequencer::submit_write(ClientId client, Transaction transaction, Promise<WriteResult> reply) {
   is_overloaded_ = is_overloaded_ && !has_overlay_room();
   if (is_overloaded_) return reply.set_value({Outcome::kUnavailable, 0, kOverloadReason});
+  if (unsequenced_bytes_ > kMaxUnsequencedBytes / 2) refuse_throttled_writes_if_many();
   if (unsequenced_bytes_ > kMaxUnsequencedBytes) {
     return reply.set_value({Outcome::kUnavailable, 0, "too many writes are waiting for the store"});
   }
@@ -80,8 +85,8 @@ Task<> Sequencer::run_queue() {
       if (const auto entry = suspended_.find(client); entry != suspended_.end()) {
         prefetch_conditions(write);
         entry->second.push_back(std::move(write));
-      } else if (PageLoader loader(replica_.fetcher, PageLoader::Mode::kReader); !try_sequence(write, loader)) {
-        record_rare_branch("write suspended for a page");
+      } else if (PageLoader loader(replica_.fetcher, PageLoader::Mode::kReader);
+                 is_large_import(write) || try_sequence(write, loader) != Attempt::kConsumed) {
         suspended_[client].push_back(std::move(write));
         tasks_.spawn(run_suspended_client(client));
       }
@@ -93,14 +98,48 @@ Task<> Sequencer::run_suspended_client(ClientId client) {
   for (std::deque<Write>& writes = suspended_.at(client); !writes.empty(); writes.pop_front()) {
     PageLoader loader(replica_.fetcher, PageLoader::Mode::kReader);
     Write& write = writes.front();
+    if (is_large_import(write)) {
+      co_await sequence_large_import(write);
+      continue;
+    }
     while (true) {
       while (write.reply && !has_room()) co_await wait_for_room();
-      if (try_sequence(write, loader)) break;
-      const Status status = co_await loader.fetch_missing_pages(write.deadline);
-      if (!status) refuse_write(write, status.error().message);
+      Signal& allowances_changed = allowances_.get_change_signal();
+      const uint64_t generation = allowances_changed.get_generation();
+      const Attempt attempt = try_sequence(write, loader);
+      if (attempt == Attempt::kConsumed) break;
+      if (attempt == Attempt::kMissingPages) {
+        record_rare_branch("write suspended for a page");
+        const Status status = co_await loader.fetch_missing_pages(write.deadline);
+        if (!status) refuse_write(write, status.error().message);
+        continue;
+      }
+      record_rare_branch("write waits for a merge");
+      throttled_clients_.insert(client);
+      co_await allowances_changed.wait_for_change(generation, write.deadline);
+      throttled_clients_.erase(client);
+      if (get_current_time() >= write.deadline) refuse_write(write, kThrottlingReason);
     }
   }
   suspended_.erase(client);
+}
+
+bool Sequencer::is_large_import(const Write& write) const {
+  return ImportPreparation::is_large_import(write.transaction, import_slice_table_count_);
+}
+
+// An expired write has lost its transaction, which the preparation points into.
+Task<> Sequencer::sequence_large_import(Write& write) {
+  while (write.reply && import_) co_await sleep_for(kRoomPollInterval);
+  if (!write.reply) co_return;
+  record_rare_branch("import prepared in slices");
+  ImportPreparation& import = import_.emplace(write.transaction, schema_.names);
+  while (write.reply && !import.prepare_slice(import_slice_table_count_)) co_await sleep_for(kImportSliceGap);
+  while (write.reply && !has_room()) co_await wait_for_room();
+  PageLoader loader(replica_.fetcher, PageLoader::Mode::kReader);
+  const Attempt attempt = try_sequence(write, loader, &import);
+  FSTORE_CHECK(attempt == Attempt::kConsumed);
+  import_.reset();
 }
 
 Task<> Sequencer::wait_for_room() {
@@ -118,21 +157,31 @@ bool Sequencer::has_overlay_room() {
   return is_overlay_empty || snapshot.get_overlay_bytes() + sequenced_bytes_ < overlay_limit_bytes_;
 }
 
-// Returns false if pages are missing. Otherwise `write` is consumed.
-bool Sequencer::try_sequence(Write& write, PageLoader& loader) {
+Sequencer::Attempt Sequencer::try_sequence(Write& write, PageLoader& loader, ImportPreparation* import) {
   const ReadSection section(reader_);
   const Snapshot& snapshot = *replica_.engine.get_readable_snapshot();
   // Only a successor's checkpoint can move the engine past this writer.
   if (snapshot.point.next_slot.sequence != writer_.get_committed_sequence())
     refuse_write(write, "another node took over");
-  if (!write.reply) return true;
+  if (!write.reply) return Attempt::kConsumed;
 
   publisher_.announce_operations(write.transaction.size());
-  Validation validation = validate_transaction(write.transaction, schema_, uncommitted_rows_, snapshot, loader);
-  if (std::holds_alternative<MissingPages>(validation)) return false;
+  Validation validation = import != nullptr
+                              ? import->finish_validation(schema_, snapshot, loader)
+                              : validate_transaction(write.transaction, schema_, uncommitted_rows_, snapshot, loader);
+  if (std::holds_alternative<MissingPages>(validation)) return Attempt::kMissingPages;
   if (auto* resolved = std::get_if<ResolvedTransaction>(&validation)) {
+    if (!allowances_.try_consume_allowances(resolved->record)) {
+      const TimePoint now = get_current_time();
+      if (now >= throttled_refusal_end_time_) return Attempt::kThrottled;
+      throttled_refusal_end_time_ = now + write_timeout_;
+      refuse_write(write, kThrottlingReason);
+      return Attempt::kConsumed;
+    }
     schema_ = std::move(resolved->schema);
     write.record = std::move(resolved->record);
+    if (std::ranges::any_of(write.record, &Operation::changes_schema)) write.names = schema_.names;
+    if (import_ && import == nullptr) import_->note_record(write.record);
     write.buffers = std::move(resolved->buffers);
     write.result.new_lease = resolved->new_lease;
     writer_.append_record(write.record);
@@ -145,7 +194,7 @@ bool Sequencer::try_sequence(Write& write, PageLoader& loader) {
   unsequenced_bytes_ -= write.byte_count;
   sequenced_bytes_ += write.byte_count;
   sequenced_.push_back(std::move(write));
-  return true;
+  return Attempt::kConsumed;
 }
 
 void Sequencer::prefetch_conditions(const Write& write) {
@@ -164,24 +213,16 @@ void Sequencer::reply_to_committed_writes() {
     sequenced_bytes_ -= write.byte_count;
     send_reply(write, std::move(write.result));
   }
-  share_table_names();
   committed_.notify_all();
 }
 
-// schema_ and the snapshots apply each schema change separately, so in time they would share no memory.
-void Sequencer::share_table_names() {
-  const ReadSection section(reader_);
-  const Snapshot& snapshot = *replica_.engine.get_readable_snapshot();
-  if (snapshot.point.next_slot.sequence != writer_.get_committed_sequence()) return;
-  // Uncommitted changes must be applied again, so while there are any, once per checkpoint is enough.
-  if (!sequenced_.empty() && shared_checkpoint_id_ == snapshot.checkpoint.id) return;
-  shared_checkpoint_id_ = snapshot.checkpoint.id;
-  schema_.names = snapshot.names;
+const TableNames* Sequencer::find_committed_names() const {
+  const TableNames* names = nullptr;
   for (const Write& write : sequenced_) {
-    for (const Operation& operation : write.record) {
-      if (operation.changes_schema()) schema_.names.apply_schema_change(operation);
-    }
+    if (write.sequence >= writer_.get_committed_sequence()) break;
+    if (write.names) names = &*write.names;
   }
+  return names;
 }
 
 Task<> Sequencer::expire_writes() {
@@ -194,6 +235,7 @@ Task<> Sequencer::expire_writes() {
       }
     };
     refuse_queue_if_overloaded();
+    refuse_throttled_writes_if_many();
     expire_unsequenced(queue_);
     while (!queue_.empty() && !queue_.front().reply) queue_.pop_front();
     for (auto& [client, writes] : suspended_) expire_unsequenced(writes);
@@ -211,6 +253,25 @@ void Sequencer::refuse_queue_if_overloaded() {
   record_rare_branch("writes refused because checkpoints are behind");
   is_overloaded_ = true;
   for (Write& write : queue_) refuse_write(write, kOverloadReason);
+}
+
+// A client with few writes in flight is slowed down. Many waiting writes mean that the clients do not slow down, and
+// they would hold up the writes to other tables on the same connections, and use up the memory for everyone's.
+void Sequencer::refuse_throttled_writes_if_many() {
+  const TimePoint now = get_current_time();
+  if (throttled_clients_.empty() || now < throttled_refusal_end_time_) return;
+  size_t write_count = 0;
+  TimePoint first_deadline = kNoDeadline;
+  for (const ClientId client : throttled_clients_) {
+    const std::deque<Write>& writes = suspended_.at(client);
+    write_count += writes.size();
+    first_deadline = std::min(first_deadline, writes.front().deadline);
+  }
+  const bool is_queue_old = write_timeout_ - (first_deadline - now) >= write_timeout_ / kOverloadTimeoutDivisor;
+  if (unsequenced_bytes_ <= kMaxUnsequencedBytes / 2 && (write_count < kOverloadWriteCount || !is_queue_old)) return;
+  record_rare_branch("writes refused because their merges are behind");
+  throttled_refusal_end_time_ = now + write_timeout_;
+  allowances_.get_change_signal().notify_all();
 }
 
 void Sequencer::abort_writes(const std::string& new_primary_address) {

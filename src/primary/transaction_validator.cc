@@ -14,12 +14,13 @@ class Validator {
   Validator(const Schema& schema, const RowIndex& uncommitted_rows, const Snapshot& snapshot, PageLoader& loader)
       : resolved_{{}, schema}, uncommitted_rows_(uncommitted_rows), snapshot_(snapshot), loader_(loader) {}
 
-  Validation validate(const Transaction& transaction) {
+  Validation validate(const Transaction& transaction, bool skips_attachments) {
     // own_rows_ points into the record, so it must not reallocate. Some mutations take two operations.
     resolved_.record.reserve(transaction.size() + std::ranges::count_if(transaction, [](const Mutation& mutation) {
                                return mutation.type == Type::kTruncateTable || mutation.type == Type::kReplaceTable;
                              }));
     for (const Mutation& mutation : transaction) {
+      if (skips_attachments && mutation.is_attachment()) continue;
       const std::optional<WriteResult> failure = apply_mutation(mutation);
       // An earlier condition that could not be evaluated may be the first failure.
       if (failure) return is_missing_page_ ? Validation(MissingPages()) : *failure;
@@ -67,13 +68,7 @@ class Validator {
       change_schema({.type = OperationType::kAttachPacks, .value = mutation.value});
       return std::nullopt;
     }
-    if (const std::optional<TableId> table = resolved_.schema.names.find_table(mutation.table)) {
-      if (mutation.type != Type::kReplaceTable) return WriteResult{Outcome::kTableExists, 0, mutation.table};
-      change_schema({OperationType::kDropTable, *table, mutation.table});
-    }
-    change_schema(
-        {OperationType::kAttachTable, decode_valid_value<TableId>(mutation.key), mutation.table, mutation.value});
-    return std::nullopt;
+    return resolve_attachment(mutation, resolved_.schema.names, resolved_.record);
   }
 
   std::optional<WriteResult> change_lease(const LeaseRequest& request) {
@@ -160,9 +155,21 @@ const Operation* RowIndex::find_attachment(TableId table) const {
   return entry != attachments_.end() ? entry->second : nullptr;
 }
 
+std::optional<WriteResult> resolve_attachment(const Mutation& mutation, TableNames& names, LogRecord& record) {
+  if (const std::optional<TableId> table = names.find_table(mutation.table)) {
+    if (mutation.type != Type::kReplaceTable) return WriteResult{Outcome::kTableExists, 0, mutation.table};
+    // The attachment overwrites the name, which is faster than removing it first.
+    record.push_back({OperationType::kDropTable, *table, mutation.table});
+  }
+  record.push_back(
+      {OperationType::kAttachTable, decode_valid_value<TableId>(mutation.key), mutation.table, mutation.value});
+  names.apply_schema_change(record.back());
+  return std::nullopt;
+}
+
 Validation validate_transaction(const Transaction& transaction, const Schema& schema, const RowIndex& uncommitted_rows,
-                                const Snapshot& snapshot, PageLoader& loader) {
-  return Validator(schema, uncommitted_rows, snapshot, loader).validate(transaction);
+                                const Snapshot& snapshot, PageLoader& loader, bool skips_attachments) {
+  return Validator(schema, uncommitted_rows, snapshot, loader).validate(transaction, skips_attachments);
 }
 
 }  // namespace fstore

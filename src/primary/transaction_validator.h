@@ -51,8 +51,11 @@ struct MissingPages {};
 // The failure's position is not set.
 using Validation = std::variant<ResolvedTransaction, WriteResult, MissingPages>;
 
+// Applies an attachment to `names` and appends its operations to `record`, unless it fails.
+std::optional<WriteResult> resolve_attachment(const Mutation& mutation, TableNames& names, LogRecord& record);
+
 // Validates against the state after all records sequenced so far: `schema`, and `uncommitted_rows` over `snapshot`.
 Validation validate_transaction(const Transaction& transaction, const Schema& schema, const RowIndex& uncommitted_rows,
-                                const Snapshot& snapshot, PageLoader& loader);
+                                const Snapshot& snapshot, PageLoader& loader, bool skips_attachments = false);
 
 }  // namespace fstore

@@ -30,6 +30,8 @@ struct Mutation {
   std::string table;
   std::string key;
   std::string value;
+
+  [[nodiscard]] bool is_attachment() const { return type >= Type::kAttachTable; }
 };
 
 // Applied in order and atomically. Each mutation sees the earlier ones.

@@ -17,7 +17,25 @@ uint64_t compute_merge_threshold_bytes(const Tree& base, const TableLayout& layo
   return std::min(mean_bytes / 2 + base.root.page.key.checksum % (mean_bytes + 1), base.byte_count / kBaseDivisor);
 }
 
+bool is_delta_large(const TableDescriptor& table, const TableLayout& layout, uint64_t new_bytes,
+                    uint64_t new_row_count) {
+  uint64_t row_count = new_row_count;
+  for (const Tree& run : table.runs) row_count += run.row_count;
+  return new_bytes + count_run_bytes(table) >= compute_merge_threshold_bytes(table.base, layout) ||
+         row_count >= table.base.row_count / kBaseDivisor;
+}
+
 }  // namespace
+
+uint64_t count_run_bytes(const TableDescriptor& table) {
+  uint64_t byte_count = 0;
+  for (const Tree& run : table.runs) byte_count += run.byte_count;
+  return byte_count;
+}
+
+bool is_merge_overdue(const TableDescriptor& table, const TableLayout& layout) {
+  return !table.runs.empty() && is_delta_large(table, layout, 0, 0);
+}
 
 TableUpdate::TableUpdate(TableDescriptor table, std::vector<Row> rows, const TableLayout& layout, PageLoader& loader,
                          Scope scope)
@@ -26,32 +44,28 @@ TableUpdate::TableUpdate(TableDescriptor table, std::vector<Row> rows, const Tab
 }
 
 void TableUpdate::choose_inputs(Scope scope) {
-  uint64_t new_bytes = 0;
-  for (const Row& row : rows_) new_bytes += get_stored_size(row);
-  uint64_t delta_bytes = new_bytes;
-  uint64_t delta_rows = rows_.size();
-  for (const Tree& run : table_.runs) {
-    delta_bytes += run.byte_count;
-    delta_rows += run.row_count;
-  }
-  const bool is_delta_large = delta_bytes >= compute_merge_threshold_bytes(table_.base, layout_) ||
-                              delta_rows >= table_.base.row_count / kBaseDivisor;
-  merges_into_base_ = is_delta_large && scope == Scope::kRunsAndBase;
+  for (const Row& row : rows_) new_row_bytes_ += get_stored_size(row);
+  merges_into_base_ = scope == Scope::kRunsAndBase && is_delta_large(table_, layout_, new_row_bytes_, rows_.size());
   if (merges_into_base_) {
     absorbed_run_count_ = table_.runs.size();
     return;
   }
   // Each remaining run is larger than all newer ones together, so sizes grow geometrically.
-  for (size_t index = 0; index < table_.runs.size(); ++index) {
+  const size_t absorbable_run_count = table_.runs.size() - (is_merge_overdue(table_, layout_) ? 1 : 0);
+  uint64_t newer_bytes = new_row_bytes_;
+  for (size_t index = 0; index < absorbable_run_count; ++index) {
     const bool has_too_many_runs = table_.runs.size() - index >= layout_.max_run_count;
-    if (has_too_many_runs || table_.runs[index].byte_count <= new_bytes) absorbed_run_count_ = index + 1;
-    new_bytes += table_.runs[index].byte_count;
+    if (has_too_many_runs || table_.runs[index].byte_count <= newer_bytes) absorbed_run_count_ = index + 1;
+    newer_bytes += table_.runs[index].byte_count;
   }
 }
 
-bool TableUpdate::load_inputs(size_t window_bytes) {
+bool TableUpdate::load_inputs(size_t max_base_bytes) {
   if (!has_loaded_runs_ && !load_runs()) return false;
-  return !merge_ || merge_->load_window(window_bytes);
+  if (!merges_into_base_) return true;
+  const MergeInputs inputs = load_merge_inputs(table_.base, rows_, max_base_bytes, layout_.page_bytes, loader_);
+  base_input_bytes_ = inputs.byte_count;
+  return inputs.is_complete && inputs.row_count == rows_.size();
 }
 
 bool TableUpdate::load_runs() {
@@ -63,9 +77,6 @@ bool TableUpdate::load_runs() {
   if (!is_complete) return false;
   for (const std::vector<Row>& run : runs) rows_ = merge_rows(rows_, run);
   has_loaded_runs_ = true;
-  if (!merges_into_base_) return true;
-  for (const PageReference& reference : run_pages_) run_pins_.push_back(loader_.get_pinned_page(reference.key));
-  merge_.emplace(table_.base, rows_, layout_.page_bytes, loader_);
   return true;
 }
 
@@ -83,21 +94,12 @@ bool TableUpdate::collect_run(const PageReference& reference, std::vector<Row>& 
   return is_complete;
 }
 
-std::optional<TableDescriptor> TableUpdate::write_window(PageSink& sink) {
-  for (const PageReference& reference : std::exchange(run_pages_, {})) sink.release_page(reference);
-  if (merge_) {
-    const std::optional<Tree> base = merge_->write_window(sink);
-    return base ? std::optional(TableDescriptor{*base}) : std::nullopt;
-  }
+TableDescriptor TableUpdate::write_pages(PageSink& sink) {
+  for (const PageReference& reference : run_pages_) sink.release_page(reference);
+  if (merges_into_base_) return {merge_into_base(table_.base, rows_, layout_.page_bytes, loader_, sink)};
   table_.runs.erase(table_.runs.begin(), table_.runs.begin() + static_cast<ptrdiff_t>(absorbed_run_count_));
   table_.runs.insert(table_.runs.begin(), write_run(rows_, layout_.page_bytes, sink));
   return std::move(table_);
-}
-
-TableDescriptor TableUpdate::write_pages(PageSink& sink) {
-  std::optional<TableDescriptor> table = write_window(sink);
-  FSTORE_CHECK(table);
-  return std::move(*table);
 }
 
 }  // namespace fstore

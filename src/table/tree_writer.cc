@@ -78,6 +78,22 @@ class TreeWriter {
     return children;
   }
 
+  // Returns the children that an interior page has after the merge.
+  Children merge_children(const PageReference& reference, std::span<const Row> rows, PageLoader& loader) {
+    const PageView page = take_page(reference, loader)->get_view();
+    if (page.get_level() == 1) return merge_child_leaves(page, rows, loader);
+    Children children;
+    for (size_t index = 0; index < page.get_entry_count(); ++index) {
+      if (const std::span<const Row> child_rows = take_child_rows(page, index, rows); child_rows.empty()) {
+        children.push_back({std::string(page.get_key(index)), page.get_child(index)});
+      } else {
+        write_interior_pages(page.get_level() - 1, merge_children(page.get_child(index), child_rows, loader), {},
+                             children);
+      }
+    }
+    return children;
+  }
+
   // Adds levels above `pages`, which are at `level`, until one page remains.
   Tree finish_tree(Children pages, uint8_t level, std::span<const Row> filter_rows) {
     if (pages.empty()) return {};
@@ -90,6 +106,7 @@ class TreeWriter {
     return tree_;
   }
 
+ private:
   // The filter is stored only if one page holds all children.
   void write_interior_pages(uint8_t level, std::span<const ChildEntry> children, std::span<const Row> filter_rows,
                             Children& output) {
@@ -106,7 +123,6 @@ class TreeWriter {
     return loader.get_pinned_page(reference.key);
   }
 
- private:
   ChildEntry write_buffer(std::string_view first_key, PageLifetime lifetime) {
     tree_.byte_count += buffer_.size();
     return {std::string(first_key), sink_.write_page(buffer_, lifetime)};
@@ -117,6 +133,31 @@ class TreeWriter {
   PageLifetime leaf_lifetime_;
   PageSink& sink_;
   std::string buffer_;
+};
+
+struct MergeInputLoader {
+  void load_subtree(const Subtree& subtree, std::span<const Row> rows) {
+    const PageView page = loader.find_page(subtree.page);
+    inputs.is_complete &= static_cast<bool>(page);
+    inputs.byte_count += subtree.page.length;
+    if (!page || page.is_leaf()) {
+      // Below a missing page, each row may need a page of its own on every level.
+      const size_t path_count =
+          subtree.level == 1 ? std::min(rows.size(), subtree.page.length / sizeof(PageReference)) : rows.size();
+      inputs.byte_count += path_count * subtree.level * page_bytes;
+      inputs.row_count += rows.size();
+      return;
+    }
+    do {
+      const size_t index = page.find_child_index(rows.front().key);
+      load_subtree(get_child_subtree(page, index), take_child_rows(page, index, rows));
+    } while (!rows.empty() && inputs.byte_count < max_bytes);
+  }
+
+  size_t max_bytes;
+  size_t page_bytes;
+  PageLoader& loader;
+  MergeInputs inputs;
 };
 
 }  // namespace
@@ -148,76 +189,24 @@ Tree write_run(std::span<const Row> rows, size_t page_bytes, PageSink& sink) {
   return writer.finish_tree(std::move(leaves), 0, rows);
 }
 
+MergeInputs load_merge_inputs(const Tree& base, std::span<const Row> rows, size_t max_bytes, size_t page_bytes,
+                              PageLoader& loader) {
+  if (base.is_empty()) return {rows.size()};
+  MergeInputLoader input_loader{max_bytes, page_bytes, loader};
+  input_loader.load_subtree(base.root, rows);
+  return input_loader.inputs;
+}
+
 Tree merge_into_base(const Tree& base, std::span<const Row> rows, size_t page_bytes, PageLoader& loader,
                      PageSink& sink) {
-  FSTORE_CHECK(base.root.level == 0);
   Tree merged = base;
   TreeWriter writer(merged, page_bytes, PageLifetime::kLong, sink);
+  if (base.root.level > 0) {
+    return writer.finish_tree(writer.merge_children(base.root.page, rows, loader), base.root.level - 1, {});
+  }
   Children leaves;
   writer.merge_leaves({&base.root.page, base.is_empty() ? 0U : 1U}, rows, loader, leaves);
   return writer.finish_tree(std::move(leaves), 0, {});
-}
-
-bool BaseMerge::load_window(size_t window_bytes) {
-  if (path_.empty() && tree_.is_empty()) return true;
-  WindowLoad load{window_bytes};
-  load_subtree(tree_.root, window_rows_, load);
-  window_rows_ = window_rows_.first(load.row_count);
-  return load.is_complete;
-}
-
-void BaseMerge::load_subtree(const Subtree& subtree, std::span<const Row> rows, WindowLoad& load) {
-  const PageView page = loader_.find_page(subtree.page);
-  load.is_complete &= static_cast<bool>(page);
-  load.byte_count += subtree.page.length;
-  if (!page || page.is_leaf()) {
-    // Below a missing page, each row may need a page of its own on every level.
-    const size_t path_count =
-        subtree.level == 1 ? std::min(rows.size(), subtree.page.length / sizeof(PageReference)) : rows.size();
-    load.byte_count += path_count * subtree.level * page_bytes_;
-    load.row_count += rows.size();
-    return;
-  }
-  do {
-    const size_t index = page.find_child_index(rows.front().key);
-    load_subtree(get_child_subtree(page, index), take_child_rows(page, index, rows), load);
-  } while (!rows.empty() && (subtree.level == 1 || load.byte_count < load.max_bytes));
-}
-
-std::optional<Tree> BaseMerge::write_window(PageSink& sink) {
-  if (tree_.root.level == 0) return merge_into_base(tree_, remaining_rows_, page_bytes_, loader_, sink);
-  TreeWriter writer(tree_, page_bytes_, PageLifetime::kLong, sink);
-  remaining_rows_ = remaining_rows_.subspan(window_rows_.size());
-  if (path_.empty()) {
-    path_.push_back({writer.take_page(tree_.root.page, loader_), {window_rows_.begin(), remaining_rows_.end()}});
-  }
-  while (true) {
-    Frame& frame = path_.back();
-    const PageView page = frame.page->get_view();
-    if (page.get_level() == 1 || frame.next_index == page.get_entry_count()) {
-      const auto level = page.get_level();
-      Children children =
-          level == 1 ? writer.merge_child_leaves(page, frame.rows, loader_) : std::move(frame.new_children);
-      path_.pop_back();
-      if (path_.empty()) return writer.finish_tree(std::move(children), level - 1, {});
-      writer.write_interior_pages(level, children, {}, path_.back().new_children);
-      continue;
-    }
-    std::span<const Row> later_rows = frame.rows;
-    const std::span<const Row> child_rows = take_child_rows(page, frame.next_index, later_rows);
-    if (!child_rows.empty() && child_rows.data() >= remaining_rows_.data()) break;
-    frame.rows = later_rows;
-    const size_t index = frame.next_index++;
-    if (child_rows.empty()) {
-      frame.new_children.push_back({std::string(page.get_key(index)), page.get_child(index)});
-    } else {
-      path_.push_back({writer.take_page(page.get_child(index), loader_), child_rows});
-    }
-  }
-  window_rows_ = remaining_rows_;
-  loader_.release_pages();
-  for (const Frame& frame : path_) loader_.pin_page(frame.page);
-  return std::nullopt;
 }
 
 }  // namespace fstore

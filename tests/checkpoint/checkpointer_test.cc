@@ -48,7 +48,7 @@ class CheckpointerTest : public ClusterFixture {
     }
     for (const size_t index : {0, 1}) restart_node(index);
   }
-  // A table "t" of 2,000 rows whose merges take many windows, on nodes that cache little of it.
+  // A table "t" of 2,000 rows whose merges take many steps, on nodes that cache little of it.
   void start_with_large_table() {
     options_.node.memory_cache_bytes = 32 * kKiB;
     options_.node.primary.checkpoint.pack_bytes = 8 * kKiB;
@@ -64,7 +64,7 @@ class CheckpointerTest : public ClusterFixture {
   void expect_checkpoints_continue() {
     fill_table("t", 50, 'b');
     wait_for_checkpoint();
-    EXPECT_GT(get_branch_count("run written because a page is unreadable"), 0);
+    EXPECT_GT(get_branch_count("merge postponed because a page is unreadable"), 0);
     EXPECT_EQ(read_row(1, make_key(0)), '"' + std::string(200, 'b') + '"');
     EXPECT_EQ(read_row(1, make_key(99)), "UNAVAILABLE");
   }
@@ -101,7 +101,7 @@ TEST_F(CheckpointerTest, CheckpointHoldsExactlyItsLogPrefix) {
   EXPECT_EQ(format_result(response), R"("before the cut")");
 }
 
-TEST_F(CheckpointerTest, ScatteredMergesInWindowsCombineWithRelocation) {
+TEST_F(CheckpointerTest, ScatteredMergesInStepsCombineWithRelocation) {
   start_with_large_table();
   std::string fills(2000, 'a');
   for (size_t round = 0; round < 12; ++round) {
@@ -111,7 +111,8 @@ TEST_F(CheckpointerTest, ScatteredMergesInWindowsCombineWithRelocation) {
     for (size_t index = 0; index < fills.size() / stride; ++index) fills[index * stride] = fill;
     wait_for_checkpoint();
   }
-  EXPECT_GT(get_branch_count("merge in several windows"), 100);
+  wait_for_merges();
+  EXPECT_GT(get_branch_count("merge in several steps"), 20);
   EXPECT_GT(get_branch_count("page relocated"), 0);
   EXPECT_EQ(get_node(0).get_node().get_status().last_store_error, "");
 
@@ -123,7 +124,7 @@ TEST_F(CheckpointerTest, ScatteredMergesInWindowsCombineWithRelocation) {
   expect_no_packs_after_drop();
 }
 
-TEST_F(CheckpointerTest, UnreadablePageInLaterWindowUndoesTheMerge) {
+TEST_F(CheckpointerTest, MergeContinuesOnceAnUnreadablePageIsRestored) {
   start_with_large_table();
   const std::vector<std::string> keys = list_keys("packs/");
   // The packs of the leaves have the table's key order.
@@ -133,9 +134,8 @@ TEST_F(CheckpointerTest, UnreadablePageInLaterWindowUndoesTheMerge) {
     get_bucket().delete_object(key);
   }
   fill_table("t", 1000, 'b', 2);
-  wait_for_checkpoint();
-  EXPECT_GT(get_branch_count("merge in several windows"), 0);
-  EXPECT_EQ(get_branch_count("run written because a page is unreadable"), 1);
+  ASSERT_TRUE(run_until([&] { return get_branch_count("merge postponed because a page is unreadable") > 0; }, 2min));
+  EXPECT_GT(get_branch_count("merge in several steps"), 0);
 
   for (const auto& [key, body] : removed_packs) ASSERT_TRUE(get_bucket().put_object({key, body}));
   wait_for_collection();
@@ -144,6 +144,59 @@ TEST_F(CheckpointerTest, UnreadablePageInLaterWindowUndoesTheMerge) {
   ASSERT_EQ(fields.size(), 4000);
   for (size_t index = 0; index < 2000; ++index) ASSERT_EQ(fields[2 * index + 1].front(), index % 2 == 0 ? 'b' : 'a');
   expect_no_packs_after_drop();
+}
+
+TEST_F(CheckpointerTest, CheckpointsDoNotWaitForTheInputsOfMerges) {
+  start_with_large_table();
+  commit_write({"TABLE.CREATE", "other"});
+  hold_reads_of_current_packs(0);
+  fill_table("t", 1000, 'b', 2);
+  const TimePoint start_time = get_time();
+  for (char fill = 'c'; fill < 'h'; ++fill) {
+    fill_table("other", 1, fill);
+    wait_for_checkpoint();
+  }
+  EXPECT_LT(get_time() - start_time, 6 * options_.node.primary.checkpoint.interval);
+  EXPECT_GT(get_store(0).get_held_request_count(), 0);
+  EXPECT_EQ(read_row(1, make_key(1998)), '"' + std::string(200, 'b') + '"');
+
+  remove_faults(0);
+  wait_for_merges();
+  EXPECT_EQ(read_row(1, make_key(1998)), '"' + std::string(200, 'b') + '"');
+  commit_write({"TABLE.DROP", "other"});
+  expect_no_packs_after_drop();
+}
+
+TEST_F(CheckpointerTest, RestartedPrimaryFinishesMergeWithoutFurtherWrites) {
+  start_with_large_table();
+  CommandLine command{"ROW.DEL", "t"};
+  for (size_t index = 0; index < 2000; index += 2) command.push_back(make_key(index));
+  commit_write(command);
+  ASSERT_TRUE(run_until([&] { return get_branch_count("merge in several steps") > 3; }));
+  restart_node(0);
+  wait_for_takeover(0);
+  wait_for_merges();
+  const std::shared_ptr<const Snapshot> snapshot = get_snapshot(1);
+  EXPECT_EQ(snapshot->handles.find(*snapshot->names.find_table("t"))->descriptor.base.row_count, 1000);
+  EXPECT_EQ(scan_table(1, "t").size(), 2 * 1000);
+  expect_no_packs_after_drop();
+}
+
+TEST_F(CheckpointerTest, FollowerRebuildsMostLeavesOfMergeSteps) {
+  options_.node.primary.checkpoint.pack_bytes = 16 * kKiB;
+  options_.node.primary.checkpoint.layout = {.page_bytes = 2 * kKiB, .merge_threshold_bytes = 0};
+  options_.node.primary.checkpoint.retention = 10min;  // No relocation.
+  start_cluster();
+  fill_table("t", 4000, 'a');
+  wait_for_checkpoint();
+  const uint64_t bytes_before = get_store(1).get_traffic().bytes_read;
+  fill_table("t", 1000, 'b', 4);
+  wait_for_merges();
+  EXPECT_GT(get_branch_count("merge in several steps"), 3);
+  EXPECT_LT(get_store(1).get_traffic().bytes_read - bytes_before, 4000 * 200 / 3);
+  const auto& fetched_keys = record_requests(1, kGet, "packs/");
+  EXPECT_EQ(scan_table(1, "t").size(), 2 * 4000);
+  EXPECT_THAT(fetched_keys, IsEmpty());
 }
 
 TEST_F(CheckpointerTest, SlowFullCatalogDelaysNoCheckpointAndKeepsItsOwnState) {

@@ -10,6 +10,7 @@
 
 #include "base/coverage.h"
 #include "simulation/cluster.h"
+#include "table/table_update.h"
 
 namespace fstore::simulation {
 
@@ -109,8 +110,23 @@ class ClusterFixture : public testing::Test, private BranchObserver {
     ASSERT_TRUE(run_until([&] { return engine.get_snapshot()->checkpoint.point.position >= position; }));
     run_for(50ms);
   }
-  void wait_for_collection() {
+  // Also until no merge is overdue.
+  void wait_for_merges() {
     wait_for_checkpoint();
+    Engine& engine = cluster_->find_primary()->get_node().get_engine();
+    const auto has_no_overdue_merge = [&] {
+      bool is_overdue = false;
+      engine.get_snapshot()->handles.visit_from(0, [&](TableId /*table*/, const TableHandle& handle) {
+        is_overdue = is_merge_overdue(handle.descriptor, options_.node.primary.checkpoint.layout);
+        return !is_overdue;
+      });
+      return !is_overdue;
+    };
+    ASSERT_TRUE(run_until(has_no_overdue_merge, 10min));
+    run_for(50ms);
+  }
+  void wait_for_collection() {
+    wait_for_merges();
     run_for(2 * kRetention);
   }
   void wait_for_takeover(size_t index) {
@@ -125,6 +141,12 @@ class ClusterFixture : public testing::Test, private BranchObserver {
                     size_t request_count = SIZE_MAX) {
     get_store(index).add_fault_rule(
         {operation, std::string(key_prefix), fault, ErrorCode::kUnavailable, request_count});
+  }
+  // Holds the node's reads of the packs that exist now.
+  void hold_reads_of_current_packs(size_t index) {
+    for (const std::string& key : list_keys("packs/")) {
+      inject_fault(index, StoreOperation::kGet, key, StoreFault::kHoldRequest);
+    }
   }
   void remove_faults(size_t index) {
     get_store(index).clear_fault_rules();

@@ -62,9 +62,10 @@ TEST_F(FullStoreTest, CheckpointThatCannotFitWaitsUntilSparsePacksAreRewritten) 
   }
   ASSERT_GT(get_bucket().get_stored_bytes(), 2 * table_bytes);
 
-  // This checkpoint rewrites every page, and there is room for only a part of it.
-  get_bucket().set_capacity(get_bucket().get_stored_bytes() + table_bytes * 3 / 4);
-  fill_table("t", kRowCount / 4, 'c', 4);
+  // There is room for the log of these rows, and for only a part of their checkpoint.
+  get_bucket().set_capacity(get_bucket().get_stored_bytes() + table_bytes * 3 / 2);
+  commit_write({"TABLE.CREATE", "other"});
+  fill_table("other", kRowCount, 'c');
   const Position position = get_snapshot(0)->point.position;
   run_for(kRetention);
   get_store(0).set_request_hook({});
@@ -78,6 +79,7 @@ TEST_F(FullStoreTest, CheckpointThatCannotFitWaitsUntilSparsePacksAreRewritten) 
 
 TEST_F(FullStoreTest, CandidateDeletesGarbageToMakeRoomForItsTakeover) {
   const size_t initial_bytes = get_bucket().get_stored_bytes();
+  commit_write({"TABLE.TRUNCATE", "t"});
   fill_table("t", kRowCount, 'b');
   wait_for_checkpoint();
   get_node(0).crash();

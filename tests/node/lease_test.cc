@@ -41,6 +41,24 @@ class LeaseTest : public ClusterFixture {
   void promote_node(size_t index) { ASSERT_EQ(run_command(index, {"PROMOTE"}).get_error_code(), ""); }
 };
 
+TEST_F(LeaseTest, WritesAreSequencedWhileLargeImportIsPrepared) {
+  constexpr size_t kTableCount = 20'000;
+  TestImport import = begin_import();
+  for (size_t index = 0; index < kTableCount; ++index) import.write_table(make_key(index), {});
+  import.write_table("t", make_rows(3));
+  CommandLine commit = make_commit(import);
+  commit.emplace_back("REPLACE");
+  const Future<Response> reply = send_command(0, commit);
+  ASSERT_TRUE(run_until([&] { return get_branch_count("import prepared in slices") > 0; }));
+  const Future<Response> rename = send_command(0, {"TABLE.RENAME", "t", "old"});
+  EXPECT_LT(wait_for_reply(rename).get_position(), wait_for_reply(reply).get_position());
+  for (const size_t index : {0, 2}) {
+    EXPECT_THAT(scan_table(index, "t"), SizeIs(2 * 3));
+    EXPECT_THAT(scan_table(index, "old"), IsEmpty());
+    EXPECT_EQ(get_snapshot(index)->names.get_table_count(), kTableCount + 2);
+  }
+}
+
 TEST_F(LeaseTest, ImportedTablesAppearAtOnePositionAndSurviveRestarts) {
   TestImport import = begin_import();
   import.write_table("a", make_rows(500));

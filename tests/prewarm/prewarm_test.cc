@@ -69,7 +69,7 @@ TEST_F(PrewarmTest, SavedRangesAreWarmAfterEveryPageWasRewritten) {
   save_hot_set();
   get_node(kFollower).crash();
   fill_table("t", kRowCount, 'b');
-  wait_for_checkpoint();
+  wait_for_merges();
   restart_and_wait_until_warm();
   EXPECT_THAT(read_hot_rows(), IsEmpty());
 }
@@ -180,7 +180,7 @@ TEST_F(PrewarmTest, MergeOfMostlyColdTableKeepsWarmRowsAndFetchesLittle) {
     const uint64_t bytes_read = get_store(kFollower).get_traffic().bytes_read;
     const size_t merge_count = get_branch_count("merge warmed leaf by leaf");
     fill_table("t", kRowCount / stride, 'b', stride);
-    wait_for_checkpoint();
+    wait_for_merges();
     EXPECT_GT(get_branch_count("merge warmed leaf by leaf"), merge_count);
     EXPECT_LT(get_store(kFollower).get_traffic().bytes_read - bytes_read, 3 * kMiB / 2);
     EXPECT_THAT(read_hot_rows(), IsEmpty());

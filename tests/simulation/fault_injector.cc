@@ -26,6 +26,7 @@ FaultInjector::FaultInjector(Cluster& cluster, Workload& workload, const Cluster
         &FaultInjector::pause_executor, &FaultInjector::partition_network, &FaultInjector::reset_connections,
         &FaultInjector::promote_nodes, &FaultInjector::degrade_store, &FaultInjector::degrade_store,
         &FaultInjector::degrade_store, &FaultInjector::cut_off_store, &FaultInjector::revoke_store_access,
+        &FaultInjector::refuse_checkpoint_uploads, &FaultInjector::corrupt_pack_reads,
         &FaultInjector::limit_store_capacity, &FaultInjector::depose_silently,
         &FaultInjector::delay_seal_past_collection, &FaultInjector::restart_during_commit}) {
     if (random_.draw_chance(0.4)) faults_.push_back(fault);
@@ -196,6 +197,22 @@ Task<> FaultInjector::revoke_store_access(size_t index) {
        .operation = random_.draw_chance(0.6) ? std::optional(StoreOperation::kPut) : std::nullopt});
 }
 
+Task<> FaultInjector::refuse_checkpoint_uploads(size_t index) {
+  co_return store_faults_.add_window(
+      {.end_time =
+           get_current_time() + random_.draw_duration(4 * options_.failover_timeout, 30 * options_.failover_timeout),
+       .node_index = random_.draw_chance(0.8) ? std::optional(index) : std::nullopt,
+       .operation = StoreOperation::kPut,
+       .key_prefix = random_.draw_value({"packs/", "checkpoints/"})});
+}
+
+Task<> FaultInjector::corrupt_pack_reads(size_t index) {
+  co_return store_faults_.add_window({.kind = StoreFaultKind::kCorruptBody,
+                                      .end_time = get_current_time() + draw_collection_duration(),
+                                      .node_index = index,
+                                      .key_prefix = "packs/"});
+}
+
 Task<> FaultInjector::limit_store_capacity(size_t index) {
   MemoryBucket& bucket = cluster_.get_bucket();
   const size_t capacity = bucket.get_stored_bytes() * random_.draw_integer(50, 120) / 100;
@@ -257,9 +274,18 @@ void FaultInjector::intercept_request(size_t index, const StoreRequest& request,
 
 Task<> FaultInjector::interrupt_takeover(size_t index, Duration duration, bool must_supersede) {
   if (random_.draw_chance(0.7)) promote_other_node(index);
+  tasks_.spawn(write_to_candidate(index, duration));
   if (must_supersede || random_.draw_chance(0.5)) co_return co_await isolate_from_root(index, duration + 300ms);
   if (random_.draw_chance(0.3)) co_return co_await crash_node(index);
   if (random_.draw_chance(0.7)) co_await pause_node(index);
+}
+
+// A candidate that wrongly assumed its takeover to be complete would commit this write.
+Task<> FaultInjector::write_to_candidate(size_t index, Duration stall_duration) {
+  co_await sleep_for(stall_duration + 100ms);
+  const std::string table = fmt::format("candidate{}", ++candidate_write_count_);
+  workload_.open_connection(index).send_request(
+      {Request::Type::kWrite, {{"TABLE.CREATE", table}}, {{Mutation::Type::kCreateTable, table}}});
 }
 
 Task<> FaultInjector::isolate_from_root(size_t index, Duration duration) {

@@ -37,6 +37,8 @@ class FaultInjector {
   Task<> degrade_store(size_t index);
   Task<> cut_off_store(size_t index);
   Task<> revoke_store_access(size_t index);
+  Task<> refuse_checkpoint_uploads(size_t index);
+  Task<> corrupt_pack_reads(size_t index);
   Task<> limit_store_capacity(size_t index);
   // These three combine faults that rarely coincide by chance.
   Task<> depose_silently(size_t index);
@@ -45,6 +47,7 @@ class FaultInjector {
 
   void intercept_request(size_t index, const StoreRequest& request, RequestBehavior& behavior);
   Task<> interrupt_takeover(size_t index, Duration duration, bool must_supersede);
+  Task<> write_to_candidate(size_t index, Duration stall_duration);
   Task<> isolate_from_root(size_t index, Duration duration);
   void promote_other_node(size_t excluded_index);
 
@@ -63,6 +66,7 @@ class FaultInjector {
   double preemption_probability_;
   double takeover_fault_probability_;
   std::vector<size_t> requests_until_interruption_;  // By node; 0 if none is planned.
+  size_t candidate_write_count_ = 0;
   bool delays_next_seal_ = false;
   bool has_paused_ = false;
   bool is_active_ = false;

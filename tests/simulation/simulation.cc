@@ -34,6 +34,7 @@ ClusterOptions draw_cluster_options(Random& random) {
   PrimaryOptions& primary = options.node.primary;
   primary.write_timeout = random.draw_duration(300ms, 5s);
   primary.overlay_limit_bytes = random.draw_scaled(4 * kKiB, 4 * kMiB);
+  primary.import_slice_table_count = random.draw_value<size_t>({1, 1024});
   CheckpointOptions& checkpoint = primary.checkpoint;
   checkpoint.interval = random.draw_duration(30ms, 600ms);
   checkpoint.retention = random.draw_duration(100ms, 800ms);
@@ -43,6 +44,11 @@ ClusterOptions draw_cluster_options(Random& random) {
   checkpoint.layout.page_bytes = random.draw_scaled(200, 2 * kKiB);
   checkpoint.layout.max_run_count = random.draw_integer(1, 4);
   checkpoint.layout.merge_threshold_bytes = random.draw_chance(0.2) ? 0 : random.draw_scaled(256, 16 * kKiB);
+  if (random.draw_chance(0.2)) {  // Merges take several steps, and fall behind.
+    checkpoint.pack_bytes = random.draw_scaled(32, 256);
+    checkpoint.layout.page_bytes = 200;
+    checkpoint.backlog_limit_bytes = random.draw_scaled(256, 16 * kKiB);
+  }
 
   options.session.snapshot_timeout = random.draw_duration(50ms, 2s);
   options.session.page_fetch_timeout = random.draw_duration(300ms, 3s);
@@ -141,6 +147,7 @@ class Simulation final : private BranchObserver {
     workload_.stop_clients();
     faults_.stop_faults();
     if (random_.draw_chance(0.05)) FSTORE_CO_RETURN_IF_ERROR(co_await commit_while_degraded());
+    if (random_.draw_chance(0.05)) FSTORE_CO_RETURN_IF_ERROR(co_await checkpoint_despite_refused_uploads());
 
     const size_t max_term = store_.get_root().term + kMaxTakeoversPerNode * options_.roles.size();
     co_await sleep_until(faults_.get_store_faults().get_completion_time());
@@ -182,6 +189,30 @@ class Simulation final : private BranchObserver {
       co_await sleep_for(kInspectionInterval);
     }
     faults_.stop_faults();
+    co_return Status();
+  }
+
+  // If another node can take over, checkpoints must resume even though the primary can never upload one again.
+  Task<Status> checkpoint_despite_refused_uploads() {
+    const auto is_candidate = [](SimulatedNode& node) {
+      return node.is_running() && node.get_options().role != StartupRole::kFollower;
+    };
+    if (std::ranges::count_if(cluster_.get_nodes(), is_candidate) < 2) co_return Status();
+    const TimePoint deadline = get_current_time() + kDegradedTimeout;
+    for (size_t index = 0; index < options_.roles.size(); ++index) {
+      if (&cluster_.get_node(index) != cluster_.find_primary()) continue;
+      faults_.get_store_faults().add_window(
+          {.end_time = deadline, .node_index = index, .operation = StoreOperation::kPut, .key_prefix = "checkpoints/"});
+    }
+    const Position position = store_.get_model().get_position();
+    while (store_.get_root().checkpoint.point.position <= position) {
+      if (get_current_time() >= deadline) {
+        co_return make_error(ErrorCode::kUnavailable, "no checkpoint after position {}", position);
+      }
+      if (store_.get_model().get_position() == position) static_cast<void>(co_await commit_write(deadline));
+      co_await sleep_for(kInspectionInterval);
+    }
+    faults_.get_store_faults().clear_windows();
     co_return Status();
   }
 

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "support/row_model.h"
+#include "table/merge_step.h"
 #include "table/table_relocation.h"
 #include "table/table_update.h"
 
@@ -52,20 +53,29 @@ struct StoredTable {
     std::vector<Row> rows;
     for (const auto& [key, value] : changes) rows.push_back({key, value ? *value : std::string_view(), !value});
     PageLoader loader(pages.fetcher, PageLoader::Mode::kBackground);
-    TableUpdate update(descriptor, rows, layout, loader);
-    std::optional<TableDescriptor> updated;
-    while (!updated) {
-      size_t fetched_bytes = 0;
-      pages.repeat_with_fetches(loader, [&] {
-        const bool is_complete = update.load_inputs(window_bytes);
-        fetched_bytes += loader.get_missing_bytes();
-        return is_complete;
-      });
-      max_fetched_window_bytes = std::max(max_fetched_window_bytes, fetched_bytes);
-      updated = update.write_window(sink);
-    }
-    descriptor = *updated;
+    TableUpdate update(descriptor, rows, layout, loader, scope);
+    pages.repeat_with_fetches(loader, [&] { return update.load_inputs(); });
+    descriptor = update.write_pages(sink);
     sink.finish_pack();
+  }
+
+  // Calls `interleave` between loading and writing the step. Returns the bytes that it fetched.
+  size_t apply_merge_step(size_t max_bytes, absl::FunctionRef<void()> interleave = [] {}) {
+    PageLoader loader(pages.fetcher, PageLoader::Mode::kBackground);
+    MergeStep step(progress, max_bytes, layout.page_bytes, loader);
+    size_t fetched_bytes = 0;
+    const auto load_inputs = [&] {
+      const bool is_complete = step.load_inputs(descriptor);
+      fetched_bytes += loader.get_missing_bytes();
+      return is_complete;
+    };
+    pages.repeat_with_fetches(loader, load_inputs);
+    interleave();
+    pages.repeat_with_fetches(loader, load_inputs);
+    step.write_pages(descriptor, sink);
+    sink.finish_pack();
+    progress = step.get_progress();
+    return fetched_bytes;
   }
 
   // Moves the live pages out of `pack`, and deletes it.
@@ -101,7 +111,7 @@ struct StoredTable {
   void check_accounting() const {
     Locations reachable;
     std::vector<Tree> trees = descriptor.runs;
-    EXPECT_LE(trees.size(), layout.max_run_count);
+    EXPECT_LE(trees.size(), std::max(layout.max_run_count, scope == TableUpdate::Scope::kRunsOnly ? 2U : 1U));
     if (!descriptor.base.is_empty()) trees.push_back(descriptor.base);
     for (const Tree& tree : trees) {
       Tree totals{tree.root};
@@ -128,8 +138,8 @@ struct StoredTable {
   PageEnvironment pages;
   AccountingSink sink{pages.bucket};
   TableDescriptor descriptor;
-  size_t window_bytes = SIZE_MAX;
-  size_t max_fetched_window_bytes = 0;
+  TableUpdate::Scope scope = TableUpdate::Scope::kRunsAndBase;
+  MergeProgress progress;
 };
 
 Changes generate_changes(std::mt19937_64& random, size_t count) {
@@ -143,23 +153,25 @@ Changes generate_changes(std::mt19937_64& random, size_t count) {
   return changes;
 }
 
+void apply_to_model(const Changes& changes, RowModel& model) {
+  for (const auto& [key, value] : changes) {
+    model.erase(key);
+    if (value) model[key] = *value;
+  }
+}
+
 class TableModelTest : public testing::TestWithParam<uint32_t> {};
 
-// The twin has another cache size and merges in one window, so that equal descriptors show that the output depends on
-// neither.
+// The twin has another cache size, so that equal descriptors show that the output does not depend on it.
 TEST_P(TableModelTest, MatchesModelThroughUpdatesRelocationsAndDeletionOfAllRows) {
   const uint32_t seed = GetParam();
   std::mt19937_64 random(seed);
   const TableLayout layout{32U << (seed % 3 * 3), 1 + seed % 4, seed % 5 == 0 ? 0U : 20000U};
   StoredTable table(layout, 8 * kKiB);
-  table.window_bytes = seed % 2 * 4 * layout.page_bytes;
   StoredTable twin(layout, 8 * kMiB);
   RowModel model;
   const auto apply_and_check = [&](const Changes& changes) {
-    for (const auto& [key, value] : changes) {
-      model.erase(key);
-      if (value) model[key] = *value;
-    }
+    apply_to_model(changes, model);
     const bool relocates = random() % 3 == 0;
     const size_t choice = random();
     for (StoredTable* target : {&table, &twin}) {
@@ -190,6 +202,33 @@ TEST_P(TableModelTest, MatchesModelThroughUpdatesRelocationsAndDeletionOfAllRows
   EXPECT_TRUE(table.sink.live_pages.empty());
 }
 
+TEST_P(TableModelTest, MatchesModelThroughMergeStepsRelocationsAndLostProgress) {
+  const uint32_t seed = GetParam();
+  std::mt19937_64 random(seed);
+  StoredTable table({32U << (seed % 3 * 3), 1 + seed % 4, 0}, 8 * kKiB);
+  table.scope = TableUpdate::Scope::kRunsOnly;
+  RowModel model;
+  const auto add_run = [&](size_t row_count) {
+    const Changes changes = generate_changes(random, row_count);
+    apply_to_model(changes, model);
+    table.apply_changes(changes);
+  };
+  add_run(700);
+  for (int round = 0; !table.descriptor.runs.empty() && !HasFailure(); ++round) {
+    if (round < 40 && random() % 10 == 0) table.progress = {};
+    table.apply_merge_step(1 + random() % (32 * kKiB), [&] {
+      if (round < 40) add_run(1 + random() % 30);
+      const auto& packs = table.sink.pack_pages;
+      if (random() % 3 == 0) {
+        table.evacuate_pack(std::next(packs.begin(), static_cast<ptrdiff_t>(random() % packs.size()))->first);
+      }
+    });
+    table.check_accounting();
+    table.check_reads(model, random);
+  }
+  EXPECT_EQ(table.descriptor.base.row_count, model.size());
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, TableModelTest, testing::Range(0U, 12U));
 
 TEST(TableTest, StoresLargestKeyAndValue) {
@@ -201,7 +240,7 @@ TEST(TableTest, StoresLargestKeyAndValue) {
   table.check_reads(model, random);
 }
 
-TEST(TableTest, ScatteredMergeFetchesOneWindowAtATime) {
+TEST(TableTest, EachStepOfScatteredMergeFetchesAboutItsLimit) {
   StoredTable table({.page_bytes = 512, .merge_threshold_bytes = 0}, 8 * kKiB);
   RowModel model;
   for (int index = 0; index < 40000; ++index) model[fmt::format("{:06}", index)] = std::string(50, 'a');
@@ -213,9 +252,10 @@ TEST(TableTest, ScatteredMergeFetchesOneWindowAtATime) {
     const std::string key = fmt::format("{:06}", index);
     changes[key] = model[key] = "b";
   }
-  table.window_bytes = 32 * kKiB;
+  table.scope = TableUpdate::Scope::kRunsOnly;
   table.apply_changes(changes);
-  EXPECT_LE(table.max_fetched_window_bytes, 2 * table.window_bytes);
+  constexpr size_t kStepBytes = 32 * kKiB;
+  while (!table.descriptor.runs.empty()) ASSERT_LE(table.apply_merge_step(kStepBytes), 2 * kStepBytes);
   std::mt19937_64 random(1);
   table.check_accounting();
   table.check_reads(model, random);
