@@ -21,8 +21,10 @@
 #include "cli/user_command.h"
 
 // Read by jemalloc at startup. Huge pages spare each read several TLB misses; server/jemalloc_heap.cc keeps them whole.
+// By default a free extent is not split for a much smaller allocation, which a heap that is never purged pays for.
 // NOLINTNEXTLINE(readability-identifier-naming): jemalloc defines the name.
-extern "C" const char* const malloc_conf = "thp:always,metadata_thp:auto,background_thread:true";
+extern "C" const char* const malloc_conf =
+    "thp:always,metadata_thp:auto,background_thread:true,lg_extent_max_active_fit:64";
 
 namespace fstore {
 namespace {
