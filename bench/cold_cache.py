@@ -96,8 +96,9 @@ class Server:
             seconds[name] += int((task / "schedstat").read_text().split()[0]) / 1e9  # type: ignore[assignment]
         return seconds
 
-    def reset_peak_resident_size(self) -> None:
-        Path(f"/proc/{self._process.pid}/clear_refs").write_text("5")
+    def pin_threads(self, cpu: int) -> None:
+        for task in Path(f"/proc/{self._process.pid}/task").iterdir():
+            os.sched_setaffinity(int(task.name), {cpu})
 
     def get_peak_resident_mib(self) -> int:
         status = Path(f"/proc/{self._process.pid}/status").read_text()
@@ -365,6 +366,20 @@ def run_restart_scenario(cluster: Cluster) -> None:
     print_result("restart", peak_resident_mib=max(server.get_peak_resident_mib() for server in cluster.followers))
 
 
+def run_saturated_scenario(cluster: Cluster) -> None:
+    """All followers restart with empty disks under full load, while the store has a single CPU."""
+    options = cluster.options
+    start_with_dataset(cluster)
+    cluster.store.pin_threads(max(os.sched_getaffinity(0)))
+    restart = threading.Thread(target=restart_followers, args=(cluster, "restart", options.followers, False, False))
+    report = cluster.run_bench(
+        "saturated", ["--duration", f"{options.duration_s}s"], lambda second: restart.start() if second == 2 else None
+    )
+    restart.join()
+    for name in ["reads", "writes"]:
+        print_result(name, **{field: report[name][field] for field in ["count", "p99_ms", "outcomes"]})
+
+
 def run_large_scenario(cluster: Cluster) -> None:
     options = cluster.options
     start_with_dataset(cluster)
@@ -447,6 +462,7 @@ def run_load_scenario(cluster: Cluster) -> None:
 # The function, and the default data size, memory limit and disk cache size in MiB.
 SCENARIOS = {
     "restart": (run_restart_scenario, 2048, 4096, 4096),
+    "saturated": (run_saturated_scenario, 2048, 4096, 4096),
     "large": (run_large_scenario, 32768, 1024, 7168),
     "miss": (run_miss_scenario, 4096, 256, 0),
     "overload": (run_overload_scenario, 3072, 128, 0),
