@@ -73,6 +73,20 @@ allocated long-lived pages, and so took the heap's page faults. See [the memory 
 
 Each full block is also handed to writeback at once. That was not measured by itself.
 
-**Open.** From the device the p99 is 1.4 ms, and the device's own is 0.26 ms. The difference was not traced. Candidates are
-the four wakeups, reads of several pages whose submissions are serial, eviction on the fetch thread, and the script's
-dropping of the kernel's cache.
+## Reads from the device
+
+From the device the p99 was 1.4 ms, and the device's own is 0.26 ms. The suspect was the four wakeups, so a reader now
+posts to a disk thread itself, and the fetch thread only inserts the page later. Alternating runs, while other programs
+used the same device:
+
+| Version | p99 | Cores of the fetch thread |
+| --- | --- | --- |
+| Through the fetch thread | 3.2, 5.8 ms | 0.47, 0.46 |
+| Direct | 5.4, 2.5 ms | 0.18, 0.18 |
+
+The latency is within the noise. It was kept for the fetch thread, which misses to the store fill to three quarters.
+Concurrent reads of one page from the disk no longer share a request, except in the kernel.
+
+**Open.** The remaining candidates are the device's single queue under the bursts of multi-key reads, which `fio`'s even
+pacing does not have, and the page faults that refill the kernel's cache after the script has dropped it. `O_DIRECT` would
+avoid the latter, but give up the 0.2 ms of a disk cache that spare memory holds; it was not built.

@@ -64,7 +64,7 @@ repeated execution and the next slice. So new leaves first pass an entry queue (
 discarded, like the correlated reference period of 2Q. Its price is that a page which is hit only while in that queue
 stays unprotected. `PageCacheTest.StaysBoundedAndKeepsHotPagesDuringScan` hits each scanned page five times.
 
-## Open: the limit under an overload of misses
+## The limit under an overload of misses
 
 One run of `bench/cold_cache.py large` on a0303b8 failed 18% of its reads and peaked 741 MiB over a limit of 1 GiB. Keeping
 huge pages was the suspect, since reusing one purged page faults in 2 MiB. Single runs of 20 s on another machine, two at a
@@ -78,6 +78,25 @@ time on 15 CPUs each; the last two reused the stores of the first two:
 | 128197a | 30% | 1 | 1,287 |
 
 The earlier commit fails too, so the failed reads are no regression: the load is at the follower's capacity. The 741 MiB
-did not recur, and disabling huge pages at the first purge showed no gain, so it was not kept. Two leads remain. Without
-huge pages from the start, everything was better in this scenario. And adoption starves behind readers' misses, so the
-overlay grows.
+did not recur, and disabling huge pages at the first purge showed no gain, so it was not kept. Two leads remained. Without
+huge pages from the start, everything was better in this scenario. And adoption starved behind readers' misses, so the
+overlay grew; that ended with the [shortage of CPU time](miss-path.md#sustaining-the-large-scenario).
+
+## Free memory of other arenas
+
+Some twenty threads each have an arena, whose use swings by 5 to 40 MiB. Together their free memory exceeded the 96 MiB
+that the limit left, so all arenas were purged again and again. Each thread then faulted its memory back in, 2 MiB at a
+time: 6 to 8% of the readers', the fetch thread's and the store client's time, in stalls of 10 to 100 ms.
+
+Free memory outside the page arena now counts as occupied, up to an eighth of the limit, so the cache gives way and
+nothing is purged. Beyond that the arenas with the most are purged. A run has about ten purges. By itself this took the cached
+client's p99 from 13 to 2.3 ms, and the warm thread from 0.47 to 0.12 cores. It costs the cache up to that eighth.
+Thirteen later runs of the scenario peaked at 1,156 to 1,188 MiB.
+
+Fewer arenas would have less free memory, but a reader would share a lock with a low-priority thread. That was not tried.
+
+jemalloc does not split a free extent for an allocation 64 times smaller. With `lg_extent_max_active_fit:64`, a primary
+far below its limit had 1,857 instead of 2,227 MiB resident after 150 s of writes, for the same 1,350 MiB allocated; a
+follower had 1,610 MiB either way (one pair of runs).
+
+Peaks in a bulk load are now 581, 728 and 1,159 MiB for limits of 256, 512 and 1,024 MiB, before that last change.

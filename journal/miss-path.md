@@ -96,3 +96,35 @@ allocator, the reclaimer and the disk writer's queue are still shared, for well 
 
 The first test with a deep tree and a small cache found three. All interior pages shared one queue, so pages of level 1,
 which are 150 times as many, evicted those of level 2. Higher levels now have their own queue.
+
+## Sustaining the large scenario
+
+**Problem.** The scenario still failed 7 to 30% of its reads. The follower's capacity was barely above the load, so the
+backlog of a cold start took over 30 s to drain, and adoptions fell behind meanwhile.
+
+One run each of 24 s after 15 s of warm-up, on 15 CPUs of a machine whose other CPUs were in use:
+
+| Version, cumulative | Failed reads | p50 | Cached client's p99 | Cores: store client; fetch; warm |
+| --- | --- | --- | --- | --- |
+| Before | 70,446 | 2,080 ms | 24 ms | 2.55; 0.83; 0.25 |
+| 2,048 connections on eight threads | 211,352 | 2,668 ms | 13 ms | 2.75; 0.85; 0.47 |
+| [Free memory is counted instead of purged](memory-limit.md#free-memory-of-other-arenas) | 26,811 | 1,544 ms | 2.3 ms | 2.87; 0.85; 0.12 |
+| Prefetched pages are handed to their read; disk hits are admitted on reuse (two runs) | 30,455; 106,666 | 2,986; 889 ms | 1.7; 47 ms | 3.04; 0.77; 0.12 |
+| [Beast instead of libcurl](s3-client.md#replacing-libcurl), on four threads (three runs) | 0; 0; 0 | 40; 29; 27 ms | 2.9; 0.91; 0.91 ms | 1.5; 0.76; 0.11 |
+
+The first guess, from Little's law, was the limit of 1,024 connections. It was CPU time: the store client and the store
+together filled the ten CPUs that were not pinned.
+
+- **Handing over.** A prefetch pinned its pages, but the read looked only in the cache. In a backlog it read them from
+  the disk again, and its lookup counted as a second hit, which protected pages that had been used once. The rule that
+  eviction passes over pinned pages is gone with that. A read whose prefetch is still running now waits for it instead of
+  requesting the same pages.
+- **Admission.** A page from the kernel's cache costs a reader 6 µs, and caching it costs the fetch thread more. A full
+  cache now takes it only if the table of ghosts has seen it recently. These two changes were measured only together:
+  disk hits fell from 38,000 to 29,000 to 32,000 a second in a backlog, and the failures did not.
+- **Executing queued reads speculatively**, and keeping their replies, would halve the readers' work in a short backlog.
+  It was not built: once one `MAXSTALE` read has to be repeated on a newer snapshot, all later replies are too old, and
+  that happens exactly in a long backlog.
+
+**Open.** A reader's arena grows during a backlog, and the first touch of a huge page takes 10 ms or more in a virtual
+machine. That is the cached client's p99.9 of 2 to 10 ms.

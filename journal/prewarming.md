@@ -47,6 +47,9 @@ in the first seconds was 64% both times. The rest of memory is now filled if the
 **Part of the 13 s for which eight restarted followers failed reads was the script's**: it deleted their disk caches
 between the kill and the start.
 
+**The readers' limit ended after 10 s**, whether prewarming had or not. It now lasts until prewarming ends; see
+[congestion control](s3-client.md#congestion-control).
+
 **Open.** One thread verifies and copies all pages. In a virtual machine whose host supplies memory on first touch, 72% of
 its time is page faults, and it reaches 200 to 700 MiB/s. If the database does not fit the disk cache, only memory is
 prewarmed.

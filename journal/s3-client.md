@@ -63,3 +63,46 @@ host name were refused.
 
 A 404 without an S3 error code is an error, not "absent". Absence marks the end of the log, and a misrouted proxy must
 not be able to assert it.
+
+## Replacing libcurl
+
+At 23,000 GETs a second the client took 3.0 cores, 130 µs per GET: libcurl 34%, the kernel 38% (a sixth of that in
+`epoll_ctl`, since libcurl adds and removes the socket for each transfer), and libc and the allocator 15%. No function
+stood out, so the earlier verdict had been to live with it. But the follower of the `large` scenario was short of CPU,
+and more connections made it worse; see [the miss path](miss-path.md#sustaining-the-large-scenario).
+
+| Option | Verdict |
+| --- | --- |
+| libcurl on eight threads | Tried: the same CPU time per GET, and 10 MiB of buffers and handles per thread |
+| Asio and Beast's streams | A second event loop, and a second TLS implementation to configure |
+| **Beast's parser on the existing `Socket`** | The server side already works this way. 67 µs per GET, most of it the kernel's. |
+
+What libcurl did, and this client now has to: look up names off the request path (every 5 s, keeping the old addresses
+on failure), fall back between addresses, repeat a request once when a reused connection was closed, read a refusal that
+arrives during an upload, and never take surplus bytes as the next response. `tests/http/client_test.cc` covers these.
+Two workarounds for libcurl 7.88's socket callbacks and the only ThreadSanitizer suppression went away. libcurl still
+parses the store's URL and percent-encodes keys. TLS sessions are not resumed.
+
+## Congestion control
+
+**Problem.** Three followers restarted under full load against a store with half a CPU. After 10 s their readers had
+2,048 connections each, prewarming starved, and writes failed for 45 s. The limit on readers' requests fell only after a
+1.5 s stall and doubled in each round trip, so the queue at the store was near 1.5 s most of the time.
+
+| Version, cumulative; one run each | Warm after | Failed writes | Write p99 |
+| --- | --- | --- | --- |
+| Before | Over 60 s | 424,094 in 70 s | 10 s |
+| The limit falls by one for each response over 250 ms, and grows only while it is used | Over 60 s | 199,042 in 60 s | 10 s |
+| Readers stay at 128 requests while prewarming requests are slow | 31 s | 0 | 0.42 s |
+| Requests queued for 1 s are refused; on a busier machine | 27 s | 0 | 3.4 s |
+| Readers stay at 128 requests until prewarming ends, or for 60 s | 14 s | 0 | 0.33 s |
+
+Without any reads, the same followers were warm after 12 to 18 s. Two more runs of the fourth version did not become warm
+in 45 s; they reused a store that had grown, on a machine that was slower at the time.
+
+The wrong guess was that a short queue at the store is enough for the writes. A fresh 100 KB PUT then took 0.1 to 0.4 s,
+yet writes took 3 to 10 s: the log put its whole backlog into one segment, on one connection. That is fixed in the
+[log writer](log-durability.md). Lifting the readers' limit whenever prewarming looked healthy oscillated.
+
+A target relative to the store's minimum latency was rejected: a node that starts during congestion takes the queue for
+the minimum. The price of a fixed target is that a store whose median is over 250 ms gets 64 concurrent reads per node.
