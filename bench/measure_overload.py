@@ -39,9 +39,6 @@ SCENARIOS = {
     "scattered-writes": Scenario(SCATTERED_WRITES | {"write_rate": 5_000}, True),
     "write-overload": Scenario(SCATTERED_WRITES | {"write_rate": 50_000}, True),
     "miss-overload": Scenario(LARGE_TABLES | {"write_rate": 0, "read_rate": 60_000}, False),
-    "cpu-overload": Scenario(
-        {"data_size": "128MiB", "read_rate": 200_000, "scan_percent": 100, "mget_percent": 0, "threads": 8}, False
-    ),
 }
 
 

@@ -1,5 +1,7 @@
 #include "base/busy_poller.h"
 
+#include <sched.h>
+
 #include <algorithm>
 
 namespace fstore {
@@ -53,6 +55,7 @@ int BusyPoller::wait_for_events(absl::FunctionRef<int(bool may_block)> poll) {
   if (should_poll(now)) {
     Duration polled_time{};
     while (now - start_time <= policy_.get_poll_time() && (event_count = poll(false)) <= 0) {
+      sched_yield();  // A thread that is queued here runs now, and that counts as run delay.
       const TimePoint previous_time = std::exchange(now, BootClock::now());
       polled_time += std::min(now - previous_time, kMaxPollDuration);
     }

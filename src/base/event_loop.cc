@@ -93,7 +93,7 @@ void EventLoop::unwatch(int descriptor) {
 void EventLoop::run() {
   const Scope scope(*this);
   running_thread_ = std::this_thread::get_id();
-  if (max_yield_count_ > 0) time_slicer_.emplace(max_yield_count_);
+  if (is_time_sliced_) time_slicer_.emplace();
   while (!is_stopped_) {
     const PollTimes times = poll_descriptors();
     if (poll_observer_) poll_observer_(times);

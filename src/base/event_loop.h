@@ -54,7 +54,7 @@ class EventLoop final : public Executor {
   [[nodiscard]] Duration get_polled_time() const { return polled_time_; }
 
   // Its callbacks are then interrupted by a TimeSlicer. Called while the loop is not running.
-  void enable_time_slicing(size_t max_yield_count) { max_yield_count_ = max_yield_count; }
+  void enable_time_slicing() { is_time_sliced_ = true; }
 
   // Adds `descriptor`, or changes its EPOLL* mask or urgency. Called on this loop, or while it is not running.
   void watch(int descriptor, uint32_t events, Watcher& watcher, Urgency urgency = Urgency::kNormal);
@@ -100,7 +100,7 @@ class EventLoop final : public Executor {
   bool has_precise_timers_ = false;
   std::atomic<Duration> polled_time_{};
   std::optional<BusyPoller> busy_poller_;
-  size_t max_yield_count_ = 0;
+  bool is_time_sliced_ = false;
   std::optional<TimeSlicer> time_slicer_;  // While the loop runs.
 
   std::mutex mutex_;

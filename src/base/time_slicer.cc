@@ -16,7 +16,7 @@ constinit thread_local std::atomic<TimeSlicer*> current_slicer = nullptr;
 
 }  // namespace
 
-TimeSlicer::TimeSlicer(size_t max_yield_count) : max_yield_count_(max_yield_count) {
+TimeSlicer::TimeSlicer() {
   static std::once_flag once;
   std::call_once(once, [] {
     struct sigaction action{};
@@ -40,13 +40,12 @@ TimeSlicer::~TimeSlicer() {
 
 void TimeSlicer::start() {
   is_started_ = true;
-  if (yield_count_ < max_yield_count_) set_timer(kSliceDuration);
+  set_timer(kSliceDuration);
 }
 
 void TimeSlicer::stop() {
   is_started_ = false;
   set_timer(Duration::zero());
-  yield_count_ = 0;
 }
 
 void TimeSlicer::handle_signal(int /*signal_number*/) {

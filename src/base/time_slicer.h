@@ -10,8 +10,10 @@
 namespace fstore {
 
 // Makes one thread offer its CPU to others after each kSliceDuration of work, also inside calls that cannot be divided,
-// such as a password hash or a destructor. Otherwise a reader that is queued behind it waits for the next scheduler
+// such as a password hash. Otherwise a reader that is queued behind it waits for the next scheduler
 // tick, which is up to 4 ms away. A timer sends SIGURG, whose handler yields. See journal/reader-scheduling.md.
+//
+// Beside a thread that never sleeps, it gets about one slice per tick.
 //
 // It is constructed, used and destroyed on that thread. Between start() and stop(), the system calls that SA_RESTART
 // does not cover can fail with EINTR.
@@ -19,9 +21,7 @@ class TimeSlicer {
  public:
   static constexpr Duration kSliceDuration = 300us;
 
-  // Beside a thread that never sleeps, each yield costs a tick. So work that does not end within `max_yield_count`
-  // slices continues without yielding, and keeps its share of the CPU.
-  explicit TimeSlicer(size_t max_yield_count);
+  TimeSlicer();
   ~TimeSlicer();
   TimeSlicer(const TimeSlicer&) = delete;
   TimeSlicer& operator=(const TimeSlicer&) = delete;
@@ -30,14 +30,12 @@ class TimeSlicer {
   void start();
   // The thread has run out of work.
   void stop();
-  // Since the last stop().
   [[nodiscard]] size_t get_yield_count() const { return yield_count_; }
 
  private:
   static void handle_signal(int signal_number);
   void set_timer(Duration duration);
 
-  size_t max_yield_count_;
   std::atomic<size_t> yield_count_ = 0;
   std::atomic<bool> is_started_ = false;
   timer_t timer_{};

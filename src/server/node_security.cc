@@ -47,7 +47,7 @@ Result<std::unique_ptr<NodeSecurity>> NodeSecurity::create(const SecurityOptions
   for (Source& source : security->sources_) FSTORE_RETURN_IF_ERROR(security->load_source(source));
   const auto start_loop = [](EventLoop& loop, std::string thread_name) {
     loop.post(lower_current_thread_priority);
-    loop.enable_time_slicing(SIZE_MAX);
+    loop.enable_time_slicing();
     loop.start_thread(std::move(thread_name));
   };
   security->reload_loop_.post([self = security.get()] { self->poll_sources(); });

@@ -60,7 +60,7 @@ struct TlsAcceptor::Handshake final : EventLoop::Watcher {
 TlsAcceptor::TlsAcceptor(Duration timeout, size_t acceptor_count, std::atomic<uint64_t>& failure_count)
     : timeout_(timeout), max_active_count_(kMaxNodeActiveCount / acceptor_count), failure_count_(failure_count) {
   loop_.post(lower_current_thread_priority);
-  loop_.enable_time_slicing(SIZE_MAX);
+  loop_.enable_time_slicing();
   loop_.post([this] { close_expired_handshakes(); });
   loop_.start_thread("tls-handshake");
 }

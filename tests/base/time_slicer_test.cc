@@ -11,24 +11,22 @@
 namespace fstore {
 namespace {
 
-constexpr size_t kMaxYieldCount = 3;
-
 void compute_for(Duration duration) {
   for (const TimePoint end_time = BootClock::now() + duration; BootClock::now() < end_time;) {
   }
 }
 
-TEST(TimeSlicer, YieldsUpToItsLimitAndOnlyWhileStarted) {
+TEST(TimeSlicer, YieldsRepeatedlyAndOnlyWhileStarted) {
   std::jthread([] {
-    TimeSlicer slicer(kMaxYieldCount);
+    TimeSlicer slicer;
     slicer.start();
     const TimePoint deadline = BootClock::now() + 30s;
-    while (slicer.get_yield_count() < kMaxYieldCount && BootClock::now() < deadline) compute_for(1ms);
-    compute_for(10 * TimeSlicer::kSliceDuration);
-    EXPECT_EQ(slicer.get_yield_count(), kMaxYieldCount);
+    while (slicer.get_yield_count() < 3 && BootClock::now() < deadline) compute_for(1ms);
     slicer.stop();
+    const size_t yield_count = slicer.get_yield_count();
+    EXPECT_GE(yield_count, 3);
     compute_for(10 * TimeSlicer::kSliceDuration);
-    EXPECT_EQ(slicer.get_yield_count(), 0);
+    EXPECT_EQ(slicer.get_yield_count(), yield_count);
   }).join();
 }
 
@@ -38,7 +36,7 @@ TEST(TimeSlicer, DoesNotInterruptBlockingRead) {
   const FileDescriptor input(descriptors[0]);
   const FileDescriptor output(descriptors[1]);
   const std::jthread reader([&] {
-    TimeSlicer slicer(SIZE_MAX);
+    TimeSlicer slicer;
     slicer.start();
     char byte = 0;
     EXPECT_EQ(read(input.get(), &byte, 1), 1);
