@@ -37,8 +37,8 @@ uint16_t get_port(const FileDescriptor& socket) {
 
 class HttpClientTest : public testing::Test {
  protected:
-  HttpClientTest() { loop_.start_thread("client"); }
-  ~HttpClientTest() override { loop_.stop(); }
+  void SetUp() override { loop_.start_thread("client"); }
+  void TearDown() override { loop_.stop(); }
 
   template <typename T>
   T run_task(Task<T> task) {
@@ -196,19 +196,21 @@ TEST_F(HttpClientTest, ConnectsPastAddressesThatRefuseOrDoNotAnswer) {
               HasSubstr("refused"));
 }
 
+// The accept queue of `listener` is full for the first attempt only.
+Task<Result<FileDescriptor>> connect_while_accepting(EventLoop& loop, const SocketAddress& address,
+                                                     const FileDescriptor& listener) {
+  TaskGroup tasks;
+  Future<Result<FileDescriptor>> socket = tasks.spawn(connect_to_any_address(loop, {&address, 1}, 0));
+  const FileDescriptor accepted(accept(listener.get(), nullptr, nullptr));
+  co_return co_await socket;
+}
+
 TEST_F(HttpClientTest, UnansweredAttemptToConnectIsRepeated) {
   const FileDescriptor listener = listen_on_address("127.0.0.1:0").value();
   ASSERT_EQ(listen(listener.get(), 0), 0);
   const SocketAddress address = resolve_address(fmt::format("127.0.0.1:{}", get_port(listener))).value();
   const FileDescriptor queued = start_connecting(address).value();
-  // The accept queue is full for the first attempt only.
-  const auto connect_while_accepting = [&]() -> Task<Result<FileDescriptor>> {
-    TaskGroup tasks;
-    Future<Result<FileDescriptor>> socket = tasks.spawn(connect_to_any_address(loop_, {&address, 1}, 0));
-    const FileDescriptor accepted(accept(listener.get(), nullptr, nullptr));
-    co_return co_await socket;
-  };
-  const FileDescriptor socket = run_task(connect_while_accepting()).value();
+  const FileDescriptor socket = run_task(connect_while_accepting(loop_, address, listener)).value();
   tcp_info info{};
   socklen_t length = sizeof info;
   ASSERT_EQ(getsockopt(socket.get(), IPPROTO_TCP, TCP_INFO, &info, &length), 0);
