@@ -38,3 +38,12 @@ cluster with a disk cache and pinned readers under the shop workload showed 76 s
 
 GCC 12 is rejected at configuration time. It destroys temporaries in `co_await` expressions twice without a
 warning, and it is what a plain `cmake` selects on Debian 12.
+
+## The units under systemd
+
+CI has no running systemd, so the package was installed once on a disposable Debian 12 machine, with systemd 252 as the
+first process of its own namespaces. The three services started, served a write and a read, survived a reload, a SIGKILL
+and restarts, and stopped with status 0.
+
+It found one defect. That version's `@system-service` lacks `cachestat`, which failed with `EPERM`, so every disk cache hit
+would have gone through the cache's threads. The units now allow it by name.
