@@ -106,3 +106,21 @@ yet writes took 3 to 10 s: the log put its whole backlog into one segment, on on
 
 A target relative to the store's minimum latency was rejected: a node that starts during congestion takes the queue for
 the minimum. The price of a fixed target is that a store whose median is over 250 ms gets 64 concurrent reads per node.
+
+### On separate machines
+
+On commit b61cb2a, the store, the primary and eight followers were killed at once under full load, and restarted with
+empty disks. Seven followers came back; the script restarted one follower and the former primary before their ports were
+free. All served within 0.9 s, and writes resumed after 4.1 s, with a p99 of 0.5 to 4 s but no further failure. The store's
+machine sent 450 MB/s, so seven copies of 3 GB needed at least 47 s. No follower was warm after 60 s, all were when next measured after 115 s, and nearly all reads
+failed for at least the first minute. Each had read 5.3 GB: gaps between pages, pages that checkpoints replaced meanwhile, and
+the readers' own. No answer was wrong.
+
+Most of those reads timed out although their rows were cached, because each session waited behind a miss. So a miss is
+now refused at once while the readers' queue has stood for 250 ms. In the local scenario that alone made it worse (596,000
+timeouts against 454,000): prefetching stopped, the queue stayed short, and late reads no longer counted the fetcher as
+busy. With the limit itself counting as busy, 633,000 reads failed instead of 808,000, of which 489,000 timed out, mostly those of the
+first 5 s. One run each, the last two on busier CPUs.
+
+**Open.** A database that fits in memory is prewarmed in the order of its packs. On a slow path, the hottest tables first
+would serve more reads sooner, for more requests.

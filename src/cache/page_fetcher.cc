@@ -19,7 +19,9 @@ constexpr uint8_t kMinPrefetchLevel = 3;
 // The path to the store is congested if this many requests have been in flight for this long.
 constexpr size_t kOverdueRequestCount = 32;
 constexpr Duration kOverdueTime = 1s;
-// With fewer requests in flight or queued, a late call is late because of its own session, and displaces nobody.
+// It is also congested once the limit on requests has kept one queued for this long.
+constexpr Duration kStandingQueueTime = 250ms;
+// With fewer requests in flight, a late call is late because of its own session, and displaces nobody.
 constexpr size_t kBusyRequestCount = 256;
 // Insertions are batched over this time, and retried after it while another thread holds the cache's mutex.
 constexpr Duration kInsertionInterval = 1ms;
@@ -148,6 +150,7 @@ void PageFetcher::start_queued_ranges(Lane& lane) {
   while (!lane.queued_ranges.empty() && lane.request_start_times.size() < lane.limit.max_count) {
     lane.tasks.spawn(read_queued_ranges(lane));
   }
+  update_congestion_time(lane);
 }
 
 Task<> PageFetcher::read_queued_ranges(Lane& lane) {
@@ -160,8 +163,7 @@ Task<> PageFetcher::read_queued_ranges(Lane& lane) {
       return page != nullptr;
     });
     if (range.pages.empty()) continue;
-    if (lane.limit.allows_shedding && lane.limit.max_count != SIZE_MAX &&
-        get_current_time() - queue_time > kOverdueTime) {
+    if (lane.is_queue_sheddable() && get_current_time() - queue_time > kOverdueTime) {
       for (const PageReference& reference : range.pages) finish_fetch(reference, make_overload_error(), options);
       continue;
     }
@@ -169,8 +171,8 @@ Task<> PageFetcher::read_queued_ranges(Lane& lane) {
     update_congestion_time(lane);
     co_await read_range(std::move(range), options);
     lane.request_start_times.erase(entry);
-    update_congestion_time(lane);
   }
+  update_congestion_time(lane);
 }
 
 Task<> PageFetcher::read_range(PackRange range, Options options) {
@@ -220,8 +222,12 @@ PagePointer PageFetcher::pin_page(const PageKey& key, Priority priority) {
 
 bool PageFetcher::should_shed(std::span<const PageReference> references, const Options& options) {
   const Lane& lane = get_lane(options.priority);
-  if (get_current_time() < options.shedding_time || !lane.limit.allows_shedding) return false;
-  if (lane.request_start_times.size() + lane.queued_ranges.size() < kBusyRequestCount && !is_congested()) return false;
+  if (options.shedding_time == kNoDeadline || !lane.limit.allows_shedding) return false;
+  const TimePoint now = get_current_time();
+  const bool is_busy =
+      lane.request_start_times.size() >= std::min(kBusyRequestCount, lane.limit.max_count) || is_congested();
+  // A refusal lets the session go on to its cached rows.
+  if (!(is_busy && now >= options.shedding_time) && now < get_standing_queue_time(lane)) return false;
   const SecondaryCache* secondary = options.uses_secondary_cache ? cache_.get_secondary_cache() : nullptr;
   return std::ranges::any_of(references, [&](const PageReference& reference) {
     return !lane.in_flight.contains({reference.pack, reference.offset}) && !pin_page(reference.key, options.priority) &&
@@ -229,11 +235,17 @@ bool PageFetcher::should_shed(std::span<const PageReference> references, const O
   });
 }
 
+TimePoint PageFetcher::get_standing_queue_time(const Lane& lane) {
+  if (!lane.is_queue_sheddable() || lane.queued_ranges.empty()) return kNoDeadline;
+  return lane.queued_ranges.front().queue_time + kStandingQueueTime;
+}
+
 void PageFetcher::update_congestion_time(Lane& lane) {
   const std::list<TimePoint>& times = lane.request_start_times;
-  lane.congestion_time = times.size() < kOverdueRequestCount
-                             ? kNoDeadline
-                             : *std::next(times.begin(), kOverdueRequestCount - 1) + kOverdueTime;
+  const TimePoint overdue_time = times.size() < kOverdueRequestCount
+                                     ? kNoDeadline
+                                     : *std::next(times.begin(), kOverdueRequestCount - 1) + kOverdueTime;
+  lane.congestion_time = std::min(overdue_time, get_standing_queue_time(lane));
 }
 
 Task<> PageFetcher::insert_directly_read_pages() {

@@ -36,7 +36,9 @@ class PageFetcher {
   struct RequestLimit {
     // Further GETs are queued, and are dropped if their pages get cached in the meantime.
     size_t max_count = SIZE_MAX;
-    bool allows_shedding = true;  // If so, a GET also fails once it has been queued for long.
+    // If so, a GET fails once it has been queued for long, and calls with a shedding time fail instead of joining a
+    // standing queue.
+    bool allows_shedding = true;
   };
 
   PageFetcher(Executor& read_executor, Executor& background_executor, ObjectStore& store, PageCache& cache)
@@ -94,12 +96,14 @@ class PageFetcher {
     TimePoint queue_time;
   };
   struct Lane {
+    [[nodiscard]] bool is_queue_sheddable() const { return limit.allows_shedding && limit.max_count != SIZE_MAX; }
+
     Executor& executor;
     std::atomic<size_t> pending_call_count = 0;  // Of fetch_pages().
     boost::unordered_flat_map<FetchId, std::shared_ptr<Fetch>> in_flight;
     std::deque<QueuedRange> queued_ranges;
     std::list<TimePoint> request_start_times;  // Of the GETs in flight, oldest first.
-    // When too many of them become overdue.
+    // When too many of them become overdue, or the queue a standing one.
     std::atomic<TimePoint> congestion_time = kNoDeadline;
     RequestLimit limit;
     TaskGroup tasks;
@@ -123,6 +127,7 @@ class PageFetcher {
   void finish_fetch(const PageReference& reference, const Result<PagePointer>& page, const Options& options);
   [[nodiscard]] PagePointer pin_page(const PageKey& key, Priority priority);
   [[nodiscard]] bool should_shed(std::span<const PageReference> references, const Options& options);
+  static TimePoint get_standing_queue_time(const Lane& lane);
   static void update_congestion_time(Lane& lane);
   Task<std::vector<PagePointer>> wait_for_secondary_cache(std::vector<PageReference> references, Priority priority,
                                                           TimePoint deadline);

@@ -144,6 +144,23 @@ TEST_F(SecondaryCacheTest, ReadThatIsQueuedForLongFailsOnlyIfSheddingIsAllowed) 
   }
 }
 
+TEST_F(SecondaryCacheTest, StandingQueueRefusesNewReadsAtOnce) {
+  fetcher_.limit_read_requests({.max_count = 0});
+  const auto is_refused = [&](uint64_t id) {
+    const PageFetcher::Options options{.priority = Priority::kRead, .shedding_time = executor_.get_time() + 1h};
+    auto future = fetcher_.fetch_pages({store_page(make_page(id))}, options);
+    scheduler_.run_for(200ms);
+    return future.is_ready() && !future.take_value();
+  };
+  EXPECT_FALSE(is_refused(1));
+  EXPECT_FALSE(is_refused(2));
+  EXPECT_TRUE(is_refused(3));
+  EXPECT_TRUE(fetcher_.is_congested());
+  fetcher_.limit_read_requests({});
+  EXPECT_FALSE(is_refused(4));
+  EXPECT_FALSE(fetcher_.is_congested());
+}
+
 TEST_F(SecondaryCacheTest, ReaderTakesResidentPagesWithoutTheFetchExecutorUpToALimit) {
   secondary_.is_resident = true;
   VirtualExecutor& reader_executor = scheduler_.create_executor();
