@@ -1,5 +1,6 @@
 """Reads beyond the CPU capacity of a follower with one reader thread."""
 
+import math
 import time
 from concurrent.futures import ThreadPoolExecutor
 from threading import Event
@@ -7,9 +8,9 @@ from threading import Event
 import pytest
 
 from harness.client import encode_command, get_error_code
-from harness.waiting import TIMEOUT_S
 
 ROW_COUNT = 6000
+OVERLOAD_FACTOR = 5
 # It steps over the deleted rows: much work for a small request and a small reply.
 COSTLY_SCAN = ["ROW.SCAN", "orders", "LIMIT", 1]
 EXPECTED_ROWS = [b"last", b"value"]
@@ -22,6 +23,14 @@ def follower(cluster):
     writer.write("ROW.PUT", "orders", "last", "value")
     writer.write("ROW.DEL", "orders", *(f"deleted{index}" for index in range(ROW_COUNT)))
     return cluster.start_follower(threads=1)
+
+
+def measure_scan_time_s(client):
+    """Loads are sized by it, because sanitizers make a scan many times slower."""
+    client.read_latest(*COSTLY_SCAN)
+    start_time = time.monotonic()
+    client.call_pipelined([COSTLY_SCAN] * 20)
+    return (time.monotonic() - start_time) / 20
 
 
 def receive_until_pong(client, refused):
@@ -39,15 +48,17 @@ def test_open_loop_clients_are_refused_and_others_are_served(follower):
     clients = [follower.connect() for _ in range(16)]
     bystander = follower.connect()
     refused = Event()
+    round_time_s = len(clients) * measure_scan_time_s(bystander) / OVERLOAD_FACTOR
+    scan_count = math.ceil(0.005 / round_time_s)
     with ThreadPoolExecutor(len(clients)) as pool:
         futures = [pool.submit(receive_until_pong, client, refused) for client in clients]
-        deadline = time.monotonic() + TIMEOUT_S
+        deadline = time.monotonic() + 10
         round_count = 0
         while not refused.is_set() and time.monotonic() < deadline:
             for client in clients:
-                client.socket.sendall(encode_command(COSTLY_SCAN) * 20 + encode_command(["ECHO", round_count]))
+                client.socket.sendall(encode_command(COSTLY_SCAN) * scan_count + encode_command(["ECHO", round_count]))
             round_count += 1
-            time.sleep(0.005)
+            time.sleep(scan_count * round_time_s)
         assert bystander.read_latest(*COSTLY_SCAN) == EXPECTED_ROWS
         for client in clients:
             client.send("PING")
@@ -55,30 +66,31 @@ def test_open_loop_clients_are_refused_and_others_are_served(follower):
 
     refusal_count = 0
     for replies in all_replies:
-        assert replies[20::21] == [b"%d" % index for index in range(round_count)]
-        del replies[20::21]
+        assert replies[scan_count :: scan_count + 1] == [b"%d" % index for index in range(round_count)]
+        del replies[scan_count :: scan_count + 1]
         assert all(get_error_code(reply) or reply[2] == EXPECTED_ROWS for reply in replies)
         refusal_count += sum(get_error_code(reply) is not None for reply in replies)
     assert follower.get_info()["reads_shed_total"] == refusal_count > 0
     assert all(client.read(*COSTLY_SCAN).result == EXPECTED_ROWS for client in clients)
 
 
-def send_pipelines(client):
-    return [reply for _ in range(3) for reply in client.call_pipelined([COSTLY_SCAN] * 100)]
+def send_pipelines(client, depth):
+    return [reply for _ in range(3) for reply in client.call_pipelined([COSTLY_SCAN] * depth)]
 
 
-def send_sliding_window(client):
-    client.socket.sendall(encode_command(COSTLY_SCAN) * 100)
-    return [client.call(*COSTLY_SCAN) for _ in range(200)] + [client.receive() for _ in range(100)]
+def send_sliding_window(client, depth):
+    client.socket.sendall(encode_command(COSTLY_SCAN) * depth)
+    return [client.call(*COSTLY_SCAN) for _ in range(2 * depth)] + [client.receive() for _ in range(depth)]
 
 
 @pytest.mark.parametrize("send_reads", [send_pipelines, send_sliding_window])
 def test_closed_loop_clients_saturate_the_node_without_refusals(follower, send_reads):
     clients = [follower.connect() for _ in range(24)]
     bulk_reader = follower.connect()
+    depth = math.ceil(0.4 / len(clients) / measure_scan_time_s(bulk_reader))  # A standing queue of 0.4 s.
     with ThreadPoolExecutor(len(clients) + 1) as pool:
         bulk_replies = pool.submit(bulk_reader.call_pipelined, [["ROW.GET", "orders", "last"]] * 100_000)
-        for replies in pool.map(send_reads, clients):
-            assert [reply[2] for reply in replies] == [EXPECTED_ROWS] * 300
+        for replies in pool.map(send_reads, clients, [depth] * len(clients)):
+            assert [reply[2] for reply in replies] == [EXPECTED_ROWS] * (3 * depth)
         assert {reply[2] for reply in bulk_replies.result()} == {b"value"}
     assert follower.get_info()["reads_shed_total"] == 0
