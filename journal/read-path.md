@@ -151,3 +151,15 @@ user time at all, one core would serve only 2.4 times Valkey's pipelined rate.
 The page cache's hash table is sized for pages of 1 KiB, so with 8 KiB pages nearly every slot that a get reads is on a
 memory page of its own. Reading slots takes about a tenth of the user time, which a table that grows with the page count
 would reduce.
+
+## Commands that had looked slower
+
+`bench/time_commands.py --case-duration 0.1 --latency-profile none` on a busy machine, three alternating runs of the tag
+`baseline` and of `5b12f2c`, in µs. Only `INFO` is slower. It now passes through the monitor thread and has more fields.
+
+| | `baseline` | `5b12f2c` |
+| --- | --- | --- |
+| `INFO` | 138, 138, 142 | 233, 226, 217 |
+| `TABLE.LIST`, 16,000 names | 1,058, 581, 1,206 | 1,104, 1,004, 949 |
+| `ROW.GET`, 1 MiB | 523, 435, 490 | 401, 405, 366 |
+| Connect, then `ROW.GET AFTER` | 239, 229, 276 | 254, 244, 241 |
