@@ -10,8 +10,8 @@ reached 1,339 MiB.
 | Option | Bounds | Why, or why not |
 | --- | --- | --- |
 | Split the rows, and merge each slice into the result of the previous one | Memory | Rewrites the root path per slice, and the slice size becomes part of the function that followers repeat |
-| **One pass that stops between two parents of leaves** | Memory | Chosen. The pages are the same for any window size, so followers and older tests need to know nothing of it |
-| Merge a bounded number of leaves per checkpoint, and keep the rest in the oldest run | Memory and time | Not built, see below |
+| **One pass that stops between two parents of leaves** | Memory | Chosen at first, and replaced by [steps](#merges-in-steps). The pages are the same for any window size, so followers and older tests need to know nothing of it |
+| Merge a bounded number of leaves per checkpoint, and keep the rest in the oldest run | Memory and time | Built later, see below |
 | A level of runs that grows with the base | Bytes written | Not built. With 15 rows per leaf, a run must reach a fifteenth of the base before rows share leaves: 13 GB for a table of 200 GB, with its own filters and incremental merges |
 
 A window is about 16 MiB of input. Below a page that is not loaded yet, its size is estimated as one page per row and
@@ -33,12 +33,41 @@ writes as well, four runs peaked at 705 to 836 MiB. At 5,000 writes/s, where a c
 against 618 MiB. No table of more than 1 GiB was measured on this machine; 3 GiB of tables already give most rows a leaf of their
 own, but not a parent.
 
-## Time is not bounded
+## Merges in steps
 
-A checkpoint still waits for its slowest table. Deferring merges would not lower the work, which is one leaf read and one
-written per scattered row. It would absorb a burst, which the overlay already does, and it would make runs so large that
-they lose their filters. A long checkpoint costs readers nothing. What it did cost was the writers' time to a refusal, which
-[scale.md](scale.md) covers.
+With windows, a checkpoint still waited for its slowest table. I had judged that deferring merges would not lower the work
+and so gain nothing. That missed who pays: the overlay filled, and every tenant's writes were refused.
+
+| Option | Why, or why not |
+| --- | --- |
+| Only throttle the expensive tables | The first burst, or one large transaction, still makes a long checkpoint |
+| A whole merge in the background, with its own packs | Needs packs that no root names yet to be safe from the collector, and blocks relocation for its table |
+| Steps inside the checkpoint, up to a deadline | The store is idle between checkpoints, and every checkpoint takes the whole deadline |
+| Steps that trim the merged rows off the run | Rewrites the run's root and filter in each step |
+| **Steps that leave the run intact, with inputs loaded beside the checkpoints** | Chosen. The run hides the copied rows, so the progress needs no stored format and may be lost |
+
+A merge whose inputs are in memory and within the budget still happens at once, and followers repeat it. Otherwise the
+checkpoint writes a run, and followers rebuild a step's leaves one by one. Background reads keep at most 128 requests in
+flight, so that the checkpoint's own PUTs do not queue behind them. The parents that relocation rewrites are loaded the same
+way; that was not measured by itself. Each checkpoint gives the tables with a large backlog an allowance of bytes.
+
+`bench/measure_merges.py`, one run each, on a machine that ran other work:
+
+| | 530409f | Steps |
+| --- | --- | --- |
+| Heavy tenant, 40 s: checkpoints; median; longest, s | 6; 4.9; 10.2 | 39; 0.85; 1.07 |
+| The other merchants: writes/s of 5,000; failed; p99 | 1,704; 131,737; timeout | 5,017; 0; 185 ms |
+| The tenant: writes/s of 30,000 | 10,871 | 11,889 |
+| Shop writes, 330 s: checkpoint median; longest, s | 0.54; 0.86 | 0.38; 0.59 |
+| Write p99, ms | 155 | 154 |
+| Bytes written per log byte | 4.8 | 5.4 |
+| Stored MiB, every 55 s | 4,285; 5,226; 5,773; 6,422; 6,973; 7,299; 7,591 | 4,286; 5,308; 5,894; 6,559; 7,071; 7,386; 7,641 |
+
+The shop run did not reproduce the long checkpoints and write tails of the 400 GB and 4 TB runs, before or after. Its growth
+slowed to about 250 MiB per 55 s, of which appends explain about 150, so it approached the steady state without showing it.
+
+Costs: a deferred merge writes its rows once more as a run, and run and base are both live until the last step, so a nearly
+full store needs that space. A failover, or a checkpoint abandoned on a full store, restarts the merge from its first row.
 
 ## Staggered thresholds
 

@@ -37,8 +37,19 @@ makes a PUT of its own, only while the primary reports a log write that is a tim
 | The primary reports its seal too | Segments only | A candidate that claimed the root and then lost its rights sent heartbeats forever |
 | A follower decides | The primary resigns by itself | It cannot tell its own fault from the store's, and a resignation needs no successor to exist |
 
-The takeover comes four timeouts after the write stalls. A primary that can write the log but not checkpoints is still
-not replaced: the log's prefix would be the wrong thing to probe, and a fault of one prefix usually affects every node.
+The takeover comes four timeouts after the write stalls.
+
+## A primary that can write the log but not checkpoints
+
+It reports its oldest pending upload, and the follower probes with a pack or a manifest of that size in term 0.
+
+| Choice | Alternative | Reason |
+| --- | --- | --- |
+| The primary reports a stalled upload | The follower watches the checkpoint's age | A takeover would restart a checkpoint that is merely large |
+| Any successful upload, or a reply that the store is full, resets the stall | The age of the oldest PUT | A slow link or a quota is no reason to change the primary |
+| The wait doubles with each term that has no checkpoint | A backoff in each node | The root already has that count. If only probes can be written, ten minutes see five takeovers |
+
+A primary that can write packs but cannot read the runs that it must absorb is not replaced.
 
 ## A follower that answered `UNAVAILABLE`
 

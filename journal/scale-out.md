@@ -26,6 +26,11 @@ A 32-follower run checks 64 million answers this way, on the followers' own mach
 - **One cold follower under full load** did not recover in 35 s on cbfc102 without a disk cache, beside 31 others.
 - **Write p99 of 0.8 to 0.9 s** with 8 and 32 followers, against 0.19 and 0.23 s in the first runs with 1 and 8, is
   unexplained. The primary's host took 1.2 cores in one of them. A lost SYN, as in the [first soak](soak.md), would fit.
+  Locally, 1, 8 and 32 followers gave 151, 148 and 159 ms at 3,000 writes/s, so the fan-out is not the cause at that rate. With
+  a socket filter on the store that drops 10% of SYNs, 8 followers and 1,000 writes/s gave 1,036 ms on 530409f, and 705 ms with the
+  newer HTTP client (136 and 156 ms in two runs at 3,000 writes/s). Repeating an unanswered connection attempt after 100 ms gave 159 ms,
+  with a maximum of 294. These are single runs, and the runs on separate machines were not repeated. The log writer also divides a
+  backlog into segments now, instead of sending it on one connection; a unit test covers that, but it was not measured.
 
 ## What 1,000 followers would need
 

@@ -65,6 +65,14 @@ transaction within the documented limits does the same.
 The import now succeeds. It stops other writes for 9 s, or 16 s if it replaces every table, and followers are up to 5 and 8 s
 stale meanwhile.
 
+Later, imports were validated in slices after all, on a copy of the names; only names that other writes changed meanwhile
+are resolved again. The primary's engine now takes the sequencer's names instead of computing them a second time. On a
+quieter machine the longest wait of a write fell from 3.8 and 7.8 s to 1.4 and 1.9 s (`bench/time_import_pause.py`, one run each; the
+changes were measured together). What remains is the PUT of the record, and decoding and applying it in one step. Followers
+still compute the names: their `LATEST` reads waited 1.7 and 5.3 s, against 2.8 and 4.5 s. They have since stopped removing a name
+that the next operation replaces, which was not measured. The first version put the corrected drops at the start of the record, and
+the simulation rejected that order in 2 of 3,000 seeds.
+
 ## Overload
 
 **Writes.** With the checkpointer behind, every write waited out its 10 s timeout before it was refused. Refusing whenever

@@ -49,3 +49,7 @@ executes reads one at a time and after its pending writes, so its last position 
 On 128197a, with imports, exports and a full store among the faults, none of 100,000 seeds fails. Thirteen of the fifteen
 mutations are caught within 500 seeds. `root-reread-after-sealing` and `failed-write-waits-for-commit` are not, and fail 12
 and 32 of 12,000.
+
+A write to the candidate 100 ms after its stalled request did not help `root-reread-after-sealing`: 0 of 3,000 seeds failed, although
+60 had a late seal. In three of the four that I read, the seal landed after the faults and the clients had stopped. A scripted
+phase after the faults, in a tenth of the seeds, gave 14 safety violations in 3,000. It is not in the simulation yet.

@@ -89,3 +89,15 @@ Stored bytes stayed within 95.0% of their limit in all these runs.
 A last run on cffe729, where nodes turn timed purging off themselves, was stopped after 53 minutes. Every check of
 `bench/soak.py report` passed, with stored bytes at most 94.2% of the limit. The primary's resident memory rose by 4.8% from
 the middle to the last third, just inside the tolerance, to a peak of 4,221 MiB under a limit of 4,096.
+
+## Live memory is level
+
+A run of 57 minutes on 530409f (512 MiB, 5,000 writes/s, a limit of 2 GiB) sampled jemalloc's allocated bytes every 2 s. Medians, MiB:
+
+| From minute | 5 | 20 | 30 | 55 |
+| --- | --- | --- | --- | --- |
+| Primary: resident; allocated; of that, neither cache nor overlay | 1,692; 846; 151 | 1,756; 844; 151 | 1,822; 848; 153 | 1,907; 848; 150 |
+| Follower | 1,586; 766; 78 | 1,620; 766; 78 | 1,648; 766; 78 | 1,180; 771; 80 |
+
+There is no leak. What rises is memory that is not allocated, and that a node returned only at its limit. A build shared the
+nodes' CPUs from minute 38 to 49; their allocations rose and fell back, and the follower's resident memory dropped afterwards.
