@@ -91,7 +91,7 @@ Task<> HttpTransfer::run_transfer(HttpClient& client, Signal& finished) {
     co_await run_exchange(client, std::move(connection));
   }
   // The server can close an idle connection while a request is on its way.
-  if (!exchange_.has_received_bytes) {
+  if (exchange_.received_size == 0) {
     Result<HttpClient::Connection> connection = co_await client.open_connection();
     if (connection) {
       co_await run_exchange(client, std::move(*connection));

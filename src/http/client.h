@@ -60,6 +60,11 @@ class HttpTransfer {
   [[nodiscard]] bool is_finished() const { return task_.get_task_count() == 0; }
   // Body bytes sent and received so far.
   [[nodiscard]] uint64_t get_transferred_size() const { return exchange_.transferred_size; }
+  // The bytes of the response so far, and the time since the first of them.
+  [[nodiscard]] uint64_t get_received_size() const { return exchange_.received_size; }
+  [[nodiscard]] Duration get_receiving_duration(TimePoint now) const {
+    return exchange_.received_size > 0 ? now - exchange_.first_byte_time : Duration::zero();
+  }
   // Requires is_finished(). The error is kUnavailable if another attempt could succeed.
   Result<HttpResponse> take_response();
 

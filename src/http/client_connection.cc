@@ -84,12 +84,13 @@ void HttpClientConnection::receive_response() {
     return complete_exchange(/*has_further_input=*/true);
   }
   finish_exchange(make_error(ErrorCode::kUnavailable, "the server closed the connection {} its response",
-                             exchange_->has_received_bytes ? "during" : "before"),
+                             exchange_->received_size > 0 ? "during" : "before"),
                   /*keeps_connection=*/false);
 }
 
 void HttpClientConnection::parse_input(std::string_view input) {
-  exchange_->has_received_bytes = true;
+  if (exchange_->received_size == 0) exchange_->first_byte_time = loop_.get_time();
+  exchange_->received_size += input.size();
   if (!parser_->unparsed_input.empty()) input = parser_->unparsed_input.append(input);
   beast::error_code error;
   while (!input.empty() && !error) {

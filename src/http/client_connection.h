@@ -26,7 +26,8 @@ class HttpClientConnection final : private EventLoop::Watcher {
     Signal* finished = nullptr;  // Notified when `response` is set.
 
     uint64_t transferred_size = 0;  // Body bytes, in both directions.
-    bool has_received_bytes = false;
+    uint64_t received_size = 0;     // All bytes of the response.
+    TimePoint first_byte_time;      // Valid if there are any.
     // The error is kUnavailable if another attempt could succeed.
     std::optional<Result<HttpResponse>> response;
   };

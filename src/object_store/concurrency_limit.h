@@ -29,6 +29,8 @@ class ConcurrencyLimit {
     count_ = std::clamp(latency <= options_.target_latency ? count_ + 1 : count_ - 1, options_.min_count, max_count);
   }
 
+  void increase_by_half() { count_ = std::min(count_ + count_ / 2 + 1, options_.max_count); }
+
   // Sets the limit to half of the requests in flight, once for all attempts that were in flight together.
   void record_stall(TimePoint start_time, TimePoint now, size_t running_count) {
     if (start_time < decrease_time_) return;

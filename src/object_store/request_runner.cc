@@ -13,6 +13,8 @@ constexpr int kMaxAttemptCount = 10;
 constexpr Duration kInitialBackoff = 10ms;
 constexpr Duration kMaxBackoff = 1s;
 constexpr int kProgressChecksPerStallTimeout = 8;
+// Slow downloads halve the limit once in this time. It grows by half in twice this time without them.
+constexpr Duration kDecreaseInterval = 500ms;
 
 Duration get_transfer_time(uint64_t size, uint64_t bytes_per_second) {
   return 1us * (size * 1'000'000 / bytes_per_second);
@@ -141,6 +143,7 @@ Task<Result<HttpResponse>> RequestRunner::run_attempt(const Call& call, Duration
     co_await finished.wait_for_change(0, std::min(hedge_time, check_time));
     const TimePoint now = loop_.get_time();
     for (const auto& transfer : transfers) {
+      if (options_.is_limited_by_downloads) check_download(*transfer);
       if (transfer->is_finished()) co_return finish_transfer(request, *transfer, start_time);
       if (const uint64_t size = transfer->get_transferred_size(); size > transferred_size) {
         transferred_size = size;
@@ -153,7 +156,7 @@ Task<Result<HttpResponse>> RequestRunner::run_attempt(const Call& call, Duration
       stall_timeout *= 2;
       // A NAT or load balancer that loses its state drops all connections silently, and each retry would take the next.
       client_.expire_idle_connections(progress_time);
-      concurrency_.record_stall(start_time, now, running_count_);
+      if (!options_.is_limited_by_downloads) concurrency_.record_stall(start_time, now, running_count_);
       co_return make_error(ErrorCode::kUnavailable, "timed out after {} ms and {} body bytes",
                            to_milliseconds(now - start_time), transferred_size);
     }
@@ -170,6 +173,20 @@ std::unique_ptr<HttpTransfer> RequestRunner::start_transfer(const S3Request& req
   return std::make_unique<HttpTransfer>(client_, request.head, request.body, request.max_response_size, finished);
 }
 
+void RequestRunner::check_download(const HttpTransfer& transfer) {
+  const TimePoint now = loop_.get_time();
+  const Duration duration = transfer.get_receiving_duration(now);
+  if (downloads_.is_slow(transfer.get_received_size(), duration)) {
+    concurrency_.record_stall(now - kDecreaseInterval, now, running_count_);
+    next_increase_time_ = now + 2 * kDecreaseInterval;
+  } else if (transfer.is_finished()) {
+    downloads_.record_download(transfer.get_received_size(), duration);
+    if (now < next_increase_time_) return;
+    concurrency_.increase_by_half();
+    next_increase_time_ = now + 2 * kDecreaseInterval;
+  }
+}
+
 Result<HttpResponse> RequestRunner::finish_transfer(const S3Request& request, HttpTransfer& transfer,
                                                     TimePoint start_time) {
   auto response = transfer.take_response();
@@ -178,7 +195,8 @@ Result<HttpResponse> RequestRunner::finish_transfer(const S3Request& request, Ht
   bytes_written_ += get_body_size(request);
   if (response->status >= 500) return response;
   const Duration latency = loop_.get_time() - start_time;
-  concurrency_.record_response(latency - get_transfer_time(response->body.size(), 4 * kMiB), running_count_);
+  if (!options_.is_limited_by_downloads)
+    concurrency_.record_response(latency - get_transfer_time(response->body.size(), 4 * kMiB), running_count_);
   if (request.is_hedgeable) hedging_.record_latency(latency);
   return response;
 }

@@ -13,6 +13,7 @@
 #include "base/task_group.h"
 #include "http/client.h"
 #include "object_store/concurrency_limit.h"
+#include "object_store/download_monitor.h"
 #include "object_store/hedging_policy.h"
 #include "object_store/object_store.h"
 #include "object_store/signature_v4.h"
@@ -33,6 +34,8 @@ struct RequestRunnerOptions {
   std::optional<RequestSigner> signer;
   bool signs_payload = false;
   ConcurrencyLimit::Options concurrency;
+  // Only slow downloads then lower the limit. Latency and stalls do not, because a slow store needs the concurrency.
+  bool is_limited_by_downloads = false;
   size_t max_queue_length = 0;
   Duration stall_timeout{};
   Duration request_timeout{};
@@ -101,6 +104,7 @@ class RequestRunner {
   // `stall_timeout` is doubled if the attempt exceeds it.
   Task<Result<HttpResponse>> run_attempt(const Call& call, Duration& stall_timeout);
   std::unique_ptr<HttpTransfer> start_transfer(const S3Request& request, Signal& finished);
+  void check_download(const HttpTransfer& transfer);
   Result<HttpResponse> finish_transfer(const S3Request& request, HttpTransfer& transfer, TimePoint start_time);
 
   RequestRunnerOptions options_;
@@ -115,6 +119,8 @@ class RequestRunner {
   HttpClient client_;
   HedgingPolicy hedging_;
   ConcurrencyLimit concurrency_;
+  DownloadMonitor downloads_;
+  TimePoint next_increase_time_ = kDistantPast;  // With is_limited_by_downloads.
   std::minstd_rand random_{std::random_device()()};
   std::deque<std::unique_ptr<Call>> queue_;
   TimePoint overload_start_time_ = kNoDeadline;

@@ -20,7 +20,9 @@ struct PriorityLimits {
   const char* thread_name;
   size_t thread_count;
   size_t connection_divisor;
-  bool has_congestion_control;  // Only reads can be many enough to saturate the store.
+  // These divide the connections further: at most while the store is congested, and until they are all in use.
+  size_t congestion_divisor;
+  size_t initial_divisor;
   int timeout_factor;
 };
 
@@ -29,38 +31,43 @@ constexpr std::array<PriorityLimits, 3> kPriorityLimits = {{
     {.thread_name = "s3-control",
      .thread_count = 1,
      .connection_divisor = 8,
-     .has_congestion_control = false,
+     .congestion_divisor = 1,
+     .initial_divisor = 1,
      .timeout_factor = 1},
     {.thread_name = "s3-read",
      .thread_count = 4,
      .connection_divisor = 1,
-     .has_congestion_control = true,
+     .congestion_divisor = 32,
+     .initial_divisor = 4,
      .timeout_factor = 1},
     {.thread_name = "s3-background",
      .thread_count = 2,
      .connection_divisor = 16,
-     .has_congestion_control = false,
+     .congestion_divisor = 32,
+     .initial_divisor = 1,
      .timeout_factor = 3},
 }};
 
 RequestRunnerOptions make_runner_options(const S3Options& options, const S3Url& url, const HttpClientOptions& http,
-                                         const PriorityLimits& limits) {
-  const auto get_connection_count = [&](size_t congestion_divisor) {
-    const size_t divisor = limits.connection_divisor * (limits.has_congestion_control ? congestion_divisor : 1);
-    return std::max<size_t>(options.max_connection_count / limits.thread_count / divisor, 1);
+                                         Priority priority) {
+  const PriorityLimits& limits = kPriorityLimits[static_cast<size_t>(priority)];
+  const auto get_connection_count = [&](size_t divisor) {
+    return std::max<size_t>(options.max_connection_count / limits.connection_divisor / limits.thread_count / divisor,
+                            1);
   };
   RequestRunnerOptions result{.thread_name = limits.thread_name,
                               .origin = url.get_origin(),
                               .http = http,
                               .signs_payload = !url.uses_tls,  // TLS already protects the body.
-                              .concurrency = {.min_count = get_connection_count(32),
-                                              .initial_count = get_connection_count(4),
+                              .concurrency = {.min_count = get_connection_count(limits.congestion_divisor),
+                                              .initial_count = get_connection_count(limits.initial_divisor),
                                               .max_count = get_connection_count(1),
                                               .target_latency = options.stall_timeout / 6},
+                              .is_limited_by_downloads = priority == Priority::kBackground,
                               .max_queue_length = std::max<size_t>(options.max_queue_length / limits.thread_count, 1),
                               .stall_timeout = options.stall_timeout * limits.timeout_factor,
                               .request_timeout = options.request_timeout * limits.timeout_factor};
-  if (limits.has_congestion_control) result.max_fifo_wait_time = options.request_timeout / 10;
+  if (priority == Priority::kRead) result.max_fifo_wait_time = options.request_timeout / 10;
   if (options.credentials) result.signer.emplace(*options.credentials, options.region);
   return result;
 }
@@ -71,9 +78,8 @@ class S3Client final : public ObjectStore {
   S3Client(const S3Options& options, S3Url url, const HttpClientOptions& http)
       : url_(std::move(url)), use_hedging_(options.use_hedging) {
     for (size_t priority = 0; priority < runners_.size(); ++priority) {
-      const PriorityLimits& limits = kPriorityLimits[priority];
-      while (runners_[priority].size() < limits.thread_count) {
-        runners_[priority].emplace_back(make_runner_options(options, url_, http, limits));
+      while (runners_[priority].size() < kPriorityLimits[priority].thread_count) {
+        runners_[priority].emplace_back(make_runner_options(options, url_, http, static_cast<Priority>(priority)));
       }
     }
   }

@@ -1,4 +1,5 @@
 #include "object_store/concurrency_limit.h"
+#include "object_store/download_monitor.h"
 #include "support/page_store_fixture.h"
 
 namespace fstore {
@@ -91,6 +92,17 @@ TEST(ConcurrencyLimitTest, SettlesAtTheTargetLatencyDespiteATailAndForgetsAnUnus
   EXPECT_NEAR(static_cast<double>(limit.get_count()), 100, 2);
   limit.record_response(1ms, 1);
   EXPECT_EQ(limit.get_count(), 16);
+}
+
+TEST(DownloadMonitorTest, OnlyAPathThatWasFasterIsCongested) {
+  DownloadMonitor monitor;
+  monitor.record_download(kKiB, 1us);
+  monitor.record_download(kMiB, 1s);
+  EXPECT_FALSE(monitor.is_slow(kMiB, 2s));
+  monitor.record_download(kMiB, 10ms);
+  EXPECT_TRUE(monitor.is_slow(kMiB, 2s));
+  EXPECT_FALSE(monitor.is_slow(kKiB, 250ms));
+  EXPECT_FALSE(monitor.is_slow(16 * kMiB, 2s));
 }
 
 TEST_F(S3ClientFaultTest, StallsKeepFurtherReadsInTheQueue) {
