@@ -274,18 +274,41 @@ void FaultInjector::intercept_request(size_t index, const StoreRequest& request,
 
 Task<> FaultInjector::interrupt_takeover(size_t index, Duration duration, bool must_supersede) {
   if (random_.draw_chance(0.7)) promote_other_node(index);
-  tasks_.spawn(write_to_candidate(index, duration));
   if (must_supersede || random_.draw_chance(0.5)) co_return co_await isolate_from_root(index, duration + 300ms);
   if (random_.draw_chance(0.3)) co_return co_await crash_node(index);
   if (random_.draw_chance(0.7)) co_await pause_node(index);
 }
 
-// A candidate that wrongly assumed its takeover to be complete would commit this write.
-Task<> FaultInjector::write_to_candidate(size_t index, Duration stall_duration) {
-  co_await sleep_for(stall_duration + 100ms);
-  const std::string table = fmt::format("candidate{}", ++candidate_write_count_);
-  workload_.open_connection(index).send_request(
-      {Request::Type::kWrite, {{"TABLE.CREATE", table}}, {{Mutation::Type::kCreateTable, table}}});
+// As delay_seal_past_collection(), whose seal rarely lands before the faults stop, and with a write that the candidate
+// would commit if it trusted that seal.
+Task<> FaultInjector::write_after_late_seal() {
+  constexpr Duration kClaimTime = 400ms;  // Until the candidate has sent its seal.
+  std::optional<size_t> primary;
+  std::optional<size_t> candidate;
+  for (size_t index = 0; index < cluster_.get_nodes().size(); ++index) {
+    SimulatedNode& node = cluster_.get_node(index);
+    if (node.is_running() && is_promotable(node)) (node.is_primary() ? primary : candidate) = index;
+  }
+  if (!primary || !candidate) co_return;
+  const auto create_table = [&](size_t index, const std::string& table) {
+    workload_.open_connection(index).send_request(
+        {Request::Type::kWrite, {{"TABLE.CREATE", table}}, {{Mutation::Type::kCreateTable, table}}});
+  };
+  const CheckpointOptions& checkpoint = options_.primary.checkpoint;
+  const Duration delay = 3s + checkpoint.interval + 2 * checkpoint.retention;
+  store_faults_.add_window({StoreFaultKind::kStalledRequest, get_current_time() + kClaimTime, candidate,
+                            StoreOperation::kPut, "log/", 1, delay, delay});
+  TaskGroup isolations;
+  isolations.spawn(isolate_from_root(*primary, 2 * kClaimTime));
+  workload_.open_connection(*candidate).send_request({Request::Type::kPromote});
+  co_await sleep_for(kClaimTime);
+  isolations.spawn(isolate_from_root(*candidate, delay + kClaimTime));
+  create_table(*primary, "fills-the-slot");
+  co_await sleep_for(2 * kClaimTime);
+  workload_.open_connection(*primary).send_request({Request::Type::kPromote});
+  co_await sleep_for(delay - 2 * kClaimTime + 100ms);
+  create_table(*candidate, "after-the-seal");
+  co_await isolations.join();
 }
 
 Task<> FaultInjector::isolate_from_root(size_t index, Duration duration) {

@@ -16,6 +16,8 @@ class FaultInjector {
   // Ends all faults and starts the crashed nodes, except possibly one that the cluster can do without.
   // Store requests that are already delayed stay so.
   void stop_faults();
+  // A scripted fault, for after stop_faults().
+  Task<> write_after_late_seal();
   StoreFaults& get_store_faults() { return store_faults_; }
   // Does nothing if the node is running.
   void start_node(size_t index);
@@ -47,7 +49,6 @@ class FaultInjector {
 
   void intercept_request(size_t index, const StoreRequest& request, RequestBehavior& behavior);
   Task<> interrupt_takeover(size_t index, Duration duration, bool must_supersede);
-  Task<> write_to_candidate(size_t index, Duration stall_duration);
   Task<> isolate_from_root(size_t index, Duration duration);
   void promote_other_node(size_t excluded_index);
 
@@ -66,7 +67,6 @@ class FaultInjector {
   double preemption_probability_;
   double takeover_fault_probability_;
   std::vector<size_t> requests_until_interruption_;  // By node; 0 if none is planned.
-  size_t candidate_write_count_ = 0;
   bool delays_next_seal_ = false;
   bool has_paused_ = false;
   bool is_active_ = false;

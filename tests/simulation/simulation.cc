@@ -148,6 +148,7 @@ class Simulation final : private BranchObserver {
     faults_.stop_faults();
     if (random_.draw_chance(0.05)) FSTORE_CO_RETURN_IF_ERROR(co_await commit_while_degraded());
     if (random_.draw_chance(0.05)) FSTORE_CO_RETURN_IF_ERROR(co_await checkpoint_despite_refused_uploads());
+    if (random_.draw_chance(0.1)) co_await faults_.write_after_late_seal();
 
     const size_t max_term = store_.get_root().term + kMaxTakeoversPerNode * options_.roles.size();
     co_await sleep_until(faults_.get_store_faults().get_completion_time());
