@@ -18,6 +18,7 @@ from pathlib import Path
 from typing import Any
 
 from harness.cluster import Cluster, Node, format_options
+from harness.cpus import format_cpus, use_cpus
 
 DEFAULT_BINARY = Path("build/release/bin/fstore")
 MIB = 2**20
@@ -43,21 +44,6 @@ Figures = dict[str, Any]
 
 def parse_cpus(text: str) -> list[int]:
     return [int(cpu) for cpu in text.split(",")]
-
-
-def format_cpus(cpus: Sequence[int]) -> str:
-    return ",".join(map(str, cpus))
-
-
-@contextmanager
-def use_cpus(cpus: Sequence[int]) -> Iterator[None]:
-    """Processes that start in this context run on `cpus`."""
-    previous_cpus = os.sched_getaffinity(0)
-    os.sched_setaffinity(0, cpus)
-    try:
-        yield
-    finally:
-        os.sched_setaffinity(0, previous_cpus)
 
 
 @contextmanager

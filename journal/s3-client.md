@@ -124,3 +124,31 @@ first 5 s. One run each, the last two on busier CPUs.
 
 **Open.** A database that fits in memory is prewarmed in the order of its packs. On a slow path, the hottest tables first
 would serve more reads sooner, for more requests.
+
+### Background requests
+
+On d32de8b, 24 empty followers joined eight on separate machines, with no reads at all. **Nearly all writes failed for the four minutes that
+the run lasted** (1,328,292 in the first 150 s). Each node had up to 128 background connections, for prewarming and for each
+checkpoint's new pages. The store's link then had a round trip of 160 ms instead of 2, and lost so many packets that
+a connection took 1 to 2 s to open. The tunnel's packets of 60,000 bytes make this worse than on most networks.
+
+| Signal | Verdict |
+| --- | --- |
+| A request's latency, as for readers | A distant store would lose the concurrency that its checkpoints need |
+| The kernel's round-trip estimate | One sample per request, smoothed over eight: too slow. The receiver's estimate includes the store's latency. |
+| **The rate of a response body, against the best seen** | Independent of the time to the first byte, and available during a transfer |
+
+One run each. The local runs have eight followers, 512 MiB, and a link of 1 Gbit/s with a queue of 18 MB (`tc tbf`).
+
+| | Before | After |
+| --- | --- | --- |
+| Local: packets dropped | 21,471 | 0 |
+| Local: write p99 of a typical second; the worst sampled | 250; 620 ms | 165; 455 ms |
+| Local: followers warm within 60 s | 0 | 3 |
+| Separate machines: failed writes | 89% in 150 s; 24 followers, 2 GiB | 3.5% in 130 s; 32 followers, 1 GiB |
+
+In the last run the write p99 of a second was still 0.2 to 10 s, checkpoints lagged by 24 s, and the followers had 0.4 to
+1.7 GB of the 2 GB after 130 s, about half of what each had read.
+
+**Open.** A cold follower fetches every new page of each checkpoint, because it cannot rebuild them, and 32 of them
+need more than that link carries for this alone. A node that is not warm could skip pages whose predecessors it does not have.
