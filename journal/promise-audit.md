@@ -3,7 +3,8 @@
 The audit is independent of the product's code: it lists the promises, records clients under faults and checks the record.
 Its code is in `tests/audit/`; [testing](../docs/testing.md) has the commands. **No node has given a wrong answer.**
 The first audit found two availability defects in the S3 client. The [second](#second-audit) found seven defects in the
-import and export tools, one of which lost acknowledged writes. All are fixed.
+import and export tools, one of which lost acknowledged writes. All are fixed. The [third](#third-audit) found none in the
+product.
 
 ## Promises and their checks
 
@@ -191,3 +192,55 @@ On 14 to 18 cores shared with other work, at load averages of 30 to 55, up to fo
 
 After two later changes (a deposed primary names its successor; other threads keep off pinned readers' CPUs), the unchanged
 long form passed again on 128197a, with the new seeds 41 and 42.
+
+## Third audit
+
+It covers merges in steps, write throttling, imports that are validated in slices, the divided log backlog, the
+replacement of a primary that cannot upload checkpoints, the new HTTP client, prefetched pages, direct reads of the disk
+cache, and refusals for overload. Unlike the second audit, it began with a review of the changes, from 530409f to 4d0b6cc.
+**Neither the review nor the runs found a wrong answer, a lost row, a crash or a leak.** The one defect was in the manual:
+a24c3e0 ran clang-format over the command reference, which destroyed its tables. ad78186 restored it.
+
+The earlier audits' tables and imports are too small for most of this, so there are three new tests. Counts are from their
+four long runs on d32de8b and 4d0b6cc.
+
+| Promise | Test | Count |
+| --- | --- | --- |
+| Gets and scans are exact while merges run in steps, across deletions of whole subtrees, truncation, re-creation and failover | `test_large_tables.py` | 824,774 gets; 273,011 scans; 87 partial steps observed |
+| Pipelined transactions commit in order and once, also when throttled | The same | 12,714 commits; 559 refused as throttled |
+| Pipelined reads are exact on a follower with 16 MiB of memory and a disk cache | The same | 1,288,764 disk hits |
+| A primary that cannot upload packs or manifests is replaced | The same | 12 |
+| The store verifies, and keeps no pack once the tables are dropped | The same | Every run |
+| An import of thousands of tables applies to the names at its position, on the primary, a follower and a new node | `test_large_imports.py` | 200 imports |
+| A refusal for overload changes no snapshot, transaction or order of replies | `test_shed_reads.py` | 960,670 refusals, 411,855 in snapshots |
+
+Replaying 120 MB of rows with indeterminate writes would be too slow. Instead each table has one writer, whose
+transaction N also sets a version row from N - 1 to N with `ROW.CAS`. A retry is then safe, the content is a function of
+the version, and readers check each reply at once. A `CONFLICT` without an earlier failure would reveal reordered writes.
+
+A partial merge step is visible from outside as a checkpoint without log that changes a table's stored rows but not its
+number of runs. The tests require such a step, a throttled write, a disk hit and a refusal inside a snapshot. They cannot
+see whether a log backlog was divided or a read used prefetched pages, and only create the conditions for those. Two
+planted bugs were each detected in the short form: a merge step that omits its first row, and an import that overlooks
+the target of a concurrent rename.
+
+Not checked: `import --replace` of a table in mid-merge (drop and truncation take the same path), a full store during a
+merge, a store whose host name has several or changing addresses, and a path that is congested by bandwidth.
+
+**A wrong first version.** The final scan of each table had to succeed at once, and seed 2 failed with `UNAVAILABLE` for
+a pack that no longer existed. That looked like a lost pack. But in repeated runs such scans had lasted 2.8 to 5.3 s,
+against a retention of 3 s that starts before a follower adopts the checkpoint, and their repetitions were exact. A read
+that outlasts the retention time is refused, which the guarantees allow. The scan is now repeated until it is served; a
+lost pack would still fail it, and the verification.
+
+### Runs of the third audit
+
+On 7 to 24 cores shared with other work, up to four runs at once. All passed, except for the run described above.
+
+| Product | `test_guarantees.py` | The three new tests |
+| --- | --- | --- |
+| df4df8c, 33efd92 | Long 51 | Large tables: long 101 and 102; short 1 and 2; short 3 with ASan |
+| d32de8b | Long 61 and 62; short 1; longest recovery 10.6 s | Long 63 and 64; short 1 |
+| d32de8b with ASan | Long 71; longest recovery 7.4 s | Long 72 |
+| 4d0b6cc | Long 81; longest recovery 11.6 s | Long 82 |
+| 4d0b6cc with ASan | Short 83 | Short 83 |
