@@ -76,3 +76,18 @@ handles (1 to 2 ms). With four CPUs per follower the p99 was 0.17, 0.18 and 0.12
 
 No change was made for it. At pipeline 16 on one core, the reader thread spends 45% of the CPU in the kernel, 13 points of
 them apparently in waking clients, and 16% in tree descents. No other function has over 4%.
+
+## Polling on a busy host
+
+On a host that withheld the vCPUs for long, three `--unpinned` runs had a p99 of 8.4, 81 and 30 ms, against 2.4, 9.8 and 3.1 for
+530409f. Polling was the suspect, since it keeps more vCPUs busy. Alternating runs on another such host, with 512 MiB for 10 to
+12 s, did not confirm that, so it stays on. They do not rule it out on a host that limits a guest's CPU time.
+
+| Read p99, ms | Without | With polling |
+| --- | --- | --- |
+| `--unpinned`, `--busy-poll 0` | 28, 9.0, 7.0 | 11, 5.1, 4.5 |
+| `--unpinned`, 530409f | 7.2, 5.4, 3.8, 2.7 | 4.8, 4.2, 4.9, 3.9 |
+| Five followers with four CPUs each, `--busy-poll 0` | 0.46, 0.43, 0.44 | 0.15, 0.16, 0.16 |
+| The same, within 25 ms of an adoption | 1.7, 0.41, 0.56 | 0.15, 0.16, 0.15 |
+
+In the unpinned runs, the p99 of the generator's own send delay was two thirds or more of the read p99.

@@ -93,6 +93,7 @@ TEST_F(MergeBacklogTest, ManyWaitingWritesAreRefusedAndOthersOnTheirConnectionCo
   const std::shared_ptr<ClientConnection> connection = get_node(0).connect_client();
   const TimePoint start_time = get_time();
   std::vector<Future<Response>> replies;
+  replies.reserve(1101);
   for (size_t index = 0; index < 1100; ++index) {
     replies.push_back(send_command(0, {"ROW.PUT", "t", make_key(index), "refused"}));
   }
