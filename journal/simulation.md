@@ -52,4 +52,5 @@ and 32 of 12,000.
 
 A write to the candidate 100 ms after its stalled request did not help `root-reread-after-sealing`: 0 of 3,000 seeds failed, although
 60 had a late seal. In three of the four that I read, the seal landed after the faults and the clients had stopped. A scripted
-phase after the faults, in a tenth of the seeds, gave 14 safety violations in 3,000. It is not in the simulation yet.
+phase after the faults, in a tenth of the seeds, gave 14 safety violations in 3,000. With it, on 58dc646, none of 100,000 seeds fails, and
+3,000 seeds catch all fifteen mutations.
