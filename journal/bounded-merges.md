@@ -81,3 +81,10 @@ on a cluster.
 At 50,000 writes/s of the shop workload, `perf` showed the checkpoint thread at a third of one CPU, about the same as the
 control thread and each of the primary's two reader threads. The rest of a checkpoint is waiting for the store. With
 scattered writes on uncached tables the thread waits for reads. Neither would gain from a second thread.
+
+## Two full-store tests changed their setup
+
+Their earlier versions were run against merges in steps, as an independent check of that change. One recovered, but no longer reached
+an abandoned checkpoint, since the checkpoint now writes a small run. In the other, the candidate could not take over: the
+overwritten table's base and its unmerged run were both live, so the test's capacity was below the live data, and there was no
+garbage to delete. The new setups restore both premises. Until it is merged, a table that is overwritten whole takes twice its space.
