@@ -79,7 +79,8 @@ are from `d32de8b`, on eight CPUs of a busy machine.
 {"scenario":"memory-1000000","memory_mib":[459.7,342.2]}
 ```
 
-**Open.** These figures are worse than the previous ones. None was timed alternately with the old code, or profiled.
+**Open.** These figures are worse than the previous ones. None was profiled. The first two did not
+recur in a [direct comparison](#repeats-against-530409f), and the others were not repeated.
 
 | Measure | Before | Now |
 | --- | --- | --- |
@@ -88,6 +89,16 @@ are from `d32de8b`, on eight CPUs of a busy machine.
 | Scan past 100,000 deleted rows before a checkpoint; `REV`, ms | 2.5; 2.7 | 4.0; 4.3 |
 | Scan of 10,000 rows; `REV`, ms | 2.1; 2.0 | 2.6; 3.1 |
 | Eight cold followers and a cold store, until warm | 10.1 s | Over 14 s, on a contended host |
+
+### Repeats against `530409f`
+
+On another machine of the same type, with a CPU wait of 1.4 s in all. The four rounds of gets alternated; `disk` ran once each.
+
+| Server | Unpipelined gets on 4 cores, thousand/s | `disk`, in the kernel's cache | `disk`, on the device |
+| --- | --- | --- | --- |
+| `530409f` | 248, 209, 240, 225 | 0.075/0.24/1.8 | 0.096/1.9/4.4 |
+| `58dc646` | 257, 232, 287, 255 | 0.031/0.15/0.26 | 0.091/1.6/4.5 |
+| `58dc646` with `--busy-poll 0` | 235, 254, 251, 265 | | |
 
 ## Commit `d32de8b` against `530409f`
 
