@@ -310,3 +310,31 @@ Three pinned runs of 15 s of commit `a4c5b61`, alternating with three of the tag
 - The host withheld the vCPUs for much longer during the first and third `baseline` runs, and their p99 is mostly the
   generator's own delay. They do not show a gain of that size.
 - In separate runs of `baseline`, p99 was 0.8 to 1.1 ms pinned and 1.5 to 1.7 ms unpinned.
+
+## Further runs of 58dc646
+
+On a second machine. `bench/measure_shop.py --duration 30`, pinned; steal is in hundredths of a second:
+
+```text
+shop: read 0.051/17.826/50.332 failed 0/9601584 send_delay_p99 14.942 near_adoption_p99 9.372 between_adoptions_p99 22.938 polled_cores 7.9 lag_p99 6.09 lock_us_p99 [5, 5, 6, 6, 7, 9, 46, 60] write_p99 157 puts/s 78 written/log 3.9 read/log 0.13 store_put_p99 135
+null: read 0.032/0.276/2.425 failed 0/1921668 send_delay_p99 0.086
+burst: read 0.046/0.326/22.282 failed 0/640353 send_delay_p99 0.049 followers 2 bursting_merchant 0.130/20.185/127.926
+stopped: read 0.042/1.040/8.651 failed 0/1917326 send_delay_p99 0.251 adoptions 0
+steal 8428
+shop: read 0.040/0.451/4.112 failed 0/9605120 send_delay_p99 0.105 near_adoption_p99 0.432 between_adoptions_p99 0.381 polled_cores 9.6 lag_p99 4.59 lock_us_p99 [4, 5, 6, 6, 6, 6, 7, 83] write_p99 169 puts/s 83 written/log 3.9 read/log 0.13 store_put_p99 130
+null: read 0.031/0.202/2.621 failed 0/1920588 send_delay_p99 0.086
+burst: read 0.044/0.196/3.867 failed 0/639492 send_delay_p99 0.034 followers 2 bursting_merchant 0.098/1.278/20.054
+stopped: read 0.038/0.166/5.505 failed 0/1918524 send_delay_p99 0.065 adoptions 0
+steal 1263
+shop: read 0.032/0.167/1.647 failed 0/9601490 send_delay_p99 0.062 near_adoption_p99 0.169 between_adoptions_p99 0.179 polled_cores 10.5 lag_p99 4.01 lock_us_p99 [4, 5, 6, 7, 12, 42, 44, 62] write_p99 159 puts/s 84 written/log 3.9 read/log 0.13 store_put_p99 135
+null: read 0.029/0.130/0.905 failed 0/1920130 send_delay_p99 0.059
+burst: read 0.042/0.165/2.687 failed 0/639210 send_delay_p99 0.041 followers 2 bursting_merchant 0.084/1.196/42.205
+stopped: read 0.039/0.373/5.603 failed 0/1919720 send_delay_p99 0.074 adoptions 0
+steal 723
+```
+
+Unpipelined gets on 4 cores, three alternating rounds, in thousands a second: 259 (257-304) for 530409f, 272 (245-310) for
+58dc646, and 265 (262-300) with `--busy-poll 0`.
+
+**Not repeated on this commit.** The steady run with 32 followers was attempted twice, and both times the followers were still
+[prewarming](s3-client.md#background-requests) when the machines had to be returned. The 4 TB run needs more machine time than was left.
