@@ -336,5 +336,7 @@ steal 723
 Unpipelined gets on 4 cores, three alternating rounds, in thousands a second: 259 (257-304) for 530409f, 272 (245-310) for
 58dc646, and 265 (262-300) with `--busy-poll 0`.
 
+`traffic` wrote 7.8 and read 1.9 bytes per log byte for the shop mix, and 13.6 and 3.0 for scattered writes.
+
 **Not repeated on this commit.** The steady run with 32 followers was attempted twice, and both times the followers were still
 [prewarming](s3-client.md#background-requests) when the machines had to be returned. The 4 TB run needs more machine time than was left.
