@@ -23,10 +23,20 @@ include(cmake/dependencies.cmake)
 include(cmake/targets.cmake)
 
 fstore_add_subdirectories(src)
+fstore_add_subdirectories(tools)
+
+add_executable(fstore src/main.cc)
+target_compile_definitions(fstore PRIVATE FSTORE_VERSION="${PROJECT_VERSION}")
+target_link_libraries(fstore PRIVATE fstore_cli fstore_tool_commands)
+if(NOT FSTORE_SANITIZERS)
+  target_link_libraries(fstore PRIVATE PkgConfig::jemalloc)
+endif()
+
 add_subdirectory(packaging)
 if(FSTORE_SANITIZERS)
   # Optimizing CLI11's instrumented templates takes two thirds of each file's compile time, and they run once.
   target_compile_options(fstore_cli PRIVATE -O0)
+  target_compile_options(fstore_tool_commands PRIVATE -O0)
   target_compile_options(fstore PRIVATE -O0)
 endif()
 if(FSTORE_BUILD_TESTS)

@@ -4,9 +4,9 @@ if(FSTORE_SANITIZERS)
   add_link_options(-fsanitize=${FSTORE_SANITIZERS})
 endif()
 
-# Adds each child of `parent` that has a CMakeLists.txt.
+# Adds each child and grandchild of `parent` that has a CMakeLists.txt.
 function(fstore_add_subdirectories parent)
-  file(GLOB list_files CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/${parent}/*/CMakeLists.txt)
+  file(GLOB list_files CONFIGURE_DEPENDS ${parent}/*/CMakeLists.txt ${parent}/*/*/CMakeLists.txt)
   foreach(list_file IN LISTS list_files)
     get_filename_component(directory ${list_file} DIRECTORY)
     add_subdirectory(${directory})
@@ -16,10 +16,8 @@ endfunction()
 # Builds the current directory as the library fstore_<name>. Further arguments are its dependencies.
 function(fstore_add_library name)
   file(GLOB sources CONFIGURE_DEPENDS *.cc)
-  list(FILTER sources EXCLUDE REGEX "/main\\.cc$")
   add_library(fstore_${name} STATIC ${sources})
-  get_filename_component(parent ${CMAKE_CURRENT_SOURCE_DIR} DIRECTORY)
-  target_include_directories(fstore_${name} PUBLIC ${parent})
+  target_include_directories(fstore_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR})
   target_link_libraries(fstore_${name} PUBLIC ${ARGN})
 endfunction()
 

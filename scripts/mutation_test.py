@@ -23,26 +23,26 @@ MUTATIONS: dict[str, list[Edit]] = {
     # The new term reaches the store only with the first checkpoint, so only a higher term deposes the candidate.
     "term-in-root": [
         Edit(
-            "primary/takeover.cc",
+            "cluster/primary/takeover.cc",
             "co_await replica.roots.replace_root(std::move(current), std::move(claim))",
             "StoredRoot{claim, current.etag}",
         ),
-        Edit("primary/takeover.cc", "end.root_term != term", "end.root_term > term"),
-        Edit("primary/term_verifier.cc", "root.term != term_", "root.term > term_"),
-        Edit("primary/primary.cc", "->term != term_", "->term > term_"),
+        Edit("cluster/primary/takeover.cc", "end.root_term != term", "end.root_term > term"),
+        Edit("cluster/primary/term_verifier.cc", "root.term != term_", "root.term > term_"),
+        Edit("cluster/primary/primary.cc", "->term != term_", "->term > term_"),
     ],
     "sealing": [
         Edit(
-            "primary/takeover.cc",
+            "cluster/primary/takeover.cc",
             "if (end.free_slot.term == term) co_return Leadership{std::move(*claimed), end, predecessor_address};",
             "if (term > 0) co_return Leadership{*claimed, {end.time, end.position, {term, end.free_slot.sequence}}};",
         )
     ],
     # Seals still link the terms, but no longer stop the old primary.
-    "seal-stops-writer": [Edit("primary/log_writer.cc", ".if_absent = true", ".if_absent = false")],
+    "seal-stops-writer": [Edit("cluster/primary/log_writer.cc", ".if_absent = true", ".if_absent = false")],
     "root-reread-after-sealing": [
         Edit(
-            "primary/takeover.cc",
+            "cluster/primary/takeover.cc",
             "    if (has_error_code(etag, ErrorCode::kPreconditionFailed)) {",
             "    if (etag && end.free_slot.term + 1 == term) {\n"
             "      co_return Leadership{*claimed, {end.time, end.position, {term, end.free_slot.sequence}}};\n"
@@ -50,10 +50,10 @@ MUTATIONS: dict[str, list[Edit]] = {
             "    if (has_error_code(etag, ErrorCode::kPreconditionFailed)) {",
         )
     ],
-    "permanent-seals": [Edit("checkpoint/garbage_collector.cc", "!is_seal &&", "(is_seal || true) &&")],
+    "permanent-seals": [Edit("cluster/checkpoint/garbage_collector.cc", "!is_seal &&", "(is_seal || true) &&")],
     "floor-check": [
         Edit(
-            "replication/log_tailer.cc",
+            "cluster/replication/log_tailer.cc",
             'co_return make_error(ErrorCode::kPreconditionFailed, "sequence {} is below the log floor", sequence);',
             "",
         )
@@ -61,15 +61,15 @@ MUTATIONS: dict[str, list[Edit]] = {
     # A starting node serves once it has reached the primary's committed position.
     "log-end-at-start": [
         Edit(
-            "engine/engine.cc", "freshness.servable.time != kDistantPast", "freshness.acknowledged.time != kDistantPast"
+            "engine/core/engine.cc", "freshness.servable.time != kDistantPast", "freshness.acknowledged.time != kDistantPast"
         )
     ],
     "barrier-covers-in-flight": [
-        Edit("primary/term_verifier.cc", "writer_.get_sent_position()", "writer_.get_committed_position()")
+        Edit("cluster/primary/term_verifier.cc", "writer_.get_sent_position()", "writer_.get_committed_position()")
     ],
     "term-verification": [
         Edit(
-            "primary/term_verifier.cc",
+            "cluster/primary/term_verifier.cc",
             "  const Result<StoredRoot> stored =",
             "  for (WaitingProbe& probe : std::exchange(probes, {})) probe.send_reply(probe.reply);\n"
             "  const Result<StoredRoot> stored =",
@@ -78,21 +78,21 @@ MUTATIONS: dict[str, list[Edit]] = {
     # A deposed primary answers CONFLICT, EXISTS and NOTABLE from old data.
     "failed-write-waits-for-commit": [
         Edit(
-            "primary/sequencer.cc",
+            "cluster/primary/sequencer.cc",
             "  sequenced_.push_back(std::move(write));",
             "  if (sequenced_.empty() && write.record.empty()) send_reply(write, write.result);\n"
             "  sequenced_.push_back(std::move(write));",
         )
     ],
     "final-read-check": [
-        Edit("server/session_reader.cc", "refusal = check_snapshot(read, &snapshot, now)", "refusal = std::nullopt")
+        Edit("server/session/session_reader.cc", "refusal = check_snapshot(read, &snapshot, now)", "refusal = std::nullopt")
     ],
     "adoption-rebase": [
-        Edit("engine/engine.cc", "plan.schema_epoch != current_->point.schema_epoch", "rebase_count < 0")
+        Edit("engine/core/engine.cc", "plan.schema_epoch != current_->point.schema_epoch", "rebase_count < 0")
     ],
-    "import-lease": [Edit("checkpoint/garbage_collector.cc", " && !holds_.is_import_open(import)", "")],
-    "export-lease": [Edit("checkpoint/lease_holds.cc", "if (exports_.empty() ||", "if (pack > 0 ||")],
-    "lease-renewal": [Edit("primary/lease_request.cc", "++lease.renewal_count;", "")],
+    "import-lease": [Edit("cluster/checkpoint/garbage_collector.cc", " && !holds_.is_import_open(import)", "")],
+    "export-lease": [Edit("cluster/checkpoint/lease_holds.cc", "if (exports_.empty() ||", "if (pack > 0 ||")],
+    "lease-renewal": [Edit("cluster/primary/lease_request.cc", "++lease.renewal_count;", "")],
 }
 
 

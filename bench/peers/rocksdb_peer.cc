@@ -15,11 +15,11 @@
 #include <iostream>
 #include <thread>
 
-#include "bench/dataset.h"
-#include "bench/histogram.h"
-#include "bench/values.h"
-#include "cli/options.h"
-#include "history/commands.h"
+#include "admin/cli/options.h"
+#include "tools/history/commands.h"
+#include "tools/load_generator/dataset.h"
+#include "tools/load_generator/histogram.h"
+#include "tools/load_generator/values.h"
 
 namespace fstore::bench {
 namespace {

@@ -10,11 +10,11 @@ install_peer() { [[ -L .tools/bin/peer-$1 ]] || install_conda_tool "peer-$1" "$2
 # RocksDB is not a dependency of the CMake build, so this program is linked by hand with the build's libraries.
 build_rocksdb_peer() {
   local prefix=$PWD/.tools/peer-rocksdb output=build/release/bin/rocksdb_peer source=bench/peers/rocksdb_peer.cc
-  local libraries=(build/release/src/{cli/libfstore_cli.a,bench/libfstore_bench.a,base/libfstore_base.a})
+  local libraries=(build/release/{src/admin/cli/libfstore_cli.a,tools/load_generator/libfstore_load_generator.a,src/runtime/base/libfstore_base.a})
   [[ -e $output && -z $(find "$source" "${libraries[@]}" -newer "$output") ]] && return 0
   print_step "Building $output"
   # shellcheck disable=SC2046  # pkg-config prints several words.
-  clang++-19 -std=c++20 -O2 -DNDEBUG -fuse-ld=lld-19 -Isrc -idirafter "$prefix/include" "$source" -o "$output" \
+  clang++-19 -std=c++20 -O2 -DNDEBUG -fuse-ld=lld-19 -Isrc -I. -idirafter "$prefix/include" "$source" -o "$output" \
     "${libraries[@]}" $(pkg-config --cflags --libs absl_strings jemalloc libxxhash spdlog) \
     "$prefix/lib/librocksdb.so" -Wl,-rpath,"$prefix/lib"
 }

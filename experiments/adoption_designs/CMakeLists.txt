@@ -1,3 +1,6 @@
+# These designs replace private functions, so they build only against commit 0a95955.
+return()
+
 # Each design is the product's executable with one function replaced and four wrapped. If the signature of a wrapped
 # function changes, the link fails until its mangled name is updated here.
 set(APPLY_SEGMENT _ZN6fstore6Engine13apply_segmentERKNS_7SegmentEPKNS_10TableNamesE)

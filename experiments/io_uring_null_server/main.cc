@@ -9,10 +9,10 @@
 #include <list>
 #include <thread>
 
-#include "base/address.h"
-#include "base/bytes.h"
-#include "bench/null_server.h"
-#include "cli/options.h"
+#include "admin/cli/options.h"
+#include "runtime/base/address.h"
+#include "runtime/base/bytes.h"
+#include "tools/load_generator/null_server.h"
 
 namespace fstore {
 namespace {

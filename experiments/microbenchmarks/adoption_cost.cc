@@ -4,11 +4,11 @@
 
 #include <CLI/CLI.hpp>
 
-#include "base/event_loop.h"
-#include "bench/random.h"
-#include "checkpoint/catalog_tables.h"
-#include "engine/engine.h"
+#include "cluster/checkpoint/catalog_tables.h"
+#include "engine/core/engine.h"
 #include "measurement.h"
+#include "runtime/base/event_loop.h"
+#include "tools/load_generator/random.h"
 
 // Sanitizer builds are not linked with jemalloc.
 #pragma weak mallctl

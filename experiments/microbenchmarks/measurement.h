@@ -4,8 +4,8 @@
 #include <ctime>
 #include <vector>
 
-#include "base/executor.h"
-#include "base/result.h"
+#include "runtime/base/executor.h"
+#include "runtime/base/result.h"
 
 namespace fstore::experiment {
 

@@ -5,9 +5,9 @@
 #include <array>
 #include <string>
 
-#include "bench/random.h"
+#include "engine/table/tree_writer.h"
 #include "measurement.h"
-#include "table/tree_writer.h"
+#include "tools/load_generator/random.h"
 
 namespace fstore::experiment {
 namespace {

@@ -7,11 +7,11 @@
 #include <map>
 #include <numeric>
 
-#include "bench/dataset.h"
-#include "engine/reads.h"
+#include "engine/core/reads.h"
+#include "engine/table/table_update.h"
 #include "measurement.h"
 #include "support/page_environment.h"
-#include "table/table_update.h"
+#include "tools/load_generator/dataset.h"
 
 namespace fstore::experiment {
 namespace {

@@ -70,15 +70,17 @@ def test_links_have_a_target(page):
     ("path", "text", "message"),
     [
         ("upper/a.cc", '#include "lower/a.h"', ""),
-        ("lower/a.h", '\n#include "upper/a.h"', "src/lower/a.h:2: lower depends on upper"),
-        ("lower/CMakeLists.txt", "fstore_add_library(lower fstore_upper)", "lower depends on upper"),
+        ("lower/a.h", '\n#include "upper/a.h"', "src/lower/a.h:2: src/lower depends on src/upper"),
+        ("lower/CMakeLists.txt", "fstore_add_library(lower fstore_upper)", "src/lower depends on src/upper"),
         ("other/a.h", "", "the table lacks src/other"),
     ],
 )
 def test_layout_check(tmp_path, path, text, message):
     for directory in ["docs", "src/upper", "src/lower", f"src/{Path(path).parent}"]:
         (tmp_path / directory).mkdir(parents=True, exist_ok=True)
-    (tmp_path / "docs/architecture.md").write_text("## Source layout\n\n| `upper` | |\n| `lower` | |\n")
+    (tmp_path / "docs/architecture.md").write_text("## Source layout\n\n| `src/upper` | |\n| `src/lower` | |\n")
+    for name in ["upper", "lower"]:
+        (tmp_path / "src" / name / "CMakeLists.txt").write_text(f"fstore_add_library({name})")
     (tmp_path / "src" / path).write_text(text)
     result = run_program(ROOT / "scripts/check_layout.py", tmp_path)
     assert result.returncode == bool(message)

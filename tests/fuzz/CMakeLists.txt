@@ -15,9 +15,9 @@ function(fstore_add_fuzzer name)
   add_test(NAME fuzz.${name} COMMAND ${name}_fuzzer -seed=1 -runs=20000 -max_len=512 ${dictionary})
 endfunction()
 
-set(format_directory ${PROJECT_SOURCE_DIR}/src/format)
+set(format_directory ${PROJECT_SOURCE_DIR}/src/storage/format)
 fstore_add_fuzzer(object ${format_directory}/catalog.cc ${format_directory}/coding.cc
                   ${format_directory}/log_segment.cc ${format_directory}/object_keys.cc)
 fstore_add_fuzzer(page ${format_directory}/page.cc)
-fstore_add_fuzzer(request ${PROJECT_SOURCE_DIR}/src/server/request_parser.cc)
+fstore_add_fuzzer(request ${PROJECT_SOURCE_DIR}/src/server/resp/request_parser.cc)
 target_link_libraries(request_fuzzer PRIVATE absl::strings)

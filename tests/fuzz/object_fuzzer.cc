@@ -1,9 +1,9 @@
 // Decodes the input as each stored object and replication message, under a valid checksum, and as an object key.
-#include "format/catalog.h"
-#include "format/log_segment.h"
-#include "format/pack.h"
-#include "format/root.h"
-#include "replication/messages.h"
+#include "cluster/replication/messages.h"
+#include "storage/format/catalog.h"
+#include "storage/format/log_segment.h"
+#include "storage/format/pack.h"
+#include "storage/format/root.h"
 
 namespace fstore {
 namespace {

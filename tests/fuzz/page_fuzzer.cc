@@ -3,7 +3,7 @@
 
 #include <set>
 
-#include "format/page.h"
+#include "storage/format/page.h"
 
 namespace fstore {
 namespace {

@@ -1,8 +1,8 @@
 // Parses a RESP request stream at once and in fragments. Both must give the same requests and errors.
 #include <algorithm>
 
-#include "base/result.h"
-#include "server/request_parser.h"
+#include "runtime/base/result.h"
+#include "server/resp/request_parser.h"
 
 namespace fstore {
 namespace {

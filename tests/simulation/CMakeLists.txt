@@ -1,6 +1,6 @@
 # The cluster harness, which the scenario tests of nodes also use.
 add_library(fstore_cluster STATIC client_connection.cc cluster.cc network.cc simulated_node.cc)
-target_link_libraries(fstore_cluster PUBLIC fstore_client fstore_node fstore_server fstore_support)
+target_link_libraries(fstore_cluster PUBLIC fstore_client fstore_node fstore_session fstore_support)
 
 add_library(fstore_simulation STATIC checkpoint_auditor.cc database_model.cc fault_injector.cc history.cc
             history_checker.cc request_generator.cc simulation.cc store_auditor.cc store_faults.cc transfer_client.cc

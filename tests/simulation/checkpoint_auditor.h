@@ -4,9 +4,9 @@
 #include <set>
 #include <string>
 
-#include "format/catalog.h"
-#include "format/root.h"
 #include "simulation/database_model.h"
+#include "storage/format/catalog.h"
+#include "storage/format/root.h"
 #include "support/memory_object_store.h"
 
 namespace fstore::simulation {

@@ -7,8 +7,8 @@
 #include <string>
 #include <vector>
 
-#include "client/resp.h"
-#include "server/session.h"
+#include "runtime/client/resp.h"
+#include "server/session/session.h"
 #include "simulation/network.h"
 
 namespace fstore::simulation {

@@ -6,10 +6,10 @@
 #include <string>
 #include <vector>
 
-#include "base/result.h"
-#include "format/lease.h"
-#include "format/log_segment.h"
-#include "primary/write.h"
+#include "cluster/primary/write.h"
+#include "runtime/base/result.h"
+#include "storage/format/lease.h"
+#include "storage/format/log_segment.h"
 
 namespace fstore::simulation {
 

@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "primary/write.h"
+#include "cluster/primary/write.h"
 #include "simulation/client_connection.h"
 
 namespace fstore::simulation {

@@ -9,7 +9,7 @@
 #include <set>
 #include <string>
 
-#include "replication/transport.h"
+#include "cluster/replication/transport.h"
 #include "support/scheduler.h"
 
 namespace fstore::simulation {

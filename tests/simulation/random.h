@@ -5,7 +5,7 @@
 #include <iterator>
 #include <random>
 
-#include "base/executor.h"
+#include "runtime/base/executor.h"
 
 namespace fstore::simulation {
 

@@ -3,7 +3,7 @@
 #include <memory>
 #include <string>
 
-#include "node/node.h"
+#include "cluster/node/node.h"
 #include "simulation/client_connection.h"
 #include "support/memory_object_store.h"
 

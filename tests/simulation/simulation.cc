@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <boost/container_hash/hash.hpp>
 
-#include "base/coverage.h"
+#include "runtime/base/coverage.h"
 #include "simulation/fault_injector.h"
 #include "simulation/history_checker.h"
 

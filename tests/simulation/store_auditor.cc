@@ -1,6 +1,6 @@
 #include "simulation/store_auditor.h"
 
-#include "base/coverage.h"
+#include "runtime/base/coverage.h"
 
 namespace fstore::simulation {
 namespace {

@@ -4,9 +4,9 @@
 #include <set>
 #include <string>
 
-#include "history/position_timeline.h"
 #include "simulation/checkpoint_auditor.h"
 #include "simulation/verdict.h"
+#include "tools/history/position_timeline.h"
 
 namespace fstore::simulation {
 

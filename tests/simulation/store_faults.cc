@@ -4,8 +4,8 @@
 
 #include <array>
 
-#include "format/coding.h"
-#include "format/object_keys.h"
+#include "storage/format/coding.h"
+#include "storage/format/object_keys.h"
 
 namespace fstore::simulation {
 

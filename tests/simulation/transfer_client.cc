@@ -1,6 +1,6 @@
 #include "simulation/transfer_client.h"
 
-#include "base/coverage.h"
+#include "runtime/base/coverage.h"
 #include "support/test_import.h"
 
 namespace fstore::simulation {

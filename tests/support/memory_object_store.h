@@ -11,8 +11,8 @@
 #include <string>
 #include <vector>
 
-#include "base/executor.h"
-#include "object_store/object_store.h"
+#include "runtime/base/executor.h"
+#include "storage/object_store/object_store.h"
 
 namespace fstore {
 

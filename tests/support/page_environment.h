@@ -1,6 +1,6 @@
 #pragma once
 
-#include "cache/page_loader.h"
+#include "cache/fetch/page_loader.h"
 #include "support/memory_object_store.h"
 #include "support/scheduler.h"
 

@@ -6,10 +6,10 @@
 #include <boost/json.hpp>
 #include <thread>
 
-#include "object_store/s3_client.h"
-#include "page_store/page_store.h"
+#include "storage/object_store/s3_client.h"
 #include "support/raw_http.h"
 #include "support/temporary_directory.h"
+#include "tools/page_store/page_store.h"
 
 namespace fstore {
 

@@ -8,7 +8,7 @@
 #include <string>
 #include <string_view>
 
-#include "base/address.h"
+#include "runtime/base/address.h"
 
 namespace fstore {
 

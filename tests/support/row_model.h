@@ -6,7 +6,7 @@
 #include <random>
 #include <vector>
 
-#include "engine/reads.h"
+#include "engine/core/reads.h"
 #include "support/page_environment.h"
 
 namespace fstore {

@@ -12,8 +12,8 @@
 #include <type_traits>
 #include <vector>
 
-#include "base/executor.h"
-#include "base/task_group.h"
+#include "runtime/base/executor.h"
+#include "runtime/base/task_group.h"
 
 namespace fstore {
 

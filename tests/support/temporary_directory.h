@@ -4,7 +4,7 @@
 #include <filesystem>
 #include <string>
 
-#include "base/result.h"
+#include "runtime/base/result.h"
 
 namespace fstore {
 

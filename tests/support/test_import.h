@@ -1,11 +1,11 @@
 // An importer for tests. It writes one pack per table straight into a bucket.
 #pragma once
 
-#include "format/import.h"
-#include "format/pack.h"
+#include "engine/table/tree_writer.h"
+#include "storage/format/import.h"
+#include "storage/format/pack.h"
 #include "support/page_environment.h"
 #include "support/row_model.h"
-#include "table/tree_writer.h"
 
 namespace fstore {
 

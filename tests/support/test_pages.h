@@ -3,7 +3,7 @@
 #include <string>
 #include <vector>
 
-#include "cache/cached_page.h"
+#include "cache/memory/cached_page.h"
 
 namespace fstore {
 

@@ -1,0 +1,73 @@
+#include "admin/bulk_load/import_commit.h"
+
+#include <algorithm>
+
+#include "admin/bulk_load/lease_keeper.h"
+#include "runtime/client/resp.h"
+
+namespace fstore {
+namespace {
+
+constexpr size_t kMaxTransactionBytes = 64 * kMiB - kKiB;
+
+std::string encode_transaction(std::span<const FinishedImport> imports, ExistingTables existing_tables) {
+  std::string commands;
+  client::append_command(commands, {"MULTI"});
+  for (const FinishedImport& import : imports) {
+    const std::string id = std::to_string(import.id);
+    const std::string contents = encode_object(import.contents);
+    std::vector<std::string_view> arguments = {"IMPORT.COMMIT", id, contents};
+    if (existing_tables == ExistingTables::kReplace) arguments.emplace_back("REPLACE");
+    client::append_command(commands, arguments);
+  }
+  client::append_command(commands, {"EXEC"});
+  return commands;
+}
+
+tl::unexpected<Error> make_unknown_outcome_error(const Error& cause) {
+  return make_error(ErrorCode::kUnavailable, "either all tables were imported or none: {}", cause.message);
+}
+
+// After a commit found some import no longer open. The primary forgets a commit after one lease duration, so "not open"
+// does not rule out that an earlier attempt committed.
+Result<ImportCommit> find_earlier_commit(DatabaseClient& database, std::span<const FinishedImport> imports,
+                                         const LeaseStatus& refused, const std::string& refusal) {
+  if (imports.size() == 1 && refused.state == LeaseState::kCommitted) return ImportCommit{refused.position, true};
+  const auto error = make_error(
+      ErrorCode::kPreconditionFailed,
+      "the primary replied {}; an import ends when it is committed or aborted, or its --lease passes", refusal);
+  bool are_all_committed = true;
+  Position position = 0;
+  for (const FinishedImport& import : imports) {
+    const Result<LeaseStatus> status = renew_import(database, import.id);
+    if (!status) return make_unknown_outcome_error(status.error());
+    if (status->state == LeaseState::kOpen) return error;
+    are_all_committed = are_all_committed && status->state == LeaseState::kCommitted;
+    position = status->position;
+  }
+  if (!are_all_committed) return make_unknown_outcome_error(error.value());
+  return ImportCommit{position, true};
+}
+
+}  // namespace
+
+Result<ImportCommit> commit_imports(DatabaseClient& database, std::span<const FinishedImport> imports,
+                                    ExistingTables existing_tables) {
+  const std::string commands = encode_transaction(imports, existing_tables);
+  if (commands.size() > kMaxTransactionBytes) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "the list of tables and packs has {} MiB, and one commit takes 64 MiB; import fewer tables at once",
+        commands.size() / kMiB);
+  }
+  const Result<std::vector<PrimaryReply>> replies = database.call_primary(commands, imports.size() + 2);
+  if (!replies) return make_unknown_outcome_error(replies.error());
+  const auto refusal = std::ranges::find_if(*replies, [](const PrimaryReply& reply) { return !reply.error.empty(); });
+  const PrimaryReply& reply = refusal != replies->end() ? *refusal : replies->back();
+  const Result<LeaseStatus> status = decode_lease_reply(reply);
+  FSTORE_RETURN_IF_ERROR(status);
+  if (status->state == LeaseState::kOpen) return ImportCommit{status->position};
+  return find_earlier_commit(database, imports, *status, reply.error);
+}
+
+}  // namespace fstore

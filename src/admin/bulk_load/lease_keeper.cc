@@ -1,0 +1,95 @@
+#include "admin/bulk_load/lease_keeper.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "runtime/client/resp.h"
+
+namespace fstore {
+namespace {
+
+constexpr Duration kMaxRenewalInterval = 1min;
+constexpr Duration kRenewalRetryDelay = 200ms;
+
+std::string encode_renewal(LeaseKind kind, LeaseId id, PackId max_held_pack) {
+  std::string command;
+  if (kind == LeaseKind::kImport) {
+    client::append_command(command, {"IMPORT.RENEW", std::to_string(id)});
+  } else {
+    client::append_command(command, {"EXPORT.RENEW", std::to_string(id), "MAXPACK", std::to_string(max_held_pack)});
+  }
+  return command;
+}
+
+Result<LeaseStatus> decode_first_reply(const std::vector<PrimaryReply>& replies) {
+  return decode_lease_reply(replies.front());
+}
+
+}  // namespace
+
+Result<LeaseStatus> decode_lease_reply(const PrimaryReply& reply) {
+  if (reply.error.empty() && !reply.integers.empty()) return LeaseStatus{LeaseState::kOpen, reply.integers.front()};
+  if (reply.error.starts_with("CONFLICT ") && !reply.integers.empty()) {
+    if (reply.error.ends_with(" is committed")) return LeaseStatus{LeaseState::kCommitted, reply.integers.front()};
+    if (reply.error.ends_with(" is not open")) return LeaseStatus{LeaseState::kClosed, reply.integers.front()};
+  }
+  return make_error(ErrorCode::kInvalidArgument, "the primary replied {}", reply.error);
+}
+
+Result<LeaseGrant> begin_lease(DatabaseClient& database, LeaseKind kind, Duration duration) {
+  std::string command;
+  client::append_command(command, {kind == LeaseKind::kImport ? "IMPORT.BEGIN" : "EXPORT.BEGIN", "LEASE",
+                                   std::to_string(to_milliseconds(duration))});
+  const Result<std::vector<PrimaryReply>> replies = database.call_primary(command, 1);
+  FSTORE_RETURN_IF_ERROR(replies);
+  const PrimaryReply& reply = replies->front();
+  if (reply.integers.size() != 2) return make_error(ErrorCode::kInvalidArgument, "the primary replied {}", reply.error);
+  return LeaseGrant{reply.integers[0], static_cast<LeaseId>(reply.integers[1])};
+}
+
+Result<LeaseStatus> renew_import(DatabaseClient& database, LeaseId import) {
+  return database.call_primary(encode_renewal(LeaseKind::kImport, import, 0), 1).and_then(decode_first_reply);
+}
+
+Result<LeaseStatus> end_lease(DatabaseClient& database, LeaseKind kind, LeaseId id) {
+  std::string command;
+  client::append_command(command, {kind == LeaseKind::kImport ? "IMPORT.ABORT" : "EXPORT.END", std::to_string(id)});
+  return database.call_primary(command, 1).and_then(decode_first_reply);
+}
+
+LeaseKeeper::LeaseKeeper(DatabaseClient& database, LeaseKind kind, LeaseId id, Duration duration)
+    : database_(database),
+      kind_(kind),
+      id_(id),
+      thread_([this, duration](const std::stop_token& stop_token) { renew_until_stopped(stop_token, duration); }) {}
+
+Status LeaseKeeper::check_lease() const {
+  if (!has_ended_) return database_.check_interrupt();
+  return make_error(ErrorCode::kPreconditionFailed, "{} {} was ended, or its --lease passed without a renewal",
+                    kind_ == LeaseKind::kImport ? "import" : "export", id_);
+}
+
+void LeaseKeeper::release_lease() {
+  thread_ = {};
+  if (const Result<LeaseStatus> status = end_lease(database_, kind_, id_); !status) {
+    spdlog::warn("lease {} stays until it expires: {}", id_, status.error().message);
+  }
+}
+
+void LeaseKeeper::renew_until_stopped(const std::stop_token& stop_token, Duration duration) {
+  const Duration interval = std::min(duration / 4, kMaxRenewalInterval);
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  std::condition_variable_any stopped;
+  Duration delay = interval;
+  while (!has_ended_ && !stopped.wait_for(lock, stop_token, delay, [&] { return stop_token.stop_requested(); })) {
+    const Result<LeaseStatus> status =
+        database_.call_primary_once(encode_renewal(kind_, id_, max_held_pack_), 1).and_then(decode_first_reply);
+    if (!status) spdlog::debug("renewing lease {}: {}", id_, status.error().message);
+    has_ended_ = status && status->state != LeaseState::kOpen;
+    delay = status ? interval : std::min(interval, kRenewalRetryDelay);
+  }
+}
+
+}  // namespace fstore

@@ -1,0 +1,232 @@
+#include "admin/cli/node_command.h"
+
+#include <spdlog/spdlog.h>
+
+#include <csignal>
+#include <cstdlib>
+#include <random>
+
+#include "admin/cli/options.h"
+#include "admin/cli/resource_limits.h"
+#include "admin/cli/security_options.h"
+#include "runtime/base/address.h"
+#include "runtime/metrics/logging.h"
+#include "server/process/node_process.h"
+
+namespace fstore {
+namespace {
+
+constexpr size_t kMaxDefaultCacheBytes = 4 * kGiB;
+constexpr size_t kMinOverlayLimitBytes = 64 * kMiB;
+constexpr size_t kMinCacheBytes = kMiB;
+constexpr size_t kMinDefaultBufferBytes = 4 * kMaxRequestBytes;
+constexpr size_t kMaxDefaultThreadCount = 8;
+
+struct NodeArguments {
+  NodeProcessOptions options;
+  SecurityOptions security;
+  std::string listen_address;
+  bool allow_anonymous = false;
+  bool is_promotable = false;
+};
+
+// Half of the usable CPUs; the node's other threads need the rest.
+size_t get_default_thread_count() { return std::clamp<size_t>(count_usable_cpus() / 2, 1, kMaxDefaultThreadCount); }
+
+Status validate_addresses(const NodeArguments& arguments) {
+  const Result<SocketAddress> address = resolve_address(arguments.listen_address);
+  FSTORE_RETURN_IF_ERROR(address);
+  if (!address->is_loopback() && arguments.security.users_path.empty() && !arguments.allow_anonymous) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--listen {} is not a loopback address, and anyone who reaches it could read and write; pass "
+                      "--users-file, or --allow-anonymous to accept that",
+                      arguments.listen_address);
+  }
+  if (!address->is_loopback() && !arguments.security.users_path.empty() && arguments.security.tls_key_path.empty()) {
+    spdlog::warn("without --tls-cert, passwords and rows cross the network unencrypted");
+  }
+  const std::string& advertised = arguments.options.node.advertise_address;
+  if (advertised.empty() && address->is_wildcard()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--listen {} is a wildcard address; pass --advertise with the address that other nodes use",
+                      arguments.listen_address);
+  }
+  if (advertised.empty()) return {};
+  // The name may resolve on other machines only, or only later, so a failed lookup is no error.
+  const Result<SocketAddress> resolved = resolve_address(advertised);
+  if (has_error_code(resolved, ErrorCode::kInvalidArgument) || (resolved && resolved->is_wildcard())) {
+    return make_error(ErrorCode::kInvalidArgument, "--advertise {} is not the HOST:PORT of one machine", advertised);
+  }
+  return {};
+}
+
+Status validate_arguments(const NodeArguments& arguments) {
+  const Duration retention = arguments.options.node.primary.checkpoint.retention;
+  const Duration snapshot_timeout = arguments.options.server.session.snapshot_timeout;
+  if (retention <= snapshot_timeout) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--retention {} must exceed --snapshot-timeout {}, or a snapshot's pages could be deleted",
+                      format_duration(retention), format_duration(snapshot_timeout));
+  }
+  return validate_addresses(arguments);
+}
+
+// Returns once one of `signals`, which are blocked, is pending, or with the node's fatal error. SIGHUP only reloads.
+Status wait_for_termination(const sigset_t& signals, Future<Error> fatal_error, NodeSecurity& security) {
+  constexpr timespec kPollInterval{.tv_nsec = Duration(50ms).count()};
+  while (!fatal_error.is_ready()) {
+    if (const int signal_number = sigtimedwait(&signals, nullptr, &kPollInterval); signal_number == SIGHUP) {
+      security.request_reload();
+    } else if (signal_number > 0) {
+      spdlog::info("stopping on signal {}", signal_number);
+      return {};
+    }
+  }
+  return tl::unexpected(fatal_error.take_value());
+}
+
+Status run_node(const NodeArguments& arguments) {
+  FSTORE_RETURN_IF_ERROR(validate_arguments(arguments));
+  NodeProcessOptions options = arguments.options;
+  if (arguments.is_promotable) options.node.role = StartupRole::kPromotableFollower;
+  if (options.node.advertise_address.empty()) options.node.advertise_address = arguments.listen_address;
+  // A follower's overlay can reach twice this limit, which is then half of its memory.
+  size_t& overlay_limit_bytes = options.node.primary.overlay_limit_bytes;
+  overlay_limit_bytes = std::clamp(options.node.memory_cache_bytes / 4, kMinOverlayLimitBytes, overlay_limit_bytes);
+  std::random_device entropy;
+  options.node.random_seed = std::uniform_int_distribution<uint64_t>()(entropy);
+
+  exclude_cpus(options.reader_cpus);
+  // Blocked before any thread starts, so that only wait_for_termination() receives them.
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGINT);
+  sigaddset(&signals, SIGTERM);
+  sigaddset(&signals, SIGHUP);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+
+  const Result<std::unique_ptr<NodeSecurity>> security = NodeSecurity::create(arguments.security);
+  FSTORE_RETURN_IF_ERROR(security);
+  options.server.security = security->get();
+
+  // A second process with the same address fails here, before it could take over from the first.
+  Result<FileDescriptor> listener = listen_on_address(arguments.listen_address);
+  FSTORE_RETURN_IF_ERROR(listener);
+  Result<MetricsListener> metrics_listener = open_metrics_listener(options.monitor, arguments.allow_anonymous);
+  FSTORE_RETURN_IF_ERROR(metrics_listener);
+  Result<std::unique_ptr<ObjectStore>> store = open_s3_store(options.store);
+  FSTORE_RETURN_IF_ERROR(store);
+  spdlog::info("listening on {} with {} reader threads and a memory cache of {}, store {}", arguments.listen_address,
+               options.thread_count, format_size(options.node.memory_cache_bytes), options.store.url);
+
+  NodeProcess process(options, std::move(*listener), std::move(*metrics_listener), std::move(*store));
+  FSTORE_RETURN_IF_ERROR(wait_for_termination(signals, process.get_fatal_error(), **security));
+  process.drain();
+  return {};
+}
+
+void add_node_options(CLI::App& command, NodeArguments& arguments) {
+  NodeProcessOptions& options = arguments.options;
+  options.thread_count = get_default_thread_count();
+  options.node.memory_cache_bytes =
+      std::clamp(get_memory_limit() / 4 / kMiB * kMiB, kMinCacheBytes, kMaxDefaultCacheBytes);
+
+  add_store_option(command, options.store.url);
+  command.add_option("--listen", arguments.listen_address, "Address for clients and replication")
+      ->type_name("HOST:PORT")
+      ->capture_default_str();
+  command.add_option("--advertise", options.node.advertise_address, "Address that others use; defaults to --listen")
+      ->type_name("HOST:PORT");
+  command.add_flag("--allow-anonymous", arguments.allow_anonymous, "Listen beyond loopback without credentials");
+  CLI::Option* metrics_address =
+      command
+          .add_option("--metrics-listen", options.monitor.listen_address, "Address for /metrics, /healthz and /readyz")
+          ->type_name("HOST:PORT");
+  command
+      .add_option("--metrics-token-file", options.monitor.token_path,
+                  "File with the bearer token that /metrics requires")
+      ->type_name("FILE")
+      ->needs(metrics_address);
+  command.add_option("--threads", options.thread_count, "Threads that serve clients")
+      ->check(CLI::Range(1, 256))
+      ->capture_default_str();
+  add_cpu_list_option(command, "--reader-cpus", options.reader_cpus,
+                      "Pin each thread that serves clients to one of these");
+  add_duration_option(command, "--busy-poll", options.server.busy_poll_time,
+                      "How long a busy thread that serves clients polls before it sleeps, while its CPU is not "
+                      "contended; 0 under a CPU quota of less than twice --threads");
+  add_size_option(command, "--memory-cache", options.node.memory_cache_bytes,
+                  "Memory limit; cached pages get what the overlay and buffers leave", kMinCacheBytes);
+  CLI::Option* cache_directory =
+      command.add_option("--cache-dir", options.disk_cache.directory, "Directory of this node's disk cache")
+          ->type_name("DIR");
+  add_size_option(command, "--disk-cache", options.disk_cache.capacity_bytes, "Size of the disk cache",
+                  DiskCacheOptions::kMinCapacityBytes)
+      ->needs(cache_directory);
+  add_size_option(command, "--disk-cache-write-rate", options.disk_cache.write_bytes_per_second,
+                  "Sustained bytes per second that the disk cache may write", kKiB)
+      ->needs(cache_directory);
+  command.add_option("--max-clients", options.server.max_connection_count, "Connections accepted at a time")
+      ->check(CLI::Range(1, 1 << 24))
+      ->capture_default_str();
+  add_size_option(command, "--client-buffer-limit", options.server.session.buffer_limit_bytes,
+                  "Memory for the requests and replies of all clients", 2 * kMaxRequestBytes)
+      ->default_str("a quarter of --memory-cache, 256MiB to 1GiB");
+  add_duration_option(command, "--snapshot-timeout", options.server.session.snapshot_timeout,
+                      "Lifetime of a client's snapshot", 1ms);
+  add_duration_option(command, "--page-fetch-timeout", options.server.session.page_fetch_timeout,
+                      "Time that a read waits for a page before UNAVAILABLE", 1ms);
+  add_duration_option(command, "--failover-timeout", options.node.failover_timeout,
+                      "Silence of the primary before a takeover", 100ms);
+  add_duration_option(command, "--auth-timeout", options.server.session.auth_timeout,
+                      "Time that a client has for the TLS handshake, and then for AUTH", 1ms);
+  add_security_options(command, arguments.security);
+
+  PrimaryOptions& primary = options.node.primary;
+  for (CLI::Option* option : {
+           add_duration_option(command, "--checkpoint-interval", primary.checkpoint.interval,
+                               "Time between checkpoints", 1ms),
+           add_duration_option(command, "--retention", primary.checkpoint.retention,
+                               "Time before an unreferenced object is deleted; exceeds every node's snapshot timeout"),
+           add_duration_option(command, "--write-timeout", primary.write_timeout,
+                               "Time within which a write gets its reply", 1ms),
+       }) {
+    option->group("Options that apply while the node is the primary");
+  }
+}
+
+void add_node_command(CLI::App& command, StartupRole role, int& exit_code) {
+  const auto arguments = std::make_shared<NodeArguments>();
+  arguments->options.node.role = role;
+  arguments->listen_address = role == StartupRole::kPrimary ? "127.0.0.1:7401" : "127.0.0.1:7402";
+  add_node_options(command, *arguments);
+  if (role == StartupRole::kFollower) {
+    command.add_flag("--promotable", arguments->is_promotable, "Take over when the primary fails, or on PROMOTE");
+  }
+  command.callback([&exit_code, &command, arguments] {
+    if (command.count("--client-buffer-limit") == 0) {
+      size_t& limit_bytes = arguments->options.server.session.buffer_limit_bytes;
+      limit_bytes = std::clamp(arguments->options.node.memory_cache_bytes / 4, kMinDefaultBufferBytes, limit_bytes);
+    }
+    // Polling would use up the quota, and the kernel would then stop all threads until the end of its period.
+    if (command.count("--busy-poll") == 0 &&
+        get_cpu_quota() < 2.0 * static_cast<double>(arguments->options.thread_count)) {
+      arguments->options.server.busy_poll_time = Duration::zero();
+    }
+    const BackgroundLogging logging;
+    if (const Status status = run_node(*arguments); !status) {
+      spdlog::error("{}", status.error().message);
+      exit_code = EXIT_FAILURE;
+    }
+  });
+}
+
+}  // namespace
+
+void add_node_commands(CLI::App& app, int& exit_code) {
+  add_node_command(*app.add_subcommand("primary", "Run a node that becomes the primary unless one is running"),
+                   StartupRole::kPrimary, exit_code);
+  add_node_command(*app.add_subcommand("follower", "Run a read replica"), StartupRole::kFollower, exit_code);
+}
+
+}  // namespace fstore

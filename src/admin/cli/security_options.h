@@ -1,0 +1,14 @@
+#pragma once
+
+#include <CLI/CLI.hpp>
+
+#include "server/auth/node_security.h"
+
+namespace fstore {
+
+// Adds --users-file, --tls-cert, --tls-key and the client options of replication. `options` must outlive `command`.
+void add_security_options(CLI::App& command, SecurityOptions& options);
+// Appends the command-line arguments that give a node the same `options`.
+void append_security_arguments(const SecurityOptions& options, std::vector<std::string>& arguments);
+
+}  // namespace fstore

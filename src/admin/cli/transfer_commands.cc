@@ -1,0 +1,204 @@
+#include "admin/cli/transfer_commands.h"
+
+#include <spdlog/spdlog.h>
+
+#include <memory>
+
+#include "admin/cli/client_options.h"
+#include "admin/cli/interrupt.h"
+#include "admin/cli/options.h"
+#include "admin/transfer/exporter.h"
+#include "admin/transfer/importer.h"
+#include "storage/object_store/credentials.h"
+
+namespace fstore {
+namespace {
+
+using transfer::DuplicatePolicy;
+using transfer::FileFormat;
+
+constexpr size_t kMaxThreadCount = 256;
+constexpr size_t kMaxDefaultThreadCount = 16;
+
+struct ConnectionArguments {
+  DatabaseClientOptions database;
+  client::ClientOptions client;
+};
+
+struct ImportArguments {
+  ConnectionArguments connection;
+  transfer::ImportOptions options;
+  std::vector<LeaseId> committed_imports;
+  std::vector<LeaseId> aborted_imports;
+};
+
+struct ExportArguments {
+  ConnectionArguments connection;
+  transfer::ExportOptions options;
+};
+
+template <typename Target, typename Choice>
+CLI::Option* add_choice_option(CLI::App& command, const std::string& name, Target& target,
+                               const std::map<std::string, Choice>& choices, const std::string& description) {
+  std::vector<std::string> names;
+  std::ranges::transform(choices, std::back_inserter(names), [](const auto& choice) { return choice.first; });
+  const auto store_choice = [&target, choices](const std::string& text) { target = choices.at(text); };
+  return command.add_option_function<std::string>(name, store_choice, description)
+      ->transform(CLI::IsMember(names, CLI::ignore_case));
+}
+
+template <typename Target>
+CLI::Option* add_format_option(CLI::App& command, Target& target, const std::string& description) {
+  return add_choice_option<Target, FileFormat>(
+      command, "--format", target, {{"csv", FileFormat::kCsv}, {"jsonl", FileFormat::kJsonLines}}, description);
+}
+
+void add_connection_options(CLI::App& command, ConnectionArguments& arguments) {
+  command.add_option("--store", arguments.database.store.url, "http(s)://HOST[:PORT]/BUCKET[/PREFIX] of the database")
+      ->required()
+      ->type_name("URL");
+  add_duration_option(command, "--retry-timeout", arguments.database.retry_timeout,
+                      "How long to retry a request while the store or the primary is unavailable");
+  add_client_options(command, arguments.client);
+}
+
+int run_with_database(ConnectionArguments arguments, absl::FunctionRef<Status(DatabaseClient&)> run_command) {
+  const Status status = client::Connector::create(arguments.client)
+                            .and_then([&](const client::Connector& connector) {
+                              arguments.database.connector = connector;
+                              return DatabaseClient::open(arguments.database, install_interrupt_handlers());
+                            })
+                            .and_then([&](const auto& database) { return run_command(*database); });
+  if (!status) spdlog::error("{}", status.error().message);
+  return status ? EXIT_SUCCESS : EXIT_FAILURE;
+}
+
+Status run_import(DatabaseClient& database, const ImportArguments& arguments) {
+  const transfer::ImportOptions& options = arguments.options;
+  if (!arguments.aborted_imports.empty()) return transfer::abort_imports(database, arguments.aborted_imports);
+  const Result<transfer::ImportSummary> summary =
+      arguments.committed_imports.empty()
+          ? transfer::import_files(database, options)
+          : transfer::commit_staged_imports(database, arguments.committed_imports, options.existing_tables);
+  FSTORE_RETURN_IF_ERROR(summary);
+  if (options.is_staged) {
+    spdlog::info("staged {} rows in {} tables; pass --commit {} before the lease ends", summary->row_count,
+                 summary->table_count, summary->import);
+    fmt::print("{}\n", summary->import);
+  } else {
+    fmt::print("imported {} rows in {} tables {} position {}\n", summary->row_count, summary->table_count,
+               summary->commit.is_repeated ? "at or before" : "at", summary->commit.position);
+  }
+  return {};
+}
+
+void add_input_options(CLI::App& command, transfer::InputOptions& input) {
+  command.add_option("files", input.paths, "CSV or JSON Lines files; - or none is standard input")->type_name("FILE");
+  add_format_option(command, input.format, "Default: by the file's extension, or else its first character");
+  command.add_option("--table", input.mapping.table, "The table of all rows, if the input has no field `table`")
+      ->type_name("NAME");
+  command
+      .add_option("--key-column", input.mapping.key_column,
+                  "The column or JSON member with the key; all others become one JSON value")
+      ->type_name("NAME");
+  command.add_flag("--keep-header-case", input.mapping.keeps_header_case,
+                   "Do not convert CSV column names to lower case in that JSON value");
+}
+
+void add_resource_options(CLI::App& command, transfer::ImportOptions& options) {
+  options.max_thread_count = std::min(count_usable_cpus(), kMaxDefaultThreadCount);
+  if (std::string path = get_environment_variable("TMPDIR"); !path.empty()) options.temporary_directory = path;
+  add_size_option(command, "--memory-limit", options.memory_limit, "Memory for sorting and uploading",
+                  transfer::ImportOptions::kMinMemoryPerThread);
+  command.add_option("--threads", options.max_thread_count, "Threads, as far as each gets 48MiB")
+      ->check(CLI::Range(size_t{1}, kMaxThreadCount))
+      ->capture_default_str();
+  command.add_option("--temp-dir", options.temporary_directory, "Holds a temporary file of about the input's size")
+      ->type_name("DIR")
+      ->capture_default_str();
+  command
+      .add_option("--resume-dir", options.resume_directory,
+                  "Keep that file and a journal here, so that the same command continues after a failure")
+      ->type_name("DIR");
+  add_duration_option(command, "--lease", options.lease_duration,
+                      "How long the store keeps the uploads of a dead or staged import", 1s);
+}
+
+void add_import_command(CLI::App& app, int& exit_code) {
+  auto arguments = std::make_shared<ImportArguments>();
+  transfer::ImportOptions& options = arguments->options;
+  CLI::App& command = *app.add_subcommand("import", "Create tables from CSV or JSON Lines files, all or nothing");
+  add_connection_options(command, arguments->connection);
+  add_input_options(command, options.input);
+  command.add_flag_function(
+      "--replace",
+      [&options](int64_t count) {
+        options.existing_tables = count > 0 ? ExistingTables::kReplace : ExistingTables::kRefuse;
+      },
+      "Replace existing tables of the same names, with all their rows");
+  add_choice_option<DuplicatePolicy, DuplicatePolicy>(command, "--on-duplicate", options.duplicate_policy,
+                                                      {{"error", DuplicatePolicy::kRefuse},
+                                                       {"first", DuplicatePolicy::kKeepFirst},
+                                                       {"last", DuplicatePolicy::kKeepLast}},
+                                                      "Which of several rows with the same key to keep")
+      ->default_str("error");
+  add_resource_options(command, options);
+  command.add_flag("--stage", options.is_staged, "Upload without committing, and print the import's id")
+      ->excludes("--replace");
+  command.add_option("--commit", arguments->committed_imports, "Commit these staged imports together")
+      ->type_name("ID")
+      ->check(CLI::Range(LeaseId{1}, kMaxLeaseId).description(""))
+      ->excludes("files", "--stage");
+  command.add_option("--abort", arguments->aborted_imports, "Discard these staged or failed imports")
+      ->type_name("ID")
+      ->check(CLI::Range(LeaseId{1}, kMaxLeaseId).description(""))
+      ->excludes("files", "--stage", "--commit");
+  command.callback([arguments, &exit_code] {
+    std::vector<std::string>& paths = arguments->options.input.paths;
+    if (paths.empty() && arguments->committed_imports.empty() && arguments->aborted_imports.empty()) {
+      if (isatty(STDIN_FILENO) != 0) throw CLI::RequiredError("FILE");
+      paths = {"-"};
+    }
+    exit_code = run_with_database(arguments->connection,
+                                  [&](DatabaseClient& database) { return run_import(database, *arguments); });
+  });
+}
+
+Status run_export(DatabaseClient& database, const transfer::ExportOptions& options) {
+  return transfer::export_tables(database, options).map([&](const transfer::ExportSummary& summary) {
+    if (summary.table_count == 0) spdlog::warn("no table's name starts with \"{}\"", options.prefix);
+    spdlog::info("exported {} rows in {} tables at position {}", summary.row_count, summary.table_count,
+                 summary.position);
+  });
+}
+
+void add_export_command(CLI::App& app, int& exit_code) {
+  auto arguments = std::make_shared<ExportArguments>();
+  transfer::ExportOptions& options = arguments->options;
+  CLI::App& command = *app.add_subcommand("export", "Write a consistent copy of tables as CSV or JSON Lines");
+  add_connection_options(command, arguments->connection);
+  command.add_option("--prefix", options.prefix, "Only the tables whose names start with this");
+  command.add_option("--output", options.output_path, "It appears when complete. Default: standard output")
+      ->type_name("FILE");
+  const CLI::Option* format = add_format_option(command, options.format, "Default: csv for FILE.csv, otherwise jsonl");
+  command.add_option("--threads", options.thread_count, "Parts of 4 MiB that are read and encoded at a time")
+      ->check(CLI::Range(size_t{1}, kMaxThreadCount))
+      ->capture_default_str();
+  add_duration_option(command, "--lease", options.lease_duration,
+                      "How long the store keeps the pages of a dead or paused export", 1s);
+  command.callback([arguments, format, &exit_code] {
+    const std::optional<FileFormat> implied_format = transfer::find_format_by_extension(arguments->options.output_path);
+    if (format->count() == 0 && implied_format) arguments->options.format = *implied_format;
+    exit_code = run_with_database(arguments->connection,
+                                  [&](DatabaseClient& database) { return run_export(database, arguments->options); });
+  });
+}
+
+}  // namespace
+
+void add_transfer_commands(CLI::App& app, int& exit_code) {
+  add_import_command(app, exit_code);
+  add_export_command(app, exit_code);
+}
+
+}  // namespace fstore

@@ -1,0 +1,1 @@
+fstore_add_library(inspect fstore_fetch fstore_metadata fstore_metrics absl::function_ref)

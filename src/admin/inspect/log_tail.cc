@@ -1,0 +1,158 @@
+#include "admin/inspect/log_tail.h"
+
+#include <deque>
+
+#include "runtime/base/task_group.h"
+#include "storage/format/log_segment.h"
+
+namespace fstore::inspect {
+namespace {
+
+constexpr size_t kReadAheadCount = 32;
+
+class LogReader {
+ public:
+  LogReader(ObjectStore& store, const Root& root, const ObjectSizes& objects, Findings& findings)
+      : store_(store), root_(root), findings_(findings), tail_{root.checkpoint.point.position} {
+    for (const auto& [key, size] : objects) {
+      if (const std::optional<LogSlot> slot = parse_log_key(key)) listed_sizes_.emplace(*slot, size);
+    }
+  }
+
+  // A seal must stop its term's primary however late that resumes, so it is never deleted.
+  Task<Status> check_earlier_seals() {
+    const Term end_term = root_.checkpoint.point.next_slot.term;
+    std::set<Term> sealed_terms;
+    std::vector<std::string> keys;
+    for (const auto& [slot, size] : listed_sizes_) {
+      if (slot.term >= end_term || size != kEnvelopeBytes) continue;
+      sealed_terms.insert(slot.term);
+      keys.push_back(get_log_key(slot));
+    }
+    for (Term term = 1; term < end_term; ++term) {
+      const std::string key = get_log_key({term, 0});
+      if (!sealed_terms.contains(term)) {
+        findings_.add_problem(key.substr(0, key.rfind('/') + 1), "the seal of this term is missing");
+      }
+    }
+    co_return co_await run_concurrently(keys.size(), kReadAheadCount,
+                                        [&](size_t index) { return check_seal(keys[index]); });
+  }
+
+  Task<Result<LogTail>> read_tail() {
+    std::deque<Future<Result<Segment>>> reads;  // Of `slot` and the slots after it.
+    TaskGroup tasks;
+    for (LogSlot slot = root_.checkpoint.point.next_slot; listed_sizes_.lower_bound(slot) != listed_sizes_.end();) {
+      for (LogSlot next{slot.term, slot.sequence + reads.size()};
+           reads.empty() || (reads.size() < kReadAheadCount && listed_sizes_.contains(next)); ++next.sequence) {
+        reads.push_back(tasks.spawn(read_slot(next)));
+      }
+      const Result<Segment> segment = co_await reads.front();
+      reads.pop_front();
+      if (has_error_code(segment, ErrorCode::kNotFound) && !is_known_to_be_written(slot)) {
+        note_free_slot(slot);
+        break;
+      }
+      const Status status = segment.and_then([&](const Segment& valid) { return add_segment(slot, valid); });
+      FSTORE_CO_RETURN_IF_ERROR(findings_.record_check(get_log_key(slot), status));
+      if (!status) is_position_known_ = false;
+      const bool ends_term = segment ? !segment->bytes : is_listed_as_seal(slot) || starts_later_term(slot);
+      if (ends_term) reads.clear();  // Segments behind a seal were never committed.
+      ends_term ? ++slot.term : ++slot.sequence;
+    }
+    co_return std::move(tail_);
+  }
+
+ private:
+  Task<Status> check_seal(std::string key) {
+    ++findings_.object_count;
+    const auto check = [](const SharedBytes& bytes) { return decode_object<Seal>(*bytes).map([](Seal) {}); };
+    co_return findings_.record_check(key, co_await check_object(store_, {key}, check));
+  }
+
+  // A seal is returned as a segment without bytes.
+  Task<Result<Segment>> read_slot(LogSlot slot) {
+    Segment segment;
+    const auto check = [&](const SharedBytes& bytes) {
+      if (bytes->size() == kEnvelopeBytes) return decode_object<Seal>(*bytes).map([](Seal) {});
+      return decode_segment(bytes).map([&](Segment&& decoded) { segment = std::move(decoded); });
+    };
+    FSTORE_CO_RETURN_IF_ERROR(co_await check_object(store_, {get_log_key(slot)}, check));
+    co_return segment;
+  }
+
+  Status add_segment(LogSlot slot, const Segment& segment) {
+    ++findings_.object_count;
+    if (!segment.bytes) return {};
+    const SegmentHeader& header = segment.header;
+    if (header.database_id != root_.database_id || header.slot != slot) {
+      return make_error(ErrorCode::kCorrupt, "it holds {} of database {:016x}", get_log_key(header.slot),
+                        header.database_id);
+    }
+    if (std::exchange(is_position_known_, true) && header.previous_position != tail_.end_position) {
+      return make_error(ErrorCode::kCorrupt, "it follows position {}, but the log before it ends at position {}",
+                        header.previous_position, tail_.end_position);
+    }
+    tail_.end_position = header.previous_position + segment.records.size();
+    ++tail_.segment_count;
+    tail_.byte_count += segment.bytes->size();
+    findings_.byte_count += segment.bytes->size();
+    for (const LogRecord& record : segment.records) {
+      for (const Operation& operation : record) add_attachment(operation);
+    }
+    return {};
+  }
+
+  void add_attachment(const Operation& operation) {
+    if (operation.type == OperationType::kAttachTable) {
+      tail_.attached_tables.push_back(
+          {operation.table, std::string(operation.key), {decode_valid_value<Tree>(operation.value)}});
+    } else if (operation.type == OperationType::kAttachPacks) {
+      std::ranges::copy(decode_valid_value<std::vector<PackUsage>>(operation.value),
+                        std::back_inserter(tail_.attached_packs));
+    }
+  }
+
+  [[nodiscard]] bool is_listed_as_seal(LogSlot slot) const {
+    const auto entry = listed_sizes_.find(slot);
+    return entry != listed_sizes_.end() && entry->second == kEnvelopeBytes;
+  }
+  [[nodiscard]] bool starts_later_term(LogSlot slot) const {
+    return listed_sizes_.contains({slot.term + 1, slot.sequence});
+  }
+
+  // Whether the listing, which preceded the read of `slot`, has an object that is written only after that slot.
+  [[nodiscard]] bool is_known_to_be_written(LogSlot slot) const {
+    return std::any_of(listed_sizes_.lower_bound(slot), listed_sizes_.end(), [&](const auto& entry) {
+      const LogSlot other = entry.first;
+      return other.sequence >= slot.sequence &&
+             (other == slot || other.term > slot.term || entry.second == kEnvelopeBytes ||
+              other.sequence >= slot.sequence + kMaxSegmentsInFlight);
+    });
+  }
+
+  void note_free_slot(LogSlot slot) {
+    findings_.notes.push_back(
+        fmt::format("the log ends at {}, and {} later segments exist; they were in flight, unless that object was lost",
+                    get_log_key(slot), std::distance(listed_sizes_.lower_bound(slot), listed_sizes_.end())));
+  }
+
+  ObjectStore& store_;
+  const Root& root_;
+  Findings& findings_;
+  std::map<LogSlot, uint64_t> listed_sizes_;
+  LogTail tail_;
+  bool is_position_known_ = true;
+};
+
+}  // namespace
+
+Task<Result<LogTail>> read_log_tail(ObjectStore& store, const Root& root, Findings& findings) {
+  const Result<ObjectSizes> objects = co_await list_all_objects(store, "log/");
+  FSTORE_CO_RETURN_IF_ERROR(objects);
+  LogReader reader(store, root, *objects, findings);
+  FSTORE_CO_RETURN_IF_ERROR(co_await reader.check_earlier_seals());
+  co_return co_await reader.read_tail();
+}
+
+}  // namespace fstore::inspect

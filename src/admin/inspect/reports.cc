@@ -1,0 +1,231 @@
+#include "admin/inspect/reports.h"
+
+#include <boost/json/array.hpp>
+
+#include "admin/inspect/stored_database.h"
+#include "runtime/metrics/logging.h"
+#include "storage/metadata/stored_objects.h"
+
+namespace fstore::inspect {
+namespace {
+
+namespace json = boost::json;
+
+struct TableSize {
+  explicit TableSize(const TableDescriptor& descriptor)
+      : row_count(descriptor.base.row_count), byte_count(descriptor.base.byte_count) {
+    for (const Tree& run : descriptor.runs) {
+      row_count += run.row_count;
+      byte_count += run.byte_count;
+    }
+  }
+
+  uint64_t row_count;  // Includes the versions and deletions in runs.
+  uint64_t byte_count;
+};
+
+// The checkpoints of one root whose catalogs can be rebuilt: those from its oldest full catalog on.
+struct History {
+  Root root;
+  std::map<uint64_t, uint32_t> shard_counts;  // Has id 0 while the root retains every checkpoint.
+
+  [[nodiscard]] uint64_t get_first_id() const { return shard_counts.begin()->first; }
+};
+
+Task<Result<History>> read_history(ObjectStore& store) {
+  Result<Root> root = co_await read_root(store);
+  FSTORE_CO_RETURN_IF_ERROR(root);
+  Result<std::map<uint64_t, uint32_t>> shard_counts = co_await list_full_catalogs(store, *root);
+  FSTORE_CO_RETURN_IF_ERROR(shard_counts);
+  if (root->checkpoint_terms.size() == root->checkpoint.id) shard_counts->emplace(0, 0);
+  co_return History{std::move(*root), std::move(*shard_counts)};
+}
+
+Task<Result<Catalog>> read_catalog_at(ObjectStore& store, const History& history, uint64_t id) {
+  Root root = history.root;
+  if (id < history.get_first_id() || id > root.checkpoint.id) {
+    co_return make_error(ErrorCode::kInvalidArgument, "checkpoint {} is not available; checkpoints {} to {} are", id,
+                         history.get_first_id(), root.checkpoint.id);
+  }
+  root.checkpoint_terms.resize(root.checkpoint_terms.size() - (root.checkpoint.id - id));
+  root.checkpoint.id = id;
+  std::tie(root.catalog_checkpoint_id, root.catalog_shard_count) = *std::prev(history.shard_counts.upper_bound(id));
+  co_return co_await read_catalog(store, root);
+}
+
+void add_findings(const Findings& findings, json::object& report) {
+  json::array damage;
+  for (const auto& [key, object] : findings.damaged_objects) {
+    json::array tables;
+    for (const std::string& name : object.tables) tables.emplace_back(escape_unprintable(name));
+    damage.push_back(json::object{{"object", key},
+                                  {"problems", json::array(object.problems.begin(), object.problems.end())},
+                                  {"tables", std::move(tables)}});
+  }
+  report["damage"] = std::move(damage);
+  report["notes"] = json::array(findings.notes.begin(), findings.notes.end());
+}
+
+void add_catalog_totals(const Catalog& catalog, json::object& report) {
+  uint64_t row_count = 0;
+  for (const auto& [id, table] : catalog.tables) row_count += TableSize(table.descriptor).row_count;
+  uint64_t total_bytes = 0;
+  uint64_t live_bytes = 0;
+  for (const auto& [id, usage] : catalog.packs) {
+    total_bytes += usage.total_bytes;
+    live_bytes += usage.live_bytes;
+  }
+  const auto count_leases = [&](Lease::State state) {
+    return std::ranges::count(catalog.leases, state, [](const auto& entry) { return entry.second.state; });
+  };
+  report.insert({{"table_count", catalog.tables.size()},
+                 {"stored_row_count", row_count},
+                 {"live_bytes", live_bytes},
+                 {"pack_count", catalog.packs.size()},
+                 {"pack_bytes", total_bytes},
+                 {"open_import_count", count_leases(Lease::State::kImporting)},
+                 {"open_export_count", count_leases(Lease::State::kExporting)}});
+}
+
+json::object describe_change(const CatalogEntry* before, const CatalogEntry* after) {
+  FSTORE_CHECK(before != nullptr || after != nullptr);
+  const CatalogEntry& table = after != nullptr ? *after : *before;
+  const bool is_renamed = before != nullptr && before->name != table.name;
+  const TableSize old_size(before != nullptr ? before->descriptor : TableDescriptor());
+  const TableSize new_size(after != nullptr ? after->descriptor : TableDescriptor());
+  return {{"change", before == nullptr  ? "created"
+                     : after == nullptr ? "dropped"
+                     : is_renamed       ? "renamed"
+                                        : "rewritten"},
+          {"id", table.id},
+          {"name", escape_unprintable(table.name)},
+          {"previous_name", is_renamed ? json::value(escape_unprintable(before->name)) : nullptr},
+          {"stored_row_change", static_cast<int64_t>(new_size.row_count - old_size.row_count)},
+          {"byte_change", static_cast<int64_t>(new_size.byte_count - old_size.byte_count)}};
+}
+
+}  // namespace
+
+Task<Result<json::object>> report_summary(ObjectStore& store) {
+  Findings findings;
+  const Result<std::optional<StoredDatabase>> database =
+      co_await read_database(store, MetadataScope::kNeeded, findings);
+  FSTORE_CO_RETURN_IF_ERROR(database);
+  json::object report;
+  if (*database) {
+    const auto& [root, catalog, log] = **database;
+    const Result<ObjectSizes> objects = co_await list_all_objects(store, "");
+    FSTORE_CO_RETURN_IF_ERROR(objects);
+    uint64_t object_bytes = 0;
+    for (const auto& [key, size] : *objects) object_bytes += size;
+    report = {{"database_id", fmt::format("{:016x}", root.database_id)},
+              {"format_version", kFormatVersion},
+              {"term", root.term},
+              {"primary_address", escape_unprintable(root.primary_address)},
+              {"checkpoint_id", root.checkpoint.id},
+              {"checkpoint_position", root.checkpoint.point.position},
+              {"log_end_position", log.end_position},
+              {"log_segment_count", log.segment_count},
+              {"log_bytes", log.byte_count}};
+    add_catalog_totals(catalog, report);
+    report.insert({{"object_count", objects->size()}, {"object_bytes", object_bytes}});
+  }
+  add_findings(findings, report);
+  co_return report;
+}
+
+Task<Result<json::object>> report_checkpoints(ObjectStore& store) {
+  const Result<History> history = co_await read_history(store);
+  FSTORE_CO_RETURN_IF_ERROR(history);
+  const Root& root = history->root;
+  const Result<std::vector<Manifest>> manifests =
+      co_await read_manifests(store, root, root.checkpoint.id - root.checkpoint_terms.size());
+  FSTORE_CO_RETURN_IF_ERROR(manifests);
+  json::array rows;
+  for (const Manifest& manifest : *manifests) {
+    const Checkpoint& checkpoint = manifest.checkpoint;
+    rows.push_back(json::object{{"id", checkpoint.id},
+                                {"term", root.get_checkpoint_name(checkpoint.id).term},
+                                {"position", checkpoint.point.position},
+                                {"schema_epoch", checkpoint.point.schema_epoch},
+                                {"changed_table_count", manifest.tables.size()},
+                                {"dropped_table_count", manifest.dropped_tables.size()},
+                                {"changed_pack_count", manifest.packs.size()},
+                                {"is_available", checkpoint.id >= history->get_first_id()}});
+  }
+  json::object report;
+  report["checkpoints"] = std::move(rows);
+  co_return report;
+}
+
+Task<Result<json::object>> report_tables(ObjectStore& store, std::optional<uint64_t> checkpoint_id,
+                                         std::string prefix) {
+  const Result<History> history = co_await read_history(store);
+  FSTORE_CO_RETURN_IF_ERROR(history);
+  const Result<Catalog> catalog =
+      co_await read_catalog_at(store, *history, checkpoint_id.value_or(history->root.checkpoint.id));
+  FSTORE_CO_RETURN_IF_ERROR(catalog);
+  std::vector<const CatalogEntry*> tables;
+  for (const auto& [id, table] : catalog->tables) {
+    if (table.name.starts_with(prefix)) tables.push_back(&table);
+  }
+  std::ranges::sort(tables, {}, &CatalogEntry::name);
+  json::array rows;
+  for (const CatalogEntry* table : tables) {
+    const TableSize size(table->descriptor);
+    rows.push_back(json::object{{"name", escape_unprintable(table->name)},
+                                {"id", table->id},
+                                {"stored_row_count", size.row_count},
+                                {"bytes", size.byte_count},
+                                {"run_count", table->descriptor.runs.size()}});
+  }
+  json::object report{{"checkpoint_id", catalog->checkpoint.id},
+                      {"checkpoint_position", catalog->checkpoint.point.position}};
+  report["tables"] = std::move(rows);
+  co_return report;
+}
+
+Task<Result<json::object>> report_difference(ObjectStore& store, uint64_t from_id, uint64_t to_id, std::string prefix) {
+  const Result<History> history = co_await read_history(store);
+  FSTORE_CO_RETURN_IF_ERROR(history);
+  const Result<Catalog> from = co_await read_catalog_at(store, *history, from_id);
+  FSTORE_CO_RETURN_IF_ERROR(from);
+  const Result<Catalog> to = co_await read_catalog_at(store, *history, to_id);
+  FSTORE_CO_RETURN_IF_ERROR(to);
+
+  // The earlier and the later entry of each table, by its last name and its id.
+  std::map<std::pair<std::string_view, TableId>, std::pair<const CatalogEntry*, const CatalogEntry*>> changes;
+  for (const auto& [id, table] : from->tables) {
+    if (!to->tables.contains(id) && table.name.starts_with(prefix)) changes[{table.name, id}] = {&table, nullptr};
+  }
+  for (const auto& [id, table] : to->tables) {
+    const auto entry = from->tables.find(id);
+    const CatalogEntry* before = entry != from->tables.end() ? &entry->second : nullptr;
+    if (before != nullptr && before->name == table.name && before->descriptor == table.descriptor) continue;
+    if (table.name.starts_with(prefix) || (before != nullptr && before->name.starts_with(prefix))) {
+      changes[{table.name, id}] = {before, &table};
+    }
+  }
+  json::array rows;
+  for (const auto& [name, entries] : changes) rows.push_back(describe_change(entries.first, entries.second));
+  json::object report{{"from_position", from->checkpoint.point.position},
+                      {"to_position", to->checkpoint.point.position}};
+  report["changes"] = std::move(rows);
+  co_return report;
+}
+
+Task<Result<json::object>> report_verification(ObjectStore& store, VerifyOptions options) {
+  const Result<Verification> result = co_await verify_database(store, options);
+  FSTORE_CO_RETURN_IF_ERROR(result);
+  json::object report{{"checkpoint_id", result->checkpoint.id},
+                      {"log_end_position", result->log_end_position},
+                      {"checked_object_count", result->findings.object_count},
+                      {"checked_page_count", result->page_count},
+                      {"checked_bytes", result->findings.byte_count},
+                      {"collected_pack_count", result->collected_pack_count},
+                      {"damaged_object_count", result->findings.damaged_objects.size()}};
+  add_findings(result->findings, report);
+  co_return report;
+}
+
+}  // namespace fstore::inspect

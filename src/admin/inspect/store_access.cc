@@ -1,0 +1,51 @@
+#include "admin/inspect/store_access.h"
+
+#include "runtime/base/task_group.h"
+
+namespace fstore::inspect {
+namespace {
+
+constexpr int kMaxAttemptCount = 3;
+
+Task<> keep_first_error(Task<Status> task, Status& first_error) {
+  Status status = co_await task;
+  if (first_error) first_error = std::move(status);
+}
+
+}  // namespace
+
+Task<Result<ObjectSizes>> list_all_objects(ObjectStore& store, std::string prefix) {
+  ObjectSizes sizes;
+  std::optional<std::string> continuation_token;
+  do {
+    Result<ObjectListing> listing = co_await store.list_objects(prefix, continuation_token);
+    FSTORE_CO_RETURN_IF_ERROR(listing);
+    for (ObjectSummary& object : listing->objects) sizes.emplace(std::move(object.key), object.size);
+    continuation_token = std::move(listing->continuation_token);
+  } while (continuation_token);
+  co_return sizes;
+}
+
+Task<Status> check_object(ObjectStore& store, GetRequest request, Checker check) {
+  for (int attempt = 1;; ++attempt) {
+    const Result<StoredObject> object = co_await store.get_object(request);
+    Status status = object.and_then([&](const StoredObject& stored) { return check(stored.body); });
+    if (request.range && has_error_code(object, ErrorCode::kInvalidArgument)) status.error().code = ErrorCode::kCorrupt;
+    const bool is_transient =
+        has_error_code(status, ErrorCode::kCorrupt) || has_error_code(status, ErrorCode::kUnavailable);
+    if (!is_transient || attempt == kMaxAttemptCount) co_return status;
+  }
+}
+
+Task<Status> run_concurrently(size_t item_count, size_t concurrency, absl::FunctionRef<Task<Status>(size_t)> run_item) {
+  Status status;
+  TaskGroup tasks;
+  for (size_t index = 0; index < item_count && status; ++index) {
+    tasks.spawn(keep_first_error(run_item(index), status));
+    co_await tasks.wait_for_task_count(concurrency - 1);
+  }
+  co_await tasks.join();
+  co_return status;
+}
+
+}  // namespace fstore::inspect

@@ -1,0 +1,127 @@
+#include "admin/inspect/stored_database.h"
+
+#include "storage/metadata/stored_objects.h"
+
+namespace fstore::inspect {
+namespace {
+
+constexpr int kMaxRestartCount = 10;
+constexpr size_t kConcurrency = 32;
+
+bool is_retained(const Root& root, CheckpointName name) {
+  return root.retains_checkpoint(name.id) && root.get_checkpoint_name(name.id).term == name.term;
+}
+
+bool may_be_collected(const std::string& key, const Root& root) {
+  if (const std::optional<LogSlot> slot = parse_log_key(key)) return *slot < root.checkpoint.point.next_slot;
+  const std::optional<CheckpointName> name = parse_checkpoint_key(key);
+  return name && !is_retained(root, *name);
+}
+
+Status check_content(const std::string& key, std::string_view bytes, const Root& root) {
+  const std::optional<CheckpointName> name = parse_checkpoint_key(key);
+  if (!name) return open_envelope(bytes, ObjectType::kHotSet).map([](std::string_view) {});
+  if (key == get_page_list_key(*name)) return decode_object<PageList>(bytes).map([](const PageList&) {});
+  const Result<Manifest> manifest = decode_object<Manifest>(bytes);
+  FSTORE_RETURN_IF_ERROR(manifest);
+  const Checkpoint& checkpoint = manifest->checkpoint;
+  if (checkpoint.id == name->id && (name->id != root.checkpoint.id || checkpoint == root.checkpoint)) return {};
+  return make_error(ErrorCode::kCorrupt, "it holds another checkpoint: id {} at position {}", checkpoint.id,
+                    checkpoint.point.position);
+}
+
+Task<Status> check_metadata_object(ObjectStore& store, std::string key, const Root& root, Findings& findings) {
+  const Status status = co_await check_object(store, {key}, [&](const SharedBytes& bytes) {
+    findings.byte_count += bytes->size();
+    return check_content(key, *bytes, root);
+  });
+  if (key == kHotSetKey && has_error_code(status, ErrorCode::kNotFound)) co_return Status();
+  ++findings.object_count;
+  co_return findings.record_check(key, status);
+}
+
+Task<Status> check_retained_objects(ObjectStore& store, const Root& root, Findings& findings) {
+  const Result<std::map<uint64_t, uint32_t>> catalogs = co_await list_full_catalogs(store, root);
+  FSTORE_CO_RETURN_IF_ERROR(catalogs);
+  std::vector<std::string> keys{std::string(kHotSetKey)};
+  for (uint64_t id = root.checkpoint.id; root.retains_checkpoint(id); --id) {
+    const CheckpointName name = root.get_checkpoint_name(id);
+    keys.insert(keys.end(), {get_manifest_key(name), get_page_list_key(name)});
+    for (uint32_t index = 0; catalogs->contains(id) && index < catalogs->at(id); ++index) {
+      keys.push_back(get_catalog_shard_key(name, index));
+    }
+  }
+  co_return co_await run_concurrently(keys.size(), kConcurrency, [&](size_t index) {
+    return check_metadata_object(store, keys[index], root, findings);
+  });
+}
+
+Task<Result<std::optional<StoredDatabase>>> read_database_at(ObjectStore& store, Root root, MetadataScope scope,
+                                                             Findings& findings) {
+  Result<Catalog> catalog = co_await read_catalog(store, root);
+  if (!catalog && !is_damage(catalog.error())) co_return tl::unexpected(catalog.error());
+  if (scope == MetadataScope::kRetained || !catalog) {
+    FSTORE_CO_RETURN_IF_ERROR(co_await check_retained_objects(store, root, findings));
+  }
+  if (!catalog && findings.damaged_objects.empty())
+    co_return make_error(ErrorCode::kUnavailable, "{}", catalog.error().message);
+  Result<LogTail> log = co_await read_log_tail(store, root, findings);
+  FSTORE_CO_RETURN_IF_ERROR(log);
+  if (!catalog) co_return std::nullopt;
+  co_return StoredDatabase{std::move(root), std::move(*catalog), std::move(*log)};
+}
+
+}  // namespace
+
+void StoredDatabase::include_attachments() {
+  for (const CatalogEntry& table : log.attached_tables) catalog.tables.emplace(table.id, table);
+  for (const PackUsage& usage : log.attached_packs) catalog.packs.emplace(usage.pack, usage);
+}
+
+Task<Result<Root>> read_root(ObjectStore& store) {
+  Result<Root> root = co_await read_object<Root>(store, {std::string(kRootKey), {}, Priority::kControl});
+  if (!has_error_code(root, ErrorCode::kNotFound)) co_return root;
+  const Result<ObjectListing> listing = co_await store.list_objects("", std::nullopt);
+  const auto is_ours = [](const ObjectSummary& object) {
+    return parse_log_key(object.key) || parse_pack_key(object.key) || parse_checkpoint_key(object.key);
+  };
+  if (listing && std::ranges::any_of(listing->objects, is_ours)) co_return root;
+  co_return make_error(ErrorCode::kInvalidArgument, "--store names no fstore database: it has no object '{}'",
+                       kRootKey);
+}
+
+Task<Result<std::optional<StoredDatabase>>> read_database(ObjectStore& store, MetadataScope scope, Findings& findings) {
+  Result<Root> root = co_await read_root(store);
+  for (int restart_count = 0; root && restart_count <= kMaxRestartCount; ++restart_count) {
+    findings = {.object_count = 1};
+    Result<std::optional<StoredDatabase>> database = co_await read_database_at(store, *root, scope, findings);
+    if (!database || findings.damaged_objects.empty()) co_return database;
+    root = co_await read_root(store);
+    const auto is_collected = [&](const auto& entry) {
+      return entry.second.is_missing && may_be_collected(entry.first, *root);
+    };
+    if (root && std::ranges::none_of(findings.damaged_objects, is_collected)) co_return database;
+  }
+  if (root)
+    co_return make_error(ErrorCode::kUnavailable, "objects are collected before they can be read; raise --retention");
+  FSTORE_CO_RETURN_IF_ERROR(findings.record_check(std::string(kRootKey), tl::unexpected(root.error())));
+  co_return std::nullopt;
+}
+
+Task<Result<std::map<uint64_t, uint32_t>>> list_full_catalogs(ObjectStore& store, const Root& root) {
+  std::map<uint64_t, uint32_t> shard_counts;
+  if (root.catalog_checkpoint_id == 0) co_return shard_counts;
+  const Result<ObjectSizes> objects = co_await list_all_objects(store, "checkpoints/");
+  FSTORE_CO_RETURN_IF_ERROR(objects);
+  // A primary finishes one catalog before it starts the next. Later ones, and those of other terms, may be partial.
+  const CheckpointName current = root.get_checkpoint_name(root.catalog_checkpoint_id);
+  for (const auto& [key, size] : *objects) {
+    const std::optional<CheckpointName> name = parse_checkpoint_key(key);
+    if (!name || name->term != current.term || name->id >= current.id) continue;
+    if (is_retained(root, *name) && key.find(".catalog-") != std::string::npos) ++shard_counts[name->id];
+  }
+  shard_counts[current.id] = root.catalog_shard_count;
+  co_return shard_counts;
+}
+
+}  // namespace fstore::inspect

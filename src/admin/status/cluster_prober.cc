@@ -1,0 +1,88 @@
+#include "admin/status/cluster_prober.h"
+
+#include <absl/strings/numbers.h>
+
+#include <future>
+
+#include "admin/inspect/stored_database.h"
+
+namespace fstore::monitoring {
+namespace {
+
+constexpr Duration kSilentNodeLifetime = 5min;
+constexpr size_t kMaxNodeCount = 1024;
+
+std::set<std::string> list_named_addresses(const NodeSample& node) {
+  std::set<std::string> addresses{node.get_text("primary_address").value_or("")};
+  for (const auto& [address, is_connected] : node.get_followers()) addresses.insert(address);
+  return addresses;
+}
+
+// A node that was probed under a second name stays only under its advertised address.
+void remove_aliases(std::map<std::string, NodeSample>& nodes) {
+  std::erase_if(nodes, [&](const auto& entry) {
+    const auto advertised = nodes.find(entry.second.get_text("advertised_address").value_or(entry.first));
+    return advertised != nodes.end() && advertised->first != entry.first &&
+           advertised->second.get_text("advertised_address") == advertised->first &&
+           advertised->second.get_text("process_id") == entry.second.get_text("process_id");
+  });
+}
+
+}  // namespace
+
+std::optional<std::string> NodeSample::get_text(std::string_view name) const {
+  if (!info) return std::nullopt;
+  const auto field = info->find(name);
+  return field != info->end() ? std::optional(field->second) : std::nullopt;
+}
+
+std::optional<int64_t> NodeSample::get_number(std::string_view name) const {
+  int64_t number = 0;
+  return absl::SimpleAtoi(get_text(name).value_or(""), &number) ? std::optional(number) : std::nullopt;
+}
+
+std::map<std::string, bool> NodeSample::get_followers() const {
+  constexpr std::string_view kAddressLabel = ",address=";
+  std::map<std::string, bool> followers;
+  for (size_t index = 0; const std::optional<std::string> field = get_text(fmt::format("follower{}", index)); ++index) {
+    if (const size_t offset = field->find(kAddressLabel); offset != std::string::npos) {
+      followers.emplace(field->substr(offset + kAddressLabel.size()), field->starts_with("connected=1"));
+    }
+  }
+  return followers;
+}
+
+ClusterSample ClusterProber::take_sample() {
+  ClusterSample sample{runner_.run_task(inspect::read_root(store_))};
+  std::set<std::string> addresses = fixed_addresses_;
+  if (sample.root) addresses.insert(sample.root->primary_address);
+  std::erase_if(last_answer_times_,
+                [](const auto& entry) { return BootClock::now() - entry.second > kSilentNodeLifetime; });
+  for (const auto& [address, time] : last_answer_times_) addresses.insert(address);
+
+  while (!addresses.empty()) {
+    std::map<std::string, std::future<NodeSample>> probes;
+    for (const std::string& address : std::exchange(addresses, {})) {
+      if (address.empty() || sample.nodes.contains(address) || sample.nodes.size() + probes.size() == kMaxNodeCount)
+        continue;
+      probes.emplace(address, std::async(std::launch::async, &ClusterProber::probe_node, this, address));
+    }
+    for (auto& [address, probe] : probes) {
+      const NodeSample& node = sample.nodes.emplace(address, probe.get()).first->second;
+      if (node.info) last_answer_times_[address] = node.time;
+      const bool is_foreign =
+          sample.root && node.get_text("database_id") != fmt::format("{:016x}", sample.root->database_id);
+      if (!is_foreign) addresses.merge(list_named_addresses(node));
+    }
+  }
+  remove_aliases(sample.nodes);
+  return sample;
+}
+
+NodeSample ClusterProber::probe_node(const std::string& address) const {
+  Result<client::BlockingClient> connection = client::BlockingClient::connect(address, timeout_, connector_);
+  Result<client::InfoFields> info = connection.and_then(&client::BlockingClient::fetch_info);
+  return {std::move(info), BootClock::now()};
+}
+
+}  // namespace fstore::monitoring

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "runtime/base/task_runner.h"
+#include "runtime/client/blocking_client.h"
+#include "storage/format/root.h"
+#include "storage/object_store/object_store.h"
+
+namespace fstore::monitoring {
+
+struct NodeSample {
+  Result<client::InfoFields> info;
+  TimePoint time;
+
+  // Both return nothing if the node did not answer, or lacks the field.
+  [[nodiscard]] std::optional<std::string> get_text(std::string_view name) const;
+  [[nodiscard]] std::optional<int64_t> get_number(std::string_view name) const;
+  // Whether each follower that this node lists is connected, by address.
+  [[nodiscard]] std::map<std::string, bool> get_followers() const;
+};
+
+struct ClusterSample {
+  Result<Root> root;
+  std::map<std::string, NodeSample> nodes;  // By address.
+};
+
+// Finds the nodes of a cluster and reads their INFO: the primary through the root, the followers through the primary.
+// It remembers them, so that later samples cover them without a primary or without the store.
+class ClusterProber {
+ public:
+  // `addresses` are probed in any case. `timeout` limits the wait for one node.
+  ClusterProber(TaskRunner& runner, ObjectStore& store, client::Connector connector,
+                const std::vector<std::string>& addresses, Duration timeout)
+      : runner_(runner),
+        store_(store),
+        connector_(std::move(connector)),
+        fixed_addresses_(addresses.begin(), addresses.end()),
+        timeout_(timeout) {}
+
+  ClusterSample take_sample();
+
+ private:
+  [[nodiscard]] NodeSample probe_node(const std::string& address) const;
+
+  TaskRunner& runner_;
+  ObjectStore& store_;
+  client::Connector connector_;
+  std::set<std::string> fixed_addresses_;
+  Duration timeout_;
+  std::map<std::string, TimePoint> last_answer_times_;
+};
+
+}  // namespace fstore::monitoring

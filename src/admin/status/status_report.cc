@@ -1,0 +1,218 @@
+#include "admin/status/status_report.h"
+
+#include <boost/json/array.hpp>
+
+#include "runtime/metrics/duration_histogram.h"
+#include "runtime/metrics/logging.h"
+#include "runtime/metrics/thresholds.h"
+
+namespace fstore::monitoring {
+namespace {
+
+namespace json = boost::json;
+
+template <typename T>
+json::value to_json(const std::optional<T>& value) {
+  if constexpr (std::is_same_v<T, std::string>) {
+    return value ? json::value(escape_unprintable(*value)) : nullptr;
+  } else {
+    return value ? json::value(*value) : nullptr;
+  }
+}
+
+// What a node did between two samples. Nothing is known of it if it missed one of them or has restarted.
+class Interval {
+ public:
+  Interval(const NodeSample* previous, const NodeSample& current) : previous_(previous), current_(current) {
+    if (previous != nullptr && (previous->get_text("process_id") != current.get_text("process_id") ||
+                                previous->get_number("uptime_ms") >= current.get_number("uptime_ms"))) {
+      previous_ = nullptr;
+    }
+  }
+
+  [[nodiscard]] std::optional<double> get_rate(std::string_view name) const {
+    if (previous_ == nullptr || !previous_->get_number(name) || !current_.get_number(name)) return std::nullopt;
+    return static_cast<double>(*current_.get_number(name) - *previous_->get_number(name)) /
+           std::chrono::duration<double>(current_.time - previous_->time).count();
+  }
+
+  // The share of the served reads that needed no page from the store.
+  [[nodiscard]] std::optional<double> get_hit_percent() const {
+    const double read_rate = get_rate("reads_total").value_or(0);
+    if (read_rate == 0) return std::nullopt;
+    return std::max(0.0, 100 * (1 - get_rate("reads_store_miss_total").value_or(0) / read_rate));
+  }
+
+  [[nodiscard]] std::optional<double> get_reader_cpu_percent() const {
+    const std::optional<double> ms_per_second = get_rate("reader_cpu_ms_total");
+    const int64_t thread_count = current_.get_number("reader_threads").value_or(0);
+    if (!ms_per_second || thread_count == 0) return std::nullopt;
+    return *ms_per_second / 10 / static_cast<double>(thread_count);
+  }
+
+  [[nodiscard]] std::optional<int64_t> get_read_p99_us() const {
+    if (previous_ == nullptr) return std::nullopt;
+    HistogramCounts counts;
+    for (const char* name : {"read_fast_duration", "read_slow_duration"}) {
+      counts += parse_histogram(current_.get_text(name).value_or("")).value_or(HistogramCounts());
+      counts -= parse_histogram(previous_->get_text(name).value_or("")).value_or(HistogramCounts());
+    }
+    const std::optional<Duration> bound = counts.get_percentile_bound(99);
+    return bound ? std::optional(std::min(*bound, kBucketBounds.back()) / 1us) : std::nullopt;
+  }
+
+ private:
+  const NodeSample* previous_;
+  const NodeSample& current_;
+};
+
+bool is_access_denied(const NodeSample& node) {
+  return has_error_code(node.info, ErrorCode::kPermissionDenied) || (node.info && !node.get_text("database_id"));
+}
+
+std::string get_state(const NodeSample& node) {
+  if (!node.info) return is_access_denied(node) ? "denied" : "unreachable";
+  if (node.get_text("state") != "serving") return "recovering";
+  if (node.get_number("warm") == 0) return "prewarming";
+  return node.get_number("ready") == 0 ? "draining" : "serving";
+}
+
+class StatusBuilder {
+ public:
+  explicit StatusBuilder(const ClusterSample& sample) : sample_(sample) {
+    // Without the root, the newest term that any node has seen names the primary.
+    for (const auto& [address, node] : sample.nodes) {
+      if (!sample.root && node.get_number("term") > term_) {
+        term_ = node.get_number("term");
+        primary_address_ = node.get_text("primary_address").value_or("");
+      }
+    }
+    if (sample.root) {
+      term_ = sample.root->term;
+      primary_address_ = sample.root->primary_address;
+      database_id_ = fmt::format("{:016x}", sample.root->database_id);
+    }
+    const auto entry = sample.nodes.find(primary_address_);
+    if (entry != sample.nodes.end()) recorded_primary_ = &entry->second;
+    has_primary_ = recorded_primary_ != nullptr && recorded_primary_->get_text("role") == "primary" &&
+                   !is_foreign(*recorded_primary_);
+    if (has_primary_) followers_ = recorded_primary_->get_followers();
+  }
+
+  json::object build_report(const ClusterSample& previous) {
+    const bool is_denied = recorded_primary_ != nullptr && is_access_denied(*recorded_primary_);
+    if (!sample_.root) add_problem("cannot read the root: {}", sample_.root.error().message);
+    if (sample_.root && !has_primary_ && !is_denied) {
+      add_problem("there is no primary{}",
+                  sample_.nodes.size() > 1 ? "" : ", and only it lists the followers; name them with --node");
+    }
+    json::array nodes;
+    for (const auto& [address, node] : sample_.nodes) {
+      const auto earlier = previous.nodes.find(address);
+      const Interval interval(earlier != previous.nodes.end() ? &earlier->second : nullptr, node);
+      nodes.insert(address == primary_address_ ? nodes.begin() : nodes.end(), describe_node(address, node, interval));
+      find_problems(address, node, interval);
+    }
+    const char* health = problems_.empty() ? "healthy" : "degraded";
+    if (!has_primary_) health = "no_primary";
+    if (!sample_.root || is_denied) health = "unknown";
+    return {{"health", health},
+            {"database_id", to_json(database_id_)},
+            {"term", to_json(term_)},
+            {"primary_address", escape_unprintable(primary_address_)},
+            {"checkpoint_id", sample_.root ? json::value(sample_.root->checkpoint.id) : nullptr},
+            {"nodes", std::move(nodes)},
+            {"problems", std::move(problems_)}};
+  }
+
+ private:
+  template <typename... Arguments>
+  void add_problem(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+    problems_.emplace_back(escape_unprintable(fmt::format(format, std::forward<Arguments>(arguments)...)));
+  }
+
+  // A node that has not read the root yet reports the id 0.
+  [[nodiscard]] bool is_foreign(const NodeSample& node) const {
+    return database_id_ && node.get_number("term") > 0 && node.get_text("database_id") != database_id_;
+  }
+
+  [[nodiscard]] json::object describe_node(const std::string& address, const NodeSample& node,
+                                           const Interval& interval) const {
+    const std::optional<int64_t> position = node.get_number("applied_position");
+    std::optional<int64_t> lag;
+    if (has_primary_ && position && !is_foreign(node)) {
+      lag = std::max<int64_t>(0, recorded_primary_->get_number("applied_position").value_or(0) - *position);
+    }
+    return {{"address", escape_unprintable(address)},
+            {"role", to_json(node.get_text("role"))},
+            {"state", get_state(node)},
+            {"version", to_json(node.get_text("fstore_version"))},
+            {"position", to_json(position)},
+            {"lag_positions", to_json(lag)},
+            {"staleness_ms", to_json(node.get_number("staleness_ms"))},
+            {"checkpoint_id", to_json(node.get_number("checkpoint_id"))},
+            {"reads_per_second", to_json(interval.get_rate("reads_total"))},
+            {"read_p99_us", to_json(interval.get_read_p99_us())},
+            {"hit_percent", to_json(interval.get_hit_percent())},
+            {"refusals_per_second", to_json(interval.get_rate("reads_refused_total"))},
+            {"writes_per_second", to_json(interval.get_rate("writes_total"))},
+            {"client_count", to_json(count_other_clients(node))},
+            {"reader_cpu_percent", to_json(interval.get_reader_cpu_percent())},
+            {"resident_bytes", to_json(node.get_number("process_rss_bytes"))}};
+  }
+
+  static std::optional<int64_t> count_other_clients(const NodeSample& node) {
+    const std::optional<int64_t> count = node.get_number("connected_clients");
+    return count ? std::optional(*count - 1) : std::nullopt;
+  }
+
+  void find_problems(const std::string& address, const NodeSample& node, const Interval& interval) {
+    if (!node.info) return add_problem("{}", node.info.error().message);
+    if (is_access_denied(node)) return add_problem("{}: this user lacks the right 'monitor'", address);
+    if (is_foreign(node)) return add_problem("{} serves another database", address);
+    if (const std::string state = get_state(node); state != "serving") add_problem("{} is {}", address, state);
+    if (address != primary_address_ && node.get_text("role") == "primary") {
+      add_problem("{} still acts as the primary of an earlier term", address);
+    }
+    const auto follower = followers_.find(node.get_text("advertised_address").value_or(address));
+    if (has_primary_ && address != primary_address_ && (follower == followers_.end() || !follower->second)) {
+      add_problem("{} does not receive the log from the primary", address);
+    }
+    if (node.get_number("staleness_ms") > to_milliseconds(kMaxHealthyStaleness)) {
+      add_problem("{} was last proven current {} ms ago", address, *node.get_number("staleness_ms"));
+    }
+    if (node.get_number("adoption_backlog") > int64_t{kMaxHealthyAdoptionBacklog}) {
+      add_problem("{} is {} checkpoints behind", address, *node.get_number("adoption_backlog"));
+    }
+    if (node.get_number("checkpoints_behind") == 1) {
+      add_problem("the checkpoints of {} are {} ms behind its log", address,
+                  node.get_number("checkpoint_lag_ms").value_or(0));
+    }
+    if (interval.get_rate("writes_failed_unavailable_total") > 0 ||
+        interval.get_rate("writes_failed_indeterminate_total") > 0) {
+      add_problem("writes fail on {}", address);
+    }
+    if (interval.get_rate("reads_refused_unavailable_total") > 0)
+      add_problem("{} refuses reads as UNAVAILABLE", address);
+    if (const std::optional<std::string> error = node.get_text("last_store_error")) {
+      add_problem("{} had a store error in the last 30 s: {}", address, *error);
+    }
+  }
+
+  const ClusterSample& sample_;
+  std::optional<int64_t> term_;
+  std::optional<std::string> database_id_;
+  std::string primary_address_;
+  const NodeSample* recorded_primary_ = nullptr;
+  bool has_primary_ = false;
+  std::map<std::string, bool> followers_;
+  json::array problems_;
+};
+
+}  // namespace
+
+json::object report_status(const ClusterSample& previous, const ClusterSample& current) {
+  return StatusBuilder(current).build_report(previous);
+}
+
+}  // namespace fstore::monitoring

@@ -1,0 +1,116 @@
+#include "admin/transfer/export_output.h"
+
+#include <cerrno>
+#include <climits>
+#include <filesystem>
+#include <random>
+
+#include "admin/transfer/file.h"
+
+namespace fstore::transfer {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr mode_t kFileMode = 0666;
+
+class FileOutput final : public ExportOutput {
+ public:
+  explicit FileOutput(fs::path path)
+      : path_(std::move(path)),
+        partial_path_(fmt::format("{}.{:08x}.partial", path_.string(), std::random_device()())) {}
+  ~FileOutput() override { unlink(partial_path_.c_str()); }
+  FileOutput(const FileOutput&) = delete;
+  FileOutput& operator=(const FileOutput&) = delete;
+
+  // The file has no name, so that a kill leaves nothing, except on a file system without O_TMPFILE, such as NFS.
+  Status create_file() {
+    FileDescriptor descriptor(open(path_.parent_path().c_str(), O_TMPFILE | O_WRONLY | O_CLOEXEC, kFileMode));
+    has_name_ = !descriptor.is_open();
+    if (has_name_) {
+      descriptor = FileDescriptor(open(partial_path_.c_str(), O_CREAT | O_EXCL | O_WRONLY | O_CLOEXEC, kFileMode));
+    }
+    file_ = File(std::move(descriptor), path_);
+    if (file_.get_descriptor() < 0) return file_.make_errno_error("create");
+    return {};
+  }
+
+  Status write_records(std::string_view records) override {
+    FSTORE_RETURN_IF_ERROR(file_.write_bytes(records));
+    // Starts the writeback, which the final sync would otherwise do all at once.
+    sync_file_range(file_.get_descriptor(), size_, static_cast<off_t>(records.size()), SYNC_FILE_RANGE_WRITE);
+    size_ += static_cast<off_t>(records.size());
+    return {};
+  }
+
+  Status finish_output() override {
+    std::error_code error;
+    if (const fs::file_status replaced = fs::status(path_, error); fs::exists(replaced)) {
+      fs::permissions(get_descriptor_path(), replaced.permissions(), error);
+    }
+    FSTORE_RETURN_IF_ERROR(file_.sync_data());
+    const bool has_name = has_name_ || linkat(AT_FDCWD, get_descriptor_path().c_str(), AT_FDCWD, partial_path_.c_str(),
+                                              AT_SYMLINK_FOLLOW) == 0;
+    if (!has_name || rename(partial_path_.c_str(), path_.c_str()) != 0) return file_.make_errno_error("create");
+    return File::open_file(path_.parent_path(), O_RDONLY | O_DIRECTORY).and_then(&File::sync_data);
+  }
+
+ private:
+  [[nodiscard]] std::string get_descriptor_path() const {
+    return fmt::format("/proc/self/fd/{}", file_.get_descriptor());
+  }
+
+  fs::path path_;
+  std::string partial_path_;
+  File file_;
+  bool has_name_ = false;
+  off_t size_ = 0;
+};
+
+// Each write is short enough to be atomic in a pipe, and stops inside a record.
+class StreamOutput final : public ExportOutput {
+ public:
+  explicit StreamOutput(File file) : file_(std::move(file)) {}
+
+  Status write_records(std::string_view records) override {
+    std::string_view rest = pending_.append(records);
+    while (rest.size() > PIPE_BUF) {
+      const size_t line_end = rest.rfind('\n', PIPE_BUF - 2);
+      const size_t length = line_end != std::string_view::npos ? line_end + 2 : PIPE_BUF - kMaxEncodingBytes;
+      FSTORE_RETURN_IF_ERROR(file_.write_bytes(rest.substr(0, length)));
+      rest.remove_prefix(length);
+    }
+    pending_.erase(0, pending_.size() - rest.size());
+    return {};
+  }
+
+  Status finish_output() override { return file_.write_bytes(pending_); }
+
+ private:
+  // A CSV record that stops before its last field is incomplete.
+  static constexpr size_t kMaxEncodingBytes = 128;
+
+  File file_;
+  std::string pending_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<ExportOutput>> ExportOutput::open_output(const std::string& path) {
+  if (path.empty() || path == "-") {
+    return std::make_unique<StreamOutput>(File(FileDescriptor(dup(STDOUT_FILENO)), "standard output"));
+  }
+  std::error_code error;
+  if (const fs::file_status status = fs::status(path, error); fs::exists(status) && !fs::is_regular_file(status)) {
+    return File::open_file(path, O_WRONLY).map([](File file) -> std::unique_ptr<ExportOutput> {
+      return std::make_unique<StreamOutput>(std::move(file));
+    });
+  }
+  const fs::path target = fs::weakly_canonical(fs::absolute(path), error);
+  if (error) return make_error(ErrorCode::kInvalidArgument, "cannot create {}: {}", path, error.message());
+  auto output = std::make_unique<FileOutput>(target);
+  FSTORE_RETURN_IF_ERROR(output->create_file());
+  return output;
+}
+
+}  // namespace fstore::transfer

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <fcntl.h>
+
+#include <span>
+#include <string>
+
+#include "runtime/base/file_descriptor.h"
+#include "runtime/base/result.h"
+
+namespace fstore::transfer {
+
+// Blocking I/O whose errors name the file.
+class File {
+ public:
+  File() = default;
+  File(FileDescriptor descriptor, std::string name) : descriptor_(std::move(descriptor)), name_(std::move(name)) {}
+
+  static Result<File> open_file(const std::string& path, int flags, mode_t mode = 0600);
+
+  [[nodiscard]] int get_descriptor() const { return descriptor_.get(); }
+  [[nodiscard]] const std::string& get_name() const { return name_; }
+  // 0 unless it is a regular file.
+  [[nodiscard]] uint64_t get_size() const;
+
+  // Returns the byte count, which is 0 only at the end of the file.
+  [[nodiscard]] Result<size_t> read_some(std::span<char> buffer) const;
+  [[nodiscard]] Status write_bytes(std::string_view bytes) const;
+  [[nodiscard]] Status read_at(uint64_t offset, std::span<char> buffer) const;
+  [[nodiscard]] Status write_at(uint64_t offset, std::string_view bytes) const;
+  [[nodiscard]] Status truncate_to(uint64_t size) const;
+  [[nodiscard]] Status sync_data() const;
+
+  // Describes errno.
+  [[nodiscard]] tl::unexpected<Error> make_errno_error(std::string_view action) const;
+
+ private:
+  FileDescriptor descriptor_;
+  std::string name_;
+};
+
+}  // namespace fstore::transfer

@@ -1,0 +1,174 @@
+#include "admin/transfer/importer.h"
+
+#include <spdlog/spdlog.h>
+
+#include "admin/bulk_load/lease_keeper.h"
+#include "admin/transfer/table_uploader.h"
+#include "admin/transfer/text.h"
+#include "runtime/client/resp.h"
+
+namespace fstore::transfer {
+namespace {
+
+constexpr size_t kNamesPerRequest = 100'000;
+
+// Spares the upload of an import that cannot commit. The commit decides, so a name that the user may not list passes.
+Status check_tables_are_new(DatabaseClient& database, std::span<const std::string> names) {
+  while (!names.empty()) {
+    const auto batch = names.first(std::min(names.size(), kNamesPerRequest));
+    names = names.subspan(batch.size());
+    std::string commands;
+    for (const std::string& name : batch)
+      client::append_command(commands, {"TABLE.LIST", "PREFIX", name, "LIMIT", "1"});
+    const Result<std::vector<PrimaryReply>> replies = database.call_primary(commands, batch.size());
+    FSTORE_RETURN_IF_ERROR(replies);
+    for (size_t index = 0; index < batch.size(); ++index) {
+      if (std::ranges::count((*replies)[index].strings, batch[index]) == 0) continue;
+      return make_error(ErrorCode::kInvalidArgument, "the table {} exists; pass --replace to replace it",
+                        quote_for_message(batch[index]));
+    }
+  }
+  return {};
+}
+
+class Importer {
+ public:
+  Importer(DatabaseClient& database, const ImportOptions& options, ImportState& state)
+      : database_(database), options_(options), state_(state) {}
+
+  Result<ImportSummary> import_files() {
+    Result<ImportSummary> summary =
+        resume_or_begin_import().and_then([&] { return write_tables(); }).and_then([&] { return publish_tables(); });
+    if (summary) {
+      release_state(*summary);
+    } else if (lease_ && state_.is_resumable()) {
+      spdlog::info("to continue import {}, repeat the command; to give up, pass --abort {} and delete {}",
+                   attempt_.import, attempt_.import, options_.resume_directory);
+    } else if (lease_) {
+      lease_->release_lease();
+    }
+    return summary;
+  }
+
+ private:
+  [[nodiscard]] bool replaces_tables() const {
+    return options_.existing_tables == ExistingTables::kReplace && !options_.is_staged;
+  }
+
+  void release_state(const ImportSummary& summary) {
+    const std::string description =
+        fmt::format("import {} was committed at or before position {}", summary.import, summary.commit.position);
+    // Without a receipt, the journal also prevents a second commit.
+    const Status status = replaces_tables() ? state_.write_receipt(description) : Status();
+    if (!status) return spdlog::warn("{}", status.error().message);
+    state_.remove_files();
+  }
+
+  Status resume_or_begin_import() {
+    std::optional<ImportAttempt> earlier = state_.find_earlier_attempt();
+    if (!earlier || earlier->database_id != database_.get_database_id()) return begin_import();
+    const Result<LeaseStatus> status = renew_import(database_, earlier->import);
+    FSTORE_RETURN_IF_ERROR(status);
+    attempt_ = std::move(*earlier);
+    if (status->state == LeaseState::kCommitted) return {};
+    if (status->state == LeaseState::kClosed && attempt_.finished_fingerprint != 0 && replaces_tables()) {
+      return make_error(ErrorCode::kPreconditionFailed,
+                        "import {} may have been committed before its lease ended; check its tables, and to replace "
+                        "them anyway, delete --resume-dir {}",
+                        attempt_.import, options_.resume_directory);
+    }
+    if (status->state == LeaseState::kClosed || ++attempt_.index == kMaxAttemptCount) {
+      spdlog::warn("import {} has ended, so its uploads are repeated", attempt_.import);
+      return begin_import();
+    }
+    spdlog::info("resuming import {}", attempt_.import);
+    return start_attempt();
+  }
+
+  Status begin_import() {
+    if (lease_) lease_->release_lease();
+    const Result<LeaseGrant> grant = begin_lease(database_, LeaseKind::kImport, options_.lease_duration);
+    FSTORE_RETURN_IF_ERROR(grant);
+    attempt_ = {database_.get_database_id(), grant->id, 0,
+                static_cast<uint64_t>(to_milliseconds(options_.lease_duration))};
+    spdlog::info("began import {}", attempt_.import);
+    return start_attempt();
+  }
+
+  Status start_attempt() {
+    lease_.emplace(database_, LeaseKind::kImport, attempt_.import, std::chrono::milliseconds(attempt_.lease_ms));
+    return state_.save_attempt(attempt_);
+  }
+
+  Status write_tables() {
+    const auto check_continuation = [&] { return lease_ ? lease_->check_lease() : database_.check_interrupt(); };
+    const std::optional<std::string>& table = options_.input.mapping.table;
+    if (table && attempt_.finished_fingerprint == 0) FSTORE_RETURN_IF_ERROR(check_names({&*table, 1}));
+    Result<SortResult> input = sort_input(options_, state_, database_.get_interrupt_flag(), check_continuation);
+    FSTORE_RETURN_IF_ERROR(input);
+    if (table) {
+      FSTORE_RETURN_IF_ERROR(
+          state_.assign_table_index(*table).map([&](uint32_t index) { input->declared_tables = {index}; }));
+    }
+    if (input->runs.empty() && input->declared_tables.empty()) {
+      return make_error(ErrorCode::kInvalidArgument, "the input has no records");
+    }
+
+    const uint64_t fingerprint = compute_fingerprint("import", *input);
+    if (attempt_.finished_fingerprint == fingerprint) return {};
+    // The fingerprint also depends on --threads and --memory-limit, so this may be the input that was committed.
+    if (!lease_ && replaces_tables()) {
+      return make_error(ErrorCode::kPreconditionFailed,
+                        "import {} is committed; to replace the tables again, delete --resume-dir {}", attempt_.import,
+                        options_.resume_directory);
+    }
+    if (attempt_.finished_fingerprint != 0) FSTORE_RETURN_IF_ERROR(begin_import());
+    // An earlier process may have seen names that the input no longer has.
+    if (!table && !state_.find_earlier_attempt()) FSTORE_RETURN_IF_ERROR(check_names(state_.get_table_names()));
+    Result<ImportContents> contents = upload_tables(options_, database_, state_, attempt_, *input, check_continuation);
+    FSTORE_RETURN_IF_ERROR(contents);
+    attempt_.contents = std::move(*contents);
+    attempt_.finished_fingerprint = fingerprint;
+    return state_.save_attempt(attempt_);
+  }
+
+  Status check_names(std::span<const std::string> names) {
+    const bool is_needed = options_.existing_tables == ExistingTables::kRefuse && !options_.is_staged;
+    return is_needed ? check_tables_are_new(database_, names) : Status();
+  }
+
+  Result<ImportSummary> publish_tables() {
+    // An interrupt may also have ended the program that writes to stdin, and so cut the input short.
+    FSTORE_RETURN_IF_ERROR(database_.check_interrupt());
+    const FinishedImport import{attempt_.import, std::move(attempt_.contents)};
+    ImportSummary summary{import.id};
+    summary.add_contents(import.contents);
+    if (options_.is_staged) return stage_import(database_, import).map([&] { return summary; });
+    return commit_imports(database_, {&import, 1}, options_.existing_tables).map([&](const ImportCommit& commit) {
+      summary.commit = commit;
+      return summary;
+    });
+  }
+
+  DatabaseClient& database_;
+  const ImportOptions& options_;
+  ImportState& state_;
+  ImportAttempt attempt_;
+  std::optional<LeaseKeeper> lease_;  // Absent if an earlier process committed the import.
+};
+
+}  // namespace
+
+Result<ImportSummary> import_files(DatabaseClient& database, const ImportOptions& options) {
+  const std::optional<std::string>& table = options.input.mapping.table;
+  if (table && (table->empty() || table->size() > kMaxTableNameBytes)) {
+    return make_error(ErrorCode::kInvalidArgument, "--table must have 1 to {} bytes", kMaxTableNameBytes);
+  }
+  FSTORE_RETURN_IF_ERROR(measure_files(options.input));
+  const auto state = options.resume_directory.empty() ? ImportState::create_temporary(options.temporary_directory)
+                                                      : ImportState::open_resumable(options.resume_directory);
+  FSTORE_RETURN_IF_ERROR(state);
+  return Importer(database, options, **state).import_files();
+}
+
+}  // namespace fstore::transfer

@@ -1,0 +1,61 @@
+#include "admin/transfer/page_batch.h"
+
+#include <algorithm>
+
+namespace fstore::transfer {
+namespace {
+
+constexpr int kMaxCorruptReadCount = 3;
+constexpr size_t kMaxGapBytes = 256 * kKiB;
+constexpr size_t kMaxTotalGapBytes = 12 * kMiB;
+
+// A request costs as much time as megabytes, so it reads across the widest gaps that keep their total bounded.
+std::vector<PackRange> plan_ranges(const std::vector<PageReference>& pages) {
+  size_t max_byte_count = kMaxTotalGapBytes;
+  for (const PageReference& page : pages) max_byte_count += page.length;
+  for (size_t max_gap_bytes = kMaxGapBytes;; max_gap_bytes /= 2) {
+    std::vector<PackRange> ranges = coalesce_pages(pages, max_gap_bytes);
+    size_t byte_count = 0;
+    for (const PackRange& range : ranges) byte_count += range.bytes.length;
+    if (byte_count <= max_byte_count) return ranges;
+  }
+}
+
+}  // namespace
+
+Result<PageBatch> PageBatch::read_pages(DatabaseClient& database, const std::vector<PageReference>& pages) {
+  const std::vector<PackRange> ranges = plan_ranges(pages);
+  const auto start_read = [&](const PackRange& range) {
+    return database.get_store().get_object({get_pack_key(range.pages.front().pack), range.bytes});
+  };
+  std::vector<Future<Result<StoredObject>>> objects;
+  std::ranges::transform(ranges, std::back_inserter(objects), start_read);
+  PageBatch batch;
+  for (size_t index = 0; index < ranges.size(); ++index) {
+    int attempt_count = 0;
+    int corrupt_read_count = 0;
+    FSTORE_RETURN_IF_ERROR(database.retry_request([&] {
+      if (++attempt_count > 1) objects[index] = start_read(ranges[index]);
+      Status status = batch.add_range(ranges[index], database.wait_for_future(objects[index]));
+      // The damage may be in transit.
+      if (has_error_code(status, ErrorCode::kCorrupt) && ++corrupt_read_count < kMaxCorruptReadCount) {
+        status.error().code = ErrorCode::kUnavailable;
+      }
+      return status;
+    }));
+  }
+  return batch;
+}
+
+Status PageBatch::add_range(const PackRange& range, const Result<StoredObject>& object) {
+  FSTORE_RETURN_IF_ERROR(object);
+  for (const PageReference& page : range.pages) {
+    const auto bytes = std::string_view(*object->body).substr(page.offset - range.bytes.offset, page.length);
+    FSTORE_RETURN_IF_ERROR(verify_page(bytes, page));
+    pages_.insert_or_assign(page.key, PageView(bytes.data()));
+  }
+  ranges_.push_back(object->body);
+  return {};
+}
+
+}  // namespace fstore::transfer

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <vector>
+
+#include "admin/bulk_load/database_client.h"
+#include "cache/fetch/pack_ranges.h"
+
+namespace fstore::transfer {
+
+// Verified pages, read straight from the store with few and parallel requests.
+class PageBatch {
+ public:
+  static Result<PageBatch> read_pages(DatabaseClient& database, const std::vector<PageReference>& pages);
+
+  // Requires that `page` was read.
+  [[nodiscard]] PageView get_page(const PageReference& page) const { return pages_.at(page.key); }
+
+ private:
+  Status add_range(const PackRange& range, const Result<StoredObject>& object);
+
+  std::vector<SharedBytes> ranges_;
+  boost::unordered_flat_map<PageKey, PageView> pages_;
+};
+
+}  // namespace fstore::transfer

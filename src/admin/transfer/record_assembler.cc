@@ -1,0 +1,121 @@
+#include "admin/transfer/record_assembler.h"
+
+#include <absl/strings/escaping.h>
+#include <absl/strings/str_split.h>
+
+#include "admin/transfer/text.h"
+#include "storage/format/types.h"
+
+namespace fstore::transfer {
+
+Result<std::optional<Field>> FieldMapping::classify_field(std::string_view name) const {
+  if (equals_ignoring_case(name, get_field_name(kKeyField))) return kKeyField;
+  if (!table && equals_ignoring_case(name, kFieldNames[kTableField])) return kTableField;
+  if (key_column) return std::nullopt;
+  for (const Field field : {kValueField, kEncodingField}) {
+    if (equals_ignoring_case(name, kFieldNames.at(field))) return field;
+  }
+  if (equals_ignoring_case(name, kFieldNames[kTableField])) {
+    return make_error(ErrorCode::kInvalidArgument, "the input names its tables in the field \"table\"; omit --table");
+  }
+  return make_error(ErrorCode::kInvalidArgument,
+                    "the field {} is not table, key, value or encoding; pass --key-column NAME to store all other "
+                    "fields as a JSON value",
+                    quote_for_message(name));
+}
+
+Status RecordAssembler::set_field(Field field, std::string_view text) {
+  if (std::exchange(has_field_.at(field), true)) {
+    return make_error(ErrorCode::kInvalidArgument, "the field {} is repeated",
+                      quote_for_message(mapping_.get_field_name(field)));
+  }
+  fields_.at(field) = text;
+  return {};
+}
+
+std::string& RecordAssembler::begin_member(std::string_view name) {
+  std::string& value = fields_[kValueField];
+  if (std::exchange(has_field_[kValueField], true)) {
+    value.push_back(',');
+  } else {
+    value = "{";
+  }
+  append_json_string(value, name);
+  return value.append(1, ':');
+}
+
+Result<Record> RecordAssembler::finish_record() {
+  if (mapping_.key_column) {
+    if (!std::exchange(has_field_[kValueField], true)) fields_[kValueField] = "{";
+    fields_[kValueField].push_back('}');
+  }
+  const Result<bool> has_row = decode_fields();
+  FSTORE_RETURN_IF_ERROR(has_row);
+  const Record record{mapping_.table ? *mapping_.table : fields_[kTableField], fields_[kKeyField], fields_[kValueField],
+                      *has_row};
+  FSTORE_RETURN_IF_ERROR(check_record(record));
+  has_field_ = {};
+  return record;
+}
+
+Result<bool> RecordAssembler::decode_fields() {
+  for (size_t field = 0; field < kFieldCount; ++field) {
+    if (!has_field_.at(field)) fields_.at(field).clear();
+  }
+  bool has_row = true;
+  std::array<bool, kEncodingField> is_base64{};
+  for (const absl::string_view item : absl::StrSplit(fields_[kEncodingField], ' ', absl::SkipEmpty())) {
+    const std::string_view word(item.data(), item.size());
+    const std::string_view name = word.substr(0, word.find(':'));
+    const auto field = static_cast<size_t>(std::ranges::find(kFieldNames, name) - kFieldNames.begin());
+    const std::string_view suffix = field < kEncodingField ? word.substr(name.size()) : "";
+    if (word == kNoRowWord) {
+      has_row = false;
+    } else if (suffix == kBase64Suffix) {
+      is_base64.at(field) = true;
+    } else if (suffix != kApostropheSuffix) {
+      return make_error(ErrorCode::kInvalidArgument, "the encoding {} is unknown", quote_for_message(word));
+    } else if (fields_.at(field).starts_with('\'')) {  // A spreadsheet may have removed it.
+      fields_.at(field).erase(0, 1);
+    }
+  }
+  if (format_ == FileFormat::kCsv && has_row && fields_[kKeyField].empty() && !is_base64[kKeyField]) {
+    return make_error(ErrorCode::kInvalidArgument, "the key column {} is blank",
+                      quote_for_message(mapping_.get_field_name(kKeyField)));
+  }
+  for (size_t field = 0; field < is_base64.size(); ++field) {
+    if (!is_base64.at(field)) continue;
+    if (!absl::Base64Unescape(fields_.at(field), &decoded_)) {
+      return make_error(ErrorCode::kInvalidArgument, "the {} is not base64", kFieldNames.at(field));
+    }
+    fields_.at(field).swap(decoded_);
+  }
+  return has_row;
+}
+
+Status RecordAssembler::check_record(const Record& record) const {
+  if (!mapping_.table && !has_field_[kTableField]) {
+    return make_error(ErrorCode::kInvalidArgument, "the field \"table\" is missing; pass --table NAME");
+  }
+  if (record.has_row && !has_field_[kKeyField]) {
+    return make_error(ErrorCode::kInvalidArgument, "the key field {} is missing",
+                      quote_for_message(mapping_.get_field_name(kKeyField)));
+  }
+  if (record.has_row && !has_field_[kValueField]) {
+    return make_error(ErrorCode::kInvalidArgument, "the field \"value\" is missing");
+  }
+  if (!record.has_row && record.key.size() + record.value.size() > 0) {
+    return make_error(ErrorCode::kInvalidArgument, "the encoding is {}, but there is a key or a value", kNoRowWord);
+  }
+  if (record.table.empty()) return make_error(ErrorCode::kInvalidArgument, "the table name is blank");
+  for (const auto& [subject, size, limit] :
+       {std::tuple("table name", record.table.size(), kMaxTableNameBytes),
+        std::tuple("key", record.key.size(), kMaxKeyBytes), std::tuple("value", record.value.size(), kMaxValueBytes)}) {
+    if (size > limit) {
+      return make_error(ErrorCode::kInvalidArgument, "the {} has {} bytes; the limit is {}", subject, size, limit);
+    }
+  }
+  return {};
+}
+
+}  // namespace fstore::transfer

@@ -1,1 +1,0 @@
-fstore_add_library(bench fstore_bulk_load fstore_history)

@@ -1,1 +1,0 @@
-fstore_add_library(cache fstore_format)

@@ -1,0 +1,1 @@
+fstore_add_library(disk_cache fstore_memory_cache)

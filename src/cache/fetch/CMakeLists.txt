@@ -1,0 +1,1 @@
+fstore_add_library(fetch fstore_memory_cache)

@@ -1,0 +1,76 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <utility>
+#include <vector>
+
+#include "cache/fetch/page_fetcher.h"
+
+namespace fstore {
+
+using PinnedPages = boost::unordered_flat_map<PageKey, PagePointer>;
+
+// The pages of one operation. Tree algorithms are synchronous: they run against whatever is in memory and note what is
+// missing. The caller then awaits fetch_missing_pages() and runs them again. Fetched pages stay pinned, so every
+// round makes progress however small the cache is. Construction allocates nothing.
+class PageLoader {
+ public:
+  enum class Mode : uint8_t {
+    kReader,      // Lock-free. Needs an open ReadSection, and views of cache hits are valid only inside it.
+    kBackground,  // Pins every page that it returns, and does not count hits.
+  };
+
+  PageLoader(PageFetcher& fetcher, Mode mode) : fetcher_(fetcher), cache_(fetcher.get_cache()), mode_(mode) {}
+  // For Mode::kReader. `prefetched_pages` may be null, and is used without counting hits. It outlives the loader.
+  PageLoader(PageFetcher& fetcher, const PinnedPages* prefetched_pages)
+      : fetcher_(fetcher), cache_(fetcher.get_cache()), mode_(Mode::kReader), prefetched_(prefetched_pages) {}
+
+  // Returns an empty view if the page is not in memory.
+  PageView peek_page(const PageReference& reference) {
+    const bool uses_only_cache = mode_ == Mode::kReader && pinned_.empty() && prefetched_ == nullptr;
+    return uses_only_cache ? cache_.find_page(reference.key) : peek_page_slowly(reference);
+  }
+  // The same, but it notes the page as missing.
+  PageView find_page(const PageReference& reference) {
+    const PageView page = peek_page(reference);
+    if (!page) note_missing_page(reference);
+    return page;
+  }
+  void note_missing_page(const PageReference& reference) { missing_.push_back(reference); }
+  void forget_missing_pages() { missing_.clear(); }
+  // For a caller that fetches and pins them itself.
+  std::vector<PageReference> take_missing_pages() { return std::exchange(missing_, {}); }
+  [[nodiscard]] const PageCache& get_cache() const { return cache_; }
+  [[nodiscard]] bool is_page_pinned(const PageKey& key) const { return pinned_.contains(key); }
+  // For Mode::kBackground, after find_page() returned the page.
+  [[nodiscard]] const PagePointer& get_pinned_page(const PageKey& key) const { return pinned_.at(key); }
+
+  [[nodiscard]] bool has_missing_pages() const { return !missing_.empty(); }
+  [[nodiscard]] size_t get_missing_bytes() const;
+  // True if a missing page is not in the secondary cache either.
+  [[nodiscard]] bool needs_store() const;
+  // Fails with kUnavailable at `deadline`. After `shedding_time` it also fails instead of adding a store request to a
+  // busy fetcher.
+  Task<Status> fetch_missing_pages(TimePoint deadline = kNoDeadline, TimePoint shedding_time = kNoDeadline);
+  // Starts fetching the missing pages into the cache, and forgets them.
+  void request_missing_pages();
+
+  void pin_page(PagePointer page);
+  void move_pinned_pages(PinnedPages& output);
+  void release_pages();
+
+ private:
+  PageView peek_page_slowly(const PageReference& reference);
+  void read_pages_without_waiting();
+  Future<PageFetcher::Pages> start_fetch(TimePoint shedding_time = kNoDeadline, bool uses_secondary_cache = true);
+
+  PageFetcher& fetcher_;
+  const PageCache& cache_;
+  Mode mode_;
+  uint32_t synchronous_read_bytes_ = 0;  // Since the last suspension.
+  const PinnedPages* prefetched_ = nullptr;
+  PinnedPages pinned_;
+  std::vector<PageReference> missing_;
+};
+
+}  // namespace fstore

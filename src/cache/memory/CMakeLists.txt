@@ -1,0 +1,1 @@
+fstore_add_library(memory_cache fstore_format)

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <atomic>
+#include <boost/intrusive/list_hook.hpp>
+#include <boost/smart_ptr/intrusive_ptr.hpp>
+#include <string_view>
+
+#include "storage/format/page.h"
+
+namespace fstore {
+
+class CachedPage;
+using PagePointer = boost::intrusive_ptr<CachedPage>;
+
+// A verified page in memory. Its bytes follow this header in the same allocation, so a hit costs no indirection.
+class CachedPage : public boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::normal_link>> {
+ public:
+  // kTransient pages use the calling thread's memory, and are copied before they are cached. A reader thread creates
+  // only those, because growing the heap takes page faults, which can last milliseconds in a virtual machine.
+  enum class Lifetime : uint8_t { kCached, kTransient };
+
+  static PagePointer create(const PageKey& key, std::string_view bytes, Lifetime lifetime = Lifetime::kCached);
+  // Lets `fill_bytes` write the page in place. Returns null if that returns false.
+  static PagePointer create(const PageKey& key, size_t length, Lifetime lifetime,
+                            absl::FunctionRef<bool(std::span<char>)> fill_bytes);
+
+  [[nodiscard]] const PageKey& get_key() const { return key_; }
+  [[nodiscard]] Lifetime get_lifetime() const { return lifetime_; }
+  [[nodiscard]] std::string_view get_bytes() const { return {reinterpret_cast<const char*>(this + 1), length_}; }
+  [[nodiscard]] PageView get_view() const { return PageView(reinterpret_cast<const char*>(this + 1)); }
+
+  friend void intrusive_ptr_add_ref(CachedPage* page) {
+    page->reference_count_.fetch_add(1, std::memory_order_relaxed);
+  }
+  friend void intrusive_ptr_release(CachedPage* page);
+
+ private:
+  friend class PageCache;
+  CachedPage(const PageKey& key, uint32_t length, Lifetime lifetime)
+      : key_(key), length_(length), lifetime_(lifetime) {}
+
+  PageKey key_;
+  uint32_t length_;
+  std::atomic<uint32_t> reference_count_ = 0;
+  Lifetime lifetime_;
+  std::atomic<uint8_t> frequency_ = 0;  // Saturates, so hits on a hot page do not write.
+  uint8_t queue_index_ = 0;             // Guarded by the cache's mutex, like the next two.
+  bool was_hit_ = false;                // Stays set when eviction decrements the frequency.
+  bool was_swept_ = false;
+};
+
+// The jemalloc arena of all cached pages. With an arena per thread, an evicted page could be reused only by the thread
+// that had loaded it, so the heap would keep growing in one arena and being purged in another, and lose its huge pages.
+unsigned get_page_arena_index();
+
+}  // namespace fstore

@@ -1,0 +1,114 @@
+#include "cache/memory/jemalloc_heap.h"
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cstdint>
+#include <fstream>
+#include <vector>
+
+#include "cache/memory/cached_page.h"
+#include "cache/memory/jemalloc_api.h"
+
+namespace fstore {
+namespace {
+
+constexpr unsigned kAllArenas = 4096;  // MALLCTL_ARENAS_ALL
+// Resident memory that jemalloc does not know of: code, stacks, and the unused parts of huge pages. Any more counts as
+// part of the heap.
+constexpr size_t kUntrackedAllowanceBytes = 64 * kMiB;
+// Misses reuse this much free memory within a measurement interval. Purging it would cost a TLB shootdown for each
+// evicted page, and page faults for each fetched one.
+constexpr size_t kReusedBytes = 32 * kMiB;
+// Each thread's arena stays at its own peak, and would fault purged memory back in within seconds. So the free memory
+// of these arenas counts as occupied, up to this fraction of the limit.
+constexpr size_t kRetainedDivisor = 8;
+constexpr size_t kMaxRetainedBytes = 256 * kMiB;
+
+size_t read_statistic(const char* name) {
+  size_t value = 0;
+  size_t size = sizeof value;
+  mallctl(name, &value, &size, nullptr, 0);
+  return value;
+}
+
+unsigned get_arena_count() {
+  unsigned arena_count = 0;
+  size_t size = sizeof arena_count;
+  mallctl("arenas.narenas", &arena_count, &size, nullptr, 0);
+  return arena_count;
+}
+
+size_t get_free_bytes(unsigned arena_index) {
+  return read_statistic(fmt::format("stats.arenas.{}.pdirty", arena_index).c_str()) * read_statistic("arenas.page");
+}
+
+void purge_arena(unsigned arena_index) {
+  mallctl(fmt::format("arena.{}.purge", arena_index).c_str(), nullptr, nullptr, nullptr, 0);
+}
+
+// Purges the arenas with the most free memory, except the page arena, until `byte_count` bytes are returned.
+void purge_thread_arenas(size_t byte_count) {
+  std::vector<std::pair<size_t, unsigned>> arenas;
+  for (unsigned index = get_arena_count(); index-- > 0;) {
+    if (index != get_page_arena_index()) arenas.emplace_back(get_free_bytes(index), index);
+  }
+  std::ranges::sort(arenas, std::greater());
+  for (const auto& [free_bytes, index] : arenas) {
+    purge_arena(index);
+    if (free_bytes >= byte_count) return;
+    byte_count -= free_bytes;
+  }
+}
+
+// Returning free memory on a timer would split nearly every huge page, which costs a read a fifth more time, and
+// khugepaged would refill the holes with zeros; see journal/soak.md. So a node returns memory only at its limit.
+void disable_timed_purging() {
+  ssize_t decay_ms = -1;
+  mallctl("arenas.dirty_decay_ms", nullptr, nullptr, &decay_ms, sizeof decay_ms);
+  for (unsigned index = get_arena_count(); index-- > 0;) {
+    // It fails for an arena that does not exist yet, which will get the default.
+    mallctl(fmt::format("arena.{}.dirty_decay_ms", index).c_str(), nullptr, nullptr, &decay_ms, sizeof decay_ms);
+  }
+  // They have nothing left to do, but freeing pages would keep waking them.
+  bool has_background_threads = false;
+  mallctl("background_thread", nullptr, nullptr, &has_background_threads, sizeof has_background_threads);
+}
+
+class JemallocHeap final : public Heap {
+ public:
+  JemallocHeap() { disable_timed_purging(); }
+
+  size_t measure_and_trim(size_t max_resident_bytes) override {
+    uint64_t epoch = 1;  // Writing it refreshes the statistics.
+    mallctl("epoch", nullptr, nullptr, &epoch, sizeof epoch);
+    const size_t tracked_bytes = read_statistic("stats.resident");
+    const size_t resident_bytes = get_resident_bytes();
+    const size_t excess_bytes = resident_bytes - std::min(resident_bytes, tracked_bytes + kUntrackedAllowanceBytes);
+    const size_t used_bytes = read_statistic("stats.active") + read_statistic("stats.metadata");
+    const size_t free_page_bytes = get_free_bytes(get_page_arena_index());
+    const size_t retained_bytes = get_free_bytes(kAllArenas) - free_page_bytes;
+    const size_t max_retained_bytes = std::min(max_resident_bytes / kRetainedDivisor, kMaxRetainedBytes);
+    if (tracked_bytes + excess_bytes > max_resident_bytes) {
+      if (retained_bytes > max_retained_bytes) purge_thread_arenas(retained_bytes - max_retained_bytes);
+      if (free_page_bytes > kReusedBytes) purge_arena(get_page_arena_index());
+    }
+    return used_bytes + excess_bytes + std::min(retained_bytes, max_retained_bytes);
+  }
+};
+
+}  // namespace
+
+size_t get_resident_bytes() {
+  size_t total_page_count = 0;
+  size_t resident_page_count = 0;
+  std::ifstream("/proc/self/statm") >> total_page_count >> resident_page_count;
+  return resident_page_count * static_cast<size_t>(sysconf(_SC_PAGESIZE));
+}
+
+size_t get_allocated_bytes() { return &mallctl == nullptr ? 0 : read_statistic("stats.allocated"); }
+
+std::unique_ptr<Heap> open_jemalloc_heap() { return has_jemalloc() ? std::make_unique<JemallocHeap>() : nullptr; }
+
+}  // namespace fstore

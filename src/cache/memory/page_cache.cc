@@ -1,0 +1,213 @@
+#include "cache/memory/page_cache.h"
+
+#include <algorithm>
+#include <bit>
+#include <utility>
+
+namespace fstore {
+namespace {
+
+using Urgency = SecondaryCache::Urgency;
+
+// Bounds the page count, which keeps at least a third of the slots empty.
+constexpr size_t kMinChargeBytes = kKiB;
+constexpr size_t kBytesPerGhost = 8 * kKiB;
+constexpr size_t kProbationDivisor = 10;
+constexpr size_t kInteriorDivisor = 4;
+constexpr size_t kUpperDivisor = 8;
+// These bound the time for which the mutex is held.
+constexpr size_t kShrinkStepBytes = 256 * kKiB;
+constexpr size_t kSweptSlotsPerLock = 1024;
+// Bounds the CPU time of sweeping a very large cache, whose sweeps take longer instead.
+constexpr size_t kMaxSweptSlotsPerStep = 128 * kSweptSlotsPerLock;
+// Obsolete pages serve only pinned snapshots, so they get a small share even while memory is free.
+constexpr size_t kObsoleteDivisor = 32;
+
+uint32_t get_fingerprint(const PageKey& key) { return static_cast<uint32_t>(hash_value(key) >> 32) | 1; }
+
+// Enough for the read-ahead of a few scans, unless the cache is tiny.
+size_t get_entry_queue_bytes(size_t capacity_bytes) {
+  return std::max(capacity_bytes / 32, std::min(capacity_bytes / 8, 4 * kMiB));
+}
+
+}  // namespace
+
+PageCache::PageCache(size_t max_capacity_bytes, Reclaimer& reclaimer, SecondaryCache* secondary)
+    : max_capacity_bytes_(max_capacity_bytes),
+      reclaimer_(reclaimer),
+      secondary_(secondary),
+      slots_(std::bit_ceil(max_capacity_bytes / kMinChargeBytes * 3 / 2 + 2)),
+      slot_mask_(slots_.size() - 1),
+      capacity_bytes_(max_capacity_bytes),
+      ghosts_(max_capacity_bytes / kBytesPerGhost + 1) {}
+
+PageCache::~PageCache() {
+  for (Queue& queue : queues_) queue.pages.clear_and_dispose([](CachedPage* page) { intrusive_ptr_release(page); });
+}
+
+PagePointer PageCache::pin_page(const PageKey& key) const {
+  const std::lock_guard lock(mutex_);
+  return probe_slots(key).page;
+}
+
+PageCache::Heat PageCache::get_heat(const PageKey& key) const {
+  {
+    const std::lock_guard lock(mutex_);
+    if (const CachedPage* page = probe_slots(key).page) return get_heat(*page);
+  }
+  return secondary_ != nullptr && secondary_->contains_page(key) ? Heat::kSecondary : Heat::kAbsent;
+}
+
+PageCache::Heat PageCache::get_heat(const CachedPage& page) {
+  if (page.frequency_ > 0 || page.was_hit_) return Heat::kHot;
+  return page.queue_index_ == kProtectedQueue ? Heat::kProtected : Heat::kCold;
+}
+
+void PageCache::insert_page(const PagePointer& page, Admission admission) {
+  const std::lock_guard lock(mutex_);
+  insert_page_locked(page, admission);
+}
+
+bool PageCache::should_admit_cheap_page(const CachedPage& page) {
+  const uint32_t fingerprint = get_fingerprint(page.key_);
+  return !page.get_view().is_leaf() || get_free_bytes() > 0 ||
+         get_ghost(page.key_).exchange(fingerprint, std::memory_order_relaxed) == fingerprint;
+}
+
+size_t PageCache::get_free_bytes() const {
+  const size_t limit_bytes = get_capacity_bytes() / 8 * 7;
+  return limit_bytes - std::min(limit_bytes, get_used_bytes());
+}
+
+bool PageCache::try_insert_page(const PagePointer& page, Admission admission) {
+  const std::unique_lock lock(mutex_, std::try_to_lock);
+  if (lock) insert_page_locked(page, admission);
+  return lock.owns_lock();
+}
+
+void PageCache::insert_page_locked(const PagePointer& page, Admission admission) {
+  const size_t charge = get_charge(*page);
+  const PageKey& key = page->key_;
+  if (admission == Admission::kNone || charge > capacity_bytes_ / 2 || probe_slots(key).page != nullptr) return;
+  const bool is_protected = admission == Admission::kProtected || get_ghost(key) == get_fingerprint(key);
+  const QueueIndex leaf_queue_index = is_protected ? kProtectedQueue : kEntryQueue;
+  while (get_used_bytes() + charge > capacity_bytes_) run_eviction_step();
+
+  const auto address = reinterpret_cast<uint64_t>(page.get());
+  FSTORE_CHECK(address <= kAddressMask);
+  intrusive_ptr_add_ref(page.get());
+  const uint8_t level = page->get_view().get_level();
+  const QueueIndex interior_queue_index = level == 1 ? kParentQueue : kUpperQueue;
+  enqueue_page(*page, level == 0 ? leaf_queue_index : interior_queue_index);
+  slots_[probe_slots(key).slot_index] = address | (hash_value(key) & ~kAddressMask);
+  while (queues_[kEntryQueue].byte_count > get_entry_queue_bytes(capacity_bytes_)) {
+    CachedPage& oldest = queues_[kEntryQueue].pages.front();
+    oldest.frequency_.store(0, std::memory_order_relaxed);
+    move_page(oldest, kProbationQueue);
+  }
+}
+
+void PageCache::mark_obsolete(const PageKey& key) {
+  if (secondary_ != nullptr) secondary_->erase_page(key);
+  const std::lock_guard lock(mutex_);
+  CachedPage* page = probe_slots(key).page;
+  if (page == nullptr) return;
+  move_page(*page, kObsoleteQueue);
+  while (queues_[kObsoleteQueue].byte_count > capacity_bytes_ / kObsoleteDivisor) run_eviction_step();
+}
+
+void PageCache::set_capacity_bytes(size_t capacity_bytes) {
+  capacity_bytes = std::min(capacity_bytes, max_capacity_bytes_);
+  while (capacity_bytes_ != capacity_bytes) {
+    const std::lock_guard lock(mutex_);
+    capacity_bytes_ = std::max(capacity_bytes, std::max(get_used_bytes(), kShrinkStepBytes) - kShrinkStepBytes);
+    while (get_used_bytes() > capacity_bytes_) run_eviction_step();
+  }
+}
+
+void PageCache::sweep_pages(size_t step_count) {
+  if (secondary_ == nullptr) return;
+  std::vector<std::pair<PagePointer, Heat>> pages;
+  for (size_t slot_count = std::min(slots_.size() / step_count + 1, kMaxSweptSlotsPerStep); slot_count > 0;) {
+    {
+      const std::lock_guard lock(mutex_);
+      for (size_t count = 0; count < kSweptSlotsPerLock && slot_count > 0; ++count, --slot_count) {
+        CachedPage* page = get_slot_page(slots_[sweep_index_++ & slot_mask_]);
+        if (page == nullptr || page->queue_index_ == kObsoleteQueue) continue;
+        if (std::exchange(page->was_swept_, true)) pages.emplace_back(page, get_heat(*page));
+      }
+    }
+    for (const auto& [page, heat] : pages)
+      secondary_->offer_page(page, heat >= Heat::kProtected ? Urgency::kHigh : Urgency::kLow);
+    pages.clear();
+  }
+}
+
+size_t PageCache::get_charge(const CachedPage& page) {
+  return std::max(kMinChargeBytes, sizeof(CachedPage) + page.length_);
+}
+
+std::atomic<uint32_t>& PageCache::get_ghost(const PageKey& key) { return ghosts_[hash_value(key) % ghosts_.size()]; }
+
+void PageCache::enqueue_page(CachedPage& page, QueueIndex queue_index) {
+  page.queue_index_ = queue_index;
+  queues_[queue_index].pages.push_back(page);
+  queues_[queue_index].byte_count += get_charge(page);
+  used_bytes_.store(get_used_bytes() + get_charge(page), std::memory_order_relaxed);
+}
+
+void PageCache::dequeue_page(CachedPage& page) {
+  Queue& queue = queues_[page.queue_index_];
+  queue.pages.erase(queue.pages.iterator_to(page));
+  queue.byte_count -= get_charge(page);
+  used_bytes_.store(get_used_bytes() - get_charge(page), std::memory_order_relaxed);
+}
+
+void PageCache::move_page(CachedPage& page, QueueIndex queue_index) {
+  dequeue_page(page);
+  enqueue_page(page, queue_index);
+}
+
+PageCache::QueueIndex PageCache::choose_eviction_queue() const {
+  if (!queues_[kObsoleteQueue].pages.empty()) return kObsoleteQueue;
+  const size_t upper_bytes = queues_[kUpperQueue].byte_count;
+  if (queues_[kParentQueue].byte_count + upper_bytes > capacity_bytes_ / kInteriorDivisor) {
+    return upper_bytes > capacity_bytes_ / kUpperDivisor ? kUpperQueue : kParentQueue;
+  }
+  if (queues_[kProbationQueue].byte_count > capacity_bytes_ / kProbationDivisor) return kProbationQueue;
+  for (const QueueIndex queue_index : {kProtectedQueue, kProbationQueue, kEntryQueue, kParentQueue}) {
+    if (!queues_[queue_index].pages.empty()) return queue_index;
+  }
+  return kUpperQueue;
+}
+
+void PageCache::run_eviction_step() {
+  const QueueIndex queue_index = choose_eviction_queue();
+  CachedPage& page = queues_[queue_index].pages.front();
+  if (queue_index == kObsoleteQueue) return evict_page(page);
+  if (const uint8_t frequency = page.frequency_; frequency > 0) {
+    page.frequency_.store(frequency - 1, std::memory_order_relaxed);
+    page.was_hit_ = true;
+    return move_page(page, page.get_view().is_leaf() ? kProtectedQueue : queue_index);
+  }
+  if (queue_index == kProbationQueue) get_ghost(page.key_).store(get_fingerprint(page.key_), std::memory_order_relaxed);
+  if (secondary_ != nullptr) secondary_->offer_page(&page, page.was_hit_ ? Urgency::kHigh : Urgency::kNormal);
+  evict_page(page);
+}
+
+void PageCache::evict_page(CachedPage& page) {
+  dequeue_page(page);
+  // Backward-shift deletion: move up each later entry of the cluster whose probe sequence passes the vacated slot.
+  size_t vacant_index = probe_slots(page.key_).slot_index;
+  for (size_t index = (vacant_index + 1) & slot_mask_; slots_[index] != 0; index = (index + 1) & slot_mask_) {
+    const size_t displacement = (index - hash_value(get_slot_page(slots_[index])->key_)) & slot_mask_;
+    if (displacement >= ((index - vacant_index) & slot_mask_)) {
+      slots_[vacant_index] = slots_[index].load();
+      vacant_index = index;
+    }
+  }
+  slots_[vacant_index] = 0;
+  reclaimer_.retire(PagePointer(&page, /*add_ref=*/false));
+}
+
+}  // namespace fstore

@@ -1,0 +1,158 @@
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <boost/intrusive/list.hpp>
+#include <mutex>
+#include <vector>
+
+#include "cache/memory/secondary_cache.h"
+#include "runtime/base/prefetch.h"
+#include "runtime/base/reclaimer.h"
+
+namespace fstore {
+
+// The memory cache. Pages are immutable and keyed by identity, so nothing in it is ever invalidated.
+//
+// Hits take no lock: they probe an open-addressing table whose pages are kept alive by the Reclaimer. A probe that
+// races with a removal can report a false miss, which costs a second lookup or at worst a fetch. Low-priority threads
+// take the mutex and may be preempted while they hold it, so nothing that a reader waits for blocks on it.
+//
+// Eviction is S3-FIFO (SOSP 2023): only a hit in a small probation queue, or a return soon after eviction,
+// admits a page to the protected queue. Before probation a page passes an entry queue whose hits are discarded, because
+// a scan or a crawler hits each page several times right after fetching it. Neither can therefore displace the hot set.
+// Interior pages are not evicted while they take less than a quarter of the capacity. Those above level 1 are kept
+// longest, so that a miss needs at most two sequential fetches.
+class PageCache {
+ public:
+  enum class Admission : uint8_t { kProbation, kProtected, kNone };
+  enum class Heat : uint8_t {
+    kAbsent,
+    kSecondary,  // Only in the secondary cache.
+    kCold,       // In memory, with no sign of reuse.
+    kProtected,  // Admitted as likely to be used, but not hit since.
+    kHot,        // Hit by a reader.
+  };
+
+  // `secondary`, unless null, is offered each evicted page that is not obsolete.
+  PageCache(size_t max_capacity_bytes, Reclaimer& reclaimer, SecondaryCache* secondary = nullptr);
+  ~PageCache();
+
+  // Lock-free; counts as a hit. The view is valid until the caller's ReadSection closes.
+  [[nodiscard]] PageView find_page(const PageKey& key) const {
+    CachedPage* page = probe_slots(key).page;
+    if (page == nullptr) return {};
+    if (const uint8_t frequency = page->frequency_.load(std::memory_order_relaxed); frequency < kMaxFrequency) {
+      page->frequency_.store(frequency + 1, std::memory_order_relaxed);
+    }
+    return page->get_view();
+  }
+  // Addresses to prefetch, in the order in which find_page() reads them: the slot, and then what is probably the page,
+  // which must not be dereferenced.
+  [[nodiscard]] const void* get_slot_address(const PageKey& key) const { return &slots_[hash_value(key) & slot_mask_]; }
+  [[nodiscard]] const char* guess_page_address(const PageKey& key) const {
+    const uint64_t hash = hash_value(key);
+    size_t index = hash & slot_mask_;
+    uint64_t slot = slots_[index];
+    for (; slot != 0 && (slot ^ hash) > kAddressMask; slot = slots_[index]) index = (index + 1) & slot_mask_;
+    return reinterpret_cast<const char*>(get_slot_page(slot));
+  }
+
+  // Lock-free, and does not count as a hit.
+  [[nodiscard]] PagePointer pin_page(const PageKey& key, const ReadSection& /*section*/) const {
+    return probe_slots(key).page;
+  }
+  // Lock-free. For a page that is nearly as cheap to read again as to cache: true if it displaces nothing, is an
+  // interior page, or was evicted or offered recently.
+  [[nodiscard]] bool should_admit_cheap_page(const CachedPage& page);
+  // Like insert_page(), but returns false instead of waiting for the mutex.
+  [[nodiscard]] bool try_insert_page(const PagePointer& page, Admission admission);
+
+  // The remaining methods are thread-safe, take a mutex, and do not count as hits.
+  [[nodiscard]] PagePointer pin_page(const PageKey& key) const;
+  [[nodiscard]] Heat get_heat(const PageKey& key) const;
+  // True if the page is in memory or in the secondary cache.
+  [[nodiscard]] bool is_page_local(const PageKey& key) const { return get_heat(key) != Heat::kAbsent; }
+  // Does nothing if the key is cached already, or the page is too large for the cache.
+  void insert_page(const PagePointer& page, Admission admission);
+  // Makes a page that the newest checkpoint no longer references the first to be evicted.
+  void mark_obsolete(const PageKey& key);
+  // Evicts down to the new capacity, which is at most the maximum.
+  void set_capacity_bytes(size_t capacity_bytes);
+  // Visits the next 1/`step_count` of the pages, and offers those that the previous sweep also saw to the secondary
+  // cache. Hot pages, which are never evicted, reach it this way, and short-lived ones do not. One thread calls it.
+  void sweep_pages(size_t step_count);
+
+  [[nodiscard]] SecondaryCache* get_secondary_cache() const { return secondary_; }
+  [[nodiscard]] Reclaimer& get_reclaimer() const { return reclaimer_; }
+  [[nodiscard]] size_t get_capacity_bytes() const { return capacity_bytes_; }
+  // A full cache is always slightly below its capacity, so the last eighth does not count. Lock-free.
+  [[nodiscard]] size_t get_free_bytes() const;
+  // Lock-free, because INFO calls it on a reader thread, and a low-priority thread may hold the mutex.
+  [[nodiscard]] size_t get_used_bytes() const { return used_bytes_.load(std::memory_order_relaxed); }
+
+ private:
+  static constexpr uint8_t kMaxFrequency = 3;
+  // A slot holds a page's address below 16 bits of its key's hash.
+  static constexpr uint64_t kAddressMask = (uint64_t{1} << 48) - 1;
+
+  enum QueueIndex : uint8_t {
+    kEntryQueue,
+    kProbationQueue,
+    kProtectedQueue,
+    kParentQueue,  // Pages of level 1.
+    kUpperQueue,   // Pages of higher levels.
+    kObsoleteQueue,
+    kQueueCount
+  };
+  struct Queue {
+    boost::intrusive::list<CachedPage> pages;
+    size_t byte_count = 0;
+  };
+  struct Probe {
+    size_t slot_index;  // Of the page, or of the empty slot that ended the search.
+    CachedPage* page;
+  };
+
+  static CachedPage* get_slot_page(uint64_t slot) {
+    return reinterpret_cast<CachedPage*>(slot & kAddressMask);  // NOLINT(performance-no-int-to-ptr)
+  }
+
+  [[nodiscard]] Probe probe_slots(const PageKey& key) const {
+    const uint64_t hash = hash_value(key);
+    for (size_t index = hash & slot_mask_;; index = (index + 1) & slot_mask_) {
+      const uint64_t slot = slots_[index];
+      if (slot == 0) return {index, nullptr};
+      if ((slot ^ hash) > kAddressMask) continue;
+      CachedPage* page = get_slot_page(slot);
+      if (page->key_ == key) return {index, page};
+    }
+  }
+
+  static size_t get_charge(const CachedPage& page);
+  static Heat get_heat(const CachedPage& page);
+  std::atomic<uint32_t>& get_ghost(const PageKey& key);
+  void insert_page_locked(const PagePointer& page, Admission admission);
+  void enqueue_page(CachedPage& page, QueueIndex queue_index);
+  void dequeue_page(CachedPage& page);
+  void move_page(CachedPage& page, QueueIndex queue_index);
+  [[nodiscard]] QueueIndex choose_eviction_queue() const;
+  void run_eviction_step();
+  void evict_page(CachedPage& page);
+
+  const size_t max_capacity_bytes_;
+  Reclaimer& reclaimer_;
+  SecondaryCache* const secondary_;
+  std::vector<std::atomic<uint64_t>> slots_;
+  const size_t slot_mask_;
+
+  alignas(64) mutable std::mutex mutex_;
+  std::atomic<size_t> capacity_bytes_;  // Changed under the mutex.
+  size_t sweep_index_ = 0;
+  std::array<Queue, kQueueCount> queues_;
+  std::atomic<size_t> used_bytes_ = 0;  // The sum over queues_.
+  // Fingerprints of pages recently evicted from probation, or not admitted.
+  std::vector<std::atomic<uint32_t>> ghosts_;
+};
+
+}  // namespace fstore

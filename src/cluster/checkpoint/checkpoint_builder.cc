@@ -1,0 +1,357 @@
+#include "cluster/checkpoint/checkpoint_builder.h"
+
+#include <algorithm>
+
+#include "engine/table/table_relocation.h"
+#include "engine/table/table_update.h"
+#include "engine/table/tree_writer.h"
+#include "runtime/base/backoff.h"
+#include "runtime/base/coverage.h"
+#include "runtime/base/pacer.h"
+
+namespace fstore {
+namespace {
+
+constexpr size_t kMaxConcurrentTableCount = 512;
+// Interior pages of dropped tables read per checkpoint, so that dropping a huge table delays nothing.
+constexpr size_t kMaxReleasedSubtreeCount = 1024;
+// In units of a pack: the pages that all tables together fetch at a time, the base pages that one merge may read, and
+// those that all merges may read out of proportion to their rows.
+constexpr size_t kFetchBudgetPackCount = 8;
+constexpr size_t kMaxMergePackCount = 4;
+constexpr size_t kMergeBudgetPackCount = 8;
+// Reading this multiple of the merged bytes is in proportion, since runs merge at a quarter of a small base.
+constexpr size_t kProportionalInputFactor = 4;
+
+}  // namespace
+
+class CheckpointBuilder::TableSink final : public RelocationSink {
+ public:
+  TableSink(CheckpointBuilder& builder, TableId table, PageLoader& loader)
+      : builder_(builder), loader_(loader), pages_{table} {}
+
+  void begin_relocation() { written_ = &pages_.relocated; }
+  TablePages finish_table() { return std::move(pages_); }
+
+  PageReference write_page(std::string_view bytes, PageLifetime lifetime) override {
+    const PagePointer page = CachedPage::create({builder_.next_page_id_++, compute_hash(bytes)}, bytes);
+    loader_.pin_page(page);
+    // The next checkpoints read short-lived pages again to merge them.
+    builder_.context_.fetcher.get_cache().insert_page(
+        page, lifetime == PageLifetime::kShort ? PageCache::Admission::kProtected : PageCache::Admission::kProbation);
+    return written_->emplace_back(append_page(*page, lifetime));
+  }
+
+  void release_page(const PageReference& reference) override {
+    builder_.release_pack_bytes(reference);
+    pages_.obsolete.push_back(reference.key);
+  }
+
+  PageReference move_page(const PageReference& reference) override {
+    record_rare_branch("page relocated");
+    builder_.release_pack_bytes(reference);
+    return append_page(*loader_.get_pinned_page(reference.key), PageLifetime::kLong);
+  }
+
+ private:
+  PageReference append_page(const CachedPage& page, PageLifetime lifetime) {
+    const PageReference reference =
+        builder_.packs_.append_page(pages_.table, page.get_key(), page.get_bytes(), lifetime);
+    PackUsage& usage = builder_.edit_pack_usage(reference.pack);
+    usage.total_bytes += reference.length;
+    usage.live_bytes += reference.length;
+    return reference;
+  }
+
+  CheckpointBuilder& builder_;
+  PageLoader& loader_;
+  TablePages pages_;
+  std::vector<PageReference>* written_ = &pages_.updated;
+};
+
+// Writes the pages of one table.
+class CheckpointBuilder::TableWriter {
+ public:
+  TableWriter(CheckpointBuilder& builder, TableId table)
+      : builder_(builder),
+        table_(table),
+        loader_(builder.take_loader(table)),
+        sink_(builder, table, loader_),
+        step_sink_(builder, table, loader_),
+        reservation_(builder.fetch_budget_) {}
+
+  Task<> add_rows(TableDescriptor& descriptor) {
+    std::vector<Row> rows = collect_table_rows(builder_.memtables_, table_);
+    if (rows.empty()) co_return;
+    co_await builder_.packs_.wait_for_room();
+    if (try_merge_rows(descriptor, rows)) co_return;
+    // One damaged page neither stops the checkpoints of the whole database nor lets the runs of its table accumulate:
+    // the runs from the newest unreadable one on are left as they are. The update of no runs needs no input.
+    for (auto end = descriptor.runs.end();; --end) {
+      TableUpdate update({descriptor.base, {descriptor.runs.begin(), end}}, rows, builder_.page_list_.layout, loader_,
+                         TableUpdate::Scope::kRunsOnly);
+      if (!co_await load_inputs(loader_, [&] { return update.load_inputs(); })) {
+        record_rare_branch("run written because a page is unreadable");
+        continue;
+      }
+      co_await builder_.packs_.wait_for_room();
+      std::vector<Tree> runs = update.write_pages(sink_).runs;
+      runs.insert(runs.end(), end, descriptor.runs.end());
+      descriptor.runs = std::move(runs);
+      co_return;
+    }
+  }
+
+  Task<> write_merge_step(TableDescriptor& descriptor, MergeBacklog& backlog) {
+    const std::unique_ptr<MergeBacklog::Step> step = backlog.take_loaded_step(table_, descriptor);
+    if (!step) co_return;
+    // Only interior pages that were relocated since the step was loaded can be missing.
+    if (!co_await load_inputs(step->loader, [&] { return step->merge.load_inputs(descriptor); })) {
+      co_return backlog.remove_table(table_);
+    }
+    co_await builder_.packs_.wait_for_room();
+    step->merge.write_pages(descriptor, step_sink_);
+    const MergeProgress& progress = step->merge.get_progress();
+    if (progress.row_count == 0) co_return backlog.remove_table(table_);
+    record_rare_branch("merge in several steps");
+    backlog.set_progress(table_, progress);
+  }
+
+  Task<> relocate_pages(TableDescriptor& descriptor, std::span<const PagePointer> pages) {
+    sink_.begin_relocation();
+    TableRelocation relocation(descriptor, builder_.sparse_packs_.packs, pages, loader_);
+    if (!co_await load_inputs(loader_, [&] { return relocation.load_inputs(); })) co_return;
+    co_await builder_.packs_.wait_for_room();
+    descriptor = relocation.write_pages(sink_);
+  }
+
+  void append_page_lists(std::vector<TablePages>& tables) {
+    tables.push_back(sink_.finish_table());
+    if (TablePages step = step_sink_.finish_table(); !step.updated.empty() || !step.obsolete.empty()) {
+      tables.push_back(std::move(step));
+    }
+  }
+
+ private:
+  // Merges `rows` and all runs into the base if that is due, its inputs are in memory, and they are within the budget.
+  bool try_merge_rows(TableDescriptor& descriptor, const std::vector<Row>& rows) {
+    const TableLayout& layout = builder_.page_list_.layout;
+    PageLoader loader(builder_.context_.fetcher, PageLoader::Mode::kBackground);
+    TableUpdate update(descriptor, rows, layout, loader);
+    if (!update.merges_into_base()) return false;
+    const size_t run_bytes = count_run_bytes(descriptor);
+    const size_t proportional_bytes = kProportionalInputFactor * (update.get_new_row_bytes() + run_bytes);
+    const size_t max_bytes = std::min(proportional_bytes + builder_.merge_budget_bytes_,
+                                      kMaxMergePackCount * builder_.packs_.get_pack_bytes());
+    // A large backlog is not read again in every checkpoint.
+    const bool has_large_backlog =
+        run_bytes > kProportionalInputFactor * (update.get_new_row_bytes() + layout.merge_threshold_bytes);
+    if (has_large_backlog || !update.load_inputs(max_bytes)) {
+      record_rare_branch("merge deferred");
+      return false;
+    }
+    const size_t excess_bytes = std::max(update.get_base_input_bytes(), proportional_bytes) - proportional_bytes;
+    builder_.merge_budget_bytes_ -= std::min(builder_.merge_budget_bytes_, excess_bytes);
+    descriptor = update.write_pages(sink_);
+    return true;
+  }
+
+  // Fetches pages until `try_load` returns true. Returns false if a page is damaged or lost in the store.
+  Task<bool> load_inputs(PageLoader& loader, absl::AnyInvocable<bool()> try_load) {
+    Backoff backoff;
+    while (!try_load()) {
+      co_await reservation_.reserve_bytes(loader.get_missing_bytes());
+      const Status status = co_await loader.fetch_missing_pages();
+      if (status) continue;
+      builder_.context_.errors.report_error("writing a checkpoint", status.error());
+      if (!is_transient_read_error(status.error())) co_return false;
+      co_await backoff.sleep();
+    }
+    co_return true;
+  }
+
+  CheckpointBuilder& builder_;
+  TableId table_;
+  PageLoader loader_;
+  TableSink sink_;
+  TableSink step_sink_;
+  FetchBudget::Reservation reservation_;
+};
+
+CheckpointBuilder::CheckpointBuilder(const CheckpointContext& context, const TableLayout& layout, Catalog& catalog,
+                                     PackWriter& packs, uint64_t& next_page_id,
+                                     std::vector<std::shared_ptr<const Memtable>> memtables, SparsePacks sparse_packs,
+                                     MergeBacklog* backlog)
+    : context_(context),
+      catalog_(catalog),
+      packs_(packs),
+      next_page_id_(next_page_id),
+      memtables_(std::move(memtables)),
+      sparse_packs_(std::move(sparse_packs)),
+      backlog_(backlog),
+      fetch_budget_(kFetchBudgetPackCount * packs.get_pack_bytes()),
+      merge_budget_bytes_(kMergeBudgetPackCount * packs.get_pack_bytes()),
+      page_list_{layout} {}
+
+absl::btree_set<TableId> CheckpointBuilder::list_affected_tables(
+    std::span<const std::shared_ptr<const Memtable>> memtables, const SparsePacks& sparse_packs,
+    const MergeBacklog* backlog) {
+  absl::btree_set<TableId> tables;
+  for (const auto& memtable : memtables) {
+    tables.insert(memtable->get_written_tables().begin(), memtable->get_written_tables().end());
+    for (const auto* change = memtable->get_newest_schema_change(); change != nullptr; change = change->previous) {
+      tables.insert(change->operation.table);
+    }
+  }
+  for (const auto& [table, pages] : sparse_packs.pages) tables.insert(table);
+  if (backlog != nullptr) {
+    for (const TableId table : backlog->list_loaded_tables()) tables.insert(table);
+  }
+  return tables;
+}
+
+Task<CheckpointBuilder::Output> CheckpointBuilder::build_checkpoint(Duration pacing_period) {
+  for (const auto& memtable : memtables_) {
+    apply_schema_changes(*memtable);
+    catalog_.checkpoint.point = memtable->get_end();
+  }
+  ++catalog_.checkpoint.id;
+
+  TaskGroup tasks;
+  tasks.spawn(release_dropped_subtrees());
+  const auto tables = list_affected_tables(memtables_, sparse_packs_, backlog_);
+  Pacer pacer(tables.size(), pacing_period);
+  for (const TableId table : tables) {
+    if (pacer.count_step()) co_await pacer.end_slice();
+    if (!catalog_.tables.contains(table)) continue;
+    co_await tasks.wait_for_task_count(kMaxConcurrentTableCount);
+    co_await packs_.wait_for_room();
+    tasks.spawn(write_table(table));
+  }
+  co_await tasks.join();
+  co_return Output{extract_manifest(), std::move(page_list_)};
+}
+
+void CheckpointBuilder::apply_schema_changes(const Memtable& memtable) {
+  std::vector<const Operation*> operations;
+  for (const auto* change = memtable.get_newest_schema_change(); change != nullptr; change = change->previous) {
+    operations.push_back(&change->operation);
+  }
+  std::ranges::reverse(operations);
+  for (const Operation* operation : operations) {
+    if (operation->type == OperationType::kSetLease) {
+      apply_lease(changed_leases_.emplace_back(decode_valid_value<Lease>(operation->value)), catalog_.leases);
+    } else if (operation->type == OperationType::kAttachPacks) {
+      for (const PackUsage& usage : decode_valid_value<std::vector<PackUsage>>(operation->value)) {
+        edit_pack_usage(usage.pack) = usage;
+      }
+    } else {
+      apply_table_change(*operation);
+    }
+  }
+}
+
+void CheckpointBuilder::apply_table_change(const Operation& operation) {
+  const TableId table = operation.table;
+  changed_tables_.insert(table);
+  if (operation.type == OperationType::kCreateTable) {
+    catalog_.tables[table] = {table, std::string(operation.key)};
+  } else if (operation.type == OperationType::kAttachTable) {
+    catalog_.tables[table] = {table, std::string(operation.key), {decode_valid_value<Tree>(operation.value)}};
+  } else if (operation.type == OperationType::kRenameTable) {
+    catalog_.tables.at(table).name = operation.value;
+  } else {
+    const TableDescriptor& descriptor = catalog_.tables.at(table).descriptor;
+    if (!descriptor.base.is_empty()) catalog_.unreleased_subtrees.push_back(descriptor.base.root);
+    for (const Tree& run : descriptor.runs) catalog_.unreleased_subtrees.push_back(run.root);
+    catalog_.tables.erase(table);
+  }
+}
+
+PageLoader CheckpointBuilder::take_loader(TableId table) {
+  auto entry = sparse_packs_.loaders.extract(table);
+  return entry ? std::move(entry.mapped()) : PageLoader(context_.fetcher, PageLoader::Mode::kBackground);
+}
+
+Task<> CheckpointBuilder::write_table(TableId table) {
+  TableWriter writer(*this, table);
+  TableDescriptor descriptor = catalog_.tables.at(table).descriptor;
+  const Tree oldest_run = descriptor.runs.empty() ? Tree() : descriptor.runs.back();
+  co_await writer.add_rows(descriptor);
+  if (backlog_ != nullptr) {
+    if (descriptor.runs.empty() || descriptor.runs.back() != oldest_run) backlog_->remove_table(table);
+    co_await writer.write_merge_step(descriptor, *backlog_);
+  }
+  if (const auto pages = sparse_packs_.pages.find(table); pages != sparse_packs_.pages.end()) {
+    co_await writer.relocate_pages(descriptor, pages->second);
+  }
+
+  if (TableDescriptor& stored = catalog_.tables.at(table).descriptor; stored != descriptor) {
+    stored = std::move(descriptor);
+    changed_tables_.insert(table);
+    writer.append_page_lists(page_list_.tables);
+  }
+}
+
+// Only interior pages are read: a reference to a leaf already has its pack and length.
+Task<> CheckpointBuilder::release_dropped_subtrees() {
+  PageLoader loader(context_.fetcher, PageLoader::Mode::kBackground);
+  TableSink sink(*this, kNoTable, loader);
+  std::vector<Subtree>& stack = catalog_.unreleased_subtrees;
+  size_t budget = kMaxReleasedSubtreeCount;
+  for (bool can_fetch = true;; can_fetch = false) {
+    std::vector<Subtree> missing;
+    while (!stack.empty() && (budget > 0 || stack.back().level == 0)) {
+      const Subtree subtree = stack.back();
+      stack.pop_back();
+      if (subtree.level > 0) {
+        --budget;
+        const PageView page = loader.find_page(subtree.page);
+        if (!page) {
+          missing.push_back(subtree);
+          continue;
+        }
+        for (size_t index = 0; index < page.get_entry_count(); ++index) stack.push_back(get_child_subtree(page, index));
+      }
+      sink.release_page(subtree.page);
+    }
+    // What cannot be released now goes to the bottom, so that an unreadable page does not block the others.
+    stack.insert(can_fetch ? stack.end() : stack.begin(), missing.begin(), missing.end());
+    if (missing.empty() || !can_fetch) break;
+    budget += missing.size();
+    const Status status = co_await loader.fetch_missing_pages();
+    if (!status) context_.errors.report_error("releasing a dropped table", status.error());
+  }
+  if (TablePages pages = sink.finish_table(); !pages.obsolete.empty()) page_list_.tables.push_back(std::move(pages));
+}
+
+PackUsage& CheckpointBuilder::edit_pack_usage(PackId pack) {
+  changed_packs_.insert(pack);
+  return catalog_.packs.try_emplace(pack, PackUsage{pack}).first->second;
+}
+
+void CheckpointBuilder::release_pack_bytes(const PageReference& reference) {
+  PackUsage& usage = edit_pack_usage(reference.pack);
+  // An importer's counts are in the log for good, so a wrong one must not stop every future primary.
+  FSTORE_CHECK(usage.live_bytes >= reference.length || is_import_pack(reference.pack));
+  usage.live_bytes -= std::min(usage.live_bytes, reference.length);
+}
+
+Manifest CheckpointBuilder::extract_manifest() {
+  Manifest manifest{.checkpoint = catalog_.checkpoint,
+                    .unreleased_subtrees = catalog_.unreleased_subtrees,
+                    .leases = std::move(changed_leases_)};
+  for (const TableId table : changed_tables_) {
+    if (const auto entry = catalog_.tables.find(table); entry != catalog_.tables.end()) {
+      manifest.tables.push_back(entry->second);
+    } else {
+      manifest.dropped_tables.push_back(table);
+    }
+  }
+  for (const PackId pack : changed_packs_) {
+    if (manifest.packs.emplace_back(catalog_.packs.at(pack)).live_bytes == 0) catalog_.packs.erase(pack);
+  }
+  return manifest;
+}
+
+}  // namespace fstore

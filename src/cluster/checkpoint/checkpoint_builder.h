@@ -1,0 +1,69 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "cache/fetch/page_loader.h"
+#include "cluster/checkpoint/checkpoint_context.h"
+#include "cluster/checkpoint/fetch_budget.h"
+#include "cluster/checkpoint/merge_backlog.h"
+#include "cluster/checkpoint/pack_writer.h"
+#include "cluster/checkpoint/sparse_packs.h"
+
+namespace fstore {
+
+// Advances a catalog by one checkpoint, writing the changed tables' pages and counting each pack's live bytes.
+// The work is proportional to the changes. Transient store errors are retried, so there is nothing to roll back.
+class CheckpointBuilder {
+ public:
+  struct Output {
+    Manifest manifest;
+    PageList pages;
+  };
+
+  // `memtables` (oldest first, possibly none) hold the log from the catalog's checkpoint to the new one. Of its
+  // tables, `catalog` needs only those that list_affected_tables() returns. Without `backlog`, a deferred merge
+  // waits for the table's next rows.
+  CheckpointBuilder(const CheckpointContext& context, const TableLayout& layout, Catalog& catalog, PackWriter& packs,
+                    uint64_t& next_page_id, std::vector<std::shared_ptr<const Memtable>> memtables,
+                    SparsePacks sparse_packs, MergeBacklog* backlog = nullptr);
+
+  static absl::btree_set<TableId> list_affected_tables(std::span<const std::shared_ptr<const Memtable>> memtables,
+                                                       const SparsePacks& sparse_packs, const MergeBacklog* backlog);
+
+  // The pages are durable only after PackWriter::flush_packs().
+  Task<Output> build_checkpoint(Duration pacing_period = {});
+
+ private:
+  class TableSink;
+  class TableWriter;
+
+  void apply_schema_changes(const Memtable& memtable);
+  void apply_table_change(const Operation& operation);
+  PageLoader take_loader(TableId table);
+  Task<> write_table(TableId table);
+  Task<> release_dropped_subtrees();
+  PackUsage& edit_pack_usage(PackId pack);
+  void release_pack_bytes(const PageReference& reference);
+  Manifest extract_manifest();
+
+  CheckpointContext context_;
+  Catalog& catalog_;
+  PackWriter& packs_;
+  uint64_t& next_page_id_;
+  std::vector<std::shared_ptr<const Memtable>> memtables_;
+  SparsePacks sparse_packs_;
+  MergeBacklog* backlog_;
+  FetchBudget fetch_budget_;
+  size_t merge_budget_bytes_;  // What merges may still read out of proportion to their rows.
+
+  absl::btree_set<TableId> changed_tables_;
+  absl::btree_set<PackId> changed_packs_;
+  std::vector<Lease> changed_leases_;
+  PageList page_list_;
+};
+
+}  // namespace fstore

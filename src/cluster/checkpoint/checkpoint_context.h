@@ -1,0 +1,40 @@
+#pragma once
+
+#include "cache/fetch/page_fetcher.h"
+#include "engine/core/engine.h"
+#include "storage/metadata/root_tracker.h"
+
+namespace fstore {
+
+struct CheckpointOptions {
+  Duration interval = 1s;
+  // How long an object stays in the store after the last checkpoint that needs it was replaced.
+  Duration retention = 60s;
+  TableLayout layout;
+  size_t pack_bytes = 8 * kMiB;
+  // Bounds the memory of rewriting: up to three batches of this many sparse packs are held at a time.
+  size_t max_rewritten_pack_count = 64;
+  size_t catalog_shard_entry_count = 16384;
+  // A follower that is further behind reads the full catalog instead of the manifests.
+  size_t min_retained_manifest_count = 32;
+  // Writes to a table wait while its overdue runs exceed its share of this.
+  size_t backlog_limit_bytes = 256 * kMiB;
+
+  // Bounds the inputs of one checkpoint's merge steps.
+  [[nodiscard]] size_t get_merge_budget_bytes() const { return 8 * pack_bytes; }
+};
+
+struct CheckpointContext {
+  ObjectStore& store;
+  ErrorReporter& errors;
+  RootTracker& roots;
+  PageFetcher& fetcher;
+  Engine& engine;
+};
+
+// False if the page is damaged or lost. A range beyond the end of a truncated pack is kInvalidArgument.
+inline bool is_transient_read_error(const Error& error) {
+  return error.code == ErrorCode::kUnavailable || error.code == ErrorCode::kPermissionDenied;
+}
+
+}  // namespace fstore

@@ -1,0 +1,310 @@
+#include "cluster/checkpoint/checkpointer.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "engine/table/table_relocation.h"
+#include "engine/table/table_update.h"
+#include "runtime/base/backoff.h"
+#include "runtime/base/coverage.h"
+#include "storage/metadata/stored_objects.h"
+
+namespace fstore {
+namespace {
+
+// A full catalog is written once the manifests since the last one have as many entries, so its cost is proportional
+// to the changes. The upper limit bounds the requests of a cold start, and rises for catalogs whose size dominates it.
+constexpr uint64_t kMinManifestChainLength = 8;
+constexpr uint64_t kMaxManifestChainLength = 128;
+constexpr uint64_t kCatalogEntriesPerManifest = 1024;
+constexpr size_t kMaxShardUploadCount = 4;
+constexpr size_t kMaxLoadingTableCount = 128;
+// While merges are overdue, their steps wait no longer than this for a checkpoint with log.
+constexpr Duration kMaxMergeStepDelay = 1s;
+constexpr Duration kFullStorePollInterval = 1s;  // A refused PUT is repeated within it.
+// By then the collector has deleted everything that earlier checkpoints released.
+constexpr int kFullStoreRetentionCount = 2;
+
+}  // namespace
+
+Checkpointer::Checkpointer(const CheckpointContext& context, const CheckpointOptions& options, StoredRoot root,
+                           uint64_t first_page_id, std::shared_ptr<WriteAllowances> allowances)
+    : context_(context),
+      options_(options),
+      root_(std::move(root)),
+      next_page_id_(first_page_id),
+      packs_(context.store, context.errors, make_pack_id(root_.root.term, 0), options.pack_bytes),
+      reader_(context.fetcher),
+      backlog_(context, options_, reader_),
+      allowances_(std::move(allowances)) {}
+
+Task<> Checkpointer::run() {
+  backlog_.start();
+  co_await load_catalog();
+  GarbageCollector collector(context_, options_.retention, root_.root, catalog_);
+  while (true) {
+    if (is_reclaiming_) {
+      start_reading_sparse_packs();
+      if (sparse_packs_) co_await sparse_packs_->wait_until_ready(kNoDeadline);
+    }
+    Memtables memtables;
+    if (!is_reclaiming_) memtables = co_await wait_for_work();
+    const Status status = co_await publish_checkpoint(std::move(memtables), collector);
+    if (status) continue;
+    record_rare_branch("deposed primary failed to publish a checkpoint");
+    co_return spdlog::info("checkpoint {} was not published: {}", catalog_.checkpoint.id, status.error().message);
+  }
+}
+
+Task<> Checkpointer::load_catalog() {
+  backlog_.clear_tables();
+  std::set<TableId> overdue_tables;  // In any of the manifests.
+  for (Backoff backoff;; co_await backoff.sleep()) {
+    catalog_ = {};
+    tables_ = {};
+    const Status status = co_await visit_catalog_manifests(context_.store, root_.root, [&](Manifest manifest) {
+      tables_.apply_manifest(manifest, *context_.engine.get_snapshot());
+      for (const CatalogEntry& entry : manifest.tables) {
+        if (is_merge_overdue(entry.descriptor, options_.layout)) overdue_tables.insert(entry.id);
+      }
+      manifest.tables.clear();
+      catalog_.apply_manifest(std::move(manifest));
+    });
+    if (status) break;
+    context_.errors.report_error("reading the catalog", status.error());
+  }
+  entry_count_since_full_catalog_ = tables_.get_table_count() / 2;  // Unknown; this only times the next one.
+  Manifest overdue;
+  for (const TableId table : overdue_tables) {
+    if (std::optional<CatalogEntry> entry = tables_.find_entry(table)) overdue.tables.push_back(std::move(*entry));
+  }
+  update_backlog(overdue);
+}
+
+void Checkpointer::update_backlog(const Manifest& manifest) {
+  backlog_.apply_manifest(manifest);
+  allowances_->replace_allowances(backlog_.compute_allowances());
+}
+
+// While no writes arrive, a checkpoint is written only to finish merging and reclaiming space.
+Task<Checkpointer::Memtables> Checkpointer::wait_for_work() {
+  Signal& published = context_.engine.get_publication_signal();
+  while (true) {
+    tables_.share_handles(*context_.engine.get_snapshot());
+    start_reading_sparse_packs();
+    const Duration idle_period = 2 * std::min(options_.interval, options_.retention);
+    const TimePoint idle_time =
+        get_current_time() + (backlog_.is_empty() ? idle_period : std::min(idle_period, kMaxMergeStepDelay));
+    do {
+      const uint64_t generation = published.get_generation();
+      if (Memtables memtables = find_new_memtables(); !memtables.empty()) co_return memtables;
+      co_await published.wait_for_change(generation, idle_time);
+    } while (get_current_time() < idle_time);
+    if ((sparse_packs_ && sparse_packs_->is_ready()) || !catalog_.unreleased_subtrees.empty() ||
+        !backlog_.list_loaded_tables().empty()) {
+      co_return find_new_memtables();
+    }
+    update_backlog({});  // A table that has turned out to be unreadable loses its limit.
+  }
+}
+
+Checkpointer::Memtables Checkpointer::find_new_memtables() const {
+  const std::shared_ptr<const Snapshot> snapshot = context_.engine.get_snapshot();
+  // After a successor's checkpoint, the memtables no longer continue this catalog.
+  if (snapshot->checkpoint.id > catalog_.checkpoint.id) return {};
+  return snapshot->get_frozen_memtables(catalog_.checkpoint.point.next_slot.sequence, UINT64_MAX);
+}
+
+void Checkpointer::start_reading_sparse_packs(std::set<PackId> excluded_packs) {
+  const TimePoint now = get_current_time();
+  pack_history_.emplace_back(now, packs_.get_next_pack());
+  while (pack_history_.size() > 1 && pack_history_[1].first <= now - options_.retention / 2) pack_history_.pop_front();
+  if (sparse_packs_) return;
+  if (now - unreadable_packs_reset_time_ > options_.retention) {
+    unreadable_packs_.clear();
+    unreadable_packs_reset_time_ = now;
+  }
+  excluded_packs.insert(unreadable_packs_.begin(), unreadable_packs_.end());
+  std::vector<PackUsage> packs = choose_sparse_packs(catalog_, pack_history_.front().second, excluded_packs,
+                                                     options_.pack_bytes, written_pack_count_);
+  if (!packs.empty()) sparse_packs_ = tasks_.spawn(load_sparse_packs(std::move(packs)));
+}
+
+// Relocation rewrites the parent of each page, and on large tables few pages share one. Whatever is not loaded here,
+// the checkpoint fetches itself.
+Task<SparsePacks> Checkpointer::load_sparse_packs(std::vector<PackUsage> packs) {
+  SparsePacks sparse_packs = co_await read_sparse_packs(context_, std::move(packs), unreadable_packs_);
+  TaskGroup tasks;
+  Pacer pacer(sparse_packs.pages.size(), {});
+  for (const auto& [table, pages] : sparse_packs.pages) {
+    if (pacer.count_step()) co_await pacer.end_slice();
+    co_await tasks.wait_for_task_count(kMaxLoadingTableCount - 1);
+    tasks.spawn(load_ancestors(table, sparse_packs));
+  }
+  co_await tasks.join();
+  co_return sparse_packs;
+}
+
+Task<> Checkpointer::load_ancestors(TableId table, SparsePacks& sparse_packs) {
+  std::optional<CatalogEntry> entry = tables_.find_entry(table);
+  if (!entry) co_return;
+  PageLoader& loader =
+      sparse_packs.loaders.try_emplace(table, context_.fetcher, PageLoader::Mode::kBackground).first->second;
+  TableRelocation relocation(std::move(entry->descriptor), sparse_packs.packs, sparse_packs.pages.at(table), loader);
+  while (!relocation.load_inputs()) {
+    if (!co_await reader_.fetch_missing_pages(loader)) co_return;
+  }
+}
+
+Task<Status> Checkpointer::publish_checkpoint(Memtables memtables, GarbageCollector& collector) {
+  const TimePoint start_time = get_current_time();
+  SparsePacks sparse_packs;
+  if (sparse_packs_ && sparse_packs_->is_ready()) {
+    sparse_packs = sparse_packs_->take_value();
+    sparse_packs_.reset();
+    // When checkpoints follow each other without a pause, a read that starts after this one misses the next.
+    start_reading_sparse_packs(sparse_packs.packs);
+  }
+  const PackId first_pack = packs_.get_next_pack();
+  const bool has_log = !memtables.empty();
+  const std::set<PackId> rewritten_packs = sparse_packs.packs;
+  TaskGroup builder;
+  Future<CheckpointBuilder::Output> built =
+      builder.spawn(build_checkpoint(std::move(memtables), std::move(sparse_packs)));
+  if (!co_await wait_for_packs(built)) {
+    builder.cancel_all();
+    co_await abandon_checkpoint(first_pack, collector);
+    co_return Status();
+  }
+  const CheckpointBuilder::Output output = built.take_value();
+  // What is still live in these packs lies below an unreadable page. They must not displace the other candidates.
+  for (const PackId pack : rewritten_packs) {
+    if (catalog_.packs.contains(pack)) unreadable_packs_.insert(pack);
+  }
+  if (!has_log && output.manifest.packs.empty()) {
+    record_rare_branch("checkpoint omitted because it reclaims nothing");
+    catalog_.checkpoint = root_.root.checkpoint;
+    is_reclaiming_ = false;
+    co_return Status();
+  }
+
+  Root root = root_.root;
+  root.checkpoint = catalog_.checkpoint;
+  root.checkpoint_terms.push_back(root.term);
+  const CheckpointName name{root.term, root.checkpoint.id};
+  TaskGroup uploads;
+  start_upload(get_manifest_key(name), encode_object(output.manifest), uploads);
+  start_upload(get_page_list_key(name), encode_object(output.pages), uploads);
+
+  if (full_catalog_ && full_catalog_->is_ready()) {
+    const FullCatalog full_catalog = full_catalog_->take_value();
+    full_catalog_.reset();
+    root.catalog_checkpoint_id = full_catalog.checkpoint_id;
+    root.catalog_shard_count = full_catalog.shard_count;
+  }
+  const size_t retained_count =
+      std::max<size_t>(options_.min_retained_manifest_count, root.checkpoint.id - root.catalog_checkpoint_id + 1);
+  if (std::vector<Term>& terms = root.checkpoint_terms; terms.size() > retained_count) {
+    terms.erase(terms.begin(), terms.end() - static_cast<ptrdiff_t>(retained_count));
+  }
+  co_await uploads.join();
+  written_pack_count_ = std::min<size_t>(packs_.get_next_pack() - first_pack, options_.max_rewritten_pack_count);
+
+  Result<StoredRoot> stored = co_await context_.roots.replace_root(root_, std::move(root));
+  FSTORE_CO_RETURN_IF_ERROR(stored);
+  root_ = std::move(*stored);
+  context_.engine.get_background_times().checkpoint.record_duration(get_current_time() - start_time);
+  collector.note_published_checkpoint(root_.root, output.manifest, packs_.get_next_pack());
+
+  entry_count_since_full_catalog_ +=
+      output.manifest.tables.size() + output.manifest.dropped_tables.size() + output.manifest.packs.size();
+  if (!full_catalog_ && is_full_catalog_due()) {
+    entry_count_since_full_catalog_ = 0;
+    full_catalog_ = tasks_.spawn(write_full_catalog(name, tables_, catalog_));
+  }
+  co_return Status();
+}
+
+Task<CheckpointBuilder::Output> Checkpointer::build_checkpoint(Memtables memtables, SparsePacks sparse_packs) {
+  MergeBacklog* backlog = is_reclaiming_ ? nullptr : &backlog_;
+  for (const TableId table : CheckpointBuilder::list_affected_tables(memtables, sparse_packs, backlog)) {
+    if (std::optional<CatalogEntry> entry = tables_.find_entry(table)) {
+      catalog_.tables.emplace_hint(catalog_.tables.end(), table, std::move(*entry));
+    }
+  }
+  CheckpointBuilder::Output output =
+      co_await CheckpointBuilder(context_, options_.layout, catalog_, packs_, next_page_id_, std::move(memtables),
+                                 std::move(sparse_packs), backlog)
+          .build_checkpoint(pacing_.start_run());
+  catalog_.tables.clear();
+  // Before the manifest is sent: after that its name is taken, and the checkpoint cannot be abandoned.
+  co_await packs_.flush_packs();
+  // Background reads follow these descriptors, so their pages must be durable.
+  tables_.apply_manifest(output.manifest, *context_.engine.get_snapshot());
+  update_backlog(output.manifest);
+  co_return output;
+}
+
+// Returns false if the store stays full for so long that waiting for the collector is futile.
+Task<bool> Checkpointer::wait_for_packs(Future<CheckpointBuilder::Output>& built) const {
+  for (TimePoint space_time = get_current_time(); !built.is_ready();) {
+    const TimePoint now = get_current_time();
+    if (now - context_.errors.get_last_store_full_time() > kFullStorePollInterval) space_time = now;
+    if (now - space_time > kFullStorePollInterval + kFullStoreRetentionCount * options_.retention) co_return false;
+    co_await built.wait_until_ready(now + kFullStorePollInterval);
+  }
+  co_return true;
+}
+
+// The space of its packs goes to checkpoints without log, which are small and release the garbage in sparse packs.
+Task<> Checkpointer::abandon_checkpoint(PackId first_pack, GarbageCollector& collector) {
+  record_rare_branch("checkpoint abandoned because the store is full");
+  spdlog::warn("checkpoint {} does not fit into the store: rewriting sparse packs first", root_.root.checkpoint.id + 1);
+  packs_.discard_packs();
+  collector.note_abandoned_packs(first_pack, packs_.get_next_pack());
+  sparse_packs_.reset();
+  written_pack_count_ = 0;
+  is_reclaiming_ = true;
+  co_await load_catalog();
+}
+
+bool Checkpointer::is_full_catalog_due() const {
+  const uint64_t chain_length = root_.root.checkpoint.id - root_.root.catalog_checkpoint_id;
+  const size_t entry_count = tables_.get_table_count() + catalog_.packs.size();
+  return chain_length >= std::max(kMaxManifestChainLength, entry_count / kCatalogEntriesPerManifest) ||
+         (chain_length >= kMinManifestChainLength && entry_count_since_full_catalog_ >= entry_count);
+}
+
+// Runs beside the following checkpoints, one shard at a time, and delays none of them. The first root after it has
+// finished names it; until then, roots retain every checkpoint since the previous full catalog, and so this one.
+Task<Checkpointer::FullCatalog> Checkpointer::write_full_catalog(CheckpointName name, CatalogTables tables,
+                                                                 Catalog catalog) {
+  TaskGroup uploads;
+  uint32_t shard_count = 0;
+  const auto get_next_key = [&] { return get_catalog_shard_key(name, shard_count++); };
+  Manifest shard{.checkpoint = catalog.checkpoint,
+                 .tables = tables.list_entries(0, options_.catalog_shard_entry_count)};
+  while (shard.tables.size() == options_.catalog_shard_entry_count) {
+    co_await upload_shard(get_next_key(), shard, uploads);
+    shard.tables = tables.list_entries(shard.tables.back().id + 1, options_.catalog_shard_entry_count);
+  }
+  for (const CatalogEntry& entry : shard.tables) catalog.tables[entry.id] = entry;
+  for (const Manifest& last_shard : catalog.split_into_shards(options_.catalog_shard_entry_count)) {
+    co_await upload_shard(get_next_key(), last_shard, uploads);
+  }
+  co_await uploads.join();
+  co_return FullCatalog{name.id, shard_count};
+}
+
+Task<> Checkpointer::upload_shard(std::string key, const Manifest& shard, TaskGroup& uploads) {
+  start_upload(std::move(key), encode_object(shard), uploads);
+  co_await uploads.wait_for_task_count(kMaxShardUploadCount - 1);
+  co_await yield_to_executor();
+}
+
+void Checkpointer::start_upload(std::string key, std::string bytes, TaskGroup& uploads) {
+  uploads.spawn(write_object(context_.store, std::move(key), share_bytes(std::move(bytes)), context_.errors));
+}
+
+}  // namespace fstore

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <set>
+
+#include "cluster/checkpoint/catalog_tables.h"
+#include "cluster/checkpoint/checkpoint_builder.h"
+#include "cluster/checkpoint/garbage_collector.h"
+#include "runtime/base/pacer.h"
+
+namespace fstore {
+
+// Turns each frozen memtable into a published checkpoint, while writes go on into the next one. It also rewrites
+// sparse packs and owns the garbage collector. It stops when another node updates the root.
+class Checkpointer {
+ public:
+  // `root` is this node's claim of its term. Page ids count up from `first_page_id`, which is random.
+  Checkpointer(const CheckpointContext& context, const CheckpointOptions& options, StoredRoot root,
+               uint64_t first_page_id, std::shared_ptr<WriteAllowances> allowances);
+
+  // Called on the executor that runs it and, unless that is stopped, destroys it.
+  void start() { tasks_.spawn(run()); }
+
+ private:
+  using Memtables = std::vector<std::shared_ptr<const Memtable>>;
+  struct FullCatalog {
+    uint64_t checkpoint_id;
+    uint32_t shard_count;
+  };
+
+  Task<> run();
+  Task<> load_catalog();
+  void update_backlog(const Manifest& manifest);
+  Task<Memtables> wait_for_work();
+  [[nodiscard]] Memtables find_new_memtables() const;
+  void start_reading_sparse_packs(std::set<PackId> excluded_packs = {});
+  Task<SparsePacks> load_sparse_packs(std::vector<PackUsage> packs);
+  Task<> load_ancestors(TableId table, SparsePacks& sparse_packs);
+  Task<Status> publish_checkpoint(Memtables memtables, GarbageCollector& collector);
+  void start_upload(std::string key, std::string bytes, TaskGroup& uploads);
+  Task<CheckpointBuilder::Output> build_checkpoint(Memtables memtables, SparsePacks sparse_packs);
+  Task<bool> wait_for_packs(Future<CheckpointBuilder::Output>& built) const;
+  Task<> abandon_checkpoint(PackId first_pack, GarbageCollector& collector);
+  [[nodiscard]] bool is_full_catalog_due() const;
+  Task<FullCatalog> write_full_catalog(CheckpointName name, CatalogTables tables, Catalog catalog);
+  Task<> upload_shard(std::string key, const Manifest& shard, TaskGroup& uploads);
+
+  CheckpointContext context_;
+  CheckpointOptions options_;
+  StoredRoot root_;
+  uint64_t next_page_id_;
+  Catalog catalog_;  // Without its tables, except for those of the checkpoint that is being built.
+  CatalogTables tables_;
+  std::optional<Future<FullCatalog>> full_catalog_;  // Being written, or not yet named by a root.
+  size_t entry_count_since_full_catalog_ = 0;
+  PackWriter packs_;
+  BackgroundReader reader_;
+  MergeBacklog backlog_;
+  std::shared_ptr<WriteAllowances> allowances_;
+  PacingSchedule pacing_;
+  std::deque<std::pair<TimePoint, PackId>> pack_history_;  // The next pack id at recent times.
+  size_t written_pack_count_ = 0;                          // By the last checkpoint.
+  std::set<PackId> unreadable_packs_;
+  TimePoint unreadable_packs_reset_time_ = kDistantPast;
+  std::optional<Future<SparsePacks>> sparse_packs_;
+  bool is_reclaiming_ = false;  // The log waits until no sparse pack is left.
+  TaskGroup tasks_;
+};
+
+}  // namespace fstore

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include <deque>
+#include <string>
+
+#include "cluster/checkpoint/checkpoint_context.h"
+#include "cluster/checkpoint/lease_holds.h"
+#include "runtime/base/task_group.h"
+
+namespace fstore {
+
+// Deletes objects that no current or future root needs, after the retention time.
+//
+// It judges only by roots that were stored, and never touches a later term's objects. Every later root
+// descends from those, and nothing unreferenced is ever referenced again, so a deposed primary's deletions are safe.
+// Readers hold no leases: names are never reused, so one that is too late gets "not found", never other data.
+class GarbageCollector {
+ public:
+  // `root` is or was stored, and `catalog` is that root's. Starts at once.
+  GarbageCollector(const CheckpointContext& context, Duration retention, const Root& root, const Catalog& catalog);
+
+  // Called after this node wrote `root`. Its packs below `next_pack` are either in the catalog or garbage.
+  void note_published_checkpoint(const Root& root, const Manifest& manifest, PackId next_pack);
+  // No root names the packs from `first_pack` up to `next_pack`, and none ever will.
+  void note_abandoned_packs(PackId first_pack, PackId next_pack);
+
+ private:
+  struct Deletion {
+    std::string key;
+    TimePoint due_time;
+  };
+
+  [[nodiscard]] bool is_garbage(const ObjectSummary& object) const;
+  void note_changed_leases(std::span<const Lease> leases);
+  void release_pack(PackId pack);
+  void schedule_deletion(std::string key);
+  Task<> find_garbage();
+  Task<Status> sweep_prefix(std::string prefix);
+  Task<> run_deletions();
+  Task<> delete_object(std::string key);
+
+  CheckpointContext context_;
+  Duration retention_;
+  Root root_;
+  absl::btree_set<PackId> live_packs_;
+  PackId next_pack_;
+  LeaseHolds holds_;
+  std::vector<std::string> closed_import_prefixes_;  // To be listed.
+  std::deque<Deletion> deletions_;                   // By due time.
+  absl::btree_set<std::string> scheduled_keys_;
+  TaskGroup requests_;
+  TaskGroup tasks_;
+};
+
+}  // namespace fstore

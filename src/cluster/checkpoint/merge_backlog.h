@@ -1,0 +1,78 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <memory>
+
+#include "cluster/checkpoint/background_reader.h"
+#include "cluster/checkpoint/checkpoint_context.h"
+#include "cluster/checkpoint/write_allowances.h"
+#include "engine/table/merge_step.h"
+
+namespace fstore {
+
+// The tables whose merge is overdue, because its inputs were not in memory or were too large for one checkpoint.
+//
+// It loads the inputs of their next steps beside the checkpoints, in turns and within a memory budget. A checkpoint
+// writes the steps that are loaded by then, and waits for no other. See journal/bounded-merges.md.
+class MergeBacklog {
+ public:
+  struct Step {
+    Step(PageFetcher& fetcher, const MergeProgress& progress, size_t max_bytes, size_t page_bytes)
+        : loader(fetcher, PageLoader::Mode::kBackground), merge(progress, max_bytes, page_bytes, loader) {}
+
+    PageLoader loader;
+    MergeStep merge;
+  };
+
+  // The arguments outlive it. It is used on the executor that calls start().
+  MergeBacklog(const CheckpointContext& context, const CheckpointOptions& options, BackgroundReader& reader)
+      : context_(context), options_(options), reader_(reader) {}
+  void start() { tasks_.spawn(start_loads()); }
+
+  // Called for each checkpoint, once its pages are durable.
+  void apply_manifest(const Manifest& manifest);
+  void clear_tables();
+
+  [[nodiscard]] bool is_empty() const { return entries_.empty(); }
+  [[nodiscard]] std::vector<TableId> list_loaded_tables() const;
+  [[nodiscard]] WriteAllowances::ByteCounts compute_allowances() const;
+
+  // These three are for the builder of a checkpoint. The first is called when a table loses its oldest run.
+  void remove_table(TableId table);
+  // Null unless the table's step is loaded. It is followed by set_progress() or remove_table().
+  std::unique_ptr<Step> take_loaded_step(TableId table, const TableDescriptor& current);
+  void set_progress(TableId table, const MergeProgress& progress) { entries_.at(table).progress = progress; }
+
+ private:
+  enum class State : uint8_t { kIdle, kQueued, kLoading, kLoaded, kUnreadable };
+  struct Entry {
+    TableDescriptor table;
+    MergeProgress progress;
+    State state = State::kIdle;
+    size_t reserved_bytes = 0;
+    std::unique_ptr<Step> step;
+    TaskGroup load;
+
+    [[nodiscard]] uint64_t get_unmerged_bytes() const;
+    void check_oldest_run(const TableDescriptor& current) const;
+  };
+
+  void enqueue_table(TableId table, Entry& entry);
+  void set_reserved_bytes(Entry& entry, size_t byte_count);
+  Task<> start_loads();
+  [[nodiscard]] size_t choose_step_bytes(const Entry& entry) const;
+  Task<> load_step(TableId table, Entry& entry, size_t max_bytes);
+
+  CheckpointContext context_;
+  const CheckpointOptions& options_;
+  BackgroundReader& reader_;
+  Signal changed_;
+  std::deque<TableId> queue_;  // May name tables that are no longer queued.
+  size_t reserved_bytes_ = 0;
+  uint64_t unmerged_bytes_ = 0;  // As of the last manifest.
+  std::map<TableId, Entry> entries_;
+  TaskGroup tasks_;
+};
+
+}  // namespace fstore

@@ -1,0 +1,41 @@
+#include "cluster/checkpoint/pack_writer.h"
+
+#include <utility>
+
+#include "storage/metadata/stored_objects.h"
+
+namespace fstore {
+namespace {
+constexpr size_t kMaxUploadCount = 16;
+}  // namespace
+
+PageReference PackWriter::append_page(TableId table, const PageKey& key, std::string_view bytes,
+                                      PageLifetime lifetime) {
+  PackBuilder& pack = open_packs_[static_cast<size_t>(lifetime)];
+  if (pack.get_byte_count() + bytes.size() > pack_bytes_) upload_pack(pack);
+  if (pack.get_byte_count() == 0) {
+    pack = PackBuilder(next_pack_++);
+    FSTORE_CHECK(get_pack_term(next_pack_) == get_pack_term(pack.get_id()));
+  }
+  return pack.append_page(table, key, bytes);
+}
+
+Task<> PackWriter::wait_for_room() { return uploads_.wait_for_task_count(kMaxUploadCount); }
+
+Task<> PackWriter::flush_packs() {
+  for (PackBuilder& pack : open_packs_) upload_pack(pack);
+  co_await uploads_.join();
+}
+
+void PackWriter::discard_packs() {
+  uploads_.cancel_all();
+  for (PackBuilder& pack : open_packs_) pack = PackBuilder();
+}
+
+void PackWriter::upload_pack(PackBuilder& pack) {
+  if (pack.get_byte_count() == 0) return;
+  std::string key = get_pack_key(pack.get_id());
+  uploads_.spawn(write_object(store_, std::move(key), std::exchange(pack, PackBuilder()).finish_pack(), errors_));
+}
+
+}  // namespace fstore

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <array>
+
+#include "engine/table/page_sink.h"
+#include "runtime/base/task_group.h"
+#include "storage/format/pack_builder.h"
+#include "storage/metadata/error_reporter.h"
+#include "storage/object_store/object_store.h"
+
+namespace fstore {
+
+// Appends pages to packs, one open pack per lifetime, and uploads each pack when it is full.
+class PackWriter {
+ public:
+  PackWriter(ObjectStore& store, ErrorReporter& errors, PackId first_pack, size_t pack_bytes)
+      : store_(store), errors_(errors), next_pack_(first_pack), pack_bytes_(pack_bytes) {}
+
+  PageReference append_page(TableId table, const PageKey& key, std::string_view bytes, PageLifetime lifetime);
+  // Bounds the memory held by uploads.
+  Task<> wait_for_room();
+  // Resumes when every appended page is durable.
+  Task<> flush_packs();
+  // Forgets the open packs and stops retrying uploads. Their ids are not reused.
+  void discard_packs();
+  [[nodiscard]] size_t get_pack_bytes() const { return pack_bytes_; }
+  [[nodiscard]] PackId get_next_pack() const { return next_pack_; }
+
+ private:
+  void upload_pack(PackBuilder& pack);
+
+  ObjectStore& store_;
+  ErrorReporter& errors_;
+  PackId next_pack_;
+  size_t pack_bytes_;
+  std::array<PackBuilder, 2> open_packs_;  // Indexed by lifetime.
+  TaskGroup uploads_;
+};
+
+}  // namespace fstore

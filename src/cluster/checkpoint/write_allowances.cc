@@ -1,0 +1,33 @@
+#include "cluster/checkpoint/write_allowances.h"
+
+#include "storage/format/page.h"
+
+namespace fstore {
+
+void WriteAllowances::replace_allowances(ByteCounts byte_counts) {
+  {
+    const std::lock_guard lock(mutex_);
+    byte_counts_.swap(byte_counts);
+    is_empty_ = byte_counts_.empty();
+  }
+  changed_.notify_all();
+}
+
+bool WriteAllowances::try_consume_allowances(const LogRecord& record) {
+  if (is_empty_) return true;
+  const std::lock_guard lock(mutex_);
+  const auto find_allowance = [&](const Operation& operation) {
+    return operation.changes_schema() ? byte_counts_.end() : byte_counts_.find(operation.table);
+  };
+  for (const Operation& operation : record) {
+    if (const auto entry = find_allowance(operation); entry != byte_counts_.end() && entry->second <= 0) return false;
+  }
+  for (const Operation& operation : record) {
+    if (const auto entry = find_allowance(operation); entry != byte_counts_.end()) {
+      entry->second -= static_cast<int64_t>(get_stored_size(Row{operation.key, operation.value}));
+    }
+  }
+  return true;
+}
+
+}  // namespace fstore

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <atomic>
+#include <map>
+#include <mutex>
+
+#include "runtime/base/signal.h"
+#include "storage/format/log_segment.h"
+
+namespace fstore {
+
+// The bytes that each table with a large merge backlog may still receive before the next checkpoint. The checkpointer
+// sets them and the sequencer consumes them. Other tables have no limit. Thread-safe.
+class WriteAllowances {
+ public:
+  using ByteCounts = std::map<TableId, int64_t>;
+
+  void replace_allowances(ByteCounts byte_counts);
+  // Returns false, and consumes nothing, if `record` writes a row of a table that has no allowance left.
+  bool try_consume_allowances(const LogRecord& record);
+  // Notified by replace_allowances().
+  Signal& get_change_signal() { return changed_; }
+
+ private:
+  std::atomic<bool> is_empty_ = true;
+  std::mutex mutex_;
+  ByteCounts byte_counts_;  // Guarded by mutex_.
+  Signal changed_;
+};
+
+}  // namespace fstore

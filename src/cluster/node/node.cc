@@ -1,0 +1,271 @@
+#include "cluster/node/node.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "cluster/primary/failure_detector.h"
+#include "runtime/base/coverage.h"
+#include "storage/metadata/database_opener.h"
+
+namespace fstore {
+namespace {
+
+constexpr Duration kReclaimInterval = 20ms;
+constexpr int kReclaimsPerCapacityAdjustment = 5;
+// A page reaches the secondary cache after one to two sweeps, unless it is evicted earlier.
+constexpr Duration kSweepDuration = 5s;
+constexpr Duration kSweepStepInterval = 25ms;
+constexpr Duration kDrainPollInterval = 5ms;
+constexpr Duration kPromotionTimeout = 30s;
+constexpr Duration kSuccessorTimeout = 1s;
+constexpr int kMaxFirstContactFactor = 32;
+// A batch of sparse packs takes at most this fraction of the memory.
+constexpr size_t kRewriteMemoryDivisor = 8;
+
+// These release space or, like renewing a lease, must not be lost for lack of it.
+bool is_allowed_when_full(const Mutation& mutation) {
+  return mutation.type == Mutation::Type::kDropTable || mutation.type == Mutation::Type::kTruncateTable ||
+         mutation.type == Mutation::Type::kChangeLease;
+}
+
+}  // namespace
+
+Node::Node(NodeOptions options, const NodeEnvironment& environment)
+    : options_(std::move(options)),
+      environment_(environment),
+      random_(options_.random_seed),
+      roots_(environment.store, errors_),
+      cache_(options_.memory_cache_bytes, reclaimer_, environment.secondary_cache),
+      fetcher_(environment.fetch, environment.warm, environment.store, cache_),
+      engine_(reclaimer_, environment.adoption),
+      adopter_(engine_, environment.store, fetcher_, roots_, errors_, options_.primary.overlay_limit_bytes),
+      replica_{environment.store, errors_, roots_, reclaimer_, fetcher_, engine_, adopter_, freshness_},
+      prewarmer_(engine_, environment.store, fetcher_),
+      hot_set_saver_(engine_, environment.store, cache_, is_primary_, ~options_.random_seed),
+      tailer_(replica_),
+      first_contact_timeout_(options_.failover_timeout) {}
+
+void Node::start() {
+  environment_.control.post([this] { control_tasks_.spawn(run_roles()); });
+  environment_.adoption.post([this] {
+    adoption_tasks_.spawn(adopter_.run());
+    if (environment_.secondary_cache != nullptr) adoption_tasks_.spawn(sweep_cache());
+  });
+  environment_.warm.post([this] {
+    // Not on the adoption executor: its low priority would let evicted pages pile up while the CPUs are saturated.
+    warm_tasks_.spawn(reclaim_memory());
+    warm_tasks_.spawn(prewarmer_.run());
+    warm_tasks_.spawn(hot_set_saver_.run());
+  });
+}
+
+Task<> Node::reclaim_memory() {
+  std::optional<MemoryLimiter> limiter;
+  if (environment_.heap != nullptr) limiter.emplace(cache_, *environment_.heap, options_.memory_cache_bytes);
+  while (true) {
+    for (int count = 0; count < kReclaimsPerCapacityAdjustment; ++count) {
+      co_await sleep_for(kReclaimInterval);
+      reclaimer_.collect();
+    }
+    if (limiter) limiter->adjust_capacity();
+  }
+}
+
+Task<> Node::sweep_cache() {
+  for (;; co_await sleep_for(kSweepStepInterval)) cache_.sweep_pages(kSweepDuration / kSweepStepInterval);
+}
+
+Task<> Node::run_roles() {
+  const bool starts_as_primary = options_.role == StartupRole::kPrimary;
+  co_await open_database(environment_.store, roots_, errors_,
+                         starts_as_primary ? std::optional(random_()) : std::nullopt);
+  bool takes_over_at_once = starts_as_primary;
+  if (starts_as_primary) takes_over_at_once = co_await is_recorded_primary_absent();
+  while (true) {
+    if (!std::exchange(takes_over_at_once, false)) {
+      if (!follower_) follower_.emplace(replica_, environment_.transport, tailer_, options_.advertise_address);
+      co_await wait_for_takeover_reason(*follower_);
+    }
+    Result<Leadership> leadership = co_await acquire_leadership();
+    if (leadership) {
+      co_await serve_as_primary(std::move(*leadership));
+    } else {
+      spdlog::info("did not take over: {}", leadership.error().message);
+    }
+    publisher_.reset();
+  }
+}
+
+Task<bool> Node::is_recorded_primary_absent() {
+  const std::shared_ptr<const Root> root = roots_.get_newest_root();
+  if (root->term == 0 || root->primary_address == options_.advertise_address) co_return true;
+  co_return !co_await is_primary_answering(environment_.transport, *root, options_.failover_timeout);
+}
+
+Task<> Node::wait_for_takeover_reason(const Follower& follower) {
+  // The jitter makes it unlikely that two followers compete.
+  const Duration jitter = options_.failover_timeout * (random_() % 128) / 1024;
+  FailureDetector detector(replica_, options_.failover_timeout + jitter, first_contact_timeout_ + jitter, random_());
+  while (true) {
+    co_await sleep_for(FailureDetector::kCheckInterval);
+    if (is_draining_) continue;
+    if (promotion_request_count_ > 0) co_return;
+    if (options_.role == StartupRole::kFollower) continue;
+    const PrimaryContact& contact = follower.get_primary_contact();
+    if (contact.is_connected) first_contact_timeout_ = options_.failover_timeout;
+    if (detector.has_primary_failed(contact)) co_return;
+  }
+}
+
+Task<Result<Leadership>> Node::acquire_leadership() {
+  const std::shared_ptr<const Root> judged = roots_.get_newest_root();
+  Result<StoredRoot> current = co_await roots_.read_root();
+  FSTORE_CO_RETURN_IF_ERROR(current);
+  if (current->root.term != judged->term && promotion_request_count_ == 0) {
+    co_return make_error(ErrorCode::kPreconditionFailed, "{} took over first", current->root.primary_address);
+  }
+  spdlog::info("taking over from term {}", current->root.term);
+  publisher_.emplace(replica_, current->root.term + 1);
+  TaskGroup collection;
+  collection.spawn(collect_garbage_when_store_is_full({environment_.store, errors_, roots_, fetcher_, engine_},
+                                                      options_.primary.checkpoint.retention));
+  Result<Leadership> leadership = co_await take_over(replica_, tailer_, *current, options_.advertise_address, random_(),
+                                                     publisher_->get_pending_seal());
+  // A checkpoint of the current primary also makes the attempt fail, but leaves the term unchanged.
+  if (!leadership && roots_.get_newest_root()->term != current->root.term) yield_to_successor();
+  co_return leadership;
+}
+
+Task<> Node::serve_as_primary(Leadership leadership) {
+  follower_.reset();
+  const Term term = leadership.root.root.term;
+  is_primary_ = true;
+  engine_.certify_freshness(leadership.log_end.get_freshness());
+  errors_.mark_started();
+  PrimaryOptions options = options_.primary;
+  options.checkpoint.max_rewritten_pack_count =
+      options_.memory_cache_bytes / kRewriteMemoryDivisor / options.checkpoint.pack_bytes;
+  options.checkpoint.backlog_limit_bytes =
+      std::min(options.checkpoint.backlog_limit_bytes, options.overlay_limit_bytes);
+  // The rival that caused the backoff has not been reachable since, and sees signs of life only in the store.
+  if (first_contact_timeout_ > options_.failover_timeout) options.keepalive_interval = options_.failover_timeout;
+  Primary& primary = primary_.emplace(replica_, options, leadership, *publisher_, environment_.checkpoint, random_());
+  role_changed_.notify_all();
+  spdlog::info("primary of term {} from position {}", term, leadership.log_end.position);
+
+  co_await primary.wait_until_deposed();
+  record_rare_branch("primary stepped down");
+  spdlog::warn("no longer the primary: another node took over from term {}", term);
+  is_primary_ = false;
+  primary.step_down();
+  primary_.reset();
+  yield_to_successor();
+}
+
+void Node::yield_to_successor() {
+  // Two promotable nodes that reach the store but not each other would otherwise depose each other continually.
+  first_contact_timeout_ = std::min(2 * first_contact_timeout_, kMaxFirstContactFactor * options_.failover_timeout);
+  // Fails the pending promotions: two candidates that both retried would supersede each other indefinitely.
+  ++lost_term_count_;
+  role_changed_.notify_all();
+}
+
+NodeStatus Node::get_status() const {
+  NodeStatus status{.is_primary = is_primary_,
+                    .is_warm = prewarmer_.is_warm(),
+                    .last_store_error = errors_.get_recent_error(environment_.control.get_time()),
+                    .store_traffic = environment_.store.get_traffic()};
+  if (const std::shared_ptr<const Root> root = roots_.get_newest_root()) {
+    status.term = root->term;
+    status.primary_address = root->primary_address;
+    status.database_id = root->database_id;
+    status.newest_checkpoint_id = root->checkpoint.id;
+  }
+  return status;
+}
+
+Future<WriteResult> Node::submit_write(ClientId client, Transaction transaction) {
+  Promise<WriteResult> promise;
+  Future<WriteResult> future = promise.get_future();
+  environment_.control.post(
+      [this, client, transaction = std::move(transaction), promise = std::move(promise)]() mutable {
+        if (!primary_ || is_draining_) return control_tasks_.spawn(refuse_write(std::move(promise)));
+        if (primary_->is_store_full() && !std::ranges::all_of(transaction, is_allowed_when_full)) {
+          return promise.set_value({WriteResult::Outcome::kUnavailable, 0, "the store is full"});
+        }
+        primary_->get_sequencer().submit_write(client, std::move(transaction), std::move(promise));
+      });
+  return future;
+}
+
+// A primary that met its successor's seal learns that node's address only from the next read of the root.
+Task<> Node::refuse_write(Promise<WriteResult> promise) {
+  const TimePoint deadline = get_current_time() + std::min(kSuccessorTimeout, options_.primary.write_timeout / 2);
+  for (Signal& changed = roots_.get_change_signal();
+       lost_term_count_ > 0 && !primary_ && get_current_time() < deadline;) {
+    const uint64_t generation = changed.get_generation();
+    if (roots_.get_newest_root()->primary_address != options_.advertise_address) break;
+    co_await changed.wait_for_change(generation, deadline);
+  }
+  promise.set_value(get_write_refusal());
+}
+
+WriteResult Node::get_write_refusal() const {
+  using Outcome = WriteResult::Outcome;
+  const NodeStatus status = get_status();
+  if (primary_ && is_draining_) return {Outcome::kUnavailable, 0, "the primary is shutting down"};
+  if (!status.primary_address.empty() && status.primary_address != options_.advertise_address && follower_) {
+    return {Outcome::kReadOnly, 0, status.primary_address};
+  }
+  if (engine_.get_readable_snapshot() == nullptr) return {Outcome::kLoading, 0, status.last_store_error};
+  return {Outcome::kUnavailable, 0, "the primary is changing"};
+}
+
+Future<Status> Node::promote() {
+  if (options_.role == StartupRole::kFollower) {
+    return make_ready_future<Status>(
+        make_error(ErrorCode::kInvalidArgument, "this follower was started without --promotable"));
+  }
+  const Promise<Status> promise;
+  environment_.control.post([this, promise] { control_tasks_.spawn(wait_for_promotion(promise)); });
+  return promise.get_future();
+}
+
+Task<> Node::wait_for_promotion(Promise<Status> promise) {
+  const TimePoint deadline = get_current_time() + kPromotionTimeout;
+  ++promotion_request_count_;
+  const auto has_lost = [this, earlier_count = lost_term_count_] { return lost_term_count_ != earlier_count; };
+  while (!primary_ && !has_lost() && get_current_time() < deadline) co_await role_changed_.wait(deadline);
+  --promotion_request_count_;
+  if (primary_) co_return promise.set_value({});
+  if (has_lost()) {
+    co_return promise.set_value(
+        make_error(ErrorCode::kUnavailable, "{} took over at the same time", get_status().primary_address));
+  }
+  promise.set_value(make_error(ErrorCode::kUnavailable, "timeout after {} ms; the takeover may still complete",
+                               to_milliseconds(kPromotionTimeout)));
+}
+
+Future<Status> Node::drain() {
+  const Promise<Status> promise;
+  environment_.control.post([this, promise] { control_tasks_.spawn(wait_for_write_replies(promise)); });
+  return promise.get_future();
+}
+
+Task<> Node::wait_for_write_replies(Promise<Status> promise) {
+  is_draining_ = true;
+  while (primary_ && primary_->get_sequencer().has_unanswered_writes()) co_await sleep_for(kDrainPollInterval);
+  promise.set_value({});
+}
+
+void Node::accept_subscriber(std::unique_ptr<Channel> channel) {
+  if (publisher_) publisher_->add_subscriber(std::move(channel));
+}
+
+std::vector<std::string> Node::list_subscribers() const {
+  return publisher_ ? publisher_->list_subscribers() : std::vector<std::string>();
+}
+
+}  // namespace fstore

@@ -1,0 +1,118 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <optional>
+#include <random>
+#include <string>
+#include <vector>
+
+#include "cache/memory/memory_limiter.h"
+#include "cluster/node/node_api.h"
+#include "cluster/primary/primary.h"
+#include "cluster/replication/follower.h"
+#include "engine/prewarm/hot_set_saver.h"
+#include "engine/prewarm/prewarmer.h"
+
+namespace fstore {
+
+enum class StartupRole : uint8_t {
+  kFollower,            // Never becomes the primary.
+  kPromotableFollower,  // Takes over when the primary fails, or on request.
+  kPrimary,             // Also creates the database, and takes over at once if the recorded primary does not answer.
+};
+
+struct NodeOptions {
+  StartupRole role = StartupRole::kFollower;
+  std::string advertise_address;
+  size_t memory_cache_bytes = kGiB;  // Bounds the whole heap, or without NodeEnvironment::heap the page cache only.
+  Duration failover_timeout = 1500ms;
+  PrimaryOptions primary;
+  uint64_t random_seed = 0;  // Must differ between all starts of all nodes.
+};
+
+// Everything that a node uses of the outside world. The executors may be the same.
+struct NodeEnvironment {
+  ObjectStore& store;
+  Transport& transport;
+  Executor& control;            // The log, freshness and changes of role.
+  Executor& fetch;              // Readers' cache misses.
+  Executor& adoption;           // Adoption's first phase.
+  Executor& checkpoint;         // Checkpoints and garbage collection, on the primary.
+  Executor& warm = checkpoint;  // Background fetches, prewarming, and freeing retired memory.
+  SecondaryCache* secondary_cache = nullptr;
+  Heap* heap = nullptr;
+};
+
+// One member of the cluster, without its client connections. It starts no threads. It is destroyed after its
+// executors have stopped for good, which is equivalent to a crash.
+class Node final : public NodeApi {
+ public:
+  Node(NodeOptions options, const NodeEnvironment& environment);
+
+  // Thread-safe, like the next two.
+  void start();
+  // Completes if the node cannot go on, such as on a prefix that holds something else. It has one consumer.
+  [[nodiscard]] Future<Error> get_fatal_error() const { return errors_.get_fatal_error(); }
+  // Refuses further writes and takeovers. Completes, within the write timeout, when all earlier writes have replies.
+  Future<Status> drain();
+
+  Engine& get_engine() override { return engine_; }
+  Reclaimer& get_reclaimer() override { return reclaimer_; }
+  PageFetcher& get_page_fetcher() override { return fetcher_; }
+  [[nodiscard]] NodeStatus get_status() const override;
+  void request_freshness(TimePoint time) override { freshness_.request_proof(time); }
+  Future<WriteResult> submit_write(ClientId client, Transaction transaction) override;
+  Future<Status> promote() override;
+  Executor& get_control_executor() override { return environment_.control; }
+  void accept_subscriber(std::unique_ptr<Channel> channel) override;
+  [[nodiscard]] std::vector<std::string> list_subscribers() const override;
+
+ private:
+  Task<> run_roles();
+  Task<bool> is_recorded_primary_absent();
+  Task<> wait_for_takeover_reason(const Follower& follower);
+  Task<Result<Leadership>> acquire_leadership();
+  Task<> serve_as_primary(Leadership leadership);
+  // Called when another node has taken the term that this one held or tried to claim.
+  void yield_to_successor();
+  Task<> wait_for_promotion(Promise<Status> promise);
+  Task<> wait_for_write_replies(Promise<Status> promise);
+  Task<> reclaim_memory();
+  Task<> sweep_cache();
+  Task<> refuse_write(Promise<WriteResult> promise);
+  [[nodiscard]] WriteResult get_write_refusal() const;
+
+  NodeOptions options_;
+  NodeEnvironment environment_;
+  std::mt19937_64 random_;
+  ErrorReporter errors_;
+  RootTracker roots_;
+  Reclaimer reclaimer_;
+  PageCache cache_;
+  PageFetcher fetcher_;
+  Engine engine_;
+  Adopter adopter_;
+  FreshnessSchedule freshness_;
+  Replica replica_;
+  std::atomic<bool> is_primary_ = false;
+  Prewarmer prewarmer_;
+  HotSetSaver hot_set_saver_;
+
+  // Used on the control executor.
+  LogTailer tailer_;
+  std::optional<Follower> follower_;
+  std::optional<LogPublisher> publisher_;
+  std::optional<Primary> primary_;
+  size_t promotion_request_count_ = 0;
+  uint64_t lost_term_count_ = 0;
+  bool is_draining_ = false;
+  Duration first_contact_timeout_;
+  Signal role_changed_;
+  TaskGroup control_tasks_;
+
+  TaskGroup adoption_tasks_;
+  TaskGroup warm_tasks_;
+};
+
+}  // namespace fstore

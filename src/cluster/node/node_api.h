@@ -1,0 +1,53 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "cache/fetch/page_fetcher.h"
+#include "cluster/primary/write.h"
+#include "cluster/replication/transport.h"
+#include "engine/core/engine.h"
+#include "runtime/base/future.h"
+#include "storage/object_store/object_store.h"
+
+namespace fstore {
+
+struct NodeStatus {
+  bool is_primary = false;
+  bool is_warm = false;
+  Term term = 0;
+  std::string primary_address;   // Empty while unknown.
+  std::string last_store_error;  // Empty while the node reaches the store.
+  StoreTraffic store_traffic;
+  uint64_t database_id = 0;
+  uint64_t newest_checkpoint_id = 0;  // Published, but not necessarily adopted.
+};
+
+// What client sessions use of a node. Thread-safe, except where noted.
+class NodeApi {
+ public:
+  virtual ~NodeApi() = default;
+
+  virtual Engine& get_engine() = 0;
+  virtual Reclaimer& get_reclaimer() = 0;
+  virtual PageFetcher& get_page_fetcher() = 0;
+  [[nodiscard]] virtual NodeStatus get_status() const = 0;
+
+  // Asks for a snapshot whose two freshness bounds have times of at least `time`, which is not in the future. It is
+  // cheap to repeat. The snapshot is published when the primary or the store has answered, and possibly never.
+  virtual void request_freshness(TimePoint time) = 0;
+
+  // Completes within the write timeout.
+  virtual Future<WriteResult> submit_write(ClientId client, Transaction transaction) = 0;
+  // Completes when this node is the primary, or the attempt has failed.
+  virtual Future<Status> promote() = 0;
+
+  virtual Executor& get_control_executor() = 0;
+  // Called on the control executor.
+  virtual void accept_subscriber(std::unique_ptr<Channel> channel) = 0;
+  // Called on the control executor. Returns their advertised addresses.
+  [[nodiscard]] virtual std::vector<std::string> list_subscribers() const { return {}; }
+};
+
+}  // namespace fstore

@@ -1,0 +1,91 @@
+#include "cluster/primary/failure_detector.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "runtime/base/coverage.h"
+
+namespace fstore {
+namespace {
+constexpr int kStoreSilenceFactor = 3;
+constexpr int kRefusalFactor = 30;
+// Writes go on meanwhile, so this is long, but shorter than the time in which the shop workload fills the overlay.
+constexpr int kUploadStallFactor = 10;
+constexpr Term kMaxUploadStallDoublingCount = 5;
+}  // namespace
+
+FailureDetector::FailureDetector(const Replica& replica, Duration timeout, Duration first_contact_timeout,
+                                 uint64_t random_seed)
+    : replica_(replica),
+      timeout_(timeout),
+      first_contact_timeout_(first_contact_timeout),
+      check_time_(get_current_time()),
+      progress_time_(check_time_),
+      store_failure_time_(check_time_),
+      write_prober_(replica, timeout, random_seed),
+      upload_prober_(replica, timeout, ~random_seed) {}
+
+bool FailureDetector::has_primary_failed(const PrimaryContact& contact) {
+  const TimePoint now = get_current_time();
+  const std::shared_ptr<const Root> root = replica_.roots.get_newest_root();
+  const std::shared_ptr<const Snapshot> snapshot = replica_.engine.get_snapshot();
+  if (!snapshot) return false;
+
+  // Silence proves nothing about a period in which this process was not running.
+  const bool was_paused = now - std::exchange(check_time_, now) > kCheckInterval + timeout_ / 2;
+  const uint64_t sequence = snapshot->point.next_slot.sequence;
+  const bool is_primary_busy = now - contact.heartbeat_time < std::chrono::milliseconds(contact.heartbeat.busy_ms);
+  if (was_paused || is_primary_busy || root->version != root_version_ || sequence != log_sequence_)
+    progress_time_ = now;
+  root_version_ = root->version;
+  log_sequence_ = sequence;
+  const TimePoint proof_time = snapshot->freshness.servable.time;
+  if (now - proof_time > timeout_) store_failure_time_ = now;
+
+  const bool has_heard_primary = contact.heartbeat.term >= root->term && contact.heartbeat_time != kDistantPast;
+  const TimePoint alive_time = has_heard_primary ? std::max(progress_time_, contact.heartbeat_time) : progress_time_;
+  const Duration timeout = has_heard_primary ? timeout_ : first_contact_timeout_;
+  // A primary that refuses this node is running, and would be refused in turn and take over again. The wait is finite
+  // because another process may have got its address.
+  if (now - contact.refusal_time < timeout_ && now - alive_time < kRefusalFactor * timeout_) return false;
+  // The proof shows that this node is caught up, and that the log really stood still.
+  if (now - alive_time >= timeout) return proof_time >= alive_time + timeout / 2;
+
+  if (!has_heard_primary) return false;
+  if (has_checkpointer_failed(contact, *root)) return true;
+  const Heartbeat& heartbeat = contact.heartbeat;
+  const Duration pending_write_age = std::chrono::milliseconds(heartbeat.pending_write_ms);
+  if (pending_write_age >= timeout_)
+    write_prober_.start_probe(WriteProber::Target::kLog, heartbeat.pending_write_bytes);
+
+  const Duration store_timeout = kStoreSilenceFactor * timeout_;
+  if (now - std::max(progress_time_, store_failure_time_) < store_timeout) return false;
+  if (std::chrono::milliseconds(heartbeat.store_silence_ms) >= store_timeout) {
+    record_rare_branch("takeover from a primary that lost the store");
+    return true;
+  }
+  // The probes start one timeout later than the write.
+  if (pending_write_age < store_timeout || write_prober_.get_success_duration() < store_timeout - timeout_)
+    return false;
+  record_rare_branch("takeover from a primary that cannot write");
+  return true;
+}
+
+bool FailureDetector::has_checkpointer_failed(const PrimaryContact& contact, const Root& root) {
+  const StalledUpload& upload = contact.stalled_upload;
+  if (upload.term != root.term || get_current_time() - contact.stalled_upload_time > 3 * kHeartbeatInterval)
+    return false;
+  // Where probes succeed and checkpoints do not, each successor gets twice as long as its predecessor.
+  const Term failed_term_count = root.term - (root.checkpoint_terms.empty() ? 1 : root.checkpoint_terms.back());
+  const Duration probing_period = kUploadStallFactor * timeout_ / 2;
+  const Duration max_stall = 2 * probing_period * (1 << std::min(failed_term_count, kMaxUploadStallDoublingCount));
+  const Duration stall = std::chrono::milliseconds(upload.duration_ms);
+  if (stall < max_stall - probing_period) return false;
+  upload_prober_.start_probe(upload.is_pack ? WriteProber::Target::kPack : WriteProber::Target::kManifest,
+                             upload.byte_count);
+  if (stall < max_stall || upload_prober_.get_success_duration() < probing_period) return false;
+  record_rare_branch("takeover from a primary that cannot write checkpoints");
+  return true;
+}
+
+}  // namespace fstore

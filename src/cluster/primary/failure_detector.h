@@ -1,0 +1,38 @@
+#pragma once
+
+#include "cluster/primary/write_prober.h"
+#include "cluster/replication/log_subscriber.h"
+
+namespace fstore {
+
+// Decides when a promotable follower takes over. It affects availability only: a wrong decision is safe.
+//
+// The primary counts as failed when it shows no sign of life, by heartbeat or by writing to the store, for the
+// timeout; or when it cannot read the store, or cannot write the log, for three timeouts during which this node can;
+// or when it cannot write its checkpoint for ten timeouts, during half of which this node can write such an object.
+class FailureDetector {
+ public:
+  static constexpr Duration kCheckInterval = 25ms;
+
+  // `first_contact_timeout` replaces `timeout` until the current primary has been heard from.
+  FailureDetector(const Replica& replica, Duration timeout, Duration first_contact_timeout, uint64_t random_seed);
+
+  // Called every kCheckInterval.
+  bool has_primary_failed(const PrimaryContact& contact);
+
+ private:
+  bool has_checkpointer_failed(const PrimaryContact& contact, const Root& root);
+
+  Replica replica_;
+  Duration timeout_;
+  Duration first_contact_timeout_;
+  uint64_t root_version_ = 0;
+  uint64_t log_sequence_ = 0;
+  TimePoint check_time_;
+  TimePoint progress_time_;       // When the root or the log last advanced.
+  TimePoint store_failure_time_;  // When this node last lacked a recent proof of freshness.
+  WriteProber write_prober_;
+  WriteProber upload_prober_;
+};
+
+}  // namespace fstore

@@ -1,0 +1,46 @@
+#include "cluster/primary/lease_request.h"
+
+#include <algorithm>
+
+namespace fstore {
+namespace {
+
+using Action = LeaseRequest::Action;
+using State = Lease::State;
+
+Result<Lease> begin_lease(Lease lease, const Leases& leases, TableId& next_table_id) {
+  const TableId block_index = (next_table_id + kImportTableCount - 1) / kImportTableCount;
+  if (leases.size() >= kMaxLeaseCount || block_index > kMaxLeaseId) {
+    return make_error(ErrorCode::kPreconditionFailed,
+                      "{} imports and exports hold leases; the limit is {} at a time and {} in all", leases.size(),
+                      kMaxLeaseCount, kMaxLeaseId);
+  }
+  lease.id = static_cast<LeaseId>(block_index);
+  next_table_id = get_first_import_table(lease.id) + kImportTableCount;
+  return lease;
+}
+
+}  // namespace
+
+Result<Lease> resolve_lease_request(const LeaseRequest& request, const Leases& leases, TableId& next_table_id) {
+  const Lease& expected = request.lease;
+  if (request.action == Action::kBegin) return begin_lease(expected, leases, next_table_id);
+
+  const auto entry = leases.find(expected.id);
+  Lease lease = entry != leases.end() ? entry->second : Lease{};
+  if (lease.state != expected.state || (request.action == Action::kExpire && lease != expected)) {
+    const bool is_export = expected.state == State::kExporting;
+    return make_error(ErrorCode::kPreconditionFailed, "{} {} is {}", is_export ? "export" : "import", expected.id,
+                      !is_export && lease.state == State::kImported ? "committed" : "not open");
+  }
+  if (request.action == Action::kRenew) {
+    ++lease.renewal_count;
+    // Packs above an earlier limit may be gone already.
+    lease.max_held_pack = std::min(lease.max_held_pack, expected.max_held_pack);
+  } else {
+    lease.state = request.action == Action::kCommit ? State::kImported : State::kEnded;
+  }
+  return lease;
+}
+
+}  // namespace fstore

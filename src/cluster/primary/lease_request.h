@@ -1,0 +1,31 @@
+#pragma once
+
+#include "runtime/base/result.h"
+#include "storage/format/lease.h"
+
+namespace fstore {
+
+inline constexpr size_t kMaxLeaseCount = 16384;
+
+// A client's change to a lease.
+struct LeaseRequest {
+  enum class Action : uint8_t {
+    kBegin,
+    kRenew,
+    kCommit,
+    kEnd,
+    kExpire,  // Ends the lease unless it changed since the primary started its timer.
+  };
+
+  Action action = Action::kBegin;
+  // The state to begin in, or else the required one. kBegin also uses the duration, kRenew the pack limit, and kExpire
+  // requires all fields.
+  Lease lease;
+
+  static void visit_fields(auto& self, auto& archive) { archive(self.action, self.lease); }
+};
+
+// Returns the lease after the request, or the reason for a conflict. A new lease advances `next_table_id`.
+Result<Lease> resolve_lease_request(const LeaseRequest& request, const Leases& leases, TableId& next_table_id);
+
+}  // namespace fstore

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <deque>
+#include <list>
+#include <memory>
+
+#include "cluster/primary/term_verifier.h"
+#include "cluster/replication/transport.h"
+#include "runtime/base/task_group.h"
+
+namespace fstore {
+
+// The primary's end of the replication streams. It exists from the start of a takeover, so that other candidates hear
+// its heartbeats.
+//
+// Subscribers share one bounded buffer of recent segments. A slow subscriber costs a bounded send queue; once it falls
+// out of the buffer it sees a gap and catches up from the store.
+class LogPublisher {
+ public:
+  LogPublisher(const Replica& replica, Term term);
+
+  void add_subscriber(std::unique_ptr<Channel> channel);
+  [[nodiscard]] bool has_subscriber(std::string_view address) const;
+  [[nodiscard]] std::vector<std::string> list_subscribers() const;
+  // The seal that the takeover is writing, for the heartbeats.
+  std::optional<PendingLogWrite>& get_pending_seal() { return pending_seal_; }
+  // Ends the takeover. Probes are ignored until then. Both arguments are destroyed first.
+  void start_term(const LogWriter& writer, TermVerifier& verifier) {
+    writer_ = &writer;
+    verifier_ = &verifier;
+  }
+  void publish_segment(const Segment& segment);
+  // Called before validating or applying operations, which holds up the heartbeats if they are very many.
+  void announce_operations(size_t operation_count);
+
+ private:
+  struct Subscriber {
+    std::unique_ptr<Channel> channel;
+    std::string address;
+    uint64_t next_sequence = 0;
+    uint64_t root_version = 0;
+
+    [[nodiscard]] bool has_room() const;
+    void send_if_room(SharedBytes message) const;
+  };
+
+  Task<> serve_subscriber(std::unique_ptr<Channel> channel);
+  Task<> receive_probes(std::shared_ptr<Subscriber> subscriber);
+  Task<> send_heartbeats();
+  void report_upload_stall();
+  Task<> send_roots();
+  [[nodiscard]] SharedBytes encode_heartbeat(Duration busy_time = {}) const;
+  void send_updates(Subscriber& subscriber);
+
+  Replica replica_;
+  Term term_;
+  std::optional<PendingLogWrite> pending_seal_;
+  const LogWriter* writer_ = nullptr;
+  TermVerifier* verifier_ = nullptr;
+  std::deque<SharedBytes> recent_segments_;
+  uint64_t end_sequence_ = 0;  // Follows the last of recent_segments_.
+  size_t recent_bytes_ = 0;
+  std::list<std::shared_ptr<Subscriber>> subscribers_;
+  TaskGroup tasks_;
+};
+
+}  // namespace fstore

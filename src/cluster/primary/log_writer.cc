@@ -1,0 +1,146 @@
+#include "cluster/primary/log_writer.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "runtime/base/backoff.h"
+#include "runtime/base/coverage.h"
+#include "storage/format/object_keys.h"
+
+namespace fstore {
+namespace {
+
+// Applies while a segment is in flight; a write to an idle log starts at once. On a store whose PUTs take longer than
+// this, the log makes at most 80 PUTs a second.
+constexpr Duration kSegmentSpacing = 12500us;
+constexpr size_t kMaxUnsentBytes = 16 * kMiB;
+// A segment takes no further record at this size. While none can be sent, the size is this fraction of the backlog.
+constexpr size_t kMaxSegmentBytes = kMiB;
+constexpr size_t kBacklogDivisor = 16;
+constexpr size_t kMinBacklogSegmentBytes = 128 * kKiB;
+constexpr size_t kMaxInFlightBytes = 64 * kMiB;
+
+}  // namespace
+
+LogWriter::LogWriter(ObjectStore& store, ErrorReporter& errors, uint64_t database_id, LogSlot first_slot,
+                     Position position, Callbacks callbacks)
+    : store_(store),
+      errors_(errors),
+      database_id_(database_id),
+      next_slot_(first_slot),
+      appended_position_(position),
+      sent_position_(position),
+      committed_position_(position),
+      callbacks_(std::move(callbacks)) {
+  tasks_.spawn(send_segments());
+}
+
+bool LogWriter::has_room() const { return closed_bytes_ + builder_.get_byte_count() < kMaxUnsentBytes; }
+
+Position LogWriter::append_record(const LogRecord& record) {
+  const size_t max_bytes = is_window_full() || !closed_builders_.empty()
+                               ? std::clamp(closed_bytes_ / kBacklogDivisor, kMinBacklogSegmentBytes, kMaxSegmentBytes)
+                               : kMaxSegmentBytes;
+  if (builder_.get_byte_count() >= max_bytes) {
+    closed_bytes_ += builder_.get_byte_count();
+    closed_builders_.push_back(std::exchange(builder_, {}));
+    state_changed_.notify_all();
+  }
+  builder_.add_record(record);
+  ++appended_position_;
+  request_segment();
+  return get_appended_position();
+}
+
+uint64_t LogWriter::request_segment() {
+  if (!std::exchange(is_segment_requested_, true)) state_changed_.notify_all();
+  return next_slot_.sequence + closed_builders_.size();
+}
+
+void LogWriter::request_cut() {
+  is_cut_requested_ = true;
+  request_segment();
+}
+
+std::optional<PendingLogWrite> LogWriter::get_oldest_write() const {
+  if (in_flight_.empty()) return std::nullopt;
+  return PendingLogWrite{in_flight_.front().send_time, in_flight_.front().bytes->size()};
+}
+
+bool LogWriter::is_window_full() const {
+  return in_flight_.size() >= kMaxSegmentsInFlight || in_flight_bytes_ >= kMaxInFlightBytes;
+}
+
+SegmentBuilder LogWriter::take_next_builder() {
+  if (closed_builders_.empty()) {
+    is_segment_requested_ = false;
+    return std::exchange(builder_, {});
+  }
+  SegmentBuilder builder = std::move(closed_builders_.front());
+  closed_builders_.pop_front();
+  closed_bytes_ -= builder.get_byte_count();
+  return builder;
+}
+
+Task<> LogWriter::send_segments() {
+  TimePoint next_send_time = kDistantPast;
+  while (true) {
+    if (is_window_full() || !is_segment_requested_) {
+      co_await state_changed_.wait();
+    } else if (closed_builders_.empty() && !in_flight_.empty() && get_current_time() < next_send_time) {
+      co_await state_changed_.wait(next_send_time);
+    } else {
+      next_send_time = get_current_time() + kSegmentSpacing;
+      const SegmentHeader header{database_id_, next_slot_, sent_position_, std::exchange(is_cut_requested_, false)};
+      SegmentBuilder builder = take_next_builder();
+      sent_position_ += builder.get_record_count();
+      ++next_slot_.sequence;
+      cut_count_in_flight_ += header.ends_with_cut ? 1 : 0;
+      in_flight_.push_back({builder.finish_segment(header), get_current_time()});
+      in_flight_bytes_ += in_flight_.back().bytes->size();
+      tasks_.spawn(write_segment(header.slot, in_flight_.back()));
+    }
+  }
+}
+
+Task<> LogWriter::write_segment(LogSlot slot, InFlightSegment& segment) {
+  const std::string key = get_log_key(slot);
+  for (Backoff backoff;; co_await backoff.sleep()) {
+    const Result<std::string> etag = co_await store_.put_object(
+        {.key = key, .body = segment.bytes, .if_absent = true, .priority = Priority::kControl});
+    if (etag) break;
+    if (etag.error().code != ErrorCode::kPreconditionFailed) {
+      errors_.report_error("writing the log", etag.error());
+      continue;
+    }
+    // The slot holds either a seal or our own attempt whose reply was lost.
+    const Result<StoredObject> occupant = co_await store_.get_object({key, {}, Priority::kControl});
+    if (occupant && *occupant->body == *segment.bytes) {
+      record_rare_branch("segment confirmed by reading it back");
+      break;
+    }
+    if (occupant && decode_object<Seal>(*occupant->body)) {
+      record_rare_branch("log writer met a seal");
+      co_return callbacks_.on_fenced();
+    }
+    errors_.report_error("writing the log",
+                         occupant ? Error{ErrorCode::kCorrupt, key + " holds other content"} : occupant.error());
+  }
+  segment.is_durable = true;
+  commit_durable_prefix();
+}
+
+void LogWriter::commit_durable_prefix() {
+  while (!in_flight_.empty() && in_flight_.front().is_durable) {
+    const Result<Segment> segment = decode_segment(std::move(in_flight_.front().bytes));
+    FSTORE_CHECK(segment);
+    in_flight_.pop_front();
+    in_flight_bytes_ -= segment->bytes->size();
+    cut_count_in_flight_ -= segment->header.ends_with_cut ? 1 : 0;
+    committed_position_ += segment->records.size();
+    callbacks_.on_commit(*segment);
+  }
+  state_changed_.notify_all();
+}
+
+}  // namespace fstore

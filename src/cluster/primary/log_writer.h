@@ -1,0 +1,80 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "runtime/base/task_group.h"
+#include "storage/format/log_segment.h"
+#include "storage/metadata/error_reporter.h"
+#include "storage/object_store/object_store.h"
+
+namespace fstore {
+
+// A segment or a seal that is not durable yet.
+struct PendingLogWrite {
+  TimePoint start_time;
+  size_t byte_count = 0;
+};
+
+// Group commit. Records are batched into segments, several segments are in flight, and they commit in order.
+// A backlog is divided into several segments, so that it does not wait for the bandwidth of one connection.
+// A segment is retried with the same bytes until it is durable or its slot turns out to hold a seal.
+class LogWriter {
+ public:
+  struct Callbacks {
+    absl::AnyInvocable<void(const Segment&)> on_commit;
+    Callback on_fenced;
+  };
+
+  LogWriter(ObjectStore& store, ErrorReporter& errors, uint64_t database_id, LogSlot first_slot, Position position,
+            Callbacks callbacks);
+
+  // False while the store is too far behind. Records may be appended regardless.
+  [[nodiscard]] bool has_room() const;
+  Position append_record(const LogRecord& record);
+  // Has the segment of the last appended record, or a later one, sent even if it stays empty, and returns its sequence.
+  uint64_t request_segment();
+  // Ends the next segment with a checkpoint cut.
+  void request_cut();
+  [[nodiscard]] bool has_uncommitted_cut() const { return is_cut_requested_ || cut_count_in_flight_ > 0; }
+
+  [[nodiscard]] Position get_appended_position() const { return appended_position_; }
+  [[nodiscard]] Position get_sent_position() const { return sent_position_; }
+  [[nodiscard]] Position get_committed_position() const { return committed_position_; }
+  [[nodiscard]] uint64_t get_committed_sequence() const { return next_slot_.sequence - in_flight_.size(); }
+  [[nodiscard]] std::optional<PendingLogWrite> get_oldest_write() const;
+
+ private:
+  struct InFlightSegment {
+    SharedBytes bytes;
+    TimePoint send_time;
+    bool is_durable = false;
+  };
+
+  [[nodiscard]] bool is_window_full() const;
+  SegmentBuilder take_next_builder();
+  Task<> send_segments();
+  Task<> write_segment(LogSlot slot, InFlightSegment& segment);
+  void commit_durable_prefix();
+
+  ObjectStore& store_;
+  ErrorReporter& errors_;
+  uint64_t database_id_;
+  LogSlot next_slot_;
+  Position appended_position_;
+  Position sent_position_;
+  Position committed_position_;
+  Callbacks callbacks_;
+  std::deque<SegmentBuilder> closed_builders_;  // They precede builder_.
+  size_t closed_bytes_ = 0;
+  SegmentBuilder builder_;
+  bool is_segment_requested_ = false;
+  bool is_cut_requested_ = false;
+  size_t cut_count_in_flight_ = 0;
+  std::deque<InFlightSegment> in_flight_;
+  size_t in_flight_bytes_ = 0;
+  Signal state_changed_;
+  TaskGroup tasks_;
+};
+
+}  // namespace fstore

@@ -1,0 +1,100 @@
+#include "cluster/primary/primary.h"
+
+#include <algorithm>
+
+#include "cluster/primary/lease_expiry.h"
+
+namespace fstore {
+namespace {
+constexpr Duration kCutPollInterval = 10ms;
+// A cut comes early when the active memtable takes this fraction of the overlay limit.
+constexpr size_t kEarlyCutDivisor = 4;
+}  // namespace
+
+Primary::Primary(const Replica& replica, const PrimaryOptions& options, const Leadership& leadership,
+                 LogPublisher& publisher, Executor& checkpoint_executor, uint64_t random_seed)
+    : replica_(replica),
+      options_(options),
+      term_(leadership.root.root.term),
+      predecessor_address_(leadership.predecessor_address),
+      publisher_(publisher),
+      checkpoint_executor_(checkpoint_executor),
+      writer_(replica.store, replica.errors, leadership.root.root.database_id, leadership.log_end.free_slot,
+              leadership.log_end.position,
+              {[this](const Segment& segment) { commit_segment(segment); }, [this] { deposed_.notify_all(); }}),
+      verifier_(replica, term_, writer_),
+      sequencer_(replica, writer_, publisher, *allowances_,
+                 {options.write_timeout, options.overlay_limit_bytes, options.import_slice_table_count}),
+      full_store_gate_(replica, options.checkpoint),
+      checkpointer_(std::make_unique<Checkpointer>(
+          CheckpointContext{replica.store, replica.errors, replica.roots, replica.fetcher, replica.engine},
+          options.checkpoint, leadership.root, random_seed, allowances_)) {
+  publisher_.start_term(writer_, verifier_);
+  checkpoint_executor_.post([checkpointer = checkpointer_.get()] { checkpointer->start(); });
+  tasks_.spawn(watch_term());
+  tasks_.spawn(schedule_cuts());
+  tasks_.spawn(expire_leases(replica_.engine, sequencer_));
+  tasks_.spawn(replica_.freshness.send_probes([this](const Probe& probe) {
+    verifier_.answer_probe(
+        probe, [this](const ProbeReply& reply) { replica_.engine.certify_freshness(get_freshness(reply)); });
+  }));
+}
+
+Task<> Primary::wait_until_deposed() { co_await deposed_.wait_for_change(0); }
+
+void Primary::step_down() {
+  const std::shared_ptr<const Root> root = replica_.roots.get_newest_root();
+  sequencer_.abort_writes(root->term > term_ ? root->primary_address : "");
+  checkpoint_executor_.post([checkpointer = std::move(checkpointer_)]() mutable { checkpointer.reset(); });
+}
+
+void Primary::commit_segment(const Segment& segment) {
+  last_commit_time_ = get_current_time();
+  size_t operation_count = 0;
+  for (const LogRecord& record : segment.records) operation_count += record.size();
+  publisher_.announce_operations(operation_count);
+  publisher_.publish_segment(segment);
+  FSTORE_CHECK(replica_.engine.apply_segment(segment, sequencer_.find_committed_names()));
+  sequencer_.reply_to_committed_writes();
+}
+
+// One cut is outstanding at a time, so a slow checkpointer makes checkpoints larger instead of piling up memtables.
+Task<> Primary::schedule_cuts() {
+  const Duration interval = options_.checkpoint.interval;
+  TimePoint due_time = get_current_time() + interval;
+  for (;; co_await sleep_for(std::min(kCutPollInterval, interval))) {
+    full_store_gate_.update_state();
+    const std::shared_ptr<const Snapshot> snapshot = replica_.engine.get_snapshot();
+    const LogPoint& last_cut =
+        snapshot->memtables.size() > 1 ? snapshot->memtables[1]->get_end() : snapshot->checkpoint.point;
+    const TimePoint now = get_current_time();
+    // Until a term has a checkpoint, every cold start reads the seals before it, one after the other.
+    const bool is_term_uncut = last_cut.next_slot.term < term_;
+    const bool is_keepalive_due =
+        now - last_commit_time_ >= options_.keepalive_interval && !publisher_.has_subscriber(predecessor_address_);
+    const bool is_busy = writer_.has_uncommitted_cut() ||
+                         last_cut.next_slot.sequence > replica_.roots.get_newest_root()->get_log_floor();
+    const bool is_idle = writer_.get_appended_position() == last_cut.position &&
+                         snapshot->point.next_slot.sequence == last_cut.next_slot.sequence;
+    if (is_busy || (is_idle && !is_term_uncut && !is_keepalive_due)) continue;
+    // An export waits for a checkpoint that has its lease, which reserved a block of table ids.
+    const bool has_new_lease =
+        snapshot->point.next_table_id / kImportTableCount > last_cut.next_table_id / kImportTableCount;
+    if (now >= due_time || is_keepalive_due || has_new_lease ||
+        snapshot->memtables.front()->get_byte_count() >= options_.overlay_limit_bytes / kEarlyCutDivisor) {
+      writer_.request_cut();
+      const bool is_on_schedule = now >= due_time && now < due_time + interval / 2;
+      due_time = (is_on_schedule ? due_time : now) + interval;
+    }
+  }
+}
+
+Task<> Primary::watch_term() {
+  for (Signal& changed = replica_.roots.get_change_signal();;) {
+    const uint64_t generation = changed.get_generation();
+    if (replica_.roots.get_newest_root()->term != term_) co_return deposed_.notify_all();
+    co_await changed.wait_for_change(generation);
+  }
+}
+
+}  // namespace fstore

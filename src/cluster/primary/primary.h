@@ -1,0 +1,62 @@
+#pragma once
+
+#include <memory>
+
+#include "cluster/checkpoint/checkpointer.h"
+#include "cluster/primary/full_store_recovery.h"
+#include "cluster/primary/log_publisher.h"
+#include "cluster/primary/sequencer.h"
+#include "cluster/primary/takeover.h"
+
+namespace fstore {
+
+struct PrimaryOptions {
+  Duration write_timeout = 10s;
+  // Writes wait while the rows not yet in an adopted checkpoint take more memory than this.
+  size_t overlay_limit_bytes = 256 * kMiB;
+  // An import of more tables is validated in slices of this many, which take a few milliseconds each.
+  size_t import_slice_table_count = 1024;
+  CheckpointOptions checkpoint;
+  // A log that stands still for this long gets a cut, unless the previous primary is subscribed. The node sets it
+  // after a partition has caused a takeover.
+  Duration keepalive_interval = Duration::max();
+};
+
+// The primary role for one term. It runs on the control executor, apart from its checkpointer.
+class Primary {
+ public:
+  // Starts at once. `publisher` outlives it.
+  Primary(const Replica& replica, const PrimaryOptions& options, const Leadership& leadership, LogPublisher& publisher,
+          Executor& checkpoint_executor, uint64_t random_seed);
+
+  Sequencer& get_sequencer() { return sequencer_; }
+  // If true, only writes that release space should reach the sequencer.
+  [[nodiscard]] bool is_store_full() const { return full_store_gate_.is_closed(); }
+  // Resumes when another node has taken over.
+  Task<> wait_until_deposed();
+  // Replies to all writes and stops the checkpointer. Only destruction may follow.
+  void step_down();
+
+ private:
+  void commit_segment(const Segment& segment);
+  Task<> schedule_cuts();
+  Task<> watch_term();
+
+  Replica replica_;
+  PrimaryOptions options_;
+  Term term_;
+  std::string predecessor_address_;
+  LogPublisher& publisher_;
+  Executor& checkpoint_executor_;
+  TimePoint last_commit_time_ = get_current_time();
+  Signal deposed_;
+  LogWriter writer_;
+  TermVerifier verifier_;
+  std::shared_ptr<WriteAllowances> allowances_ = std::make_shared<WriteAllowances>();
+  Sequencer sequencer_;
+  FullStoreGate full_store_gate_;
+  std::unique_ptr<Checkpointer> checkpointer_;
+  TaskGroup tasks_;
+};
+
+}  // namespace fstore

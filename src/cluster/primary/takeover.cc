@@ -1,0 +1,43 @@
+#include "cluster/primary/takeover.h"
+
+#include "runtime/base/backoff.h"
+#include "runtime/base/coverage.h"
+
+namespace fstore {
+
+Task<Result<Leadership>> take_over(const Replica& replica, LogTailer& tailer, StoredRoot current, std::string address,
+                                   uint64_t nonce, std::optional<PendingLogWrite>& pending_seal) {
+  Root claim = current.root;
+  const Term term = ++claim.term;
+  const std::string predecessor_address = std::exchange(claim.primary_address, std::move(address));
+  claim.primary_nonce = nonce;
+  Result<StoredRoot> claimed = co_await replica.roots.replace_root(std::move(current), std::move(claim));
+  if (!claimed) record_rare_branch("candidate lost the root update");
+  FSTORE_CO_RETURN_IF_ERROR(claimed);
+
+  const SharedBytes seal = share_bytes(encode_object(Seal()));
+  Backoff backoff;
+  while (true) {
+    // It passes the seals written so far and then reads the root.
+    const LogEnd end = co_await tailer.catch_up();
+    if (end.root_term != term) {
+      record_rare_branch("candidate superseded while sealing");
+      co_return make_error(ErrorCode::kPreconditionFailed, "another node took over in term {}", end.root_term);
+    }
+    if (end.free_slot.term == term) co_return Leadership{std::move(*claimed), end, predecessor_address};
+
+    if (!pending_seal) pending_seal = {get_current_time(), seal->size()};
+    const Result<std::string> etag = co_await replica.store.put_object(
+        {.key = get_log_key(end.free_slot), .body = seal, .if_absent = true, .priority = Priority::kControl});
+    if (has_error_code(etag, ErrorCode::kPreconditionFailed)) {
+      record_rare_branch("slot filled before it was sealed");
+    } else if (!etag) {
+      replica.errors.report_error("sealing the log", etag.error());
+      co_await backoff.sleep();
+      continue;
+    }
+    pending_seal.reset();
+  }
+}
+
+}  // namespace fstore

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <string>
+
+#include "cluster/primary/log_writer.h"
+#include "cluster/replication/log_tailer.h"
+
+namespace fstore {
+
+// A term that this node has claimed and fenced. The engine has applied every earlier term.
+struct Leadership {
+  StoredRoot root;
+  LogEnd log_end;  // Its free slot is the term's first.
+  std::string predecessor_address;
+};
+
+// Makes this node the primary of the term after that of `current`. Safety depends on no timeout:
+//
+// 1. Writing the term into the root stops the old primary from publishing checkpoints and releasing garbage.
+// 2. A seal in the first free slot of each earlier term stops it from committing.
+// 3. A read of the root after the last seal shows that no newer primary can have collected the sealed slots.
+//
+// Store errors are retried. Fails with kPreconditionFailed if another node updates the root first or takes over.
+// `pending_seal` is set from the first attempt to write a seal until its slot is filled.
+Task<Result<Leadership>> take_over(const Replica& replica, LogTailer& tailer, StoredRoot current, std::string address,
+                                   uint64_t nonce, std::optional<PendingLogWrite>& pending_seal);
+
+}  // namespace fstore

@@ -1,0 +1,36 @@
+#include "cluster/replication/follower.h"
+
+#include <algorithm>
+
+namespace fstore {
+namespace {
+// Above the age that proofs reach on a healthy stream, yet low enough for the store to keep staleness under a second.
+constexpr Duration kMaxStreamProofAge = 500ms;
+constexpr Duration kStreamCheckInterval = 25ms;
+}  // namespace
+
+Follower::Follower(const Replica& replica, Transport& transport, LogTailer& tailer, std::string own_address)
+    : replica_(replica), tailer_(tailer), subscriber_(replica, transport, std::move(own_address)) {
+  tasks_.spawn(fall_back_to_store());
+  tasks_.spawn(subscriber_.run());
+}
+
+Task<> Follower::fall_back_to_store() {
+  const auto is_stream_healthy = [this] {
+    const std::shared_ptr<const Snapshot> snapshot = replica_.engine.get_snapshot();
+    const Freshness& freshness = snapshot->freshness;
+    // Proofs compare positions, so they do not reveal a missed segment that holds only a cut.
+    return get_primary_contact().is_connected &&
+           snapshot->point.next_slot.sequence >= replica_.roots.get_newest_root()->get_log_floor() &&
+           get_current_time() - std::min(freshness.acknowledged.time, freshness.servable.time) < kMaxStreamProofAge;
+  };
+  while (true) {
+    const LogEnd end = co_await tailer_.catch_up();
+    replica_.engine.certify_freshness(end.get_freshness());
+    replica_.errors.mark_started();
+    co_await replica_.freshness.wait_until_due(end.time);
+    while (is_stream_healthy()) co_await sleep_for(kStreamCheckInterval);
+  }
+}
+
+}  // namespace fstore

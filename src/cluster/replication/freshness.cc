@@ -1,0 +1,37 @@
+#include "cluster/replication/freshness.h"
+
+namespace fstore {
+namespace {
+constexpr Duration kMinProbeSpacing = 1ms;
+}  // namespace
+
+void FreshnessSchedule::request_proof(TimePoint time) {
+  for (TimePoint previous = requested_time_; previous < time;) {
+    if (requested_time_.compare_exchange_weak(previous, time)) return requested_.notify_all();
+  }
+}
+
+Task<bool> FreshnessSchedule::wait_until_due(TimePoint previous_time) {
+  co_await sleep_until(previous_time + kMinProbeSpacing);
+  while (true) {
+    const uint64_t generation = requested_.get_generation();
+    if (requested_time_.load() > previous_time) co_return true;
+    if (get_current_time() >= previous_time + kProbeInterval) co_return false;
+    co_await requested_.wait_for_change(generation, previous_time + kProbeInterval);
+  }
+}
+
+Task<> FreshnessSchedule::send_probes(absl::AnyInvocable<void(const Probe&)> send_probe) {
+  for (TimePoint time = kDistantPast;;) {
+    const bool is_urgent = co_await wait_until_due(time);
+    time = get_current_time();
+    send_probe({static_cast<uint64_t>(time.time_since_epoch().count()), is_urgent});
+  }
+}
+
+Freshness get_freshness(const ProbeReply& reply) {
+  const TimePoint time{Duration(reply.send_time)};
+  return {{time, reply.committed_position}, {time, reply.sent_position}};
+}
+
+}  // namespace fstore

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <atomic>
+
+#include "cluster/replication/messages.h"
+#include "engine/core/snapshot.h"
+#include "runtime/base/signal.h"
+#include "runtime/base/task.h"
+
+namespace fstore {
+
+inline constexpr Duration kProbeInterval = 100ms;
+
+// Decides when a node proves its freshness: periodically, and at once when a read is waiting.
+class FreshnessSchedule {
+ public:
+  // Thread-safe. Asks for a proof that starts at `time` or later.
+  void request_proof(TimePoint time);
+
+  // Resumes when the proof after the one started at `previous_time` is due. Returns true if a read is waiting for it.
+  Task<bool> wait_until_due(TimePoint previous_time);
+  // Calls `send_probe` whenever a proof is due, without waiting for replies.
+  Task<> send_probes(absl::AnyInvocable<void(const Probe&)> send_probe);
+
+ private:
+  std::atomic<TimePoint> requested_time_ = kDistantPast;
+  Signal requested_;
+};
+
+// `reply` answers a probe of this node.
+Freshness get_freshness(const ProbeReply& reply);
+
+}  // namespace fstore

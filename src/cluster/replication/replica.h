@@ -1,0 +1,25 @@
+#pragma once
+
+#include "cluster/replication/freshness.h"
+#include "engine/adoption/adopter.h"
+#include "engine/core/engine.h"
+#include "storage/metadata/root_tracker.h"
+
+namespace fstore {
+
+// The parts of a node that exist in every role.
+struct Replica {
+  ObjectStore& store;
+  ErrorReporter& errors;
+  RootTracker& roots;
+  Reclaimer& reclaimer;
+  PageFetcher& fetcher;
+  Engine& engine;
+  Adopter& adopter;
+  FreshnessSchedule& freshness;
+};
+
+// Decodes and applies a segment that is known to be committed, subject to the overlay limit.
+Status apply_committed_segment(const Replica& replica, SharedBytes bytes);
+
+}  // namespace fstore

@@ -1,1 +1,0 @@
-fstore_add_library(disk_cache fstore_cache)

@@ -1,0 +1,143 @@
+#include "engine/adoption/adopter.h"
+
+#include <spdlog/spdlog.h>
+
+#include "runtime/base/backoff.h"
+#include "runtime/base/coverage.h"
+#include "storage/metadata/stored_objects.h"
+
+namespace fstore {
+namespace {
+
+// Replaying more segments than this takes longer than loading the catalog and refilling the cache.
+constexpr uint64_t kMaxReplayedSegmentCount = 4096;
+// Adopting late costs only overlay memory, while adopting cold costs reader latency, so this is generous.
+constexpr Duration kWarmingTimeout = 10s;
+constexpr Duration kLogPollInterval = 20ms;
+
+}  // namespace
+
+Task<> Adopter::run() {
+  Backoff backoff;
+  while (true) {
+    const uint64_t generation = roots_.get_change_signal().get_generation();
+    const std::shared_ptr<const Root> root = roots_.get_newest_root();
+    const auto is_adopted = [&](const std::shared_ptr<const Snapshot>& snapshot) {
+      return snapshot && snapshot->checkpoint.id >= root->checkpoint.id;
+    };
+    if (const bool is_idle = !root || is_adopted(engine_.get_snapshot()); is_idle) {
+      co_await roots_.get_change_signal().wait_for_change(generation);
+    } else if (const Status status = co_await advance_to_checkpoint(*root); status) {
+      backoff.reset();
+    } else {
+      errors_.report_error(fmt::format("adopting checkpoint {}", root->checkpoint.id), status.error());
+      // The checkpoint may have been collected, and only a newer root can tell.
+      if (status.error().code == ErrorCode::kNotFound) static_cast<void>(co_await roots_.read_root());
+      co_await backoff.sleep();
+    }
+  }
+}
+
+bool Adopter::is_overlay_over_limit() const {
+  const std::shared_ptr<const Snapshot> snapshot = engine_.get_snapshot();
+  return snapshot && snapshot->get_overlay_bytes() > 2 * overlay_limit_bytes_;
+}
+
+Status Adopter::check_overlay_room() const {
+  if (!is_overlay_over_limit()) return {};
+  const std::shared_ptr<const Snapshot> snapshot = engine_.get_snapshot();
+  const std::shared_ptr<const Root> root = roots_.get_newest_root();
+  if (root->checkpoint.id <= snapshot->checkpoint.id) return {};
+  record_rare_branch("log application paused for adoption");
+  return make_error(ErrorCode::kUnavailable, "the overlay holds {} bytes; waiting to adopt checkpoint {}",
+                    snapshot->get_overlay_bytes(), root->checkpoint.id);
+}
+
+Task<Status> Adopter::advance_to_checkpoint(const Root& root) {
+  // The target stays fixed while the log catches up, or a lagging node would never adopt anything.
+  while (true) {
+    const std::shared_ptr<const Snapshot> snapshot = engine_.get_snapshot();
+    if (snapshot && snapshot->point.next_slot.sequence >= root.get_log_floor()) break;
+    const std::shared_ptr<const Root> newest = roots_.get_newest_root();
+    if (!snapshot || should_restart(*snapshot, *newest)) co_return co_await restart_from_checkpoint(*newest);
+    record_rare_branch("checkpoint waits for the log");
+    co_await sleep_for(kLogPollInterval);
+  }
+  co_return co_await adopt_checkpoint(root);
+}
+
+bool Adopter::should_restart(const Snapshot& snapshot, const Root& root) const {
+  const uint64_t sequence = snapshot.point.next_slot.sequence;
+  return missing_sequence_ == sequence || root.get_log_floor() - sequence > kMaxReplayedSegmentCount ||
+         !check_overlay_room();
+}
+
+Task<Status> Adopter::restart_from_checkpoint(const Root& root) {
+  const TimePoint start_time = get_current_time();
+  const Result<Catalog> catalog = co_await read_catalog(store_, root);
+  FSTORE_CO_RETURN_IF_ERROR(catalog);
+  if (engine_.get_snapshot()) record_rare_branch("restart from a checkpoint");
+  if (engine_.restart_from_checkpoint(*catalog)) {
+    engine_.get_background_times().catalog_load.record_duration(get_current_time() - start_time);
+    spdlog::info("loaded checkpoint {}: position {}, {} tables", root.checkpoint.id, root.checkpoint.point.position,
+                 catalog->tables.size());
+  }
+  co_return Status();
+}
+
+Task<Status> Adopter::adopt_checkpoint(const Root& root) {
+  const TimePoint start_time = get_current_time();
+  const std::shared_ptr<const Snapshot> snapshot = engine_.get_snapshot();
+  pacing_period_ = pacing_.start_run();
+  if (root.checkpoint.id > snapshot->checkpoint.id + 1) pacing_period_ = {};  // This node is behind.
+  CheckpointWarmer warmer(*snapshot, fetcher_);
+  const Result<Catalog> changes = co_await read_changes_and_warm(root, *snapshot, warmer);
+  FSTORE_CO_RETURN_IF_ERROR(changes);
+
+  const TimePoint plan_time = get_current_time();
+  AdoptionPlan plan = AdoptionPlan::prepare(*snapshot, *changes);
+  engine_.get_background_times().plan.record_duration(get_current_time() - plan_time);
+  engine_.get_background_times().prepare.record_duration(get_current_time() - start_time);
+  co_await yield_to_executor();
+  FSTORE_CO_RETURN_IF_ERROR(engine_.commit_adoption(std::move(plan)));
+  co_await warmer.mark_replaced_pages_obsolete(pacing_period_);
+  co_return Status();
+}
+
+Task<Result<Catalog>> Adopter::read_changes_and_warm(const Root& root, const Snapshot& snapshot,
+                                                     CheckpointWarmer& warmer) {
+  const uint64_t first_id = snapshot.checkpoint.id + 1;
+  if (!root.retains_checkpoint(first_id)) {
+    record_rare_branch("adoption from the full catalog");
+    co_return co_await read_catalog(store_, root);
+  }
+  if (first_id < root.checkpoint.id) record_rare_branch("adoption skips checkpoints");
+
+  const TimePoint deadline = get_current_time() + kWarmingTimeout;
+  TaskGroup tasks;
+  std::vector<Future<Result<PageList>>> page_lists;
+  for (uint64_t id = first_id; id <= root.checkpoint.id; ++id) {
+    page_lists.push_back(tasks.spawn(read_object<PageList>(store_, {get_page_list_key(root.get_checkpoint_name(id))})));
+  }
+  Result<std::vector<Manifest>> manifests = co_await read_manifests(store_, root, snapshot.checkpoint.id);
+  FSTORE_CO_RETURN_IF_ERROR(manifests);
+
+  Catalog changes{.checkpoint = snapshot.checkpoint};
+  for (Manifest& manifest : *manifests) {
+    const Result<PageList> pages = co_await page_lists[manifest.checkpoint.id - first_id];
+    if (pages) {
+      co_await warmer.rebuild_pages(changes, manifest, *pages, pacing_period_);
+    } else if (pages.error().code == ErrorCode::kUnavailable) {
+      co_return tl::unexpected(pages.error());
+    }
+    changes.apply_manifest(std::move(manifest));
+  }
+  const Status warmed = co_await warmer.fetch_remaining_pages(changes, deadline);
+  // While the store is unavailable the overlay can serve rows that the new pages could not, so adoption waits.
+  const bool can_wait = snapshot.get_overlay_bytes() < overlay_limit_bytes_ / 2;
+  if (has_error_code(warmed, ErrorCode::kUnavailable) && can_wait) co_return tl::unexpected(warmed.error());
+  if (!warmed) errors_.report_error("warming a checkpoint", warmed.error());
+  co_return changes;
+}
+
+}  // namespace fstore

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+
+#include "engine/adoption/checkpoint_warmer.h"
+#include "engine/core/engine.h"
+#include "runtime/base/pacer.h"
+#include "storage/metadata/root_tracker.h"
+
+namespace fstore {
+
+// Keeps the engine on the newest checkpoint: it does the I/O of adoption's first phase and then commits the plan.
+// When the log cannot bring the node to that checkpoint, or would take too long, it restarts from the checkpoint.
+class Adopter {
+ public:
+  Adopter(Engine& engine, ObjectStore& store, PageFetcher& fetcher, RootTracker& roots, ErrorReporter& errors,
+          size_t overlay_limit_bytes)
+      : engine_(engine),
+        store_(store),
+        fetcher_(fetcher),
+        roots_(roots),
+        errors_(errors),
+        overlay_limit_bytes_(overlay_limit_bytes) {}
+
+  Task<> run();
+
+  // Thread-safe. The segment at `sequence` is below the log floor and cannot be read.
+  void report_missing_segment(uint64_t sequence) { missing_sequence_ = sequence; }
+
+  // Thread-safe.
+  [[nodiscard]] bool is_overlay_over_limit() const;
+  // Thread-safe. Fails while the overlay is over its limit and only adoption can shrink it; log application then
+  // pauses. The primary bounds the log after the newest checkpoint, so that part is always accepted.
+  [[nodiscard]] Status check_overlay_room() const;
+
+ private:
+  Task<Status> advance_to_checkpoint(const Root& root);
+  [[nodiscard]] bool should_restart(const Snapshot& snapshot, const Root& root) const;
+  Task<Status> restart_from_checkpoint(const Root& root);
+  Task<Status> adopt_checkpoint(const Root& root);
+  Task<Result<Catalog>> read_changes_and_warm(const Root& root, const Snapshot& snapshot, CheckpointWarmer& warmer);
+
+  Engine& engine_;
+  ObjectStore& store_;
+  PageFetcher& fetcher_;
+  RootTracker& roots_;
+  ErrorReporter& errors_;
+  size_t overlay_limit_bytes_;
+  std::atomic<uint64_t> missing_sequence_ = UINT64_MAX;
+  PacingSchedule pacing_;
+  Duration pacing_period_{};  // Of the current adoption.
+};
+
+}  // namespace fstore

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <map>
+#include <span>
+#include <vector>
+
+#include "engine/adoption/merge_warmer.h"
+#include "runtime/base/task_group.h"
+#include "storage/format/catalog.h"
+
+namespace fstore {
+
+// Puts the pages of new checkpoints into the cache before they are adopted, so that no warm row becomes cold.
+//
+// The node already has the rows that the primary wrote, and usually the pages that it merged them with. It therefore
+// repeats the primary's table updates and keeps each page whose checksum equals the primary's. Where an input is not
+// local it fetches the new pages: all of them while memory is free, and otherwise the runs and what MergeWarmer
+// selects. A failure here costs cache misses, never a wrong answer.
+class CheckpointWarmer {
+ public:
+  // `snapshot` has applied the log up to the newest of the checkpoints, and outlives the warmer.
+  CheckpointWarmer(const Snapshot& snapshot, PageFetcher& fetcher);
+
+  // Called for consecutive checkpoints. `earlier_changes` is the union of the manifests between the snapshot's
+  // checkpoint and that of `manifest`, exclusive.
+  Task<> rebuild_pages(const Catalog& earlier_changes, const Manifest& manifest, const PageList& pages,
+                       Duration pacing_period);
+  // `changes` is the union of all the manifests.
+  Task<Status> fetch_remaining_pages(const Catalog& changes, TimePoint deadline);
+  // Called after the adoption.
+  Task<> mark_replaced_pages_obsolete(Duration pacing_period);
+
+ private:
+  Task<> rebuild_table(TableDescriptor table, std::vector<Row> rows, const TableLayout& layout, const TablePages& pages,
+                       bool is_merge);
+  Task<Status> warm_merged_tables(const Catalog& changes, TimePoint deadline);
+
+  const Snapshot& snapshot_;
+  PageFetcher& fetcher_;
+  PageCache& cache_;
+  std::vector<PageReference> remaining_pages_;
+  PageKeySet new_pages_;
+  PageKeySet obsolete_page_set_;
+  std::vector<PageKey> obsolete_pages_;
+  size_t free_bytes_;  // What the memory cache can take without evicting.
+  // The tables that are left to MergeWarmer, each with the log sequence at which its newest merge ends, or with
+  // none if that merge is a step, which takes rows of the oldest run only.
+  std::map<TableId, std::optional<uint64_t>> merged_tables_;
+};
+
+}  // namespace fstore

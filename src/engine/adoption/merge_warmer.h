@@ -1,0 +1,71 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_set.hpp>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "cache/fetch/page_loader.h"
+#include "engine/adoption/hot_keys.h"
+#include "engine/core/snapshot.h"
+
+namespace fstore {
+
+using PageKeySet = boost::unordered_flat_set<PageKey>;
+
+// Fetches pages for an adoption. Fails with kUnavailable at `deadline`.
+Task<Status> fetch_new_pages(PageFetcher& fetcher, std::vector<PageReference> pages, PageCache::Admission admission,
+                             TimePoint deadline);
+
+struct MergedTable {
+  TableDescriptor old_table;  // With only the runs that were merged.
+  Subtree new_base;
+  std::vector<Row> logged_rows;  // The rows that the new base has and `old_table` lacks, sorted by key.
+};
+
+// Warms the leaves that merges wrote, when only some of their inputs are local.
+//
+// The new interior pages give each new leaf's key range. The leaf is rebuilt from the local rows in that range if its
+// checksum then matches. Otherwise it is fetched if it holds a row of a local base leaf or of a hot run leaf. A leaf
+// that holds only rows which were local because they were written recently is fetched within a byte budget, since one
+// scattered write would otherwise cost a whole leaf.
+class MergeWarmer {
+ public:
+  // The sets hold the pages that the merges wrote and replaced, and outlive the warmer.
+  MergeWarmer(PageFetcher& fetcher, const PageKeySet& new_pages, const PageKeySet& obsolete_pages, TimePoint deadline)
+      : fetcher_(fetcher),
+        cache_(fetcher.get_cache()),
+        new_pages_(new_pages),
+        obsolete_pages_(obsolete_pages),
+        deadline_(deadline) {}
+
+  // Called once.
+  Task<Status> warm_tables(std::vector<MergedTable> tables, size_t recent_row_budget_bytes);
+
+ private:
+  struct NewSubtree {
+    size_t table_index;
+    Subtree subtree;
+    std::string lower_key;
+    std::optional<std::string> upper_key;  // Exclusive.
+  };
+
+  Task<Status> find_new_leaves(const std::vector<MergedTable>& tables, std::vector<std::vector<NewSubtree>>& leaves);
+  Task<> warm_table(const MergedTable& table, std::span<const NewSubtree> leaves);
+  void visit_input_leaves(const Subtree& subtree, bool is_run, PageLoader& loader,
+                          absl::FunctionRef<void(const PageKey&)> visit);
+  void warm_leaves(const MergedTable& table, std::span<const NewSubtree> leaves, PageLoader& loader);
+
+  PageFetcher& fetcher_;
+  PageCache& cache_;
+  const PageKeySet& new_pages_;
+  const PageKeySet& obsolete_pages_;
+  const TimePoint deadline_;
+  // The leaves that could not be rebuilt, by the warmest rows that they hold.
+  std::vector<PageReference> hot_leaves_;
+  std::vector<PageReference> warm_leaves_;
+  std::vector<PageReference> logged_row_leaves_;
+  std::vector<PageReference> run_row_leaves_;
+};
+
+}  // namespace fstore

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <mutex>
+
+#include "engine/core/duration_statistics.h"
+
+namespace fstore {
+
+struct AdoptionFigures {
+  uint64_t adoption_count = 0;
+  uint64_t rebased_count = 0;
+  uint64_t restart_count = 0;  // Starts from a full catalog, the first included.
+  uint64_t opened_handle_count = 0;
+  uint64_t replaced_handle_count = 0;
+  Duration lock_time_total{};
+  Duration lock_time_p99{};  // Of the last 1,024 adoptions.
+  Duration lock_time_max{};
+};
+
+// One thread records; any thread reads.
+class AdoptionStatistics {
+ public:
+  void record_restart(size_t opened_handle_count);
+  void record_adoption(Duration lock_time, size_t replaced_handle_count, bool was_rebased);
+  [[nodiscard]] AdoptionFigures get_figures() const;
+  [[nodiscard]] const DurationStatistics& get_lock_times() const { return lock_times_; }
+
+ private:
+  mutable std::mutex mutex_;
+  AdoptionFigures figures_;
+  DurationStatistics lock_times_;
+};
+
+// The durations of the work that prepares the engine's snapshots, recorded by the components that do it.
+struct BackgroundTimes {
+  DurationStatistics prepare;       // Adoption's whole first phase: reading manifests, warming pages and the plan.
+  DurationStatistics plan;          // AdoptionPlan::prepare() alone.
+  DurationStatistics catalog_load;  // A start from the full catalog.
+  DurationStatistics checkpoint;    // On the primary, from a frozen memtable to the published root.
+};
+
+}  // namespace fstore

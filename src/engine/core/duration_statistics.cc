@@ -1,0 +1,29 @@
+#include "engine/core/duration_statistics.h"
+
+#include <algorithm>
+#include <vector>
+
+namespace fstore {
+namespace {
+constexpr size_t kRecentDurationCount = 1024;
+}  // namespace
+
+void DurationStatistics::record_duration(Duration duration) {
+  if (recent_durations_.size() == kRecentDurationCount) recent_durations_.pop_front();
+  recent_durations_.push_back(duration);
+  std::vector<Duration> durations(recent_durations_.begin(), recent_durations_.end());
+  const auto p99 = durations.end() - 1 - static_cast<ptrdiff_t>(durations.size() / 100);
+  std::ranges::nth_element(durations, p99);
+
+  const std::lock_guard lock(mutex_);
+  figures_ = {figures_.count + 1, figures_.total + duration, duration, *p99, std::max(figures_.max, duration),
+              figures_.histogram};
+  figures_.histogram.add_duration(duration);
+}
+
+DurationFigures DurationStatistics::get_figures() const {
+  const std::lock_guard lock(mutex_);
+  return figures_;
+}
+
+}  // namespace fstore

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <deque>
+#include <mutex>
+
+#include "runtime/metrics/duration_histogram.h"
+
+namespace fstore {
+
+struct DurationFigures {
+  uint64_t count = 0;
+  Duration total{};
+  Duration last{};
+  Duration p99{};  // Of the last 1,024 durations.
+  Duration max{};
+  HistogramCounts histogram;
+};
+
+// The durations of a recurring operation. One thread records; any thread reads.
+class DurationStatistics {
+ public:
+  void record_duration(Duration duration);
+  [[nodiscard]] DurationFigures get_figures() const;
+
+ private:
+  mutable std::mutex mutex_;
+  DurationFigures figures_;
+  std::deque<Duration> recent_durations_;
+};
+
+}  // namespace fstore

@@ -1,0 +1,196 @@
+#include "engine/core/engine.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "runtime/base/coverage.h"
+
+namespace fstore {
+namespace {
+
+// The locked step rebases over at most this many schema operations; more are handled outside the lock first.
+constexpr size_t kMaxLockedSchemaChanges = 2;
+// Each unlocked round is far shorter than the previous one. The limit only rules out starvation.
+constexpr int kMaxUnlockedRebaseCount = 16;
+constexpr size_t kMaxPendingBoundCount = 64;
+
+void add_pending_bound(std::deque<PositionBound>& pending, const PositionBound& bound) {
+  if (pending.size() == kMaxPendingBoundCount) pending.pop_back();
+  pending.push_back(bound);
+}
+
+void attach_reached_bounds(std::deque<PositionBound>& pending, Position position, PositionBound& attached) {
+  std::erase_if(pending, [&](const PositionBound& bound) {
+    if (bound.position > position) return bound.time <= attached.time;
+    if (bound.time > attached.time) attached = bound;
+    return true;
+  });
+}
+
+// The attachment overwrites the name, which takes half as long as removing it first. `operation` is in `record`.
+bool is_replaced_by_next(const Operation& operation, const LogRecord& record) {
+  if (operation.type != OperationType::kDropTable || &operation == &record.back()) return false;
+  const Operation& next = *(&operation + 1);
+  return next.type == OperationType::kAttachTable && next.key == operation.key;
+}
+
+}  // namespace
+
+std::shared_ptr<const Snapshot> Engine::get_snapshot() const {
+  const std::lock_guard lock(writer_mutex_);
+  return current_;
+}
+
+std::shared_ptr<const Leases> Engine::get_leases() const {
+  const std::lock_guard lock(writer_mutex_);
+  return leases_;
+}
+
+bool Engine::restart_from_checkpoint(const Catalog& catalog) {
+  auto next = std::make_shared<Snapshot>();
+  next->checkpoint = catalog.checkpoint;
+  next->point = catalog.checkpoint.point;
+  std::vector<TableName::Pointer> names;
+  names.reserve(catalog.tables.size());
+  for (const auto& [table, entry] : catalog.tables) {
+    names.push_back(TableName::create(table, entry.name));
+    if (!entry.descriptor.is_empty()) next->handles.insert_or_assign(table, new TableHandle(entry.descriptor));
+  }
+  next->names = TableNames(std::move(names));
+
+  std::unique_lock lock(writer_mutex_);
+  if (current_) {
+    if (current_->point.next_slot.sequence >= next->point.next_slot.sequence) return false;
+    next->freshness = current_->freshness;
+  }
+  leases_ = std::make_shared<Leases>(catalog.leases);
+  statistics_.record_restart(next->handles.size());
+  start_memtable(*next);
+  publish_and_unlock(std::move(next), lock);
+  return true;
+}
+
+Status Engine::apply_segment(const Segment& segment, const TableNames* names) {
+  const SegmentHeader& header = segment.header;
+  std::unique_lock lock(writer_mutex_);
+  if (!current_ || header.slot.sequence > current_->point.next_slot.sequence) {
+    return make_error(ErrorCode::kPreconditionFailed, "segments before {} are missing", get_log_key(header.slot));
+  }
+  if (header.slot.sequence < current_->point.next_slot.sequence) return {};
+  if (header.previous_position != current_->point.position) {
+    return make_error(ErrorCode::kCorrupt, "{} follows position {}, expected {}", get_log_key(header.slot),
+                      header.previous_position, current_->point.position);
+  }
+
+  auto next = std::make_shared<Snapshot>(*current_);
+  active_memtable_->retain_segment(segment.bytes);
+  for (const LogRecord& record : segment.records) apply_record(record, names == nullptr, *next);
+  if (names != nullptr) next->names = *names;
+  next->point.next_slot = {header.slot.term, header.slot.sequence + 1};
+  if (header.ends_with_cut) {
+    active_memtable_->freeze(next->point);
+    start_memtable(*next);
+  }
+  applied_log_bytes_ += segment.bytes->size();
+  publish_and_unlock(std::move(next), lock);
+  return {};
+}
+
+void Engine::apply_record(const LogRecord& record, bool updates_names, Snapshot& snapshot) {
+  LogPoint& point = snapshot.point;
+  ++point.position;
+  if (std::ranges::any_of(record, &Operation::changes_schema)) ++point.schema_epoch;
+  for (const Operation& operation : record) {
+    if (!operation.changes_schema()) {
+      active_memtable_->add_row(operation, point.position);
+      continue;
+    }
+    active_memtable_->add_schema_change(operation, point.schema_epoch);
+    if (updates_names && !is_replaced_by_next(operation, record)) snapshot.names.apply_schema_change(operation);
+    snapshot.apply_schema_change(operation);
+    if (operation.type == OperationType::kSetLease) {
+      leases_ = copy_with_lease(*leases_, decode_valid_value<Lease>(operation.value));
+    }
+  }
+}
+
+void Engine::certify_freshness(const Freshness& freshness) {
+  std::unique_lock lock(writer_mutex_);
+  add_pending_bound(pending_acknowledged_, freshness.acknowledged);
+  add_pending_bound(pending_servable_, freshness.servable);
+  if (current_) publish_and_unlock(std::make_shared<Snapshot>(*current_), lock);
+}
+
+Status Engine::validate_plan(const AdoptionPlan& plan, const Snapshot& snapshot) {
+  if (snapshot.checkpoint.id != plan.base_checkpoint_id) {
+    return make_error(ErrorCode::kPreconditionFailed, "the plan starts from checkpoint {}, but {} is installed",
+                      plan.base_checkpoint_id, snapshot.checkpoint.id);
+  }
+  if (plan.checkpoint.id <= snapshot.checkpoint.id) {
+    return make_error(ErrorCode::kPreconditionFailed, "checkpoint {} is not newer than the installed checkpoint {}",
+                      plan.checkpoint.id, snapshot.checkpoint.id);
+  }
+  if (snapshot.point.next_slot.sequence < plan.checkpoint.point.next_slot.sequence) {
+    return make_error(ErrorCode::kPreconditionFailed, "checkpoint {} at position {} is ahead of the applied log",
+                      plan.checkpoint.id, plan.checkpoint.point.position);
+  }
+  return {};
+}
+
+Status Engine::commit_adoption(AdoptionPlan plan) {
+  auto next = std::make_shared<Snapshot>();
+  next->checkpoint = plan.checkpoint;
+  Duration earlier_lock_time{};
+  for (int rebase_count = 0;; ++rebase_count) {
+    std::unique_lock lock(writer_mutex_);
+    const TimePoint lock_time = clock_.get_time();
+    FSTORE_RETURN_IF_ERROR(validate_plan(plan, *current_));
+    if (plan.schema_epoch != current_->point.schema_epoch) {
+      if (rebase_count < kMaxUnlockedRebaseCount &&
+          !plan.is_within_schema_changes(*current_, kMaxLockedSchemaChanges)) {
+        record_rare_branch("adoption rebased outside the lock");
+        const std::shared_ptr<const Snapshot> snapshot = current_;
+        earlier_lock_time += clock_.get_time() - lock_time;
+        lock.unlock();
+        plan.rebase(*snapshot);
+        continue;
+      }
+      record_rare_branch("adoption rebased under the lock");
+      plan.rebase(*current_);
+    }
+
+    next->point = current_->point;
+    next->names = current_->names;
+    next->handles = std::move(plan.handles);
+    next->freshness = current_->freshness;
+    for (const auto& memtable : current_->memtables) {
+      const bool is_covered = memtable != active_memtable_ &&
+                              memtable->get_end().next_slot.sequence <= plan.checkpoint.point.next_slot.sequence;
+      if (is_covered) break;
+      next->memtables.push_back(memtable);
+    }
+    const TimePoint unlock_time = publish_and_unlock(std::move(next), lock);
+    statistics_.record_adoption(earlier_lock_time + (unlock_time - lock_time), plan.replaced_handle_count,
+                                plan.was_rebased);
+    return {};
+  }
+}
+
+void Engine::start_memtable(Snapshot& snapshot) {
+  active_memtable_ = std::make_shared<Memtable>();
+  snapshot.memtables.insert(snapshot.memtables.begin(), active_memtable_);
+}
+
+TimePoint Engine::publish_and_unlock(std::shared_ptr<Snapshot> snapshot, std::unique_lock<std::mutex>& lock) {
+  attach_reached_bounds(pending_acknowledged_, snapshot->point.position, snapshot->freshness.acknowledged);
+  attach_reached_bounds(pending_servable_, snapshot->point.position, snapshot->freshness.servable);
+  if (snapshot->freshness.servable.time != kDistantPast) readable_ = snapshot.get();
+  std::shared_ptr<const Snapshot> previous = std::exchange(current_, std::move(snapshot));
+  const TimePoint unlock_time = clock_.get_time();
+  lock.unlock();
+  reclaimer_.retire(std::move(previous));
+  published_.notify_all();
+  return unlock_time;
+}
+
+}  // namespace fstore

@@ -1,0 +1,79 @@
+#pragma once
+
+#include <atomic>
+#include <deque>
+#include <memory>
+#include <mutex>
+
+#include "engine/core/adoption_plan.h"
+#include "engine/core/adoption_statistics.h"
+#include "engine/core/snapshot.h"
+#include "runtime/base/signal.h"
+
+namespace fstore {
+
+// Owns the current snapshot. Log application and adoption replace it under the writer lock; readers load one pointer
+// and never take that lock. It does no I/O. All methods are thread-safe.
+class Engine {
+ public:
+  // `clock` times the locked step of adoption.
+  Engine(Reclaimer& reclaimer, const Executor& clock) : reclaimer_(reclaimer), clock_(clock) {}
+
+  // For readers. Valid until the caller's ReadSection closes. Null until the first certify_freshness() is reached,
+  // because a node that has not found the end of the log could serve less than it did before a restart.
+  [[nodiscard]] const Snapshot* get_readable_snapshot() const { return readable_; }
+  // Notified after each publication of a snapshot.
+  Signal& get_publication_signal() { return published_; }
+
+  // For the node's own components: takes the writer lock. Null before the first restart_from_checkpoint().
+  [[nodiscard]] std::shared_ptr<const Snapshot> get_snapshot() const;
+
+  // Those of the current snapshot's position. It takes the writer lock.
+  [[nodiscard]] std::shared_ptr<const Leases> get_leases() const;
+
+  // Replaces the whole state with a complete catalog, unless the log is already applied up to its checkpoint.
+  bool restart_from_checkpoint(const Catalog& catalog);
+
+  // Applies a committed segment if it is the next one, and ignores one that is applied already.
+  // Fails with kPreconditionFailed if earlier segments are missing.
+  // A primary passes the `names` after the segment, which it has from validating the records.
+  Status apply_segment(const Segment& segment, const TableNames* names = nullptr);
+
+  // Each bound is attached to snapshots once its position is applied.
+  void certify_freshness(const Freshness& freshness);
+
+  // The second phase of adoption. Fails with kPreconditionFailed, and changes nothing, if the log is not applied up
+  // to the plan's checkpoint, that checkpoint is not newer, or another was installed since the plan was prepared.
+  Status commit_adoption(AdoptionPlan plan);
+
+  [[nodiscard]] const AdoptionStatistics& get_adoption_statistics() const { return statistics_; }
+  [[nodiscard]] const BackgroundTimes& get_background_times() const { return background_times_; }
+  BackgroundTimes& get_background_times() { return background_times_; }
+  [[nodiscard]] uint64_t get_applied_log_bytes() const { return applied_log_bytes_; }
+
+ private:
+  static Status validate_plan(const AdoptionPlan& plan, const Snapshot& snapshot);
+  void apply_record(const LogRecord& record, bool updates_names, Snapshot& snapshot);
+  void start_memtable(Snapshot& snapshot);
+  // Publishes `snapshot`, releases `lock`, and only then retires the previous snapshot and wakes waiters.
+  // Returns the time at which the lock was released.
+  TimePoint publish_and_unlock(std::shared_ptr<Snapshot> snapshot, std::unique_lock<std::mutex>& lock);
+
+  Reclaimer& reclaimer_;
+  const Executor& clock_;
+  alignas(64) std::atomic<const Snapshot*> readable_ = nullptr;
+
+  alignas(64) mutable std::mutex writer_mutex_;
+  std::shared_ptr<const Snapshot> current_;    // Guarded by writer_mutex_, like the next four.
+  std::shared_ptr<Memtable> active_memtable_;  // The first memtable of current_.
+  std::shared_ptr<const Leases> leases_;
+  std::deque<PositionBound> pending_acknowledged_;  // Bounds above the applied position.
+  std::deque<PositionBound> pending_servable_;
+
+  Signal published_;
+  AdoptionStatistics statistics_;
+  BackgroundTimes background_times_;
+  std::atomic<uint64_t> applied_log_bytes_ = 0;
+};
+
+}  // namespace fstore

@@ -1,0 +1,206 @@
+#include "engine/core/memtable.h"
+
+#include <memory>
+#include <span>
+
+#include "storage/format/key_filter.h"
+#include "storage/format/lease.h"
+
+namespace fstore {
+namespace {
+
+constexpr size_t kMaxHeight = 10;
+constexpr unsigned kBranchingFactor = 4;
+
+struct Version {
+  Position position;
+  std::string_view value;
+  bool is_deleted;
+  const Version* older;
+};
+
+// Ids are consecutive within blocks of kImportTableCount, of which often only the first few are used.
+uint64_t hash_table(TableId table) { return table + table / kImportTableCount * 0x9E3779B97F4A7C15; }
+
+uint64_t hash_table_key(TableId table, uint64_t key_hash) { return key_hash + table * 0x9E3779B97F4A7C15; }
+
+}  // namespace
+
+// Followed in memory by `height` links and the key.
+struct Memtable::Node {
+  using Link = std::atomic<Node*>;
+
+  std::atomic<const Version*> newest = nullptr;
+  std::atomic<const Node*> previous = nullptr;  // On the lowest level. The first node has the head.
+  TableId table = kNoTable;
+  uint32_t key_length = 0;
+  uint32_t height = 0;
+
+  [[nodiscard]] Link* get_links() const { return reinterpret_cast<Link*>(const_cast<Node*>(this) + 1); }
+  [[nodiscard]] Node* get_next(size_t level = 0) const { return get_links()[level].load(std::memory_order_acquire); }
+  [[nodiscard]] std::string_view get_key() const {
+    return {reinterpret_cast<const char*>(get_links() + height), key_length};
+  }
+
+  [[nodiscard]] std::optional<Row> find_version(Position position) const {
+    for (const Version* version = newest; version != nullptr; version = version->older) {
+      if (version->position <= position) return Row{get_key(), version->value, version->is_deleted};
+    }
+    return std::nullopt;
+  }
+
+  // The two neighbours of a key. Both come from one read of the link between them, which an insertion may change.
+  struct Gap {
+    const Node* before;  // The last node with a smaller key, or the head.
+    Node* after;
+  };
+
+  // Called on a head. An absent `key` is greater than all keys. `path` receives Gap::before for each level.
+  [[nodiscard]] Gap find_gap(std::optional<std::string_view> key, std::span<const Node*> path = {}) const {
+    Gap gap{this, nullptr};
+    for (size_t level = kMaxHeight; level-- > 0;) {
+      while (true) {
+        gap.after = gap.before->get_next(level);
+        if (gap.after == nullptr || (key && gap.after->get_key() >= *key)) break;
+        gap.before = gap.after;
+      }
+      if (!path.empty()) path[level] = gap.before;
+    }
+    return gap;
+  }
+};
+
+struct Memtable::TableEntry {
+  TableId table;
+  Node* head;
+  const TableEntry* next;
+};
+
+void Memtable::retain_segment(SharedBytes segment_bytes) {
+  byte_count_.store(get_byte_count() + segment_bytes->size(), std::memory_order_relaxed);
+  segments_.push_back(std::move(segment_bytes));
+}
+
+void Memtable::add_row(const Operation& operation, Position position) {
+  const uint64_t hash = hash_table_key(operation.table, compute_hash(operation.key));
+  filter_[get_filter_word_index(hash, kFilterWordCount)].fetch_or(get_filter_mask(hash), std::memory_order_relaxed);
+
+  Node* node = find_shortcut(hash, operation.table, operation.key);
+  if (node == nullptr) node = find_or_create_node(operation.table, operation.key);
+  const auto* version = new (allocate_bytes(sizeof(Version)))
+      Version{position, operation.value, operation.type == OperationType::kDeleteRow, node->newest};
+  node->newest.store(version, std::memory_order_release);
+  shortcuts_[hash % kShortcutCount].store(node, std::memory_order_release);
+}
+
+// A new node has no version, so readers skip it.
+Memtable::Node* Memtable::find_or_create_node(TableId table, std::string_view key) {
+  std::array<const Node*, kMaxHeight> path{};
+  Node* node = find_or_create_head(table)->find_gap(key, path).after;
+  if (node != nullptr && node->get_key() == key) return node;
+  size_t height = 1;
+  while (height < kMaxHeight && height_random_() % kBranchingFactor == 0) ++height;
+  Node* next = node;
+  node = create_node(table, key, height);
+  node->previous.store(path[0], std::memory_order_relaxed);
+  for (size_t level = 0; level < height; ++level) {
+    node->get_links()[level].store(path[level]->get_next(level), std::memory_order_relaxed);
+    path[level]->get_links()[level].store(node, std::memory_order_release);
+  }
+  if (next != nullptr) next->previous.store(node, std::memory_order_release);
+  return node;
+}
+
+Memtable::Node* Memtable::find_shortcut(uint64_t hash, TableId table, std::string_view key) const {
+  Node* node = shortcuts_[hash % kShortcutCount].load(std::memory_order_acquire);
+  return node != nullptr && node->table == table && node->get_key() == key ? node : nullptr;
+}
+
+void Memtable::add_schema_change(const Operation& operation, uint64_t schema_epoch) {
+  newest_schema_change_ =
+      new (allocate_bytes(sizeof(SchemaChange))) SchemaChange{operation, schema_epoch, newest_schema_change_};
+}
+
+void Memtable::prefetch_filter(TableId table, const HashedKey& key) const {
+  __builtin_prefetch(&filter_[get_filter_word_index(hash_table_key(table, key.hash), kFilterWordCount)]);
+}
+
+std::optional<Row> Memtable::find_row(TableId table, const HashedKey& key, Position position) const {
+  const uint64_t hash = hash_table_key(table, key.hash);
+  const uint64_t word = filter_[get_filter_word_index(hash, kFilterWordCount)].load(std::memory_order_relaxed);
+  if ((get_filter_mask(hash) & ~word) != 0) return std::nullopt;
+  if (const Node* node = find_shortcut(hash, table, key.bytes)) return node->find_version(position);
+  const Node* head = find_head(table);
+  const Node* node = head != nullptr ? head->find_gap(key.bytes).after : nullptr;
+  if (node == nullptr || node->get_key() != key.bytes) return std::nullopt;
+  return node->find_version(position);
+}
+
+std::vector<Row> Memtable::collect_rows(TableId table) const {
+  std::vector<Row> rows;
+  for (Cursor cursor(*this, table, end_.position, {}, Direction::kForward);
+       cursor.get_state() == RowCursor::State::kAtRow; cursor.advance()) {
+    rows.push_back(cursor.get_row());
+  }
+  return rows;
+}
+
+void* Memtable::allocate_bytes(size_t byte_count) {
+  byte_count_.store(get_byte_count() + byte_count, std::memory_order_relaxed);
+  return arena_.allocate(byte_count, alignof(void*));
+}
+
+Memtable::Node* Memtable::create_node(TableId table, std::string_view key, size_t height) {
+  auto* node = new (allocate_bytes(sizeof(Node) + height * sizeof(Node::Link) + key.size()))
+      Node{.table = table, .key_length = static_cast<uint32_t>(key.size()), .height = static_cast<uint32_t>(height)};
+  std::uninitialized_value_construct_n(node->get_links(), height);
+  key.copy(reinterpret_cast<char*>(node->get_links() + height), key.size());
+  return node;
+}
+
+Memtable::Node* Memtable::find_head(TableId table) const {
+  for (const TableEntry* entry = buckets_[hash_table(table) % kBucketCount]; entry != nullptr; entry = entry->next) {
+    if (entry->table == table) return entry->head;
+  }
+  return nullptr;
+}
+
+Memtable::Node* Memtable::find_or_create_head(TableId table) {
+  if (Node* head = find_head(table)) return head;
+  std::atomic<const TableEntry*>& bucket = buckets_[hash_table(table) % kBucketCount];
+  void* memory = allocate_bytes(sizeof(TableEntry));
+  Node* head = create_node(table, {}, kMaxHeight);
+  bucket = new (memory) TableEntry{table, head, bucket};
+  written_tables_.push_back(table);
+  return head;
+}
+
+Memtable::Cursor::Cursor(const Memtable& memtable, TableId table, Position position, const KeyRange& range,
+                         Direction direction)
+    : head_(memtable.find_head(table)), position_(position), direction_(direction) {
+  if (head_ == nullptr) return;
+  node_ = direction == Direction::kForward ? head_->find_gap(range.lower).after : head_->find_gap(range.upper).before;
+  skip_invisible_nodes();
+}
+
+void Memtable::Cursor::advance() {
+  node_ = get_next_node();
+  skip_invisible_nodes();
+}
+
+const Memtable::Node* Memtable::Cursor::get_next_node() const {
+  return direction_ == Direction::kForward ? node_->get_next() : node_->previous.load(std::memory_order_acquire);
+}
+
+void Memtable::Cursor::skip_invisible_nodes() {
+  for (; node_ != nullptr && node_ != head_; node_ = get_next_node()) {
+    if (const std::optional<Row> row = node_->find_version(position_)) {
+      state_ = State::kAtRow;
+      row_ = *row;
+      return;
+    }
+  }
+  state_ = State::kAtEnd;
+}
+
+}  // namespace fstore

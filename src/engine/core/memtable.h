@@ -1,0 +1,91 @@
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <memory_resource>
+#include <optional>
+#include <random>
+#include <vector>
+
+#include "engine/table/row_cursor.h"
+#include "storage/format/log_segment.h"
+#include "storage/format/page.h"
+
+namespace fstore {
+
+// The operations logged between two checkpoint cuts: a skip list of row versions per table, and the schema changes.
+//
+// One thread adds while any number read without locks. Nothing is removed or overwritten, a node is complete before a
+// release store links it, and readers ignore versions above their snapshot's position.
+class Memtable {
+  struct Node;
+
+ public:
+  struct SchemaChange {
+    Operation operation;
+    uint64_t schema_epoch;  // After the change.
+    const SchemaChange* previous;
+  };
+
+  class Cursor final : public RowCursor {
+   public:
+    Cursor(const Memtable& memtable, TableId table, Position position, const KeyRange& range, Direction direction);
+    void advance() override;
+
+   private:
+    [[nodiscard]] const Node* get_next_node() const;
+    void skip_invisible_nodes();
+
+    const Node* head_;
+    const Node* node_ = nullptr;
+    Position position_;
+    Direction direction_;
+  };
+
+  // For the adding thread. Operations point into `segment_bytes`, which the memtable keeps alive.
+  void retain_segment(SharedBytes segment_bytes);
+  void add_row(const Operation& operation, Position position);
+  void add_schema_change(const Operation& operation, uint64_t schema_epoch);
+  void freeze(const LogPoint& end) { end_ = end; }
+
+  // Starts loading the part of the filter that find_row() reads.
+  void prefetch_filter(TableId table, const HashedKey& key) const;
+  // Returns the newest version at or below `position`, which may be a deletion.
+  [[nodiscard]] std::optional<Row> find_row(TableId table, const HashedKey& key, Position position) const;
+  // May be newer than the caller's snapshot.
+  [[nodiscard]] const SchemaChange* get_newest_schema_change() const { return newest_schema_change_; }
+  [[nodiscard]] size_t get_byte_count() const { return byte_count_.load(std::memory_order_relaxed); }
+
+  // For frozen memtables.
+  [[nodiscard]] const LogPoint& get_end() const { return end_; }
+  [[nodiscard]] const std::vector<TableId>& get_written_tables() const { return written_tables_; }
+  // The newest version of each of the table's rows, sorted by key.
+  [[nodiscard]] std::vector<Row> collect_rows(TableId table) const;
+
+ private:
+  static constexpr size_t kBucketCount = 8192;
+  static constexpr size_t kFilterWordCount = 8192;
+  static constexpr size_t kShortcutCount = 8192;
+  struct TableEntry;
+
+  void* allocate_bytes(size_t byte_count);
+  Node* create_node(TableId table, std::string_view key, size_t height);
+  Node* find_or_create_node(TableId table, std::string_view key);
+  [[nodiscard]] Node* find_shortcut(uint64_t hash, TableId table, std::string_view key) const;
+  [[nodiscard]] Node* find_head(TableId table) const;
+  Node* find_or_create_head(TableId table);
+
+  std::array<std::atomic<const TableEntry*>, kBucketCount> buckets_{};
+  std::array<std::atomic<uint64_t>, kFilterWordCount> filter_{};  // Over (table, key).
+  // The node written last among those with equal hashes of (table, key). It spares most searches of a skip list.
+  std::array<std::atomic<Node*>, kShortcutCount> shortcuts_{};
+  std::atomic<const SchemaChange*> newest_schema_change_ = nullptr;
+  std::atomic<size_t> byte_count_ = sizeof(Memtable);
+  std::pmr::monotonic_buffer_resource arena_;
+  std::minstd_rand height_random_{1};  // NOLINT(cert-msc51-cpp): heights need no unpredictability.
+  std::vector<SharedBytes> segments_;
+  std::vector<TableId> written_tables_;
+  LogPoint end_;
+};
+
+}  // namespace fstore

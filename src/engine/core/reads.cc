@@ -1,0 +1,154 @@
+#include "engine/core/reads.h"
+
+#include <algorithm>
+#include <boost/container/small_vector.hpp>
+
+namespace fstore {
+namespace {
+
+// The cost of merging one row, in bytes copied.
+constexpr size_t kRowCostBytes = 256;
+constexpr size_t kMaxReadAheadBytes = kMiB;
+
+ValueLookup to_value_lookup(const RowLookup& lookup) {
+  if (!lookup.row || lookup.row->is_deleted) return {lookup.is_missing_page, std::nullopt};
+  return {lookup.is_missing_page, lookup.row->value};
+}
+
+std::optional<Row> find_overlay_row(const Snapshot& snapshot, const RowQuery& query) {
+  for (const auto& memtable : snapshot.memtables) {
+    if (const auto row = memtable->find_row(query.table.id, query.key, snapshot.point.position)) return row;
+  }
+  return std::nullopt;
+}
+
+TableTrees get_handle_trees(const TableHandle* handle) {
+  return handle != nullptr ? get_table_trees(handle->descriptor) : TableTrees();
+}
+
+// Returns false if a cursor is missing a page.
+bool remove_ended_cursors(std::span<RowCursor*>& cursors) {
+  cursors = {cursors.begin(), std::ranges::remove(cursors, RowCursor::State::kAtEnd, &RowCursor::get_state).begin()};
+  return std::ranges::find(cursors, RowCursor::State::kMissingPage, &RowCursor::get_state) == cursors.end();
+}
+
+// Returns those of `cursors` that are at the next key, in their order. `output` has room for all of them.
+std::span<RowCursor* const> find_next_cursors(std::span<RowCursor* const> cursors, Direction direction,
+                                              RowCursor** output) {
+  output[0] = cursors.front();
+  size_t count = 1;
+  for (RowCursor* cursor : cursors.subspan(1)) {
+    const int order = cursor->get_row().key.compare(output[0]->get_row().key);
+    if (order != 0 && (order < 0) != (direction == Direction::kForward)) continue;
+    if (order != 0) count = 0;
+    output[count++] = cursor;
+  }
+  return {output, count};
+}
+
+// Enough leaves for the remaining rows at the tree's mean row size, or more if deleted rows keep the scan going.
+size_t estimate_read_ahead_bytes(const Tree& tree, size_t remaining_row_count, size_t scanned_bytes) {
+  const size_t row_bytes = tree.byte_count / tree.row_count;
+  const size_t row_count = std::min(remaining_row_count - 1, kMaxReadAheadBytes);  // Keeps the product in range.
+  return std::min(kMaxReadAheadBytes, std::max(row_count * row_bytes * 3 / 2, scanned_bytes));
+}
+
+}  // namespace
+
+void resolve_tables(const Snapshot& snapshot, std::span<const std::string_view> names, ResolvedTable* tables) {
+  std::array<std::optional<TableId>, kMaxBatchSize> found_ids;
+  snapshot.names.find_tables(names, found_ids.data());
+  boost::container::static_vector<TableId, kMaxBatchSize> ids;
+  for (size_t index = 0; index < names.size(); ++index) ids.push_back(found_ids[index].value_or(kNoTable));
+  std::array<const TableHandle*, kMaxBatchSize> handles;  // NOLINT(cppcoreguidelines-pro-type-member-init)
+  snapshot.handles.find_all({ids.data(), ids.size()}, handles.data());
+  for (size_t index = 0; index < names.size(); ++index) {
+    tables[index] = {ids[index], get_handle_trees(handles[index])};
+    const std::span<const Tree> runs = tables[index].trees.runs;
+    if (!runs.empty()) prefetch_bytes(runs.data(), runs.size_bytes());
+  }
+}
+
+ValueLookup get_row_value(const Snapshot& snapshot, TableId table, std::string_view key, PageLoader& loader) {
+  RowQuery query{{table, get_handle_trees(snapshot.handles.find(table))}, HashedKey(key)};
+  get_row_values(snapshot, {&query, 1}, loader);
+  return query.result;
+}
+
+void get_row_values(const Snapshot& snapshot, std::span<RowQuery> queries, PageLoader& loader) {
+  for (const RowQuery& query : queries) {
+    for (const auto& memtable : snapshot.memtables) memtable->prefetch_filter(query.table.id, query.key);
+  }
+  boost::container::static_vector<TableQuery, kMaxBatchSize> table_queries;
+  boost::container::static_vector<ValueLookup*, kMaxBatchSize> table_results;
+  for (RowQuery& query : queries) {
+    const std::optional<Row> row = find_overlay_row(snapshot, query);
+    query.result = to_value_lookup({.row = row});
+    if (row) continue;
+    table_queries.push_back({query.table.trees, query.key});
+    table_results.push_back(&query.result);
+  }
+  find_table_rows({table_queries.data(), table_queries.size()}, loader);
+  for (size_t index = 0; index < table_queries.size(); ++index)
+    *table_results[index] = to_value_lookup(table_queries[index].result);
+}
+
+TableScan::Progress TableScan::run_slice(const Snapshot& snapshot, PageLoader& loader, size_t budget_bytes,
+                                         RowVisitor visit) {
+  if (remaining_row_count_ == 0 || (range_.upper && *range_.upper <= range_.lower)) return Progress::kFinished;
+
+  const TableTrees trees = get_handle_trees(snapshot.handles.find(table_));
+  prefetch_roots(trees, loader.get_cache());
+  boost::container::small_vector<Memtable::Cursor, 4> memtable_cursors;
+  for (const auto& memtable : snapshot.memtables) {
+    memtable_cursors.emplace_back(*memtable, table_, snapshot.point.position, range_, direction_);
+  }
+  boost::container::small_vector<TreeCursor, 5> tree_cursors;
+  const auto add_tree = [&](const Tree& tree) {
+    tree_cursors.emplace_back(tree, range_, direction_,
+                              estimate_read_ahead_bytes(tree, remaining_row_count_, scanned_bytes_), loader);
+  };
+  std::ranges::for_each(trees.runs, add_tree);
+  if (trees.base != nullptr) add_tree(*trees.base);
+  boost::container::small_vector<RowCursor*, 9> cursors;  // Newest layer first.
+  for (RowCursor& cursor : memtable_cursors) cursors.push_back(&cursor);
+  for (RowCursor& cursor : tree_cursors) cursors.push_back(&cursor);
+
+  std::optional<std::string_view> last_key;
+  const Progress progress = merge_cursors({cursors.data(), cursors.size()}, budget_bytes, visit, last_key);
+  if (progress == Progress::kFinished || !last_key) return progress;
+  if (direction_ == Direction::kForward) {
+    range_.lower.assign(*last_key).push_back('\0');
+  } else {
+    range_.upper = *last_key;
+  }
+  if (progress == Progress::kMissingPages) loader.release_pages();
+  return progress;
+}
+
+TableScan::Progress TableScan::merge_cursors(std::span<RowCursor*> cursors, size_t budget_bytes, RowVisitor visit,
+                                             std::optional<std::string_view>& last_key) {
+  const size_t start_bytes = scanned_bytes_;
+  boost::container::small_vector<RowCursor*, 9> tied_cursors(cursors.size());
+  for (bool has_stopped_cursor = true;;) {
+    if (std::exchange(has_stopped_cursor, false) && !remove_ended_cursors(cursors)) return Progress::kMissingPages;
+    if (cursors.empty()) return Progress::kFinished;
+    const std::span<RowCursor* const> next = find_next_cursors(cursors, direction_, tied_cursors.data());
+    const Row& row = next.front()->get_row();
+    if (is_past_range(row.key)) return Progress::kFinished;
+    if (last_key && scanned_bytes_ - start_bytes >= budget_bytes) return Progress::kBudgetExhausted;
+
+    if (!row.is_deleted) {
+      visit(row.key, row.value);
+      if (--remaining_row_count_ == 0) return Progress::kFinished;
+    }
+    last_key.emplace(row.key.data(), row.key.size());
+    scanned_bytes_ += kRowCostBytes + row.key.size() + row.value.size();
+    for (RowCursor* cursor : next) {
+      cursor->advance();
+      has_stopped_cursor = has_stopped_cursor || cursor->get_state() != RowCursor::State::kAtRow;
+    }
+  }
+}
+
+}  // namespace fstore

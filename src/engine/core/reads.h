@@ -1,0 +1,68 @@
+// Reads against one snapshot. They never block: when a page is not in memory they note it in the loader and return,
+// and the caller repeats the call after PageLoader::fetch_missing_pages(). Returned views are valid while both the
+// snapshot and the loader's views are.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <optional>
+#include <string_view>
+
+#include "cache/fetch/page_loader.h"
+#include "engine/core/snapshot.h"
+#include "engine/table/tree_reader.h"
+
+namespace fstore {
+
+struct ValueLookup {
+  bool is_missing_page = false;  // If true, `value` is meaningless.
+  std::optional<std::string_view> value;
+};
+
+struct ResolvedTable {
+  TableId id = kNoTable;
+  TableTrees trees;
+};
+
+// For up to kMaxBatchSize names. A table that does not exist has the id kNoTable.
+void resolve_tables(const Snapshot& snapshot, std::span<const std::string_view> names, ResolvedTable* tables);
+
+struct RowQuery {
+  ResolvedTable table;
+  HashedKey key;
+  ValueLookup result;
+};
+
+// For up to kMaxBatchSize queries. A batch is much faster than its queries one by one.
+void get_row_values(const Snapshot& snapshot, std::span<RowQuery> queries, PageLoader& loader);
+
+ValueLookup get_row_value(const Snapshot& snapshot, TableId table, std::string_view key, PageLoader& loader);
+
+// A scan that can stop and resume. Between slices it holds only its remaining range, no page and no ReadSection.
+class TableScan {
+ public:
+  enum class Progress : uint8_t { kFinished, kMissingPages, kBudgetExhausted };
+  using RowVisitor = absl::FunctionRef<void(std::string_view key, std::string_view value)>;
+
+  TableScan(TableId table, KeyRange range, Direction direction, size_t limit)
+      : table_(table), range_(std::move(range)), direction_(direction), remaining_row_count_(limit) {}
+
+  // Visits the next rows, doing about `budget_bytes` of work; deleted rows count too. Every slice of a scan takes the
+  // same snapshot. It releases the loader's pins once it has moved past them.
+  Progress run_slice(const Snapshot& snapshot, PageLoader& loader, size_t budget_bytes, RowVisitor visit);
+
+ private:
+  Progress merge_cursors(std::span<RowCursor*> cursors, size_t budget_bytes, RowVisitor visit,
+                         std::optional<std::string_view>& last_key);
+  [[nodiscard]] bool is_past_range(std::string_view key) const {
+    return direction_ == Direction::kForward ? range_.upper && key >= *range_.upper : key < range_.lower;
+  }
+
+  TableId table_;
+  KeyRange range_;
+  Direction direction_;
+  size_t remaining_row_count_;
+  size_t scanned_bytes_ = 0;
+};
+
+}  // namespace fstore

@@ -1,0 +1,290 @@
+#include "engine/prewarm/prewarmer.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "engine/prewarm/secondary_filler.h"
+#include "storage/metadata/stored_objects.h"
+
+namespace fstore {
+namespace {
+
+using Admission = PageCache::Admission;
+
+constexpr Duration kRestartPollInterval = 250ms;
+constexpr Duration kStartPollInterval = 10ms;
+constexpr Duration kSecondaryLoadTimeout = 5s;
+// At full load, fetching a cold node's misses one page at a time takes more CPU than prewarming all of them, so at
+// first readers get fewer connections. See journal/prewarming.md.
+constexpr size_t kLimitedReadRequestCount = 128;
+// The limit applies until kTimeout, and then for this long after each slow request. On a saturated store, the readers'
+// small requests would otherwise displace the prewarming that is to end them.
+constexpr Duration kReadLimitExtension = 5s;
+// Prewarming usually ends before a read's timeout, so until then no read is refused.
+constexpr Duration kSheddingDelay = 5s;
+// The store client has 128 background connections, and adoption needs some of them.
+constexpr size_t kMaxRequestCount = 104;
+// Slower requests mean that the store is saturated, as when many nodes start at once, and lower the concurrency.
+constexpr Duration kTargetRequestTime = 1s;
+constexpr size_t kMinRequestCount = 4;
+constexpr size_t kMaxInFlightBytes = 128 * kMiB;
+constexpr size_t kInFlightDivisor = 16;
+// Prewarming is limited by round trips, not by bandwidth.
+constexpr size_t kMaxGapBytes = 256 * kKiB;
+// The hottest tables are warmed first, up to this share of the budget. More tiers would read each pack more often.
+constexpr size_t kFirstTierDivisor = 8;
+// Less than this loads in seconds, and a first tier, whose pages are spread over all packs, would only delay that.
+constexpr size_t kMinTieredBytes = 4 * kGiB;
+// Checkpoints replace pages during a pass, so passes repeat until one fetches less than this share of the budget.
+constexpr size_t kConvergenceDivisor = 64;
+constexpr int kMaxPassCount = 3;
+constexpr int kMaxFailedPassCount = 30;
+constexpr Duration kRetryDelayIncrement = 1s;
+constexpr Duration kRefillInterval = 1min;
+constexpr int kRefillPauseFactor = 20;
+constexpr size_t kPagesPerYield = 1024;
+const HotTable kNoRanges;
+
+// The hottest tables that add up to at least `byte_count`.
+std::span<const HotTable> get_hottest_tables(const HotSet& hot_set, size_t byte_count) {
+  size_t table_count = 0;
+  for (size_t sum = 0; table_count < hot_set.tables.size() && sum < byte_count; ++table_count) {
+    sum += hot_set.tables[table_count].byte_count;
+  }
+  return std::span(hot_set.tables).first(table_count);
+}
+
+}  // namespace
+
+Prewarmer::Prewarmer(Engine& engine, ObjectStore& store, PageFetcher& fetcher)
+    : engine_(engine),
+      store_(store),
+      fetcher_(fetcher),
+      cache_(fetcher.get_cache()),
+      concurrency_({kMinRequestCount, kMaxRequestCount, kMaxRequestCount, kTargetRequestTime}) {}
+
+uint64_t Prewarmer::get_restart_count() const { return engine_.get_adoption_statistics().get_figures().restart_count; }
+
+size_t Prewarmer::get_budget_bytes() const { return cache_.get_capacity_bytes() / 16 * 15; }
+
+Task<> Prewarmer::run() {
+  // Catching up with the log comes first.
+  while (engine_.get_readable_snapshot() == nullptr) co_await sleep_for(kStartPollInterval);
+  for (TaskGroup tasks;; co_await sleep_for(kRestartPollInterval)) {
+    const uint64_t restart_count = get_restart_count();
+    if (restart_count == warm_restart_count_) continue;
+    const TimePoint start_time = get_current_time();
+    tasks.cancel_all();
+    in_flight_bytes_ = 0;
+    const Promise<bool> finished;
+    tasks.spawn(fill_caches(finished));
+    co_await finished.get_future().wait_until_ready(start_time + kTimeout);
+    warm_restart_count_ = restart_count;
+    spdlog::info("prewarming {} after {} ms with {} MiB in memory",
+                 finished.get_future().is_ready() ? "finished" : "continues in the background",
+                 to_milliseconds(get_current_time() - start_time), cache_.get_used_bytes() / kMiB);
+  }
+}
+
+Task<> Prewarmer::limit_read_requests() {
+  read_limit_end_time_ = get_current_time() + kTimeout;
+  fetcher_.limit_read_requests({.max_count = kLimitedReadRequestCount, .allows_shedding = false});
+  for (co_await sleep_for(kSheddingDelay);; co_await sleep_for(kRestartPollInterval)) {
+    const bool is_limited = get_current_time() < read_limit_end_time_;
+    fetcher_.limit_read_requests({.max_count = is_limited ? kLimitedReadRequestCount : SIZE_MAX});
+  }
+}
+
+Task<> Prewarmer::fill_caches(Promise<bool> finished) {
+  TaskGroup limiter;
+  limiter.spawn(limit_read_requests());
+  co_await fill_memory_cache();
+  limiter.cancel_all();
+  fetcher_.limit_read_requests({});
+  co_await fill_secondary_cache(std::move(finished));
+}
+
+Task<> Prewarmer::fill_memory_cache() {
+  const TimePoint load_deadline = get_current_time() + kSecondaryLoadTimeout;
+  const uint64_t database_bytes = co_await get_database_bytes(engine_);
+  if (database_bytes == 0) co_return;
+  const HotSet hot_set = co_await read_hot_set();
+  const SecondaryCache* secondary = cache_.get_secondary_cache();
+  while (secondary != nullptr && secondary->is_loading() && get_current_time() < load_deadline) {
+    co_await sleep_for(kStartPollInterval);
+  }
+
+  const size_t budget_bytes = get_budget_bytes();
+  const bool warms_all_tables = database_bytes <= budget_bytes || hot_set.tables.empty();
+  const auto warm_tables = [&](Extent extent) {
+    return warms_all_tables ? warm_all_tables(extent, budget_bytes)
+                            : warm_hot_tables(get_hottest_tables(hot_set, budget_bytes), extent, budget_bytes);
+  };
+  co_await warm_tables(Extent::kIndex);
+  if (const size_t total_bytes = std::min<size_t>(budget_bytes, database_bytes); total_bytes >= kMinTieredBytes) {
+    co_await warm_hot_tables(get_hottest_tables(hot_set, total_bytes / kFirstTierDivisor), Extent::kAll, budget_bytes);
+  }
+  // A cache that is full after one pass has no room for another.
+  for (int pass = 0; pass < kMaxFailedPassCount && cache_.get_used_bytes() < get_budget_bytes(); ++pass) {
+    has_failed_request_ = false;
+    const bool has_converged = co_await warm_tables(Extent::kAll) < budget_bytes / kConvergenceDivisor;
+    if (!has_failed_request_ && (has_converged || pass + 1 >= kMaxPassCount)) break;
+    if (has_failed_request_) co_await sleep_for(pass * kRetryDelayIncrement);
+  }
+  // The hot set may be from a node with less memory, and of a database this small any page is likely to be read.
+  if (!warms_all_tables && database_bytes / 2 <= budget_bytes && cache_.get_used_bytes() < budget_bytes / 8 * 7) {
+    co_await warm_all_tables(Extent::kAll, budget_bytes);
+  }
+}
+
+Task<> Prewarmer::fill_secondary_cache(Promise<bool> finished) {
+  if (cache_.get_secondary_cache() == nullptr) co_return finished.set_value(true);
+  SecondaryFiller filler(engine_, fetcher_);
+  // Otherwise the pages are in memory, and reach the secondary cache from there.
+  if (co_await get_database_bytes(engine_) > get_budget_bytes()) {
+    for (int pass = 0; pass<kMaxPassCount&& co_await filler.fill_cache()> kMiB;) ++pass;
+  }
+  finished.set_value(true);
+  // Later passes find what was imported, or was refused by a busy disk.
+  for (Duration pass_time{};;) {
+    co_await sleep_for(std::max(kRefillInterval, kRefillPauseFactor * pass_time));
+    const TimePoint start_time = get_current_time();
+    const size_t missing_bytes = co_await filler.fill_cache();
+    pass_time = get_current_time() - start_time;
+    spdlog::debug("copied {} KiB to the disk cache in {} ms", missing_bytes / kKiB, to_milliseconds(pass_time));
+  }
+}
+
+Task<HotSet> Prewarmer::read_hot_set() {
+  Result<HotSet> hot_set = co_await read_object<HotSet>(store_, {std::string(kHotSetKey)});
+  if (hot_set) co_return std::move(*hot_set);
+  if (hot_set.error().code != ErrorCode::kNotFound) {
+    spdlog::warn("prewarming without the saved hot set: {}", hot_set.error().message);
+  }
+  co_return HotSet();
+}
+
+Task<size_t> Prewarmer::warm_hot_tables(std::span<const HotTable> tables, Extent extent, size_t budget_bytes) {
+  std::vector<Target> targets;
+  {
+    const std::shared_ptr<const Snapshot> snapshot = engine_.get_snapshot();
+    for (const HotTable& table : tables) {
+      const TableHandle* handle = snapshot->handles.find(table.table);
+      if (handle == nullptr) continue;
+      if (!handle->descriptor.base.is_empty()) targets.push_back({handle->descriptor.base.root, false, &table});
+      for (const Tree& run : handle->descriptor.runs) {
+        // A read of the base probes the root of every run first.
+        targets.push_back({run.root, true, table.has_hot_runs || run.root.level == 0 ? nullptr : &kNoRanges});
+      }
+    }
+  }
+  co_return co_await warm_subtrees(std::move(targets), extent, budget_bytes, Admission::kProtected);
+}
+
+Task<size_t> Prewarmer::warm_all_tables(Extent extent, size_t budget_bytes) {
+  std::vector<Target> targets;
+  {
+    const std::shared_ptr<const Snapshot> snapshot = engine_.get_snapshot();
+    co_await visit_tables(*snapshot, [&](TableId, const TableDescriptor& table) {
+      if (!table.base.is_empty()) targets.push_back({table.base.root});
+      for (const Tree& run : table.runs) targets.push_back({run.root, true});
+    });
+  }
+  co_return co_await warm_subtrees(std::move(targets), extent, budget_bytes, Admission::kProbation);
+}
+
+Task<size_t> Prewarmer::warm_subtrees(std::vector<Target> targets, Extent extent, size_t budget_bytes,
+                                      Admission admission) {
+  size_t fetched_bytes = 0;
+  std::vector<Target> parents;
+  std::vector<PageReference> index_pages;  // Of the next round.
+  std::vector<PageReference> base_leaves;
+  const auto accept_targets = [&] {
+    for (Target& target : targets) {
+      const PageReference& page = target.subtree.page;
+      const bool is_base_leaf = target.subtree.level == 0 && !target.is_run;
+      if (is_base_leaf && extent == Extent::kIndex) continue;
+      budget_bytes -= std::min<size_t>(budget_bytes, page.length);
+      if (budget_bytes == 0) break;
+      (is_base_leaf ? base_leaves : index_pages).push_back(page);
+      if (target.subtree.level > 0) parents.push_back(std::move(target));
+    }
+    targets.clear();
+  };
+  for (accept_targets(); !index_pages.empty();) {
+    fetched_bytes += co_await fetch_pages(std::exchange(index_pages, {}), admission);
+    size_t page_count = 0;
+    for (const Target& parent : std::exchange(parents, {})) {
+      expand_target(parent, targets);
+      accept_targets();
+      if (++page_count % kPagesPerYield == 0) co_await yield_to_executor();
+    }
+  }
+  co_return fetched_bytes + co_await fetch_pages(std::move(base_leaves), admission);
+}
+
+void Prewarmer::expand_target(const Target& target, std::vector<Target>& children) const {
+  const PagePointer page = cache_.pin_page(target.subtree.page.key);
+  if (!page) return;
+  const PageView view = page->get_view();
+  for (size_t index = 0; index < view.get_entry_count(); ++index) {
+    Target child{get_child_subtree(view, index), target.is_run, target.filter};
+    if (target.filter != nullptr) {
+      std::optional<std::string_view> upper_key = target.upper_key;
+      if (index + 1 < view.get_entry_count()) upper_key = view.get_key(index + 1);
+      if (!target.filter->intersects_range(view.get_key(index), upper_key)) continue;
+      if (child.subtree.level > 0) child.upper_key = upper_key;
+    }
+    children.push_back(std::move(child));
+  }
+}
+
+Task<size_t> Prewarmer::fetch_pages(std::vector<PageReference> pages, Admission admission) {
+  const TimePoint start_time = get_current_time();
+  std::vector<PageReference> from_store;
+  std::vector<PageReference> from_secondary;
+  size_t missing_bytes = 0;
+  for (size_t index = 0; index < pages.size(); ++index) {
+    if ((index + 1) % kPagesPerYield == 0) co_await yield_to_executor();
+    const PageCache::Heat heat = cache_.get_heat(pages[index].key);
+    if (heat > PageCache::Heat::kSecondary) continue;
+    (heat == PageCache::Heat::kAbsent ? from_store : from_secondary).push_back(pages[index]);
+    missing_bytes += pages[index].length;
+  }
+  pages = {};
+  // The store's pages come first, because a reader gets the others quickly by itself.
+  std::vector<PackRange> ranges = coalesce_pages(std::move(from_store), kMaxGapBytes);
+  const size_t store_request_count = ranges.size();
+  std::ranges::move(coalesce_pages(std::move(from_secondary), kMaxGapBytes), std::back_inserter(ranges));
+  const size_t max_in_flight_bytes = std::min(kMaxInFlightBytes, cache_.get_capacity_bytes() / kInFlightDivisor);
+  TaskGroup requests;
+  for (PackRange& range : ranges) {
+    while (requests.get_task_count() >= concurrency_.get_count() || in_flight_bytes_ > max_in_flight_bytes) {
+      co_await requests.wait_for_task_count(requests.get_task_count() - 1);
+    }
+    requests.spawn(fetch_range(std::move(range), admission, requests));
+  }
+  co_await requests.join();
+  spdlog::debug("prewarmed {} KiB with {} store requests in {} ms", missing_bytes / kKiB, store_request_count,
+                to_milliseconds(get_current_time() - start_time));
+  co_return missing_bytes;
+}
+
+Task<> Prewarmer::fetch_range(PackRange range, Admission admission, const TaskGroup& requests) {
+  const TimePoint start_time = get_current_time();
+  in_flight_bytes_ += range.bytes.length;
+  const PageFetcher::Pages pages =
+      co_await fetcher_.fetch_pages(std::move(range.pages), Priority::kBackground, admission, kMaxGapBytes);
+  if (!pages) spdlog::debug("prewarming skips pages: {}", pages.error().message);
+  has_failed_request_ = has_failed_request_ || !pages;
+  const TimePoint now = get_current_time();
+  concurrency_.record_response(now - start_time, requests.get_task_count());
+  if (now - start_time > kTargetRequestTime / 2) {
+    read_limit_end_time_ = std::max(read_limit_end_time_, now + kReadLimitExtension);
+  }
+  if (now - start_time > 2 * kTargetRequestTime) concurrency_.record_stall(start_time, now, requests.get_task_count());
+  in_flight_bytes_ -= range.bytes.length;
+}
+
+}  // namespace fstore

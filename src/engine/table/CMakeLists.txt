@@ -1,0 +1,1 @@
+fstore_add_library(table fstore_fetch)

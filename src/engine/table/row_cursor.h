@@ -1,0 +1,37 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "storage/format/types.h"
+
+namespace fstore {
+
+struct KeyRange {
+  std::string lower;                 // Inclusive.
+  std::optional<std::string> upper;  // Exclusive.
+
+  // Removes the keys that do not start with `prefix`.
+  void intersect_with_prefix(std::string_view prefix);
+};
+
+enum class Direction : uint8_t { kForward, kReverse };
+
+// Walks one sorted layer of a table from one end of a KeyRange. It does not stop at the other end.
+class RowCursor {
+ public:
+  enum class State : uint8_t { kAtRow, kAtEnd, kMissingPage };
+
+  virtual ~RowCursor() = default;
+
+  [[nodiscard]] State get_state() const { return state_; }
+  // These two require State::kAtRow.
+  [[nodiscard]] const Row& get_row() const { return row_; }
+  virtual void advance() = 0;
+
+ protected:
+  State state_ = State::kAtEnd;
+  Row row_;
+};
+
+}  // namespace fstore

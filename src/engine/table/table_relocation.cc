@@ -1,0 +1,73 @@
+#include "engine/table/table_relocation.h"
+
+#include <algorithm>
+#include <string>
+#include <utility>
+
+#include "engine/table/tree_writer.h"
+
+namespace fstore {
+
+TableRelocation::TableRelocation(TableDescriptor table, const std::set<PackId>& packs,
+                                 std::span<const PagePointer> pages, PageLoader& loader)
+    : table_(std::move(table)), packs_(packs), loader_(loader) {
+  for (const PagePointer& page : pages) {
+    loader_.pin_page(page);
+    first_keys_.push_back({loader_.get_pinned_page(page->get_key())->get_view().get_key(0)});
+  }
+  std::ranges::sort(first_keys_, {}, &Row::key);
+}
+
+bool TableRelocation::load_inputs() {
+  bool is_complete = true;
+  for (const Tree* tree : get_trees()) is_complete &= load_paths(tree->root, first_keys_);
+  return is_complete;
+}
+
+TableDescriptor TableRelocation::write_pages(RelocationSink& sink) {
+  for (Tree* tree : get_trees()) tree->root.page = relocate_subtree(tree->root, first_keys_, sink);
+  return std::move(table_);
+}
+
+std::vector<Tree*> TableRelocation::get_trees() {
+  std::vector<Tree*> trees;
+  if (!table_.base.is_empty()) trees.push_back(&table_.base);
+  for (Tree& run : table_.runs) trees.push_back(&run);
+  return trees;
+}
+
+bool TableRelocation::load_paths(const Subtree& subtree, std::span<const Row> keys) {
+  if (subtree.level == 0) return true;
+  const PageView page = loader_.find_page(subtree.page);
+  if (!page) return false;
+  bool is_complete = true;
+  while (!keys.empty()) {
+    const size_t index = page.find_child_index(keys.front().key);
+    is_complete &= load_paths(get_child_subtree(page, index), take_child_rows(page, index, keys));
+  }
+  return is_complete;
+}
+
+PageReference TableRelocation::relocate_subtree(const Subtree& subtree, std::span<const Row> keys,
+                                                RelocationSink& sink) {
+  if (subtree.level > 0) {
+    const CachedPage& cached_page = *loader_.get_pinned_page(subtree.page.key);
+    const PageView page = cached_page.get_view();
+    std::string patched_bytes;  // Stays empty if no child moves.
+    while (!keys.empty()) {
+      const size_t index = page.find_child_index(keys.front().key);
+      const Subtree child = get_child_subtree(page, index);
+      const PageReference moved = relocate_subtree(child, take_child_rows(page, index, keys), sink);
+      if (moved == child.page) continue;
+      if (patched_bytes.empty()) patched_bytes = cached_page.get_bytes();
+      replace_child(patched_bytes, index, moved);
+    }
+    if (!patched_bytes.empty()) {
+      sink.release_page(subtree.page);
+      return sink.write_page(patched_bytes, PageLifetime::kShort);
+    }
+  }
+  return packs_.contains(subtree.page.pack) ? sink.move_page(subtree.page) : subtree.page;
+}
+
+}  // namespace fstore

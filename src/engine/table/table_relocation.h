@@ -1,0 +1,44 @@
+#pragma once
+
+#include <set>
+#include <span>
+#include <vector>
+
+#include "cache/fetch/page_loader.h"
+#include "engine/table/page_sink.h"
+#include "storage/format/manifest.h"
+
+namespace fstore {
+
+class RelocationSink : public PageSink {
+ public:
+  // Copies an unchanged page to a new pack and releases the old copy. The page keeps its key, so caches stay warm.
+  virtual PageReference move_page(const PageReference& reference) = 0;
+};
+
+// Moves a table's live pages out of sparse packs. A live page lies on the search path of its own first key, so only
+// the paths of the packs' pages are visited, never the whole tree.
+class TableRelocation {
+ public:
+  // `pages` are all pages that the table ever had in `packs`. They are pinned in `loader`, which is in
+  // Mode::kBackground. `packs` must outlive the relocation.
+  TableRelocation(TableDescriptor table, const std::set<PackId>& packs, std::span<const PagePointer> pages,
+                  PageLoader& loader);
+
+  // Returns false while pages are missing from the loader.
+  bool load_inputs();
+  // Called once, after load_inputs() returned true.
+  TableDescriptor write_pages(RelocationSink& sink);
+
+ private:
+  std::vector<Tree*> get_trees();
+  bool load_paths(const Subtree& subtree, std::span<const Row> keys);
+  PageReference relocate_subtree(const Subtree& subtree, std::span<const Row> keys, RelocationSink& sink);
+
+  TableDescriptor table_;
+  const std::set<PackId>& packs_;
+  std::vector<Row> first_keys_;  // Sorted.
+  PageLoader& loader_;
+};
+
+}  // namespace fstore

@@ -1,0 +1,105 @@
+#include "engine/table/table_update.h"
+
+#include <algorithm>
+#include <iterator>
+#include <utility>
+
+namespace fstore {
+namespace {
+
+// Runs hold at most this fraction of the base, which bounds the space taken by overwritten and deleted rows.
+constexpr uint64_t kBaseDivisor = 4;
+
+// Between a half and one and a half times the layout's threshold. Tables that receive rows at equal rates, as after an
+// import, would otherwise all merge within a few checkpoints.
+uint64_t compute_merge_threshold_bytes(const Tree& base, const TableLayout& layout) {
+  const uint64_t mean_bytes = layout.merge_threshold_bytes;
+  return std::min(mean_bytes / 2 + base.root.page.key.checksum % (mean_bytes + 1), base.byte_count / kBaseDivisor);
+}
+
+bool is_delta_large(const TableDescriptor& table, const TableLayout& layout, uint64_t new_bytes,
+                    uint64_t new_row_count) {
+  uint64_t row_count = new_row_count;
+  for (const Tree& run : table.runs) row_count += run.row_count;
+  return new_bytes + count_run_bytes(table) >= compute_merge_threshold_bytes(table.base, layout) ||
+         row_count >= table.base.row_count / kBaseDivisor;
+}
+
+}  // namespace
+
+uint64_t count_run_bytes(const TableDescriptor& table) {
+  uint64_t byte_count = 0;
+  for (const Tree& run : table.runs) byte_count += run.byte_count;
+  return byte_count;
+}
+
+bool is_merge_overdue(const TableDescriptor& table, const TableLayout& layout) {
+  return !table.runs.empty() && is_delta_large(table, layout, 0, 0);
+}
+
+TableUpdate::TableUpdate(TableDescriptor table, std::vector<Row> rows, const TableLayout& layout, PageLoader& loader,
+                         Scope scope)
+    : table_(std::move(table)), rows_(std::move(rows)), layout_(layout), loader_(loader) {
+  choose_inputs(scope);
+}
+
+void TableUpdate::choose_inputs(Scope scope) {
+  for (const Row& row : rows_) new_row_bytes_ += get_stored_size(row);
+  merges_into_base_ = scope == Scope::kRunsAndBase && is_delta_large(table_, layout_, new_row_bytes_, rows_.size());
+  if (merges_into_base_) {
+    absorbed_run_count_ = table_.runs.size();
+    return;
+  }
+  // Each remaining run is larger than all newer ones together, so sizes grow geometrically.
+  const size_t absorbable_run_count = table_.runs.size() - (is_merge_overdue(table_, layout_) ? 1 : 0);
+  uint64_t newer_bytes = new_row_bytes_;
+  for (size_t index = 0; index < absorbable_run_count; ++index) {
+    const bool has_too_many_runs = table_.runs.size() - index >= layout_.max_run_count;
+    if (has_too_many_runs || table_.runs[index].byte_count <= newer_bytes) absorbed_run_count_ = index + 1;
+    newer_bytes += table_.runs[index].byte_count;
+  }
+}
+
+bool TableUpdate::load_inputs(size_t max_base_bytes) {
+  if (!has_loaded_runs_ && !load_runs()) return false;
+  if (!merges_into_base_) return true;
+  const MergeInputs inputs = load_merge_inputs(table_.base, rows_, max_base_bytes, layout_.page_bytes, loader_);
+  base_input_bytes_ = inputs.byte_count;
+  return inputs.is_complete && inputs.row_count == rows_.size();
+}
+
+bool TableUpdate::load_runs() {
+  run_pages_.clear();
+  std::vector<std::vector<Row>> runs(absorbed_run_count_);
+  bool is_complete = true;
+  for (size_t index = 0; index < runs.size(); ++index)
+    is_complete &= collect_run(table_.runs[index].root.page, runs[index]);
+  if (!is_complete) return false;
+  for (const std::vector<Row>& run : runs) rows_ = merge_rows(rows_, run);
+  has_loaded_runs_ = true;
+  return true;
+}
+
+bool TableUpdate::collect_run(const PageReference& reference, std::vector<Row>& rows) {
+  const PageView page = loader_.find_page(reference);
+  if (!page) return false;
+  run_pages_.push_back(reference);
+  if (page.is_leaf()) {
+    page.append_rows(rows);
+    return true;
+  }
+  bool is_complete = true;
+  for (size_t index = 0; index < page.get_entry_count(); ++index)
+    is_complete &= collect_run(page.get_child(index), rows);
+  return is_complete;
+}
+
+TableDescriptor TableUpdate::write_pages(PageSink& sink) {
+  for (const PageReference& reference : run_pages_) sink.release_page(reference);
+  if (merges_into_base_) return {merge_into_base(table_.base, rows_, layout_.page_bytes, loader_, sink)};
+  table_.runs.erase(table_.runs.begin(), table_.runs.begin() + static_cast<ptrdiff_t>(absorbed_run_count_));
+  table_.runs.insert(table_.runs.begin(), write_run(rows_, layout_.page_bytes, sink));
+  return std::move(table_);
+}
+
+}  // namespace fstore

@@ -1,0 +1,212 @@
+#include "engine/table/tree_writer.h"
+
+#include <algorithm>
+#include <iterator>
+#include <string>
+
+namespace fstore {
+namespace {
+
+using Children = std::vector<ChildEntry>;
+
+// Calls `write_page` with consecutive slices of similar size. An entry that does not fit starts the next slice, so a
+// large value gets a leaf of its own.
+template <typename Entry>
+void split_into_pages(std::span<const Entry> entries, size_t page_bytes, size_t min_entry_count, auto write_page) {
+  size_t remaining_bytes = 0;
+  for (const Entry& entry : entries) remaining_bytes += get_stored_size(entry);
+  while (!entries.empty()) {
+    const size_t target_bytes = remaining_bytes / ((remaining_bytes + page_bytes - 1) / page_bytes);
+    size_t count = 0;
+    size_t byte_count = 0;
+    for (; count < entries.size(); ++count) {
+      const size_t entry_bytes = get_stored_size(entries[count]);
+      if (count >= min_entry_count && (byte_count >= target_bytes || byte_count + entry_bytes > page_bytes)) break;
+      byte_count += entry_bytes;
+    }
+    write_page(entries.first(count));
+    entries = entries.subspan(count);
+    remaining_bytes -= byte_count;
+  }
+}
+
+// Writes the pages of one tree and keeps its totals.
+class TreeWriter {
+ public:
+  TreeWriter(Tree& tree, size_t page_bytes, PageLifetime leaf_lifetime, PageSink& sink)
+      : tree_(tree), page_bytes_(page_bytes), leaf_lifetime_(leaf_lifetime), sink_(sink) {}
+
+  void write_leaves(std::span<const Row> rows, Children& output) {
+    tree_.row_count += rows.size();
+    split_into_pages(rows, page_bytes_, 1, [&](std::span<const Row> slice) {
+      build_leaf_page(slice, buffer_);
+      output.push_back(write_buffer(slice.front().key, leaf_lifetime_));
+    });
+  }
+
+  // Replaces consecutive leaves. Merging them as one list refills pages that deletions left sparse.
+  void merge_leaves(std::span<const PageReference> leaves, std::span<const Row> rows, PageLoader& loader,
+                    Children& output) {
+    std::vector<Row> old_rows;
+    for (const PageReference& leaf : leaves) take_page(leaf, loader)->get_view().append_rows(old_rows);
+    tree_.row_count -= old_rows.size();
+    std::vector<Row> merged = merge_rows(rows, old_rows);
+    std::erase_if(merged, [](const Row& row) { return row.is_deleted; });
+    write_leaves(merged, output);
+  }
+
+  // Returns the children that a parent of leaves has after the merge.
+  Children merge_child_leaves(PageView page, std::span<const Row> rows, PageLoader& loader) {
+    Children children;
+    std::vector<PageReference> leaves;  // Touched, consecutive and not yet merged.
+    const Row* first_leaf_row = rows.data();
+    const auto flush_leaves = [&] {
+      if (!leaves.empty()) merge_leaves(leaves, {first_leaf_row, rows.data()}, loader, children);
+      leaves.clear();
+      first_leaf_row = rows.data();
+    };
+    for (size_t index = 0; index < page.get_entry_count(); ++index) {
+      const std::span<const Row> child_rows = take_child_rows(page, index, rows);
+      if (child_rows.empty()) {
+        flush_leaves();
+        children.push_back({std::string(page.get_key(index)), page.get_child(index)});
+      } else {
+        leaves.push_back(page.get_child(index));
+      }
+    }
+    flush_leaves();
+    return children;
+  }
+
+  // Returns the children that an interior page has after the merge.
+  Children merge_children(const PageReference& reference, std::span<const Row> rows, PageLoader& loader) {
+    const PageView page = take_page(reference, loader)->get_view();
+    if (page.get_level() == 1) return merge_child_leaves(page, rows, loader);
+    Children children;
+    for (size_t index = 0; index < page.get_entry_count(); ++index) {
+      if (const std::span<const Row> child_rows = take_child_rows(page, index, rows); child_rows.empty()) {
+        children.push_back({std::string(page.get_key(index)), page.get_child(index)});
+      } else {
+        write_interior_pages(page.get_level() - 1, merge_children(page.get_child(index), child_rows, loader), {},
+                             children);
+      }
+    }
+    return children;
+  }
+
+  // Adds levels above `pages`, which are at `level`, until one page remains.
+  Tree finish_tree(Children pages, uint8_t level, std::span<const Row> filter_rows) {
+    if (pages.empty()) return {};
+    while (pages.size() > 1) {
+      Children parents;
+      write_interior_pages(++level, pages, filter_rows, parents);
+      pages = std::move(parents);
+    }
+    tree_.root = {pages.front().page, level};
+    return tree_;
+  }
+
+ private:
+  // The filter is stored only if one page holds all children.
+  void write_interior_pages(uint8_t level, std::span<const ChildEntry> children, std::span<const Row> filter_rows,
+                            Children& output) {
+    split_into_pages(children, page_bytes_, kMinChildCount, [&](std::span<const ChildEntry> slice) {
+      build_interior_page(level, slice, slice.size() == children.size() ? filter_rows : std::span<const Row>(),
+                          buffer_);
+      output.push_back(write_buffer(slice.front().first_key, PageLifetime::kShort));
+    });
+  }
+
+  const PagePointer& take_page(const PageReference& reference, PageLoader& loader) {
+    tree_.byte_count -= reference.length;
+    sink_.release_page(reference);
+    return loader.get_pinned_page(reference.key);
+  }
+
+  ChildEntry write_buffer(std::string_view first_key, PageLifetime lifetime) {
+    tree_.byte_count += buffer_.size();
+    return {std::string(first_key), sink_.write_page(buffer_, lifetime)};
+  }
+
+  Tree& tree_;
+  size_t page_bytes_;
+  PageLifetime leaf_lifetime_;
+  PageSink& sink_;
+  std::string buffer_;
+};
+
+struct MergeInputLoader {
+  void load_subtree(const Subtree& subtree, std::span<const Row> rows) {
+    const PageView page = loader.find_page(subtree.page);
+    inputs.is_complete &= static_cast<bool>(page);
+    inputs.byte_count += subtree.page.length;
+    if (!page || page.is_leaf()) {
+      // Below a missing page, each row may need a page of its own on every level.
+      const size_t path_count =
+          subtree.level == 1 ? std::min(rows.size(), subtree.page.length / sizeof(PageReference)) : rows.size();
+      inputs.byte_count += path_count * subtree.level * page_bytes;
+      inputs.row_count += rows.size();
+      return;
+    }
+    do {
+      const size_t index = page.find_child_index(rows.front().key);
+      load_subtree(get_child_subtree(page, index), take_child_rows(page, index, rows));
+    } while (!rows.empty() && inputs.byte_count < max_bytes);
+  }
+
+  size_t max_bytes;
+  size_t page_bytes;
+  PageLoader& loader;
+  MergeInputs inputs;
+};
+
+}  // namespace
+
+std::vector<Row> merge_rows(std::span<const Row> newer, std::span<const Row> older) {
+  std::vector<Row> rows;
+  rows.reserve(newer.size() + older.size());
+  std::ranges::set_union(newer, older, std::back_inserter(rows), {}, &Row::key, &Row::key);
+  return rows;
+}
+
+std::span<const Row> take_child_rows(PageView page, size_t child_index, std::span<const Row>& rows) {
+  auto end = rows.end();
+  if (child_index + 1 < page.get_entry_count()) {
+    const std::string_view next_key = page.get_key(child_index + 1);
+    if (rows.empty() || rows.front().key >= next_key) return {};
+    end = std::ranges::lower_bound(rows, next_key, {}, &Row::key);
+  }
+  const std::span<const Row> taken(rows.begin(), end);
+  rows = rows.subspan(taken.size());
+  return taken;
+}
+
+Tree write_run(std::span<const Row> rows, size_t page_bytes, PageSink& sink) {
+  Tree run;
+  TreeWriter writer(run, page_bytes, PageLifetime::kShort, sink);
+  Children leaves;
+  writer.write_leaves(rows, leaves);
+  return writer.finish_tree(std::move(leaves), 0, rows);
+}
+
+MergeInputs load_merge_inputs(const Tree& base, std::span<const Row> rows, size_t max_bytes, size_t page_bytes,
+                              PageLoader& loader) {
+  if (base.is_empty()) return {rows.size()};
+  MergeInputLoader input_loader{max_bytes, page_bytes, loader};
+  input_loader.load_subtree(base.root, rows);
+  return input_loader.inputs;
+}
+
+Tree merge_into_base(const Tree& base, std::span<const Row> rows, size_t page_bytes, PageLoader& loader,
+                     PageSink& sink) {
+  Tree merged = base;
+  TreeWriter writer(merged, page_bytes, PageLifetime::kLong, sink);
+  if (base.root.level > 0) {
+    return writer.finish_tree(writer.merge_children(base.root.page, rows, loader), base.root.level - 1, {});
+  }
+  Children leaves;
+  writer.merge_leaves({&base.root.page, base.is_empty() ? 0U : 1U}, rows, loader, leaves);
+  return writer.finish_tree(std::move(leaves), 0, {});
+}
+
+}  // namespace fstore

@@ -1,0 +1,41 @@
+// Copy-on-write construction of B+trees. All row lists are sorted by key.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "cache/fetch/page_loader.h"
+#include "engine/table/page_sink.h"
+#include "storage/format/manifest.h"
+
+namespace fstore {
+
+// Keeps trees shallow when keys are large compared with a page.
+inline constexpr size_t kMinChildCount = 8;
+
+// On equal keys the row of `newer` wins.
+std::vector<Row> merge_rows(std::span<const Row> newer, std::span<const Row> older);
+
+// Removes from the front of `rows`, and returns, those that belong to the children of `page` up to `child_index`.
+std::span<const Row> take_child_rows(PageView page, size_t child_index, std::span<const Row>& rows);
+
+// Writes `rows`, deletions included. If they need several leaves, the root gets a filter.
+Tree write_run(std::span<const Row> rows, size_t page_bytes, PageSink& sink);
+
+// The pages of a base that merging some rows reads.
+struct MergeInputs {
+  size_t row_count = 0;
+  size_t byte_count = 0;    // An upper bound while pages are missing.
+  bool is_complete = true;  // False if pages are missing from the loader.
+};
+
+// Pins the input pages for a prefix of `rows`, which ends after the leaf at which they reach `max_bytes`. `rows` and
+// the prefix are not empty. `loader` is in Mode::kBackground.
+MergeInputs load_merge_inputs(const Tree& base, std::span<const Row> rows, size_t max_bytes, size_t page_bytes,
+                              PageLoader& loader);
+
+// Applies `rows` to `base`, rewriting only the pages on their paths, which load_merge_inputs() has pinned.
+Tree merge_into_base(const Tree& base, std::span<const Row> rows, size_t page_bytes, PageLoader& loader,
+                     PageSink& sink);
+
+}  // namespace fstore

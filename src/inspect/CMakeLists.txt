@@ -1,1 +1,0 @@
-fstore_add_library(inspect fstore_cache fstore_metadata fstore_metrics absl::function_ref)

@@ -1,0 +1,80 @@
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+
+#include <CLI/CLI.hpp>
+#include <csignal>
+#include <cstdlib>
+#include <exception>
+
+// Each subcommand has a header that declares `void add_<name>_command(CLI::App& app, int& exit_code)`.
+#include "admin/cli/configuration.h"
+#include "admin/cli/help.h"
+#include "admin/cli/inspect_command.h"
+#include "admin/cli/logging_options.h"
+#include "admin/cli/node_command.h"
+#include "admin/cli/status_command.h"
+#include "admin/cli/transfer_commands.h"
+#include "admin/cli/user_command.h"
+#include "tools/commands/bench_command.h"
+#include "tools/commands/check_command.h"
+#include "tools/commands/cluster_command.h"
+#include "tools/commands/page_store_command.h"
+
+// Read by jemalloc at startup. Huge pages spare each read several TLB misses; cache/memory/jemalloc_heap.cc keeps them
+// whole. By default a free extent is not split for a much smaller allocation, which a heap that is never purged pays
+// for. NOLINTNEXTLINE(readability-identifier-naming): jemalloc defines the name.
+extern "C" const char* const malloc_conf =
+    "thp:always,metadata_thp:auto,background_thread:true,lg_extent_max_active_fit:64";
+
+namespace fstore {
+namespace {
+
+constexpr int kUsageExitCode = 2;
+
+// A node holds one descriptor per client, and the usual soft limit is 1024.
+void raise_descriptor_limit() {
+  rlimit limit{};
+  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+int run_command_line(int argument_count, char** arguments) {
+  CLI::App app("A key-value database on shared object storage, with read replicas that never stall.", "fstore");
+  app.set_version_flag("--version", "fstore " FSTORE_VERSION);
+  app.require_subcommand(1);
+
+  int exit_code = EXIT_SUCCESS;
+  add_node_commands(app, exit_code);
+  add_page_store_command(app, exit_code);
+  add_cluster_command(app, exit_code);
+  add_status_command(app, exit_code);
+  add_inspect_command(app, exit_code);
+  add_user_command(app, exit_code);
+  add_transfer_commands(app, exit_code);
+  add_bench_command(app, exit_code);
+  add_check_command(app, exit_code);
+  add_logging_options(app);
+  add_configuration_sources(app);
+  add_help_examples(app);
+
+  try {
+    app.parse(argument_count, arguments);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == EXIT_SUCCESS ? EXIT_SUCCESS : kUsageExitCode;
+  }
+  return exit_code;
+}
+
+}  // namespace
+}  // namespace fstore
+
+int main(int argc, char** argv) try {
+  (void)std::signal(SIGPIPE, SIG_IGN);
+  fstore::raise_descriptor_limit();
+  fstore::configure_logging();
+  return fstore::run_command_line(argc, argv);
+} catch (const std::exception& error) {
+  spdlog::critical("{}", error.what());
+  return EXIT_FAILURE;
+}

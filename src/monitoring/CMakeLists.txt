@@ -1,1 +1,0 @@
-fstore_add_library(monitoring fstore_client fstore_inspect fstore_metrics)

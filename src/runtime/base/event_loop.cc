@@ -1,0 +1,192 @@
+#include "runtime/base/event_loop.h"
+
+#include <pthread.h>
+#include <sys/epoll.h>
+#include <sys/eventfd.h>
+
+#include <algorithm>
+#include <array>
+#include <cerrno>
+#include <span>
+
+#include "runtime/base/result.h"
+
+namespace fstore {
+
+namespace {
+
+constexpr size_t kNormalEventsPerDeferredEvent = 4;
+// Descriptors are polled again after this much time in timers, among which are the slices of long requests.
+// After a longer dispatch they get as long as it took, or all those requests would share the time of one connection.
+constexpr Duration kMinTimerBudget = 100us;
+// The same for posted callbacks, among which are the sessions whose pages have arrived.
+constexpr Duration kMinPostedBudget = 200us;
+
+std::span<const epoll_event> get_filled_events(std::span<const epoll_event> events, int wait_result) {
+  return events.first(static_cast<size_t>(std::max(wait_result, 0)));
+}
+
+}  // namespace
+
+EventLoop::EventLoop()
+    : epoll_(epoll_create1(EPOLL_CLOEXEC)),
+      deferred_epoll_(epoll_create1(EPOLL_CLOEXEC)),
+      wakeup_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
+  // Edge-triggered: each write to the eventfd produces an event, so it never has to be read.
+  epoll_event event{.events = EPOLLIN | EPOLLET, .data = {.fd = wakeup_.get()}};
+  FSTORE_CHECK(epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, wakeup_.get(), &event) == 0);
+  event = {.events = EPOLLIN, .data = {.fd = deferred_epoll_.get()}};
+  FSTORE_CHECK(epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, deferred_epoll_.get(), &event) == 0);
+}
+
+EventLoop::~EventLoop() {
+  stop();
+  // Callbacks may own coroutines, whose destructors cancel timers and post.
+  while (!posted_.empty() || !taken_.empty() || !timers_.empty()) {
+    const auto taken = std::exchange(taken_, {});
+    const auto posted = std::exchange(posted_, {});
+    const auto timers = std::exchange(timers_, {});
+  }
+}
+
+void EventLoop::post(Callback callback) {
+  bool is_first = false;
+  {
+    const std::lock_guard lock(mutex_);
+    posted_.push_back(std::move(callback));
+    is_first = !has_posted_.exchange(true);
+  }
+  if (is_first && running_thread_ != std::this_thread::get_id()) wake_up();
+}
+
+TimerId EventLoop::start_timer(TimePoint time, Callback callback) {
+  const TimerId timer{std::max(time, get_time()), next_timer_serial_++};
+  timers_.emplace(timer, std::move(callback));
+  return timer;
+}
+
+void EventLoop::cancel_timer(TimerId timer) { const auto node = timers_.extract(timer); }
+
+void EventLoop::enable_precise_timers() {
+  // epoll_pwait2 needs Linux 5.11; where it exists, it rejects the invalid descriptor.
+  epoll_event event{};
+  has_precise_timers_ = epoll_pwait2(-1, &event, 1, nullptr, nullptr) < 0 && errno == EBADF;
+}
+
+void EventLoop::watch(int descriptor, uint32_t events, Watcher& watcher, Urgency urgency) {
+  const auto index = static_cast<size_t>(descriptor);
+  if (index >= registrations_.size()) registrations_.resize(index + 1);
+  const int epoll = (urgency == Urgency::kNormal ? epoll_ : deferred_epoll_).get();
+  const bool is_registered = registrations_[index].epoll == epoll;
+  if (!is_registered) unwatch(descriptor);
+  epoll_event event{.events = events, .data = {.fd = descriptor}};
+  FSTORE_CHECK(epoll_ctl(epoll, is_registered ? EPOLL_CTL_MOD : EPOLL_CTL_ADD, descriptor, &event) == 0);
+  registrations_[index] = {&watcher, epoll};
+}
+
+void EventLoop::unwatch(int descriptor) {
+  const auto index = static_cast<size_t>(descriptor);
+  if (index >= registrations_.size() || registrations_[index].watcher == nullptr) return;
+  epoll_ctl(std::exchange(registrations_[index], {}).epoll, EPOLL_CTL_DEL, descriptor, nullptr);
+}
+
+void EventLoop::run() {
+  const Scope scope(*this);
+  running_thread_ = std::this_thread::get_id();
+  if (is_time_sliced_) time_slicer_.emplace();
+  while (!is_stopped_) {
+    const PollTimes times = poll_descriptors();
+    if (poll_observer_) poll_observer_(times);
+    run_due_timers(std::max(kMinTimerBudget, times.dispatch_duration));
+    run_posted_callbacks(std::max(kMinPostedBudget, times.dispatch_duration));
+  }
+  time_slicer_.reset();
+  running_thread_ = std::thread::id();
+}
+
+void EventLoop::start_thread(std::string thread_name) {
+  thread_ = std::thread([this, name = std::move(thread_name)] {
+    pthread_setname_np(pthread_self(), name.c_str());
+    run();
+  });
+}
+
+void EventLoop::stop() {
+  is_stopped_ = true;
+  wake_up();
+  if (running_thread_ != std::this_thread::get_id() && thread_.joinable()) thread_.join();
+}
+
+PollTimes EventLoop::poll_descriptors() {
+  const TimePoint poll_time = get_time();
+  int timeout_ms = -1;
+  timespec precise_timeout{};
+  if (has_posted_ || !taken_.empty()) {
+    timeout_ms = 0;
+  } else if (!timers_.empty()) {
+    const Duration delay = std::clamp<Duration>(timers_.begin()->first.time - poll_time, 0s, 1h);
+    timeout_ms = static_cast<int>(std::chrono::ceil<std::chrono::milliseconds>(delay).count());
+    precise_timeout = {.tv_sec = delay / 1s, .tv_nsec = (delay % 1s).count()};
+  }
+  std::array<epoll_event, 256> events;  // NOLINT(cppcoreguidelines-pro-type-member-init): filled by the kernel.
+  const auto poll = [&](bool may_block) {
+    return may_block && has_precise_timers_ && timeout_ms > 0
+               ? epoll_pwait2(epoll_.get(), events.data(), events.size(), &precise_timeout, nullptr)
+               : epoll_wait(epoll_.get(), events.data(), events.size(), may_block ? timeout_ms : 0);
+  };
+  if (time_slicer_ && timeout_ms != 0) time_slicer_->stop();
+  const int event_count = busy_poller_ && timeout_ms != 0 ? busy_poller_->wait_for_events(poll) : poll(true);
+  if (time_slicer_) time_slicer_->start();
+  const std::span<const epoll_event> ready = get_filled_events(events, event_count);
+  const TimePoint start_time = get_time();
+  call_watchers(ready);
+  if (std::ranges::any_of(ready, [&](const epoll_event& event) { return event.data.fd == deferred_epoll_.get(); })) {
+    const auto deferred_count = static_cast<int>(1 + ready.size() / kNormalEventsPerDeferredEvent);
+    call_watchers(get_filled_events(events, epoll_wait(deferred_epoll_.get(), events.data(), deferred_count, 0)));
+  }
+  const TimePoint end_time = get_time();
+  return {timeout_ms != 0 ? start_time - poll_time : Duration::zero(), end_time - start_time, end_time};
+}
+
+void EventLoop::call_watchers(std::span<const epoll_event> events) {
+  const auto find_watcher = [&](size_t event_index) -> Watcher* {
+    const size_t index = event_index < events.size() ? static_cast<size_t>(events[event_index].data.fd) : SIZE_MAX;
+    return index < registrations_.size() ? registrations_[index].watcher : nullptr;
+  };
+  for (size_t index = 0; index < events.size(); ++index) {
+    __builtin_prefetch(find_watcher(index + 1));
+    if (Watcher* watcher = find_watcher(index)) watcher->handle_events(events[index].events);
+  }
+  for (Callback& callback : after_watchers_) callback();
+  after_watchers_.clear();
+}
+
+void EventLoop::run_due_timers(Duration budget) {
+  if (timers_.empty()) return;
+  // A timer started by one of these callbacks sorts after `end`, so descriptors are polled before it runs.
+  const TimerId end{get_time(), next_timer_serial_};
+  while (!timers_.empty() && timers_.begin()->first < end) {
+    timers_.extract(timers_.begin()).mapped()();
+    if (get_time() - end.time > budget) return;
+  }
+}
+
+void EventLoop::run_posted_callbacks(Duration budget) {
+  if (taken_.empty()) {
+    if (!has_posted_) return;
+    const std::lock_guard lock(mutex_);
+    taken_.swap(posted_);
+    has_posted_ = false;
+  }
+  const TimePoint deadline = get_time() + budget;
+  while (next_taken_index_ < taken_.size()) {
+    std::exchange(taken_[next_taken_index_++], nullptr)();
+    if (next_taken_index_ < taken_.size() && get_time() > deadline) return;
+  }
+  taken_.clear();
+  next_taken_index_ = 0;
+}
+
+void EventLoop::wake_up() { eventfd_write(wakeup_.get(), 1); }
+
+}  // namespace fstore

@@ -1,0 +1,114 @@
+#pragma once
+
+#include <sys/epoll.h>
+
+#include <atomic>
+#include <functional>
+#include <map>
+#include <mutex>
+#include <span>
+#include <string>
+#include <thread>
+#include <vector>
+
+#include "runtime/base/busy_poller.h"
+#include "runtime/base/executor.h"
+#include "runtime/base/file_descriptor.h"
+#include "runtime/base/time_slicer.h"
+
+namespace fstore {
+
+struct PollTimes {
+  Duration wait_duration;      // Until there were events.
+  Duration dispatch_duration;  // Of their watchers.
+  TimePoint end_time;
+};
+
+// The production executor: one thread around epoll.
+class EventLoop final : public Executor {
+ public:
+  class Watcher {
+   public:
+    virtual ~Watcher() = default;
+    // `events` is a mask of EPOLL* bits. A spurious call is possible after a descriptor number is reused.
+    virtual void handle_events(uint32_t events) = 0;
+  };
+
+  // While normal descriptors are ready, deferred ones get about a fifth of the calls, in turn.
+  enum class Urgency : uint8_t { kNormal, kDeferred };
+
+  EventLoop();
+  ~EventLoop() override;
+
+  [[nodiscard]] TimePoint get_time() const override { return BootClock::now(); }
+  void post(Callback callback) override;
+  TimerId start_timer(TimePoint time, Callback callback) override;
+  void cancel_timer(TimerId timer) override;
+
+  // Timers are otherwise rounded up to 1 ms, which batches wakeups. Called while the loop is not running.
+  void enable_precise_timers();
+
+  // Called on this loop. It then polls for up to `poll_time` before it sleeps, when a BusyPoller finds that useful.
+  void enable_busy_polling(Duration poll_time) { busy_poller_.emplace(poll_time, polled_time_); }
+  // Thread-safe. The CPU time of polls that found nothing.
+  [[nodiscard]] Duration get_polled_time() const { return polled_time_; }
+
+  // Its callbacks are then interrupted by a TimeSlicer. Called while the loop is not running.
+  void enable_time_slicing() { is_time_sliced_ = true; }
+
+  // Adds `descriptor`, or changes its EPOLL* mask or urgency. Called on this loop, or while it is not running.
+  void watch(int descriptor, uint32_t events, Watcher& watcher, Urgency urgency = Urgency::kNormal);
+  // The watcher gets no further call, even for events that were already collected.
+  void unwatch(int descriptor);
+
+  // Called from a watcher. `callback` runs after the watchers of all events that were collected together, and before
+  // any timer or posted callback.
+  void call_after_watchers(Callback callback) { after_watchers_.push_back(std::move(callback)); }
+
+  // `observer` is called after the watchers of each poll. Called while the loop is not running.
+  void observe_polls(std::function<void(const PollTimes&)> observer) { poll_observer_ = std::move(observer); }
+
+  // Runs on the calling thread until stop().
+  void run();
+  // Runs on a new thread until stop(). `thread_name` has at most 15 characters.
+  void start_thread(std::string thread_name);
+  // Thread-safe. Joins the thread of start_thread() unless called from it. Pending callbacks do not run.
+  void stop();
+
+ private:
+  struct Registration {
+    Watcher* watcher = nullptr;
+    int epoll = -1;
+  };
+
+  PollTimes poll_descriptors();
+  void call_watchers(std::span<const epoll_event> events);
+  void run_due_timers(Duration budget);
+  void run_posted_callbacks(Duration budget);
+  void wake_up();
+
+  FileDescriptor epoll_;
+  FileDescriptor deferred_epoll_;  // Nested in epoll_.
+  FileDescriptor wakeup_;
+  std::vector<Registration> registrations_;  // Indexed by descriptor.
+  std::vector<Callback> after_watchers_;
+  std::function<void(const PollTimes&)> poll_observer_;
+  std::map<TimerId, Callback> timers_;
+  std::vector<Callback> taken_;  // From posted_. Those before the next index have run.
+  size_t next_taken_index_ = 0;
+  uint64_t next_timer_serial_ = 1;
+  bool has_precise_timers_ = false;
+  std::atomic<Duration> polled_time_{};
+  std::optional<BusyPoller> busy_poller_;
+  bool is_time_sliced_ = false;
+  std::optional<TimeSlicer> time_slicer_;  // While the loop runs.
+
+  std::mutex mutex_;
+  std::vector<Callback> posted_;  // Guarded by mutex_.
+  std::atomic<bool> has_posted_ = false;
+  std::atomic<bool> is_stopped_ = false;
+  std::atomic<std::thread::id> running_thread_;
+  std::thread thread_;
+};
+
+}  // namespace fstore

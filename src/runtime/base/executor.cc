@@ -1,0 +1,28 @@
+#include "runtime/base/executor.h"
+
+#include <ctime>
+#include <utility>
+
+#include "runtime/base/result.h"
+
+namespace fstore {
+namespace {
+thread_local Executor* current_executor = nullptr;
+}  // namespace
+
+TimePoint BootClock::now() {
+  timespec time{};
+  (void)clock_gettime(CLOCK_BOOTTIME, &time);
+  return TimePoint(std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec));
+}
+
+Executor& Executor::get_current() {
+  FSTORE_CHECK(current_executor != nullptr);
+  return *current_executor;
+}
+
+Executor::Scope::Scope(Executor& executor) : previous_(std::exchange(current_executor, &executor)) {}
+
+Executor::Scope::~Scope() { current_executor = previous_; }
+
+}  // namespace fstore

@@ -1,0 +1,76 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <deque>
+#include <mutex>
+#include <utility>
+#include <vector>
+
+#include "runtime/base/executor.h"
+
+namespace fstore {
+
+// Epoch-based reclamation. A thread inside a ReadSection may follow shared pointers without counting references,
+// because an object that is unlinked and then retired is destroyed only after every section that was open has closed.
+// A stalled reader delays destruction and nothing else.
+class Reclaimer {
+ public:
+  // The registration of one reading thread. It occupies its own cache line.
+  class alignas(64) Reader {
+   public:
+    explicit Reader(Reclaimer& reclaimer);
+    ~Reader();
+
+   private:
+    friend class Reclaimer;
+    friend class ReadSection;
+    Reclaimer& reclaimer_;
+    std::atomic<uint64_t> epoch_ = 0;  // 0 outside a section.
+    int depth_ = 0;
+  };
+
+  // Thread-safe. `owner` is any movable value; destroying it releases the unlinked object.
+  template <typename Owner>
+  void retire(Owner owner) {
+    Callback holder = [owner = std::move(owner)] { static_cast<void>(owner); };
+    const std::lock_guard lock(mutex_);
+    retired_.push_back(std::move(holder));
+  }
+
+  // Destroys what no reader can reach any more. Called periodically, by one thread.
+  void collect();
+
+ private:
+  friend class ReadSection;
+
+  struct Batch {
+    uint64_t safe_epoch;
+    std::vector<Callback> owners;
+  };
+
+  alignas(64) std::atomic<uint64_t> epoch_ = 1;
+  alignas(64) std::mutex mutex_;
+  std::vector<Reader*> readers_;   // Guarded by mutex_.
+  std::vector<Callback> retired_;  // Guarded by mutex_.
+  std::deque<Batch> batches_;
+};
+
+// May nest. Must not stay open across a coroutine suspension.
+class ReadSection {
+ public:
+  explicit ReadSection(Reclaimer::Reader& reader) : reader_(reader) {
+    // Sequentially consistent: either collect() sees this store, or this thread sees everything unlinked before it.
+    if (reader_.depth_++ == 0) reader_.epoch_ = reader_.reclaimer_.epoch_.load();
+  }
+  ~ReadSection() {
+    if (--reader_.depth_ == 0) reader_.epoch_.store(0, std::memory_order_release);
+  }
+  ReadSection(const ReadSection&) = delete;
+  ReadSection& operator=(const ReadSection&) = delete;
+
+ private:
+  Reclaimer::Reader& reader_;
+};
+
+}  // namespace fstore

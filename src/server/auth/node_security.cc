@@ -1,0 +1,144 @@
+#include "server/auth/node_security.h"
+
+#include <spdlog/spdlog.h>
+#include <sys/stat.h>
+
+#include "runtime/base/scheduling.h"
+
+namespace fstore {
+namespace {
+
+constexpr Duration kPollInterval = 250ms;
+
+// Changes whenever one of the files is written, replaced or given another mode, also behind a symbolic link.
+std::string read_version(const std::vector<std::string>& paths) {
+  std::string version;
+  for (const std::string& path : paths) {
+    struct stat status{};
+    stat(path.c_str(), &status);
+    version += fmt::format("{} {} {} {} {};", status.st_dev, status.st_ino, status.st_size, status.st_ctim.tv_sec,
+                           status.st_ctim.tv_nsec);
+  }
+  return version;
+}
+
+}  // namespace
+
+Result<client::Connector> SecurityOptions::create_connector() const {
+  client::ClientOptions options = replication;
+  options.uses_tls = options.uses_tls || !tls_certificate_path.empty();
+  return client::Connector::create(options);
+}
+
+NodeSecurity::NodeSecurity(SecurityOptions options)
+    : options_(std::move(options)), authenticator_({&hashing_loops_.front(), &hashing_loops_.back()}) {
+  if (!options_.users_path.empty()) sources_.push_back({"users", {options_.users_path}, &NodeSecurity::load_users});
+  if (!options_.tls_certificate_path.empty()) {
+    sources_.push_back(
+        {"certificate", {options_.tls_certificate_path, options_.tls_key_path}, &NodeSecurity::load_certificate});
+  }
+  sources_.push_back({"replication credentials",
+                      {options_.replication.password_path, options_.replication.tls_ca_path},
+                      &NodeSecurity::load_connector});
+}
+
+Result<std::unique_ptr<NodeSecurity>> NodeSecurity::create(const SecurityOptions& options) {
+  std::unique_ptr<NodeSecurity> security(new NodeSecurity(options));
+  for (Source& source : security->sources_) FSTORE_RETURN_IF_ERROR(security->load_source(source));
+  const auto start_loop = [](EventLoop& loop, std::string thread_name) {
+    loop.post(lower_current_thread_priority);
+    loop.enable_time_slicing();
+    loop.start_thread(std::move(thread_name));
+  };
+  security->reload_loop_.post([self = security.get()] { self->poll_sources(); });
+  start_loop(security->reload_loop_, "reload");
+  if (!options.users_path.empty()) {
+    for (EventLoop& loop : security->hashing_loops_) start_loop(loop, "password-hash");
+  }
+  return security;
+}
+
+NodeSecurity::~NodeSecurity() {
+  reload_loop_.stop();
+  for (EventLoop& loop : hashing_loops_) loop.stop();
+}
+
+std::optional<TlsContext> NodeSecurity::get_tls_context() const {
+  const std::lock_guard lock(mutex_);
+  return tls_context_;
+}
+
+client::Connector NodeSecurity::get_connector() const {
+  const std::lock_guard lock(mutex_);
+  return connector_;
+}
+
+void NodeSecurity::request_reload() {
+  reload_loop_.post([this] {
+    for (Source& source : sources_) reload_source(source);
+  });
+}
+
+Status NodeSecurity::load_users() {
+  Result<std::vector<UserEntry>> entries = read_users_file(options_.users_path);
+  FSTORE_RETURN_IF_ERROR(entries);
+  if (entries->empty()) {
+    return make_error(ErrorCode::kInvalidArgument, "--users-file {} has no user; add one with `fstore user set`",
+                      options_.users_path);
+  }
+  authenticator_.replace_users(std::move(*entries));
+  return {};
+}
+
+Status NodeSecurity::load_certificate() {
+  const Result<TlsContext> context =
+      TlsContext::create_for_server(options_.tls_certificate_path, options_.tls_key_path);
+  FSTORE_RETURN_IF_ERROR(context);
+  if (context->get_expiry_time() < std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now())) {
+    const auto error =
+        make_error(ErrorCode::kInvalidArgument, "--tls-cert {} has expired", options_.tls_certificate_path);
+    if (get_tls_context()) return error;
+    // The node starts anyway, since its own clock may be wrong and a renewed certificate needs no restart.
+    spdlog::error("{}", error.value().message);
+  }
+  const std::lock_guard lock(mutex_);
+  tls_context_ = *context;
+  return {};
+}
+
+Status NodeSecurity::load_connector() {
+  Result<client::Connector> connector = options_.create_connector();
+  FSTORE_RETURN_IF_ERROR(connector);
+  const std::lock_guard lock(mutex_);
+  std::swap(connector_, *connector);
+  return {};
+}
+
+Status NodeSecurity::load_source(Source& source) {
+  source.loaded_version = read_version(source.paths);
+  Status status = (this->*source.load)();
+  source.is_valid = status.has_value();
+  is_current_ = std::ranges::all_of(sources_, &Source::is_valid);
+  return status;
+}
+
+void NodeSecurity::reload_source(Source& source) {
+  if (const Status status = load_source(source)) {
+    spdlog::info("reloaded the {}", source.name);
+  } else {
+    spdlog::error("keeping the previous {}: {}", source.name, status.error().message);
+  }
+}
+
+// A version is loaded once two polls have seen it, so that a file is not read while it is being written in place.
+void NodeSecurity::poll_sources() {
+  for (Source& source : sources_) {
+    const std::string version = read_version(source.paths);
+    if (std::exchange(source.polled_version, version) == version && version != source.loaded_version) {
+      reload_source(source);
+    }
+  }
+  reload_loop_.start_timer(reload_loop_.get_time() + kPollInterval, [this] { poll_sources(); });
+}
+
+}  // namespace fstore

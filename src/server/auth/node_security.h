@@ -1,0 +1,78 @@
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "runtime/base/event_loop.h"
+#include "runtime/client/connector.h"
+#include "runtime/net/tls_context.h"
+#include "server/auth/authenticator.h"
+
+namespace fstore {
+
+struct SecurityOptions {
+  std::string users_path;            // Empty for no authentication.
+  std::string tls_certificate_path;  // Empty for no TLS. Implies replication.uses_tls.
+  std::string tls_key_path;
+  client::ClientOptions replication;
+
+  // Reads the files of `replication`.
+  [[nodiscard]] Result<client::Connector> create_connector() const;
+};
+
+// A node's users, certificate and replication credentials. Each is reloaded when one of its files changes, and stays
+// as it was if the new files are invalid. Thread-safe.
+class NodeSecurity {
+ public:
+  // Loads the files and starts the threads that hash passwords and reload.
+  static Result<std::unique_ptr<NodeSecurity>> create(const SecurityOptions& options);
+  ~NodeSecurity();
+
+  // Null without a users file.
+  Authenticator* get_authenticator() { return options_.users_path.empty() ? nullptr : &authenticator_; }
+  [[nodiscard]] std::optional<TlsContext> get_tls_context() const;
+  [[nodiscard]] client::Connector get_connector() const;
+  // False while a file on disk differs from what is in use because it is invalid.
+  [[nodiscard]] bool is_current() const { return is_current_; }
+
+  // Reloads all files, changed or not, on another thread.
+  void request_reload();
+
+ private:
+  // Files that are loaded together.
+  struct Source {
+    std::string_view name;
+    std::vector<std::string> paths;
+    Status (NodeSecurity::*load)();
+    std::string loaded_version;  // Of the last attempt.
+    std::string polled_version;
+    bool is_valid = true;
+  };
+
+  explicit NodeSecurity(SecurityOptions options);
+
+  Status load_users();
+  Status load_certificate();
+  Status load_connector();
+  Status load_source(Source& source);
+  void reload_source(Source& source);
+  void poll_sources();
+
+  const SecurityOptions options_;
+  EventLoop reload_loop_;
+  std::array<EventLoop, 2> hashing_loops_;
+  Authenticator authenticator_;
+  std::vector<Source> sources_;
+  std::atomic<bool> is_current_ = true;
+
+  mutable std::mutex mutex_;
+  std::optional<TlsContext> tls_context_;
+  client::Connector connector_;
+};
+
+}  // namespace fstore

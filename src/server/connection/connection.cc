@@ -1,0 +1,124 @@
+#include "server/connection/connection.h"
+
+#include "runtime/base/prefetch.h"
+
+namespace fstore {
+namespace {
+
+// The loop serves its other connections after sending this much to one.
+constexpr size_t kSendSliceBytes = 256 * kKiB;
+constexpr Duration kLingerTimeout = 1s;
+
+}  // namespace
+
+Connection::Connection(EventLoop& loop, SessionWorker& worker, Owner& owner, RequestRound& round, LoadMeter& load_meter,
+                       Socket socket)
+    : loop_(loop),
+      owner_(owner),
+      round_(round),
+      load_meter_(load_meter),
+      socket_(std::move(socket)),
+      auth_timeout_(worker.context.options.auth_timeout),
+      session_(worker, [this] { synchronize_with_session(); }) {
+  loop_.watch(socket_->get_descriptor(), watched_events_, *this);
+  update_login_timer();
+}
+
+Connection::~Connection() {
+  if (linger_timer_) loop_.cancel_timer(*linger_timer_);
+  if (login_timer_) loop_.cancel_timer(*login_timer_);
+  if (socket_) loop_.unwatch(socket_->get_descriptor());
+}
+
+void Connection::drain() {
+  session_.close_input();
+  synchronize_with_session();
+}
+
+Duration Connection::measure_stall(TimePoint now) {
+  stall_start_time_ = std::min(stall_start_time_, now);
+  return now - stall_start_time_;
+}
+
+void Connection::handle_events(uint32_t events) {
+  if ((events & watched_events_ & EPOLLIN) != 0) {
+    if (receive_requests()) return;
+  } else if ((events & (EPOLLERR | EPOLLHUP)) != 0) {
+    close();
+  }
+  synchronize_with_session();
+}
+
+bool Connection::receive_requests() {
+  prefetch_bytes(this, sizeof(*this));  // The session's state loads during the system call.
+  const Socket::Transfer transfer = socket_->receive_bytes(round_.get_receive_buffer());
+  if (transfer.is_failed() || (transfer.is_end_of_stream && linger_timer_)) {
+    close();
+  } else if (transfer.is_end_of_stream) {
+    session_.close_input();
+  } else if (transfer.byte_count > 0) {
+    stall_start_time_ = kNoDeadline;
+    load_meter_.record_transfer(load_, transfer.byte_count, 0);
+    round_.add_requests(*this, session_, transfer.byte_count);
+    return true;
+  }
+  return false;
+}
+
+void Connection::execute_requests(std::string_view bytes) {
+  session_.receive_bytes(bytes);
+  synchronize_with_session();
+}
+
+void Connection::synchronize_with_session() {
+  if (!socket_ || linger_timer_) return;
+  update_login_timer();
+  for (size_t sent_bytes = 0; sent_bytes < kSendSliceBytes && !session_.get_output().empty();) {
+    const std::string_view bytes = session_.get_output().substr(0, kSendSliceBytes);
+    const Socket::Transfer transfer = socket_->send_bytes(bytes);
+    if (transfer.is_failed()) return close();
+    if (transfer.byte_count > 0) stall_start_time_ = kNoDeadline;
+    load_meter_.record_transfer(load_, 0, transfer.byte_count);
+    session_.consume_output(transfer.byte_count);
+    if (transfer.byte_count < bytes.size()) {
+      session_.record_blocked_send();
+      break;
+    }
+    sent_bytes += transfer.byte_count;
+  }
+  const bool has_output = !session_.get_output().empty();
+  if (!has_output && session_.get_state() != Session::State::kOpen) return finish_session();
+  watch_events((session_.can_receive() ? uint32_t{EPOLLIN} : 0) | (has_output ? uint32_t{EPOLLOUT} : 0));
+}
+
+void Connection::update_login_timer() {
+  if (session_.get_login().is_authenticated() != login_timer_.has_value()) return;
+  if (login_timer_) return loop_.cancel_timer(*std::exchange(login_timer_, std::nullopt));
+  login_timer_ = loop_.start_timer(loop_.get_time() + auth_timeout_, [this] { close(); });
+}
+
+void Connection::finish_session() {
+  if (session_.get_state() == Session::State::kReplicating) return release_socket(true);
+  if (socket_->receive_bytes(round_.get_receive_buffer()).byte_count == 0) return close();
+  // Closing with unread input resets the connection, which can destroy replies that the client has not read yet.
+  // So the input is discarded until the client closes too.
+  socket_->close_output();
+  watch_events(EPOLLIN);
+  linger_timer_ = loop_.start_timer(loop_.get_time() + kLingerTimeout, [this] { close(); });
+}
+
+void Connection::watch_events(uint32_t events) {
+  const auto urgency = load_.is_heavy ? EventLoop::Urgency::kDeferred : EventLoop::Urgency::kNormal;
+  if (events == watched_events_ && urgency == urgency_) return;
+  watched_events_ = events;
+  urgency_ = urgency;
+  loop_.watch(socket_->get_descriptor(), events, *this, urgency);
+}
+
+void Connection::release_socket(bool is_subscriber) {
+  if (!socket_) return;
+  loop_.unwatch(socket_->get_descriptor());
+  owner_.release_connection(*this, *std::exchange(socket_, std::nullopt), is_subscriber);
+}
+
+}  // namespace fstore

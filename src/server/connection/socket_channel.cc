@@ -1,0 +1,161 @@
+#include "server/connection/socket_channel.h"
+
+#include <sys/epoll.h>
+
+#include <algorithm>
+#include <boost/container/static_vector.hpp>
+#include <boost/endian/conversion.hpp>
+
+#include "runtime/client/resp.h"
+#include "server/resp/reply_writer.h"
+
+namespace fstore {
+namespace {
+
+constexpr size_t kHeaderBytes = sizeof(uint32_t);
+constexpr size_t kMaxBuffersPerSend = 64;
+// The loop runs its other work after receiving this much.
+constexpr size_t kReceiveSliceBytes = 256 * kKiB;
+constexpr size_t kMaxHandshakeReplyBytes = 512;
+
+SharedBytes encode_header(size_t message_size) {
+  std::string header(kHeaderBytes, '\0');
+  boost::endian::store_little_u32(reinterpret_cast<unsigned char*>(header.data()), static_cast<uint32_t>(message_size));
+  return share_bytes(std::move(header));
+}
+
+}  // namespace
+
+SocketChannel::SocketChannel(EventLoop& loop, Socket socket, size_t max_message_bytes, Login peer)
+    : loop_(loop), socket_(std::move(socket)), max_message_bytes_(max_message_bytes), peer_(std::move(peer)) {
+  // Edge-triggered: both directions wait only after a call that would block.
+  loop_.watch(socket_.get_descriptor(), EPOLLIN | EPOLLOUT | EPOLLET, *this);
+}
+
+SocketChannel::~SocketChannel() { loop_.unwatch(socket_.get_descriptor()); }
+
+Task<Status> SocketChannel::perform_handshake(const client::Connector& connector, TimePoint deadline) {
+  std::string requests;
+  const size_t reply_count = connector.append_login(requests) + 1;
+  client::append_command(requests, {"REPLICATE"});
+  // While the socket is connecting, a send would block; a failed attempt fails the send or the receive.
+  unsent_bytes_ += unsent_.emplace_back(share_bytes(std::move(requests)))->size();
+  send_queued_buffers();
+  // Only the last reply decides. A node without users refuses AUTH and accepts REPLICATE, so that authentication can
+  // be enabled one node at a time.
+  std::string first_error;
+  for (size_t count = 1; count <= reply_count; ++count) {
+    const Result<std::string> reply = co_await receive_reply_line(deadline);
+    if (!reply && first_error.empty()) co_return tl::unexpected(reply.error());
+    if (!reply) break;
+    if (*reply == "+OK" && count == reply_count) co_return Status();
+    if (*reply != "+OK" && first_error.empty()) first_error = *reply;
+  }
+  co_return fail_channel(fmt::format("REPLICATE was refused: {}", quote_text(first_error)),
+                         first_error.starts_with('-') ? ErrorCode::kPermissionDenied : ErrorCode::kUnavailable);
+}
+
+Task<Result<std::string>> SocketChannel::receive_reply_line(TimePoint deadline) {
+  std::string line;
+  while (!line.ends_with("\r\n") && line.size() < kMaxHandshakeReplyBytes) {
+    FSTORE_CO_RETURN_IF_ERROR(co_await fill_buffer(line, line.size() + 1, deadline - loop_.get_time()));
+  }
+  co_return line.substr(0, line.size() - 2);
+}
+
+void SocketChannel::send_message(SharedBytes message) {
+  if (failure_) return;
+  if (peer_.refresh_user() && !peer_.get_permissions().has_right(Right::kReplicate)) {
+    fail_channel("the subscriber's user has lost the right 'replicate'", ErrorCode::kPermissionDenied);
+    return;
+  }
+  unsent_bytes_ += kHeaderBytes + message->size();
+  unsent_.push_back(encode_header(message->size()));
+  unsent_.push_back(std::move(message));
+  send_queued_buffers();
+}
+
+Task<Result<SharedBytes>> SocketChannel::receive_message(Duration idle_timeout) {
+  FSTORE_CO_RETURN_IF_ERROR(co_await fill_buffer(header_, kHeaderBytes, idle_timeout));
+  const size_t size = boost::endian::load_little_u32(reinterpret_cast<const unsigned char*>(header_.data()));
+  if (size > max_message_bytes_) {
+    co_return fail_channel(fmt::format("message of {} bytes exceeds the limit of {} bytes", size, max_message_bytes_));
+  }
+  body_.reserve(size);
+  FSTORE_CO_RETURN_IF_ERROR(co_await fill_buffer(body_, size, idle_timeout));
+  header_.clear();
+  co_return share_bytes(std::exchange(body_, {}));
+}
+
+void SocketChannel::handle_events(uint32_t events) {
+  if ((events & ~uint32_t{EPOLLOUT}) != 0) readable_.notify_all();
+  is_writable_ = true;
+  send_queued_buffers();
+}
+
+void SocketChannel::send_queued_buffers() {
+  while (is_writable_ && !unsent_.empty()) {
+    boost::container::static_vector<iovec, kMaxBuffersPerSend> buffers;
+    for (size_t index = 0; index < std::min(unsent_.size(), kMaxBuffersPerSend); ++index) {
+      const std::string_view bytes = std::string_view(*unsent_[index]).substr(index == 0 ? sent_offset_ : 0);
+      buffers.push_back({const_cast<char*>(bytes.data()), bytes.size()});
+    }
+    const Socket::Transfer transfer = socket_.send_buffers({buffers.data(), buffers.size()});
+    if (transfer.is_failed()) {
+      fail_transfer(transfer);
+      return;
+    }
+    is_writable_ = transfer.byte_count > 0;
+    unsent_bytes_ -= transfer.byte_count;
+    sent_offset_ += transfer.byte_count;
+    while (!unsent_.empty() && sent_offset_ >= unsent_.front()->size()) {
+      sent_offset_ -= unsent_.front()->size();
+      unsent_.pop_front();
+    }
+  }
+}
+
+Task<Status> SocketChannel::fill_buffer(std::string& buffer, size_t size, Duration idle_timeout) {
+  const auto get_deadline = [&] {
+    const TimePoint now = loop_.get_time();
+    return idle_timeout < kNoDeadline - now ? now + idle_timeout : kNoDeadline;
+  };
+  TimePoint deadline = get_deadline();
+  while (!failure_ && buffer.size() < size) {
+    if (bytes_since_yield_ >= kReceiveSliceBytes) {
+      bytes_since_yield_ = 0;
+      co_await yield_to_executor();
+    }
+    const size_t offset = buffer.size();
+    buffer.resize(std::min(size, offset + kReceiveSliceBytes));
+    const Socket::Transfer transfer = socket_.receive_bytes(std::span(buffer).subspan(offset));
+    buffer.resize(offset + transfer.byte_count);
+    if (transfer.is_failed()) co_return fail_transfer(transfer);
+    if (transfer.is_end_of_stream) co_return fail_channel("the peer closed the connection");
+    if (transfer.byte_count > 0) {
+      bytes_since_yield_ += kKiB + transfer.byte_count;  // The call itself costs about as much as copying 1 KiB.
+      deadline = get_deadline();
+    } else if (loop_.get_time() >= deadline) {
+      co_return make_error(ErrorCode::kUnavailable, "timeout while waiting for the peer");
+    } else {
+      co_await readable_.wait(deadline);
+    }
+  }
+  if (failure_) co_return tl::unexpected(*failure_);
+  co_return Status();
+}
+
+tl::unexpected<Error> SocketChannel::fail_transfer(const Transfer& transfer) {
+  Error error = socket_.get_error(transfer);
+  return fail_channel(std::move(error.message), error.code);
+}
+
+tl::unexpected<Error> SocketChannel::fail_channel(std::string reason, ErrorCode code) {
+  if (!failure_) failure_ = Error{code, std::move(reason)};
+  unsent_.clear();
+  unsent_bytes_ = 0;
+  readable_.notify_all();
+  return tl::unexpected(*failure_);
+}
+
+}  // namespace fstore

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <array>
+#include <deque>
+#include <optional>
+#include <string>
+
+#include "cluster/replication/transport.h"
+#include "runtime/base/event_loop.h"
+#include "runtime/base/signal.h"
+#include "runtime/client/connector.h"
+#include "runtime/net/socket.h"
+#include "server/auth/login.h"
+
+namespace fstore {
+
+// A replication channel on a socket. Each message is a little-endian 32-bit length followed by that many bytes.
+class SocketChannel final : public Channel, private EventLoop::Watcher {
+ public:
+  static constexpr size_t kMaxPrimaryMessageBytes = 256 * kMiB;
+  static constexpr size_t kMaxSubscriberMessageBytes = 64 * kKiB;
+
+  // Called on `loop`. An incoming message above `max_message_bytes` breaks the channel, and so does sending one
+  // after `peer` has lost Right::kReplicate.
+  SocketChannel(EventLoop& loop, Socket socket, size_t max_message_bytes, Login peer = Login(nullptr));
+  ~SocketChannel() override;
+
+  // The connecting side's first call: waits for the connection, authenticates and sends REPLICATE. Fails with
+  // kPermissionDenied if the peer answers, but one side does not accept the other.
+  Task<Status> perform_handshake(const client::Connector& connector, TimePoint deadline);
+
+  void send_message(SharedBytes message) override;
+  [[nodiscard]] size_t get_unsent_bytes() const override { return unsent_bytes_; }
+  Task<Result<SharedBytes>> receive_message(Duration idle_timeout) override;
+
+ private:
+  void handle_events(uint32_t events) override;
+  void send_queued_buffers();
+  // Appends to `buffer` until it has `size` bytes.
+  Task<Status> fill_buffer(std::string& buffer, size_t size, Duration idle_timeout);
+  Task<Result<std::string>> receive_reply_line(TimePoint deadline);
+  tl::unexpected<Error> fail_channel(std::string reason, ErrorCode code = ErrorCode::kUnavailable);
+  tl::unexpected<Error> fail_transfer(const Transfer& transfer);
+
+  EventLoop& loop_;
+  Socket socket_;
+  const size_t max_message_bytes_;
+  Login peer_;
+  std::optional<Error> failure_;
+
+  std::deque<SharedBytes> unsent_;
+  size_t sent_offset_ = 0;  // In the first buffer.
+  size_t unsent_bytes_ = 0;
+  bool is_writable_ = true;
+
+  // A partly received message survives the cancellation of receive_message().
+  std::string header_;
+  std::string body_;
+  size_t bytes_since_yield_ = 0;
+  Signal readable_;
+};
+
+}  // namespace fstore

@@ -1,0 +1,36 @@
+#include "server/connection/socket_transport.h"
+
+#include "runtime/base/address.h"
+#include "runtime/base/future.h"
+#include "server/connection/socket_channel.h"
+
+namespace fstore {
+
+SocketTransport::SocketTransport(EventLoop& control_loop, const NodeSecurity* security)
+    : control_loop_(control_loop), security_(security) {
+  resolver_loop_.start_thread("resolver");
+}
+
+Task<Result<std::unique_ptr<Channel>>> SocketTransport::connect(std::string address, TimePoint deadline) {
+  Promise<Result<SocketAddress>> promise;
+  Future<Result<SocketAddress>> lookup = promise.get_future();
+  resolver_loop_.post([promise, address, deadline]() mutable {
+    if (get_current_time() < deadline) promise.set_value(resolve_address(address));
+  });
+  co_await lookup.wait_until_ready(deadline);
+  if (!lookup.is_ready()) co_return make_error(ErrorCode::kUnavailable, "timeout while resolving '{}'", address);
+  const Result<SocketAddress> resolved = lookup.take_value();
+  FSTORE_CO_RETURN_IF_ERROR(resolved);
+
+  const client::Connector connector = security_ != nullptr ? security_->get_connector() : client::Connector();
+  Result<Socket> socket = connector.open_socket(*resolved);
+  FSTORE_CO_RETURN_IF_ERROR(socket);
+  auto channel =
+      std::make_unique<SocketChannel>(control_loop_, std::move(*socket), SocketChannel::kMaxPrimaryMessageBytes);
+  if (const Status status = co_await channel->perform_handshake(connector, deadline); !status) {
+    co_return make_error(status.error().code, "cannot connect to {}: {}", address, status.error().message);
+  }
+  co_return std::move(channel);
+}
+
+}  // namespace fstore

@@ -1,0 +1,2 @@
+fstore_add_library(process fstore_connection fstore_disk_cache fstore_http fstore_object_store)
+target_compile_definitions(fstore_process PRIVATE FSTORE_VERSION="${PROJECT_VERSION}")

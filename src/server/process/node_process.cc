@@ -1,0 +1,63 @@
+#include "server/process/node_process.h"
+
+#include "cache/memory/jemalloc_heap.h"
+
+namespace fstore {
+namespace {
+
+constexpr Duration kReplyFlushTimeout = 2s;
+
+}  // namespace
+
+NodeProcess::NodeProcess(const NodeProcessOptions& options, FileDescriptor listener, MetricsListener metrics_listener,
+                         std::unique_ptr<ObjectStore> store)
+    : reader_loops_(options.thread_count),
+      transport_(control_loop_, options.server.security),
+      store_(std::move(store)),
+      heap_(open_jemalloc_heap()) {
+  if (!options.disk_cache.directory.empty()) disk_cache_ = std::make_unique<DiskCache>(options.disk_cache);
+  node_.emplace(options.node, NodeEnvironment{*store_, transport_, control_loop_, fetch_loop_, adoption_loop_,
+                                              checkpoint_loop_, warm_loop_, disk_cache_.get(), heap_.get()});
+  server_.emplace(*node_, std::move(listener), control_loop_, reader_loops_, options.server);
+  server_->get_context().info.security = options.server.security;
+  monitor_.emplace(server_->get_context(), reader_loops_, options.node, std::move(metrics_listener));
+  adoption_loop_.post(lower_current_thread_priority);
+  checkpoint_loop_.post(lower_current_thread_priority);
+  node_->start();
+  control_loop_.start_thread("control");
+  fetch_loop_.start_thread("fetch");
+  adoption_loop_.start_thread("adoption");
+  checkpoint_loop_.start_thread("checkpoint");
+  warm_loop_.start_thread("warm");
+  for (size_t index = 0; index < reader_loops_.size(); ++index) {
+    reader_loops_[index].post([cpus = options.reader_cpus, index] { pin_current_thread(cpus, index); });
+    reader_loops_[index].start_thread(fmt::format("reader-{}", index));
+  }
+}
+
+NodeProcess::~NodeProcess() {
+  monitor_->stop();
+  for (EventLoop& loop : reader_loops_) loop.stop();
+  for (EventLoop* loop : {&control_loop_, &fetch_loop_, &adoption_loop_, &checkpoint_loop_, &warm_loop_}) loop->stop();
+  // Their threads complete futures that the node's coroutines wait for, so they end first.
+  store_.reset();
+  disk_cache_.reset();
+}
+
+void NodeProcess::drain() {
+  monitor_->mark_draining();
+  std::promise<void> finished;
+  const std::future<void> future = finished.get_future();
+  control_loop_.post([this, finished = std::move(finished)]() mutable {
+    control_tasks_.spawn(drain_node_and_server(std::move(finished)));
+  });
+  future.wait();
+}
+
+Task<> NodeProcess::drain_node_and_server(std::promise<void> finished) {
+  std::ignore = co_await node_->drain();
+  co_await server_->drain(get_current_time() + kReplyFlushTimeout);
+  finished.set_value();
+}
+
+}  // namespace fstore

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <future>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "cache/disk/disk_cache.h"
+#include "cluster/node/node.h"
+#include "runtime/base/scheduling.h"
+#include "server/connection/server.h"
+#include "server/connection/socket_transport.h"
+#include "server/process/monitor.h"
+#include "storage/object_store/s3_client.h"
+
+namespace fstore {
+
+struct NodeProcessOptions {
+  S3Options store;
+  size_t thread_count = 2;
+  CpuList reader_cpus;
+  DiskCacheOptions disk_cache;  // Unused if its directory is empty.
+  NodeOptions node;
+  ServerOptions server;
+  MonitorOptions monitor;
+};
+
+// A running node with its threads, its store client and its server.
+class NodeProcess {
+ public:
+  NodeProcess(const NodeProcessOptions& options, FileDescriptor listener, MetricsListener metrics_listener,
+              std::unique_ptr<ObjectStore> store);
+  // Stops at once; replies that drain() has not waited for are lost.
+  ~NodeProcess();
+
+  [[nodiscard]] Future<Error> get_fatal_error() const { return node_->get_fatal_error(); }
+  // Blocks until the writes in flight have finished and clients have their replies, within a bounded time.
+  void drain();
+
+ private:
+  Task<> drain_node_and_server(std::promise<void> finished);
+
+  // Declared first, because everything below posts to them or has timers on them.
+  EventLoop control_loop_;
+  EventLoop fetch_loop_;
+  EventLoop adoption_loop_;
+  EventLoop checkpoint_loop_;
+  EventLoop warm_loop_;
+  std::vector<EventLoop> reader_loops_;
+
+  SocketTransport transport_;
+  std::unique_ptr<ObjectStore> store_;
+  std::unique_ptr<DiskCache> disk_cache_;
+  std::unique_ptr<Heap> heap_;
+  std::optional<Node> node_;
+  std::optional<Server> server_;
+  std::optional<Monitor> monitor_;
+  TaskGroup control_tasks_;
+};
+
+}  // namespace fstore

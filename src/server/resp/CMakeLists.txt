@@ -1,0 +1,1 @@
+fstore_add_library(resp fstore_format absl::strings)

@@ -1,0 +1,111 @@
+#include "server/session/authorization.h"
+
+#include <array>
+
+#include "server/resp/reply_writer.h"
+
+namespace fstore {
+namespace {
+
+// What a client library needs to choose a node. None of it depends on other users' tables more than a position does.
+constexpr auto kPublicInfoFields =
+    std::to_array<std::string_view>({"fstore_version", "role", "state", "warm", "primary_address", "applied_position",
+                                     "checkpoint_id", "staleness_ms"});
+
+tl::unexpected<Error> make_table_denial(std::string_view action, std::string_view table) {
+  return make_error(ErrorCode::kPermissionDenied, "this user has no right to {} table {}", action, quote_text(table));
+}
+
+// `rows` alternates between tables and keys.
+Status check_readable(Arguments rows, const Permissions& permissions) {
+  for (size_t index = 0; index < rows.size(); index += 2) {
+    if (!permissions.can_read(rows[index])) return make_table_denial("read", rows[index]);
+  }
+  return {};
+}
+
+Status check_writable(Arguments tables, const Permissions& permissions) {
+  for (const std::string_view table : tables) {
+    if (!permissions.can_write(table)) return make_table_denial("write", table);
+  }
+  return {};
+}
+
+Status check_right(const Command& command, Right right, const Permissions& permissions) {
+  if (permissions.has_right(right)) return {};
+  return make_error(ErrorCode::kPermissionDenied, "{} requires the right '{}'", command.name,
+                    kRightNames[static_cast<size_t>(right)]);
+}
+
+}  // namespace
+
+bool is_allowed_before_login(CommandId command) {
+  return command == CommandId::kAuth || command == CommandId::kHello || command == CommandId::kQuit;
+}
+
+Status check_permissions(const Command& command, Arguments arguments, const Permissions& permissions) {
+  using enum CommandId;
+  // There is no default, so a new command does not compile until its right is decided here.
+  switch (command.id) {
+    case kRowGet:
+    case kRowScan:
+      return check_readable(arguments.subspan(1, 1), permissions);
+    case kRowMultiGet: {
+      // parse_read_request() rejects a count that is no number or too large.
+      const uint64_t row_count = parse_unsigned_integer("count", arguments[1]).value_or(0);
+      return check_readable(arguments.subspan(2, 2 * std::min(row_count, arguments.size() / 2 - 1)), permissions);
+    }
+    case kRowPut:
+    case kRowDelete:
+    case kRowCompareAndSet:
+      return check_writable(arguments.subspan(1, 1), permissions);
+    case kTableCreate:
+    case kTableDrop:
+    case kTableRename:
+    case kTableTruncate:
+      return check_writable(arguments.subspan(1), permissions);
+    case kPromote:
+      return check_right(command, Right::kPromote, permissions);
+    case kReplicate:
+      return check_right(command, Right::kReplicate, permissions);
+    case kLeaseBegin:
+    case kLeaseRenew:
+    case kLeaseEnd:
+    case kImportCommit:
+      return check_right(command, command.name.starts_with("EXPORT.") ? Right::kExport : Right::kImport, permissions);
+    case kTableList:  // Lists only ReadRequest::visible_tables.
+    case kInfo:       // See remove_restricted_info().
+    case kSnapshotBegin:
+    case kSnapshotEnd:
+    case kMulti:
+    case kExec:
+    case kDiscard:
+    case kPing:
+    case kEcho:
+    case kHello:
+    case kAuth:
+    case kSelect:
+    case kClient:
+    case kCommand:
+    case kConfig:
+    case kQuit:
+      return {};
+  }
+  return make_error(ErrorCode::kPermissionDenied, "{} is not permitted", command.name);
+}
+
+std::string remove_restricted_info(std::string_view text) {
+  std::string result;
+  std::string_view pending_header;
+  while (!text.empty()) {
+    const std::string_view line = text.substr(0, std::min(text.find('\n'), text.size() - 1) + 1);
+    text.remove_prefix(line.size());
+    if (line.starts_with('#')) pending_header = line;
+    if (std::ranges::count(kPublicInfoFields, line.substr(0, line.find(':'))) == 0) continue;
+    if (!pending_header.empty() && !result.empty()) result += "\r\n";
+    result.append(std::exchange(pending_header, {})).append(line);
+  }
+  return result;
+}
+
+}  // namespace fstore

@@ -1,0 +1,20 @@
+// The rights that each command requires.
+#pragma once
+
+#include <string>
+
+#include "server/auth/permissions.h"
+#include "server/session/commands.h"
+
+namespace fstore {
+
+bool is_allowed_before_login(CommandId command);
+
+// Fails with kPermissionDenied. The outcome depends on the request alone, never on which tables exist. `command`
+// accepts the number of `arguments`.
+Status check_permissions(const Command& command, Arguments arguments, const Permissions& permissions);
+
+// Keeps the lines of an INFO reply that a user without Right::kMonitor may see.
+std::string remove_restricted_info(std::string_view text);
+
+}  // namespace fstore

@@ -1,0 +1,101 @@
+#include "server/session/commands.h"
+
+#include <absl/strings/ascii.h>
+
+#include <array>
+#include <charconv>
+
+#include "server/resp/reply_writer.h"
+
+namespace fstore {
+namespace {
+
+using enum CommandId;
+using enum CommandGroup;
+
+// Searched linearly, so the most frequent commands come first.
+constexpr auto kCommands = std::to_array<Command>({
+    {"ROW.GET", kRowGet, kRead, -3, "Returns the value of a row."},
+    {"ROW.SCAN", kRowScan, kRead, -2, "Returns the rows of a key range in order."},
+    {"ROW.MGET", kRowMultiGet, kRead, -4, "Returns the values of several rows at one position."},
+    {"ROW.PUT", kRowPut, kWrite, -4, "Inserts or replaces rows."},
+    {"ROW.DEL", kRowDelete, kWrite, -3, "Deletes rows."},
+    {"ROW.CAS", kRowCompareAndSet, kWrite, -5, "Writes or deletes a row if a condition holds."},
+    {"MULTI", kMulti, kTransaction, 1, "Starts a transaction."},
+    {"EXEC", kExec, kTransaction, 1, "Commits the queued writes atomically."},
+    {"DISCARD", kDiscard, kTransaction, 1, "Discards the queued writes."},
+    {"TABLE.CREATE", kTableCreate, kWrite, -2, "Creates tables."},
+    {"TABLE.DROP", kTableDrop, kWrite, -2, "Drops tables."},
+    {"TABLE.RENAME", kTableRename, kWrite, 3, "Renames a table."},
+    {"TABLE.TRUNCATE", kTableTruncate, kWrite, 2, "Deletes all rows of a table."},
+    {"TABLE.LIST", kTableList, kRead, -1, "Returns table names in order."},
+    {"SNAPSHOT.BEGIN", kSnapshotBegin, kRead, -1, "Pins the connection's reads to one position."},
+    {"SNAPSHOT.END", kSnapshotEnd, kControl, 1, "Releases the connection's snapshot."},
+    {"IMPORT.BEGIN", kLeaseBegin, kWrite, -1, "Opens a bulk import and returns its id."},
+    {"IMPORT.RENEW", kLeaseRenew, kWrite, 2, "Restarts the lease of an import."},
+    {"IMPORT.COMMIT", kImportCommit, kWrite, -3, "Attaches the tables of an import."},
+    {"IMPORT.ABORT", kLeaseEnd, kWrite, 2, "Discards an import."},
+    {"EXPORT.BEGIN", kLeaseBegin, kWrite, -1, "Keeps replaced packs in the store, and returns an id."},
+    {"EXPORT.RENEW", kLeaseRenew, kWrite, -2, "Restarts the lease of an export."},
+    {"EXPORT.END", kLeaseEnd, kWrite, 2, "Releases the packs that an export kept."},
+    {"PING", kPing, kConnection, -1, "Returns PONG, or its argument."},
+    {"ECHO", kEcho, kConnection, 2, "Returns its argument."},
+    {"HELLO", kHello, kConnection, -1, "Selects the protocol version."},
+    {"AUTH", kAuth, kConnection, -2, "Authenticates the connection."},
+    {"SELECT", kSelect, kConnection, 2, "Accepts database 0, the only one."},
+    {"CLIENT", kClient, kConnection, -2, "Gets or sets attributes of the connection."},
+    {"COMMAND", kCommand, kConnection, -1, "Describes commands."},
+    {"CONFIG", kConfig, kConnection, -2, "Returns the parameters that Redis tools query."},
+    {"QUIT", kQuit, kControl, -1, "Closes the connection after its earlier replies."},
+    {"INFO", kInfo, kControl, -1, "Returns the node's state and counters."},
+    {"PROMOTE", kPromote, kControl, 1, "Makes this node the primary."},
+    {"REPLICATE", kReplicate, kControl, 1, "Turns the connection into a replication stream; used between nodes."},
+});
+
+}  // namespace
+
+std::span<const Command> get_commands() { return kCommands; }
+
+const Command* find_command(std::string_view name) {
+  for (const Command& command : kCommands) {
+    if (is_keyword(name, command.name)) return &command;
+  }
+  return nullptr;
+}
+
+std::string format_missing_table_error(Position position, std::string_view table) {
+  return fmt::format("NOTABLE position={} table {} does not exist", position, quote_text(table));
+}
+
+tl::unexpected<Error> make_arity_error(std::string_view command_name) {
+  return make_error(ErrorCode::kInvalidArgument, "wrong number of arguments for {} command",
+                    quote_text(absl::AsciiStrToLower(std::string(command_name))));
+}
+
+tl::unexpected<Error> make_size_error(std::string_view subject, size_t byte_count, size_t limit) {
+  return make_error(ErrorCode::kInvalidArgument, "{} of {} bytes exceeds the limit of {} bytes", subject, byte_count,
+                    limit);
+}
+
+Status validate_table_name(std::string_view name) {
+  if (name.empty()) return make_error(ErrorCode::kInvalidArgument, "table name is empty");
+  if (name.size() > kMaxTableNameBytes) return make_size_error("table name", name.size(), kMaxTableNameBytes);
+  return {};
+}
+
+Status validate_key(std::string_view key) {
+  if (key.size() > kMaxKeyBytes) return make_size_error("key", key.size(), kMaxKeyBytes);
+  return {};
+}
+
+Result<uint64_t> parse_unsigned_integer(std::string_view subject, std::string_view text) {
+  uint64_t value = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
+  if (error != std::errc() || end != text.end()) {
+    return make_error(ErrorCode::kInvalidArgument, "{} must be an unsigned 64-bit integer, not {}", subject,
+                      quote_text(text));
+  }
+  return value;
+}
+
+}  // namespace fstore

@@ -1,0 +1,89 @@
+// The command table, and the argument checks that commands share.
+#pragma once
+
+#include <algorithm>
+#include <span>
+#include <string_view>
+
+#include "runtime/base/result.h"
+#include "server/resp/request_parser.h"
+#include "storage/format/types.h"
+
+namespace fstore {
+
+enum class CommandId : uint8_t {
+  kRowGet,
+  kRowScan,
+  kRowMultiGet,
+  kTableList,
+  kSnapshotBegin,
+  kSnapshotEnd,
+  kRowPut,
+  kRowDelete,
+  kRowCompareAndSet,
+  kTableCreate,
+  kTableDrop,
+  kTableRename,
+  kTableTruncate,
+  kLeaseBegin,
+  kLeaseRenew,
+  kLeaseEnd,
+  kImportCommit,
+  kMulti,
+  kExec,
+  kDiscard,
+  kPing,
+  kEcho,
+  kHello,
+  kAuth,
+  kSelect,
+  kClient,
+  kCommand,
+  kConfig,
+  kQuit,
+  kInfo,
+  kPromote,
+  kReplicate,
+};
+
+enum class CommandGroup : uint8_t {
+  kRead,         // Replies with a position, a checkpoint id and a result.
+  kWrite,        // Adds mutations to a transaction.
+  kTransaction,  // MULTI, EXEC and DISCARD.
+  kConnection,   // Depends on nothing but the connection.
+  kControl,      // Changes the state of the session or reports that of the node; waits for earlier writes.
+};
+
+struct Command {
+  std::string_view name;  // In upper case.
+  CommandId id;
+  CommandGroup group;
+  int arity;  // As in Redis: the argument count including the name, negated if it is a minimum.
+  std::string_view summary;
+
+  [[nodiscard]] bool accepts_argument_count(size_t count) const {
+    return arity < 0 ? count >= static_cast<size_t>(-arity) : count == static_cast<size_t>(arity);
+  }
+};
+
+std::span<const Command> get_commands();
+// Returns null for an unknown name.
+const Command* find_command(std::string_view name);
+
+// Compares without regard to letter case. `keyword` is in upper case.
+inline bool is_keyword(std::string_view text, std::string_view keyword) {
+  return std::ranges::equal(text, keyword, [](char byte, char upper) {
+    return byte == upper || (upper >= 'A' && upper <= 'Z' && byte == upper + ('a' - 'A'));
+  });
+}
+
+std::string format_missing_table_error(Position position, std::string_view table);
+
+// Messages of these errors, and of all others about arguments, lack the ERR code.
+tl::unexpected<Error> make_arity_error(std::string_view command_name);
+tl::unexpected<Error> make_size_error(std::string_view subject, size_t byte_count, size_t limit);
+Status validate_table_name(std::string_view name);
+Status validate_key(std::string_view key);
+Result<uint64_t> parse_unsigned_integer(std::string_view subject, std::string_view text);
+
+}  // namespace fstore

@@ -1,0 +1,37 @@
+// The commands that stock Redis clients and tools send when they connect.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "cluster/node/node_api.h"
+#include "server/resp/reply_writer.h"
+#include "server/session/commands.h"
+
+namespace fstore {
+
+struct ClientState {
+  ClientId id = 0;
+  Protocol protocol = Protocol::kResp2;
+  std::string name;
+};
+
+// AUTH or HELLO.
+struct LoginRequest {
+  bool is_hello = false;
+  std::optional<std::string> user;
+  std::optional<std::string> password;
+  ClientState client;  // As it is once the request has been accepted.
+};
+
+// Fails with kUnsupported for an unknown protocol version.
+Result<LoginRequest> parse_login_request(const Command& command, Arguments arguments, const ClientState& client);
+// Updates `client` and appends the reply. The caller has verified the password.
+void accept_login_request(const LoginRequest& request, const NodeApi& node, ClientState& client, std::string& output);
+
+// `command` is any other in CommandGroup::kConnection and accepts the number of `arguments`. On failure nothing is
+// appended to `output`, and the caller replies with ERR.
+Status execute_connection_command(const Command& command, Arguments arguments, ClientState& client,
+                                  std::string& output);
+
+}  // namespace fstore

@@ -1,0 +1,347 @@
+#include "server/session/info.h"
+
+#include "runtime/base/event_loop.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
+#include <unistd.h>
+
+#include "cache/memory/jemalloc_heap.h"
+#include "runtime/metrics/logging.h"
+#include "server/auth/node_security.h"
+#include "server/resp/reply_writer.h"
+
+namespace fstore {
+namespace {
+
+int64_t divide_rounding_up(Duration value, Duration unit) { return (value + unit - 1ns) / unit; }
+
+// Builds a section. Each number becomes an INFO field and a metric; text is only an INFO field.
+class SectionBuilder {
+ public:
+  explicit SectionBuilder(std::string_view name) : section_{name} {}
+
+  template <typename T>
+  void add_text(std::string name, const T& value) {
+    section_.fields.push_back({std::move(name), to_single_line(fmt::format("{}", value))});
+  }
+
+  void add_metric(Metric metric) {
+    metric.name.insert(0, "fstore_");
+    section_.metrics.push_back(std::move(metric));
+  }
+
+  // A `name` that ends in "_total" is a counter.
+  void add_number(const std::string& name, uint64_t value, std::string_view help) {
+    add_text(name, value);
+    add_metric({name, help, static_cast<double>(value)});
+  }
+
+  // `name` has the unit "_us" or "_ms", to which the field is rounded up. The metric is in seconds.
+  void add_duration(const std::string& name, Duration value, std::string_view help) {
+    const Duration unit = name.find("_ms") != std::string::npos ? 1ms : 1us;
+    add_text(name, divide_rounding_up(value, unit));
+    add_metric({absl::StrReplaceAll(name, {{"_us", "_seconds"}, {"_ms", "_seconds"}}), help,
+                std::chrono::duration<double>(value).count()});
+  }
+
+  void add_histogram(const std::string& name, const HistogramCounts& counts, std::string_view help) {
+    add_text(name, format_histogram(counts));
+    add_metric({name + "_seconds", help, counts});
+  }
+
+  // Adds the fields NAME_us_total, NAME_us_p99 and NAME_us_max, and the histogram NAME_duration_seconds.
+  void add_statistics(const std::string& name, const DurationFigures& figures, std::string_view help) {
+    add_text(name + "_us_total", divide_rounding_up(figures.total, 1us));
+    add_text(name + "_us_p99", divide_rounding_up(figures.p99, 1us));
+    add_text(name + "_us_max", divide_rounding_up(figures.max, 1us));
+    add_metric({name + "_duration_seconds", help, figures.histogram});
+  }
+
+  // Adds the fields NAME_CODE_total and NAME_total, and the metric NAME_total with a label for the code.
+  void add_error_counts(std::string_view name, std::span<const std::string_view> codes,
+                        absl::FunctionRef<uint64_t(size_t)> get_count, std::string_view help) {
+    uint64_t total_count = 0;
+    for (size_t index = 0; index < codes.size(); ++index) {
+      const std::string code(codes[index]);
+      const uint64_t count = get_count(index);
+      add_text(fmt::format("{}_{}_total", name, absl::AsciiStrToLower(code)), count);
+      add_metric({fmt::format("{}_total", name), help, static_cast<double>(count), {{"code", code}}});
+      total_count += count;
+    }
+    add_text(fmt::format("{}_total", name), total_count);
+  }
+
+  InfoSection take_section() { return std::move(section_); }
+
+ private:
+  InfoSection section_;
+};
+
+uint64_t sum_counters(const SessionContext& context, absl::FunctionRef<const Counter&(const WorkerCounters&)> select) {
+  uint64_t sum = 0;
+  for (const WorkerCounters& counters : context.counters) sum += select(counters).get_value();
+  return sum;
+}
+
+template <typename Histogram>
+HistogramCounts sum_histograms(const SessionContext& context, Histogram WorkerCounters::* histogram) {
+  HistogramCounts sum;
+  for (const WorkerCounters& counters : context.counters) sum += (counters.*histogram).get_counts();
+  return sum;
+}
+
+Duration read_cpu_clock(clockid_t clock) {
+  timespec time{};
+  if (clock_gettime(clock, &time) != 0) return 0s;
+  return time.tv_sec * 1s + time.tv_nsec * 1ns;
+}
+
+InfoSection describe_server(const NodeCondition& condition, const InfoState& state) {
+  const NodeStatus& status = condition.status;
+  SectionBuilder section("Server");
+  section.add_text("fstore_version", FSTORE_VERSION);
+  section.add_metric({"build_info", "Always 1; the label names the version.", 1.0, {{"version", FSTORE_VERSION}}});
+  section.add_text("process_id", getpid());
+  section.add_text("role", status.is_primary ? "primary" : "follower");
+  section.add_metric({"primary", "1 on the primary, 0 on a follower.", status.is_primary ? 1.0 : 0.0});
+  section.add_text("state", condition.is_serving ? "serving" : "recovering");
+  section.add_metric({"serving", "0 while the node is recovering.", condition.is_serving ? 1.0 : 0.0});
+  section.add_number("warm", status.is_warm ? 1 : 0, "1 once prewarming has finished or timed out.");
+  section.add_number("ready", condition.is_ready() ? 1 : 0, "1 while the node is serving, warm and not draining.");
+  section.add_number("term", status.term, "The term of the newest root that the node has seen.");
+  section.add_text("advertised_address", state.advertised_address);
+  section.add_text("primary_address", status.primary_address);
+  section.add_text("database_id", fmt::format("{:016x}", status.database_id));
+  section.add_duration("uptime_ms", state.executor->get_time() - state.start_time, "Time since the node started.");
+  section.add_number("log_records_dropped_total", get_dropped_log_record_count(),
+                     "Log records dropped because stderr was too slow.");
+  return section.take_section();
+}
+
+InfoSection describe_replication(const InfoState& state) {
+  SectionBuilder section("Replication");
+  size_t index = 0;
+  size_t connected_count = 0;
+  for (const auto& [address, follower] : state.followers) {
+    section.add_text(fmt::format("follower{}", index++),
+                     fmt::format("connected={:d},address={}", follower.is_connected, address));
+    connected_count += follower.is_connected ? 1 : 0;
+  }
+  section.add_number("connected_followers", connected_count, "Followers that receive the log from this node.");
+  return section.take_section();
+}
+
+InfoSection describe_adoption(const Engine& engine, const NodeCondition& condition) {
+  const AdoptionFigures figures = engine.get_adoption_statistics().get_figures();
+  const BackgroundTimes& times = engine.get_background_times();
+  SectionBuilder section("Adoption");
+  section.add_number("adoptions_total", figures.adoption_count, "Checkpoints adopted.");
+  section.add_number("adoptions_rebased_total", figures.rebased_count,
+                     "Adoptions with a schema change between the two phases.");
+  section.add_number("adoption_backlog", condition.get_adoption_backlog(),
+                     "Checkpoints that the node knows of but has not adopted.");
+  section.add_statistics("adoption_lock", engine.get_adoption_statistics().get_lock_times().get_figures(),
+                         "Time that adoption's second phase holds the writer lock.");
+  section.add_statistics("adoption_prepare", times.prepare.get_figures(),
+                         "Time of adoption's first phase: reading manifests, warming pages and planning.");
+  section.add_duration("adoption_plan_us_total", times.plan.get_figures().total,
+                       "The part of the first phase that builds the plan.");
+  section.add_duration("catalog_load_us", times.catalog_load.get_figures().last,
+                       "Time of the last start from a full catalog.");
+  section.add_number("handles_opened_total", figures.opened_handle_count, "Table handles opened.");
+  section.add_number("handles_replaced_total", figures.replaced_handle_count, "Table handles replaced by adoption.");
+  section.add_number("checkpoint_restarts_total", figures.restart_count,
+                     "Starts from a full catalog, including the first.");
+  return section.take_section();
+}
+
+InfoSection describe_checkpoints(const DurationFigures& figures, const InfoState& state) {
+  SectionBuilder section("Checkpoints");
+  section.add_duration("checkpoint_lag_ms", state.checkpoint_lag,
+                       "Time since the node applied the oldest write that is in no adopted checkpoint.");
+  section.add_number("checkpoints_behind", state.are_checkpoints_behind ? 1 : 0,
+                     "1 on a primary whose checkpoint lag exceeds 10 s and ten checkpoint intervals.");
+  section.add_number("checkpoints_written_total", figures.count, "Checkpoints that this node published.");
+  section.add_statistics("checkpoint_write", figures, "Time from a frozen memtable to the published checkpoint.");
+  return section.take_section();
+}
+
+InfoSection describe_clients(const SessionContext& context) {
+  SectionBuilder section("Clients");
+  section.add_number("connected_clients", context.session_count, "Client connections, without replication streams.");
+  section.add_number("connections_rejected_total", context.rejected_connection_count,
+                     "Connections rejected because of --max-clients.");
+  section.add_number("clients_evicted_total", sum_counters(context, std::mem_fn(&WorkerCounters::evicted_clients)),
+                     "Connections closed because of --client-buffer-limit.");
+  section.add_number("reads_total", sum_counters(context, std::mem_fn(&WorkerCounters::reads)), "Reads served.");
+  section.add_number("reads_store_miss_total", sum_counters(context, std::mem_fn(&WorkerCounters::store_misses)),
+                     "Reads that needed a page from the store.");
+  const auto sum_by_code = [&](auto member) {
+    return [&context, member](size_t index) {
+      return sum_counters(context,
+                          [&](const WorkerCounters& counters) -> const Counter& { return (counters.*member)[index]; });
+    };
+  };
+  section.add_error_counts("reads_refused", kRefusalCodes, sum_by_code(&WorkerCounters::refusals),
+                           "Reads refused, by error code.");
+  section.add_number("reads_shed_total", sum_counters(context, std::mem_fn(&WorkerCounters::overload_refusals)),
+                     "Reads refused with UNAVAILABLE because they exceeded the CPU capacity of a reader thread.");
+  section.add_number("writes_total", sum_counters(context, std::mem_fn(&WorkerCounters::writes)),
+                     "Writes and transactions submitted.");
+  section.add_error_counts("writes_failed", kWriteErrorCodes, sum_by_code(&WorkerCounters::write_errors),
+                           "Writes and transactions that got an error reply, by error code.");
+  return section.take_section();
+}
+
+InfoSection describe_security(const SessionContext& context) {
+  const NodeSecurity* security = context.info.security;
+  const std::optional<TlsContext> tls = security != nullptr ? security->get_tls_context() : std::nullopt;
+  SectionBuilder section("Security");
+  section.add_number("auth_failures_total", sum_counters(context, std::mem_fn(&WorkerCounters::failed_logins)),
+                     "Logins that failed.");
+  section.add_number("requests_denied_total", sum_counters(context, std::mem_fn(&WorkerCounters::denied_requests)),
+                     "Requests refused with NOAUTH or NOPERM.");
+  section.add_number("tls_handshake_failures_total", context.failed_handshake_count, "TLS handshakes that failed.");
+  section.add_number("tls_certificate_expiry_timestamp_seconds",
+                     tls ? tls->get_expiry_time().time_since_epoch() / 1s : 0,
+                     "Unix time at which the node's certificate expires; 0 without TLS.");
+  section.add_number(
+      "security_files_valid", security == nullptr || security->is_current() ? 1 : 0,
+      "0 while a changed users file, certificate or password file is invalid and the old one is in use.");
+  return section.take_section();
+}
+
+InfoSection describe_latency(const SessionContext& context) {
+  SectionBuilder section("Latency");
+  const auto add_read_path = [&](const std::string& path, const HistogramCounts& counts) {
+    section.add_text(fmt::format("read_{}_duration", path), format_histogram(counts));
+    section.add_metric({"read_duration_seconds",
+                        "Time from receiving a read to having its reply. The fast path is sampled; the slow path "
+                        "has the reads that waited, ran in several slices or were refused.",
+                        counts,
+                        {{"path", path}}});
+  };
+  add_read_path("fast", sum_histograms(context, &WorkerCounters::fast_read_durations));
+  add_read_path("slow", sum_histograms(context, &WorkerCounters::slow_read_durations));
+  section.add_histogram("write_duration", sum_histograms(context, &WorkerCounters::write_durations),
+                        "Time from submitting a write to having its reply.");
+  return section.take_section();
+}
+
+InfoSection describe_store(const NodeStatus& status, const Engine& engine) {
+  const StoreTraffic& traffic = status.store_traffic;
+  SectionBuilder section("Store");
+  section.add_number("store_requests_total", traffic.request_count, "Requests sent to the store.");
+  section.add_number("store_puts_total", traffic.put_count, "PUT requests sent to the store.");
+  section.add_number("store_bytes_read_total", traffic.bytes_read, "Bytes read from the store.");
+  section.add_number("store_bytes_written_total", traffic.bytes_written, "Bytes written to the store.");
+  section.add_number("log_bytes_total", engine.get_applied_log_bytes(), "Bytes of log applied.");
+  section.add_number("store_failing", status.last_store_error.empty() ? 0 : 1,
+                     "1 if background work failed on the store, after retries, in the last 30 s.");
+  if (!status.last_store_error.empty()) section.add_text("last_store_error", status.last_store_error);
+  return section.take_section();
+}
+
+InfoSection describe_memory(const SessionContext& context, const PageCache& cache, const NodeCondition& condition) {
+  SectionBuilder section("Memory");
+  section.add_number("process_rss_bytes", get_resident_bytes(), "Resident set size.");
+  section.add_number("heap_allocated_bytes", get_allocated_bytes(), "Bytes allocated from the heap.");
+  section.add_number("memory_limit_bytes", context.info.memory_limit_bytes, "The value of --memory-cache.");
+  section.add_number("cache_bytes", cache.get_used_bytes(), "Bytes in the page cache.");
+  section.add_number("cache_capacity_bytes", cache.get_capacity_bytes(),
+                     "What the memory limit leaves for the page cache.");
+  section.add_number("overlay_bytes", condition.overlay_bytes, "Memory of the rows logged after the checkpoint.");
+  section.add_number("client_buffer_bytes", context.budget.get_used_bytes(), "Buffered requests and replies.");
+  return section.take_section();
+}
+
+InfoSection describe_cpu(InfoState& state) {
+  Duration reader_time{};
+  Duration polled_time{};
+  for (const InfoState::ReaderThread& thread : state.reader_threads) {
+    reader_time += read_cpu_clock(thread.cpu_clock);
+    polled_time += thread.loop->get_polled_time();
+  }
+  // The two clocks are not read at one instant, and a counter must not decrease.
+  state.reader_work_time = std::max(state.reader_work_time, reader_time - polled_time);
+  SectionBuilder section("CPU");
+  section.add_duration("process_cpu_ms_total", read_cpu_clock(CLOCK_PROCESS_CPUTIME_ID), "CPU time of all threads.");
+  section.add_duration("reader_cpu_ms_total", state.reader_work_time,
+                       "CPU time of the threads that serve clients, without busy polling.");
+  section.add_duration("reader_poll_ms_total", polled_time, "CPU time of their busy polling.");
+  section.add_number("reader_threads", state.reader_threads.size(), "Threads that serve clients.");
+  return section.take_section();
+}
+
+InfoSection describe_disk_cache(const SecondaryCache* cache) {
+  const SecondaryCacheStatistics statistics = cache != nullptr ? cache->get_statistics() : SecondaryCacheStatistics();
+  SectionBuilder section("Disk");
+  section.add_number("disk_cache_bytes", statistics.used_bytes, "Bytes in the disk cache.");
+  section.add_number("disk_cache_capacity_bytes", statistics.capacity_bytes, "0 without a usable disk cache.");
+  section.add_number("disk_cache_hits_total", statistics.hit_count, "Pages read from the disk cache.");
+  section.add_number("disk_cache_bytes_written_total", statistics.written_bytes, "Bytes written to the disk cache.");
+  section.add_number("disk_cache_errors_total", statistics.error_count,
+                     "Failed system calls and corrupt pages of the disk cache.");
+  return section.take_section();
+}
+
+// Every acknowledged write is servable, so either bound proves freshness.
+Duration get_staleness(const Snapshot& snapshot, TimePoint now) {
+  return now - std::max(snapshot.freshness.acknowledged.time, snapshot.freshness.servable.time);
+}
+
+}  // namespace
+
+InfoSection describe_snapshot(const Snapshot& snapshot, TimePoint now) {
+  const size_t table_count = snapshot.names.get_table_count();
+  SectionBuilder section(kSnapshotSectionName);
+  section.add_number("applied_position", snapshot.point.position, "The log position that reads are served at.");
+  section.add_number("checkpoint_id", snapshot.checkpoint.id, "The adopted checkpoint.");
+  section.add_number("checkpoint_position", snapshot.checkpoint.point.position,
+                     "The log position of the adopted checkpoint.");
+  section.add_number("schema_epoch", snapshot.point.schema_epoch, "Log records that changed the schema.");
+  section.add_text("table_count", table_count);
+  section.add_metric({"tables", "Tables at the applied position.", static_cast<double>(table_count)});
+  section.add_duration("staleness_ms", get_staleness(snapshot, now),
+                       "Age of the newest proof that the node had every acknowledged write.");
+  return section.take_section();
+}
+
+NodeCondition get_node_condition(SessionContext& context) {
+  NodeCondition condition{.status = context.node.get_status(), .is_draining = context.info.is_draining};
+  const ReadSection section(context.info.reader);
+  const Snapshot* snapshot = context.node.get_engine().get_readable_snapshot();
+  if (snapshot == nullptr) return condition;
+  condition.is_serving = true;
+  condition.checkpoint = snapshot->checkpoint;
+  condition.position = snapshot->point.position;
+  condition.overlay_bytes = snapshot->get_overlay_bytes();
+  condition.staleness = get_staleness(*snapshot, context.info.executor->get_time());
+  return condition;
+}
+
+std::vector<InfoSection> collect_info(SessionContext& context) {
+  const NodeCondition condition = get_node_condition(context);
+  const Engine& engine = context.node.get_engine();
+  const PageCache& cache = context.node.get_page_fetcher().get_cache();
+  std::vector<InfoSection> sections = {
+      describe_server(condition, context.info),
+      describe_replication(context.info),
+      describe_adoption(engine, condition),
+      describe_checkpoints(engine.get_background_times().checkpoint.get_figures(), context.info),
+      describe_clients(context),
+      describe_security(context),
+      describe_latency(context),
+      describe_store(condition.status, engine),
+      describe_memory(context, cache, condition),
+      describe_cpu(context.info),
+      describe_disk_cache(cache.get_secondary_cache())};
+  if (condition.is_serving) {
+    const ReadSection section(context.info.reader);
+    sections.push_back(describe_snapshot(*engine.get_readable_snapshot(), context.info.executor->get_time()));
+  }
+  return sections;
+}
+
+}  // namespace fstore

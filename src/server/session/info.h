@@ -1,0 +1,51 @@
+// The state and counters of a node: the one source of INFO, /metrics and /readyz.
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "runtime/metrics/metric.h"
+#include "server/session/session_context.h"
+
+namespace fstore {
+
+struct InfoField {
+  std::string name;
+  std::string value;
+};
+
+struct InfoSection {
+  std::string_view name;
+  std::vector<InfoField> fields;
+  std::vector<Metric> metrics;  // They hold no table name, address of a client or error message.
+};
+
+// The part of a node's state that decides its readiness and its log events.
+struct NodeCondition {
+  NodeStatus status;
+  bool is_serving = false;
+  bool is_draining = false;
+  // The rest is zero while the node is recovering.
+  Checkpoint checkpoint;
+  Position position = 0;
+  size_t overlay_bytes = 0;
+  Duration staleness{};
+
+  [[nodiscard]] bool is_ready() const { return is_serving && status.is_warm && !is_draining; }
+  // The checkpoints that are published but not adopted.
+  [[nodiscard]] uint64_t get_adoption_backlog() const {
+    return is_serving ? status.newest_checkpoint_id - std::min(status.newest_checkpoint_id, checkpoint.id) : 0;
+  }
+};
+
+// collect_info() returns this section only while the node is serving.
+inline constexpr std::string_view kSnapshotSectionName = "Snapshot";
+// Takes no lock.
+InfoSection describe_snapshot(const Snapshot& snapshot, TimePoint now);
+
+// Both are called on `context.info.executor`, never on a reader thread: they take locks of background threads.
+NodeCondition get_node_condition(SessionContext& context);
+std::vector<InfoSection> collect_info(SessionContext& context);
+
+}  // namespace fstore

@@ -1,0 +1,58 @@
+#include "server/session/info_reply.h"
+
+#include <absl/strings/ascii.h>
+
+#include "server/session/commands.h"
+#include "server/session/info.h"
+
+namespace fstore {
+namespace {
+
+bool is_selected(std::string_view section_name, Arguments selection) {
+  const std::string keyword = absl::AsciiStrToUpper(std::string(section_name));
+  return selection.empty() || std::ranges::any_of(selection, [&](std::string_view name) {
+           return is_keyword(name, keyword) || is_keyword(name, "ALL") || is_keyword(name, "DEFAULT") ||
+                  is_keyword(name, "EVERYTHING");
+         });
+}
+
+void append_section(const InfoSection& section, std::string& text) {
+  text += fmt::format("{}# {}\r\n", text.empty() ? "" : "\r\n", section.name);
+  for (const InfoField& field : section.fields) text += fmt::format("{}:{}\r\n", field.name, field.value);
+}
+
+struct PartialInfo {
+  std::string text;
+  bool needs_snapshot_section = false;
+};
+
+PartialInfo format_partial_info(SessionContext& context, Arguments selection) {
+  PartialInfo info;
+  for (const InfoSection& section : collect_info(context)) {
+    if (!is_selected(section.name, selection)) continue;
+    if (section.name == kSnapshotSectionName) {
+      info.needs_snapshot_section = true;
+    } else {
+      append_section(section, info.text);
+    }
+  }
+  return info;
+}
+
+}  // namespace
+
+Task<std::string> produce_info(SessionWorker& worker, OwnedArguments selection) {
+  Promise<PartialInfo> promise;
+  worker.context.info.executor->post([&context = worker.context, promise, names = std::move(selection)]() mutable {
+    promise.set_value(format_partial_info(context, names.get_arguments()));
+  });
+  PartialInfo info = co_await promise.get_future();
+  if (info.needs_snapshot_section) {
+    // Read last, so that the reply has no lower position than a read that this thread has served meanwhile.
+    const ReadSection section(worker.reader);
+    append_section(describe_snapshot(*worker.engine.get_readable_snapshot(), worker.executor.get_time()), info.text);
+  }
+  co_return std::move(info.text);
+}
+
+}  // namespace fstore

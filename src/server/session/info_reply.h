@@ -1,0 +1,14 @@
+#pragma once
+
+#include <string>
+
+#include "server/resp/request_parser.h"
+#include "server/session/session_context.h"
+
+namespace fstore {
+
+// Runs on the worker's executor, and suspends while the monitor collects the fields. Returns the text of INFO with the
+// sections named in `selection`, or all if it is empty.
+Task<std::string> produce_info(SessionWorker& worker, OwnedArguments selection);
+
+}  // namespace fstore

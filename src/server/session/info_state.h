@@ -1,0 +1,44 @@
+#pragma once
+
+#include <ctime>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "runtime/base/reclaimer.h"
+
+namespace fstore {
+
+class EventLoop;
+class NodeSecurity;
+
+// What collect_info() needs beyond the node and the workers' counters. The Monitor maintains it.
+struct InfoState {
+  struct Follower {
+    bool is_connected = false;
+    TimePoint last_seen_time;
+  };
+
+  struct ReaderThread {
+    clockid_t cpu_clock;
+    const EventLoop* loop;
+  };
+
+  InfoState(Executor& info_executor, Reclaimer& reclaimer) : executor(&info_executor), reader(reclaimer) {}
+
+  // Runs collect_info(), and is the only user of the other members. It changes only before the first session.
+  Executor* executor;
+  Reclaimer::Reader reader;
+  TimePoint start_time = executor->get_time();
+  std::string advertised_address;
+  size_t memory_limit_bytes = 0;
+  const NodeSecurity* security = nullptr;
+  bool is_draining = false;
+  Duration checkpoint_lag{};            // For how long the oldest applied write has been in no adopted checkpoint.
+  bool are_checkpoints_behind = false;  // On the primary, the lag is far above the checkpoint interval.
+  std::map<std::string, Follower> followers;  // By advertised address. Only the primary has any.
+  std::vector<ReaderThread> reader_threads;
+  Duration reader_work_time{};  // The highest value reported.
+};
+
+}  // namespace fstore

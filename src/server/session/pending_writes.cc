@@ -1,0 +1,75 @@
+#include "server/session/pending_writes.h"
+
+#include "server/resp/reply_writer.h"
+#include "server/session/commands.h"
+
+namespace fstore {
+namespace {
+
+using Outcome = WriteResult::Outcome;
+
+constexpr size_t kMaxWriteCount = 8192;
+constexpr size_t kMaxWriteBytes = 16 * kMiB;
+
+std::string describe_failure(const WriteResult& result) {
+  switch (result.outcome) {
+    case Outcome::kNoTable:
+      return format_missing_table_error(result.position, result.detail);
+    case Outcome::kTableExists:
+      return fmt::format("EXISTS position={} table {} exists already", result.position, quote_text(result.detail));
+    case Outcome::kLeaseConflict:
+      return fmt::format("CONFLICT position={} {}", result.position, result.detail);
+    case Outcome::kConflict:
+      return fmt::format("CONFLICT position={} the condition on a row of table {} does not hold", result.position,
+                         quote_text(result.detail));
+    case Outcome::kReadOnly:
+      return fmt::format("READONLY primary={} this node is not the primary",
+                         result.detail.empty() ? "unknown" : result.detail);
+    case Outcome::kLoading:
+      return "LOADING " + (result.detail.empty() ? "the node is recovering" : result.detail);
+    case Outcome::kUnavailable:
+      return "UNAVAILABLE " + result.detail;
+    default:
+      return "INDETERMINATE " + result.detail;
+  }
+}
+
+}  // namespace
+
+void PendingWrites::add_write(Future<WriteResult> result, std::optional<size_t> command_count, size_t byte_count) {
+  if (!is_empty()) byte_count += get_following_replies().size();
+  writes_.push_back({std::move(result), command_count, byte_count, {}});
+  byte_count_ += byte_count;
+}
+
+bool PendingWrites::is_full() const {
+  return !is_empty() &&
+         (writes_.size() >= kMaxWriteCount || byte_count_ + writes_.back().following_replies.size() >= kMaxWriteBytes);
+}
+
+Position PendingWrites::move_oldest_reply(std::string& output, WorkerCounters& counters) {
+  Write& write = writes_.front();
+  const WriteResult result = write.result.take_value();
+  ReplyWriter writer(output, Protocol::kResp2);  // These replies are the same in both versions.
+  if (result.new_lease != 0) {
+    writer.write_array_header(2);
+    writer.write_integer(result.position);
+    writer.write_integer(result.new_lease);
+  } else if (result.outcome == Outcome::kCommitted) {
+    if (write.command_count) writer.write_array_header(*write.command_count);
+    for (size_t index = 0; index < write.command_count.value_or(1); ++index) writer.write_integer(result.position);
+  } else {
+    const std::string error = describe_failure(result);
+    writer.write_error(error);
+    for (size_t index = 0; index < kWriteErrorCodes.size(); ++index) {
+      if (error.starts_with(kWriteErrorCodes[index])) counters.write_errors[index].increment();
+    }
+  }
+  counters.write_durations.record_duration(get_current_time() - write.submit_time);
+  output.append(write.following_replies);
+  byte_count_ -= write.byte_count;
+  writes_.pop_front();
+  return result.outcome <= Outcome::kConflict ? result.position : 0;
+}
+
+}  // namespace fstore

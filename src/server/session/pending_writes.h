@@ -1,0 +1,43 @@
+#pragma once
+
+#include <list>
+#include <optional>
+#include <string>
+
+#include "cluster/primary/write.h"
+#include "runtime/base/future.h"
+#include "server/session/session_context.h"
+
+namespace fstore {
+
+// The submitted writes of one session that await their replies, oldest first.
+class PendingWrites {
+ public:
+  // `command_count` is present for EXEC, whose reply repeats the position.
+  void add_write(Future<WriteResult> result, std::optional<size_t> command_count, size_t byte_count);
+
+  [[nodiscard]] bool is_empty() const { return writes_.empty(); }
+  // The session then executes no further request.
+  [[nodiscard]] bool is_full() const;
+
+  // The remaining methods require !is_empty().
+  // Holds the replies, such as QUEUED, that are known already but must follow that of the newest write.
+  std::string& get_following_replies() { return writes_.back().following_replies; }
+  Future<WriteResult>& get_oldest_result() { return writes_.front().result; }
+  // Requires that the oldest result is ready. Returns the position in the reply, or 0.
+  Position move_oldest_reply(std::string& output, WorkerCounters& counters);
+
+ private:
+  struct Write {
+    Future<WriteResult> result;
+    std::optional<size_t> command_count;
+    size_t byte_count;  // Includes the following replies of the previous write.
+    std::string following_replies;
+    TimePoint submit_time = get_current_time();
+  };
+
+  std::list<Write> writes_;
+  size_t byte_count_ = 0;
+};
+
+}  // namespace fstore

@@ -1,0 +1,88 @@
+#include "server/session/transaction_builder.h"
+
+#include "server/session/lease_commands.h"
+
+namespace fstore {
+
+Status TransactionBuilder::add_command(const Command& command, Arguments arguments) {
+  using enum Mutation::Type;
+  for (const std::string_view argument : arguments.subspan(1)) argument_bytes_ += argument.size();
+  if (argument_bytes_ > kMaxTransactionBytes) {
+    return make_size_error("transaction", argument_bytes_, kMaxTransactionBytes);
+  }
+  ++command_count_;
+  const std::string_view table = arguments.size() > 1 ? arguments[1] : "";
+  switch (command.id) {
+    case CommandId::kLeaseBegin:
+    case CommandId::kLeaseRenew:
+    case CommandId::kLeaseEnd:
+    case CommandId::kImportCommit:
+      return add_lease_command(command, arguments);
+    case CommandId::kRowPut:
+      if (arguments.size() % 2 != 0) return make_arity_error(command.name);
+      for (size_t index = 2; index < arguments.size(); index += 2) {
+        FSTORE_RETURN_IF_ERROR(add_mutation(kPutRow, table, arguments[index], arguments[index + 1]));
+      }
+      return {};
+    case CommandId::kRowDelete:
+      for (const std::string_view key : arguments.subspan(2)) {
+        FSTORE_RETURN_IF_ERROR(add_mutation(kDeleteRow, table, key));
+      }
+      return {};
+    case CommandId::kRowCompareAndSet:
+      return add_compare_and_set(arguments);
+    case CommandId::kTableRename:
+      FSTORE_RETURN_IF_ERROR(validate_table_name(arguments[2]));
+      return add_mutation(kRenameTable, table, {}, arguments[2]);
+    case CommandId::kTableTruncate:
+      return add_mutation(kTruncateTable, table);
+    default:
+      for (const std::string_view name : arguments.subspan(1)) {
+        FSTORE_RETURN_IF_ERROR(add_mutation(command.id == CommandId::kTableCreate ? kCreateTable : kDropTable, name));
+      }
+      return {};
+  }
+}
+
+Status TransactionBuilder::add_lease_command(const Command& command, Arguments arguments) {
+  Result<Transaction> mutations = parse_lease_command(command, arguments);
+  FSTORE_RETURN_IF_ERROR(mutations);
+  for (Mutation& mutation : *mutations) FSTORE_RETURN_IF_ERROR(append_mutation(std::move(mutation)));
+  return {};
+}
+
+Status TransactionBuilder::add_compare_and_set(Arguments arguments) {
+  using enum Mutation::Type;
+  const std::string_view table = arguments[1];
+  const std::string_view key = arguments[2];
+  const bool expects_value = is_keyword(arguments[3], "EXPECT");
+  const Arguments action = arguments.subspan(expects_value ? 5 : 4);
+  const bool is_put = action.size() == 2 && is_keyword(action[0], "PUT");
+  const bool is_delete = action.size() == 1 && is_keyword(action[0], "DEL");
+  if ((!expects_value && !is_keyword(arguments[3], "ABSENT")) || (!is_put && !is_delete)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "syntax error: expected ROW.CAS table key (EXPECT old | ABSENT) (PUT value | DEL)");
+  }
+  FSTORE_RETURN_IF_ERROR(expects_value ? add_mutation(kExpectValue, table, key, arguments[4])
+                                       : add_mutation(kExpectAbsent, table, key));
+  return is_put ? add_mutation(kPutRow, table, key, action[1]) : add_mutation(kDeleteRow, table, key);
+}
+
+Status TransactionBuilder::add_mutation(Mutation::Type type, std::string_view table, std::string_view key,
+                                        std::string_view value) {
+  FSTORE_RETURN_IF_ERROR(validate_table_name(table));
+  FSTORE_RETURN_IF_ERROR(validate_key(key));
+  if (value.size() > kMaxValueBytes) return make_size_error("value", value.size(), kMaxValueBytes);
+  return append_mutation({type, std::string(table), std::string(key), std::string(value)});
+}
+
+Status TransactionBuilder::append_mutation(Mutation mutation) {
+  if (mutations_.size() == kMaxMutationCount) {
+    return make_error(ErrorCode::kInvalidArgument, "transaction exceeds the limit of {} operations", kMaxMutationCount);
+  }
+  memory_bytes_ += sizeof(Mutation) + mutation.table.size() + mutation.key.size() + mutation.value.size();
+  mutations_.push_back(std::move(mutation));
+  return {};
+}
+
+}  // namespace fstore

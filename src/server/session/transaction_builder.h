@@ -1,0 +1,36 @@
+#pragma once
+
+#include "cluster/primary/write.h"
+#include "server/session/commands.h"
+
+namespace fstore {
+
+inline constexpr size_t kMaxTransactionBytes = 64 * kMiB;
+inline constexpr size_t kMaxMutationCount = size_t{1} << 20;
+
+// Translates write commands into the mutations of one transaction, and enforces the limits.
+class TransactionBuilder {
+ public:
+  // `command` is in CommandGroup::kWrite and accepts the number of `arguments`. After a failure the transaction is
+  // incomplete and must not be submitted.
+  Status add_command(const Command& command, Arguments arguments);
+
+  [[nodiscard]] size_t get_command_count() const { return command_count_; }
+  [[nodiscard]] size_t get_memory_bytes() const { return memory_bytes_; }
+  Transaction take_transaction() { return std::move(mutations_); }
+
+ private:
+  Status add_lease_command(const Command& command, Arguments arguments);
+  Status add_compare_and_set(Arguments arguments);
+  Status add_mutation(Mutation::Type type, std::string_view table, std::string_view key = {},
+                      std::string_view value = {});
+
+  Status append_mutation(Mutation mutation);
+
+  Transaction mutations_;
+  size_t command_count_ = 0;
+  size_t argument_bytes_ = 0;
+  size_t memory_bytes_ = 0;
+};
+
+}  // namespace fstore

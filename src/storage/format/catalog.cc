@@ -1,0 +1,40 @@
+#include "storage/format/catalog.h"
+
+#include <utility>
+
+namespace fstore {
+
+void Catalog::apply_manifest(Manifest manifest) {
+  checkpoint = manifest.checkpoint;
+  for (CatalogEntry& entry : manifest.tables) {
+    const TableId table = entry.id;
+    tables.insert_or_assign(tables.end(), table, std::move(entry));
+  }
+  for (const TableId table : manifest.dropped_tables) tables.erase(table);
+  for (const PackUsage& usage : manifest.packs) {
+    if (usage.live_bytes == 0) {
+      packs.erase(usage.pack);
+    } else {
+      packs.insert_or_assign(usage.pack, usage);
+    }
+  }
+  unreleased_subtrees = std::move(manifest.unreleased_subtrees);
+  for (const Lease& lease : manifest.leases) apply_lease(lease, leases);
+}
+
+std::vector<Manifest> Catalog::split_into_shards(size_t max_entry_count) const {
+  std::vector<Manifest> shards{{.checkpoint = checkpoint}};
+  const auto get_open_shard = [&]() -> Manifest& {
+    if (shards.back().tables.size() + shards.back().packs.size() >= max_entry_count) {
+      shards.push_back({.checkpoint = checkpoint});
+    }
+    return shards.back();
+  };
+  for (const auto& [id, entry] : tables) get_open_shard().tables.push_back(entry);
+  for (const auto& [id, usage] : packs) get_open_shard().packs.push_back(usage);
+  shards.back().unreleased_subtrees = unreleased_subtrees;
+  for (const auto& [id, lease] : leases) shards.back().leases.push_back(lease);
+  return shards;
+}
+
+}  // namespace fstore

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <vector>
+
+#include "storage/format/manifest.h"
+
+namespace fstore {
+
+// The metadata that results from a sequence of manifests: complete if the sequence starts at a full catalog,
+// otherwise the union of their changes.
+struct Catalog {
+  Checkpoint checkpoint;
+  absl::btree_map<TableId, CatalogEntry> tables;
+  absl::btree_map<PackId, PackUsage> packs;
+  std::vector<Subtree> unreleased_subtrees;
+  Leases leases;
+
+  void apply_manifest(Manifest manifest);
+  // Returns manifests that together rebuild this catalog.
+  [[nodiscard]] std::vector<Manifest> split_into_shards(size_t max_entry_count) const;
+};
+
+}  // namespace fstore

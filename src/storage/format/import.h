@@ -1,0 +1,31 @@
+// What an importer hands to the primary once its packs are in the store.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "storage/format/lease.h"
+#include "storage/format/manifest.h"
+
+namespace fstore {
+
+struct ImportedTable {
+  TableId id = 0;  // One of the kImportTableCount from get_first_import_table().
+  std::string name;
+  Tree base;
+
+  static void visit_fields(auto& self, auto& archive) { archive(self.id, self.name, self.base); }
+};
+
+struct ImportContents {
+  static constexpr ObjectType kType = ObjectType::kImportContents;
+  std::vector<ImportedTable> tables;
+  std::vector<PackUsage> packs;  // The live bytes are exactly those of the tables' pages. Other packs are garbage.
+
+  static void visit_fields(auto& self, auto& archive) { archive(self.tables, self.packs); }
+};
+
+// Checks everything that needs no page: that ids are unique and belong to `import`, and that the byte counts agree.
+Status validate_import_contents(const ImportContents& contents, LeaseId import);
+
+}  // namespace fstore

@@ -1,0 +1,56 @@
+#include "storage/format/log_segment.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "storage/format/manifest.h"
+
+namespace fstore {
+namespace {
+
+bool is_valid_operation(const Operation& operation) {
+  if (!operation.changes_schema()) {
+    return operation.key.size() <= kMaxKeyBytes && operation.value.size() <= kMaxValueBytes;
+  }
+  if (operation.key.size() > kMaxTableNameBytes) return false;
+  switch (operation.type) {
+    case OperationType::kAttachTable:
+      return decode_value<Tree>(operation.value).has_value();
+    case OperationType::kAttachPacks:
+      return decode_value<std::vector<PackUsage>>(operation.value).has_value();
+    case OperationType::kSetLease:
+      return decode_value<Lease>(operation.value).has_value();
+    default:
+      return operation.type <= OperationType::kRenameTable && operation.value.size() <= kMaxTableNameBytes;
+  }
+}
+
+}  // namespace
+
+bool Segment::is_valid() const {
+  return std::ranges::all_of(records,
+                             [](const LogRecord& record) { return std::ranges::all_of(record, is_valid_operation); });
+}
+
+Result<Segment> decode_segment(SharedBytes bytes) {
+  Result<Segment> segment = decode_object<Segment>(*bytes);
+  if (segment) segment->bytes = std::move(bytes);
+  return segment;
+}
+
+void SegmentBuilder::add_record(const LogRecord& record) {
+  FSTORE_CHECK(std::ranges::all_of(record, is_valid_operation));
+  Encoder{records_}(record);
+  ++record_count_;
+}
+
+SharedBytes SegmentBuilder::finish_segment(const SegmentHeader& header) {
+  std::string bytes = begin_envelope(Segment::kType);
+  Encoder{bytes}(header, std::exchange(record_count_, 0));
+  bytes.reserve(bytes.size() + records_.size() + kEnvelopeBytes);
+  bytes.append(std::exchange(records_, {}));
+  finish_envelope(bytes);
+  return share_bytes(std::move(bytes));
+}
+
+}  // namespace fstore

@@ -1,0 +1,85 @@
+// The two kinds of log object: segments of committed records, and the seal that ends a term.
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "storage/format/coding.h"
+#include "storage/format/types.h"
+
+namespace fstore {
+
+// Truncation is logged as kDropTable followed by kCreateTable with a new id.
+enum class OperationType : uint8_t {
+  kPutRow,
+  kDeleteRow,
+  kCreateTable,
+  kDropTable,
+  kRenameTable,
+  kAttachTable,  // Creates a table from imported pages. `value` is its Tree.
+  kAttachPacks,  // `value` lists the PackUsage of the tables that the record attaches.
+  kSetLease,     // `value` is the Lease, and `table` the last id that it reserves.
+};
+
+// Operations are validated and resolved to table ids by the primary, so applying one cannot fail.
+struct Operation {
+  OperationType type = OperationType::kPutRow;
+  TableId table = 0;
+  std::string_view key;    // The row's key, or the table's (old) name.
+  std::string_view value;  // The row's value, the table's new name, or an encoded structure.
+
+  [[nodiscard]] bool changes_schema() const { return type >= OperationType::kCreateTable; }
+  static void visit_fields(auto& self, auto& archive) { archive(self.type, self.table, self.key, self.value); }
+};
+
+// One write command or transaction. It has one position.
+using LogRecord = std::vector<Operation>;
+
+// A segment is written only once the one this many sequences before it is in the store.
+inline constexpr size_t kMaxSegmentsInFlight = 32;
+
+struct SegmentHeader {
+  uint64_t database_id = 0;
+  LogSlot slot;
+  Position previous_position = 0;  // The records have the positions that follow it.
+  bool ends_with_cut = false;      // A checkpoint may be taken at the end of this segment.
+
+  static void visit_fields(auto& self, auto& archive) {
+    archive(self.database_id, self.slot, self.previous_position, self.ends_with_cut);
+  }
+};
+
+struct Segment {
+  static constexpr ObjectType kType = ObjectType::kSegment;
+  SegmentHeader header;
+  std::vector<LogRecord> records;
+  SharedBytes bytes;  // The encoded segment, which the operations point into.
+
+  [[nodiscard]] bool is_valid() const;
+  static void visit_fields(auto& self, auto& archive) { archive(self.header, self.records); }
+};
+
+Result<Segment> decode_segment(SharedBytes bytes);
+
+class SegmentBuilder {
+ public:
+  void add_record(const LogRecord& record);
+  [[nodiscard]] size_t get_record_count() const { return record_count_; }
+  [[nodiscard]] size_t get_byte_count() const { return records_.size(); }
+  // Returns the encoded segment and empties the builder.
+  SharedBytes finish_segment(const SegmentHeader& header);
+
+ private:
+  std::string records_;
+  size_t record_count_ = 0;
+};
+
+// Occupies the first free slot of a term, so that the term's primary can commit nothing more. Its payload is empty:
+// every seal has the same bytes, and a listing tells it from a segment by its size, kEnvelopeBytes.
+struct Seal {
+  static constexpr ObjectType kType = ObjectType::kSeal;
+  static void visit_fields(auto& /*self*/, auto& /*archive*/) {}
+};
+
+}  // namespace fstore

@@ -1,0 +1,130 @@
+// The versioned metadata of checkpoints.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "storage/format/lease.h"
+#include "storage/format/object_keys.h"
+#include "storage/format/page.h"
+
+namespace fstore {
+
+struct Subtree {
+  PageReference page;
+  uint8_t level = 0;  // 0 for a leaf.
+
+  bool operator==(const Subtree&) const = default;
+  static void visit_fields(auto& self, auto& archive) { archive(self.page, self.level); }
+};
+
+inline Subtree get_child_subtree(PageView page, size_t index) {
+  return {page.get_child(index), static_cast<uint8_t>(page.get_level() - 1)};
+}
+
+// An immutable B+tree.
+struct Tree {
+  Subtree root;
+  uint64_t byte_count = 0;  // Of all its pages.
+  uint64_t row_count = 0;   // Deletions included.
+
+  [[nodiscard]] bool is_empty() const { return row_count == 0; }
+  bool operator==(const Tree&) const = default;
+  static void visit_fields(auto& self, auto& archive) {
+    archive(self.row_count);
+    if (!self.is_empty()) archive(self.byte_count, self.root);
+  }
+};
+
+// The checkpointed rows of a table. A row in a run hides the same key in older runs and in the base.
+struct TableDescriptor {
+  Tree base;               // Holds no deletions.
+  std::vector<Tree> runs;  // Newest first; none is empty.
+
+  [[nodiscard]] bool is_empty() const { return base.is_empty() && runs.empty(); }
+  bool operator==(const TableDescriptor&) const = default;
+  static void visit_fields(auto& self, auto& archive) { archive(self.base, self.runs); }
+};
+
+struct CatalogEntry {
+  TableId id = 0;
+  std::string name;
+  TableDescriptor descriptor;
+
+  static void visit_fields(auto& self, auto& archive) { archive(self.id, self.name, self.descriptor); }
+};
+
+struct PackUsage {
+  PackId pack = 0;
+  uint32_t total_bytes = 0;  // Of its pages.
+  uint32_t live_bytes = 0;   // Of the pages still referenced. 0 removes the pack from the catalog.
+
+  static void visit_fields(auto& self, auto& archive) { archive(self.pack, self.total_bytes, self.live_bytes); }
+};
+
+// Exactly the log prefix up to `point`. Ids are consecutive; 0 is the empty database.
+struct Checkpoint {
+  uint64_t id = 0;
+  LogPoint point;
+
+  bool operator==(const Checkpoint&) const = default;
+  static void visit_fields(auto& self, auto& archive) { archive(self.id, self.point); }
+};
+
+// What a checkpoint changed since the previous one. A shard of the full catalog has the same format, and lists part
+// of the changes since the empty database.
+struct Manifest {
+  static constexpr ObjectType kType = ObjectType::kManifest;
+  Checkpoint checkpoint;
+  std::vector<CatalogEntry> tables;
+  std::vector<TableId> dropped_tables;
+  std::vector<PackUsage> packs;
+  // Complete, not a difference: the pages of dropped tables that still count as live.
+  std::vector<Subtree> unreleased_subtrees;
+  std::vector<Lease> leases;
+
+  static void visit_fields(auto& self, auto& archive) {
+    archive(self.checkpoint, self.tables, self.dropped_tables, self.packs, self.unreleased_subtrees, self.leases);
+  }
+};
+
+// The parameters that decide which pages an update of a table writes. journal/table-layout.md has the measurements.
+struct TableLayout {
+  uint32_t page_bytes = 8 * kKiB;
+  uint32_t max_run_count = 4;
+  // Runs merge into the base when they reach this size, or a quarter of the base. 0 merges at every checkpoint.
+  uint32_t merge_threshold_bytes = 256 * kKiB;
+
+  [[nodiscard]] bool is_valid() const { return page_bytes > 0 && max_run_count > 0; }
+  static void visit_fields(auto& self, auto& archive) {
+    archive(self.page_bytes, self.max_run_count, self.merge_threshold_bytes);
+  }
+};
+
+struct TablePages {
+  TableId table = 0;
+  std::vector<PageReference> updated;    // Written for the table's new rows, in order.
+  std::vector<PageReference> relocated;  // Interior pages rewritten because a descendant moved to another pack.
+  std::vector<PageKey> obsolete;
+
+  static void visit_fields(auto& self, auto& archive) {
+    archive(self.table, self.updated, self.relocated, self.obsolete);
+  }
+};
+
+// The pages that a checkpoint wrote and replaced. It serves only to keep caches warm.
+struct PageList {
+  static constexpr ObjectType kType = ObjectType::kPageList;
+  TableLayout layout;
+  std::vector<TablePages> tables;
+
+  // A table's second entry, which follows its first, has the pages of a merge of part of its oldest run into its base.
+  // `entry` is an element of `tables`.
+  [[nodiscard]] bool is_merge_step(const TablePages& entry) const {
+    return &entry != tables.data() && (&entry - 1)->table == entry.table;
+  }
+  [[nodiscard]] bool is_valid() const { return layout.is_valid(); }
+  static void visit_fields(auto& self, auto& archive) { archive(self.layout, self.tables); }
+};
+
+}  // namespace fstore

@@ -1,0 +1,74 @@
+#include "storage/format/object_keys.h"
+
+#include <fmt/core.h>
+
+#include <charconv>
+#include <utility>
+
+namespace fstore {
+namespace {
+
+constexpr size_t kTermDigits = 10;
+constexpr size_t kNumberDigits = 16;
+
+std::string format_key(std::string_view directory, Term term, uint64_t number, std::string_view suffix = "") {
+  return fmt::format("{}{:0{}}/{:0{}}{}", directory, term, kTermDigits, number, kNumberDigits, suffix);
+}
+
+// Parses the start of `key` as the output of format_key().
+std::optional<std::pair<Term, uint64_t>> parse_key(std::string_view directory, std::string_view key) {
+  if (key.size() < directory.size() + kTermDigits + 1 + kNumberDigits) return std::nullopt;
+  Term term = 0;
+  uint64_t number = 0;
+  const char* digits = key.data() + directory.size();
+  std::from_chars(digits, digits + kTermDigits, term);
+  digits += kTermDigits + 1;
+  std::from_chars(digits, digits + kNumberDigits, number);
+  if (!key.starts_with(format_key(directory, term, number))) return std::nullopt;
+  return std::pair(term, number);
+}
+
+}  // namespace
+
+std::string get_log_key(LogSlot slot) { return format_key("log/", slot.term, slot.sequence); }
+
+std::string get_pack_key(PackId pack) { return format_key("packs/", get_pack_term(pack), static_cast<uint32_t>(pack)); }
+
+std::string get_pack_key_prefix(PackId pack) {
+  const std::string key = get_pack_key(pack);
+  return key.substr(0, key.size() - kNumberDigits);
+}
+
+std::string get_manifest_key(CheckpointName checkpoint) {
+  return format_key("checkpoints/", checkpoint.term, checkpoint.id, ".manifest");
+}
+
+std::string get_page_list_key(CheckpointName checkpoint) {
+  return format_key("checkpoints/", checkpoint.term, checkpoint.id, ".pages");
+}
+
+std::string get_catalog_shard_key(CheckpointName checkpoint, uint32_t shard_index) {
+  return format_key("checkpoints/", checkpoint.term, checkpoint.id, fmt::format(".catalog-{}", shard_index));
+}
+
+std::optional<LogSlot> parse_log_key(std::string_view key) {
+  const auto fields = parse_key("log/", key);
+  if (!fields) return std::nullopt;
+  const LogSlot slot{fields->first, fields->second};
+  return get_log_key(slot) == key ? std::optional(slot) : std::nullopt;
+}
+
+std::optional<PackId> parse_pack_key(std::string_view key) {
+  const auto fields = parse_key("packs/", key);
+  if (!fields) return std::nullopt;
+  const PackId pack = make_pack_id(fields->first, static_cast<uint32_t>(fields->second));
+  return get_pack_key(pack) == key ? std::optional(pack) : std::nullopt;
+}
+
+std::optional<CheckpointName> parse_checkpoint_key(std::string_view key) {
+  const auto fields = parse_key("checkpoints/", key);
+  if (!fields) return std::nullopt;
+  return CheckpointName{fields->first, fields->second};
+}
+
+}  // namespace fstore

@@ -1,0 +1,35 @@
+// The names of objects under a database's prefix. No name is ever reused for other content.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "storage/format/types.h"
+
+namespace fstore {
+
+inline constexpr std::string_view kRootKey = "root";
+// Replaced in place, like the root. It is only a hint for prewarming.
+inline constexpr std::string_view kHotSetKey = "hot-set";
+
+// A deposed primary can write a checkpoint id that its successor also writes, so the term is part of the name.
+struct CheckpointName {
+  Term term = 0;
+  uint64_t id = 0;
+};
+
+std::string get_log_key(LogSlot slot);
+std::string get_pack_key(PackId pack);
+// The common prefix of the keys of `pack` and of all other packs of its term or import.
+std::string get_pack_key_prefix(PackId pack);
+std::string get_manifest_key(CheckpointName checkpoint);
+std::string get_page_list_key(CheckpointName checkpoint);
+std::string get_catalog_shard_key(CheckpointName checkpoint, uint32_t shard_index);
+
+// The inverses. They return nothing for any other key.
+std::optional<LogSlot> parse_log_key(std::string_view key);
+std::optional<PackId> parse_pack_key(std::string_view key);
+std::optional<CheckpointName> parse_checkpoint_key(std::string_view key);
+
+}  // namespace fstore

@@ -1,0 +1,131 @@
+#include "storage/format/page.h"
+
+#include <algorithm>
+#include <array>
+#include <vector>
+
+#include "storage/format/object_keys.h"
+
+namespace fstore {
+namespace {
+
+using Header = PageView::Header;
+
+// Order-preserving: a smaller tag implies a smaller key, among keys that share the prefix.
+uint32_t get_interior_tag(std::string_view key, size_t prefix_length) {
+  std::array<char, sizeof(uint32_t)> bytes{};
+  key.copy(bytes.data(), bytes.size(), std::min(prefix_length, key.size()));
+  return __builtin_bswap32(load_fixed<uint32_t>(bytes.data()));
+}
+
+// Returns the first index in [begin, end) at which `is_before` is false.
+size_t find_partition_point(size_t begin, size_t end, auto is_before) {
+  size_t length = end - begin;
+  if (length == 0) return begin;
+  for (; length > 1; length -= length / 2) begin += is_before(begin + length / 2 - 1) ? length / 2 : 0;
+  return begin + (is_before(begin) ? 1 : 0);
+}
+
+void append_offsets_and_entries(std::span<const Row> rows, std::string& output) {
+  size_t offset = output.size() + (rows.size() + 1) * sizeof(uint32_t);
+  for (const Row& row : rows) {
+    append_fixed(output, static_cast<uint32_t>(offset));
+    offset += sizeof(uint16_t) + row.key.size() + row.value.size();
+  }
+  append_fixed(output, static_cast<uint32_t>(offset));
+  output.reserve(offset);
+  for (const Row& row : rows) {
+    append_fixed(output, static_cast<uint16_t>(row.key.size() | (row.is_deleted ? PageView::kDeletedBit : 0)));
+    output.append(row.key).append(row.value);
+  }
+}
+
+bool has_valid_structure(std::string_view bytes) {
+  const auto header = load_fixed<Header>(bytes.data());
+  const size_t entry_count = header.entry_count;
+  const size_t offsets_begin = sizeof(Header) + size_t{header.filter_word_count} * sizeof(uint64_t) +
+                               entry_count * PageView::get_tag_bytes(header.level);
+  size_t begin = offsets_begin + (entry_count + 1) * sizeof(uint32_t);
+  if (entry_count == 0 || begin > bytes.size() || load_fixed<uint32_t>(&bytes[offsets_begin]) != begin) return false;
+  for (size_t index = 1; index <= entry_count; ++index) {
+    const size_t end = load_fixed<uint32_t>(&bytes[offsets_begin + index * sizeof(uint32_t)]);
+    if (end > bytes.size() || end < begin + sizeof(uint16_t)) return false;
+    const size_t key_length = load_fixed<uint16_t>(&bytes[begin]) & ~PageView::kDeletedBit;
+    const size_t key_end = begin + sizeof(uint16_t) + key_length;
+    if (key_end > end || key_length < header.prefix_length) return false;
+    if (header.level > 0 && end - key_end != sizeof(PageReference)) return false;
+    begin = end;
+  }
+  return begin == bytes.size();
+}
+
+}  // namespace
+
+size_t PageView::count_keys_below(std::string_view key) const {
+  return find_partition_point(0, get_entry_count(), [&](size_t index) { return get_key(index) < key; });
+}
+
+size_t PageView::find_child_index(std::string_view key) const {
+  const Header header = get_header();
+  const int prefix_order = key.substr(0, header.prefix_length).compare(get_key(0).substr(0, header.prefix_length));
+  if (prefix_order != 0) return prefix_order < 0 ? 0 : header.entry_count - 1;
+  const uint32_t tag = get_interior_tag(key, header.prefix_length);
+  const char* tags = get_tags();
+  const size_t count = find_partition_point(0, header.entry_count, [&](size_t index) {
+    const auto entry_tag = load_fixed<uint32_t>(tags + index * sizeof(uint32_t));
+    return entry_tag == tag ? get_key(index) <= key : entry_tag < tag;
+  });
+  return std::max<size_t>(count, 1) - 1;
+}
+
+Status verify_page(std::string_view bytes, const PageReference& reference) {
+  const auto describe_page = [&] {
+    return fmt::format("page at offset {} of {}", reference.offset, get_pack_key(reference.pack));
+  };
+  if (const uint64_t actual = compute_hash(bytes); actual != reference.key.checksum) {
+    return make_error(ErrorCode::kCorrupt, "{}: checksum mismatch: expected {:016x}, actual {:016x}", describe_page(),
+                      reference.key.checksum, actual);
+  }
+  if (bytes.size() < sizeof(Header) || bytes.front() != kFormatVersion || !has_valid_structure(bytes)) {
+    return make_error(ErrorCode::kCorrupt, "{}: not a page of format version {}", describe_page(), kFormatVersion);
+  }
+  return {};
+}
+
+void build_leaf_page(std::span<const Row> rows, std::string& output) {
+  output.clear();
+  append_fixed(output, Header{kFormatVersion, 0, 0, static_cast<uint32_t>(rows.size()), 0});
+  for (const Row& row : rows) output.push_back(PageView::get_leaf_tag(compute_hash(row.key)));
+  append_offsets_and_entries(rows, output);
+}
+
+void build_interior_page(uint8_t level, std::span<const ChildEntry> children, std::span<const Row> filter_rows,
+                         std::string& output) {
+  std::vector<uint64_t> filter(count_filter_words(filter_rows.size()));
+  for (const Row& row : filter_rows) {
+    const uint64_t hash = compute_hash(row.key);
+    filter[get_filter_word_index(hash, filter.size())] |= get_filter_mask(hash);
+  }
+  const std::string& first_key = children.front().first_key;
+  const auto prefix_length =
+      static_cast<uint16_t>(std::ranges::mismatch(first_key, children.back().first_key).in1 - first_key.begin());
+
+  output.clear();
+  append_fixed(output, Header{kFormatVersion, level, prefix_length, static_cast<uint32_t>(children.size()),
+                              static_cast<uint32_t>(filter.size())});
+  for (const uint64_t word : filter) append_fixed(output, word);
+  std::vector<Row> entries;
+  entries.reserve(children.size());
+  for (const ChildEntry& child : children) {
+    append_fixed(output, get_interior_tag(child.first_key, prefix_length));
+    entries.push_back({child.first_key, {reinterpret_cast<const char*>(&child.page), sizeof child.page}});
+  }
+  append_offsets_and_entries(entries, output);
+}
+
+void replace_child(std::string& interior_page, size_t index, const PageReference& child) {
+  const ptrdiff_t offset = PageView(interior_page.data()).get_row(index).value.data() - interior_page.data();
+  std::memcpy(interior_page.data() + offset, &child, sizeof child);
+}
+
+}  // namespace fstore

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "storage/format/manifest.h"
+
+namespace fstore {
+
+// The only mutable object. It changes by compare-and-swap and never repeats a value.
+struct Root {
+  static constexpr ObjectType kType = ObjectType::kRoot;
+
+  uint64_t database_id = 0;  // Random.
+  uint64_t version = 0;      // Increases with every update.
+  Term term = 0;
+  std::string primary_address;
+  uint64_t primary_nonce = 0;  // Random, so that the updates of two candidates differ.
+  Checkpoint checkpoint;       // The newest one.
+
+  // The full catalog is that of this checkpoint; the manifests after it lead to the newest.
+  uint64_t catalog_checkpoint_id = 0;
+  uint32_t catalog_shard_count = 0;
+  // The terms that wrote the retained checkpoints. The last is the newest checkpoint's.
+  std::vector<Term> checkpoint_terms;
+
+  // Log slots with a lower sequence may have been deleted.
+  [[nodiscard]] uint64_t get_log_floor() const { return checkpoint.point.next_slot.sequence; }
+
+  [[nodiscard]] bool retains_checkpoint(uint64_t id) const {
+    return id <= checkpoint.id && checkpoint.id - id < checkpoint_terms.size();
+  }
+  // Requires retains_checkpoint(id).
+  [[nodiscard]] CheckpointName get_checkpoint_name(uint64_t id) const {
+    return {checkpoint_terms[checkpoint_terms.size() - 1 - (checkpoint.id - id)], id};
+  }
+
+  [[nodiscard]] bool is_valid() const {
+    if (checkpoint_terms.size() > checkpoint.id) return false;
+    if (catalog_checkpoint_id == 0) return catalog_shard_count == 0 && checkpoint_terms.size() == checkpoint.id;
+    return retains_checkpoint(catalog_checkpoint_id);
+  }
+  static void visit_fields(auto& self, auto& archive) {
+    archive(self.database_id, self.version, self.term, self.primary_address, self.primary_nonce, self.checkpoint,
+            self.catalog_checkpoint_id, self.catalog_shard_count, self.checkpoint_terms);
+  }
+};
+
+}  // namespace fstore

@@ -1,0 +1,67 @@
+#include "storage/metadata/database_opener.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "runtime/base/backoff.h"
+
+namespace fstore {
+namespace {
+
+constexpr int kMaxCorruptReadCount = 4;
+constexpr Duration kEmptyPrefixPollInterval = 100ms;
+
+// Called after the root was found missing. Succeeds if it is worth reading the root again at once.
+Task<Status> initialize_prefix(ObjectStore& store, RootTracker& roots, std::optional<uint64_t> new_database_id) {
+  const Result<ObjectListing> listing = co_await store.list_objects("", std::nullopt);
+  FSTORE_CO_RETURN_IF_ERROR(listing);
+  // Consoles represent an empty directory as an empty object named like the prefix.
+  const auto object = std::ranges::find_if(listing->objects, [](const auto& summary) { return !summary.key.empty(); });
+  if (object != listing->objects.end()) {
+    // The root is created first and never deleted, so it exists by now if the object is ours.
+    const Result<StoredRoot> root = co_await roots.read_root();
+    if (!has_error_code(root, ErrorCode::kNotFound)) co_return Status();
+    co_return make_error(ErrorCode::kInvalidArgument,
+                         "the prefix is not empty and is not an fstore database: it holds '{}' but no '{}'",
+                         object->key, kRootKey);
+  }
+  if (!new_database_id) co_return make_error(ErrorCode::kNotFound, "the prefix is empty; waiting for a primary");
+
+  const Result<std::string> etag =
+      co_await store.put_object({.key = std::string(kRootKey),
+                                 .body = share_bytes(encode_object(Root{*new_database_id})),
+                                 .if_absent = true,
+                                 .priority = Priority::kControl});
+  if (etag) spdlog::info("created database {:016x}", *new_database_id);
+  if (etag || has_error_code(etag, ErrorCode::kPreconditionFailed)) co_return Status();
+  co_return tl::unexpected(etag.error());
+}
+
+}  // namespace
+
+Task<> open_database(ObjectStore& store, RootTracker& roots, ErrorReporter& errors,
+                     std::optional<uint64_t> new_database_id) {
+  Backoff backoff;
+  int corrupt_read_count = 0;
+  while (true) {
+    const Result<StoredRoot> root = co_await roots.read_root();
+    if (root) co_return;
+    Error error = root.error();
+    if (error.code == ErrorCode::kNotFound) {
+      const Status status = co_await initialize_prefix(store, roots, new_database_id);
+      if (status) continue;
+      error = status.error();
+    } else if (error.code == ErrorCode::kCorrupt && ++corrupt_read_count == kMaxCorruptReadCount) {
+      errors.report_fatal_error({error.code, "the prefix does not hold a valid fstore database: " + error.message});
+    }
+    errors.report_error("opening the database", error);
+    if (error.code == ErrorCode::kNotFound) {
+      co_await sleep_for(kEmptyPrefixPollInterval);
+    } else {
+      co_await backoff.sleep();
+    }
+  }
+}
+
+}  // namespace fstore

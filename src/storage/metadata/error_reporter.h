@@ -1,0 +1,71 @@
+#pragma once
+
+#include <atomic>
+#include <list>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "runtime/base/future.h"
+#include "runtime/base/result.h"
+
+namespace fstore {
+
+// An upload of a checkpoint's object, during which no other has succeeded for `duration`.
+struct UploadStall {
+  Duration duration;
+  size_t byte_count;
+  bool is_pack;
+};
+
+// Collects the errors of a node's background work, which is always retried. Thread-safe.
+class ErrorReporter {
+ public:
+  // Registers an upload, with all its retries, for as long as it exists.
+  class PendingUpload {
+   public:
+    PendingUpload(ErrorReporter& errors, std::string_view key, size_t byte_count);
+    ~PendingUpload();
+    PendingUpload(const PendingUpload&) = delete;
+    PendingUpload& operator=(const PendingUpload&) = delete;
+
+    void record_success();
+
+   private:
+    friend class ErrorReporter;
+
+    ErrorReporter& errors_;
+    TimePoint start_time_ = get_current_time();
+    size_t byte_count_;
+    bool is_pack_;
+    std::list<const PendingUpload*>::iterator entry_;
+  };
+
+  // Logs at most one line a second. The error is fatal if retrying cannot help: a newer format, or a configuration
+  // that the store rejects before the node has started.
+  void report_error(std::string_view activity, const Error& error);
+  void report_fatal_error(Error error);
+  void mark_started();
+
+  // Empty if nothing failed in the 30 s before `now`.
+  [[nodiscard]] std::string get_recent_error(TimePoint now) const;
+  // When kStoreFull was last reported.
+  [[nodiscard]] TimePoint get_last_store_full_time() const { return last_store_full_time_; }
+  // Of the oldest pending upload. Time for which the store was full does not count.
+  [[nodiscard]] std::optional<UploadStall> find_upload_stall() const;
+  [[nodiscard]] Future<Error> get_fatal_error() const { return fatal_error_.get_future(); }
+
+ private:
+  mutable std::mutex mutex_;
+  bool has_started_ = false;
+  std::string last_error_;
+  TimePoint last_error_time_ = kDistantPast;
+  TimePoint last_log_time_ = kDistantPast;
+  std::atomic<TimePoint> last_store_full_time_ = kDistantPast;
+  std::list<const PendingUpload*> pending_uploads_;  // Oldest first.
+  TimePoint last_upload_time_ = kDistantPast;
+  Promise<Error> fatal_error_;
+};
+
+}  // namespace fstore

@@ -1,0 +1,78 @@
+#include "storage/metadata/root_tracker.h"
+
+#include "runtime/base/backoff.h"
+#include "runtime/base/coverage.h"
+#include "storage/metadata/stored_objects.h"
+
+namespace fstore {
+namespace {
+
+// Fails if `current`, read after `known` was stored, shows that the store has lost data.
+Status check_root_succession(const Root& known, const Result<Root>& current) {
+  if (has_error_code(current, ErrorCode::kNotFound)) {
+    return make_error(ErrorCode::kCorrupt, "the root of database {:016x} was deleted from the store",
+                      known.database_id);
+  }
+  if (!current || (current->database_id == known.database_id && current->version >= known.version)) return {};
+  return make_error(ErrorCode::kCorrupt,
+                    "the store was replaced or rolled back: its root is version {} of database {:016x}, "
+                    "after version {} of database {:016x}",
+                    current->version, current->database_id, known.version, known.database_id);
+}
+
+}  // namespace
+
+std::shared_ptr<const Root> RootTracker::get_newest_root() const {
+  const std::lock_guard lock(mutex_);
+  return newest_;
+}
+
+Task<Result<StoredRoot>> RootTracker::read_root() {
+  const std::shared_ptr<const Root> known = get_newest_root();
+  std::string etag;
+  Result<Root> root = co_await read_object<Root>(store_, {std::string(kRootKey), {}, Priority::kControl}, &etag);
+  if (const Status status = known ? check_root_succession(*known, root) : Status(); !status) {
+    errors_.report_fatal_error(status.error());
+    co_return tl::unexpected(status.error());
+  }
+  FSTORE_CO_RETURN_IF_ERROR(root);
+  last_read_time_ = get_current_time();
+  observe_root(*root);
+  co_return StoredRoot{std::move(*root), std::move(etag)};
+}
+
+Task<Result<StoredRoot>> RootTracker::replace_root(StoredRoot expected, Root root) {
+  root.version = expected.root.version + 1;
+  FSTORE_CHECK(root.is_valid());
+  const SharedBytes body = share_bytes(encode_object(root));
+  const ErrorReporter::PendingUpload upload(errors_, kRootKey, body->size());
+  for (Backoff backoff;; co_await backoff.sleep()) {
+    Result<std::string> etag = co_await store_.put_object(
+        {.key = std::string(kRootKey), .body = body, .if_match_etag = expected.etag, .priority = Priority::kControl});
+    if (etag) {
+      observe_root(root);
+      co_return StoredRoot{std::move(root), std::move(*etag)};
+    }
+    if (etag.error().code != ErrorCode::kPreconditionFailed) errors_.report_error("updating the root", etag.error());
+
+    Result<StoredRoot> actual = co_await read_root();
+    if (!actual || actual->root.version == expected.root.version) continue;
+    if (encode_object(actual->root) != *body) {
+      co_return make_error(ErrorCode::kPreconditionFailed, "{} updated the root first, in term {}",
+                           actual->root.primary_address, actual->root.term);
+    }
+    record_rare_branch("root update confirmed by reading it back");
+    co_return actual;
+  }
+}
+
+void RootTracker::observe_root(const Root& root) {
+  {
+    const std::lock_guard lock(mutex_);
+    if (newest_ && (root.database_id != newest_->database_id || root.version <= newest_->version)) return;
+    newest_ = std::make_shared<const Root>(root);
+  }
+  changed_.notify_all();
+}
+
+}  // namespace fstore

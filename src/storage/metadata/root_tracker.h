@@ -1,0 +1,47 @@
+#pragma once
+
+#include <memory>
+#include <mutex>
+#include <string>
+
+#include "storage/format/root.h"
+#include "storage/metadata/error_reporter.h"
+#include "storage/object_store/object_store.h"
+
+namespace fstore {
+
+struct StoredRoot {
+  Root root;
+  std::string etag;
+};
+
+// All access to the root object, and the newest value that this node has seen by any route. Thread-safe.
+class RootTracker {
+ public:
+  RootTracker(ObjectStore& store, ErrorReporter& errors) : store_(store), errors_(errors) {}
+
+  // Null until a root has been seen.
+  [[nodiscard]] std::shared_ptr<const Root> get_newest_root() const;
+  // Notified when get_newest_root() changes.
+  Signal& get_change_signal() { return changed_; }
+  // When read_root() last succeeded.
+  [[nodiscard]] TimePoint get_last_read_time() const { return last_read_time_; }
+
+  // The result was the stored value at some time after the call.
+  Task<Result<StoredRoot>> read_root();
+  // Replaces `expected` with `root`, whose version it sets. Retries until the outcome is known, so the only error is
+  // kPreconditionFailed: another node has updated the root.
+  Task<Result<StoredRoot>> replace_root(StoredRoot expected, Root root);
+  // Takes note of a value that is or was stored.
+  void observe_root(const Root& root);
+
+ private:
+  ObjectStore& store_;
+  ErrorReporter& errors_;
+  mutable std::mutex mutex_;
+  std::shared_ptr<const Root> newest_;
+  std::atomic<TimePoint> last_read_time_ = kDistantPast;
+  Signal changed_;
+};
+
+}  // namespace fstore

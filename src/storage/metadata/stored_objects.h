@@ -1,0 +1,44 @@
+// Verified reads and retried writes of whole objects.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "storage/format/catalog.h"
+#include "storage/format/root.h"
+#include "storage/metadata/error_reporter.h"
+#include "storage/object_store/object_store.h"
+
+namespace fstore {
+
+// Reads and decodes an object. One that fails its checksum is read again, since the damage may be in transit.
+template <typename T>
+Task<Result<T>> read_object(ObjectStore& store, GetRequest request, std::string* etag = nullptr) {
+  constexpr int kMaxAttemptCount = 3;
+  for (int attempt = 1;; ++attempt) {
+    const Result<StoredObject> stored = co_await store.get_object(request);
+    FSTORE_CO_RETURN_IF_ERROR(stored);
+    Result<T> object = decode_object<T>(*stored->body);
+    if (object) {
+      if (etag != nullptr) *etag = stored->etag;
+      co_return object;
+    }
+    if (object.error().code != ErrorCode::kCorrupt || attempt == kMaxAttemptCount) {
+      co_return make_error(object.error().code, "object '{}': {}", request.key, object.error().message);
+    }
+  }
+}
+
+// Writes an object whose name only the caller uses. Returns once it is durable.
+Task<> write_object(ObjectStore& store, std::string key, SharedBytes body, ErrorReporter& errors);
+
+// Reads, in parallel, the manifests of the checkpoints after `checkpoint_id`, all of which `root` retains.
+Task<Result<std::vector<Manifest>>> read_manifests(ObjectStore& store, const Root& root, uint64_t checkpoint_id);
+
+// Calls `visit` with the shards of the full catalog and then with the manifests after it, which are read in parallel.
+Task<Status> visit_catalog_manifests(ObjectStore& store, const Root& root, absl::AnyInvocable<void(Manifest)> visit);
+
+// Reads the complete catalog of the newest checkpoint in one round of parallel requests.
+Task<Result<Catalog>> read_catalog(ObjectStore& store, const Root& root);
+
+}  // namespace fstore

@@ -1,0 +1,33 @@
+#include "storage/object_store/hedging_policy.h"
+
+#include <algorithm>
+
+namespace fstore {
+namespace {
+
+constexpr size_t kUpdateInterval = 32;
+constexpr size_t kCreditsPerHedge = 10;
+constexpr size_t kMaxCreditCount = 32 * kCreditsPerHedge;
+// Below this, a slow response is scheduling noise that a second request would share.
+constexpr Duration kMinDelay = 2ms;
+
+}  // namespace
+
+void HedgingPolicy::record_latency(Duration latency) {
+  latencies_[latency_count_++ % latencies_.size()] = latency;
+  credit_count_ = std::min(credit_count_ + 1, kMaxCreditCount);
+  if (latency_count_ % kUpdateInterval != 0) return;
+  auto samples = latencies_;
+  const size_t sample_count = std::min(latency_count_, samples.size());
+  const size_t rank = sample_count * 95 / 100;
+  std::nth_element(samples.begin(), samples.begin() + rank, samples.begin() + sample_count);
+  delay_ = std::max(samples[rank], kMinDelay);
+}
+
+bool HedgingPolicy::try_acquire_hedge() {
+  if (credit_count_ < kCreditsPerHedge) return false;
+  credit_count_ -= kCreditsPerHedge;
+  return true;
+}
+
+}  // namespace fstore

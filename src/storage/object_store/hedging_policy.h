@@ -1,0 +1,27 @@
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "runtime/base/executor.h"
+
+namespace fstore {
+
+// Decides when a slow request is duplicated: past the 95th percentile of recent latencies, and for at most a tenth of
+// the requests, so that hedging cannot overload a store that is slow as a whole.
+class HedgingPolicy {
+ public:
+  void record_latency(Duration latency);
+  // Absent until enough latencies are recorded.
+  [[nodiscard]] std::optional<Duration> get_delay() const { return delay_; }
+  // Returns false if the budget is exhausted.
+  bool try_acquire_hedge();
+
+ private:
+  std::array<Duration, 256> latencies_{};  // A ring buffer.
+  size_t latency_count_ = 0;
+  std::optional<Duration> delay_;
+  size_t credit_count_ = 0;
+};
+
+}  // namespace fstore

@@ -1,0 +1,84 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "runtime/base/bytes.h"
+#include "runtime/base/future.h"
+#include "runtime/base/result.h"
+
+namespace fstore {
+
+struct ByteRange {
+  uint64_t offset = 0;
+  uint64_t length = 0;
+};
+
+// Queued requests start in this order, and a lower priority never occupies all connections.
+enum class Priority : uint8_t {
+  kControl,     // The log and the root.
+  kRead,        // A page that a client is waiting for.
+  kBackground,  // Checkpoints, warming and garbage collection.
+};
+
+struct GetRequest {
+  std::string key;
+  std::optional<ByteRange> range;
+  Priority priority = Priority::kBackground;
+};
+
+struct PutRequest {
+  std::string key;
+  SharedBytes body;
+  bool if_absent = false;
+  std::optional<std::string> if_match_etag;
+  Priority priority = Priority::kBackground;
+};
+
+struct StoredObject {
+  SharedBytes body;  // Not verified: the caller checks its own checksum.
+  std::string etag;
+};
+
+struct ObjectSummary {
+  std::string key;
+  uint64_t size = 0;
+};
+
+struct ObjectListing {
+  std::vector<ObjectSummary> objects;
+  std::optional<std::string> continuation_token;  // Absent on the last page.
+};
+
+struct StoreTraffic {
+  uint64_t request_count = 0;
+  uint64_t put_count = 0;
+  uint64_t bytes_read = 0;
+  uint64_t bytes_written = 0;
+};
+
+// Strongly consistent object storage. Keys are relative to the database's prefix. All methods are thread-safe and
+// every future completes within a bounded time.
+//
+// Errors: kNotFound (missing object), kPreconditionFailed, kPermissionDenied, kStoreFull, and kUnavailable after
+// retries. A put that reports any error may still have been applied, or be applied later; in particular
+// kPreconditionFailed can be caused by an earlier attempt of the same call.
+class ObjectStore {
+ public:
+  virtual ~ObjectStore() = default;
+
+  virtual Future<Result<StoredObject>> get_object(GetRequest request) = 0;
+  // Returns the new ETag.
+  virtual Future<Result<std::string>> put_object(PutRequest request) = 0;
+  // Returns one page, in unspecified order. `prefix` is empty or ends in '/'.
+  virtual Future<Result<ObjectListing>> list_objects(std::string prefix,
+                                                     std::optional<std::string> continuation_token) = 0;
+  // Succeeds if the object does not exist.
+  virtual Future<Status> delete_object(std::string key) = 0;
+
+  [[nodiscard]] virtual StoreTraffic get_traffic() const = 0;
+};
+
+}  // namespace fstore

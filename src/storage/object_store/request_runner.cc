@@ -1,0 +1,204 @@
+#include "storage/object_store/request_runner.h"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <vector>
+
+namespace fstore {
+namespace {
+
+constexpr int kMaxAttemptCount = 10;
+constexpr Duration kInitialBackoff = 10ms;
+constexpr Duration kMaxBackoff = 1s;
+constexpr int kProgressChecksPerStallTimeout = 8;
+// Slow downloads halve the limit once in this time. It grows by half in twice this time without them.
+constexpr Duration kDecreaseInterval = 500ms;
+
+Duration get_transfer_time(uint64_t size, uint64_t bytes_per_second) {
+  return 1us * (size * 1'000'000 / bytes_per_second);
+}
+
+size_t get_body_size(const S3Request& request) { return request.body ? request.body->size() : 0; }
+
+}  // namespace
+
+RequestRunner::RequestRunner(RequestRunnerOptions options)
+    : options_(std::move(options)), client_(loop_, options_.http), concurrency_(options_.concurrency) {
+  loop_.start_thread(options_.thread_name);
+}
+
+void RequestRunner::add_traffic_to(StoreTraffic& traffic) const {
+  traffic.request_count += request_count_;
+  traffic.put_count += put_count_;
+  traffic.bytes_read += bytes_read_;
+  traffic.bytes_written += bytes_written_;
+}
+
+void RequestRunner::enqueue_call(std::unique_ptr<Call> call) {
+  if (queue_length_++ >= options_.max_queue_length) {
+    --queue_length_;
+    fail_call(*call, ErrorCode::kUnavailable, fmt::format("{} requests are already queued", options_.max_queue_length));
+    return;
+  }
+  call->deadline = loop_.get_time() + options_.request_timeout;
+  loop_.post([this, queued = std::move(call)]() mutable {
+    queue_.push_back(std::move(queued));
+    start_worker();
+  });
+}
+
+void RequestRunner::start_worker() {
+  if (!queue_.empty() && workers_.get_task_count() < concurrency_.get_count()) workers_.spawn(drain_queue());
+}
+
+void RequestRunner::fail_call(Call& call, ErrorCode code, std::string_view cause) const {
+  const HttpRequestHead& head = call.request.head;
+  const std::string_view prefix = get_field(head.query, "prefix");
+  call.fail({code, fmt::format("{} {}{}{}{}: {}", head.method, options_.origin, encode_path(head.path),
+                               head.query.empty() ? "" : "?prefix=", encode_path(prefix), cause)});
+}
+
+// Under overload, first in, first out would make every call wait longer than its caller does. While the queue is old,
+// the newest call goes first. If that lasts, as it does not after an outage, the oldest calls fail.
+std::unique_ptr<RequestRunner::Call> RequestRunner::take_next_call() {
+  const TimePoint now = loop_.get_time();
+  const auto get_longest_wait_time = [&] { return now - (queue_.front()->deadline - options_.request_timeout); };
+  const bool is_queue_old = get_longest_wait_time() > options_.max_fifo_wait_time;
+  overload_start_time_ = is_queue_old ? std::min(overload_start_time_, now) : kNoDeadline;
+  while (is_queue_old && now - overload_start_time_ > options_.max_fifo_wait_time && queue_.size() > 1 &&
+         get_longest_wait_time() / 2 > options_.max_fifo_wait_time) {
+    fail_call(*queue_.front(), ErrorCode::kUnavailable, "more requests are queued than the store can serve in time");
+    queue_.pop_front();
+    --queue_length_;
+  }
+  std::unique_ptr<Call> call = std::move(is_queue_old ? queue_.back() : queue_.front());
+  is_queue_old ? queue_.pop_back() : queue_.pop_front();
+  --queue_length_;
+  if (queue_.empty()) overload_start_time_ = kNoDeadline;
+  return call;
+}
+
+Task<> RequestRunner::drain_queue() {
+  // An attempt that is abandoned at once would only add to the store's load.
+  const Duration min_attempt_time = std::min(options_.stall_timeout, options_.request_timeout / 2);
+  while (!queue_.empty() && workers_.get_task_count() <= concurrency_.get_count()) {
+    const std::unique_ptr<Call> call = take_next_call();
+    if (loop_.get_time() + min_attempt_time < call->deadline) {
+      ++running_count_;
+      co_await run_call(*call);
+      --running_count_;
+      start_worker();  // The limit may have risen.
+    } else {
+      fail_call(*call, ErrorCode::kUnavailable, "timed out while waiting for a connection");
+    }
+  }
+}
+
+Task<> RequestRunner::run_call(Call& call) {
+  S3Request& request = call.request;
+  if (options_.signer) {
+    request.head.headers.emplace(kPayloadHashHeader, request.body && options_.signs_payload
+                                                         ? compute_sha256(*request.body)
+                                                         : std::string(kUnsignedPayload));
+  }
+  // The store is silent while it makes an upload durable, for a time that grows with the size.
+  Duration stall_timeout = options_.stall_timeout + get_transfer_time(get_body_size(request), 4 * kMiB);
+  call.deadline += get_transfer_time(get_body_size(request), kMiB);
+
+  Duration backoff = kInitialBackoff;
+  for (int attempt_count = 1;; ++attempt_count) {
+    if (options_.signer) options_.signer->sign_request(request.head, std::chrono::system_clock::now());
+    auto response = co_await run_attempt(call, stall_timeout);
+    const Status status = response ? call.try_complete(std::move(*response)) : tl::unexpected(response.error());
+    if (status) co_return;
+
+    const auto& [code, cause] = status.error();
+    const Duration delay(std::uniform_int_distribution(backoff.count() / 2, backoff.count())(random_));
+    if (code != ErrorCode::kUnavailable || attempt_count == kMaxAttemptCount ||
+        loop_.get_time() + delay >= call.deadline) {
+      fail_call(call, code, attempt_count == 1 ? cause : fmt::format("{} (attempt {})", cause, attempt_count));
+      co_return;
+    }
+    spdlog::debug("retrying {} {:?}: {}", request.head.method, request.head.path, cause);
+    co_await sleep_for(delay);
+    backoff = std::min(2 * backoff, kMaxBackoff);
+  }
+}
+
+Task<Result<HttpResponse>> RequestRunner::run_attempt(const Call& call, Duration& stall_timeout) {
+  const S3Request& request = call.request;
+  const TimePoint start_time = loop_.get_time();
+  const auto hedge_delay = request.is_hedgeable ? hedging_.get_delay() : std::nullopt;
+  TimePoint hedge_time = hedge_delay ? start_time + *hedge_delay : kNoDeadline;
+  TimePoint progress_time = start_time;
+  uint64_t transferred_size = 0;
+
+  Signal finished;
+  std::vector<std::unique_ptr<HttpTransfer>> transfers;
+  transfers.push_back(start_transfer(request, finished));
+  while (true) {
+    const TimePoint check_time = loop_.get_time() + stall_timeout / kProgressChecksPerStallTimeout;
+    co_await finished.wait_for_change(0, std::min(hedge_time, check_time));
+    const TimePoint now = loop_.get_time();
+    for (const auto& transfer : transfers) {
+      if (options_.is_limited_by_downloads) check_download(*transfer);
+      if (transfer->is_finished()) co_return finish_transfer(request, *transfer, start_time);
+      if (const uint64_t size = transfer->get_transferred_size(); size > transferred_size) {
+        transferred_size = size;
+        progress_time = now;
+      }
+    }
+    // The size of a download is unknown in advance, so it earns its extra time as it arrives.
+    const TimePoint deadline = call.deadline + get_transfer_time(request.body ? 0 : transferred_size, kMiB);
+    if (now >= std::min(deadline, progress_time + stall_timeout)) {
+      stall_timeout *= 2;
+      // A NAT or load balancer that loses its state drops all connections silently, and each retry would take the next.
+      client_.expire_idle_connections(progress_time);
+      if (!options_.is_limited_by_downloads) concurrency_.record_stall(start_time, now, running_count_);
+      co_return make_error(ErrorCode::kUnavailable, "timed out after {} ms and {} body bytes",
+                           to_milliseconds(now - start_time), transferred_size);
+    }
+    if (now >= hedge_time) {
+      hedge_time = kNoDeadline;
+      if (transferred_size == 0 && hedging_.try_acquire_hedge()) transfers.push_back(start_transfer(request, finished));
+    }
+  }
+}
+
+std::unique_ptr<HttpTransfer> RequestRunner::start_transfer(const S3Request& request, Signal& finished) {
+  ++request_count_;
+  if (request.body) ++put_count_;
+  return std::make_unique<HttpTransfer>(client_, request.head, request.body, request.max_response_size, finished);
+}
+
+void RequestRunner::check_download(const HttpTransfer& transfer) {
+  const TimePoint now = loop_.get_time();
+  const Duration duration = transfer.get_receiving_duration(now);
+  if (downloads_.is_slow(transfer.get_received_size(), duration)) {
+    concurrency_.record_stall(now - kDecreaseInterval, now, running_count_);
+    next_increase_time_ = now + 2 * kDecreaseInterval;
+  } else if (transfer.is_finished()) {
+    downloads_.record_download(transfer.get_received_size(), duration);
+    if (now < next_increase_time_) return;
+    concurrency_.increase_by_half();
+    next_increase_time_ = now + 2 * kDecreaseInterval;
+  }
+}
+
+Result<HttpResponse> RequestRunner::finish_transfer(const S3Request& request, HttpTransfer& transfer,
+                                                    TimePoint start_time) {
+  auto response = transfer.take_response();
+  if (!response) return response;
+  bytes_read_ += response->body.size();
+  bytes_written_ += get_body_size(request);
+  if (response->status >= 500) return response;
+  const Duration latency = loop_.get_time() - start_time;
+  if (!options_.is_limited_by_downloads)
+    concurrency_.record_response(latency - get_transfer_time(response->body.size(), 4 * kMiB), running_count_);
+  if (request.is_hedgeable) hedging_.record_latency(latency);
+  return response;
+}
+
+}  // namespace fstore

@@ -1,0 +1,130 @@
+#pragma once
+
+#include <absl/functional/any_invocable.h>
+
+#include <atomic>
+#include <deque>
+#include <memory>
+#include <optional>
+#include <random>
+#include <string>
+
+#include "runtime/base/event_loop.h"
+#include "runtime/base/task_group.h"
+#include "runtime/http/client.h"
+#include "storage/object_store/concurrency_limit.h"
+#include "storage/object_store/download_monitor.h"
+#include "storage/object_store/hedging_policy.h"
+#include "storage/object_store/object_store.h"
+#include "storage/object_store/signature_v4.h"
+
+namespace fstore {
+
+struct S3Request {
+  HttpRequestHead head;
+  SharedBytes body;  // Null unless the method is PUT.
+  size_t max_response_size = 0;
+  bool is_hedgeable = false;
+};
+
+struct RequestRunnerOptions {
+  std::string thread_name;
+  std::string origin;  // http(s)://HOST[:PORT], for error messages.
+  HttpClientOptions http;
+  std::optional<RequestSigner> signer;
+  bool signs_payload = false;
+  ConcurrencyLimit::Options concurrency;
+  // Only slow downloads then lower the limit. Latency and stalls do not, because a slow store needs the concurrency.
+  bool is_limited_by_downloads = false;
+  size_t max_queue_length = 0;
+  Duration stall_timeout{};
+  Duration request_timeout{};
+  Duration max_fifo_wait_time = Duration::max();  // While a call has been queued for longer, the newest starts first.
+};
+
+// Runs requests on its own thread and connections: queueing, signing, timeouts, retries and
+// hedging. The public methods are thread-safe.
+class RequestRunner {
+ public:
+  template <typename T>
+  using ResponseParser = absl::AnyInvocable<Result<T>(HttpResponse)>;
+
+  explicit RequestRunner(RequestRunnerOptions options);
+  ~RequestRunner() { loop_.stop(); }
+
+  // Repeats `request` while it or `parse_response` fails with kUnavailable, within the request timeout.
+  template <typename T>
+  Future<Result<T>> submit_request(S3Request request, ResponseParser<T> parse_response) {
+    auto call = std::make_unique<TypedCall<T>>(std::move(parse_response));
+    call->request = std::move(request);
+    auto future = call->promise.get_future();
+    enqueue_call(std::move(call));
+    return future;
+  }
+
+  // The number of unfinished requests.
+  [[nodiscard]] size_t get_load() const { return queue_length_ + running_count_; }
+  void add_traffic_to(StoreTraffic& traffic) const;
+
+ private:
+  struct Call {
+    virtual ~Call() = default;
+    // Completes the call if the response is a success.
+    virtual Status try_complete(HttpResponse response) = 0;
+    virtual void fail(Error error) = 0;
+
+    S3Request request;
+    TimePoint deadline;
+  };
+
+  template <typename T>
+  struct TypedCall final : Call {
+    explicit TypedCall(ResponseParser<T> parser) : parse_response(std::move(parser)) {}
+    ~TypedCall() override {
+      if (!promise.get_future().is_ready()) fail({ErrorCode::kUnavailable, "the S3 client was closed"});
+    }
+    Status try_complete(HttpResponse response) override {
+      Result<T> result = parse_response(std::move(response));
+      FSTORE_RETURN_IF_ERROR(result);
+      promise.set_value(std::move(result));
+      return {};
+    }
+    void fail(Error error) override { promise.set_value(tl::unexpected(std::move(error))); }
+
+    ResponseParser<T> parse_response;
+    Promise<Result<T>> promise;
+  };
+
+  void enqueue_call(std::unique_ptr<Call> call);
+  void fail_call(Call& call, ErrorCode code, std::string_view cause) const;
+  void start_worker();
+  std::unique_ptr<Call> take_next_call();
+  Task<> drain_queue();
+  Task<> run_call(Call& call);
+  // `stall_timeout` is doubled if the attempt exceeds it.
+  Task<Result<HttpResponse>> run_attempt(const Call& call, Duration& stall_timeout);
+  std::unique_ptr<HttpTransfer> start_transfer(const S3Request& request, Signal& finished);
+  void check_download(const HttpTransfer& transfer);
+  Result<HttpResponse> finish_transfer(const S3Request& request, HttpTransfer& transfer, TimePoint start_time);
+
+  RequestRunnerOptions options_;
+  std::atomic<size_t> queue_length_ = 0;  // Includes calls that are posted to the loop.
+  std::atomic<size_t> running_count_ = 0;
+  std::atomic<uint64_t> request_count_ = 0;
+  std::atomic<uint64_t> put_count_ = 0;
+  std::atomic<uint64_t> bytes_read_ = 0;
+  std::atomic<uint64_t> bytes_written_ = 0;
+
+  EventLoop loop_;
+  HttpClient client_;
+  HedgingPolicy hedging_;
+  ConcurrencyLimit concurrency_;
+  DownloadMonitor downloads_;
+  TimePoint next_increase_time_ = kDistantPast;  // With is_limited_by_downloads.
+  std::minstd_rand random_{std::random_device()()};
+  std::deque<std::unique_ptr<Call>> queue_;
+  TimePoint overload_start_time_ = kNoDeadline;
+  TaskGroup workers_;
+};
+
+}  // namespace fstore

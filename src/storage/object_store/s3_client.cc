@@ -1,0 +1,193 @@
+#include "storage/object_store/s3_client.h"
+
+#include <algorithm>
+#include <array>
+#include <deque>
+
+#include "storage/object_store/request_runner.h"
+#include "storage/object_store/s3_response.h"
+#include "storage/object_store/s3_url.h"
+
+namespace fstore {
+namespace {
+
+constexpr size_t kMaxObjectSize = kGiB;
+constexpr size_t kMaxErrorBodySize = 64 * kKiB;
+constexpr size_t kMaxListingSize = 16 * kMiB;
+constexpr size_t kMaxHedgedRangeSize = 256 * kKiB;
+
+struct PriorityLimits {
+  const char* thread_name;
+  size_t thread_count;
+  size_t connection_divisor;
+  // These divide the connections further: at most while the store is congested, and until they are all in use.
+  size_t congestion_divisor;
+  size_t initial_divisor;
+  int timeout_factor;
+};
+
+// Indexed by Priority. One thread completes about 20,000 small requests a second.
+constexpr std::array<PriorityLimits, 3> kPriorityLimits = {{
+    {.thread_name = "s3-control",
+     .thread_count = 1,
+     .connection_divisor = 8,
+     .congestion_divisor = 1,
+     .initial_divisor = 1,
+     .timeout_factor = 1},
+    {.thread_name = "s3-read",
+     .thread_count = 4,
+     .connection_divisor = 1,
+     .congestion_divisor = 32,
+     .initial_divisor = 4,
+     .timeout_factor = 1},
+    {.thread_name = "s3-background",
+     .thread_count = 2,
+     .connection_divisor = 16,
+     .congestion_divisor = 32,
+     .initial_divisor = 1,
+     .timeout_factor = 3},
+}};
+
+RequestRunnerOptions make_runner_options(const S3Options& options, const S3Url& url, const HttpClientOptions& http,
+                                         Priority priority) {
+  const PriorityLimits& limits = kPriorityLimits[static_cast<size_t>(priority)];
+  const auto get_connection_count = [&](size_t divisor) {
+    return std::max<size_t>(options.max_connection_count / limits.connection_divisor / limits.thread_count / divisor,
+                            1);
+  };
+  RequestRunnerOptions result{.thread_name = limits.thread_name,
+                              .origin = url.get_origin(),
+                              .http = http,
+                              .signs_payload = !url.uses_tls,  // TLS already protects the body.
+                              .concurrency = {.min_count = get_connection_count(limits.congestion_divisor),
+                                              .initial_count = get_connection_count(limits.initial_divisor),
+                                              .max_count = get_connection_count(1),
+                                              .target_latency = options.stall_timeout / 6},
+                              .is_limited_by_downloads = priority == Priority::kBackground,
+                              .max_queue_length = std::max<size_t>(options.max_queue_length / limits.thread_count, 1),
+                              .stall_timeout = options.stall_timeout * limits.timeout_factor,
+                              .request_timeout = options.request_timeout * limits.timeout_factor};
+  if (priority == Priority::kRead) result.max_fifo_wait_time = options.request_timeout / 10;
+  if (options.credentials) result.signer.emplace(*options.credentials, options.region);
+  return result;
+}
+
+// Each priority has its own threads and connections, so it never waits for another one.
+class S3Client final : public ObjectStore {
+ public:
+  S3Client(const S3Options& options, S3Url url, const HttpClientOptions& http)
+      : url_(std::move(url)), use_hedging_(options.use_hedging) {
+    for (size_t priority = 0; priority < runners_.size(); ++priority) {
+      while (runners_[priority].size() < kPriorityLimits[priority].thread_count) {
+        runners_[priority].emplace_back(make_runner_options(options, url_, http, static_cast<Priority>(priority)));
+      }
+    }
+  }
+
+  Future<Result<StoredObject>> get_object(GetRequest request) override {
+    S3Request get = make_request("GET", url_.prefix + request.key);
+    get.max_response_size = kMaxObjectSize;
+    get.is_hedgeable = use_hedging_ && request.priority != Priority::kBackground;
+    if (request.range) {
+      const auto [offset, length] = *request.range;
+      if (length == 0 || length > kMaxObjectSize || offset + length < offset) {
+        return make_ready_future<Result<StoredObject>>(make_error(
+            ErrorCode::kInvalidArgument, "GET {}: invalid range of {} bytes at {}", request.key, length, offset));
+      }
+      get.head.headers["range"] = fmt::format("bytes={}-{}", offset, offset + length - 1);
+      get.max_response_size = std::max(length, kMaxErrorBodySize);
+      get.is_hedgeable = get.is_hedgeable && length <= kMaxHedgedRangeSize;
+    }
+    return select_runner(request.priority)
+        .submit_request<StoredObject>(std::move(get), [range = request.range](HttpResponse response) {
+          return parse_get_response(std::move(response), range);
+        });
+  }
+
+  Future<Result<std::string>> put_object(PutRequest request) override {
+    // A server or proxy could ignore a header with an empty value, and with it the condition.
+    FSTORE_CHECK(request.body && request.if_match_etag != "");
+    S3Request put = make_request("PUT", url_.prefix + request.key);
+    put.body = std::move(request.body);
+    put.head.headers["content-type"] = "application/octet-stream";
+    if (request.if_absent) put.head.headers["if-none-match"] = "*";
+    if (request.if_match_etag) put.head.headers["if-match"] = *request.if_match_etag;
+    return select_runner(request.priority)
+        .submit_request<std::string>(std::move(put),
+                                     [has_if_match = request.if_match_etag.has_value()](const HttpResponse& response) {
+                                       return parse_put_response(response, has_if_match);
+                                     });
+  }
+
+  Future<Result<ObjectListing>> list_objects(std::string prefix,
+                                             std::optional<std::string> continuation_token) override {
+    S3Request list = make_request("GET", "");
+    list.head.query = {{"list-type", "2"}, {"encoding-type", "url"}, {"prefix", url_.prefix + prefix}};
+    if (continuation_token) list.head.query["continuation-token"] = *continuation_token;
+    list.max_response_size = kMaxListingSize;
+    return select_runner(Priority::kBackground)
+        .submit_request<ObjectListing>(std::move(list), [this](const HttpResponse& response) {
+          return parse_list_response(response, url_.prefix);
+        });
+  }
+
+  Future<Status> delete_object(std::string key) override {
+    FSTORE_CHECK(!key.empty());  // It would address the bucket.
+    return select_runner(Priority::kBackground)
+        .submit_request<void>(make_request("DELETE", url_.prefix + key), parse_delete_response);
+  }
+
+  [[nodiscard]] StoreTraffic get_traffic() const override {
+    StoreTraffic traffic;
+    for (const auto& runners : runners_) {
+      for (const RequestRunner& runner : runners) runner.add_traffic_to(traffic);
+    }
+    return traffic;
+  }
+
+ private:
+  [[nodiscard]] S3Request make_request(std::string method, std::string_view full_key) const {
+    return {.head = {.method = std::move(method),
+                     .path = fmt::format("/{}/{}", url_.bucket, full_key),
+                     .headers = {{"host", url_.host}}},
+            .max_response_size = kMaxErrorBodySize};
+  }
+
+  RequestRunner& select_runner(Priority priority) {
+    return *std::ranges::min_element(runners_[static_cast<size_t>(priority)], {}, &RequestRunner::get_load);
+  }
+
+  S3Url url_;
+  bool use_hedging_;
+  std::array<std::deque<RequestRunner>, kPriorityLimits.size()> runners_;
+};
+
+Status apply_environment(S3Options& options) {
+  if (!options.credentials) {
+    const auto credentials = read_credentials_from_environment("AWS_");
+    FSTORE_RETURN_IF_ERROR(credentials);
+    options.credentials = *credentials;
+  }
+  if (options.region.empty()) options.region = get_environment_variable("AWS_REGION");
+  if (options.region.empty()) options.region = get_environment_variable("AWS_DEFAULT_REGION");
+  if (options.ca_bundle_path.empty()) options.ca_bundle_path = get_environment_variable("AWS_CA_BUNDLE");
+  return {};
+}
+
+}  // namespace
+
+Result<std::unique_ptr<ObjectStore>> open_s3_store(S3Options options) {
+  auto url = parse_s3_url(options.url);
+  FSTORE_RETURN_IF_ERROR(url);
+  if (options.use_environment) FSTORE_RETURN_IF_ERROR(apply_environment(options));
+  if (options.region.empty()) options.region = "us-east-1";
+  HttpClientOptions http{.resolver = std::make_shared<HostResolver>(url->address)};
+  if (url->uses_tls) {
+    Result<TlsContext> tls = TlsContext::create_for_client(options.ca_bundle_path, "AWS_CA_BUNDLE");
+    FSTORE_RETURN_IF_ERROR(tls);
+    http.tls = std::move(*tls);
+  }
+  return std::make_unique<S3Client>(options, std::move(*url), http);
+}
+
+}  // namespace fstore

@@ -1,0 +1,128 @@
+#include "storage/object_store/s3_response.h"
+
+#include <fmt/format.h>
+
+#include <pugixml.hpp>
+
+namespace fstore {
+namespace {
+
+constexpr size_t kMaxQuotedMessageSize = 200;
+
+struct S3Error {
+  std::string s3_code;
+  Error error;
+};
+
+ErrorCode classify_error(int status, std::string_view code) {
+  // A bare 404 may come from a proxy or another kind of server, and proves nothing about the object.
+  if (status == 404 && (code == "NoSuchKey" || code == "NoSuchBucket")) return ErrorCode::kNotFound;
+  if (status == 412) return ErrorCode::kPreconditionFailed;
+  if (status == 416) return ErrorCode::kCorrupt;
+  if (status == 501) return ErrorCode::kUnsupported;
+  // The quota errors are those of Ceph and MinIO.
+  if (status == 507 || code == "QuotaExceeded" || code == "XMinioAdminBucketQuotaExceeded") {
+    return ErrorCode::kStoreFull;
+  }
+  if (status == 401 || status == 403 || code == "ExpiredToken" || code == "InvalidToken") {
+    return ErrorCode::kPermissionDenied;
+  }
+  if (status >= 500 || status == 408 || status == 409 || status == 429 || code == "RequestTimeout" ||
+      code == "IncompleteBody" || code == "XAmzContentSHA256Mismatch") {
+    return ErrorCode::kUnavailable;
+  }
+  return ErrorCode::kInvalidArgument;
+}
+
+// Quotes only Code and Message: other elements can echo the session token.
+S3Error parse_error(const HttpResponse& response) {
+  pugi::xml_document document;
+  document.load_buffer(response.body.data(), response.body.size());
+  const std::string code = document.child("Error").child_value("Code");
+  const std::string message = document.child("Error").child_value("Message");
+  const std::string detail = code.empty() ? "no S3 error code" : fmt::format("{}: {}", code, message);
+  return {code, Error{classify_error(response.status, code),
+                      fmt::format("HTTP {} {:?}", response.status, detail.substr(0, kMaxQuotedMessageSize))}};
+}
+
+Result<std::string> get_etag(const HttpResponse& response) {
+  const std::string_view etag = get_field(response.headers, "etag");
+  if (etag.empty()) return make_error(ErrorCode::kUnsupported, "HTTP {} without an ETag", response.status);
+  return std::string(etag);
+}
+
+Status check_range(const HttpResponse& response, const ByteRange& range) {
+  if (response.status != 206) {
+    return make_error(ErrorCode::kUnsupported, "HTTP {}: the store ignored the Range header", response.status);
+  }
+  const std::string_view content_range = get_field(response.headers, "content-range");
+  const std::string expected = fmt::format("bytes {}-{}/", range.offset, range.offset + range.length - 1);
+  if (!content_range.starts_with(expected)) {
+    return make_error(ErrorCode::kCorrupt, "HTTP 206 with Content-Range {:?}, expected \"{}*\"", content_range,
+                      expected);
+  }
+  if (response.body.size() != range.length) {
+    return make_error(ErrorCode::kUnavailable, "HTTP 206 with {} bytes, expected {}", response.body.size(),
+                      range.length);
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<StoredObject> parse_get_response(HttpResponse response, const std::optional<ByteRange>& range) {
+  const bool is_success = response.status == 200 || (range && response.status == 206);
+  if (!is_success) return tl::unexpected(parse_error(response).error);
+  if (range) FSTORE_RETURN_IF_ERROR(check_range(response, *range));
+  auto etag = get_etag(response);
+  FSTORE_RETURN_IF_ERROR(etag);
+  return StoredObject{.body = share_bytes(std::move(response.body)), .etag = std::move(*etag)};
+}
+
+Result<std::string> parse_put_response(const HttpResponse& response, bool has_if_match) {
+  if (response.status == 200) return get_etag(response);
+  auto [s3_code, error] = parse_error(response);
+  if (s3_code == "NoSuchBucket") {
+    return make_error(ErrorCode::kInvalidArgument, "{}; create the bucket first", error.message);
+  }
+  if (has_if_match && response.status == 404) error.code = ErrorCode::kPreconditionFailed;
+  return tl::unexpected(error);
+}
+
+Result<ObjectListing> parse_list_response(const HttpResponse& response, std::string_view key_prefix) {
+  if (response.status != 200) {
+    const auto [s3_code, error] = parse_error(response);
+    if (s3_code == "NoSuchBucket") return ObjectListing{};
+    return tl::unexpected(error);
+  }
+  pugi::xml_document document;
+  const bool is_parsed = document.load_buffer(response.body.data(), response.body.size());
+  const pugi::xml_node root = document.child("ListBucketResult");
+  if (!is_parsed || root.empty()) return make_error(ErrorCode::kUnavailable, "HTTP 200 without a ListBucketResult");
+
+  ObjectListing listing;
+  const bool is_encoded = std::string_view(root.child_value("EncodingType")) == "url";
+  for (const pugi::xml_node entry : root.children("Contents")) {
+    const std::string key = is_encoded ? decode_query_component(entry.child_value("Key")) : entry.child_value("Key");
+    const auto size = parse_decimal(entry.child_value("Size"));
+    if (!size || !key.starts_with(key_prefix)) {
+      return make_error(ErrorCode::kUnavailable, "HTTP 200 with an invalid listing entry for key {:?}", key);
+    }
+    listing.objects.push_back({.key = key.substr(key_prefix.size()), .size = *size});
+  }
+  if (root.child("IsTruncated").text().as_bool()) {
+    const std::string token = root.child_value("NextContinuationToken");
+    if (token.empty()) return make_error(ErrorCode::kUnsupported, "HTTP 200 without a NextContinuationToken");
+    listing.continuation_token = token;
+  }
+  return listing;
+}
+
+Status parse_delete_response(const HttpResponse& response) {
+  if (response.status == 200 || response.status == 204) return {};
+  const Error error = parse_error(response).error;
+  if (error.code == ErrorCode::kNotFound) return {};
+  return tl::unexpected(error);
+}
+
+}  // namespace fstore

@@ -1,0 +1,19 @@
+// Interpretation of S3 responses. The error kUnavailable means that the request should be retried.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "runtime/http/message.h"
+#include "storage/object_store/object_store.h"
+
+namespace fstore {
+
+Result<StoredObject> parse_get_response(HttpResponse response, const std::optional<ByteRange>& range);
+// Returns the ETag.
+Result<std::string> parse_put_response(const HttpResponse& response, bool has_if_match);
+// Removes `key_prefix` from the keys.
+Result<ObjectListing> parse_list_response(const HttpResponse& response, std::string_view key_prefix);
+Status parse_delete_response(const HttpResponse& response);
+
+}  // namespace fstore

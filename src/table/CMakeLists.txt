@@ -1,1 +1,0 @@
-fstore_add_library(table fstore_cache)

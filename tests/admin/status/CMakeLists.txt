@@ -1,0 +1,1 @@
+fstore_add_test(status fstore_status)

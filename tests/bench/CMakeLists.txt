@@ -1,1 +1,0 @@
-fstore_add_test(bench fstore_bench)

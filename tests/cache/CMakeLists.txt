@@ -1,1 +1,0 @@
-fstore_add_test(cache fstore_cache fstore_support)

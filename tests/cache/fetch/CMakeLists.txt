@@ -1,0 +1,1 @@
+fstore_add_test(fetch fstore_fetch fstore_support)

@@ -1,0 +1,294 @@
+// The memory cache, its limiter and the fetcher, together with a secondary cache.
+#include <gtest/gtest.h>
+
+#include <latch>
+#include <map>
+#include <thread>
+
+#include "cache/fetch/page_loader.h"
+#include "cache/memory/memory_limiter.h"
+#include "storage/format/object_keys.h"
+#include "support/memory_object_store.h"
+#include "support/scheduler.h"
+#include "support/test_pages.h"
+
+namespace fstore {
+namespace {
+
+constexpr auto kProbation = PageCache::Admission::kProbation;
+
+class MapCache final : public SecondaryCache {
+ public:
+  [[nodiscard]] bool is_loading() const override { return false; }
+  [[nodiscard]] bool contains_page(const PageKey& key) const override { return pages.contains(key); }
+  Future<std::vector<PagePointer>> read_pages(std::vector<PageReference> references, Priority /*priority*/) override {
+    if (is_stalled) return Promise<std::vector<PagePointer>>().get_future();
+    std::vector<PagePointer> result(references.size());
+    for (size_t index = 0; index < result.size() && !is_corrupt; ++index) {
+      result[index] = CachedPage::create(references[index].key, pages.at(references[index].key));
+    }
+    return make_ready_future(std::move(result));
+  }
+  PagePointer try_read_page(const PageReference& reference) override {
+    if (!is_resident || !contains_page(reference.key)) return nullptr;
+    return CachedPage::create(reference.key, pages.at(reference.key));
+  }
+  bool offer_page(const PagePointer& page, Urgency /*urgency*/) override {
+    on_offer();
+    pages[page->get_key()] = page->get_bytes();
+    return true;
+  }
+  void erase_page(const PageKey& key) override { pages.erase(key); }
+  [[nodiscard]] SecondaryCacheStatistics get_statistics() const override { return {}; }
+
+  std::map<PageKey, std::string> pages;
+  std::function<void()> on_offer = [] {};
+  bool is_resident = false;
+  bool is_stalled = false;
+  bool is_corrupt = false;
+};
+
+class SecondaryCacheTest : public testing::Test {
+ protected:
+  static constexpr size_t kCapacityBytes = 256 * kKiB;
+
+  PageReference store_page(const PagePointer& page) {
+    const PackId pack = page->get_key().id;
+    EXPECT_TRUE(bucket_.put_object({get_pack_key(pack), share_bytes(std::string(page->get_bytes()))}));
+    return make_reference(*page, pack);
+  }
+  bool read_page(const PageReference& reference) {
+    return scheduler_.wait_for_future(fetcher_.fetch_pages({reference}, Priority::kRead)).has_value();
+  }
+  // An interior page whose only child is `child`.
+  static PagePointer make_parent(uint8_t level, const PageReference& child) {
+    std::string bytes;
+    build_interior_page(level, std::vector<ChildEntry>{{"key", child}}, {}, bytes);
+    return CachedPage::create({child.key.id + 100'000, compute_hash(bytes)}, bytes);
+  }
+
+  Scheduler scheduler_;
+  VirtualExecutor& executor_ = scheduler_.create_executor();
+  VirtualExecutor& background_executor_ = scheduler_.create_executor();
+  MemoryBucket bucket_{executor_};
+  MemoryObjectStore store_{bucket_};
+  Reclaimer reclaimer_;
+  MapCache secondary_;
+  PageCache cache_{kCapacityBytes, reclaimer_, &secondary_};
+  PageFetcher fetcher_{executor_, background_executor_, store_, cache_};
+};
+
+TEST_F(SecondaryCacheTest, EvictedPagesAreServedWithoutTheStore) {
+  for (uint64_t id = 0; id < 500; ++id) cache_.insert_page(make_page(id), kProbation);
+  EXPECT_EQ(cache_.get_heat(make_page(0)->get_key()), PageCache::Heat::kSecondary);
+  for (uint64_t id = 0; id < 500; ++id) EXPECT_TRUE(read_page(make_reference(*make_page(id), id)));
+  EXPECT_EQ(store_.get_traffic().request_count, 0);
+}
+
+TEST_F(SecondaryCacheTest, OnlyPagesThatOutliveASweepAreStored) {
+  cache_.insert_page(make_page(0), kProbation);
+  cache_.insert_page(make_page(1), kProbation);
+  cache_.sweep_pages(2);
+  EXPECT_TRUE(secondary_.pages.empty());
+  cache_.mark_obsolete(make_page(1)->get_key());
+  for (int step = 0; step < 3; ++step) cache_.sweep_pages(2);
+  EXPECT_TRUE(secondary_.contains_page(make_page(0)->get_key()));
+  cache_.mark_obsolete(make_page(0)->get_key());
+  cache_.set_capacity_bytes(0);
+  EXPECT_TRUE(secondary_.pages.empty());
+}
+
+TEST_F(SecondaryCacheTest, StoreServesWhatAStalledOrCorruptSecondaryCacheDoesNot) {
+  for (uint64_t id = 0; id < 2; ++id) {
+    secondary_.offer_page(make_page(id), SecondaryCache::Urgency::kNormal);
+    secondary_.is_stalled = id == 0;
+    secondary_.is_corrupt = id == 1;
+    EXPECT_TRUE(read_page(store_page(make_page(id))));
+  }
+  EXPECT_EQ(store_.get_traffic().request_count, 2);
+}
+
+TEST_F(SecondaryCacheTest, ReaderDoesNotWaitForBackgroundFetchOfTheSamePage) {
+  const PageReference reference = store_page(make_page(0));
+  store_.add_fault_rule({.fault = StoreFault::kHoldRequest, .request_count = 1});
+  const auto background = fetcher_.fetch_pages({reference}, Priority::kBackground);
+  scheduler_.run_for(1s);
+  background_executor_.pause();
+  EXPECT_TRUE(read_page(reference));
+  EXPECT_FALSE(background.is_ready());
+  store_.release_held_requests();
+  background_executor_.resume();
+  EXPECT_TRUE(scheduler_.wait_for_future(background));
+}
+
+TEST_F(SecondaryCacheTest, QueuedReadsReportCongestionAndAreDroppedOnceTheirPagesAreCached) {
+  fetcher_.limit_read_requests({.max_count = 0});
+  std::vector<Future<PageFetcher::Pages>> reads;
+  while (!fetcher_.is_congested())
+    reads.push_back(fetcher_.fetch_pages({make_reference(*make_page(0))}, Priority::kRead));
+  scheduler_.run_for(1s);
+  cache_.insert_page(make_page(0), kProbation);
+  fetcher_.limit_read_requests({.max_count = 1});
+  for (const auto& read : reads) EXPECT_TRUE(scheduler_.wait_for_future(read));
+  EXPECT_FALSE(fetcher_.is_congested());
+  EXPECT_EQ(store_.get_traffic().request_count, 0);
+}
+
+TEST_F(SecondaryCacheTest, ReadThatIsQueuedForLongFailsOnlyIfSheddingIsAllowed) {
+  for (const bool allows_shedding : {false, true}) {
+    fetcher_.limit_read_requests({.max_count = 0});
+    auto future = fetcher_.fetch_pages({store_page(make_page(allows_shedding ? 1 : 2))}, Priority::kRead);
+    scheduler_.run_for(2s);
+    fetcher_.limit_read_requests({.max_count = 1, .allows_shedding = allows_shedding});
+    EXPECT_EQ(scheduler_.wait_for_future(future).has_value(), !allows_shedding);
+  }
+}
+
+TEST_F(SecondaryCacheTest, StandingQueueRefusesNewReadsAtOnce) {
+  fetcher_.limit_read_requests({.max_count = 0});
+  const auto is_refused = [&](uint64_t id) {
+    const PageFetcher::Options options{.priority = Priority::kRead, .shedding_time = executor_.get_time() + 1h};
+    auto future = fetcher_.fetch_pages({store_page(make_page(id))}, options);
+    scheduler_.run_for(200ms);
+    return future.is_ready() && !future.take_value();
+  };
+  EXPECT_FALSE(is_refused(1));
+  EXPECT_FALSE(is_refused(2));
+  EXPECT_TRUE(is_refused(3));
+  EXPECT_TRUE(fetcher_.is_congested());
+  fetcher_.limit_read_requests({});
+  EXPECT_FALSE(is_refused(4));
+  EXPECT_FALSE(fetcher_.is_congested());
+}
+
+TEST_F(SecondaryCacheTest, ReaderTakesResidentPagesWithoutTheFetchExecutorUpToALimit) {
+  secondary_.is_resident = true;
+  VirtualExecutor& reader_executor = scheduler_.create_executor();
+  PageLoader loader(fetcher_, PageLoader::Mode::kReader);
+  const auto fetch_page = [&](uint64_t id) {
+    const PagePointer page = make_page(id, 50 * kKiB);
+    secondary_.offer_page(page, SecondaryCache::Urgency::kNormal);
+    loader.note_missing_page(make_reference(*page));
+    return scheduler_.run_task(reader_executor, loader.fetch_missing_pages(reader_executor.get_time() + 1s));
+  };
+  executor_.pause();
+  secondary_.is_stalled = true;
+  EXPECT_TRUE(fetch_page(0));
+  EXPECT_TRUE(fetch_page(1));
+  EXPECT_FALSE(fetch_page(2));
+  executor_.resume();
+  scheduler_.run_for(1s);
+  EXPECT_TRUE(cache_.pin_page(make_page(0, 50 * kKiB)->get_key()));
+}
+
+TEST_F(SecondaryCacheTest, ReaderWaitsForTheSecondaryCacheItselfAndOnlyOnce) {
+  VirtualExecutor& reader_executor = scheduler_.create_executor();
+  const auto fetch_page = [&](uint64_t id) {
+    secondary_.offer_page(make_page(id), SecondaryCache::Urgency::kNormal);
+    PageLoader loader(fetcher_, PageLoader::Mode::kReader);
+    loader.note_missing_page(store_page(make_page(id)));
+    return scheduler_.run_task(reader_executor, loader.fetch_missing_pages(reader_executor.get_time() + 1500ms));
+  };
+  executor_.pause();
+  EXPECT_TRUE(fetch_page(1));
+  executor_.resume();
+  secondary_.is_stalled = true;
+  EXPECT_TRUE(fetch_page(2));
+  EXPECT_TRUE(cache_.pin_page(make_page(1)->get_key()));
+}
+
+TEST_F(SecondaryCacheTest, FullCacheAdmitsAResidentPageAtItsSecondRead) {
+  secondary_.is_resident = true;
+  for (uint64_t id = 1; cache_.get_free_bytes() > 0; ++id) cache_.insert_page(make_page(id), kProbation);
+  const PagePointer page = make_page(0);
+  secondary_.offer_page(page, SecondaryCache::Urgency::kNormal);
+  for (const bool is_admitted : {false, true}) {
+    EXPECT_TRUE(fetcher_.try_fetch_page(make_reference(*page)));
+    scheduler_.run_for(1s);
+    EXPECT_EQ(cache_.pin_page(page->get_key()) != nullptr, is_admitted);
+  }
+}
+
+TEST_F(SecondaryCacheTest, CongestedFetcherShedsOnlyLateCallsThatNeedANewStoreRequest) {
+  const auto fetch_late = [&](const PageReference& reference) {
+    return fetcher_.fetch_pages({reference}, {.priority = Priority::kRead, .shedding_time = kDistantPast});
+  };
+  EXPECT_TRUE(scheduler_.wait_for_future(fetch_late(store_page(make_page(100)))));
+
+  constexpr uint64_t kHeldCount = 32;
+  store_.add_fault_rule({.fault = StoreFault::kHoldRequest, .request_count = kHeldCount});
+  for (uint64_t id = 0; id < kHeldCount; ++id) fetcher_.fetch_pages({store_page(make_page(id))}, Priority::kRead);
+  scheduler_.run_for(500ms);
+  EXPECT_FALSE(fetcher_.is_congested());
+  scheduler_.run_for(1s);
+  EXPECT_TRUE(fetcher_.is_congested());
+
+  const PageReference cold = store_page(make_page(101));
+  EXPECT_TRUE(has_error_code(scheduler_.wait_for_future(fetch_late(cold)), ErrorCode::kUnavailable));
+  EXPECT_TRUE(read_page(cold));
+  secondary_.offer_page(make_page(102), SecondaryCache::Urgency::kNormal);
+  EXPECT_TRUE(scheduler_.wait_for_future(fetch_late(make_reference(*make_page(102), 102))));
+  const auto joined = fetch_late(make_reference(*make_page(0), make_page(0)->get_key().id));
+  scheduler_.run_for(1s);
+  store_.release_held_requests();
+  EXPECT_TRUE(scheduler_.wait_for_future(joined));
+  scheduler_.run_for(1s);
+  EXPECT_FALSE(fetcher_.is_congested());
+}
+
+// Eviction calls the secondary cache with the mutex held, which stands in for a preempted low-priority thread.
+TEST_F(SecondaryCacheTest, ReadersFetchWhileAnotherThreadHoldsTheMutex) {
+  cache_.insert_page(make_page(0), kProbation);
+  std::latch is_locked(1);
+  std::latch may_unlock(1);
+  secondary_.on_offer = [&] {
+    is_locked.count_down();
+    may_unlock.wait();
+  };
+  std::jthread thread([&] { cache_.set_capacity_bytes(0), cache_.set_capacity_bytes(kCapacityBytes); });
+  is_locked.wait();
+  const PageReference reference = store_page(make_page(1));
+  EXPECT_TRUE(read_page(reference));
+  EXPECT_TRUE(read_page(reference));
+  EXPECT_EQ(store_.get_traffic().request_count, 1);
+  may_unlock.count_down();
+  thread.join();
+  scheduler_.run_for(1s);
+  EXPECT_TRUE(cache_.pin_page(reference.key));
+}
+
+TEST_F(SecondaryCacheTest, UpperLevelsArePrefetchedAndOutliveProtectedLeaves) {
+  const PageReference level_1 = store_page(make_parent(1, store_page(make_page(0))));
+  const PageReference level_2 = store_page(make_parent(2, level_1));
+  EXPECT_TRUE(read_page(store_page(make_parent(3, level_2))));
+  scheduler_.run_for(1s);
+  for (uint64_t id = 1; id < 1000; ++id) cache_.insert_page(make_page(id), PageCache::Admission::kProtected);
+  EXPECT_TRUE(cache_.pin_page(level_2.key));
+  EXPECT_FALSE(cache_.pin_page(level_1.key));
+}
+
+TEST_F(SecondaryCacheTest, LimiterShrinksTheCacheAtOnceAndRegrowsItSlowly) {
+  struct FakeHeap final : Heap {
+    explicit FakeHeap(const PageCache& page_cache) : cache(page_cache) {}
+    size_t measure_and_trim(size_t /*max_resident_bytes*/) override { return cache.get_used_bytes() + other_bytes; }
+    const PageCache& cache;
+    size_t other_bytes = 0;
+  } heap(cache_);
+  MemoryLimiter limiter(cache_, heap, kCapacityBytes);
+  for (uint64_t id = 0; id < 500; ++id) cache_.insert_page(make_page(id), kProbation);
+
+  heap.other_bytes = MemoryLimiter::kHeapAllowanceBytes + kCapacityBytes / 2;
+  limiter.adjust_capacity();
+  EXPECT_EQ(cache_.get_capacity_bytes(), kCapacityBytes / 2);
+  EXPECT_LE(cache_.get_used_bytes(), kCapacityBytes / 2);
+  heap.other_bytes *= 2;
+  limiter.adjust_capacity();
+  heap.other_bytes = 0;
+  limiter.adjust_capacity();
+  EXPECT_EQ(cache_.get_capacity_bytes(), kCapacityBytes / 8);
+  for (int count = 0; count < 200; ++count) limiter.adjust_capacity();
+  EXPECT_EQ(cache_.get_capacity_bytes(), kCapacityBytes);
+}
+
+}  // namespace
+}  // namespace fstore

@@ -1,0 +1,1 @@
+fstore_add_test(memory_cache fstore_fetch fstore_support)

@@ -1,0 +1,117 @@
+#include "cluster/node/cluster_fixture.h"
+
+namespace fstore::simulation {
+namespace {
+
+// The overlay is full, and the checkpoint that would empty it does not finish.
+class OverloadTest : public ClusterFixture {
+ protected:
+  OverloadTest() {
+    options_.node.primary.overlay_limit_bytes = kMiB;
+    options_.node.primary.write_timeout = 10s;
+    options_.roles = {StartupRole::kPrimary, StartupRole::kFollower};
+    start_cluster();
+    wait_for_checkpoint();
+    inject_fault(0, StoreOperation::kPut, "packs/", StoreFault::kHoldRequest);
+    put_row("large", std::string(2 * kMiB, 'x'));
+  }
+
+  std::vector<Future<Response>> send_writes(size_t write_count) {
+    std::vector<Future<Response>> replies;
+    replies.reserve(write_count);
+    for (size_t index = 0; index < write_count; ++index) {
+      replies.push_back(send_command(0, {"ROW.PUT", "t", make_key(index), "value"}));
+    }
+    return replies;
+  }
+};
+
+TEST_F(OverloadTest, ManyWaitingWritesAreRefusedEarlyAndLaterOnesAtOnce) {
+  const TimePoint start_time = get_time();
+  for (const Future<Response>& reply : send_writes(1100))
+    EXPECT_EQ(wait_for_reply(reply).get_error_code(), "UNAVAILABLE");
+  EXPECT_LT(get_time() - start_time, 2500ms);
+
+  const TimePoint refusal_time = get_time();
+  EXPECT_EQ(run_command(0, {"ROW.PUT", "t", "refused", "value"}).get_error_code(), "UNAVAILABLE");
+  EXPECT_LT(get_time() - refusal_time, 10ms);
+  EXPECT_EQ(scan_table(1, "t").size(), 2);
+
+  remove_faults(0);
+  wait_for_checkpoint();
+  put_row("accepted", "value");
+  EXPECT_THAT(scan_table(0, "t"), testing::ElementsAre("accepted", "value", "large", testing::SizeIs(2 * kMiB)));
+}
+
+TEST_F(OverloadTest, FewWritesWaitForTheCheckpoint) {
+  const std::vector<Future<Response>> replies = send_writes(100);
+  run_for(8s);
+  remove_faults(0);
+  for (const Future<Response>& reply : replies) EXPECT_EQ(wait_for_reply(reply).get_error_code(), "");
+}
+
+// The table "t" has used its allowance, and the merge that would renew it does not proceed.
+class MergeBacklogTest : public ClusterFixture {
+ protected:
+  static constexpr size_t kRowCount = 20'000;
+
+  MergeBacklogTest() {
+    options_.node.memory_cache_bytes = 256 * kKiB;
+    options_.node.primary.overlay_limit_bytes = 8 * kMiB;
+    options_.node.primary.write_timeout = 10s;
+    options_.roles = {StartupRole::kPrimary, StartupRole::kFollower};
+    start_cluster();
+    commit_write({"TABLE.CREATE", "other"});
+    fill_table("t", kRowCount, 'a');
+    wait_for_checkpoint();
+    hold_reads_of_current_packs(0);
+    fill_table("t", kRowCount / 2, 'b', 2);
+    wait_for_checkpoint();
+  }
+};
+
+TEST_F(MergeBacklogTest, OnlyWritesToTheTableWaitAndTheyCommitAfterTheMerge) {
+  const Future<Response> reply = send_command(0, {"ROW.PUT", "t", "k", "1"});
+  for (int round = 0; round < 5; ++round) {
+    commit_write({"ROW.PUT", "other", "k", std::to_string(round)});
+    wait_for_checkpoint();
+  }
+  EXPECT_FALSE(reply.is_ready());
+  remove_faults(0);
+  EXPECT_EQ(wait_for_reply(reply).get_error_code(), "");
+  EXPECT_EQ(read_row(1, "k"), R"("1")");
+}
+
+TEST_F(MergeBacklogTest, WaitingWriteIsRefusedAtItsTimeout) {
+  const Response response = run_command(0, {"ROW.PUT", "t", "k", "1"});
+  EXPECT_EQ(response.get_error_code(), "UNAVAILABLE");
+  commit_write({"TABLE.TRUNCATE", "t"});
+  put_row("k", "2");
+}
+
+TEST_F(MergeBacklogTest, ManyWaitingWritesAreRefusedAndOthersOnTheirConnectionCommit) {
+  const std::shared_ptr<ClientConnection> connection = get_node(0).connect_client();
+  const TimePoint start_time = get_time();
+  std::vector<Future<Response>> replies;
+  replies.reserve(1101);
+  for (size_t index = 0; index < 1100; ++index) {
+    replies.push_back(send_command(0, {"ROW.PUT", "t", make_key(index), "refused"}));
+  }
+  replies.push_back(connection->send_command({"ROW.PUT", "t", "k", "refused"}));
+  EXPECT_EQ(wait_for_reply(connection->send_command({"ROW.PUT", "other", "k", "1"})).get_error_code(), "");
+  for (const Future<Response>& reply : replies) {
+    EXPECT_THAT(wait_for_reply(reply).value.text, testing::HasSubstr("faster than they can be merged"));
+  }
+  EXPECT_LT(get_time() - start_time, 2600ms);
+
+  const TimePoint refusal_time = get_time();
+  EXPECT_EQ(run_command(0, {"ROW.PUT", "t", "k", "refused"}).get_error_code(), "UNAVAILABLE");
+  EXPECT_LT(get_time() - refusal_time, 10ms);
+  remove_faults(0);
+  wait_for_merges();
+  put_row("accepted", "1");
+  EXPECT_EQ(read_row(1, "k"), "nil");
+}
+
+}  // namespace
+}  // namespace fstore::simulation

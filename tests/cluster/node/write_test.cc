@@ -1,0 +1,161 @@
+#include "cluster/node/cluster_fixture.h"
+
+namespace fstore::simulation {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using enum StoreOperation;
+using enum StoreFault;
+
+class WriteTest : public ClusterFixture {
+ protected:
+  WriteTest() { options_.roles = {StartupRole::kPrimary, StartupRole::kFollower}; }
+
+  // Sends the commands to the primary in one buffer.
+  std::vector<Future<Response>> send_pipeline(const std::vector<CommandLine>& commands) {
+    pipeline_connection_ = get_node(0).connect_client();
+    std::vector<Future<Response>> replies;
+    replies.reserve(commands.size());
+    for (const CommandLine& command : commands) replies.push_back(pipeline_connection_->send_command(command));
+    return replies;
+  }
+  std::vector<std::string> wait_for_error_codes(const std::vector<Future<Response>>& replies) {
+    std::vector<std::string> codes;
+    codes.reserve(replies.size());
+    for (const Future<Response>& reply : replies) codes.emplace_back(wait_for_reply(reply).get_error_code());
+    return codes;
+  }
+  static std::vector<CommandLine> make_large_puts(size_t command_count) {
+    std::vector<CommandLine> commands(command_count, {"ROW.PUT", "t", "", std::string(10'000, 'v')});
+    for (size_t index = 0; index < command_count; ++index) commands[index][2] = make_key(index);
+    return commands;
+  }
+  // Leaves the row "k" = "0" in a page that the primary has not cached.
+  void start_with_cold_row() {
+    start_cluster();
+    put_row("k", "0");
+    wait_for_checkpoint();
+    restart_node(0);
+    wait_for_takeover(0);
+  }
+
+ private:
+  std::shared_ptr<ClientConnection> pipeline_connection_;
+};
+
+TEST_F(WriteTest, NothingRevealsRecordBeforeItIsDurable) {
+  start_cluster();
+  inject_fault(0, kPut, "log/", kHoldRequest);
+  const Future<Response> create = send_command(0, {"TABLE.CREATE", "u"});
+  run_for(10ms);
+  const Future<Response> duplicate = send_command(0, {"TABLE.CREATE", "u"});
+  for (const size_t index : {0, 1}) EXPECT_EQ(run_read(index, {"TABLE.LIST", "AFTER", "0", "LATEST"}), R"(["t"])");
+  run_for(1s);
+  EXPECT_FALSE(create.is_ready() || duplicate.is_ready());
+
+  remove_faults(0);
+  const Response refusal = wait_for_reply(duplicate);
+  EXPECT_EQ(refusal.get_error_code(), "EXISTS");
+  EXPECT_EQ(refusal.get_position(), wait_for_reply(create).get_position());
+}
+
+TEST_F(WriteTest, SecondOfTwoPipelinedInsertsConflicts) {
+  start_cluster();
+  EXPECT_THAT(wait_for_error_codes(send_pipeline(
+                  {{"ROW.CAS", "t", "k", "ABSENT", "PUT", "first"}, {"ROW.CAS", "t", "k", "ABSENT", "PUT", "second"}})),
+              ElementsAre("", "CONFLICT"));
+  EXPECT_EQ(read_row(1, "k"), R"("first")");
+}
+
+TEST_F(WriteTest, WritesBehindUncommittedDropSeeIt) {
+  start_cluster();
+  put_row("k", "old");
+  EXPECT_THAT(wait_for_error_codes(send_pipeline({{"TABLE.DROP", "t"},
+                                                  {"ROW.PUT", "t", "l", "dropped"},
+                                                  {"TABLE.CREATE", "t"},
+                                                  {"ROW.CAS", "t", "k", "ABSENT", "PUT", "new"}})),
+              ElementsAre("", "NOTABLE", "", ""));
+  EXPECT_THAT(scan_table(1, "t"), ElementsAre("k", "new"));
+}
+
+TEST_F(WriteTest, ConditionThatNeedsPageDelaysOnlyItsOwnClient) {
+  start_with_cold_row();
+  inject_fault(0, kGet, "packs/", kHoldRequest);
+  const auto replies = send_pipeline({{"ROW.CAS", "t", "k", "EXPECT", "0", "PUT", "1"}, {"ROW.PUT", "t", "k", "2"}});
+  run_for(100ms);
+  ASSERT_EQ(get_branch_count("write suspended for a page"), 1);
+  const Position other_position = put_row("other", "x");
+  EXPECT_FALSE(replies[0].is_ready());
+
+  remove_faults(0);
+  EXPECT_EQ(wait_for_reply(replies[0]).get_position(), other_position + 1);
+  EXPECT_EQ(wait_for_reply(replies[1]).get_position(), other_position + 2);
+  EXPECT_EQ(read_row(1, "k"), R"("2")");
+}
+
+TEST_F(WriteTest, SuspendedConditionSeesWriteThatOvertookIt) {
+  start_with_cold_row();
+  inject_fault(0, kGet, "packs/", kHoldRequest);
+  const Future<Response> reply = send_command(0, {"ROW.CAS", "t", "k", "EXPECT", "0", "PUT", "1"});
+  run_for(100ms);
+  put_row("k", "overtook");
+  remove_faults(0);
+  EXPECT_EQ(wait_for_reply(reply).get_error_code(), "CONFLICT");
+}
+
+TEST_F(WriteTest, LostRepliesToSegmentAndRootPutsChangeNothing) {
+  start_cluster();
+  inject_fault(0, kPut, "log/", kFailResponse, 1);
+  inject_fault(0, kPut, kRootKey, kFailResponse, 1);
+  EXPECT_EQ(put_row("k", "1"), 2);
+  wait_for_checkpoint();
+  EXPECT_EQ(put_row("k", "2"), 3);
+  wait_for_checkpoint();
+  EXPECT_EQ(get_branch_count("segment confirmed by reading it back"), 1);
+  EXPECT_EQ(get_branch_count("root update confirmed by reading it back"), 1);
+  EXPECT_EQ(read_stored_root().term, 1);
+  EXPECT_EQ(read_stored_root().checkpoint.id, 2);
+}
+
+TEST_F(WriteTest, TimedOutWriteIsIndeterminateAndCanStillCommit) {
+  start_cluster();
+  inject_fault(0, kPut, "log/", kFailRequest);
+  const Response response = run_command(0, {"ROW.PUT", "t", "k", "1"});
+  EXPECT_EQ(response.get_error_code(), "INDETERMINATE");
+  EXPECT_LE(response.reply_time - response.arrival_time, options_.node.primary.write_timeout);
+
+  remove_faults(0);
+  EXPECT_EQ(run_command(0, {"ROW.CAS", "t", "k", "ABSENT", "PUT", "2"}).get_error_code(), "CONFLICT");
+  EXPECT_EQ(read_row(1, "k"), R"("1")");
+}
+
+TEST_F(WriteTest, StalledCheckpointsBoundOverlayAndRefusedWritesLeaveNoTrace) {
+  constexpr size_t kOverlayLimitBytes = kMiB;
+  options_.node.primary.overlay_limit_bytes = kOverlayLimitBytes;
+  start_cluster();
+  inject_fault(0, kPut, "packs/", kFailRequest);
+  std::vector<CommandLine> commands = make_large_puts(400);
+  const std::vector<std::string> codes = wait_for_error_codes(send_pipeline(commands));
+  const auto committed_count = std::ranges::count(codes, "");
+  EXPECT_GT(committed_count, 0);
+  EXPECT_EQ(std::ranges::count(codes, "UNAVAILABLE"), std::ssize(codes) - committed_count);
+  for (const size_t index : {0, 1}) EXPECT_LT(get_snapshot(index)->get_overlay_bytes(), kOverlayLimitBytes * 3 / 2);
+
+  remove_faults(0);
+  put_row("last", "1");
+  EXPECT_EQ(std::ssize(scan_table(1, "t")), 2 * (committed_count + 1));
+}
+
+TEST_F(WriteTest, BurstLargerThanOverlayLimitCommitsCompletely) {
+  options_.node.primary.overlay_limit_bytes = 256 * kKiB;
+  start_cluster();
+  std::vector<CommandLine> commands = make_large_puts(400);
+  commands.push_back({"ROW.PUT", "t", "larger than the limit", std::string(kMiB, 'v')});
+  commands.push_back({"ROW.PUT", "t", "last", "1"});
+  EXPECT_THAT(wait_for_error_codes(send_pipeline(commands)), testing::Each(IsEmpty()));
+  EXPECT_EQ(scan_table(1, "t").size(), 2 * commands.size());
+}
+
+}  // namespace
+}  // namespace fstore::simulation

@@ -1,0 +1,137 @@
+#include "cluster/node/cluster_fixture.h"
+
+namespace fstore::simulation {
+namespace {
+
+using testing::IsEmpty;
+using testing::Not;
+using enum StoreOperation;
+using enum StoreFault;
+
+class AdopterTest : public ClusterFixture {
+ protected:
+  AdopterTest() { options_.roles = {StartupRole::kPrimary, StartupRole::kFollower}; }
+
+  AdoptionFigures get_adoption_figures() { return get_engine(1).get_adoption_statistics().get_figures(); }
+
+  // Fails if the follower needs the store for any row of the table.
+  void expect_table_is_warm(const std::string& table) {
+    const auto& pack_reads = record_requests(1, kGet, "packs/");
+    EXPECT_EQ(scan_table(1, table), scan_table(0, table));
+    EXPECT_THAT(pack_reads, IsEmpty());
+  }
+};
+
+TEST_F(AdopterTest, RebuildsNewPagesWithoutFetchingPacks) {
+  options_.node.primary.checkpoint.retention = 10min;  // No relocation, whose interior pages are fetched.
+  start_cluster();
+  const auto& pack_reads = record_requests(1, kGet, "packs/");
+  fill_table("t", 2000, 'a');
+  for (size_t round = 0; round < 20; ++round) {  // Writes runs, merges runs, and merges them into the base.
+    wait_for_checkpoint();
+    fill_table("t", 100, static_cast<char>('b' + round), round + 1);
+  }
+  wait_for_checkpoint();
+  EXPECT_EQ(get_snapshot(1)->checkpoint.id, read_stored_root().checkpoint.id);
+  EXPECT_THAT(pack_reads, IsEmpty());
+  expect_table_is_warm("t");
+}
+
+TEST_F(AdopterTest, RowsInOverlayStayWarmWhenInputPagesAreNotCached) {
+  start_cluster();
+  fill_table("t", 1000, 'a');
+  wait_for_checkpoint();
+  // Prewarming would otherwise cache the input pages.
+  for (const std::string& pack : list_keys("packs/")) inject_fault(1, kGet, pack, kFailRequest);
+  restart_node(1);
+  fill_table("t", 1000, 'b');
+  wait_for_checkpoint();
+  EXPECT_GT(get_branch_count("pages fetched because their inputs are not cached"), 0);
+  EXPECT_EQ(get_snapshot(1)->checkpoint.id, 2);
+  expect_table_is_warm("t");
+}
+
+TEST_F(AdopterTest, RelocationMakesNoRowCold) {
+  start_cluster();
+  commit_write({"TABLE.CREATE", "temporary"});
+  fill_table("t", 500, 'a');
+  fill_table("temporary", 3000, 'a');
+  wait_for_checkpoint();
+  const std::vector<std::string> old_packs = list_keys("packs/");
+  commit_write({"TABLE.DROP", "temporary"});
+  run_for(5 * kRetention);
+  EXPECT_GT(get_branch_count("page relocated"), 0);
+  for (const std::string& pack : old_packs) EXPECT_THAT(list_keys(pack), IsEmpty());
+  expect_table_is_warm("t");
+}
+
+TEST_F(AdopterTest, SkipsCheckpointsWithOneAdoption) {
+  start_cluster();
+  commit_write({"TABLE.CREATE", "u", "unchanged"});
+  fill_table("unchanged", 10, 'a');
+  wait_for_checkpoint();
+  const AdoptionFigures before = get_adoption_figures();
+  get_node(1).pause_executor(ExecutorRole::kAdoption);
+  for (const std::string table : {"t", "u", "t"}) {
+    fill_table(table, 10, 'b');
+    wait_for_checkpoint();
+  }
+  get_node(1).resume_executor(ExecutorRole::kAdoption);
+  run_for(100ms);
+
+  EXPECT_EQ(get_snapshot(1)->checkpoint.id, 4);
+  EXPECT_EQ(get_adoption_figures().adoption_count, before.adoption_count + 1);
+  EXPECT_EQ(get_adoption_figures().replaced_handle_count, before.replaced_handle_count + 2);
+  for (const std::string table : {"t", "u", "unchanged"}) expect_table_is_warm(table);
+}
+
+TEST_F(AdopterTest, AdoptsFromFullCatalogWhenManifestsAreCollected) {
+  options_.node.primary.checkpoint.min_retained_manifest_count = 1;
+  start_cluster();
+  get_node(1).pause_executor(ExecutorRole::kAdoption);
+  for (size_t round = 0; round < 20; ++round) {
+    put_row(make_key(round), "1");
+    wait_for_checkpoint();
+  }
+  get_node(1).resume_executor(ExecutorRole::kAdoption);
+  run_for(100ms);
+  EXPECT_EQ(get_branch_count("adoption from the full catalog"), 1);
+  EXPECT_EQ(get_snapshot(1)->memtables.size(), 1);
+  EXPECT_EQ(scan_table(1, "t"), scan_table(0, "t"));
+}
+
+TEST_F(AdopterTest, SchemaChangesDuringFirstPhaseAreAppliedAndSurviveCommit) {
+  start_cluster();
+  commit_write({"TABLE.CREATE", "dropped", "renamed"});
+  for (const std::string table : {"t", "dropped", "renamed"}) fill_table(table, 10, 'a');
+  inject_fault(1, kGet, "checkpoints/", kHoldResponse);
+  wait_for_checkpoint();
+  commit_write({"TABLE.DROP", "dropped", "t"});
+  commit_write({"TABLE.CREATE", "t"});
+  commit_write({"TABLE.RENAME", "renamed", "u"});
+  EXPECT_EQ(run_read(1, {"TABLE.LIST"}), R"(["t", "u"])");
+  ASSERT_EQ(get_snapshot(1)->checkpoint.id, 0);
+
+  remove_faults(1);
+  run_for(50ms);
+  EXPECT_EQ(get_snapshot(1)->checkpoint.id, 1);
+  EXPECT_EQ(get_adoption_figures().rebased_count, 1);
+  EXPECT_EQ(get_snapshot(1)->handles.size(), 1);
+  EXPECT_THAT(scan_table(1, "t"), IsEmpty());
+  EXPECT_THAT(scan_table(1, "u"), Not(IsEmpty()));
+}
+
+TEST_F(AdopterTest, AdoptsWithoutPageList) {
+  start_cluster();
+  get_node(1).pause_executor(ExecutorRole::kAdoption);
+  fill_table("t", 100, 'a');
+  wait_for_checkpoint();
+  get_bucket().delete_object(get_page_list_key({1, 1}));
+  get_node(1).resume_executor(ExecutorRole::kAdoption);
+  run_for(100ms);
+  EXPECT_EQ(get_snapshot(1)->checkpoint.id, 1);
+  EXPECT_EQ(scan_table(1, "t"), scan_table(0, "t"));
+}
+
+}  // namespace
+}  // namespace fstore::simulation

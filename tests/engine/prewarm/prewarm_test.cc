@@ -1,0 +1,191 @@
+#include "cluster/node/cluster_fixture.h"
+
+namespace fstore::simulation {
+namespace {
+
+using testing::IsEmpty;
+using testing::Not;
+
+constexpr auto kGet = StoreOperation::kGet;
+constexpr auto kPut = StoreOperation::kPut;
+constexpr size_t kFollower = 1;
+constexpr size_t kRowCount = 20'000;  // About 4 MiB.
+
+class PrewarmTest : public ClusterFixture {
+ protected:
+  void start_with_rows(size_t cache_bytes) {
+    options_.node.memory_cache_bytes = cache_bytes;
+    start_cluster();
+    fill_table("t", kRowCount, 'a');
+    wait_for_checkpoint();
+  }
+  bool is_warm() { return get_node(kFollower).get_node().get_status().is_warm; }
+  void restart_and_wait_until_warm() {
+    restart_node(kFollower);
+    ASSERT_TRUE(run_until([&] { return is_warm(); }, 2 * Prewarmer::kTimeout));
+  }
+  // Reads rows in three separate ranges near the end of the table, and returns the packs that this fetched from.
+  std::vector<std::string> read_hot_rows(size_t node_index = kFollower) {
+    const auto& pack_reads = record_requests(node_index, kGet, "packs/");
+    for (const size_t first_index : {12'000, 15'000, 19'500}) {
+      for (size_t index = first_index; index < first_index + 500; index += 10) {
+        EXPECT_GE(read_row(node_index, make_key(index)).size(), 200);
+      }
+    }
+    return pack_reads;
+  }
+  void save_hot_set() {
+    for (int count = 0; count < 3; ++count) read_hot_rows();
+    ASSERT_TRUE(run_until([&] { return !list_keys(kHotSetKey).empty(); }));
+  }
+};
+
+TEST(HotTableTest, IntersectsOnlyItsRanges) {
+  const HotTable table{.boundaries = {"b", "d", "x"}};
+  EXPECT_FALSE(table.intersects_range("a", "b"));
+  EXPECT_TRUE(table.intersects_range("a", "c"));
+  EXPECT_TRUE(table.intersects_range("b", "c"));
+  EXPECT_FALSE(table.intersects_range("d", "x"));
+  EXPECT_TRUE(table.intersects_range("d", std::nullopt));
+  EXPECT_TRUE(table.intersects_range("y", "z"));
+  EXPECT_FALSE(HotTable().intersects_range("", std::nullopt));
+}
+
+TEST_F(PrewarmTest, DatabaseThatFitsIsLoadedWithFewRequestsDespiteCorruptHotSet) {
+  start_with_rows(16 * kMiB);
+  ASSERT_TRUE(get_bucket().put_object({std::string(kHotSetKey), share_bytes("corrupt")}));
+  const auto& prewarm_reads = record_requests(kFollower, kGet, "packs/");
+  restart_and_wait_until_warm();
+  EXPECT_LE(prewarm_reads.size(), 8);
+  const auto& scan_reads = record_requests(kFollower, kGet, "packs/");
+  EXPECT_EQ(scan_table(kFollower, "t").size(), 2 * kRowCount);
+  EXPECT_THAT(scan_reads, IsEmpty());
+}
+
+TEST_F(PrewarmTest, SavedRangesAreWarmAfterEveryPageWasRewritten) {
+  start_with_rows(kMiB);
+  restart_and_wait_until_warm();
+  EXPECT_THAT(read_hot_rows(), Not(IsEmpty()));
+  save_hot_set();
+  get_node(kFollower).crash();
+  fill_table("t", kRowCount, 'b');
+  wait_for_merges();
+  restart_and_wait_until_warm();
+  EXPECT_THAT(read_hot_rows(), IsEmpty());
+}
+
+TEST_F(PrewarmTest, SmallHotSetOfADatabaseThatNearlyFitsLeavesNoMemoryUnused) {
+  start_with_rows(3 * kMiB);
+  save_hot_set();
+  restart_and_wait_until_warm();
+  EXPECT_GT(get_node(kFollower).get_node().get_page_fetcher().get_cache().get_used_bytes(), 5 * kMiB / 2);
+  EXPECT_THAT(read_hot_rows(), IsEmpty());
+}
+
+TEST_F(PrewarmTest, NodeServesWhileStoreWithholdsPagesAndReportsWarmAtTheTimeout) {
+  start_with_rows(16 * kMiB);
+  inject_fault(kFollower, kGet, "packs/", StoreFault::kHoldRequest, 1);
+  restart_node(kFollower);
+  run_for(1s);
+  EXPECT_GE(read_row(kFollower, make_key(0)).size(), 200);
+  EXPECT_FALSE(is_warm());
+  run_for(Prewarmer::kTimeout);
+  EXPECT_TRUE(is_warm());
+  remove_faults(kFollower);
+  run_for(1s);
+  EXPECT_THAT(read_hot_rows(), IsEmpty());
+}
+
+TEST_F(PrewarmTest, FailedRequestsAreRepeated) {
+  start_with_rows(16 * kMiB);
+  inject_fault(kFollower, kGet, "packs/", StoreFault::kFailRequest, 6);
+  restart_and_wait_until_warm();
+  EXPECT_THAT(read_hot_rows(), IsEmpty());
+}
+
+TEST_F(PrewarmTest, RestartFromCheckpointPrewarmsAgain) {
+  start_with_rows(16 * kMiB);
+  get_node(kFollower).pause();
+  get_cluster().isolate_node(kFollower);
+  fill_table("t", kRowCount, 'b');
+  wait_for_collection();
+  get_node(kFollower).resume();
+  ASSERT_TRUE(run_until([&] { return get_branch_count("restart from a checkpoint") > 0; }));
+  ASSERT_TRUE(run_until([&] { return is_warm(); }));
+  EXPECT_THAT(read_hot_rows(), IsEmpty());
+}
+
+TEST_F(PrewarmTest, FollowersTogetherSaveAboutOncePerIntervalAndNotWhenIdle) {
+  options_.roles = {StartupRole::kPrimary};
+  options_.roles.resize(7, StartupRole::kFollower);
+  start_with_rows(16 * kMiB);
+  const auto count_puts = [&] {
+    uint64_t count = 0;
+    for (size_t index = 1; index < options_.roles.size(); ++index) count += get_store(index).get_request_count(kPut);
+    return count;
+  };
+  constexpr size_t kIntervalCount = 6;
+  for (size_t round = 0; round < kIntervalCount; ++round) {
+    for (size_t index = 1; index < options_.roles.size(); ++index)
+      read_row(index, make_key(kRowCount - 1 - round * 99));
+    run_for(HotSetSaver::kInterval);
+  }
+  EXPECT_GE(count_puts(), 2);
+  EXPECT_LE(count_puts(), kIntervalCount);
+  run_for(20 * HotSetSaver::kInterval);
+  const uint64_t put_count = count_puts();
+  run_for(5 * HotSetSaver::kInterval);
+  EXPECT_EQ(count_puts(), put_count);
+}
+
+TEST_F(PrewarmTest, ReadOnlyCredentialsOnlyStopTheSaving) {
+  start_with_rows(16 * kMiB);
+  get_store(kFollower).add_fault_rule({kPut, "", StoreFault::kFailRequest, ErrorCode::kPermissionDenied});
+  read_hot_rows();
+  run_for(4 * HotSetSaver::kInterval);
+  EXPECT_EQ(get_store(kFollower).get_request_count(kPut), 1);
+  EXPECT_FALSE(get_node(kFollower).get_fatal_error());
+  EXPECT_EQ(get_node(kFollower).get_node().get_status().last_store_error, "");
+}
+
+// Small pages make the tree at least five levels deep, and the cache holds a small part of its lowest interior level.
+TEST_F(PrewarmTest, MissInAnOpenTableTakesAtMostTwoRequests) {
+  options_.node.primary.checkpoint.layout.page_bytes = 512;
+  options_.node.primary.checkpoint.layout.merge_threshold_bytes = 0;
+  start_with_rows(2 * kMiB);
+  restart_and_wait_until_warm();
+  read_row(kFollower, make_key(0));
+  run_for(1s);
+  size_t max_request_count = 0;
+  for (size_t index = 0; index < kRowCount; index += 199) {
+    const auto& pack_reads = record_requests(kFollower, kGet, "packs/");
+    EXPECT_GE(read_row(kFollower, make_key(index)).size(), 200);
+    max_request_count = std::max(max_request_count, pack_reads.size());
+  }
+  EXPECT_EQ(max_request_count, 2);
+}
+
+// The follower's cache is full and holds under a quarter of the table, and one merge rewrites most leaves.
+TEST_F(PrewarmTest, MergeOfMostlyColdTableKeepsWarmRowsAndFetchesLittle) {
+  options_.node.primary.checkpoint.layout.merge_threshold_bytes = 0;
+  start_with_rows(2 * kMiB);
+  commit_write({"TABLE.CREATE", "u"});
+  fill_table("u", kRowCount, 'a');
+  for (const size_t stride : {30, 100}) {  // The first touches consecutive leaves, and the second separate ones.
+    wait_for_checkpoint();
+    scan_table(kFollower, "u");
+    read_hot_rows();
+    run_read(kFollower, {"ROW.SCAN", "u", "LIMIT", "1500"});  // Moves the hot pages out of the entry queue.
+    read_hot_rows();
+    const uint64_t bytes_read = get_store(kFollower).get_traffic().bytes_read;
+    const size_t merge_count = get_branch_count("merge warmed leaf by leaf");
+    fill_table("t", kRowCount / stride, 'b', stride);
+    wait_for_merges();
+    EXPECT_GT(get_branch_count("merge warmed leaf by leaf"), merge_count);
+    EXPECT_LT(get_store(kFollower).get_traffic().bytes_read - bytes_read, 3 * kMiB / 2);
+    EXPECT_THAT(read_hot_rows(), IsEmpty());
+  }
+}
+
+}  // namespace
+}  // namespace fstore::simulation

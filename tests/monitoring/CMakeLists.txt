@@ -1,1 +1,0 @@
-fstore_add_test(monitoring fstore_monitoring fstore_server)

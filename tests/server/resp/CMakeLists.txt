@@ -1,0 +1,1 @@
+fstore_add_test(resp fstore_client fstore_resp)

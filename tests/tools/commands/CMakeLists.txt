@@ -1,0 +1,1 @@
+fstore_add_test(tool_commands fstore_tool_commands)

@@ -1,0 +1,1 @@
+fstore_add_test(load_generator fstore_load_generator)

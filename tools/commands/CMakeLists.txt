@@ -1,0 +1,1 @@
+fstore_add_library(tool_commands fstore_cli fstore_load_generator fstore_page_store)

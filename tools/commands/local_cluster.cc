@@ -1,0 +1,267 @@
+#include "tools/commands/local_cluster.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <poll.h>
+#include <spdlog/spdlog.h>
+#include <sys/file.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <csignal>
+#include <cstdio>
+#include <fstream>
+#include <limits>
+#include <optional>
+
+#include "admin/cli/resource_limits.h"
+#include "admin/cli/security_options.h"
+#include "admin/cli/units.h"
+#include "runtime/base/address.h"
+#include "runtime/base/bytes.h"
+#include "runtime/client/blocking_client.h"
+#include "tools/commands/child_process.h"
+
+namespace fstore {
+namespace {
+
+constexpr Duration kStartupPollInterval = 20ms;
+constexpr Duration kStopTimeout = 15s;
+constexpr Duration kProbeTimeout = 500ms;
+
+enum class Role : uint8_t { kPageStore, kPrimary, kFollower };
+
+struct Member {
+  Role role;
+  std::string name;
+  std::string address;
+  std::vector<std::string> arguments;
+  std::optional<ChildProcess> process;
+};
+
+bool is_listening(const std::string& address) {
+  const auto socket = resolve_address(address).and_then(start_connecting);
+  pollfd request{.fd = socket ? socket->get() : -1, .events = POLLOUT};
+  return socket && poll(&request, 1, kProbeTimeout / 1ms) == 1 && (request.revents & POLLERR) == 0;
+}
+
+// Fails if the member rejects the credentials, or its certificate is rejected.
+Result<bool> is_serving(const Member& member, const client::Connector& connector) {
+  if (member.role == Role::kPageStore) return is_listening(member.address);
+  auto info = client::BlockingClient::connect(member.address, kProbeTimeout, connector)
+                  .and_then(&client::BlockingClient::fetch_info);
+  if (has_error_code(info, ErrorCode::kPermissionDenied)) {
+    return make_error(info.error().code, "{} at {}; check --user, --password-file, --tls-cert and --tls-ca",
+                      member.name, info.error().message);
+  }
+  return info && (*info)["state"] == "serving" && (member.role != Role::kPrimary || (*info)["role"] == "primary");
+}
+
+std::string read_log_tail(const std::filesystem::path& path) {
+  constexpr std::streamoff kMaxBytes = 1024;
+  std::ifstream log(path, std::ios::ate);
+  const std::streamoff start = std::max<std::streamoff>(0, log.tellg() - kMaxBytes);
+  log.seekg(start);
+  if (start > 0) log.ignore(kMaxBytes / 2, '\n');
+  std::string tail;
+  for (std::string line; std::getline(log, line);) tail += "\n  " + line;
+  return fmt::format("{} ends with:{}", path.string(), tail);
+}
+
+// Keeps a second cluster from overwriting the pid files of a running one.
+Result<FileDescriptor> lock_data_directory(const std::filesystem::path& directory) {
+  std::error_code error;
+  std::filesystem::create_directories(directory, error);
+  FileDescriptor descriptor(open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!descriptor.is_open()) {
+    return make_error(ErrorCode::kInvalidArgument, "cannot use --data-dir {}: {}", directory.string(),
+                      error ? error.message() : describe_errno(errno));
+  }
+  if (flock(descriptor.get(), LOCK_EX | LOCK_NB) != 0) {
+    return make_error(ErrorCode::kUnavailable, "--data-dir {} is in use by another cluster", directory.string());
+  }
+  return descriptor;
+}
+
+class LocalCluster {
+ public:
+  explicit LocalCluster(const LocalClusterOptions& options) : options_(options) {
+    const std::string cache_size = format_size(
+        options.memory_cache_bytes != 0 ? options.memory_cache_bytes
+                                        : compute_default_memory_cache(get_memory_limit(), options.follower_count + 1));
+    add_member(
+        Role::kPageStore, "page-store",
+        {"page-store", "--data-dir", options.data_directory / "store", "--latency-profile", options.latency_profile});
+    store_url_ = fmt::format("http://{}/fstore", members_.front().address);
+
+    const auto add_node = [&](Role role, std::string name, std::vector<std::string> arguments) {
+      arguments.insert(arguments.end(), {"--store", store_url_, "--threads", std::to_string(options.thread_count),
+                                         "--memory-cache", cache_size});
+      if (options.disk_cache_bytes != 0) {
+        arguments.insert(arguments.end(), {"--cache-dir", options.data_directory / (name + ".cache"), "--disk-cache",
+                                           format_size(options.disk_cache_bytes)});
+      }
+      append_security_arguments(options.security, arguments);
+      arguments.insert(arguments.end(), options.node_arguments.begin(), options.node_arguments.end());
+      add_member(role, std::move(name), std::move(arguments));
+    };
+    add_node(Role::kPrimary, "primary",
+             {"primary", "--checkpoint-interval", format_duration(options.checkpoint_interval)});
+    for (size_t index = 0; index < options.follower_count; ++index) {
+      std::vector<std::string> arguments{"follower"};
+      if (!options.reader_cpus.empty()) {
+        CpuList cpus(options.thread_count);
+        size_t cpu_index = index * cpus.size();
+        for (size_t& cpu : cpus) cpu = options.reader_cpus[cpu_index++ % options.reader_cpus.size()];
+        arguments.insert(arguments.end(), {"--reader-cpus", fmt::format("{}", fmt::join(cpus, ","))});
+      }
+      add_node(Role::kFollower, fmt::format("follower-{}", index), std::move(arguments));
+    }
+
+    sigemptyset(&signals_);
+    for (const int signal_number : {SIGINT, SIGTERM, SIGHUP, SIGCHLD}) sigaddset(&signals_, signal_number);
+    pthread_sigmask(SIG_BLOCK, &signals_, nullptr);
+  }
+
+  Status run() {
+    const Result<client::Connector> connector = options_.security.create_connector();
+    FSTORE_RETURN_IF_ERROR(connector);
+    // Otherwise another cluster on the same ports could answer the readiness probes.
+    for (const Member& member : members_) {
+      if (const auto listener = listen_on_address(member.address); !listener) {
+        return make_error(ErrorCode::kUnavailable, "{}: {}; choose another --base-port", member.name,
+                          listener.error().message);
+      }
+    }
+    const TimePoint deadline = BootClock::now() + options_.startup_timeout;
+    for (const Role role : {Role::kPageStore, Role::kPrimary, Role::kFollower}) {
+      FSTORE_RETURN_IF_ERROR(start_members(role, *connector, deadline));
+      if (is_stop_requested_) return {};
+    }
+    print_ready_line();
+    return supervise_members();
+  }
+
+  // The page store stops last, so that the primary can commit its pending writes.
+  void stop() {
+    for (const Role role : {Role::kFollower, Role::kPrimary, Role::kPageStore}) {
+      const TimePoint deadline = BootClock::now() + kStopTimeout;
+      for (const Member& member : members_) {
+        if (member.role == role && member.process) member.process->request_stop();
+      }
+      for (Member& member : members_) {
+        if (member.role != role || !member.process) continue;
+        member.process->wait_for_exit(deadline);
+        remove_pid_file(member);
+      }
+    }
+  }
+
+ private:
+  void add_member(Role role, std::string name, std::vector<std::string> arguments) {
+    std::string address = fmt::format("127.0.0.1:{}", options_.base_port + members_.size());
+    arguments.insert(arguments.begin(), std::filesystem::read_symlink("/proc/self/exe"));
+    arguments.insert(arguments.end(), {"--listen", address});
+    members_.push_back({role, std::move(name), std::move(address), std::move(arguments)});
+  }
+
+  [[nodiscard]] std::filesystem::path get_path(const Member& member, std::string_view extension) const {
+    return options_.data_directory / fmt::format("{}.{}", member.name, extension);
+  }
+
+  void remove_pid_file(const Member& member) const { unlink(get_path(member, "pid").c_str()); }
+
+  Status start_members(Role role, const client::Connector& connector, TimePoint deadline) {
+    for (Member& member : members_) {
+      if (member.role != role) continue;
+      auto process = ChildProcess::start(member.arguments, get_path(member, "log"));
+      FSTORE_RETURN_IF_ERROR(process);
+      const pid_t pid = member.process.emplace(std::move(*process)).get_pid();
+      if (!(std::ofstream(get_path(member, "pid")) << pid << '\n' << std::flush)) {
+        return make_error(ErrorCode::kUnavailable, "cannot write {}", get_path(member, "pid").string());
+      }
+    }
+    for (const Member& member : members_) {
+      while (member.role == role && !is_stop_requested_) {
+        const Result<bool> is_ready = is_serving(member, connector);
+        FSTORE_RETURN_IF_ERROR(is_ready);
+        if (*is_ready) break;
+        wait_for_signal(kStartupPollInterval);
+        FSTORE_RETURN_IF_ERROR(check_no_member_exited());
+        if (BootClock::now() < deadline) continue;
+        return make_error(ErrorCode::kUnavailable, "{} is not serving after --startup-timeout {}; {}", member.name,
+                          format_duration(options_.startup_timeout), read_log_tail(get_path(member, "log")));
+      }
+    }
+    return {};
+  }
+
+  Status check_no_member_exited() {
+    for (Member& member : members_) {
+      if (const auto outcome = member.process ? member.process->poll_exit() : std::nullopt) {
+        return make_error(ErrorCode::kUnavailable, "{} {} during startup; {}", member.name, *outcome,
+                          read_log_tail(get_path(member, "log")));
+      }
+    }
+    return {};
+  }
+
+  void print_ready_line() const {
+    std::vector<std::string_view> followers;
+    for (const Member& member : members_) {
+      if (member.role == Role::kFollower) followers.emplace_back(member.address);
+    }
+    fmt::print("ready store={} primary={} followers={}\n", store_url_, members_[1].address, fmt::join(followers, ","));
+    (void)std::fflush(stdout);
+  }
+
+  // A child that ends is not restarted and does not affect the others, so that failures can be tried by hand.
+  Status supervise_members() {
+    size_t running_count = members_.size();
+    while (!is_stop_requested_) {
+      for (Member& member : members_) {
+        const auto outcome = member.process ? member.process->poll_exit() : std::nullopt;
+        if (!outcome) continue;
+        remove_pid_file(member);
+        spdlog::warn("{} {} (log: {}); to restart it: {}", member.name, *outcome, get_path(member, "log").string(),
+                     fmt::join(member.arguments, " "));
+        if (--running_count == 0) return make_error(ErrorCode::kUnavailable, "every child process has ended");
+      }
+      wait_for_signal(1h);
+    }
+    return {};
+  }
+
+  void wait_for_signal(Duration timeout) {
+    const timespec interval{.tv_sec = timeout / 1s, .tv_nsec = (timeout % 1s).count()};
+    const int signal_number = sigtimedwait(&signals_, nullptr, &interval);
+    if (signal_number > 0 && signal_number != SIGCHLD) is_stop_requested_ = true;
+  }
+
+  const LocalClusterOptions& options_;
+  std::string store_url_;
+  std::vector<Member> members_;  // In port order: the page store, the primary, the followers.
+  sigset_t signals_{};
+  bool is_stop_requested_ = false;
+};
+
+}  // namespace
+
+size_t compute_default_memory_cache(size_t machine_memory_bytes, size_t node_count) {
+  return std::clamp(machine_memory_bytes / 2 / node_count / kMiB * kMiB, 16 * kMiB, 4 * kGiB);
+}
+
+Status run_local_cluster(const LocalClusterOptions& options) {
+  if (options.base_port + 1 + options.follower_count > std::numeric_limits<uint16_t>::max()) {
+    return make_error(ErrorCode::kInvalidArgument, "--base-port {} with --followers {} needs a port above 65535",
+                      options.base_port, options.follower_count);
+  }
+  const auto lock = lock_data_directory(options.data_directory);
+  FSTORE_RETURN_IF_ERROR(lock);
+  LocalCluster cluster(options);
+  Status status = cluster.run();
+  cluster.stop();
+  return status;
+}
+
+}  // namespace fstore

@@ -1,0 +1,1 @@
+fstore_add_library(load_generator fstore_bulk_load fstore_history)

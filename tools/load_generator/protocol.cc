@@ -1,0 +1,56 @@
+#include "tools/load_generator/protocol.h"
+
+#include "tools/history/commands.h"
+#include "tools/load_generator/values.h"
+
+namespace fstore::bench {
+namespace {
+
+using client::ReplyType;
+using history::Outcome;
+
+class FstoreProtocol final : public Protocol {
+ public:
+  FstoreProtocol(const Options& options, const Dataset& dataset)
+      : connector_(options.connector), codec_(options.table_prefix, dataset.get_value_stamp()) {}
+
+  [[nodiscard]] Result<Socket> open_socket(const SocketAddress& address) const override {
+    return connector_.open_socket(address);
+  }
+  size_t append_handshake(std::string& output, ChannelRole /*role*/) const override {
+    return connector_.append_login(output);
+  }
+  size_t append_write(std::string& output, std::span<history::Operation> operations,
+                      ValueSource generate_value) const override {
+    return codec_.append_write(output, operations, generate_value);
+  }
+  void decode_write_reply(client::Reply reply, history::WriteResult& result) const override {
+    history::CommandCodec::decode_write_reply(reply, result);
+  }
+  void append_read(std::string& output, const history::Read& read) const override { codec_.append_read(output, read); }
+  void decode_read_reply(client::Reply reply, history::Read& read) const override {
+    codec_.decode_read_reply(reply, read);
+  }
+
+ private:
+  client::Connector connector_;
+  history::CommandCodec codec_;
+};
+
+}  // namespace
+
+std::unique_ptr<Protocol> create_protocol(const Options& options, const Dataset& dataset) {
+  if (options.peer == Peer::kValkey) return create_valkey_protocol(options, dataset);
+  if (options.peer == Peer::kPostgresql) return create_postgresql_protocol(options, dataset);
+  return std::make_unique<FstoreProtocol>(options, dataset);
+}
+
+Outcome check_peer_answer(const Dataset& dataset, const history::Row& row, const client::ReplyValue& answer) {
+  if (answer.type == ReplyType::kError) return Outcome::kError;
+  const bool is_right = answer.type == ReplyType::kNil
+                            ? !dataset.is_permanent_row(row)
+                            : answer.type == ReplyType::kString && has_row_checksum(row, answer.text);
+  return is_right ? Outcome::kOk : Outcome::kMalformed;
+}
+
+}  // namespace fstore::bench
