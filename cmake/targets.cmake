@@ -1,4 +1,5 @@
 add_compile_options(-Wall -Wextra -Wshadow -Werror -Wno-missing-field-initializers -fno-omit-frame-pointer)
+add_compile_options($<$<COMPILE_LANG_AND_ID:CXX,Clang>:-Wthread-safety>)
 if(FSTORE_SANITIZERS)
   add_compile_options(-fsanitize=${FSTORE_SANITIZERS} -fno-sanitize-recover=all)
   add_link_options(-fsanitize=${FSTORE_SANITIZERS})
