@@ -2,7 +2,7 @@
 """Measures restarts, data larger than the caches, the disk cache, and p99 against hit rate.
 
 Each scenario starts its own page store, primary and followers, runs `fstore bench`, and prints JSON lines. Full
-reports, logs and plots go to --output-directory. docs/caching.md describes the scenarios.
+reports, logs and plots go to --output-directory. docs/performance.md describes the scenarios.
 """
 
 import argparse

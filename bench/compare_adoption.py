@@ -2,7 +2,7 @@
 """Restarts a follower with empty caches under the shop workload, for each adoption design and the product.
 
 Every run has its own page store and primary. The designs run alternately. The table goes to stdout; the plot and the
-measurements go to --output-directory. docs/adoption-designs.md describes the designs and the figures.
+measurements go to --output-directory. docs/performance.md describes the designs and the figures.
 """
 
 import argparse

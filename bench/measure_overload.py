@@ -2,7 +2,7 @@
 """Sends a node more than it can handle, and reports what other clients see meanwhile and how soon it recovers.
 
 Run it as `PYTHONPATH=.:tests bench/measure_overload.py`. `fstore bench` sends the load and checks every answer, while
-probes send one request at a time on their own connections. docs/scale.md has the results.
+probes send one request at a time on their own connections. docs/performance.md has the results.
 """
 
 import argparse

@@ -2,7 +2,7 @@
 """Grows the shop workload in one dimension at a time, on one machine with one follower, and checks every answer.
 
 Run it as `PYTHONPATH=tests bench/measure_scale.py run`. Each scenario starts a new cluster and prints one line of
-JSON; `bench/measure_scale.py plot` draws the table scenarios from those lines. docs/scale.md has the results.
+JSON; `bench/measure_scale.py plot` draws the table scenarios from those lines. docs/performance.md has the results.
 """
 
 import argparse

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Samples the resource use of a running cluster, and checks that it levels off.
 
-Run `sample` on every machine of the cluster, then `report` on the files that it wrote. docs/reliability.md has the
+Run `sample` on every machine of the cluster, then `report` on the files that it wrote. docs/testing.md has the
 commands for one machine.
 """
 

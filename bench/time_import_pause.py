@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Imports very many tables into a serving database, then replaces them, and reports how long other clients wait.
 
-Run it as `PYTHONPATH=.:tests bench/time_import_pause.py`. docs/scale.md has the results.
+Run it as `PYTHONPATH=.:tests bench/time_import_pause.py`. docs/performance.md has the results.
 """
 
 import argparse

@@ -7,7 +7,7 @@ plan that a schema change between the two phases has made stale.
 
 ## The options, measured
 
-[docs/adoption-designs.md](../docs/adoption-designs.md) has the method and the current figures. These are from the first
+[docs/performance.md](../docs/performance.md) has the method and the current figures. These are from the first
 comparison: medians of three alternate runs over the 25 s after a cold restart, on 7 vCPUs shared with other jobs.
 
 | Option | Lock held by adoption | By sessions | Longest schema-change wait | Lag p99, warm | Handles opened/s | Read p99, warm | Plans discarded |

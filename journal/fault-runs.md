@@ -2,7 +2,7 @@
 
 **Problem.** The fault suite and the simulation share one kernel, one clock and one page cache, so they cannot show what
 a real power loss, a real partition or a replaced machine does. The method is in
-[docs/reliability.md](../docs/reliability.md).
+[docs/testing.md](../docs/testing.md).
 
 Hardware: AMD EPYC virtual machines with 4 GiB per core; 8 cores each for the store and the generator, 6 for each of
 four nodes. Their network is a userspace tunnel with one thread per machine and a round trip of at least 2 ms.

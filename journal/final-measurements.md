@@ -1,8 +1,8 @@
 # Final measurements
 
 All runs used a virtual machine with 32 AMD EPYC vCPUs that ran nothing else, on a shared host. "CPU wait" is the time for
-which its vCPUs waited for the host's. [Performance](../docs/performance.md), [caching](../docs/caching.md) and
-[scale](../docs/scale.md) have the commands.
+which its vCPUs waited for the host's. [Performance](../docs/performance.md)
+has the commands.
 
 ## Commit `58dc646`
 

@@ -3,7 +3,7 @@
 ## Problem
 
 The throughput targets are ratios to Valkey and a null server. With each system's own benchmark tool, a ratio would
-compare the tools: their key distributions, threads and pacing. The current figures are in `docs/peers.md`.
+compare the tools: their key distributions, threads and pacing. The current figures are in `docs/performance.md`.
 
 ## One generator
 

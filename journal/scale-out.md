@@ -1,7 +1,7 @@
 # Scaling across machines
 
 **Problem.** One generator gets about 60,000 answers a second through the tunnel, and its latency hides ours. The results
-are in [docs/scale-out.md](../docs/scale-out.md).
+are in [docs/performance.md](../docs/performance.md).
 
 ## Checking every answer of many generators
 

@@ -35,7 +35,7 @@ No seed lost an acknowledged write or returned wrong rows. With these fixes, see
 
 ## Mutations
 
-`docs/simulation.md` has the rates. With independent faults only, `log-end-at-start` failed 0 of 800 seeds. It needs
+`docs/testing.md` has the rates. With independent faults only, `log-end-at-start` failed 0 of 800 seeds. It needs
 durable segments that the primary has not heard of, a restart, and a log that the restarted node cannot read, all at
 once; one composite fault raised it to 25 of 1,000. `root-reread-after-sealing` needs a seal that lands in a collected
 slot and a write before the next read of the root. Its composite fault raised the late seals from 1% to 3% of seeds, but

@@ -1,7 +1,7 @@
 # Soak runs
 
 **Problem.** Leaks and slow garbage collection show only after many retention periods. The method is in
-[docs/reliability.md](../docs/reliability.md), the hardware in [fault runs](fault-runs.md). Below, the *space ratio* is
+[docs/testing.md](../docs/testing.md), the hardware in [fault runs](fault-runs.md). Below, the *space ratio* is
 the stored bytes, less what the primary wrote during the last retention period, over the size of the live values. Its
 limit is 2.
 

@@ -1,4 +1,4 @@
-"""Measures fstore and its peers alternately, with the same generator, data and CPUs. See docs/peers.md."""
+"""Measures fstore and its peers alternately, with the same generator, data and CPUs. See docs/benchmarking.md."""
 
 import argparse
 import itertools

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Installs the peers, builds fstore, and measures them side by side. See docs/peers.md, or pass --help.
+# Installs the peers, builds fstore, and measures them side by side. See docs/benchmarking.md, or pass --help.
 # Relative paths in the arguments start at the repository root.
 # shellcheck source=scripts/common.sh
 source "$(dirname "$0")/../../scripts/common.sh"

@@ -1,4 +1,4 @@
-"""How each system is started and tuned. docs/peers.md gives the reasons."""
+"""How each system is started and tuned. docs/benchmarking.md gives the reasons."""
 
 import json
 import os

@@ -1,4 +1,4 @@
-// The properties in which the compared adoption designs differ from the product. See docs/adoption-designs.md.
+// The properties in which the compared adoption designs differ from the product. See docs/performance.md.
 #pragma once
 
 #include <atomic>

@@ -1,4 +1,4 @@
-// One seeded run of a whole cluster under faults. docs/simulation.md lists the faults and the checks.
+// One seeded run of a whole cluster under faults. docs/testing.md lists the faults and the checks.
 #pragma once
 
 #include <map>
