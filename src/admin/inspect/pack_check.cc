@@ -2,7 +2,7 @@
 
 #include <numeric>
 
-#include "admin/inspect/tree_walker.h"
+#include "admin/inspect/catalog_walker.h"
 #include "storage/format/pack.h"
 
 namespace fstore::inspect {

@@ -2,8 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "admin/inspect/catalog_walker.h"
 #include "admin/inspect/pack_check.h"
-#include "admin/inspect/tree_walker.h"
 
 namespace fstore::inspect {
 namespace {
@@ -124,7 +124,7 @@ class PackVerifier {
         findings_.damaged_objects.at(get_pack_key(page.pack)).tables.insert(catalog_.tables.at(table).name);
       }
     };
-    co_return co_await TreeWalker(store_, catalog_, findings_, visit).walk_trees();
+    co_return co_await CatalogWalker(store_, catalog_, findings_, visit).walk_trees();
   }
 
   void report_progress(size_t total_pack_count) {
@@ -146,7 +146,7 @@ class PackVerifier {
   TimePoint progress_time_ = get_current_time();
 
   // Of the current pass.
-  std::optional<TreeWalker> walker_;
+  std::optional<CatalogWalker> walker_;
   std::map<PackId, std::vector<ExpectedPage>> expected_pages_;
   size_t reference_bytes_ = 0;
 };

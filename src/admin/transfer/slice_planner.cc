@@ -4,6 +4,7 @@
 #include <tuple>
 
 #include "admin/transfer/page_batch.h"
+#include "engine/table/tree_walker.h"
 #include "engine/table/tree_writer.h"
 
 namespace fstore::transfer {
@@ -60,12 +61,11 @@ Status SlicePlanner::expand_nodes() {
   for (Node& leaf : leaves) push_node(std::move(leaf));
   const Result<PageBatch> batch = PageBatch::read_pages(database_, pages);
   FSTORE_RETURN_IF_ERROR(batch);
-  for (size_t index = 0; index < parents.size(); ++index) {
-    const PageView page = batch->get_page(pages[index]);
-    for (size_t child = 0; child < page.get_entry_count(); ++child) {
-      push_node({parents[index].table_index, std::string(page.get_key(child)), parents[index].tree_index,
-                 get_child_subtree(page, child)});
-    }
+  for (const Node& parent : parents) {
+    visit_children({*parent.subtree, parent.first_key}, batch->get_page(parent.subtree->page),
+                   [&](const TreeNode& child) {
+                     push_node({parent.table_index, std::string(child.lower_key), parent.tree_index, child.subtree});
+                   });
   }
   return {};
 }

@@ -4,7 +4,7 @@
 
 #include "engine/table/table_relocation.h"
 #include "engine/table/table_update.h"
-#include "engine/table/tree_writer.h"
+#include "engine/table/tree_walker.h"
 #include "runtime/base/backoff.h"
 #include "runtime/base/coverage.h"
 #include "runtime/base/pacer.h"
@@ -302,18 +302,18 @@ Task<> CheckpointBuilder::release_dropped_subtrees() {
   for (bool can_fetch = true;; can_fetch = false) {
     std::vector<Subtree> missing;
     while (!stack.empty() && (budget > 0 || stack.back().level == 0)) {
-      const Subtree subtree = stack.back();
+      const Subtree root = stack.back();
       stack.pop_back();
-      if (subtree.level > 0) {
-        --budget;
-        const PageView page = loader.find_page(subtree.page);
-        if (!page) {
-          missing.push_back(subtree);
-          continue;
+      walk_tree({root}, [&](const TreeNode& node) {
+        if (!node.is_leaf() && budget == 0) {
+          stack.push_back(node.subtree);
+          return PageView();
         }
-        for (size_t index = 0; index < page.get_entry_count(); ++index) stack.push_back(get_child_subtree(page, index));
-      }
-      sink.release_page(subtree.page);
+        const PageView page = node.is_leaf() ? PageView() : loader.find_page(node.subtree.page);
+        if (!node.is_leaf()) --budget;
+        node.is_leaf() || page ? sink.release_page(node.subtree.page) : missing.push_back(node.subtree);
+        return page;
+      });
     }
     // What cannot be released now goes to the bottom, so that an unreadable page does not block the others.
     stack.insert(can_fetch ? stack.end() : stack.begin(), missing.begin(), missing.end());

@@ -15,13 +15,6 @@ constexpr size_t kMaxGapBytes = 8 * kKiB;
 constexpr size_t kMinRecentRowBudgetBytes = kMiB;
 constexpr size_t kMaxConcurrentTableCount = 4;
 
-std::span<const Row> select_rows(std::span<const Row> rows, std::string_view lower_key,
-                                 const std::optional<std::string>& upper_key) {
-  const auto begin = std::ranges::lower_bound(rows, lower_key, {}, &Row::key);
-  if (!upper_key) return {begin, rows.end()};
-  return {begin, std::ranges::lower_bound(begin, rows.end(), std::string_view(*upper_key), {}, &Row::key)};
-}
-
 }  // namespace
 
 Task<Status> fetch_new_pages(PageFetcher& fetcher, std::vector<PageReference> pages, Admission admission,
@@ -60,27 +53,23 @@ Task<Status> MergeWarmer::warm_tables(std::vector<MergedTable> tables, size_t re
   co_return co_await hot;
 }
 
-// Fetches the new interior pages of all tables one level at a time. Each table's leaves end up in key order.
+// Fetches the new interior pages of all tables together.
 Task<Status> MergeWarmer::find_new_leaves(const std::vector<MergedTable>& tables,
                                           std::vector<std::vector<NewSubtree>>& leaves) {
-  PageLoader loader(fetcher_, PageLoader::Mode::kBackground);
-  std::vector<NewSubtree> parents;
-  const auto add_subtree = [&](NewSubtree subtree) {
-    if (subtree.subtree.level > 0) loader.find_page(subtree.subtree.page);
-    (subtree.subtree.level > 0 ? parents : leaves[subtree.table_index]).push_back(std::move(subtree));
+  TreeWalkQueue<size_t> parents;
+  const auto add_node = [&](const TreeNode& node, size_t table_index) {
+    node.is_leaf() ? leaves[table_index].push_back({node, table_index}) : parents.add_node(node, table_index);
   };
-  for (size_t index = 0; index < tables.size(); ++index) add_subtree({index, tables[index].new_base});
-  while (!parents.empty()) {
+  for (size_t index = 0; index < tables.size(); ++index) add_node({tables[index].new_base}, index);
+  while (!parents.is_empty()) {
+    const std::vector<NewSubtree> batch = parents.take_batch();
+    PageLoader loader(fetcher_, PageLoader::Mode::kBackground);
+    for (const NewSubtree& parent : batch) loader.find_page(parent.subtree.page);
     if (loader.has_missing_pages()) FSTORE_CO_RETURN_IF_ERROR(co_await loader.fetch_missing_pages(deadline_));
-    for (const NewSubtree& parent : std::exchange(parents, {})) {
-      const PageView page = loader.get_pinned_page(parent.subtree.page.key)->get_view();
-      for (size_t index = 0; index < page.get_entry_count(); ++index) {
-        if (!new_pages_.contains(page.get_child(index).key)) continue;
-        const bool is_last = index + 1 == page.get_entry_count();
-        add_subtree({parent.table_index, get_child_subtree(page, index),
-                     index == 0 ? parent.lower_key : std::string(page.get_key(index)),
-                     is_last ? parent.upper_key : std::string(page.get_key(index + 1))});
-      }
+    for (const NewSubtree& parent : batch) {
+      visit_children(parent.get_node(), loader.find_page(parent.subtree.page), [&](const TreeNode& child) {
+        if (new_pages_.contains(child.subtree.page.key)) add_node(child, parent.context);
+      });
     }
   }
   co_return Status();
@@ -91,31 +80,31 @@ Task<> MergeWarmer::warm_table(const MergedTable& table, std::span<const NewSubt
   // Each round loads one more level from the secondary cache.
   do {
     const auto ignore_leaf = [](const PageKey&) {};
-    for (const Tree& run : table.old_table.runs) visit_input_leaves(run.root, true, loader, ignore_leaf);
-    visit_input_leaves(table.old_table.base.root, false, loader, ignore_leaf);
+    for (const Tree& run : table.old_table.runs) visit_input_leaves(run, true, loader, ignore_leaf);
+    visit_input_leaves(table.old_table.base, false, loader, ignore_leaf);
   } while (loader.has_missing_pages() && co_await loader.fetch_missing_pages(deadline_));
   warm_leaves(table, leaves, loader);
 }
 
 // Visits the leaves of a run, or the replaced ones of a base, that are in memory, in key order. Those in the secondary
 // cache are noted as missing.
-void MergeWarmer::visit_input_leaves(const Subtree& subtree, bool is_run, PageLoader& loader,
+void MergeWarmer::visit_input_leaves(const Tree& tree, bool is_run, PageLoader& loader,
                                      absl::FunctionRef<void(const PageKey&)> visit) {
-  const PageKey& key = subtree.page.key;
-  if (!(is_run || obsolete_pages_.contains(key)) || !(loader.is_page_pinned(key) || cache_.is_page_local(key))) return;
-  const PageView page = loader.find_page(subtree.page);
-  if (!page) return;
-  if (page.is_leaf()) return visit(key);
-  for (size_t index = 0; index < page.get_entry_count(); ++index) {
-    visit_input_leaves(get_child_subtree(page, index), is_run, loader, visit);
-  }
+  walk_tree({tree.root}, [&](const TreeNode& node) {
+    const PageKey& key = node.subtree.page.key;
+    const bool is_input = is_run || obsolete_pages_.contains(key);
+    if (!is_input || !(loader.is_page_pinned(key) || cache_.is_page_local(key))) return PageView();
+    const PageView page = loader.find_page(node.subtree.page);
+    if (page && node.is_leaf()) visit(key);
+    return page;
+  });
 }
 
 void MergeWarmer::warm_leaves(const MergedTable& table, std::span<const NewSubtree> leaves, PageLoader& loader) {
   std::vector<PageKey> old_leaves;
   const auto collect_rows = [&](const Tree& tree, bool is_run) {
     std::vector<Row> rows;
-    visit_input_leaves(tree.root, is_run, loader, [&](const PageKey& key) {
+    visit_input_leaves(tree, is_run, loader, [&](const PageKey& key) {
       loader.get_pinned_page(key)->get_view().append_rows(rows);
       old_leaves.push_back(key);
     });
@@ -129,8 +118,8 @@ void MergeWarmer::warm_leaves(const MergedTable& table, std::span<const NewSubtr
   std::string bytes;
   for (const NewSubtree& leaf : leaves) {
     const PageReference& reference = leaf.subtree.page;
-    const auto select_leaf_rows = [&](const auto& rows) { return select_rows(rows, leaf.lower_key, leaf.upper_key); };
-    std::vector<Row> rows = merge_rows(select_leaf_rows(recent_rows), select_leaf_rows(base_rows));
+    const TreeNode node = leaf.get_node();
+    std::vector<Row> rows = merge_rows(node.select_rows(recent_rows), node.select_rows(base_rows));
     std::erase_if(rows, [](const Row& row) { return row.is_deleted; });
     if (rows.empty() || cache_.is_page_local(reference.key)) continue;
     const bool is_hot = hot_keys.intersects_range(rows.front().key, rows.back().key);
@@ -140,10 +129,10 @@ void MergeWarmer::warm_leaves(const MergedTable& table, std::span<const NewSubtr
                          is_hot ? Admission::kProtected : Admission::kProbation);
     } else if (is_hot) {
       hot_leaves_.push_back(reference);
-    } else if (!select_leaf_rows(base_rows).empty()) {
+    } else if (!node.select_rows(base_rows).empty()) {
       warm_leaves_.push_back(reference);
     } else {
-      (select_leaf_rows(table.logged_rows).empty() ? run_row_leaves_ : logged_row_leaves_).push_back(reference);
+      (node.select_rows(table.logged_rows).empty() ? run_row_leaves_ : logged_row_leaves_).push_back(reference);
     }
   }
 }

@@ -8,6 +8,7 @@
 #include "cache/fetch/page_loader.h"
 #include "engine/adoption/hot_keys.h"
 #include "engine/core/snapshot.h"
+#include "engine/table/tree_walker.h"
 
 namespace fstore {
 
@@ -43,16 +44,11 @@ class MergeWarmer {
   Task<Status> warm_tables(std::vector<MergedTable> tables, size_t recent_row_budget_bytes);
 
  private:
-  struct NewSubtree {
-    size_t table_index;
-    Subtree subtree;
-    std::string lower_key;
-    std::optional<std::string> upper_key;  // Exclusive.
-  };
+  using NewSubtree = PendingNode<size_t>;  // With the index of its table.
 
   Task<Status> find_new_leaves(const std::vector<MergedTable>& tables, std::vector<std::vector<NewSubtree>>& leaves);
   Task<> warm_table(const MergedTable& table, std::span<const NewSubtree> leaves);
-  void visit_input_leaves(const Subtree& subtree, bool is_run, PageLoader& loader,
+  void visit_input_leaves(const Tree& tree, bool is_run, PageLoader& loader,
                           absl::FunctionRef<void(const PageKey&)> visit);
   void warm_leaves(const MergedTable& table, std::span<const NewSubtree> leaves, PageLoader& loader);
 

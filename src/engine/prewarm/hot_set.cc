@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "engine/table/tree_walker.h"
 #include "runtime/base/pacer.h"
 
 namespace fstore {
@@ -20,11 +21,11 @@ class TableSummarizer {
 
   void add_base(const Tree& base) {
     if (base.is_empty()) return;
-    visit_subtree(base.root, "", [&](const Subtree& subtree, std::string_view first_key, Heat heat) {
+    visit_leaves(base, [&](const TreeNode& node, Heat heat) {
       const bool is_hot = heat >= Heat::kProtected;
       const bool is_in_range = summary_.boundaries.size() % 2 == 1;
-      if (is_hot != is_in_range) summary_.boundaries.emplace_back(first_key);
-      if (is_hot) summary_.byte_count += subtree.page.length;
+      if (is_hot != is_in_range) summary_.boundaries.emplace_back(node.lower_key);
+      if (is_hot) summary_.byte_count += node.subtree.page.length;
     });
   }
 
@@ -33,7 +34,7 @@ class TableSummarizer {
     uint64_t byte_count = 0;
     for (const Tree& run : runs) {
       byte_count += run.byte_count;
-      visit_subtree(run.root, "", [&](const Subtree&, std::string_view, Heat heat) {
+      visit_leaves(run, [&](const TreeNode&, Heat heat) {
         summary_.has_hot_runs = summary_.has_hot_runs || heat == Heat::kHot;
       });
     }
@@ -49,18 +50,19 @@ class TableSummarizer {
 
  private:
   // Visits the leaves, and as absent each subtree whose root is not in memory.
-  void visit_subtree(const Subtree& subtree, std::string_view first_key, const auto& visit) {
-    const PagePointer page = subtree.level > 0 ? cache_.pin_page(subtree.page.key) : nullptr;
-    if (!page) {
-      const Heat heat = subtree.level > 0 ? Heat::kAbsent : cache_.get_heat(subtree.page.key);
+  void visit_leaves(const Tree& tree, const auto& visit) {
+    std::vector<PagePointer> path(tree.root.level + 1);
+    walk_tree({tree.root}, [&](const TreeNode& node) {
+      const PageKey& key = node.subtree.page.key;
+      PagePointer& page = path[node.subtree.level];
+      if (!node.is_leaf()) page = cache_.pin_page(key);
+      if (page) return page->get_view();
+      const Heat heat = node.is_leaf() ? cache_.get_heat(key) : Heat::kAbsent;
       ++leaf_count_;
       if (heat == Heat::kHot) ++hit_count_;
-      return visit(subtree, first_key, heat);
-    }
-    const PageView view = page->get_view();
-    for (size_t index = 0; index < view.get_entry_count(); ++index) {
-      visit_subtree(get_child_subtree(view, index), index == 0 ? first_key : view.get_key(index), visit);
-    }
+      visit(node, heat);
+      return PageView();
+    });
   }
 
   const PageCache& cache_;

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "engine/prewarm/secondary_filler.h"
+#include "engine/table/tree_walker.h"
 #include "storage/metadata/stored_objects.h"
 
 namespace fstore {
@@ -197,47 +198,35 @@ Task<size_t> Prewarmer::warm_all_tables(Extent extent, size_t budget_bytes) {
 Task<size_t> Prewarmer::warm_subtrees(std::vector<Target> targets, Extent extent, size_t budget_bytes,
                                       Admission admission) {
   size_t fetched_bytes = 0;
-  std::vector<Target> parents;
+  // The budget bounds the queue, and one batch for each level has the fewest requests.
+  TreeWalkQueue<const Target*> parents(SIZE_MAX);
   std::vector<PageReference> index_pages;  // Of the next round.
   std::vector<PageReference> base_leaves;
-  const auto accept_targets = [&] {
-    for (Target& target : targets) {
-      const PageReference& page = target.subtree.page;
-      const bool is_base_leaf = target.subtree.level == 0 && !target.is_run;
-      if (is_base_leaf && extent == Extent::kIndex) continue;
-      budget_bytes -= std::min<size_t>(budget_bytes, page.length);
-      if (budget_bytes == 0) break;
-      (is_base_leaf ? base_leaves : index_pages).push_back(page);
-      if (target.subtree.level > 0) parents.push_back(std::move(target));
-    }
-    targets.clear();
+  const auto accept_node = [&](const TreeNode& node, const Target& target) {
+    const bool is_base_leaf = node.is_leaf() && !target.is_run;
+    if (is_base_leaf && extent == Extent::kIndex) return;
+    budget_bytes -= std::min<size_t>(budget_bytes, node.subtree.page.length);
+    if (budget_bytes == 0) return;
+    (is_base_leaf ? base_leaves : index_pages).push_back(node.subtree.page);
+    if (!node.is_leaf()) parents.add_node(node, &target);
   };
-  for (accept_targets(); !index_pages.empty();) {
+  for (const Target& target : targets) accept_node({target.root}, target);
+  while (!index_pages.empty()) {
     fetched_bytes += co_await fetch_pages(std::exchange(index_pages, {}), admission);
     size_t page_count = 0;
-    for (const Target& parent : std::exchange(parents, {})) {
-      expand_target(parent, targets);
-      accept_targets();
+    for (const auto& parent : parents.take_batch()) {
       if (++page_count % kPagesPerYield == 0) co_await yield_to_executor();
+      const PagePointer page = cache_.pin_page(parent.subtree.page.key);
+      if (!page) continue;
+      const Target& target = *parent.context;
+      visit_children(parent.get_node(), page->get_view(), [&](const TreeNode& child) {
+        if (target.filter == nullptr || target.filter->intersects_range(child.lower_key, child.upper_key)) {
+          accept_node(child, target);
+        }
+      });
     }
   }
   co_return fetched_bytes + co_await fetch_pages(std::move(base_leaves), admission);
-}
-
-void Prewarmer::expand_target(const Target& target, std::vector<Target>& children) const {
-  const PagePointer page = cache_.pin_page(target.subtree.page.key);
-  if (!page) return;
-  const PageView view = page->get_view();
-  for (size_t index = 0; index < view.get_entry_count(); ++index) {
-    Target child{get_child_subtree(view, index), target.is_run, target.filter};
-    if (target.filter != nullptr) {
-      std::optional<std::string_view> upper_key = target.upper_key;
-      if (index + 1 < view.get_entry_count()) upper_key = view.get_key(index + 1);
-      if (!target.filter->intersects_range(view.get_key(index), upper_key)) continue;
-      if (child.subtree.level > 0) child.upper_key = upper_key;
-    }
-    children.push_back(std::move(child));
-  }
 }
 
 Task<size_t> Prewarmer::fetch_pages(std::vector<PageReference> pages, Admission admission) {

@@ -27,12 +27,11 @@ class Prewarmer {
   [[nodiscard]] bool is_warm() const { return warm_restart_count_ == get_restart_count(); }
 
  private:
-  // A subtree to warm: all of it if `filter` is null, and otherwise what intersects the filter's ranges.
+  // A tree to warm: all of it if `filter` is null, and otherwise what intersects the filter's ranges.
   struct Target {
-    Subtree subtree;
+    Subtree root;
     bool is_run = false;
     const HotTable* filter = nullptr;
-    std::optional<std::string> upper_key;  // Exclusive. Set only with a filter.
   };
 
   // kIndex is the interior pages and the runs: few bytes that nearly every read needs, and the least likely on disk.
@@ -51,7 +50,6 @@ class Prewarmer {
   Task<size_t> warm_all_tables(Extent extent, size_t budget_bytes);
   Task<size_t> warm_subtrees(std::vector<Target> targets, Extent extent, size_t budget_bytes,
                              PageCache::Admission admission);
-  void expand_target(const Target& target, std::vector<Target>& children) const;
   Task<size_t> fetch_pages(std::vector<PageReference> pages, PageCache::Admission admission);
   Task<> fetch_range(PackRange range, PageCache::Admission admission, const TaskGroup& requests);
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "engine/table/tree_walker.h"
+
 namespace fstore {
 namespace {
 
@@ -15,7 +17,7 @@ bool MergeStep::load_inputs(const TableDescriptor& table) {
   if (!has_loaded_rows_) {
     rows_.clear();
     run_bytes_ = 0;
-    has_loaded_rows_ = collect_rows(run.root);
+    has_loaded_rows_ = collect_rows(run);
     if (!has_loaded_rows_) return false;
     FSTORE_CHECK(!rows_.empty());
   }
@@ -23,46 +25,41 @@ bool MergeStep::load_inputs(const TableDescriptor& table) {
   rows_.resize(inputs.row_count);
   base_bytes_ = inputs.byte_count;
   run_pages_.clear();
-  const bool has_run_pages = !is_last_step(run) || collect_run_pages(run.root);
+  const bool has_run_pages = !is_last_step(run) || collect_run_pages(run);
   return inputs.is_complete && has_run_pages;
 }
 
-bool MergeStep::collect_rows(const Subtree& subtree) {
-  const PageView page = loader_.find_page(subtree.page);
-  run_bytes_ += subtree.page.length;
-  if (!page) {
-    if (subtree.level > 0) run_bytes_ += max_bytes_;  // The size of its subtree is unknown.
-    return false;
-  }
-  if (page.is_leaf()) {
-    for (size_t index = page.count_keys_below(progress_.next_key); index < page.get_entry_count(); ++index) {
-      rows_.push_back(page.get_row(index));
-    }
-    return true;
-  }
+bool MergeStep::collect_rows(const Tree& run) {
   bool is_complete = true;
-  for (size_t index = page.find_child_index(progress_.next_key);
-       index < page.get_entry_count() && !has_enough_rows(is_complete); ++index) {
-    is_complete &= collect_rows(get_child_subtree(page, index));
-  }
+  walk_tree({run.root, progress_.next_key}, [&](const TreeNode& node) {
+    // The first leaf may hold only rows that are merged already.
+    const bool has_no_rows = is_complete && rows_.empty();
+    if (run_bytes_ >= max_bytes_ / kRunBytesDivisor && !has_no_rows) return PageView();
+    const PageView page = loader_.find_page(node.subtree.page);
+    run_bytes_ += node.subtree.page.length;
+    if (!page) {
+      is_complete = false;
+      if (!node.is_leaf()) run_bytes_ += max_bytes_;  // The size of its subtree is unknown.
+    } else if (node.is_leaf()) {
+      for (size_t index = page.count_keys_below(progress_.next_key); index < page.get_entry_count(); ++index) {
+        rows_.push_back(page.get_row(index));
+      }
+    }
+    return page;
+  });
   return is_complete;
 }
 
-// The first leaf may hold only rows that are merged already.
-bool MergeStep::has_enough_rows(bool is_complete) const {
-  return run_bytes_ >= max_bytes_ / kRunBytesDivisor && !(is_complete && rows_.empty());
-}
-
 // Only interior pages are read: a reference to a leaf is enough to release it.
-bool MergeStep::collect_run_pages(const Subtree& subtree) {
-  run_pages_.push_back(subtree.page);
-  if (subtree.level == 0) return true;
-  const PageView page = loader_.find_page(subtree.page);
-  if (!page) return false;
+bool MergeStep::collect_run_pages(const Tree& run) {
   bool is_complete = true;
-  for (size_t index = 0; index < page.get_entry_count(); ++index) {
-    is_complete &= collect_run_pages(get_child_subtree(page, index));
-  }
+  walk_tree({run.root}, [&](const TreeNode& node) {
+    run_pages_.push_back(node.subtree.page);
+    if (node.is_leaf()) return PageView();
+    const PageView page = loader_.find_page(node.subtree.page);
+    if (!page) is_complete = false;
+    return page;
+  });
   return is_complete;
 }
 

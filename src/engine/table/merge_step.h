@@ -33,9 +33,8 @@ class MergeStep {
   [[nodiscard]] const MergeProgress& get_progress() const { return progress_; }
 
  private:
-  bool collect_rows(const Subtree& subtree);
-  [[nodiscard]] bool has_enough_rows(bool is_complete) const;
-  bool collect_run_pages(const Subtree& subtree);
+  bool collect_rows(const Tree& run);
+  bool collect_run_pages(const Tree& run);
   [[nodiscard]] bool is_last_step(const Tree& run) const { return progress_.row_count + rows_.size() == run.row_count; }
 
   MergeProgress progress_;

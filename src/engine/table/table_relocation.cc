@@ -4,7 +4,7 @@
 #include <string>
 #include <utility>
 
-#include "engine/table/tree_writer.h"
+#include "engine/table/tree_walker.h"
 
 namespace fstore {
 
@@ -20,7 +20,14 @@ TableRelocation::TableRelocation(TableDescriptor table, const std::set<PackId>& 
 
 bool TableRelocation::load_inputs() {
   bool is_complete = true;
-  for (const Tree* tree : get_trees()) is_complete &= load_paths(tree->root, first_keys_);
+  for (const Tree* tree : get_trees()) {
+    walk_key_paths(tree->root, first_keys_, [&](const Subtree& subtree, std::span<const Row> /*keys*/) {
+      if (subtree.level == 0) return PageView();
+      const PageView page = loader_.find_page(subtree.page);
+      if (!page) is_complete = false;
+      return page;
+    });
+  }
   return is_complete;
 }
 
@@ -34,18 +41,6 @@ std::vector<Tree*> TableRelocation::get_trees() {
   if (!table_.base.is_empty()) trees.push_back(&table_.base);
   for (Tree& run : table_.runs) trees.push_back(&run);
   return trees;
-}
-
-bool TableRelocation::load_paths(const Subtree& subtree, std::span<const Row> keys) {
-  if (subtree.level == 0) return true;
-  const PageView page = loader_.find_page(subtree.page);
-  if (!page) return false;
-  bool is_complete = true;
-  while (!keys.empty()) {
-    const size_t index = page.find_child_index(keys.front().key);
-    is_complete &= load_paths(get_child_subtree(page, index), take_child_rows(page, index, keys));
-  }
-  return is_complete;
 }
 
 PageReference TableRelocation::relocate_subtree(const Subtree& subtree, std::span<const Row> keys,

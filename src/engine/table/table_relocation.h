@@ -32,7 +32,6 @@ class TableRelocation {
 
  private:
   std::vector<Tree*> get_trees();
-  bool load_paths(const Subtree& subtree, std::span<const Row> keys);
   PageReference relocate_subtree(const Subtree& subtree, std::span<const Row> keys, RelocationSink& sink);
 
   TableDescriptor table_;

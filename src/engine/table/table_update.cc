@@ -4,6 +4,8 @@
 #include <iterator>
 #include <utility>
 
+#include "engine/table/tree_walker.h"
+
 namespace fstore {
 namespace {
 
@@ -72,26 +74,19 @@ bool TableUpdate::load_runs() {
   run_pages_.clear();
   std::vector<std::vector<Row>> runs(absorbed_run_count_);
   bool is_complete = true;
-  for (size_t index = 0; index < runs.size(); ++index)
-    is_complete &= collect_run(table_.runs[index].root.page, runs[index]);
+  for (size_t index = 0; index < runs.size(); ++index) {
+    walk_tree({table_.runs[index].root}, [&](const TreeNode& node) {
+      run_pages_.push_back(node.subtree.page);
+      const PageView page = loader_.find_page(node.subtree.page);
+      if (!page) is_complete = false;
+      if (page && node.is_leaf()) page.append_rows(runs[index]);
+      return page;
+    });
+  }
   if (!is_complete) return false;
   for (const std::vector<Row>& run : runs) rows_ = merge_rows(rows_, run);
   has_loaded_runs_ = true;
   return true;
-}
-
-bool TableUpdate::collect_run(const PageReference& reference, std::vector<Row>& rows) {
-  const PageView page = loader_.find_page(reference);
-  if (!page) return false;
-  run_pages_.push_back(reference);
-  if (page.is_leaf()) {
-    page.append_rows(rows);
-    return true;
-  }
-  bool is_complete = true;
-  for (size_t index = 0; index < page.get_entry_count(); ++index)
-    is_complete &= collect_run(page.get_child(index), rows);
-  return is_complete;
 }
 
 TableDescriptor TableUpdate::write_pages(PageSink& sink) {

@@ -35,7 +35,6 @@ class TableUpdate {
  private:
   void choose_inputs(Scope scope);
   bool load_runs();
-  bool collect_run(const PageReference& reference, std::vector<Row>& rows);
 
   TableDescriptor table_;
   std::vector<Row> rows_;  // After load_runs(), merged with the absorbed runs.

@@ -4,6 +4,8 @@
 #include <iterator>
 #include <string>
 
+#include "engine/table/tree_walker.h"
+
 namespace fstore {
 namespace {
 
@@ -135,31 +137,6 @@ class TreeWriter {
   std::string buffer_;
 };
 
-struct MergeInputLoader {
-  void load_subtree(const Subtree& subtree, std::span<const Row> rows) {
-    const PageView page = loader.find_page(subtree.page);
-    inputs.is_complete &= static_cast<bool>(page);
-    inputs.byte_count += subtree.page.length;
-    if (!page || page.is_leaf()) {
-      // Below a missing page, each row may need a page of its own on every level.
-      const size_t path_count =
-          subtree.level == 1 ? std::min(rows.size(), subtree.page.length / sizeof(PageReference)) : rows.size();
-      inputs.byte_count += path_count * subtree.level * page_bytes;
-      inputs.row_count += rows.size();
-      return;
-    }
-    do {
-      const size_t index = page.find_child_index(rows.front().key);
-      load_subtree(get_child_subtree(page, index), take_child_rows(page, index, rows));
-    } while (!rows.empty() && inputs.byte_count < max_bytes);
-  }
-
-  size_t max_bytes;
-  size_t page_bytes;
-  PageLoader& loader;
-  MergeInputs inputs;
-};
-
 }  // namespace
 
 std::vector<Row> merge_rows(std::span<const Row> newer, std::span<const Row> older) {
@@ -167,18 +144,6 @@ std::vector<Row> merge_rows(std::span<const Row> newer, std::span<const Row> old
   rows.reserve(newer.size() + older.size());
   std::ranges::set_union(newer, older, std::back_inserter(rows), {}, &Row::key, &Row::key);
   return rows;
-}
-
-std::span<const Row> take_child_rows(PageView page, size_t child_index, std::span<const Row>& rows) {
-  auto end = rows.end();
-  if (child_index + 1 < page.get_entry_count()) {
-    const std::string_view next_key = page.get_key(child_index + 1);
-    if (rows.empty() || rows.front().key >= next_key) return {};
-    end = std::ranges::lower_bound(rows, next_key, {}, &Row::key);
-  }
-  const std::span<const Row> taken(rows.begin(), end);
-  rows = rows.subspan(taken.size());
-  return taken;
 }
 
 Tree write_run(std::span<const Row> rows, size_t page_bytes, PageSink& sink) {
@@ -192,9 +157,20 @@ Tree write_run(std::span<const Row> rows, size_t page_bytes, PageSink& sink) {
 MergeInputs load_merge_inputs(const Tree& base, std::span<const Row> rows, size_t max_bytes, size_t page_bytes,
                               PageLoader& loader) {
   if (base.is_empty()) return {rows.size()};
-  MergeInputLoader input_loader{max_bytes, page_bytes, loader};
-  input_loader.load_subtree(base.root, rows);
-  return input_loader.inputs;
+  MergeInputs inputs;
+  walk_key_paths(base.root, rows, [&](const Subtree& subtree, std::span<const Row> subtree_rows) {
+    if (inputs.row_count > 0 && inputs.byte_count >= max_bytes) return PageView();
+    const PageView page = loader.find_page(subtree.page);
+    if (!page) inputs.is_complete = false;
+    inputs.byte_count += subtree.page.length;
+    if (page && subtree.level > 0) return page;
+    // Below a missing page, each row may need a page of its own on every level.
+    const size_t max_path_count = subtree.level == 1 ? subtree.page.length / sizeof(PageReference) : SIZE_MAX;
+    inputs.byte_count += std::min(subtree_rows.size(), max_path_count) * subtree.level * page_bytes;
+    inputs.row_count += subtree_rows.size();
+    return PageView();
+  });
+  return inputs;
 }
 
 Tree merge_into_base(const Tree& base, std::span<const Row> rows, size_t page_bytes, PageLoader& loader,

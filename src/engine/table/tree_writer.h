@@ -16,9 +16,6 @@ inline constexpr size_t kMinChildCount = 8;
 // On equal keys the row of `newer` wins.
 std::vector<Row> merge_rows(std::span<const Row> newer, std::span<const Row> older);
 
-// Removes from the front of `rows`, and returns, those that belong to the children of `page` up to `child_index`.
-std::span<const Row> take_child_rows(PageView page, size_t child_index, std::span<const Row>& rows);
-
 // Writes `rows`, deletions included. If they need several leaves, the root gets a filter.
 Tree write_run(std::span<const Row> rows, size_t page_bytes, PageSink& sink);
 

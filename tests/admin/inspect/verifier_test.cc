@@ -3,7 +3,7 @@
 
 #include "storage/format/pack.h"
 
-#include "admin/inspect/tree_walker.h"
+#include "admin/inspect/catalog_walker.h"
 #include "cluster/node/cluster_fixture.h"
 #include "support/test_import.h"
 

@@ -1,13 +1,10 @@
-#include "admin/inspect/tree_walker.h"
+#include "admin/inspect/catalog_walker.h"
 
 #include "cache/fetch/pack_ranges.h"
 
 namespace fstore::inspect {
 namespace {
 
-// A page above level 1 counts kUpperPageWeight times, since its children join the stack.
-constexpr size_t kBatchWeight = 32768;
-constexpr size_t kUpperPageWeight = 32;
 constexpr size_t kMaxGapBytes = 256 * kKiB;
 constexpr size_t kConcurrency = 96;
 constexpr int kMaxCatalogCount = 10;
@@ -36,14 +33,14 @@ Task<Result<Catalog>> read_newest_catalog(ObjectStore& store) {
   co_return std::move((*database)->catalog);
 }
 
-Task<Status> TreeWalker::walk_trees() {
-  for (const Subtree& subtree : catalog_.unreleased_subtrees) add_page({kNoTable, subtree});
+Task<Status> CatalogWalker::walk_trees() {
+  for (const Subtree& subtree : catalog_.unreleased_subtrees) add_page({subtree}, kNoTable);
   for (const auto& [id, table] : catalog_.tables) {
-    add_trees(table, "", "");
-    if (pending_.size() > kBatchWeight) FSTORE_CO_RETURN_IF_ERROR(co_await read_pending_pages(kBatchWeight));
+    add_trees(table, {});
+    while (pending_.has_full_batch()) FSTORE_CO_RETURN_IF_ERROR(co_await read_batch());
   }
   for (int catalog_count = 0; catalog_count < kMaxCatalogCount; ++catalog_count) {
-    FSTORE_CO_RETURN_IF_ERROR(co_await read_pending_pages(0));
+    while (!pending_.is_empty()) FSTORE_CO_RETURN_IF_ERROR(co_await read_batch());
     if (lost_.empty()) co_return Status();
     FSTORE_CO_RETURN_IF_ERROR(co_await replace_lost_pages());
   }
@@ -51,60 +48,42 @@ Task<Status> TreeWalker::walk_trees() {
 }
 
 // The live pages of a pack only get fewer, so those of the newest catalog were live throughout the walk.
-uint32_t TreeWalker::get_min_visited_bytes(PackId pack) const {
+uint32_t CatalogWalker::get_min_visited_bytes(PackId pack) const {
   if (is_blocked_by_damage_ || (newest_ && !newest_->unreleased_subtrees.empty())) return 0;
   const Catalog& catalog = newest_ ? *newest_ : catalog_;
   const auto usage = catalog.packs.find(pack);
   return usage != catalog.packs.end() ? usage->second.live_bytes : 0;
 }
 
-void TreeWalker::add_page(PendingPage page) {
-  visit_(page.table, page.subtree);
-  if (page.subtree.level > 0) pending_.push_back(std::move(page));
+void CatalogWalker::add_page(const TreeNode& node, TableId table) {
+  visit_(table, node.subtree);
+  if (!node.is_leaf()) pending_.add_node(node, table);
 }
 
-void TreeWalker::add_trees(const CatalogEntry& table, const std::string& begin_key, const std::string& end_key) {
-  if (!table.descriptor.base.is_empty()) add_page({table.id, table.descriptor.base.root, begin_key, end_key});
-  for (const Tree& run : table.descriptor.runs) add_page({table.id, run.root, begin_key, end_key});
+void CatalogWalker::add_trees(const CatalogEntry& table, const TreeNode& range) {
+  const auto add_tree = [&](const Tree& tree) { add_page({tree.root, range.lower_key, range.upper_key}, table.id); };
+  if (!table.descriptor.base.is_empty()) add_tree(table.descriptor.base);
+  std::ranges::for_each(table.descriptor.runs, add_tree);
 }
 
-void TreeWalker::add_children(const PendingPage& parent, PageView page) {
-  for (size_t index = 0; index < page.get_entry_count(); ++index) {
-    const std::string_view begin_key = std::max<std::string_view>(parent.begin_key, page.get_key(index));
-    std::string_view end_key = parent.end_key;
-    if (index + 1 < page.get_entry_count() && (end_key.empty() || page.get_key(index + 1) < end_key)) {
-      end_key = page.get_key(index + 1);
-    }
-    if (!end_key.empty() && end_key <= begin_key) continue;
-    const Subtree child = get_child_subtree(page, index);
-    child.level == 0 ? visit_(parent.table, child)
-                     : add_page({parent.table, child, std::string(begin_key), std::string(end_key)});
-  }
+Task<Status> CatalogWalker::read_batch() {
+  std::vector<PendingPage> batch = pending_.take_batch();
+  // The order of coalesce_pages(), so that each range covers a slice of the batch.
+  std::ranges::sort(batch, {},
+                    [](const PendingPage& page) { return std::tie(page.subtree.page.pack, page.subtree.page.offset); });
+  std::vector<PageReference> references;
+  references.reserve(batch.size());
+  for (const PendingPage& page : batch) references.push_back(page.subtree.page);
+  const std::vector<PackRange> ranges = coalesce_pages(std::move(references), kMaxGapBytes);
+  size_t end_index = 0;
+  co_return co_await run_concurrently(ranges.size(), kConcurrency, [&](size_t index) {
+    const size_t page_count = ranges[index].pages.size();
+    end_index += page_count;
+    return read_range(ranges[index].bytes, std::span(batch).subspan(end_index - page_count, page_count));
+  });
 }
 
-Task<Status> TreeWalker::read_pending_pages(size_t max_remaining_count) {
-  while (pending_.size() > max_remaining_count) {
-    std::vector<PendingPage> batch;
-    std::vector<PageReference> references;
-    for (size_t weight = 0; weight < kBatchWeight && !pending_.empty(); pending_.pop_back()) {
-      weight += pending_.back().subtree.level > 1 ? kUpperPageWeight : 1;
-      references.push_back(batch.emplace_back(std::move(pending_.back())).subtree.page);
-    }
-    // The order of coalesce_pages(), so that each range covers a slice of the batch.
-    std::ranges::sort(
-        batch, {}, [](const PendingPage& page) { return std::tie(page.subtree.page.pack, page.subtree.page.offset); });
-    const std::vector<PackRange> ranges = coalesce_pages(std::move(references), kMaxGapBytes);
-    size_t end_index = 0;
-    FSTORE_CO_RETURN_IF_ERROR(co_await run_concurrently(ranges.size(), kConcurrency, [&](size_t index) {
-      const size_t page_count = ranges[index].pages.size();
-      end_index += page_count;
-      return read_range(ranges[index].bytes, std::span(batch).subspan(end_index - page_count, page_count));
-    }));
-  }
-  co_return Status();
-}
-
-Task<Status> TreeWalker::read_range(ByteRange range, std::span<PendingPage> pages) {
+Task<Status> CatalogWalker::read_range(ByteRange range, std::span<PendingPage> pages) {
   const std::string key = get_pack_key(pages.front().subtree.page.pack);
   std::vector<bool> is_done(pages.size());
   const Status status = co_await check_object(store_, {key, range}, [&](const SharedBytes& bytes) {
@@ -119,7 +98,10 @@ Task<Status> TreeWalker::read_range(ByteRange range, std::span<PendingPage> page
         page_status = make_error(ErrorCode::kCorrupt, "page at offset {}: expected level {}", reference.offset, level);
       }
       is_done[index] = page_status.has_value();
-      if (page_status) add_children(pages[index], PageView(page.data()));
+      if (page_status) {
+        visit_children(pages[index].get_node(), PageView(page.data()),
+                       [&](const TreeNode& child) { add_page(child, pages[index].context); });
+      }
       if (first_error) first_error = std::move(page_status);
     }
     return first_error;
@@ -132,20 +114,20 @@ Task<Status> TreeWalker::read_range(ByteRange range, std::span<PendingPage> page
   co_return findings_.record_check(key, status);
 }
 
-Task<Status> TreeWalker::replace_lost_pages() {
+Task<Status> CatalogWalker::replace_lost_pages() {
   Result<Catalog> catalog = co_await read_newest_catalog(store_);
   FSTORE_CO_RETURN_IF_ERROR(catalog);
   newest_ = std::make_unique<Catalog>(std::move(*catalog));
   for (const PendingPage& page : std::exchange(lost_, {})) {
     const PackId pack = page.subtree.page.pack;
-    const auto table = newest_->tables.find(page.table);
+    const auto table = newest_->tables.find(page.context);
     const bool has_table = table != newest_->tables.end();
     if (newest_->packs.contains(pack) ||
-        (has_table && table->second.descriptor == catalog_.tables.at(page.table).descriptor)) {
+        (has_table && table->second.descriptor == catalog_.tables.at(page.context).descriptor)) {
       findings_.add_missing_object(get_pack_key(pack));
       is_blocked_by_damage_ = true;
     } else if (has_table) {
-      add_trees(table->second, page.begin_key, page.end_key);
+      add_trees(table->second, page.get_node());
     }
   }
   co_return Status();

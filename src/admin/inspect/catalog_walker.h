@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "admin/inspect/stored_database.h"
+#include "engine/table/tree_walker.h"
 
 namespace fstore::inspect {
 
@@ -11,12 +12,12 @@ namespace fstore::inspect {
 // On a live database a page can be collected before it is read. The walker then reads the newest catalog and walks the
 // same key range of the same table there, which reaches every page below the lost one that is still in use. It then
 // also visits pages that are newer than its catalog, and some pages twice.
-class TreeWalker {
+class CatalogWalker {
  public:
   // `table` is kNoTable for a dropped table.
   using Visitor = absl::FunctionRef<void(TableId table, const Subtree& subtree)>;
 
-  TreeWalker(ObjectStore& store, const Catalog& catalog, Findings& findings, Visitor visit)
+  CatalogWalker(ObjectStore& store, const Catalog& catalog, Findings& findings, Visitor visit)
       : store_(store), catalog_(catalog), findings_(findings), visit_(visit) {}
 
   Task<Status> walk_trees();
@@ -27,19 +28,12 @@ class TreeWalker {
   [[nodiscard]] uint32_t get_min_visited_bytes(PackId pack) const;
 
  private:
-  struct PendingPage {
-    TableId table = kNoTable;
-    Subtree subtree;
-    // The keys that are of interest below it. An empty `end_key` is no bound.
-    std::string begin_key;
-    std::string end_key;
-  };
+  using PendingPage = PendingNode<TableId>;
 
-  void add_page(PendingPage page);
-  void add_trees(const CatalogEntry& table, const std::string& begin_key, const std::string& end_key);
-  void add_children(const PendingPage& parent, PageView page);
-  // Returns once at most `max_remaining_count` pages are pending.
-  Task<Status> read_pending_pages(size_t max_remaining_count);
+  void add_page(const TreeNode& node, TableId table);
+  // Only the key range of `range` is used.
+  void add_trees(const CatalogEntry& table, const TreeNode& range);
+  Task<Status> read_batch();
   Task<Status> read_range(ByteRange range, std::span<PendingPage> pages);
   Task<Status> replace_lost_pages();
 
@@ -47,8 +41,8 @@ class TreeWalker {
   const Catalog& catalog_;
   Findings& findings_;
   Visitor visit_;
-  std::vector<PendingPage> pending_;  // A stack, which keeps it small.
-  std::vector<PendingPage> lost_;     // Their packs were not found.
+  TreeWalkQueue<TableId> pending_;
+  std::vector<PendingPage> lost_;  // Their packs were not found.
   std::unique_ptr<Catalog> newest_;
   bool is_blocked_by_damage_ = false;
 };
