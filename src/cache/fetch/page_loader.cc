@@ -1,15 +1,10 @@
 #include "cache/fetch/page_loader.h"
 
 #include <algorithm>
+#include <boost/container/small_vector.hpp>
 #include <utility>
 
 namespace fstore {
-namespace {
-
-// A reader thread reads at most this much for one operation before it serves other sessions: about 50 µs.
-constexpr size_t kMaxSynchronousReadBytes = 128 * kKiB;
-
-}  // namespace
 
 PageView PageLoader::peek_page_slowly(const PageReference& reference) {
   if (const auto entry = pinned_.find(reference.key); entry != pinned_.end()) return entry->second->get_view();
@@ -31,35 +26,21 @@ size_t PageLoader::get_missing_bytes() const {
 }
 
 bool PageLoader::needs_store() const {
-  const SecondaryCache* secondary = cache_.get_secondary_cache();
-  return std::ranges::any_of(missing_, [&](const PageReference& reference) {
-    return secondary == nullptr || !secondary->contains_page(reference.key);
-  });
+  return std::ranges::any_of(missing_, [&](const PageReference& reference) { return fetcher_.needs_store(reference); });
 }
 
-Task<Status> PageLoader::fetch_missing_pages(TimePoint deadline, TimePoint shedding_time) {
-  if (mode_ == Mode::kReader) read_pages_without_waiting();
-  if (missing_.empty()) co_return Status();
-  synchronous_read_bytes_ = 0;
-  const bool reads_directly = mode_ == Mode::kReader && !needs_store();
-  if (reads_directly) {
-    for (PagePointer& page : co_await fetcher_.read_secondary_pages(missing_, deadline)) {
-      if (page) pin_page(std::move(page));
-    }
-    std::erase_if(missing_, [&](const PageReference& reference) { return is_page_pinned(reference.key); });
-    if (missing_.empty()) co_return Status();
-  }
-  Future<PageFetcher::Pages> future = start_fetch(shedding_time, /*uses_secondary_cache=*/!reads_directly);
-  co_await future.wait_until_ready(deadline);
-  if (!future.is_ready()) co_return make_error(ErrorCode::kUnavailable, "timeout while fetching pages from the store");
-  PageFetcher::Pages pages = future.take_value();
-  FSTORE_CO_RETURN_IF_ERROR(pages);
-  for (PagePointer& page : *pages) pin_page(std::move(page));
+Task<Status> PageLoader::fetch_missing_pages(RequestContext request, TimePoint shedding_time) {
+  boost::container::small_vector<PageRead, 4> reads;
+  for (const PageReference& reference : missing_) reads.push_back({reference});
+  missing_.clear();
+  const FetchOptions options{.request = std::move(request), .shedding_time = shedding_time};
+  FSTORE_CO_RETURN_IF_ERROR(co_await fetcher_.read_pages({reads.data(), reads.size()}, options));
+  for (PageRead& read : reads) pin_page(std::move(read.page));
   co_return Status();
 }
 
 void PageLoader::request_missing_pages() {
-  if (has_missing_pages()) start_fetch();
+  if (has_missing_pages()) fetcher_.fetch_pages(take_missing_pages(), get_priority());
 }
 
 void PageLoader::pin_page(PagePointer page) {
@@ -72,24 +53,5 @@ void PageLoader::move_pinned_pages(PinnedPages& output) {
 }
 
 void PageLoader::release_pages() { pinned_.clear(); }
-
-void PageLoader::read_pages_without_waiting() {
-  std::erase_if(missing_, [&](const PageReference& reference) {
-    if (is_page_pinned(reference.key)) return true;
-    if (synchronous_read_bytes_ + size_t{reference.length} > kMaxSynchronousReadBytes) return false;
-    PagePointer page = fetcher_.try_fetch_page(reference);
-    if (!page) return false;
-    synchronous_read_bytes_ += reference.length;
-    pin_page(std::move(page));
-    return true;
-  });
-}
-
-Future<PageFetcher::Pages> PageLoader::start_fetch(TimePoint shedding_time, bool uses_secondary_cache) {
-  return fetcher_.fetch_pages(std::exchange(missing_, {}),
-                              {.priority = mode_ == Mode::kReader ? Priority::kRead : Priority::kBackground,
-                               .shedding_time = shedding_time,
-                               .uses_secondary_cache = uses_secondary_cache});
-}
 
 }  // namespace fstore

@@ -47,11 +47,15 @@ class PageLoader {
 
   [[nodiscard]] bool has_missing_pages() const { return !missing_.empty(); }
   [[nodiscard]] size_t get_missing_bytes() const;
-  // True if a missing page is not in the secondary cache either.
+  // True if only the store has one of the missing pages.
   [[nodiscard]] bool needs_store() const;
-  // Fails with kUnavailable at `deadline`. After `shedding_time` it also fails instead of adding a store request to a
-  // busy fetcher.
-  Task<Status> fetch_missing_pages(TimePoint deadline = kNoDeadline, TimePoint shedding_time = kNoDeadline);
+  // Fetches and pins the missing pages, together. Fails with kUnavailable at the request's deadline. After
+  // `shedding_time` it also fails instead of adding a store request to a busy fetcher.
+  Task<Status> fetch_missing_pages(RequestContext request, TimePoint shedding_time = kNoDeadline);
+  // The same, in the class that corresponds to the loader's mode.
+  Task<Status> fetch_missing_pages(TimePoint deadline = kNoDeadline, TimePoint shedding_time = kNoDeadline) {
+    return fetch_missing_pages({get_priority(), deadline}, shedding_time);
+  }
   // Starts fetching the missing pages into the cache, and forgets them.
   void request_missing_pages();
 
@@ -61,13 +65,13 @@ class PageLoader {
 
  private:
   PageView peek_page_slowly(const PageReference& reference);
-  void read_pages_without_waiting();
-  Future<PageFetcher::Pages> start_fetch(TimePoint shedding_time = kNoDeadline, bool uses_secondary_cache = true);
+  [[nodiscard]] Priority get_priority() const {
+    return mode_ == Mode::kReader ? Priority::kRead : Priority::kBackground;
+  }
 
   PageFetcher& fetcher_;
   const PageCache& cache_;
   Mode mode_;
-  uint32_t synchronous_read_bytes_ = 0;  // Since the last suspension.
   const PinnedPages* prefetched_ = nullptr;
   PinnedPages pinned_;
   std::vector<PageReference> missing_;

@@ -42,6 +42,16 @@ PagePointer CachedPage::create(const PageKey& key, size_t length, Lifetime lifet
   return fill_bytes({static_cast<char*>(memory) + sizeof(CachedPage), length}) ? std::move(page) : nullptr;
 }
 
+Result<PagePointer> CachedPage::decode(const PageReference& reference, std::string_view stored_bytes,
+                                       Lifetime lifetime) {
+  FSTORE_RETURN_IF_ERROR(verify_page(stored_bytes, reference));
+  return create(reference.key, stored_bytes, lifetime);
+}
+
+PagePointer CachedPage::make_cacheable(PagePointer page) {
+  return page->lifetime_ == Lifetime::kTransient ? create(page->key_, page->get_bytes()) : std::move(page);
+}
+
 void intrusive_ptr_release(CachedPage* page) {
   if (page->reference_count_.fetch_sub(1, std::memory_order_acq_rel) != 1) return;
   page->~CachedPage();

@@ -26,6 +26,12 @@ class CachedPage : public boost::intrusive::list_base_hook<boost::intrusive::lin
   static PagePointer create(const PageKey& key, size_t length, Lifetime lifetime,
                             absl::FunctionRef<bool(std::span<char>)> fill_bytes);
 
+  // Verifies the bytes that `reference` denotes in its pack.
+  static Result<PagePointer> decode(const PageReference& reference, std::string_view stored_bytes,
+                                    Lifetime lifetime = Lifetime::kCached);
+  // Returns `page`, or a copy if it is transient.
+  static PagePointer make_cacheable(PagePointer page);
+
   [[nodiscard]] const PageKey& get_key() const { return key_; }
   [[nodiscard]] Lifetime get_lifetime() const { return lifetime_; }
   [[nodiscard]] std::string_view get_bytes() const { return {reinterpret_cast<const char*>(this + 1), length_}; }

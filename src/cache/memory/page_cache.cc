@@ -46,13 +46,13 @@ PageCache::~PageCache() {
 }
 
 PagePointer PageCache::pin_page(const PageKey& key) const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return probe_slots(key).page;
 }
 
 PageCache::Heat PageCache::get_heat(const PageKey& key) const {
   {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     if (const CachedPage* page = probe_slots(key).page) return get_heat(*page);
   }
   return secondary_ != nullptr && secondary_->contains_page(key) ? Heat::kSecondary : Heat::kAbsent;
@@ -64,7 +64,7 @@ PageCache::Heat PageCache::get_heat(const CachedPage& page) {
 }
 
 void PageCache::insert_page(const PagePointer& page, Admission admission) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   insert_page_locked(page, admission);
 }
 
@@ -80,9 +80,10 @@ size_t PageCache::get_free_bytes() const {
 }
 
 bool PageCache::try_insert_page(const PagePointer& page, Admission admission) {
-  const std::unique_lock lock(mutex_, std::try_to_lock);
-  if (lock) insert_page_locked(page, admission);
-  return lock.owns_lock();
+  if (!mutex_.try_lock()) return false;
+  const MutexLock lock(mutex_, std::adopt_lock);
+  insert_page_locked(page, admission);
+  return true;
 }
 
 void PageCache::insert_page_locked(const PagePointer& page, Admission admission) {
@@ -109,7 +110,7 @@ void PageCache::insert_page_locked(const PagePointer& page, Admission admission)
 
 void PageCache::mark_obsolete(const PageKey& key) {
   if (secondary_ != nullptr) secondary_->erase_page(key);
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   CachedPage* page = probe_slots(key).page;
   if (page == nullptr) return;
   move_page(*page, kObsoleteQueue);
@@ -119,7 +120,7 @@ void PageCache::mark_obsolete(const PageKey& key) {
 void PageCache::set_capacity_bytes(size_t capacity_bytes) {
   capacity_bytes = std::min(capacity_bytes, max_capacity_bytes_);
   while (capacity_bytes_ != capacity_bytes) {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     capacity_bytes_ = std::max(capacity_bytes, std::max(get_used_bytes(), kShrinkStepBytes) - kShrinkStepBytes);
     while (get_used_bytes() > capacity_bytes_) run_eviction_step();
   }
@@ -130,7 +131,7 @@ void PageCache::sweep_pages(size_t step_count) {
   std::vector<std::pair<PagePointer, Heat>> pages;
   for (size_t slot_count = std::min(slots_.size() / step_count + 1, kMaxSweptSlotsPerStep); slot_count > 0;) {
     {
-      const std::lock_guard lock(mutex_);
+      const MutexLock lock(mutex_);
       for (size_t count = 0; count < kSweptSlotsPerLock && slot_count > 0; ++count, --slot_count) {
         CachedPage* page = get_slot_page(slots_[sweep_index_++ & slot_mask_]);
         if (page == nullptr || page->queue_index_ == kObsoleteQueue) continue;

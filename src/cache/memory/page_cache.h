@@ -3,10 +3,10 @@
 #include <array>
 #include <atomic>
 #include <boost/intrusive/list.hpp>
-#include <mutex>
 #include <vector>
 
 #include "cache/memory/secondary_cache.h"
+#include "runtime/base/mutex.h"
 #include "runtime/base/prefetch.h"
 #include "runtime/base/reclaimer.h"
 
@@ -132,13 +132,13 @@ class PageCache {
   static size_t get_charge(const CachedPage& page);
   static Heat get_heat(const CachedPage& page);
   std::atomic<uint32_t>& get_ghost(const PageKey& key);
-  void insert_page_locked(const PagePointer& page, Admission admission);
-  void enqueue_page(CachedPage& page, QueueIndex queue_index);
-  void dequeue_page(CachedPage& page);
-  void move_page(CachedPage& page, QueueIndex queue_index);
-  [[nodiscard]] QueueIndex choose_eviction_queue() const;
-  void run_eviction_step();
-  void evict_page(CachedPage& page);
+  void insert_page_locked(const PagePointer& page, Admission admission) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void enqueue_page(CachedPage& page, QueueIndex queue_index) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void dequeue_page(CachedPage& page) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void move_page(CachedPage& page, QueueIndex queue_index) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  [[nodiscard]] QueueIndex choose_eviction_queue() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void run_eviction_step() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void evict_page(CachedPage& page) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   const size_t max_capacity_bytes_;
   Reclaimer& reclaimer_;
@@ -146,10 +146,10 @@ class PageCache {
   std::vector<std::atomic<uint64_t>> slots_;
   const size_t slot_mask_;
 
-  alignas(64) mutable std::mutex mutex_;
+  alignas(64) mutable Mutex mutex_;
   std::atomic<size_t> capacity_bytes_;  // Changed under the mutex.
-  size_t sweep_index_ = 0;
-  std::array<Queue, kQueueCount> queues_;
+  size_t sweep_index_ ABSL_GUARDED_BY(mutex_) = 0;
+  std::array<Queue, kQueueCount> queues_ ABSL_GUARDED_BY(mutex_);
   std::atomic<size_t> used_bytes_ = 0;  // The sum over queues_.
   // Fingerprints of pages recently evicted from probation, or not admitted.
   std::vector<std::atomic<uint32_t>> ghosts_;

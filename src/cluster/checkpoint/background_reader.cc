@@ -8,7 +8,7 @@ constexpr size_t kMaxRequestCount = 128;
 }  // namespace
 
 Task<Status> BackgroundReader::fetch_missing_pages(PageLoader& loader) {
-  std::vector<PackRange> ranges = coalesce_pages(loader.take_missing_pages(), PageFetcher::kDefaultMaxGapBytes);
+  std::vector<PackRange> ranges = coalesce_pages(loader.take_missing_pages(), kDefaultMaxGapBytes);
   std::deque<Future<PageFetcher::Pages>> fetches;
   for (auto range = ranges.begin(); range != ranges.end() || !fetches.empty();) {
     if (range != ranges.end() && (fetches.empty() || !fetches.front().is_ready())) {

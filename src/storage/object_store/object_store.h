@@ -7,6 +7,7 @@
 
 #include "runtime/base/bytes.h"
 #include "runtime/base/future.h"
+#include "runtime/base/request_context.h"
 #include "runtime/base/result.h"
 
 namespace fstore {
@@ -14,13 +15,6 @@ namespace fstore {
 struct ByteRange {
   uint64_t offset = 0;
   uint64_t length = 0;
-};
-
-// Queued requests start in this order, and a lower priority never occupies all connections.
-enum class Priority : uint8_t {
-  kControl,     // The log and the root.
-  kRead,        // A page that a client is waiting for.
-  kBackground,  // Checkpoints, warming and garbage collection.
 };
 
 struct GetRequest {

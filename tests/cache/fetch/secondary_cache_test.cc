@@ -57,8 +57,18 @@ class SecondaryCacheTest : public testing::Test {
     EXPECT_TRUE(bucket_.put_object({get_pack_key(pack), share_bytes(std::string(page->get_bytes()))}));
     return make_reference(*page, pack);
   }
+  // As a reader does after a miss.
+  Future<Status> start_read(const PageReference& reference, TimePoint shedding_time = kNoDeadline) {
+    const Executor::Scope scope(reader_executor_);
+    return reads_.spawn(run_read(reference, shedding_time));
+  }
+  Task<Status> run_read(PageReference reference, TimePoint shedding_time) {
+    PageLoader loader(fetcher_, PageLoader::Mode::kReader);
+    loader.note_missing_page(reference);
+    co_return co_await loader.fetch_missing_pages(kNoDeadline, shedding_time);
+  }
   bool read_page(const PageReference& reference) {
-    return scheduler_.wait_for_future(fetcher_.fetch_pages({reference}, Priority::kRead)).has_value();
+    return scheduler_.wait_for_future(start_read(reference)).has_value();
   }
   // An interior page whose only child is `child`.
   static PagePointer make_parent(uint8_t level, const PageReference& child) {
@@ -76,6 +86,8 @@ class SecondaryCacheTest : public testing::Test {
   MapCache secondary_;
   PageCache cache_{kCapacityBytes, reclaimer_, &secondary_};
   PageFetcher fetcher_{executor_, background_executor_, store_, cache_};
+  VirtualExecutor& reader_executor_ = scheduler_.create_executor();
+  TaskGroup reads_;
 };
 
 TEST_F(SecondaryCacheTest, EvictedPagesAreServedWithoutTheStore) {
@@ -123,9 +135,8 @@ TEST_F(SecondaryCacheTest, ReaderDoesNotWaitForBackgroundFetchOfTheSamePage) {
 
 TEST_F(SecondaryCacheTest, QueuedReadsReportCongestionAndAreDroppedOnceTheirPagesAreCached) {
   fetcher_.limit_read_requests({.max_count = 0});
-  std::vector<Future<PageFetcher::Pages>> reads;
-  while (!fetcher_.is_congested())
-    reads.push_back(fetcher_.fetch_pages({make_reference(*make_page(0))}, Priority::kRead));
+  std::vector<Future<Status>> reads;
+  while (!fetcher_.is_congested()) reads.push_back(start_read(make_reference(*make_page(0))));
   scheduler_.run_for(1s);
   cache_.insert_page(make_page(0), kProbation);
   fetcher_.limit_read_requests({.max_count = 1});
@@ -137,7 +148,7 @@ TEST_F(SecondaryCacheTest, QueuedReadsReportCongestionAndAreDroppedOnceTheirPage
 TEST_F(SecondaryCacheTest, ReadThatIsQueuedForLongFailsOnlyIfSheddingIsAllowed) {
   for (const bool allows_shedding : {false, true}) {
     fetcher_.limit_read_requests({.max_count = 0});
-    auto future = fetcher_.fetch_pages({store_page(make_page(allows_shedding ? 1 : 2))}, Priority::kRead);
+    auto future = start_read(store_page(make_page(allows_shedding ? 1 : 2)));
     scheduler_.run_for(2s);
     fetcher_.limit_read_requests({.max_count = 1, .allows_shedding = allows_shedding});
     EXPECT_EQ(scheduler_.wait_for_future(future).has_value(), !allows_shedding);
@@ -147,8 +158,7 @@ TEST_F(SecondaryCacheTest, ReadThatIsQueuedForLongFailsOnlyIfSheddingIsAllowed) 
 TEST_F(SecondaryCacheTest, StandingQueueRefusesNewReadsAtOnce) {
   fetcher_.limit_read_requests({.max_count = 0});
   const auto is_refused = [&](uint64_t id) {
-    const PageFetcher::Options options{.priority = Priority::kRead, .shedding_time = executor_.get_time() + 1h};
-    auto future = fetcher_.fetch_pages({store_page(make_page(id))}, options);
+    auto future = start_read(store_page(make_page(id)), executor_.get_time() + 1h);
     scheduler_.run_for(200ms);
     return future.is_ready() && !future.take_value();
   };
@@ -159,26 +169,6 @@ TEST_F(SecondaryCacheTest, StandingQueueRefusesNewReadsAtOnce) {
   fetcher_.limit_read_requests({});
   EXPECT_FALSE(is_refused(4));
   EXPECT_FALSE(fetcher_.is_congested());
-}
-
-TEST_F(SecondaryCacheTest, ReaderTakesResidentPagesWithoutTheFetchExecutorUpToALimit) {
-  secondary_.is_resident = true;
-  VirtualExecutor& reader_executor = scheduler_.create_executor();
-  PageLoader loader(fetcher_, PageLoader::Mode::kReader);
-  const auto fetch_page = [&](uint64_t id) {
-    const PagePointer page = make_page(id, 50 * kKiB);
-    secondary_.offer_page(page, SecondaryCache::Urgency::kNormal);
-    loader.note_missing_page(make_reference(*page));
-    return scheduler_.run_task(reader_executor, loader.fetch_missing_pages(reader_executor.get_time() + 1s));
-  };
-  executor_.pause();
-  secondary_.is_stalled = true;
-  EXPECT_TRUE(fetch_page(0));
-  EXPECT_TRUE(fetch_page(1));
-  EXPECT_FALSE(fetch_page(2));
-  executor_.resume();
-  scheduler_.run_for(1s);
-  EXPECT_TRUE(cache_.pin_page(make_page(0, 50 * kKiB)->get_key()));
 }
 
 TEST_F(SecondaryCacheTest, ReaderWaitsForTheSecondaryCacheItselfAndOnlyOnce) {
@@ -203,21 +193,19 @@ TEST_F(SecondaryCacheTest, FullCacheAdmitsAResidentPageAtItsSecondRead) {
   const PagePointer page = make_page(0);
   secondary_.offer_page(page, SecondaryCache::Urgency::kNormal);
   for (const bool is_admitted : {false, true}) {
-    EXPECT_TRUE(fetcher_.try_fetch_page(make_reference(*page)));
+    EXPECT_TRUE(read_page(make_reference(*page)));
     scheduler_.run_for(1s);
     EXPECT_EQ(cache_.pin_page(page->get_key()) != nullptr, is_admitted);
   }
 }
 
 TEST_F(SecondaryCacheTest, CongestedFetcherShedsOnlyLateCallsThatNeedANewStoreRequest) {
-  const auto fetch_late = [&](const PageReference& reference) {
-    return fetcher_.fetch_pages({reference}, {.priority = Priority::kRead, .shedding_time = kDistantPast});
-  };
+  const auto fetch_late = [&](const PageReference& reference) { return start_read(reference, kDistantPast); };
   EXPECT_TRUE(scheduler_.wait_for_future(fetch_late(store_page(make_page(100)))));
 
   constexpr uint64_t kHeldCount = 32;
   store_.add_fault_rule({.fault = StoreFault::kHoldRequest, .request_count = kHeldCount});
-  for (uint64_t id = 0; id < kHeldCount; ++id) fetcher_.fetch_pages({store_page(make_page(id))}, Priority::kRead);
+  for (uint64_t id = 0; id < kHeldCount; ++id) start_read(store_page(make_page(id)));
   scheduler_.run_for(500ms);
   EXPECT_FALSE(fetcher_.is_congested());
   scheduler_.run_for(1s);

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <deque>
+#include <vector>
+
+#include "cache/memory/page_cache.h"
+#include "runtime/base/mutex.h"
+#include "runtime/base/task_group.h"
+
+namespace fstore {
+
+// Inserts the pages that readers fetched into the memory cache. A reader's thread does not insert, because eviction can
+// take milliseconds, and nothing that a reader waits for blocks on the cache's mutex.
+class PageInserter {
+ public:
+  // `observer` is called on `executor` with each page before its insertion.
+  PageInserter(Executor& executor, PageCache& cache, absl::AnyInvocable<void(PageView)> observer)
+      : executor_(executor), cache_(cache), observer_(std::move(observer)) {}
+
+  // Thread-safe. The page is inserted about a millisecond later, together with others.
+  void insert_later(PagePointer page);
+  // Called on the inserter's executor, like `on_finished`, which may be null.
+  void insert_without_blocking(PagePointer page, PageCache::Admission admission, Callback on_finished);
+
+ private:
+  struct Insertion {
+    PagePointer page;
+    PageCache::Admission admission;
+    Callback on_finished;
+  };
+
+  Task<> insert_collected_pages();
+  Task<> run_insertions();
+
+  Executor& executor_;
+  PageCache& cache_;
+  absl::AnyInvocable<void(PageView)> observer_;
+  Mutex mutex_;
+  std::vector<PagePointer> collected_pages_ ABSL_GUARDED_BY(mutex_);
+  std::deque<Insertion> insertions_;
+  TaskGroup tasks_;
+};
+
+}  // namespace fstore

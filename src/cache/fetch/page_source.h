@@ -1,0 +1,39 @@
+#pragma once
+
+#include <span>
+
+#include "cache/memory/page_cache.h"
+#include "runtime/base/request_context.h"
+#include "runtime/base/task.h"
+
+namespace fstore {
+
+// Transferring this many unneeded bytes from the store costs less than another request.
+inline constexpr size_t kDefaultMaxGapBytes = 32 * kKiB;
+
+struct FetchOptions {
+  RequestContext request;
+  PageCache::Admission admission = PageCache::Admission::kProbation;
+  size_t max_gap_bytes = kDefaultMaxGapBytes;
+  // After this time, a fetch that needs a new store request fails with kUnavailable if many are in flight.
+  TimePoint shedding_time = kNoDeadline;
+};
+
+struct PageRead {
+  PageReference reference;
+  PagePointer page;  // Null until a source has delivered it.
+};
+
+// Supplies pages that are not in memory. Pages are immutable and verified, so a source affects only speed.
+class PageSource {
+ public:
+  virtual ~PageSource() = default;
+
+  // Thread-safe. True if read_pages() would probably deliver the page.
+  [[nodiscard]] virtual bool has_page(const PageReference& reference) const = 0;
+  // Runs on the caller's executor, until the request's deadline at most. Delivers, together, those of the null pages
+  // that it has; an error says why one of them remains null.
+  virtual Task<Status> read_pages(std::span<PageRead> reads, const FetchOptions& options) = 0;
+};
+
+}  // namespace fstore
