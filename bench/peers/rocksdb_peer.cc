@@ -166,8 +166,9 @@ class RocksdbPeer {
   uint32_t draw_merchant(Random& random) const { return dataset_.draw_merchant(random, {}, history::Traffic::kShop); }
 
   void add_put(rocksdb::WriteBatch& batch, const history::Row& row) {
-    check_status(batch.Put(tables_[row.table], format_key(row.key), add_row_checksum(row, values_.generate_value())),
-                 "add a row to a batch");
+    check_status(
+        batch.Put(tables_[row.table], format_key(row.key), add_row_checksum(row, values_.generate_value(row.table))),
+        "add a row to a batch");
   }
 
   std::vector<TimedRead> read_rows(size_t cpu_index, Random random, TimePoint start_time, TimePoint end_time) const {

@@ -88,6 +88,15 @@ void add_data_options(CLI::App& group, bench::Options& options) {
   add_size_option(group, "--data-size", options.data_size, "Total size of the initial values", 1);
   add_size_option(group, "--min-value-size", options.min_value_size, "Smallest value", 1);
   add_size_option(group, "--max-value-size", options.max_value_size, "Largest value", 1);
+  group
+      .add_option_function<std::string>(
+          "--value-format",
+          [&options](const std::string& name) {
+            options.value_format = name == "json" ? bench::ValueFormat::kJson : bench::ValueFormat::kRandom;
+          },
+          "random bytes do not compress; json rows are orders, products and customers")
+      ->check(CLI::IsMember({"random", "json"}))
+      ->default_str("random");
   add_number_option(group, "--zipf", options.zipf_exponent, "Zipf exponent over merchants and keys; 0 is uniform", 0,
                     4);
   add_duration_option(group, "--hot-set-period", options.hot_set_period,

@@ -69,7 +69,7 @@ void CommandCodec::append_table(std::string& output, TableNumber table) const {
 }
 
 void CommandCodec::append_write_command(std::string& output, std::span<Operation> operations,
-                                        absl::FunctionRef<std::string_view()> generate_value) const {
+                                        absl::FunctionRef<std::string_view(TableNumber)> generate_value) const {
   static constexpr std::array<std::string_view, 5> kCommandNames = {"ROW.PUT", "ROW.DEL", "TABLE.CREATE", "TABLE.DROP",
                                                                     "TABLE.TRUNCATE"};
   const Operation& first = operations.front();
@@ -84,7 +84,7 @@ void CommandCodec::append_write_command(std::string& output, std::span<Operation
   for (Operation& operation : operations) {
     append_key(output, operation.row.key);
     if (!is_put) continue;
-    const std::string_view value = generate_value();
+    const std::string_view value = generate_value(operation.row.table);
     append_argument(output, value);
     const std::span sent_value = std::span(output).last(value.size() + kArgumentSuffixSize).first(value.size());
     if (stamp_) stamp_->stamp_value(operation.row, sent_value);
@@ -93,7 +93,7 @@ void CommandCodec::append_write_command(std::string& output, std::span<Operation
 }
 
 size_t CommandCodec::append_write(std::string& output, std::span<Operation> operations,
-                                  absl::FunctionRef<std::string_view()> generate_value) const {
+                                  absl::FunctionRef<std::string_view(TableNumber)> generate_value) const {
   if (count_command_operations(operations) == operations.size()) {
     append_write_command(output, operations, generate_value);
     return 1;

@@ -27,7 +27,7 @@ class CommandCodec {
   // Appends one command, or a transaction if `operations` need several, and returns the number of replies to expect.
   // Takes the value of each put from `generate_value` and stores its hash in the operation.
   size_t append_write(std::string& output, std::span<Operation> operations,
-                      absl::FunctionRef<std::string_view()> generate_value) const;
+                      absl::FunctionRef<std::string_view(TableNumber)> generate_value) const;
   // Sets `outcome` and `position` from the last reply of a write.
   static void decode_write_reply(client::Reply reply, WriteResult& result);
 
@@ -38,7 +38,7 @@ class CommandCodec {
  private:
   void append_table(std::string& output, TableNumber table) const;
   void append_write_command(std::string& output, std::span<Operation> operations,
-                            absl::FunctionRef<std::string_view()> generate_value) const;
+                            absl::FunctionRef<std::string_view(TableNumber)> generate_value) const;
   bool decode_value(const client::ReplyValue& value, Row& row) const;
   bool decode_result(client::Reply result, Read& read) const;
 

@@ -8,6 +8,7 @@
 
 #include "admin/bulk_load/database_client.h"
 #include "tools/history/history_file.h"
+#include "tools/load_generator/json_rows.h"
 #include "tools/load_generator/loader.h"
 #include "tools/load_generator/reader.h"
 #include "tools/load_generator/scanner.h"
@@ -41,6 +42,9 @@ Status validate_options(const Options& options) {
   if (options.shard_index >= options.shard_count) return reject("--shard-index must be below --shard-count");
   if (options.has_imported_dataset() && options.min_value_size < history::ValueStamp::kSize) {
     return reject(fmt::format("--store needs a --min-value-size of at least {}", history::ValueStamp::kSize));
+  }
+  if (options.value_format == ValueFormat::kJson && options.min_value_size < kMinJsonRowSize) {
+    return reject(fmt::format("--value-format json needs a --min-value-size of at least {}", kMinJsonRowSize));
   }
   if (options.peer == Peer::kNone) return {};
   if (options.scan_percent + options.multi_get_percent + options.list_percent + options.delete_percent > 0) {

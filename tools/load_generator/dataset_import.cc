@@ -76,7 +76,7 @@ class DatasetImporter {
     for (history::Row row{table}; row.key < row_count;) {
       uint64_t byte_count = 0;
       for (const KeyNumber end = std::min(row.key + kRowsPerStatusCheck, row_count); row.key < end; ++row.key) {
-        const std::span<char> value = values.generate_mutable_value();
+        const std::span<char> value = values.generate_mutable_value(table);
         stamp.stamp_value(row, value);
         fmt::format_to(key.data(), FMT_COMPILE("{:0{}}"), row.key, key.size());
         tree.add_row({key.data(), key.size()}, {value.data(), value.size()});

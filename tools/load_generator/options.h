@@ -13,6 +13,7 @@
 namespace fstore::bench {
 
 enum class Peer : uint8_t { kNone, kValkey, kPostgresql };
+enum class ValueFormat : uint8_t { kRandom, kJson };
 
 // The defaults are the shop workload. tools/commands/bench_command.cc describes each field.
 struct Options {
@@ -38,6 +39,7 @@ struct Options {
   size_t data_size = 2 * kGiB;
   size_t min_value_size = 100;
   size_t max_value_size = 1000;
+  ValueFormat value_format = ValueFormat::kRandom;
   double zipf_exponent = 0.99;
   Duration hot_set_period{};
 

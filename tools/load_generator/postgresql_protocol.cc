@@ -150,8 +150,9 @@ class PostgresqlProtocol final : public Protocol {
       if (operation.is_schema_change()) {
         append_execute(output, "", {});
       } else {
-        append_execute(output, "",
-                       {encode_integer(operation.row.key), add_row_checksum(operation.row, generate_value())});
+        append_execute(
+            output, "",
+            {encode_integer(operation.row.key), add_row_checksum(operation.row, generate_value(operation.row.table))});
       }
     }
     append_message(output, "S", {});

@@ -16,7 +16,7 @@ namespace fstore::bench {
 enum class ChannelRole : uint8_t { kReader, kWriter };
 
 using ReplyHandler = absl::FunctionRef<void(client::Reply)>;
-using ValueSource = absl::FunctionRef<std::string_view()>;
+using ValueSource = absl::FunctionRef<std::string_view(history::TableNumber)>;
 
 // Encodes requests and decodes replies, with the contracts of history::CommandCodec. Has no mutable state.
 class Protocol {

@@ -27,7 +27,7 @@ class ValkeyProtocol final : public Protocol {
       }
       begin_command(output, "HSET", 4, operation.row);
       append_name(output, "", operation.row.key, CommandCodec::kKeyDigitCount);
-      client::append_argument(output, add_row_checksum(operation.row, generate_value()));
+      client::append_argument(output, add_row_checksum(operation.row, generate_value(operation.row.table)));
     }
     if (!is_transaction) return 1;
     client::append_command(output, {"EXEC"});

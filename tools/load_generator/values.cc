@@ -6,6 +6,8 @@
 #include <array>
 #include <bit>
 
+#include "tools/load_generator/json_rows.h"
+
 namespace fstore::bench {
 namespace {
 
@@ -29,14 +31,18 @@ ValueGenerator::ValueGenerator(const Options& options, history::TableNumber tabl
   random_ = Random(options.seed, kFirstTableRandomStream + table);
 }
 
-std::string_view ValueGenerator::generate_value() {
-  const std::span<char> value = generate_mutable_value();
+std::string_view ValueGenerator::generate_value(history::TableNumber table) {
+  const std::span<char> value = generate_mutable_value(table);
   return {value.data(), value.size()};
 }
 
-std::span<char> ValueGenerator::generate_mutable_value() {
+std::span<char> ValueGenerator::generate_mutable_value(history::TableNumber table) {
   const size_t size =
       options_.min_value_size + random_.draw_below(options_.max_value_size - options_.min_value_size + 1);
+  if (options_.value_format == ValueFormat::kJson) {
+    generate_json_row(table, size, random_, json_row_);
+    return json_row_;
+  }
   std::generate_n(words_.begin(), (size / sizeof(uint64_t)) + 1, Random(random_(), 0));
   return {reinterpret_cast<char*>(words_.data()), size};
 }

@@ -14,7 +14,7 @@ namespace fstore::bench {
 
 inline constexpr size_t kRowChecksumSize = 4;
 
-// Generates incompressible values whose sizes are uniform between the options' limits.
+// Generates values of the options' format, whose sizes are uniform between the options' limits.
 class ValueGenerator {
  public:
   // For the workload's writes.
@@ -23,13 +23,14 @@ class ValueGenerator {
   ValueGenerator(const Options& options, history::TableNumber table);
 
   // The results are valid until the next call.
-  std::span<char> generate_mutable_value();
-  std::string_view generate_value();
+  std::span<char> generate_mutable_value(history::TableNumber table);
+  std::string_view generate_value(history::TableNumber table);
 
  private:
   const Options& options_;
   Random random_;
   std::vector<uint64_t> words_;
+  std::string json_row_;
 };
 
 // A peer's reply has no position, so its values cannot be compared with a model. Instead, the last kRowChecksumSize

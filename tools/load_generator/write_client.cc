@@ -22,7 +22,7 @@ class WriteClient::WriteChannel final : public Channel {
 
   void send_write(CompletedWrite&& write) {
     const size_t reply_count = owner_.context_.protocol->append_write(
-        get_output(), write.operations, [this] { return owner_.values_.generate_value(); });
+        get_output(), write.operations, [this](TableNumber table) { return owner_.values_.generate_value(table); });
     owner_.context_.events.push_event(history::WriteRequest{write.result.write_id, connection_id_, write.operations});
     pending_writes_.push_back({std::move(write), reply_count, BootClock::now()});
     flush_output();

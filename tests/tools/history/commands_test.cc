@@ -28,7 +28,7 @@ TEST(CommandCodecTest, EncodesSeveralCommandsAsATransaction) {
                                        {OperationKind::kPut, {1, 5}},
                                        {OperationKind::kDelete, {2, 6}}};
   std::string output;
-  EXPECT_EQ(CommandCodec("t").append_write(output, operations, [] { return "value"; }), 5);
+  EXPECT_EQ(CommandCodec("t").append_write(output, operations, [](TableNumber) { return "value"; }), 5);
   EXPECT_EQ(format_commands(output),
             "MULTI\nTABLE.CREATE t00000001 t00000002\nROW.PUT t00000001 000000000005 value\n"
             "ROW.DEL t00000002 000000000006\nEXEC\n");

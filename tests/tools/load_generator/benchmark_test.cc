@@ -66,6 +66,18 @@ TEST(BenchmarkTest, ChecksEveryAnswerOnFreshReloadedAndReusedData) {
   }
 }
 
+TEST(BenchmarkTest, ChecksEveryAnswerOnJsonRows) {
+  const MockCluster cluster(Fault::kNone);
+  Options options = make_small_options(cluster);
+  options.value_format = ValueFormat::kJson;
+  const Report report = run_to_completion(options);
+  ASSERT_TRUE(report.has_passed()) << format_report_as_table(report);
+  EXPECT_GT(report.verdict->get_result(Check::kSnapshotConsistency).checked_count, 0);
+
+  options.min_value_size = 63;
+  EXPECT_THAT(run_benchmark(options, kNotInterrupted).error().message, HasSubstr("--min-value-size of at least 64"));
+}
+
 TEST(BenchmarkTest, FollowsFailoversAndGetsTheSameVerdictOffline) {
   const MockCluster cluster(Fault::kFailover);
   Options options = make_small_options(cluster);

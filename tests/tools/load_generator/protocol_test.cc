@@ -58,7 +58,7 @@ class ProtocolTest : public testing::Test {
 };
 
 TEST_F(ProtocolTest, RejectsAValueOfAnotherRowOrWithAChangedByte) {
-  const std::string value = add_row_checksum({3, 7}, ValueGenerator(options_).generate_value());
+  const std::string value = add_row_checksum({3, 7}, ValueGenerator(options_).generate_value(3));
   EXPECT_TRUE(has_row_checksum({3, 7}, value));
   EXPECT_FALSE(has_row_checksum({3, 8}, value));
   EXPECT_FALSE(has_row_checksum({4, 7}, value));
@@ -81,7 +81,9 @@ TEST_F(ProtocolTest, AcceptsNilOnlyForARowThatMayBeAbsent) {
 TEST_F(ProtocolTest, SendsSeveralValkeyOperationsAsOneTransaction) {
   std::array<history::Operation, 2> operations{{{OperationKind::kCreate, {5}}, {OperationKind::kPut, {5, 9}}}};
   std::string output;
-  EXPECT_EQ(create_valkey_protocol(options_, dataset_)->append_write(output, operations, [] { return "a value"; }), 4);
+  EXPECT_EQ(create_valkey_protocol(options_, dataset_)
+                ->append_write(output, operations, [](TableNumber) { return "a value"; }),
+            4);
   std::string expected;
   client::append_command(expected, {"MULTI"});
   client::append_command(expected, {"UNLINK", "bench:00000005"});
@@ -94,7 +96,7 @@ TEST_F(ProtocolTest, QuotesThePostgresqlTablePrefix) {
   options_.table_prefix = "a\"b";
   std::array<history::Operation, 1> operations{{{OperationKind::kDrop, {5}}}};
   std::string output;
-  create_postgresql_protocol(options_, dataset_)->append_write(output, operations, [] { return ""; });
+  create_postgresql_protocol(options_, dataset_)->append_write(output, operations, [](TableNumber) { return ""; });
   EXPECT_THAT(output, HasSubstr(R"(DROP TABLE IF EXISTS "a""b00000005")"));
 }
 
