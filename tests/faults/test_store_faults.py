@@ -171,3 +171,33 @@ def test_full_store_refuses_writes_and_is_collected_without_a_primary(scenario):
         wait_until(lambda: oldest_segment_key not in store.list_objects("log/"), "the log is collected")  # noqa: B023
         store.set_faults()
         primary.restart()
+
+
+@pytest.mark.page_store
+def test_unreadable_pack_does_not_postpone_adoption_past_the_retention(cluster):
+    primary = cluster.start_primary(retention="4s", snapshot_timeout="3s")
+    writer, store = primary.connect(), cluster.page_store
+    writer.write("TABLE.CREATE", "rewritten", "other")
+
+    def fill_table(table, value):
+        position = writer.write("ROW.PUT", table, *(part for key in range(2000) for part in (key, value * 500)))
+        primary.wait_for_checkpoint(position)
+        return position
+
+    fill_table("other", "a")
+    other_packs = set(store.list_objects("packs/"))
+    fill_table("rewritten", "a")
+    old_packs = set(store.list_objects("packs/"))
+    # The follower has neither the old pages nor the primary's --retention.
+    store.set_faults({"fault": "status_503", "methods": ["GET"], "key_contains": "/packs/"})
+    follower = cluster.start_follower(snapshot_timeout="3s")
+    client = follower.connect()
+    fill_table("rewritten", "b")
+    unreadable_packs = set(store.list_objects("packs/")) - other_packs
+    store.set_faults(*({"fault": "status_503", "methods": ["GET"], "key_contains": key} for key in unreadable_packs))
+    writer.write("TABLE.TRUNCATE", "other")
+    position = fill_table("other", "b")
+
+    wait_until(lambda: not old_packs & set(store.list_objects("packs/")), "the replaced packs are deleted")
+    assert int(follower.get_info()["checkpoint_position"]) >= position
+    assert client.read("ROW.GET", "other", 7, "AFTER", position, *WAIT).result == b"b" * 500

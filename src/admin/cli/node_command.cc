@@ -204,6 +204,7 @@ void add_node_command(CLI::App& command, StartupRole role, int& exit_code) {
     command.add_flag("--promotable", arguments->is_promotable, "Take over when the primary fails, or on PROMOTE");
   }
   command.callback([&exit_code, &command, arguments] {
+    arguments->options.node.min_retention = arguments->options.server.session.snapshot_timeout;
     if (command.count("--client-buffer-limit") == 0) {
       size_t& limit_bytes = arguments->options.server.session.buffer_limit_bytes;
       limit_bytes = std::clamp(arguments->options.node.memory_cache_bytes / 4, kMinDefaultBufferBytes, limit_bytes);

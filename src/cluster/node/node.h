@@ -27,6 +27,8 @@ struct NodeOptions {
   std::string advertise_address;
   size_t memory_cache_bytes = kGiB;  // Bounds the whole heap, or without NodeEnvironment::heap the page cache only.
   Duration failover_timeout = 1500ms;
+  // A lower bound of every primary's retention. A follower knows only that it exceeds its own snapshot timeout.
+  Duration min_retention = 30s;
   PrimaryOptions primary;
   uint64_t random_seed = 0;  // Must differ between all starts of all nodes.
 };

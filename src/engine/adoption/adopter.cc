@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "runtime/base/backoff.h"
 #include "runtime/base/coverage.h"
 #include "storage/metadata/stored_objects.h"
@@ -11,11 +13,27 @@ namespace {
 
 // Replaying more segments than this takes longer than loading the catalog and refilling the cache.
 constexpr uint64_t kMaxReplayedSegmentCount = 4096;
-// Adopting late costs only overlay memory, while adopting cold costs reader latency, so this is generous.
-constexpr Duration kWarmingTimeout = 10s;
+// Adopting cold costs reader latency, but the installed checkpoint's packs are deleted after the retention time. A
+// checkpoint can wait for the warming of its predecessor and then for its own, each with a last attempt.
+constexpr int kWarmingTimeoutsPerRetention = 3;
+constexpr Duration kMinWarmingTimeout = 1s;
+constexpr Duration kMaxWarmingTimeout = 10s;
+// An attempt that starts after the deadline, as at the end of an outage, still gets this fraction of the timeout.
+constexpr int kLastAttemptDivisor = 5;
 constexpr Duration kLogPollInterval = 20ms;
 
 }  // namespace
+
+Adopter::Adopter(Engine& engine, ObjectStore& store, PageFetcher& fetcher, RootTracker& roots, ErrorReporter& errors,
+                 size_t overlay_limit_bytes, Duration min_retention)
+    : engine_(engine),
+      store_(store),
+      fetcher_(fetcher),
+      roots_(roots),
+      errors_(errors),
+      overlay_limit_bytes_(overlay_limit_bytes),
+      warming_timeout_(
+          std::clamp(min_retention / kWarmingTimeoutsPerRetention, kMinWarmingTimeout, kMaxWarmingTimeout)) {}
 
 Task<> Adopter::run() {
   Backoff backoff;
@@ -29,6 +47,7 @@ Task<> Adopter::run() {
       co_await roots_.get_change_signal().wait_for_change(generation);
     } else if (const Status status = co_await advance_to_checkpoint(*root); status) {
       backoff.reset();
+      warming_deadline_.reset();
     } else {
       errors_.report_error(fmt::format("adopting checkpoint {}", root->checkpoint.id), status.error());
       // The checkpoint may have been collected, and only a newer root can tell.
@@ -88,7 +107,7 @@ Task<Status> Adopter::restart_from_checkpoint(const Root& root) {
 Task<Status> Adopter::adopt_checkpoint(const Root& root) {
   const TimePoint start_time = get_current_time();
   const std::shared_ptr<const Snapshot> snapshot = engine_.get_snapshot();
-  pacing_period_ = pacing_.start_run();
+  pacing_period_ = std::min(pacing_.start_run(), warming_timeout_ / 2);
   if (root.checkpoint.id > snapshot->checkpoint.id + 1) pacing_period_ = {};  // This node is behind.
   CheckpointWarmer warmer(*snapshot, fetcher_);
   const Result<Catalog> changes = co_await read_changes_and_warm(root, *snapshot, warmer);
@@ -113,7 +132,8 @@ Task<Result<Catalog>> Adopter::read_changes_and_warm(const Root& root, const Sna
   }
   if (first_id < root.checkpoint.id) record_rare_branch("adoption skips checkpoints");
 
-  const TimePoint deadline = get_current_time() + kWarmingTimeout;
+  const TimePoint shared_deadline = warming_deadline_.value_or(get_current_time() + warming_timeout_);
+  warming_deadline_ = shared_deadline;
   TaskGroup tasks;
   std::vector<Future<Result<PageList>>> page_lists;
   for (uint64_t id = first_id; id <= root.checkpoint.id; ++id) {
@@ -122,22 +142,35 @@ Task<Result<Catalog>> Adopter::read_changes_and_warm(const Root& root, const Sna
   Result<std::vector<Manifest>> manifests = co_await read_manifests(store_, root, snapshot.checkpoint.id);
   FSTORE_CO_RETURN_IF_ERROR(manifests);
 
+  const bool is_last_attempt = get_current_time() >= shared_deadline;
+  const TimePoint deadline = std::max(shared_deadline, get_current_time() + warming_timeout_ / kLastAttemptDivisor);
   Catalog changes{.checkpoint = snapshot.checkpoint};
-  for (Manifest& manifest : *manifests) {
-    const Result<PageList> pages = co_await page_lists[manifest.checkpoint.id - first_id];
-    if (pages) {
-      co_await warmer.rebuild_pages(changes, manifest, *pages, pacing_period_);
-    } else if (pages.error().code == ErrorCode::kUnavailable) {
-      co_return tl::unexpected(pages.error());
-    }
-    changes.apply_manifest(std::move(manifest));
-  }
-  const Status warmed = co_await warmer.fetch_remaining_pages(changes, deadline);
-  // While the store is unavailable the overlay can serve rows that the new pages could not, so adoption waits.
-  const bool can_wait = snapshot.get_overlay_bytes() < overlay_limit_bytes_ / 2;
+  std::span<Manifest> remaining_manifests = *manifests;
+  Future<Status> warming = tasks.spawn(warm_checkpoints(remaining_manifests, page_lists, changes, warmer, deadline));
+  co_await warming.wait_until_ready(deadline);
+  tasks.cancel_all();
+  const Status warmed =
+      warming.is_ready() ? warming.take_value() : make_error(ErrorCode::kUnavailable, "timeout while warming pages");
+
+  // While the store is unavailable the overlay can serve rows that the new pages could not, so adoption waits. The
+  // next attempt then cannot read the manifests. If it can, the store works, and the deadline applies.
+  const bool can_wait = !is_last_attempt && snapshot.get_overlay_bytes() < overlay_limit_bytes_ / 2;
   if (has_error_code(warmed, ErrorCode::kUnavailable) && can_wait) co_return tl::unexpected(warmed.error());
   if (!warmed) errors_.report_error("warming a checkpoint", warmed.error());
+  for (Manifest& manifest : remaining_manifests) changes.apply_manifest(std::move(manifest));
   co_return changes;
+}
+
+Task<Status> Adopter::warm_checkpoints(std::span<Manifest>& manifests, std::vector<Future<Result<PageList>>> page_lists,
+                                       Catalog& changes, CheckpointWarmer& warmer, TimePoint deadline) const {
+  for (Future<Result<PageList>>& page_list : page_lists) {
+    const Result<PageList> pages = co_await page_list;
+    if (has_error_code(pages, ErrorCode::kUnavailable)) co_return tl::unexpected(pages.error());
+    if (pages) co_await warmer.rebuild_pages(changes, manifests.front(), *pages, pacing_period_);
+    changes.apply_manifest(std::move(manifests.front()));
+    manifests = manifests.subspan(1);
+  }
+  co_return co_await warmer.fetch_remaining_pages(changes, deadline);
 }
 
 }  // namespace fstore

@@ -2,6 +2,9 @@
 
 #include <atomic>
 #include <memory>
+#include <optional>
+#include <span>
+#include <vector>
 
 #include "engine/adoption/checkpoint_warmer.h"
 #include "engine/core/engine.h"
@@ -14,14 +17,9 @@ namespace fstore {
 // When the log cannot bring the node to that checkpoint, or would take too long, it restarts from the checkpoint.
 class Adopter {
  public:
+  // The primary keeps the packs that a checkpoint releases for at least `min_retention`.
   Adopter(Engine& engine, ObjectStore& store, PageFetcher& fetcher, RootTracker& roots, ErrorReporter& errors,
-          size_t overlay_limit_bytes)
-      : engine_(engine),
-        store_(store),
-        fetcher_(fetcher),
-        roots_(roots),
-        errors_(errors),
-        overlay_limit_bytes_(overlay_limit_bytes) {}
+          size_t overlay_limit_bytes, Duration min_retention);
 
   Task<> run();
 
@@ -40,6 +38,9 @@ class Adopter {
   Task<Status> restart_from_checkpoint(const Root& root);
   Task<Status> adopt_checkpoint(const Root& root);
   Task<Result<Catalog>> read_changes_and_warm(const Root& root, const Snapshot& snapshot, CheckpointWarmer& warmer);
+  // Moves each manifest into `changes` and removes it from `manifests`, so that it can be cancelled at any point.
+  Task<Status> warm_checkpoints(std::span<Manifest>& manifests, std::vector<Future<Result<PageList>>> page_lists,
+                                Catalog& changes, CheckpointWarmer& warmer, TimePoint deadline) const;
 
   Engine& engine_;
   ObjectStore& store_;
@@ -47,6 +48,8 @@ class Adopter {
   RootTracker& roots_;
   ErrorReporter& errors_;
   size_t overlay_limit_bytes_;
+  Duration warming_timeout_;
+  std::optional<TimePoint> warming_deadline_;  // Shared by all attempts since the last adoption.
   std::atomic<uint64_t> missing_sequence_ = UINT64_MAX;
   PacingSchedule pacing_;
   Duration pacing_period_{};  // Of the current adoption.

@@ -133,5 +133,65 @@ TEST_F(AdopterTest, AdoptsWithoutPageList) {
   EXPECT_EQ(scan_table(1, "t"), scan_table(0, "t"));
 }
 
+// The follower cannot rebuild the new pages of "t", and has no page of "other".
+class ColdAdopterTest : public AdopterTest {
+ protected:
+  void SetUp() override {
+    options_.node.min_retention = kRetention;
+    start_cluster();
+    commit_write({"TABLE.CREATE", "other"});
+    fill_table("t", 1000, 'a');
+    fill_table("other", 10, 'a');
+    wait_for_checkpoint();
+    for (const std::string& pack : list_keys("packs/")) inject_fault(1, kGet, pack, kFailRequest);
+    restart_node(1);
+  }
+
+  void expect_adoption_before_collection(std::string_view key_prefix, StoreFault fault) {
+    inject_fault(1, kGet, key_prefix, fault);
+    fill_table("t", 1000, 'b');
+    wait_for_checkpoint();
+    EXPECT_EQ(get_snapshot(1)->checkpoint.id, 1);
+    EXPECT_TRUE(run_until([&] { return get_snapshot(1)->checkpoint.id == 2; }, kRetention / 2));
+    remove_faults(1);
+    for (const std::string table : {"t", "other"}) EXPECT_EQ(scan_table(1, table), scan_table(0, table));
+  }
+};
+
+TEST_F(ColdAdopterTest, FailingPackDoesNotPostponeAdoptionPastRetention) {
+  expect_adoption_before_collection("packs/", kFailRequest);
+}
+
+TEST_F(ColdAdopterTest, StalledPackDoesNotPostponeAdoptionPastRetention) {
+  expect_adoption_before_collection("packs/", kHoldRequest);
+}
+
+TEST_F(ColdAdopterTest, FailingPageListDoesNotPostponeAdoptionPastRetention) {
+  expect_adoption_before_collection(get_page_list_key({1, 2}), kFailRequest);
+}
+
+TEST_F(ColdAdopterTest, StalledPageListDoesNotPostponeAdoptionPastRetention) {
+  expect_adoption_before_collection(get_page_list_key({1, 2}), kHoldRequest);
+}
+
+TEST_F(ColdAdopterTest, OverlayKeepsServingThroughOutageThatBeginsDuringWarming) {
+  const auto client = get_node(1).connect_client();
+  inject_fault(1, kGet, "packs/", kHoldRequest);
+  fill_table("t", 1000, 'b');
+  wait_for_checkpoint();
+  const auto read_first_row = [&] {
+    return format_result(get_cluster().run_command(*client, {"ROW.GET", "t", make_key(0)}));
+  };
+  const std::string row = read_first_row();
+  ASSERT_THAT(row, testing::HasSubstr("bbb"));
+
+  inject_fault(1, kGet, "", kFailRequest);
+  run_for(5 * kRetention);
+  EXPECT_EQ(read_first_row(), row);
+  remove_faults(1);
+  ASSERT_TRUE(run_until([&] { return get_snapshot(1)->checkpoint.id >= 2; }, 1s));
+  expect_table_is_warm("t");
+}
+
 }  // namespace
 }  // namespace fstore::simulation
