@@ -25,14 +25,19 @@ void use_object(const Manifest& manifest) {
 }
 
 template <typename T>
-void fuzz_object(std::string_view payload) {
-  std::string bytes = begin_envelope(T::kType).append(payload);
+void fuzz_version(std::string_view payload, uint8_t version) {
+  std::string bytes = begin_envelope(T::kType, version).append(payload);
   finish_envelope(bytes);
   const Result<T> object = decode_object<T>(bytes);
   if (!object) return;
   use_object(*object);
   const std::string encoded = encode_object(*object);
   FSTORE_CHECK(encoded.size() <= bytes.size() && encode_object(decode_object<T>(encoded).value()) == encoded);
+}
+
+template <typename T>
+void fuzz_object(std::string_view payload) {
+  for (uint8_t version = 1; version <= get_newest_version<T>(); ++version) fuzz_version<T>(payload, version);
 }
 
 template <typename... Types>

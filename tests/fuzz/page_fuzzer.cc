@@ -32,7 +32,7 @@ void search_page(PageView page, std::string_view key) {
   FSTORE_CHECK(page.count_keys_below(key) <= page.get_entry_count());
   if (!page.may_contain(HashedKey(key))) return;
   if (!page.is_leaf()) {
-    FSTORE_CHECK(page.get_row(page.find_child_index(key)).value.size() == sizeof(PageReference));
+    FSTORE_CHECK(page.get_row(page.find_child_index(key)).value.size() == kStoredReferenceBytes);
   } else if (const std::optional<Row> row = page.find_row(HashedKey(key))) {
     FSTORE_CHECK(row->key == key);
   }

@@ -45,6 +45,7 @@ Result<std::unique_ptr<DatabaseClient>> DatabaseClient::open(const DatabaseClien
   }
   FSTORE_RETURN_IF_ERROR(root);
   database->database_id_ = root->database_id;
+  database->stored_format_ = root->stored_format;
   return database;
 }
 

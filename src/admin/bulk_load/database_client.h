@@ -36,6 +36,8 @@ class DatabaseClient {
 
   [[nodiscard]] ObjectStore& get_store() const { return *store_; }
   [[nodiscard]] uint64_t get_database_id() const { return database_id_; }
+  // Has the stored format that the database had when it was opened.
+  [[nodiscard]] TableLayout get_table_layout() const { return {.format = stored_format_}; }
   [[nodiscard]] const std::atomic<bool>& get_interrupt_flag() const { return is_interrupted_; }
   [[nodiscard]] Status check_interrupt() const;
 
@@ -91,6 +93,7 @@ class DatabaseClient {
   const std::atomic<bool>& is_interrupted_;
   std::atomic<TimePoint> warning_time_ = kDistantPast;
   uint64_t database_id_ = 0;
+  StoredFormat stored_format_ = StoredFormat::k1;
   TaskRunner runner_{"database-client"};
   std::unique_ptr<ObjectStore> store_;  // Its threads post to `runner_`.
 };

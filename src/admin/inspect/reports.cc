@@ -119,7 +119,7 @@ Task<Result<json::object>> report_summary(ObjectStore& store) {
     uint64_t object_bytes = 0;
     for (const auto& [key, size] : *objects) object_bytes += size;
     report = {{"database_id", fmt::format("{:016x}", root.database_id)},
-              {"format_version", kFormatVersion},
+              {"format_version", fmt::underlying(root.stored_format)},
               {"term", root.term},
               {"primary_address", escape_unprintable(root.primary_address)},
               {"checkpoint_id", root.checkpoint.id},

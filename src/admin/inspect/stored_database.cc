@@ -20,7 +20,7 @@ bool may_be_collected(const std::string& key, const Root& root) {
 
 Status check_content(const std::string& key, std::string_view bytes, const Root& root) {
   const std::optional<CheckpointName> name = parse_checkpoint_key(key);
-  if (!name) return open_envelope(bytes, ObjectType::kHotSet).map([](std::string_view) {});
+  if (!name) return open_envelope(bytes, ObjectType::kHotSet).map([](const Envelope&) {});
   if (key == get_page_list_key(*name)) return decode_object<PageList>(bytes).map([](const PageList&) {});
   const Result<Manifest> manifest = decode_object<Manifest>(bytes);
   FSTORE_RETURN_IF_ERROR(manifest);

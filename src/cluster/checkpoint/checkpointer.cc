@@ -159,6 +159,7 @@ Task<> Checkpointer::load_ancestors(TableId table, SparsePacks& sparse_packs) {
 
 Task<Status> Checkpointer::publish_checkpoint(Memtables memtables, GarbageCollector& collector) {
   const TimePoint start_time = get_current_time();
+  options_.layout.format = context_.roots.get_newest_root()->stored_format;
   SparsePacks sparse_packs;
   if (sparse_packs_ && sparse_packs_->is_ready()) {
     sparse_packs = sparse_packs_->take_value();

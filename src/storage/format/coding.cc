@@ -41,16 +41,16 @@ void Decoder::invalidate() {
   input_ = {};
 }
 
-std::string begin_envelope(ObjectType type) {
+std::string begin_envelope(ObjectType type, uint8_t version) {
   std::string bytes(kMagic);
-  append_fixed(bytes, kFormatVersion);
+  append_fixed(bytes, version);
   append_fixed(bytes, type);
   return bytes;
 }
 
 void finish_envelope(std::string& bytes) { append_fixed(bytes, compute_hash(bytes)); }
 
-Result<std::string_view> open_envelope(std::string_view bytes, ObjectType type) {
+Result<Envelope> open_envelope(std::string_view bytes, ObjectType type, uint8_t newest_version) {
   if (bytes.size() < kEnvelopeBytes || !bytes.starts_with(kMagic)) {
     return make_error(ErrorCode::kCorrupt, "not an fstore object ({} bytes without the magic number)", bytes.size());
   }
@@ -61,15 +61,16 @@ Result<std::string_view> open_envelope(std::string_view bytes, ObjectType type) 
     return make_error(ErrorCode::kCorrupt, "checksum mismatch (format version {}): expected {:016x}, actual {:016x}",
                       version, expected, actual);
   }
-  if (version != kFormatVersion) {
-    return make_error(ErrorCode::kUnsupported, "format version {} needs a newer fstore; this one reads version {}",
-                      version, kFormatVersion);
-  }
   if (!has_object_type(bytes, type)) {
     return make_error(ErrorCode::kCorrupt, "object type {}, expected {}", static_cast<uint8_t>(bytes[kTypeOffset]),
                       fmt::underlying(type));
   }
-  return covered.substr(kPayloadOffset);
+  if (version > newest_version) {
+    return make_error(ErrorCode::kUnsupported,
+                      "format version {} needs a newer fstore; this one reads up to version {}", version,
+                      newest_version);
+  }
+  return Envelope{version, covered.substr(kPayloadOffset)};
 }
 
 bool has_object_type(std::string_view bytes, ObjectType type) {

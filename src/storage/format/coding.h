@@ -19,8 +19,6 @@ namespace fstore {
 
 static_assert(std::endian::native == std::endian::little);
 
-inline constexpr uint8_t kFormatVersion = 1;
-
 uint64_t compute_hash(std::string_view bytes);
 
 template <typename T>
@@ -41,7 +39,8 @@ void append_fixed(std::string& output, const T& value) {
 //   static void visit_fields(auto& self, auto& archive) { archive(self.first, self.second); }
 //
 // Integers, booleans and enumerations are LEB128. Strings and vectors start with their length. A structure that
-// declares kIsFixedWidth is stored as its little-endian bytes.
+// declares kIsFixedWidth is stored as its little-endian bytes. A field that was added later is visited only if
+// archive.get_version(), the version of the enclosing object, is high enough.
 template <typename T>
 concept FixedWidth = T::kIsFixedWidth;
 template <typename T>
@@ -49,9 +48,11 @@ concept Scalar = std::unsigned_integral<T> || std::is_enum_v<T>;
 
 class Encoder {
  public:
-  explicit Encoder(std::string& output) : output_(output) {}
+  explicit Encoder(std::string& output, uint8_t version = 1) : output_(output), version_(version) {}
 
   void operator()(const auto&... fields) { (write_field(fields), ...); }
+
+  [[nodiscard]] uint8_t get_version() const { return version_; }
 
  private:
   template <typename T>
@@ -74,16 +75,18 @@ class Encoder {
   }
 
   std::string& output_;
+  uint8_t version_;
 };
 
 // After the first malformed field, is_valid() is false and the remaining fields are empty. Decoded string views point
 // into the input.
 class Decoder {
  public:
-  explicit Decoder(std::string_view input) : input_(input) {}
+  explicit Decoder(std::string_view input, uint8_t version = 1) : input_(input), version_(version) {}
 
   void operator()(auto&... fields) { (read_field(fields), ...); }
 
+  [[nodiscard]] uint8_t get_version() const { return version_; }
   [[nodiscard]] bool is_valid() const { return is_valid_; }
   [[nodiscard]] bool is_at_end() const { return input_.empty(); }
 
@@ -113,6 +116,7 @@ class Decoder {
   void invalidate();
 
   std::string_view input_;
+  uint8_t version_;
   bool is_valid_ = true;
 };
 
@@ -124,9 +128,9 @@ std::string encode_value(const T& value) {
 }
 
 template <typename T>
-std::optional<T> decode_value(std::string_view bytes) {
+std::optional<T> decode_value(std::string_view bytes, uint8_t version = 1) {
   T value{};
-  Decoder decoder(bytes);
+  Decoder decoder(bytes, version);
   decoder(value);
   if (!decoder.is_valid() || !decoder.is_at_end()) return std::nullopt;
   if constexpr (requires { value.is_valid(); }) {
@@ -162,29 +166,51 @@ enum class ObjectType : uint8_t {
   kStalledUpload = 20,
 };
 
-// The envelope is the magic "FSTR", the format version, the type, the payload, and the XXH3-64 of all that.
+// Each object type has its own version. A type with more than one declares kNewestVersion and get_version(), which
+// returns the oldest version that can express the object, so that older programs read whatever they are able to.
+template <typename T>
+constexpr uint8_t get_newest_version() {
+  if constexpr (requires { T::kNewestVersion; }) return T::kNewestVersion;
+  return 1;
+}
+
+template <typename T>
+uint8_t get_object_version(const T& object) {
+  if constexpr (get_newest_version<T>() > 1) return object.get_version();
+  return 1;
+}
+
+struct Envelope {
+  uint8_t version;
+  std::string_view payload;
+};
+
+// The envelope is the magic "FSTR", the version, the type, the payload, and the XXH3-64 of all that.
 inline constexpr size_t kEnvelopeBytes = 14;
-std::string begin_envelope(ObjectType type);
+std::string begin_envelope(ObjectType type, uint8_t version = 1);
 void finish_envelope(std::string& bytes);
-// Verifies the envelope and returns the payload.
-Result<std::string_view> open_envelope(std::string_view bytes, ObjectType type);
+// Fails with kUnsupported if the envelope is intact and its version is above `newest_version`, otherwise with kCorrupt.
+Result<Envelope> open_envelope(std::string_view bytes, ObjectType type, uint8_t newest_version = 1);
 // Verifies nothing; it selects the decoder.
 bool has_object_type(std::string_view bytes, ObjectType type);
 
 template <typename T>
 std::string encode_object(const T& object) {
-  std::string bytes = begin_envelope(T::kType);
-  Encoder{bytes}(object);
+  const uint8_t version = get_object_version(object);
+  std::string bytes = begin_envelope(T::kType, version);
+  Encoder{bytes, version}(object);
   finish_envelope(bytes);
   return bytes;
 }
 
 template <typename T>
 Result<T> decode_object(std::string_view bytes) {
-  const auto payload = open_envelope(bytes, T::kType);
-  FSTORE_RETURN_IF_ERROR(payload);
-  std::optional<T> object = decode_value<T>(*payload);
-  if (!object) return make_error(ErrorCode::kCorrupt, "malformed payload of object type {}", fmt::underlying(T::kType));
+  const Result<Envelope> envelope = open_envelope(bytes, T::kType, get_newest_version<T>());
+  FSTORE_RETURN_IF_ERROR(envelope);
+  std::optional<T> object = decode_value<T>(envelope->payload, envelope->version);
+  if (!object || get_object_version(*object) > envelope->version) {
+    return make_error(ErrorCode::kCorrupt, "malformed payload of object type {}", fmt::underlying(T::kType));
+  }
   return std::move(*object);
 }
 

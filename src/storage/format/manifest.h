@@ -7,6 +7,7 @@
 #include "storage/format/lease.h"
 #include "storage/format/object_keys.h"
 #include "storage/format/page.h"
+#include "storage/format/stored_format.h"
 
 namespace fstore {
 
@@ -94,10 +95,12 @@ struct TableLayout {
   uint32_t max_run_count = 4;
   // Runs merge into the base when they reach this size, or a quarter of the base. 0 merges at every checkpoint.
   uint32_t merge_threshold_bytes = 256 * kKiB;
+  StoredFormat format = StoredFormat::k1;  // Never above that of the root.
 
-  [[nodiscard]] bool is_valid() const { return page_bytes > 0 && max_run_count > 0; }
+  [[nodiscard]] bool is_valid() const { return page_bytes > 0 && max_run_count > 0 && is_known_format(format); }
   static void visit_fields(auto& self, auto& archive) {
     archive(self.page_bytes, self.max_run_count, self.merge_threshold_bytes);
+    if (archive.get_version() >= 2) archive(self.format);
   }
 };
 
@@ -115,6 +118,7 @@ struct TablePages {
 // The pages that a checkpoint wrote and replaced. It serves only to keep caches warm.
 struct PageList {
   static constexpr ObjectType kType = ObjectType::kPageList;
+  static constexpr uint8_t kNewestVersion = 2;
   TableLayout layout;
   std::vector<TablePages> tables;
 
@@ -123,6 +127,7 @@ struct PageList {
   [[nodiscard]] bool is_merge_step(const TablePages& entry) const {
     return &entry != tables.data() && (&entry - 1)->table == entry.table;
   }
+  [[nodiscard]] uint8_t get_version() const { return layout.format == StoredFormat::k1 ? 1 : 2; }
   [[nodiscard]] bool is_valid() const { return layout.is_valid(); }
   static void visit_fields(auto& self, auto& archive) { archive(self.layout, self.tables); }
 };

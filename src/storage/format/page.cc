@@ -42,6 +42,7 @@ void append_offsets_and_entries(std::span<const Row> rows, std::string& output) 
 
 bool has_valid_structure(std::string_view bytes) {
   const auto header = load_fixed<Header>(bytes.data());
+  if (header.version == 0 || header.version > kNewestPageVersion) return false;
   const size_t entry_count = header.entry_count;
   const size_t offsets_begin = sizeof(Header) + size_t{header.filter_word_count} * sizeof(uint64_t) +
                                entry_count * PageView::get_tag_bytes(header.level);
@@ -53,7 +54,7 @@ bool has_valid_structure(std::string_view bytes) {
     const size_t key_length = load_fixed<uint16_t>(&bytes[begin]) & ~PageView::kDeletedBit;
     const size_t key_end = begin + sizeof(uint16_t) + key_length;
     if (key_end > end || key_length < header.prefix_length) return false;
-    if (header.level > 0 && end - key_end != sizeof(PageReference)) return false;
+    if (header.level > 0 && end - key_end != kStoredReferenceBytes) return false;
     begin = end;
   }
   return begin == bytes.size();
@@ -86,15 +87,15 @@ Status verify_page(std::string_view bytes, const PageReference& reference) {
     return make_error(ErrorCode::kCorrupt, "{}: checksum mismatch: expected {:016x}, actual {:016x}", describe_page(),
                       reference.key.checksum, actual);
   }
-  if (bytes.size() < sizeof(Header) || bytes.front() != kFormatVersion || !has_valid_structure(bytes)) {
-    return make_error(ErrorCode::kCorrupt, "{}: not a page of format version {}", describe_page(), kFormatVersion);
+  if (bytes.size() < sizeof(Header) || !has_valid_structure(bytes)) {
+    return make_error(ErrorCode::kCorrupt, "{}: not a page of a version up to {}", describe_page(), kNewestPageVersion);
   }
   return {};
 }
 
 void build_leaf_page(std::span<const Row> rows, std::string& output) {
   output.clear();
-  append_fixed(output, Header{kFormatVersion, 0, 0, static_cast<uint32_t>(rows.size()), 0});
+  append_fixed(output, Header{1, 0, 0, static_cast<uint32_t>(rows.size()), 0});
   for (const Row& row : rows) output.push_back(PageView::get_leaf_tag(compute_hash(row.key)));
   append_offsets_and_entries(rows, output);
 }
@@ -111,21 +112,24 @@ void build_interior_page(uint8_t level, std::span<const ChildEntry> children, st
       static_cast<uint16_t>(std::ranges::mismatch(first_key, children.back().first_key).in1 - first_key.begin());
 
   output.clear();
-  append_fixed(output, Header{kFormatVersion, level, prefix_length, static_cast<uint32_t>(children.size()),
+  append_fixed(output, Header{1, level, prefix_length, static_cast<uint32_t>(children.size()),
                               static_cast<uint32_t>(filter.size())});
   for (const uint64_t word : filter) append_fixed(output, word);
   std::vector<Row> entries;
   entries.reserve(children.size());
+  std::vector<std::array<char, kStoredReferenceBytes>> references(children.size());
   for (const ChildEntry& child : children) {
     append_fixed(output, get_interior_tag(child.first_key, prefix_length));
-    entries.push_back({child.first_key, {reinterpret_cast<const char*>(&child.page), sizeof child.page}});
+    char* reference = references[entries.size()].data();
+    store_reference(reference, child.page);
+    entries.push_back({child.first_key, {reference, kStoredReferenceBytes}});
   }
   append_offsets_and_entries(entries, output);
 }
 
 void replace_child(std::string& interior_page, size_t index, const PageReference& child) {
   const ptrdiff_t offset = PageView(interior_page.data()).get_row(index).value.data() - interior_page.data();
-  std::memcpy(interior_page.data() + offset, &child, sizeof child);
+  store_reference(interior_page.data() + offset, child);
 }
 
 }  // namespace fstore

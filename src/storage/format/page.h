@@ -2,7 +2,6 @@
 #pragma once
 
 #include <algorithm>
-#include <compare>
 #include <cstdint>
 #include <optional>
 #include <span>
@@ -11,31 +10,13 @@
 #include <vector>
 
 #include "runtime/base/prefetch.h"
-#include "storage/format/coding.h"
 #include "storage/format/key_filter.h"
-#include "storage/format/types.h"
+#include "storage/format/page_reference.h"
 
 namespace fstore {
 
-// The identity of a page's content. It survives relocation to another pack, and is never reused.
-struct PageKey {
-  static constexpr bool kIsFixedWidth = true;
-  uint64_t id = 0;
-  uint64_t checksum = 0;
-
-  auto operator<=>(const PageKey&) const = default;
-  friend size_t hash_value(const PageKey& key) { return key.checksum + key.id * 0x9E3779B97F4A7C15; }
-};
-
-struct PageReference {
-  static constexpr bool kIsFixedWidth = true;
-  PageKey key;
-  PackId pack = 0;
-  uint32_t offset = 0;
-  uint32_t length = 0;
-
-  bool operator==(const PageReference&) const = default;
-};
+// The first byte of a page is its version: the oldest one that can express it.
+inline constexpr uint8_t kNewestPageVersion = 1;
 
 // A key with its hash, which the filters and leaf tags of all of a table's layers share.
 struct HashedKey {
@@ -73,9 +54,7 @@ class PageView {
     for (size_t index = 0; index < get_entry_count(); ++index) rows.push_back(get_row(index));
   }
   // For interior pages.
-  [[nodiscard]] PageReference get_child(size_t index) const {
-    return load_fixed<PageReference>(get_row(index).value.data());
-  }
+  [[nodiscard]] PageReference get_child(size_t index) const { return load_reference(get_row(index).value.data()); }
 
   // False only if the page has a filter that excludes the key from its subtree.
   [[nodiscard]] bool may_contain(const HashedKey& key) const {
@@ -148,7 +127,7 @@ Status verify_page(std::string_view bytes, const PageReference& reference);
 
 // The bytes that `row` adds to a leaf.
 inline size_t get_stored_size(const Row& row) { return row.key.size() + row.value.size() + 7; }
-inline size_t get_stored_size(const ChildEntry& child) { return child.first_key.size() + sizeof(PageReference) + 10; }
+inline size_t get_stored_size(const ChildEntry& child) { return child.first_key.size() + kStoredReferenceBytes + 10; }
 
 // The builders replace the content of `output`. Entries are sorted by key, and there is at least one.
 void build_leaf_page(std::span<const Row> rows, std::string& output);

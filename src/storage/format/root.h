@@ -10,6 +10,7 @@ namespace fstore {
 // The only mutable object. It changes by compare-and-swap and never repeats a value.
 struct Root {
   static constexpr ObjectType kType = ObjectType::kRoot;
+  static constexpr uint8_t kNewestVersion = fmt::underlying(kNewestStoredFormat);
 
   uint64_t database_id = 0;  // Random.
   uint64_t version = 0;      // Increases with every update.
@@ -23,6 +24,10 @@ struct Root {
   uint32_t catalog_shard_count = 0;
   // The terms that wrote the retained checkpoints. The last is the newest checkpoint's.
   std::vector<Term> checkpoint_terms;
+  StoredFormat stored_format = StoredFormat::k1;
+
+  // Every program reads the root first, and again while it runs. One that lacks the stored format therefore stops here.
+  [[nodiscard]] uint8_t get_version() const { return fmt::underlying(stored_format); }
 
   // Log slots with a lower sequence may have been deleted.
   [[nodiscard]] uint64_t get_log_floor() const { return checkpoint.point.next_slot.sequence; }
@@ -36,13 +41,14 @@ struct Root {
   }
 
   [[nodiscard]] bool is_valid() const {
-    if (checkpoint_terms.size() > checkpoint.id) return false;
+    if (!is_known_format(stored_format) || checkpoint_terms.size() > checkpoint.id) return false;
     if (catalog_checkpoint_id == 0) return catalog_shard_count == 0 && checkpoint_terms.size() == checkpoint.id;
     return retains_checkpoint(catalog_checkpoint_id);
   }
   static void visit_fields(auto& self, auto& archive) {
     archive(self.database_id, self.version, self.term, self.primary_address, self.primary_nonce, self.checkpoint,
             self.catalog_checkpoint_id, self.catalog_shard_count, self.checkpoint_terms);
+    if (archive.get_version() >= 2) archive(self.stored_format);
   }
 };
 

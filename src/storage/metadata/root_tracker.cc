@@ -1,5 +1,7 @@
 #include "storage/metadata/root_tracker.h"
 
+#include <algorithm>
+
 #include "runtime/base/backoff.h"
 #include "runtime/base/coverage.h"
 #include "storage/metadata/stored_objects.h"
@@ -18,6 +20,12 @@ Status check_root_succession(const Root& known, const Result<Root>& current) {
                     "the store was replaced or rolled back: its root is version {} of database {:016x}, "
                     "after version {} of database {:016x}",
                     current->version, current->database_id, known.version, known.database_id);
+}
+
+bool is_equal_apart_from_format(const Root& first, Root second) {
+  second.version = first.version;
+  second.stored_format = first.stored_format;
+  return encode_object(first) == encode_object(second);
 }
 
 }  // namespace
@@ -42,11 +50,12 @@ Task<Result<StoredRoot>> RootTracker::read_root() {
 }
 
 Task<Result<StoredRoot>> RootTracker::replace_root(StoredRoot expected, Root root) {
-  root.version = expected.root.version + 1;
   FSTORE_CHECK(root.is_valid());
-  const SharedBytes body = share_bytes(encode_object(root));
-  const ErrorReporter::PendingUpload upload(errors_, kRootKey, body->size());
+  const ErrorReporter::PendingUpload upload(errors_, kRootKey, encode_object(root).size());
   for (Backoff backoff;; co_await backoff.sleep()) {
+    root.version = expected.root.version + 1;
+    root.stored_format = std::max(root.stored_format, expected.root.stored_format);
+    const SharedBytes body = share_bytes(encode_object(root));
     Result<std::string> etag = co_await store_.put_object(
         {.key = std::string(kRootKey), .body = body, .if_match_etag = expected.etag, .priority = Priority::kControl});
     if (etag) {
@@ -57,12 +66,15 @@ Task<Result<StoredRoot>> RootTracker::replace_root(StoredRoot expected, Root roo
 
     Result<StoredRoot> actual = co_await read_root();
     if (!actual || actual->root.version == expected.root.version) continue;
-    if (encode_object(actual->root) != *body) {
+    if (is_equal_apart_from_format(actual->root, root) && actual->root.stored_format >= root.stored_format) {
+      record_rare_branch("root update confirmed by reading it back");
+      co_return actual;
+    }
+    if (!is_equal_apart_from_format(actual->root, expected.root)) {
       co_return make_error(ErrorCode::kPreconditionFailed, "{} updated the root first, in term {}",
                            actual->root.primary_address, actual->root.term);
     }
-    record_rare_branch("root update confirmed by reading it back");
-    co_return actual;
+    expected = std::move(*actual);
   }
 }
 

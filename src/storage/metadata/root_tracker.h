@@ -30,7 +30,8 @@ class RootTracker {
   // The result was the stored value at some time after the call.
   Task<Result<StoredRoot>> read_root();
   // Replaces `expected` with `root`, whose version it sets. Retries until the outcome is known, so the only error is
-  // kPreconditionFailed: another node has updated the root.
+  // kPreconditionFailed: another node has updated the root. A concurrent rise of the stored format is no conflict:
+  // the result has both changes.
   Task<Result<StoredRoot>> replace_root(StoredRoot expected, Root root);
   // Takes note of a value that is or was stored.
   void observe_root(const Root& root);

@@ -80,14 +80,27 @@ TYPED_TEST(ObjectCodingTest, RejectsEveryBitFlip) {
 
 TYPED_TEST(ObjectCodingTest, ReportsNewerVersionAsUnsupported) {
   std::string bytes = remove_checksum(this->bytes_);
-  bytes[4] = kFormatVersion + 1;
+  bytes[4] = get_newest_version<TypeParam>() + 1;
   const auto object = decode_object<TypeParam>(add_checksum(bytes));
   ASSERT_TRUE(has_error_code(object, ErrorCode::kUnsupported));
-  EXPECT_THAT(object.error().message, testing::HasSubstr("format version 2"));
+  EXPECT_THAT(object.error().message, testing::HasSubstr(fmt::format("format version {:d} needs", bytes[4])));
 }
 
 TYPED_TEST(ObjectCodingTest, RejectsAnotherObjectType) {
   EXPECT_TRUE(has_error_code(open_envelope(this->bytes_, ObjectType::kProbe), ErrorCode::kCorrupt));
+}
+
+TEST(CodingTest, ObjectsOfFormat1HaveVersion1AndLaterOnesAreUnsupportedThere) {
+  Root root = make_sample<Root>();
+  auto pages = make_sample<PageList>();
+  EXPECT_TRUE(open_envelope(encode_object(root), Root::kType, 1));
+  EXPECT_TRUE(open_envelope(encode_object(pages), PageList::kType, 1));
+
+  root.stored_format = pages.layout.format = StoredFormat::k2;
+  EXPECT_TRUE(has_error_code(open_envelope(encode_object(root), Root::kType, 1), ErrorCode::kUnsupported));
+  EXPECT_TRUE(has_error_code(open_envelope(encode_object(pages), PageList::kType, 1), ErrorCode::kUnsupported));
+  EXPECT_EQ(decode_object<Root>(encode_object(root))->stored_format, StoredFormat::k2);
+  EXPECT_EQ(decode_object<PageList>(encode_object(pages))->layout.format, StoredFormat::k2);
 }
 
 TEST(CodingTest, DecodesLargestIntegerAndRejectsOverflow) {

@@ -53,7 +53,7 @@ TEST(PageTest, RejectsTruncationBitFlipsAndNewerVersion) {
     corrupt[index] ^= 1;
     EXPECT_TRUE(has_error_code(verify_page(corrupt, reference), ErrorCode::kCorrupt)) << index;
   }
-  page[0] = kFormatVersion + 1;
+  page[0] = kNewestPageVersion + 1;
   EXPECT_FALSE(verify_structure(page));
 }
 

@@ -44,6 +44,11 @@ class RootTest : public testing::Test {
     claim.primary_nonce = nonce;
     return tasks_.spawn(client.roots.replace_root(expected, claim));
   }
+  Result<StoredRoot> raise_format(RootClient& client, const StoredRoot& expected) {
+    Root root = expected.root;
+    root.stored_format = StoredFormat::k2;
+    return scheduler_.wait_for_future(tasks_.spawn(client.roots.replace_root(expected, root)));
+  }
   std::string wait_for_fatal_error() { return scheduler_.wait_for_future(first_.errors.get_fatal_error()).message; }
 
   Scheduler scheduler_;
@@ -88,9 +93,7 @@ TEST_F(RootTest, ForeignRootIsFatalAndUntouched) {
 }
 
 TEST_F(RootTest, NewerFormatIsFatal) {
-  constexpr size_t kVersionOffset = 4;
-  std::string bytes = begin_envelope(Root::kType);
-  ++bytes[kVersionOffset];
+  std::string bytes = begin_envelope(Root::kType, Root::kNewestVersion + 1);
   finish_envelope(bytes);
   put_object(kRootKey, bytes);
   start_opening(first_, kDatabaseId);
@@ -149,6 +152,37 @@ TEST_F(RootTest, ExactlyOneOfTwoUpdatesWinsWhenBothRepliesAreLost) {
   const bool has_first_won = scheduler_.wait_for_future(first_claim).has_value();
   EXPECT_NE(scheduler_.wait_for_future(second_claim).has_value(), has_first_won);
   EXPECT_EQ(read_root(first_)->root.primary_nonce, has_first_won ? 1 : 2);
+}
+
+TEST_F(RootTest, UpdateKeepsFormatThatWasRaisedBeforeIt) {
+  const StoredRoot original = create_root();
+  ASSERT_TRUE(raise_format(second_, original));
+  ASSERT_TRUE(scheduler_.wait_for_future(start_claim(first_, original, 1)));
+  const Root root = read_root(first_)->root;
+  EXPECT_EQ(root.term, 1);
+  EXPECT_EQ(root.stored_format, StoredFormat::k2);
+  EXPECT_EQ(root.version, original.root.version + 2);
+}
+
+TEST_F(RootTest, UpdateWhoseReplyIsLostSucceedsWhenFormatIsRaisedAfterIt) {
+  const StoredRoot original = create_root();
+  first_.store.add_fault_rule({StoreOperation::kPut, "", StoreFault::kFailResponse});
+  first_.store.add_fault_rule({StoreOperation::kGet, "", StoreFault::kHoldRequest});
+  const auto claim = start_claim(first_, original, 1);
+  scheduler_.run_for(10ms);
+  ASSERT_TRUE(raise_format(second_, *read_root(second_)));
+  first_.store.release_held_requests();
+  const Result<StoredRoot> claimed = scheduler_.wait_for_future(claim);
+  ASSERT_TRUE(claimed);
+  EXPECT_EQ(claimed->root.stored_format, StoredFormat::k2);
+  EXPECT_EQ(claimed->etag, read_root(second_)->etag);
+}
+
+TEST_F(RootTest, RaisingFormatFailsAfterTakeover) {
+  const StoredRoot original = create_root();
+  ASSERT_TRUE(scheduler_.wait_for_future(start_claim(first_, original, 1)));
+  EXPECT_TRUE(has_error_code(raise_format(second_, original), ErrorCode::kPreconditionFailed));
+  EXPECT_EQ(read_root(first_)->root.stored_format, StoredFormat::k1);
 }
 
 TEST_F(RootTest, AbandonedUpdateThatArrivesLateChangesNothing) {

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <cstdint>
+
+namespace fstore {
+
+// What the writers of a database may store. It is in the root, and only `fstore upgrade` raises it. Readers need not
+// consult it: each object and page has its own version, and a database holds those of earlier formats indefinitely.
+enum class StoredFormat : uint8_t {
+  k1 = 1,
+  k2 = 2,  // Adds compressed pages, and large values outside leaves.
+};
+
+inline constexpr StoredFormat kNewestStoredFormat = StoredFormat::k2;
+
+constexpr bool is_known_format(StoredFormat format) {
+  return format >= StoredFormat::k1 && format <= kNewestStoredFormat;
+}
+
+}  // namespace fstore
