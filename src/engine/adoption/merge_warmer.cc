@@ -58,7 +58,8 @@ Task<Status> MergeWarmer::find_new_leaves(const std::vector<MergedTable>& tables
                                           std::vector<std::vector<NewSubtree>>& leaves) {
   TreeWalkQueue<size_t> parents;
   const auto add_node = [&](const TreeNode& node, size_t table_index) {
-    node.is_leaf() ? leaves[table_index].push_back({node, table_index}) : parents.add_node(node, table_index);
+    if (!node.is_leaf()) return parents.add_node(node, table_index);
+    leaves[table_index].emplace_back(node, table_index);
   };
   for (size_t index = 0; index < tables.size(); ++index) add_node({tables[index].new_base}, index);
   while (!parents.is_empty()) {
