@@ -202,6 +202,13 @@ void add_node_command(CLI::App& command, StartupRole role, int& exit_code) {
   add_node_options(command, *arguments);
   if (role == StartupRole::kFollower) {
     command.add_flag("--promotable", arguments->is_promotable, "Take over when the primary fails, or on PROMOTE");
+  } else {
+    command
+        .add_option("--create-format", arguments->options.node.new_database_format,
+                    "Stored format of the database, if this node creates it; fstore 0.1.0 reads only 1")
+        ->type_name("N")
+        ->check(CLI::Range(1, int{fmt::underlying(kNewestStoredFormat)}).description(""))
+        ->default_str(fmt::format("{}", fmt::underlying(kNewestStoredFormat)));
   }
   command.callback([&exit_code, &command, arguments] {
     arguments->options.node.min_retention = arguments->options.server.session.snapshot_timeout;

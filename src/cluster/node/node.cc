@@ -80,8 +80,9 @@ Task<> Node::sweep_cache() {
 
 Task<> Node::run_roles() {
   const bool starts_as_primary = options_.role == StartupRole::kPrimary;
-  co_await open_database(environment_.store, roots_, errors_,
-                         starts_as_primary ? std::optional(random_()) : std::nullopt);
+  std::optional<Root> new_root;
+  if (starts_as_primary) new_root = {.database_id = random_(), .stored_format = options_.new_database_format};
+  co_await open_database(environment_.store, roots_, errors_, std::move(new_root));
   bool takes_over_at_once = starts_as_primary;
   if (starts_as_primary) takes_over_at_once = co_await is_recorded_primary_absent();
   while (true) {

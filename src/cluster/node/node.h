@@ -29,6 +29,7 @@ struct NodeOptions {
   Duration failover_timeout = 1500ms;
   // A lower bound of every primary's retention. A follower knows only that it exceeds its own snapshot timeout.
   Duration min_retention = 30s;
+  StoredFormat new_database_format = kNewestStoredFormat;
   PrimaryOptions primary;
   uint64_t random_seed = 0;  // Must differ between all starts of all nodes.
 };

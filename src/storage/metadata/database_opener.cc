@@ -13,7 +13,7 @@ constexpr int kMaxCorruptReadCount = 4;
 constexpr Duration kEmptyPrefixPollInterval = 100ms;
 
 // Called after the root was found missing. Succeeds if it is worth reading the root again at once.
-Task<Status> initialize_prefix(ObjectStore& store, RootTracker& roots, std::optional<uint64_t> new_database_id) {
+Task<Status> initialize_prefix(ObjectStore& store, RootTracker& roots, const std::optional<Root>& new_root) {
   const Result<ObjectListing> listing = co_await store.list_objects("", std::nullopt);
   FSTORE_CO_RETURN_IF_ERROR(listing);
   // Consoles represent an empty directory as an empty object named like the prefix.
@@ -26,22 +26,20 @@ Task<Status> initialize_prefix(ObjectStore& store, RootTracker& roots, std::opti
                          "the prefix is not empty and is not an fstore database: it holds '{}' but no '{}'",
                          object->key, kRootKey);
   }
-  if (!new_database_id) co_return make_error(ErrorCode::kNotFound, "the prefix is empty; waiting for a primary");
+  if (!new_root) co_return make_error(ErrorCode::kNotFound, "the prefix is empty; waiting for a primary");
 
-  const Result<std::string> etag =
-      co_await store.put_object({.key = std::string(kRootKey),
-                                 .body = share_bytes(encode_object(Root{*new_database_id})),
-                                 .if_absent = true,
-                                 .priority = Priority::kControl});
-  if (etag) spdlog::info("created database {:016x}", *new_database_id);
+  const Result<std::string> etag = co_await store.put_object({.key = std::string(kRootKey),
+                                                              .body = share_bytes(encode_object(*new_root)),
+                                                              .if_absent = true,
+                                                              .priority = Priority::kControl});
+  if (etag) spdlog::info("created database {:016x}", new_root->database_id);
   if (etag || has_error_code(etag, ErrorCode::kPreconditionFailed)) co_return Status();
   co_return tl::unexpected(etag.error());
 }
 
 }  // namespace
 
-Task<> open_database(ObjectStore& store, RootTracker& roots, ErrorReporter& errors,
-                     std::optional<uint64_t> new_database_id) {
+Task<> open_database(ObjectStore& store, RootTracker& roots, ErrorReporter& errors, std::optional<Root> new_root) {
   Backoff backoff;
   int corrupt_read_count = 0;
   while (true) {
@@ -49,7 +47,7 @@ Task<> open_database(ObjectStore& store, RootTracker& roots, ErrorReporter& erro
     if (root) co_return;
     Error error = root.error();
     if (error.code == ErrorCode::kNotFound) {
-      const Status status = co_await initialize_prefix(store, roots, new_database_id);
+      const Status status = co_await initialize_prefix(store, roots, new_root);
       if (status) continue;
       error = status.error();
     } else if (error.code == ErrorCode::kCorrupt && ++corrupt_read_count == kMaxCorruptReadCount) {

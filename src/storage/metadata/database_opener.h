@@ -7,8 +7,7 @@
 namespace fstore {
 
 // Returns once `roots` has seen the database's root. If the prefix is empty, it creates a database with
-// `new_database_id` or, without one, waits for a primary to do so. A prefix that holds anything else is a fatal error.
-Task<> open_database(ObjectStore& store, RootTracker& roots, ErrorReporter& errors,
-                     std::optional<uint64_t> new_database_id);
+// `new_root` or, without one, waits for a primary to do so. A prefix that holds anything else is a fatal error.
+Task<> open_database(ObjectStore& store, RootTracker& roots, ErrorReporter& errors, std::optional<Root> new_root);
 
 }  // namespace fstore

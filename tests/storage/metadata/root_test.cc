@@ -29,7 +29,8 @@ class RootTest : public testing::Test {
     ASSERT_TRUE(bucket_.put_object({std::string(key), share_bytes(std::move(bytes))}));
   }
   void start_opening(RootClient& client, std::optional<uint64_t> new_database_id) {
-    tasks_.spawn(open_database(client.store, client.roots, client.errors, new_database_id));
+    tasks_.spawn(open_database(client.store, client.roots, client.errors,
+                               new_database_id ? std::optional(Root{*new_database_id}) : std::nullopt));
   }
   Result<StoredRoot> read_root(RootClient& client) {
     return scheduler_.wait_for_future(tasks_.spawn(client.roots.read_root()));
