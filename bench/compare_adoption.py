@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 """Restarts a follower with empty caches under the shop workload, for each adoption design and the product.
 
+Run scripts/build_released.sh first: the designs build against version 0.1.0, which is therefore also the product here.
 Every run has its own page store and primary. The designs run alternately. The table goes to stdout; the plot and the
 measurements go to --output-directory. docs/performance.md describes the designs and the figures.
 """
@@ -240,7 +241,7 @@ def save_plot(runs_by_design: dict[str, list[Run]], path: Path) -> None:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
-    parser.add_argument("--binary-directory", type=Path, default=Path("build/release/bin"), help="has the binaries")
+    parser.add_argument("--binary-directory", type=Path, default=Path("build/released/bin"), help="has the binaries")
     parser.add_argument("--output-directory", type=Path, default=Path("build/adoption"), help="created if missing")
     parser.add_argument("--designs", nargs="+", choices=DESIGNS, default=DESIGNS, help="the designs to run")
     parser.add_argument("--runs", type=int, default=3, help="runs of each design")

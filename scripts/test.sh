@@ -1,13 +1,13 @@
 #!/usr/bin/env bash
 # Installs missing packages, builds and runs every test. Reports all failed stages before exiting.
-# Usage: scripts/test.sh [release|asan|tsan|minio|lint ...]    By default all stages.
+# Usage: scripts/test.sh [release|minio|upgrade|asan|tsan|lint ...]    By default all stages.
 # shellcheck source=scripts/common.sh
 source "$(dirname "$0")/common.sh"
 
-(($# > 0)) || set -- release minio asan tsan lint
+(($# > 0)) || set -- release minio upgrade asan tsan lint
 for stage; do
-  [[ $stage =~ ^(release|asan|tsan|minio|lint)$ ]] ||
-    exit_with_error "unknown stage '$stage'; the stages are release, asan, tsan, minio and lint"
+  [[ $stage =~ ^(release|minio|upgrade|asan|tsan|lint)$ ]] ||
+    exit_with_error "unknown stage '$stage'; the stages are release, minio, upgrade, asan, tsan and lint"
 done
 
 job_count=$(get_job_count)
@@ -82,13 +82,14 @@ for stage; do
   [[ ! -v background_pids[$stage] ]] || exit_with_error "stage '$stage' is given twice"
   case $stage in
     asan | tsan) start_in_background "$stage" build_preset "$stage" ;;
+    upgrade) start_in_background upgrade scripts/build_released.sh ;;
     lint) start_in_background lint scripts/lint.sh ;;
   esac
 done
 
 for stage; do
   case $stage in
-    release) test_preset release tests ;;
+    release) test_preset release tests -m 'not released' ;;
     asan | tsan)
       print_step "Waiting for the build ($stage)"
       if wait_for_background "$stage"; then test_preset "$stage" -m sanitizer; else failed_steps+=("Build ($stage)"); fi
@@ -99,6 +100,15 @@ for stage; do
       # MinIO alone needs about a core per scenario.
       pytest_worker_count=$(((job_count + 3) / 4)) \
         run_step "Fault tests on MinIO" run_pytest release --store=minio tests/faults
+      ;;
+    upgrade)
+      build_preset release fstore
+      print_step "Waiting for the build of the last release"
+      if wait_for_background upgrade; then
+        run_step "Tests with the last release" run_pytest release -m released
+      else
+        failed_steps+=("Build of the last release")
+      fi
       ;;
     lint) run_step Linters wait_for_background lint ;;
   esac

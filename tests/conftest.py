@@ -1,3 +1,4 @@
+import os
 from collections.abc import Generator, Iterator
 from contextlib import closing
 from pathlib import Path
@@ -40,6 +41,16 @@ def pytest_runtest_makereport(item: pytest.Item) -> Generator[None, Any, None]:
 def binary(pytestconfig: pytest.Config) -> Path:
     path = pytestconfig.rootpath / str(pytestconfig.getoption("--fstore"))
     assert path.is_file(), f"{path} does not exist; run scripts/build.sh or pass --fstore=PATH"
+    return path
+
+
+@pytest.fixture(scope="session")
+def released_binary(pytestconfig: pytest.Config) -> Path:
+    """For tests with the `released` marker."""
+    path = pytestconfig.rootpath / "build/released/bin/fstore"
+    if not path.is_file():
+        report = pytest.fail if os.environ.get("CI") == "true" else pytest.skip
+        report(f"{path} does not exist; run scripts/build_released.sh in a Git checkout")
     return path
 
 

@@ -1,5 +1,9 @@
-# These designs replace private functions, so they build only against commit 0a95955.
-return()
+# These designs replace private functions, so they build only against commit 0a95955. scripts/build_released.sh copies
+# this directory into that commit's tree.
+set(adopter_source ${PROJECT_SOURCE_DIR}/src/adoption/adopter.cc)
+if(NOT EXISTS ${adopter_source})
+  return()
+endif()
 
 # Each design is the product's executable with one function replaced and four wrapped. If the signature of a wrapped
 # function changes, the link fails until its mangled name is updated here.
@@ -11,7 +15,6 @@ string(CONCAT TRY_READ _ZN6fstore13SessionReader8try_readERKNS0_4ReadENSt6chrono
 
 # The linker takes the first definition of Adopter::adopt_checkpoint(), so adopt_checkpoint.cc precedes adopter.cc.
 # Semantic interposition keeps the compiler from inlining the product's definition into its caller.
-set(adopter_source ${PROJECT_SOURCE_DIR}/src/adoption/adopter.cc)
 add_library(adoption_designs OBJECT
   adopt_checkpoint.cc open_handles.cc schema_lock.cc wrappers.cc ${adopter_source} ${PROJECT_SOURCE_DIR}/src/cli/main.cc)
 set_source_files_properties(${adopter_source} PROPERTIES COMPILE_OPTIONS "-fPIC;-fsemantic-interposition")
