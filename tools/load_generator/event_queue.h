@@ -2,9 +2,9 @@
 
 #include <atomic>
 #include <condition_variable>
-#include <mutex>
 #include <vector>
 
+#include "runtime/base/mutex.h"
 #include "tools/history/event.h"
 
 namespace fstore::bench {
@@ -17,10 +17,10 @@ class EventQueue {
  public:
   // Blocks while the queue is full.
   void push_batch(EventBatch batch) {
-    std::unique_lock lock(mutex_);
+    MutexLock lock(mutex_);
     if (event_count_ >= kMaxEventCount) {
       ++stall_count_;
-      drained_.wait(lock, [this] { return event_count_ < kMaxEventCount; });
+      while (event_count_ >= kMaxEventCount) drained_.wait(lock);
     }
     event_count_ += batch.size();
     batches_.push_back(std::move(batch));
@@ -33,7 +33,7 @@ class EventQueue {
   }
 
   std::vector<EventBatch> take_batches() {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     event_count_ = 0;
     drained_.notify_all();
     return std::exchange(batches_, {});
@@ -45,10 +45,10 @@ class EventQueue {
  private:
   static constexpr size_t kMaxEventCount = 1'000'000;
 
-  std::mutex mutex_;
-  std::condition_variable drained_;
-  std::vector<EventBatch> batches_;  // Guarded by mutex_.
-  size_t event_count_ = 0;           // Guarded by mutex_.
+  Mutex mutex_;
+  std::condition_variable_any drained_;
+  std::vector<EventBatch> batches_ ABSL_GUARDED_BY(mutex_);
+  size_t event_count_ ABSL_GUARDED_BY(mutex_) = 0;
   std::atomic<uint64_t> stall_count_ = 0;
 };
 

@@ -3,9 +3,9 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <mutex>
 #include <thread>
 
+#include "runtime/base/mutex.h"
 #include "tools/load_generator/dataset_import.h"
 #include "tools/load_generator/scanner.h"
 
@@ -47,11 +47,16 @@ class Loader {
     } else {
       FSTORE_RETURN_IF_ERROR(options_.has_imported_dataset() ? drop_other_tables(*tables) : replace_tables(*tables));
     }
-    FSTORE_RETURN_IF_ERROR(wait_for_nodes(std::max(initial_position_, client_.get_highest_position())));
+    FSTORE_RETURN_IF_ERROR(wait_for_nodes(std::max(get_initial_position(), client_.get_highest_position())));
     return is_present_;
   }
 
  private:
+  Position get_initial_position() {
+    const MutexLock lock(mutex_);
+    return initial_position_;
+  }
+
   [[nodiscard]] Status check_interrupt() const {
     if (context_.is_interrupted) return make_error(ErrorCode::kUnavailable, "interrupted before the run started");
     return {};
@@ -98,7 +103,7 @@ class Loader {
       dataset_.set_row_count(answer.table, static_cast<uint32_t>(answer.rows.back().key + 1));
     }
     context_.events.push_event(std::move(state));
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     initial_position_ = std::max(initial_position_, answer.position);
   }
 
@@ -246,8 +251,8 @@ class Loader {
   WriteClient& client_;
   std::vector<bool> is_present_;
   std::string last_logged_error_;
-  std::mutex mutex_;
-  Position initial_position_ = 0;  // Guarded by mutex_ during a scan.
+  Mutex mutex_;
+  Position initial_position_ ABSL_GUARDED_BY(mutex_) = 0;
 };
 
 }  // namespace

@@ -36,18 +36,18 @@ Monitor::Monitor(Context& context) : context_(context), statuses_(context.option
 }
 
 Monitor::~Monitor() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   is_stopped_ = true;
   stopped_.notify_all();
 }
 
 std::vector<NodeStatus> Monitor::get_statuses() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return statuses_;
 }
 
 std::optional<uint32_t> Monitor::find_primary() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const history::NodeReport* best = nullptr;
   for (const NodeStatus& status : statuses_) {
     const history::NodeReport& report = status.report;
@@ -79,9 +79,10 @@ void Monitor::poll_node(uint32_t node) {
     }
     context_.events.push_event(status.report);
 
-    std::unique_lock lock(mutex_);
+    const auto is_stopped = [this]() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) { return is_stopped_; };
+    MutexLock lock(mutex_);
     statuses_[node] = status;
-    if (stopped_.wait_for(lock, kPollInterval, [this] { return is_stopped_; })) return;
+    if (stopped_.wait_for(lock, kPollInterval, is_stopped)) return;
     lock.unlock();
     if (!client) client = client::BlockingClient::connect(address, kPollTimeout, context_.options.connector);
   }

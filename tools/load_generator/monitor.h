@@ -2,12 +2,12 @@
 
 #include <condition_variable>
 #include <map>
-#include <mutex>
 #include <optional>
 #include <string>
 #include <thread>
 #include <vector>
 
+#include "runtime/base/mutex.h"
 #include "runtime/client/blocking_client.h"
 #include "tools/load_generator/context.h"
 
@@ -38,10 +38,10 @@ class Monitor {
   void poll_node(uint32_t node);
 
   Context& context_;
-  mutable std::mutex mutex_;
-  std::condition_variable stopped_;
-  bool is_stopped_ = false;           // Guarded by mutex_.
-  std::vector<NodeStatus> statuses_;  // Guarded by mutex_.
+  mutable Mutex mutex_;
+  std::condition_variable_any stopped_;
+  bool is_stopped_ ABSL_GUARDED_BY(mutex_) = false;
+  std::vector<NodeStatus> statuses_ ABSL_GUARDED_BY(mutex_);
   std::vector<std::jthread> threads_;
 };
 

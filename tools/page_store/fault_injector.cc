@@ -117,7 +117,7 @@ Status FaultInjector::set_rules(std::string_view json) try {
 void FaultInjector::clear_rules() { replace_rules(0, {}); }
 
 void FaultInjector::replace_rules(uint64_t seed, std::vector<Rule> rules) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   seed_ = seed;
   random_.seed(seed);
   rules_ = std::move(rules);
@@ -125,7 +125,7 @@ void FaultInjector::replace_rules(uint64_t seed, std::vector<Rule> rules) {
 }
 
 std::string FaultInjector::format_rules() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   json::array rules;
   for (const Rule& rule : rules_) {
     json::object object{{"fault", kFaultNames.at(static_cast<size_t>(rule.fault.kind))},
@@ -142,7 +142,7 @@ std::string FaultInjector::format_rules() {
 }
 
 std::optional<Fault> FaultInjector::draw_fault(FaultStage stage, const S3Operation& operation) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   for (Rule& rule : rules_) {
     if (rule.injected_count == rule.max_count || !is_applicable(rule.fault.kind, stage, operation.method) ||
         !matches_operation(rule, operation) || !std::bernoulli_distribution(rule.probability)(random_)) {

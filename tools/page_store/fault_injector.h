@@ -1,11 +1,11 @@
 #pragma once
 
-#include <mutex>
 #include <optional>
 #include <random>
 #include <string>
 #include <vector>
 
+#include "runtime/base/mutex.h"
 #include "runtime/base/signal.h"
 #include "tools/page_store/s3_api.h"
 
@@ -60,10 +60,10 @@ class FaultInjector {
   void replace_rules(uint64_t seed, std::vector<Rule> rules);
 
   Signal rules_changed_;
-  std::mutex mutex_;  // Guards the members below.
-  std::vector<Rule> rules_;
-  uint64_t seed_ = 0;
-  std::mt19937_64 random_;
+  Mutex mutex_;
+  std::vector<Rule> rules_ ABSL_GUARDED_BY(mutex_);
+  uint64_t seed_ ABSL_GUARDED_BY(mutex_) = 0;
+  std::mt19937_64 random_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace fstore

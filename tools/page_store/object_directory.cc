@@ -64,6 +64,7 @@ Status ObjectDirectory::recover_index() {
   objects_directory_ = std::move(*objects_directory);
   // The previous process may have been killed between a rename and its sync.
   if (fsync(objects_directory_.get()) != 0) return make_file_error("sync", objects_path_);
+  const MutexLock lock(index_mutex_);
   for (const auto& file : fs::directory_iterator(objects_path_)) {
     const auto metadata = read_object_metadata(file);
     FSTORE_RETURN_IF_ERROR(metadata);
@@ -84,7 +85,7 @@ Result<std::unique_ptr<ObjectDirectory::StagedObject>> ObjectDirectory::stage_ob
 
 Status ObjectDirectory::commit_object(StagedObject& object, const PutCondition& condition) {
   const std::string& path = object.metadata.path;
-  const std::lock_guard lock(get_path_mutex(path));
+  const MutexLock lock(get_path_mutex(path));
   const auto previous = open_object(path);
   if (!previous && (condition.if_match_etag || previous.error().code != ErrorCode::kNotFound)) {
     return tl::unexpected(previous.error());
@@ -102,7 +103,7 @@ Status ObjectDirectory::commit_object(StagedObject& object, const PutCondition& 
 }
 
 Status ObjectDirectory::delete_object(const std::string& path) {
-  const std::lock_guard lock(get_path_mutex(path));
+  const MutexLock lock(get_path_mutex(path));
   const auto previous = open_object(path);
   if (has_error_code(previous, ErrorCode::kNotFound)) return {};
   FSTORE_RETURN_IF_ERROR(previous);
@@ -118,7 +119,7 @@ void ObjectDirectory::publish_change(const std::string& path, const ObjectMetada
     spdlog::critical("{}", make_file_error("sync", objects_path_).value().message);
     std::abort();
   }
-  const std::lock_guard lock(index_mutex_);
+  const MutexLock lock(index_mutex_);
   if (const auto previous = index_.extract(path)) stored_bytes_ -= previous.mapped().metadata.size;
   if (metadata == nullptr) return;
   stored_bytes_ += metadata->size;
@@ -132,7 +133,7 @@ Result<OpenObject> ObjectDirectory::open_object(const std::string& path) {
   Result<FileDescriptor> opened_file;
   while (true) {
     {
-      const std::lock_guard lock(index_mutex_);
+      const MutexLock lock(index_mutex_);
       const auto found = index_.find(path);
       if (found == index_.end()) return make_error(ErrorCode::kNotFound, "the object does not exist");
       Entry& entry = found->second;
@@ -152,7 +153,7 @@ Result<OpenObject> ObjectDirectory::open_object(const std::string& path) {
 std::vector<ObjectMetadata> ObjectDirectory::list_objects(const std::string& prefix, const std::string& start_after,
                                                           size_t max_count) {
   std::vector<ObjectMetadata> objects;
-  const std::lock_guard lock(index_mutex_);
+  const MutexLock lock(index_mutex_);
   auto entry = start_after < prefix ? index_.lower_bound(prefix) : index_.upper_bound(start_after);
   for (; entry != index_.end() && entry->first.starts_with(prefix) && objects.size() < max_count; ++entry) {
     objects.push_back(entry->second.metadata);
@@ -161,22 +162,22 @@ std::vector<ObjectMetadata> ObjectDirectory::list_objects(const std::string& pre
 }
 
 ObjectTotals ObjectDirectory::get_totals() {
-  const std::lock_guard lock(index_mutex_);
+  const MutexLock lock(index_mutex_);
   return {.object_count = index_.size(), .stored_bytes = stored_bytes_};
 }
 
 bool ObjectDirectory::is_cold(const std::string& path) {
-  const std::lock_guard lock(index_mutex_);
+  const MutexLock lock(index_mutex_);
   const auto entry = index_.find(path);
   return entry != index_.end() && !entry->second.is_cached;
 }
 
 void ObjectDirectory::mark_cached(const std::string& path) {
-  const std::lock_guard lock(index_mutex_);
+  const MutexLock lock(index_mutex_);
   if (const auto entry = index_.find(path); entry != index_.end()) entry->second.is_cached = true;
 }
 
-std::mutex& ObjectDirectory::get_path_mutex(const std::string& path) {
+Mutex& ObjectDirectory::get_path_mutex(const std::string& path) {
   return path_mutexes_[std::hash<std::string>()(path) % path_mutexes_.size()];
 }
 

@@ -5,11 +5,11 @@
 #include <filesystem>
 #include <map>
 #include <memory>
-#include <mutex>
 #include <optional>
 #include <string>
 #include <vector>
 
+#include "runtime/base/mutex.h"
 #include "tools/page_store/object_file.h"
 
 namespace fstore {
@@ -74,7 +74,7 @@ class ObjectDirectory {
 
   explicit ObjectDirectory(const std::filesystem::path& data_directory);
   Status recover_index();
-  std::mutex& get_path_mutex(const std::string& path);
+  Mutex& get_path_mutex(const std::string& path);
   // Syncs the directory, then replaces or removes the index entry.
   void publish_change(const std::string& path, const ObjectMetadata* metadata);
 
@@ -83,11 +83,11 @@ class ObjectDirectory {
   FileDescriptor lock_file_;
   FileDescriptor objects_directory_;
   std::atomic<uint64_t> next_serial_ = 1;
-  std::array<std::mutex, 1024> path_mutexes_;  // Serialize the writers of one path.
+  std::array<Mutex, 1024> path_mutexes_;  // Serialize the writers of one path.
 
-  std::mutex index_mutex_;
-  std::map<std::string, Entry> index_;  // Guarded by index_mutex_.
-  uint64_t stored_bytes_ = 0;           // Guarded by index_mutex_.
+  Mutex index_mutex_;
+  std::map<std::string, Entry> index_ ABSL_GUARDED_BY(index_mutex_);
+  uint64_t stored_bytes_ ABSL_GUARDED_BY(index_mutex_) = 0;
 };
 
 }  // namespace fstore

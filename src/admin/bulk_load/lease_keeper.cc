@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "runtime/base/mutex.h"
 #include "runtime/client/resp.h"
 
 namespace fstore {
@@ -79,8 +80,8 @@ void LeaseKeeper::release_lease() {
 
 void LeaseKeeper::renew_until_stopped(const std::stop_token& stop_token, Duration duration) {
   const Duration interval = std::min(duration / 4, kMaxRenewalInterval);
-  std::mutex mutex;
-  std::unique_lock lock(mutex);
+  Mutex mutex;
+  MutexLock lock(mutex);
   std::condition_variable_any stopped;
   Duration delay = interval;
   while (!has_ended_ && !stopped.wait_for(lock, stop_token, delay, [&] { return stop_token.stop_requested(); })) {

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <condition_variable>
-#include <mutex>
 
 #include "admin/bulk_load/lease_keeper.h"
 #include "admin/bulk_load/parallel.h"
@@ -12,6 +11,7 @@
 #include "admin/transfer/export_output.h"
 #include "admin/transfer/record_encoder.h"
 #include "admin/transfer/slice_planner.h"
+#include "runtime/base/mutex.h"
 #include "storage/metadata/stored_objects.h"
 
 namespace fstore::transfer {
@@ -69,7 +69,7 @@ class SliceExporter {
 
   Status export_slices() {
     for (EncodedSlice encoded;;) {
-      std::unique_lock planner_lock(planner_mutex_);
+      MutexLock planner_lock(planner_mutex_);
       const uint64_t index = planned_count_++;
       const Result<Slice> slice = has_failed_ ? Slice() : planner_.plan_next_slice();
       if (!slice) has_failed_ = true;
@@ -80,7 +80,10 @@ class SliceExporter {
     }
   }
 
-  [[nodiscard]] uint64_t get_row_count() const { return row_count_; }
+  [[nodiscard]] uint64_t get_row_count() {
+    const MutexLock lock(output_mutex_);
+    return row_count_;
+  }
 
  private:
   struct EncodedSlice {
@@ -116,16 +119,16 @@ class SliceExporter {
 
   // After a failure, every later call fails with the same error.
   Status write_in_order(uint64_t index, const Status& status, const EncodedSlice& encoded) {
-    std::unique_lock lock(output_mutex_);
-    slice_written_.wait(lock, [&] { return written_count_ == index; });
-    if (status_) status_ = status.and_then([&] { return write_slice(encoded); });
+    MutexLock lock(output_mutex_);
+    while (written_count_ != index) slice_written_.wait(lock);
+    if (status_) status_ = status ? write_slice(encoded) : status;
     if (!status_) has_failed_ = true;
     ++written_count_;
     slice_written_.notify_all();
     return status_;
   }
 
-  Status write_slice(const EncodedSlice& encoded) {
+  Status write_slice(const EncodedSlice& encoded) ABSL_EXCLUSIVE_LOCKS_REQUIRED(output_mutex_) {
     if (encoded.finished_table != nullptr && encoded.finished_table != last_row_table_) {
       std::string record;
       RecordEncoder(format_).append_record(record, {.table = encoded.finished_table->name, .has_row = false});
@@ -140,20 +143,20 @@ class SliceExporter {
   DatabaseClient& database_;
   const LeaseKeeper& lease_;
   FileFormat format_;
-  ExportOutput& output_;
+  ExportOutput& output_ ABSL_GUARDED_BY(output_mutex_);
   ProgressLog progress_;
   std::atomic<bool> has_failed_ = false;
 
-  std::mutex planner_mutex_;  // Guards the next two members.
-  SlicePlanner planner_;
-  uint64_t planned_count_ = 0;
+  Mutex planner_mutex_;
+  SlicePlanner planner_ ABSL_GUARDED_BY(planner_mutex_);
+  uint64_t planned_count_ ABSL_GUARDED_BY(planner_mutex_) = 0;
 
-  std::mutex output_mutex_;  // Guards the output and the remaining members.
-  std::condition_variable slice_written_;
-  uint64_t written_count_ = 0;
-  Status status_;
-  const CatalogEntry* last_row_table_ = nullptr;
-  uint64_t row_count_ = 0;
+  Mutex output_mutex_;
+  std::condition_variable_any slice_written_;
+  uint64_t written_count_ ABSL_GUARDED_BY(output_mutex_) = 0;
+  Status status_ ABSL_GUARDED_BY(output_mutex_);
+  const CatalogEntry* last_row_table_ ABSL_GUARDED_BY(output_mutex_) = nullptr;
+  uint64_t row_count_ ABSL_GUARDED_BY(output_mutex_) = 0;
 };
 
 Result<ExportSummary> export_checkpoint(DatabaseClient& database, const ExportOptions& options, LeaseKeeper& lease,

@@ -81,14 +81,15 @@ Result<std::unique_ptr<ImportState>> ImportState::open_resumable(const std::stri
   const int flags = journal->get_size() > kJournalSignature.size() ? O_RDWR : O_RDWR | O_CREAT;
   Result<File> runs = File::open_file(directory + std::string(kRunFileName), flags);
   FSTORE_RETURN_IF_ERROR(runs);
-  state->journal_ = std::move(*journal);
   state->run_file_.file = std::move(*runs);
-  FSTORE_RETURN_IF_ERROR(state->replay_journal());
+  FSTORE_RETURN_IF_ERROR(state->replay_journal(std::move(*journal)));
   FSTORE_RETURN_IF_ERROR(File::open_file(directory, O_RDONLY | O_DIRECTORY).and_then(&File::sync_data));
   return state;
 }
 
-Status ImportState::replay_journal() {
+Status ImportState::replay_journal(File journal) {
+  const MutexLock lock(journal_mutex_);
+  journal_ = std::move(journal);
   if (journal_.get_size() == 0) FSTORE_RETURN_IF_ERROR(journal_.write_at(0, kJournalSignature));
   std::string bytes(journal_.get_size(), '\0');
   FSTORE_RETURN_IF_ERROR(journal_.read_at(0, bytes));
@@ -101,13 +102,13 @@ Status ImportState::replay_journal() {
     run_file_.size = entry->run_file_size;
     results_[entry->fingerprint] = std::move(entry->result);
   }
-  journaled_name_count_ = table_names_.size();
+  journaled_name_count_ = get_table_names().size();
   journal_size_ = bytes.size() - rest.size();
   return journal_.truncate_to(journal_size_);
 }
 
 Result<uint32_t> ImportState::assign_table_index(std::string_view name) {
-  const std::lock_guard lock(names_mutex_);
+  const MutexLock lock(names_mutex_);
   if (const auto entry = table_indexes_.find({name.data(), name.size()}); entry != table_indexes_.end()) {
     return entry->second;
   }
@@ -130,10 +131,10 @@ Status ImportState::save_attempt(const ImportAttempt& attempt) {
 
 Status ImportState::append_entry(uint64_t fingerprint, std::string result) {
   FSTORE_RETURN_IF_ERROR(run_file_.file.sync_data());
-  const std::lock_guard lock(journal_mutex_);
+  const MutexLock lock(journal_mutex_);
   JournalEntry entry{{}, run_file_.size, fingerprint, std::move(result)};
   {
-    const std::lock_guard names_lock(names_mutex_);
+    const MutexLock names_lock(names_mutex_);
     entry.new_table_names.assign(table_names_.begin() + static_cast<ptrdiff_t>(journaled_name_count_),
                                  table_names_.end());
   }

@@ -4,10 +4,10 @@
 
 #include <map>
 #include <memory>
-#include <mutex>
 
 #include "admin/bulk_load/tree_builder.h"
 #include "admin/transfer/sorted_run.h"
+#include "runtime/base/mutex.h"
 #include "storage/format/import.h"
 
 namespace fstore::transfer {
@@ -62,8 +62,11 @@ class ImportState {
 
   [[nodiscard]] RunFile& get_run_file() { return run_file_; }
   Result<uint32_t> assign_table_index(std::string_view name);
-  // Requires that no thread assigns an index meanwhile.
-  [[nodiscard]] std::span<const std::string> get_table_names() const { return table_names_; }
+  // Requires that no thread assigns an index while the result is in use.
+  [[nodiscard]] std::span<const std::string> get_table_names() const {
+    const MutexLock lock(names_mutex_);
+    return table_names_;
+  }
 
   // Returns the result of the step that an earlier process finished, or else runs `compute` and records its result.
   template <typename T>
@@ -91,21 +94,21 @@ class ImportState {
  private:
   ImportState() = default;
 
-  Status replay_journal();
+  Status replay_journal(File journal);
   Status append_entry(uint64_t fingerprint, std::string result);
 
   std::string directory_;
   RunFile run_file_;
   absl::flat_hash_map<uint64_t, std::string> results_;  // Of earlier processes; constant after opening.
 
-  std::mutex names_mutex_;  // Guards the next two members.
-  absl::flat_hash_map<std::string, uint32_t> table_indexes_;
-  std::vector<std::string> table_names_;
+  mutable Mutex names_mutex_;
+  absl::flat_hash_map<std::string, uint32_t> table_indexes_ ABSL_GUARDED_BY(names_mutex_);
+  std::vector<std::string> table_names_ ABSL_GUARDED_BY(names_mutex_);
 
-  std::mutex journal_mutex_;  // Guards the remaining members.
-  File journal_;
-  uint64_t journal_size_ = 0;
-  size_t journaled_name_count_ = 0;
+  Mutex journal_mutex_;
+  File journal_ ABSL_GUARDED_BY(journal_mutex_);
+  uint64_t journal_size_ ABSL_GUARDED_BY(journal_mutex_) = 0;
+  size_t journaled_name_count_ ABSL_GUARDED_BY(journal_mutex_) = 0;
 };
 
 // Combines the inputs of a step. The first is a name for the kind of step.

@@ -5,6 +5,7 @@
 #include "admin/bulk_load/parallel.h"
 #include "admin/bulk_load/progress_log.h"
 #include "admin/transfer/sort_buffer.h"
+#include "runtime/base/mutex.h"
 
 namespace fstore::transfer {
 namespace {
@@ -39,7 +40,7 @@ class ChunkSorter {
     TableIndexCache tables(state_);
     while (true) {
       FSTORE_RETURN_IF_ERROR(check_continuation());
-      std::unique_lock lock(mutex_);
+      MutexLock lock(mutex_);
       if (has_failed_) return {};
       const Result<std::optional<InputChunk>> chunk = reader_.read_chunk(buffer);
       if (chunk && !*chunk) return {};
@@ -52,6 +53,7 @@ class ChunkSorter {
   }
 
   Result<SortResult> combine_results() {
+    const MutexLock lock(mutex_);
     SortResult all;
     for (Result<SortResult>& result : results_) {
       FSTORE_RETURN_IF_ERROR(result);
@@ -87,9 +89,10 @@ class ChunkSorter {
   ProgressLog progress_;
   std::atomic<bool> has_failed_ = false;
 
-  std::mutex mutex_;  // Guards the reader, and the size of `results_`.
-  InputReader& reader_;
-  std::deque<Result<SortResult>> results_;  // In the order of the chunks.
+  Mutex mutex_;
+  InputReader& reader_ ABSL_GUARDED_BY(mutex_);
+  std::deque<Result<SortResult>> results_
+      ABSL_GUARDED_BY(mutex_);  // In chunk order. A thread fills its element without the lock.
 };
 
 // Merges neighboring runs, so that at most `max_run_count` remain or, if that takes several passes, as few as possible.

@@ -6,7 +6,7 @@ namespace fstore {
 
 void WriteAllowances::replace_allowances(ByteCounts byte_counts) {
   {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     byte_counts_.swap(byte_counts);
     is_empty_ = byte_counts_.empty();
   }
@@ -15,8 +15,8 @@ void WriteAllowances::replace_allowances(ByteCounts byte_counts) {
 
 bool WriteAllowances::try_consume_allowances(const LogRecord& record) {
   if (is_empty_) return true;
-  const std::lock_guard lock(mutex_);
-  const auto find_allowance = [&](const Operation& operation) {
+  const MutexLock lock(mutex_);
+  const auto find_allowance = [&](const Operation& operation) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
     return operation.changes_schema() ? byte_counts_.end() : byte_counts_.find(operation.table);
   };
   for (const Operation& operation : record) {

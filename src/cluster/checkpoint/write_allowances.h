@@ -2,8 +2,8 @@
 
 #include <atomic>
 #include <map>
-#include <mutex>
 
+#include "runtime/base/mutex.h"
 #include "runtime/base/signal.h"
 #include "storage/format/log_segment.h"
 
@@ -23,8 +23,8 @@ class WriteAllowances {
 
  private:
   std::atomic<bool> is_empty_ = true;
-  std::mutex mutex_;
-  ByteCounts byte_counts_;  // Guarded by mutex_.
+  Mutex mutex_;
+  ByteCounts byte_counts_ ABSL_GUARDED_BY(mutex_);
   Signal changed_;
 };
 

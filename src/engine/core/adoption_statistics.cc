@@ -3,7 +3,7 @@
 namespace fstore {
 
 void AdoptionStatistics::record_restart(size_t opened_handle_count) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   ++figures_.restart_count;
   figures_.opened_handle_count += opened_handle_count;
 }
@@ -12,7 +12,7 @@ void AdoptionStatistics::record_adoption(Duration lock_time, size_t replaced_han
   lock_times_.record_duration(lock_time);
   const DurationFigures lock_times = lock_times_.get_figures();
 
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   ++figures_.adoption_count;
   figures_.rebased_count += was_rebased ? 1 : 0;
   figures_.opened_handle_count += replaced_handle_count;
@@ -23,7 +23,7 @@ void AdoptionStatistics::record_adoption(Duration lock_time, size_t replaced_han
 }
 
 AdoptionFigures AdoptionStatistics::get_figures() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return figures_;
 }
 

@@ -1,8 +1,7 @@
 #pragma once
 
-#include <mutex>
-
 #include "engine/core/duration_statistics.h"
+#include "runtime/base/mutex.h"
 
 namespace fstore {
 
@@ -26,8 +25,8 @@ class AdoptionStatistics {
   [[nodiscard]] const DurationStatistics& get_lock_times() const { return lock_times_; }
 
  private:
-  mutable std::mutex mutex_;
-  AdoptionFigures figures_;
+  mutable Mutex mutex_;
+  AdoptionFigures figures_ ABSL_GUARDED_BY(mutex_);
   DurationStatistics lock_times_;
 };
 

@@ -15,14 +15,14 @@ void DurationStatistics::record_duration(Duration duration) {
   const auto p99 = durations.end() - 1 - static_cast<ptrdiff_t>(durations.size() / 100);
   std::ranges::nth_element(durations, p99);
 
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   figures_ = {figures_.count + 1, figures_.total + duration, duration, *p99, std::max(figures_.max, duration),
               figures_.histogram};
   figures_.histogram.add_duration(duration);
 }
 
 DurationFigures DurationStatistics::get_figures() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return figures_;
 }
 

@@ -1,8 +1,8 @@
 #pragma once
 
 #include <deque>
-#include <mutex>
 
+#include "runtime/base/mutex.h"
 #include "runtime/metrics/duration_histogram.h"
 
 namespace fstore {
@@ -23,8 +23,8 @@ class DurationStatistics {
   [[nodiscard]] DurationFigures get_figures() const;
 
  private:
-  mutable std::mutex mutex_;
-  DurationFigures figures_;
+  mutable Mutex mutex_;
+  DurationFigures figures_ ABSL_GUARDED_BY(mutex_);
   std::deque<Duration> recent_durations_;
 };
 

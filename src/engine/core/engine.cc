@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "runtime/base/coverage.h"
+#include "runtime/base/mutex.h"
 
 namespace fstore {
 namespace {
@@ -37,13 +38,10 @@ bool is_replaced_by_next(const Operation& operation, const LogRecord& record) {
 }  // namespace
 
 std::shared_ptr<const Snapshot> Engine::get_snapshot() const {
-  const std::lock_guard lock(writer_mutex_);
-  return current_;
-}
-
-std::shared_ptr<const Leases> Engine::get_leases() const {
-  const std::lock_guard lock(writer_mutex_);
-  return leases_;
+  // A replaced snapshot is retired, so it keeps a reference for as long as the section is open.
+  const CountedReadSection section(reclaimer_);
+  const Snapshot* snapshot = newest_;
+  return snapshot != nullptr ? snapshot->shared_from_this() : nullptr;
 }
 
 bool Engine::restart_from_checkpoint(const Catalog& catalog) {
@@ -57,22 +55,24 @@ bool Engine::restart_from_checkpoint(const Catalog& catalog) {
     if (!entry.descriptor.is_empty()) next->handles.insert_or_assign(table, new TableHandle(entry.descriptor));
   }
   next->names = TableNames(std::move(names));
+  next->leases = std::make_shared<Leases>(catalog.leases);
 
-  std::unique_lock lock(writer_mutex_);
+  MutexLock lock(writer_mutex_);
   if (current_) {
     if (current_->point.next_slot.sequence >= next->point.next_slot.sequence) return false;
     next->freshness = current_->freshness;
   }
-  leases_ = std::make_shared<Leases>(catalog.leases);
   statistics_.record_restart(next->handles.size());
   start_memtable(*next);
-  publish_and_unlock(std::move(next), lock);
+  std::shared_ptr<const Snapshot> previous = publish_snapshot(std::move(next));
+  lock.unlock();
+  finish_publication(std::move(previous));
   return true;
 }
 
 Status Engine::apply_segment(const Segment& segment, const TableNames* names) {
   const SegmentHeader& header = segment.header;
-  std::unique_lock lock(writer_mutex_);
+  MutexLock lock(writer_mutex_);
   if (!current_ || header.slot.sequence > current_->point.next_slot.sequence) {
     return make_error(ErrorCode::kPreconditionFailed, "segments before {} are missing", get_log_key(header.slot));
   }
@@ -92,7 +92,9 @@ Status Engine::apply_segment(const Segment& segment, const TableNames* names) {
     start_memtable(*next);
   }
   applied_log_bytes_ += segment.bytes->size();
-  publish_and_unlock(std::move(next), lock);
+  std::shared_ptr<const Snapshot> previous = publish_snapshot(std::move(next));
+  lock.unlock();
+  finish_publication(std::move(previous));
   return {};
 }
 
@@ -109,16 +111,19 @@ void Engine::apply_record(const LogRecord& record, bool updates_names, Snapshot&
     if (updates_names && !is_replaced_by_next(operation, record)) snapshot.names.apply_schema_change(operation);
     snapshot.apply_schema_change(operation);
     if (operation.type == OperationType::kSetLease) {
-      leases_ = copy_with_lease(*leases_, decode_valid_value<Lease>(operation.value));
+      snapshot.leases = copy_with_lease(*snapshot.leases, decode_valid_value<Lease>(operation.value));
     }
   }
 }
 
 void Engine::certify_freshness(const Freshness& freshness) {
-  std::unique_lock lock(writer_mutex_);
+  MutexLock lock(writer_mutex_);
   add_pending_bound(pending_acknowledged_, freshness.acknowledged);
   add_pending_bound(pending_servable_, freshness.servable);
-  if (current_) publish_and_unlock(std::make_shared<Snapshot>(*current_), lock);
+  if (!current_) return;
+  std::shared_ptr<const Snapshot> previous = publish_snapshot(std::make_shared<Snapshot>(*current_));
+  lock.unlock();
+  finish_publication(std::move(previous));
 }
 
 Status Engine::validate_plan(const AdoptionPlan& plan, const Snapshot& snapshot) {
@@ -142,7 +147,7 @@ Status Engine::commit_adoption(AdoptionPlan plan) {
   next->checkpoint = plan.checkpoint;
   Duration earlier_lock_time{};
   for (int rebase_count = 0;; ++rebase_count) {
-    std::unique_lock lock(writer_mutex_);
+    MutexLock lock(writer_mutex_);
     const TimePoint lock_time = clock_.get_time();
     FSTORE_RETURN_IF_ERROR(validate_plan(plan, *current_));
     if (plan.schema_epoch != current_->point.schema_epoch) {
@@ -162,6 +167,7 @@ Status Engine::commit_adoption(AdoptionPlan plan) {
     next->point = current_->point;
     next->names = current_->names;
     next->handles = std::move(plan.handles);
+    next->leases = current_->leases;
     next->freshness = current_->freshness;
     for (const auto& memtable : current_->memtables) {
       const bool is_covered = memtable != active_memtable_ &&
@@ -169,7 +175,10 @@ Status Engine::commit_adoption(AdoptionPlan plan) {
       if (is_covered) break;
       next->memtables.push_back(memtable);
     }
-    const TimePoint unlock_time = publish_and_unlock(std::move(next), lock);
+    std::shared_ptr<const Snapshot> previous = publish_snapshot(std::move(next));
+    const TimePoint unlock_time = clock_.get_time();
+    lock.unlock();
+    finish_publication(std::move(previous));
     statistics_.record_adoption(earlier_lock_time + (unlock_time - lock_time), plan.replaced_handle_count,
                                 plan.was_rebased);
     return {};
@@ -181,16 +190,18 @@ void Engine::start_memtable(Snapshot& snapshot) {
   snapshot.memtables.insert(snapshot.memtables.begin(), active_memtable_);
 }
 
-TimePoint Engine::publish_and_unlock(std::shared_ptr<Snapshot> snapshot, std::unique_lock<std::mutex>& lock) {
+std::shared_ptr<const Snapshot> Engine::publish_snapshot(std::shared_ptr<Snapshot> snapshot) {
   attach_reached_bounds(pending_acknowledged_, snapshot->point.position, snapshot->freshness.acknowledged);
   attach_reached_bounds(pending_servable_, snapshot->point.position, snapshot->freshness.servable);
+  // Stored first, so that get_snapshot() is never behind what a reader has seen.
+  newest_ = snapshot.get();
   if (snapshot->freshness.servable.time != kDistantPast) readable_ = snapshot.get();
-  std::shared_ptr<const Snapshot> previous = std::exchange(current_, std::move(snapshot));
-  const TimePoint unlock_time = clock_.get_time();
-  lock.unlock();
+  return std::exchange(current_, std::move(snapshot));
+}
+
+void Engine::finish_publication(std::shared_ptr<const Snapshot> previous) {
   reclaimer_.retire(std::move(previous));
   published_.notify_all();
-  return unlock_time;
 }
 
 }  // namespace fstore

@@ -3,17 +3,17 @@
 #include <atomic>
 #include <deque>
 #include <memory>
-#include <mutex>
 
 #include "engine/core/adoption_plan.h"
 #include "engine/core/adoption_statistics.h"
 #include "engine/core/snapshot.h"
+#include "runtime/base/mutex.h"
 #include "runtime/base/signal.h"
 
 namespace fstore {
 
-// Owns the current snapshot. Log application and adoption replace it under the writer lock; readers load one pointer
-// and never take that lock. It does no I/O. All methods are thread-safe.
+// Owns the current snapshot. Log application and adoption replace it under the writer lock; getting it never takes
+// that lock, or any other. It does no I/O. All methods are thread-safe.
 class Engine {
  public:
   // `clock` times the locked step of adoption.
@@ -25,11 +25,11 @@ class Engine {
   // Notified after each publication of a snapshot.
   Signal& get_publication_signal() { return published_; }
 
-  // For the node's own components: takes the writer lock. Null before the first restart_from_checkpoint().
+  // For the node's own components. Null before the first restart_from_checkpoint().
   [[nodiscard]] std::shared_ptr<const Snapshot> get_snapshot() const;
 
-  // Those of the current snapshot's position. It takes the writer lock.
-  [[nodiscard]] std::shared_ptr<const Leases> get_leases() const;
+  // Those of the current snapshot's position. Requires that there is one.
+  [[nodiscard]] std::shared_ptr<const Leases> get_leases() const { return get_snapshot()->leases; }
 
   // Replaces the whole state with a complete catalog, unless the log is already applied up to its checkpoint.
   bool restart_from_checkpoint(const Catalog& catalog);
@@ -53,22 +53,24 @@ class Engine {
 
  private:
   static Status validate_plan(const AdoptionPlan& plan, const Snapshot& snapshot);
-  void apply_record(const LogRecord& record, bool updates_names, Snapshot& snapshot);
-  void start_memtable(Snapshot& snapshot);
-  // Publishes `snapshot`, releases `lock`, and only then retires the previous snapshot and wakes waiters.
-  // Returns the time at which the lock was released.
-  TimePoint publish_and_unlock(std::shared_ptr<Snapshot> snapshot, std::unique_lock<std::mutex>& lock);
+  void apply_record(const LogRecord& record, bool updates_names, Snapshot& snapshot)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(writer_mutex_);
+  void start_memtable(Snapshot& snapshot) ABSL_EXCLUSIVE_LOCKS_REQUIRED(writer_mutex_);
+  // Returns the previous snapshot, which the caller passes to finish_publication() once it has released the lock.
+  [[nodiscard]] std::shared_ptr<const Snapshot> publish_snapshot(std::shared_ptr<Snapshot> snapshot)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(writer_mutex_);
+  void finish_publication(std::shared_ptr<const Snapshot> previous) ABSL_LOCKS_EXCLUDED(writer_mutex_);
 
   Reclaimer& reclaimer_;
   const Executor& clock_;
   alignas(64) std::atomic<const Snapshot*> readable_ = nullptr;
+  std::atomic<const Snapshot*> newest_ = nullptr;  // current_, for threads that do not hold the writer lock.
 
-  alignas(64) mutable std::mutex writer_mutex_;
-  std::shared_ptr<const Snapshot> current_;    // Guarded by writer_mutex_, like the next four.
-  std::shared_ptr<Memtable> active_memtable_;  // The first memtable of current_.
-  std::shared_ptr<const Leases> leases_;
-  std::deque<PositionBound> pending_acknowledged_;  // Bounds above the applied position.
-  std::deque<PositionBound> pending_servable_;
+  alignas(64) Mutex writer_mutex_;
+  std::shared_ptr<const Snapshot> current_ ABSL_GUARDED_BY(writer_mutex_);
+  std::shared_ptr<Memtable> active_memtable_ ABSL_GUARDED_BY(writer_mutex_);       // The first memtable of current_.
+  std::deque<PositionBound> pending_acknowledged_ ABSL_GUARDED_BY(writer_mutex_);  // Bounds above the applied position.
+  std::deque<PositionBound> pending_servable_ ABSL_GUARDED_BY(writer_mutex_);
 
   Signal published_;
   AdoptionStatistics statistics_;

@@ -7,6 +7,7 @@
 #include "engine/core/memtable.h"
 #include "engine/core/table_names.h"
 #include "runtime/base/reclaimer.h"
+#include "storage/format/lease.h"
 #include "storage/format/manifest.h"
 
 namespace fstore {
@@ -38,6 +39,7 @@ struct Snapshot : std::enable_shared_from_this<Snapshot> {
   HandleMap handles;  // A table without a handle has no checkpointed rows.
   // Everything logged after the checkpoint, newest first. All but the first are frozen.
   boost::container::small_vector<std::shared_ptr<const Memtable>, 4> memtables;
+  std::shared_ptr<const Leases> leases;
   Freshness freshness;  // Both bounds are at most point.position.
 
   // For a snapshot that is not published yet. It leaves `names` to the caller. Requires

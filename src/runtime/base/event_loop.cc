@@ -52,7 +52,7 @@ EventLoop::~EventLoop() {
 void EventLoop::post(Callback callback) {
   bool is_first = false;
   {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     posted_.push_back(std::move(callback));
     is_first = !has_posted_.exchange(true);
   }
@@ -174,7 +174,7 @@ void EventLoop::run_due_timers(Duration budget) {
 void EventLoop::run_posted_callbacks(Duration budget) {
   if (taken_.empty()) {
     if (!has_posted_) return;
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     taken_.swap(posted_);
     has_posted_ = false;
   }

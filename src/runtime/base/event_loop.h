@@ -5,7 +5,6 @@
 #include <atomic>
 #include <functional>
 #include <map>
-#include <mutex>
 #include <span>
 #include <string>
 #include <thread>
@@ -14,6 +13,7 @@
 #include "runtime/base/busy_poller.h"
 #include "runtime/base/executor.h"
 #include "runtime/base/file_descriptor.h"
+#include "runtime/base/mutex.h"
 #include "runtime/base/time_slicer.h"
 
 namespace fstore {
@@ -103,8 +103,8 @@ class EventLoop final : public Executor {
   bool is_time_sliced_ = false;
   std::optional<TimeSlicer> time_slicer_;  // While the loop runs.
 
-  std::mutex mutex_;
-  std::vector<Callback> posted_;  // Guarded by mutex_.
+  Mutex mutex_;
+  std::vector<Callback> posted_ ABSL_GUARDED_BY(mutex_);
   std::atomic<bool> has_posted_ = false;
   std::atomic<bool> is_stopped_ = false;
   std::atomic<std::thread::id> running_thread_;

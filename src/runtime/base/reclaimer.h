@@ -3,11 +3,11 @@
 #include <atomic>
 #include <cstdint>
 #include <deque>
-#include <mutex>
 #include <utility>
 #include <vector>
 
 #include "runtime/base/executor.h"
+#include "runtime/base/mutex.h"
 
 namespace fstore {
 
@@ -34,7 +34,7 @@ class Reclaimer {
   template <typename Owner>
   void retire(Owner owner) {
     Callback holder = [owner = std::move(owner)] { static_cast<void>(owner); };
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     retired_.push_back(std::move(holder));
   }
 
@@ -43,6 +43,7 @@ class Reclaimer {
 
  private:
   friend class ReadSection;
+  friend class CountedReadSection;
 
   struct Batch {
     uint64_t safe_epoch;
@@ -50,9 +51,10 @@ class Reclaimer {
   };
 
   alignas(64) std::atomic<uint64_t> epoch_ = 1;
-  alignas(64) std::mutex mutex_;
-  std::vector<Reader*> readers_;   // Guarded by mutex_.
-  std::vector<Callback> retired_;  // Guarded by mutex_.
+  alignas(64) std::atomic<size_t> counted_section_count_ = 0;
+  alignas(64) Mutex mutex_;
+  std::vector<Reader*> readers_ ABSL_GUARDED_BY(mutex_);
+  std::vector<Callback> retired_ ABSL_GUARDED_BY(mutex_);
   std::deque<Batch> batches_;
 };
 
@@ -71,6 +73,20 @@ class ReadSection {
 
  private:
   Reclaimer::Reader& reader_;
+};
+
+// The protection of a ReadSection for a thread that has no Reader. It never blocks, but all threads share its counter,
+// and collect() destroys nothing while one is open, so it suits infrequent sections of a few instructions.
+class CountedReadSection {
+ public:
+  // Sequentially consistent: either collect() sees this increment, or this thread sees everything unlinked before it.
+  explicit CountedReadSection(Reclaimer& reclaimer) : count_(reclaimer.counted_section_count_) { ++count_; }
+  ~CountedReadSection() { --count_; }
+  CountedReadSection(const CountedReadSection&) = delete;
+  CountedReadSection& operator=(const CountedReadSection&) = delete;
+
+ private:
+  std::atomic<size_t>& count_;
 };
 
 }  // namespace fstore

@@ -26,7 +26,7 @@ bool Signal::Awaiter::await_suspend(std::coroutine_handle<> coroutine) {
   waiter_->executor = &Executor::get_current();
   waiter_->coroutine = coroutine;
   if (signal_ != nullptr) {
-    const std::lock_guard lock(signal_->mutex_);
+    const MutexLock lock(signal_->mutex_);
     if (signal_->generation_ != generation_) return false;
     auto& waiters = signal_->waiters_;
     if (waiters.size() == waiters.capacity()) {  // Amortized removal of waits that timed out or were cancelled.
@@ -44,7 +44,7 @@ bool Signal::Awaiter::await_suspend(std::coroutine_handle<> coroutine) {
 void Signal::notify_all() {
   std::vector<std::shared_ptr<Waiter>> waiters;
   {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     ++generation_;
     waiters.swap(waiters_);
   }

@@ -4,11 +4,11 @@
 #include <atomic>
 #include <coroutine>
 #include <memory>
-#include <mutex>
 #include <optional>
 #include <vector>
 
 #include "runtime/base/executor.h"
+#include "runtime/base/mutex.h"
 
 namespace fstore {
 
@@ -51,9 +51,9 @@ class Signal {
   void notify_all();
 
  private:
-  std::mutex mutex_;
+  Mutex mutex_;
   std::atomic<uint64_t> generation_ = 0;
-  std::vector<std::shared_ptr<Waiter>> waiters_;
+  std::vector<std::shared_ptr<Waiter>> waiters_ ABSL_GUARDED_BY(mutex_);
 };
 
 inline Signal::Awaiter sleep_until(TimePoint time) { return {nullptr, 0, time}; }

@@ -21,7 +21,7 @@ Task<Result<HostResolver::Addresses>> HostResolver::get_addresses() {
 }
 
 Result<HostResolver::Addresses> HostResolver::get_current_result(bool can_start_lookup) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (can_start_lookup && loop_.get_time() >= next_lookup_time_) {
     next_lookup_time_ = kNoDeadline;
     loop_.post([this] { look_up_addresses(); });
@@ -32,7 +32,7 @@ Result<HostResolver::Addresses> HostResolver::get_current_result(bool can_start_
 void HostResolver::look_up_addresses() {
   Result<std::vector<SocketAddress>> addresses = resolve_all_addresses(address_);
   {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     if (addresses) result_ = std::make_shared<const std::vector<SocketAddress>>(std::move(*addresses));
     if (!result_) result_ = tl::unexpected(addresses.error());
     next_lookup_time_ = result_ ? loop_.get_time() + kLookupInterval : kDistantPast;

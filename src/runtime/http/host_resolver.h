@@ -1,12 +1,12 @@
 #pragma once
 
 #include <memory>
-#include <mutex>
 #include <string>
 #include <vector>
 
 #include "runtime/base/address.h"
 #include "runtime/base/event_loop.h"
+#include "runtime/base/mutex.h"
 #include "runtime/base/signal.h"
 #include "runtime/base/task.h"
 
@@ -29,9 +29,9 @@ class HostResolver {
   void look_up_addresses();
 
   const std::string address_;
-  std::mutex mutex_;
-  Result<Addresses> result_;  // Guarded by mutex_, like the next one.
-  TimePoint next_lookup_time_ = kDistantPast;
+  Mutex mutex_;
+  Result<Addresses> result_ ABSL_GUARDED_BY(mutex_);
+  TimePoint next_lookup_time_ ABSL_GUARDED_BY(mutex_) = kDistantPast;
   Signal lookup_finished_;
   EventLoop loop_;  // A lookup blocks its thread.
 };

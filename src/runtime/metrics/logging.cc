@@ -14,12 +14,12 @@
 #include <condition_variable>
 #include <csignal>
 #include <memory>
-#include <mutex>
 #include <thread>
 #include <vector>
 
 #include "runtime/base/bytes.h"
 #include "runtime/base/executor.h"
+#include "runtime/base/mutex.h"
 
 namespace fstore {
 namespace {
@@ -61,7 +61,7 @@ class LogWriter {
 
   void write_line(std::string line) {
     if (!is_queueing_ || is_log_thread) return write_to_stderr(line);
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     if (queue_.size() == kMaxQueuedRecordCount) {
       ++dropped_count_;
       return;
@@ -101,8 +101,8 @@ class LogWriter {
   }
 
   std::vector<std::string> take_queued_lines() {
-    std::unique_lock lock(mutex_);
-    queued_.wait(lock, [this] { return !queue_.empty(); });
+    MutexLock lock(mutex_);
+    while (queue_.empty()) queued_.wait(lock);
     return std::exchange(queue_, {});
   }
 
@@ -121,9 +121,9 @@ class LogWriter {
     }
   }
 
-  std::mutex mutex_;  // Guards queue_, and is never held during a write.
-  std::vector<std::string> queue_;
-  std::condition_variable queued_;
+  Mutex mutex_;  // Never held during a write.
+  std::vector<std::string> queue_ ABSL_GUARDED_BY(mutex_);
+  std::condition_variable_any queued_;
   std::atomic<size_t> pending_count_ = 0;
   std::atomic<uint64_t> dropped_count_ = 0;
   std::atomic<bool> is_queueing_ = false;

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <spdlog/spdlog.h>
 
+#include "runtime/base/mutex.h"
 #include "runtime/base/signal.h"
 
 namespace fstore {
@@ -16,19 +17,19 @@ struct User::Password {
   }
 
   bool is_verified(const Digest& fast_digest) const {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     return verified_digest_ && are_digests_equal(*verified_digest_, fast_digest);
   }
   void set_verified(const Digest& fast_digest) {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     verified_digest_ = fast_digest;
   }
 
   const PasswordHash hash;
 
  private:
-  mutable std::mutex mutex_;
-  std::optional<Digest> verified_digest_;
+  mutable Mutex mutex_;
+  std::optional<Digest> verified_digest_ ABSL_GUARDED_BY(mutex_);
 };
 
 struct Authenticator::Directory {
@@ -71,7 +72,7 @@ void Authenticator::replace_users(std::vector<UserEntry> entries) {
     directory->users.emplace(std::move(entry.name), std::move(user));
   }
   {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     directory_ = directory;
   }
   for (const auto& [name, user] : previous->users) {
@@ -112,12 +113,12 @@ UserPointer Authenticator::find_current_version(const User& user) const {
 }
 
 std::shared_ptr<const Authenticator::Directory> Authenticator::get_directory() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return directory_;
 }
 
 std::shared_ptr<Authenticator::Attempt> Authenticator::start_attempt(const AttemptKey& key, std::string_view password) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (const auto entry = attempts_.find(key); entry != attempts_.end()) return entry->second;
   if (attempts_.size() >= kMaxPendingHashCount) return nullptr;
   std::shared_ptr<Attempt> attempt = attempts_[key] = std::make_shared<Attempt>();
@@ -136,7 +137,7 @@ void Authenticator::run_attempt(const AttemptKey& key, std::string_view password
     attempt.user = user;
   }
   {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     attempts_.erase(key);
   }
   attempt.finished.notify_all();

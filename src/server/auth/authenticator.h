@@ -3,10 +3,10 @@
 #include <atomic>
 #include <map>
 #include <memory>
-#include <mutex>
 #include <vector>
 
 #include "runtime/base/executor.h"
+#include "runtime/base/mutex.h"
 #include "runtime/base/task.h"
 #include "server/auth/users_file.h"
 
@@ -59,10 +59,10 @@ class Authenticator {
   void run_attempt(const AttemptKey& key, std::string_view password, Attempt& attempt);
 
   const std::vector<Executor*> hashing_executors_;
-  mutable std::mutex mutex_;
-  std::shared_ptr<const Directory> directory_;
-  std::map<AttemptKey, std::shared_ptr<Attempt>> attempts_;
-  size_t next_executor_index_ = 0;
+  mutable Mutex mutex_;
+  std::shared_ptr<const Directory> directory_ ABSL_GUARDED_BY(mutex_);
+  std::map<AttemptKey, std::shared_ptr<Attempt>> attempts_ ABSL_GUARDED_BY(mutex_);
+  size_t next_executor_index_ ABSL_GUARDED_BY(mutex_) = 0;
   std::atomic<TimePoint> last_warning_time_ = kDistantPast;
 };
 

@@ -64,12 +64,12 @@ NodeSecurity::~NodeSecurity() {
 }
 
 std::optional<TlsContext> NodeSecurity::get_tls_context() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return tls_context_;
 }
 
 client::Connector NodeSecurity::get_connector() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return connector_;
 }
 
@@ -101,7 +101,7 @@ Status NodeSecurity::load_certificate() {
     // The node starts anyway, since its own clock may be wrong and a renewed certificate needs no restart.
     spdlog::error("{}", error.value().message);
   }
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   tls_context_ = *context;
   return {};
 }
@@ -109,7 +109,7 @@ Status NodeSecurity::load_certificate() {
 Status NodeSecurity::load_connector() {
   Result<client::Connector> connector = options_.create_connector();
   FSTORE_RETURN_IF_ERROR(connector);
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   std::swap(connector_, *connector);
   return {};
 }

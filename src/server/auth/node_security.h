@@ -3,12 +3,12 @@
 #include <array>
 #include <atomic>
 #include <memory>
-#include <mutex>
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "runtime/base/event_loop.h"
+#include "runtime/base/mutex.h"
 #include "runtime/client/connector.h"
 #include "runtime/net/tls_context.h"
 #include "server/auth/authenticator.h"
@@ -70,9 +70,9 @@ class NodeSecurity {
   std::vector<Source> sources_;
   std::atomic<bool> is_current_ = true;
 
-  mutable std::mutex mutex_;
-  std::optional<TlsContext> tls_context_;
-  client::Connector connector_;
+  mutable Mutex mutex_;
+  std::optional<TlsContext> tls_context_ ABSL_GUARDED_BY(mutex_);
+  client::Connector connector_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace fstore

@@ -15,22 +15,22 @@ constexpr Duration kRecentErrorAge = 30s;
 
 ErrorReporter::PendingUpload::PendingUpload(ErrorReporter& errors, std::string_view key, size_t byte_count)
     : errors_(errors), byte_count_(byte_count), is_pack_(parse_pack_key(key).has_value()) {
-  const std::lock_guard lock(errors_.mutex_);
+  const MutexLock lock(errors_.mutex_);
   entry_ = errors_.pending_uploads_.insert(errors_.pending_uploads_.end(), this);
 }
 
 ErrorReporter::PendingUpload::~PendingUpload() {
-  const std::lock_guard lock(errors_.mutex_);
+  const MutexLock lock(errors_.mutex_);
   errors_.pending_uploads_.erase(entry_);
 }
 
 void ErrorReporter::PendingUpload::record_success() {
-  const std::lock_guard lock(errors_.mutex_);
+  const MutexLock lock(errors_.mutex_);
   errors_.last_upload_time_ = get_current_time();
 }
 
 std::optional<UploadStall> ErrorReporter::find_upload_stall() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (pending_uploads_.empty()) return std::nullopt;
   const PendingUpload& upload = *pending_uploads_.front();
   const TimePoint start_time = std::max({upload.start_time_, last_upload_time_, last_store_full_time_.load()});
@@ -40,7 +40,7 @@ std::optional<UploadStall> ErrorReporter::find_upload_stall() const {
 void ErrorReporter::report_error(std::string_view activity, const Error& error) {
   const std::string message = fmt::format("{}: {}", activity, error.message);
   const TimePoint now = get_current_time();
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   last_error_ = message;
   last_error_time_ = now;
   if (error.code == ErrorCode::kStoreFull) last_store_full_time_ = now;
@@ -56,17 +56,17 @@ void ErrorReporter::report_error(std::string_view activity, const Error& error) 
 }
 
 void ErrorReporter::report_fatal_error(Error error) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (!fatal_error_.get_future().is_ready()) fatal_error_.set_value(std::move(error));
 }
 
 void ErrorReporter::mark_started() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   has_started_ = true;
 }
 
 std::string ErrorReporter::get_recent_error(TimePoint now) const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return now - last_error_time_ < kRecentErrorAge ? last_error_ : "";
 }
 

@@ -2,12 +2,12 @@
 
 #include <atomic>
 #include <list>
-#include <mutex>
 #include <optional>
 #include <string>
 #include <string_view>
 
 #include "runtime/base/future.h"
+#include "runtime/base/mutex.h"
 #include "runtime/base/result.h"
 
 namespace fstore {
@@ -57,15 +57,15 @@ class ErrorReporter {
   [[nodiscard]] Future<Error> get_fatal_error() const { return fatal_error_.get_future(); }
 
  private:
-  mutable std::mutex mutex_;
-  bool has_started_ = false;
-  std::string last_error_;
-  TimePoint last_error_time_ = kDistantPast;
-  TimePoint last_log_time_ = kDistantPast;
+  mutable Mutex mutex_;
+  bool has_started_ ABSL_GUARDED_BY(mutex_) = false;
+  std::string last_error_ ABSL_GUARDED_BY(mutex_);
+  TimePoint last_error_time_ ABSL_GUARDED_BY(mutex_) = kDistantPast;
+  TimePoint last_log_time_ ABSL_GUARDED_BY(mutex_) = kDistantPast;
   std::atomic<TimePoint> last_store_full_time_ = kDistantPast;
-  std::list<const PendingUpload*> pending_uploads_;  // Oldest first.
-  TimePoint last_upload_time_ = kDistantPast;
-  Promise<Error> fatal_error_;
+  std::list<const PendingUpload*> pending_uploads_ ABSL_GUARDED_BY(mutex_);  // Oldest first.
+  TimePoint last_upload_time_ ABSL_GUARDED_BY(mutex_) = kDistantPast;
+  Promise<Error> fatal_error_;  // Set under mutex_, so that it is set once. Its future needs no lock.
 };
 
 }  // namespace fstore

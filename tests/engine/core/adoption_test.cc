@@ -212,6 +212,54 @@ TEST_F(AdoptionTest, ReadCompletesWhileAdoptionHoldsWriterLock) {
   EXPECT_EQ(read.get(), "1");
 }
 
+TEST_F(AdoptionTest, GetSnapshotCompletesWhileAdoptionHoldsWriterLock) {
+  CallbackClock clock;
+  Engine engine(pages.reclaimer, clock);
+  engine.restart_from_checkpoint(get_catalog());
+  const auto snapshot = engine.get_snapshot();
+
+  std::future<bool> is_current;
+  clock.callback = [&] {
+    is_current =
+        std::async(std::launch::async, [&] { return engine.get_leases() && engine.get_snapshot() == snapshot; });
+    EXPECT_EQ(is_current.wait_for(60s), std::future_status::ready);
+  };
+  ASSERT_TRUE(engine.commit_adoption(AdoptionPlan::prepare(*snapshot, {.checkpoint = {2, snapshot->point}})));
+  EXPECT_TRUE(is_current.get());
+}
+
+TEST_F(AdoptionTest, ThreadPreemptedInGetSnapshotDelaysOnlyDestruction) {
+  check_follower();
+  const std::weak_ptr<const Snapshot> replaced = follower.get_snapshot();
+  std::optional<CountedReadSection> section(pages.reclaimer);
+  write_both_tables("2");
+  commit_segment();
+  apply_log();
+  pages.reclaimer.collect();
+  EXPECT_NE(follower.get_snapshot(), replaced.lock());
+  EXPECT_FALSE(replaced.expired());
+  section.reset();
+  pages.reclaimer.collect();
+  EXPECT_TRUE(replaced.expired());
+}
+
+TEST_F(AdoptionTest, GetSnapshotIsSafeAgainstConcurrentPublicationAndCollection) {
+  Reclaimer reclaimer;
+  Engine engine(reclaimer, pages.executor);
+  engine.restart_from_checkpoint(get_catalog());
+  constexpr TimePoint kLastTime(20ms);
+  const std::jthread publisher([&] {
+    for (TimePoint time; time <= kLastTime; time += 1us) {
+      engine.certify_freshness({.servable = {time, 0}});
+      reclaimer.collect();
+    }
+  });
+  for (TimePoint time = kDistantPast; time != kLastTime;) {
+    const TimePoint previous_time = std::exchange(time, engine.get_snapshot()->freshness.servable.time);
+    ASSERT_GE(time, previous_time);
+  }
+}
+
 TEST_F(AdoptionTest, ConcurrentReadersSeeWholeTransactionsDuringApplyAndAdoption) {
   constexpr size_t kCheckpointCount = 100;
   std::vector<Catalog> catalogs;
