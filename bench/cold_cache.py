@@ -399,7 +399,7 @@ def run_large_scenario(cluster: Cluster) -> None:
 
 
 def run_miss_scenario(cluster: Cluster) -> None:
-    """Every GET takes the same time, so the latency of a read tells its number of sequential store requests."""
+    """Every GET takes the same time, so the latency of a read gives its number of sequential store requests."""
     request_ms = 100
     start_with_dataset(cluster, "--get-median", f"{request_ms}ms", "--get-p99", f"{request_ms}ms", "--cold-factor", 1)
     # With many sessions a read rarely waits behind another, and roaming sessions would wait for proofs of freshness.

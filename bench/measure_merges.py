@@ -40,7 +40,7 @@ SCENARIOS = {
             "others": {"merchants": 250, "data_size": "128MiB", "write_rate": 5_000},
         },
     ),
-    # The shop's writes on tables of 128 MiB, until garbage is collected as fast as it accrues.
+    # The shop's writes on tables of 128 MiB, until garbage is collected as fast as it is created.
     "steady-state": Scenario(360, {"shop": {"merchants": 4, "data_size": "4GiB", "zipf": 0, "write_rate": 10_000}}),
 }
 

@@ -35,7 +35,7 @@ def find_last_reply_time(follower: Node, stopped: Event) -> float:
 
 
 def measure_load(options: argparse.Namespace, nodes: list[Node], load: dict[str, object]) -> tuple[int, str]:
-    """Returns the reads that were served per second until the backlog was gone, and a description."""
+    """Returns the reads that were served per second until the backlog was empty, and a description."""
     common = {"data_size": "128MiB", "write_rate": 0, "schema_change_rate": 0, "roaming_sessions": 0}
     common |= {"sessions": options.sessions, "threads": options.generator_threads, "read_timeout": "1m"}
     common |= {"warmup": "0s", "duration": f"{options.duration}s", "skip_verification": True}

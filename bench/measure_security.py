@@ -112,16 +112,16 @@ class Deployment:
         cpus = format_cpus(self.generator_cpus)
         return self.run_bench(self.throughput_node, reader_cpus=cpus, pipeline=1, write_rate=0, schema_change_rate=0)
 
-    def measure_login_storm(self, shares_cpus: bool) -> str:
+    def measure_login_flood(self, shares_cpus: bool) -> str:
         """With `shares_cpus`, handshakes and password hashes have only the two CPUs of the reader threads."""
         cpus = self.server_cpus[:2] if shares_cpus else os.sched_getaffinity(0)
         for thread in list_threads(self.get_info(self.latency_node)["process_id"], "tls-handshake", "password-hash"):
             os.sched_setaffinity(int(thread.name), cpus)
-        with self.run_login_storm():
+        with self.run_login_flood():
             return self.measure_latency(warmup="3s")
 
     @contextmanager
-    def run_login_storm(self) -> Iterator[None]:
+    def run_login_flood(self) -> Iterator[None]:
         """Clients open one TLS connection per request as fast as they can, while others try wrong passwords."""
         is_finished = Event()
 
@@ -176,8 +176,8 @@ def main() -> None:
                 print("shop", deployment.mode, deployment.measure_latency(), flush=True)
             for deployment in deployments:
                 print("gets", deployment.mode, deployment.measure_throughput(), flush=True)
-            print("storm on the readers' CPUs", deployments[-1].measure_login_storm(shares_cpus=True), flush=True)
-            print("storm on other CPUs", deployments[-1].measure_login_storm(shares_cpus=False), flush=True)
+            print("login flood on the readers' CPUs", deployments[-1].measure_login_flood(shares_cpus=True), flush=True)
+            print("login flood on other CPUs", deployments[-1].measure_login_flood(shares_cpus=False), flush=True)
 
 
 if __name__ == "__main__":

@@ -14,7 +14,7 @@ WAIT_TIMEOUT_S = 600
 
 
 class MeasurementError(Exception):
-    """A system did not start, or gave a wrong answer."""
+    """A system did not start, or returned a wrong answer."""
 
 
 @dataclass(frozen=True)
@@ -34,10 +34,10 @@ def divide_cpus() -> CpuLayout:
     def take_cpus(count: int) -> list[int]:
         return [cpus.pop(0) for _ in range(count)]
 
-    spare_count = len(cpus) - 5
-    primary = take_cpus(max(1, spare_count * 2 // 9))
+    remaining_count = len(cpus) - 5
+    primary = take_cpus(max(1, remaining_count * 2 // 9))
     replicas = {count: take_cpus(count) for count in (1, 4)}
-    return CpuLayout(primary, replicas, readers=take_cpus(spare_count * 4 // 9), checkers=cpus)
+    return CpuLayout(primary, replicas, readers=take_cpus(remaining_count * 4 // 9), checkers=cpus)
 
 
 def format_cpus(cpus: Iterable[int]) -> str:

@@ -7,7 +7,7 @@ source "$(dirname "$0")/../../scripts/common.sh"
 # install_peer NAME PACKAGE: installs into .tools/peer-NAME, whichever other version is on PATH.
 install_peer() { [[ -L .tools/bin/peer-$1 ]] || install_conda_tool "peer-$1" "$2"; }
 
-# RocksDB is not a dependency of the CMake build, so this program is linked by hand with the build's libraries.
+# RocksDB is not a dependency of the CMake build, so this program is linked manually with the build's libraries.
 build_rocksdb_peer() {
   local prefix=$PWD/.tools/peer-rocksdb output=build/release/bin/rocksdb_peer source=bench/peers/rocksdb_peer.cc
   local libraries=(build/release/{src/admin/cli/libfstore_cli.a,tools/load_generator/libfstore_load_generator.a,src/runtime/base/libfstore_base.a})

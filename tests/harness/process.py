@@ -39,7 +39,7 @@ def run_program(*arguments: object, standard_input: str = "") -> subprocess.Comp
 
 
 class Process:
-    """A restartable child process that appends its output to `log_path` and dies with the test runner."""
+    """A restartable child process that appends its output to `log_path` and exits with the test runner."""
 
     def __init__(self, arguments: Sequence[object], log_path: Path, environment: Mapping[str, str] = {}) -> None:
         self.arguments = [str(argument) for argument in arguments]

@@ -1,4 +1,4 @@
-// An importer for tests. It writes one pack per table straight into a bucket.
+// An importer for tests. It writes one pack per table directly into a bucket.
 #pragma once
 
 #include "engine/table/tree_writer.h"

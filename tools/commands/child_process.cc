@@ -24,7 +24,7 @@ constexpr int kExecFailedExitCode = 127;
   setpgid(0, 0);
   dup2(log_descriptor, STDOUT_FILENO);
   dup2(log_descriptor, STDERR_FILENO);
-  // The parent may have died before the signal was armed.
+  // The parent may have exited before the signal was armed.
   if (prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 && getppid() == parent_pid) execv(arguments[0], arguments);
   _exit(kExecFailedExitCode);
 }

@@ -215,7 +215,7 @@ class LocalCluster {
     (void)std::fflush(stdout);
   }
 
-  // A child that ends is not restarted and does not affect the others, so that failures can be tried by hand.
+  // A child that ends is not restarted and does not affect the others, so that failures can be tested manually.
   Status supervise_members() {
     size_t running_count = members_.size();
     while (!is_stop_requested_) {

@@ -147,7 +147,7 @@ void Checker::handle_event(NodeReport&& report) {
   check_recovery_time(node, report);
 }
 
-// A recovery starts when a node answers again or says that it is recovering. Its timeout restarts at each failed
+// A recovery starts when a node answers again or reports that it is recovering. Its timeout restarts at each failed
 // write, because the guarantee needs a healthy primary.
 void Checker::check_recovery_time(Node& node, const NodeReport& report) {
   const NodeState previous_state = std::exchange(node.state, report.state);

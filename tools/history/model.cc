@@ -133,7 +133,7 @@ Candidates Model::find_row_candidates(Table& table, KeyNumber key, const Version
     }
   }
   for (IndeterminateVersion& clear : table.indeterminate_clears) {
-    clear.last_read_position = 0;  // All rows share this version, so a read of another row says nothing about this one.
+    clear.last_read_position = 0;  // All rows share this version, so a read of another row does not constrain this one.
     const auto is_same_write = [&](const IndeterminateVersion* version) { return version->range == clear.range; };
     if (std::ranges::none_of(candidates.indeterminate, is_same_write)) candidates.indeterminate.push_back(&clear);
   }

@@ -17,7 +17,7 @@ class ClockAligner {
   void add_writer_event(const Event& event);
   void add_answer(const Read& read);
   // Added to a time of the answers' clock, it gives a time of the writer's clock that is never too late, so a
-  // staleness check is never too strict. Absent if no answer is at a write's position. Forgets the answers.
+  // staleness check is never too strict. Absent if no answer is at a write's position. Clears the answers.
   std::optional<Duration> take_offset();
 
  private:

@@ -118,7 +118,7 @@ history::Operation Dataset::draw_row_write(Random& random, uint32_t merchant, st
   if (percent < options_.append_percent || next_key == 0) return {OperationKind::kPut, {table, next_key++}};
   const bool is_recent = percent < options_.append_percent + options_.recent_write_percent;
   const KeyNumber key = next_key - 1 - random.draw_below(is_recent ? std::min(next_key, kRecentRowCount) : next_key);
-  // A later run could not tell a deleted row of an imported data set from a lost one.
+  // A later run could not distinguish a deleted row of an imported data set from a lost one.
   const bool can_delete = !options_.has_imported_dataset() || !is_permanent_row({table, key});
   const bool is_delete = random.draw_with_percent(options_.delete_percent) && can_delete;
   return {is_delete ? OperationKind::kDelete : OperationKind::kPut, {table, key}};

@@ -60,7 +60,7 @@ class PrimarySession {
     if (has_answer_) return read;
     const bool is_permanent = read.outcome == Outcome::kMalformed || read.outcome == Outcome::kError;
     return make_error(is_permanent ? ErrorCode::kCorrupt : ErrorCode::kUnavailable,
-                      "reading the tables with prefix \"{}\" from {} gave {}", context_.options.table_prefix,
+                      "reading the tables with prefix \"{}\" from {} returned {}", context_.options.table_prefix,
                       context_.options.get_node_address(node_), error_text);
   }
 

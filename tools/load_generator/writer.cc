@@ -116,7 +116,7 @@ class Writer {
   void handle_result(const CompletedWrite& write) {
     const Outcome outcome = write.result.outcome;
     if (write.result.is_schema_change) {
-      // A wrong guess about an indeterminate change is corrected by the EXISTS or NOTABLE of the next one.
+      // A wrongly assumed outcome of an indeterminate change is corrected by the EXISTS or NOTABLE of the next one.
       const bool is_applied = history::has_position(outcome) || history::is_indeterminate(outcome);
       const bool is_create = write.operations.front().kind == OperationKind::kCreate;
       const uint32_t merchant = write.operations.front().row.table / kTablesPerMerchant;

@@ -8,7 +8,7 @@
 namespace fstore::bench {
 
 // Sends row writes and schema changes on the calling thread until the schedule ends, then waits for their results.
-// `is_present` tells which merchants exist at the start.
+// `is_present` is true for the merchants that exist at the start.
 void run_writer(Context& context, WriteClient& client, std::vector<bool> is_present);
 
 }  // namespace fstore::bench

@@ -70,7 +70,7 @@ S3Result<uint64_t> parse_put_size(const HttpFields& headers, size_t max_object_s
                        fmt::format("object of {} bytes exceeds the limit of {}", *size, max_object_size));
 }
 
-// Returns nullopt if `text` is not one byte range, which HTTP says to ignore. A length of 0 is unsatisfiable.
+// Returns nullopt if `text` is not one byte range, which a server may ignore. A length of 0 is unsatisfiable.
 std::optional<ByteRange> parse_range(std::string_view text, uint64_t size) {
   constexpr std::string_view kUnit = "bytes=";
   const size_t dash = text.find('-');

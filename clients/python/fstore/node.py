@@ -1,4 +1,4 @@
-"""The connections to one node, and what the client knows about its state."""
+"""The connections to one node, and its last observed state."""
 
 import os
 import time
@@ -16,7 +16,7 @@ MAX_CHECK_INTERVAL_S = 30.0
 # A failure that took time t defers the next check by this multiple of t.
 FAILURE_BACKOFF_FACTOR = 10
 
-# The errors that say something about one node, and nothing about the request.
+# The errors that are specific to one node and independent of the request.
 NODE_ERRORS = (UnavailableError, AuthenticationError)
 
 

@@ -8,7 +8,7 @@ namespace fstore {
 // The outcome of adoption's first phase: the complete handle map for a newer checkpoint, valid at one schema epoch.
 //
 // Handles are keyed by table id, so creating or renaming a table cannot invalidate a plan. Dropping one can (truncation
-// drops too): the plan would bring its handle back. So can importing one: the plan would lose its handle.
+// drops too): the plan would restore its handle. So can importing one: the plan would lose its handle.
 struct AdoptionPlan {
   uint64_t base_checkpoint_id = 0;
   Checkpoint checkpoint;

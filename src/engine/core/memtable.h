@@ -77,7 +77,7 @@ class Memtable {
 
   std::array<std::atomic<const TableEntry*>, kBucketCount> buckets_{};
   std::array<std::atomic<uint64_t>, kFilterWordCount> filter_{};  // Over (table, key).
-  // The node written last among those with equal hashes of (table, key). It spares most searches of a skip list.
+  // The node written last among those with equal hashes of (table, key). It avoids most searches of a skip list.
   std::array<std::atomic<Node*>, kShortcutCount> shortcuts_{};
   std::atomic<const SchemaChange*> newest_schema_change_ = nullptr;
   std::atomic<size_t> byte_count_ = sizeof(Memtable);

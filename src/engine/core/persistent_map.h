@@ -128,7 +128,7 @@ class PersistentMap {
     return true;
   }
 
-  // `is_last` tells that the node is the last one of its level. Returns true if `key` is new and the map's greatest.
+  // `is_last` is true for the last node of a level. Returns true if `key` is new and the map's greatest.
   bool insert_below(Slot& slot, const Key& key, Slot value, bool is_last) {
     Node& node = make_writable(slot);
     const size_t index = node.find_index(key);

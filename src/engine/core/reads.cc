@@ -32,7 +32,7 @@ bool remove_ended_cursors(std::span<RowCursor*>& cursors) {
   return std::ranges::find(cursors, RowCursor::State::kMissingPage, &RowCursor::get_state) == cursors.end();
 }
 
-// Returns those of `cursors` that are at the next key, in their order. `output` has room for all of them.
+// Returns those of `cursors` that are at the next key, in their order. `output` is at least as large.
 std::span<RowCursor* const> find_next_cursors(std::span<RowCursor* const> cursors, Direction direction,
                                               RowCursor** output) {
   output[0] = cursors.front();
@@ -46,7 +46,7 @@ std::span<RowCursor* const> find_next_cursors(std::span<RowCursor* const> cursor
   return {output, count};
 }
 
-// Enough leaves for the remaining rows at the tree's mean row size, or more if deleted rows keep the scan going.
+// Enough leaves for the remaining rows at the tree's mean row size, or more if deleted rows prolong the scan.
 size_t estimate_read_ahead_bytes(const Tree& tree, size_t remaining_row_count, size_t scanned_bytes) {
   const size_t row_bytes = tree.byte_count / tree.row_count;
   const size_t row_count = std::min(remaining_row_count - 1, kMaxReadAheadBytes);  // Keeps the product in range.

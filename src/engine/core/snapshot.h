@@ -20,7 +20,7 @@ struct TableHandle : ReferenceCounted {
 
 using HandleMap = PersistentMap<TableId, TableHandle>;
 
-// The proof that, at `time` on this node's clock, the positions in question had not passed `position`.
+// The proof that, at `time` on this node's clock, the bounded positions were at most `position`.
 struct PositionBound {
   TimePoint time = kDistantPast;
   Position position = 0;
@@ -65,7 +65,7 @@ struct Snapshot : std::enable_shared_from_this<Snapshot> {
 std::vector<Row> collect_table_rows(std::span<const std::shared_ptr<const Memtable>> memtables, TableId table);
 
 // Keeps a snapshot alive outside a ReadSection. It is released through the Reclaimer, so that a reading thread never
-// pays for destroying a snapshot.
+// runs the destructor of a snapshot.
 class SnapshotPin {
  public:
   // Called inside the ReadSection that obtained `snapshot`, or while another pin holds it.

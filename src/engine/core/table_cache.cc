@@ -7,8 +7,8 @@
 namespace fstore {
 namespace {
 
-// The cache doubles whenever it fills, from 16 KiB to 4 MiB. At that size it starts again, and busy tables return
-// first.
+// The cache doubles whenever it fills, from 16 KiB to 4 MiB. At that size it is cleared instead, and frequently
+// read tables are inserted again first.
 constexpr size_t kMinLineCount = 256;
 constexpr size_t kMaxLineCount = size_t{UINT16_MAX} + 1;
 // Emptying the cache is faster than removing more names than this.

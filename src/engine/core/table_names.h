@@ -58,7 +58,7 @@ class TableNames {
   [[nodiscard]] const TableName* resolve_name(std::string_view name, const TableName* candidate) const;
 
   PersistentMap<std::string_view, TableName> by_name_;
-  // Spares lookups the string comparisons. Of names with equal hashes it holds at most one.
+  // Avoids string comparisons in lookups. Of names with equal hashes it holds at most one.
   PersistentMap<uint64_t, TableName> by_hash_;
 };
 

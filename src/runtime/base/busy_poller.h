@@ -1,5 +1,5 @@
-// Polling for events instead of sleeping, where that is useful and takes a CPU from nobody. A thread that sleeps
-// between requests pays for an interrupt and for the wakeup of its CPU with each, and can wake up behind another
+// Polling for events instead of sleeping, while events are frequent and the CPU is uncontended. A thread that sleeps
+// between requests incurs an interrupt and a wakeup of its CPU with each, and can wake up behind another
 // thread. See journal/reader-scheduling.md.
 #pragma once
 
@@ -20,7 +20,7 @@ class PollingPolicy {
  public:
   explicit PollingPolicy(Duration poll_time) : poll_time_(poll_time) {}
 
-  // The thread has waited this long for events, polling or asleep.
+  // The thread has waited this long for events, polling or sleeping.
   void record_wait(Duration duration);
   // True if most recent waits were shorter than the poll time, and the CPU was not contended.
   [[nodiscard]] bool should_poll(TimePoint now) const;
@@ -44,7 +44,7 @@ class PollingPolicy {
 // Constructed and used on one thread. It never polls if the kernel does not report that thread's run delay.
 class BusyPoller {
  public:
-  // The time spent polling in vain is added to `polled_time`, which any thread may read.
+  // The duration of polls that return no event is added to `polled_time`, which any thread may read.
   BusyPoller(Duration poll_time, std::atomic<Duration>& polled_time) : policy_(poll_time), polled_time_(polled_time) {}
 
   // Calls `poll` without blocking until it returns a positive event count or the poll time is over, and then once with.

@@ -34,7 +34,7 @@ class EventLoop final : public Executor {
     virtual void handle_events(uint32_t events) = 0;
   };
 
-  // While normal descriptors are ready, deferred ones get about a fifth of the calls, in turn.
+  // While normal descriptors are ready, deferred ones get about a fifth of the calls, round-robin.
   enum class Urgency : uint8_t { kNormal, kDeferred };
 
   EventLoop();
@@ -48,9 +48,9 @@ class EventLoop final : public Executor {
   // Timers are otherwise rounded up to 1 ms, which batches wakeups. Called while the loop is not running.
   void enable_precise_timers();
 
-  // Called on this loop. It then polls for up to `poll_time` before it sleeps, when a BusyPoller finds that useful.
+  // Called on this loop. It then polls for up to `poll_time` before it sleeps, when its BusyPoller allows it.
   void enable_busy_polling(Duration poll_time) { busy_poller_.emplace(poll_time, polled_time_); }
-  // Thread-safe. The CPU time of polls that found nothing.
+  // Thread-safe. The CPU time of polls that returned no event.
   [[nodiscard]] Duration get_polled_time() const { return polled_time_; }
 
   // Its callbacks are then interrupted by a TimeSlicer. Called while the loop is not running.

@@ -23,7 +23,7 @@ class Future {
     return std::move(*state_->value);  // NOLINT(bugprone-unchecked-optional-access): set before the notification.
   }
 
-  // Resumes when the value is ready or at `deadline`; is_ready() tells which.
+  // Resumes when the value is ready or at `deadline`; is_ready() distinguishes the two.
   Signal::Awaiter wait_until_ready(TimePoint deadline) { return state_->signal.wait_for_change(0, deadline); }
 
   auto operator co_await() {

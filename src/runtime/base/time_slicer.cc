@@ -30,7 +30,7 @@ TimeSlicer::TimeSlicer() {
   event._sigev_un._tid = gettid();
   if (timer_create(CLOCK_MONOTONIC, &event, &timer_) != 0) return;  // RLIMIT_SIGPENDING can forbid it.
   current_slicer = this;
-  // A yield forfeits the rest of the kernel's slice, which is otherwise ten times as long.
+  // A yield discards the remainder of the kernel's slice, which is otherwise ten times as long.
   set_current_thread_slice(kSliceDuration);
 }
 

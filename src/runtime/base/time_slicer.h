@@ -9,7 +9,7 @@
 
 namespace fstore {
 
-// Makes one thread offer its CPU to others after each kSliceDuration of work, also inside calls that cannot be divided,
+// Makes one thread yield its CPU after each kSliceDuration of work, also inside calls that cannot be divided,
 // such as a password hash. Otherwise a reader that is queued behind it waits for the next scheduler
 // tick, which is up to 4 ms away. A timer sends SIGURG, whose handler yields. See journal/reader-scheduling.md.
 //
@@ -28,7 +28,7 @@ class TimeSlicer {
 
   // Starts a new slice.
   void start();
-  // The thread has run out of work.
+  // Called when the thread becomes idle.
   void stop();
   [[nodiscard]] size_t get_yield_count() const { return yield_count_; }
 

@@ -16,7 +16,7 @@ Result<std::string> read_password(const std::string& path) {
     return value != nullptr ? value : "";
   }
   std::ifstream file(path);
-  // The message omits the path, which may be a password that was given in its place.
+  // The message omits the path, which may be a password that was passed by mistake.
   if (!file) return make_error(ErrorCode::kInvalidArgument, "cannot open --password-file: {}", describe_errno(errno));
   std::string password;
   std::getline(file, password);

@@ -90,7 +90,7 @@ Task<> HttpTransfer::run_transfer(HttpClient& client, Signal& finished) {
   if (HttpClient::Connection connection = client.take_idle_connection()) {
     co_await run_exchange(client, std::move(connection));
   }
-  // The server can close an idle connection while a request is on its way.
+  // The server can close an idle connection while a request is in transit.
   if (exchange_.received_size == 0) {
     Result<HttpClient::Connection> connection = co_await client.open_connection();
     if (connection) {

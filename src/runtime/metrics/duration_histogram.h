@@ -50,7 +50,7 @@ std::optional<HistogramCounts> parse_histogram(std::string_view text);
 // One thread at a time records, without a lock or a locked instruction; any thread reads.
 class DurationHistogram {
  public:
-  // `weight` is the number of events that this sample stands for.
+  // `weight` is the number of events that this sample represents.
   void record_duration(Duration duration, uint64_t weight = 1) {
     add_to_counter(bucket_counts_[find_bucket_index(duration)], weight);
     add_to_counter(sum_ns_, weight * static_cast<uint64_t>(duration.count()));
@@ -69,7 +69,7 @@ class DurationHistogram {
 // For events so short that reading the clock after each would slow them down. It times one in kInterval.
 class SampledHistogram {
  public:
-  // A prime, so that the samples do not keep falling on the same request of a pipeline.
+  // A prime, so that the samples do not always select the same request of a pipeline.
   static constexpr uint32_t kInterval = 17;
 
   // Called when an event that began at `start_time` has ended.

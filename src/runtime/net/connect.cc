@@ -11,7 +11,7 @@ namespace fstore {
 namespace {
 
 constexpr Duration kAttemptDelay = 100ms;
-// The kernel repeats a lost SYN only after a second, for which a log PUT would hold up every write.
+// The kernel repeats a lost SYN only after a second, for which a log PUT would block every write.
 constexpr size_t kMaxRepeatedAttemptCount = 2;
 
 class Attempt final : private EventLoop::Watcher {
@@ -26,7 +26,7 @@ class Attempt final : private EventLoop::Watcher {
   Attempt(const Attempt&) = delete;
   Attempt& operator=(const Attempt&) = delete;
 
-  // Asks the kernel, because an event can belong to an earlier socket with the same descriptor.
+  // Queries the kernel, because an event can belong to an earlier socket with the same descriptor.
   [[nodiscard]] bool is_finished() const {
     pollfd entry{.fd = descriptor_.get(), .events = POLLOUT};
     return poll(&entry, 1, 0) > 0;

@@ -20,7 +20,7 @@ Transfer to_transfer(ssize_t result) {
 Socket::Socket(FileDescriptor descriptor) : descriptor_(std::move(descriptor)) {}
 Socket::Socket(Socket&& other) noexcept = default;
 
-// The TLS stream sends its last message when it is destroyed, so it must go before its descriptor.
+// The TLS stream sends its last message when it is destroyed, so it must not outlive its descriptor.
 Socket& Socket::operator=(Socket&& other) noexcept {
   tls_ = std::move(other.tls_);
   descriptor_ = std::move(other.descriptor_);

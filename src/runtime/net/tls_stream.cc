@@ -131,7 +131,7 @@ Transfer TlsStream::get_idle_transfer() const {
   return failure_ ? Transfer{.error_number = EPROTO} : Transfer{.is_end_of_stream = is_input_ended_};
 }
 
-// OpenSSL's own socket BIO raises SIGPIPE, and needs a failing read to learn that the socket is empty.
+// OpenSSL's own socket BIO raises SIGPIPE, and needs a failing read to detect that the socket is empty.
 const BIO_METHOD* TlsStream::get_bio_method() {
   static const BIO_METHOD* const kMethod = [] {
     BIO_METHOD* method = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "fstore socket");

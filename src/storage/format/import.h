@@ -1,4 +1,4 @@
-// What an importer hands to the primary once its packs are in the store.
+// What an importer sends to the primary once its packs are in the store.
 #pragma once
 
 #include <string>

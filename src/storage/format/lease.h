@@ -1,5 +1,5 @@
-// Leases keep the garbage collector away from the packs of a bulk import or an export. They are part of the logged
-// state, so every primary, a deposed one included, judges a pack by the same sequence of leases.
+// Leases protect the packs of a bulk import or an export from garbage collection. They are part of the logged
+// state, so every primary, a deposed one included, evaluates a pack against the same sequence of leases.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -27,7 +27,7 @@ struct Lease {
   enum class State : uint8_t {
     kEnded,      // Removes the lease.
     kImporting,  // None of the import's packs is garbage.
-    kImported,   // Remembered until it expires, so that an importer can learn the outcome of its commit.
+    kImported,   // Retained until it expires, so that an importer can query the outcome of its commit.
     kExporting,  // Packs that leave the catalog are kept, if they are imported or at most `max_held_pack`.
   };
 

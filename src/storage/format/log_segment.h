@@ -76,7 +76,7 @@ class SegmentBuilder {
 };
 
 // Occupies the first free slot of a term, so that the term's primary can commit nothing more. Its payload is empty:
-// every seal has the same bytes, and a listing tells it from a segment by its size, kEnvelopeBytes.
+// every seal has the same bytes, and a listing distinguishes it from a segment by its size, kEnvelopeBytes.
 struct Seal {
   static constexpr ObjectType kType = ObjectType::kSeal;
   static void visit_fields(auto& /*self*/, auto& /*archive*/) {}

@@ -42,7 +42,7 @@ class ErrorReporter {
     std::list<const PendingUpload*>::iterator entry_;
   };
 
-  // Logs at most one line a second. The error is fatal if retrying cannot help: a newer format, or a configuration
+  // Logs at most one line a second. The error is fatal if no retry can succeed: a newer format, or a configuration
   // that the store rejects before the node has started.
   void report_error(std::string_view activity, const Error& error);
   void report_fatal_error(Error error);

@@ -8,13 +8,13 @@
 namespace fstore {
 
 // Congestion control for store requests. Without it, requests beyond the capacity of the path to the store queue there
-// until all of them time out, including those of other priorities and other nodes. The limit settles where the median
-// latency is the target, so a store's ordinary tail does not lower it. Not thread-safe.
+// until all of them time out, including those of other priorities and other nodes. The limit converges so that the
+// median latency is the target, so a store's ordinary tail does not lower it. Not thread-safe.
 class ConcurrencyLimit {
  public:
   struct Options {
     size_t min_count;
-    size_t initial_count;  // Also the limit after a period of low demand, which says nothing about the capacity.
+    size_t initial_count;  // Also the limit after a period of low demand, which does not measure the capacity.
     size_t max_count;
     Duration target_latency;
   };

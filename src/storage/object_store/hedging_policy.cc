@@ -6,8 +6,8 @@ namespace fstore {
 namespace {
 
 constexpr size_t kUpdateInterval = 32;
-constexpr size_t kCreditsPerHedge = 10;
-constexpr size_t kMaxCreditCount = 32 * kCreditsPerHedge;
+constexpr size_t kTokensPerHedge = 10;
+constexpr size_t kMaxTokenCount = 32 * kTokensPerHedge;
 // Below this, a slow response is scheduling noise that a second request would share.
 constexpr Duration kMinDelay = 2ms;
 
@@ -15,7 +15,7 @@ constexpr Duration kMinDelay = 2ms;
 
 void HedgingPolicy::record_latency(Duration latency) {
   latencies_[latency_count_++ % latencies_.size()] = latency;
-  credit_count_ = std::min(credit_count_ + 1, kMaxCreditCount);
+  token_count_ = std::min(token_count_ + 1, kMaxTokenCount);
   if (latency_count_ % kUpdateInterval != 0) return;
   auto samples = latencies_;
   const size_t sample_count = std::min(latency_count_, samples.size());
@@ -25,8 +25,8 @@ void HedgingPolicy::record_latency(Duration latency) {
 }
 
 bool HedgingPolicy::try_acquire_hedge() {
-  if (credit_count_ < kCreditsPerHedge) return false;
-  credit_count_ -= kCreditsPerHedge;
+  if (token_count_ < kTokensPerHedge) return false;
+  token_count_ -= kTokensPerHedge;
   return true;
 }
 

@@ -21,7 +21,7 @@ class HedgingPolicy {
   std::array<Duration, 256> latencies_{};  // A ring buffer.
   size_t latency_count_ = 0;
   std::optional<Duration> delay_;
-  size_t credit_count_ = 0;
+  size_t token_count_ = 0;  // A token bucket that limits the share of hedged requests.
 };
 
 }  // namespace fstore

@@ -103,7 +103,7 @@ Task<> RequestRunner::run_call(Call& call) {
                                                          ? compute_sha256(*request.body)
                                                          : std::string(kUnsignedPayload));
   }
-  // The store is silent while it makes an upload durable, for a time that grows with the size.
+  // The store sends nothing while it makes an upload durable, for a time that grows with the size.
   Duration stall_timeout = options_.stall_timeout + get_transfer_time(get_body_size(request), 4 * kMiB);
   call.deadline += get_transfer_time(get_body_size(request), kMiB);
 
@@ -150,7 +150,7 @@ Task<Result<HttpResponse>> RequestRunner::run_attempt(const Call& call, Duration
         progress_time = now;
       }
     }
-    // The size of a download is unknown in advance, so it earns its extra time as it arrives.
+    // The size of a download is unknown in advance, so its deadline is extended as bytes arrive.
     const TimePoint deadline = call.deadline + get_transfer_time(request.body ? 0 : transferred_size, kMiB);
     if (now >= std::min(deadline, progress_time + stall_timeout)) {
       stall_timeout *= 2;

@@ -150,7 +150,7 @@ TEST_F(HttpClientTest, RejectsTruncatedMalformedAndOversizedResponses) {
   EXPECT_THAT(get_error_message({"HTTP/1.1 200 OK\r\n\r\n" + body, true}), HasSubstr("maximum"));
 }
 
-TEST_F(HttpClientTest, NeverTakesSurplusBytesAsTheNextResponse) {
+TEST_F(HttpClientTest, NeverParsesTrailingBytesAsTheNextResponse) {
   EXPECT_EQ(send_request({{fmt::format("{}HTTP/1.1 404 OK\r\nContent-Length: 0\r\n\r\n", kSuccess)}}).value().status,
             200);
   EXPECT_EQ(send_request({{std::string(kSuccess)}}).value().status, 200);

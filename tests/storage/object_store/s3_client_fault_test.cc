@@ -83,7 +83,7 @@ TEST(ConcurrencyLimitTest, HalvesOncePerRoundOfStallsAndGrowsOnFastResponses) {
   EXPECT_EQ(limit.get_count(), 12);
 }
 
-TEST(ConcurrencyLimitTest, SettlesAtTheTargetLatencyDespiteATailAndForgetsAnUnusedLimit) {
+TEST(ConcurrencyLimitTest, ConvergesToTheTargetLatencyDespiteATailAndResetsAnUnusedLimit) {
   ConcurrencyLimit limit({.min_count = 4, .initial_count = 16, .max_count = 1000, .target_latency = 100ms});
   // The store completes one request per millisecond, and every tenth takes a second longer.
   for (int index = 0; index < 1000; ++index) {

@@ -1,4 +1,4 @@
-// Each test starts from a valid history and plants one server bug.
+// Each test starts from a valid history and injects one server bug.
 #include "tools/history/checker.h"
 
 #include <gmock/gmock.h>
@@ -192,7 +192,7 @@ TEST_F(CheckerTest, DetectsANewConnectionBelowAPositionServedElsewhere) {
   expect_valid(read);
 }
 
-TEST_F(CheckerTest, DetectsANodeThatForgetsAReportedPosition) {
+TEST_F(CheckerTest, DetectsANodeThatLosesAReportedPosition) {
   add_report(NodeState::kServing, 20);
   add_report(NodeState::kUnreachable, std::nullopt);
   add_report(NodeState::kServing, 10);
