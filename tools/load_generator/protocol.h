@@ -1,4 +1,4 @@
-// The wire protocols of the systems that the generator drives. See docs/peers.md.
+// The wire protocols of the systems that the generator drives. See docs/benchmarking.md.
 #pragma once
 
 #include <absl/functional/function_ref.h>
