@@ -35,3 +35,24 @@ would be quadratic, so they keep their remaining key range and resume from it, w
 
 A bound is attached to a snapshot when its position is reached. A read then checks `MAXSTALE` against the very snapshot
 that it used, with no second atomic that could be newer than the data.
+
+## Background threads take no lock either
+
+The manual said that only log application competes for the writer lock, but `get_snapshot()` took it to copy a `shared_ptr`,
+also on the adoption and checkpoint threads. They run at a lower priority, so one that was preempted there blocked log
+application until it ran again. This was found by reading the code; no stall was traced to it, and no gain was measured.
+
+| Option | Why not |
+| --- | --- |
+| A second mutex around the pointer, or `std::atomic<std::shared_ptr>` | The publisher must take that lock too, which only moves the priority inversion |
+| A mutex with priority inheritance | Linux inherits only real-time priorities, not nice values |
+| A `Reclaimer::Reader` for each caller | Every calling component needs one, and registering it takes the reclaimer's mutex, which the publisher needs |
+| A counter of open sections in the reclaimer (`CountedReadSection`) | Chosen |
+
+The caller increments the counter, loads the pointer, takes a reference and decrements. `collect()` destroys nothing while the
+counter is not 0, so a preempted caller delays only that. Reader threads do not touch the counter. Leases moved into the
+snapshot, which removed the last other use of the lock.
+
+Two exposures to low-priority threads remain. The adoption thread holds the writer lock for the microseconds of its commit.
+After unlocking, a publisher takes the mutexes of the reclaimer, of the publication signal and of the waiters' event loops,
+which other threads hold for one insertion each.

@@ -9,7 +9,7 @@ namespace fstore::history {
 
 // Lets a run check a data set that is too large to read or to model row by row. Each value ends with the id of the
 // process that wrote it and a checksum of the data set, the row and the value's other bytes. A valid value from
-// another process stands in the history as kPreloaded.
+// another process is recorded in the history as kPreloaded.
 struct ValueStamp {
   static constexpr size_t kSize = 8;
 

@@ -85,9 +85,10 @@ class Benchmark {
       run_workload(std::move(*is_present));
       return true;
     });
-    Report report{.figures = std::exchange(statistics_, nullptr)->finish_report()};
-    report.figures["seed"] = options_.seed;
-    report.figures["measurement_start_boot_ms"] = to_milliseconds(schedule.measurement_start_time.time_since_epoch());
+    Report report{.statistics = std::exchange(statistics_, nullptr)->finish_report()};
+    report.statistics["seed"] = options_.seed;
+    report.statistics["measurement_start_boot_ms"] =
+        to_milliseconds(schedule.measurement_start_time.time_since_epoch());
     if (malformed_reply_count_ > 0) report.error = fmt::format("{} answers were wrong", malformed_reply_count_);
     if (options_.has_fstore_nodes() && !options_.skips_verification) {
       const Status status = run_phase([&] { return verify_all_rows(); });

@@ -4,7 +4,6 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <mutex>
 
 #include "admin/bulk_load/import_commit.h"
 #include "admin/bulk_load/lease_keeper.h"
@@ -12,6 +11,7 @@
 #include "admin/bulk_load/parallel.h"
 #include "admin/bulk_load/progress_log.h"
 #include "admin/bulk_load/tree_builder.h"
+#include "runtime/base/mutex.h"
 #include "tools/history/commands.h"
 #include "tools/load_generator/values.h"
 
@@ -46,7 +46,7 @@ class DatasetImporter {
     FinishedImport import{lease.get_id(), {std::vector<ImportedTable>(tables.size())}};
     PackIdRange pack_ids{get_first_import_pack(import.id), get_first_import_pack(import.id) + UINT32_MAX};
     std::atomic<size_t> next_index = 0;
-    std::mutex mutex;
+    Mutex mutex;  // Guards import.contents.packs.
     const auto write_next_tables = [&](const std::atomic<bool>& has_failed) -> Status {
       PackUploader uploader(database_, pack_ids, kUploadBytesPerThread);
       for (size_t index = next_index++; index < tables.size() && !has_failed; index = next_index++) {
@@ -59,7 +59,7 @@ class DatasetImporter {
       }
       const Result<std::vector<PackUsage>> packs = uploader.flush_packs();
       FSTORE_RETURN_IF_ERROR(packs);
-      const std::lock_guard lock(mutex);
+      const MutexLock lock(mutex);
       import.contents.packs.insert(import.contents.packs.end(), packs->begin(), packs->end());
       return {};
     };

@@ -203,7 +203,7 @@ class Session final : public Channel {
   std::deque<Read> pending_reads_;
 };
 
-// Gives the arrivals of one stream to its sessions in turn.
+// Gives the arrivals of one stream to its sessions round-robin.
 struct SessionGroup {
   ArrivalProcess arrivals;
   std::deque<Session> sessions;

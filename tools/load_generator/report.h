@@ -9,7 +9,7 @@
 namespace fstore::bench {
 
 struct Report {
-  boost::json::object figures;
+  boost::json::object statistics;
   std::optional<history::Verdict> verdict;  // Absent for a null target or a peer.
   std::string error;                        // A failure that the verdict does not include.
 

@@ -46,7 +46,7 @@ Report run_to_completion(const Options& options) {
 }
 
 double get_figure(const Report& report, std::string_view group, std::string_view name) {
-  return report.figures.at(group).at(name).to_number<double>();
+  return report.statistics.at(group).at(name).to_number<double>();
 }
 
 TEST(BenchmarkTest, ChecksEveryAnswerOnFreshReloadedAndReusedData) {
