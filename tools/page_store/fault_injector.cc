@@ -14,9 +14,10 @@ namespace json = boost::json;
 using Rule = FaultInjector::Rule;
 
 // Indexed by FaultKind.
-constexpr std::array<std::string_view, 9> kFaultNames = {"status_503", "status_409",    "status_507",
-                                                         "reset",      "lose_reply",    "late_put",
-                                                         "stall",      "truncate_body", "corrupt_body"};
+constexpr auto kFaultNames =
+    std::to_array<std::string_view>({"status_503", "status_409", "status_507", "reset", "lose_reply", "late_put",
+                                     "stall", "truncate_body", "corrupt_body", "status", "ignore_if_none_match",
+                                     "ignore_if_match", "non_atomic_put", "reject_quoted_etag", "ignore_range"});
 constexpr Duration kMaxDelay = 1h;
 
 // The parsing functions throw, as Boost.JSON's accessors do.
@@ -67,6 +68,10 @@ Rule parse_rule(const json::value& object) {
       rule.fault.delay = 1ms * parse_number(value, to_milliseconds(kMaxDelay));
     } else if (name == "count") {
       rule.max_count = parse_number<int64_t>(value, INT64_MAX);
+    } else if (name == "status") {
+      rule.fault.status = parse_number(value, 599);
+    } else if (name == "code") {
+      rule.fault.code = json::value_to<std::string>(value);
     } else if (name == "hang") {
       rule.fault.hangs = json::value_to<bool>(value);
     } else {
@@ -78,11 +83,25 @@ Rule parse_rule(const json::value& object) {
   return rule;
 }
 
-bool is_applicable(FaultKind kind, FaultStage stage, S3Method method) {
-  if (kind == FaultKind::kTruncateBody) return stage == FaultStage::kResponseBody;
-  // A listing has no checksum, so no client could detect its corruption.
-  if (kind == FaultKind::kCorruptBody) return stage == FaultStage::kResponseBody && method == S3Method::kGet;
-  return stage == FaultStage::kRequest && (kind != FaultKind::kLatePut || method == S3Method::kPut);
+bool is_applicable(FaultKind kind, FaultStage stage, const S3Operation& operation) {
+  using enum FaultKind;
+  if ((stage == FaultStage::kResponseBody) != (kind == kTruncateBody || kind == kCorruptBody)) return false;
+  const bool is_put = operation.method == S3Method::kPut;
+  switch (kind) {
+    case kCorruptBody:  // A listing has no checksum, so no client could detect its corruption.
+    case kIgnoreRange:
+      return operation.method == S3Method::kGet;
+    case kLatePut:
+    case kNonAtomicPut:
+      return is_put;
+    case kIgnoreIfNoneMatch:
+      return operation.condition.if_absent;
+    case kIgnoreIfMatch:
+    case kRejectQuotedEtag:
+      return is_put && operation.condition.if_match_etag;
+    default:
+      return true;
+  }
 }
 
 bool matches_operation(const Rule& rule, const S3Operation& operation) {
@@ -135,6 +154,8 @@ std::string FaultInjector::format_rules() {
                         {"delay_ms", to_milliseconds(rule.fault.delay)},
                         {"hang", rule.fault.hangs},
                         {"injected_count", rule.injected_count}};
+    if (rule.fault.kind == FaultKind::kStatus)
+      object.insert({{"status", rule.fault.status}, {"code", rule.fault.code}});
     if (rule.max_count) object["count"] = *rule.max_count;
     rules.push_back(std::move(object));
   }
@@ -144,7 +165,7 @@ std::string FaultInjector::format_rules() {
 std::optional<Fault> FaultInjector::draw_fault(FaultStage stage, const S3Operation& operation) {
   const MutexLock lock(mutex_);
   for (Rule& rule : rules_) {
-    if (rule.injected_count == rule.max_count || !is_applicable(rule.fault.kind, stage, operation.method) ||
+    if (rule.injected_count == rule.max_count || !is_applicable(rule.fault.kind, stage, operation) ||
         !matches_operation(rule, operation) || !std::bernoulli_distribution(rule.probability)(random_)) {
       continue;
     }

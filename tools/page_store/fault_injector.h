@@ -21,6 +21,12 @@ enum class FaultKind : uint8_t {
   kStall,
   kTruncateBody,
   kCorruptBody,
+  kStatus,
+  kIgnoreIfNoneMatch,
+  kIgnoreIfMatch,
+  kNonAtomicPut,
+  kRejectQuotedEtag,
+  kIgnoreRange,
 };
 
 // Body faults are drawn once a response has a body, so that every counted injection is observable.
@@ -29,7 +35,9 @@ enum class FaultStage : uint8_t { kRequest, kResponseBody };
 struct Fault {
   FaultKind kind = FaultKind::kStatus503;
   Duration delay{};
-  bool hangs = false;       // The connection stays silent instead of being reset.
+  bool hangs = false;  // The connection stays silent instead of being reset.
+  int status = 500;    // For kStatus, like the S3 error code.
+  std::string code;
   uint64_t generation = 0;  // Of FaultInjector::get_change_signal() when the fault was drawn.
 };
 

@@ -23,10 +23,11 @@ Task<> sleep_unless_past(TimePoint time) {
   if (time > get_current_time()) co_await sleep_until(time);
 }
 
-tl::unexpected<HttpResponse> make_injected_error(FaultKind kind) {
-  if (kind == FaultKind::kStatus503) return make_s3_error(503, "SlowDown", "injected fault");
-  if (kind == FaultKind::kStatus507) return make_s3_error(507, "InsufficientStorage", "injected fault");
-  return make_s3_error(409, "ConditionalRequestConflict", "injected fault");
+tl::unexpected<HttpResponse> make_injected_error(const Fault& fault) {
+  if (fault.kind == FaultKind::kStatus503) return make_s3_error(503, "SlowDown", "injected fault");
+  if (fault.kind == FaultKind::kStatus507) return make_s3_error(507, "InsufficientStorage", "injected fault");
+  if (fault.kind == FaultKind::kStatus409) return make_s3_error(409, "ConditionalRequestConflict", "injected fault");
+  return make_s3_error(fault.status, fault.code, "injected fault");
 }
 
 class OperationRunner {
@@ -109,8 +110,9 @@ class OperationRunner {
       case FaultKind::kStatus503:
       case FaultKind::kStatus409:
       case FaultKind::kStatus507:
+      case FaultKind::kStatus:
         co_await sleep_until(start_time_ + latency + fault.delay);
-        co_await connection_.send_response(make_injected_error(fault.kind).value());
+        co_await connection_.send_response(make_injected_error(fault).value());
         co_return false;
       case FaultKind::kReset:
         co_await sleep_for(fault.delay);
@@ -127,6 +129,23 @@ class OperationRunner {
         start_time_ = get_current_time();
         if (connection_.has_peer_closed()) connection_.close_socket();
         co_return connection_.is_open();
+      case FaultKind::kIgnoreIfNoneMatch:
+      case FaultKind::kIgnoreIfMatch:
+        condition_ = {};
+        co_return true;
+      case FaultKind::kNonAtomicPut:
+        if (const auto object = state_.directory->open_object(operation_.path);
+            object ? condition_.if_match_etag == object->metadata.etag : condition_.if_absent) {
+          condition_ = {};
+          co_await sleep_for(fault.delay);
+        }
+        co_return true;
+      case FaultKind::kRejectQuotedEtag:
+        if (get_field(head_.headers, "if-match").starts_with('"')) condition_.if_match_etag = "";
+        co_return true;
+      case FaultKind::kIgnoreRange:
+        ignores_range_ = true;
+        co_return true;
       default:
         co_return true;
     }
@@ -163,7 +182,7 @@ class OperationRunner {
 
   S3Result<HttpResponse> commit_object() {
     const auto staged = std::move(staged_);
-    const Status status = state_.directory->commit_object(*staged, operation_.condition);
+    const Status status = state_.directory->commit_object(*staged, condition_);
     if (!status) return make_s3_error(status.error());
     return HttpResponse{.headers = {{"etag", staged->metadata.etag}}};
   }
@@ -177,7 +196,7 @@ class OperationRunner {
   S3Result<HttpResponse> open_object() {
     auto object = state_.directory->open_object(operation_.path);
     if (!object) return make_s3_error(object.error());
-    auto response = make_object_response(head_, operation_, object->metadata);
+    auto response = make_object_response(ignores_range_ ? HttpRequestHead() : head_, operation_, object->metadata);
     FSTORE_RETURN_IF_ERROR(response);
     content_length_ = response->range.length;
     if (operation_.method == S3Method::kGet) range_ = response->range;
@@ -232,6 +251,8 @@ class OperationRunner {
 
   TimePoint start_time_ = get_current_time();  // When the latency starts to run.
   TimePoint first_byte_time_;
+  PutCondition condition_ = operation_.condition;
+  bool ignores_range_ = false;
   bool is_cold_ = false;
   std::unique_ptr<ObjectDirectory::StagedObject> staged_;
   std::shared_ptr<const FileDescriptor> file_;
