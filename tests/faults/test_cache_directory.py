@@ -65,6 +65,8 @@ def test_empty_old_corrupt_and_deleted_directory(scenario):
     for _ in scenario.run_rounds():
         follower = scenario.nodes[2]
         attach_cache_directory(follower, directory)
+        # Hits alone do not show that the files hold anything: a page that waits to be written counts as one too.
+        wait_for_counter(follower, "disk_cache_bytes", MIB)
         wait_for_new_disk_hits(follower)
         shutil.copytree(directory, old_copy)
 
