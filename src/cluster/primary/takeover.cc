@@ -17,6 +17,7 @@ Task<Result<Leadership>> take_over(const Replica& replica, LogTailer& tailer, St
 
   const SharedBytes seal = share_bytes(encode_object(Seal()));
   Backoff backoff;
+  std::optional<LogSlot> filled_slot;
   while (true) {
     // It passes the seals written so far and then reads the root.
     const LogEnd end = co_await tailer.catch_up();
@@ -25,6 +26,12 @@ Task<Result<Leadership>> take_over(const Replica& replica, LogTailer& tailer, St
       co_return make_error(ErrorCode::kPreconditionFailed, "another node took over in term {}", end.root_term);
     }
     if (end.free_slot.term == term) co_return Leadership{std::move(*claimed), end, predecessor_address};
+    if (std::exchange(filled_slot, std::nullopt) == end.free_slot) {
+      replica.errors.report_error(
+          "sealing the log", {ErrorCode::kUnavailable, fmt::format("a PUT found '{}' filled, and a GET found it free",
+                                                                   get_log_key(end.free_slot))});
+      co_await backoff.sleep();
+    }
 
     if (!pending_seal) pending_seal = {get_current_time(), seal->size()};
     const Result<std::string> etag = co_await replica.store.put_object(
@@ -36,6 +43,7 @@ Task<Result<Leadership>> take_over(const Replica& replica, LogTailer& tailer, St
       co_await backoff.sleep();
       continue;
     }
+    filled_slot = end.free_slot;
     pending_seal.reset();
   }
 }

@@ -15,11 +15,14 @@ Task<> HotSetSaver::run() {
     const Duration interval = kInterval + kInterval * (random_() % 256) / 1024;
     co_await sleep_for(is_primary_ ? kPrimaryIntervalFactor * interval : interval);
     const Result<std::string> etag = co_await read_etag();
+    if (!etag) spdlog::warn("checking the saved hot set: {}; retrying", etag.error().message);
     if (!etag || (std::exchange(known_etag_, *etag) != *etag && !etag->empty())) continue;
-    if (const Status status = co_await save_hot_set(); has_error_code(status, ErrorCode::kPermissionDenied)) {
+    const Status status = co_await save_hot_set();
+    if (has_error_code(status, ErrorCode::kPermissionDenied)) {
       spdlog::info("this node does not save its hot set: {}", status.error().message);
       co_return;
     }
+    if (!status) spdlog::warn("saving the hot set: {}; retrying", status.error().message);
   }
 }
 

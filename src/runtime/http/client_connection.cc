@@ -104,7 +104,7 @@ void HttpClientConnection::parse_input(std::string_view input) {
   }
   if (error == beast::http::error::body_limit) {
     return finish_exchange(
-        make_error(ErrorCode::kUnsupported, "HTTP {} with a body over the expected maximum of {} bytes",
+        make_error(ErrorCode::kInvalidArgument, "HTTP {} with a body over the expected maximum of {} bytes",
                    parser_->response->get().result_int(), exchange_->max_response_size),
         /*keeps_connection=*/false);
   }

@@ -33,7 +33,7 @@ Task<Status> initialize_prefix(ObjectStore& store, RootTracker& roots, const std
                                                               .if_absent = true,
                                                               .priority = Priority::kControl});
   if (etag) spdlog::info("created database {:016x}", new_root->database_id);
-  if (etag || has_error_code(etag, ErrorCode::kPreconditionFailed)) co_return Status();
+  if (etag || (etag.error().code == ErrorCode::kPreconditionFailed && co_await roots.read_root())) co_return Status();
   co_return tl::unexpected(etag.error());
 }
 

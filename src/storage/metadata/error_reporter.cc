@@ -55,6 +55,13 @@ void ErrorReporter::report_error(std::string_view activity, const Error& error) 
   }
 }
 
+void ErrorReporter::report_permanent_error(std::string message) {
+  spdlog::error("{}", message);
+  const MutexLock lock(mutex_);
+  permanent_error_ = std::move(message);
+  last_error_time_ = kDistantPast;
+}
+
 void ErrorReporter::report_fatal_error(Error error) {
   const MutexLock lock(mutex_);
   if (!fatal_error_.get_future().is_ready()) fatal_error_.set_value(std::move(error));
@@ -67,7 +74,7 @@ void ErrorReporter::mark_started() {
 
 std::string ErrorReporter::get_recent_error(TimePoint now) const {
   const MutexLock lock(mutex_);
-  return now - last_error_time_ < kRecentErrorAge ? last_error_ : "";
+  return now - last_error_time_ < kRecentErrorAge ? last_error_ : permanent_error_;
 }
 
 }  // namespace fstore

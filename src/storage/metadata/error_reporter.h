@@ -45,10 +45,12 @@ class ErrorReporter {
   // Logs at most one line a second. The error is fatal if no retry can succeed: a newer format, or a configuration
   // that the store rejects before the node has started.
   void report_error(std::string_view activity, const Error& error);
+  // Logs a condition that lasts until a restart, and that the node survives.
+  void report_permanent_error(std::string message);
   void report_fatal_error(Error error);
   void mark_started();
 
-  // Empty if nothing failed in the 30 s before `now`.
+  // The last error of the 30 s before `now`, or else the permanent one, or else an empty string.
   [[nodiscard]] std::string get_recent_error(TimePoint now) const;
   // When kStoreFull was last reported.
   [[nodiscard]] TimePoint get_last_store_full_time() const { return last_store_full_time_; }
@@ -60,6 +62,7 @@ class ErrorReporter {
   mutable Mutex mutex_;
   bool has_started_ ABSL_GUARDED_BY(mutex_) = false;
   std::string last_error_ ABSL_GUARDED_BY(mutex_);
+  std::string permanent_error_ ABSL_GUARDED_BY(mutex_);
   TimePoint last_error_time_ ABSL_GUARDED_BY(mutex_) = kDistantPast;
   TimePoint last_log_time_ ABSL_GUARDED_BY(mutex_) = kDistantPast;
   std::atomic<TimePoint> last_store_full_time_ = kDistantPast;

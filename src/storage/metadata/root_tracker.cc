@@ -9,6 +9,9 @@
 namespace fstore {
 namespace {
 
+// One "not found" may come from a proxy or a restarting store, and must not end the node.
+constexpr int kMaxMissingReadCount = 4;
+
 // Fails if `current`, read after `known` was stored, shows that the store has lost data.
 Status check_root_succession(const Root& known, const Result<Root>& current) {
   if (has_error_code(current, ErrorCode::kNotFound)) {
@@ -38,7 +41,14 @@ std::shared_ptr<const Root> RootTracker::get_newest_root() const {
 Task<Result<StoredRoot>> RootTracker::read_root() {
   const std::shared_ptr<const Root> known = get_newest_root();
   std::string etag;
-  Result<Root> root = co_await read_object<Root>(store_, {std::string(kRootKey), {}, Priority::kControl}, &etag);
+  Result<Root> root;
+  Backoff backoff;
+  for (int read_count = 1;; ++read_count) {
+    root = co_await read_object<Root>(store_, {std::string(kRootKey), {}, Priority::kControl}, &etag);
+    if (!known || !has_error_code(root, ErrorCode::kNotFound) || read_count == kMaxMissingReadCount) break;
+    errors_.report_error("reading the root", root.error());
+    co_await backoff.sleep();
+  }
   if (const Status status = known ? check_root_succession(*known, root) : Status(); !status) {
     errors_.report_fatal_error(status.error());
     co_return tl::unexpected(status.error());
@@ -56,8 +66,10 @@ Task<Result<StoredRoot>> RootTracker::replace_root(StoredRoot expected, Root roo
     root.version = expected.root.version + 1;
     root.stored_format = std::max(root.stored_format, expected.root.stored_format);
     const SharedBytes body = share_bytes(encode_object(root));
-    Result<std::string> etag = co_await store_.put_object(
-        {.key = std::string(kRootKey), .body = body, .if_match_etag = expected.etag, .priority = Priority::kControl});
+    Result<std::string> etag = co_await store_.put_object({.key = std::string(kRootKey),
+                                                           .body = body,
+                                                           .if_match_etag = format_etag(expected.etag, etag_form_),
+                                                           .priority = Priority::kControl});
     if (etag) {
       observe_root(root);
       co_return StoredRoot{std::move(root), std::move(*etag)};
@@ -65,7 +77,17 @@ Task<Result<StoredRoot>> RootTracker::replace_root(StoredRoot expected, Root roo
     if (etag.error().code != ErrorCode::kPreconditionFailed) errors_.report_error("updating the root", etag.error());
 
     Result<StoredRoot> actual = co_await read_root();
-    if (!actual || actual->root.version == expected.root.version) continue;
+    if (!actual) {
+      errors_.report_error("confirming an update of the root", actual.error());
+      continue;
+    }
+    if (actual->root.version == expected.root.version) {
+      if (etag.error().code == ErrorCode::kPreconditionFailed) {
+        errors_.report_error("updating the root, which has not changed", etag.error());
+      }
+      expected = std::move(*actual);  // Copying an object in place can change its ETag.
+      continue;
+    }
     if (is_equal_apart_from_format(actual->root, root) && actual->root.stored_format >= root.stored_format) {
       record_rare_branch("root update confirmed by reading it back");
       co_return actual;

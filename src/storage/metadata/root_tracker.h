@@ -6,6 +6,7 @@
 
 #include "storage/format/root.h"
 #include "storage/metadata/error_reporter.h"
+#include "storage/metadata/etag_form.h"
 #include "storage/object_store/object_store.h"
 
 namespace fstore {
@@ -33,6 +34,8 @@ class RootTracker {
   // kPreconditionFailed: another node has updated the root. A concurrent rise of the stored format is no conflict:
   // the result has both changes.
   Task<Result<StoredRoot>> replace_root(StoredRoot expected, Root root);
+  // For replace_root(). StoreChecker selects it.
+  void set_etag_form(EtagForm form) { etag_form_ = form; }
   // Takes note of a value that is or was stored.
   void observe_root(const Root& root);
 
@@ -42,6 +45,7 @@ class RootTracker {
   mutable std::mutex mutex_;
   std::shared_ptr<const Root> newest_;
   std::atomic<TimePoint> last_read_time_ = kDistantPast;
+  std::atomic<EtagForm> etag_form_ = EtagForm::kAsReturned;
   Signal changed_;
 };
 

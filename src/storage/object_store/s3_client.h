@@ -36,8 +36,9 @@ struct S3Options {
 // Validates the options and starts the client's threads, without contacting the store. Destroying the client fails
 // its unfinished requests with kUnavailable.
 //
-// Beyond the errors of ObjectStore: kCorrupt if a range extends past the end of the object, kInvalidArgument for a put
-// to a missing bucket, and kUnsupported if the server lacks a required S3 feature.
+// Beyond the errors of ObjectStore: kCorrupt if a range extends past the end of the object, and kInvalidArgument for a
+// put to a missing bucket, a missing S3 feature or any other unexpected reply. That may come from a proxy and be
+// transient, so it is never kUnsupported, which ends a node.
 Result<std::unique_ptr<ObjectStore>> open_s3_store(S3Options options);
 
 }  // namespace fstore

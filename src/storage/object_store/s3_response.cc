@@ -17,9 +17,8 @@ struct S3Error {
 ErrorCode classify_error(int status, std::string_view code) {
   // A bare 404 may come from a proxy or another kind of server, and proves nothing about the object.
   if (status == 404 && (code == "NoSuchKey" || code == "NoSuchBucket")) return ErrorCode::kNotFound;
-  if (status == 412) return ErrorCode::kPreconditionFailed;
   if (status == 416) return ErrorCode::kCorrupt;
-  if (status == 501) return ErrorCode::kUnsupported;
+  if (status == 501) return ErrorCode::kInvalidArgument;
   // The quota errors are those of Ceph and MinIO.
   if (status == 507 || code == "QuotaExceeded" || code == "XMinioAdminBucketQuotaExceeded") {
     return ErrorCode::kStoreFull;
@@ -47,13 +46,13 @@ S3Error parse_error(const HttpResponse& response) {
 
 Result<std::string> get_etag(const HttpResponse& response) {
   const std::string_view etag = get_field(response.headers, "etag");
-  if (etag.empty()) return make_error(ErrorCode::kUnsupported, "HTTP {} without an ETag", response.status);
+  if (etag.empty()) return make_error(ErrorCode::kInvalidArgument, "HTTP {} without an ETag", response.status);
   return std::string(etag);
 }
 
 Status check_range(const HttpResponse& response, const ByteRange& range) {
   if (response.status != 206) {
-    return make_error(ErrorCode::kUnsupported, "HTTP {}: the store ignored the Range header", response.status);
+    return make_error(ErrorCode::kInvalidArgument, "HTTP {}: the store ignored the Range header", response.status);
   }
   const std::string_view content_range = get_field(response.headers, "content-range");
   const std::string expected = fmt::format("bytes {}-{}/", range.offset, range.offset + range.length - 1);
@@ -85,7 +84,7 @@ Result<std::string> parse_put_response(const HttpResponse& response, bool has_if
   if (s3_code == "NoSuchBucket") {
     return make_error(ErrorCode::kInvalidArgument, "{}; create the bucket first", error.message);
   }
-  if (has_if_match && response.status == 404) error.code = ErrorCode::kPreconditionFailed;
+  if (response.status == 412 || (has_if_match && response.status == 404)) error.code = ErrorCode::kPreconditionFailed;
   return tl::unexpected(error);
 }
 
@@ -112,7 +111,7 @@ Result<ObjectListing> parse_list_response(const HttpResponse& response, std::str
   }
   if (root.child("IsTruncated").text().as_bool()) {
     const std::string token = root.child_value("NextContinuationToken");
-    if (token.empty()) return make_error(ErrorCode::kUnsupported, "HTTP 200 without a NextContinuationToken");
+    if (token.empty()) return make_error(ErrorCode::kInvalidArgument, "HTTP 200 without a NextContinuationToken");
     listing.continuation_token = token;
   }
   return listing;

@@ -82,7 +82,7 @@ TEST(S3ResponseTest, ReturnsOnlyTheRequestedRange) {
     return parse_get_response({status, {{"etag", "1"}, {"content-range", content_range}}, body}, ByteRange{2, 3});
   };
   EXPECT_EQ(*parse(206, "bytes 2-4/9", "abc").value().body, "abc");
-  EXPECT_TRUE(has_error(parse(200, "", "abc"), ErrorCode::kUnsupported, "ignored the Range"));
+  EXPECT_TRUE(has_error(parse(200, "", "abc"), ErrorCode::kInvalidArgument, "ignored the Range"));
   EXPECT_TRUE(has_error(parse(206, "bytes 0-2/9", "abc"), ErrorCode::kCorrupt));
   EXPECT_TRUE(has_error(parse(206, "bytes 2-3/4", "ab"), ErrorCode::kCorrupt));
   EXPECT_TRUE(has_error(parse(206, "bytes 2-4/9", "ab"), ErrorCode::kUnavailable));
@@ -112,17 +112,23 @@ TEST(S3ResponseTest, ClassifiesErrorsWithoutQuotingOtherElements) {
                                                   {403, "QuotaExceeded", ErrorCode::kStoreFull},
                                                   {400, "ExpiredToken", ErrorCode::kPermissionDenied},
                                                   {301, "PermanentRedirect", ErrorCode::kInvalidArgument},
-                                                  {501, "NotImplemented", ErrorCode::kUnsupported}}) {
+                                                  {501, "NotImplemented", ErrorCode::kInvalidArgument}}) {
     const auto result = parse_put_response(make_error_response(status, s3_code), /*has_if_match=*/true);
     ASSERT_TRUE(has_error(result, expected, fmt::format("HTTP {} \"{}", status, s3_code)));
     EXPECT_THAT(result.error().message, Not(HasSubstr("secret")));
   }
 }
 
+TEST(S3ResponseTest, OnlyAPutFailsItsPrecondition) {
+  const HttpResponse response = make_error_response(412, "PreconditionFailed");
+  EXPECT_TRUE(has_error(parse_get_response(response, std::nullopt), ErrorCode::kInvalidArgument));
+  EXPECT_TRUE(has_error(parse_put_response(response, /*has_if_match=*/false), ErrorCode::kPreconditionFailed));
+}
+
 TEST(S3ResponseTest, RejectsAnIncompleteListing) {
   EXPECT_TRUE(has_error(parse_list_response({.body = "<ListBucketResult><Contents>"}, ""), ErrorCode::kUnavailable));
   const HttpResponse without_token{.body = "<ListBucketResult><IsTruncated>true</IsTruncated></ListBucketResult>"};
-  EXPECT_TRUE(has_error(parse_list_response(without_token, ""), ErrorCode::kUnsupported));
+  EXPECT_TRUE(has_error(parse_list_response(without_token, ""), ErrorCode::kInvalidArgument));
 }
 
 TEST(HedgingPolicyTest, FollowsRecentLatenciesAndLimitsTheRate) {

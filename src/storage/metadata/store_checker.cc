@@ -1,0 +1,185 @@
+#include "storage/metadata/store_checker.h"
+
+#include <algorithm>
+#include <vector>
+
+#include "runtime/base/backoff.h"
+#include "runtime/base/task_group.h"
+#include "storage/format/object_keys.h"
+
+namespace fstore {
+namespace {
+
+// A race is detected only with some probability, so the trials run on several objects at once.
+constexpr size_t kTrialCount = 8;
+constexpr size_t kWriterCount = 4;
+
+tl::unexpected<Error> make_violation(std::string_view cause) {
+  return make_error(ErrorCode::kUnsupported, "the store cannot hold a database safely: {}", cause);
+}
+
+// One object's creation and replacement, in five rounds of requests. It fails with kUnsupported only for a reply that a
+// correct store never gives. A lost reply can turn a successful write into kPreconditionFailed, but never the reverse.
+class Trial {
+ public:
+  Trial(ObjectStore& store, std::string key) : store_(store), key_(std::move(key)) {}
+
+  Task<Result<EtagForm>> run() {
+    // A cache in front of the store may remember this answer, as it would for the next slot of the log.
+    const Result<StoredObject> absent = co_await store_.get_object({key_, {}, Priority::kControl});
+    if (absent) co_return make_error(ErrorCode::kPreconditionFailed, "object '{}' exists already", key_);
+    if (absent.error().code != ErrorCode::kNotFound) co_return tl::unexpected(absent.error());
+
+    const Result<Winners> creators = co_await write_concurrently(std::nullopt);
+    FSTORE_CO_RETURN_IF_ERROR(creators);
+    Future<Result<ObjectListing>> listing = store_.list_objects(key_.substr(0, key_.rfind('/') + 1), std::nullopt);
+    FSTORE_CO_RETURN_IF_ERROR(co_await check_winners(*creators, std::nullopt));
+
+    EtagForm form = EtagForm::kAsReturned;
+    Result<Winners> replacers = co_await write_concurrently(creators->front());
+    if (has_error_code(replacers, ErrorCode::kPreconditionFailed) ||
+        has_error_code(replacers, ErrorCode::kInvalidArgument)) {
+      form = EtagForm::kUnquoted;
+      replacers = co_await write_concurrently(format_etag(creators->front(), form));
+    }
+    FSTORE_CO_RETURN_IF_ERROR(replacers);
+    FSTORE_CO_RETURN_IF_ERROR(co_await check_winners(*replacers, format_etag(creators->front(), form)));
+    // A failed or incomplete listing only delays garbage collection.
+    if (listing.is_ready()) FSTORE_CO_RETURN_IF_ERROR(check_listed_size(listing.take_value()));
+    co_return form;
+  }
+
+ private:
+  using Winners = std::vector<std::string>;  // The ETags of the writes that succeeded.
+
+  // All bodies differ, and have the same size.
+  [[nodiscard]] std::string make_body() const { return fmt::format("fstore store check {:02}", write_count_); }
+
+  // Without `etag`, the condition is that the object does not exist.
+  Future<Result<std::string>> start_write(const std::optional<std::string>& etag) {
+    ++write_count_;
+    return store_.put_object({.key = key_,
+                              .body = share_bytes(make_body()),
+                              .if_absent = !etag,
+                              .if_match_etag = etag,
+                              .priority = Priority::kControl});
+  }
+
+  // Fails if no write succeeds, with kPreconditionFailed only if all do so.
+  Task<Result<Winners>> write_concurrently(std::optional<std::string> etag) {
+    std::vector<Future<Result<std::string>>> writes;
+    while (writes.size() < kWriterCount) writes.push_back(start_write(etag));
+    Winners winners;
+    std::optional<Error> error;
+    for (Future<Result<std::string>>& write : writes) {
+      Result<std::string> result = co_await write;
+      if (result) {
+        winners.push_back(std::move(*result));
+      } else if (!error || result.error().code != ErrorCode::kPreconditionFailed) {
+        error = result.error();
+      }
+    }
+    if (!error || !winners.empty()) co_return winners;
+    co_return make_error(error->code, "no PUT with a true {} succeeded: {}", get_header_name(etag), error->message);
+  }
+
+  // The condition that `etag` stands for has become false through the writes of `winners`.
+  Task<Status> check_winners(const Winners& winners, std::optional<std::string> etag) {
+    Future<Result<std::string>> late_write = start_write(etag);
+    std::vector reads = {store_.get_object({key_, {}, Priority::kControl})};
+    reads.push_back(store_.get_object({key_, ByteRange{1, 2}, Priority::kControl}));
+
+    const Result<std::string> late_result = co_await late_write;
+    if (late_result) co_return make_violation(fmt::format("it ignores {} on PUT", get_header_name(etag)));
+    if (winners.size() > 1) {
+      co_return make_violation(
+          fmt::format("its conditional writes are not atomic: {} of {} concurrent PUTs with the "
+                      "same {} succeeded",
+                      winners.size(), kWriterCount, get_header_name(etag)));
+    }
+    if (late_result.error().code != ErrorCode::kPreconditionFailed) co_return tl::unexpected(late_result.error());
+    // ETags are compared because a body may be damaged in transit, which checksums detect.
+    for (Future<Result<StoredObject>>& read : reads) {
+      const Result<StoredObject> object = co_await read;
+      if (has_error_code(object, ErrorCode::kNotFound)) {
+        co_return make_violation("a GET did not find the object of a completed PUT");
+      }
+      FSTORE_CO_RETURN_IF_ERROR(object);
+      if (object->etag != winners.front()) {
+        co_return make_violation(fmt::format("a GET returned the ETag {:?} after a completed PUT returned {:?}",
+                                             object->etag, winners.front()));
+      }
+    }
+    co_return Status();
+  }
+
+  // The garbage collector recognizes the seals, which it must keep, by their size.
+  [[nodiscard]] Status check_listed_size(const Result<ObjectListing>& listing) const {
+    if (!listing) return {};
+    const auto object = std::ranges::find(listing->objects, key_, &ObjectSummary::key);
+    if (object == listing->objects.end() || object->size == make_body().size()) return {};
+    return make_violation(
+        fmt::format("it lists an object of {} bytes with {} bytes", make_body().size(), object->size));
+  }
+
+  static std::string_view get_header_name(const std::optional<std::string>& etag) {
+    return etag ? "If-Match" : "If-None-Match";
+  }
+
+  ObjectStore& store_;
+  std::string key_;
+  size_t write_count_ = 0;
+};
+
+}  // namespace
+
+Task<> StoreChecker::run(bool is_required) {
+  Backoff backoff;
+  for (bool is_failing = false; passed_trial_count_ < kTrialCount;) {
+    const size_t earlier_count = passed_trial_count_;
+    const size_t trial_count = is_failing ? 1 : kTrialCount - earlier_count;
+    TaskGroup trials;
+    for (size_t index = 0; index < trial_count; ++index) trials.spawn(run_trial(is_required));
+    co_await trials.join();
+    if (pending_violation_) {
+      violation_ = pending_violation_;
+      errors_.report_permanent_error("this node will not become the primary: " + violation_->message);
+      co_return state_changed_.notify_all();
+    }
+    is_failing = passed_trial_count_ == earlier_count;
+    if (is_failing) co_await backoff.sleep();
+  }
+}
+
+Task<Status> StoreChecker::wait_for_result() {
+  while (!violation_ && passed_trial_count_ < kTrialCount) co_await state_changed_.wait();
+  if (violation_) co_return tl::unexpected(*violation_);
+  co_return Status();
+}
+
+Task<> StoreChecker::run_trial(bool is_required) {
+  const TimePoint start_time = get_current_time();
+  const std::string key = get_manifest_key({.term = 0, .id = random_() >> 16});
+  Trial trial(store_, key);
+  const Result<EtagForm> form = co_await trial.run();
+  const Duration duration = get_current_time() - start_time;
+  if (form) {
+    roots_.set_etag_form(*form);
+    ++passed_trial_count_;
+    state_changed_.notify_all();  // A takeover does not wait for the deletion.
+  } else if (Error error = form.error(); error.code != ErrorCode::kUnsupported) {
+    if (!is_required && error.code != ErrorCode::kStoreFull) error.code = ErrorCode::kUnavailable;
+    errors_.report_error("checking the store", error);
+  } else if (duration < min_retention_) {
+    pending_violation_ = std::move(error);
+  } else {
+    errors_.report_error("checking the store",
+                         {ErrorCode::kUnavailable, fmt::format("{}, unless the object was collected within {} ms",
+                                                               error.message, to_milliseconds(duration))});
+  }
+  if (const Status status = co_await store_.delete_object(key); !status && form) {
+    errors_.report_error("deleting an object of the store check", {ErrorCode::kUnavailable, status.error().message});
+  }
+}
+
+}  // namespace fstore
