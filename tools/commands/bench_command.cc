@@ -10,7 +10,6 @@
 #include "admin/cli/interrupt.h"
 #include "admin/cli/options.h"
 #include "runtime/base/address.h"
-#include "runtime/base/busy_poller.h"
 #include "tools/commands/check_command.h"
 #include "tools/load_generator/benchmark.h"
 #include "tools/load_generator/null_server.h"
@@ -76,6 +75,10 @@ void add_run_options(CLI::App& command, bench::Options& options) {
       ->check(CLI::IsMember({"valkey", "postgresql"}))
       ->excludes(history, "--null-target");
   command.add_flag("!--no-progress", options.shows_progress, "Do not print a line each second");
+  command
+      .add_option("--report-interval", options.report_interval_seconds,
+                  "Print the figures of every so many seconds to stderr, as a line of JSON")
+      ->type_name("SECONDS");
   add_number_option(command, "--check-stride", options.check_stride,
                     "Check one session in this many, and only the shape of the others' replies", 1, 1000);
   add_checker_options(command, options.checker);
@@ -208,23 +211,28 @@ int run_bench_command(bench::Options options, const client::ClientOptions& clien
 void add_null_server_command(CLI::App& parent, int& exit_code) {
   CLI::App& command = *parent.add_subcommand("null-server", "Answer reads with fixed replies, for --null-target");
   auto address = std::make_shared<std::string>();
-  auto thread_count = std::make_shared<uint32_t>(2);
+  auto options = std::make_shared<bench::NullServerOptions>();
   command.add_option("--listen", *address, "HOST:PORT to listen on")->required();
-  add_number_option(command, "--threads", *thread_count, "Event loops", 1, 1024);
-  auto cpus = std::make_shared<CpuList>();
-  add_cpu_list_option(command, "--reader-cpus", *cpus, "Pin each event loop to one of these");
-  auto poll_time = std::make_shared<Duration>(kDefaultBusyPollTime);
-  add_duration_option(command, "--busy-poll", *poll_time, "As for a node");
-  command.callback([address, thread_count, cpus, poll_time, &exit_code] {
-    const Result<FileDescriptor> listener = listen_on_address(*address);
-    if (!listener) {
-      spdlog::error("{}", listener.error().message);
-      exit_code = EXIT_FAILURE;
-      return;
-    }
-    const std::atomic<bool>& is_interrupted = install_interrupt_handlers();
-    spdlog::info("null server listening on {}", *address);
-    bench::run_null_server(*listener, *thread_count, *cpus, *poll_time, is_interrupted);
+  add_number_option(command, "--threads", options->thread_count, "Event loops", 1, 1024);
+  add_cpu_list_option(command, "--reader-cpus", options->cpus, "Pin each event loop to one of these");
+  add_duration_option(command, "--busy-poll", options->poll_time, "As for a node");
+  CLI::Option* file = command.add_option("--file", options->file_path,
+                                         "Read random blocks of this file, with O_DIRECT, before replying");
+  add_number_option(command, "--miss-percent", options->miss_percent,
+                    "Lookups that read a block; a get has 1 lookup, a scan 2 and a multi-get 10", 0, 100)
+      ->needs(file);
+  add_size_option(command, "--read-size", options->read_size, "Size of a block; a multiple of the sector size", 1)
+      ->check(CLI::Range(size_t{1}, kMiB).description(""))
+      ->needs(file);
+  command.callback([address, options, &exit_code] {
+    const Status status = listen_on_address(*address).and_then([&](const FileDescriptor& listener) {
+      const std::atomic<bool>& is_interrupted = install_interrupt_handlers();
+      spdlog::info("null server listening on {}", *address);
+      return bench::run_null_server(listener, *options, is_interrupted);
+    });
+    if (status) return;
+    spdlog::error("{}", status.error().message);
+    exit_code = EXIT_FAILURE;
   });
 }
 

@@ -24,9 +24,14 @@ int Poller::poll_channels(TimePoint deadline) {
   const int event_count = epoll_pwait2(epoll_.get(), events.data(), event_count_, &timeout, nullptr);
   FSTORE_CHECK(event_count >= 0 || errno == EINTR);
   for (const epoll_event& event : std::span(events).first(static_cast<size_t>(std::max(event_count, 0)))) {
-    static_cast<Channel*>(event.data.ptr)->handle_events(event.events);
+    if (event.data.ptr != nullptr) static_cast<Channel*>(event.data.ptr)->handle_events(event.events);
   }
   return event_count;
+}
+
+void Poller::watch_wakeups(int descriptor) {
+  epoll_event event{.events = EPOLLIN | EPOLLET, .data = {.ptr = nullptr}};
+  FSTORE_CHECK(epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, descriptor, &event) == 0);
 }
 
 client::Connection& Channel::get_connection() {

@@ -22,6 +22,8 @@ class Poller {
   // Handles the events of this poller's channels, and waits for one until `deadline`.
   // Returns the number of events.
   int poll_channels(TimePoint deadline);
+  // Makes each signal of the eventfd `descriptor` an event without a handler.
+  void watch_wakeups(int descriptor);
 
  private:
   friend class Channel;

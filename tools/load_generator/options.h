@@ -81,6 +81,7 @@ struct Options {
   bool skips_verification = false;
   bool has_null_target = false;
   bool shows_progress = true;
+  uint32_t report_interval_seconds = 0;  // 0 is never.
   std::string history_path;
   history::CheckerOptions checker;
   // Above 1, it lifts the checker's limit of about 3 million gets/s but misses wrong answers, so it is for

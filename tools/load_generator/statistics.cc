@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <boost/json/serialize.hpp>
 #include <boost/json/value.hpp>
 #include <boost/math/statistics/linear_regression.hpp>
 #include <numeric>
@@ -55,6 +56,17 @@ json::object describe_second(const RequestStatistics& reads, const Histogram& la
           {"failed_reads", reads.count_failures()},
           {"read_p99_ms", convert_to_ms(reads.latency.get_percentile(99))},
           {"lag_p99_ms", convert_to_ms(lag.get_percentile(99))}};
+}
+
+// Returns the last value of each field, and for a counter its increase.
+json::object describe_info(const NodeStatus& first_status, const NodeStatus& last_status) {
+  json::object info;
+  for (const auto& [name, value] : last_status.fields) {
+    const auto first = name.ends_with("_total") ? first_status.fields.find(name) : first_status.fields.end();
+    const double number = value - (first != first_status.fields.end() ? first->second : 0);
+    info[name] = number == std::round(number) ? json::value(std::llround(number)) : json::value(number);
+  }
+  return info;
 }
 
 }  // namespace
@@ -132,6 +144,7 @@ void Statistics::count_write(const history::WriteResult& write) {
   const Options& options = context_.options;
   const Duration elapsed = write.receive_time - write.intended_time;
   current_writes_.record_request(write.outcome, elapsed, options.write_timeout);
+  interval_.writes.record_request(write.outcome, elapsed, options.write_timeout);
   if (is_measured(write.intended_time)) {
     RequestStatistics& requests = write.is_schema_change ? schema_changes_ : writes_[write.traffic];
     requests.record_request(write.outcome, elapsed, options.write_timeout);
@@ -157,6 +170,7 @@ void Statistics::count_read(const ReadSample& read) {
 
   Node& node = nodes_[read.node];
   current_reads_.record_request(read.outcome, elapsed, timeout);
+  if (context_.options.report_interval_seconds > 0) interval_.reads.record_request(read.outcome, elapsed, timeout);
   node.current_reads.record_request(read.outcome, elapsed, timeout);
   for (; !node.unseen_writes.empty() && node.unseen_writes.front().position <= read.position;
        node.unseen_writes.pop_front()) {
@@ -178,7 +192,9 @@ void Statistics::count_read(const ReadSample& read) {
   const Duration latency = history::has_position(read.outcome) ? elapsed : std::max(elapsed, timeout);
   if (overlaps_window(kControlWindowDelay)) control_latency_.record_duration(latency);
   if (!overlaps_window(0s)) return;
-  for (Histogram* histogram : {&adoption_latency_, &node.adoption_latency}) histogram->record_duration(latency);
+  for (Histogram* histogram : {&adoption_latency_, &node.adoption_latency, &interval_.adoption_latency}) {
+    histogram->record_duration(latency);
+  }
 }
 
 void Statistics::finish_second() {
@@ -217,17 +233,32 @@ void Statistics::finish_second() {
     node_points.emplace_back(std::move(node_point));
   }
   series_.emplace_back(std::move(point));
+  const int64_t interval_seconds = context_.options.report_interval_seconds;
+  if (interval_seconds > 0 && second >= 0 && second % interval_seconds == 0) finish_interval(second, statuses);
+}
+
+void Statistics::finish_interval(int64_t second, const std::vector<NodeStatus>& statuses) {
+  const Interval interval = std::exchange(interval_, {.first_statuses = statuses});
+  if (second == 0) return;
+  const std::vector<NodeStatus>& first_statuses =
+      interval.first_statuses.empty() ? first_statuses_ : interval.first_statuses;
+  json::array nodes;
+  for (size_t index = 0; index < statuses.size(); ++index) {
+    nodes.emplace_back(json::object{{"info", describe_info(first_statuses[index], statuses[index])}});
+  }
+  const double seconds = context_.options.report_interval_seconds;
+  const json::object figures{{"second", second},
+                             {"end_boot_ms", to_milliseconds(counted_time_.time_since_epoch())},
+                             {"seconds", seconds},
+                             {"reads", describe_requests(interval.reads, seconds)},
+                             {"reads_near_adoption", describe_histogram(interval.adoption_latency)},
+                             {"writes", describe_requests(interval.writes, seconds)},
+                             {"nodes", std::move(nodes)}};
+  fmt::print(stderr, "{}\n", json::serialize(figures));
 }
 
 json::object Statistics::describe_node(uint32_t index, double seconds) const {
   const Node& node = nodes_[index];
-  json::object info;
-  for (const auto& [name, value] : last_statuses_[index].fields) {
-    const auto& first_fields = first_statuses_[index].fields;
-    const auto first = name.ends_with("_total") ? first_fields.find(name) : first_fields.end();
-    const double number = value - (first != first_fields.end() ? first->second : 0);
-    info[name] = number == std::round(number) ? json::value(std::llround(number)) : json::value(number);
-  }
   json::object lag = describe_histogram(node.lag);
   lag["slope_ms_per_second"] =
       node.lag_seconds.size() < 2
@@ -239,7 +270,7 @@ json::object Statistics::describe_node(uint32_t index, double seconds) const {
           {"reads_near_adoption", describe_histogram(node.adoption_latency)},
           {"adoptions_seen", node.adoption_count},
           {"lag", std::move(lag)},
-          {"info", std::move(info)}};
+          {"info", describe_info(first_statuses_[index], last_statuses_[index])}};
 }
 
 json::object Statistics::finish_report() {

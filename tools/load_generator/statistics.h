@@ -72,7 +72,16 @@ class Statistics {
     std::deque<TimePoint> adoption_times;
   };
 
+  // The part of the measurement since the last line of --report-interval.
+  struct Interval {
+    RequestStatistics reads;
+    RequestStatistics writes;
+    Histogram adoption_latency;
+    std::vector<NodeStatus> first_statuses;
+  };
+
   void finish_second();
+  void finish_interval(int64_t second, const std::vector<NodeStatus>& statuses);
   void count_bucket(Bucket& bucket);
   void count_read(const ReadSample& read);
   void count_write(const history::WriteResult& write);
@@ -92,6 +101,7 @@ class Statistics {
   RequestStatistics schema_changes_;
   RequestStatistics current_reads_;
   RequestStatistics current_writes_;
+  Interval interval_;
   Histogram adoption_latency_;
   Histogram control_latency_;
   Histogram lag_;

@@ -12,26 +12,40 @@ using history::append_name;
 using history::CommandCodec;
 using history::Outcome;
 
+// Returns how many leading operations fit in one command: a schema change, or puts into one table.
+size_t count_command_operations(std::span<const history::Operation> operations) {
+  if (operations.front().is_schema_change()) return 1;
+  const auto end = std::ranges::find_if(operations, [&](const history::Operation& operation) {
+    return operation.is_schema_change() || operation.row.table != operations.front().row.table;
+  });
+  return static_cast<size_t>(end - operations.begin());
+}
+
 class ValkeyProtocol final : public Protocol {
  public:
   ValkeyProtocol(const Options& options, const Dataset& dataset) : options_(options), dataset_(dataset) {}
 
   size_t append_write(std::string& output, std::span<history::Operation> operations,
                       ValueSource generate_value) const override {
-    const bool is_transaction = operations.size() > 1;
+    const bool is_transaction = count_command_operations(operations) < operations.size();
     if (is_transaction) client::append_command(output, {"MULTI"});
-    for (const history::Operation& operation : operations) {
-      if (operation.is_schema_change()) {
-        begin_command(output, "UNLINK", 2, operation.row);
+    size_t command_count = 0;
+    for (; !operations.empty(); ++command_count) {
+      const std::span batch = operations.first(count_command_operations(operations));
+      operations = operations.subspan(batch.size());
+      if (batch.front().is_schema_change()) {
+        begin_command(output, "UNLINK", 2, batch.front().row);
         continue;
       }
-      begin_command(output, "HSET", 4, operation.row);
-      append_name(output, "", operation.row.key, CommandCodec::kKeyDigitCount);
-      client::append_argument(output, add_row_checksum(operation.row, generate_value(operation.row.table)));
+      begin_command(output, "HSET", 2 + (2 * batch.size()), batch.front().row);
+      for (const history::Operation& operation : batch) {
+        append_name(output, "", operation.row.key, CommandCodec::kKeyDigitCount);
+        client::append_argument(output, add_row_checksum(operation.row, generate_value(operation.row.table)));
+      }
     }
     if (!is_transaction) return 1;
     client::append_command(output, {"EXEC"});
-    return operations.size() + 2;
+    return command_count + 2;
   }
 
   void decode_write_reply(client::Reply reply, history::WriteResult& result) const override {

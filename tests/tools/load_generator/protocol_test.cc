@@ -78,6 +78,17 @@ TEST_F(ProtocolTest, AcceptsNilOnlyForARowThatMayBeAbsent) {
   EXPECT_EQ(check_peer_answer(dataset_, churning_row_, {.type = ReplyType::kError}), Outcome::kError);
 }
 
+TEST_F(ProtocolTest, SendsValkeyPutsIntoOneTableAsOneCommand) {
+  std::array<history::Operation, 2> operations{{{OperationKind::kPut, {5, 8}}, {OperationKind::kPut, {5, 9}}}};
+  std::string output;
+  const auto protocol = create_valkey_protocol(options_, dataset_);
+  EXPECT_EQ(protocol->append_write(output, operations, [](TableNumber) { return "a value"; }), 1);
+  std::string expected;
+  client::append_command(expected, {"HSET", "bench:00000005", "000000000008", add_row_checksum({5, 8}, "a value"),
+                                    "000000000009", add_row_checksum({5, 9}, "a value")});
+  EXPECT_EQ(output, expected);
+}
+
 TEST_F(ProtocolTest, SendsSeveralValkeyOperationsAsOneTransaction) {
   std::array<history::Operation, 2> operations{{{OperationKind::kCreate, {5}}, {OperationKind::kPut, {5, 9}}}};
   std::string output;
