@@ -5,7 +5,6 @@ import itertools
 import json
 import platform
 import random
-import re
 import resource
 import signal
 import subprocess
@@ -19,21 +18,14 @@ from dataclasses import asdict
 from pathlib import Path
 from typing import Any
 
-from .machine import CpuLayout, MeasurementError, compute_busy_percent, divide_cpus, sample_cpus
+from .machine import CpuLayout, MeasurementError, compute_busy_percent, divide_cpus, print_progress, sample_cpus
 from .summary import Results, format_summary
-from .system import PROGRAM_DIRECTORY, SCENARIOS, Settings, System
+from .system import PROGRAM_DIRECTORY, SCENARIOS, Settings, System, parse_binary
 from .systems import Fstore, NullServer, Postgresql, Rocksdb, Valkey
 
 DEFAULT_SYSTEMS = ["null", "fstore", "valkey", "postgresql", "rocksdb"]
 IDLE_PERCENT = 25
 IDLE_TIMEOUT_S = 10
-
-
-def parse_binary(text: str) -> tuple[str, Path]:
-    name, _, path = text.partition("=")
-    if not re.fullmatch(r"[\w-]+", name) or not Path(path).is_file():
-        raise argparse.ArgumentTypeError(f"expected NAME=PATH of an existing file, got {text!r}")
-    return name, Path(path).resolve()
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -105,10 +97,6 @@ def create_systems(arguments: argparse.Namespace, settings: Settings, exit_stack
         else:
             systems.append(peers[name](name, settings, exit_stack))
     return systems
-
-
-def print_progress(message: str) -> None:
-    print(time.strftime("%T"), message, file=sys.stderr)
 
 
 def wait_for_idle_replicas(cpus: CpuLayout) -> None:

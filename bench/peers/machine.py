@@ -2,6 +2,7 @@
 
 import os
 import subprocess
+import sys
 import time
 from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
@@ -11,6 +12,7 @@ from typing import Any
 
 MIN_CPU_COUNT = 8
 WAIT_TIMEOUT_S = 600
+POLL_INTERVAL_S = 0.05
 
 
 class MeasurementError(Exception):
@@ -38,6 +40,10 @@ def divide_cpus() -> CpuLayout:
     primary = take_cpus(max(1, remaining_count * 2 // 9))
     replicas = {count: take_cpus(count) for count in (1, 4)}
     return CpuLayout(primary, replicas, readers=take_cpus(remaining_count * 4 // 9), checkers=cpus)
+
+
+def print_progress(message: str) -> None:
+    print(time.strftime("%T"), message, file=sys.stderr)
 
 
 def format_cpus(cpus: Iterable[int]) -> str:
@@ -81,7 +87,7 @@ class Process:
     def create_error(self, cause: str) -> MeasurementError:
         return MeasurementError(f"{self.log_path.stem} {cause}; its log ends with:\n{self.log_path.read_text()[-800:]}")
 
-    def wait_until(self, is_ready: Callable[[], object]) -> None:
+    def wait_until(self, is_ready: Callable[[], object], poll_interval_s: float = POLL_INTERVAL_S) -> None:
         """Polls `is_ready`, for which an OSError or a failed command means "not yet"."""
         deadline = time.monotonic() + WAIT_TIMEOUT_S
         while time.monotonic() < deadline:
@@ -90,7 +96,7 @@ class Process:
             with suppress(OSError, subprocess.CalledProcessError):
                 if is_ready():
                     return
-            time.sleep(0.05)
+            time.sleep(poll_interval_s)
         raise self.create_error(f"is not ready after {WAIT_TIMEOUT_S} s")
 
     def stop(self, signal_number: int) -> None:

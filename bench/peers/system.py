@@ -1,6 +1,8 @@
 """What every measured system has in common, and the generator that drives the network servers."""
 
+import argparse
 import json
+import re
 import signal
 import socket
 import subprocess
@@ -12,7 +14,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from .machine import CpuLayout, Process, compute_busy_percent, format_cpus, sample_cpus
+from .machine import POLL_INTERVAL_S, CpuLayout, Process, compute_busy_percent, format_cpus, sample_cpus
 
 PROJECT_DIRECTORY = Path(__file__).resolve().parents[2]
 PROGRAM_DIRECTORY = PROJECT_DIRECTORY / "build/release/bin"
@@ -95,12 +97,12 @@ class Server:
     def address(self) -> str:
         return f"{HOST}:{self.port}"
 
-    def wait_for_listener(self) -> "Server":
+    def wait_for_listener(self, poll_interval_s: float = POLL_INTERVAL_S) -> "Server":
         def is_listening() -> bool:
             with socket.socket() as connection:
                 return connection.connect_ex((HOST, self.port)) == 0
 
-        self.process.wait_until(is_listening)
+        self.process.wait_until(is_listening, poll_interval_s)
         return self
 
 
@@ -183,6 +185,13 @@ class NetworkSystem(System):
                 name: compute_busy_percent(samples[0], samples[-1], cpus) for name, cpus in cpu_groups.items()
             }
         return figures
+
+
+def parse_binary(text: str) -> tuple[str, Path]:
+    name, _, path = text.partition("=")
+    if not re.fullmatch(r"[\w-]+", name) or not Path(path).is_file():
+        raise argparse.ArgumentTypeError(f"expected NAME=PATH of an existing file, got {text!r}")
+    return name, Path(path).resolve()
 
 
 def run_command(*arguments: object, **options: Any) -> str:

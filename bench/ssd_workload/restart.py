@@ -1,0 +1,77 @@
+"""Restarts a follower under the full shop workload."""
+
+import shutil
+import signal
+import time
+from collections import Counter
+
+from bench.peers.system import Figures
+
+from .systems import Fstore
+from .workload import describe_checks, describe_files, describe_requests, run_generator
+
+STOP_SECOND = 2
+P99_LIMIT_MS = 5
+CONNECTION_OUTCOMES = {"not_sent", "disconnected"}
+ANSWER_OUTCOMES = {"ok", "NOTABLE"}
+# A session fails its reads without sending them for 50 ms after a refused connection.
+RECONNECT_TIME_S = 0.1
+
+
+def get_boot_time_s() -> float:
+    return time.clock_gettime(time.CLOCK_BOOTTIME)
+
+
+def count_failures_after_listening(intervals: list[Figures], listen_seconds: float) -> Counter[str]:
+    """`intervals` are the seconds from the start. Lost connections count once every session could have reconnected."""
+    counts: Counter[str] = Counter()
+    for index, interval in enumerate(intervals):
+        is_connected = index >= listen_seconds + RECONNECT_TIME_S
+        ignored = ANSWER_OUTCOMES if is_connected else ANSWER_OUTCOMES | CONNECTION_OUTCOMES
+        counts.update({name: count for name, count in interval["reads"]["outcomes"].items() if name not in ignored})
+    return counts
+
+
+def measure_restart(system: Fstore, stop_signal: signal.Signals, keeps_disk: bool) -> Figures:
+    intervals: list[Figures] = []
+    start_second = 0
+    listen_seconds = 0.0
+    old_files_directory = system.directory / "old-files"
+
+    def handle_interval(interval: Figures) -> None:
+        nonlocal start_second, listen_seconds
+        intervals.append(interval)
+        if interval["second"] != STOP_SECOND:
+            return
+        system.server.process.stop(stop_signal)
+        if not keeps_disk:  # Deleting gigabytes would delay the start.
+            system.files_directory.rename(old_files_directory)
+            system.files_directory.mkdir()
+        # It starts on a boundary of the generator's seconds, which then count from the start.
+        stop_time_s = interval["end_boot_ms"] / 1000
+        down_seconds = int(get_boot_time_s() - stop_time_s) + 1
+        time.sleep(max(0, stop_time_s + down_seconds - get_boot_time_s()))
+        system.start_follower()
+        system.server.wait_for_listener(poll_interval_s=0.002)
+        start_second, listen_seconds = STOP_SECOND + down_seconds, get_boot_time_s() - stop_time_s - down_seconds
+
+    options = {"report-interval": 1, "duration": f"{STOP_SECOND + 1 + system.settings.seconds}s"}
+    try:
+        report = run_generator(system, options, lambda _: None, handle_interval)
+    finally:
+        shutil.rmtree(old_files_directory, ignore_errors=True)
+    intervals = intervals[start_second:]
+    p99_ms = [interval["reads"]["p99_ms"] for interval in intervals]
+    failures = count_failures_after_listening(intervals, listen_seconds)
+    slow_seconds = [index + 1 for index, latency_ms in enumerate(p99_ms) if not 0 < latency_ms < P99_LIMIT_MS]
+    return {
+        "listening_after_s": listen_seconds,
+        "failed_reads_after_listening": failures.total(),
+        "failures_after_listening": dict(failures),
+        "p99_under_5_ms_after_s": max(slow_seconds, default=0),
+        "p99_ms_by_second": p99_ms,
+        "failed_reads_by_second": [interval["reads"]["failed"] for interval in intervals],
+        "seconds": [describe_requests(interval) for interval in intervals],
+        **describe_files(system),
+        **describe_checks(report),
+    }

@@ -1,0 +1,253 @@
+"""How each system is loaded, started and tuned. docs/benchmarking.md gives the reasons."""
+
+import json
+import os
+import shutil
+import signal
+import time
+from abc import ABC, abstractmethod
+from collections.abc import Iterator, Sequence
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
+from typing import Any
+
+from bench.peers.machine import MeasurementError, Process, format_cpus, print_progress
+from bench.peers.system import HOST, Figures, Server, run_command
+from bench.peers.systems import fetch_info, send_commands
+
+from .kernel_cache import evict_continually, evict_files
+from .settings import MIB, Options, Settings, format_options
+
+# A follower that does not report its coverage has filled its disk once it has written nothing for this long.
+FILL_PAUSE_S = 3
+NULL_FILE_CHUNK_MIB = 64
+
+
+class System(ABC):
+    """Its processes run only within run_servers(), so that its background work cannot disturb another system."""
+
+    server: Server  # The one that answers the measured reads.
+    has_shop_reads = True
+    has_buffered_reads = False
+    stop_signal = signal.SIGKILL
+
+    def __init__(self, name: str, binary: Path, settings: Settings) -> None:
+        self.name = name
+        self.binary = binary
+        self.settings = settings
+        self.directory = settings.data_directory / name
+        self.files_directory = self.directory / "files"  # What `server` reads.
+        self._process_count = 0
+        self._exit_stack = ExitStack()
+
+    @abstractmethod
+    def load_data(self) -> None:
+        """Writes the rows. The processes that it starts are stopped afterwards."""
+
+    @abstractmethod
+    def start_servers(self) -> None:
+        """Sets `server`, and returns once its files hold all rows."""
+
+    @abstractmethod
+    def get_target_options(self) -> Options:
+        """Returns the generator's options for this system."""
+
+    @abstractmethod
+    def get_server_options(self) -> Options:
+        """Returns the tuning of `server`."""
+
+    def delete_data(self) -> None:
+        shutil.rmtree(self.directory, ignore_errors=True)
+
+    @contextmanager
+    def run_servers(self) -> Iterator[None]:
+        marker = self.directory / "loaded"
+        if not marker.exists():
+            print_progress(f"{self.name}: loading {self.settings.data_mib} MiB of {self.settings.value_format} rows")
+            self.delete_data()
+            self.files_directory.mkdir(parents=True)
+            with self._exit_stack:
+                self.load_data()
+            marker.touch()
+        with self._exit_stack:
+            print_progress(f"{self.name}: starting")
+            self.start_servers()
+            evict_files(self.files_directory, waits_for_writeback=True)
+            if self.has_buffered_reads:
+                self._exit_stack.enter_context(evict_continually(self.files_directory))
+            yield
+
+    def create_log_path(self, role: str) -> Path:
+        self._process_count += 1
+        return self.settings.log_directory / f"{self.name}-{self._process_count:03}-{role}.log"
+
+    def start_process(self, role: str, arguments: Sequence[object], cpus: Sequence[int], **options: Any) -> Process:
+        process = Process(arguments, cpus, self.create_log_path(role), **options)
+        self._exit_stack.callback(process.stop, self.stop_signal)
+        return process
+
+    def start_generator(self, options: Options, cpus: Sequence[int], **process_options: Any) -> Process:
+        settings = self.settings
+        dataset = {
+            "merchants": settings.merchant_count,
+            "data-size": f"{settings.data_mib}MiB",
+            "value-format": settings.value_format,
+        }
+        arguments = [settings.generator, "bench", *format_options(dataset | settings.bench_options | options)]
+        return self.start_process("generator", arguments, cpus, **process_options)
+
+    def run_loader(self, options: Options) -> None:
+        loader = self.start_generator(options | {"load-only": ""}, self.settings.cpus.all_cpus)
+        if loader.popen.wait() != 0:
+            raise loader.create_error(f"exited with {loader.popen.returncode}")
+
+    def start_listener(
+        self, role: str, command: Sequence[object], options: Options, port: int, cpus: Sequence[int], **others: Any
+    ) -> Server:
+        """Starts a subcommand of fstore, without waiting for it."""
+        arguments = [*command, *format_options(options), "--listen", f"{HOST}:{port}"]
+        return Server(self.start_process(role, arguments, cpus, **others), port)
+
+    def get_thread_options(self) -> Options:
+        """A polling thread would count its idle time as CPU time."""
+        settings = self.settings
+        options: Options = {"threads": settings.thread_count, "busy-poll": 0}
+        if settings.cpus.readers and settings.pins_threads:
+            options["reader-cpus"] = format_cpus(settings.cpus.server[: settings.thread_count])
+        return options
+
+
+class Fstore(System):
+    def __init__(self, name: str, binary: Path, settings: Settings) -> None:
+        super().__init__(name, binary, settings)
+        self._store_directory = settings.store_directory / f"{name}.store"
+        self._store_url = f"http://{HOST}:{settings.base_port}/fstore"
+        self._node_options: Options = {"store": self._store_url, "retention": "10s", "snapshot-timeout": "5s"}
+
+    def delete_data(self) -> None:
+        super().delete_data()
+        shutil.rmtree(self._store_directory, ignore_errors=True)
+
+    def _start_primary(self, latency_profile: str, cpus: Sequence[int]) -> None:
+        settings = self.settings
+        options: Options = {"data-dir": self._store_directory, "latency-profile": latency_profile}
+        store = self.start_listener("store", [settings.generator, "page-store"], options, settings.base_port, cpus)
+        store.wait_for_listener()
+        options = {"threads": 2, "busy-poll": 0, "memory-cache": f"{max(settings.memory_mib, 1024)}MiB"}
+        options |= self._node_options | settings.primary_options
+        self._primary = self.start_listener("primary", [self.binary, "primary"], options, settings.base_port + 1, cpus)
+        expected_fields = {"role": "primary", "state": "serving"}
+        self._primary.process.wait_until(lambda: expected_fields.items() <= fetch_info(self._primary).items())
+
+    def load_data(self) -> None:
+        cpus = self.settings.cpus.all_cpus
+        self._start_primary("none", cpus)
+        self.run_loader({"store": self._store_url, "load-threads": min(len(cpus), 16)})
+        position = int(fetch_info(self._primary)["applied_position"])
+        self._primary.process.wait_until(lambda: int(fetch_info(self._primary)["checkpoint_position"]) >= position)
+        evict_files(self._store_directory, waits_for_writeback=True)
+
+    def get_server_options(self) -> Options:
+        settings = self.settings
+        options: Options = {
+            "memory-cache": f"{settings.memory_mib}MiB",
+            "cache-dir": self.files_directory,
+            "disk-cache": f"{settings.disk_mib}MiB",
+        }
+        return options | self.get_thread_options() | self._node_options | settings.follower_options
+
+    def start_follower(self) -> None:
+        settings = self.settings
+        environment = os.environ | {name: str(value) for name, value in settings.follower_environment.items()}
+        command, port = [self.binary, "follower"], settings.base_port + 2
+        options = self.get_server_options()
+        self.server = self.start_listener("follower", command, options, port, settings.cpus.server, env=environment)
+
+    def start_servers(self) -> None:
+        self._start_primary(self.settings.latency_profile, self.settings.cpus.others)
+        self.start_follower()
+        start_time = time.monotonic()
+        self.server.process.wait_until(lambda: fetch_info(self.server).get("warm") == "1")
+        # Only the versions that read with O_DIRECT report their coverage.
+        self.has_buffered_reads = "cache_coverage_percent" not in fetch_info(self.server)
+        self.server.process.wait_until(self._has_stopped_writing if self.has_buffered_reads else self._is_covered)
+        print_progress(f"{self.name}: the follower's disk is filled after {time.monotonic() - start_time:.1f} s")
+
+    def _is_covered(self) -> bool:
+        return float(fetch_info(self.server)["cache_coverage_percent"]) >= 100
+
+    def _has_stopped_writing(self) -> bool:
+        written_bytes = int(fetch_info(self.server)["disk_cache_bytes_written_total"])
+        time.sleep(FILL_PAUSE_S)
+        return int(fetch_info(self.server)["disk_cache_bytes_written_total"]) - written_bytes < MIB
+
+    def get_target_options(self) -> Options:
+        return {"store": self._store_url, "primary": self._primary.address, "followers": self.server.address}
+
+    def inspect_store(self) -> Figures:
+        return dict(json.loads(run_command(self.binary, "inspect", "--json", "--store", self._store_url)))
+
+
+class Kvrocks(System):
+    """One node takes the reads and the writes, since a replica would apply the same writes to its own RocksDB."""
+
+    has_shop_reads = False
+    has_buffered_reads = True  # Kvrocks 2.14 does not expose RocksDB's use_direct_reads.
+    stop_signal = signal.SIGTERM  # It then flushes its memtables.
+
+    def get_server_options(self) -> Options:
+        is_json = self.settings.value_format == "json"
+        options: Options = {
+            "workers": 16,  # A read blocks its worker, so this is the device's queue depth.
+            "rocksdb.block_cache_size": self.settings.memory_mib,
+            "rocksdb.block_cache_type": "hcc",
+            "rocksdb.block_size": 4096,
+            "rocksdb.compression": "lz4" if is_json else "no",
+            "rocksdb.cache_index_and_filter_blocks": "no",
+            "rocksdb.partition_filters": "no",
+            "rocksdb.max_open_files": -1,
+            "rocksdb.write_options.disable_wal": "yes",
+            "slowlog-log-slower-than": -1,
+        }
+        return options | self.settings.kvrocks_options
+
+    def _start_server(self, cpus: Sequence[int]) -> None:
+        port = self.settings.base_port + 2
+        options: Options = {"bind": HOST, "port": port, "dir": self.files_directory, "log-dir": "stdout"}
+        arguments = [self.binary, *format_options(options | self.get_server_options())]
+        self.server = Server(self.start_process("server", arguments, cpus), port)
+        self.server.process.wait_until(lambda: fetch_info(self.server))
+
+    def load_data(self) -> None:
+        self._start_server(self.settings.cpus.all_cpus)
+        self.run_loader(self.get_target_options() | {"write-timeout": "2m"})
+        # After a full compaction, a get reads at most one block.
+        if not (reply := b"".join(send_commands(self.server, [b"COMPACT"]))).startswith(b"+OK"):
+            raise MeasurementError(f"Kvrocks answered COMPACT with {reply!r}")
+        time.sleep(1)
+        self.server.process.wait_until(lambda: fetch_info(self.server)["is_compacting"] == "no")
+
+    def start_servers(self) -> None:
+        self._start_server(self.settings.cpus.server)
+
+    def get_target_options(self) -> Options:
+        return {"peer": "valkey", "primary": self.server.address, "followers": self.server.address}
+
+
+class NullServer(System):
+    def load_data(self) -> None:
+        chunk = os.urandom(min(NULL_FILE_CHUNK_MIB, self.settings.data_mib) * MIB)
+        with (self.files_directory / "blocks").open("wb") as file:
+            for _ in range(self.settings.data_mib * MIB // len(chunk)):
+                file.write(chunk)
+
+    def get_server_options(self) -> Options:
+        return {"file": self.files_directory / "blocks"} | self.get_thread_options() | self.settings.null_options
+
+    def start_servers(self) -> None:
+        command, port = [self.binary, "bench", "null-server"], self.settings.base_port + 2
+        self.server = self.start_listener("server", command, self.get_server_options(), port, self.settings.cpus.server)
+        self.server.wait_for_listener()
+
+    def get_target_options(self) -> Options:
+        return {"null-target": "", "followers": self.server.address}

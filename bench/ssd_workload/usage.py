@@ -1,0 +1,57 @@
+"""The CPU time and device traffic of a process, as the kernel counts them."""
+
+import os
+import re
+from collections import defaultdict
+from collections.abc import Sequence
+from contextlib import suppress
+from dataclasses import dataclass
+from pathlib import Path
+
+from bench.peers.machine import CpuSample, compute_busy_percent, sample_cpus
+from bench.peers.system import Figures
+
+from .settings import MIB
+
+
+@dataclass(frozen=True)
+class UsageSample:
+    cpus: CpuSample
+    cpu_seconds: float
+    thread_seconds: dict[str, float]  # By thread name without its number.
+    read_bytes: int  # From the device. Hits in the kernel's cache do not count.
+    written_bytes: int
+
+
+def sample_thread_seconds(process_id: int) -> dict[str, float]:
+    seconds: dict[str, float] = defaultdict(float)
+    for task in Path(f"/proc/{process_id}/task").iterdir():
+        with suppress(FileNotFoundError, ProcessLookupError):
+            name = re.sub(r"-?\d+$", "", (task / "comm").read_text().strip())
+            seconds[name] += int((task / "schedstat").read_text().split()[0]) / 1e9
+    return seconds
+
+
+def sample_usage(process_id: int) -> UsageSample:
+    user_ticks, system_ticks = Path(f"/proc/{process_id}/stat").read_text().rpartition(")")[2].split()[11:13]
+    counts = dict(line.split(": ") for line in Path(f"/proc/{process_id}/io").read_text().splitlines())
+    return UsageSample(
+        sample_cpus(),
+        (int(user_ticks) + int(system_ticks)) / os.sysconf("SC_CLK_TCK"),
+        sample_thread_seconds(process_id),
+        int(counts["read_bytes"]),
+        int(counts["write_bytes"]),
+    )
+
+
+def compute_usage(first: UsageSample, last: UsageSample, cpus: Sequence[int]) -> Figures:
+    seconds = last.cpus.boot_time_s - first.cpus.boot_time_s
+    cores = {name: (total - first.thread_seconds.get(name, 0)) / seconds for name, total in last.thread_seconds.items()}
+    return {
+        "cores": (last.cpu_seconds - first.cpu_seconds) / seconds,
+        "thread_cores": {name: round(count, 2) for name, count in cores.items() if count >= 0.005},
+        # It includes interrupts, kernel threads and other processes.
+        "busy_cpus": compute_busy_percent(first.cpus, last.cpus, cpus) * len(cpus) / 100,
+        "device_read_mib_per_s": (last.read_bytes - first.read_bytes) / MIB / seconds,
+        "device_written_mib_per_s": (last.written_bytes - first.written_bytes) / MIB / seconds,
+    }

@@ -1,0 +1,145 @@
+"""One run of the generator against a system, and the figures that follow from it."""
+
+import json
+import random
+import re
+import time
+from collections.abc import Callable, Iterator
+
+from bench.peers.machine import Process, format_cpus
+from bench.peers.system import Figures
+
+from .kernel_cache import EVICTION_INTERVAL_S, count_allocated_bytes, count_resident_bytes
+from .settings import MIB, Options
+from .systems import System
+from .usage import UsageSample, compute_usage, sample_usage
+
+PROGRESS_LINE = re.compile(r" *(-?\d+) s +reads")
+POLL_INTERVAL_S = 0.01
+
+
+def follow_log(process: Process) -> Iterator[str]:
+    """Yields the lines of the log until `process` exits. Unlike a pipe, a file never blocks its writer."""
+    with process.log_path.open() as log:
+        text = ""
+        while True:
+            has_exited = process.popen.poll() is not None
+            *lines, text = (text + log.read()).split("\n")
+            yield from lines
+            if has_exited:
+                return
+            time.sleep(POLL_INTERVAL_S)
+
+
+def run_generator(
+    system: System, options: Options, handle_second: Callable[[int], None], handle_interval: Callable[[Figures], None]
+) -> Figures:
+    """Returns the generator's report, in which `passed` is false after a wrong answer."""
+    settings = system.settings
+    defaults: Options = {
+        "json": "",
+        "skip-load": "",
+        "skip-verification": "",
+        "seed": random.randrange(1 << 32),
+        "warmup": f"{settings.warmup_seconds}s",
+        "duration": f"{settings.seconds}s",
+    }
+    if settings.cpus.readers:
+        defaults |= {"reader-cpus": format_cpus(settings.cpus.readers), "spin": "1ms"}
+    report_path = system.create_log_path("report").with_suffix(".json")
+    with report_path.open("w") as output:
+        options = defaults | system.get_target_options() | settings.bench_options | options
+        generator = system.start_generator(options, settings.cpus.others, stdout=output)
+    for line in follow_log(generator):
+        if match := PROGRESS_LINE.match(line):
+            handle_second(int(match[1]))
+        elif line.startswith("{"):
+            handle_interval(json.loads(line))
+    if not (report := report_path.read_text()):
+        raise generator.create_error(f"exited with {generator.popen.returncode}")
+    return dict(json.loads(report), report_path=str(report_path))
+
+
+def divide(dividend: float | None, divisor: float | None) -> float | None:
+    return dividend / divisor if dividend is not None and divisor else None
+
+
+def describe_requests(report: Figures) -> Figures:
+    """`report` is the generator's final report, or one of its intervals."""
+    reads, near_adoption, writes = report["reads"], report["reads_near_adoption"], report["writes"]
+    figures = {
+        "reads_per_s": reads["answered_per_second"],
+        **{name: reads[name] for name in ("p50_ms", "p99_ms", "p999_ms", "max_ms", "outcomes")},
+        "failed_reads": reads["failed"],
+        "adoption_p99_ms": near_adoption["p99_ms"] if near_adoption["count"] else None,
+        "writes_per_s": writes["answered_per_second"],
+        "failed_writes": writes["failed"],
+    }
+    primary, follower = (node["info"] for node in report["nodes"])
+    if not follower:
+        return figures
+    log_bytes = follower["log_bytes_total"] if writes["count"] else None
+    # Older versions count only the pages, not the reads that waited for them.
+    disk_read_count = follower.get("reads_disk_total", follower.get("disk_cache_hits_total"))
+    return figures | {
+        "store_read_percent": divide(100 * follower["reads_store_miss_total"], follower["reads_total"]),
+        "coverage_percent": follower.get("cache_coverage_percent"),
+        "disk_reads_per_s": divide(disk_read_count, report["seconds"]),
+        "log_mib_per_s": divide(log_bytes, MIB * report["seconds"]),
+        "store_written_per_log_byte": divide(primary["store_bytes_written_total"], log_bytes),
+        "store_read_per_log_byte": divide(follower["store_bytes_read_total"], log_bytes),
+        "primary_store_read_per_log_byte": divide(primary["store_bytes_read_total"], log_bytes),
+    }
+
+
+def describe_interval(system: System, report: Figures, first: UsageSample, last: UsageSample) -> Figures:
+    figures = describe_requests(report) | compute_usage(first, last, system.settings.cpus.server)
+    read_kib_per_s = figures["device_read_mib_per_s"] * 1024
+    return figures | {
+        "reads_per_core_s": divide(figures["reads_per_s"], figures["cores"]),
+        "device_kib_per_read": divide(read_kib_per_s, figures["reads_per_s"]),
+        "device_kib_per_disk_read": divide(read_kib_per_s, figures.get("disk_reads_per_s")),
+        "device_written_per_log_byte": divide(figures["device_written_mib_per_s"], figures.get("log_mib_per_s")),
+    }
+
+
+def describe_files(system: System) -> Figures:
+    allocated_bytes = count_allocated_bytes(system.files_directory)
+    return {
+        "files_mib": allocated_bytes / MIB,
+        "resident_percent": divide(100 * count_resident_bytes(system.files_directory), allocated_bytes),
+        "kernel_cache": f"POSIX_FADV_DONTNEED every {EVICTION_INTERVAL_S} s"
+        if system.has_buffered_reads
+        else "O_DIRECT",
+    }
+
+
+def describe_checks(report: Figures) -> Figures:
+    return {name: report[name] for name in ("passed", "report_path", "checker_stalls")} | {
+        "send_delay_p99_ms": report["send_delay"]["p99_ms"]
+    }
+
+
+def measure_workload(
+    system: System, options: Options, handle_interval: Callable[[Figures], None] = lambda _: None
+) -> Figures:
+    """Returns the figures of the whole measurement, and passes on those of each --report-interval in `options`."""
+    # The generator reports a second shortly after its end, so the load has stopped before it reports the last one.
+    last_second = system.settings.seconds - 1
+    samples: dict[int, UsageSample] = {}
+    file_figures: Figures = {}
+
+    def sample_server(second: int) -> None:
+        if (exit_code := system.server.process.popen.poll()) is not None:
+            raise system.server.process.create_error(f"exited with {exit_code}")
+        samples[second] = sample_usage(system.server.process.popen.pid)
+        if second == last_second:
+            file_figures.update(describe_files(system))
+
+    def finish_interval(report: Figures) -> None:
+        second = report["second"]
+        first, last = samples[second - round(report["seconds"])], samples[second]
+        handle_interval({"second": second} | describe_interval(system, report, first, last) | describe_files(system))
+
+    report = run_generator(system, options, sample_server, finish_interval)
+    return describe_interval(system, report, samples[0], samples[last_second]) | file_figures | describe_checks(report)
