@@ -55,4 +55,4 @@ snapshot, which removed the last other use of the lock.
 
 Two exposures to low-priority threads remain. The adoption thread holds the writer lock for the microseconds of its commit.
 After unlocking, a publisher takes the mutexes of the reclaimer, of the publication signal and of the waiters' event loops,
-which other threads hold for one insertion each.
+which other threads hold briefly.

@@ -61,7 +61,9 @@ MUTATIONS: dict[str, list[Edit]] = {
     # A starting node serves once it has reached the primary's committed position.
     "log-end-at-start": [
         Edit(
-            "engine/core/engine.cc", "freshness.servable.time != kDistantPast", "freshness.acknowledged.time != kDistantPast"
+            "engine/core/engine.cc",
+            "freshness.servable.time != kDistantPast",
+            "freshness.acknowledged.time != kDistantPast",
         )
     ],
     "barrier-covers-in-flight": [
@@ -85,7 +87,11 @@ MUTATIONS: dict[str, list[Edit]] = {
         )
     ],
     "final-read-check": [
-        Edit("server/session/session_reader.cc", "refusal = check_snapshot(read, &snapshot, now)", "refusal = std::nullopt")
+        Edit(
+            "server/session/session_reader.cc",
+            "refusal = check_snapshot(read, &snapshot, now)",
+            "refusal = std::nullopt",
+        )
     ],
     "adoption-rebase": [
         Edit("engine/core/engine.cc", "plan.schema_epoch != current_->point.schema_epoch", "rebase_count < 0")

@@ -49,8 +49,10 @@ def released_binary(pytestconfig: pytest.Config) -> Path:
     """For tests with the `released` marker."""
     path = pytestconfig.rootpath / "build/released/bin/fstore"
     if not path.is_file():
-        report = pytest.fail if os.environ.get("CI") == "true" else pytest.skip
-        report(f"{path} does not exist; run scripts/build_released.sh in a Git checkout")
+        message = f"{path} does not exist; run scripts/build_released.sh in a Git checkout"
+        if os.environ.get("CI") == "true":
+            pytest.fail(message)
+        pytest.skip(message)
     return path
 
 

@@ -114,8 +114,8 @@ void add_load_options(CLI::App& group, bench::Options& options) {
   add_number_option(group, "--shard-count", options.shard_count, "Processes that share the import", 1, 4096)
       ->needs(load_only, "--store");
   add_number_option(group, "--shard-index", options.shard_index, "This process's share of the merchants", 0, 4095);
-  add_number_option(group, "--writer-id", options.writer_id, "With --store, it tells this run's values from older ones",
-                    1, UINT32_MAX)
+  add_number_option(group, "--writer-id", options.writer_id, "With --store, it identifies this run's values", 1,
+                    UINT32_MAX)
       ->default_str("random");
 }
 

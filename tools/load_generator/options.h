@@ -27,7 +27,7 @@ struct Options {
   uint64_t seed = 0;
   uint32_t thread_count = 1;
   CpuList reader_cpus;
-  // Cuts the send delay at the price of one busy core per thread, so it is for generators with their own CPUs.
+  // Cuts the send delay at the cost of one busy core per thread, so it is for generators with their own CPUs.
   // See journal/load-generator.md.
   Duration spin_time{};
   Duration read_timeout = 5s;
@@ -84,7 +84,7 @@ struct Options {
   uint32_t report_interval_seconds = 0;  // 0 is never.
   std::string history_path;
   history::CheckerOptions checker;
-  // Above 1, it lifts the checker's limit of about 3 million gets/s but misses wrong answers, so it is for
+  // Above 1, it raises the checker's limit of about 3 million gets/s but misses wrong answers, so it is for
   // measurements of peak throughput only. See journal/peers.md.
   uint32_t check_stride = 1;
 

@@ -135,7 +135,7 @@ void Statistics::advance_to(TimePoint time) {
 
 void Statistics::count_bucket(Bucket& bucket) {
   for (const history::WriteResult& write : bucket.writes) count_write(write);
-  // A closed loop has too many samples to sort, which costs its lag figures a few milliseconds of precision.
+  // A closed loop has too many samples to sort, which costs its lag statistics a few milliseconds of precision.
   if (!context_.options.is_closed_loop()) std::ranges::sort(bucket.reads, {}, &ReadSample::receive_time);
   for (const ReadSample& read : bucket.reads) count_read(read);
 }

@@ -24,7 +24,7 @@ struct RequestStatistics {
   [[nodiscard]] uint64_t count_failures() const;
 };
 
-// Derives all figures of a run from its events. One thread uses it.
+// Derives all statistics of a run from its events. One thread uses it.
 //
 // Client threads deliver events late and interleaved, so events wait in buckets by receive time, and are counted in
 // time order once a bucket is old enough to be complete.

@@ -35,7 +35,7 @@ enum class FaultStage : uint8_t { kRequest, kResponseBody };
 struct Fault {
   FaultKind kind = FaultKind::kStatus503;
   Duration delay{};
-  bool hangs = false;  // The connection stays silent instead of being reset.
+  bool hangs = false;  // The connection stays open without a response instead of being reset.
   int status = 500;    // For kStatus, like the S3 error code.
   std::string code;
   uint64_t generation = 0;  // Of FaultInjector::get_change_signal() when the fault was drawn.

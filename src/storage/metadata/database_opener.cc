@@ -12,14 +12,14 @@ namespace {
 constexpr int kMaxCorruptReadCount = 4;
 constexpr Duration kEmptyPrefixPollInterval = 100ms;
 
-// Called after the root was found missing. Succeeds if it is worth reading the root again at once.
+// Called after the root was found missing. Succeeds if the caller should read the root again at once.
 Task<Status> initialize_prefix(ObjectStore& store, RootTracker& roots, const std::optional<Root>& new_root) {
   const Result<ObjectListing> listing = co_await store.list_objects("", std::nullopt);
   FSTORE_CO_RETURN_IF_ERROR(listing);
   // Consoles represent an empty directory as an empty object named like the prefix.
   const auto object = std::ranges::find_if(listing->objects, [](const auto& summary) { return !summary.key.empty(); });
   if (object != listing->objects.end()) {
-    // The root is created first and never deleted, so it exists by now if the object is ours.
+    // The root is created first and never deleted, so it exists by now if fstore wrote the object.
     const Result<StoredRoot> root = co_await roots.read_root();
     if (!has_error_code(root, ErrorCode::kNotFound)) co_return Status();
     co_return make_error(ErrorCode::kInvalidArgument,

@@ -34,7 +34,7 @@ bool is_equal_apart_from_format(const Root& first, Root second) {
 }  // namespace
 
 std::shared_ptr<const Root> RootTracker::get_newest_root() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return newest_;
 }
 
@@ -102,7 +102,7 @@ Task<Result<StoredRoot>> RootTracker::replace_root(StoredRoot expected, Root roo
 
 void RootTracker::observe_root(const Root& root) {
   {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     if (newest_ && (root.database_id != newest_->database_id || root.version <= newest_->version)) return;
     newest_ = std::make_shared<const Root>(root);
   }

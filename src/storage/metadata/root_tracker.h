@@ -1,9 +1,9 @@
 #pragma once
 
 #include <memory>
-#include <mutex>
 #include <string>
 
+#include "runtime/base/mutex.h"
 #include "storage/format/root.h"
 #include "storage/metadata/error_reporter.h"
 #include "storage/metadata/etag_form.h"
@@ -36,14 +36,14 @@ class RootTracker {
   Task<Result<StoredRoot>> replace_root(StoredRoot expected, Root root);
   // For replace_root(). StoreChecker selects it.
   void set_etag_form(EtagForm form) { etag_form_ = form; }
-  // Takes note of a value that is or was stored.
+  // Records a value that is or was stored.
   void observe_root(const Root& root);
 
  private:
   ObjectStore& store_;
   ErrorReporter& errors_;
-  mutable std::mutex mutex_;
-  std::shared_ptr<const Root> newest_;
+  mutable Mutex mutex_;
+  std::shared_ptr<const Root> newest_ ABSL_GUARDED_BY(mutex_);
   std::atomic<TimePoint> last_read_time_ = kDistantPast;
   std::atomic<EtagForm> etag_form_ = EtagForm::kAsReturned;
   Signal changed_;
