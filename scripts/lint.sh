@@ -17,6 +17,14 @@ run_clang_tidy() {
     scripts/run_clang_tidy.py --build-directory build/lint --jobs "$(get_job_count)" "$@"
 }
 
+# The thread-safety analysis does not see the standard mutexes.
+check_mutexes() {
+  if grep -rnE 'std::(\w+_)?mutex\b' src tools | grep -vE '^src/(runtime/base/mutex\.h:|cache/disk/)'; then
+    echo "use Mutex from runtime/base/mutex.h, and annotate the members that it guards" >&2
+    return 1
+  fi
+}
+
 failed_linters=()
 run_linter() {
   print_step "$1"
@@ -30,6 +38,7 @@ mapfile -t shell_scripts < <(list_files '*.sh')
 mapfile -t python_files < <(list_files '*.py' | grep -vE '/test_[^/]*$')
 
 run_linter layout scripts/check_layout.py
+run_linter mutexes check_mutexes
 run_linter clang-format clang-format-19 --dry-run --Werror "${sources[@]}" "${headers[@]}"
 run_linter shellcheck shellcheck --external-sources "${shell_scripts[@]}" .ci/run packaging/debian/p*
 if install_conda_tool ruff 'ruff=0.16'; then
