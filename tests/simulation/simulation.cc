@@ -236,7 +236,10 @@ class Simulation final : private BranchObserver {
       spdlog::info("writes have resumed");
       written_term = term;
     }
-    if (const std::optional<std::string> garbage = store_.find_garbage()) {
+    const bool is_predecessor_down = std::ranges::any_of(cluster_.get_nodes(), [&](const SimulatedNode& node) {
+      return !node.is_running() && node.get_address() == store_.get_predecessor_address();
+    });
+    if (const std::optional<std::string> garbage = store_.find_garbage(is_predecessor_down)) {
       co_return make_error(ErrorCode::kUnavailable, "not reclaimed: {}", *garbage);
     }
     for (size_t index = 0; index < options_.roles.size(); ++index) {

@@ -6,6 +6,9 @@ namespace fstore::simulation {
 namespace {
 
 constexpr uint64_t kMaxSpaceAmplification = 2;
+// The collector finds an object within a quarter of the retention time, and deletes it one such time later.
+constexpr int kMaxGarbageAgeInRetentions = 2;
+constexpr Duration kMaxIdleCutInterval = 3s;  // Twice the longest failover timeout.
 
 // The objects that are replaced in place are at the top level.
 bool is_immutable(const std::string& key) { return key.find('/') != std::string::npos; }
@@ -98,7 +101,9 @@ void StoreAuditor::observe_root(const std::string& body) {
   if (previous.database_id != 0 && !is_successor) {
     return verdict_.report_violation("root-order", "version {} does not follow its predecessor", root_.version);
   }
+  if (root_.term != previous.term) predecessor_address_ = previous.primary_address;
   if (checkpoint == previous.checkpoint) return;
+  last_checkpoint_time_ = get_time();
   checkpoint_positions_.push_back(checkpoint.point.position);
   if (checkpoint.point.position != previous.checkpoint.point.position) last_write_checkpoint_time_ = get_time();
 
@@ -138,7 +143,7 @@ void StoreAuditor::observe_deletion(const std::string& key) {
   }
 }
 
-std::optional<std::string> StoreAuditor::find_garbage() const {
+std::optional<std::string> StoreAuditor::find_garbage(bool is_predecessor_down) const {
   if (root_.checkpoint.point.position != model_.get_position()) return "the log after the newest checkpoint";
   if (!model_.list_leases(model_.get_position()).empty()) return "a lease";
   const Catalog& catalog = checkpoints_.get_catalog();
@@ -152,15 +157,17 @@ std::optional<std::string> StoreAuditor::find_garbage() const {
   if (total_bytes > kMaxSpaceAmplification * live_bytes) {
     return fmt::format("packs of {} bytes with {} live bytes", total_bytes, live_bytes);
   }
+  // Young garbage is exempt only after idle cuts have gone on for so long that the garbage of the first is overdue.
+  const Duration max_age = kMaxGarbageAgeInRetentions * retention_;
+  const bool is_cutting =
+      is_predecessor_down && last_checkpoint_time_ - last_write_checkpoint_time_ > kMaxIdleCutInterval + max_age;
   for (const std::string& key : bucket_.get_keys()) {
     if (!is_immutable(key) || referenced_keys_.contains(key)) continue;
     // An older full catalog goes with the manifest of its checkpoint.
     const std::optional<CheckpointName> name = parse_checkpoint_key(key);
     if (name && referenced_keys_.contains(get_manifest_key(*name))) continue;
-    // A primary may go on cutting an idle log, so some metadata is always within its retention time.
     const auto release = release_times_.find(name ? get_manifest_key(*name) : key);
-    if (!parse_pack_key(key) && release != release_times_.end() && release->second > last_write_checkpoint_time_)
-      continue;
+    if (is_cutting && release != release_times_.end() && get_time() - release->second < max_age) continue;
     const std::optional<LogSlot> slot = parse_log_key(key);
     if (slot && (*slot >= root_.checkpoint.point.next_slot || is_seal(*bucket_.get_object({key})->body))) continue;
     return key;

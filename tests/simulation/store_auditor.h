@@ -27,8 +27,11 @@ class StoreAuditor {
   [[nodiscard]] bool is_due_expiry(Position position) const;
   // Those of the first checkpoint that knew `lease`. Null until there is one.
   [[nodiscard]] const std::set<PackId>* find_exported_packs(LeaseId lease) const;
-  // Describes an object or space that the collector has yet to reclaim.
-  [[nodiscard]] std::optional<std::string> find_garbage() const;
+  // Of the primary of the term before the root's.
+  [[nodiscard]] const std::string& get_predecessor_address() const { return predecessor_address_; }
+  // Describes an object or space that the collector has yet to reclaim. While its predecessor is down, a primary may
+  // cut an idle log for good, so that some metadata is always within its retention time.
+  [[nodiscard]] std::optional<std::string> find_garbage(bool is_predecessor_down) const;
 
  private:
   void observe_change(const std::string& key, const SharedBytes& previous, const SharedBytes& current);
@@ -55,6 +58,8 @@ class StoreAuditor {
   std::vector<Position> checkpoint_positions_{0};  // By id.
   std::set<std::string> referenced_keys_;
   std::map<std::string, TimePoint> release_times_;
+  std::string predecessor_address_;
+  TimePoint last_checkpoint_time_;
   TimePoint last_write_checkpoint_time_;  // When the checkpoint's position last advanced.
 };
 
