@@ -40,6 +40,22 @@ void fuzz_object(std::string_view payload) {
   for (uint8_t version = 1; version <= get_newest_version<T>(); ++version) fuzz_version<T>(payload, version);
 }
 
+void fuzz_messages(std::string_view payload) {
+  for (const auto& types : {FollowerMessages::list_types(), PrimaryMessages::list_types(), {Subscribe::kType}}) {
+    for (const MessageType type : types) {
+      std::string bytes = begin_envelope(static_cast<ObjectType>(type)).append(payload);
+      finish_envelope(bytes);
+      const auto use_message = []<typename Message>(const Message& message) {
+        const SharedBytes encoded = encode_message(message);
+        FSTORE_CHECK(*encode_message(decode_message<Message>(*encoded).value()) == *encoded);
+      };
+      static_cast<void>(MessageSet<Subscribe>::dispatch_message(bytes, use_message));
+      static_cast<void>(FollowerMessages::dispatch_message(bytes, use_message));
+      static_cast<void>(PrimaryMessages::dispatch_message(bytes, use_message));
+    }
+  }
+}
+
 template <typename... Types>
 void fuzz_input(std::string_view input) {
   (fuzz_object<Types>(input), ...);
@@ -52,8 +68,8 @@ void fuzz_input(std::string_view input) {
 }  // namespace
 
 extern "C" int LLVMFuzzerTestOneInput(const char* data, size_t size) {
-  fuzz_input<Root, Segment, Seal, Manifest, PageList, PackDirectory, Subscribe, Heartbeat, Probe, ProbeReply>(
-      {data, size});
+  fuzz_input<Root, Segment, Seal, Manifest, PageList, PackDirectory>({data, size});
+  fuzz_messages({data, size});
   return 0;
 }
 

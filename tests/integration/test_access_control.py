@@ -41,6 +41,8 @@ WRITES = [
 PRIVILEGED_COMMANDS = [
     ["PROMOTE"],
     ["REPLICATE"],
+    ["IDENTIFY"],
+    ["IDENTIFY", 0],
     ["IMPORT.BEGIN"],
     ["IMPORT.RENEW", 1],
     ["IMPORT.COMMIT", 1, "tables"],
@@ -167,7 +169,7 @@ def test_privileged_commands_need_their_own_rights(shared, port):
 def test_info_shows_no_counts_without_the_monitor_right(shared, port):
     client = shared.connect(port, "shop1")
     public_fields = "fstore_version role state warm primary_address applied_position checkpoint_id staleness_ms"
-    assert set(client.get_info()) == set(public_fields.split())
+    assert set(client.get_info()) == {*public_fields.split(), "primary_id", "database_id"}
     assert b"table_count" not in client.call("INFO", "everything") + client.call("INFO", "snapshot")
     assert shared.connect(port, "admin").get_info()["table_count"] == len(TABLES)
 

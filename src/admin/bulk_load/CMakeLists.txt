@@ -1,1 +1,1 @@
-fstore_add_library(bulk_load fstore_client fstore_metadata fstore_object_store fstore_table)
+fstore_add_library(bulk_load fstore_admin_client fstore_object_store fstore_table)

@@ -8,12 +8,14 @@
 #include <thread>
 
 #include "runtime/client/blocking_client.h"
+#include "storage/format/lease.h"
 #include "storage/metadata/stored_objects.h"
 
 namespace fstore {
 namespace {
 
 constexpr Duration kMaxRetryDelay = 500ms;
+constexpr Duration kRootPollInterval = 20ms;
 constexpr Duration kWarningInterval = 5s;
 constexpr Duration kReplyTimeout = 15s;  // Above the default --write-timeout of a node.
 constexpr std::array<std::string_view, 6> kTransientErrorCodes = {"READONLY",      "LOADING", "UNAVAILABLE",
@@ -31,6 +33,21 @@ PrimaryReply copy_reply(client::Reply reply) {
   return copy;
 }
 
+Result<std::vector<PrimaryReply>> exchange_commands(client::BlockingClient& connection, std::string_view commands,
+                                                    size_t reply_count) {
+  std::vector<PrimaryReply> replies;
+  std::string refusal;
+  FSTORE_RETURN_IF_ERROR(connection.execute_commands(commands, reply_count, [&](client::Reply reply) {
+    replies.push_back(copy_reply(reply));
+    if (std::ranges::count(kTransientErrorCodes, client::get_error_code(reply)) > 0) refusal = reply[0].text;
+  }));
+  if (refusal.empty()) return replies;
+  return make_error(ErrorCode::kUnavailable, "{} replied {}", connection.get_address(), refusal);
+}
+
+// The message of `error` starts with an address.
+Error name_primary(const Error& error) { return {error.code, "the primary at " + error.message}; }
+
 }  // namespace
 
 Result<std::unique_ptr<DatabaseClient>> DatabaseClient::open(const DatabaseClientOptions& options,
@@ -39,6 +56,7 @@ Result<std::unique_ptr<DatabaseClient>> DatabaseClient::open(const DatabaseClien
   Result<std::unique_ptr<ObjectStore>> store = open_s3_store(options.store);
   FSTORE_RETURN_IF_ERROR(store);
   database->store_ = std::move(*store);
+  database->verifier_.emplace(database->runner_, *database->store_, options.access);
   const Result<Root> root = database->read_root();
   if (has_error_code(root, ErrorCode::kNotFound)) {
     return make_error(ErrorCode::kNotFound, "{} holds no database; a primary creates one", options.store.url);
@@ -67,7 +85,10 @@ Status DatabaseClient::wait_for_retry(RetryState& state, const Error& error) {
 }
 
 Result<Root> DatabaseClient::read_root_once() {
-  return run_task(read_object<Root>(*store_, {std::string(kRootKey), {}, Priority::kControl}));
+  Result<Root> root = run_task(read_object<Root>(*store_, {std::string(kRootKey), {}, Priority::kControl}));
+  if (!root || database_id_ == 0 || root->database_id == database_id_) return root;
+  return make_error(ErrorCode::kCorrupt, "database {:016x} has replaced database {:016x} in {}", root->database_id,
+                    database_id_, options_.store.url);
 }
 
 Result<Root> DatabaseClient::read_root() {
@@ -79,24 +100,57 @@ Result<std::vector<PrimaryReply>> DatabaseClient::call_primary(std::string_view 
 }
 
 Result<std::vector<PrimaryReply>> DatabaseClient::call_primary_once(std::string_view commands, size_t reply_count) {
+  Result<client::BlockingClient> connection = connect_to_primary();
+  FSTORE_RETURN_IF_ERROR(connection);
+  return exchange_commands(*connection, commands, reply_count).map_error(name_primary);
+}
+
+Result<std::string> DatabaseClient::find_primary_address() {
+  return retry_request([&] { return connect_to_primary().map(&client::BlockingClient::get_address); });
+}
+
+Result<client::BlockingClient> DatabaseClient::connect_to_primary() {
   const Result<Root> root = read_root_once();
   FSTORE_RETURN_IF_ERROR(root);
   if (root->primary_address.empty()) return make_error(ErrorCode::kUnavailable, "the database has no primary yet");
-  std::vector<PrimaryReply> replies;
-  std::string refusal;
-  const auto handle_reply = [&](client::Reply reply) {
-    replies.push_back(copy_reply(reply));
-    if (std::ranges::count(kTransientErrorCodes, client::get_error_code(reply)) > 0) refusal = reply[0].text;
-  };
   Result<client::BlockingClient> connection =
       client::BlockingClient::connect(root->primary_address, kReplyTimeout, options_.connector);
-  const Status status = connection ? connection->execute_commands(commands, reply_count, handle_reply)
-                                   : tl::unexpected(connection.error());
-  if (!status) return make_error(status.error().code, "the primary at {}", status.error().message);
-  if (!refusal.empty()) {
-    return make_error(ErrorCode::kUnavailable, "the primary at {} replied {}", root->primary_address, refusal);
+  Result<bool> is_same_store = connection.and_then([&](auto& node) { return verifier_->verify_node(node); });
+  if (has_error_code(is_same_store, ErrorCode::kUnsupported)) is_same_store = verify_by_lease(*connection, *root);
+  FSTORE_RETURN_IF_ERROR(is_same_store.map_error(name_primary));
+  if (*is_same_store) return connection;
+  // A failover may replace the address.
+  return make_error(ErrorCode::kUnavailable,
+                    "{} has no running primary: the node at {} uses another store, so the prefix is a copy or the "
+                    "address was reused",
+                    options_.store.url, root->primary_address);
+}
+
+// Version 0.1.0 knows no challenge, but it writes a checkpoint for each new lease. This one expires at once.
+Result<bool> DatabaseClient::verify_by_lease(client::BlockingClient& connection, const Root& earlier_root) {
+  std::string command;
+  client::append_command(command,
+                         {options_.access == StoreAccess::kWrite ? "IMPORT.BEGIN" : "EXPORT.BEGIN", "LEASE", "1"});
+  const Result<std::vector<PrimaryReply>> replies = exchange_commands(connection, command, 1);
+  FSTORE_RETURN_IF_ERROR(replies);
+  const PrimaryReply& reply = replies->front();
+  if (reply.integers.size() != 2) {
+    return make_error(ErrorCode::kInvalidArgument, "{} replied {}", connection.get_address(), reply.error);
   }
-  return replies;
+  const Position position = reply.integers[0];
+  const TableId first_table = get_first_import_table(static_cast<LeaseId>(reply.integers[1]));
+  const LogPoint& earlier = earlier_root.checkpoint.point;
+  if (earlier.position >= position || earlier.next_table_id > first_table) return false;
+  for (const TimePoint deadline = BootClock::now() + std::min(kReplyTimeout, options_.retry_timeout);
+       BootClock::now() < deadline; std::this_thread::sleep_for(kRootPollInterval)) {
+    FSTORE_RETURN_IF_ERROR(check_interrupt());
+    const Result<Root> root = read_root_once();
+    FSTORE_RETURN_IF_ERROR(root);
+    if (root->term != earlier_root.term) break;
+    if (root->checkpoint.point.position >= position) return root->checkpoint.point.next_table_id > first_table;
+  }
+  return make_error(ErrorCode::kUnavailable, "{} has written no checkpoint to {}, so it may use another store",
+                    connection.get_address(), options_.store.url);
 }
 
 }  // namespace fstore

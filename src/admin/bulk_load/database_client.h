@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "runtime/base/task_runner.h"
+#include "admin/client/node_verifier.h"
 #include "runtime/client/connector.h"
 #include "storage/format/root.h"
 #include "storage/object_store/s3_client.h"
@@ -18,6 +18,7 @@ struct DatabaseClientOptions {
   S3Options store;
   client::Connector connector;
   Duration retry_timeout = 2min;  // For one request to the store or the primary.
+  StoreAccess access = StoreAccess::kWrite;
 };
 
 // A reply with its arrays flattened.
@@ -27,7 +28,8 @@ struct PrimaryReply {
   std::vector<std::string> strings;
 };
 
-// Blocking access to a database's store and to whichever node is its primary, for tools. Thread-safe.
+// Blocking access to a database's store and to whichever node is its primary, for tools. A node gets commands only
+// after it has proven that it uses the same store. Thread-safe.
 class DatabaseClient {
  public:
   // Fails unless the store holds a database. Once `is_interrupted` is set, failed requests are no longer retried.
@@ -39,6 +41,7 @@ class DatabaseClient {
   // Has the stored format that the database had when it was opened.
   [[nodiscard]] TableLayout get_table_layout() const { return {.format = stored_format_}; }
   [[nodiscard]] const std::atomic<bool>& get_interrupt_flag() const { return is_interrupted_; }
+  [[nodiscard]] Duration get_retry_timeout() const { return options_.retry_timeout; }
   [[nodiscard]] Status check_interrupt() const;
 
   template <typename T>
@@ -64,6 +67,7 @@ class DatabaseClient {
   }
 
   Result<Root> read_root();
+  Result<std::string> find_primary_address();
 
   // Sends encoded `commands` as one pipeline. All are sent again, to the current primary, after a lost connection or
   // a transient refusal, so they may execute more than once. Other error replies are returned as replies.
@@ -88,6 +92,8 @@ class DatabaseClient {
   // Fails if there is to be no retry.
   Status wait_for_retry(RetryState& state, const Error& error);
   Result<Root> read_root_once();
+  Result<client::BlockingClient> connect_to_primary();
+  Result<bool> verify_by_lease(client::BlockingClient& connection, const Root& earlier_root);
 
   DatabaseClientOptions options_;
   const std::atomic<bool>& is_interrupted_;
@@ -96,6 +102,7 @@ class DatabaseClient {
   StoredFormat stored_format_ = StoredFormat::k1;
   TaskRunner runner_{"database-client"};
   std::unique_ptr<ObjectStore> store_;  // Its threads post to `runner_`.
+  std::optional<NodeVerifier> verifier_;
 };
 
 }  // namespace fstore

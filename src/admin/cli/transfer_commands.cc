@@ -189,6 +189,7 @@ void add_export_command(CLI::App& app, int& exit_code) {
   command.callback([arguments, format, &exit_code] {
     const std::optional<FileFormat> implied_format = transfer::find_format_by_extension(arguments->options.output_path);
     if (format->count() == 0 && implied_format) arguments->options.format = *implied_format;
+    arguments->connection.database.access = StoreAccess::kRead;
     exit_code = run_with_database(arguments->connection,
                                   [&](DatabaseClient& database) { return run_export(database, arguments->options); });
   });

@@ -28,6 +28,25 @@ void remove_aliases(std::map<std::string, NodeSample>& nodes) {
   });
 }
 
+bool has_database_id(const NodeSample& node, const Root& root) {
+  return node.get_text("database_id") == fmt::format("{:016x}", root.database_id);
+}
+
+// Discards what a primary that uses another store and its followers have reported.
+void discard_copies(std::map<std::string, NodeSample>& nodes) {
+  std::set<std::string> primary_ids;
+  for (const auto& [address, node] : nodes) {
+    if (node.uses_same_store == false) primary_ids.insert(node.get_text("primary_id").value_or(""));
+  }
+  primary_ids.erase("");
+  for (auto& [address, node] : nodes) {
+    if (node.uses_same_store != false && !primary_ids.contains(node.get_text("primary_id").value_or(""))) continue;
+    node.info =
+        make_error(ErrorCode::kPreconditionFailed,
+                   "{} serves another database: it uses another store, of which this one may be a copy", address);
+  }
+}
+
 }  // namespace
 
 std::optional<std::string> NodeSample::get_text(std::string_view name) const {
@@ -65,24 +84,39 @@ ClusterSample ClusterProber::take_sample() {
     for (const std::string& address : std::exchange(addresses, {})) {
       if (address.empty() || sample.nodes.contains(address) || sample.nodes.size() + probes.size() == kMaxNodeCount)
         continue;
-      probes.emplace(address, std::async(std::launch::async, &ClusterProber::probe_node, this, address));
+      probes.emplace(address,
+                     std::async(std::launch::async, &ClusterProber::probe_node, this, address, std::cref(sample.root)));
     }
     for (auto& [address, probe] : probes) {
       const NodeSample& node = sample.nodes.emplace(address, probe.get()).first->second;
       if (node.info) last_answer_times_[address] = node.time;
-      const bool is_foreign =
-          sample.root && node.get_text("database_id") != fmt::format("{:016x}", sample.root->database_id);
+      const bool is_foreign = sample.root && (!has_database_id(node, *sample.root) || node.uses_same_store == false);
       if (!is_foreign) addresses.merge(list_named_addresses(node));
     }
   }
   remove_aliases(sample.nodes);
+  discard_copies(sample.nodes);
   return sample;
 }
 
-NodeSample ClusterProber::probe_node(const std::string& address) const {
+NodeSample ClusterProber::probe_node(const std::string& address, const Result<Root>& root) {
   Result<client::BlockingClient> connection = client::BlockingClient::connect(address, timeout_, connector_);
-  Result<client::InfoFields> info = connection.and_then(&client::BlockingClient::fetch_info);
-  return {std::move(info), BootClock::now()};
+  NodeSample node{connection.and_then(&client::BlockingClient::fetch_info), BootClock::now()};
+  if (root && has_database_id(node, *root) &&
+      (address == root->primary_address || node.get_text("role") == "primary")) {
+    node.uses_same_store = verify_primary(*connection, node);
+  }
+  return node;
+}
+
+Result<bool> ClusterProber::verify_primary(client::BlockingClient& connection, const NodeSample& node) {
+  Result<bool> uses_same_store = verifier_.verify_node(connection);
+  if (!has_error_code(uses_same_store, ErrorCode::kUnsupported)) return uses_same_store;
+  // Version 0.1.0 knows no challenge. It can only be found to be ahead of this store.
+  return runner_.run_task(inspect::read_root(store_)).map([&](const Root& root) {
+    return node.get_number("term") <= root.term &&
+           node.get_number("checkpoint_id") <= static_cast<int64_t>(root.checkpoint.id);
+  });
 }
 
 }  // namespace fstore::monitoring

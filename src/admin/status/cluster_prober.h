@@ -5,16 +5,16 @@
 #include <string>
 #include <vector>
 
-#include "runtime/base/task_runner.h"
-#include "runtime/client/blocking_client.h"
+#include "admin/client/node_verifier.h"
 #include "storage/format/root.h"
 #include "storage/object_store/object_store.h"
 
 namespace fstore::monitoring {
 
 struct NodeSample {
-  Result<client::InfoFields> info;
+  Result<client::InfoFields> info;  // kPreconditionFailed if the node serves another copy of the database.
   TimePoint time;
+  Result<bool> uses_same_store = true;  // Only primaries are tested; they vouch for their followers.
 
   // Both return nothing if the node did not answer, or lacks the field.
   [[nodiscard]] std::optional<std::string> get_text(std::string_view name) const;
@@ -39,18 +39,21 @@ class ClusterProber {
         store_(store),
         connector_(std::move(connector)),
         fixed_addresses_(addresses.begin(), addresses.end()),
-        timeout_(timeout) {}
+        timeout_(timeout),
+        verifier_(runner, store, StoreAccess::kRead) {}
 
   ClusterSample take_sample();
 
  private:
-  [[nodiscard]] NodeSample probe_node(const std::string& address) const;
+  NodeSample probe_node(const std::string& address, const Result<Root>& root);
+  Result<bool> verify_primary(client::BlockingClient& connection, const NodeSample& node);
 
   TaskRunner& runner_;
   ObjectStore& store_;
   client::Connector connector_;
   std::set<std::string> fixed_addresses_;
   Duration timeout_;
+  NodeVerifier verifier_;
   std::map<std::string, TimePoint> last_answer_times_;
 };
 

@@ -67,10 +67,11 @@ class Interval {
 };
 
 bool is_access_denied(const NodeSample& node) {
-  return has_error_code(node.info, ErrorCode::kPermissionDenied) || (node.info && !node.get_text("database_id"));
+  return has_error_code(node.info, ErrorCode::kPermissionDenied) || (node.info && !node.get_text("term"));
 }
 
 std::string get_state(const NodeSample& node) {
+  if (has_error_code(node.info, ErrorCode::kPreconditionFailed)) return "foreign";
   if (!node.info) return is_access_denied(node) ? "denied" : "unreachable";
   if (node.get_text("state") != "serving") return "recovering";
   if (node.get_number("warm") == 0) return "prewarming";
@@ -170,6 +171,7 @@ class StatusBuilder {
     if (!node.info) return add_problem("{}", node.info.error().message);
     if (is_access_denied(node)) return add_problem("{}: this user lacks the right 'monitor'", address);
     if (is_foreign(node)) return add_problem("{} serves another database", address);
+    if (!node.uses_same_store) add_problem("{}", node.uses_same_store.error().message);
     if (const std::string state = get_state(node); state != "serving") add_problem("{} is {}", address, state);
     if (address != primary_address_ && node.get_text("role") == "primary") {
       add_problem("{} still acts as the primary of an earlier term", address);

@@ -80,7 +80,7 @@ bool GarbageCollector::is_garbage(const ObjectSummary& object) const {
     if (name->term > root_.term || (name->term == root_.term && name->id > root_.checkpoint.id)) return false;
     return !root_.retains_checkpoint(name->id) || root_.get_checkpoint_name(name->id).term != name->term;
   }
-  return false;
+  return object.key.starts_with(kChallengeKeyPrefix);
 }
 
 void GarbageCollector::schedule_deletion(std::string key) {
@@ -91,6 +91,7 @@ Task<> GarbageCollector::find_garbage() {
   for (int sweeps_until_pack_listing = 0;; --sweeps_until_pack_listing) {
     Status status = co_await sweep_prefix("log/");
     if (status) status = co_await sweep_prefix("checkpoints/");
+    if (status) status = co_await sweep_prefix(std::string(kChallengeKeyPrefix));
     for (const std::string& prefix : std::exchange(closed_import_prefixes_, {})) {
       if (status) status = co_await sweep_prefix(prefix);
       if (!status) closed_import_prefixes_.push_back(prefix);

@@ -46,6 +46,9 @@ Node::Node(NodeOptions options, const NodeEnvironment& environment)
       prewarmer_(engine_, environment.store, fetcher_),
       hot_set_saver_(engine_, environment.store, cache_, is_primary_, ~options_.random_seed),
       tailer_(replica_),
+      responder_(environment.store, random_()),
+      primary_verifier_(replica_, responder_.get_node_id(), options_.role != StartupRole::kFollower,
+                        options_.min_retention, random_()),
       first_contact_timeout_(options_.failover_timeout) {}
 
 void Node::start() {
@@ -83,11 +86,15 @@ Task<> Node::run_roles() {
   std::optional<Root> new_root;
   if (starts_as_primary) new_root = {.database_id = random_(), .stored_format = options_.new_database_format};
   co_await open_database(environment_.store, roots_, errors_, std::move(new_root));
+  initial_term_ = roots_.get_newest_root()->term;
   bool takes_over_at_once = starts_as_primary;
   if (starts_as_primary) takes_over_at_once = co_await is_recorded_primary_absent();
   while (true) {
     if (!std::exchange(takes_over_at_once, false)) {
-      if (!follower_) follower_.emplace(replica_, environment_.transport, tailer_, options_.advertise_address);
+      if (!follower_) {
+        follower_.emplace(replica_, environment_.transport, tailer_, primary_verifier_,
+                          SubscriberInfo{options_.advertise_address, responder_.get_node_id(), kNewestStoredFormat});
+      }
       co_await wait_for_takeover_reason(*follower_);
     }
     Result<Leadership> leadership = co_await acquire_leadership();
@@ -115,6 +122,11 @@ Task<> Node::wait_for_takeover_reason(const Follower& follower) {
     if (is_draining_) continue;
     if (promotion_request_count_ > 0) co_return;
     if (options_.role == StartupRole::kFollower) continue;
+    // As if the recorded primary had not answered at the start.
+    if (options_.role == StartupRole::kPrimary && roots_.get_newest_root()->term == initial_term_ &&
+        primary_verifier_.get_identity() == PrimaryIdentity::kForeign) {
+      co_return;
+    }
     const PrimaryContact& contact = follower.get_primary_contact();
     if (contact.is_connected) first_contact_timeout_ = options_.failover_timeout;
     if (detector.has_primary_failed(contact)) co_return;
@@ -129,7 +141,7 @@ Task<Result<Leadership>> Node::acquire_leadership() {
     co_return make_error(ErrorCode::kPreconditionFailed, "{} took over first", current->root.primary_address);
   }
   spdlog::info("taking over from term {}", current->root.term);
-  publisher_.emplace(replica_, current->root.term + 1);
+  publisher_.emplace(replica_, responder_, current->root.term + 1);
   TaskGroup collection;
   collection.spawn(collect_garbage_when_store_is_full({environment_.store, errors_, roots_, fetcher_, engine_},
                                                       options_.primary.checkpoint.retention));
@@ -143,6 +155,7 @@ Task<Result<Leadership>> Node::acquire_leadership() {
 Task<> Node::serve_as_primary(Leadership leadership) {
   follower_.reset();
   const Term term = leadership.root.root.term;
+  primary_verifier_.begin_own_term(term);
   is_primary_ = true;
   engine_.certify_freshness(leadership.log_end.get_freshness());
   errors_.mark_started();
@@ -151,7 +164,7 @@ Task<> Node::serve_as_primary(Leadership leadership) {
       options_.memory_cache_bytes / kRewriteMemoryDivisor / options.checkpoint.pack_bytes;
   options.checkpoint.backlog_limit_bytes =
       std::min(options.checkpoint.backlog_limit_bytes, options.overlay_limit_bytes);
-  // The rival that caused the backoff has not been reachable since, and sees signs of life only in the store.
+  // The other candidate that caused the backoff has not been reachable since, and sees signs of life only in the store.
   if (first_contact_timeout_ > options_.failover_timeout) options.keepalive_interval = options_.failover_timeout;
   Primary& primary = primary_.emplace(replica_, options, leadership, *publisher_, environment_.checkpoint, random_());
   role_changed_.notify_all();
@@ -178,10 +191,16 @@ NodeStatus Node::get_status() const {
   NodeStatus status{.is_primary = is_primary_,
                     .is_warm = prewarmer_.is_warm(),
                     .last_store_error = errors_.get_recent_error(environment_.control.get_time()),
-                    .store_traffic = environment_.store.get_traffic()};
+                    .store_traffic = environment_.store.get_traffic(),
+                    .node_id = responder_.get_node_id()};
   if (const std::shared_ptr<const Root> root = roots_.get_newest_root()) {
     status.term = root->term;
-    status.primary_address = root->primary_address;
+    status.recorded_primary_address = root->primary_address;
+    if (const std::optional<NodeId> primary_id = primary_verifier_.find_confirmed_primary(root->term)) {
+      status.primary_address = root->primary_address;
+      status.primary_id = *primary_id;
+    }
+    status.stored_format = root->stored_format;
     status.database_id = root->database_id;
     status.newest_checkpoint_id = root->checkpoint.id;
   }
@@ -202,23 +221,27 @@ Future<WriteResult> Node::submit_write(ClientId client, Transaction transaction)
   return future;
 }
 
-// A primary that met its successor's seal learns that node's address only from the next read of the root.
 Task<> Node::refuse_write(Promise<WriteResult> promise) {
   const TimePoint deadline = get_current_time() + std::min(kSuccessorTimeout, options_.primary.write_timeout / 2);
-  for (Signal& changed = roots_.get_change_signal();
-       lost_term_count_ > 0 && !primary_ && get_current_time() < deadline;) {
-    const uint64_t generation = changed.get_generation();
-    if (roots_.get_newest_root()->primary_address != options_.advertise_address) break;
-    co_await changed.wait_for_change(generation, deadline);
+  while (is_primary_about_to_be_known() && get_current_time() < deadline) {
+    co_await primary_verifier_.get_change_signal().wait(deadline);
   }
   promise.set_value(get_write_refusal());
+}
+
+bool Node::is_primary_about_to_be_known() const {
+  if (!follower_) return false;
+  const std::shared_ptr<const Root> root = roots_.get_newest_root();
+  // A primary that met its successor's seal learns that node's address only from the next read of the root.
+  if (root->primary_address == options_.advertise_address) return lost_term_count_ > 0;
+  return root->term > 0 && primary_verifier_.is_pending(root->term);
 }
 
 WriteResult Node::get_write_refusal() const {
   using Outcome = WriteResult::Outcome;
   const NodeStatus status = get_status();
   if (primary_ && is_draining_) return {Outcome::kUnavailable, 0, "the primary is shutting down"};
-  if (!status.primary_address.empty() && status.primary_address != options_.advertise_address && follower_) {
+  if (status.term > 0 && status.recorded_primary_address != options_.advertise_address && follower_) {
     return {Outcome::kReadOnly, 0, status.primary_address};
   }
   if (engine_.get_readable_snapshot() == nullptr) return {Outcome::kLoading, 0, status.last_store_error};
@@ -244,10 +267,20 @@ Task<> Node::wait_for_promotion(Promise<Status> promise) {
   if (primary_) co_return promise.set_value({});
   if (has_lost()) {
     co_return promise.set_value(
-        make_error(ErrorCode::kUnavailable, "{} took over at the same time", get_status().primary_address));
+        make_error(ErrorCode::kUnavailable, "{} took over at the same time", get_status().recorded_primary_address));
   }
   promise.set_value(make_error(ErrorCode::kUnavailable, "timeout after {} ms; the takeover may still complete",
                                to_milliseconds(kPromotionTimeout)));
+}
+
+Future<ChallengeResponse> Node::answer_challenge(Challenge challenge) {
+  const Promise<ChallengeResponse> promise;
+  environment_.control.post([this, challenge, promise] { control_tasks_.spawn(run_challenge(challenge, promise)); });
+  return promise.get_future();
+}
+
+Task<> Node::run_challenge(Challenge challenge, Promise<ChallengeResponse> promise) {
+  promise.set_value(co_await responder_.answer_challenge(challenge));
 }
 
 Future<Status> Node::drain() {
@@ -266,8 +299,8 @@ void Node::accept_subscriber(std::unique_ptr<Channel> channel) {
   if (publisher_) publisher_->add_subscriber(std::move(channel));
 }
 
-std::vector<std::string> Node::list_subscribers() const {
-  return publisher_ ? publisher_->list_subscribers() : std::vector<std::string>();
+std::vector<SubscriberInfo> Node::list_subscribers() const {
+  return publisher_ ? publisher_->list_subscribers() : std::vector<SubscriberInfo>();
 }
 
 }  // namespace fstore

@@ -19,7 +19,7 @@ namespace fstore {
 enum class StartupRole : uint8_t {
   kFollower,            // Never becomes the primary.
   kPromotableFollower,  // Takes over when the primary fails, or on request.
-  kPrimary,             // Also creates the database, and takes over at once if the recorded primary does not answer.
+  kPrimary,             // Also creates the database, and takes over at once unless the recorded primary is running.
 };
 
 struct NodeOptions {
@@ -67,9 +67,10 @@ class Node final : public NodeApi {
   void request_freshness(TimePoint time) override { freshness_.request_proof(time); }
   Future<WriteResult> submit_write(ClientId client, Transaction transaction) override;
   Future<Status> promote() override;
+  Future<ChallengeResponse> answer_challenge(Challenge challenge) override;
   Executor& get_control_executor() override { return environment_.control; }
   void accept_subscriber(std::unique_ptr<Channel> channel) override;
-  [[nodiscard]] std::vector<std::string> list_subscribers() const override;
+  [[nodiscard]] std::vector<SubscriberInfo> list_subscribers() const override;
 
  private:
   Task<> run_roles();
@@ -81,9 +82,11 @@ class Node final : public NodeApi {
   void yield_to_successor();
   Task<> wait_for_promotion(Promise<Status> promise);
   Task<> wait_for_write_replies(Promise<Status> promise);
+  Task<> run_challenge(Challenge challenge, Promise<ChallengeResponse> promise);
   Task<> reclaim_memory();
   Task<> sweep_cache();
   Task<> refuse_write(Promise<WriteResult> promise);
+  [[nodiscard]] bool is_primary_about_to_be_known() const;
   [[nodiscard]] WriteResult get_write_refusal() const;
 
   NodeOptions options_;
@@ -104,10 +107,13 @@ class Node final : public NodeApi {
 
   // Used on the control executor.
   LogTailer tailer_;
+  ChallengeResponder responder_;
+  PrimaryVerifier primary_verifier_;
   std::optional<Follower> follower_;
   std::optional<LogPublisher> publisher_;
   std::optional<Primary> primary_;
   size_t promotion_request_count_ = 0;
+  Term initial_term_ = 0;
   uint64_t lost_term_count_ = 0;
   bool is_draining_ = false;
   Duration first_contact_timeout_;

@@ -6,6 +6,7 @@
 
 #include "cache/fetch/page_fetcher.h"
 #include "cluster/primary/write.h"
+#include "cluster/replication/subscriber_info.h"
 #include "cluster/replication/transport.h"
 #include "engine/core/engine.h"
 #include "runtime/base/future.h"
@@ -17,11 +18,15 @@ struct NodeStatus {
   bool is_primary = false;
   bool is_warm = false;
   Term term = 0;
-  std::string primary_address;   // Empty while unknown.
+  std::string primary_address;   // Empty unless the node at that address is known to be this database's.
   std::string last_store_error;  // Empty while the node reaches the store.
   StoreTraffic store_traffic;
   uint64_t database_id = 0;
-  uint64_t newest_checkpoint_id = 0;  // Published, but not necessarily adopted.
+  uint64_t newest_checkpoint_id = 0;     // Published, but not necessarily adopted.
+  std::string recorded_primary_address;  // In the root. Another database may be using it.
+  StoredFormat stored_format = StoredFormat::k1;
+  NodeId node_id = 0;
+  NodeId primary_id = 0;  // Of the node at `primary_address`, or 0.
 };
 
 // What client sessions use of a node. Thread-safe, except where noted.
@@ -42,12 +47,13 @@ class NodeApi {
   virtual Future<WriteResult> submit_write(ClientId client, Transaction transaction) = 0;
   // Completes when this node is the primary, or the attempt has failed.
   virtual Future<Status> promote() = 0;
+  virtual Future<ChallengeResponse> answer_challenge(Challenge challenge) = 0;
 
   virtual Executor& get_control_executor() = 0;
   // Called on the control executor.
   virtual void accept_subscriber(std::unique_ptr<Channel> channel) = 0;
-  // Called on the control executor. Returns their advertised addresses.
-  [[nodiscard]] virtual std::vector<std::string> list_subscribers() const { return {}; }
+  // Called on the control executor.
+  [[nodiscard]] virtual std::vector<SubscriberInfo> list_subscribers() const { return {}; }
 };
 
 }  // namespace fstore

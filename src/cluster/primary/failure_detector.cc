@@ -8,7 +8,9 @@
 namespace fstore {
 namespace {
 constexpr int kStoreSilenceFactor = 3;
-constexpr int kRefusalFactor = 30;
+// A process that refuses this node, or cannot be verified, postpones a takeover for this many timeouts. The wait is
+// finite because it may belong to another database.
+constexpr int kUnverifiedFactor = 30;
 // Writes go on meanwhile, so this is long, but shorter than the time in which the shop workload fills the overlay.
 constexpr int kUploadStallFactor = 10;
 constexpr Term kMaxUploadStallDoublingCount = 5;
@@ -42,12 +44,13 @@ bool FailureDetector::has_primary_failed(const PrimaryContact& contact) {
   const TimePoint proof_time = snapshot->freshness.servable.time;
   if (now - proof_time > timeout_) store_failure_time_ = now;
 
-  const bool has_heard_primary = contact.heartbeat.term >= root->term && contact.heartbeat_time != kDistantPast;
+  const bool has_heard_primary = contact.heartbeat.term >= root->term && contact.heartbeat_time != kDistantPast &&
+                                 contact.heartbeat_time - std::max(progress_time_, contact.confirmed_heartbeat_time) <
+                                     kUnverifiedFactor * timeout_;
   const TimePoint alive_time = has_heard_primary ? std::max(progress_time_, contact.heartbeat_time) : progress_time_;
   const Duration timeout = has_heard_primary ? timeout_ : first_contact_timeout_;
-  // A primary that refuses this node is running, and would be refused in turn and take over again. The wait is finite
-  // because another process may have got its address.
-  if (now - contact.refusal_time < timeout_ && now - alive_time < kRefusalFactor * timeout_) return false;
+  // A primary that refuses this node is running, and would be refused in turn and take over again.
+  if (now - contact.refusal_time < timeout_ && now - alive_time < kUnverifiedFactor * timeout_) return false;
   // The proof shows that this node is caught up, and that the log really stood still.
   if (now - alive_time >= timeout) return proof_time >= alive_time + timeout / 2;
 

@@ -17,13 +17,10 @@ uint64_t get_age_ms(TimePoint time) { return std::max<int64_t>(0, to_millisecond
 
 }  // namespace
 
-bool LogPublisher::Subscriber::has_room() const { return channel->get_unsent_bytes() < kMaxUnsentBytes; }
+bool LogPublisher::Subscriber::has_capacity() const { return channel->get_unsent_bytes() < kMaxUnsentBytes; }
 
-void LogPublisher::Subscriber::send_if_room(SharedBytes message) const {
-  if (has_room()) channel->send_message(std::move(message));
-}
-
-LogPublisher::LogPublisher(const Replica& replica, Term term) : replica_(replica), term_(term) {
+LogPublisher::LogPublisher(const Replica& replica, ChallengeResponder& responder, Term term)
+    : replica_(replica), responder_(responder), term_(term) {
   tasks_.spawn(send_heartbeats());
   tasks_.spawn(send_roots());
 }
@@ -33,13 +30,18 @@ void LogPublisher::add_subscriber(std::unique_ptr<Channel> channel) {
 }
 
 bool LogPublisher::has_subscriber(std::string_view address) const {
-  return std::ranges::any_of(subscribers_, [&](const auto& subscriber) { return subscriber->address == address; });
+  return std::ranges::any_of(subscribers_, [&](const auto& subscriber) {
+    return subscriber->is_streaming() && subscriber->address == address;
+  });
 }
 
-std::vector<std::string> LogPublisher::list_subscribers() const {
-  std::vector<std::string> addresses;
-  for (const auto& subscriber : subscribers_) addresses.push_back(subscriber->address);
-  return addresses;
+std::vector<SubscriberInfo> LogPublisher::list_subscribers() const {
+  std::vector<SubscriberInfo> subscribers;
+  for (const auto& subscriber : subscribers_) {
+    if (!subscriber->is_streaming()) continue;
+    subscribers.push_back({subscriber->address, subscriber->hello.node_id, subscriber->hello.newest_stored_format});
+  }
+  return subscribers;
 }
 
 void LogPublisher::publish_segment(const Segment& segment) {
@@ -57,43 +59,67 @@ void LogPublisher::publish_segment(const Segment& segment) {
 void LogPublisher::announce_operations(size_t operation_count) {
   const Duration busy_time = static_cast<int64_t>(operation_count) * kMaxOperationTime;
   if (busy_time < kHeartbeatInterval) return;
-  const SharedBytes heartbeat = encode_heartbeat(busy_time);
-  for (const auto& subscriber : subscribers_) subscriber->send_if_room(heartbeat);
+  const Heartbeat heartbeat = make_heartbeat(busy_time);
+  for (const auto& subscriber : subscribers_) subscriber->send_message(heartbeat);
 }
 
 Task<> LogPublisher::serve_subscriber(std::unique_ptr<Channel> channel) {
   const Result<SharedBytes> message = co_await channel->receive_message(kSubscriberTimeout);
   if (!message) co_return;
-  const Result<Subscribe> subscribe = decode_object<Subscribe>(**message);
+  const Result<Subscribe> subscribe = decode_message<Subscribe>(**message);
   if (!subscribe || subscribe->database_id != replica_.roots.get_newest_root()->database_id) co_return;
 
-  const auto entry = subscribers_.insert(
-      subscribers_.end(),
-      std::make_shared<Subscriber>(Subscriber{std::move(channel), subscribe->address, subscribe->next_sequence}));
-  (*entry)->send_if_room(encode_heartbeat());
-  send_updates(**entry);
-  co_await receive_probes(*entry);
+  const auto entry = subscribers_.insert(subscribers_.end(), std::make_shared<Subscriber>());
+  Subscriber& subscriber = **entry;
+  subscriber.channel = std::move(channel);
+  subscriber.address = subscribe->address;
+  subscriber.next_sequence = subscribe->next_sequence;
+  if (!subscriber.is_streaming()) {
+    subscriber.channel->send_message(
+        encode_message(Hello{responder_.get_node_id(), kNewestStoredFormat, FollowerMessages::list_types()}));
+  }
+  subscriber.send_message(make_heartbeat());
+  send_updates(subscriber);
+  std::ignore = co_await receive_messages(subscriber);
   subscribers_.erase(entry);
 }
 
-Task<> LogPublisher::receive_probes(std::shared_ptr<Subscriber> subscriber) {
+Task<Status> LogPublisher::receive_messages(Subscriber& subscriber) {
   while (true) {
-    const Result<SharedBytes> message = co_await subscriber->channel->receive_message(kSubscriberTimeout);
-    const Result<Probe> probe = message.and_then([](const SharedBytes& bytes) { return decode_object<Probe>(*bytes); });
-    if (!probe) co_return;
-    if (verifier_ == nullptr) continue;
-    verifier_->answer_probe(*probe, [weak_subscriber = std::weak_ptr(subscriber)](const ProbeReply& reply) {
-      if (const auto receiver = weak_subscriber.lock()) receiver->send_if_room(encode_message(reply));
-    });
+    const Result<SharedBytes> bytes = co_await subscriber.channel->receive_message(kSubscriberTimeout);
+    FSTORE_CO_RETURN_IF_ERROR(bytes);
+    FSTORE_CO_RETURN_IF_ERROR(
+        FollowerMessages::dispatch_message(**bytes, [&](const auto& message) { handle_message(subscriber, message); }));
   }
+}
+
+void LogPublisher::handle_message(Subscriber& subscriber, const ChallengeRequest& request) {
+  if (subscriber.challenge.get_task_count() == 0) subscriber.challenge.spawn(answer_challenge(subscriber, request));
+}
+
+Task<> LogPublisher::answer_challenge(Subscriber& subscriber, Challenge challenge) {
+  subscriber.send_message(ChallengeReply{co_await responder_.answer_challenge(challenge)});
+}
+
+void LogPublisher::handle_message(Subscriber& subscriber, const StartStream& start) {
+  subscriber.next_sequence = start.next_sequence;
+  subscriber.root_version = 0;  // The follower has ignored the roots so far.
+  send_updates(subscriber);
+}
+
+void LogPublisher::handle_message(Subscriber& subscriber, const Probe& probe) {
+  if (verifier_ == nullptr) return;
+  verifier_->answer_probe(probe, [weak_subscriber = subscriber.weak_from_this()](const ProbeReply& reply) {
+    if (const auto receiver = weak_subscriber.lock()) receiver->send_message(reply);
+  });
 }
 
 Task<> LogPublisher::send_heartbeats() {
   while (true) {
     co_await sleep_for(kHeartbeatInterval);
-    const SharedBytes heartbeat = encode_heartbeat();
+    const Heartbeat heartbeat = make_heartbeat();
     for (const auto& subscriber : subscribers_) {
-      subscriber->send_if_room(heartbeat);
+      subscriber->send_message(heartbeat);
       send_updates(*subscriber);
     }
     report_upload_stall();
@@ -103,9 +129,9 @@ Task<> LogPublisher::send_heartbeats() {
 void LogPublisher::report_upload_stall() {
   const std::optional<UploadStall> stall = replica_.errors.find_upload_stall();
   if (!stall || stall->duration < kMinReportedUploadStall) return;
-  const SharedBytes message = encode_message(
-      StalledUpload{term_, static_cast<uint64_t>(to_milliseconds(stall->duration)), stall->byte_count, stall->is_pack});
-  for (const auto& subscriber : subscribers_) subscriber->send_if_room(message);
+  const StalledUpload message{term_, static_cast<uint64_t>(to_milliseconds(stall->duration)), stall->byte_count,
+                              stall->is_pack};
+  for (const auto& subscriber : subscribers_) subscriber->send_message(message);
 }
 
 Task<> LogPublisher::send_roots() {
@@ -116,18 +142,18 @@ Task<> LogPublisher::send_roots() {
   }
 }
 
-SharedBytes LogPublisher::encode_heartbeat(Duration busy_time) const {
+Heartbeat LogPublisher::make_heartbeat(Duration busy_time) const {
   Heartbeat heartbeat{term_, get_age_ms(replica_.roots.get_last_read_time())};
   heartbeat.busy_ms = to_milliseconds(busy_time);
   if (const std::optional<PendingLogWrite> write = writer_ != nullptr ? writer_->get_oldest_write() : pending_seal_) {
     heartbeat.pending_write_ms = get_age_ms(write->start_time);
     heartbeat.pending_write_bytes = write->byte_count;
   }
-  return encode_message(heartbeat);
+  return heartbeat;
 }
 
 void LogPublisher::send_updates(Subscriber& subscriber) {
-  while (subscriber.next_sequence < end_sequence_ && subscriber.has_room()) {
+  while (subscriber.next_sequence < end_sequence_ && subscriber.has_capacity()) {
     // A subscriber that has fallen out of the buffer gets only the newest segment, which shows it the gap.
     if (end_sequence_ - subscriber.next_sequence > recent_segments_.size())
       subscriber.next_sequence = end_sequence_ - 1;
@@ -135,9 +161,9 @@ void LogPublisher::send_updates(Subscriber& subscriber) {
         recent_segments_[recent_segments_.size() - (end_sequence_ - subscriber.next_sequence++)]);
   }
   const std::shared_ptr<const Root> root = replica_.roots.get_newest_root();
-  if (root->version > subscriber.root_version && subscriber.has_room()) {
+  if (root->version > subscriber.root_version && subscriber.has_capacity()) {
     subscriber.root_version = root->version;
-    subscriber.channel->send_message(encode_message(*root));
+    subscriber.channel->send_message(share_bytes(encode_object(*root)));
   }
 }
 

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "cluster/primary/term_verifier.h"
+#include "cluster/replication/subscriber_info.h"
 #include "cluster/replication/transport.h"
 #include "runtime/base/task_group.h"
 
@@ -17,11 +18,12 @@ namespace fstore {
 // out of the buffer it sees a gap and catches up from the store.
 class LogPublisher {
  public:
-  LogPublisher(const Replica& replica, Term term);
+  LogPublisher(const Replica& replica, ChallengeResponder& responder, Term term);
 
   void add_subscriber(std::unique_ptr<Channel> channel);
+  // These two count only subscribers whose stream has started, which excludes those that use a copy of the store.
   [[nodiscard]] bool has_subscriber(std::string_view address) const;
-  [[nodiscard]] std::vector<std::string> list_subscribers() const;
+  [[nodiscard]] std::vector<SubscriberInfo> list_subscribers() const;
   // The seal that the takeover is writing, for the heartbeats.
   std::optional<PendingLogWrite>& get_pending_seal() { return pending_seal_; }
   // Ends the takeover. Probes are ignored until then. Both arguments are destroyed first.
@@ -34,25 +36,38 @@ class LogPublisher {
   void announce_operations(size_t operation_count);
 
  private:
-  struct Subscriber {
+  struct Subscriber : std::enable_shared_from_this<Subscriber> {
     std::unique_ptr<Channel> channel;
     std::string address;
+    Hello hello;
     uint64_t next_sequence = 0;
     uint64_t root_version = 0;
+    TaskGroup challenge;
 
-    [[nodiscard]] bool has_room() const;
-    void send_if_room(SharedBytes message) const;
+    [[nodiscard]] bool is_streaming() const { return next_sequence != Subscribe::kHandshake; }
+    [[nodiscard]] bool has_capacity() const;
+    // Drops the message if the send queue is full, or if the subscriber does not know its type.
+    template <typename Message>
+    void send_message(const Message& message) const {
+      if (has_capacity() && hello.accepts_message(Message::kType)) channel->send_message(encode_message(message));
+    }
   };
 
   Task<> serve_subscriber(std::unique_ptr<Channel> channel);
-  Task<> receive_probes(std::shared_ptr<Subscriber> subscriber);
+  Task<Status> receive_messages(Subscriber& subscriber);
+  static void handle_message(Subscriber& subscriber, const Hello& hello) { subscriber.hello = hello; }
+  void handle_message(Subscriber& subscriber, const ChallengeRequest& request);
+  void handle_message(Subscriber& subscriber, const StartStream& start);
+  void handle_message(Subscriber& subscriber, const Probe& probe);
+  Task<> answer_challenge(Subscriber& subscriber, Challenge challenge);
   Task<> send_heartbeats();
   void report_upload_stall();
   Task<> send_roots();
-  [[nodiscard]] SharedBytes encode_heartbeat(Duration busy_time = {}) const;
+  [[nodiscard]] Heartbeat make_heartbeat(Duration busy_time = {}) const;
   void send_updates(Subscriber& subscriber);
 
   Replica replica_;
+  ChallengeResponder& responder_;
   Term term_;
   std::optional<PendingLogWrite> pending_seal_;
   const LogWriter* writer_ = nullptr;

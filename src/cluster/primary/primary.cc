@@ -43,8 +43,7 @@ Primary::Primary(const Replica& replica, const PrimaryOptions& options, const Le
 Task<> Primary::wait_until_deposed() { co_await deposed_.wait_for_change(0); }
 
 void Primary::step_down() {
-  const std::shared_ptr<const Root> root = replica_.roots.get_newest_root();
-  sequencer_.abort_writes(root->term > term_ ? root->primary_address : "");
+  sequencer_.abort_writes();
   checkpoint_executor_.post([checkpointer = std::move(checkpointer_)]() mutable { checkpointer.reset(); });
 }
 

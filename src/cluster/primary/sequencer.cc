@@ -44,7 +44,8 @@ Sequencer::Sequencer(const Replica& replica, LogWriter& writer, LogPublisher& pu
       write_timeout_(options.write_timeout),
       overlay_limit_bytes_(options.overlay_limit_bytes),
       import_slice_table_count_(options.import_slice_table_count),
-      reader_(replica.reclaimer) {
+      reader_(replica.reclaimer),
+      pack_checker_(replica.store) {
   const std::shared_ptr<const Snapshot> snapshot = replica_.engine.get_snapshot();
   schema_ = {snapshot->names, snapshot->point.next_table_id, replica_.engine.get_leases()};
   tasks_.spawn(run_queue());
@@ -86,7 +87,8 @@ Task<> Sequencer::run_queue() {
         prefetch_conditions(write);
         entry->second.push_back(std::move(write));
       } else if (PageLoader loader(replica_.fetcher, PageLoader::Mode::kReader);
-                 is_large_import(write) || try_sequence(write, loader) != Attempt::kConsumed) {
+                 ImportPackChecker::attaches_packs(write.transaction) || is_large_import(write) ||
+                 try_sequence(write, loader) != Attempt::kConsumed) {
         suspended_[client].push_back(std::move(write));
         tasks_.spawn(run_suspended_client(client));
       }
@@ -98,6 +100,7 @@ Task<> Sequencer::run_suspended_client(ClientId client) {
   for (std::deque<Write>& writes = suspended_.at(client); !writes.empty(); writes.pop_front()) {
     PageLoader loader(replica_.fetcher, PageLoader::Mode::kReader);
     Write& write = writes.front();
+    if (ImportPackChecker::attaches_packs(write.transaction)) co_await check_import_packs(write);
     if (is_large_import(write)) {
       co_await sequence_large_import(write);
       continue;
@@ -122,6 +125,15 @@ Task<> Sequencer::run_suspended_client(ClientId client) {
     }
   }
   suspended_.erase(client);
+}
+
+Task<> Sequencer::check_import_packs(Write& write) {
+  const Status status = co_await pack_checker_.check_packs(write.transaction, write.deadline);
+  if (has_error_code(status, ErrorCode::kNotFound)) {
+    write.missing_packs_error = status.error().message;
+  } else if (!status) {
+    refuse_write(write, status.error().message);
+  }
 }
 
 bool Sequencer::is_large_import(const Write& write) const {
@@ -170,6 +182,10 @@ Sequencer::Attempt Sequencer::try_sequence(Write& write, PageLoader& loader, Imp
                               ? import->finish_validation(schema_, snapshot, loader)
                               : validate_transaction(write.transaction, schema_, uncommitted_rows_, snapshot, loader);
   if (std::holds_alternative<MissingPages>(validation)) return Attempt::kMissingPages;
+  // Other failures take precedence: the packs of an import that has ended may have been deleted.
+  if (!write.missing_packs_error.empty() && std::holds_alternative<ResolvedTransaction>(validation)) {
+    validation = WriteResult{Outcome::kLeaseConflict, 0, write.missing_packs_error};
+  }
   if (auto* resolved = std::get_if<ResolvedTransaction>(&validation)) {
     if (!allowances_.try_consume_allowances(resolved->record)) {
       const TimePoint now = get_current_time();
@@ -274,10 +290,10 @@ void Sequencer::refuse_throttled_writes_if_many() {
   allowances_.get_change_signal().notify_all();
 }
 
-void Sequencer::abort_writes(const std::string& new_primary_address) {
+void Sequencer::abort_writes() {
   tasks_.cancel_all();
   for (Write& write : sequenced_) abandon_sequenced_write(write, "another node took over");
-  const WriteResult read_only{Outcome::kReadOnly, 0, new_primary_address};
+  const WriteResult read_only{Outcome::kReadOnly};  // The successor is not verified yet.
   for (Write& write : queue_) send_reply(write, read_only);
   for (auto& [client, writes] : suspended_) {
     for (Write& write : writes) send_reply(write, read_only);

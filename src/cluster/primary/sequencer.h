@@ -5,6 +5,7 @@
 #include <set>
 
 #include "cluster/checkpoint/write_allowances.h"
+#include "cluster/primary/import_pack_checker.h"
 #include "cluster/primary/import_preparation.h"
 #include "cluster/primary/log_publisher.h"
 #include "cluster/primary/log_writer.h"
@@ -23,8 +24,8 @@ struct SequencerOptions {
 // that is committed. A failed validation also waits for the next segment, empty if need be: it may reveal the effect
 // of uncommitted records, and only that commit proves that no successor had changed the data.
 //
-// A write whose condition needs a page from the store steps aside, along with its client's later writes. So does a
-// write to a table that has used its allowance, which is then *throttled*, and a large import while it is prepared.
+// A write whose condition needs a page from the store is suspended, along with its client's later writes. So is a
+// write to a table that has used its allowance, which is then *throttled*, and an import while it is checked.
 class Sequencer {
  public:
   // The engine is at the writer's committed position.
@@ -38,7 +39,7 @@ class Sequencer {
   void reply_to_committed_writes();
   [[nodiscard]] bool has_unanswered_writes() const { return unanswered_count_ > 0; }
   // Replies to every write. The sequencer is not used afterwards.
-  void abort_writes(const std::string& new_primary_address);
+  void abort_writes();
 
  private:
   struct Write {
@@ -52,12 +53,14 @@ class Sequencer {
     std::optional<TableNames> names;  // After the record, if it changes the schema.
     WriteResult result;
     uint64_t sequence = 0;  // Of the segment whose commit releases the reply.
+    std::string missing_packs_error;
   };
 
   enum class Attempt : uint8_t { kConsumed, kMissingPages, kThrottled };
 
   Task<> run_queue();
   Task<> run_suspended_client(ClientId client);
+  Task<> check_import_packs(Write& write);
   Task<> sequence_large_import(Write& write);
   Task<> expire_writes();
   Task<> wait_for_room();
@@ -80,6 +83,7 @@ class Sequencer {
   size_t overlay_limit_bytes_;
   size_t import_slice_table_count_;
   Reclaimer::Reader reader_;
+  ImportPackChecker pack_checker_;
 
   Schema schema_;  // After all sequenced writes.
   RowIndex uncommitted_rows_;

@@ -9,8 +9,12 @@ constexpr Duration kMaxStreamProofAge = 500ms;
 constexpr Duration kStreamCheckInterval = 25ms;
 }  // namespace
 
-Follower::Follower(const Replica& replica, Transport& transport, LogTailer& tailer, std::string own_address)
-    : replica_(replica), tailer_(tailer), subscriber_(replica, transport, std::move(own_address)) {
+Follower::Follower(const Replica& replica, Transport& transport, LogTailer& tailer, PrimaryVerifier& verifier,
+                   SubscriberInfo self)
+    : replica_(replica),
+      tailer_(tailer),
+      verifier_(verifier),
+      subscriber_(replica, transport, verifier, std::move(self)) {
   tasks_.spawn(fall_back_to_store());
   tasks_.spawn(subscriber_.run());
 }
@@ -20,7 +24,7 @@ Task<> Follower::fall_back_to_store() {
     const std::shared_ptr<const Snapshot> snapshot = replica_.engine.get_snapshot();
     const Freshness& freshness = snapshot->freshness;
     // Proofs compare positions, so they do not reveal a missed segment that holds only a cut.
-    return get_primary_contact().is_connected &&
+    return get_primary_contact().is_connected && verifier_.get_identity() == PrimaryIdentity::kVerified &&
            snapshot->point.next_slot.sequence >= replica_.roots.get_newest_root()->get_log_floor() &&
            get_current_time() - std::min(freshness.acknowledged.time, freshness.servable.time) < kMaxStreamProofAge;
   };

@@ -11,7 +11,8 @@ namespace fstore {
 class Follower {
  public:
   // Starts at once. Requires that a root has been seen.
-  Follower(const Replica& replica, Transport& transport, LogTailer& tailer, std::string own_address);
+  Follower(const Replica& replica, Transport& transport, LogTailer& tailer, PrimaryVerifier& verifier,
+           SubscriberInfo self);
 
   [[nodiscard]] const PrimaryContact& get_primary_contact() const { return subscriber_.get_contact(); }
 
@@ -20,6 +21,7 @@ class Follower {
 
   Replica replica_;
   LogTailer& tailer_;
+  PrimaryVerifier& verifier_;
   LogSubscriber subscriber_;
   TaskGroup tasks_;
 };

@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kConnectTimeout = 1s;
 constexpr Duration kIdleTimeout = 1s;
 constexpr Duration kReconnectDelay = 50ms;
+// Each attempt makes the primary of another database write an object.
+constexpr Duration kMaxForeignReconnectDelay = 30s;
 constexpr size_t kMaxUnsentProbeBytes = 64 * kKiB;
 
 }  // namespace
@@ -25,6 +27,7 @@ Task<> LogSubscriber::run() {
       connection.cancel_all();
       contact_.is_connected = false;
       contact_.refusal_time = kDistantPast;
+      verifier_.begin_term(term);
       connection.spawn(follow_primary(root->primary_address));
     }
     co_await replica_.roots.get_change_signal().wait_for_change(generation);
@@ -32,66 +35,117 @@ Task<> LogSubscriber::run() {
 }
 
 Task<> LogSubscriber::follow_primary(std::string address) {
-  for (;; co_await sleep_for(kReconnectDelay)) {
+  for (Duration delay = kReconnectDelay;; co_await sleep_for(delay)) {
     const Result<std::unique_ptr<Channel>> channel =
         co_await transport_.connect(address, get_current_time() + kConnectTimeout);
     Status status = channel.map([](const auto& /*channel*/) {});
     if (has_error_code(status, ErrorCode::kPermissionDenied)) contact_.refusal_time = get_current_time();
     if (channel) status = co_await receive_stream(**channel);
+    // These recur at every attempt, until the store has supplied the missing segments or a checkpoint is adopted.
+    const bool is_lagging = contact_.is_connected && (status.error().code == ErrorCode::kPreconditionFailed ||
+                                                      !replica_.adopter.check_overlay_room());
+    if (!is_lagging) verifier_.record_disconnection();
+    const bool is_foreign = verifier_.get_identity() == PrimaryIdentity::kForeign;
+    delay = is_foreign ? std::min(2 * delay, kMaxForeignReconnectDelay) : kReconnectDelay;
     if (std::exchange(contact_.is_connected, false)) {
-      // These recur at every attempt, until the store has supplied the missing segments or a checkpoint is adopted.
-      const bool is_lagging =
-          status.error().code == ErrorCode::kPreconditionFailed || !replica_.adopter.check_overlay_room();
       spdlog::log(is_lagging ? spdlog::level::debug : spdlog::level::info, "replication stream from {} ended: {}",
                   address, status.error().message);
-    } else if (contact_.failed_connection_count++ % 200 == 0) {
+    } else if (contact_.failed_connection_count++ % 200 == 0 || delay == kMaxForeignReconnectDelay) {
       spdlog::warn("no replication stream from {}: {}", address, status.error().message);
     }
   }
 }
 
 Task<Status> LogSubscriber::receive_stream(Channel& channel) {
-  Subscribe subscribe{replica_.roots.get_newest_root()->database_id, replica_.roots.get_newest_root()->get_log_floor(),
-                      own_address_};
-  if (const auto snapshot = replica_.engine.get_snapshot())
-    subscribe.next_sequence = snapshot->point.next_slot.sequence;
-  channel.send_message(encode_message(subscribe));
+  channel.send_message(
+      encode_message(Subscribe{replica_.roots.get_newest_root()->database_id, Subscribe::kHandshake, self_.address}));
+  Result<SharedBytes> bytes = co_await channel.receive_message(kIdleTimeout);
+  FSTORE_CO_RETURN_IF_ERROR(bytes);
+  const Result<Hello> hello = has_message_type<Hello>(**bytes) ? decode_message<Hello>(**bytes) : Hello();
+  FSTORE_CO_RETURN_IF_ERROR(hello);
 
-  TaskGroup prober;
-  prober.spawn(replica_.freshness.send_probes([&channel](const Probe& probe) {
-    if (channel.get_unsent_bytes() < kMaxUnsentProbeBytes) channel.send_message(encode_message(probe));
-  }));
-  while (true) {
-    const Result<SharedBytes> message = co_await channel.receive_message(kIdleTimeout);
-    FSTORE_CO_RETURN_IF_ERROR(message);
-    FSTORE_CO_RETURN_IF_ERROR(handle_message(*message));
+  Stream stream{channel, *hello};
+  verifier_.record_connection(hello->node_id);
+  if (hello->accepts_message(MessageType::kChallengeRequest)) {
+    channel.send_message(
+        encode_message(Hello{self_.node_id, self_.newest_stored_format, PrimaryMessages::list_types()}));
+    stream.verification.spawn(verify_primary(stream));
   }
+  // Before the verification, probes only keep the stream open.
+  stream.prober.spawn(replica_.freshness.send_probes([&stream](const Probe& probe) {
+    if (stream.channel.get_unsent_bytes() >= kMaxUnsentProbeBytes) return;
+    stream.channel.send_message(encode_message(Probe{probe.send_time, probe.is_urgent && stream.is_verified}));
+  }));
+  while (!stream.is_foreign) {
+    FSTORE_CO_RETURN_IF_ERROR(handle_bytes(stream, *bytes));
+    bytes = co_await channel.receive_message(kIdleTimeout);
+    FSTORE_CO_RETURN_IF_ERROR(bytes);
+  }
+  co_return make_error(ErrorCode::kUnavailable, "the node is the primary of another copy of this database");
 }
 
-Status LogSubscriber::handle_message(const SharedBytes& message) {
-  if (has_object_type(*message, Segment::kType)) {
-    Status status = apply_committed_segment(replica_, message);
+Task<> LogSubscriber::verify_primary(Stream& stream) {
+  const bool is_same_store = co_await verifier_.challenge_primary(stream.primary.node_id, [&](Challenge challenge) {
+    stream.channel.send_message(encode_message(ChallengeRequest{challenge}));
+    return stream.challenge_response.emplace().get_future();
+  });
+  if (!is_same_store) co_return reject_primary(stream);
+  stream.is_verified = true;
+  const std::shared_ptr<const Snapshot> snapshot = replica_.engine.get_snapshot();
+  stream.channel.send_message(encode_message(
+      StartStream{snapshot ? snapshot->point.next_slot.sequence : replica_.roots.get_newest_root()->get_log_floor()}));
+  // A read that is waiting must not depend on a probe whose reply was ignored.
+  replica_.freshness.request_proof(get_current_time());
+}
+
+Task<> LogSubscriber::compare_root(Stream& stream, Root root) {
+  if (!co_await verifier_.compare_root(std::move(root))) reject_primary(stream);
+}
+
+void LogSubscriber::reject_primary(Stream& stream) {
+  record_rare_branch("primary of a copy rejected");
+  stream.is_foreign = true;
+  contact_ = {.failed_connection_count = contact_.failed_connection_count};
+}
+
+Status LogSubscriber::handle_bytes(Stream& stream, const SharedBytes& bytes) {
+  if (has_object_type(*bytes, Segment::kType)) {
+    if (!stream.is_verified) return {};
+    Status status = apply_committed_segment(replica_, bytes);
     if (has_error_code(status, ErrorCode::kPreconditionFailed)) record_rare_branch("gap in the replication stream");
     return status;
   }
-  if (has_object_type(*message, Root::kType)) {
-    return decode_object<Root>(*message).map([&](const Root& root) { replica_.roots.observe_root(root); });
+  if (has_object_type(*bytes, Root::kType)) {
+    return decode_object<Root>(*bytes).map([&](const Root& root) { handle_root(stream, root); });
   }
-  if (has_object_type(*message, ProbeReply::kType)) {
-    return decode_object<ProbeReply>(*message).map(
-        [&](const ProbeReply& reply) { replica_.engine.certify_freshness(get_freshness(reply)); });
-  }
-  if (has_object_type(*message, StalledUpload::kType)) {
-    return decode_object<StalledUpload>(*message).map([&](const StalledUpload& upload) {
-      contact_.stalled_upload_time = get_current_time();
-      contact_.stalled_upload = upload;
-    });
-  }
-  return decode_object<Heartbeat>(*message).map([&](const Heartbeat& heartbeat) {
-    contact_.is_connected = true;
-    contact_.heartbeat_time = get_current_time();
-    contact_.heartbeat = heartbeat;
-  });
+  return PrimaryMessages::dispatch_message(*bytes, [&](const auto& message) { handle_message(stream, message); });
+}
+
+void LogSubscriber::handle_root(Stream& stream, const Root& root) {
+  if (stream.is_verified) return replica_.roots.observe_root(root);
+  if (stream.verification.get_task_count() == 0) stream.verification.spawn(compare_root(stream, root));
+}
+
+// An unverified primary's reports only decide when to take over, which is safe at any time.
+void LogSubscriber::handle_message(Stream& /*stream*/, const Heartbeat& heartbeat) {
+  if (verifier_.get_identity() == PrimaryIdentity::kForeign) return;
+  contact_.is_connected = true;
+  contact_.heartbeat_time = get_current_time();
+  if (verifier_.is_confirmed()) contact_.confirmed_heartbeat_time = contact_.heartbeat_time;
+  contact_.heartbeat = heartbeat;
+}
+
+void LogSubscriber::handle_message(Stream& /*stream*/, const StalledUpload& upload) {
+  contact_.stalled_upload_time = get_current_time();
+  contact_.stalled_upload = upload;
+}
+
+void LogSubscriber::handle_message(Stream& stream, const ProbeReply& reply) {
+  if (stream.is_verified) replica_.engine.certify_freshness(get_freshness(reply));
+}
+
+void LogSubscriber::handle_message(Stream& stream, const ChallengeReply& reply) {
+  if (auto response = std::exchange(stream.challenge_response, std::nullopt)) response->set_value(reply);
 }
 
 Task<bool> is_primary_answering(Transport& transport, const Root& root, Duration timeout) {

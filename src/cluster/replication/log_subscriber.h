@@ -2,7 +2,8 @@
 
 #include <string>
 
-#include "cluster/replication/replica.h"
+#include "cluster/replication/primary_verifier.h"
+#include "cluster/replication/subscriber_info.h"
 #include "cluster/replication/transport.h"
 
 namespace fstore {
@@ -12,35 +13,55 @@ struct PrimaryContact {
   bool is_connected = false;
   uint64_t failed_connection_count = 0;
   TimePoint heartbeat_time = kDistantPast;
+  TimePoint confirmed_heartbeat_time = kDistantPast;  // Leaves out those of a primary whose identity is unknown.
   Heartbeat heartbeat;
   TimePoint stalled_upload_time = kDistantPast;
   StalledUpload stalled_upload;
   TimePoint refusal_time = kDistantPast;  // When the current primary answered, but credentials or TLS failed.
 };
 
-// The follower's end of the replication stream. It stays connected to whichever primary the root names, applies what
-// that sends, and probes it for freshness.
+// The follower's end of the replication stream. It stays connected to whichever primary the root names. Once that is
+// verified, it applies what the primary sends, and probes it for freshness.
 class LogSubscriber {
  public:
-  LogSubscriber(const Replica& replica, Transport& transport, std::string own_address)
-      : replica_(replica), transport_(transport), own_address_(std::move(own_address)) {}
+  LogSubscriber(const Replica& replica, Transport& transport, PrimaryVerifier& verifier, SubscriberInfo self)
+      : replica_(replica), transport_(transport), verifier_(verifier), self_(std::move(self)) {}
 
   // Requires that a root has been seen.
   Task<> run();
   [[nodiscard]] const PrimaryContact& get_contact() const { return contact_; }
 
  private:
+  struct Stream {
+    Channel& channel;
+    Hello primary;
+    bool is_verified = false;
+    bool is_foreign = false;
+    std::optional<Promise<ChallengeResponse>> challenge_response;
+    TaskGroup verification;
+    TaskGroup prober;
+  };
+
   Task<> follow_primary(std::string address);
   Task<Status> receive_stream(Channel& channel);
-  Status handle_message(const SharedBytes& message);
+  Task<> verify_primary(Stream& stream);
+  Task<> compare_root(Stream& stream, Root root);
+  void reject_primary(Stream& stream);
+  Status handle_bytes(Stream& stream, const SharedBytes& bytes);
+  void handle_root(Stream& stream, const Root& root);
+  void handle_message(Stream& stream, const Heartbeat& heartbeat);
+  void handle_message(Stream& stream, const ProbeReply& reply);
+  void handle_message(Stream& stream, const StalledUpload& upload);
+  static void handle_message(Stream& stream, const ChallengeReply& reply);
 
   Replica replica_;
   Transport& transport_;
-  std::string own_address_;
+  PrimaryVerifier& verifier_;
+  SubscriberInfo self_;
   PrimaryContact contact_;
 };
 
-// True if the primary that `root` names sends a heartbeat within `timeout`.
+// True if a node of this database or of a copy, at the address that `root` names, sends a heartbeat within `timeout`.
 Task<bool> is_primary_answering(Transport& transport, const Root& root, Duration timeout);
 
 }  // namespace fstore

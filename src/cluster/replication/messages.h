@@ -1,17 +1,46 @@
 // The replication protocol. Besides these messages, the primary sends committed segments and new roots, as stored.
+//
+//   follower: Subscribe              Hello, ChallengeRequest                  StartStream
+//   primary:             Hello                                ChallengeReply               segments
+//
+// Heartbeats, roots and probes flow from the start. Version 0.1.0 has no handshake: its Subscribe starts the stream,
+// and it ends a stream at any message or field that it does not know. So types 16 to 20 take no further fields, and
+// other types are sent only to a peer whose Hello lists them.
+//
+// To add a message, give it a type, add it to FollowerMessages or PrimaryMessages, and overload the receiver's
+// handle_message().
 #pragma once
 
+#include <algorithm>
+
+#include "cluster/replication/message_coding.h"
 #include "runtime/base/executor.h"
-#include "storage/format/coding.h"
+#include "storage/format/stored_format.h"
 #include "storage/format/types.h"
+#include "storage/metadata/store_challenge.h"
 
 namespace fstore {
 
 inline constexpr Duration kHeartbeatInterval = 100ms;
 
+enum class MessageType : uint8_t {
+  kSubscribe = 16,
+  kHeartbeat = 17,
+  kProbe = 18,
+  kProbeReply = 19,
+  kStalledUpload = 20,
+  kHello = 21,
+  kChallengeRequest = 22,
+  kChallengeReply = 23,
+  kStartStream = 24,
+};
+
 // The follower's first message.
 struct Subscribe {
-  static constexpr ObjectType kType = ObjectType::kSubscribe;
+  static constexpr MessageType kType = MessageType::kSubscribe;
+  // As `next_sequence`, it asks for a Hello. Version 0.1.0 replies with a heartbeat instead, and sends no segments.
+  static constexpr uint64_t kHandshake = UINT64_MAX - 1;
+
   uint64_t database_id = 0;
   uint64_t next_sequence = 0;
   std::string address;  // The follower's advertised address.
@@ -19,9 +48,41 @@ struct Subscribe {
   static void visit_fields(auto& self, auto& archive) { archive(self.database_id, self.next_sequence, self.address); }
 };
 
+// What a peer is and supports. The defaults describe version 0.1.0, which sends none.
+struct Hello {
+  static constexpr MessageType kType = MessageType::kHello;
+  NodeId node_id = 0;
+  StoredFormat newest_stored_format = StoredFormat::k1;
+  std::vector<MessageType> accepted_types;
+
+  [[nodiscard]] bool accepts_message(MessageType type) const {
+    return type < MessageType::kHello || std::ranges::count(accepted_types, type) > 0;
+  }
+  static void visit_fields(auto& self, auto& archive) {
+    archive(self.node_id, self.newest_stored_format, self.accepted_types);
+  }
+};
+
+// One is outstanding per stream.
+struct ChallengeRequest : Challenge {
+  static constexpr MessageType kType = MessageType::kChallengeRequest;
+};
+
+struct ChallengeReply : ChallengeResponse {
+  static constexpr MessageType kType = MessageType::kChallengeReply;
+};
+
+// The follower has proven that the primary uses its store.
+struct StartStream {
+  static constexpr MessageType kType = MessageType::kStartStream;
+  uint64_t next_sequence = 0;
+
+  static void visit_fields(auto& self, auto& archive) { archive(self.next_sequence); }
+};
+
 // Sent whether or not the store answers, so that a slow store is not mistaken for a dead primary.
 struct Heartbeat {
-  static constexpr ObjectType kType = ObjectType::kHeartbeat;
+  static constexpr MessageType kType = MessageType::kHeartbeat;
   Term term = 0;
   uint64_t store_silence_ms = 0;  // Since the sender last read the root.
   uint64_t pending_write_ms = 0;  // The age of the oldest log object that the sender has not been able to write yet.
@@ -35,7 +96,7 @@ struct Heartbeat {
 
 // Sent with each heartbeat while the primary has not been able to store any object of its checkpoint for some seconds.
 struct StalledUpload {
-  static constexpr ObjectType kType = ObjectType::kStalledUpload;
+  static constexpr MessageType kType = MessageType::kStalledUpload;
   Term term = 0;
   uint64_t duration_ms = 0;
   uint64_t byte_count = 0;  // Of the oldest such object.
@@ -47,7 +108,7 @@ struct StalledUpload {
 };
 
 struct Probe {
-  static constexpr ObjectType kType = ObjectType::kProbe;
+  static constexpr MessageType kType = MessageType::kProbe;
   uint64_t send_time = 0;  // On the follower's clock. The primary only echoes it.
   bool is_urgent = false;  // A read is waiting for the reply.
 
@@ -56,7 +117,7 @@ struct Probe {
 
 // The primary's positions when the probe arrived. It is sent after a later read of the root showed the same term.
 struct ProbeReply {
-  static constexpr ObjectType kType = ObjectType::kProbeReply;
+  static constexpr MessageType kType = MessageType::kProbeReply;
   uint64_t send_time = 0;
   Position committed_position = 0;
   Position sent_position = 0;  // Includes segments in flight, which a follower may read from the store at any time.
@@ -66,9 +127,8 @@ struct ProbeReply {
   }
 };
 
-template <typename Message>
-SharedBytes encode_message(const Message& message) {
-  return share_bytes(encode_object(message));
-}
+// By sender.
+using FollowerMessages = MessageSet<Probe, Hello, ChallengeRequest, StartStream>;
+using PrimaryMessages = MessageSet<Heartbeat, ProbeReply, StalledUpload, ChallengeReply>;
 
 }  // namespace fstore

@@ -26,6 +26,7 @@ class BlockingClient {
                          absl::FunctionRef<void(Reply)> handle_reply);
 
   Result<InfoFields> fetch_info();
+  [[nodiscard]] const std::string& get_address() const { return address_; }
 
  private:
   BlockingClient(std::string_view address, Duration timeout, Socket socket)

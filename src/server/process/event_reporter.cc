@@ -34,7 +34,7 @@ void EventReporter::observe_condition(const NodeCondition& condition, TimePoint 
   }
   if (status.term != previous_.status.term) {
     log_event(kInfo, "term_changed", "the root names a new term",
-              {{"term", status.term}, {"primary_address", status.primary_address}});
+              {{"term", status.term}, {"primary_address", status.recorded_primary_address}});
   }
   if (condition.is_ready() != previous_.is_ready()) {
     log_event(kInfo, condition.is_ready() ? "ready" : "not_ready",
@@ -80,12 +80,13 @@ void EventReporter::update_checkpoint_lag(const NodeCondition& condition, TimePo
   state_.checkpoint_lag = uncheckpointed_.empty() ? 0s : now - uncheckpointed_.front().time;
 }
 
-void EventReporter::observe_followers(const std::vector<std::string>& addresses, TimePoint now) {
-  for (const std::string& address : addresses) {
+void EventReporter::observe_followers(const std::vector<SubscriberInfo>& subscribers, TimePoint now) {
+  for (const SubscriberInfo& subscriber : subscribers) {
+    const std::string& address = subscriber.address;
     // A candidate that only tests whether the primary answers subscribes without an address.
     if (address.empty() || address.size() > kMaxAddressBytes) continue;
     if (state_.followers.size() >= kMaxFollowerCount && !state_.followers.contains(address)) continue;
-    if (!std::exchange(state_.followers[address], {true, now}).is_connected) {
+    if (!std::exchange(state_.followers[address], {true, now, subscriber.newest_stored_format}).is_connected) {
       log_event(kInfo, "follower_connected", "a follower subscribed to the log", {{"address", address}});
     }
   }

@@ -19,8 +19,7 @@ class EventReporter {
       : state_(state), max_checkpoint_lag_(std::max<Duration>(10s, 10 * checkpoint_interval)) {}
 
   void observe_condition(const NodeCondition& condition, TimePoint now);
-  // `addresses` are the advertised addresses of the node's subscribers.
-  void observe_followers(const std::vector<std::string>& addresses, TimePoint now);
+  void observe_followers(const std::vector<SubscriberInfo>& subscribers, TimePoint now);
 
  private:
   void update_checkpoint_lag(const NodeCondition& condition, TimePoint now);

@@ -94,20 +94,20 @@ void Monitor::stop() {
 }
 
 Task<> Monitor::sample_node() {
-  for (std::optional<Future<std::vector<std::string>>> addresses;; co_await sleep_for(kSampleInterval)) {
-    if (!addresses) {
-      Promise<std::vector<std::string>> promise;
-      addresses = promise.get_future();
+  for (std::optional<Future<std::vector<SubscriberInfo>>> subscribers;; co_await sleep_for(kSampleInterval)) {
+    if (!subscribers) {
+      Promise<std::vector<SubscriberInfo>> promise;
+      subscribers = promise.get_future();
       context_.node.get_control_executor().post(
           [&node = context_.node, promise]() mutable { promise.set_value(node.list_subscribers()); });
     }
-    co_await addresses->wait_until_ready(loop_.get_time() + kSampleInterval);
+    co_await subscribers->wait_until_ready(loop_.get_time() + kSampleInterval);
     const NodeCondition condition = get_node_condition(context_);
     events_.observe_condition(condition, loop_.get_time());
-    if (!addresses->is_ready()) continue;
+    if (!subscribers->is_ready()) continue;
     control_reply_time_ = loop_.get_time();
-    if (condition.status.is_primary) events_.observe_followers(addresses->take_value(), control_reply_time_);
-    addresses.reset();
+    if (condition.status.is_primary) events_.observe_followers(subscribers->take_value(), control_reply_time_);
+    subscribers.reset();
   }
 }
 

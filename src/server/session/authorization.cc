@@ -9,8 +9,8 @@ namespace {
 
 // What a client library needs to choose a node. None of it depends on other users' tables more than a position does.
 constexpr auto kPublicInfoFields =
-    std::to_array<std::string_view>({"fstore_version", "role", "state", "warm", "primary_address", "applied_position",
-                                     "checkpoint_id", "staleness_ms"});
+    std::to_array<std::string_view>({"fstore_version", "role", "state", "warm", "primary_address", "primary_id",
+                                     "database_id", "applied_position", "checkpoint_id", "staleness_ms"});
 
 tl::unexpected<Error> make_table_denial(std::string_view action, std::string_view table) {
   return make_error(ErrorCode::kPermissionDenied, "this user has no right to {} table {}", action, quote_text(table));
@@ -68,6 +68,9 @@ Status check_permissions(const Command& command, Arguments arguments, const Perm
       return check_right(command, Right::kPromote, permissions);
     case kReplicate:
       return check_right(command, Right::kReplicate, permissions);
+    case kIdentify:
+      if (permissions.has_right(Right::kImport) || permissions.has_right(Right::kExport)) return {};
+      return check_right(command, Right::kMonitor, permissions);
     case kLeaseBegin:
     case kLeaseRenew:
     case kLeaseEnd:

@@ -50,6 +50,7 @@ constexpr auto kCommands = std::to_array<Command>({
     {"INFO", kInfo, kControl, -1, "Returns the node's state and counters."},
     {"PROMOTE", kPromote, kControl, 1, "Makes this node the primary."},
     {"REPLICATE", kReplicate, kControl, 1, "Turns the connection into a replication stream; used between nodes."},
+    {"IDENTIFY", kIdentify, kControl, -1, "Returns the node's id, and proves which store it uses; used by tools."},
 });
 
 }  // namespace

@@ -44,6 +44,7 @@ enum class CommandId : uint8_t {
   kInfo,
   kPromote,
   kReplicate,
+  kIdentify,
 };
 
 enum class CommandGroup : uint8_t {

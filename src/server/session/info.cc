@@ -112,7 +112,11 @@ InfoSection describe_server(const NodeCondition& condition, const InfoState& sta
   section.add_number("term", status.term, "The term of the newest root that the node has seen.");
   section.add_text("advertised_address", state.advertised_address);
   section.add_text("primary_address", status.primary_address);
+  section.add_text("primary_id", status.primary_id != 0 ? fmt::format("{:016x}", status.primary_id) : "");
   section.add_text("database_id", fmt::format("{:016x}", status.database_id));
+  section.add_number("stored_format", fmt::underlying(status.stored_format), "The format that the database may store.");
+  section.add_number("newest_stored_format", fmt::underlying(kNewestStoredFormat),
+                     "The newest format that the node supports.");
   section.add_duration("uptime_ms", state.executor->get_time() - state.start_time, "Time since the node started.");
   section.add_number("log_records_dropped_total", get_dropped_log_record_count(),
                      "Log records dropped because stderr was too slow.");
@@ -125,7 +129,8 @@ InfoSection describe_replication(const InfoState& state) {
   size_t connected_count = 0;
   for (const auto& [address, follower] : state.followers) {
     section.add_text(fmt::format("follower{}", index++),
-                     fmt::format("connected={:d},address={}", follower.is_connected, address));
+                     fmt::format("connected={:d},format={},address={}", follower.is_connected,
+                                 fmt::underlying(follower.newest_stored_format), address));
     connected_count += follower.is_connected ? 1 : 0;
   }
   section.add_number("connected_followers", connected_count, "Followers that receive the log from this node.");

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "runtime/base/reclaimer.h"
+#include "storage/format/stored_format.h"
 
 namespace fstore {
 
@@ -17,6 +18,7 @@ struct InfoState {
   struct Follower {
     bool is_connected = false;
     TimePoint last_seen_time;
+    StoredFormat newest_stored_format = StoredFormat::k1;
   };
 
   struct ReaderThread {

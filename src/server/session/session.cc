@@ -278,7 +278,23 @@ Session::Blocker Session::execute_read(const Command& command, Arguments argumen
   return Blocker::kNone;
 }
 
+Session::Blocker Session::execute_identify(Arguments arguments) {
+  if (arguments.size() == 1) {
+    get_writer().write_integer(worker_.context.node.get_status().node_id);
+    return Blocker::kNone;
+  }
+  const Result<uint64_t> object_id =
+      arguments.size() == 2 ? parse_unsigned_integer("object", arguments[1]) : make_arity_error("IDENTIFY");
+  if (!object_id) {
+    reject_request(object_id.error().message);
+    return Blocker::kNone;
+  }
+  challenge_response_ = worker_.context.node.answer_challenge({*object_id});
+  return Blocker::kChallenge;
+}
+
 Session::Blocker Session::execute_control_command(const Command& command, Arguments arguments) {
+  if (command.id == CommandId::kIdentify) return execute_identify(arguments);
   if (command.id == CommandId::kPromote) return Blocker::kPromotion;
   if (command.id == CommandId::kInfo) {
     info_ = produce_info(worker_, OwnedArguments(arguments.subspan(1)));
@@ -359,6 +375,7 @@ Task<> Session::continue_execution() {
     if (blocker_ == Blocker::kPromotion) co_await complete_promotion();
     if (blocker_ == Blocker::kLogin) co_await complete_login();
     if (blocker_ == Blocker::kInfo) co_await complete_info();
+    if (blocker_ == Blocker::kChallenge) co_await complete_challenge();
     const bool has_needed_only_cpu = blocker_ == Blocker::kFairness ||
                                      (blocker_ == Blocker::kCapacity && writes_.is_empty()) ||
                                      (is_cached_read && reader_.get_wait_count() == wait_count);
@@ -427,6 +444,13 @@ Task<> Session::complete_login() {
 Task<> Session::complete_info() {
   const std::string text = co_await *std::exchange(info_, std::nullopt);
   get_writer().write_text(login_.get_permissions().has_right(Right::kMonitor) ? text : remove_restricted_info(text));
+}
+
+Task<> Session::complete_challenge() {
+  const ChallengeResponse response = co_await *std::exchange(challenge_response_, std::nullopt);
+  get_writer().write_array_header(2);
+  get_writer().write_integer(fmt::underlying(response.outcome));
+  get_writer().write_integer(response.object_id);
 }
 
 Task<> Session::deliver_write_replies() {

@@ -65,6 +65,7 @@ class Session {
     kPromotion,
     kLogin,
     kInfo,
+    kChallenge,
   };
   struct Batch {
     TimePoint start_time;
@@ -97,6 +98,7 @@ class Session {
   bool refresh_login();
   Blocker execute_login(const Command& command, Arguments arguments);
   Blocker execute_read(const Command& command, Arguments arguments, Batch& batch);
+  Blocker execute_identify(Arguments arguments);
   Blocker execute_control_command(const Command& command, Arguments arguments);
   Status execute_write(const Command& command, Arguments arguments);
   Status execute_transaction_command(const Command& command);
@@ -109,6 +111,7 @@ class Session {
   Task<> complete_slow_read();
   Task<> complete_promotion();
   Task<> complete_info();
+  Task<> complete_challenge();
   Task<> complete_login();
   Task<> deliver_write_replies();
   void prefetch_reads();
@@ -138,6 +141,7 @@ class Session {
   SessionReader reader_;
   std::optional<SlowRead> slow_read_;
   std::optional<Task<std::string>> info_;
+  std::optional<Future<ChallengeResponse>> challenge_response_;
   ReadPrefetcher prefetcher_;
   Callback on_change_;
   Signal capacity_changed_;

@@ -51,6 +51,8 @@ std::string get_catalog_shard_key(CheckpointName checkpoint, uint32_t shard_inde
   return format_key("checkpoints/", checkpoint.term, checkpoint.id, fmt::format(".catalog-{}", shard_index));
 }
 
+std::string get_challenge_key(uint64_t object_id) { return fmt::format("{}{:016x}", kChallengeKeyPrefix, object_id); }
+
 std::optional<LogSlot> parse_log_key(std::string_view key) {
   const auto fields = parse_key("log/", key);
   if (!fields) return std::nullopt;

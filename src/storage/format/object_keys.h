@@ -12,6 +12,8 @@ namespace fstore {
 inline constexpr std::string_view kRootKey = "root";
 // Replaced in place, like the root. It is only a hint for prewarming.
 inline constexpr std::string_view kHotSetKey = "hot-set";
+// The objects below it are needed for one exchange: see storage/metadata/store_challenge.h.
+inline constexpr std::string_view kChallengeKeyPrefix = "challenges/";
 
 // A deposed primary can write a checkpoint id that its successor also writes, so the term is part of the name.
 struct CheckpointName {
@@ -26,6 +28,7 @@ std::string get_pack_key_prefix(PackId pack);
 std::string get_manifest_key(CheckpointName checkpoint);
 std::string get_page_list_key(CheckpointName checkpoint);
 std::string get_catalog_shard_key(CheckpointName checkpoint, uint32_t shard_index);
+std::string get_challenge_key(uint64_t object_id);
 
 // The inverses. They return nothing for any other key.
 std::optional<LogSlot> parse_log_key(std::string_view key);

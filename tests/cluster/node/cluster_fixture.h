@@ -29,9 +29,12 @@ class ClusterFixture : public testing::Test, private BranchObserver {
     options_.node.primary.checkpoint.retention = kRetention;
   }
 
-  // Applies options_, and creates the table "t".
+  // Applies options_, and creates the table "t". The followers are streaming, and their challenges have left nothing.
   void start_cluster() {
     cluster_.emplace(options_).start_all_nodes();
+    const Node& primary = cluster_->find_primary()->get_node();
+    ASSERT_TRUE(run_until([&] { return primary.list_subscribers().size() == options_.roles.size() - 1; }));
+    for (const std::string& key : list_keys(kChallengeKeyPrefix)) get_bucket().delete_object(key);
     commit_write({"TABLE.CREATE", "t"});
   }
 

@@ -28,6 +28,9 @@ class FakeNode final : public NodeApi {
     return writes.emplace_back(std::move(transaction)).promise.get_future();
   }
   Future<Status> promote() override { return promotion.get_future(); }
+  Future<ChallengeResponse> answer_challenge(Challenge challenge) override {
+    return make_ready_future(ChallengeResponse{ChallengeResponse::Outcome::kWritten, challenge.object_id + 1});
+  }
   Executor& get_control_executor() override { return database_.pages.executor; }
   void accept_subscriber(std::unique_ptr<Channel> channel) override { subscriber = std::move(channel); }
 

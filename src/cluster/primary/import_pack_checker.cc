@@ -1,0 +1,57 @@
+#include "cluster/primary/import_pack_checker.h"
+
+#include <algorithm>
+
+#include "storage/format/object_keys.h"
+
+namespace fstore {
+
+bool ImportPackChecker::attaches_packs(const Transaction& transaction) {
+  return std::ranges::find(transaction, Mutation::Type::kAttachPacks, &Mutation::type) != transaction.end();
+}
+
+Task<Status> ImportPackChecker::check_packs(const Transaction& transaction, TimePoint deadline) {
+  std::map<uint64_t, SharedStatus> checks;
+  for (const Mutation& mutation : transaction) {
+    if (mutation.type != Mutation::Type::kAttachPacks) continue;
+    const auto [check, is_new] =
+        checks_.emplace(compute_hash(mutation.value), std::make_shared<std::optional<Status>>());
+    checks.insert(*check);
+    if (is_new) tasks_.spawn(run_check(decode_valid_value<std::vector<PackUsage>>(mutation.value), check->second));
+  }
+  Status result;
+  for (const auto& [hash, status] : checks) {
+    while (!*status && get_current_time() < deadline) co_await check_finished_.wait(deadline);
+    if (!*status) co_return make_error(ErrorCode::kUnavailable, "timeout while listing the packs of the import");
+    if (result) result = **status;
+  }
+  for (const auto& [hash, status] : checks) checks_.erase(hash);
+  co_return result;
+}
+
+Task<> ImportPackChecker::run_check(std::vector<PackUsage> packs, SharedStatus status) {
+  *status = co_await find_packs(std::move(packs));
+  check_finished_.notify_all();
+}
+
+// All of `packs` belong to one import.
+Task<Status> ImportPackChecker::find_packs(std::vector<PackUsage> packs) {
+  std::map<PackId, uint32_t> missing_sizes;
+  for (const PackUsage& usage : packs) missing_sizes.emplace(usage.pack, usage.total_bytes);
+  for (std::optional<std::string> continuation_token; !missing_sizes.empty();) {
+    Result<ObjectListing> listing =
+        co_await store_.list_objects(get_pack_key_prefix(packs.front().pack), continuation_token);
+    if (!listing) co_return make_error(ErrorCode::kUnavailable, "the packs of the import could not be listed");
+    for (const ObjectSummary& object : listing->objects) {
+      const auto missing = missing_sizes.find(parse_pack_key(object.key).value_or(0));
+      if (missing != missing_sizes.end() && object.size >= missing->second) missing_sizes.erase(missing);
+    }
+    continuation_token = std::move(listing->continuation_token);
+    if (!continuation_token) break;
+  }
+  if (missing_sizes.empty()) co_return Status();
+  co_return make_error(ErrorCode::kNotFound, "{} of the {} packs of import {} are not in the primary's store",
+                       missing_sizes.size(), packs.size(), get_pack_import(packs.front().pack));
+}
+
+}  // namespace fstore

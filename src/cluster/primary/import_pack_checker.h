@@ -1,0 +1,36 @@
+#pragma once
+
+#include <map>
+
+#include "cluster/primary/write.h"
+#include "runtime/base/task_group.h"
+#include "storage/format/manifest.h"
+#include "storage/object_store/object_store.h"
+
+namespace fstore {
+
+// Checks that the packs of an import are in this node's store. The importer may have written them to a copy of the
+// prefix, and attaching them would then replace a table by one that cannot be read.
+class ImportPackChecker {
+ public:
+  explicit ImportPackChecker(ObjectStore& store) : store_(store) {}
+
+  static bool attaches_packs(const Transaction& transaction);
+
+  // Fails with kNotFound if a pack is missing or too short. `transaction` is used only until the first suspension.
+  // Listings continue after `deadline`, and a repeated commit uses their results, so an import of any size can pass.
+  Task<Status> check_packs(const Transaction& transaction, TimePoint deadline);
+
+ private:
+  using SharedStatus = std::shared_ptr<std::optional<Status>>;  // Empty while the listing runs.
+
+  Task<> run_check(std::vector<PackUsage> packs, SharedStatus status);
+  Task<Status> find_packs(std::vector<PackUsage> packs);
+
+  ObjectStore& store_;
+  std::map<uint64_t, SharedStatus> checks_;  // By the hash of the list of packs, until the result is used.
+  Signal check_finished_;
+  TaskGroup tasks_;
+};
+
+}  // namespace fstore

@@ -1,0 +1,110 @@
+#include "cluster/replication/primary_verifier.h"
+
+#include <spdlog/spdlog.h>
+
+#include "runtime/base/backoff.h"
+#include "runtime/base/coverage.h"
+
+namespace fstore {
+namespace {
+
+using enum PrimaryIdentity;
+
+constexpr Duration kMinChallengeTimeout = 1s;
+constexpr int kChallengesPerWarning = 20;
+
+// False if `stored`, read after a primary had stored `sent`, cannot be from the same store.
+bool is_same_or_successor(const Root& stored, const Root& sent) {
+  if (stored.version == sent.version) return encode_object(stored) == encode_object(sent);
+  return stored.version > sent.version &&
+         (stored.term > sent.term || (stored.term == sent.term && stored.primary_nonce == sent.primary_nonce));
+}
+
+}  // namespace
+
+std::optional<NodeId> PrimaryVerifier::find_confirmed_primary(Term term) const {
+  const MutexLock lock(mutex_);
+  if (!confirmed_primary_ || confirmed_primary_->first != term) return std::nullopt;
+  return confirmed_primary_->second;
+}
+
+void PrimaryVerifier::begin_term(Term term) {
+  term_ = term;
+  set_identity(kPending);
+}
+
+void PrimaryVerifier::begin_own_term(Term term) {
+  term_ = term;
+  connected_id_ = own_id_;
+  set_identity(kVerified);
+}
+
+// kForeign lasts until another verdict, so that reconnecting does not count as a sign of life.
+void PrimaryVerifier::record_connection(NodeId primary_id) {
+  connected_id_ = primary_id;
+  if (identity_ != kForeign) set_identity(kPending);
+}
+
+void PrimaryVerifier::record_disconnection() {
+  if (identity_ != kForeign) set_identity(kUnverified);
+}
+
+Task<bool> PrimaryVerifier::challenge_primary(NodeId primary_id, ChallengeSender send_challenge) {
+  Backoff backoff;
+  for (int failure_count = 0; primary_id != verified_id_ && primary_id != own_id_; ++failure_count) {
+    const Result<bool> is_same_store = co_await run_challenge(send_challenge);
+    if (is_same_store) {
+      if (*is_same_store) break;
+      set_identity(kForeign);
+      co_return false;
+    }
+    record_rare_branch("primary could not be verified");
+    if (identity_ != kForeign) set_identity(kUnverified);
+    if (failure_count % kChallengesPerWarning == 0) {
+      spdlog::warn("reading the log from the store until the primary is verified: {}", is_same_store.error().message);
+    }
+    co_await backoff.sleep();
+  }
+  verified_id_ = primary_id;
+  set_identity(kVerified);
+  co_return true;
+}
+
+Task<Result<bool>> PrimaryVerifier::run_challenge(ChallengeSender& send_challenge) {
+  const TimePoint start_time = get_current_time();
+  Result<Challenge> challenge = Challenge();
+  if (is_promotable_) challenge = co_await write_challenge(replica_.store, random_());
+  const ChallengeResponse response = co_await send_challenge(challenge.value_or(Challenge()));
+  const Result<bool> is_same_store = co_await check_challenge_response(replica_.store, response);
+  if (is_same_store == false && get_current_time() - start_time >= std::max(min_retention_, kMinChallengeTimeout)) {
+    co_return make_error(ErrorCode::kUnavailable, "the challenge took so long that its object may have been collected");
+  }
+  // One direction suffices to reject the primary, or for a node whose credentials could never take over.
+  if (challenge || is_same_store != true || challenge.error().code == ErrorCode::kPermissionDenied)
+    co_return is_same_store;
+  co_return tl::unexpected(challenge.error());
+}
+
+Task<bool> PrimaryVerifier::compare_root(Root root) {
+  for (Backoff backoff;; co_await backoff.sleep()) {
+    const Result<StoredRoot> stored = co_await replica_.roots.read_root();
+    if (stored) {
+      set_identity(is_same_or_successor(stored->root, root) ? kConsistent : kForeign);
+      co_return identity_ == kConsistent;
+    }
+    replica_.errors.report_error("verifying the primary", stored.error());
+  }
+}
+
+void PrimaryVerifier::set_identity(PrimaryIdentity identity) {
+  if (identity == kForeign && identity_ != kForeign) {
+    spdlog::warn("the node at {} uses another store, so this prefix is a copy or the address was reused; ignoring it",
+                 replica_.roots.get_newest_root()->primary_address);
+  }
+  identity_ = identity;
+  changed_.notify_all();
+  const MutexLock lock(mutex_);
+  confirmed_primary_ = is_confirmed() ? std::optional(std::pair(term_, connected_id_)) : std::nullopt;
+}
+
+}  // namespace fstore
