@@ -80,10 +80,10 @@ class AdoptionBenchmark {
 
       const size_t first_merchant = random_.draw_below(table_ids_.size() / kTablesPerMerchant - merchant_count);
       change_merchants(OperationType::kDropTable, first_merchant, merchant_count);
-      const Duration earlier_lock_time = engine_.get_adoption_statistics().get_figures().lock_time_total;
+      const Duration earlier_lock_time = engine_.get_adoption_statistics().get_summary().lock_time_total;
       evict_cpu_caches();
       FSTORE_CHECK(engine_.commit_adoption(std::move(plan)));
-      lock_times.push_back(engine_.get_adoption_statistics().get_figures().lock_time_total - earlier_lock_time);
+      lock_times.push_back(engine_.get_adoption_statistics().get_summary().lock_time_total - earlier_lock_time);
 
       FSTORE_CHECK(merchant_count == 0 ||
                    engine_.get_snapshot()->handles.find(table_ids_[first_merchant * kTablesPerMerchant]) == nullptr);

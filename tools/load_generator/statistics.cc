@@ -247,14 +247,14 @@ void Statistics::finish_interval(int64_t second, const std::vector<NodeStatus>& 
     nodes.emplace_back(json::object{{"info", describe_info(first_statuses[index], statuses[index])}});
   }
   const double seconds = context_.options.report_interval_seconds;
-  const json::object figures{{"second", second},
+  const json::object summary{{"second", second},
                              {"end_boot_ms", to_milliseconds(counted_time_.time_since_epoch())},
                              {"seconds", seconds},
                              {"reads", describe_requests(interval.reads, seconds)},
                              {"reads_near_adoption", describe_histogram(interval.adoption_latency)},
                              {"writes", describe_requests(interval.writes, seconds)},
                              {"nodes", std::move(nodes)}};
-  fmt::print(stderr, "{}\n", json::serialize(figures));
+  fmt::print(stderr, "{}\n", json::serialize(summary));
 }
 
 json::object Statistics::describe_node(uint32_t index, double seconds) const {

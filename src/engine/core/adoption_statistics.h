@@ -5,7 +5,7 @@
 
 namespace fstore {
 
-struct AdoptionFigures {
+struct AdoptionSummary {
   uint64_t adoption_count = 0;
   uint64_t rebased_count = 0;
   uint64_t restart_count = 0;  // Starts from a full catalog, the first included.
@@ -21,12 +21,12 @@ class AdoptionStatistics {
  public:
   void record_restart(size_t opened_handle_count);
   void record_adoption(Duration lock_time, size_t replaced_handle_count, bool was_rebased);
-  [[nodiscard]] AdoptionFigures get_figures() const;
+  [[nodiscard]] AdoptionSummary get_summary() const;
   [[nodiscard]] const DurationStatistics& get_lock_times() const { return lock_times_; }
 
  private:
   mutable Mutex mutex_;
-  AdoptionFigures figures_ ABSL_GUARDED_BY(mutex_);
+  AdoptionSummary summary_ ABSL_GUARDED_BY(mutex_);
   DurationStatistics lock_times_;
 };
 

@@ -16,14 +16,14 @@ void DurationStatistics::record_duration(Duration duration) {
   std::ranges::nth_element(durations, p99);
 
   const MutexLock lock(mutex_);
-  figures_ = {figures_.count + 1, figures_.total + duration, duration, *p99, std::max(figures_.max, duration),
-              figures_.histogram};
-  figures_.histogram.add_duration(duration);
+  summary_ = {summary_.count + 1, summary_.total + duration, duration, *p99, std::max(summary_.max, duration),
+              summary_.histogram};
+  summary_.histogram.add_duration(duration);
 }
 
-DurationFigures DurationStatistics::get_figures() const {
+DurationSummary DurationStatistics::get_summary() const {
   const MutexLock lock(mutex_);
-  return figures_;
+  return summary_;
 }
 
 }  // namespace fstore

@@ -7,7 +7,7 @@
 
 namespace fstore {
 
-struct DurationFigures {
+struct DurationSummary {
   uint64_t count = 0;
   Duration total{};
   Duration last{};
@@ -20,11 +20,11 @@ struct DurationFigures {
 class DurationStatistics {
  public:
   void record_duration(Duration duration);
-  [[nodiscard]] DurationFigures get_figures() const;
+  [[nodiscard]] DurationSummary get_summary() const;
 
  private:
   mutable Mutex mutex_;
-  DurationFigures figures_ ABSL_GUARDED_BY(mutex_);
+  DurationSummary summary_ ABSL_GUARDED_BY(mutex_);
   std::deque<Duration> recent_durations_;
 };
 

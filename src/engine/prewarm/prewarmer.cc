@@ -65,7 +65,7 @@ Prewarmer::Prewarmer(Engine& engine, ObjectStore& store, PageFetcher& fetcher)
       cache_(fetcher.get_cache()),
       concurrency_({kMinRequestCount, kMaxRequestCount, kMaxRequestCount, kTargetRequestTime}) {}
 
-uint64_t Prewarmer::get_restart_count() const { return engine_.get_adoption_statistics().get_figures().restart_count; }
+uint64_t Prewarmer::get_restart_count() const { return engine_.get_adoption_statistics().get_summary().restart_count; }
 
 size_t Prewarmer::get_budget_bytes() const { return cache_.get_capacity_bytes() / 16 * 15; }
 

@@ -51,11 +51,11 @@ class SectionBuilder {
   }
 
   // Adds the fields NAME_us_total, NAME_us_p99 and NAME_us_max, and the histogram NAME_duration_seconds.
-  void add_statistics(const std::string& name, const DurationFigures& figures, std::string_view help) {
-    add_text(name + "_us_total", divide_rounding_up(figures.total, 1us));
-    add_text(name + "_us_p99", divide_rounding_up(figures.p99, 1us));
-    add_text(name + "_us_max", divide_rounding_up(figures.max, 1us));
-    add_metric({name + "_duration_seconds", help, figures.histogram});
+  void add_statistics(const std::string& name, const DurationSummary& summary, std::string_view help) {
+    add_text(name + "_us_total", divide_rounding_up(summary.total, 1us));
+    add_text(name + "_us_p99", divide_rounding_up(summary.p99, 1us));
+    add_text(name + "_us_max", divide_rounding_up(summary.max, 1us));
+    add_metric({name + "_duration_seconds", help, summary.histogram});
   }
 
   // Adds the fields NAME_CODE_total and NAME_total, and the metric NAME_total with a label for the code.
@@ -138,37 +138,37 @@ InfoSection describe_replication(const InfoState& state) {
 }
 
 InfoSection describe_adoption(const Engine& engine, const NodeCondition& condition) {
-  const AdoptionFigures figures = engine.get_adoption_statistics().get_figures();
+  const AdoptionSummary summary = engine.get_adoption_statistics().get_summary();
   const BackgroundTimes& times = engine.get_background_times();
   SectionBuilder section("Adoption");
-  section.add_number("adoptions_total", figures.adoption_count, "Checkpoints adopted.");
-  section.add_number("adoptions_rebased_total", figures.rebased_count,
+  section.add_number("adoptions_total", summary.adoption_count, "Checkpoints adopted.");
+  section.add_number("adoptions_rebased_total", summary.rebased_count,
                      "Adoptions with a schema change between the two phases.");
   section.add_number("adoption_backlog", condition.get_adoption_backlog(),
                      "Checkpoints that the node knows of but has not adopted.");
-  section.add_statistics("adoption_lock", engine.get_adoption_statistics().get_lock_times().get_figures(),
+  section.add_statistics("adoption_lock", engine.get_adoption_statistics().get_lock_times().get_summary(),
                          "Time that adoption's second phase holds the writer lock.");
-  section.add_statistics("adoption_prepare", times.prepare.get_figures(),
+  section.add_statistics("adoption_prepare", times.prepare.get_summary(),
                          "Time of adoption's first phase: reading manifests, warming pages and planning.");
-  section.add_duration("adoption_plan_us_total", times.plan.get_figures().total,
+  section.add_duration("adoption_plan_us_total", times.plan.get_summary().total,
                        "The part of the first phase that builds the plan.");
-  section.add_duration("catalog_load_us", times.catalog_load.get_figures().last,
+  section.add_duration("catalog_load_us", times.catalog_load.get_summary().last,
                        "Time of the last start from a full catalog.");
-  section.add_number("handles_opened_total", figures.opened_handle_count, "Table handles opened.");
-  section.add_number("handles_replaced_total", figures.replaced_handle_count, "Table handles replaced by adoption.");
-  section.add_number("checkpoint_restarts_total", figures.restart_count,
+  section.add_number("handles_opened_total", summary.opened_handle_count, "Table handles opened.");
+  section.add_number("handles_replaced_total", summary.replaced_handle_count, "Table handles replaced by adoption.");
+  section.add_number("checkpoint_restarts_total", summary.restart_count,
                      "Starts from a full catalog, including the first.");
   return section.take_section();
 }
 
-InfoSection describe_checkpoints(const DurationFigures& figures, const InfoState& state) {
+InfoSection describe_checkpoints(const DurationSummary& summary, const InfoState& state) {
   SectionBuilder section("Checkpoints");
   section.add_duration("checkpoint_lag_ms", state.checkpoint_lag,
                        "Time since the node applied the oldest write that is in no adopted checkpoint.");
   section.add_number("checkpoints_behind", state.are_checkpoints_behind ? 1 : 0,
                      "1 on a primary whose checkpoint lag exceeds 10 s and ten checkpoint intervals.");
-  section.add_number("checkpoints_written_total", figures.count, "Checkpoints that this node published.");
-  section.add_statistics("checkpoint_write", figures, "Time from a frozen memtable to the published checkpoint.");
+  section.add_number("checkpoints_written_total", summary.count, "Checkpoints that this node published.");
+  section.add_statistics("checkpoint_write", summary, "Time from a frozen memtable to the published checkpoint.");
   return section.take_section();
 }
 
@@ -334,7 +334,7 @@ std::vector<InfoSection> collect_info(SessionContext& context) {
       describe_server(condition, context.info),
       describe_replication(context.info),
       describe_adoption(engine, condition),
-      describe_checkpoints(engine.get_background_times().checkpoint.get_figures(), context.info),
+      describe_checkpoints(engine.get_background_times().checkpoint.get_summary(), context.info),
       describe_clients(context),
       describe_security(context),
       describe_latency(context),

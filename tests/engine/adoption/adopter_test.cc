@@ -12,7 +12,7 @@ class AdopterTest : public ClusterFixture {
  protected:
   AdopterTest() { options_.roles = {StartupRole::kPrimary, StartupRole::kFollower}; }
 
-  AdoptionFigures get_adoption_figures() { return get_engine(1).get_adoption_statistics().get_figures(); }
+  AdoptionSummary get_adoption_summary() { return get_engine(1).get_adoption_statistics().get_summary(); }
 
   // Fails if the follower needs the store for any row of the table.
   void expect_table_is_warm(const std::string& table) {
@@ -70,7 +70,7 @@ TEST_F(AdopterTest, SkipsCheckpointsWithOneAdoption) {
   commit_write({"TABLE.CREATE", "u", "unchanged"});
   fill_table("unchanged", 10, 'a');
   wait_for_checkpoint();
-  const AdoptionFigures before = get_adoption_figures();
+  const AdoptionSummary before = get_adoption_summary();
   get_node(1).pause_executor(ExecutorRole::kAdoption);
   for (const std::string table : {"t", "u", "t"}) {
     fill_table(table, 10, 'b');
@@ -80,8 +80,8 @@ TEST_F(AdopterTest, SkipsCheckpointsWithOneAdoption) {
   run_for(100ms);
 
   EXPECT_EQ(get_snapshot(1)->checkpoint.id, 4);
-  EXPECT_EQ(get_adoption_figures().adoption_count, before.adoption_count + 1);
-  EXPECT_EQ(get_adoption_figures().replaced_handle_count, before.replaced_handle_count + 2);
+  EXPECT_EQ(get_adoption_summary().adoption_count, before.adoption_count + 1);
+  EXPECT_EQ(get_adoption_summary().replaced_handle_count, before.replaced_handle_count + 2);
   for (const std::string table : {"t", "u", "unchanged"}) expect_table_is_warm(table);
 }
 
@@ -115,7 +115,7 @@ TEST_F(AdopterTest, SchemaChangesDuringFirstPhaseAreAppliedAndSurviveCommit) {
   remove_faults(1);
   run_for(50ms);
   EXPECT_EQ(get_snapshot(1)->checkpoint.id, 1);
-  EXPECT_EQ(get_adoption_figures().rebased_count, 1);
+  EXPECT_EQ(get_adoption_summary().rebased_count, 1);
   EXPECT_EQ(get_snapshot(1)->handles.size(), 1);
   EXPECT_THAT(scan_table(1, "t"), IsEmpty());
   EXPECT_THAT(scan_table(1, "u"), Not(IsEmpty()));

@@ -38,7 +38,7 @@ TEST_F(AdoptionTest, ReplacesExactlyTheChangedHandlesAndOpensNoOther) {
     rename_table("renamed", "a");
     write_checkpoint();
     const auto before = follower.get_snapshot();
-    const AdoptionFigures old_figures = follower.get_adoption_statistics().get_figures();
+    const AdoptionSummary old_summary = follower.get_adoption_statistics().get_summary();
     const uint64_t request_count = pages.store.get_traffic().request_count;
     catch_up();
 
@@ -48,9 +48,9 @@ TEST_F(AdoptionTest, ReplacesExactlyTheChangedHandlesAndOpensNoOther) {
       const bool is_changed = name != "a" && name != "b" && std::stoul(name) < changed_count;
       EXPECT_EQ(after->handles.find(table.id) != before->handles.find(table.id), is_changed) << name;
     }
-    const AdoptionFigures figures = follower.get_adoption_statistics().get_figures();
-    EXPECT_EQ(figures.replaced_handle_count - old_figures.replaced_handle_count, changed_count);
-    EXPECT_EQ(figures.opened_handle_count - old_figures.opened_handle_count, changed_count);
+    const AdoptionSummary summary = follower.get_adoption_statistics().get_summary();
+    EXPECT_EQ(summary.replaced_handle_count - old_summary.replaced_handle_count, changed_count);
+    EXPECT_EQ(summary.opened_handle_count - old_summary.opened_handle_count, changed_count);
     EXPECT_EQ(pages.store.get_traffic().request_count, request_count);
   }
 }

@@ -86,7 +86,7 @@ TEST_P(EngineModelTest, CurrentAndPinnedSnapshotsMatchModel) {
       pin.emplace(snapshot, pages.reclaimer);
     }
   }
-  EXPECT_GT(follower.get_adoption_statistics().get_figures().adoption_count, 0);
+  EXPECT_GT(follower.get_adoption_statistics().get_summary().adoption_count, 0);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, EngineModelTest, testing::Range<uint64_t>(0, 16));
