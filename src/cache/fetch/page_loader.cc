@@ -25,6 +25,12 @@ size_t PageLoader::get_missing_bytes() const {
   return byte_count;
 }
 
+size_t PageLoader::get_pinned_bytes() const {
+  size_t byte_count = 0;
+  for (const auto& [key, page] : pinned_) byte_count += page->get_bytes().size();
+  return byte_count;
+}
+
 bool PageLoader::needs_store() const {
   return std::ranges::any_of(missing_, [&](const PageReference& reference) { return fetcher_.needs_store(reference); });
 }

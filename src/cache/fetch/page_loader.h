@@ -46,7 +46,9 @@ class PageLoader {
   [[nodiscard]] const PagePointer& get_pinned_page(const PageKey& key) const { return pinned_.at(key); }
 
   [[nodiscard]] bool has_missing_pages() const { return !missing_.empty(); }
+  [[nodiscard]] std::span<const PageReference> get_missing_pages() const { return missing_; }
   [[nodiscard]] size_t get_missing_bytes() const;
+  [[nodiscard]] size_t get_pinned_bytes() const;
   // True if only the store has one of the missing pages.
   [[nodiscard]] bool needs_store() const;
   // Fetches and pins the missing pages, together. Fails with kUnavailable at the request's deadline. After

@@ -11,8 +11,8 @@ constexpr size_t kRowCostBytes = 256;
 constexpr size_t kMaxReadAheadBytes = kMiB;
 
 ValueLookup to_value_lookup(const RowLookup& lookup) {
-  if (!lookup.row || lookup.row->is_deleted) return {lookup.is_missing_page, std::nullopt};
-  return {lookup.is_missing_page, lookup.row->value};
+  if (!lookup.row || lookup.row->is_deleted) return {lookup.is_missing_page, lookup.missing_page_count, std::nullopt};
+  return {lookup.is_missing_page, lookup.missing_page_count, lookup.row->value};
 }
 
 std::optional<Row> find_overlay_row(const Snapshot& snapshot, const RowQuery& query) {

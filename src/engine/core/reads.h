@@ -15,7 +15,8 @@
 namespace fstore {
 
 struct ValueLookup {
-  bool is_missing_page = false;  // If true, `value` is meaningless.
+  bool is_missing_page = false;     // If true, `value` is meaningless.
+  uint16_t missing_page_count = 0;  // The loader has noted these in the order of the queries.
   std::optional<std::string_view> value;
 };
 

@@ -123,6 +123,7 @@ void find_table_rows(std::span<TableQuery> queries, PageLoader& loader) {
       result.row = descent.page.find_row(descent.query->key, descent.entry_index);
     } else {
       result.is_missing_page = true;
+      ++result.missing_page_count;
       loader.note_missing_page(descent.subtree.page);
     }
   }

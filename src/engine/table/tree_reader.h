@@ -15,7 +15,8 @@ inline constexpr size_t kMaxValuePrefetchBytes = kKiB;
 
 struct RowLookup {
   bool is_missing_page = false;  // If true, `row` is meaningless.
-  std::optional<Row> row;        // May be a deletion.
+  uint16_t missing_page_count = 0;
+  std::optional<Row> row;  // May be a deletion.
 };
 
 // A view of a TableDescriptor, or of a copy of its trees.
@@ -36,7 +37,7 @@ struct TableQuery {
 
 // Searches the runs and the base of each query's table. A lookup is a chain of dependent memory accesses, so all trees
 // of all queries descend in lockstep and their CPU cache misses overlap. So do their page fetches: a missing page is
-// noted for each tree that is not hidden by a row in a newer one.
+// noted for each tree that is not hidden by a row in a newer one, in the order of the queries.
 void find_table_rows(std::span<TableQuery> queries, PageLoader& loader);
 
 // Starts loading the root pages of the table's trees into the CPU cache.
