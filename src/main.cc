@@ -14,6 +14,7 @@
 #include "admin/cli/node_command.h"
 #include "admin/cli/status_command.h"
 #include "admin/cli/transfer_commands.h"
+#include "admin/cli/upgrade_command.h"
 #include "admin/cli/user_command.h"
 #include "tools/commands/bench_command.h"
 #include "tools/commands/check_command.h"
@@ -50,6 +51,7 @@ int run_command_line(int argument_count, char** arguments) {
   add_cluster_command(app, exit_code);
   add_status_command(app, exit_code);
   add_inspect_command(app, exit_code);
+  add_upgrade_command(app, exit_code);
   add_user_command(app, exit_code);
   add_transfer_commands(app, exit_code);
   add_bench_command(app, exit_code);

@@ -31,8 +31,9 @@ struct StatusOptions {
 
 std::string format_status(const boost::json::object& report) {
   const auto get_text = [&](std::string_view key) { return format_report_value(key, report.at(key)); };
-  std::string text = fmt::format("database {}, term {}, checkpoint {}: {}\n", get_text("database_id"), get_text("term"),
-                                 get_text("checkpoint_id"), get_text("health"));
+  std::string text =
+      fmt::format("database {}, format {}, term {}, checkpoint {}: {}\n", get_text("database_id"),
+                  get_text("stored_format"), get_text("term"), get_text("checkpoint_id"), get_text("health"));
   if (const boost::json::array& nodes = report.at("nodes").get_array(); !nodes.empty()) {
     text += "\n" + format_report_table(nodes, {{"NODE", "address"},
                                                {"ROLE", "role"},

@@ -2,6 +2,7 @@
 
 #include <absl/strings/numbers.h>
 
+#include <charconv>
 #include <future>
 
 #include "admin/inspect/stored_database.h"
@@ -14,7 +15,7 @@ constexpr size_t kMaxNodeCount = 1024;
 
 std::set<std::string> list_named_addresses(const NodeSample& node) {
   std::set<std::string> addresses{node.get_text("primary_address").value_or("")};
-  for (const auto& [address, is_connected] : node.get_followers()) addresses.insert(address);
+  for (const auto& [address, follower] : node.get_followers()) addresses.insert(address);
   return addresses;
 }
 
@@ -60,12 +61,18 @@ std::optional<int64_t> NodeSample::get_number(std::string_view name) const {
   return absl::SimpleAtoi(get_text(name).value_or(""), &number) ? std::optional(number) : std::nullopt;
 }
 
-std::map<std::string, bool> NodeSample::get_followers() const {
+std::map<std::string, FollowerSample> NodeSample::get_followers() const {
   constexpr std::string_view kAddressLabel = ",address=";
-  std::map<std::string, bool> followers;
+  constexpr std::string_view kFormatLabel = ",format=";
+  std::map<std::string, FollowerSample> followers;
   for (size_t index = 0; const std::optional<std::string> field = get_text(fmt::format("follower{}", index)); ++index) {
     if (const size_t offset = field->find(kAddressLabel); offset != std::string::npos) {
-      followers.emplace(field->substr(offset + kAddressLabel.size()), field->starts_with("connected=1"));
+      FollowerSample& follower = followers[field->substr(offset + kAddressLabel.size())];
+      follower.is_connected = field->starts_with("connected=1");
+      if (const size_t format_offset = field->find(kFormatLabel); format_offset < offset) {
+        std::from_chars(field->data() + format_offset + kFormatLabel.size(), field->data() + offset,
+                        follower.newest_stored_format);
+      }
     }
   }
   return followers;

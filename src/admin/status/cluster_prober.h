@@ -11,6 +11,11 @@
 
 namespace fstore::monitoring {
 
+struct FollowerSample {
+  bool is_connected = false;
+  int64_t newest_stored_format = 1;
+};
+
 struct NodeSample {
   Result<client::InfoFields> info;  // kPreconditionFailed if the node serves another copy of the database.
   TimePoint time;
@@ -19,8 +24,8 @@ struct NodeSample {
   // Both return nothing if the node did not answer, or lacks the field.
   [[nodiscard]] std::optional<std::string> get_text(std::string_view name) const;
   [[nodiscard]] std::optional<int64_t> get_number(std::string_view name) const;
-  // Whether each follower that this node lists is connected, by address.
-  [[nodiscard]] std::map<std::string, bool> get_followers() const;
+  // The followers that this node lists, by address.
+  [[nodiscard]] std::map<std::string, FollowerSample> get_followers() const;
 };
 
 struct ClusterSample {

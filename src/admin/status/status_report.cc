@@ -119,6 +119,7 @@ class StatusBuilder {
     if (!sample_.root || is_denied) health = "unknown";
     return {{"health", health},
             {"database_id", to_json(database_id_)},
+            {"stored_format", sample_.root ? json::value(fmt::underlying(sample_.root->stored_format)) : nullptr},
             {"term", to_json(term_)},
             {"primary_address", escape_unprintable(primary_address_)},
             {"checkpoint_id", sample_.root ? json::value(sample_.root->checkpoint.id) : nullptr},
@@ -177,7 +178,8 @@ class StatusBuilder {
       add_problem("{} still acts as the primary of an earlier term", address);
     }
     const auto follower = followers_.find(node.get_text("advertised_address").value_or(address));
-    if (has_primary_ && address != primary_address_ && (follower == followers_.end() || !follower->second)) {
+    if (has_primary_ && address != primary_address_ &&
+        (follower == followers_.end() || !follower->second.is_connected)) {
       add_problem("{} does not receive the log from the primary", address);
     }
     if (node.get_number("staleness_ms") > to_milliseconds(kMaxHealthyStaleness)) {
@@ -207,7 +209,7 @@ class StatusBuilder {
   std::string primary_address_;
   const NodeSample* recorded_primary_ = nullptr;
   bool has_primary_ = false;
-  std::map<std::string, bool> followers_;
+  std::map<std::string, FollowerSample> followers_;
   json::array problems_;
 };
 

@@ -149,6 +149,7 @@ T decode_valid_value(std::string_view bytes) {
   return value;
 }
 
+// Values from 16 on belong to replication messages, which share a stream with segments and roots.
 enum class ObjectType : uint8_t {
   kRoot = 1,
   kSegment = 2,
@@ -159,11 +160,6 @@ enum class ObjectType : uint8_t {
   kHotSet = 7,
   kBlockDirectory = 8,  // In the disk cache.
   kImportContents = 9,  // The argument of IMPORT.COMMIT.
-  kSubscribe = 16,
-  kHeartbeat = 17,
-  kProbe = 18,
-  kProbeReply = 19,
-  kStalledUpload = 20,
 };
 
 // Each object type has its own version. A type with more than one declares kNewestVersion and get_version(), which

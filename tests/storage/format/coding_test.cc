@@ -87,7 +87,7 @@ TYPED_TEST(ObjectCodingTest, ReportsNewerVersionAsUnsupported) {
 }
 
 TYPED_TEST(ObjectCodingTest, RejectsAnotherObjectType) {
-  EXPECT_TRUE(has_error_code(open_envelope(this->bytes_, ObjectType::kProbe), ErrorCode::kCorrupt));
+  EXPECT_TRUE(has_error_code(open_envelope(this->bytes_, ObjectType::kHotSet), ErrorCode::kCorrupt));
 }
 
 TEST(CodingTest, ObjectsOfFormat1HaveVersion1AndLaterOnesAreUnsupportedThere) {

@@ -1,0 +1,90 @@
+#include "admin/cli/upgrade_command.h"
+
+#include <spdlog/spdlog.h>
+
+#include <random>
+
+#include "admin/cli/client_options.h"
+#include "admin/cli/options.h"
+#include "admin/status/format_support.h"
+#include "storage/metadata/format_upgrade.h"
+#include "storage/metadata/store_checker.h"
+#include "storage/object_store/s3_client.h"
+
+namespace fstore {
+namespace {
+
+struct UpgradeOptions {
+  S3Options store;
+  client::ClientOptions client;
+  std::vector<std::string> node_addresses;
+  Duration timeout = 10s;
+};
+
+Task<Status> check_store_and_raise_format(ObjectStore& store, ErrorReporter& errors, Term term, Duration timeout) {
+  RootTracker roots(store, errors);
+  StoreChecker checker(store, roots, errors, timeout, std::random_device()());
+  co_await checker.run(true);
+  if (checker.get_violation()) co_return tl::unexpected(*checker.get_violation());
+  co_return co_await raise_stored_format(roots, term, kNewestStoredFormat);
+}
+
+Task<Status> update_root(ObjectStore& store, Term term, Duration timeout) {
+  ErrorReporter errors;
+  TaskGroup tasks;
+  Future<Status> raised = tasks.spawn(check_store_and_raise_format(store, errors, term, timeout));
+  co_await raised.wait_until_ready(get_current_time() + timeout);
+  if (raised.is_ready()) co_return raised.take_value();
+  co_return make_error(ErrorCode::kUnavailable, "timeout after {}; the format may still be raised. {}",
+                       format_duration(timeout), errors.get_recent_error(get_current_time()));
+}
+
+Status upgrade_database(UpgradeOptions options) {
+  Result<client::Connector> connector = client::Connector::create(options.client);
+  FSTORE_RETURN_IF_ERROR(connector);
+  options.store.request_timeout = options.timeout;
+  TaskRunner runner("upgrade");
+  const Result<std::unique_ptr<ObjectStore>> store = open_s3_store(options.store);
+  FSTORE_RETURN_IF_ERROR(store);
+  const monitoring::ClusterSample sample =
+      monitoring::ClusterProber(runner, **store, std::move(*connector), options.node_addresses, options.timeout)
+          .take_sample();
+  FSTORE_RETURN_IF_ERROR(sample.root);
+  const Root& root = *sample.root;
+  if (root.stored_format == kNewestStoredFormat) {
+    fmt::print("database {:016x} already has stored format {}\n", root.database_id,
+               fmt::underlying(root.stored_format));
+    return {};
+  }
+  FSTORE_RETURN_IF_ERROR(monitoring::check_format_support(sample, kNewestStoredFormat));
+  FSTORE_RETURN_IF_ERROR(runner.run_task(update_root(**store, root.term, options.timeout)));
+  fmt::print("raised the stored format of database {:016x} from {} to {}\n", root.database_id,
+             fmt::underlying(root.stored_format), fmt::underlying(kNewestStoredFormat));
+  return {};
+}
+
+}  // namespace
+
+void add_upgrade_command(CLI::App& app, int& exit_code) {
+  const auto options = std::make_shared<UpgradeOptions>();
+  CLI::App& command = *app.add_subcommand("upgrade", "Let a running cluster write the newest stored format");
+  add_store_option(command, options->store.url);
+  command.add_option("--node", options->node_addresses, "Nodes to check even if the primary does not list them")
+      ->type_name("HOST:PORT")
+      ->delimiter(',');
+  add_duration_option(command, "--timeout", options->timeout, "Time to wait for the store and for each node", 10ms);
+  add_client_options(command, options->client);
+  command.footer(R"(Examples:
+  fstore upgrade --store http://127.0.0.1:7400/fstore
+
+This cannot be undone: older versions of fstore can no longer open the database.
+It needs write access to the store, and refuses while a member of the cluster is too old.)");
+  command.callback([options, &exit_code] {
+    if (const Status status = upgrade_database(*options); !status) {
+      spdlog::error("{}", status.error().message);
+      exit_code = EXIT_FAILURE;
+    }
+  });
+}
+
+}  // namespace fstore

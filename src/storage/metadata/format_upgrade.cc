@@ -1,0 +1,20 @@
+#include "storage/metadata/format_upgrade.h"
+
+namespace fstore {
+
+Task<Status> raise_stored_format(RootTracker& roots, Term term, StoredFormat format) {
+  while (true) {
+    Result<StoredRoot> current = co_await roots.read_root();
+    FSTORE_CO_RETURN_IF_ERROR(current);
+    Root root = current->root;
+    if (root.stored_format >= format) co_return Status();
+    if (root.term != term) {
+      co_return make_error(ErrorCode::kPreconditionFailed, "{} took over in term {} during the upgrade; run it again",
+                           root.primary_address, root.term);
+    }
+    root.stored_format = format;
+    if (co_await roots.replace_root(std::move(*current), std::move(root))) co_return Status();
+  }
+}
+
+}  // namespace fstore

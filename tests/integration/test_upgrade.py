@@ -1,0 +1,187 @@
+"""A cluster of the last release is upgraded node by node under load, and its stored format is raised afterward."""
+
+import json
+import os
+
+import pytest
+
+from harness.client import LATEST, get_error_code
+from harness.scenario import Scenario
+from harness.transfer import (
+    generate_tables,
+    read_tables,
+    run_command,
+    run_successfully,
+    start_command,
+    write_shuffled_file,
+    write_tables,
+)
+from harness.waiting import wait_until
+
+NEWER_FORMAT_MESSAGE = "format version 2 needs a newer fstore"
+TABLES = generate_tables("t", [5000, 2], value_bytes=500)
+
+
+def restart_with_binary(node, binary, *new_arguments):
+    assert node.stop() == 0
+    node.arguments = [str(binary), *node.arguments[1:], *map(str, new_arguments)]
+    node.restart()
+    node.wait_until_serving()
+
+
+def verify_progress(scenario):
+    """Requires every node to adopt a new checkpoint and to have all markers, and the workload to go on."""
+    _, position = scenario.write_marker()
+    for node in scenario.nodes:
+        scenario.assert_markers(node)
+        node.wait_for_checkpoint(position)
+    scenario.workload.wait_for_progress()
+
+
+def switch_primary(scenario, node):
+    """Also requires that the other nodes receive the log from `node`, and not only from the store."""
+    assert node.connect().call("PROMOTE") == "OK"
+    node.wait_for_info(role="primary", connected_followers=len(scenario.nodes) - 1)
+    verify_progress(scenario)
+
+
+def wait_for_disk_hit(node):
+    wait_until(lambda: node.get_info()["disk_cache_hits_total"] > 0, f"{node} reads from its cache directory")
+
+
+def get_stored_format(cluster):
+    return json.loads(run_successfully(cluster, "inspect", json=True))["format_version"]
+
+
+def assert_upgrade_is_refused(cluster, expected_text):
+    result = run_command(cluster, "upgrade", timeout="2s")
+    assert (result.returncode, expected_text in result.stderr) == (1, True), result.stderr
+    assert get_stored_format(cluster) == 1
+
+
+def assert_stops_at_newer_format(process):
+    assert process.wait_for_exit() == 1
+    assert NEWER_FORMAT_MESSAGE in process.read_log().splitlines()[-1]
+
+
+@pytest.mark.released
+def test_released_cluster_is_upgraded_node_by_node_under_load(cluster, binary, released_binary):
+    cluster.binary = released_binary
+    scenario = Scenario(cluster, is_long=False)
+    for first in scenario.run_rounds(promotable_count=2):
+        second, third = scenario.get_other_nodes(first)
+        cluster.binary = binary
+        for node in [third, second]:
+            cache_directory = cluster.directory / f"cache-{node.port}"
+            restart_with_binary(node, released_binary, "--cache-dir", cache_directory, "--disk-cache", "256MiB")
+        wait_for_disk_hit(third)
+
+        restart_with_binary(second, binary)
+        verify_progress(scenario)
+        assert_upgrade_is_refused(cluster, first.address)
+        switch_primary(scenario, second)
+        restart_with_binary(third, binary)
+        assert_upgrade_is_refused(cluster, first.address)
+        switch_primary(scenario, first)
+
+        # Until the format is raised, a node can go back, with the directory that the new version has used.
+        restart_with_binary(third, released_binary)
+        switch_primary(scenario, third)
+        switch_primary(scenario, second)
+        for node in [third, first]:
+            restart_with_binary(node, binary)
+        verify_progress(scenario)
+        assert get_stored_format(cluster) == 1
+
+        assert "from 1 to 2" in run_successfully(cluster, "upgrade")
+        verify_progress(scenario)
+        second.restart()
+        switch_primary(scenario, third)
+        for node in scenario.nodes:
+            node.wait_for_info(stored_format=2)
+        wait_for_disk_hit(third)
+
+    run_successfully(cluster, "inspect", verify=True)
+    objects = cluster.store.list_objects("")
+    cluster.binary = released_binary
+    for command in ["primary", "follower"]:
+        assert_stops_at_newer_format(cluster.spawn_node(command))
+    for command in ["inspect", "status", "export"]:
+        result = run_command(cluster, command)
+        assert result.returncode != 0
+        assert NEWER_FORMAT_MESSAGE in result.stdout + result.stderr
+    assert cluster.store.list_objects("") == objects
+
+
+@pytest.mark.released
+@pytest.mark.page_store
+def test_running_programs_of_the_release_stop_when_the_format_is_raised(cluster, binary, released_binary, tmp_path):
+    """The upgrade cannot see a follower that is paused, an importer or an exporter."""
+    primary = cluster.start_primary(create_format=1)
+    client = primary.connect()
+    write_tables(client, TABLES)
+    cluster.binary = released_binary
+    follower = cluster.start_follower(promotable=True, failover_timeout="1h")
+    reader = follower.connect()
+    reader.read("TABLE.LIST", *LATEST)
+    os.mkfifo(tmp_path / "pipe")
+    exporter = start_command(cluster, "export", output=tmp_path / "pipe", threads=1)
+    with (tmp_path / "pipe").open() as pipe:
+        exported_text = pipe.readline()
+        cluster.page_store.set_faults({"fault": "stall", "methods": ["PUT"], "key_contains": "packs/2147"})
+        importer = start_command(cluster, "import", write_shuffled_file(tmp_path / "input", {b"old": {b"k": b"v"}}))
+        cluster.page_store.wait_for_injections(1)
+        follower.pause()
+        primary.wait_for_info(connected_followers=0)
+
+        cluster.binary = binary
+        run_successfully(cluster, "upgrade", timeout="2s")
+        cluster.page_store.set_faults()
+        assert_stops_at_newer_format(importer)
+        new_tables = generate_tables("new", [100])
+        run_successfully(cluster, "import", write_shuffled_file(tmp_path / "input", new_tables))
+        primary.wait_for_checkpoint(client.write("ROW.PUT", "t1", "key0", "new value"))
+        exported_text += pipe.read()
+
+    # The export has a checkpoint of format 1, and so is complete.
+    assert exporter.wait_for_exit() == 0
+    rows = [row for row in map(json.loads, exported_text.splitlines()) if "key" in row]
+    assert {(row["table"].encode(), row["key"].encode(), row["value"].encode()) for row in rows} == {
+        (name, *row) for name, table in TABLES.items() for row in table.items()
+    }
+    follower.resume()
+    for name, expected_value in [("t1", b"new value"), ("new0", new_tables[b"new0"][b"key0"])]:
+        try:
+            reply = reader.call("ROW.GET", name, "key0", *LATEST)
+        except ConnectionError:
+            break
+        assert get_error_code(reply) in {"STALE", "UNAVAILABLE"} or reply[2] == expected_value
+    assert_stops_at_newer_format(follower)
+    assert read_tables(client).keys() == TABLES.keys() | new_tables.keys()
+
+
+def test_upgrade_needs_a_primary_and_is_idempotent(cluster):
+    primary = cluster.start_primary(create_format=1)
+    assert primary.has_info(stored_format=1, newest_stored_format=2)
+    primary.kill()
+    assert_upgrade_is_refused(cluster, "only the primary knows the members")
+    primary.restart()
+    primary.wait_until_primary()
+    term = primary.get_info()["term"]
+    assert "from 1 to 2" in run_successfully(cluster, "upgrade")
+    assert "already has stored format 2" in run_successfully(cluster, "upgrade")
+    primary.wait_for_checkpoint(write_tables(primary.connect(), TABLES))
+    assert primary.has_info(stored_format=2, term=term)
+    assert json.loads(run_successfully(cluster, "status", json=True, interval="10ms"))["stored_format"] == 2
+
+
+@pytest.mark.page_store
+def test_upgrade_reports_a_store_that_refuses_the_root(cluster):
+    cluster.start_primary(create_format=1)
+    cluster.page_store.set_faults({"fault": "status_507", "methods": ["PUT"], "key_contains": "root"})
+    assert_upgrade_is_refused(cluster, "updating the root")
+
+
+def test_new_database_has_the_newest_format(cluster):
+    cluster.start_primary()
+    assert get_stored_format(cluster) == 2
