@@ -52,6 +52,8 @@ void StoreAuditor::observe_change(const std::string& key, const SharedBytes& pre
   if (key == kRootKey) return observe_root(*current);
   if (!is_immutable(key)) return;
   spdlog::debug("stored {}{}", key, is_seal(*current) ? " (seal)" : "");
+  const std::optional<CheckpointName> name = parse_checkpoint_key(key);
+  if (name && name->term == 0) return;  // StoreChecker replaces its objects.
   if (previous && *previous != *current) verdict_.report_violation("immutable-object", "{} was overwritten", key);
   if (const std::optional<LogSlot> slot = parse_log_key(key)) observe_log_object(*slot, current);
 }

@@ -46,6 +46,8 @@ Node::Node(NodeOptions options, const NodeEnvironment& environment)
       prewarmer_(engine_, environment.store, fetcher_),
       hot_set_saver_(engine_, environment.store, cache_, is_primary_, ~options_.random_seed),
       tailer_(replica_),
+      store_checker_(environment.store, roots_, errors_,
+                     std::min(options_.min_retention, options_.primary.checkpoint.retention), options_.random_seed + 1),
       responder_(environment.store, random_()),
       primary_verifier_(replica_, responder_.get_node_id(), options_.role != StartupRole::kFollower,
                         options_.min_retention, random_()),
@@ -87,6 +89,7 @@ Task<> Node::run_roles() {
   if (starts_as_primary) new_root = {.database_id = random_(), .stored_format = options_.new_database_format};
   co_await open_database(environment_.store, roots_, errors_, std::move(new_root));
   initial_term_ = roots_.get_newest_root()->term;
+  if (options_.role != StartupRole::kFollower) control_tasks_.spawn(store_checker_.run(starts_as_primary));
   bool takes_over_at_once = starts_as_primary;
   if (starts_as_primary) takes_over_at_once = co_await is_recorded_primary_absent();
   while (true) {
@@ -100,8 +103,13 @@ Task<> Node::run_roles() {
     Result<Leadership> leadership = co_await acquire_leadership();
     if (leadership) {
       co_await serve_as_primary(std::move(*leadership));
-    } else {
+    } else if (store_checker_.get_violation()) {
+      if (!follower_) errors_.report_fatal_error(*store_checker_.get_violation());
+      role_changed_.notify_all();
+    } else if (leadership.error().code == ErrorCode::kPreconditionFailed) {
       spdlog::info("did not take over: {}", leadership.error().message);
+    } else {
+      errors_.report_error("taking over", leadership.error());
     }
     publisher_.reset();
   }
@@ -121,7 +129,7 @@ Task<> Node::wait_for_takeover_reason(const Follower& follower) {
     co_await sleep_for(FailureDetector::kCheckInterval);
     if (is_draining_) continue;
     if (promotion_request_count_ > 0) co_return;
-    if (options_.role == StartupRole::kFollower) continue;
+    if (options_.role == StartupRole::kFollower || store_checker_.get_violation()) continue;
     // As if the recorded primary had not answered at the start.
     if (options_.role == StartupRole::kPrimary && roots_.get_newest_root()->term == initial_term_ &&
         primary_verifier_.get_identity() == PrimaryIdentity::kForeign) {
@@ -140,11 +148,12 @@ Task<Result<Leadership>> Node::acquire_leadership() {
   if (current->root.term != judged->term && promotion_request_count_ == 0) {
     co_return make_error(ErrorCode::kPreconditionFailed, "{} took over first", current->root.primary_address);
   }
-  spdlog::info("taking over from term {}", current->root.term);
-  publisher_.emplace(replica_, responder_, current->root.term + 1);
   TaskGroup collection;
   collection.spawn(collect_garbage_when_store_is_full({environment_.store, errors_, roots_, fetcher_, engine_},
                                                       options_.primary.checkpoint.retention));
+  FSTORE_CO_RETURN_IF_ERROR(co_await store_checker_.wait_for_result());
+  spdlog::info("taking over from term {}", current->root.term);
+  publisher_.emplace(replica_, responder_, current->root.term + 1);
   Result<Leadership> leadership = co_await take_over(replica_, tailer_, *current, options_.advertise_address, random_(),
                                                      publisher_->get_pending_seal());
   // A checkpoint of the current primary also makes the attempt fail, but leaves the term unchanged.
@@ -262,9 +271,11 @@ Task<> Node::wait_for_promotion(Promise<Status> promise) {
   const TimePoint deadline = get_current_time() + kPromotionTimeout;
   ++promotion_request_count_;
   const auto has_lost = [this, earlier_count = lost_term_count_] { return lost_term_count_ != earlier_count; };
-  while (!primary_ && !has_lost() && get_current_time() < deadline) co_await role_changed_.wait(deadline);
+  const std::optional<Error>& violation = store_checker_.get_violation();
+  while (!primary_ && !has_lost() && !violation && get_current_time() < deadline) co_await role_changed_.wait(deadline);
   --promotion_request_count_;
   if (primary_) co_return promise.set_value({});
+  if (violation) co_return promise.set_value(tl::unexpected(*violation));
   if (has_lost()) {
     co_return promise.set_value(
         make_error(ErrorCode::kUnavailable, "{} took over at the same time", get_status().recorded_primary_address));

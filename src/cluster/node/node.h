@@ -13,6 +13,7 @@
 #include "cluster/replication/follower.h"
 #include "engine/prewarm/hot_set_saver.h"
 #include "engine/prewarm/prewarmer.h"
+#include "storage/metadata/store_checker.h"
 
 namespace fstore {
 
@@ -107,6 +108,7 @@ class Node final : public NodeApi {
 
   // Used on the control executor.
   LogTailer tailer_;
+  StoreChecker store_checker_;
   ChallengeResponder responder_;
   PrimaryVerifier primary_verifier_;
   std::optional<Follower> follower_;

@@ -141,9 +141,10 @@ TEST_F(PrewarmTest, FollowersTogetherSaveAboutOncePerIntervalAndNotWhenIdle) {
 TEST_F(PrewarmTest, ReadOnlyCredentialsOnlyStopTheSaving) {
   start_with_rows(16 * kMiB);
   get_store(kFollower).add_fault_rule({kPut, "", StoreFault::kFailRequest, ErrorCode::kPermissionDenied});
+  const uint64_t put_count = get_store(kFollower).get_request_count(kPut);  // Of the store check.
   read_hot_rows();
   run_for(4 * HotSetSaver::kInterval);
-  EXPECT_EQ(get_store(kFollower).get_request_count(kPut), 1);
+  EXPECT_EQ(get_store(kFollower).get_request_count(kPut), put_count + 1);
   EXPECT_FALSE(get_node(kFollower).get_fatal_error());
   EXPECT_EQ(get_node(kFollower).get_node().get_status().last_store_error, "");
 }
