@@ -54,3 +54,14 @@ A write to the candidate 100 ms after its stalled request did not help `root-rer
 60 had a late seal. In three of the four that I read, the seal landed after the faults and the clients had stopped. A scripted
 phase after the faults, in a tenth of the seeds, gave 14 safety violations in 3,000. With it, on 58dc646, none of 100,000 seeds fails, and
 3,000 seeds catch all fifteen mutations.
+
+## The garbage check on an idle log
+
+The exemption that followed seed 37 had no time bound, so the check could not fail for objects released after the last
+write. It was also nearly unnecessary, because keepalive cuts had just been made to pause while the predecessor is
+subscribed. With no exemption at all, 1 of 4,800 seeds failed (3021): the predecessor never returns, so the cuts go on by
+design, and each one's objects are collected on time. The product leaves nothing behind.
+
+The exemption now needs a predecessor that is down, and cuts that have outlasted the deletion of the first ones. It covers
+an object for two retention periods. 3,000 seeds pass. With a mutation that never pauses the keepalives, 4 of 300 seeds
+fail, against none before. `StoreAuditorTest` refuses the deletion of idle segments, and expects the check to fail.

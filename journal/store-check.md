@@ -1,0 +1,64 @@
+# Checking the store
+
+## Problem
+
+Fencing rests on conditional PUTs, and nothing tested them. On a store that ignores `If-None-Match` and `If-Match`, four
+switchovers lost 9 to 26 of about 1,000 acknowledged writes without a warning. A store that answers 412 to a quoted
+ETag kept a node in `LOADING` silently, and one 501 ended a running primary.
+
+## What the code assumes of the store
+
+| Assumption | If it is false | Now |
+| --- | --- | --- |
+| `If-None-Match: *` is enforced | A deposed primary overwrites the seal | Checked |
+| `If-Match` is enforced | Two nodes claim one term | Checked |
+| Both are atomic | The same, in a race | Checked by 16 races of 4 writers. A window of microseconds can escape. |
+| A GET sees a completed PUT, also after a 404 | A candidate or follower misses the end of the log | Checked |
+| GET and PUT return the same ETag | Root updates fail | Checked |
+| `If-Match` takes the ETag with its quotes | Root updates fail | The check selects the form, and tests that form |
+| `Range` is honored | No page can be read | Checked, and validated on every reply |
+| Listed sizes are right | The collector deletes seals, which it knows by size | Checked, if the listing arrives in time |
+| Listings are complete and current | Garbage stays longer | Survived; nothing else depends on listings |
+| `If-Match` fails on a missing key | Some stores create the object instead | Not required: only the root is replaced, it is never deleted, and a node that finds it missing stops |
+| DELETE works | Garbage stays | Survived and reported |
+| A status means what it says | A proxy's 501, 200 without an ETag or `NoSuchKey` ended the node | Survived and reported. The root must be missing in four reads. |
+| An acknowledged PUT is durable | Data is lost | Cannot be checked. A rolled-back root stops every node that saw a newer one. |
+
+A spurious `NoSuchKey` for a log slot can still give a follower a false proof of freshness. No client can tell it from
+the end of the log.
+
+## Decisions
+
+**Names.** The objects are manifests of term 0, like the write probes, so collectors of every version delete what a
+crash or a late PUT leaves behind. A prefix of their own would have needed a new collector and leaked under an old one.
+The price is that a collector can delete an object under a check that stalls, which looks like an ignored condition. A
+violation therefore counts only if the trial took less than the retention's known lower bound. Requiring a violation
+twice was rejected: it halves the evidence against a store that loses races rarely.
+
+**The root is created before the check.** Checking first looks cleaner, but a follower of 0.1.0 that waits on the empty
+prefix exits when it lists any object without a root, and a crash would leave a prefix that 0.1.0 refuses. A root of
+term 0 holds no data and names no primary, so a refused store is left with an empty database that a later start can use.
+
+**Only impossible replies are violations.** A lost reply turns a successful conditional PUT into a 412, so "no winner"
+is inconclusive, and is reported and repeated. Two winners are impossible. Bodies are not compared, since they can be
+damaged in transit; ETags are. A violation is permanent for the process, or a racy store would pass on some retry.
+
+**When.** Every node that can become the primary starts the check as soon as it has the root, so a failover finds the
+result ready. A restarted `fstore primary` does wait for it: five rounds of requests, beside the loading of its catalog.
+The check makes 80 PUTs. While it fails it repeats one trial at a time, not eight. A candidate starts collecting garbage
+before it waits for the check, or a full store would never make room for it.
+
+**The ETag form** is not adapted on a 412 at run time. That would be simpler, but a store that ignores a malformed
+`If-Match` would then get an unconditional PUT after one spurious 412.
+
+## Retry loops
+
+| Loop | Before | Now |
+| --- | --- | --- |
+| Creating the root | 412 and then "not found" repeated without a pause or a log line | Reported, with backoff |
+| Updating the root | 412 with an unchanged root, and a failed read back, were silent | Reported |
+| Sealing | 412 on a slot that reads as free repeated without a pause | Reported, with backoff |
+| Reading the log | A 412 to a GET was taken for "wait for a restart" | Only a PUT can fail a precondition |
+| Reading the root before a takeover | Logged at level info | Reported |
+| Saving the hot set | Silent | Logged. It is only a hint, so it does not set `store_failing`. |
+| Log writer, checkpoints, merges, collection, adoption, imports and exports | Reported | Unchanged |
