@@ -96,6 +96,10 @@ MUTATIONS: dict[str, list[Edit]] = {
     "adoption-rebase": [
         Edit("engine/core/engine.cc", "plan.schema_epoch != current_->point.schema_epoch", "rebase_count < 0")
     ],
+    # Any node that answers at the address in the root, with the same database id, counts as the primary.
+    "primary-identity": [
+        Edit("cluster/replication/primary_verifier.cc", "if (*is_same_store) break;", "if (primary_id != 0) break;")
+    ],
     "import-lease": [Edit("cluster/checkpoint/garbage_collector.cc", " && !holds_.is_import_open(import)", "")],
     "export-lease": [Edit("cluster/checkpoint/lease_holds.cc", "if (exports_.empty() ||", "if (pack > 0 ||")],
     "lease-renewal": [Edit("cluster/primary/lease_request.cc", "++lease.renewal_count;", "")],

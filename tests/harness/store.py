@@ -1,4 +1,5 @@
 import json
+from collections.abc import Iterable
 from contextlib import closing
 from http.client import HTTPConnection
 from pathlib import Path
@@ -45,6 +46,10 @@ class Store(Process):
 
     def delete_object(self, key: str) -> None:
         self._s3.delete_object(Bucket=BUCKET, Key=f"{PREFIX}/{key}")
+
+    def copy_objects(self, keys: Iterable[str], target_prefix: str) -> None:
+        for key in keys:
+            self._s3.put_object(Bucket=BUCKET, Key=f"{target_prefix}/{key}", Body=self.get_object(key))
 
     def list_objects(self, prefix: str = "") -> dict[str, int]:
         """Returns the size of each object."""

@@ -21,14 +21,27 @@ FaultInjector::FaultInjector(Cluster& cluster, Workload& workload, const Cluster
       takeover_fault_probability_(random_.draw_value({0.0, 0.2, 0.6})),
       requests_until_interruption_(options.roles.size()) {
   // Omitting kinds lets each run go deeper into the others.
-  for (const Fault fault :
-       {&FaultInjector::crash_node, &FaultInjector::crash_node, &FaultInjector::drain_node, &FaultInjector::pause_node,
-        &FaultInjector::pause_executor, &FaultInjector::partition_network, &FaultInjector::reset_connections,
-        &FaultInjector::promote_nodes, &FaultInjector::degrade_store, &FaultInjector::degrade_store,
-        &FaultInjector::degrade_store, &FaultInjector::cut_off_store, &FaultInjector::revoke_store_access,
-        &FaultInjector::refuse_checkpoint_uploads, &FaultInjector::corrupt_pack_reads,
-        &FaultInjector::limit_store_capacity, &FaultInjector::depose_silently,
-        &FaultInjector::delay_seal_past_collection, &FaultInjector::restart_during_commit}) {
+  for (const Fault fault : {&FaultInjector::crash_node,
+                            &FaultInjector::crash_node,
+                            &FaultInjector::drain_node,
+                            &FaultInjector::pause_node,
+                            &FaultInjector::pause_executor,
+                            &FaultInjector::partition_network,
+                            &FaultInjector::reset_connections,
+                            &FaultInjector::promote_nodes,
+                            &FaultInjector::degrade_store,
+                            &FaultInjector::degrade_store,
+                            &FaultInjector::degrade_store,
+                            &FaultInjector::cut_off_store,
+                            &FaultInjector::revoke_store_access,
+                            &FaultInjector::refuse_checkpoint_uploads,
+                            &FaultInjector::corrupt_pack_reads,
+                            &FaultInjector::limit_store_capacity,
+                            &FaultInjector::depose_silently,
+                            &FaultInjector::delay_seal_past_collection,
+                            &FaultInjector::restart_during_commit,
+                            &FaultInjector::start_node_on_copy,
+                            &FaultInjector::reuse_address}) {
     if (random_.draw_chance(0.4)) faults_.push_back(fault);
   }
   for (size_t count = random_.draw_integer(1, kStoreFaultKindCount); count > 0; --count) {
@@ -70,6 +83,9 @@ void FaultInjector::start_node(size_t index) {
   SimulatedNode& node = cluster_.get_node(index);
   if (node.is_running()) return;
   spdlog::info("node{} starts", index);
+  for (DatabaseCopy& copy : copies_) {
+    if (copy.get_node().get_address() == node.get_address()) copy.get_node().crash();
+  }
   node.start(std::chrono::seconds(random_.draw_integer(0, 7000)) - 3500s);
   for (size_t role = 0; role < kExecutorRoleCount; ++role) {
     // The gap between the two phases of adoption is a single yield, so that executor is preempted more often.
@@ -172,11 +188,12 @@ Task<> FaultInjector::promote_nodes(size_t index) {
 }
 
 Task<> FaultInjector::degrade_store(size_t index) {
-  StoreFaultWindow window{.kind = random_.draw_element(store_fault_kinds_),
-                          .end_time = get_current_time() + draw_fault_duration(),
-                          .key_prefix = random_.draw_value({"", "", "log/", "log/", "root", "packs/", "checkpoints/"}),
-                          .probability = random_.draw_value({0.05, 0.3, 0.7, 1.0}),
-                          .max_delay = draw_fault_duration()};
+  StoreFaultWindow window{
+      .kind = random_.draw_element(store_fault_kinds_),
+      .end_time = get_current_time() + draw_fault_duration(),
+      .key_prefix = random_.draw_value({"", "", "log/", "log/", "root", "packs/", "checkpoints/", "challenges/"}),
+      .probability = random_.draw_value({0.05, 0.3, 0.7, 1.0}),
+      .max_delay = draw_fault_duration()};
   if (random_.draw_chance(0.7)) window.node_index = index;
   if (window.kind < StoreFaultKind::kCorruptBody && random_.draw_chance(0.5)) {
     window.operation = random_.draw_value({StoreOperation::kGet, StoreOperation::kPut, StoreOperation::kPut});
@@ -225,6 +242,39 @@ Task<> FaultInjector::limit_store_capacity(size_t index) {
   bucket.set_capacity(SIZE_MAX);
 }
 
+// The root of the copy names this cluster's primary.
+Task<> FaultInjector::start_node_on_copy(size_t index) {
+  NodeOptions options = cluster_.get_node(index).get_options();
+  options.advertise_address = fmt::format("copy{}:7400", copies_.size());
+  spdlog::info("fault: {} starts on a copy of the bucket", options.advertise_address);
+  co_await run_copy(std::move(options), false, draw_collection_duration());
+}
+
+// If the faults stop meanwhile and the node is not started again, the other database keeps the address.
+Task<> FaultInjector::reuse_address(size_t index) {
+  SimulatedNode& node = cluster_.get_node(index);
+  if (!node.is_running()) co_return;
+  const bool is_empty = random_.draw_chance(0.2);
+  spdlog::info("fault: node{} crashes, and {} gets its address", index, is_empty ? "a new database" : "a copy");
+  node.crash();
+  NodeOptions options = node.get_options();
+  options.role = StartupRole::kPrimary;
+  co_await run_copy(std::move(options), is_empty, draw_collection_duration());
+  start_node(index);
+}
+
+// The copy's node gets writes of its own, so that the two histories differ.
+Task<> FaultInjector::run_copy(NodeOptions options, bool is_empty, Duration duration) {
+  SimulatedNode& node = copies_.emplace_back(cluster_, std::move(options), is_empty, random_.draw_seed()).get_node();
+  node.start();
+  const std::shared_ptr<ClientConnection> client = node.connect_client();
+  for (const TimePoint end_time = get_current_time() + duration; get_current_time() < end_time && client->is_open();) {
+    client->send_command({"TABLE.CREATE", fmt::format("copied{}", random_.draw_seed())});
+    co_await sleep_for(random_.draw_duration(20ms, 500ms));
+  }
+  node.crash();
+}
+
 // The node can go on writing the log, and has no way to learn of its successor.
 Task<> FaultInjector::depose_silently(size_t index) {
   tasks_.spawn(isolate_from_root(index, draw_collection_duration()));
@@ -252,7 +302,8 @@ Task<> FaultInjector::restart_during_commit(size_t index) {
 // A takeover starts with a PUT of the root by a node that is not the primary.
 void FaultInjector::intercept_request(size_t index, const StoreRequest& request, RequestBehavior& behavior) {
   SimulatedNode& node = cluster_.get_node(index);
-  if (request.priority != Priority::kControl || node.is_primary()) return;
+  if (request.priority != Priority::kControl || node.is_primary() || request.key.starts_with(kChallengeKeyPrefix))
+    return;
   const bool is_put = request.operation == StoreOperation::kPut;
   const bool must_supersede = is_put && request.key != kRootKey && std::exchange(delays_next_seal_, false);
   const bool is_faulted = must_supersede || (is_put && random_.draw_chance(takeover_fault_probability_));

@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "simulation/database_copy.h"
 #include "simulation/store_faults.h"
 #include "simulation/workload.h"
 
@@ -19,7 +20,8 @@ class FaultInjector {
   // A scripted fault, for after stop_faults().
   Task<> write_after_late_seal();
   StoreFaults& get_store_faults() { return store_faults_; }
-  // Does nothing if the node is running.
+  std::deque<DatabaseCopy>& get_copies() { return copies_; }
+  // Does nothing if the node is running. Ends another database's node that has its address.
   void start_node(size_t index);
   // If false, timers have fired on time.
   [[nodiscard]] bool has_stalled_executors() const { return has_paused_ || preemption_probability_ > 0; }
@@ -42,6 +44,8 @@ class FaultInjector {
   Task<> refuse_checkpoint_uploads(size_t index);
   Task<> corrupt_pack_reads(size_t index);
   Task<> limit_store_capacity(size_t index);
+  Task<> start_node_on_copy(size_t index);
+  Task<> reuse_address(size_t index);
   // These three combine faults that rarely coincide by chance.
   Task<> depose_silently(size_t index);
   Task<> delay_seal_past_collection(size_t index);
@@ -50,6 +54,7 @@ class FaultInjector {
   void intercept_request(size_t index, const StoreRequest& request, RequestBehavior& behavior);
   Task<> interrupt_takeover(size_t index, Duration duration, bool must_supersede);
   Task<> isolate_from_root(size_t index, Duration duration);
+  Task<> run_copy(NodeOptions options, bool is_empty, Duration duration);
   void promote_other_node(size_t excluded_index);
 
   size_t draw_node();
@@ -70,6 +75,7 @@ class FaultInjector {
   bool delays_next_seal_ = false;
   bool has_paused_ = false;
   bool is_active_ = false;
+  std::deque<DatabaseCopy> copies_;
   TaskGroup tasks_;
 };
 

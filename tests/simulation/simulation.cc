@@ -98,6 +98,7 @@ class Simulation final : private BranchObserver {
     BranchObserver::current = nullptr;
     spdlog::set_pattern("%+");
     for (SimulatedNode& node : cluster_.get_nodes()) node.crash();
+    for (DatabaseCopy& copy : faults_.get_copies()) copy.get_node().crash();
   }
 
   SimulationResult run() {
@@ -302,6 +303,25 @@ class Simulation final : private BranchObserver {
     for (;; co_await sleep_for(kInspectionInterval)) {
       for (size_t index = 0; index < options_.roles.size(); ++index) {
         if (cluster_.get_node(index).is_running()) inspect_node(index);
+      }
+      for (DatabaseCopy& copy : faults_.get_copies()) {
+        if (copy.get_node().is_running()) inspect_copy(copy.get_node());
+      }
+    }
+  }
+
+  // Neither database may send its clients to the other, and the copy must not notice the original's later writes.
+  void inspect_copy(const SimulatedNode& copy) {
+    if (const std::optional<Error> error = copy.get_fatal_error()) {
+      return verdict_.report_violation("fatal-error", "the copy at {}: {}", copy.get_address(), error->message);
+    }
+    const NodeStatus copy_status = copy.get_node().get_status();
+    for (const SimulatedNode& node : cluster_.get_nodes()) {
+      if (!node.is_running()) continue;
+      const NodeStatus status = node.get_node().get_status();
+      if (status.primary_id == copy_status.node_id || copy_status.primary_id == status.node_id) {
+        verdict_.report_violation("foreign-primary", "{} and the copy at {} have the same primary", node.get_address(),
+                                  copy.get_address());
       }
     }
   }

@@ -39,6 +39,8 @@ constexpr std::array kExpectedBranches = {
     "pack held for an export",
     "page relocated",
     "pages fetched because their inputs are not cached",
+    "primary could not be verified",
+    "primary of a copy rejected",
     "primary stepped down",
     "read failed its final check",
     "restart from a checkpoint",

@@ -207,11 +207,11 @@ class Benchmark {
 
 Result<Report> run_benchmark(Options options, const std::atomic<bool>& is_interrupted) {
   if (options.primary.empty() && options.has_imported_dataset() && !options.has_null_target) {
-    const Result<Root> root =
+    const Result<std::string> primary =
         DatabaseClient::open({{options.store_url}, options.connector, options.setup_timeout}, is_interrupted)
-            .and_then(&DatabaseClient::read_root);
-    FSTORE_RETURN_IF_ERROR(root);
-    options.primary = root->primary_address;
+            .and_then(&DatabaseClient::find_primary_address);
+    FSTORE_RETURN_IF_ERROR(primary);
+    options.primary = *primary;
   }
   FSTORE_RETURN_IF_ERROR(validate_options(options));
   if (options.primary.empty()) options.primary = options.followers.front();

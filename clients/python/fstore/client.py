@@ -9,7 +9,7 @@ from typing import Any, Self
 import redis
 
 from fstore.commands import Command
-from fstore.node import Node, Pool, parse_address
+from fstore.node import DatabaseIdentity, Node, parse_address
 from fstore.router import Router
 from fstore.session import Session
 
@@ -55,11 +55,13 @@ class Client:
             connection_class = redis.SSLConnection
             options |= {"ssl_check_hostname": True, "ssl_ca_certs": tls_ca}
 
+        database = DatabaseIdentity()
+
         def create_node(address: str) -> Node:
             host, port = parse_address(address)
             create_connection = partial(connection_class, host=host, port=port, **options)
-            read_pool = Pool(partial(create_connection, socket_timeout=wait + read_timeout))
-            return Node(address, read_pool, Pool(partial(create_connection, socket_timeout=write_timeout)))
+            create_reader = partial(create_connection, socket_timeout=wait + read_timeout)
+            return Node(address, database, create_reader, partial(create_connection, socket_timeout=write_timeout))
 
         self._router = Router([address.strip() for address in address_list], create_node, retry_timeout)
         self._read_options: Command = ("WAIT", round(wait * 1000))

@@ -9,7 +9,7 @@ from typing import Any
 import redis
 
 from fstore.commands import Command
-from fstore.errors import AuthenticationError, Error, RefusalError, UnavailableError, convert_error
+from fstore.errors import AuthenticationError, DisconnectedError, Error, RefusalError, UnavailableError, convert_error
 
 CHECK_INTERVAL_S = 1.0
 MAX_CHECK_INTERVAL_S = 30.0
@@ -19,12 +19,31 @@ FAILURE_BACKOFF_FACTOR = 10
 # The errors that are specific to one node and independent of the request.
 NODE_ERRORS = (UnavailableError, AuthenticationError)
 
+INFO_COMMAND: Command = ("INFO", "server")
+
 
 def parse_address(address: str) -> tuple[str, int]:
     host, _, port = address.strip().rpartition(":")
     if not host or "/" in host or not port.isdecimal() or not 0 < int(port) < 65536:
         raise ValueError(f"address {address!r} is not HOST:PORT")
     return host.strip("[]"), int(port)
+
+
+def parse_info(reply: bytes) -> dict[str, str]:
+    return dict(line.partition(":")[::2] for line in reply.decode().splitlines())
+
+
+class DatabaseIdentity:
+    """The id of the first database that a client has reached. Thread-safe."""
+
+    def __init__(self) -> None:
+        self._fields: dict[str, str] = {}
+
+    def verify_node(self, fields: dict[str, str]) -> None:
+        """A starting node reports the id 0, and version 0.1.0 reports none without the right 'monitor'."""
+        actual = fields.get("database_id", "")
+        if actual.strip("0") and actual != (expected := self._fields.setdefault("database_id", actual)):
+            raise RefusalError(f"the node serves database {actual}, not {expected}")
 
 
 class Connection:
@@ -81,8 +100,9 @@ class Connection:
 class Pool:
     """Thread-safe. Opens a connection whenever none is idle."""
 
-    def __init__(self, create_connection: Callable[[], Any]) -> None:
+    def __init__(self, create_connection: Callable[[], Any], verify_node: Callable[[dict[str, str]], None]) -> None:
         self._create_connection = create_connection
+        self._verify_node = verify_node
         self._idle: deque[Connection] = deque()
 
     def acquire(self, detects_closure: bool = False) -> Connection:
@@ -91,10 +111,22 @@ class Pool:
             try:
                 connection = self._idle.pop()
             except IndexError:
-                return Connection(self._create_connection())
+                return self._open_connection()
             if connection.process_id == os.getpid() and not (detects_closure and connection.is_closed_by_node()):
                 return connection
             connection.close()  # After a fork, this leaves the parent's socket open.
+
+    def _open_connection(self) -> Connection:
+        """Another database may have got the address since the last connection."""
+        connection = Connection(self._create_connection())
+        try:
+            self._verify_node(parse_info(connection.execute([INFO_COMMAND])))
+        except Error as error:
+            connection.close()
+            if isinstance(error, DisconnectedError):
+                raise RefusalError(str(error)) from error  # The request itself has not been sent.
+            raise
+        return connection
 
     def release(self, connection: Connection) -> None:
         if connection.is_open:
@@ -118,23 +150,39 @@ class Pool:
 class Node:
     """The state is a hint that only affects the choice of a node, so threads update it without a lock."""
 
-    def __init__(self, address: str, read_pool: Pool, write_pool: Pool) -> None:
+    def __init__(
+        self,
+        address: str,
+        database: DatabaseIdentity,
+        create_reader: Callable[[], Any],
+        create_writer: Callable[[], Any],
+    ) -> None:
         self.address = address
-        self.read_pool = read_pool
-        self.write_pool = write_pool
+        self._database = database
+        self.read_pool = Pool(create_reader, self._verify_identity)
+        self.write_pool = Pool(create_writer, self._verify_identity)
+        # Of a node that the client knows only because another one has named it as the primary.
+        self.expected_primary_id = ""
+        self.primary_id = ""
         self.is_healthy = True
         self.is_warm = True
         self.is_primary = False
         self.primary_address = ""
         self.next_check_time = 0.0
 
+    def _verify_identity(self, fields: dict[str, str]) -> None:
+        """A copy of the database has the same database_id, but its primary has another primary_id."""
+        if self.expected_primary_id and fields.get("primary_id") != self.expected_primary_id:
+            raise RefusalError("the node is not the primary that the other nodes have named")
+        self._database.verify_node(fields)
+
     def check_state(self) -> None:
         """Updates the state from INFO. Raises an error unless the node serves."""
         self.next_check_time = time.monotonic() + MAX_CHECK_INTERVAL_S  # Other threads do not check meanwhile.
         start_time = time.monotonic()
         try:
-            lines = self.read_pool.execute([("INFO", "server")], detects_closure=True).decode().splitlines()
-            fields = dict(line.partition(":")[::2] for line in lines)
+            fields = parse_info(self.read_pool.execute([INFO_COMMAND], detects_closure=True))
+            self._verify_identity(fields)
             if fields.get("state") != "serving":
                 raise RefusalError(f"INFO reports state {fields.get('state')!r}")
         except Error:
@@ -144,6 +192,7 @@ class Node:
         self.is_warm = fields.get("warm") == "1"
         self.is_primary = fields.get("role") == "primary"
         self.primary_address = fields.get("primary_address", "")
+        self.primary_id = fields.get("primary_id", "")
         self.next_check_time = time.monotonic() + CHECK_INTERVAL_S
 
     def record_failure(self, duration_s: float) -> None:

@@ -128,8 +128,11 @@ class Router:
                 self._primary = node
                 return node
             retry.record_error(node.address, RefusalError(f"the primary is {node.primary_address or 'unknown'}"))
-            with suppress(ValueError):  # The address is empty until a primary has started.
-                candidates.append(self._nodes.setdefault(node.primary_address, self._create_node(node.primary_address)))
+            with suppress(ValueError):  # The address is empty unless the node has verified the primary.
+                named_node = self._nodes.setdefault(node.primary_address, self._create_node(node.primary_address))
+                if named_node not in self._read_nodes:
+                    named_node.expected_primary_id = node.primary_id
+                candidates.append(named_node)
         return None
 
     @staticmethod

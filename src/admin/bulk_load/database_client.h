@@ -41,6 +41,7 @@ class DatabaseClient {
   // Has the stored format that the database had when it was opened.
   [[nodiscard]] TableLayout get_table_layout() const { return {.format = stored_format_}; }
   [[nodiscard]] const std::atomic<bool>& get_interrupt_flag() const { return is_interrupted_; }
+  [[nodiscard]] const std::string& get_store_url() const { return options_.store.url; }
   [[nodiscard]] Duration get_retry_timeout() const { return options_.retry_timeout; }
   [[nodiscard]] Status check_interrupt() const;
 

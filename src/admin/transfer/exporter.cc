@@ -22,10 +22,16 @@ constexpr Duration kRootPollInterval = 20ms;
 constexpr Duration kCheckpointNoticeDelay = 5s;
 
 Result<Root> wait_for_checkpoint(DatabaseClient& database, const LeaseKeeper& lease, Position position) {
-  for (TimePoint notice_time = BootClock::now() + kCheckpointNoticeDelay;;) {
+  const TimePoint start_time = BootClock::now();
+  for (TimePoint notice_time = start_time + kCheckpointNoticeDelay;;) {
     FSTORE_RETURN_IF_ERROR(lease.check_lease());
     Result<Root> root = database.read_root();
     if (!root || root->checkpoint.point.position >= position) return root;
+    if (BootClock::now() - start_time >= std::max(database.get_retry_timeout(), kCheckpointNoticeDelay)) {
+      return make_error(ErrorCode::kUnavailable,
+                        "the primary at {} wrote no checkpoint at position {} within --retry-timeout",
+                        root->primary_address, position);
+    }
     if (BootClock::now() >= notice_time) {
       spdlog::info("waiting for the primary at {} to write a checkpoint at position {}", root->primary_address,
                    position);

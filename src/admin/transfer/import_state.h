@@ -45,9 +45,17 @@ struct ImportAttempt {
   // Once set, `contents` may have been committed or staged.
   uint64_t finished_fingerprint = 0;
   ImportContents contents;
+  // A copy of the database has the same id, and may give `import` to another importer. So a resumable import stores
+  // this random number beside its packs. Journals of version 0.1.0 have neither it nor the URL.
+  uint64_t token = 0;
+  std::string store_url;
 
   static void visit_fields(auto& self, auto& archive) {
     archive(self.database_id, self.import, self.index, self.lease_ms, self.finished_fingerprint, self.contents);
+    if constexpr (requires { archive.is_at_end(); }) {
+      if (archive.is_at_end()) return;
+    }
+    archive(self.token, self.store_url);
   }
 };
 

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <random>
+
 #include "admin/bulk_load/lease_keeper.h"
 #include "admin/transfer/table_uploader.h"
 #include "admin/transfer/text.h"
@@ -11,6 +13,11 @@ namespace fstore::transfer {
 namespace {
 
 constexpr size_t kNamesPerRequest = 100'000;
+
+// Named like a pack that no attempt uses, so it exists at least for as long as the import is open.
+std::string get_token_key(LeaseId import) {
+  return get_pack_key(get_first_import_pack(import) + (PackId{kMaxAttemptCount} * kPacksPerAttempt));
+}
 
 // Spares the upload of an import that cannot commit. The commit decides, so a name that the user may not list passes.
 Status check_tables_are_new(DatabaseClient& database, std::span<const std::string> names) {
@@ -67,8 +74,21 @@ class Importer {
   Status resume_or_begin_import() {
     std::optional<ImportAttempt> earlier = state_.find_earlier_attempt();
     if (!earlier || earlier->database_id != database_.get_database_id()) return begin_import();
-    const Result<LeaseStatus> status = renew_import(database_, earlier->import);
+    const Result<std::optional<uint64_t>> token = read_token(earlier->import);
+    FSTORE_RETURN_IF_ERROR(token);
+    Result<LeaseStatus> status = renew_import(database_, earlier->import);
     FSTORE_RETURN_IF_ERROR(status);
+    if (earlier->token != 0 && *token != earlier->token) {
+      if (*token || status->state == LeaseState::kOpen) {
+        spdlog::warn("import {} was begun in another copy of this database, so its uploads are repeated",
+                     earlier->import);
+        return begin_import();
+      }
+      // The token has been collected, so the import that was committed here may be another one.
+      if (earlier->finished_fingerprint == 0 || earlier->store_url != database_.get_store_url()) {
+        status->state = LeaseState::kClosed;
+      }
+    }
     attempt_ = std::move(*earlier);
     if (status->state == LeaseState::kCommitted) return {};
     if (status->state == LeaseState::kClosed && attempt_.finished_fingerprint != 0 && replaces_tables()) {
@@ -85,12 +105,29 @@ class Importer {
     return start_attempt();
   }
 
+  Result<std::optional<uint64_t>> read_token(LeaseId import) {
+    const Result<StoredObject> object = database_.retry_request(
+        [&] { return database_.wait_for_future(database_.get_store().get_object({get_token_key(import)})); });
+    if (has_error_code(object, ErrorCode::kNotFound)) return std::nullopt;
+    return object.map([](const StoredObject& token) { return decode_value<uint64_t>(*token.body); });
+  }
+
+  Status write_token() {
+    std::random_device entropy;
+    attempt_.token = make_random_id(std::uniform_int_distribution<uint64_t>()(entropy));
+    attempt_.store_url = database_.get_store_url();
+    const PutRequest request{get_token_key(attempt_.import), share_bytes(encode_value(attempt_.token))};
+    return database_.retry_request([&] { return database_.wait_for_future(database_.get_store().put_object(request)); })
+        .map([](const std::string& /*etag*/) {});
+  }
+
   Status begin_import() {
     if (lease_) lease_->release_lease();
     const Result<LeaseGrant> grant = begin_lease(database_, LeaseKind::kImport, options_.lease_duration);
     FSTORE_RETURN_IF_ERROR(grant);
     attempt_ = {database_.get_database_id(), grant->id, 0,
                 static_cast<uint64_t>(to_milliseconds(options_.lease_duration))};
+    if (state_.is_resumable()) FSTORE_RETURN_IF_ERROR(write_token());
     spdlog::info("began import {}", attempt_.import);
     return start_attempt();
   }

@@ -147,7 +147,8 @@ Result<ImportContents> upload_tables(const ImportOptions& options, DatabaseClien
                         {first_pack, first_pack + kPacksPerAttempt},
                         check_continuation,
                         {"uploading", total_bytes}};
-  const uint64_t plan = compute_fingerprint("plan", attempt.database_id, attempt.import, input.runs, ranges->size());
+  const uint64_t plan =
+      compute_fingerprint("plan", attempt.database_id ^ attempt.token, attempt.import, input.runs, ranges->size());
   std::vector<UploadResult> results(ranges->size());
   size_t resumed_count = 0;
   for (size_t index = 0; index < ranges->size(); ++index) {
