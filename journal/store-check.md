@@ -18,7 +18,7 @@ ETag kept a node in `LOADING` silently, and one 501 ended a running primary.
 | `If-Match` takes the ETag with its quotes | Root updates fail | The check selects the form, and tests that form |
 | `Range` is honored | No page can be read | Checked, and validated on every reply |
 | Listed sizes are right | The collector deletes seals, which it knows by size | Checked, if the listing arrives in time |
-| Listings are complete and current | Garbage stays longer | Survived; nothing else depends on listings |
+| Listings are complete and current | Garbage stays longer, or the commit of an import is refused | Survived: neither loses data |
 | `If-Match` fails on a missing key | Some stores create the object instead | Not required: only the root is replaced, it is never deleted, and a node that finds it missing stops |
 | DELETE works | Garbage stays | Survived and reported |
 | A status means what it says | A proxy's 501, 200 without an ETag or `NoSuchKey` ended the node | Survived and reported. The root must be missing in four reads. |

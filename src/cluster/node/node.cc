@@ -253,7 +253,7 @@ WriteResult Node::get_write_refusal() const {
   if (status.term > 0 && status.recorded_primary_address != options_.advertise_address && follower_) {
     return {Outcome::kReadOnly, 0, status.primary_address};
   }
-  if (engine_.get_readable_snapshot() == nullptr) return {Outcome::kLoading, 0, status.last_store_error};
+  if (engine_.get_readable_snapshot() == nullptr) return {Outcome::kLoading, 0, "the node is recovering"};
   return {Outcome::kUnavailable, 0, "the primary is changing"};
 }
 

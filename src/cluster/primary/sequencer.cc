@@ -114,7 +114,9 @@ Task<> Sequencer::run_suspended_client(ClientId client) {
       if (attempt == Attempt::kMissingPages) {
         record_rare_branch("write suspended for a page");
         const Status status = co_await loader.fetch_missing_pages(write.deadline);
-        if (!status) refuse_write(write, status.error().message);
+        if (status) continue;
+        replica_.errors.report_error("reading the row of a condition", status.error());
+        refuse_write(write, "the row of a condition could not be read from the store");
         continue;
       }
       record_rare_branch("write waits for a merge");
