@@ -15,7 +15,7 @@ from dataclasses import asdict, dataclass, field
 from pathlib import Path
 
 from bench.peers.machine import MeasurementError, print_progress
-from bench.peers.system import Figures
+from bench.peers.system import Figures, run_command
 
 from .arguments import parse_arguments
 from .scenarios import Phases, run_comparison, run_restart, run_steady_state
@@ -53,6 +53,9 @@ def create_settings(arguments: argparse.Namespace, cpus: CpuLayout, value_format
             return directory
         return Path(stack.enter_context(tempfile.TemporaryDirectory(prefix=f"{name}.", dir=parent.resolve())))
 
+    data_directory = create_directory(arguments.directory)
+    if run_command("stat", "--file-system", "--format=%T", data_directory) == "tmpfs":
+        print_progress(f"warning: --directory {arguments.directory} is a tmpfs, so no read reaches a device")
     log_directory = arguments.output_directory / value_format
     log_directory.mkdir(parents=True, exist_ok=True)
     appended_mib = APPENDED_MIB_PER_S * arguments.seconds if arguments.scenario == "steady" else 0
@@ -70,7 +73,7 @@ def create_settings(arguments: argparse.Namespace, cpus: CpuLayout, value_format
         latency_profile=arguments.latency_profile,
         warmup_seconds=arguments.warmup_seconds,
         seconds=arguments.seconds,
-        data_directory=create_directory(arguments.directory),
+        data_directory=data_directory,
         store_directory=create_directory(arguments.store_directory or arguments.directory),
         log_directory=log_directory,
         bench_options=dict(arguments.bench_option),

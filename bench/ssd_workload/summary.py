@@ -9,7 +9,7 @@ from bench.peers.system import Figures
 FIELDS = [
     *("reads_per_s", "p50_ms", "p99_ms", "p999_ms", "adoption_p99_ms", "worst_interval_p99_ms", "send_delay_p99_ms"),
     *("failed_reads", "writes_per_s", "failed_writes", "store_read_percent", "coverage_percent"),
-    *("cores", "thread_cores", "busy_cpus", "reads_per_core_s"),
+    *("cores", "thread_cores", "busy_cpus", "reads_per_core_s", "rss_mib"),
     *("device_kib_per_read", "device_kib_per_disk_read", "files_mib", "resident_percent"),
     *("device_written_per_log_byte", "store_written_per_log_byte", "store_read_per_log_byte"),
     *("disk_bytes_per_live_byte", "store_bytes_per_live_byte"),

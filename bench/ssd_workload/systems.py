@@ -4,6 +4,7 @@ import json
 import os
 import shutil
 import signal
+import socket
 import time
 from abc import ABC, abstractmethod
 from collections.abc import Iterator, Sequence
@@ -21,6 +22,16 @@ from .settings import MIB, Options, Settings, format_options
 # A follower that does not report its coverage has filled its disk once it has written nothing for this long.
 FILL_PAUSE_S = 3
 NULL_FILE_CHUNK_MIB = 64
+PORT_COUNT = 3
+
+
+def check_ports_are_free(base_port: int) -> None:
+    """Otherwise the benchmark could write to another cluster before its own servers report the conflict."""
+    for port in range(base_port, base_port + PORT_COUNT):
+        try:
+            socket.create_server((HOST, port)).close()
+        except OSError as error:
+            raise MeasurementError(f"cannot listen on port {port}; choose another --base-port: {error}") from error
 
 
 class System(ABC):
@@ -61,6 +72,7 @@ class System(ABC):
 
     @contextmanager
     def run_servers(self) -> Iterator[None]:
+        check_ports_are_free(self.settings.base_port)
         marker = self.directory / "loaded"
         if not marker.exists():
             print_progress(f"{self.name}: loading {self.settings.data_mib} MiB of {self.settings.value_format} rows")
@@ -82,7 +94,7 @@ class System(ABC):
         return self.settings.log_directory / f"{self.name}-{self._process_count:03}-{role}.log"
 
     def start_process(self, role: str, arguments: Sequence[object], cpus: Sequence[int], **options: Any) -> Process:
-        process = Process(arguments, cpus, self.create_log_path(role), **options)
+        process = Process(["setpriv", "--pdeathsig", "KILL", *arguments], cpus, self.create_log_path(role), **options)
         self._exit_stack.callback(process.stop, self.stop_signal)
         return process
 
@@ -231,7 +243,7 @@ class Kvrocks(System):
         self._start_server(self.settings.cpus.server)
 
     def get_target_options(self) -> Options:
-        return {"peer": "valkey", "primary": self.server.address, "followers": self.server.address}
+        return {"peer": "kvrocks", "primary": self.server.address, "followers": self.server.address}
 
 
 class NullServer(System):

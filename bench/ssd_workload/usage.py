@@ -21,6 +21,7 @@ class UsageSample:
     thread_seconds: dict[str, float]  # By thread name without its number.
     read_bytes: int  # From the device. Hits in the kernel's cache do not count.
     written_bytes: int
+    rss_bytes: int
 
 
 def sample_thread_seconds(process_id: int) -> dict[str, float]:
@@ -41,6 +42,7 @@ def sample_usage(process_id: int) -> UsageSample:
         sample_thread_seconds(process_id),
         int(counts["read_bytes"]),
         int(counts["write_bytes"]),
+        int(Path(f"/proc/{process_id}/statm").read_text().split()[1]) * os.sysconf("SC_PAGESIZE"),
     )
 
 
@@ -52,6 +54,7 @@ def compute_usage(first: UsageSample, last: UsageSample, cpus: Sequence[int]) ->
         "thread_cores": {name: round(count, 2) for name, count in cores.items() if count >= 0.005},
         # It includes interrupts, kernel threads and other processes.
         "busy_cpus": compute_busy_percent(first.cpus, last.cpus, cpus) * len(cpus) / 100,
+        "rss_mib": last.rss_bytes / MIB,
         "device_read_mib_per_s": (last.read_bytes - first.read_bytes) / MIB / seconds,
         "device_written_mib_per_s": (last.written_bytes - first.written_bytes) / MIB / seconds,
     }

@@ -102,6 +102,9 @@ class Process:
     def get_resident_bytes(self) -> int:
         return int(Path(f"/proc/{self._child.pid}/statm").read_text().split()[1]) * os.sysconf("SC_PAGESIZE")
 
+    def get_device_read_bytes(self) -> int:
+        return int(re.findall(r"^read_bytes: (\d+)", Path(f"/proc/{self._child.pid}/io").read_text(), re.MULTILINE)[0])
+
     def get_descriptor_count(self) -> int:
         return len(list(Path(f"/proc/{self._child.pid}/fd").iterdir()))
 

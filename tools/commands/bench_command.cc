@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/sysinfo.h>
 
+#include <map>
 #include <memory>
 #include <random>
 
@@ -19,6 +20,8 @@ namespace {
 
 constexpr uint32_t kMaxCount = 10'000'000;
 constexpr double kMaxRate = 1e8;
+const std::map<std::string, bench::Peer> kPeers = {
+    {"valkey", bench::Peer::kValkey}, {"kvrocks", bench::Peer::kKvrocks}, {"postgresql", bench::Peer::kPostgresql}};
 
 // One thread per 20,000 reads/s, since a thread near saturation delays its sends. Unless the process is restricted to
 // some CPUs, half of them are left to the servers.
@@ -67,12 +70,9 @@ void add_run_options(CLI::App& command, bench::Options& options) {
                    "Send only reads and check nothing: for a null server, or for `fstore check --reads`");
   command
       .add_option_function<std::string>(
-          "--peer",
-          [&options](const std::string& name) {
-            options.peer = name == "valkey" ? bench::Peer::kValkey : bench::Peer::kPostgresql;
-          },
+          "--peer", [&options](const std::string& name) { options.peer = kPeers.at(name); },
           "The nodes run this system instead of fstore; reads are plain gets")
-      ->check(CLI::IsMember({"valkey", "postgresql"}))
+      ->check(CLI::IsMember(kPeers))
       ->excludes(history, "--null-target");
   command.add_flag("!--no-progress", options.shows_progress, "Do not print a line each second");
   command

@@ -12,7 +12,7 @@
 
 namespace fstore::bench {
 
-enum class Peer : uint8_t { kNone, kValkey, kPostgresql };
+enum class Peer : uint8_t { kNone, kValkey, kKvrocks, kPostgresql };
 enum class ValueFormat : uint8_t { kRandom, kJson };
 
 // The defaults are the shop workload. tools/commands/bench_command.cc describes each field.

@@ -40,7 +40,7 @@ class FstoreProtocol final : public Protocol {
 }  // namespace
 
 std::unique_ptr<Protocol> create_protocol(const Options& options, const Dataset& dataset) {
-  if (options.peer == Peer::kValkey) return create_valkey_protocol(options, dataset);
+  if (options.peer == Peer::kValkey || options.peer == Peer::kKvrocks) return create_valkey_protocol(options, dataset);
   if (options.peer == Peer::kPostgresql) return create_postgresql_protocol(options, dataset);
   return std::make_unique<FstoreProtocol>(options, dataset);
 }

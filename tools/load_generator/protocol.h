@@ -39,6 +39,8 @@ class Protocol {
 
   virtual size_t append_write(std::string& output, std::span<history::Operation> operations,
                               ValueSource generate_value) const = 0;
+  // The type of a successful write's replies before its last one.
+  [[nodiscard]] virtual client::ReplyType get_intermediate_reply_type() const { return client::ReplyType::kStatus; }
   virtual void decode_write_reply(client::Reply reply, history::WriteResult& result) const = 0;
   virtual void append_read(std::string& output, const history::Read& read) const = 0;
   virtual void decode_read_reply(client::Reply reply, history::Read& read) const = 0;

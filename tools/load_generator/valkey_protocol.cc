@@ -27,7 +27,7 @@ class ValkeyProtocol final : public Protocol {
 
   size_t append_write(std::string& output, std::span<history::Operation> operations,
                       ValueSource generate_value) const override {
-    const bool is_transaction = count_command_operations(operations) < operations.size();
+    const bool is_transaction = uses_transactions() && count_command_operations(operations) < operations.size();
     if (is_transaction) client::append_command(output, {"MULTI"});
     size_t command_count = 0;
     for (; !operations.empty(); ++command_count) {
@@ -43,9 +43,13 @@ class ValkeyProtocol final : public Protocol {
         client::append_argument(output, add_row_checksum(operation.row, generate_value(operation.row.table)));
       }
     }
-    if (!is_transaction) return 1;
+    if (!is_transaction) return command_count;
     client::append_command(output, {"EXEC"});
     return command_count + 2;
+  }
+
+  [[nodiscard]] client::ReplyType get_intermediate_reply_type() const override {
+    return uses_transactions() ? client::ReplyType::kStatus : client::ReplyType::kInteger;
   }
 
   void decode_write_reply(client::Reply reply, history::WriteResult& result) const override {
@@ -63,6 +67,9 @@ class ValkeyProtocol final : public Protocol {
   }
 
  private:
+  // In Kvrocks, EXEC excludes all other commands. See journal/ssd-benchmark.md.
+  [[nodiscard]] bool uses_transactions() const { return options_.peer != Peer::kKvrocks; }
+
   void begin_command(std::string& output, std::string_view name, size_t word_count, const history::Row& row) const {
     client::append_array_header(output, word_count);
     client::append_argument(output, name);

@@ -57,7 +57,7 @@ class WriteClient::WriteChannel final : public Channel {
     PendingWrite& pending = pending_writes_.front();
     history::WriteResult& result = pending.write.result;
     const bool is_last = --pending.missing_reply_count == 0;
-    if (!is_last && reply[0].type == client::ReplyType::kStatus) return true;
+    if (!is_last && reply[0].type == owner_.context_.protocol->get_intermediate_reply_type()) return true;
     if (reply[0].type == client::ReplyType::kError) owner_.handle_error_reply(reply);
     owner_.context_.protocol->decode_write_reply(reply, result);
     if (!is_last) {

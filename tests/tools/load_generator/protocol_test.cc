@@ -89,6 +89,19 @@ TEST_F(ProtocolTest, SendsValkeyPutsIntoOneTableAsOneCommand) {
   EXPECT_EQ(output, expected);
 }
 
+TEST_F(ProtocolTest, SendsNoTransactionToKvrocks) {
+  options_.peer = Peer::kKvrocks;
+  std::array<history::Operation, 2> operations{{{OperationKind::kDrop, {5}}, {OperationKind::kDrop, {6}}}};
+  std::string output;
+  const auto protocol = create_protocol(options_, dataset_);
+  EXPECT_EQ(protocol->append_write(output, operations, [](TableNumber) { return ""; }), 2);
+  EXPECT_EQ(protocol->get_intermediate_reply_type(), ReplyType::kInteger);
+  std::string expected;
+  client::append_command(expected, {"UNLINK", "bench:00000005"});
+  client::append_command(expected, {"UNLINK", "bench:00000006"});
+  EXPECT_EQ(output, expected);
+}
+
 TEST_F(ProtocolTest, SendsSeveralValkeyOperationsAsOneTransaction) {
   std::array<history::Operation, 2> operations{{{OperationKind::kCreate, {5}}, {OperationKind::kPut, {5, 9}}}};
   std::string output;

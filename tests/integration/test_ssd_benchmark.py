@@ -1,0 +1,95 @@
+"""bench/ssd.py and the null server's reads, on tiny data. No test asserts a latency."""
+
+import json
+import os
+
+import pytest
+
+from harness.client import Client
+from harness.ports import format_address, is_listening
+from harness.process import Process, run_program
+from harness.waiting import wait_until
+
+BLOCK_SIZE = 8192
+
+
+@pytest.fixture(autouse=True)
+def _require_device(tmp_path):
+    if run_program("stat", "--file-system", "--format=%T", tmp_path).stdout.strip() == "tmpfs":
+        pytest.skip(f"{tmp_path} is not on a device; set TMPDIR")
+
+
+def run_benchmark(cluster, pytestconfig, scenario, *options):
+    """Returns the runs by system and phase."""
+    data_directory, output_directory = cluster.directory / "data", cluster.directory / "output"
+    result = run_program(
+        *(pytestconfig.rootpath / "bench/ssd.py", scenario, "--generator", cluster.binary),
+        *("--directory", data_directory, "--output-directory", output_directory),
+        *("--base-port", cluster.reserve_ports(3), "--latency-profile", "none", "--value-formats", "json"),
+        *("--data-mib", 16, "--merchants", 20, "--memory-mib", 64, "--disk-mib", 256, "--unpinned"),
+        *("--rounds", 1, "--warmup-seconds", 1, "--seconds", 2),
+        *("--bench-option", "read-rate=500", "write-rate=100", "sessions=4", "spin=0", "read-timeout=1m", *options),
+    )
+    assert result.returncode == 0, result.stdout + result.stderr
+    assert list(data_directory.iterdir()) == []
+    runs = json.loads((output_directory / "results.json").read_text())["runs"]
+    assert all(run["passed"] and f"| {run['phase']} " in result.stdout for run in runs)
+    return {(run["system"], run["phase"]): run for run in runs}
+
+
+def test_comparison_reports_every_system(cluster, pytestconfig):
+    runs = run_benchmark(cluster, pytestconfig, "compare", "--systems", "null", "fstore", "--phases", "shop")
+    assert set(runs) == {("null", "shop"), ("fstore", "shop")}
+    for run in runs.values():
+        assert run["outcomes"]["ok"] > 500
+        assert run["files_mib"] > 1
+    assert runs["null", "shop"]["device_kib_per_read"] > 0
+    assert runs["null", "shop"]["resident_percent"] == 0
+    assert runs["fstore", "shop"]["writes_per_s"] > 0
+
+
+def test_steady_scenario_reports_every_interval(cluster, pytestconfig):
+    [run] = run_benchmark(cluster, pytestconfig, "steady", "--interval-seconds", 1).values()
+    assert [interval["second"] for interval in run["intervals"]] == [1, 2]
+    assert run["store_bytes_per_live_byte"] >= 1
+    assert run["disk_bytes_per_live_byte"] > 0
+
+
+def test_restart_scenario_reports_every_second_from_the_start(cluster, pytestconfig):
+    [run] = run_benchmark(cluster, pytestconfig, "restart").values()
+    assert len(run["p99_ms_by_second"]) == len(run["failed_reads_by_second"]) == 2
+    assert run["listening_after_s"] > 0
+
+
+def test_benchmark_does_not_use_a_running_cluster(cluster, pytestconfig):
+    store = cluster.start_store()
+    result = run_program(
+        *(pytestconfig.rootpath / "bench/ssd.py", "steady", "--generator", cluster.binary, "--base-port", store.port),
+        *("--directory", cluster.directory, "--output-directory", cluster.directory / "output", "--data-mib", 16),
+    )
+    assert (result.returncode, f"cannot listen on port {store.port}" in result.stderr) == (1, True), result.stderr
+
+
+def test_null_server_reads_a_block_for_each_lookup_and_keeps_the_order_of_replies(cluster):
+    path, port = cluster.directory / "blocks", cluster.reserve_ports()
+    path.write_bytes(os.urandom(16 * BLOCK_SIZE))
+    options = ["--listen", format_address(port), "--file", path, "--miss-percent", 100]
+    server = cluster.own_process(Process([cluster.binary, "bench", "null-server", *options], path.with_suffix(".log")))
+    wait_until(lambda: is_listening(port), "the null server listens")
+    with Client(port) as client:
+        client.call("ROW.GET")
+        first_byte_count = server.get_device_read_bytes()
+        # The 1,300 reads exceed the queue depth.
+        replies = client.call_pipelined([["ROW.MGET"], ["PING"], ["ROW.SCAN"], ["ROW.GET"]] * 100)
+    assert [len(reply[2]) if isinstance(reply, list) else reply for reply in replies] == [10, "OK", 40, 550] * 100
+    assert server.get_device_read_bytes() - first_byte_count >= 1300 * BLOCK_SIZE
+
+
+@pytest.mark.parametrize(("content", "message"), [(None, "No such file"), (b"short", "smaller than one read")])
+def test_null_server_rejects_an_unusable_file(cluster, content, message):
+    path = cluster.directory / "blocks"
+    if content:
+        path.write_bytes(content)
+    address = format_address(cluster.reserve_ports())
+    result = run_program(cluster.binary, "bench", "null-server", "--listen", address, "--file", path)
+    assert (result.returncode, message in result.stderr) == (1, True), result.stderr
