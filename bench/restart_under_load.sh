@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# Runs the shop workload through scripts/run.sh. 30 s before the end it kills a follower with SIGKILL and restarts it,
-# and 15 s before the end the primary. Prints the JSON result on stdout; progress and restart times go to stderr.
+# Runs the shop workload through bench/run_cached.sh. 30 s before the end it kills a follower with SIGKILL and restarts
+# it, and 15 s before the end the primary. Prints the JSON result on stdout, and progress and restart times on stderr.
 # Usage: bench/restart_under_load.sh [DURATION_SECONDS (300)]
 # shellcheck source=scripts/common.sh
 source "$(dirname "$0")/../scripts/common.sh"
@@ -58,7 +58,7 @@ restart_node() {
 
 # The progress lines are read from a regular file, so that a slow restart cannot block the load generator's stderr.
 touch "$work_directory/progress"
-TMPDIR=$work_directory scripts/run.sh --duration "${DURATION_SECONDS}s" --json 2>>"$work_directory/progress" &
+TMPDIR=$work_directory bench/run_cached.sh --duration "${DURATION_SECONDS}s" --json 2>>"$work_directory/progress" &
 run_pid=$!
 child_pids+=("$run_pid")
 

@@ -1,67 +1,51 @@
 #!/usr/bin/env bash
-# Builds, starts a local cluster sized to this machine, runs the shop workload against it and prints the result.
-# Usage: scripts/run.sh [fstore bench options]
-# Environment: FSTORE_FOLLOWERS, FSTORE_BASE_PORT (7400), FSTORE_LATENCY_PROFILE (s3), FSTORE_PIN (1), TMPDIR.
+# Builds, runs the shop workload on a local cluster sized to this machine, and prints the result.
+# Usage: scripts/run.sh [--ssd [options of bench/ssd.py compare]]    The data is 12 times the follower's memory.
+#        scripts/run.sh --cached [options of fstore bench]           Every follower has the data in memory.
+# Options of fstore bench, or FSTORE_FOLLOWERS, imply --cached.
+# Environment: FSTORE_BASE_PORT (7400), FSTORE_LATENCY_PROFILE (s3), TMPDIR; see also bench/run_cached.sh.
 # shellcheck source=scripts/common.sh
 source "$(dirname "$0")/common.sh"
 
-readonly FULL_FOLLOWER_COUNT=8 FULL_DATA_MIB=2048 CORES_PER_FOLLOWER=4
-readonly FSTORE=build/release/bin/fstore
+readonly FULL_CORE_COUNT=8 FULL_READ_RATE=40000 FULL_WRITE_RATE=10000 DATA_TO_MEMORY_RATIO=12
+readonly MIN_DATA_MIB=1536 SMALL_DATA_MIB=3072 FULL_DATA_MIB=6144
+# The store, the follower's disk cache and the null server's file, per MiB of rows; and the retained garbage.
+readonly DISK_MIB_PER_DATA_MIB=4 GARBAGE_MIB=3072
+
+if [[ ${1:-} == --ssd ]]; then
+  shift
+elif (($# > 0)) || [[ -n ${FSTORE_FOLLOWERS:-} ]]; then
+  [[ ${1:-} != --cached ]] || shift
+  exec bench/run_cached.sh "$@"
+fi
 
 scripts/build.sh
+install_packages run
 
-# A follower and its share of the load generator need 4 cores. Each node caches all the data, which with its page
-# overhead and recent versions takes twice the size of the rows; a quarter of the memory stays free.
+# Unlike /tmp, /var/tmp is rarely a tmpfs.
+directory=${TMPDIR:-/var/tmp}
 core_count=$(nproc)
-usable_mib=$(($(get_memory_mib) * 3 / 4))
-follower_count=$((core_count / CORES_PER_FOLLOWER))
-((follower_count <= FULL_FOLLOWER_COUNT)) || follower_count=$FULL_FOLLOWER_COUNT
-while ((follower_count > 1 && (follower_count + 1) * 2 * FULL_DATA_MIB > usable_mib)); do ((follower_count--)); done
-follower_count=${FSTORE_FOLLOWERS:-$((follower_count < 1 ? 1 : follower_count))}
-[[ $follower_count =~ ^[1-9][0-9]*$ ]] || exit_with_error "FSTORE_FOLLOWERS='$follower_count' is not a positive integer"
-cache_mib=$((usable_mib / (follower_count + 1)))
-((cache_mib <= 2 * FULL_DATA_MIB)) || cache_mib=$((2 * FULL_DATA_MIB))
-data_mib=$((cache_mib / 2))
+free_disk_mib=$(df --output=avail --block-size=1M "$directory" | tail -n 1)
+data_mib=$((core_count < FULL_CORE_COUNT ? SMALL_DATA_MIB : FULL_DATA_MIB))
+# The follower gets at most an eighth of the memory.
+for limit_mib in $(((free_disk_mib - GARBAGE_MIB) / DISK_MIB_PER_DATA_MIB)) $((DATA_TO_MEMORY_RATIO * $(get_memory_mib) / 8)); do
+  ((data_mib <= limit_mib)) || data_mib=$limit_mib
+done
+((data_mib >= MIN_DATA_MIB)) || [[ " $* " == *" --data-mib"* ]] ||
+  exit_with_error "the SSD workload needs $((MIN_DATA_MIB * DISK_MIB_PER_DATA_MIB + GARBAGE_MIB)) MiB in $directory," \
+    "which has $((free_disk_mib)), and 1 GiB of memory; set TMPDIR, or pass --cached"
 
-bench_options=("$@")
-[[ " $* " == *" --data-size"* ]] || bench_options+=(--data-size "${data_mib}MiB")
-[[ " $* " == *" --duration"* ]] || bench_options+=(--duration 60s)
-
-# With enough cores, each thread that serves or sends reads gets its own, and everything else shares the rest.
-cluster_options=()
-generator_cpu=$((2 * follower_count))
-shared_cpu=$((generator_cpu + (11 * follower_count + 7) / 8))
-if ((core_count - shared_cpu >= 4)) && [[ ${FSTORE_PIN:-1} == 1 && $(taskset -cp $$) == *" 0-$((core_count - 1))" ]]; then
-  cluster_options+=(--reader-cpus "0-$((generator_cpu - 1))")
-  [[ " $* " == *" --reader-cpus"* ]] || bench_options+=(--reader-cpus "$generator_cpu-$((shared_cpu - 1))")
-  [[ " $* " == *" --spin"* ]] || bench_options+=(--spin 1ms)
-  taskset -cp "$shared_cpu-$((core_count - 1))" $$ >/dev/null
+options=(--systems null fstore --phases shop saturated --value-formats json --rounds 1 --seconds 20)
+options+=(--data-mib "$data_mib" --directory "$directory")
+options+=(--base-port "${FSTORE_BASE_PORT:-7400}" --latency-profile "${FSTORE_LATENCY_PROFILE:-s3}")
+if ((core_count < FULL_CORE_COUNT)); then
+  # The follower has at most half of the cores, and shares the machine with the primary, the store and the generator.
+  read_rate=$((FULL_READ_RATE * core_count / FULL_CORE_COUNT / 2))
+  write_rate=$((FULL_WRITE_RATE * core_count / FULL_CORE_COUNT / 2))
+  options+=(--threads "$((core_count < 4 ? 1 : 2))" --bench-option "read-rate=$read_rate" "write-rate=$write_rate")
+  echo "Scaled down for $core_count cores: $read_rate reads/s and $write_rate writes/s. The full workload has" \
+    "$FULL_READ_RATE and $FULL_WRITE_RATE, and needs $FULL_CORE_COUNT cores." >&2
 fi
 
-data_directory=$(mktemp -d -t fstore-run.XXXXXX)
-cluster_pid=
-stop_cluster() {
-  local exit_code=$?
-  if [[ -n $cluster_pid ]] && kill "$cluster_pid" 2>/dev/null; then wait "$cluster_pid" || true; fi
-  rm -rf "$data_directory/store"
-  if ((exit_code == 0 || exit_code > 128)); then rm -rf "$data_directory"; else echo "Logs: $data_directory" >&2; fi
-}
-trap stop_cluster EXIT
-trap 'exit 130' INT TERM
-
-print_step "Starting a page store, a primary and $follower_count follower(s)"
-exec {cluster_output}< <(exec "$FSTORE" cluster --data-dir "$data_directory" --followers "$follower_count" \
-  --base-port "${FSTORE_BASE_PORT:-7400}" --latency-profile "${FSTORE_LATENCY_PROFILE:-s3}" \
-  --memory-cache "${cache_mib}MiB" "${cluster_options[@]}")
-cluster_pid=$!
-read -r -u "$cluster_output" _ store primary followers || exit_with_error "the cluster did not start"
-echo "$store $primary $followers" >&2
-
-print_step "Running the shop workload"
-"$FSTORE" bench --primary "${primary#*=}" --followers "${followers#*=}" "${bench_options[@]}"
-
-if ((follower_count < FULL_FOLLOWER_COUNT || data_mib < FULL_DATA_MIB)); then
-  echo "Scaled down for $core_count cores and $(get_memory_mib) MiB: $follower_count follower(s) at the same rate each," \
-    "with $cache_mib MiB of cache per node. The full workload has $FULL_FOLLOWER_COUNT followers and needs 32 cores" \
-    "and 48 GiB." >&2
-fi
+print_step "Running the SSD workload on one follower, and on a null server that shows the device's limit"
+exec bench/ssd.py compare "${options[@]}" "$@"
