@@ -49,6 +49,12 @@ class VerifierTest : public ClusterFixture {
     }
     return lines;
   }
+  // The objects of challenges hold no data.
+  std::vector<std::string> list_database_keys() {
+    std::vector<std::string> keys = list_keys("");
+    std::erase_if(keys, [](const std::string& key) { return key.starts_with(kChallengeKeyPrefix); });
+    return keys;
+  }
   Catalog read_stored_catalog() { return run_task(inspect::read_newest_catalog(*store_)).value(); }
 
   void import_table(const std::string& name) {
@@ -117,7 +123,7 @@ TEST_F(VerifierTest, IntactDatabaseHasNoFindings) {
   EXPECT_THAT(result.findings.notes, IsEmpty());
   EXPECT_EQ(result.log_end_position, end_position_);
   EXPECT_EQ(result.pass_count, 1);
-  EXPECT_EQ(result.findings.object_count, get_bucket().get_keys().size());
+  EXPECT_EQ(result.findings.object_count, list_database_keys().size());
   EXPECT_EQ(store_->get_request_count(StoreOperation::kPut) + store_->get_request_count(StoreOperation::kDelete), 0);
 
   const Verification limited = verify({.reference_memory_bytes = 512});
@@ -129,7 +135,7 @@ TEST_F(VerifierTest, IntactDatabaseHasNoFindings) {
 TEST_F(VerifierTest, DamageToAnyObjectNamesExactlyThatObject) {
   build_database();
   std::mt19937_64 random(1);
-  for (const std::string& key : get_bucket().get_keys()) {
+  for (const std::string& key : list_database_keys()) {
     const std::string bytes = get_bytes(key);
     std::vector<std::string> variants = {bytes.substr(0, bytes.size() - 1), "", bytes + "x"};
     for (const size_t offset : {size_t{0}, bytes.size() - 1, random() % bytes.size(), random() % bytes.size()}) {
@@ -149,7 +155,7 @@ TEST_F(VerifierTest, DamageToAnyObjectNamesExactlyThatObject) {
 
 TEST_F(VerifierTest, LossOfAnyNeededObjectIsFound) {
   build_database();
-  for (const std::string& key : get_bucket().get_keys()) {
+  for (const std::string& key : list_database_keys()) {
     // Only a segment or seal after it can reveal the loss of a segment.
     if (key == kHotSetKey || key.starts_with("log/0000000003/")) continue;
     if (key.find(".catalog-") != std::string::npos &&

@@ -41,12 +41,12 @@ TEST_F(EventReporterTest, CheckpointLagIsTheAgeOfTheOldestUncheckpointedWrite) {
 }
 
 TEST_F(EventReporterTest, DisconnectedFollowerStaysListedForALimitedTime) {
-  reporter_.observe_followers({"a:1", "", "b:1"}, TimePoint(1s));
-  reporter_.observe_followers({"b:1"}, TimePoint(2s));
+  reporter_.observe_followers({{"a:1"}, {""}, {"b:1"}}, TimePoint(1s));
+  reporter_.observe_followers({{"b:1"}}, TimePoint(2s));
   ASSERT_THAT(state_.followers, ElementsAre(Key("a:1"), Key("b:1")));
   EXPECT_FALSE(state_.followers["a:1"].is_connected);
   EXPECT_TRUE(state_.followers["b:1"].is_connected);
-  reporter_.observe_followers({"b:1"}, TimePoint(2s + EventReporter::kDisconnectedFollowerLifetime));
+  reporter_.observe_followers({{"b:1"}}, TimePoint(2s + EventReporter::kDisconnectedFollowerLifetime));
   EXPECT_THAT(state_.followers, ElementsAre(Key("b:1")));
 }
 
