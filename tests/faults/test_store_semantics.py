@@ -120,9 +120,9 @@ def test_one_unexpected_status_ends_no_node(cluster):
     follower = cluster.start_follower()
     client = primary.connect()
     client.write("TABLE.CREATE", "table")
+    targets = [("GET", "/root"), ("PUT", "/root"), ("PUT", "/log/"), ("PUT", "/packs/"), ("LIST", ""), ("DELETE", "")]
     statuses = [(501, ""), (200, ""), (301, ""), (400, ""), (403, ""), (405, ""), (412, ""), (416, "")]
     for status, code in [*statuses, (404, ""), (404, "NoSuchKey"), (404, "NoSuchBucket")]:
-        targets = [("GET", "/root"), ("PUT", "/root"), ("PUT", "/log/"), ("PUT", "/packs/"), ("LIST", ""), ("DELETE", "")]
         rule = {"fault": "status", "status": status, "code": code, "count": 1}
         cluster.page_store.set_faults(*(rule | {"methods": [method], "key_contains": key} for method, key in targets))
         position = client.write("ROW.PUT", "table", status, code)

@@ -19,7 +19,7 @@ class StoreAuditorTest : public testing::Test {
     cluster_.isolate_node(1);
     cluster_.get_scheduler().run_for(30s);
   }
-  ~StoreAuditorTest() override { EXPECT_FALSE(verdict_.get_violation()); }
+  void TearDown() override { EXPECT_FALSE(verdict_.get_violation()); }
 
   static ClusterOptions make_options() {
     ClusterOptions options;
