@@ -88,8 +88,8 @@ MUTATIONS: dict[str, list[Edit]] = {
     ],
     "final-read-check": [
         Edit(
-            "server/session/session_reader.cc",
-            "refusal = check_snapshot(read, &snapshot, now)",
+            "engine/reads/read_session.cc",
+            "refusal = check_snapshot(request, &snapshot, now)",
             "refusal = std::nullopt",
         )
     ],

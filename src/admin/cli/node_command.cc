@@ -169,8 +169,8 @@ void add_node_options(CLI::App& command, NodeArguments& arguments) {
   command.add_option("--max-clients", options.server.max_connection_count, "Connections accepted at a time")
       ->check(CLI::Range(1, 1 << 24))
       ->capture_default_str();
-  add_size_option(command, "--client-buffer-limit", options.server.session.buffer_limit_bytes,
-                  "Memory for the requests and replies of all clients", 2 * kMaxRequestBytes)
+  add_size_option(command, "--client-buffer-limit", options.node.client_memory_bytes,
+                  "Memory for the requests, fetched pages and replies of all clients", 2 * kMaxRequestBytes)
       ->default_str("a quarter of --memory-cache, 256MiB to 1GiB");
   add_duration_option(command, "--snapshot-timeout", options.server.session.snapshot_timeout,
                       "Lifetime of a client's snapshot", 1ms);
@@ -213,7 +213,7 @@ void add_node_command(CLI::App& command, StartupRole role, int& exit_code) {
   command.callback([&exit_code, &command, arguments] {
     arguments->options.node.min_retention = arguments->options.server.session.snapshot_timeout;
     if (command.count("--client-buffer-limit") == 0) {
-      size_t& limit_bytes = arguments->options.server.session.buffer_limit_bytes;
+      size_t& limit_bytes = arguments->options.node.client_memory_bytes;
       limit_bytes = std::clamp(arguments->options.node.memory_cache_bytes / 4, kMinDefaultBufferBytes, limit_bytes);
     }
     // Polling would use up the quota, and the kernel would then stop all threads until the end of its period.

@@ -42,7 +42,7 @@ Node::Node(NodeOptions options, const NodeEnvironment& environment)
       engine_(reclaimer_, environment.adoption),
       adopter_(engine_, environment.store, fetcher_, roots_, errors_, options_.primary.overlay_limit_bytes,
                options_.min_retention),
-      replica_{environment.store, errors_, roots_, reclaimer_, fetcher_, engine_, adopter_, freshness_},
+      replica_{environment.store, errors_, roots_, reclaimer_, fetcher_, engine_, adopter_, freshness_, client_memory_},
       prewarmer_(engine_, environment.store, fetcher_),
       hot_set_saver_(engine_, environment.store, cache_, is_primary_, ~options_.random_seed),
       tailer_(replica_),

@@ -27,6 +27,7 @@ struct NodeOptions {
   StartupRole role = StartupRole::kFollower;
   std::string advertise_address;
   size_t memory_cache_bytes = kGiB;  // Bounds the whole heap, or without NodeEnvironment::heap the page cache only.
+  size_t client_memory_bytes = kGiB;
   Duration failover_timeout = 1500ms;
   // A lower bound of every primary's retention. A follower knows only that it exceeds its own snapshot timeout.
   Duration min_retention = 30s;
@@ -64,6 +65,7 @@ class Node final : public NodeApi {
   Engine& get_engine() override { return engine_; }
   Reclaimer& get_reclaimer() override { return reclaimer_; }
   PageFetcher& get_page_fetcher() override { return fetcher_; }
+  MemoryAccount& get_client_memory() override { return client_memory_; }
   [[nodiscard]] NodeStatus get_status() const override;
   void request_freshness(TimePoint time) override { freshness_.request_proof(time); }
   Future<WriteResult> submit_write(ClientId client, Transaction transaction) override;
@@ -95,6 +97,7 @@ class Node final : public NodeApi {
   std::mt19937_64 random_;
   ErrorReporter errors_;
   RootTracker roots_;
+  MemoryAccount client_memory_{options_.client_memory_bytes};
   Reclaimer reclaimer_;
   PageCache cache_;
   PageFetcher fetcher_;

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "admission/memory_account.h"
 #include "cache/fetch/page_fetcher.h"
 #include "cluster/primary/write.h"
 #include "cluster/replication/subscriber_info.h"
@@ -37,6 +38,7 @@ class NodeApi {
   virtual Engine& get_engine() = 0;
   virtual Reclaimer& get_reclaimer() = 0;
   virtual PageFetcher& get_page_fetcher() = 0;
+  virtual MemoryAccount& get_client_memory() = 0;
   [[nodiscard]] virtual NodeStatus get_status() const = 0;
 
   // Asks for a snapshot whose two freshness bounds have times of at least `time`, which is not in the future. It is

@@ -44,9 +44,10 @@ void ImportPreparation::note_record(const LogRecord& record) {
   }
 }
 
-Validation ImportPreparation::finish_validation(const Schema& schema, const Snapshot& snapshot, PageLoader& loader) {
+Validation ImportPreparation::finish_validation(const Schema& schema, const Snapshot& snapshot,
+                                                ConditionReader& conditions) {
   Validation validation =
-      validate_transaction(transaction_, schema, RowIndex(), snapshot, loader, /*skips_attachments=*/true);
+      validate_transaction(transaction_, schema, RowIndex(), snapshot, conditions, /*skips_attachments=*/true);
   auto* resolved = std::get_if<ResolvedTransaction>(&validation);
   if (resolved == nullptr) return validation;
   for (const std::string_view name : existing_names_) {

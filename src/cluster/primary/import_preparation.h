@@ -22,7 +22,7 @@ class ImportPreparation {
   // Called for each record that is sequenced after the construction.
   void note_record(const LogRecord& record);
   // As validate_transaction(), once the preparation is complete and until the next note_record(). Called once.
-  Validation finish_validation(const Schema& schema, const Snapshot& snapshot, PageLoader& loader);
+  Validation finish_validation(const Schema& schema, const Snapshot& snapshot, ConditionReader& conditions);
 
  private:
   // Names of the import that other writes have changed, each with the table that has it now.

@@ -1,5 +1,6 @@
 #include "cluster/primary/sequencer.h"
 
+#include "engine/reads/read_request.h"
 #include "runtime/base/coverage.h"
 
 namespace fstore {
@@ -31,6 +32,10 @@ size_t estimate_overlay_bytes(const Transaction& transaction) {
 
 bool is_condition(const Mutation& mutation) {
   return mutation.type == Mutation::Type::kExpectValue || mutation.type == Mutation::Type::kExpectAbsent;
+}
+
+RequestContext make_read_context(const Transaction& transaction, TimePoint deadline) {
+  return {Priority::kRead, deadline, transaction.empty() ? kNoTenant : get_table_tenant(transaction.front().table)};
 }
 
 }  // namespace
@@ -84,11 +89,11 @@ Task<> Sequencer::run_queue() {
       batch_bytes += write.byte_count;
       const ClientId client = write.client;
       if (const auto entry = suspended_.find(client); entry != suspended_.end()) {
-        prefetch_conditions(write);
+        if (std::ranges::any_of(write.transaction, is_condition)) tasks_.spawn(prefetch_conditions(write));
         entry->second.push_back(std::move(write));
-      } else if (PageLoader loader(replica_.fetcher, PageLoader::Mode::kReader);
+      } else if (ConditionReader conditions = create_condition_reader();
                  ImportPackChecker::attaches_packs(write.transaction) || is_large_import(write) ||
-                 try_sequence(write, loader) != Attempt::kConsumed) {
+                 try_sequence(write, conditions) != Attempt::kConsumed) {
         suspended_[client].push_back(std::move(write));
         tasks_.spawn(run_suspended_client(client));
       }
@@ -98,7 +103,7 @@ Task<> Sequencer::run_queue() {
 
 Task<> Sequencer::run_suspended_client(ClientId client) {
   for (std::deque<Write>& writes = suspended_.at(client); !writes.empty(); writes.pop_front()) {
-    PageLoader loader(replica_.fetcher, PageLoader::Mode::kReader);
+    ConditionReader conditions = create_condition_reader();
     Write& write = writes.front();
     if (ImportPackChecker::attaches_packs(write.transaction)) co_await check_import_packs(write);
     if (is_large_import(write)) {
@@ -109,14 +114,11 @@ Task<> Sequencer::run_suspended_client(ClientId client) {
       while (write.reply && !has_room()) co_await wait_for_room();
       Signal& allowances_changed = allowances_.get_change_signal();
       const uint64_t generation = allowances_changed.get_generation();
-      const Attempt attempt = try_sequence(write, loader);
+      const Attempt attempt = try_sequence(write, conditions);
       if (attempt == Attempt::kConsumed) break;
       if (attempt == Attempt::kMissingPages) {
         record_rare_branch("write suspended for a page");
-        const Status status = co_await loader.fetch_missing_pages(write.deadline);
-        if (status) continue;
-        replica_.errors.report_error("reading the row of a condition", status.error());
-        refuse_write(write, "the row of a condition could not be read from the store");
+        co_await fetch_condition_pages(write, conditions);
         continue;
       }
       record_rare_branch("write waits for a merge");
@@ -127,6 +129,15 @@ Task<> Sequencer::run_suspended_client(ClientId client) {
     }
   }
   suspended_.erase(client);
+}
+
+Task<> Sequencer::fetch_condition_pages(Write& write, ConditionReader& conditions) {
+  if (!co_await conditions.reserve_memory({write.client}, write.deadline))
+    co_return refuse_write(write, kMemoryTimeoutReason);
+  const Status status = co_await conditions.fetch_missing_pages(make_read_context(write.transaction, write.deadline));
+  if (status) co_return;
+  replica_.errors.report_error("reading the row of a condition", status.error());
+  refuse_write(write, "the row of a condition could not be read from the store");
 }
 
 Task<> Sequencer::check_import_packs(Write& write) {
@@ -150,8 +161,8 @@ Task<> Sequencer::sequence_large_import(Write& write) {
   ImportPreparation& import = import_.emplace(write.transaction, schema_.names);
   while (write.reply && !import.prepare_slice(import_slice_table_count_)) co_await sleep_for(kImportSliceGap);
   while (write.reply && !has_room()) co_await wait_for_room();
-  PageLoader loader(replica_.fetcher, PageLoader::Mode::kReader);
-  const Attempt attempt = try_sequence(write, loader, &import);
+  ConditionReader conditions = create_condition_reader();
+  const Attempt attempt = try_sequence(write, conditions, &import);
   FSTORE_CHECK(attempt == Attempt::kConsumed);
   import_.reset();
 }
@@ -171,7 +182,7 @@ bool Sequencer::has_overlay_room() {
   return is_overlay_empty || snapshot.get_overlay_bytes() + sequenced_bytes_ < overlay_limit_bytes_;
 }
 
-Sequencer::Attempt Sequencer::try_sequence(Write& write, PageLoader& loader, ImportPreparation* import) {
+Sequencer::Attempt Sequencer::try_sequence(Write& write, ConditionReader& conditions, ImportPreparation* import) {
   const ReadSection section(reader_);
   const Snapshot& snapshot = *replica_.engine.get_readable_snapshot();
   // Only a successor's checkpoint can move the engine past this writer.
@@ -180,9 +191,9 @@ Sequencer::Attempt Sequencer::try_sequence(Write& write, PageLoader& loader, Imp
   if (!write.reply) return Attempt::kConsumed;
 
   publisher_.announce_operations(write.transaction.size());
-  Validation validation = import != nullptr
-                              ? import->finish_validation(schema_, snapshot, loader)
-                              : validate_transaction(write.transaction, schema_, uncommitted_rows_, snapshot, loader);
+  Validation validation =
+      import != nullptr ? import->finish_validation(schema_, snapshot, conditions)
+                        : validate_transaction(write.transaction, schema_, uncommitted_rows_, snapshot, conditions);
   if (std::holds_alternative<MissingPages>(validation)) return Attempt::kMissingPages;
   // Other failures take precedence: the packs of an import that has ended may have been deleted.
   if (!write.missing_packs_error.empty() && std::holds_alternative<ResolvedTransaction>(validation)) {
@@ -215,19 +226,28 @@ Sequencer::Attempt Sequencer::try_sequence(Write& write, PageLoader& loader, Imp
   return Attempt::kConsumed;
 }
 
-void Sequencer::prefetch_conditions(const Write& write) {
-  if (std::ranges::none_of(write.transaction, is_condition)) return;
-  const ReadSection section(reader_);
-  PageLoader loader(replica_.fetcher, PageLoader::Mode::kReader);
-  validate_transaction(write.transaction, schema_, uncommitted_rows_, *replica_.engine.get_readable_snapshot(), loader);
-  loader.request_missing_pages();
+ConditionReader Sequencer::create_condition_reader() {
+  return {replica_.fetcher, replica_.client_memory.get_condition_pool(), row_versions_};
+}
+
+Task<> Sequencer::prefetch_conditions(const Write& write) {
+  ConditionReader conditions = create_condition_reader();
+  {
+    const ReadSection section(reader_);
+    validate_transaction(write.transaction, schema_, uncommitted_rows_, *replica_.engine.get_readable_snapshot(),
+                         conditions);
+  }
+  co_await conditions.prefetch_missing_pages(make_read_context(write.transaction, write.deadline));
 }
 
 void Sequencer::reply_to_committed_writes() {
   for (; !sequenced_.empty() && sequenced_.front().sequence < writer_.get_committed_sequence();
        sequenced_.pop_front()) {
     Write& write = sequenced_.front();
-    for (const Operation& operation : write.record) uncommitted_rows_.remove_operation(operation);
+    for (const Operation& operation : write.record) {
+      uncommitted_rows_.remove_operation(operation);
+      row_versions_.record_commit(operation);
+    }
     sequenced_bytes_ -= write.byte_count;
     send_reply(write, std::move(write.result));
   }

@@ -60,6 +60,7 @@ class Sequencer {
 
   Task<> run_queue();
   Task<> run_suspended_client(ClientId client);
+  Task<> fetch_condition_pages(Write& write, ConditionReader& conditions);
   Task<> check_import_packs(Write& write);
   Task<> sequence_large_import(Write& write);
   Task<> expire_writes();
@@ -68,9 +69,11 @@ class Sequencer {
   [[nodiscard]] bool has_overlay_room();
   void refuse_queue_if_overloaded();
   void refuse_throttled_writes_if_many();
-  Attempt try_sequence(Write& write, PageLoader& loader, ImportPreparation* import = nullptr);
+  Attempt try_sequence(Write& write, ConditionReader& conditions, ImportPreparation* import = nullptr);
   [[nodiscard]] bool is_large_import(const Write& write) const;
-  void prefetch_conditions(const Write& write);
+  ConditionReader create_condition_reader();
+  // For a write that waits behind another of its client. `write` need not outlive the first suspension.
+  Task<> prefetch_conditions(const Write& write);
   void send_reply(Write& write, WriteResult result);
   void refuse_write(Write& write, std::string reason);
   void abandon_sequenced_write(Write& write, std::string reason);
@@ -87,6 +90,7 @@ class Sequencer {
 
   Schema schema_;  // After all sequenced writes.
   RowIndex uncommitted_rows_;
+  RowVersions row_versions_;
   std::deque<Write> queue_;
   std::map<ClientId, std::deque<Write>> suspended_;
   std::set<ClientId> throttled_clients_;                 // Suspended until the allowances change.

@@ -1,7 +1,6 @@
 #include "cluster/primary/transaction_validator.h"
 
 #include "cluster/primary/lease_request.h"
-#include "engine/core/reads.h"
 
 namespace fstore {
 namespace {
@@ -11,8 +10,9 @@ using Type = Mutation::Type;
 
 class Validator {
  public:
-  Validator(const Schema& schema, const RowIndex& uncommitted_rows, const Snapshot& snapshot, PageLoader& loader)
-      : resolved_{{}, schema}, uncommitted_rows_(uncommitted_rows), snapshot_(snapshot), loader_(loader) {}
+  Validator(const Schema& schema, const RowIndex& uncommitted_rows, const Snapshot& snapshot,
+            ConditionReader& conditions)
+      : resolved_{{}, schema}, uncommitted_rows_(uncommitted_rows), snapshot_(snapshot), conditions_(conditions) {}
 
   Validation validate(const Transaction& transaction, bool skips_attachments) {
     // own_rows_ points into the record, so it must not reallocate. Some mutations take two operations.
@@ -24,6 +24,7 @@ class Validator {
       const std::optional<WriteResult> failure = apply_mutation(mutation);
       // An earlier condition that could not be evaluated may be the first failure.
       if (failure) return is_missing_page_ ? Validation(MissingPages()) : *failure;
+      if (is_missing_page_ && conditions_.is_round_full()) break;
     }
     return is_missing_page_ ? Validation(MissingPages()) : std::move(resolved_);
   }
@@ -32,7 +33,8 @@ class Validator {
   std::optional<WriteResult> apply_mutation(const Mutation& mutation) {
     if (mutation.type >= Type::kChangeLease) return apply_bulk_mutation(mutation);
     const TableNames& names = resolved_.schema.names;
-    const std::optional<TableId> table = names.find_table(mutation.table);
+    if (!mutation.table.empty()) named_table_ = names.find_table(mutation.table);
+    const std::optional<TableId> table = named_table_;
     if (mutation.type == Type::kCreateTable) {
       if (table) return WriteResult{Outcome::kTableExists, 0, mutation.table};
       create_table(mutation.table);
@@ -92,36 +94,34 @@ class Validator {
     resolved_.record.push_back(operation);
   }
 
-  bool violates_condition(TableId table, const Mutation& mutation) {
-    const ValueLookup lookup = find_value(table, mutation.key);
-    is_missing_page_ |= lookup.is_missing_page;
-    if (lookup.is_missing_page) return false;
-    return mutation.type == Type::kExpectAbsent ? lookup.value.has_value() : lookup.value != mutation.value;
-  }
-
-  ValueLookup find_value(TableId table, std::string_view key) {
+  bool violates_condition(TableId table, const Mutation& condition) {
     while (indexed_count_ < resolved_.record.size()) own_rows_.add_operation(resolved_.record[indexed_count_++]);
-    const Operation* operation = own_rows_.find_operation(table, key);
-    if (operation == nullptr) operation = uncommitted_rows_.find_operation(table, key);
-    if (operation == nullptr) return find_stored_value(table, key);
-    return operation->type == OperationType::kPutRow ? ValueLookup{.value = operation->value} : ValueLookup();
+    const Operation* operation = own_rows_.find_operation(table, condition.key);
+    if (operation == nullptr) operation = uncommitted_rows_.find_operation(table, condition.key);
+    if (operation != nullptr) {
+      return !is_condition_met(
+          condition, operation->type == OperationType::kPutRow ? std::optional(operation->value) : std::nullopt);
+    }
+    const ConditionReader::Verdict verdict = check_committed_row(table, condition);
+    is_missing_page_ |= verdict == ConditionReader::Verdict::kMissingPages;
+    return verdict == ConditionReader::Verdict::kViolated;
   }
 
-  ValueLookup find_stored_value(TableId table, std::string_view key) {
+  ConditionReader::Verdict check_committed_row(TableId table, const Mutation& condition) {
     const Operation* attachment = own_rows_.find_attachment(table);
     if (attachment == nullptr) attachment = uncommitted_rows_.find_attachment(table);
-    if (attachment == nullptr) return get_row_value(snapshot_, table, key, loader_);
-    // The table is not in snapshot_ yet. The value points into a page, so it outlives this snapshot.
-    Snapshot imported;
+    if (attachment == nullptr) return conditions_.check_condition(snapshot_, table, condition);
+    Snapshot imported;  // The table is not in snapshot_ yet.
     imported.apply_schema_change(*attachment);
-    return get_row_value(imported, table, key, loader_);
+    return conditions_.check_condition(imported, table, condition);
   }
 
   ResolvedTransaction resolved_;
   const RowIndex& uncommitted_rows_;
   const Snapshot& snapshot_;
-  PageLoader& loader_;
-  RowIndex own_rows_;  // Filled only when a condition needs it.
+  ConditionReader& conditions_;
+  RowIndex own_rows_;                   // Filled only when a condition needs it.
+  std::optional<TableId> named_table_;  // By the last mutation with a name.
   size_t indexed_count_ = 0;
   bool is_missing_page_ = false;
 };
@@ -168,8 +168,8 @@ std::optional<WriteResult> resolve_attachment(const Mutation& mutation, TableNam
 }
 
 Validation validate_transaction(const Transaction& transaction, const Schema& schema, const RowIndex& uncommitted_rows,
-                                const Snapshot& snapshot, PageLoader& loader, bool skips_attachments) {
-  return Validator(schema, uncommitted_rows, snapshot, loader).validate(transaction, skips_attachments);
+                                const Snapshot& snapshot, ConditionReader& conditions, bool skips_attachments) {
+  return Validator(schema, uncommitted_rows, snapshot, conditions).validate(transaction, skips_attachments);
 }
 
 }  // namespace fstore

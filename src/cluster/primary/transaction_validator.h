@@ -5,7 +5,7 @@
 #include <forward_list>
 #include <variant>
 
-#include "cache/fetch/page_loader.h"
+#include "cluster/primary/condition_reader.h"
 #include "cluster/primary/write.h"
 #include "engine/core/snapshot.h"
 
@@ -46,7 +46,7 @@ struct ResolvedTransaction {
   std::forward_list<std::string> buffers;
   LeaseId new_lease = 0;
 };
-// A condition cannot be evaluated before the loader's missing pages are fetched.
+// A condition cannot be evaluated before the ConditionReader's missing pages are fetched.
 struct MissingPages {};
 // The failure's position is not set.
 using Validation = std::variant<ResolvedTransaction, WriteResult, MissingPages>;
@@ -56,6 +56,6 @@ std::optional<WriteResult> resolve_attachment(const Mutation& mutation, TableNam
 
 // Validates against the state after all records sequenced so far: `schema`, and `uncommitted_rows` over `snapshot`.
 Validation validate_transaction(const Transaction& transaction, const Schema& schema, const RowIndex& uncommitted_rows,
-                                const Snapshot& snapshot, PageLoader& loader, bool skips_attachments = false);
+                                const Snapshot& snapshot, ConditionReader& conditions, bool skips_attachments = false);
 
 }  // namespace fstore

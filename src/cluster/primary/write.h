@@ -27,7 +27,7 @@ struct Mutation {
   };
 
   Type type = Type::kPutRow;
-  std::string table;
+  std::string table;  // In a put or a deletion, it may be empty for that of the previous one.
   std::string key;
   std::string value;
 

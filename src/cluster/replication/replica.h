@@ -1,5 +1,6 @@
 #pragma once
 
+#include "admission/memory_account.h"
 #include "cluster/replication/freshness.h"
 #include "engine/adoption/adopter.h"
 #include "engine/core/engine.h"
@@ -17,6 +18,7 @@ struct Replica {
   Engine& engine;
   Adopter& adopter;
   FreshnessSchedule& freshness;
+  MemoryAccount& client_memory;
 };
 
 // Decodes and applies a segment that is known to be committed, subject to the overlay limit.

@@ -8,6 +8,9 @@ namespace {
 // The loop serves its other connections after sending this much to one.
 constexpr size_t kSendSliceBytes = 256 * kKiB;
 constexpr Duration kLingerTimeout = 1s;
+// A smaller transfer does not end a stall, or a client could hold memory for ever by sending single bytes.
+constexpr size_t kMinProgressBytes = kMiB;
+constexpr Duration kMaxStallCheckInterval = 1s;
 
 }  // namespace
 
@@ -36,7 +39,11 @@ void Connection::drain() {
 }
 
 Duration Connection::measure_stall(TimePoint now) {
-  stall_start_time_ = std::min(stall_start_time_, now);
+  if (now - std::exchange(stall_check_time_, now) > kMaxStallCheckInterval || transferred_bytes_ >= kMinProgressBytes ||
+      !session_.is_waiting_for_client()) {
+    stall_start_time_ = now;
+    transferred_bytes_ = 0;
+  }
   return now - stall_start_time_;
 }
 
@@ -45,6 +52,9 @@ void Connection::handle_events(uint32_t events) {
     if (receive_requests()) return;
   } else if ((events & (EPOLLERR | EPOLLHUP)) != 0) {
     close();
+  } else if ((events & EPOLLRDHUP) != 0) {
+    has_peer_shut_down_ = true;
+    session_.notice_end_of_input();
   }
   synchronize_with_session();
 }
@@ -57,17 +67,12 @@ bool Connection::receive_requests() {
   } else if (transfer.is_end_of_stream) {
     session_.close_input();
   } else if (transfer.byte_count > 0) {
-    stall_start_time_ = kNoDeadline;
+    transferred_bytes_ += transfer.byte_count;
     load_meter_.record_transfer(load_, transfer.byte_count, 0);
     round_.add_requests(*this, session_, transfer.byte_count);
     return true;
   }
   return false;
-}
-
-void Connection::execute_requests(std::string_view bytes) {
-  session_.receive_bytes(bytes);
-  synchronize_with_session();
 }
 
 void Connection::synchronize_with_session() {
@@ -77,7 +82,7 @@ void Connection::synchronize_with_session() {
     const std::string_view bytes = session_.get_output().substr(0, kSendSliceBytes);
     const Socket::Transfer transfer = socket_->send_bytes(bytes);
     if (transfer.is_failed()) return close();
-    if (transfer.byte_count > 0) stall_start_time_ = kNoDeadline;
+    transferred_bytes_ += transfer.byte_count;
     load_meter_.record_transfer(load_, 0, transfer.byte_count);
     session_.consume_output(transfer.byte_count);
     if (transfer.byte_count < bytes.size()) {
@@ -88,7 +93,8 @@ void Connection::synchronize_with_session() {
   }
   const bool has_output = !session_.get_output().empty();
   if (!has_output && session_.get_state() != Session::State::kOpen) return finish_session();
-  watch_events((session_.can_receive() ? uint32_t{EPOLLIN} : 0) | (has_output ? uint32_t{EPOLLOUT} : 0));
+  const uint32_t shutdown_event = has_peer_shut_down_ ? 0 : uint32_t{EPOLLRDHUP};
+  watch_events((session_.can_receive() ? uint32_t{EPOLLIN} : shutdown_event) | (has_output ? uint32_t{EPOLLOUT} : 0));
 }
 
 void Connection::update_login_timer() {

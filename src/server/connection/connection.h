@@ -33,15 +33,17 @@ class Connection final : private EventLoop::Watcher, private RequestRound::Membe
   void close() { release_socket(false); }
 
   [[nodiscard]] const Login& get_login() const { return session_.get_login(); }
-  [[nodiscard]] size_t get_buffered_bytes() const { return socket_ ? session_.get_buffered_bytes() : 0; }
-  // The time since the first of the calls to this method between which the socket transferred nothing.
+  [[nodiscard]] bool is_closed() const { return !socket_; }
+  Session& get_session() { return session_; }
+  // Called periodically while memory is short. For how long the session has been waiting for a client that transfers
+  // almost nothing.
   Duration measure_stall(TimePoint now);
 
  private:
   void handle_events(uint32_t events) override;
-  // Returns true if the round will call execute_requests(), or has called it.
+  // Returns true if the round will call send_replies(), or has called it.
   bool receive_requests();
-  void execute_requests(std::string_view bytes) override;
+  void send_replies() override { synchronize_with_session(); }
   // Sends what the session has produced, and follows its state.
   void synchronize_with_session();
   // The timer runs while the session is unauthenticated.
@@ -58,7 +60,10 @@ class Connection final : private EventLoop::Watcher, private RequestRound::Membe
   std::optional<Socket> socket_;
   uint32_t watched_events_ = EPOLLIN;
   EventLoop::Urgency urgency_ = EventLoop::Urgency::kNormal;
-  TimePoint stall_start_time_ = kNoDeadline;
+  bool has_peer_shut_down_ = false;
+  size_t transferred_bytes_ = 0;  // Since stall_start_time_.
+  TimePoint stall_start_time_;
+  TimePoint stall_check_time_ = kDistantPast;
   std::optional<TimerId> linger_timer_;
   std::optional<TimerId> login_timer_;
   const Duration auth_timeout_;

@@ -11,6 +11,12 @@ namespace {
 
 constexpr Duration kStallTimeout = 5s;
 
+struct MemoryHolder {
+  Connection* connection;
+  MemoryUsage usage;
+  bool is_stalled;
+};
+
 }  // namespace
 
 ConnectionGroup::ConnectionGroup(SessionContext& context, EventLoop& loop, EventLoop& control_loop)
@@ -34,36 +40,51 @@ void ConnectionGroup::drain_connections() {
   });
 }
 
-void ConnectionGroup::evict_connections() {
-  loop_.post([this] { evict_largest_holders(); });
+void ConnectionGroup::reclaim_memory() {
+  loop_.post([this] { relieve_memory_pressure(); });
 }
 
-void ConnectionGroup::evict_largest_holders() {
-  const BufferBudget& budget = worker_.context.budget;
-  std::vector<Connection*> holders;
-  for (const auto& [key, connection] : connections_) {
-    if (connection->get_buffered_bytes() > 0) holders.push_back(connection.get());
-  }
-  std::ranges::sort(holders, std::greater(), &Connection::get_buffered_bytes);
-  // Other loops evict at the same time. Sparing holders below the mean leaves the eviction to the loop with the
-  // largest.
-  const size_t mean_bytes = budget.get_mean_holder_bytes();
+void ConnectionGroup::relieve_memory_pressure() {
+  const MemoryPool& pool = *worker_.reads.memory;
+  const bool is_queue_exceeded = pool.get_queue().is_exceeded();
+  if (!is_queue_exceeded && !pool.is_under_pressure()) return;
   const TimePoint now = loop_.get_time();
-  size_t released_bytes = 0;  // A closed connection frees its buffers only after this call.
-  for (Connection* connection : holders) {
-    const size_t byte_count = connection->get_buffered_bytes();
-    if (!budget.is_under_pressure(released_bytes) || byte_count < mean_bytes) return;
-    if (connection->measure_stall(now) < kStallTimeout && !budget.is_exceeded(released_bytes)) continue;
-    spdlog::warn("closing a client connection that buffers {} bytes; all clients buffer {} bytes", byte_count,
-                 budget.get_used_bytes());
+  std::vector<MemoryHolder> holders;
+  for (const auto& [key, connection] : connections_) {
+    const MemoryUsage usage = connection->is_closed() ? MemoryUsage() : connection->get_session().get_memory_usage();
+    if (!(is_queue_exceeded && usage.queue_bytes > 0) && !(pool.is_under_pressure() && usage.pool_bytes > 0)) continue;
+    connection->get_session().shorten_wait();
+    holders.push_back({connection.get(), usage, connection->measure_stall(now) >= kStallTimeout});
+  }
+  size_t pool_bytes = pool.get_used_bytes();  // A closed connection releases its memory only after this call.
+  const auto evict_holder = [&](const MemoryHolder& holder) {
+    spdlog::warn("closing a client connection that holds {} bytes, because --client-buffer-limit is reached",
+                 holder.usage.pool_bytes + holder.usage.queue_bytes);
     worker_.counters.evicted_clients.increment();
-    connection->close();
-    released_bytes += byte_count;
+    holder.connection->close();
+    pool_bytes -= std::min(pool_bytes, holder.usage.pool_bytes);
+  };
+  // One at a time, since its memory may be enough for the requests that wait.
+  const auto get_stalled_queue_bytes = [](const MemoryHolder& holder) {
+    return holder.is_stalled ? holder.usage.queue_bytes : 0;
+  };
+  if (const auto largest = std::ranges::max_element(holders, {}, get_stalled_queue_bytes);
+      is_queue_exceeded && largest != holders.end() && get_stalled_queue_bytes(*largest) > 0) {
+    evict_holder(*largest);
+    holders.erase(largest);
+  }
+  if (pool_bytes <= pool.get_pressure_bytes()) return;
+  const bool is_pool_exceeded = pool_bytes > pool.get_limit_bytes();
+  std::ranges::sort(holders, std::greater(), [](const MemoryHolder& holder) { return holder.usage.pool_bytes; });
+  for (const MemoryHolder& holder : holders) {
+    if (pool_bytes <= pool.get_pressure_bytes() || holder.usage.pool_bytes == 0) return;
+    if (holder.is_stalled || is_pool_exceeded) evict_holder(holder);
   }
 }
 
 void ConnectionGroup::release_connection(Connection& connection, Socket socket, bool is_subscriber) {
   loop_.post([this, key = &connection] {
+    key->get_session().detach_writes();
     connections_.erase(key);
     --connection_count_;
   });

@@ -16,14 +16,14 @@ class ConnectionGroup final : private Connection::Owner {
   // All methods are thread-safe: they post their work to the loop.
   void add_connection(Socket socket);
   void drain_connections();
-  // Closes stalled connections that hold buffers, and then the largest holders while the BufferBudget is exceeded.
-  void evict_connections();
+  // While the MemoryAccount is under pressure: shortens the waits of reads that hold memory, and closes connections.
+  void reclaim_memory();
   // Includes those that are posted but not yet registered.
   [[nodiscard]] size_t get_connection_count() const { return connection_count_; }
 
  private:
   void release_connection(Connection& connection, Socket socket, bool is_subscriber) override;
-  void evict_largest_holders();
+  void relieve_memory_pressure();
 
   EventLoop& loop_;
   EventLoop& control_loop_;

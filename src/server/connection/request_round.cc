@@ -1,11 +1,8 @@
 #include "server/connection/request_round.h"
 
-#include "server/session/get_batch.h"
-
 namespace fstore {
 namespace {
 
-constexpr size_t kReceiveBytes = 64 * kKiB;
 // More input than this holds a full batch of gets, or requests that gain nothing from one.
 constexpr size_t kMaxHeldBytes = 2 * kKiB;
 
@@ -16,7 +13,7 @@ RequestRound::RequestRound(EventLoop& loop, SessionWorker& worker)
 
 std::span<char> RequestRound::get_receive_buffer() { return std::span(buffer_).subspan(used_bytes_, kReceiveBytes); }
 
-void RequestRound::add_requests(Member& member, const Session& session, size_t byte_count) {
+void RequestRound::add_requests(Member& member, Session& session, size_t byte_count) {
   if (inputs_.empty()) loop_.call_after_watchers([this] { execute_requests(); });
   inputs_.push_back({&member, &session, {&buffer_[used_bytes_], byte_count}});
   used_bytes_ += byte_count;
@@ -25,12 +22,15 @@ void RequestRound::add_requests(Member& member, const Session& session, size_t b
 
 void RequestRound::execute_requests() {
   if (inputs_.empty()) return;
-  GetBatch gets(worker_);
-  if (const Snapshot* snapshot = worker_.engine.get_readable_snapshot(); snapshot != nullptr && inputs_.size() > 1) {
-    for (const Input& input : inputs_) input.session->add_gets(input.bytes, gets);
-    gets.look_up_rows(*snapshot);
+  const ReadSection section(worker_.reads.reader);
+  const TimePoint now = loop_.get_time();
+  batch_.clear();
+  for (Input& input : inputs_) input.reception = input.session->start_receive(input.bytes, now, &batch_);
+  batch_.look_up_rows(worker_.reads.engine.get_readable_snapshot());
+  for (const Input& input : inputs_) {
+    input.session->finish_receive(input.reception);
+    input.member->send_replies();
   }
-  for (const Input& input : inputs_) input.member->execute_requests(input.bytes);
   inputs_.clear();
   used_bytes_ = 0;
 }

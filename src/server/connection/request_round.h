@@ -16,8 +16,8 @@ class RequestRound {
   class Member {
    public:
     virtual ~Member() = default;
-    // Passes `bytes` to the session and sends its replies.
-    virtual void execute_requests(std::string_view bytes) = 0;
+    // Follows the execution of the session's requests.
+    virtual void send_replies() = 0;
   };
 
   RequestRound(EventLoop& loop, SessionWorker& worker);
@@ -25,19 +25,21 @@ class RequestRound {
   // Unused space for one receive call. Also available while the requests execute.
   std::span<char> get_receive_buffer();
   // Called from a watcher of the loop, after `byte_count` bytes for `session` were received into get_receive_buffer().
-  void add_requests(Member& member, const Session& session, size_t byte_count);
+  void add_requests(Member& member, Session& session, size_t byte_count);
 
  private:
   struct Input {
     Member* member;
-    const Session* session;
+    Session* session;
     std::string_view bytes;
+    Session::Reception reception;
   };
 
   void execute_requests();
 
   EventLoop& loop_;
   SessionWorker& worker_;
+  RequestBatch batch_{worker_.reads};
   std::vector<char> buffer_;
   size_t used_bytes_ = 0;
   boost::container::static_vector<Input, kMaxBatchSize> inputs_;

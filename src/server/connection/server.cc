@@ -15,7 +15,7 @@ namespace {
 constexpr int kMaxAcceptsPerEvent = 64;
 constexpr Duration kAcceptRetryDelay = 50ms;
 constexpr Duration kWarningInterval = 10s;
-constexpr Duration kBufferCheckInterval = 20ms;
+constexpr Duration kMemoryCheckInterval = 20ms;
 constexpr Duration kDrainCheckInterval = 2ms;
 
 // Clients must leave descriptors for the store client and for replication, or the node could not make progress.
@@ -69,7 +69,7 @@ Server::Server(NodeApi& node, FileDescriptor listener, EventLoop& control_loop, 
   enable_keepalive(listener_);
   control_loop_.watch(listener_.get(), EPOLLIN, *this);
   const Executor::Scope scope(control_loop_);
-  tasks_.spawn(enforce_buffer_limit());
+  tasks_.spawn(enforce_memory_limit());
 }
 
 Server::~Server() {
@@ -134,11 +134,11 @@ Task<> Server::pause_accepting() {
 }
 
 // Runs on the control loop, so that reader loops need no timer.
-Task<> Server::enforce_buffer_limit() {
+Task<> Server::enforce_memory_limit() {
   while (true) {
-    co_await sleep_for(kBufferCheckInterval);
-    if (!context_.budget.is_under_pressure()) continue;
-    for (const auto& group : groups_) group->evict_connections();
+    co_await sleep_for(kMemoryCheckInterval);
+    if (!context_.node.get_client_memory().is_under_pressure()) continue;
+    for (const auto& group : groups_) group->reclaim_memory();
   }
 }
 

@@ -39,7 +39,7 @@ class Server final : private EventLoop::Watcher {
   void assign_connection(Socket socket);
   void reject_connection(Socket socket);
   Task<> pause_accepting();
-  Task<> enforce_buffer_limit();
+  Task<> enforce_memory_limit();
   [[nodiscard]] size_t get_connection_count() const;
 
   FileDescriptor listener_;

@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "server/session/info.h"
+#include "server/monitoring/info.h"
 
 namespace fstore {
 

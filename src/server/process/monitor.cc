@@ -60,7 +60,7 @@ Result<MetricsListener> open_metrics_listener(const MonitorOptions& options, boo
   return MetricsListener{std::move(*socket), std::move(*token)};
 }
 
-Monitor::Monitor(SessionContext& context, std::span<EventLoop> reader_loops, const NodeOptions& node_options,
+Monitor::Monitor(ServerState& context, std::span<EventLoop> reader_loops, const NodeOptions& node_options,
                  MetricsListener listener)
     : context_(context),
       token_(std::move(listener.token)),

@@ -28,7 +28,7 @@ Result<MetricsListener> open_metrics_listener(const MonitorOptions& options, boo
 // It is constructed before the node's loops run, and destroyed after they have stopped.
 class Monitor {
  public:
-  Monitor(SessionContext& context, std::span<EventLoop> reader_loops, const NodeOptions& node_options,
+  Monitor(ServerState& context, std::span<EventLoop> reader_loops, const NodeOptions& node_options,
           MetricsListener listener);
   ~Monitor() { stop(); }
 
@@ -48,7 +48,7 @@ class Monitor {
   HttpResponse answer_readiness(const HttpFields& query);
 
   EventLoop loop_;
-  SessionContext& context_;
+  ServerState& context_;
   const std::string token_;
   EventReporter events_;
   TimePoint control_reply_time_ = loop_.get_time();  // When the control thread last answered.

@@ -1,5 +1,7 @@
 #include "server/resp/input_buffer.h"
 
+#include <algorithm>
+
 namespace fstore {
 namespace {
 
@@ -15,6 +17,11 @@ void InputBuffer::append_bytes(std::string_view bytes, TimePoint arrival_time) {
     if (earlier_arrivals_.size() < kMaxArrivalCount) {
       earlier_arrivals_.push_back({stream_offset_ + unread_.size(), last_arrival_time_});
     }
+    if (bytes.size() > get_free_bytes()) {
+      // The doubling that append() would do is limited, since a large buffer grows only through reallocate().
+      const size_t unread_bytes = unread_.size();
+      reallocate(std::max(unread_bytes + bytes.size(), unread_bytes < kReceiveBytes ? 2 * unread_bytes : 0));
+    }
     const size_t consumed_count = storage_.size() - unread_.size();
     unread_ = std::string_view(storage_.append(bytes)).substr(consumed_count);
   }
@@ -23,12 +30,29 @@ void InputBuffer::append_bytes(std::string_view bytes, TimePoint arrival_time) {
 
 void InputBuffer::retain_bytes() {
   if (storage_.empty() && unread_.empty()) return;
-  if (storage_.empty() || unread_.size() <= storage_.size() / 2) {
-    std::string(unread_).swap(storage_);
-    unread_ = storage_;
-  }
+  if (storage_.empty() || unread_.size() <= std::min(storage_.size() / 2, kReceiveBytes)) reallocate(unread_.size());
   std::erase_if(earlier_arrivals_, [&](const Arrival& arrival) { return arrival.end_offset <= stream_offset_; });
   if (unread_.empty()) earlier_arrivals_.shrink_to_fit();
+}
+
+void InputBuffer::reallocate(size_t capacity_bytes) {
+  std::string storage;
+  storage.reserve(capacity_bytes);
+  storage_.swap(storage.append(unread_));
+  unread_ = storage_;
+}
+
+std::string InputBuffer::take_bytes(size_t byte_count) {
+  const std::string_view taken = unread_.substr(0, byte_count);
+  consume_bytes(byte_count);
+  if (storage_.empty() || byte_count <= unread_.size()) return std::string(taken);
+  const auto offset = static_cast<size_t>(taken.data() - storage_.data());
+  std::string bytes(unread_);
+  bytes.swap(storage_);
+  unread_ = storage_;
+  bytes.resize(offset + byte_count);
+  bytes.erase(0, offset);
+  return bytes;
 }
 
 }  // namespace fstore

@@ -22,7 +22,8 @@ void OutputBuffer::seal_tail() {
 
 void OutputBuffer::append_buffer(OutputBuffer& other) {
   if (other.sealed_.empty() && other.tail_.size() <= kMaxCopiedBytes) {
-    tail_.append(std::exchange(other.tail_, {}));
+    tail_.append(other.tail_);
+    other.tail_.clear();
     return;
   }
   seal_tail();

@@ -17,6 +17,8 @@ class OutputBuffer {
   void append_buffer(OutputBuffer& other);
 
   [[nodiscard]] size_t get_size() const { return sealed_bytes_ + tail_.size(); }
+  // Includes the sent part of the first chunk.
+  [[nodiscard]] size_t get_memory_bytes() const { return get_size() + sent_offset_; }
   // The next contiguous bytes to send. Empty only if the buffer is.
   [[nodiscard]] std::string_view get_front() const {
     return sealed_.empty() ? std::string_view(tail_) : std::string_view(sealed_.front()).substr(sent_offset_);

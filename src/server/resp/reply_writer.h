@@ -4,14 +4,13 @@
 #include <array>
 #include <charconv>
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 
 #include "runtime/base/bytes.h"
 
 namespace fstore {
-
-inline constexpr size_t kMaxReplyBytes = 64 * kMiB;
 
 enum class Protocol : uint8_t { kResp2 = 2, kResp3 = 3 };
 
@@ -35,6 +34,7 @@ class ReplyWriter {
     output_.append(Line('$', value.size()).get_text()).append(value).append("\r\n");
   }
   void write_nil() { output_.append(protocol_ == Protocol::kResp3 ? std::string_view("_\r\n") : "$-1\r\n"); }
+  void write_element(std::optional<std::string_view> element) { element ? write_string(*element) : write_nil(); }
   void write_array_header(size_t element_count) { output_.append(Line('*', element_count).get_text()); }
   // For an array whose elements were written first, starting at `offset`.
   void insert_array_header(size_t offset, size_t element_count) {

@@ -77,14 +77,22 @@ bool take_word(std::string_view& line, std::string& output) {
 
 }  // namespace
 
-ParseResult RequestParser::parse_request(std::string_view input, std::vector<std::string_view>& arguments) {
+ParseResult RequestParser::parse_request(std::string_view input, std::vector<std::string_view>& arguments,
+                                         size_t max_collected_count) {
   if (input.empty()) return {};
-  if (is_skipping_) return skip_oversized_request(input);
+  if (is_skipping_) return skip_bytes(input);
   arguments.clear();
-  return input.front() == '*' ? parse_array(input, arguments) : parse_inline_request(input, arguments);
+  return input.front() == '*' ? parse_array(input, arguments, max_collected_count)
+                              : parse_inline_request(input, arguments);
 }
 
-ParseResult RequestParser::parse_array(std::string_view input, std::vector<std::string_view>& arguments) {
+size_t RequestParser::skip_request() {
+  is_skipping_ = true;
+  return std::exchange(resume_offset_, 0);
+}
+
+ParseResult RequestParser::parse_array(std::string_view input, std::vector<std::string_view>& arguments,
+                                       size_t max_collected_count) {
   size_t offset = std::exchange(resume_offset_, 0);
   uint64_t missing_count = missing_argument_count_;
   const bool is_resumed = offset != 0;
@@ -93,7 +101,7 @@ ParseResult RequestParser::parse_array(std::string_view input, std::vector<std::
     if (header.state == Header::State::kIncomplete) return {};
     if (header.state == Header::State::kInvalid) return kInvalidArrayHeader;
     offset = header.end_offset;
-    missing_count = header.length;
+    argument_count_ = missing_count = header.length;
     if (missing_count == 0) return {Outcome::kSkipped, offset};
     if (missing_count > kMaxArgumentCount) {
       is_skipping_ = true;
@@ -101,6 +109,7 @@ ParseResult RequestParser::parse_array(std::string_view input, std::vector<std::
       return {Outcome::kOversized, offset, "request exceeds the limit of 4194304 arguments"};
     }
   }
+  const bool collects_arguments = !is_resumed && argument_count_ <= max_collected_count;
   for (; missing_count > 0; --missing_count) {
     const Header header = parse_header(input, offset, '$');
     if (header.state == Header::State::kInvalid) return kInvalidBulkHeader;
@@ -118,11 +127,13 @@ ParseResult RequestParser::parse_array(std::string_view input, std::vector<std::
     if (input[end_offset - 2] != '\r' || input[end_offset - 1] != '\n') {
       return {Outcome::kMalformed, 0, "Protocol error: expected CRLF after a bulk string"};
     }
-    arguments.emplace_back(input.data() + header.end_offset, header.length);
+    if (collects_arguments) arguments.emplace_back(input.data() + header.end_offset, header.length);
     offset = end_offset;
   }
+  if (collects_arguments) return {Outcome::kRequest, offset};
+  if (argument_count_ > max_collected_count) return {Outcome::kUncollected, offset, {}, argument_count_};
   // A resumed pass has not seen the first arguments, so one more pass collects all of them.
-  return is_resumed ? parse_request(input, arguments) : ParseResult{Outcome::kRequest, offset};
+  return parse_array(input, arguments, max_collected_count);
 }
 
 ParseResult RequestParser::parse_inline_request(std::string_view input, std::vector<std::string_view>& arguments) {
@@ -146,7 +157,7 @@ ParseResult RequestParser::parse_inline_request(std::string_view input, std::vec
   }
 }
 
-ParseResult RequestParser::skip_oversized_request(std::string_view input) {
+ParseResult RequestParser::skip_bytes(std::string_view input) {
   size_t byte_count = 0;
   if (skipped_byte_count_ > 0) {
     byte_count = std::min<uint64_t>(skipped_byte_count_, input.size());
@@ -161,18 +172,6 @@ ParseResult RequestParser::skip_oversized_request(std::string_view input) {
   }
   is_skipping_ = skipped_byte_count_ > 0 || missing_argument_count_ > 0;
   return {Outcome::kSkipped, byte_count};
-}
-
-OwnedArguments::OwnedArguments(Arguments arguments) {
-  size_t byte_count = 0;
-  for (const std::string_view argument : arguments) byte_count += argument.size();
-  bytes_.resize(byte_count + 1);
-  views_.reserve(arguments.size());
-  char* destination = bytes_.data();
-  for (const std::string_view argument : arguments) {
-    views_.emplace_back(destination, argument.size());
-    destination += argument.copy(destination, argument.size());
-  }
 }
 
 }  // namespace fstore

@@ -33,7 +33,7 @@ class TurnQuota {
   }
 
  private:
-  static constexpr size_t kMinShortTurnBytes = 40 * kKiB;  // At least one GetBatch.
+  static constexpr size_t kMinShortTurnBytes = 40 * kKiB;  // At least one RequestBatch.
   static constexpr size_t kSaturatedWindowCount = 2;       // A pause of the process lengthens only one.
 
   size_t work_bytes_ = kTurnBytes;

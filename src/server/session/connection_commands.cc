@@ -8,6 +8,8 @@ namespace fstore {
 namespace {
 
 constexpr size_t kMaxClientNameBytes = 255;
+// The line end after it would double the capacity of the output.
+constexpr size_t kLargeArgumentBytes = 64 * kKiB;
 // Bounds the reply of COMMAND INFO.
 constexpr size_t kMaxDescribedCommandCount = 1024;
 
@@ -184,6 +186,7 @@ Status execute_connection_command(const Command& command, Arguments arguments, C
       return {};
     default:  // PING and ECHO.
       if (arguments.size() > 2) return make_arity_error(command.name);
+      if (arguments.back().size() > kLargeArgumentBytes) output.reserve(output.size() + arguments.back().size() + kKiB);
       arguments.size() == 1 ? writer.write_status("PONG") : writer.write_string(arguments[1]);
       return {};
   }

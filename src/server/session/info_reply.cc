@@ -2,13 +2,19 @@
 
 #include <absl/strings/ascii.h>
 
+#include "server/monitoring/info.h"
 #include "server/session/commands.h"
-#include "server/session/info.h"
 
 namespace fstore {
 namespace {
 
-bool is_selected(std::string_view section_name, Arguments selection) {
+using Selection = std::vector<std::string>;
+
+// These bound the copy of the arguments. There are fewer sections, and their names are shorter.
+constexpr size_t kMaxSectionNameCount = 256;
+constexpr size_t kMaxSectionNameBytes = 64;
+
+bool is_selected(std::string_view section_name, const Selection& selection) {
   const std::string keyword = absl::AsciiStrToUpper(std::string(section_name));
   return selection.empty() || std::ranges::any_of(selection, [&](std::string_view name) {
            return is_keyword(name, keyword) || is_keyword(name, "ALL") || is_keyword(name, "DEFAULT") ||
@@ -26,7 +32,7 @@ struct PartialInfo {
   bool needs_snapshot_section = false;
 };
 
-PartialInfo format_partial_info(SessionContext& context, Arguments selection) {
+PartialInfo format_partial_info(ServerState& context, const Selection& selection) {
   PartialInfo info;
   for (const InfoSection& section : collect_info(context)) {
     if (!is_selected(section.name, selection)) continue;
@@ -39,20 +45,29 @@ PartialInfo format_partial_info(SessionContext& context, Arguments selection) {
   return info;
 }
 
-}  // namespace
-
-Task<std::string> produce_info(SessionWorker& worker, OwnedArguments selection) {
+Task<std::string> collect_sections(SessionWorker& worker, Selection selection) {
   Promise<PartialInfo> promise;
   worker.context.info.executor->post([&context = worker.context, promise, names = std::move(selection)]() mutable {
-    promise.set_value(format_partial_info(context, names.get_arguments()));
+    promise.set_value(format_partial_info(context, names));
   });
   PartialInfo info = co_await promise.get_future();
   if (info.needs_snapshot_section) {
     // Read last, so that the reply has no lower position than a read that this thread has served meanwhile.
-    const ReadSection section(worker.reader);
-    append_section(describe_snapshot(*worker.engine.get_readable_snapshot(), worker.executor.get_time()), info.text);
+    const ReadSection section(worker.reads.reader);
+    append_section(describe_snapshot(*worker.reads.engine.get_readable_snapshot(), worker.executor.get_time()),
+                   info.text);
   }
   co_return std::move(info.text);
+}
+
+}  // namespace
+
+Task<std::string> produce_info(SessionWorker& worker, Arguments selection) {
+  Selection names;
+  for (const std::string_view name : selection.first(std::min(selection.size(), kMaxSectionNameCount))) {
+    names.emplace_back(name.substr(0, kMaxSectionNameBytes));
+  }
+  return collect_sections(worker, std::move(names));
 }
 
 }  // namespace fstore

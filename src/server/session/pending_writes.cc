@@ -10,6 +10,8 @@ using Outcome = WriteResult::Outcome;
 
 constexpr size_t kMaxWriteCount = 8192;
 constexpr size_t kMaxWriteBytes = 16 * kMiB;
+// These are not reserved in advance.
+constexpr size_t kMaxFollowingReplyBytes = 256 * kKiB;
 
 std::string describe_failure(const WriteResult& result) {
   switch (result.outcome) {
@@ -37,14 +39,17 @@ std::string describe_failure(const WriteResult& result) {
 }  // namespace
 
 void PendingWrites::add_write(Future<WriteResult> result, std::optional<size_t> command_count, size_t byte_count) {
-  if (!is_empty()) byte_count += get_following_replies().size();
+  if (!is_empty()) {
+    writes_.back().byte_count += get_following_replies().size();
+    byte_count_ += get_following_replies().size();
+  }
   writes_.push_back({std::move(result), command_count, byte_count, {}});
   byte_count_ += byte_count;
 }
 
 bool PendingWrites::is_full() const {
-  return !is_empty() &&
-         (writes_.size() >= kMaxWriteCount || byte_count_ + writes_.back().following_replies.size() >= kMaxWriteBytes);
+  return !is_empty() && (writes_.size() >= kMaxWriteCount || get_memory_bytes() >= kMaxWriteBytes ||
+                         writes_.back().following_replies.size() >= kMaxFollowingReplyBytes);
 }
 
 Position PendingWrites::move_oldest_reply(std::string& output, WorkerCounters& counters) {
@@ -67,9 +72,13 @@ Position PendingWrites::move_oldest_reply(std::string& output, WorkerCounters& c
   }
   counters.write_durations.record_duration(get_current_time() - write.submit_time);
   output.append(write.following_replies);
-  byte_count_ -= write.byte_count;
-  writes_.pop_front();
+  discard_oldest_write();
   return result.outcome <= Outcome::kConflict ? result.position : 0;
+}
+
+void PendingWrites::discard_oldest_write() {
+  byte_count_ -= writes_.front().byte_count;
+  writes_.pop_front();
 }
 
 }  // namespace fstore

@@ -6,7 +6,7 @@
 
 #include "cluster/primary/write.h"
 #include "runtime/base/future.h"
-#include "server/session/session_context.h"
+#include "server/monitoring/server_state.h"
 
 namespace fstore {
 
@@ -19,6 +19,9 @@ class PendingWrites {
   [[nodiscard]] bool is_empty() const { return writes_.empty(); }
   // The session then executes no further request.
   [[nodiscard]] bool is_full() const;
+  [[nodiscard]] size_t get_memory_bytes() const {
+    return is_empty() ? 0 : byte_count_ + writes_.back().following_replies.size();
+  }
 
   // The remaining methods require !is_empty().
   // Holds the replies, such as QUEUED, that are known already but must follow that of the newest write.
@@ -26,12 +29,13 @@ class PendingWrites {
   Future<WriteResult>& get_oldest_result() { return writes_.front().result; }
   // Requires that the oldest result is ready. Returns the position in the reply, or 0.
   Position move_oldest_reply(std::string& output, WorkerCounters& counters);
+  void discard_oldest_write();
 
  private:
   struct Write {
     Future<WriteResult> result;
     std::optional<size_t> command_count;
-    size_t byte_count;  // Includes the following replies of the previous write.
+    size_t byte_count;  // Includes the following replies, unless it is the newest write.
     std::string following_replies;
     TimePoint submit_time = get_current_time();
   };

@@ -1,32 +1,26 @@
 #pragma once
 
-#include <memory>
-#include <optional>
-
-#include "runtime/base/task_group.h"
-#include "server/auth/login.h"
-#include "server/resp/input_buffer.h"
-#include "server/resp/output_buffer.h"
-#include "server/session/connection_commands.h"
-#include "server/session/pending_writes.h"
-#include "server/session/read_prefetcher.h"
-#include "server/session/session_reader.h"
-#include "server/session/transaction_builder.h"
+#include "server/session/command_executor.h"
+#include "server/session/request_queue.h"
 
 namespace fstore {
 
-// The protocol state of one client: request bytes in, reply bytes out. It has no socket and no thread, and all its
-// methods are called on the worker's executor.
+// Decides when the requests of one client run: request bytes in, reply bytes out. It has no socket and no thread, and
+// all its methods are called on the worker's executor.
 //
-// Requests execute strictly in order. Normally they do so inside receive_bytes(), in place; when one cannot finish, it
-// and its successors stay in the input buffer and a coroutine continues. Only writes overlap: a write is submitted
-// without waiting for earlier ones, and a read waits for all of them.
+// Requests execute strictly in order, and each is parsed once. Normally they execute inside receive_bytes(), in place;
+// when one cannot finish, it is deferred and a coroutine continues.
 class Session {
  public:
-  enum class State : uint8_t {
-    kOpen,
-    kClosed,       // The owner sends the remaining output and closes the connection.
-    kReplicating,  // The owner sends the remaining output and passes the connection to the node.
+  using State = SessionState;
+
+  // The requests that start_receive() has added to a batch.
+  struct Reception {
+    TimePoint time;
+    RequestBatch* batch = nullptr;
+    size_t begin_index = 0;
+    size_t end_index = 0;
+    size_t input_bytes = 0;  // 0 if the session does not execute now.
   };
 
   // `on_change` is called when the output, the state or can_receive() may have changed. The owner also checks them
@@ -34,115 +28,91 @@ class Session {
   Session(SessionWorker& worker, Callback on_change);
   ~Session();
 
-  // Adds the gets that receive_bytes() would execute first, if it were given `bytes` now.
-  void add_gets(std::string_view bytes, GetBatch& gets) const;
-  void receive_bytes(std::string_view bytes);
+  void receive_bytes(std::string_view bytes) { finish_receive(start_receive(bytes, worker_.executor.get_time())); }
+  // The same in two steps, between which the rows of `batch` are looked up for several sessions. Both steps are inside
+  // one ReadSection, and `bytes` stays valid.
+  Reception start_receive(std::string_view bytes, TimePoint now, RequestBatch* batch = nullptr);
+  void finish_receive(const Reception& reception);
+  // The client sends nothing after the bytes that are on their way. It may be gone, so long waits are shortened.
+  void notice_end_of_input() { executor_.get_reader().get_session().shorten_wait(true); }
   // No more bytes will arrive. The complete requests are still answered.
   void close_input();
   // False while the owner should leave bytes in the socket.
-  [[nodiscard]] bool can_receive() const;
+  [[nodiscard]] bool can_receive() const { return needs_input() && requests_.has_input_capacity(); }
 
   // The next contiguous reply bytes; empty if there are none.
-  [[nodiscard]] std::string_view get_output() const { return output_.get_front(); }
+  [[nodiscard]] std::string_view get_output() const { return replies_.get_front(); }
   // `byte_count` is at most get_output().size(). The owner calls it after each send, also with 0.
   void consume_output(size_t byte_count);
   // The socket took fewer bytes than it was offered.
-  void record_blocked_send() { overload_.record_blocked_send(input_.get_bytes().size()); }
+  void record_blocked_send() { overload_.record_blocked_send(requests_.get_byte_count()); }
 
   [[nodiscard]] State get_state() const;
-  [[nodiscard]] const Login& get_login() const { return login_; }
-  // This session's share of the BufferBudget.
-  [[nodiscard]] size_t get_buffered_bytes() const { return account_.get_byte_count(); }
+  [[nodiscard]] const Login& get_login() const { return executor_.get_login(); }
+
+  [[nodiscard]] MemoryUsage get_memory_usage() const;
+  // True if the session releases its memory only once the client has sent or received more.
+  [[nodiscard]] bool is_waiting_for_client() const;
+  // Lets a read that waits for a position or for freshness release its memory soon.
+  void shorten_wait() { executor_.get_reader().get_session().shorten_wait(false); }
+  // Precedes the destruction of a session whose executor keeps running.
+  void detach_writes() { executor_.get_writer().detach_writes(); }
 
  private:
-  // What the first unexecuted request waits for.
+  using Wait = CommandExecutor::Wait;
+
+  // Why the next request does not execute.
   enum class Blocker : uint8_t {
     kNone,
-    kFairness,       // The batch has used its share of the thread.
-    kCapacity,       // The output or the pending writes are at their limit.
-    kEarlierWrites,  // This and the two above leave the request in the input buffer.
-    kSlowRead,
-    kPromotion,
-    kLogin,
-    kInfo,
-    kChallenge,
+    kFairness,      // The turn has used its share of the thread.
+    kCapacity,      // The output or the pending writes are at their limit.
+    kLargeRequest,  // It needs memory to be parsed.
+    kRequest,       // It is deferred, and waits for wait_.
   };
-  struct Batch {
+  struct Turn {
     TimePoint start_time;
-    TimePoint arrival_time;   // Of the current request.
-    uint64_t end_offset = 0;  // Of the current request in the input stream.
     size_t max_work_bytes = 0;
     size_t work_bytes = 0;
     bool refuses_reads = false;
   };
-  struct SlowRead {
-    CommandId command;
-    OwnedArguments arguments;
-    TimePoint arrival_time;
-    std::shared_ptr<ReadPrefetcher::Prefetch> prefetch;  // May be null.
-  };
-  struct Multi {
-    TransactionBuilder builder;
-    bool is_aborted = false;
-  };
 
-  Blocker execute_batch(Batch batch);
-  Blocker execute_requests(Batch& batch);
-  [[nodiscard]] bool should_refuse_reads(const Batch& batch, const GetBatch& gets) const;
-  void refuse_read();
-  Blocker execute_request(Arguments arguments, Batch& batch);
-  // These two reply with a refusal if they return false.
-  bool authorize_request(const Command& command, Arguments arguments);
-  bool check_anonymous_input(const ParseResult& parsed);
-  // Applies a change of the user's entry, and returns whether there was one.
-  bool refresh_login();
-  Blocker execute_login(const Command& command, Arguments arguments);
-  Blocker execute_read(const Command& command, Arguments arguments, Batch& batch);
-  Blocker execute_identify(Arguments arguments);
-  Blocker execute_control_command(const Command& command, Arguments arguments);
-  Status execute_write(const Command& command, Arguments arguments);
-  Status execute_transaction_command(const Command& command);
-  void submit_write(TransactionBuilder& builder, std::optional<size_t> command_count);
-  // Replies with an error, and aborts an open transaction.
-  void reject_request(std::string_view reason, std::string_view code = "ERR");
+  Blocker run_turn(Turn turn, const Reception* reception = nullptr);
+  Blocker execute_requests(Turn& turn);
+  Blocker execute_batch(RequestBatch& batch, size_t begin_index, size_t end_index, Turn& turn);
+  Blocker execute_deferred_request(Turn& turn);
+  void record_work(const Request& request, size_t previous_reply_bytes, Turn& turn);
+  void finish_deferred_request();
+  void start_next_request();
+  // Closes the session and returns false if it has sent too much before authenticating.
+  bool check_anonymous_input(RequestQueue::ParseStop stop);
 
   Task<> continue_execution();
-  Batch start_next_batch(bool has_needed_only_cpu);
-  Task<> complete_slow_read();
-  Task<> complete_promotion();
-  Task<> complete_info();
-  Task<> complete_challenge();
-  Task<> complete_login();
-  Task<> deliver_write_replies();
-  void prefetch_reads();
+  Turn start_next_turn(bool has_needed_only_cpu);
 
-  [[nodiscard]] bool is_output_full() const;
-  [[nodiscard]] bool is_at_capacity() const { return is_output_full() || writes_.is_full(); }
-  // Where the next reply goes.
-  std::string& get_reply_buffer() { return writes_.is_empty() ? output_.get_tail() : writes_.get_following_replies(); }
-  ReplyWriter get_writer() { return {get_reply_buffer(), client_.protocol}; }
-  void update_account();
+  // While a read waits, those after it are parsed and fetch their pages too.
+  void prefetch_reads();
+  void defer_requests(RequestBatch& batch, size_t begin_index, size_t end_index, bool prefetches);
+  bool try_prefetch_read(DeferredRequest& deferred, const FirstLookup& lookup);
+
+  [[nodiscard]] bool needs_input() const;
+  void reserve_input();
+  Task<> grow_input();
+  [[nodiscard]] bool is_at_capacity() const {
+    return replies_.is_full() || executor_.get_writer().get_pending_writes().is_full();
+  }
+  [[nodiscard]] bool is_open() const { return executor_.get_final_state() == State::kOpen; }
 
   SessionWorker& worker_;
   Blocker blocker_ = Blocker::kNone;
-  State final_state_ = State::kOpen;  // Takes effect once the earlier requests are answered.
+  Wait wait_ = Wait::kNone;
   bool is_input_closed_ = false;
+  bool is_growing_input_ = false;
+  bool has_finished_request_ = false;  // Since the memory owner was last considered for a change.
   OverloadDetector overload_;
-  Login login_;
-  InputBuffer input_;
-  RequestParser parser_;
-  OutputBuffer output_;
-  PendingWrites writes_;
-  std::unique_ptr<Multi> multi_;
-  BufferBudget::Account account_;
-  ClientState client_;
-  std::unique_ptr<LoginRequest> login_request_;
-  uint64_t anonymous_offset_ = 0;  // The stream offset at which the session became unauthenticated.
-  SessionReader reader_;
-  std::optional<SlowRead> slow_read_;
-  std::optional<Task<std::string>> info_;
-  std::optional<Future<ChallengeResponse>> challenge_response_;
-  ReadPrefetcher prefetcher_;
+  ReplyQueue replies_;
+  CommandExecutor executor_;
+  RequestQueue requests_;
+  uint64_t anonymous_offset_ = 0;  // The stream offset at which the session was last authenticated.
   Callback on_change_;
   Signal capacity_changed_;
   TaskGroup tasks_;

@@ -3,6 +3,36 @@
 #include "server/session/lease_commands.h"
 
 namespace fstore {
+namespace {
+
+// With its operation in the log record and its part of the reply to EXEC.
+constexpr size_t kMutationBytes = sizeof(Mutation) + 88;
+// An import has one mutation for each table, whose encoding is smaller.
+constexpr size_t kImportExpansionFactor = 8;
+
+tl::unexpected<Error> make_mutation_count_error() {
+  return make_error(ErrorCode::kInvalidArgument, "transaction exceeds the limit of {} operations", kMaxMutationCount);
+}
+
+// At least.
+size_t count_mutations(const Command& command, Arguments arguments) {
+  if (command.id == CommandId::kRowPut) return arguments.size() / 2 - 1;
+  if (command.id == CommandId::kRowDelete) return arguments.size() - 2;
+  if (command.id == CommandId::kTableCreate || command.id == CommandId::kTableDrop) return arguments.size() - 1;
+  return 1;
+}
+
+}  // namespace
+
+size_t TransactionBuilder::estimate_memory_bytes(const Command& command, Arguments arguments) {
+  const size_t mutation_count = count_mutations(command, arguments);
+  if (mutation_count > kMaxMutationCount) return 0;
+  size_t byte_count = 0;
+  for (const std::string_view argument : arguments) byte_count += argument.size();
+  if (command.id == CommandId::kImportCommit) byte_count *= kImportExpansionFactor;
+  if (command.id == CommandId::kRowCompareAndSet) byte_count += arguments[1].size() + arguments[2].size();
+  return byte_count + (mutation_count + 1) * kMutationBytes;
+}
 
 Status TransactionBuilder::add_command(const Command& command, Arguments arguments) {
   using enum Mutation::Type;
@@ -10,6 +40,9 @@ Status TransactionBuilder::add_command(const Command& command, Arguments argumen
   if (argument_bytes_ > kMaxTransactionBytes) {
     return make_size_error("transaction", argument_bytes_, kMaxTransactionBytes);
   }
+  const size_t mutation_count = mutations_.size() + count_mutations(command, arguments);
+  if (mutation_count > kMaxMutationCount) return make_mutation_count_error();
+  if (mutation_count > 2 * mutations_.capacity()) mutations_.reserve(mutation_count);
   ++command_count_;
   const std::string_view table = arguments.size() > 1 ? arguments[1] : "";
   switch (command.id) {
@@ -20,15 +53,9 @@ Status TransactionBuilder::add_command(const Command& command, Arguments argumen
       return add_lease_command(command, arguments);
     case CommandId::kRowPut:
       if (arguments.size() % 2 != 0) return make_arity_error(command.name);
-      for (size_t index = 2; index < arguments.size(); index += 2) {
-        FSTORE_RETURN_IF_ERROR(add_mutation(kPutRow, table, arguments[index], arguments[index + 1]));
-      }
-      return {};
+      return add_rows(kPutRow, arguments);
     case CommandId::kRowDelete:
-      for (const std::string_view key : arguments.subspan(2)) {
-        FSTORE_RETURN_IF_ERROR(add_mutation(kDeleteRow, table, key));
-      }
-      return {};
+      return add_rows(kDeleteRow, arguments);
     case CommandId::kRowCompareAndSet:
       return add_compare_and_set(arguments);
     case CommandId::kTableRename:
@@ -51,6 +78,16 @@ Status TransactionBuilder::add_lease_command(const Command& command, Arguments a
   return {};
 }
 
+Status TransactionBuilder::add_rows(Mutation::Type type, Arguments arguments) {
+  FSTORE_RETURN_IF_ERROR(validate_table_name(arguments[1]));
+  const bool has_values = type == Mutation::Type::kPutRow;
+  for (size_t index = 2; index < arguments.size(); index += has_values ? 2 : 1) {
+    FSTORE_RETURN_IF_ERROR(add_mutation(type, index == 2 ? std::optional(arguments[1]) : std::nullopt, arguments[index],
+                                        has_values ? arguments[index + 1] : ""));
+  }
+  return {};
+}
+
 Status TransactionBuilder::add_compare_and_set(Arguments arguments) {
   using enum Mutation::Type;
   const std::string_view table = arguments[1];
@@ -68,19 +105,17 @@ Status TransactionBuilder::add_compare_and_set(Arguments arguments) {
   return is_put ? add_mutation(kPutRow, table, key, action[1]) : add_mutation(kDeleteRow, table, key);
 }
 
-Status TransactionBuilder::add_mutation(Mutation::Type type, std::string_view table, std::string_view key,
-                                        std::string_view value) {
-  FSTORE_RETURN_IF_ERROR(validate_table_name(table));
+Status TransactionBuilder::add_mutation(Mutation::Type type, std::optional<std::string_view> table,
+                                        std::string_view key, std::string_view value) {
+  if (table) FSTORE_RETURN_IF_ERROR(validate_table_name(*table));
   FSTORE_RETURN_IF_ERROR(validate_key(key));
   if (value.size() > kMaxValueBytes) return make_size_error("value", value.size(), kMaxValueBytes);
-  return append_mutation({type, std::string(table), std::string(key), std::string(value)});
+  return append_mutation({type, std::string(table.value_or("")), std::string(key), std::string(value)});
 }
 
 Status TransactionBuilder::append_mutation(Mutation mutation) {
-  if (mutations_.size() == kMaxMutationCount) {
-    return make_error(ErrorCode::kInvalidArgument, "transaction exceeds the limit of {} operations", kMaxMutationCount);
-  }
-  memory_bytes_ += sizeof(Mutation) + mutation.table.size() + mutation.key.size() + mutation.value.size();
+  if (mutations_.size() == kMaxMutationCount) return make_mutation_count_error();
+  memory_bytes_ += kMutationBytes + mutation.table.size() + mutation.key.size() + mutation.value.size();
   mutations_.push_back(std::move(mutation));
   return {};
 }

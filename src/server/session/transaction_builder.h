@@ -11,18 +11,24 @@ inline constexpr size_t kMaxMutationCount = size_t{1} << 20;
 // Translates write commands into the mutations of one transaction, and enforces the limits.
 class TransactionBuilder {
  public:
+  // What add_command() adds to get_memory_bytes(), at most.
+  static size_t estimate_memory_bytes(const Command& command, Arguments arguments);
+
   // `command` is in CommandGroup::kWrite and accepts the number of `arguments`. After a failure the transaction is
   // incomplete and must not be submitted.
   Status add_command(const Command& command, Arguments arguments);
 
   [[nodiscard]] size_t get_command_count() const { return command_count_; }
+  // Includes what the primary needs to validate the transaction, and the reply.
   [[nodiscard]] size_t get_memory_bytes() const { return memory_bytes_; }
   Transaction take_transaction() { return std::move(mutations_); }
 
  private:
   Status add_lease_command(const Command& command, Arguments arguments);
+  Status add_rows(Mutation::Type type, Arguments arguments);
   Status add_compare_and_set(Arguments arguments);
-  Status add_mutation(Mutation::Type type, std::string_view table, std::string_view key = {},
+  // Without a `table`, it is that of the previous mutation.
+  Status add_mutation(Mutation::Type type, std::optional<std::string_view> table, std::string_view key = {},
                       std::string_view value = {});
 
   Status append_mutation(Mutation mutation);

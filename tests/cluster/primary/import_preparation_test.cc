@@ -33,7 +33,9 @@ Tables replay_record(Tables tables, const LogRecord& record) {
 
 TEST(ImportPreparationTest, MatchesValidationInOneStepWhateverIsSequencedMeanwhile) {
   PageEnvironment pages;
-  PageLoader loader(pages.fetcher, PageLoader::Mode::kBackground);
+  const MemoryAccount memory(kGiB);
+  RowVersions versions;
+  ConditionReader conditions(pages.fetcher, memory.get_condition_pool(), versions);
   const Snapshot snapshot;
   size_t commit_count = 0;
   for (uint32_t seed = 0; seed < 5000 && !HasFailure(); ++seed) {
@@ -43,7 +45,7 @@ TEST(ImportPreparationTest, MatchesValidationInOneStepWhateverIsSequencedMeanwhi
     Schema schema{.next_table_id = 1, .leases = std::make_shared<Leases>()};
     const auto change_schema = [&](ImportPreparation* import) {
       const Transaction change{{static_cast<Type>(random() % 4), draw_name(), "", draw_name()}};
-      Validation validation = validate_transaction(change, schema, {}, snapshot, loader);
+      Validation validation = validate_transaction(change, schema, {}, snapshot, conditions);
       if (auto* resolved = std::get_if<ResolvedTransaction>(&validation)) {
         schema = resolved->schema;
         if (import != nullptr) import->note_record(resolved->record);
@@ -63,8 +65,8 @@ TEST(ImportPreparationTest, MatchesValidationInOneStepWhateverIsSequencedMeanwhi
       for (size_t count = random() % 8; count > 0; --count) change_schema(&import);
     }
 
-    const Validation expected = validate_transaction(transaction, schema, {}, snapshot, loader);
-    const Validation actual = import.finish_validation(schema, snapshot, loader);
+    const Validation expected = validate_transaction(transaction, schema, {}, snapshot, conditions);
+    const Validation actual = import.finish_validation(schema, snapshot, conditions);
     ASSERT_EQ(actual.index(), expected.index());
     const auto* resolved = std::get_if<ResolvedTransaction>(&actual);
     if (resolved == nullptr) {

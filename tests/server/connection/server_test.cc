@@ -161,7 +161,8 @@ Task<> check_eviction(ServerTest& test) {
 }
 
 TEST_F(ServerTest, EvictsOnlyTheHoldersOfBuffers) {
-  start_server({.session = {.buffer_limit_bytes = 128 * kKiB}});
+  node.client_memory.emplace(128 * kKiB);
+  start_server();
   run_scenario(check_eviction(*this));
 }
 

@@ -22,6 +22,7 @@ class FakeNode final : public NodeApi {
   Engine& get_engine() override { return *engine; }
   Reclaimer& get_reclaimer() override { return database_.pages.reclaimer; }
   PageFetcher& get_page_fetcher() override { return database_.pages.fetcher; }
+  MemoryAccount& get_client_memory() override { return *client_memory; }
   [[nodiscard]] NodeStatus get_status() const override { return status; }
   void request_freshness(TimePoint time) override { requested_time = std::max(requested_time, time); }
   Future<WriteResult> submit_write(ClientId /*client*/, Transaction transaction) override {
@@ -39,6 +40,7 @@ class FakeNode final : public NodeApi {
 
  public:
   Engine* engine;
+  std::optional<MemoryAccount> client_memory{kGiB};
   NodeStatus status;
   TimePoint requested_time = kDistantPast;
   std::deque<Write> writes;

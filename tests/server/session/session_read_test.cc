@@ -38,7 +38,8 @@ TEST_F(SessionRead, RefusesWhileRecovering) {
   node.engine = &recovering_engine;
   node.status.last_store_error = "access\r\ndenied";
   open_session();
-  EXPECT_THAT(execute_command("ROW.GET t a AFTER 0"), AllOf(StartsWith("-LOADING "), EndsWith("access  denied")));
+  EXPECT_THAT(execute_commands({"ROW.GET t a AFTER 0", "ROW.GET t a"}), IsEmpty());
+  EXPECT_THAT(run_for(1s), AllOf(SizeIs(2), Each(AllOf(StartsWith("-LOADING "), EndsWith("access  denied")))));
   EXPECT_THAT(execute_command("INFO"), AllOf(HasSubstr("state:recovering"), Not(HasSubstr("applied_position"))));
 }
 
@@ -86,7 +87,7 @@ TEST_F(SessionRead, MaxStaleHoldsUpToItsBound) {
   EXPECT_THAT(execute_command("ROW.GET u a MAXSTALE 99 WAIT 0"), StartsWith("-STALE "));
   EXPECT_EQ(execute_command("ROW.GET t a MAXSTALE 18446744073709551615"), "[1 0 1]");
   EXPECT_THAT(execute_commands({"ROW.GET t a MAXSTALE 99 WAIT 18446744073709551615"}), IsEmpty());
-  EXPECT_THAT(run_for(24h), IsEmpty());
+  EXPECT_THAT(run_for(kMaxWaitTimeout - 1ms), IsEmpty());
   certify_freshness();
   EXPECT_THAT(take_replies(), ElementsAre("[1 0 1]"));
 }
@@ -180,10 +181,7 @@ TEST_F(SessionRead, LongReadsSpanSlicesAndFetches) {
 TEST_F(SessionRead, LargeRepliesAreRefusedWhole) {
   put_row("big", std::string(kMaxValueBytes, 'v'));
   EXPECT_THAT(execute_command("ROW.MGET 4 t big t big t big t big"), StartsWith("-ERR reply exceeds"));
-  open_session({.buffer_limit_bytes = 20 * kMiB});
-  EXPECT_THAT(execute_commands({"ROW.MGET 2 t big t big", "ROW.GET t a"}),
-              ElementsAre(StartsWith("-UNAVAILABLE "), "[2 0 1]"));
-  EXPECT_EQ(context->budget.get_used_bytes(), 0);
+  EXPECT_EQ(node.client_memory->get_used_bytes(), 0);
 }
 
 TEST_F(SessionRead, SnapshotPinsReadsAndChecksOptionsAgainstItsPosition) {

@@ -29,7 +29,7 @@ TEST_F(SessionTest, TranslatesATransaction) {
   ASSERT_THAT(node.writes, SizeIs(1));
   EXPECT_THAT(describe_mutations(node.writes[0].transaction),
               ElementsAre("create u//", "create v//", "drop u//", "rename v//w", "truncate w//", "put w/a/1",
-                          "put w/b/2", "delete w/a/", "absent w/a/", "put w/a/3", "expect w/a/3", "delete w/a/"));
+                          "put /b/2", "delete w/a/", "absent w/a/", "put w/a/3", "expect w/a/3", "delete w/a/"));
   node.writes[0].promise.set_value({.position = 7});
   EXPECT_THAT(take_replies(), ElementsAre("[7 7 7 7 7 7 7 7]"));
 }
@@ -95,9 +95,10 @@ TEST_F(SessionTest, StopsExecutingWhileTheClientDoesNotRead) {
   for (int index = 0; index < 100; ++index) requests += "ROW.GET t big\n";
   send_bytes(requests);
   EXPECT_EQ(worker->counters.reads.get_value(), 3);
-  EXPECT_GE(context->budget.get_used_bytes(), 256 * kKiB);
+  session->consume_output(0);
+  EXPECT_GE(node.client_memory->get_used_bytes(), 256 * kKiB);
   EXPECT_THAT(take_replies(), AllOf(SizeIs(100), Each("[2 0 " + value + "]")));
-  EXPECT_EQ(context->budget.get_used_bytes(), 0);
+  EXPECT_EQ(node.client_memory->get_used_bytes(), 0);
 }
 
 TEST_F(SessionTest, ADeepPipelineYields) {

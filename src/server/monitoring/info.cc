@@ -1,4 +1,4 @@
-#include "server/session/info.h"
+#include "server/monitoring/info.h"
 
 #include "runtime/base/event_loop.h"
 
@@ -78,14 +78,14 @@ class SectionBuilder {
   InfoSection section_;
 };
 
-uint64_t sum_counters(const SessionContext& context, absl::FunctionRef<const Counter&(const WorkerCounters&)> select) {
+uint64_t sum_counters(const ServerState& context, absl::FunctionRef<const Counter&(const WorkerCounters&)> select) {
   uint64_t sum = 0;
   for (const WorkerCounters& counters : context.counters) sum += select(counters).get_value();
   return sum;
 }
 
 template <typename Histogram>
-HistogramCounts sum_histograms(const SessionContext& context, Histogram WorkerCounters::* histogram) {
+HistogramCounts sum_histograms(const ServerState& context, Histogram WorkerCounters::* histogram) {
   HistogramCounts sum;
   for (const WorkerCounters& counters : context.counters) sum += (counters.*histogram).get_counts();
   return sum;
@@ -172,7 +172,7 @@ InfoSection describe_checkpoints(const DurationSummary& summary, const InfoState
   return section.take_section();
 }
 
-InfoSection describe_clients(const SessionContext& context) {
+InfoSection describe_clients(const ServerState& context) {
   SectionBuilder section("Clients");
   section.add_number("connected_clients", context.session_count, "Client connections, without replication streams.");
   section.add_number("connections_rejected_total", context.rejected_connection_count,
@@ -199,7 +199,7 @@ InfoSection describe_clients(const SessionContext& context) {
   return section.take_section();
 }
 
-InfoSection describe_security(const SessionContext& context) {
+InfoSection describe_security(const ServerState& context) {
   const NodeSecurity* security = context.info.security;
   const std::optional<TlsContext> tls = security != nullptr ? security->get_tls_context() : std::nullopt;
   SectionBuilder section("Security");
@@ -217,7 +217,7 @@ InfoSection describe_security(const SessionContext& context) {
   return section.take_section();
 }
 
-InfoSection describe_latency(const SessionContext& context) {
+InfoSection describe_latency(const ServerState& context) {
   SectionBuilder section("Latency");
   const auto add_read_path = [&](const std::string& path, const HistogramCounts& counts) {
     section.add_text(fmt::format("read_{}_duration", path), format_histogram(counts));
@@ -248,7 +248,7 @@ InfoSection describe_store(const NodeStatus& status, const Engine& engine) {
   return section.take_section();
 }
 
-InfoSection describe_memory(const SessionContext& context, const PageCache& cache, const NodeCondition& condition) {
+InfoSection describe_memory(const ServerState& context, const PageCache& cache, const NodeCondition& condition) {
   SectionBuilder section("Memory");
   section.add_number("process_rss_bytes", get_resident_bytes(), "Resident set size.");
   section.add_number("heap_allocated_bytes", get_allocated_bytes(), "Bytes allocated from the heap.");
@@ -257,7 +257,10 @@ InfoSection describe_memory(const SessionContext& context, const PageCache& cach
   section.add_number("cache_capacity_bytes", cache.get_capacity_bytes(),
                      "What the memory limit leaves for the page cache.");
   section.add_number("overlay_bytes", condition.overlay_bytes, "Memory of the rows logged after the checkpoint.");
-  section.add_number("client_buffer_bytes", context.budget.get_used_bytes(), "Buffered requests and replies.");
+  // Rounded down, so that the INFO request itself does not count.
+  constexpr size_t kUnitBytes = 32 * kKiB;
+  section.add_number("client_buffer_bytes", context.node.get_client_memory().get_used_bytes() / kUnitBytes * kUnitBytes,
+                     "Memory reserved for the requests, pages and replies of clients.");
   return section.take_section();
 }
 
@@ -313,7 +316,7 @@ InfoSection describe_snapshot(const Snapshot& snapshot, TimePoint now) {
   return section.take_section();
 }
 
-NodeCondition get_node_condition(SessionContext& context) {
+NodeCondition get_node_condition(ServerState& context) {
   NodeCondition condition{.status = context.node.get_status(), .is_draining = context.info.is_draining};
   const ReadSection section(context.info.reader);
   const Snapshot* snapshot = context.node.get_engine().get_readable_snapshot();
@@ -326,7 +329,7 @@ NodeCondition get_node_condition(SessionContext& context) {
   return condition;
 }
 
-std::vector<InfoSection> collect_info(SessionContext& context) {
+std::vector<InfoSection> collect_info(ServerState& context) {
   const NodeCondition condition = get_node_condition(context);
   const Engine& engine = context.node.get_engine();
   const PageCache& cache = context.node.get_page_fetcher().get_cache();

@@ -1,4 +1,4 @@
-#include "server/session/get_batch.h"
+#include "server/session/request_batch.h"
 
 #include <absl/strings/str_split.h>
 
@@ -12,7 +12,7 @@ using testing::ElementsAre;
 using testing::ElementsAreArray;
 using testing::StartsWith;
 
-using GetBatchTest = SessionTest;
+using RequestBatchTest = SessionTest;
 
 // Only requests in array form are batched.
 std::string encode_requests(const std::vector<std::string>& commands) {
@@ -25,7 +25,7 @@ std::string encode_requests(const std::vector<std::string>& commands) {
   return bytes;
 }
 
-TEST_F(GetBatchTest, RepliesEqualThoseOfUnbatchedRequests) {
+TEST_F(RequestBatchTest, RepliesEqualThoseOfUnbatchedRequests) {
   create_cold_rows(2000);
   put_row("k0001", "new");
   const std::vector<std::string> others = {"ROW.GET u a",         "ROW.GET t",          "ROW.GET t a LIMIT 1",
@@ -48,20 +48,22 @@ TEST_F(GetBatchTest, RepliesEqualThoseOfUnbatchedRequests) {
   EXPECT_THAT(execute_commands(commands), ElementsAreArray(batched_replies));
 }
 
-TEST_F(GetBatchTest, BatchedRequestsPassEveryCheck) {
+TEST_F(RequestBatchTest, BatchedRequestsPassEveryCheck) {
   send_bytes(encode_requests({"ROW.GET t a", "ROW.GET t a AFTER 9 WAIT 0", "ROW.GET t a AFTER 2", "ROW.GET t a"}));
   put_row("a", "new");
   EXPECT_THAT(take_replies(), ElementsAre("[1 0 1]", StartsWith("-BEHIND"), "[2 0 new]", "[2 0 new]"));
 }
 
-TEST_F(GetBatchTest, IgnoresRowsOfAnotherSnapshot) {
+TEST_F(RequestBatchTest, IgnoresRowsOfAnotherSnapshot) {
   const std::string bytes = encode_requests({"ROW.GET t a", "ROW.GET t b"});
   {
-    GetBatch batch(*worker);
-    batch.add_requests(bytes, Permissions::get_unrestricted());
-    batch.look_up_rows(*database.follower.get_readable_snapshot());
+    const ReadSection section(worker->reads.reader);
+    RequestBatch batch(worker->reads);
+    const Session::Reception reception = session->start_receive(bytes, get_time(), &batch);
+    ASSERT_EQ(batch.get_request_count(), 2);
+    batch.look_up_rows(database.follower.get_readable_snapshot());
     put_row("a", "new");
-    session->receive_bytes(bytes);
+    session->finish_receive(reception);
   }
   EXPECT_THAT(take_replies(), ElementsAre("[2 0 new]", "[2 0 2]"));
 }

@@ -1,4 +1,4 @@
-#include "server/session/read_request.h"
+#include "server/session/read_parser.h"
 
 #include <array>
 
@@ -19,7 +19,7 @@ constexpr unsigned kListOptions = kCommonOptions | 1U << kLimit | 1U << kFrom | 
 constexpr unsigned kScanOptions = kListOptions | 1U << kTo | 1U << kReverse;
 
 Status apply_bound(Option option, std::string_view bound, ReadRequest& request) {
-  const size_t key_limit = request.command == CommandId::kTableList ? kMaxTableNameBytes : kMaxKeyBytes;
+  const size_t key_limit = request.type == ReadRequest::Type::kListTables ? kMaxTableNameBytes : kMaxKeyBytes;
   // The successor of the longest key, where a paginated scan resumes, is one byte longer.
   const size_t limit = option == kPrefix || !bound.ends_with('\0') ? key_limit : key_limit + 1;
   if (bound.size() > limit) return make_size_error(kOptionNames[option], bound.size(), key_limit);
@@ -86,29 +86,29 @@ Status parse_rows(Arguments arguments, uint64_t row_count, ReadRequest& request)
 
 }  // namespace
 
-KeyRange ReadRequest::get_key_range() const {
-  KeyRange range{std::string(from), std::optional<std::string>(to)};
-  range.intersect_with_prefix(prefix);
-  return range;
-}
-
 Status parse_read_request(CommandId command, Arguments arguments, ReadRequest& request) {
-  request.command = command;
+  using Type = ReadRequest::Type;
   switch (command) {
     case CommandId::kRowGet:
+      request.type = Type::kGet;
       return parse_rows(arguments.subspan(1), 1, request);
     case CommandId::kRowMultiGet: {
+      request.type = Type::kMultiGet;
       const Result<uint64_t> row_count = parse_unsigned_integer("count", arguments[1]);
       FSTORE_RETURN_IF_ERROR(row_count);
       return parse_rows(arguments.subspan(2), *row_count, request);
     }
     case CommandId::kRowScan:
+      request.type = Type::kScan;
       request.table = arguments[1];
       FSTORE_RETURN_IF_ERROR(validate_table_name(request.table));
       return parse_options(arguments.subspan(2), kScanOptions, request);
+    case CommandId::kTableList:
+      request.type = Type::kListTables;
+      return parse_options(arguments.subspan(1), kListOptions, request);
     default:
-      return parse_options(arguments.subspan(1), command == CommandId::kTableList ? kListOptions : kCommonOptions,
-                           request);
+      request.type = Type::kBeginSnapshot;
+      return parse_options(arguments.subspan(1), kCommonOptions, request);
   }
 }
 

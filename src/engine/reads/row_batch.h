@@ -14,7 +14,6 @@ class RowBatch {
     queries_.push_back({{}, HashedKey(key)});
   }
   [[nodiscard]] size_t get_row_count() const { return queries_.size(); }
-  [[nodiscard]] std::string_view get_key(size_t index) const { return queries_[index].key.bytes; }
   void clear() {
     table_names_.clear();
     queries_.clear();
@@ -28,6 +27,9 @@ class RowBatch {
     prefetch_value(index + kPrefetchDistance);
     return queries_[index].table.id != kNoTable ? &queries_[index].result : nullptr;
   }
+  // The row's part of `missing_pages`, which are all that the loader has noted in look_up_rows().
+  [[nodiscard]] std::span<const PageReference> get_missing_pages(size_t index,
+                                                                 std::span<const PageReference> missing_pages) const;
 
  private:
   static constexpr size_t kPrefetchDistance = 2;

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "runtime/metrics/metric.h"
-#include "server/session/session_context.h"
+#include "server/monitoring/server_state.h"
 
 namespace fstore {
 
@@ -45,7 +45,7 @@ inline constexpr std::string_view kSnapshotSectionName = "Snapshot";
 InfoSection describe_snapshot(const Snapshot& snapshot, TimePoint now);
 
 // Both are called on `context.info.executor`, never on a reader thread: they take locks of background threads.
-NodeCondition get_node_condition(SessionContext& context);
-std::vector<InfoSection> collect_info(SessionContext& context);
+NodeCondition get_node_condition(ServerState& context);
+std::vector<InfoSection> collect_info(ServerState& context);
 
 }  // namespace fstore

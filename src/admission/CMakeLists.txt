@@ -1,0 +1,1 @@
+fstore_add_library(admission fstore_base)

@@ -1,0 +1,54 @@
+#include "admission/memory_reservation.h"
+
+#include <algorithm>
+
+namespace fstore {
+namespace {
+
+// A reservation takes at most this fraction of a pool's free memory, so the smallest are the last to be refused.
+constexpr size_t kFreePoolDivisor = 64;
+
+}  // namespace
+
+bool MemoryReservation::try_grow(size_t byte_count, std::optional<MemoryOwner> owner) {
+  if (byte_count <= get_byte_count()) return true;
+  if (byte_count <= kMaxSmallReservationBytes &&
+      pool_->get_used_bytes() + byte_count * kFreePoolDivisor <= pool_->get_pressure_bytes()) {
+    change_byte_count(byte_count);
+    return true;
+  }
+  if (!pool_->queue_->try_acquire_bytes(byte_count - usage_.queue_bytes, owner)) return false;
+  move_to_queue(byte_count);
+  return true;
+}
+
+Task<bool> MemoryReservation::wait_to_grow(size_t byte_count, MemoryOwner owner, TimePoint arrival_time,
+                                           TimePoint deadline) {
+  const MemoryQueue::Rank rank(byte_count > kMaxSmallReservationBytes, arrival_time);
+  if (!co_await pool_->queue_->acquire_bytes(byte_count - usage_.queue_bytes, owner, rank, deadline)) co_return false;
+  move_to_queue(byte_count);
+  co_return true;
+}
+
+void MemoryReservation::transfer_bytes(MemoryReservation& other, size_t byte_count) {
+  const size_t queue_bytes = std::min(usage_.queue_bytes, byte_count);
+  const size_t pool_bytes = std::min(usage_.pool_bytes, byte_count - queue_bytes);
+  other.usage_ += {pool_bytes, queue_bytes};
+  usage_ = {usage_.pool_bytes - pool_bytes, usage_.queue_bytes - queue_bytes};
+}
+
+void MemoryReservation::change_byte_count(size_t byte_count) {
+  // The queue's bytes are released first, since other requests may be waiting for them.
+  const size_t queue_bytes = std::min(usage_.queue_bytes, byte_count - std::min(byte_count, usage_.pool_bytes));
+  const size_t pool_bytes = byte_count - queue_bytes;
+  if (queue_bytes != usage_.queue_bytes) pool_->queue_->release_bytes(usage_.queue_bytes - queue_bytes);
+  pool_->used_bytes_.fetch_add(pool_bytes - usage_.pool_bytes, std::memory_order_relaxed);  // May wrap around.
+  usage_ = {pool_bytes, queue_bytes};
+}
+
+void MemoryReservation::move_to_queue(size_t byte_count) {
+  pool_->used_bytes_.fetch_sub(usage_.pool_bytes, std::memory_order_relaxed);
+  usage_ = {.queue_bytes = byte_count};
+}
+
+}  // namespace fstore

@@ -1,0 +1,53 @@
+#pragma once
+
+#include "admission/memory_account.h"
+
+namespace fstore {
+
+struct MemoryUsage {
+  size_t pool_bytes = 0;
+  size_t queue_bytes = 0;
+
+  MemoryUsage& operator+=(const MemoryUsage& other) {
+    pool_bytes += other.pool_bytes;
+    queue_bytes += other.queue_bytes;
+    return *this;
+  }
+};
+
+// The right to hold some bytes. It is used on the thread of its pool, and may be destroyed on any.
+class MemoryReservation {
+ public:
+  explicit MemoryReservation(std::shared_ptr<MemoryPool> pool) : pool_(std::move(pool)) {}
+  ~MemoryReservation() { set_byte_count(0); }
+  MemoryReservation(MemoryReservation&& other) noexcept
+      : pool_(other.pool_),
+        usage_(std::exchange(other.usage_, {})) {}  // NOLINT(*-move-constructor-init, cert-oop11-cpp)
+
+  [[nodiscard]] size_t get_byte_count() const { return usage_.pool_bytes + usage_.queue_bytes; }
+  [[nodiscard]] const MemoryUsage& get_usage() const { return usage_; }
+
+  // Grows to at least `byte_count`, unless that needs a wait. Speculative work passes no `owner`.
+  [[nodiscard]] bool try_grow(size_t byte_count, std::optional<MemoryOwner> owner = std::nullopt);
+  // Called after try_grow() has failed. Returns false at `deadline`. The reservation does not change meanwhile.
+  Task<bool> wait_to_grow(size_t byte_count, MemoryOwner owner, TimePoint arrival_time, TimePoint deadline);
+  // Shrinks, or grows even beyond the pool's limit. The latter is for small buffers whose bytes have been received or
+  // produced already; a pool that they fill is relieved by closing connections.
+  void set_byte_count(size_t byte_count) {
+    if (byte_count != get_byte_count()) change_byte_count(byte_count);
+  }
+  // Takes over all bytes of `other`, which has the same pool.
+  void merge(MemoryReservation& other) { usage_ += std::exchange(other.usage_, {}); }
+  // Passes `byte_count` of its bytes to `other`, which has the same pool.
+  void transfer_bytes(MemoryReservation& other, size_t byte_count);
+
+ private:
+  void change_byte_count(size_t byte_count);
+  // The queue has granted what was missing of `byte_count`, and replaces the pool.
+  void move_to_queue(size_t byte_count);
+
+  std::shared_ptr<MemoryPool> pool_;
+  MemoryUsage usage_;
+};
+
+}  // namespace fstore

@@ -1,0 +1,102 @@
+#include "cluster/primary/condition_reader.h"
+
+#include "engine/core/reads.h"
+#include "runtime/base/coverage.h"
+
+namespace fstore {
+namespace {
+
+constexpr size_t kMaxRoundBytes = 16 * kMiB;
+constexpr size_t kMaxPinnedBytes = kMiB;
+
+uint64_t compute_row_hash(TableId table, std::string_view key) { return compute_hash(key) + table; }
+
+}  // namespace
+
+void RowVersions::record_commit(const Operation& operation) {
+  if (entries_.empty() || operation.changes_schema()) return;
+  const auto entry = entries_.find(compute_row_hash(operation.table, operation.key));
+  if (entry != entries_.end()) ++entry->second.version;
+}
+
+ConditionReader::~ConditionReader() {
+  for (const auto& [condition, result] : known_results_) forget_result(result);
+}
+
+ConditionReader::Verdict ConditionReader::check_condition(const Snapshot& snapshot, TableId table,
+                                                          const Mutation& condition) {
+  if (const auto entry = known_results_.find(&condition); entry != known_results_.end()) {
+    const KnownResult& result = entry->second;
+    if (result.table == table && result.version == versions_.entries_.at(result.row_hash).version)
+      return Verdict::kHolds;
+    forget_result(result);
+    known_results_.erase(entry);
+  }
+  const ValueLookup lookup = get_row_value(snapshot, table, condition.key, loader_);
+  if (lookup.is_missing_page) {
+    collect_missing_pages();
+    return Verdict::kMissingPages;
+  }
+  if (!is_condition_met(condition, lookup.value)) return Verdict::kViolated;
+  if (remembers_results_) remember_result(table, condition);
+  return Verdict::kHolds;
+}
+
+void ConditionReader::remember_result(TableId table, const Mutation& condition) {
+  const uint64_t row_hash = compute_row_hash(table, condition.key);
+  RowVersions::Entry& entry = versions_.entries_[row_hash];
+  ++entry.reader_count;
+  known_results_.emplace(&condition, KnownResult{table, row_hash, entry.version});
+  has_new_results_ = true;
+}
+
+void ConditionReader::forget_result(const KnownResult& result) {
+  const auto entry = versions_.entries_.find(result.row_hash);
+  if (--entry->second.reader_count == 0) versions_.entries_.erase(entry);
+  if (versions_.entries_.empty()) versions_.entries_.rehash(0);
+}
+
+void ConditionReader::collect_missing_pages() {
+  for (const PageReference& reference : loader_.get_missing_pages()) {
+    if (missing_pages_.emplace(reference.key, reference).second) missing_bytes_ += reference.get_plain_length();
+  }
+  loader_.forget_missing_pages();
+}
+
+bool ConditionReader::is_round_full() const { return missing_bytes_ >= kMaxRoundBytes; }
+
+size_t ConditionReader::finish_round() {
+  // Only after progress, so that a row that needs several rounds keeps its pages.
+  if (std::exchange(has_new_results_, false)) {
+    record_rare_branch("conditions released their pages");
+    loader_.release_pages();
+  }
+  for (const auto& [key, reference] : std::exchange(missing_pages_, {})) loader_.note_missing_page(reference);
+  const size_t pinned_bytes = loader_.get_pinned_bytes();
+  const size_t missing_bytes = std::exchange(missing_bytes_, 0);
+  remembers_results_ = remembers_results_ || pinned_bytes + missing_bytes > kMaxPinnedBytes;
+  if (!memory_) memory_ = std::make_shared<MemoryReservation>(pool_);
+  memory_->set_byte_count(std::min(memory_->get_byte_count(), pinned_bytes));
+  return pinned_bytes + 2 * missing_bytes;  // The response and the page.
+}
+
+Task<bool> ConditionReader::reserve_memory(MemoryOwner owner, TimePoint deadline) {
+  const size_t byte_count = finish_round();
+  // All writes have the same timeout, so their deadlines are in the order of their arrival.
+  co_return memory_->try_grow(byte_count, owner) ||
+      co_await memory_->wait_to_grow(byte_count, owner, deadline, deadline);
+}
+
+Task<Status> ConditionReader::fetch_missing_pages(RequestContext request) {
+  request.reservation = memory_;
+  return loader_.fetch_missing_pages(std::move(request));
+}
+
+Task<> ConditionReader::prefetch_missing_pages(RequestContext request) {
+  if (missing_pages_.empty()) co_return;
+  const size_t byte_count = finish_round();
+  if (byte_count > kMaxSmallReservationBytes || !memory_->try_grow(byte_count)) co_return;
+  std::ignore = co_await fetch_missing_pages(std::move(request));
+}
+
+}  // namespace fstore

@@ -1,0 +1,1 @@
+fstore_add_library(reads fstore_admission fstore_engine)

@@ -1,0 +1,148 @@
+#include "engine/reads/pending_read.h"
+
+namespace fstore {
+namespace {
+
+// A read that needs more, as for a large value, continues at its turn.
+constexpr size_t kMaxPrefetchBytes = 256 * kKiB;
+// Bounds the work for a long scan, which reads ahead by itself at its turn.
+constexpr int kMaxPrefetchRoundCount = 8;
+constexpr Duration kMaxPrefetchWaitTime = 200ms;
+// A fetched page is in memory twice: first as the response and the page, and then as the page and the result.
+constexpr size_t kFetchedCopyCount = 2;
+
+}  // namespace
+
+PendingRead::PendingRead(ReadService& service, const ReadRequest& request, ResultBuffer& result)
+    : service_(service),
+      request_(request),
+      result_(result),
+      memory_(std::make_shared<MemoryReservation>(service.memory)),
+      loader_(service.fetcher, PageLoader::Mode::kReader) {}
+
+PendingRead::~PendingRead() {
+  if (prefetch_share_ != nullptr) prefetch_share_->replace_bytes(prefetch_bytes_, 0);
+}
+
+void PendingRead::start_execution(const FirstLookup& lookup) {
+  execution_.emplace(request_, *lookup.snapshot, service_.tables, loader_);
+  pin_ = service_.pin_snapshot(*lookup.snapshot);
+  result_.clear();
+  outcome_.reset();
+  loader_.forget_missing_pages();
+  for (const PageReference& reference : lookup.missing_pages) loader_.note_missing_page(reference);
+  if (loader_.has_missing_pages()) execution_->skip_probing();
+  progress_ = loader_.has_missing_pages() ? Progress::kMissingPages : Progress::kBudgetExhausted;
+}
+
+void PendingRead::continue_execution(const Snapshot& snapshot) {
+  if (get_snapshot() == &snapshot) return;
+  if (!outcome_ || outcome_->position != snapshot.point.position || outcome_->checkpoint_id != snapshot.checkpoint.id) {
+    return start_execution({&snapshot});
+  }
+  execution_.reset();
+  pin_ = service_.pin_snapshot(snapshot);
+}
+
+void PendingRead::start_prefetch(const FirstLookup& lookup, PrefetchShare& share) {
+  prefetch_share_ = &share;
+  if (!try_take_row(lookup)) {
+    start_execution(lookup);
+    advance(std::nullopt) == Progress::kMissingPages ? prefetch_task_.spawn(run_prefetch()) : release_snapshot();
+  }
+  update_prefetch_share();
+}
+
+bool PendingRead::try_take_row(const FirstLookup& lookup) {
+  if (lookup.row == nullptr) return false;
+  const size_t result_bytes = lookup.row->value.value_or("").size() + ReadExecution::kElementOverheadBytes;
+  if (allocate_result(result_bytes, std::nullopt) < result_bytes) return false;
+  result_.add_element(lookup.row->value);
+  progress_ = Progress::kFinished;
+  outcome_ = {.position = lookup.snapshot->point.position, .checkpoint_id = lookup.snapshot->checkpoint.id};
+  return true;
+}
+
+Task<> PendingRead::run_prefetch() {
+  const TimePoint deadline = service_.executor.get_time() + service_.timeouts.page_fetch_timeout;
+  for (int round = 0; round < kMaxPrefetchRoundCount && progress_ == Progress::kMissingPages; ++round) {
+    if (loader_.get_missing_bytes() > kMaxPrefetchBytes || !try_reserve_memory(std::nullopt)) break;
+    update_prefetch_share();
+    if (!co_await fetch_pages(deadline)) break;
+    advance(std::nullopt);
+  }
+  release_snapshot();
+  prefetch_finished_.notify_all();
+}
+
+Task<> PendingRead::finish_prefetch() {
+  co_await prefetch_finished_.wait_for_change(0, service_.executor.get_time() + kMaxPrefetchWaitTime);
+  prefetch_task_.cancel_all();
+}
+
+void PendingRead::update_prefetch_share() {
+  const size_t byte_count = memory_->get_byte_count() / kFetchedCopyCount;
+  prefetch_share_->replace_bytes(std::exchange(prefetch_bytes_, byte_count), byte_count);
+}
+
+PendingRead::Progress PendingRead::advance(std::optional<MemoryOwner> owner) {
+  if (outcome_ || loader_.has_missing_pages()) return progress_;
+  const ReadSection section(service_.reader);
+  progress_ = execution_->run_slice([this](auto element) { result_.add_element(element); },
+                                    [&](size_t result_bytes) { return allocate_result(result_bytes, owner); });
+  if (progress_ == Progress::kFinished || progress_ == Progress::kNoTable) {
+    outcome_ = make_read_outcome(**pin_, *execution_, progress_);
+  }
+  return progress_;
+}
+
+size_t PendingRead::allocate_result(size_t result_bytes, std::optional<MemoryOwner> owner) {
+  const size_t pinned_bytes = loader_.get_pinned_bytes();
+  required_bytes_ = pinned_bytes + result_bytes;
+  if (required_bytes_ > memory_->get_byte_count()) {
+    if (!owner && result_bytes > kMaxPrefetchBytes) return 0;
+    required_bytes_ += std::min(result_bytes, kMaxSmallReservationBytes) / 2;  // For the following elements.
+    if (!memory_->try_grow(required_bytes_, owner)) return 0;
+  }
+  return memory_->get_byte_count() - pinned_bytes;
+}
+
+bool PendingRead::try_reserve_memory(std::optional<MemoryOwner> owner) {
+  if (progress_ == Progress::kMissingPages) {
+    required_bytes_ =
+        loader_.get_pinned_bytes() + result_.get_byte_count() + kFetchedCopyCount * loader_.get_missing_bytes();
+    // An abandoned fetch may still need more.
+    if (required_bytes_ < memory_->get_byte_count() && memory_.use_count() == 1)
+      memory_->set_byte_count(required_bytes_);
+  }
+  return memory_->try_grow(required_bytes_, owner);
+}
+
+Task<bool> PendingRead::wait_for_memory(MemoryOwner owner, TimePoint deadline) {
+  return memory_->wait_to_grow(required_bytes_, owner, request_.arrival_time, deadline);
+}
+
+Task<Status> PendingRead::fetch_pages(TimePoint deadline, TimePoint shedding_time) {
+  if (!is_store_miss_counted_ && loader_.needs_store()) {
+    is_store_miss_counted_ = true;
+    service_.counters.store_misses.increment();
+  }
+  return loader_.fetch_missing_pages({Priority::kRead, deadline, request_.get_tenant(), memory_}, shedding_time);
+}
+
+void PendingRead::transfer_memory(MemoryReservation& destination) {
+  loader_.release_pages();
+  destination.merge(*memory_);
+}
+
+ReadOutcome make_read_outcome(const Snapshot& snapshot, const ReadExecution& execution,
+                              ReadExecution::Progress progress) {
+  return {
+      .kind = progress == ReadExecution::Progress::kNoTable ? ReadOutcome::Kind::kNoTable : ReadOutcome::Kind::kServed,
+      .position = snapshot.point.position,
+      .checkpoint_id = snapshot.checkpoint.id,
+      .element_count = execution.get_element_count(),
+      .detail = std::string(execution.get_missing_table())};
+}
+
+}  // namespace fstore

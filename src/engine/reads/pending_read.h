@@ -1,0 +1,106 @@
+#pragma once
+
+#include <optional>
+
+#include "admission/memory_reservation.h"
+#include "engine/reads/prefetch_share.h"
+#include "engine/reads/read_execution.h"
+#include "runtime/base/task_group.h"
+
+namespace fstore {
+
+// Holds the elements of a result, in the encoding of the client's protocol.
+class ResultBuffer {
+ public:
+  virtual ~ResultBuffer() = default;
+
+  virtual void add_element(std::optional<std::string_view> element) = 0;
+  [[nodiscard]] virtual size_t get_byte_count() const = 0;
+  virtual void clear() = 0;
+};
+
+// What is known about a read from a first lookup. It is valid inside the ReadSection of that lookup.
+struct FirstLookup {
+  const Snapshot* snapshot = nullptr;  // Null if there was none.
+  const ValueLookup* row = nullptr;    // For a get whose table and pages were found.
+  std::span<const PageReference> missing_pages;
+};
+
+// A read that cannot be answered at once: its execution, its pinned snapshot and pages, and the memory of those pages
+// and of its result. It ignores the request's options, which its ReadSession checks.
+class PendingRead {
+ public:
+  using Progress = ReadExecution::Progress;
+
+  // The references must outlive it.
+  PendingRead(ReadService& service, const ReadRequest& request, ResultBuffer& result);
+  ~PendingRead();
+
+  [[nodiscard]] const ReadRequest& get_request() const { return request_; }
+  // Null before start_execution() and after release_snapshot().
+  [[nodiscard]] const Snapshot* get_snapshot() const { return pin_ ? &**pin_ : nullptr; }
+  // Continues from `lookup`, which has a snapshot. It discards an earlier result, but keeps the pinned pages.
+  void start_execution(const FirstLookup& lookup);
+
+  // The same, unless the execution or the complete result is already that of `snapshot`.
+  void continue_execution(const Snapshot& snapshot);
+  // Before a wait, during which an old snapshot would retain all later log. It keeps a complete result.
+  void release_snapshot() {
+    execution_.reset();
+    pin_.reset();
+  }
+
+  // Starts ahead of its turn, and fetches pages as long as they are few and memory is free. That affects only speed.
+  void start_prefetch(const FirstLookup& lookup, PrefetchShare& share);
+  [[nodiscard]] bool is_prefetching() const { return prefetch_task_.get_task_count() > 0; }
+  // Waits for the pages that are on their way, which is cheaper than requesting them again, but not for long.
+  Task<> finish_prefetch();
+
+  // The rest requires !is_prefetching().
+  // Runs one slice, unless the execution has ended or has pages to fetch.
+  Progress advance(std::optional<MemoryOwner> owner);
+  // After kMissingPages and kResultFull. The latter follows a failure of the former.
+  [[nodiscard]] bool try_reserve_memory(std::optional<MemoryOwner> owner);
+  Task<bool> wait_for_memory(MemoryOwner owner, TimePoint deadline);
+  // After kMissingPages, once the memory is reserved.
+  Task<Status> fetch_pages(TimePoint deadline, TimePoint shedding_time = kNoDeadline);
+
+  // Before kFinished and kNoTable.
+  [[nodiscard]] size_t get_element_count() const { return execution_->get_element_count(); }
+  [[nodiscard]] size_t get_result_bytes() const { return result_.get_byte_count(); }
+  // After kFinished and kNoTable.
+  [[nodiscard]] const ReadOutcome& get_outcome() const { return *outcome_; }
+  // Releases the pages of a read that was served, and passes the memory of its result to `destination`.
+  void transfer_memory(MemoryReservation& destination);
+  [[nodiscard]] const MemoryUsage& get_memory_usage() const { return memory_->get_usage(); }
+
+ private:
+  bool try_take_row(const FirstLookup& lookup);
+  Task<> run_prefetch();
+  // Reserves memory for a result of at least `result_bytes`, and returns the size that fits.
+  size_t allocate_result(size_t result_bytes, std::optional<MemoryOwner> owner);
+  void update_prefetch_share();
+
+  ReadService& service_;
+  const ReadRequest& request_;
+  ResultBuffer& result_;
+  // Shared with the fetches, which can outlive the read.
+  std::shared_ptr<MemoryReservation> memory_;
+  size_t required_bytes_ = 0;  // What the reservation must grow to.
+  SharedSnapshotPin pin_;
+  PageLoader loader_;
+  std::optional<ReadExecution> execution_;
+  Progress progress_ = Progress::kBudgetExhausted;
+  std::optional<ReadOutcome> outcome_;  // Once the execution has ended.
+  bool is_store_miss_counted_ = false;
+  PrefetchShare* prefetch_share_ = nullptr;
+  size_t prefetch_bytes_ = 0;  // Its part of the share.
+  Signal prefetch_finished_;
+  TaskGroup prefetch_task_;
+};
+
+// For an execution on `snapshot` that has ended with `progress`.
+ReadOutcome make_read_outcome(const Snapshot& snapshot, const ReadExecution& execution,
+                              ReadExecution::Progress progress);
+
+}  // namespace fstore

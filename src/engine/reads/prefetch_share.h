@@ -1,0 +1,35 @@
+#pragma once
+
+#include <algorithm>
+
+#include "engine/reads/read_service.h"
+
+namespace fstore {
+
+// The memory of one session's prefetches. They keep their pages pinned: a backlog would otherwise evict them before
+// their use, and fetching them twice would make the backlog permanent.
+class PrefetchShare {
+ public:
+  explicit PrefetchShare(ReadService& service) : service_(service) {}
+
+  // The sessions of a thread that hold prefetches have equal shares.
+  [[nodiscard]] bool can_prefetch() const {
+    const MemoryPool& pool = *service_.memory;
+    const size_t total_bytes =
+        std::min(service_.fetcher.get_cache().get_capacity_bytes() / 8, pool.get_limit_bytes() / 2);
+    return byte_count_ * service_.prefetching_session_count < total_bytes && !pool.is_under_pressure();
+  }
+
+  // One prefetch has changed its size.
+  void replace_bytes(size_t old_bytes, size_t new_bytes) {
+    service_.prefetching_session_count -= byte_count_ > 0 ? 1 : 0;
+    byte_count_ += new_bytes - old_bytes;
+    service_.prefetching_session_count += byte_count_ > 0 ? 1 : 0;
+  }
+
+ private:
+  ReadService& service_;
+  size_t byte_count_ = 0;
+};
+
+}  // namespace fstore

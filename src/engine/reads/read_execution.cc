@@ -1,0 +1,151 @@
+#include "engine/reads/read_execution.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "engine/reads/row_batch.h"
+
+namespace fstore {
+namespace {
+
+// Work is measured in bytes copied.
+constexpr size_t kSliceBytes = 128 * kKiB;
+constexpr size_t kLookupCostBytes = kKiB;
+constexpr size_t kNamesPerSlice = 512;
+constexpr size_t kMaxFetchBytes = 8 * kMiB;
+
+}  // namespace
+
+ReadExecution::Progress ReadExecution::run_slice(ElementVisitor visit, ResultAllocator allocate) {
+  capacity_bytes_ = 0;
+  if (request_.type == ReadRequest::Type::kScan) return scan_rows(visit, allocate);
+  if (request_.type == ReadRequest::Type::kListTables) return list_tables(visit, allocate);
+  return get_rows(visit, allocate);
+}
+
+void ReadExecution::skip_probing() {
+  probed_row_count_ = std::min(request_.rows.size() / 2, kSliceBytes / kLookupCostBytes);
+}
+
+ReadExecution::Progress ReadExecution::get_rows(ElementVisitor visit, ResultAllocator allocate) {
+  const size_t row_count = request_.rows.size() / 2;
+  if (element_count_ >= probed_row_count_) release_visited_pages();
+  // After a miss the remaining rows of the slice are only probed, so that all their pages are fetched together.
+  // A slice after a fetch ends where the probing did, which bounds the pinned pages.
+  size_t end_index = element_count_ < probed_row_count_ ? probed_row_count_ : row_count;
+  bool is_missing_page = false;
+  size_t index = element_count_;
+  for (size_t work_bytes = 0; index < end_index && work_bytes < kSliceBytes;) {
+    RowBatch batch;
+    const size_t batch_end = std::min(end_index, index + batch_size_);
+    for (size_t row = index; row < batch_end; ++row) batch.add_row(request_.rows[2 * row], request_.rows[2 * row + 1]);
+    batch.look_up_rows(snapshot_, tables_, loader_);
+    if (loader_.has_missing_pages() && loader_.get_missing_bytes() > kMaxFetchBytes) {
+      end_index = batch_end;
+      // The rows are large. Repeating the slice one row at a time lets it stop at the limit.
+      if (std::exchange(batch_size_, 1) > 1) {
+        loader_.forget_missing_pages();
+        return Progress::kBudgetExhausted;
+      }
+    }
+    for (size_t offset = 0; offset < batch.get_row_count() && work_bytes < kSliceBytes; ++offset, ++index) {
+      const ValueLookup* lookup = batch.get_result(offset);
+      if (lookup == nullptr) {
+        missing_table_ = request_.rows[2 * index];
+        return Progress::kNoTable;
+      }
+      work_bytes += kLookupCostBytes;
+      is_missing_page = is_missing_page || lookup->is_missing_page;
+      if (is_missing_page) continue;
+      const size_t value_bytes = lookup->value.value_or("").size();
+      if (!try_extend_result(value_bytes + kElementOverheadBytes, allocate)) {
+        loader_.forget_missing_pages();
+        return Progress::kResultFull;
+      }
+      visit(lookup->value);
+      work_bytes += value_bytes;
+      ++element_count_;
+    }
+  }
+  if (!is_missing_page) {
+    loader_.forget_missing_pages();  // Of rows that the slice has not reached.
+    return index == row_count ? Progress::kFinished : Progress::kBudgetExhausted;
+  }
+  probed_row_count_ = std::max(probed_row_count_, index);
+  if (loader_.get_pinned_bytes() > kMaxFetchBytes) release_visited_pages();
+  return Progress::kMissingPages;
+}
+
+// Only after progress, so that a row that needs several rounds of fetches keeps its pages.
+void ReadExecution::release_visited_pages() {
+  if (std::exchange(released_row_count_, element_count_) < element_count_) loader_.release_pages();
+}
+
+ReadExecution::Progress ReadExecution::scan_rows(ElementVisitor visit, ResultAllocator allocate) {
+  if (!scan_) {
+    scanned_table_ = snapshot_.names.find_table(request_.table).value_or(kNoTable);
+    if (scanned_table_ == kNoTable) {
+      missing_table_ = request_.table;
+      return Progress::kNoTable;
+    }
+    scan_.emplace(scanned_table_, request_.get_key_range(), request_.direction, request_.limit);
+  }
+  std::optional<std::string> refused_key;
+  const auto progress = scan_->run_slice(snapshot_, loader_, kSliceBytes, [&](auto key, auto value) {
+    if (refused_key) return;
+    if (!try_extend_result(key.size() + value.size() + 2 * kElementOverheadBytes, allocate)) {
+      refused_key = key;
+      return;
+    }
+    visit(key);
+    visit(value);
+    element_count_ += 2;
+  });
+  if (refused_key) {
+    KeyRange range = request_.get_key_range();
+    if (request_.direction == Direction::kForward) {
+      range.lower = *refused_key;
+    } else {
+      range.upper = *refused_key + '\0';
+    }
+    scan_.emplace(scanned_table_, std::move(range), request_.direction, request_.limit - element_count_ / 2);
+    loader_.forget_missing_pages();
+    return Progress::kResultFull;
+  }
+  if (progress == TableScan::Progress::kMissingPages) return Progress::kMissingPages;
+  loader_.forget_missing_pages();
+  return progress == TableScan::Progress::kFinished ? Progress::kFinished : Progress::kBudgetExhausted;
+}
+
+ReadExecution::Progress ReadExecution::list_tables(ElementVisitor visit, ResultAllocator allocate) {
+  if (!remaining_names_) remaining_names_ = request_.get_key_range();
+  const size_t end_count = std::min(request_.limit, element_count_ + kNamesPerSlice);
+  if (end_count == element_count_) return Progress::kFinished;
+  const size_t max_bytes = result_bytes_ + (end_count - element_count_) * (kMaxTableNameBytes + kElementOverheadBytes);
+  if (allocate(max_bytes) < max_bytes) return Progress::kResultFull;
+  std::string_view last_name;
+  for (const std::string& prefix : request_.visible_prefixes) {
+    KeyRange range = *remaining_names_;
+    range.intersect_with_prefix(prefix);
+    if (element_count_ == end_count || (range.upper && *range.upper <= range.lower)) continue;
+    snapshot_.names.visit_names(range, end_count - element_count_, [&](std::string_view name) {
+      visit(name);
+      last_name = name;
+      result_bytes_ += name.size() + kElementOverheadBytes;
+      ++element_count_;
+    });
+  }
+  if (element_count_ < end_count || element_count_ == request_.limit) return Progress::kFinished;
+  remaining_names_->lower.assign(last_name).push_back('\0');
+  return Progress::kBudgetExhausted;
+}
+
+bool ReadExecution::try_extend_result(size_t byte_count, ResultAllocator allocate) {
+  const size_t required_bytes = result_bytes_ + byte_count;
+  if (required_bytes > capacity_bytes_) capacity_bytes_ = allocate(required_bytes);
+  if (required_bytes > capacity_bytes_) return false;
+  result_bytes_ = required_bytes;
+  return true;
+}
+
+}  // namespace fstore

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <optional>
+#include <string_view>
+
+#include "engine/core/table_cache.h"
+#include "engine/reads/read_request.h"
+
+namespace fstore {
+
+// One read against one snapshot, in slices of some tens of microseconds. It ignores the request's options.
+class ReadExecution {
+ public:
+  enum class Progress : uint8_t { kFinished, kNoTable, kMissingPages, kBudgetExhausted, kResultFull };
+  // Receives the strings and nils of the result, each once and in order.
+  using ElementVisitor = absl::FunctionRef<void(std::optional<std::string_view> element)>;
+  // Called before the result outgrows its capacity, with the size that it needs. Returns the new capacity.
+  using ResultAllocator = absl::FunctionRef<size_t(size_t required_bytes)>;
+  // No encoding of an element adds more.
+  static constexpr size_t kElementOverheadBytes = 16;
+
+  // The references must outlive it.
+  ReadExecution(const ReadRequest& request, const Snapshot& snapshot, TableCache& tables, PageLoader& loader)
+      : request_(request), snapshot_(snapshot), tables_(tables), loader_(loader) {}
+
+  // Needs an open ReadSection. After kMissingPages, the caller has the loader fetch them before the next slice. After
+  // kResultFull, `allocate` has refused the next element, which the next slice starts with.
+  Progress run_slice(ElementVisitor visit, ResultAllocator allocate);
+  // The loader has the missing pages that a first slice has found, so they stay pinned until their rows are visited.
+  void skip_probing();
+
+  [[nodiscard]] size_t get_element_count() const { return element_count_; }
+  // After kNoTable.
+  [[nodiscard]] std::string_view get_missing_table() const { return missing_table_; }
+
+ private:
+  Progress get_rows(ElementVisitor visit, ResultAllocator allocate);
+  Progress scan_rows(ElementVisitor visit, ResultAllocator allocate);
+  Progress list_tables(ElementVisitor visit, ResultAllocator allocate);
+  void release_visited_pages();
+  // Counts `byte_count` as part of the result, unless it does not fit.
+  bool try_extend_result(size_t byte_count, ResultAllocator allocate);
+
+  const ReadRequest& request_;
+  const Snapshot& snapshot_;
+  TableCache& tables_;
+  PageLoader& loader_;
+  size_t element_count_ = 0;
+  size_t result_bytes_ = 0;
+  size_t capacity_bytes_ = 0;  // Of the result, in this slice.
+  size_t batch_size_ = kMaxBatchSize;
+  size_t probed_row_count_ = 0;    // The rows for which pages were requested; the pins are kept until they are visited.
+  size_t released_row_count_ = 0;  // The rows that were visited when the pins were last released.
+  std::string_view missing_table_;
+  TableId scanned_table_ = kNoTable;
+  std::optional<TableScan> scan_;
+  std::optional<KeyRange> remaining_names_;
+};
+
+}  // namespace fstore

@@ -1,0 +1,71 @@
+// Reads and their outcomes, independent of any protocol.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "engine/table/row_cursor.h"
+#include "runtime/base/request_context.h"
+#include "storage/format/types.h"
+
+namespace fstore {
+
+inline constexpr size_t kDefaultRowLimit = 100;
+inline constexpr size_t kMaxRowLimit = 100'000;
+inline constexpr size_t kMaxReplyBytes = 64 * kMiB;
+inline constexpr Duration kDefaultWaitTimeout = 1s;
+inline constexpr Duration kMaxWaitTimeout = 1h;
+
+struct ReadOptions {
+  std::optional<Position> after;
+  std::optional<Duration> max_staleness;
+  bool is_latest = false;
+  Duration wait_timeout = kDefaultWaitTimeout;
+};
+
+// A validated read. Its creator owns what the views point to.
+struct ReadRequest {
+  enum class Type : uint8_t { kGet, kMultiGet, kScan, kListTables, kBeginSnapshot };
+
+  Type type = Type::kGet;
+  Direction direction = Direction::kForward;
+  TimePoint arrival_time;  // Read from the clock after the request was received.
+  ReadOptions options;
+  std::span<const std::string_view> rows;  // kGet and kMultiGet: table, key, table, key, ...
+  std::string_view table;                  // kScan.
+  // kScan and kListTables:
+  std::string_view from;
+  std::optional<std::string_view> to;
+  std::string_view prefix;
+  size_t limit = kDefaultRowLimit;
+  // kListTables lists only the names that start with one of these, which are sorted and disjoint.
+  std::span<const std::string> visible_prefixes;
+
+  [[nodiscard]] KeyRange get_key_range() const;
+  // That of the first table.
+  [[nodiscard]] TenantId get_tenant() const;
+  [[nodiscard]] bool reads_rows() const { return type <= Type::kScan; }
+  [[nodiscard]] bool has_array_result() const { return type != Type::kGet && type != Type::kBeginSnapshot; }
+};
+
+// A table belongs to the tenant that its name has before the first colon.
+TenantId get_table_tenant(std::string_view table);
+
+// Why a read was not served.
+enum class Refusal : uint8_t { kBehind, kStale, kUnavailable, kLoading, kExpired };
+
+struct ReadOutcome {
+  enum class Kind : uint8_t { kServed, kNoTable, kRefused, kTooLarge };
+
+  Kind kind = Kind::kServed;
+  Refusal refusal = Refusal::kUnavailable;  // For kRefused.
+  Position position = 0;                    // For kServed and kNoTable, like the next two.
+  uint64_t checkpoint_id = 0;
+  size_t element_count = 0;
+  std::string detail;       // The missing table, or the reason for the refusal.
+  std::string store_error;  // Why a page could not be read.
+};
+
+}  // namespace fstore

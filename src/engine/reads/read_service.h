@@ -1,0 +1,59 @@
+#pragma once
+
+#include <memory>
+
+#include "admission/memory_account.h"
+#include "engine/core/engine.h"
+#include "engine/core/table_cache.h"
+#include "runtime/metrics/counter.h"
+
+namespace fstore {
+
+struct ReadTimeouts {
+  Duration snapshot_timeout = 30s;
+  Duration page_fetch_timeout = 5s;
+};
+
+struct ReadCounters {
+  Counter reads;
+  Counter store_misses;
+};
+
+// Shared by reads of one thread only, so its reference count is in that thread's CPU cache.
+using SharedSnapshotPin = std::shared_ptr<const SnapshotPin>;
+
+// The node, as the reads of one thread use it. Everything that it refers to outlives it.
+struct ReadEnvironment {
+  Executor& executor;
+  Engine& engine;
+  PageFetcher& fetcher;
+  Reclaimer& reclaimer;
+  std::shared_ptr<MemoryPool> memory;
+  ReadCounters& counters;
+  ReadTimeouts timeouts;
+  // Asks for a snapshot whose freshness bounds have at least the given time.
+  absl::AnyInvocable<void(TimePoint)> request_freshness;
+};
+
+// What the ReadSessions of one executor share. It outlives them.
+class ReadService : public ReadEnvironment {
+ public:
+  explicit ReadService(ReadEnvironment environment) : ReadEnvironment(std::move(environment)) {}
+  ~ReadService();
+  ReadService(const ReadService&) = delete;
+  ReadService& operator=(const ReadService&) = delete;
+
+  // Inside the ReadSection that obtained `snapshot`. A SnapshotPin writes a counter and takes a lock that all threads
+  // share, so the reads of some milliseconds use the same one.
+  SharedSnapshotPin pin_snapshot(const Snapshot& snapshot);
+
+  TableCache tables;
+  size_t prefetching_session_count = 0;
+  Reclaimer::Reader reader{reclaimer};
+
+ private:
+  SharedSnapshotPin recent_pin_;
+  TimerId release_timer_;  // Runs while recent_pin_ is set.
+};
+
+}  // namespace fstore

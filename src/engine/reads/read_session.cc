@@ -1,0 +1,238 @@
+#include "engine/reads/read_session.h"
+
+#include "runtime/base/coverage.h"
+
+namespace fstore {
+namespace {
+
+using Progress = ReadExecution::Progress;
+
+// More than the position, the checkpoint id and the two array headers take.
+constexpr size_t kReplyHeaderBytes = 64;
+// A read that has waited longer than the default notices shorten_wait() within this time.
+constexpr Duration kWaitCheckInterval = 250ms;
+
+ReadOutcome make_refusal(Refusal refusal, std::string reason, std::string store_error = {}) {
+  return {.kind = ReadOutcome::Kind::kRefused,
+          .refusal = refusal,
+          .detail = std::move(reason),
+          .store_error = std::move(store_error)};
+}
+
+bool is_result_too_large(const PendingRead& read) {
+  return kReplyHeaderBytes + read.get_result_bytes() > kMaxReplyBytes;
+}
+
+}  // namespace
+
+const Snapshot* ReadSession::find_snapshot(const ReadRequest& request, TimePoint now) const {
+  const Snapshot* snapshot = select_snapshot();
+  return check_snapshot(request, snapshot, now) ? nullptr : snapshot;
+}
+
+bool ReadSession::try_serve_result(const ReadRequest& request, const Snapshot& snapshot) {
+  // The thread may have been paused since the first check, and only MAXSTALE can stop holding.
+  if (request.options.max_staleness && check_snapshot(request, &snapshot, service_.executor.get_time())) return false;
+  record_served_read(request, snapshot);
+  return true;
+}
+
+std::optional<ReadOutcome> ReadSession::try_complete_read(PendingRead& read, MemoryOwner owner, TimePoint now) {
+  if (read.is_prefetching() || !try_start_execution(read, now)) return std::nullopt;
+  const Progress progress = read.advance(owner);
+  if ((progress != Progress::kFinished && progress != Progress::kNoTable) || is_result_too_large(read) ||
+      !try_serve_result(read.get_request(), *read.get_snapshot())) {
+    return std::nullopt;
+  }
+  return read.get_outcome();
+}
+
+// A prefetch is continued only on the current snapshot, so it does not affect what the read returns.
+bool ReadSession::try_start_execution(PendingRead& read, TimePoint now) {
+  const ReadSection section(service_.reader);
+  const Snapshot* snapshot = find_snapshot(read.get_request(), now);
+  if (snapshot != nullptr) read.continue_execution(*snapshot);
+  return snapshot != nullptr;
+}
+
+Task<ReadOutcome> ReadSession::complete_read(PendingRead& read, MemoryOwner owner) {
+  const ReadRequest& request = read.get_request();
+  is_wait_shortened_ = are_all_waits_shortened_;
+  if (read.is_prefetching()) {
+    ++wait_count_;
+    co_await read.finish_prefetch();
+  }
+  std::optional<TimePoint> wait_start_time;
+  for (bool is_repeated = false;; is_repeated = true) {
+    std::optional<ReadOutcome> failure;
+    if (!try_start_execution(read, service_.executor.get_time())) {
+      failure = co_await wait_for_snapshot(read, wait_start_time);
+    }
+    if (!failure) failure = co_await finish_execution(read, owner);
+    if (failure) co_return std::move(*failure);
+
+    const ReadSection section(service_.reader);
+    const Snapshot& snapshot = *read.get_snapshot();
+    const TimePoint now = service_.executor.get_time();
+    if (const std::optional<Refusal> refusal = check_snapshot(request, &snapshot, now)) {
+      record_rare_branch("read failed its final check");
+      if (!wait_start_time) wait_start_time = now;
+      // The first execution has pinned the pages, so one repetition is worthwhile even with WAIT 0.
+      if (!is_repeated || now < *wait_start_time + get_wait_timeout(request)) continue;
+      co_return make_refusal(*refusal, describe_refusal(*refusal, request, &snapshot));
+    }
+    record_served_read(request, snapshot);
+    co_return read.get_outcome();
+  }
+}
+
+// Starts the execution on a snapshot that satisfies the read. WAIT counts from `start_time`, which the first wait sets.
+Task<std::optional<ReadOutcome>> ReadSession::wait_for_snapshot(PendingRead& read,
+                                                                std::optional<TimePoint>& start_time) {
+  const ReadRequest& request = read.get_request();
+  Signal& publication = service_.engine.get_publication_signal();
+  read.release_snapshot();
+  while (true) {
+    const uint64_t generation = publication.get_generation();
+    TimePoint wakeup_time;
+    {
+      const ReadSection section(service_.reader);
+      const Snapshot* snapshot = select_snapshot();
+      const TimePoint now = service_.executor.get_time();
+      const std::optional<Refusal> refusal = check_snapshot(request, snapshot, now);
+      if (!refusal) {
+        read.continue_execution(*snapshot);
+        co_return std::nullopt;
+      }
+      if (*refusal == Refusal::kStale)
+        service_.request_freshness(request.options.max_staleness ? now : request.arrival_time);
+      TimePoint deadline = now;
+      if (is_refusal_transient(*refusal)) {
+        FailedWait& failed_wait = failed_waits_[static_cast<size_t>(*refusal)];
+        if (!start_time) start_time = failed_wait.get_start_time(request.arrival_time, now);
+        deadline = std::min(*start_time + get_wait_timeout(request), snapshot_deadline_);
+        if (now >= deadline) failed_wait = {*start_time, now};
+      }
+      if (now >= deadline) co_return make_refusal(*refusal, describe_refusal(*refusal, request, snapshot));
+      wakeup_time = std::min(deadline, std::max(*start_time + kDefaultWaitTimeout, now + kWaitCheckInterval));
+    }
+    ++wait_count_;
+    co_await publication.wait_for_change(generation, wakeup_time);
+  }
+}
+
+Duration ReadSession::get_wait_timeout(const ReadRequest& request) const {
+  return std::min(request.options.wait_timeout, is_wait_shortened_ ? kDefaultWaitTimeout : kMaxWaitTimeout);
+}
+
+Task<std::optional<ReadOutcome>> ReadSession::finish_execution(PendingRead& read, MemoryOwner owner) {
+  const TimePoint arrival_time = read.get_request().arrival_time;
+  FailedWait& failed_fetch = failed_waits_[static_cast<size_t>(Refusal::kUnavailable)];
+  while (true) {
+    const Progress progress = read.advance(owner);
+    if (progress == Progress::kNoTable) co_return std::nullopt;
+    if (is_result_too_large(read)) co_return ReadOutcome{.kind = ReadOutcome::Kind::kTooLarge};
+    if (progress == Progress::kFinished) co_return std::nullopt;
+    if (progress == Progress::kBudgetExhausted) {
+      co_await yield_to_executor();
+      continue;
+    }
+
+    ++wait_count_;
+    if (!read.try_reserve_memory(owner)) {
+      const TimePoint start_time = failed_memory_wait_.get_start_time(arrival_time, service_.executor.get_time());
+      if (!co_await read.wait_for_memory(owner, start_time + kMemoryTimeout)) {
+        failed_memory_wait_ = {start_time, service_.executor.get_time()};
+        co_return make_refusal(Refusal::kUnavailable, kMemoryTimeoutReason);
+      }
+    }
+    if (progress == Progress::kResultFull) continue;
+
+    const TimePoint start_time = failed_fetch.get_start_time(arrival_time, service_.executor.get_time());
+    const Duration timeout = service_.timeouts.page_fetch_timeout;
+    // Shedding a long read that has made progress would waste what it has fetched.
+    const TimePoint shedding_time = read.get_element_count() == 0 ? arrival_time + timeout * 2 / 5 : kNoDeadline;
+    const Status status = co_await read.fetch_pages(start_time + timeout, shedding_time);
+    failed_fetch = status ? FailedWait() : FailedWait{start_time, service_.executor.get_time()};
+    if (!status) co_return make_refusal(Refusal::kUnavailable, "a page could not be read", status.error().message);
+  }
+}
+
+void ReadSession::end_snapshot() {
+  expiry_task_.cancel_all();
+  pinned_snapshot_.reset();
+  snapshot_deadline_ = kNoDeadline;
+}
+
+// A bound of the newest snapshot also holds for an older one that has reached the bound's position.
+Freshness ReadSession::get_freshness(const Snapshot& snapshot) const {
+  Freshness freshness = service_.engine.get_readable_snapshot()->freshness;
+  if (freshness.acknowledged.position > snapshot.point.position) {
+    freshness.acknowledged = snapshot.freshness.acknowledged;
+  }
+  if (freshness.servable.position > snapshot.point.position) freshness.servable = snapshot.freshness.servable;
+  return freshness;
+}
+
+std::optional<Refusal> ReadSession::check_snapshot(const ReadRequest& request, const Snapshot* snapshot,
+                                                   TimePoint now) const {
+  if (snapshot == nullptr) return is_in_snapshot() ? Refusal::kExpired : Refusal::kLoading;
+  if (now >= snapshot_deadline_) return Refusal::kExpired;
+  const ReadOptions& options = request.options;
+  if (snapshot->point.position < std::max(last_position_, options.after.value_or(0))) return Refusal::kBehind;
+  if (!requires_first_read_barrier(request) && !options.is_latest && !options.max_staleness) return std::nullopt;
+
+  const auto [acknowledged, servable] = get_freshness(*snapshot);
+  if ((requires_first_read_barrier(request) && servable.time < request.arrival_time) ||
+      (options.is_latest && acknowledged.time < request.arrival_time) ||
+      (options.max_staleness && acknowledged.time < now - *options.max_staleness)) {
+    return Refusal::kStale;
+  }
+  return std::nullopt;
+}
+
+bool ReadSession::is_refusal_transient(Refusal refusal) const {
+  if (refusal == Refusal::kExpired) return false;
+  if (!is_in_snapshot()) return true;
+  // A pinned position never advances, and no later bound can cover it once a later write is acknowledged.
+  return refusal == Refusal::kStale &&
+         service_.engine.get_readable_snapshot()->freshness.acknowledged.position <= select_snapshot()->point.position;
+}
+
+std::string ReadSession::describe_refusal(Refusal refusal, const ReadRequest& request, const Snapshot* snapshot) const {
+  if (refusal == Refusal::kLoading) return "the node is recovering";
+  if (refusal == Refusal::kExpired) {
+    return fmt::format("the snapshot passed its timeout of {} ms; send SNAPSHOT.END",
+                       to_milliseconds(service_.timeouts.snapshot_timeout));
+  }
+  const ReadOptions& options = request.options;
+  const std::string_view subject = is_in_snapshot() ? "the pinned snapshot" : "the node";
+  if (refusal == Refusal::kBehind) {
+    return fmt::format("{} is at position {}, and the read requires {}", subject, snapshot->point.position,
+                       std::max(last_position_, options.after.value_or(0)));
+  }
+  const auto [acknowledged, servable] = get_freshness(*snapshot);
+  if (requires_first_read_barrier(request) && servable.time < request.arrival_time) {
+    return "the node cannot prove that it has every position served before this connection; retry, or pass AFTER";
+  }
+  return fmt::format("{} was last proven current {} ms ago, which does not satisfy {}", subject,
+                     to_milliseconds(service_.executor.get_time() - acknowledged.time),
+                     options.is_latest && acknowledged.time < request.arrival_time ? "LATEST" : "MAXSTALE");
+}
+
+void ReadSession::record_served_read(const ReadRequest& request, const Snapshot& snapshot) {
+  last_position_ = snapshot.point.position;
+  has_served_read_ = true;
+  service_.counters.reads.increment();
+  if (request.type != ReadRequest::Type::kBeginSnapshot) return;
+  pinned_snapshot_.emplace(snapshot, service_.reclaimer);
+  snapshot_deadline_ = service_.executor.get_time() + service_.timeouts.snapshot_timeout;
+  expiry_task_.spawn(release_snapshot_at_deadline());
+}
+
+Task<> ReadSession::release_snapshot_at_deadline() {
+  co_await sleep_until(snapshot_deadline_);
+  pinned_snapshot_.reset();
+}
+
+}  // namespace fstore

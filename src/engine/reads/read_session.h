@@ -1,0 +1,93 @@
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "engine/reads/pending_read.h"
+
+namespace fstore {
+
+// The reads of one client, one at a time, and the state that they depend on.
+//
+// Invariant: a read is served only if, at that moment and for the snapshot that produced its result, the session's last
+// position, the first-read barrier, AFTER, MAXSTALE and LATEST all hold. The caller emits the result without
+// suspending.
+class ReadSession {
+ public:
+  explicit ReadSession(ReadService& service) : service_(service) {}
+
+  // These four need an open ReadSection.
+  // The snapshot that a read would use now, or null.
+  [[nodiscard]] const Snapshot* select_snapshot() const {
+    if (!is_in_snapshot()) return service_.engine.get_readable_snapshot();
+    return pinned_snapshot_ ? &**pinned_snapshot_ : nullptr;
+  }
+  // The same, but null unless it satisfies `request`. `now` is a recent clock reading.
+  [[nodiscard]] const Snapshot* find_snapshot(const ReadRequest& request, TimePoint now) const;
+  // Counts the read as served by `snapshot`, from find_snapshot(), unless its result has become too old.
+  [[nodiscard]] bool try_serve_result(const ReadRequest& request, const Snapshot& snapshot);
+  // Serves `read` if it needs no wait, no page fetch and at most one more slice.
+  std::optional<ReadOutcome> try_complete_read(PendingRead& read, MemoryOwner owner, TimePoint now);
+
+  // Waits for whatever the read needs.
+  Task<ReadOutcome> complete_read(PendingRead& read, MemoryOwner owner);
+  // Limits the WAIT of the current read to its default, and that of all later reads if `is_permanent`.
+  void shorten_wait(bool is_permanent) {
+    is_wait_shortened_ = true;
+    are_all_waits_shortened_ = are_all_waits_shortened_ || is_permanent;
+  }
+  // Changes whenever a read waits for a snapshot, for memory or for a page.
+  [[nodiscard]] uint32_t get_wait_count() const { return wait_count_; }
+
+  // True from the beginning of a snapshot to end_snapshot(), even after the timeout.
+  [[nodiscard]] bool is_in_snapshot() const { return snapshot_deadline_ != kNoDeadline; }
+  void end_snapshot();
+  // For a position that a write reported.
+  void advance_position(Position position) { last_position_ = std::max(last_position_, position); }
+
+ private:
+  // The last interval that this session spent in a wait that timed out. A read that was queued behind it for the same
+  // cause has used up that much of its own timeout, so that a pipeline is refused after one timeout, not one per read.
+  struct FailedWait {
+    TimePoint start_time = kDistantPast;
+    TimePoint end_time = kDistantPast;
+
+    [[nodiscard]] TimePoint get_start_time(TimePoint arrival_time, TimePoint now) const {
+      return now - std::max(Duration::zero(), end_time - std::max(arrival_time, start_time));
+    }
+  };
+
+  [[nodiscard]] bool requires_first_read_barrier(const ReadRequest& request) const {
+    return !has_served_read_ && !request.options.after;
+  }
+  [[nodiscard]] Duration get_wait_timeout(const ReadRequest& request) const;
+  // These need an open ReadSection. `snapshot` may be null.
+  [[nodiscard]] Freshness get_freshness(const Snapshot& snapshot) const;
+  [[nodiscard]] std::optional<Refusal> check_snapshot(const ReadRequest& request, const Snapshot* snapshot,
+                                                      TimePoint now) const;
+  [[nodiscard]] bool is_refusal_transient(Refusal refusal) const;
+  [[nodiscard]] std::string describe_refusal(Refusal refusal, const ReadRequest& request,
+                                             const Snapshot* snapshot) const;
+  // Returns false if no snapshot satisfies the read yet.
+  bool try_start_execution(PendingRead& read, TimePoint now);
+
+  // These two return the outcome of a read that has failed.
+  Task<std::optional<ReadOutcome>> wait_for_snapshot(PendingRead& read, std::optional<TimePoint>& start_time);
+  Task<std::optional<ReadOutcome>> finish_execution(PendingRead& read, MemoryOwner owner);
+  void record_served_read(const ReadRequest& request, const Snapshot& snapshot);
+  Task<> release_snapshot_at_deadline();
+
+  ReadService& service_;
+  Position last_position_ = 0;
+  TimePoint snapshot_deadline_ = kNoDeadline;
+  bool has_served_read_ = false;
+  bool is_wait_shortened_ = false;
+  bool are_all_waits_shortened_ = false;
+  uint32_t wait_count_ = 0;
+  std::optional<SnapshotPin> pinned_snapshot_;
+  std::array<FailedWait, 4> failed_waits_;  // Indexed by kBehind, kStale, kUnavailable and kLoading.
+  FailedWait failed_memory_wait_;
+  TaskGroup expiry_task_;
+};
+
+}  // namespace fstore

@@ -1,0 +1,262 @@
+#include "server/session/command_executor.h"
+
+#include "server/session/authorization.h"
+#include "server/session/info_reply.h"
+#include "server/session/request_queue.h"
+
+namespace fstore {
+namespace {
+
+using Wait = CommandExecutor::Wait;
+
+constexpr const char* kDefaultUser = "default";
+
+}  // namespace
+
+CommandExecutor::CommandExecutor(SessionWorker& worker, ReplyQueue& replies, Callback on_write_replies)
+    : worker_(worker),
+      replies_(replies),
+      login_(worker.context.options.authenticator),
+      client_{.id = worker.context.next_client_id++},
+      reader_(worker, replies, client_.protocol, login_),
+      writer_(worker, client_.id),
+      on_write_replies_(std::move(on_write_replies)) {}
+
+Wait CommandExecutor::try_execute(Request& request, FirstLookup& lookup, TimePoint now, bool refuses_reads) {
+  if (request.command == nullptr) {
+    reject_if_failed(request.status);
+    if (request.closes_connection) final_state_ = SessionState::kClosed;
+    return Wait::kNone;
+  }
+  if (!authorize_request(request)) return Wait::kNone;
+  const Command& command = *request.command;
+  if (command.group == CommandGroup::kWrite || command.group == CommandGroup::kTransaction)
+    return execute_write(request);
+  if (writer_.is_in_transaction() && command.id != CommandId::kQuit) {
+    reject_request(fmt::format("{} is not allowed inside MULTI; only writes are", command.name));
+    return Wait::kNone;
+  }
+  // The reply to a large request may be large, and is then not held behind a write.
+  if (has_pending_writes() &&
+      (command.group != CommandGroup::kConnection || request.byte_count > kMaxSmallRequestBytes)) {
+    return Wait::kEarlierWrites;
+  }
+  if (command.group == CommandGroup::kRead) return execute_read(request, lookup, now, refuses_reads);
+  if (command.group == CommandGroup::kControl) return execute_control_command(request);
+  if (command.id == CommandId::kAuth || command.id == CommandId::kHello) return execute_login(request);
+  reject_if_failed(execute_connection_command(command, request.arguments, client_, get_reply_buffer()));
+  writer_.update_memory();
+  return Wait::kNone;
+}
+
+Wait CommandExecutor::try_execute(DeferredRequest& deferred, FirstLookup& lookup, TimePoint now, bool refuses_reads) {
+  pending_read_ = deferred.read ? &*deferred.read : nullptr;
+  const Wait reason = try_execute(deferred.request, lookup, now, refuses_reads);
+  pending_read_ = nullptr;
+  return reason;
+}
+
+Task<bool> CommandExecutor::wait(Wait reason, DeferredRequest& deferred) {
+  if (reason == Wait::kOperation) {
+    co_await *std::exchange(operation_, std::nullopt);
+    co_return true;
+  }
+  if (reason == Wait::kWriteMemory) {
+    if (co_await writer_.wait_for_memory(get_memory_owner(), deferred.request.read.arrival_time)) co_return false;
+    reject_request(kMemoryTimeoutReason, "UNAVAILABLE");
+    co_return true;
+  }
+  if (reason == Wait::kEarlierWrites) {
+    co_await delivery_task_.join();
+    co_return false;
+  }
+  const ReadRequest& request = deferred.request.read;
+  auto& [elements, pending] = *deferred.read;
+  const ReadOutcome outcome = co_await reader_.get_session().complete_read(pending, get_memory_owner());
+  // A read can wait for long, so it is checked and executed again if the user's rights have changed meanwhile.
+  if (request.type != ReadRequest::Type::kBeginSnapshot && refresh_login()) {
+    deferred.read.reset();
+    co_return false;
+  }
+  reader_.append_reply(outcome, pending, elements);
+  worker_.counters.slow_read_durations.record_duration(worker_.executor.get_time() - request.arrival_time);
+  co_return true;
+}
+
+bool CommandExecutor::authorize_request(const Request& request) {
+  if (worker_.context.options.authenticator == nullptr) return true;
+  if (login_.is_authenticated()) {
+    const Status status = check_permissions(*request.command, request.arguments, login_.get_permissions());
+    if (status) return true;
+    reject_request(status.error().message, "NOPERM");
+  } else {
+    if (is_allowed_before_login(request.command->id)) return true;
+    reject_request("Authentication required.", "NOAUTH");
+  }
+  worker_.counters.denied_requests.increment();
+  return false;
+}
+
+bool CommandExecutor::refresh_login() {
+  if (!login_.refresh_user()) return false;
+  if (!writer_.is_in_transaction()) return true;
+  if (login_.is_authenticated()) {
+    writer_.abort_transaction();  // Its queued commands were checked against the previous rights.
+    writer_.update_memory();
+  } else {
+    // After a new AUTH, the client could not tell whether its next writes still belong to the transaction.
+    close_session("Authentication required; the user changed during MULTI, and nothing was applied.", "NOAUTH");
+  }
+  return true;
+}
+
+Wait CommandExecutor::execute_read(Request& request, FirstLookup& lookup, TimePoint now, bool refuses_reads) {
+  ReadRequest& read = request.read;
+  const bool begins_snapshot = request.command->id == CommandId::kSnapshotBegin;
+  if (refuses_reads && !begins_snapshot) {
+    reader_.refuse_read(Refusal::kUnavailable, "the node is overloaded");
+    worker_.counters.overload_refusals.increment();
+    return Wait::kNone;
+  }
+  if (!request.status) {
+    reject_if_failed(request.status);
+    return Wait::kNone;
+  }
+  if (const ReadSession& session = reader_.get_session();
+      begins_snapshot && session.is_in_snapshot() && session.select_snapshot() != nullptr) {
+    reject_request("SNAPSHOT.BEGIN cannot be nested; send SNAPSHOT.END first");
+    return Wait::kNone;
+  }
+  read.visible_prefixes = login_.get_permissions().get_readable_tables().get_prefixes();
+  const bool is_answered = pending_read_ != nullptr ? reader_.try_read(pending_read_->pending, pending_read_->elements,
+                                                                       get_memory_owner(), now)
+                                                    : reader_.try_read(read, lookup, now);
+  if (!is_answered) return Wait::kRead;
+  worker_.counters.fast_read_durations.record_event(read.arrival_time, worker_.executor);
+  return Wait::kNone;
+}
+
+Wait CommandExecutor::execute_write(const Request& request) {
+  const Command& command = *request.command;
+  if (command.group == CommandGroup::kTransaction) {
+    reject_if_failed(writer_.execute_transaction_command(command, get_reply_writer()));
+  } else if (reader_.get_session().is_in_snapshot()) {
+    reject_request(fmt::format("{} is not allowed inside a snapshot; send SNAPSHOT.END first", command.name));
+  } else if (writer_.try_reserve_memory(command, request.arguments, get_memory_owner())) {
+    reject_if_failed(writer_.execute_write(command, request.arguments, get_reply_writer()));
+  } else {
+    return Wait::kWriteMemory;
+  }
+  writer_.update_memory();
+  if (has_pending_writes() && delivery_task_.get_task_count() == 0) delivery_task_.spawn(deliver_write_replies());
+  return Wait::kNone;
+}
+
+Wait CommandExecutor::execute_login(const Request& request) {
+  Result<LoginRequest> login = parse_login_request(*request.command, request.arguments, client_);
+  const bool has_users = worker_.context.options.authenticator != nullptr;
+  if (!login) {
+    reject_request(login.error().message, login.error().code == ErrorCode::kUnsupported ? "NOPROTO" : "ERR");
+  } else if (has_users && login->password) {
+    return start_operation(complete_login(std::move(*login)));
+  } else if (!login_.is_authenticated()) {
+    reject_request("Authentication required; send HELLO version AUTH user password, or AUTH first.", "NOAUTH");
+  } else if (login->password && !login->user) {
+    reject_request(
+        "AUTH <password> called without any password configured for the default user. "
+        "Are you sure your configuration is correct?");
+  } else if (login->user.value_or(kDefaultUser) != kDefaultUser) {
+    // As in Redis without a password, the default user accepts any password and no other user exists.
+    reject_request("invalid username-password pair or user is disabled; this node has no --users-file.", "WRONGPASS");
+  } else {
+    accept_login_request(*login, worker_.context.node, client_, get_reply_buffer());
+  }
+  return Wait::kNone;
+}
+
+Wait CommandExecutor::execute_control_command(const Request& request) {
+  const CommandId command = request.command->id;
+  if (command == CommandId::kIdentify) return execute_identify(request.arguments);
+  if (command == CommandId::kPromote) return start_operation(complete_promotion());
+  if (command == CommandId::kInfo)
+    return start_operation(complete_info(produce_info(worker_, request.arguments.subspan(1))));
+  if (command == CommandId::kSnapshotEnd) reader_.get_session().end_snapshot();
+  if (command == CommandId::kQuit) final_state_ = SessionState::kClosed;
+  if (command == CommandId::kReplicate) final_state_ = SessionState::kReplicating;
+  get_reply_writer().write_status("OK");
+  return Wait::kNone;
+}
+
+Wait CommandExecutor::execute_identify(Arguments arguments) {
+  if (arguments.size() == 1) {
+    get_reply_writer().write_integer(worker_.context.node.get_status().node_id);
+    return Wait::kNone;
+  }
+  const Result<uint64_t> object_id =
+      arguments.size() == 2 ? parse_unsigned_integer("object", arguments[1]) : make_arity_error("IDENTIFY");
+  if (object_id) return start_operation(complete_challenge({*object_id}));
+  reject_request(object_id.error().message);
+  return Wait::kNone;
+}
+
+Wait CommandExecutor::start_operation(Task<> operation) {
+  operation_ = std::move(operation);
+  return Wait::kOperation;
+}
+
+void CommandExecutor::reject_request(std::string_view reason, std::string_view code) {
+  get_reply_writer().write_error(fmt::format("{} {}", code, reason));
+  writer_.abort_transaction();
+  writer_.update_memory();
+}
+
+void CommandExecutor::reject_if_failed(const Status& status) {
+  if (!status)
+    reject_request(status.error().message, status.error().code == ErrorCode::kUnavailable ? "UNAVAILABLE" : "ERR");
+}
+
+void CommandExecutor::close_session(std::string_view reason, std::string_view code) {
+  reject_request(reason, code);
+  final_state_ = SessionState::kClosed;
+}
+
+Task<> CommandExecutor::complete_login(LoginRequest request) {
+  const std::string name = std::move(request.user).value_or(kDefaultUser);
+  Result<UserPointer> user = co_await worker_.context.options.authenticator->authenticate_user(name, *request.password);
+  if (user) {
+    login_.set_user(std::move(*user));
+    co_return accept_login_request(request, worker_.context.node, client_, get_reply_buffer());
+  }
+  worker_.counters.failed_logins.increment();
+  reject_request(user.error().message, user.error().code == ErrorCode::kUnavailable ? "UNAVAILABLE" : "WRONGPASS");
+}
+
+Task<> CommandExecutor::complete_promotion() {
+  const Status status = co_await worker_.context.node.promote();
+  status ? get_reply_writer().write_status("OK") : reject_if_failed(status);
+}
+
+Task<> CommandExecutor::complete_challenge(Challenge challenge) {
+  const ChallengeResponse response = co_await worker_.context.node.answer_challenge(challenge);
+  ReplyWriter writer = get_reply_writer();
+  writer.write_array_header(2);
+  writer.write_integer(fmt::underlying(response.outcome));
+  writer.write_integer(response.object_id);
+}
+
+Task<> CommandExecutor::complete_info(Task<std::string> info) {
+  const std::string text = co_await info;
+  get_reply_writer().write_text(login_.get_permissions().has_right(Right::kMonitor) ? text
+                                                                                    : remove_restricted_info(text));
+}
+
+Task<> CommandExecutor::deliver_write_replies() {
+  co_await yield_to_executor();  // Leaves the turn that spawned this task, even if the result is ready at once.
+  for (PendingWrites& writes = writer_.get_pending_writes(); !writes.is_empty();) {
+    co_await writes.get_oldest_result().wait_until_ready(kNoDeadline);
+    reader_.get_session().advance_position(writer_.move_replies(replies_));
+    on_write_replies_();
+  }
+}
+
+}  // namespace fstore

@@ -1,0 +1,91 @@
+#pragma once
+
+#include <optional>
+
+#include "server/auth/login.h"
+#include "server/session/connection_commands.h"
+#include "server/session/session_reader.h"
+#include "server/session/session_writer.h"
+
+namespace fstore {
+
+enum class SessionState : uint8_t {
+  kOpen,
+  kClosed,       // The owner sends the remaining output and closes the connection.
+  kReplicating,  // The owner sends the remaining output and passes the connection to the node.
+};
+
+// Authorizes and executes the requests of one session, and appends their replies in order. Only writes overlap: a write
+// is submitted without waiting for earlier ones, and a read waits for all of them.
+class CommandExecutor {
+ public:
+  // What a request that could not finish waits for.
+  enum class Wait : uint8_t { kNone, kEarlierWrites, kWriteMemory, kRead, kOperation };
+
+  // `on_write_replies` is called after replies to writes were appended.
+  CommandExecutor(SessionWorker& worker, ReplyQueue& replies, Callback on_write_replies);
+
+  // These two need an open ReadSection. `now` is a clock reading from the start of the turn. After a result other than
+  // kNone, the caller defers the request, passes a read and `lookup` to SessionReader::start_read(), and calls wait().
+  Wait try_execute(Request& request, FirstLookup& lookup, TimePoint now, bool refuses_reads);
+  Wait try_execute(DeferredRequest& deferred, FirstLookup& lookup, TimePoint now, bool refuses_reads);
+  // Returns true if the request has its reply, and false if it is to be executed again.
+  Task<bool> wait(Wait reason, DeferredRequest& deferred);
+
+  // Replies with an error, and aborts an open transaction.
+  void reject_request(std::string_view reason, std::string_view code = "ERR");
+  // Replies with an error, after which the session closes.
+  void close_session(std::string_view reason, std::string_view code);
+  // Applies a change of the user's entry, and returns whether there was one.
+  bool refresh_login();
+
+  // Takes effect once the earlier requests are answered.
+  [[nodiscard]] SessionState get_final_state() const { return final_state_; }
+  [[nodiscard]] const Login& get_login() const { return login_; }
+  SessionReader& get_reader() { return reader_; }
+  SessionWriter& get_writer() { return writer_; }
+  [[nodiscard]] const SessionWriter& get_writer() const { return writer_; }
+  [[nodiscard]] bool has_pending_writes() const { return !writer_.get_pending_writes().is_empty(); }
+
+  [[nodiscard]] MemoryOwner get_memory_owner() const { return {client_.id, memory_owner_index_}; }
+  // Later reservations belong to another request, which has to wait for its own turn.
+  void change_memory_owner() { ++memory_owner_index_; }
+
+ private:
+  // Returns false after it has rejected the request.
+  bool authorize_request(const Request& request);
+  Wait execute_read(Request& request, FirstLookup& lookup, TimePoint now, bool refuses_reads);
+  Wait execute_write(const Request& request);
+  Wait execute_login(const Request& request);
+  Wait execute_control_command(const Request& request);
+  Wait execute_identify(Arguments arguments);
+  Wait start_operation(Task<> operation);
+  void reject_if_failed(const Status& status);
+
+  Task<> complete_login(LoginRequest request);
+  Task<> complete_promotion();
+  Task<> complete_challenge(Challenge challenge);
+  Task<> complete_info(Task<std::string> info);
+  Task<> deliver_write_replies();
+
+  // Where the next reply goes.
+  std::string& get_reply_buffer() {
+    return has_pending_writes() ? writer_.get_pending_writes().get_following_replies() : replies_.get_tail();
+  }
+  ReplyWriter get_reply_writer() { return {get_reply_buffer(), client_.protocol}; }
+
+  SessionWorker& worker_;
+  ReplyQueue& replies_;
+  SessionState final_state_ = SessionState::kOpen;
+  Login login_;
+  ClientState client_;
+  uint64_t memory_owner_index_ = 0;
+  SessionReader reader_;
+  SessionWriter writer_;
+  DeferredRequest::Read* pending_read_ = nullptr;  // Of the request that is being executed, if it has one.
+  std::optional<Task<>> operation_;                // For Wait::kOperation.
+  Callback on_write_replies_;
+  TaskGroup delivery_task_;
+};
+
+}  // namespace fstore

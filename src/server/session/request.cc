@@ -1,0 +1,87 @@
+#include "server/session/request.h"
+
+#include "server/session/read_parser.h"
+
+namespace fstore {
+namespace {
+
+constexpr size_t kChunkBytes = 64 * kKiB;
+
+}  // namespace
+
+Request::Request(Arguments request_arguments, TimePoint arrival_time)
+    : command(find_command(request_arguments.front())),
+      arguments(request_arguments),
+      read{.arrival_time = arrival_time} {
+  if (command == nullptr) {
+    status = make_error(ErrorCode::kInvalidArgument, "unknown command {}", quote_text(arguments.front()));
+    // A web page can make a browser send HTTP to this port. The lines of its body must not run as inline commands.
+    closes_connection = is_keyword(arguments.front(), "POST") || is_keyword(arguments.front(), "HOST:");
+  } else if (!command->accepts_argument_count(arguments.size())) {
+    status = make_arity_error(std::exchange(command, nullptr)->name);
+  } else if (command->group == CommandGroup::kRead) {
+    if (Status parsed = parse_read_request(command->id, arguments, read); !parsed) status = std::move(parsed);
+  }
+}
+
+Request::Request(Error error, bool is_fatal, TimePoint arrival_time)
+    : status(tl::unexpected(std::move(error))), closes_connection(is_fatal), read{.arrival_time = arrival_time} {}
+
+void ReplyElements::add_element(std::optional<std::string_view> element) {
+  const size_t byte_count = element.value_or("").size() + ReadExecution::kElementOverheadBytes;
+  if (buffer_.get_tail().size() + byte_count > kChunkBytes) {
+    buffer_.seal_tail();
+    buffer_.get_tail().reserve(std::max(byte_count, kChunkBytes));
+  } else if (buffer_.get_size() == 0) {
+    buffer_.get_tail().reserve(byte_count);
+  }
+  ReplyWriter(buffer_.get_tail(), protocol_).write_element(element);
+}
+
+DeferredRequest::DeferredRequest(const Request& original, std::shared_ptr<MemoryPool> pool)
+    : request(original), memory(std::move(pool)) {
+  size_t byte_count = 0;
+  for (const std::string_view argument : original.arguments) byte_count += argument.size();
+  bytes_.reserve(byte_count);
+  arguments_.reserve(original.arguments.size());
+  ReadRequest& copy = request.read;
+  for (const std::string_view argument : original.arguments) {
+    const size_t offset = bytes_.size();
+    const std::string_view view = arguments_.emplace_back(std::string_view(bytes_.append(argument)).substr(offset));
+    const auto is_argument = [&](std::string_view field) {
+      return field.data() == argument.data() && field.size() == argument.size();
+    };
+    if (!original.read.rows.empty()) continue;
+    if (is_argument(original.read.table)) copy.table = view;
+    if (is_argument(original.read.from)) copy.from = view;
+    if (is_argument(original.read.prefix)) copy.prefix = view;
+    if (original.read.to && is_argument(*original.read.to)) copy.to = view;
+  }
+  request.arguments = arguments_;
+  if (!copy.rows.empty()) {
+    copy.rows = request.arguments.subspan(copy.rows.data() - original.arguments.data(), copy.rows.size());
+  }
+  memory.set_byte_count(get_memory_bytes());
+}
+
+DeferredRequest::DeferredRequest(std::string bytes, size_t argument_count, TimePoint arrival_time,
+                                 MemoryReservation reservation)
+    : bytes_(std::move(bytes)), request(parse_arguments(argument_count), arrival_time), memory(std::move(reservation)) {
+  request.byte_count = bytes_.size();
+  // Reads and writes reserve what else they need. Other commands may copy their arguments once, as ECHO does.
+  const bool may_copy = request.command != nullptr && request.command->group != CommandGroup::kRead &&
+                        request.command->group != CommandGroup::kWrite;
+  memory.set_byte_count(get_memory_bytes() + (may_copy ? bytes_.size() : 0));
+}
+
+Arguments DeferredRequest::parse_arguments(size_t argument_count) {
+  arguments_.reserve(argument_count);
+  FSTORE_CHECK(RequestParser().parse_request(bytes_, arguments_).outcome == ParseResult::Outcome::kRequest);
+  return arguments_;
+}
+
+size_t DeferredRequest::get_memory_bytes() const {
+  return sizeof(DeferredRequest) + bytes_.capacity() + arguments_.capacity() * sizeof(std::string_view);
+}
+
+}  // namespace fstore

@@ -1,0 +1,81 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "engine/reads/pending_read.h"
+#include "server/resp/output_buffer.h"
+#include "server/resp/reply_writer.h"
+#include "server/session/commands.h"
+
+namespace fstore {
+
+// A parsed request. Its views point into the input, or into its DeferredRequest.
+struct Request {
+  // Identifies the command and, for a read, parses its arguments.
+  Request(Arguments request_arguments, TimePoint arrival_time);
+  // For input that is no request.
+  Request(Error error, bool is_fatal, TimePoint arrival_time);
+
+  [[nodiscard]] bool is_valid_read() const {
+    return command != nullptr && command->group == CommandGroup::kRead && status;
+  }
+  [[nodiscard]] bool is_valid_get() const { return command != nullptr && command->id == CommandId::kRowGet && status; }
+
+  const Command* command = nullptr;  // Null if it is unknown or does not accept the number of arguments.
+  Arguments arguments;
+  Status status;  // Why `command` is null, or why the arguments of a read are invalid.
+  bool closes_connection = false;
+  size_t byte_count = 0;  // In the input.
+  ReadRequest read;       // Its arrival time is set for every request.
+};
+
+// The elements of a read's reply, in chunks that are passed to the output without a copy.
+class ReplyElements final : public ResultBuffer {
+ public:
+  explicit ReplyElements(Protocol protocol) : protocol_(protocol) {}
+
+  void add_element(std::optional<std::string_view> element) override;
+  [[nodiscard]] size_t get_byte_count() const override { return buffer_.get_size(); }
+  void clear() override { buffer_ = {}; }
+  OutputBuffer& get_buffer() { return buffer_; }
+
+ private:
+  Protocol protocol_;
+  OutputBuffer buffer_;
+};
+
+// A request that could not execute at once, and therefore owns its bytes.
+class DeferredRequest {
+ public:
+  struct Read {
+    Read(ReadService& service, const ReadRequest& request, Protocol protocol)
+        : elements(protocol), pending(service, request, elements) {}
+
+    ReplyElements elements;
+    PendingRead pending;
+  };
+
+  // Copies a small request.
+  DeferredRequest(const Request& original, std::shared_ptr<MemoryPool> pool);
+  // Takes the `bytes` of a large one, with `argument_count` arguments, and the `reservation` for both.
+  DeferredRequest(std::string bytes, size_t argument_count, TimePoint arrival_time, MemoryReservation reservation);
+  DeferredRequest(const DeferredRequest&) = delete;
+  DeferredRequest& operator=(const DeferredRequest&) = delete;
+
+ private:
+  Arguments parse_arguments(size_t argument_count);
+  [[nodiscard]] size_t get_memory_bytes() const;
+
+  std::string bytes_;
+  std::vector<std::string_view> arguments_;
+
+ public:
+  Request request;
+  MemoryReservation memory;
+  bool is_examined = false;  // For a prefetch.
+  std::optional<Read> read;
+};
+
+}  // namespace fstore

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <list>
+
+#include "server/auth/permissions.h"
+#include "server/resp/input_buffer.h"
+#include "server/session/request_batch.h"
+
+namespace fstore {
+
+// A larger request is parsed only after its memory has been reserved.
+inline constexpr size_t kMaxSmallRequestBytes = 2 * kReceiveBytes;
+
+// The requests of one session that have not been executed, and their memory: first the deferred requests, then the
+// input that is not parsed yet. A request that executes at once passes from the input through a RequestBatch.
+class RequestQueue {
+ public:
+  enum class ParseStop : uint8_t { kBatchEnd, kIncomplete, kLargeRequest };
+
+  explicit RequestQueue(std::shared_ptr<MemoryPool> pool) : pool_(std::move(pool)), input_memory_(pool_) {}
+
+  // `bytes` must stay valid until retain_input().
+  void append_input(std::string_view bytes, TimePoint now) { input_.append_bytes(bytes, now); }
+  // Copies what is left of borrowed input. No batch may still refer to the input.
+  void retain_input();
+  void discard_requests();
+
+  [[nodiscard]] bool is_empty() const { return deferred_.empty() && input_.get_bytes().empty(); }
+  [[nodiscard]] size_t get_byte_count() const { return deferred_bytes_ + input_.get_bytes().size(); }
+  [[nodiscard]] size_t get_deferred_bytes() const { return deferred_bytes_; }
+  [[nodiscard]] bool is_malformed() const { return is_malformed_; }
+  [[nodiscard]] bool is_skipping_request() const { return parser_.is_skipping(); }
+  [[nodiscard]] const InputBuffer& get_input() const { return input_; }
+  [[nodiscard]] TimePoint get_oldest_arrival_time() const {
+    return deferred_.empty() ? input_.get_arrival_time(1) : deferred_.front().request.read.arrival_time;
+  }
+
+  // Moves consecutive gets and at most one other request from the input to `batch`. The rows that `permissions` allow
+  // are added to its lookup.
+  ParseStop parse_requests(RequestBatch& batch, const Permissions& permissions, size_t max_count = kMaxBatchSize);
+
+  std::list<DeferredRequest>& get_deferred_requests() { return deferred_; }
+  DeferredRequest& defer_request(const Request& request);
+  void remove_first_request();
+  // After kLargeRequest, when no request is deferred. Defers it, or a refusal if it gets no memory in time.
+  Task<> defer_large_request(MemoryOwner owner);
+
+  // True if the bytes of one more receive call need no reservation, or have one.
+  [[nodiscard]] bool has_input_capacity() const {
+    return input_.get_bytes().size() < kReceiveBytes || input_.get_free_bytes() >= kReceiveBytes;
+  }
+  [[nodiscard]] bool has_large_input() const { return input_.get_capacity_bytes() > kMaxSmallRequestBytes; }
+  // Returns false after a timeout.
+  Task<bool> grow_input(MemoryOwner owner);
+  // For an incomplete request that has got no memory, when none is deferred: defers a refusal, and skips its input.
+  void refuse_incomplete_request();
+
+  [[nodiscard]] MemoryUsage get_memory_usage() const;
+
+ private:
+  void defer_memory_refusal(TimePoint arrival_time);
+
+  std::shared_ptr<MemoryPool> pool_;
+  InputBuffer input_;
+  MemoryReservation input_memory_;
+  RequestParser parser_;
+  bool is_malformed_ = false;
+  std::optional<ParseResult> large_request_;  // It starts the input.
+  size_t deferred_bytes_ = 0;
+  std::list<DeferredRequest> deferred_;
+};
+
+}  // namespace fstore

@@ -1,0 +1,18 @@
+#include "server/session/session_context.h"
+
+namespace fstore {
+
+SessionWorker::SessionWorker(SessionContext& session_context, Executor& worker_executor)
+    : context(session_context),
+      executor(worker_executor),
+      counters(context.counters.emplace_back()),
+      reads({.executor = executor,
+             .engine = context.node.get_engine(),
+             .fetcher = context.node.get_page_fetcher(),
+             .reclaimer = context.node.get_reclaimer(),
+             .memory = context.node.get_client_memory().create_reader_pool(),
+             .counters = counters,
+             .timeouts = {context.options.snapshot_timeout, context.options.page_fetch_timeout},
+             .request_freshness = [&node = context.node](TimePoint time) { node.request_freshness(time); }}) {}
+
+}  // namespace fstore

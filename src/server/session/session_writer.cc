@@ -1,0 +1,97 @@
+#include "server/session/session_writer.h"
+
+namespace fstore {
+namespace {
+
+Task<> hold_until_answered(PendingWrites writes, MemoryReservation memory) {
+  while (!writes.is_empty()) {
+    memory.set_byte_count(writes.get_memory_bytes());
+    co_await writes.get_oldest_result().wait_until_ready(kNoDeadline);
+    writes.discard_oldest_write();
+  }
+}
+
+}  // namespace
+
+bool SessionWriter::try_reserve_memory(const Command& command, Arguments arguments, MemoryOwner owner) {
+  required_bytes_ = TransactionBuilder::estimate_memory_bytes(command, arguments);
+  memory_.merge(granted_);
+  return memory_.try_grow(get_memory_bytes() + required_bytes_, owner);
+}
+
+Task<bool> SessionWriter::wait_for_memory(MemoryOwner owner, TimePoint arrival_time) {
+  return granted_.wait_to_grow(required_bytes_, owner, arrival_time, get_current_time() + kMemoryTimeout);
+}
+
+Status SessionWriter::execute_write(const Command& command, Arguments arguments, ReplyWriter writer) {
+  if (multi_ && command.id == CommandId::kLeaseBegin) {
+    return make_error(ErrorCode::kInvalidArgument, "{} is not allowed inside MULTI", command.name);
+  }
+  // An aborted transaction keeps nothing, but its commands are still validated.
+  TransactionBuilder single_command;
+  TransactionBuilder& builder = multi_ && !multi_->is_aborted ? multi_->builder : single_command;
+  FSTORE_RETURN_IF_ERROR(builder.add_command(command, arguments));
+  multi_ ? writer.write_status("QUEUED") : submit_write(builder, std::nullopt);
+  return {};
+}
+
+Status SessionWriter::execute_transaction_command(const Command& command, ReplyWriter writer) {
+  if (command.id == CommandId::kMulti) {
+    if (multi_) {
+      writer.write_error("ERR MULTI calls can not be nested");  // As in Redis, the transaction stays valid.
+    } else {
+      multi_ = std::make_unique<Multi>();
+      writer.write_status("OK");
+    }
+    return {};
+  }
+  const std::unique_ptr<Multi> multi = std::move(multi_);
+  if (!multi) return make_error(ErrorCode::kInvalidArgument, "{} without MULTI", command.name);
+  if (command.id == CommandId::kDiscard) {
+    writer.write_status("OK");
+  } else if (multi->is_aborted) {
+    writer.write_error("EXECABORT Transaction discarded because of previous errors.");
+  } else if (multi->builder.get_command_count() == 0) {
+    writer.write_array_header(0);
+  } else {
+    submit_write(multi->builder, multi->builder.get_command_count());
+  }
+  return {};
+}
+
+void SessionWriter::abort_transaction() {
+  if (multi_) *multi_ = {.is_aborted = true};
+}
+
+void SessionWriter::submit_write(TransactionBuilder& builder, std::optional<size_t> command_count) {
+  worker_.counters.writes.increment();
+  writes_.add_write(worker_.context.node.submit_write(client_, builder.take_transaction()), command_count,
+                    builder.get_memory_bytes());
+}
+
+size_t SessionWriter::get_memory_bytes() const {
+  return writes_.get_memory_bytes() + (multi_ ? multi_->builder.get_memory_bytes() : 0);
+}
+
+Position SessionWriter::move_replies(ReplyQueue& replies) {
+  const size_t previous_bytes = replies.get_byte_count();
+  Position position = 0;
+  while (!writes_.is_empty() && writes_.get_oldest_result().is_ready()) {
+    position = std::max(position, writes_.move_oldest_reply(replies.get_tail(), worker_.counters));
+  }
+  memory_.transfer_bytes(replies.get_memory(), replies.get_byte_count() - previous_bytes);
+  update_memory();
+  return position;
+}
+
+void SessionWriter::update_memory() {
+  memory_.merge(granted_);
+  memory_.set_byte_count(get_memory_bytes());
+}
+
+void SessionWriter::detach_writes() {
+  if (!writes_.is_empty())
+    worker_.detached_writes.spawn(hold_until_answered(std::exchange(writes_, {}), std::move(memory_)));
+}
+
+}  // namespace fstore

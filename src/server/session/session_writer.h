@@ -1,0 +1,59 @@
+#pragma once
+
+#include <memory>
+
+#include "admission/memory_reservation.h"
+#include "server/resp/reply_writer.h"
+#include "server/session/pending_writes.h"
+#include "server/session/reply_queue.h"
+#include "server/session/session_context.h"
+#include "server/session/transaction_builder.h"
+
+namespace fstore {
+
+// The open transaction of one session, its writes that await their replies, and the memory of both.
+class SessionWriter {
+ public:
+  SessionWriter(SessionWorker& worker, ClientId client)
+      : worker_(worker), client_(client), memory_(worker.reads.memory) {}
+
+  // Precedes execute_write(). After a failure, wait_for_memory() lets the next call succeed, unless it times out.
+  [[nodiscard]] bool try_reserve_memory(const Command& command, Arguments arguments, MemoryOwner owner);
+  Task<bool> wait_for_memory(MemoryOwner owner, TimePoint arrival_time);
+  // For CommandGroup::kWrite and kTransaction. On failure they write nothing, and the caller rejects the request.
+  Status execute_write(const Command& command, Arguments arguments, ReplyWriter writer);
+  Status execute_transaction_command(const Command& command, ReplyWriter writer);
+
+  [[nodiscard]] bool is_in_transaction() const { return multi_ != nullptr; }
+  // Makes the EXEC of an open transaction fail.
+  void abort_transaction();
+
+  PendingWrites& get_pending_writes() { return writes_; }
+  [[nodiscard]] const PendingWrites& get_pending_writes() const { return writes_; }
+  // Moves the replies of the writes that have finished, and their memory. Returns the highest position in them, or 0.
+  Position move_replies(ReplyQueue& replies);
+  // After the transaction or the pending writes have changed.
+  void update_memory();
+  [[nodiscard]] const MemoryUsage& get_memory_usage() const { return memory_.get_usage(); }
+  // Before the session is destroyed. The node still holds the pending writes, so their memory stays reserved.
+  void detach_writes();
+
+ private:
+  struct Multi {
+    TransactionBuilder builder;
+    bool is_aborted = false;
+  };
+
+  [[nodiscard]] size_t get_memory_bytes() const;
+  void submit_write(TransactionBuilder& builder, std::optional<size_t> command_count);
+
+  SessionWorker& worker_;
+  const ClientId client_;
+  PendingWrites writes_;
+  std::unique_ptr<Multi> multi_;
+  MemoryReservation memory_;
+  size_t required_bytes_ = 0;                        // By the command that waits for memory.
+  MemoryReservation granted_{worker_.reads.memory};  // For that command.
+};
+
+}  // namespace fstore
