@@ -9,6 +9,12 @@ namespace {
 
 bool is_promotable(SimulatedNode& node) { return node.get_options().role != StartupRole::kFollower; }
 
+// A challenge or the store check. Stalling their PUTs like seals would leave many seeds without any primary.
+bool is_store_test(const StoreRequest& request) {
+  const std::optional<CheckpointName> name = parse_checkpoint_key(request.key);
+  return request.key.starts_with(kChallengeKeyPrefix) || (name && name->term == 0);
+}
+
 }  // namespace
 
 FaultInjector::FaultInjector(Cluster& cluster, Workload& workload, const ClusterOptions& options, uint64_t seed)
@@ -302,8 +308,7 @@ Task<> FaultInjector::restart_during_commit(size_t index) {
 // A takeover starts with a PUT of the root by a node that is not the primary.
 void FaultInjector::intercept_request(size_t index, const StoreRequest& request, RequestBehavior& behavior) {
   SimulatedNode& node = cluster_.get_node(index);
-  if (request.priority != Priority::kControl || node.is_primary() || request.key.starts_with(kChallengeKeyPrefix))
-    return;
+  if (request.priority != Priority::kControl || node.is_primary() || is_store_test(request)) return;
   const bool is_put = request.operation == StoreOperation::kPut;
   const bool must_supersede = is_put && request.key != kRootKey && std::exchange(delays_next_seal_, false);
   const bool is_faulted = must_supersede || (is_put && random_.draw_chance(takeover_fault_probability_));
