@@ -61,7 +61,7 @@ def print_result(name: str, **fields: object) -> None:
 def measure_workload(
     cluster: Cluster, name: str, arguments: Sequence[object] = (), handle_second: Callable[[int], object] = id
 ) -> None:
-    """Runs the workload after its warm-up, and prints the figures of the first follower."""
+    """Runs the workload after its warm-up, and prints the metrics of the first follower."""
     options, server = cluster.options, cluster.followers[0]
     cpu_seconds: dict[int, Counter[str]] = {}
     last_second = options.duration_s - 1
@@ -78,7 +78,7 @@ def measure_workload(
     cores = {thread: time_s / last_second for thread, time_s in (cpu_seconds[last_second] - cpu_seconds[0]).items()}
     print_result(
         name,
-        **get_read_figures(report),
+        **get_read_metrics(report),
         hit_rate=1 - follower["reads_store_miss_total"] / follower["reads_total"],
         disk_hits_per_s=round(follower["disk_cache_hits_total"] / seconds),
         disk_written_mib_per_s=round(follower["disk_cache_bytes_written_total"] / MIB / seconds),
@@ -93,7 +93,7 @@ def measure_workload(
     )
 
 
-def get_read_figures(report: Report) -> Report:
+def get_read_metrics(report: Report) -> Report:
     names = ["p50_ms", "p99_ms", "p999_ms", "max_ms", "count", "failed"]
     return {name: report["reads"][name] for name in names} | {"send_delay_p99_ms": report["send_delay"]["p99_ms"]}
 
@@ -200,7 +200,7 @@ def run_large_scenario(cluster: Cluster) -> None:
 
         period = f"{options.warmup_s + options.duration_s // 2}s"
         measure_workload(cluster, "moving-hot-set", ["--hot-set-period", period], start_cached_client)
-        print_result("cached-client", **get_read_figures(cached_reports[0].result()))
+        print_result("cached-client", **get_read_metrics(cached_reports[0].result()))
 
 
 def run_miss_scenario(cluster: Cluster) -> None:

@@ -14,7 +14,7 @@ from itertools import pairwise
 from pathlib import Path
 from typing import NamedTuple
 
-from bench.measure_scale import DEFAULT_BINARY, MIB, NODE_OPTIONS, Figures, open_cluster, run_bench
+from bench.measure_scale import DEFAULT_BINARY, MIB, NODE_OPTIONS, Metrics, open_cluster, run_bench
 from bench.soak import sample_page_store
 
 from harness.cluster import format_options
@@ -45,7 +45,7 @@ SCENARIOS = {
 }
 
 
-def summarize_checkpoints(samples: list[Figures]) -> Figures:
+def summarize_checkpoints(samples: list[Metrics]) -> Metrics:
     durations_s = [
         (after["checkpoint_write_us_total"] - before["checkpoint_write_us_total"]) / count / 1e6
         for before, after in pairwise(samples)
@@ -63,7 +63,7 @@ def summarize_checkpoints(samples: list[Figures]) -> Figures:
     }
 
 
-def run_scenario(options: argparse.Namespace, scenario: Scenario) -> Figures:
+def run_scenario(options: argparse.Namespace, scenario: Scenario) -> Metrics:
     duration_s = options.duration or scenario.duration_s
     with open_cluster(options) as cluster, ThreadPoolExecutor() as pool:
         cluster.start_store("s3")
@@ -83,16 +83,16 @@ def run_scenario(options: argparse.Namespace, scenario: Scenario) -> Figures:
         while time.monotonic() < end_time:
             samples.append(nodes[0].get_info() | sample_page_store(format_address(cluster.store_port)))
             time.sleep(SAMPLE_INTERVAL_S)
-        figures = summarize_checkpoints(samples)
-        figures["follower_read_mib"] = nodes[1].get_info()["store_bytes_read_total"] // MIB
+        metrics = summarize_checkpoints(samples)
+        metrics["follower_read_mib"] = nodes[1].get_info()["store_bytes_read_total"] // MIB
         for name, report in reports.items():
             writes = report.result()["writes"]
-            figures[name] = {
+            metrics[name] = {
                 "written_per_s": round((writes["count"] - writes["failed"]) / duration_s),
                 "failed": writes["failed"],
                 "p99_ms": round(writes["p99_ms"]),
             }
-    return figures
+    return metrics
 
 
 def main() -> None:
@@ -104,8 +104,8 @@ def main() -> None:
     parser.add_argument("--duration", type=int, help="seconds of each load, instead of the scenario's")
     options = parser.parse_args()
     for name in options.scenarios:
-        figures = {"scenario": name} | run_scenario(options, SCENARIOS[name])
-        print(json.dumps(figures, separators=(",", ":")), flush=True)
+        metrics = {"scenario": name} | run_scenario(options, SCENARIOS[name])
+        print(json.dumps(metrics, separators=(",", ":")), flush=True)
 
 
 if __name__ == "__main__":

@@ -15,7 +15,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import NamedTuple
 
-from bench.measure_scale import DEFAULT_BINARY, MIB, NODE_OPTIONS, Figures, open_cluster, run_bench
+from bench.measure_scale import DEFAULT_BINARY, MIB, NODE_OPTIONS, Metrics, open_cluster, run_bench
 
 from harness.client import Client, get_error_code
 from harness.cluster import Node
@@ -72,7 +72,7 @@ def describe_latencies(latencies_s: list[float]) -> list[int]:
     return [len(latencies_s), round(1000 * statistics.median(latencies_s)), round(1000 * max(latencies_s))]
 
 
-def run_scenario(options: argparse.Namespace, scenario: Scenario) -> Figures:
+def run_scenario(options: argparse.Namespace, scenario: Scenario) -> Metrics:
     with open_cluster(options) as cluster, ThreadPoolExecutor(PROBE_COUNT) as pool:
         cluster.start_store("s3")
         primary = cluster.start_primary(memory_cache="512MiB", **NODE_OPTIONS)
@@ -114,8 +114,8 @@ def main() -> None:
     parser.add_argument("--duration", type=int, default=20, help="seconds of each load")
     options = parser.parse_args()
     for name in options.scenarios:
-        figures = {"scenario": name} | run_scenario(options, SCENARIOS[name])
-        print(json.dumps(figures, separators=(",", ":")), flush=True)
+        metrics = {"scenario": name} | run_scenario(options, SCENARIOS[name])
+        print(json.dumps(metrics, separators=(",", ":")), flush=True)
 
 
 if __name__ == "__main__":

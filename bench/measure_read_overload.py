@@ -12,7 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from threading import Event
 
-from bench.measure_scale import DEFAULT_BINARY, Figures, open_cluster, run_bench
+from bench.measure_scale import DEFAULT_BINARY, Metrics, open_cluster, run_bench
 
 from harness.cluster import Node
 
@@ -47,7 +47,7 @@ def measure_load(options: argparse.Namespace, nodes: list[Node], load: dict[str,
         finally:
             stopped.set()
     elapsed_s = last_reply_time.result() - report["measurement_start_boot_ms"] / 1000
-    reads: Figures = report["reads"]
+    reads: Metrics = report["reads"]
     served_rate = round((reads["count"] - reads["failed"]) / elapsed_s)
     answers, failures = reads["time_to_answer"], reads["time_to_failure"]
     return served_rate, (

@@ -39,7 +39,7 @@ SCENARIOS: dict[str, dict[str, object]] = {
     "sessions": {"sessions": 10_000},
 }
 
-Figures = dict[str, Any]
+Metrics = dict[str, Any]
 
 
 def parse_cpus(text: str) -> list[int]:
@@ -52,17 +52,17 @@ def open_cluster(options: argparse.Namespace) -> Iterator[Cluster]:
         yield cluster
 
 
-def run_bench(options: argparse.Namespace, nodes: Sequence[Node], bench_options: dict[str, object]) -> Figures:
+def run_bench(options: argparse.Namespace, nodes: Sequence[Node], bench_options: dict[str, object]) -> Metrics:
     common_options = {"primary": nodes[0].address, "followers": nodes[1].address, "json": True}
     command = [str(options.generator), "bench", *format_options(common_options | bench_options)]
     result = subprocess.run(command, capture_output=True, text=True)
     if result.returncode != 0:
         raise SystemExit(f"{' '.join(command)} failed:\n{result.stderr[-2000:]}\n{result.stdout[-1000:]}")
-    report: Figures = json.loads(result.stdout)
+    report: Metrics = json.loads(result.stdout)
     return report
 
 
-def get_mean_ms(info: Figures, total_us_field: str, count_field: str) -> float:
+def get_mean_ms(info: Metrics, total_us_field: str, count_field: str) -> float:
     return round(float(info.get(total_us_field, 0)) / max(float(info.get(count_field, 0)), 1) / 1000, 2)
 
 
@@ -89,7 +89,7 @@ class ScaleMeasurement:
                 **node_options,
             )
 
-    def run_workload(self, scenario: str) -> Figures:
+    def run_workload(self, scenario: str) -> Metrics:
         bench_options = {
             "data_size": self.options.data_size,
             "duration": f"{self.options.duration}s",
@@ -138,15 +138,15 @@ def measure_idle_memory(options: argparse.Namespace, scenario: str) -> list[floa
     return [round((int(info["process_rss_bytes"]) - int(info["cache_bytes"])) / MIB, 1) for info in infos]
 
 
-def run_scenario(options: argparse.Namespace, scenario: str) -> Figures:
+def run_scenario(options: argparse.Namespace, scenario: str) -> Metrics:
     if scenario.startswith("memory-"):
         return {"memory_mib": measure_idle_memory(options, scenario)}
     with open_cluster(options) as cluster:
         measurement = ScaleMeasurement(cluster, options)
-        figures = measurement.run_workload(scenario)
+        metrics = measurement.run_workload(scenario)
         if scenario.startswith("tables-"):
-            figures["restart_s"] = measurement.time_restarts()
-        return figures
+            metrics["restart_s"] = measurement.time_restarts()
+        return metrics
 
 
 def run_scenarios(options: argparse.Namespace) -> None:
@@ -163,7 +163,7 @@ def plot_table_scenarios(options: argparse.Namespace) -> None:
     from matplotlib.figure import Figure
 
     results = [json.loads(line) for line in options.results.read_text().splitlines()]
-    panels: dict[str, dict[str, Callable[[Figures], Any]]] = {
+    panels: dict[str, dict[str, Callable[[Metrics], Any]]] = {
         "Locked step p99 (µs)": {"follower": lambda run: run["lock_p99_us"]},
         "Prepare, mean (ms)": {"whole phase": lambda run: run["prepare_ms"], "plan only": lambda run: run["plan_ms"]},
         "Read latency (ms)": {"p99": lambda run: run["read_p99_ms"], "p99.9": lambda run: run["read_p999_ms"]},

@@ -32,8 +32,8 @@ STOPPED_PHASE = {"warmup": "1s", "duration": "6s"}
 Report = dict[str, Any]
 
 
-def format_latency(figures: Report) -> str:
-    return f"{figures['p50_ms']:.3f}/{figures['p99_ms']:.3f}/{figures['p999_ms']:.3f}"
+def format_latency(metrics: Report) -> str:
+    return f"{metrics['p50_ms']:.3f}/{metrics['p99_ms']:.3f}/{metrics['p999_ms']:.3f}"
 
 
 class ShopMeasurement:

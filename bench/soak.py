@@ -153,8 +153,8 @@ def check_growth(metric: str, source: str, series: Series) -> bool:
     values = [value for _, value in series]
     middle, last = statistics.median(values[-2 * third : -third]), statistics.median(values[-third:])
     is_level = last - middle <= max(middle * MAX_GROWTH_RATIO, TOLERANCES[metric])
-    figures = f"middle third {middle:.5g}, last third {last:.5g}, maximum {max(values):.5g}"
-    print(f"{'pass' if is_level else 'FAIL'}  {metric} of {source}: {figures}")
+    metrics = f"middle third {middle:.5g}, last third {last:.5g}, maximum {max(values):.5g}"
+    print(f"{'pass' if is_level else 'FAIL'}  {metric} of {source}: {metrics}")
     return is_level
 
 

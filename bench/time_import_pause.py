@@ -12,7 +12,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from bench.measure_scale import DEFAULT_BINARY, NODE_OPTIONS, Figures, open_cluster
+from bench.measure_scale import DEFAULT_BINARY, NODE_OPTIONS, Metrics, open_cluster
 
 from harness.client import LATEST, Argument, Client, get_error_code
 from harness.cluster import Cluster, Node
@@ -33,7 +33,7 @@ def find_longest_wait_s(node: Node, command: list[Argument], stopped: threading.
     return round(longest_wait_s, 2)
 
 
-def time_import(cluster: Cluster, input_path: Path, replaces: bool) -> Figures:
+def time_import(cluster: Cluster, input_path: Path, replaces: bool) -> Metrics:
     primary, follower = cluster.nodes
     stopped = threading.Event()
     with ThreadPoolExecutor() as pool:

@@ -62,7 +62,7 @@ def parse_arguments() -> argparse.Namespace:
     add_option("--latency-seconds", 20.0, "length of an open-loop measurement")
     add_option("--seed", random.randrange(1 << 32), "seed of the data and the requests; random unless set")
     add_option("--base-port", 7600, "first of the consecutive ports that the servers use")
-    add_option("--output", Path("data/peers.json"), "file for the figures of every run")
+    add_option("--output", Path("data/peers.json"), "file for the metrics of every run")
     parser.add_argument(
         "--sample-checks",
         action="store_true",
@@ -130,7 +130,7 @@ def load_system(system: System, results: Results) -> None:
 
 
 def run_comparison(arguments: argparse.Namespace, exit_stack: ExitStack, results: Results) -> None:
-    """Updates `results` and the output file as it goes, so that an interrupted comparison keeps its figures."""
+    """Updates `results` and the output file as it goes, so that an interrupted comparison keeps its metrics."""
     data_directory = Path(exit_stack.enter_context(tempfile.TemporaryDirectory(prefix="fstore-peers-")))
     data_directory.chmod(0o711)  # PostgreSQL may run as another user.
     settings = Settings(
@@ -164,8 +164,8 @@ def run_comparison(arguments: argparse.Namespace, exit_stack: ExitStack, results
         wait_for_idle_replicas(settings.cpus)
         with record_failure(system, results):
             for index, scenario in enumerate(scenarios):
-                if figures := system.measure(scenario, seed=arguments.seed + 1 + round_index * len(scenarios) + index):
-                    results.runs.setdefault(system.name, {}).setdefault(scenario.name, []).append(figures)
+                if metrics := system.measure(scenario, seed=arguments.seed + 1 + round_index * len(scenarios) + index):
+                    results.runs.setdefault(system.name, {}).setdefault(scenario.name, []).append(metrics)
         arguments.output.write_text(json.dumps(document | asdict(results), default=str) + "\n")
 
 

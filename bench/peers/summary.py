@@ -3,12 +3,12 @@
 from dataclasses import dataclass, field
 from statistics import median
 
-from .system import SCENARIOS, Figures
+from .system import SCENARIOS, Metrics
 
 
 @dataclass
 class Results:
-    runs: dict[str, dict[str, list[Figures]]] = field(default_factory=dict)  # By system and scenario.
+    runs: dict[str, dict[str, list[Metrics]]] = field(default_factory=dict)  # By system and scenario.
     errors: dict[str, str] = field(default_factory=dict)  # By system.
 
 
@@ -25,18 +25,18 @@ def format_table(rows: list[list[str]]) -> list[str]:
     return [" ".join(map(str.ljust, row, widths)).rstrip() for row in rows] if len(rows) > 1 else []
 
 
-def format_throughput(runs: list[Figures]) -> str:
+def format_throughput(runs: list[Metrics]) -> str:
     if not runs:
         return "-"
     rates = [run["reads"]["answered_per_second"] / 1000 for run in runs]
     return f"{format_range(rates)} {median(run['busy_percent']['replica'] for run in runs):.0f}%"
 
 
-def format_latencies(name: str, runs: list[Figures], group: str) -> list[str]:
+def format_latencies(name: str, runs: list[Metrics], group: str) -> list[str]:
     return [name, *(format_range([run[group][key] for run in runs]) for key in ("p50_ms", "p99_ms", "p999_ms"))]
 
 
-def list_warnings(name: str, runs: list[Figures]) -> list[str]:
+def list_warnings(name: str, runs: list[Metrics]) -> list[str]:
     counts = {
         "failed reads": sum(run["reads"].get("failed", 0) for run in runs),
         "failed writes": sum(

@@ -22,7 +22,7 @@ HOST = "127.0.0.1"
 SAMPLE_INTERVAL_S = 0.1
 LATENCY_READER_COUNT = 4
 
-Figures = dict[str, Any]
+Metrics = dict[str, Any]
 
 
 @dataclass(frozen=True)
@@ -79,7 +79,7 @@ class System(ABC):
         """Starts the servers and loads the data."""
 
     @abstractmethod
-    def measure(self, scenario: Scenario, seed: int) -> Figures | None:
+    def measure(self, scenario: Scenario, seed: int) -> Metrics | None:
         """Returns None if `scenario` does not apply to this system."""
 
     def start_process(self, role: str, arguments: Sequence[object], cpus: Sequence[int], **options: Any) -> Process:
@@ -132,7 +132,7 @@ class NetworkSystem(System):
         load_options = ["--duration", "1ms", "--warmup", "0", "--read-rate", 0, "--write-timeout", "2m"]
         self.run_generator(4, ["--seed", self.settings.seed, *load_options])
 
-    def measure(self, scenario: Scenario, seed: int) -> Figures:
+    def measure(self, scenario: Scenario, seed: int) -> Metrics:
         settings = self.settings
         options: list[object] = ["--seed", seed, "--skip-load", "--warmup", f"{self.warmup_seconds}s"]
         reader_cpus = settings.cpus.readers
@@ -145,7 +145,7 @@ class NetworkSystem(System):
             reader_cpus = reader_cpus[:LATENCY_READER_COUNT]
         return self.run_generator(scenario.core_count, [*options, "--reader-cpus", format_cpus(reader_cpus)])
 
-    def run_generator(self, core_count: int, options: Sequence[object]) -> Figures:
+    def run_generator(self, core_count: int, options: Sequence[object]) -> Metrics:
         settings = self.settings
         command = [
             *(PROGRAM_DIRECTORY / "fstore", "bench", "--json", "--no-progress", "--skip-verification"),
@@ -169,9 +169,9 @@ class NetworkSystem(System):
         self.wait_for_replicas()
 
         report = json.loads(report_path.read_text())
-        figures = {name: report[name] for name in ("reads", "writes", "schema_changes", "send_delay", "checker_stalls")}
-        figures["replica_catch_up_seconds"] = round(time.monotonic() - end_time, 2)
-        figures["replica_info"] = report["nodes"][1]["info"]
+        metrics = {name: report[name] for name in ("reads", "writes", "schema_changes", "send_delay", "checker_stalls")}
+        metrics["replica_catch_up_seconds"] = round(time.monotonic() - end_time, 2)
+        metrics["replica_info"] = report["nodes"][1]["info"]
         start_time_s = report["measurement_start_boot_ms"] / 1000
         samples = [sample for sample in samples if 0 <= sample.boot_time_s - start_time_s <= report["seconds"]]
         if len(samples) >= 2:
@@ -181,10 +181,10 @@ class NetworkSystem(System):
                 "readers": settings.cpus.readers,
                 "checkers": settings.cpus.checkers,
             }
-            figures["busy_percent"] = {
+            metrics["busy_percent"] = {
                 name: compute_busy_percent(samples[0], samples[-1], cpus) for name, cpus in cpu_groups.items()
             }
-        return figures
+        return metrics
 
 
 def parse_binary(text: str) -> tuple[str, Path]:

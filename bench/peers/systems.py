@@ -18,7 +18,7 @@ from .system import (
     HOST,
     PROGRAM_DIRECTORY,
     PROJECT_DIRECTORY,
-    Figures,
+    Metrics,
     NetworkSystem,
     Scenario,
     Server,
@@ -235,10 +235,10 @@ class Rocksdb(System):
             self._start_role("secondary", ["--secondary-cpus", format_cpus(cpus)], cpus),
         ]
 
-    def measure(self, scenario: Scenario, seed: int) -> Figures | None:
+    def measure(self, scenario: Scenario, seed: int) -> Metrics | None:
         if scenario.pipeline_depth > 0:
             return None
         for process in self._processes:
             print(round(self.settings.latency_seconds * 1000), file=process.popen.stdin, flush=True)
-        writes, figures = (json.loads(self._read_line(process)) for process in self._processes)
-        return {"writes": writes, **figures}
+        writes, metrics = (json.loads(self._read_line(process)) for process in self._processes)
+        return {"writes": writes, **metrics}

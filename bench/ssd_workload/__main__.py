@@ -15,12 +15,12 @@ from dataclasses import asdict, dataclass, field
 from pathlib import Path
 
 from bench.peers.machine import MeasurementError, print_progress
-from bench.peers.system import Figures, run_command
+from bench.peers.system import Metrics, run_command
 
 from .arguments import parse_arguments
 from .scenarios import Phases, run_comparison, run_restart, run_steady_state
 from .settings import CpuLayout, Options, Settings, divide_cpus
-from .summary import format_figures, format_summary
+from .summary import format_metrics, format_summary
 from .systems import Fstore, Kvrocks, NullServer, System
 
 APPENDED_MIB_PER_S = 3
@@ -33,7 +33,7 @@ class Results:
     cpus: CpuLayout
     kernel: str = platform.release()
     server_options: dict[str, Options] = field(default_factory=dict)
-    runs: list[Figures] = field(default_factory=list)
+    runs: list[Metrics] = field(default_factory=list)
     errors: list[str] = field(default_factory=list)
 
     def record_error(self, message: str) -> None:
@@ -110,12 +110,12 @@ def run_round(arguments: argparse.Namespace, system: System, round_number: int, 
     results.server_options[f"{system.name} {value_format}"] = system.get_server_options()
     try:
         with system.run_servers():
-            for phase, figures in run_scenario(arguments, system):
+            for phase, metrics in run_scenario(arguments, system):
                 run = {"system": system.name, "value_format": value_format, "round": round_number, "phase": phase}
-                results.runs.append(run | figures)
-                print(format_figures(f"{label} {phase}", figures), flush=True)
-                if not figures["passed"]:
-                    results.record_error(f"{label} {phase} failed a check; see {figures['report_path']}")
+                results.runs.append(run | metrics)
+                print(format_metrics(f"{label} {phase}", metrics), flush=True)
+                if not metrics["passed"]:
+                    results.record_error(f"{label} {phase} failed a check; see {metrics['report_path']}")
                 results.write_file(arguments.output_directory)
     except (MeasurementError, OSError, subprocess.CalledProcessError) as error:
         results.record_error(f"{label}: {error} {getattr(error, 'stderr', '')}")

@@ -5,7 +5,7 @@ import signal
 import time
 from collections import Counter
 
-from bench.peers.system import Figures
+from bench.peers.system import Metrics
 
 from .systems import Fstore
 from .workload import describe_checks, describe_files, describe_requests, run_generator
@@ -22,7 +22,7 @@ def get_boot_time_s() -> float:
     return time.clock_gettime(time.CLOCK_BOOTTIME)
 
 
-def count_failures_after_listening(intervals: list[Figures], listen_seconds: float) -> Counter[str]:
+def count_failures_after_listening(intervals: list[Metrics], listen_seconds: float) -> Counter[str]:
     """`intervals` are the seconds from the start. Lost connections count once every session could have reconnected."""
     counts: Counter[str] = Counter()
     for index, interval in enumerate(intervals):
@@ -32,13 +32,13 @@ def count_failures_after_listening(intervals: list[Figures], listen_seconds: flo
     return counts
 
 
-def measure_restart(system: Fstore, stop_signal: signal.Signals, keeps_disk: bool) -> Figures:
-    intervals: list[Figures] = []
+def measure_restart(system: Fstore, stop_signal: signal.Signals, keeps_disk: bool) -> Metrics:
+    intervals: list[Metrics] = []
     start_second = 0
     listen_seconds = 0.0
     old_files_directory = system.directory / "old-files"
 
-    def handle_interval(interval: Figures) -> None:
+    def handle_interval(interval: Metrics) -> None:
         nonlocal start_second, listen_seconds
         intervals.append(interval)
         if interval["second"] != STOP_SECOND:

@@ -1,15 +1,15 @@
-"""What is measured of one system while its servers run. Each scenario yields the names and figures of its phases."""
+"""What is measured of one system while its servers run. Each scenario yields the names and metrics of its phases."""
 
 import signal
 from collections.abc import Iterator, Sequence
 
 from bench.peers.machine import MeasurementError
-from bench.peers.system import Figures
+from bench.peers.system import Metrics
 
 from .kernel_cache import count_allocated_bytes
 from .restart import measure_restart
 from .settings import MIB, Options
-from .summary import format_figures
+from .summary import format_metrics
 from .systems import Fstore, System
 from .workload import divide, measure_workload
 
@@ -25,7 +25,7 @@ PHASES: dict[str, Options] = {
 }
 DEFAULT_PHASES = ["shop", "gets", "saturated"]
 
-Phases = Iterator[tuple[str, Figures]]
+Phases = Iterator[tuple[str, Metrics]]
 
 
 def require_fstore(system: System) -> Fstore:
@@ -44,15 +44,15 @@ def run_steady_state(system: System, interval_seconds: int) -> Phases:
     fstore = require_fstore(system)
     intervals = []
 
-    def record_interval(figures: Figures) -> None:
-        intervals.append(figures)
-        print(format_figures(f"{system.name} {figures['second']} s", figures), flush=True)
+    def record_interval(metrics: Metrics) -> None:
+        intervals.append(metrics)
+        print(format_metrics(f"{system.name} {metrics['second']} s", metrics), flush=True)
 
-    figures = measure_workload(system, {"report-interval": interval_seconds}, record_interval)
+    metrics = measure_workload(system, {"report-interval": interval_seconds}, record_interval)
     store = fstore.inspect_store()
     yield (
         "steady",
-        figures
+        metrics
         | {
             "worst_interval_p99_ms": max((interval["p99_ms"] for interval in intervals), default=None),
             "live_mib": store["live_bytes"] / MIB,

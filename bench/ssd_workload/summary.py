@@ -1,11 +1,11 @@
-"""Formats the figures of runs as text."""
+"""Formats the metrics of runs as text."""
 
 from collections import defaultdict
 from collections.abc import Sequence
 
-from bench.peers.system import Figures
+from bench.peers.system import Metrics
 
-# The figures that are printed. The output file has all.
+# The metrics that are printed. The output file has all.
 FIELDS = [
     *("reads_per_s", "p50_ms", "p99_ms", "p999_ms", "adoption_p99_ms", "worst_interval_p99_ms", "send_delay_p99_ms"),
     *("failed_reads", "writes_per_s", "failed_writes", "store_read_percent", "coverage_percent"),
@@ -46,17 +46,17 @@ def format_value(value: object) -> str:
     return str(value)
 
 
-def format_figures(label: str, figures: Figures) -> str:
-    values = [f"{name}={format_value(figures[name])}" for name in FIELDS if figures.get(name) is not None]
+def format_metrics(label: str, metrics: Metrics) -> str:
+    values = [f"{name}={format_value(metrics[name])}" for name in FIELDS if metrics.get(name) is not None]
     return f"{label}: {' '.join(values)}"
 
 
-def format_range(runs: Sequence[Figures], field: str) -> str:
+def format_range(runs: Sequence[Metrics], field: str) -> str:
     values = sorted(run[field] for run in runs if run.get(field) is not None)
     return "-".join(dict.fromkeys(map(format_value, values[:1] + values[-1:])))
 
 
-def format_summary(runs: Sequence[Figures]) -> str:
+def format_summary(runs: Sequence[Metrics]) -> str:
     """Returns a Markdown table of the lowest and the highest value over the rounds."""
     groups = defaultdict(list)
     for run in runs:

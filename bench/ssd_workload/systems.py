@@ -13,7 +13,7 @@ from pathlib import Path
 from typing import Any
 
 from bench.peers.machine import MeasurementError, Process, format_cpus, print_progress
-from bench.peers.system import HOST, Figures, Server, run_command
+from bench.peers.system import HOST, Metrics, Server, run_command
 from bench.peers.systems import fetch_info, send_commands
 
 from .kernel_cache import evict_continually, evict_files
@@ -196,7 +196,7 @@ class Fstore(System):
     def get_target_options(self) -> Options:
         return {"store": self._store_url, "primary": self._primary.address, "followers": self.server.address}
 
-    def inspect_store(self) -> Figures:
+    def inspect_store(self) -> Metrics:
         return dict(json.loads(run_command(self.binary, "inspect", "--json", "--store", self._store_url)))
 
 
@@ -210,7 +210,7 @@ class Kvrocks(System):
     def get_server_options(self) -> Options:
         is_json = self.settings.value_format == "json"
         options: Options = {
-            "workers": 16,  # A read blocks its worker, so this is the device's queue depth.
+            "workers": 32,  # A read blocks its worker, so this is the device's queue depth.
             "rocksdb.block_cache_size": self.settings.memory_mib,
             "rocksdb.block_cache_type": "hcc",
             "rocksdb.block_size": 4096,

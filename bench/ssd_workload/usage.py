@@ -9,7 +9,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from bench.peers.machine import CpuSample, compute_busy_percent, sample_cpus
-from bench.peers.system import Figures
+from bench.peers.system import Metrics
 
 from .settings import MIB
 
@@ -46,7 +46,7 @@ def sample_usage(process_id: int) -> UsageSample:
     )
 
 
-def compute_usage(first: UsageSample, last: UsageSample, cpus: Sequence[int]) -> Figures:
+def compute_usage(first: UsageSample, last: UsageSample, cpus: Sequence[int]) -> Metrics:
     seconds = last.cpus.boot_time_s - first.cpus.boot_time_s
     cores = {name: (total - first.thread_seconds.get(name, 0)) / seconds for name, total in last.thread_seconds.items()}
     return {

@@ -1,4 +1,4 @@
-"""One run of the generator against a system, and the figures that follow from it."""
+"""One run of the generator against a system, and the metrics that follow from it."""
 
 import json
 import random
@@ -7,7 +7,7 @@ import time
 from collections.abc import Callable, Iterator
 
 from bench.peers.machine import Process, format_cpus
-from bench.peers.system import Figures
+from bench.peers.system import Metrics
 
 from .kernel_cache import EVICTION_INTERVAL_S, count_allocated_bytes, count_resident_bytes
 from .settings import MIB, Options
@@ -32,8 +32,8 @@ def follow_log(process: Process) -> Iterator[str]:
 
 
 def run_generator(
-    system: System, options: Options, handle_second: Callable[[int], None], handle_interval: Callable[[Figures], None]
-) -> Figures:
+    system: System, options: Options, handle_second: Callable[[int], None], handle_interval: Callable[[Metrics], None]
+) -> Metrics:
     """Returns the generator's report, in which `passed` is false after a wrong answer."""
     settings = system.settings
     defaults: Options = {
@@ -64,10 +64,10 @@ def divide(dividend: float | None, divisor: float | None) -> float | None:
     return dividend / divisor if dividend is not None and divisor else None
 
 
-def describe_requests(report: Figures) -> Figures:
+def describe_requests(report: Metrics) -> Metrics:
     """`report` is the generator's final report, or one of its intervals."""
     reads, near_adoption, writes = report["reads"], report["reads_near_adoption"], report["writes"]
-    figures = {
+    metrics = {
         "reads_per_s": reads["answered_per_second"],
         **{name: reads[name] for name in ("p50_ms", "p99_ms", "p999_ms", "max_ms", "outcomes")},
         "failed_reads": reads["failed"],
@@ -77,11 +77,11 @@ def describe_requests(report: Figures) -> Figures:
     }
     primary, follower = (node["info"] for node in report["nodes"])
     if not follower:
-        return figures
+        return metrics
     log_bytes = follower["log_bytes_total"] if writes["count"] else None
     # Older versions count only the pages, not the reads that waited for them.
     disk_read_count = follower.get("reads_disk_total", follower.get("disk_cache_hits_total"))
-    return figures | {
+    return metrics | {
         "store_read_percent": divide(100 * follower["reads_store_miss_total"], follower["reads_total"]),
         "coverage_percent": follower.get("cache_coverage_percent"),
         "disk_reads_per_s": divide(disk_read_count, report["seconds"]),
@@ -92,18 +92,18 @@ def describe_requests(report: Figures) -> Figures:
     }
 
 
-def describe_interval(system: System, report: Figures, first: UsageSample, last: UsageSample) -> Figures:
-    figures = describe_requests(report) | compute_usage(first, last, system.settings.cpus.server)
-    read_kib_per_s = figures["device_read_mib_per_s"] * 1024
-    return figures | {
-        "reads_per_core_s": divide(figures["reads_per_s"], figures["cores"]),
-        "device_kib_per_read": divide(read_kib_per_s, figures["reads_per_s"]),
-        "device_kib_per_disk_read": divide(read_kib_per_s, figures.get("disk_reads_per_s")),
-        "device_written_per_log_byte": divide(figures["device_written_mib_per_s"], figures.get("log_mib_per_s")),
+def describe_interval(system: System, report: Metrics, first: UsageSample, last: UsageSample) -> Metrics:
+    metrics = describe_requests(report) | compute_usage(first, last, system.settings.cpus.server)
+    read_kib_per_s = metrics["device_read_mib_per_s"] * 1024
+    return metrics | {
+        "reads_per_core_s": divide(metrics["reads_per_s"], metrics["cores"]),
+        "device_kib_per_read": divide(read_kib_per_s, metrics["reads_per_s"]),
+        "device_kib_per_disk_read": divide(read_kib_per_s, metrics.get("disk_reads_per_s")),
+        "device_written_per_log_byte": divide(metrics["device_written_mib_per_s"], metrics.get("log_mib_per_s")),
     }
 
 
-def describe_files(system: System) -> Figures:
+def describe_files(system: System) -> Metrics:
     allocated_bytes = count_allocated_bytes(system.files_directory)
     return {
         "files_mib": allocated_bytes / MIB,
@@ -114,32 +114,32 @@ def describe_files(system: System) -> Figures:
     }
 
 
-def describe_checks(report: Figures) -> Figures:
+def describe_checks(report: Metrics) -> Metrics:
     return {name: report[name] for name in ("passed", "report_path", "checker_stalls")} | {
         "send_delay_p99_ms": report["send_delay"]["p99_ms"]
     }
 
 
 def measure_workload(
-    system: System, options: Options, handle_interval: Callable[[Figures], None] = lambda _: None
-) -> Figures:
-    """Returns the figures of the whole measurement, and passes on those of each --report-interval in `options`."""
+    system: System, options: Options, handle_interval: Callable[[Metrics], None] = lambda _: None
+) -> Metrics:
+    """Returns the metrics of the whole measurement, and passes on those of each --report-interval in `options`."""
     # The generator reports a second shortly after its end, so the load has stopped before it reports the last one.
     last_second = system.settings.seconds - 1
     samples: dict[int, UsageSample] = {}
-    file_figures: Figures = {}
+    file_metrics: Metrics = {}
 
     def sample_server(second: int) -> None:
         if (exit_code := system.server.process.popen.poll()) is not None:
             raise system.server.process.create_error(f"exited with {exit_code}")
         samples[second] = sample_usage(system.server.process.popen.pid)
         if second == last_second:
-            file_figures.update(describe_files(system))
+            file_metrics.update(describe_files(system))
 
-    def finish_interval(report: Figures) -> None:
+    def finish_interval(report: Metrics) -> None:
         second = report["second"]
         first, last = samples[second - round(report["seconds"])], samples[second]
         handle_interval({"second": second} | describe_interval(system, report, first, last) | describe_files(system))
 
     report = run_generator(system, options, sample_server, finish_interval)
-    return describe_interval(system, report, samples[0], samples[last_second]) | file_figures | describe_checks(report)
+    return describe_interval(system, report, samples[0], samples[last_second]) | file_metrics | describe_checks(report)

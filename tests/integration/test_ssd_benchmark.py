@@ -5,7 +5,7 @@ import os
 
 import pytest
 
-from harness.client import Client
+from harness.client import Client, encode_command
 from harness.ports import format_address, is_listening
 from harness.process import Process, run_program
 from harness.waiting import wait_until
@@ -70,6 +70,7 @@ def test_benchmark_does_not_use_a_running_cluster(cluster, pytestconfig):
     assert (result.returncode, f"cannot listen on port {store.port}" in result.stderr) == (1, True), result.stderr
 
 
+@pytest.mark.sanitizer
 def test_null_server_reads_a_block_for_each_lookup_and_keeps_the_order_of_replies(cluster):
     path, port = cluster.directory / "blocks", cluster.reserve_ports()
     path.write_bytes(os.urandom(16 * BLOCK_SIZE))
@@ -83,6 +84,13 @@ def test_null_server_reads_a_block_for_each_lookup_and_keeps_the_order_of_replie
         replies = client.call_pipelined([["ROW.MGET"], ["PING"], ["ROW.SCAN"], ["ROW.GET"]] * 100)
     assert [len(reply[2]) if isinstance(reply, list) else reply for reply in replies] == [10, "OK", 40, 550] * 100
     assert server.get_device_read_bytes() - first_byte_count >= 1300 * BLOCK_SIZE
+
+    # Connections close with reads in flight, and each new one makes the server free the closed ones.
+    for _ in range(10):
+        with Client(port) as client:
+            client.socket.sendall(encode_command(["ROW.MGET"]) * 1000)
+            client.receive()
+    assert server.stop() == 0
 
 
 @pytest.mark.parametrize(("content", "message"), [(None, "No such file"), (b"short", "smaller than one read")])

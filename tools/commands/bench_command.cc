@@ -77,7 +77,7 @@ void add_run_options(CLI::App& command, bench::Options& options) {
   command.add_flag("!--no-progress", options.shows_progress, "Do not print a line each second");
   command
       .add_option("--report-interval", options.report_interval_seconds,
-                  "Print the figures of every so many seconds to stderr, as a line of JSON")
+                  "Print the metrics of every so many seconds to stderr, as a line of JSON")
       ->type_name("SECONDS");
   add_number_option(command, "--check-stride", options.check_stride,
                     "Check one session in this many, and only the shape of the others' replies", 1, 1000);

@@ -31,7 +31,7 @@ const std::vector<std::string_view>& get_vocabulary(std::string_view name) {
     for (const absl::string_view entry : absl::StrSplit(text, ',')) entries.emplace_back(entry.data(), entry.size());
     return entries;
   };
-  static const std::map<std::string_view, std::vector<std::string_view>> vocabularies = {
+  static const std::map<std::string_view, std::vector<std::string_view>> kVocabularies = {
       {"x", split("0,1,2,3,4,5,6,7,8,9,a,b,c,d,e,f")},
       {"d", split("0,1,2,3,4,5,6,7,8,9")},
       {"n", split("1,2,3,4,5,6,7,8,9")},
@@ -55,7 +55,7 @@ const std::vector<std::string_view>& get_vocabulary(std::string_view name) {
       {"phrase", split("Please leave at the front door. ,Gift wrap requested. ,Call before delivery. ,"
                        "Ships within two business days. ,Machine wash cold. ,Returning customer. ,"
                        "Limited edition. ,Discount applied at checkout. ")}};
-  return vocabularies.at(name);
+  return kVocabularies.at(name);
 }
 
 Pattern parse_pattern(std::string_view text) {
@@ -83,7 +83,7 @@ const RowKind& get_row_kind(history::TableNumber table) {
   constexpr std::string_view kId =
       R"({"id":"<x><x><x><x><x><x><x><x><x><x><x><x><x><x><x><x><x><x><x><x><x><x><x><x>")";
   constexpr std::string_view kTime = R"(,"created_at":"2026-0<n>-1<d>T1<d>:<s><d>:<s><d>Z")";
-  static const std::array<RowKind, 3> kinds = {
+  static const std::array<RowKind, 3> kRowKinds = {
       parse_row_kind({kId, R"(,"customer_id":<n><d><d><d><d><d><d>)", kTime, R"(,"financial_status":"<payment>")",
                       R"(,"fulfillment_status":"<delivery>")", R"(,"currency":"<currency>")",
                       R"(,"total_price":"<n><d><d>.<d><d>")", R"(,"cancelled_at":null)"},
@@ -105,7 +105,7 @@ const RowKind& get_row_kind(history::TableNumber table) {
                      R"({"id":<n><d><d><d><d><d><d><d><d><d>,)"
                      R"("address1":"<n><d><d> <street>","address2":null,"city":"<city>","zip":"<d><d><d><d><d>",)"
                      R"("country_code":"<country>","default":<flag>})")};
-  return kinds.at(table % kinds.size());
+  return kRowKinds.at(table % kRowKinds.size());
 }
 
 // Returns false, and appends nothing, if `output` would exceed `max_size`.
@@ -132,7 +132,7 @@ void generate_json_row(history::TableNumber table, size_t size, Random& random, 
   FSTORE_CHECK(size >= kMinJsonRowSize);
   constexpr std::string_view kNoteStart = R"(,"note":")";
   constexpr std::string_view kNoteEnd = R"("})";
-  static const Pattern phrase = parse_pattern("<phrase>");
+  static const Pattern kPhrase = parse_pattern("<phrase>");
   const RowKind& kind = get_row_kind(table);
   const size_t note_end_offset = size - history::ValueStamp::kSize - kNoteEnd.size();
   const size_t max_size = note_end_offset - kNoteStart.size();
@@ -147,7 +147,7 @@ void generate_json_row(history::TableNumber table, size_t size, Random& random, 
     output.push_back(']');
   }
   output.append(kNoteStart);
-  while (output.size() < note_end_offset) append_pattern(phrase, SIZE_MAX, random, output);
+  while (output.size() < note_end_offset) append_pattern(kPhrase, SIZE_MAX, random, output);
   output.resize(note_end_offset);
   output.append(kNoteEnd);
   output.resize(size, ' ');

@@ -102,6 +102,13 @@ class NullChannel final : public Channel {
   std::deque<HeldReply> held_replies_;
 };
 
+// Submitting first keeps the device busy while replies are sent. The second call uses the slots that became free.
+Status process_reads(RandomReader& reader) {
+  FSTORE_RETURN_IF_ERROR(reader.submit_reads());
+  FSTORE_RETURN_IF_ERROR(reader.reap_reads(NullChannel::complete_read));
+  return reader.submit_reads();
+}
+
 class NullLoop {
  public:
   explicit NullLoop(const NullServerOptions& options) : state_{options} {}
@@ -132,7 +139,7 @@ class NullLoop {
       while (BootClock::now() < deadline) {
         busy_poller.wait_for_events(
             [&](bool may_block) { return state_.poller.poll_channels(may_block ? deadline : TimePoint()); });
-        if (state_.reader) FSTORE_RETURN_IF_ERROR(process_reads());
+        if (state_.reader) FSTORE_RETURN_IF_ERROR(process_reads(*state_.reader));
       }
       attach_accepted_sockets();
     }
@@ -140,13 +147,6 @@ class NullLoop {
   }
 
  private:
-  // Submitting first keeps the device busy while replies are sent. The second call uses the slots that became free.
-  Status process_reads() {
-    FSTORE_RETURN_IF_ERROR(state_.reader->submit_reads());
-    FSTORE_RETURN_IF_ERROR(state_.reader->reap_reads(NullChannel::complete_read));
-    return state_.reader->submit_reads();
-  }
-
   void attach_accepted_sockets() {
     const MutexLock lock(mutex_);
     if (accepted_sockets_.empty()) return;
