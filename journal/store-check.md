@@ -62,3 +62,18 @@ before it waits for the check, or a full store would never make room for it.
 | Reading the root before a takeover | Logged at level info | Reported |
 | Saving the hot set | Silent | Logged. It is only a hint, so it does not set `store_failing`. |
 | Log writer, checkpoints, merges, collection, adoption, imports and exports | Reported | Unchanged |
+
+## Cost
+
+From listening to being the primary, for a restarted `fstore primary` on the page store's `s3` profile, five alternating
+runs on a loaded machine: 266 to 454 ms (median 319) in 0.1.0, and 542 to 757 ms (median 642) with the check. A
+promotable follower's takeover makes no request for it.
+
+A follower of 0.1.0 that waited on the empty prefix survived the creation, its `inspect --verify` passed with eight
+objects of the check left behind, and it deleted them after it had taken over.
+
+## Store errors in replies
+
+A store error names the endpoint, the bucket and an object, and a checksum error names a pack. Removing those from the text
+afterwards would miss each new message, so the error travels beside the reason: a read's reply appends it for users with
+the `monitor` right, and a write's reply never has it. The primary reports it in the log and in `INFO` instead.

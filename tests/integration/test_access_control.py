@@ -9,6 +9,7 @@ from harness.cluster import Cluster, format_options
 from harness.ports import LOOPBACK
 from harness.process import SECRET_KEY, run_program
 from harness.security import DEFAULT_USERS, SecureCluster, format_user_line, get_password, wait_for_log
+from harness.store import BUCKET
 from harness.waiting import wait_until
 
 pytestmark = pytest.mark.sanitizer
@@ -319,3 +320,38 @@ def test_node_does_not_start_with_unusable_security_options(secure, options, cau
     assert result.returncode != 0
     assert cause in result.stderr
     assert "misplaced-password" not in result.stderr
+
+
+def assert_no_store_details(secure, reply):
+    for detail in (str(secure.cluster.store_port), BUCKET, "packs/", "/root"):
+        assert detail not in reply.text
+
+
+@pytest.mark.page_store
+@pytest.mark.parametrize("fault", [{"fault": "status", "status": 404, "code": "NoSuchKey"}, {"fault": "corrupt_body"}])
+def test_unavailable_names_the_store_only_with_the_monitor_right(secure, fault):
+    primary = secure.start_primary()
+    admin = secure.connect(primary.port, "admin")
+    admin.write("TABLE.CREATE", OWN)
+    secure.wait_for_info(primary, checkpoint_position=admin.write("ROW.PUT", OWN, "key", "value"))
+    secure.cluster.page_store.set_faults(fault | {"methods": ["GET"], "key_contains": "/packs/"})
+    primary.restart()
+    secure.wait_for_info(primary, state="serving", role="primary")
+
+    client, admin = (secure.connect(primary.port, user) for user in ("shop1", "admin"))
+    write = ["ROW.CAS", OWN, "key", "ABSENT", "DEL"]
+    for command in (write, ["ROW.GET", OWN, "key"], ["ROW.SCAN", OWN], ["ROW.MGET", 1, OWN, "key"]):
+        assert_no_store_details(secure, client.expect_error("UNAVAILABLE", *command))
+    assert "packs/" in admin.expect_error("UNAVAILABLE", "ROW.GET", OWN, "key").text
+    assert "packs/" in admin.get_info()["last_store_error"]
+
+
+@pytest.mark.parametrize("command", ["primary", "follower"])
+def test_loading_names_the_store_only_with_the_monitor_right(secure, command):
+    node = secure.spawn_node(command)  # The store is not running.
+    secure.wait_for_info(node, store_failing=1)
+    client, admin = (secure.connect(node.port, user) for user in ("shop1", "admin"))
+    read = ["ROW.GET", OWN, "key", "WAIT", 0]
+    for request in (["ROW.PUT", OWN, "key", "value"], read):
+        assert_no_store_details(secure, client.expect_error("LOADING", *request))
+    assert str(secure.cluster.store_port) in admin.expect_error("LOADING", *read).text
