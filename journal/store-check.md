@@ -61,6 +61,7 @@ before it waits for the check, or a full store would never make room for it.
 | Reading the log | A 412 to a GET was taken for "wait for a restart" | Only a PUT can fail a precondition |
 | Reading the root before a takeover | Logged at level info | Reported |
 | Saving the hot set | Silent | Logged. It is only a hint, so it does not set `store_failing`. |
+| Renewing the lease of an import or export | Logged at level debug | A warning at the first of consecutive failures |
 | Log writer, checkpoints, merges, collection, adoption, imports and exports | Reported | Unchanged |
 
 ## Cost

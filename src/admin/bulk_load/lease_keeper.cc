@@ -84,10 +84,12 @@ void LeaseKeeper::renew_until_stopped(const std::stop_token& stop_token, Duratio
   MutexLock lock(mutex);
   std::condition_variable_any stopped;
   Duration delay = interval;
+  bool is_failing = false;
   while (!has_ended_ && !stopped.wait_for(lock, stop_token, delay, [&] { return stop_token.stop_requested(); })) {
     const Result<LeaseStatus> status =
         database_.call_primary_once(encode_renewal(kind_, id_, max_held_pack_), 1).and_then(decode_first_reply);
-    if (!status) spdlog::debug("renewing lease {}: {}", id_, status.error().message);
+    if (!status && !is_failing) spdlog::warn("renewing lease {}: {}; retrying", id_, status.error().message);
+    is_failing = !status;
     has_ended_ = status && status->state != LeaseState::kOpen;
     delay = status ? interval : std::min(interval, kRenewalRetryDelay);
   }
