@@ -98,8 +98,10 @@ Task<> LogSubscriber::verify_primary(Stream& stream) {
   replica_.freshness.request_proof(get_current_time());
 }
 
-Task<> LogSubscriber::compare_root(Stream& stream, Root root) {
-  if (!co_await verifier_.compare_root(std::move(root))) reject_primary(stream);
+Task<> LogSubscriber::compare_roots(Stream& stream) {
+  while (std::optional<Root> root = std::exchange(stream.uncompared_root, std::nullopt)) {
+    if (!co_await verifier_.compare_root(std::move(*root))) co_return reject_primary(stream);
+  }
 }
 
 void LogSubscriber::reject_primary(Stream& stream) {
@@ -123,7 +125,9 @@ Status LogSubscriber::handle_bytes(Stream& stream, const SharedBytes& bytes) {
 
 void LogSubscriber::handle_root(Stream& stream, const Root& root) {
   if (stream.is_verified) return replica_.roots.observe_root(root);
-  if (stream.verification.get_task_count() == 0) stream.verification.spawn(compare_root(stream, root));
+  if (stream.primary.accepts_message(MessageType::kChallengeRequest)) return;
+  stream.uncompared_root = root;
+  if (stream.verification.get_task_count() == 0) stream.verification.spawn(compare_roots(stream));
 }
 
 // An unverified primary's reports only decide when to take over, which is safe at any time.

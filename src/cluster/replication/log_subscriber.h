@@ -38,6 +38,7 @@ class LogSubscriber {
     bool is_verified = false;
     bool is_foreign = false;
     std::optional<Promise<ChallengeResponse>> challenge_response;
+    std::optional<Root> uncompared_root;  // From a primary that knows no challenge.
     TaskGroup verification;
     TaskGroup prober;
   };
@@ -45,7 +46,7 @@ class LogSubscriber {
   Task<> follow_primary(std::string address);
   Task<Status> receive_stream(Channel& channel);
   Task<> verify_primary(Stream& stream);
-  Task<> compare_root(Stream& stream, Root root);
+  Task<> compare_roots(Stream& stream);
   void reject_primary(Stream& stream);
   Status handle_bytes(Stream& stream, const SharedBytes& bytes);
   void handle_root(Stream& stream, const Root& root);
