@@ -177,7 +177,7 @@ void add_node_options(CLI::App& command, NodeArguments& arguments) {
   add_duration_option(command, "--page-fetch-timeout", options.server.session.page_fetch_timeout,
                       "Time that a read waits for a page before UNAVAILABLE", 1ms);
   add_duration_option(command, "--failover-timeout", options.node.failover_timeout,
-                      "Silence of the primary before a takeover", 100ms);
+                      "Time without a heartbeat before a takeover", 100ms);
   add_duration_option(command, "--auth-timeout", options.server.session.auth_timeout,
                       "Time that a client has for the TLS handshake, and then for AUTH", 1ms);
   add_security_options(command, arguments.security);

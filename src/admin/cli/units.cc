@@ -50,7 +50,7 @@ constexpr auto kDurationUnits = std::to_array<Unit>({{"d", 24h / 1ns},
 constexpr Quantity kSize{"a size such as 512MiB (units: B, KiB, MiB, GiB, TiB, KB, MB, GB, TB)", kSizeUnits};
 constexpr Quantity kDuration{"a duration such as 250ms (units: ns, us, ms, s, m, h, d)", kDurationUnits};
 
-// Leaves room to add a duration to a clock reading without overflow.
+// Leaves space to add a duration to a clock reading without overflow.
 constexpr double kMaxValue = 0x1p61;
 
 Result<uint64_t> parse_quantity(std::string_view text, const Quantity& quantity) {

@@ -25,7 +25,7 @@ struct UserArguments {
 };
 
 Result<std::string> read_new_password() {
-  // Has room for one excess byte, a carriage return and the terminator.
+  // Has space for one excess byte, a carriage return and the terminator.
   std::array<char, kMaxPasswordBytes + 3> buffer{};
   std::string password;
   if (isatty(STDIN_FILENO) == 1) {

@@ -24,7 +24,7 @@ class NodeVerifier {
   TaskRunner& runner_;
   ObjectStore& store_;
   StoreAccess access_;
-  std::atomic<NodeId> verified_id_ = 0;  // Spares the challenge on further connections.
+  std::atomic<NodeId> verified_id_ = 0;  // Avoids the challenge on further connections.
 };
 
 }  // namespace fstore

@@ -19,7 +19,7 @@ std::string get_token_key(LeaseId import) {
   return get_pack_key(get_first_import_pack(import) + (PackId{kMaxAttemptCount} * kPacksPerAttempt));
 }
 
-// Spares the upload of an import that cannot commit. The commit decides, so a name that the user may not list passes.
+// Avoids the upload of an import that cannot commit. The commit decides, so a name that the user may not list passes.
 Status check_tables_are_new(DatabaseClient& database, std::span<const std::string> names) {
   while (!names.empty()) {
     const auto batch = names.first(std::min(names.size(), kNamesPerRequest));

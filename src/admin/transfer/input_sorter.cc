@@ -10,7 +10,7 @@
 namespace fstore::transfer {
 namespace {
 
-// One thread's view of the table names, which spares it the lock.
+// One thread's view of the table names, which avoids the lock.
 class TableIndexCache {
  public:
   explicit TableIndexCache(ImportState& state) : state_(state) {}

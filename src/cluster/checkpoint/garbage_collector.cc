@@ -66,7 +66,7 @@ void GarbageCollector::release_pack(PackId pack) {
 
 bool GarbageCollector::is_garbage(const ObjectSummary& object) const {
   if (const std::optional<LogSlot> slot = parse_log_key(object.key)) {
-    const bool is_seal = object.size == kEnvelopeBytes;  // It must stop a deposed primary however late that wakes up.
+    const bool is_seal = object.size == kEnvelopeBytes;  // It must stop a deposed primary however late that resumes.
     return !is_seal && *slot < root_.checkpoint.point.next_slot;
   }
   if (const std::optional<PackId> pack = parse_pack_key(object.key)) {

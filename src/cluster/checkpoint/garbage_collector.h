@@ -13,7 +13,7 @@ namespace fstore {
 
 // Deletes objects that no current or future root needs, after the retention time.
 //
-// It judges only by roots that were stored, and never touches a later term's objects. Every later root
+// It decides only from roots that were stored, and never touches a later term's objects. Every later root
 // descends from those, and nothing unreferenced is ever referenced again, so a deposed primary's deletions are safe.
 // Readers hold no leases: names are never reused, so one that is too late gets "not found", never other data.
 class GarbageCollector {

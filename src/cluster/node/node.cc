@@ -142,10 +142,10 @@ Task<> Node::wait_for_takeover_reason(const Follower& follower) {
 }
 
 Task<Result<Leadership>> Node::acquire_leadership() {
-  const std::shared_ptr<const Root> judged = roots_.get_newest_root();
+  const std::shared_ptr<const Root> observed_root = roots_.get_newest_root();
   Result<StoredRoot> current = co_await roots_.read_root();
   FSTORE_CO_RETURN_IF_ERROR(current);
-  if (current->root.term != judged->term && promotion_request_count_ == 0) {
+  if (current->root.term != observed_root->term && promotion_request_count_ == 0) {
     co_return make_error(ErrorCode::kPreconditionFailed, "{} took over first", current->root.primary_address);
   }
   TaskGroup collection;
@@ -173,7 +173,7 @@ Task<> Node::serve_as_primary(Leadership leadership) {
       options_.memory_cache_bytes / kRewriteMemoryDivisor / options.checkpoint.pack_bytes;
   options.checkpoint.backlog_limit_bytes =
       std::min(options.checkpoint.backlog_limit_bytes, options.overlay_limit_bytes);
-  // The other candidate that caused the backoff has not been reachable since, and sees signs of life only in the store.
+  // The other candidate that caused the backoff has not been reachable since, and sees activity only in the store.
   if (first_contact_timeout_ > options_.failover_timeout) options.keepalive_interval = options_.failover_timeout;
   Primary& primary = primary_.emplace(replica_, options, leadership, *publisher_, environment_.checkpoint, random_());
   role_changed_.notify_all();

@@ -7,7 +7,7 @@
 
 namespace fstore {
 namespace {
-constexpr int kStoreSilenceFactor = 3;
+constexpr int kStoreTimeoutFactor = 3;
 // A process that refuses this node, or cannot be verified, postpones a takeover for this many timeouts. The wait is
 // finite because it may belong to another database.
 constexpr int kUnverifiedFactor = 30;
@@ -33,7 +33,7 @@ bool FailureDetector::has_primary_failed(const PrimaryContact& contact) {
   const std::shared_ptr<const Snapshot> snapshot = replica_.engine.get_snapshot();
   if (!snapshot) return false;
 
-  // Silence proves nothing about a period in which this process was not running.
+  // Missing heartbeats prove nothing about a period in which this process was not running.
   const bool was_paused = now - std::exchange(check_time_, now) > kCheckInterval + timeout_ / 2;
   const uint64_t sequence = snapshot->point.next_slot.sequence;
   const bool is_primary_busy = now - contact.heartbeat_time < std::chrono::milliseconds(contact.heartbeat.busy_ms);
@@ -44,26 +44,28 @@ bool FailureDetector::has_primary_failed(const PrimaryContact& contact) {
   const TimePoint proof_time = snapshot->freshness.servable.time;
   if (now - proof_time > timeout_) store_failure_time_ = now;
 
-  const bool has_heard_primary = contact.heartbeat.term >= root->term && contact.heartbeat_time != kDistantPast &&
-                                 contact.heartbeat_time - std::max(progress_time_, contact.confirmed_heartbeat_time) <
-                                     kUnverifiedFactor * timeout_;
-  const TimePoint alive_time = has_heard_primary ? std::max(progress_time_, contact.heartbeat_time) : progress_time_;
-  const Duration timeout = has_heard_primary ? timeout_ : first_contact_timeout_;
+  const bool has_received_heartbeat =
+      contact.heartbeat.term >= root->term && contact.heartbeat_time != kDistantPast &&
+      contact.heartbeat_time - std::max(progress_time_, contact.confirmed_heartbeat_time) <
+          kUnverifiedFactor * timeout_;
+  const TimePoint activity_time =
+      has_received_heartbeat ? std::max(progress_time_, contact.heartbeat_time) : progress_time_;
+  const Duration timeout = has_received_heartbeat ? timeout_ : first_contact_timeout_;
   // A primary that refuses this node is running, and would be refused in turn and take over again.
-  if (now - contact.refusal_time < timeout_ && now - alive_time < kUnverifiedFactor * timeout_) return false;
-  // The proof shows that this node is caught up, and that the log really stood still.
-  if (now - alive_time >= timeout) return proof_time >= alive_time + timeout / 2;
+  if (now - contact.refusal_time < timeout_ && now - activity_time < kUnverifiedFactor * timeout_) return false;
+  // The proof shows that this node is caught up, and that the log did not advance.
+  if (now - activity_time >= timeout) return proof_time >= activity_time + timeout / 2;
 
-  if (!has_heard_primary) return false;
+  if (!has_received_heartbeat) return false;
   if (has_checkpointer_failed(contact, *root)) return true;
   const Heartbeat& heartbeat = contact.heartbeat;
   const Duration pending_write_age = std::chrono::milliseconds(heartbeat.pending_write_ms);
   if (pending_write_age >= timeout_)
     write_prober_.start_probe(WriteProber::Target::kLog, heartbeat.pending_write_bytes);
 
-  const Duration store_timeout = kStoreSilenceFactor * timeout_;
+  const Duration store_timeout = kStoreTimeoutFactor * timeout_;
   if (now - std::max(progress_time_, store_failure_time_) < store_timeout) return false;
-  if (std::chrono::milliseconds(heartbeat.store_silence_ms) >= store_timeout) {
+  if (std::chrono::milliseconds(heartbeat.root_read_age_ms) >= store_timeout) {
     record_rare_branch("takeover from a primary that lost the store");
     return true;
   }

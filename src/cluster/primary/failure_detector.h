@@ -7,14 +7,14 @@ namespace fstore {
 
 // Decides when a promotable follower takes over. It affects availability only: a wrong decision is safe.
 //
-// The primary counts as failed when it shows no sign of life, by heartbeat or by writing to the store, for the
+// The primary counts as failed when it shows no activity, by heartbeat or by writing to the store, for the
 // timeout; or when it cannot read the store, or cannot write the log, for three timeouts during which this node can;
 // or when it cannot write its checkpoint for ten timeouts, during half of which this node can write such an object.
 class FailureDetector {
  public:
   static constexpr Duration kCheckInterval = 25ms;
 
-  // `first_contact_timeout` replaces `timeout` until the current primary has been heard from.
+  // `first_contact_timeout` replaces `timeout` until the current primary has sent a heartbeat.
   FailureDetector(const Replica& replica, Duration timeout, Duration first_contact_timeout, uint64_t random_seed);
 
   // Called every kCheckInterval.

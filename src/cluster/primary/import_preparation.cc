@@ -54,11 +54,11 @@ Validation ImportPreparation::finish_validation(const Schema& schema, const Snap
     if (schema.names.find_table(name)) return WriteResult{WriteResult::Outcome::kTableExists, 0, std::string(name)};
   }
   if (failure_) return *failure_;
-  ContestedNames contested_names = copy_changed_names(schema.names);
-  if (contested_names.empty()) {
+  ConflictingNames conflicting_names = copy_changed_names(schema.names);
+  if (conflicting_names.empty()) {
     resolved->record.insert(resolved->record.end(), record_.begin(), record_.end());
   } else if (std::optional<WriteResult> failure =
-                 append_corrected_record(std::move(contested_names), resolved->record)) {
+                 append_corrected_record(std::move(conflicting_names), resolved->record)) {
     return *failure;
   }
   resolved->schema.names = std::move(names_);
@@ -66,32 +66,32 @@ Validation ImportPreparation::finish_validation(const Schema& schema, const Snap
 }
 
 // Brings the names that the import does not use up to date, and returns the other changed ones.
-ImportPreparation::ContestedNames ImportPreparation::copy_changed_names(const TableNames& current_names) {
-  ContestedNames contested_names;
+ImportPreparation::ConflictingNames ImportPreparation::copy_changed_names(const TableNames& current_names) {
+  ConflictingNames conflicting_names;
   for (const std::string& name : changed_names_) {
     const std::optional<TableId> table = current_names.find_table(name);
     if (names_.find_name(name) != initial_names_.find_name(name)) {
-      contested_names.emplace(name, table);
+      conflicting_names.emplace(name, table);
     } else if (table) {
       names_.add_table(name, *table);
     } else {
       names_.apply_schema_change({.type = OperationType::kDropTable, .key = name});
     }
   }
-  return contested_names;
+  return conflicting_names;
 }
 
-// The first attachment of a contested name drops the table that has the name now, instead of the one that had it.
-std::optional<WriteResult> ImportPreparation::append_corrected_record(ContestedNames names, LogRecord& record) const {
+// The first attachment of a conflicting name drops the table that has the name now, instead of the one that had it.
+std::optional<WriteResult> ImportPreparation::append_corrected_record(ConflictingNames names, LogRecord& record) const {
   record_rare_branch("imported name changed during the preparation");
   auto operation = record_.begin();
   for (const Mutation& mutation : transaction_) {
     if (!mutation.is_attachment()) continue;
     std::optional<TableId> dropped_table;
     if (operation->type == OperationType::kDropTable) dropped_table = operation++->table;
-    if (const auto contested = names.find(mutation.table); contested != names.end()) {
-      dropped_table = contested->second;
-      names.erase(contested);
+    if (const auto conflicting = names.find(mutation.table); conflicting != names.end()) {
+      dropped_table = conflicting->second;
+      names.erase(conflicting);
     }
     if (dropped_table && mutation.type != Type::kReplaceTable) {
       return WriteResult{WriteResult::Outcome::kTableExists, 0, mutation.table};

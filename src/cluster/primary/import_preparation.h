@@ -26,10 +26,10 @@ class ImportPreparation {
 
  private:
   // Names of the import that other writes have changed, each with the table that has it now.
-  using ContestedNames = boost::unordered_flat_map<std::string_view, std::optional<TableId>>;
+  using ConflictingNames = boost::unordered_flat_map<std::string_view, std::optional<TableId>>;
 
-  ContestedNames copy_changed_names(const TableNames& current_names);
-  std::optional<WriteResult> append_corrected_record(ContestedNames names, LogRecord& record) const;
+  ConflictingNames copy_changed_names(const TableNames& current_names);
+  std::optional<WriteResult> append_corrected_record(ConflictingNames names, LogRecord& record) const;
 
   const Transaction& transaction_;
   size_t prepared_count_ = 0;

@@ -35,7 +35,7 @@ LogWriter::LogWriter(ObjectStore& store, ErrorReporter& errors, uint64_t databas
   tasks_.spawn(send_segments());
 }
 
-bool LogWriter::has_room() const { return closed_bytes_ + builder_.get_byte_count() < kMaxUnsentBytes; }
+bool LogWriter::has_capacity() const { return closed_bytes_ + builder_.get_byte_count() < kMaxUnsentBytes; }
 
 Position LogWriter::append_record(const LogRecord& record) {
   const size_t max_bytes = is_window_full() || !closed_builders_.empty()

@@ -30,7 +30,7 @@ class LogWriter {
             Callbacks callbacks);
 
   // False while the store is too far behind. Records may be appended regardless.
-  [[nodiscard]] bool has_room() const;
+  [[nodiscard]] bool has_capacity() const;
   Position append_record(const LogRecord& record);
   // Has the segment of the last appended record, or a later one, sent even if it stays empty, and returns its sequence.
   uint64_t request_segment();

@@ -17,7 +17,7 @@ struct PrimaryOptions {
   // An import of more tables is validated in slices of this many, which take a few milliseconds each.
   size_t import_slice_table_count = 1024;
   CheckpointOptions checkpoint;
-  // A log that stands still for this long gets a cut, unless the previous primary is subscribed. The node sets it
+  // A log that is idle for this long gets a cut, unless the previous primary is subscribed. The node sets it
   // after a partition has caused a takeover.
   Duration keepalive_interval = Duration::max();
 };

@@ -18,7 +18,7 @@ constexpr int kOverloadTimeoutDivisor = 5;
 constexpr const char* kOverloadReason = "writes arrive faster than checkpoints can store them";
 constexpr const char* kThrottlingReason = "writes to this table arrive faster than they can be merged";
 constexpr Duration kImportSliceGap = 500us;
-constexpr Duration kRoomPollInterval = 5ms;
+constexpr Duration kCapacityPollInterval = 5ms;
 // The control executor also commits segments and sends heartbeats, so a backlog is sequenced in batches.
 constexpr size_t kBatchBytes = kMiB;
 
@@ -58,7 +58,7 @@ Sequencer::Sequencer(const Replica& replica, LogWriter& writer, LogPublisher& pu
 }
 
 void Sequencer::submit_write(ClientId client, Transaction transaction, Promise<WriteResult> reply) {
-  is_overloaded_ = is_overloaded_ && !has_overlay_room();
+  is_overloaded_ = is_overloaded_ && !has_overlay_capacity();
   if (is_overloaded_) return reply.set_value({Outcome::kUnavailable, 0, kOverloadReason});
   if (unsequenced_bytes_ > kMaxUnsequencedBytes / 2) refuse_throttled_writes_if_many();
   if (unsequenced_bytes_ > kMaxUnsequencedBytes) {
@@ -78,8 +78,8 @@ Task<> Sequencer::run_queue() {
     if (queue_.empty()) {
       co_await submitted_.wait();
       batch_bytes = 0;
-    } else if (!has_room()) {
-      co_await wait_for_room();
+    } else if (!has_capacity()) {
+      co_await wait_for_capacity();
     } else if (batch_bytes > kBatchBytes) {
       co_await yield_to_executor();
       batch_bytes = 0;
@@ -111,7 +111,7 @@ Task<> Sequencer::run_suspended_client(ClientId client) {
       continue;
     }
     while (true) {
-      while (write.reply && !has_room()) co_await wait_for_room();
+      while (write.reply && !has_capacity()) co_await wait_for_capacity();
       Signal& allowances_changed = allowances_.get_change_signal();
       const uint64_t generation = allowances_changed.get_generation();
       const Attempt attempt = try_sequence(write, conditions);
@@ -155,29 +155,29 @@ bool Sequencer::is_large_import(const Write& write) const {
 
 // An expired write has lost its transaction, which the preparation points into.
 Task<> Sequencer::sequence_large_import(Write& write) {
-  while (write.reply && import_) co_await sleep_for(kRoomPollInterval);
+  while (write.reply && import_) co_await sleep_for(kCapacityPollInterval);
   if (!write.reply) co_return;
   record_rare_branch("import prepared in slices");
   ImportPreparation& import = import_.emplace(write.transaction, schema_.names);
   while (write.reply && !import.prepare_slice(import_slice_table_count_)) co_await sleep_for(kImportSliceGap);
-  while (write.reply && !has_room()) co_await wait_for_room();
+  while (write.reply && !has_capacity()) co_await wait_for_capacity();
   ConditionReader conditions = create_condition_reader();
   const Attempt attempt = try_sequence(write, conditions, &import);
   FSTORE_CHECK(attempt == Attempt::kConsumed);
   import_.reset();
 }
 
-Task<> Sequencer::wait_for_room() {
+Task<> Sequencer::wait_for_capacity() {
   record_rare_branch("writes wait for the store or a checkpoint");
-  co_await committed_.wait(get_current_time() + kRoomPollInterval);
+  co_await committed_.wait(get_current_time() + kCapacityPollInterval);
 }
 
-bool Sequencer::has_room() { return writer_.has_room() && has_overlay_room(); }
+bool Sequencer::has_capacity() { return writer_.has_capacity() && has_overlay_capacity(); }
 
-bool Sequencer::has_overlay_room() {
+bool Sequencer::has_overlay_capacity() {
   const ReadSection section(reader_);
   const Snapshot& snapshot = *replica_.engine.get_readable_snapshot();
-  // No checkpoint can shrink an empty overlay, so it has room whatever the limit.
+  // No checkpoint can shrink an empty overlay, so it has space whatever the limit.
   const bool is_overlay_empty = snapshot.point.position == snapshot.checkpoint.point.position && sequenced_.empty();
   return is_overlay_empty || snapshot.get_overlay_bytes() + sequenced_bytes_ < overlay_limit_bytes_;
 }
@@ -285,7 +285,7 @@ Task<> Sequencer::expire_writes() {
 
 // A checkpoint that has fallen behind can take longer than the write timeout, and a queue would only delay the replies.
 void Sequencer::refuse_queue_if_overloaded() {
-  if (queue_.size() < kOverloadWriteCount || !writer_.has_room() || has_overlay_room()) return;
+  if (queue_.size() < kOverloadWriteCount || !writer_.has_capacity() || has_overlay_capacity()) return;
   const Duration waiting_time = write_timeout_ - (queue_.front().deadline - get_current_time());
   if (waiting_time < write_timeout_ / kOverloadTimeoutDivisor) return;
   record_rare_branch("writes refused because checkpoints are behind");

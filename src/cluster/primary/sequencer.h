@@ -64,9 +64,9 @@ class Sequencer {
   Task<> check_import_packs(Write& write);
   Task<> sequence_large_import(Write& write);
   Task<> expire_writes();
-  Task<> wait_for_room();
-  [[nodiscard]] bool has_room();
-  [[nodiscard]] bool has_overlay_room();
+  Task<> wait_for_capacity();
+  [[nodiscard]] bool has_capacity();
+  [[nodiscard]] bool has_overlay_capacity();
   void refuse_queue_if_overloaded();
   void refuse_throttled_writes_if_many();
   Attempt try_sequence(Write& write, ConditionReader& conditions, ImportPreparation* import = nullptr);
@@ -99,7 +99,7 @@ class Sequencer {
   size_t unsequenced_bytes_ = 0;
   size_t sequenced_bytes_ = 0;
   size_t unanswered_count_ = 0;
-  bool is_overloaded_ = false;               // New writes are refused until the overlay has room.
+  bool is_overloaded_ = false;               // New writes are refused until the overlay has space.
   std::optional<ImportPreparation> import_;  // One at a time.
   Signal submitted_;
   Signal committed_;

@@ -43,7 +43,7 @@ Task<> LogSubscriber::follow_primary(std::string address) {
     if (channel) status = co_await receive_stream(**channel);
     // These recur at every attempt, until the store has supplied the missing segments or a checkpoint is adopted.
     const bool is_lagging = contact_.is_connected && (status.error().code == ErrorCode::kPreconditionFailed ||
-                                                      !replica_.adopter.check_overlay_room());
+                                                      !replica_.adopter.check_overlay_capacity());
     if (!is_lagging) verifier_.record_disconnection();
     const bool is_foreign = verifier_.get_identity() == PrimaryIdentity::kForeign;
     delay = is_foreign ? std::min(2 * delay, kMaxForeignReconnectDelay) : kReconnectDelay;

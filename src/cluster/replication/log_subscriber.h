@@ -8,7 +8,7 @@
 
 namespace fstore {
 
-// What a follower has heard from the primary.
+// What a follower has received from the primary.
 struct PrimaryContact {
   bool is_connected = false;
   uint64_t failed_connection_count = 0;

@@ -92,10 +92,10 @@ Task<Result<LogTailer::EmptySlot>> LogTailer::apply_segments(LogSlot slot) {
         get_current_time() - replica_.roots.get_last_read_time() > kMaxRootAgeOverLimit) {
       FSTORE_CO_RETURN_IF_ERROR(co_await replica_.roots.read_root());
     }
-    if (const Status room = replica_.adopter.check_overlay_room(); !room) {
+    if (const Status capacity = replica_.adopter.check_overlay_capacity(); !capacity) {
       // No backoff: resuming later than the next checkpoint could repeat this pause forever.
-      replica_.errors.report_error("reading the log", room.error());
-      while (!replica_.adopter.check_overlay_room()) co_await sleep_for(kRestartPollInterval);
+      replica_.errors.report_error("reading the log", capacity.error());
+      while (!replica_.adopter.check_overlay_capacity()) co_await sleep_for(kRestartPollInterval);
       co_return make_error(ErrorCode::kPreconditionFailed, "the applied log may have passed sequence {}",
                            slot.sequence);
     }

@@ -4,7 +4,7 @@
 
 namespace fstore {
 
-// The proof that the log was applied to its end as it stood at `time`.
+// The proof that the log was applied to its end as of `time`.
 struct LogEnd {
   TimePoint time;
   Position position = 0;
@@ -38,7 +38,7 @@ class LogTailer {
   static constexpr size_t kMaxWindow = 64;
 
   Replica replica_;
-  LogSlot last_free_slot_;      // Spares rereading the seals before it.
+  LogSlot last_free_slot_;      // Avoids rereading the seals before it.
   size_t window_ = kMaxWindow;  // Parallel requests; follows the number of segments found per call.
 };
 

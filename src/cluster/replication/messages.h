@@ -84,13 +84,13 @@ struct StartStream {
 struct Heartbeat {
   static constexpr MessageType kType = MessageType::kHeartbeat;
   Term term = 0;
-  uint64_t store_silence_ms = 0;  // Since the sender last read the root.
+  uint64_t root_read_age_ms = 0;  // Since the sender last read the root.
   uint64_t pending_write_ms = 0;  // The age of the oldest log object that the sender has not been able to write yet.
   uint64_t pending_write_bytes = 0;
   uint64_t busy_ms = 0;  // The primary starts a step that may keep it silent for this long.
 
   static void visit_fields(auto& self, auto& archive) {
-    archive(self.term, self.store_silence_ms, self.pending_write_ms, self.pending_write_bytes, self.busy_ms);
+    archive(self.term, self.root_read_age_ms, self.pending_write_ms, self.pending_write_bytes, self.busy_ms);
   }
 };
 

@@ -39,7 +39,7 @@ void PrimaryVerifier::begin_own_term(Term term) {
   set_identity(kVerified);
 }
 
-// kForeign lasts until another verdict, so that reconnecting does not count as a sign of life.
+// kForeign lasts until another result, so that reconnecting does not count as a heartbeat.
 void PrimaryVerifier::record_connection(NodeId primary_id) {
   connected_id_ = primary_id;
   if (identity_ != kForeign) set_identity(kPending);

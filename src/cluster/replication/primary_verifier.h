@@ -41,7 +41,7 @@ class PrimaryVerifier {
   }
   // Thread-safe. Returns nothing unless the primary of `term` is confirmed, and 0 for one of version 0.1.0.
   [[nodiscard]] std::optional<NodeId> find_confirmed_primary(Term term) const;
-  // True while a verdict on the primary of `term` is expected soon.
+  // True while the verification result for the primary of `term` is expected soon.
   [[nodiscard]] bool is_pending(Term term) const { return term != term_ || identity_ == PrimaryIdentity::kPending; }
   Signal& get_change_signal() { return changed_; }
 
@@ -68,7 +68,7 @@ class PrimaryVerifier {
   Term term_ = 0;
   PrimaryIdentity identity_ = PrimaryIdentity::kPending;
   NodeId connected_id_ = 0;
-  std::optional<NodeId> verified_id_;  // Spares the challenge after a reconnection.
+  std::optional<NodeId> verified_id_;  // Avoids the challenge after a reconnection.
   Signal changed_;
 
   mutable Mutex mutex_;

@@ -62,7 +62,7 @@ bool Adopter::is_overlay_over_limit() const {
   return snapshot && snapshot->get_overlay_bytes() > 2 * overlay_limit_bytes_;
 }
 
-Status Adopter::check_overlay_room() const {
+Status Adopter::check_overlay_capacity() const {
   if (!is_overlay_over_limit()) return {};
   const std::shared_ptr<const Snapshot> snapshot = engine_.get_snapshot();
   const std::shared_ptr<const Root> root = roots_.get_newest_root();
@@ -88,7 +88,7 @@ Task<Status> Adopter::advance_to_checkpoint(const Root& root) {
 bool Adopter::should_restart(const Snapshot& snapshot, const Root& root) const {
   const uint64_t sequence = snapshot.point.next_slot.sequence;
   return missing_sequence_ == sequence || root.get_log_floor() - sequence > kMaxReplayedSegmentCount ||
-         !check_overlay_room();
+         !check_overlay_capacity();
 }
 
 Task<Status> Adopter::restart_from_checkpoint(const Root& root) {

@@ -30,7 +30,7 @@ class Adopter {
   [[nodiscard]] bool is_overlay_over_limit() const;
   // Thread-safe. Fails while the overlay is over its limit and only adoption can shrink it; log application then
   // pauses. The primary bounds the log after the newest checkpoint, so that part is always accepted.
-  [[nodiscard]] Status check_overlay_room() const;
+  [[nodiscard]] Status check_overlay_capacity() const;
 
  private:
   Task<Status> advance_to_checkpoint(const Root& root);

@@ -34,7 +34,7 @@ TEST_F(FailureDetectionTest, SlowOrFailingStoreCausesNoTakeover) {
   EXPECT_EQ(read_stored_root().term, 1);
 }
 
-TEST_F(FailureDetectionTest, SilenceDuringLargeTransactionCausesTakeoverOnlyAfterAnnouncedTime) {
+TEST_F(FailureDetectionTest, MissingHeartbeatsDuringLargeTransactionCauseTakeoverOnlyAfterAnnouncedTime) {
   CommandLine command{"ROW.DEL", "t"};
   for (size_t index = 0; index < 200'000; ++index) command.push_back(make_key(index));  // Announced as 4 s.
   wait_for_checkpoint();

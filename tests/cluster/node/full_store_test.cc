@@ -62,7 +62,7 @@ TEST_F(FullStoreTest, CheckpointThatCannotFitWaitsUntilSparsePacksAreRewritten) 
   }
   ASSERT_GT(get_bucket().get_stored_bytes(), 2 * table_bytes);
 
-  // There is room for the log of these rows, and for only a part of their checkpoint.
+  // There is space for the log of these rows, and for only a part of their checkpoint.
   get_bucket().set_capacity(get_bucket().get_stored_bytes() + table_bytes * 3 / 2);
   commit_write({"TABLE.CREATE", "other"});
   fill_table("other", kRowCount, 'c');
@@ -77,7 +77,7 @@ TEST_F(FullStoreTest, CheckpointThatCannotFitWaitsUntilSparsePacksAreRewritten) 
   EXPECT_EQ(scan_table(2, "t"), scan_table(0, "t"));
 }
 
-TEST_F(FullStoreTest, CandidateDeletesGarbageToMakeRoomForItsTakeover) {
+TEST_F(FullStoreTest, CandidateDeletesGarbageToFreeSpaceForItsTakeover) {
   const size_t initial_bytes = get_bucket().get_stored_bytes();
   commit_write({"TABLE.TRUNCATE", "t"});
   fill_table("t", kRowCount, 'b');

@@ -38,7 +38,7 @@ TEST_F(StoreCheckTest, ObjectsOfInterruptedCheckAreCollected) {
   EXPECT_THAT(list_keys(kCheckPrefix), IsEmpty());
 }
 
-TEST_F(StoreCheckTest, RestartedPrimaryCollectsGarbageToMakeRoomForTheCheck) {
+TEST_F(StoreCheckTest, RestartedPrimaryCollectsGarbageToFreeSpaceForTheCheck) {
   for (const char fill : {'a', 'b'}) fill_table("t", 500, fill);
   wait_for_checkpoint();
   for (size_t index = 0; index < 3; ++index) get_node(index).crash();

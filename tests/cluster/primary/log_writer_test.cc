@@ -110,7 +110,7 @@ TEST_F(LogWriterTest, BoundsSegmentsInFlightWhileStoreIsStalled) {
   EXPECT_EQ(store_.get_held_request_count(), 32);
   const std::string large_value(16 * kMiB, 'v');
   writer_.append_record({{OperationType::kPutRow, 1, "key", large_value}});
-  EXPECT_FALSE(writer_.has_room());
+  EXPECT_FALSE(writer_.has_capacity());
 }
 
 }  // namespace
