@@ -67,6 +67,7 @@ Task<ReadOutcome> ReadSession::complete_read(PendingRead& read, MemoryOwner owne
     std::optional<ReadOutcome> failure;
     if (!try_start_execution(read, service_.executor.get_time())) {
       failure = co_await wait_for_snapshot(read, wait_start_time);
+      is_wait_long_ = false;
     }
     if (!failure) failure = co_await finish_execution(read, owner);
     if (failure) co_return std::move(*failure);
@@ -115,7 +116,9 @@ Task<std::optional<ReadOutcome>> ReadSession::wait_for_snapshot(PendingRead& rea
       }
       if (now >= deadline) co_return make_refusal(*refusal, describe_refusal(*refusal, request, snapshot));
       wakeup_time = std::min(deadline, std::max(*start_time + kDefaultWaitTimeout, now + kWaitCheckInterval));
+      is_wait_long_ = now >= *start_time + kDefaultWaitTimeout;
     }
+    if (is_wait_long_) on_long_wait_();
     ++wait_count_;
     co_await publication.wait_for_change(generation, wakeup_time);
   }

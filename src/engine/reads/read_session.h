@@ -14,7 +14,9 @@ namespace fstore {
 // suspending.
 class ReadSession {
  public:
-  explicit ReadSession(ReadService& service) : service_(service) {}
+  // `on_long_wait` is called periodically while is_wait_long().
+  ReadSession(ReadService& service, Callback on_long_wait)
+      : service_(service), on_long_wait_(std::move(on_long_wait)) {}
 
   // These four need an open ReadSection.
   // The snapshot that a read would use now, or null.
@@ -36,6 +38,8 @@ class ReadSession {
     is_wait_shortened_ = true;
     are_all_waits_shortened_ = are_all_waits_shortened_ || is_permanent;
   }
+  // True while a read has waited for a snapshot for longer than the default of WAIT.
+  [[nodiscard]] bool is_wait_long() const { return is_wait_long_; }
   // Changes whenever a read waits for a snapshot, for memory or for a page.
   [[nodiscard]] uint32_t get_wait_count() const { return wait_count_; }
 
@@ -81,12 +85,14 @@ class ReadSession {
   Position last_position_ = 0;
   TimePoint snapshot_deadline_ = kNoDeadline;
   bool has_served_read_ = false;
+  bool is_wait_long_ = false;
   bool is_wait_shortened_ = false;
   bool are_all_waits_shortened_ = false;
   uint32_t wait_count_ = 0;
   std::optional<SnapshotPin> pinned_snapshot_;
   std::array<FailedWait, 4> failed_waits_;  // Indexed by kBehind, kStale, kUnavailable and kLoading.
   FailedWait failed_memory_wait_;
+  Callback on_long_wait_;
   TaskGroup expiry_task_;
 };
 

@@ -13,14 +13,14 @@ constexpr const char* kDefaultUser = "default";
 
 }  // namespace
 
-CommandExecutor::CommandExecutor(SessionWorker& worker, ReplyQueue& replies, Callback on_write_replies)
+CommandExecutor::CommandExecutor(SessionWorker& worker, ReplyQueue& replies, Callback on_change)
     : worker_(worker),
       replies_(replies),
       login_(worker.context.options.authenticator),
       client_{.id = worker.context.next_client_id++},
-      reader_(worker, replies, client_.protocol, login_),
+      reader_(worker, replies, client_.protocol, login_, [this] { on_change_(); }),
       writer_(worker, client_.id),
-      on_write_replies_(std::move(on_write_replies)) {}
+      on_change_(std::move(on_change)) {}
 
 Wait CommandExecutor::try_execute(Request& request, FirstLookup& lookup, TimePoint now, bool refuses_reads) {
   if (request.command == nullptr) {
@@ -255,7 +255,7 @@ Task<> CommandExecutor::deliver_write_replies() {
   for (PendingWrites& writes = writer_.get_pending_writes(); !writes.is_empty();) {
     co_await writes.get_oldest_result().wait_until_ready(kNoDeadline);
     reader_.get_session().advance_position(writer_.move_replies(replies_));
-    on_write_replies_();
+    on_change_();
   }
 }
 

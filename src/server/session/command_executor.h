@@ -22,8 +22,8 @@ class CommandExecutor {
   // What a request that could not finish waits for.
   enum class Wait : uint8_t { kNone, kEarlierWrites, kWriteMemory, kRead, kOperation };
 
-  // `on_write_replies` is called after replies to writes were appended.
-  CommandExecutor(SessionWorker& worker, ReplyQueue& replies, Callback on_write_replies);
+  // `on_change` is called after replies to writes were appended, and periodically during a long wait of a read.
+  CommandExecutor(SessionWorker& worker, ReplyQueue& replies, Callback on_change);
 
   // These two need an open ReadSection. `now` is a clock reading from the start of the turn. After a result other than
   // kNone, the caller defers the request, passes a read and `lookup` to SessionReader::start_read(), and calls wait().
@@ -43,6 +43,7 @@ class CommandExecutor {
   [[nodiscard]] SessionState get_final_state() const { return final_state_; }
   [[nodiscard]] const Login& get_login() const { return login_; }
   SessionReader& get_reader() { return reader_; }
+  [[nodiscard]] const SessionReader& get_reader() const { return reader_; }
   SessionWriter& get_writer() { return writer_; }
   [[nodiscard]] const SessionWriter& get_writer() const { return writer_; }
   [[nodiscard]] bool has_pending_writes() const { return !writer_.get_pending_writes().is_empty(); }
@@ -84,7 +85,7 @@ class CommandExecutor {
   SessionWriter writer_;
   DeferredRequest::Read* pending_read_ = nullptr;  // Of the request that is being executed, if it has one.
   std::optional<Task<>> operation_;                // For Wait::kOperation.
-  Callback on_write_replies_;
+  Callback on_change_;
   TaskGroup delivery_task_;
 };
 

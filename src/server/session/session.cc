@@ -34,6 +34,7 @@ Session::Session(SessionWorker& worker, Callback on_change)
       executor_(worker, replies_,
                 [this] {
                   capacity_changed_.notify_all();
+                  reserve_input();
                   on_change_();
                 }),
       requests_(worker.reads.memory),
@@ -309,15 +310,18 @@ bool Session::needs_input() const {
   if (blocker_ == Blocker::kNone) return true;
   if (!get_login().is_authenticated()) return false;
   // Many client libraries send a whole pipeline before they read a reply, and would deadlock with a low limit.
-  const bool is_client_sending = blocker_ == Blocker::kCapacity && replies_.is_full();
-  return requests_.get_input().get_bytes().size() < (is_client_sending ? kMaxRequestBytes : kMaxBacklogBytes);
+  // And the end of the input, which ends a long wait, arrives only after all that precedes it.
+  const bool drains_socket =
+      (blocker_ == Blocker::kCapacity && replies_.is_full()) || executor_.get_reader().get_session().is_wait_long();
+  return requests_.get_input().get_bytes().size() < (drains_socket ? kMaxRequestBytes : kMaxBacklogBytes);
 }
 
 void Session::reserve_input() {
-  if (requests_.has_input_capacity() || is_growing_input_ || !needs_input()) return;
+  if (requests_.has_input_capacity() || is_growing_input_) return;
   // A backlog near the limit would be copied again for every few requests that have executed.
-  if (blocker_ != Blocker::kNone && requests_.get_byte_count() > kMaxRequestBytes / 8 * 7) return;
-  tasks_.spawn(grow_input());
+  if (blocker_ != Blocker::kNone && requests_.get_input().get_bytes().size() > kMaxRequestBytes / 8 * 7)
+    return shorten_wait();
+  if (needs_input()) tasks_.spawn(grow_input());
 }
 
 Task<> Session::grow_input() {

@@ -12,12 +12,13 @@ namespace fstore {
 class SessionReader {
  public:
   // `protocol` is that of the session, which does not change while a read is pending.
-  SessionReader(SessionWorker& worker, ReplyQueue& replies, const Protocol& protocol, const Login& login)
+  SessionReader(SessionWorker& worker, ReplyQueue& replies, const Protocol& protocol, const Login& login,
+                Callback on_long_wait)
       : worker_(worker),
         replies_(replies),
         protocol_(protocol),
         login_(login),
-        session_(worker.reads),
+        session_(worker.reads, std::move(on_long_wait)),
         prefetch_share_(worker.reads) {}
 
   ReadSession& get_session() { return session_; }

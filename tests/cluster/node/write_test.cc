@@ -104,6 +104,33 @@ TEST_F(WriteTest, SuspendedConditionSeesWriteThatOvertookIt) {
   EXPECT_EQ(wait_for_reply(reply).get_error_code(), "CONFLICT");
 }
 
+// The conditions need several rounds of fetches, between which the results are remembered and the pages released.
+TEST_F(WriteTest, RememberedConditionSeesWriteThatOvertookIt) {
+  constexpr size_t kRowCount = 6;
+  start_cluster();
+  std::vector<CommandLine> commands = {{"MULTI"}};
+  const std::string value(6 * kMiB, 'v');
+  for (size_t index = 0; index < kRowCount; ++index) {
+    put_row(make_key(index), value);
+    commands.push_back({"ROW.CAS", "t", make_key(index), "EXPECT", value, "DEL"});
+  }
+  commands.push_back({"EXEC"});
+  wait_for_checkpoint();
+  restart_node(0);
+  wait_for_takeover(0);
+  get_store(0).set_latency(100ms);
+  const std::vector<Future<Response>> replies = send_pipeline(commands);
+  ASSERT_TRUE(run_until([&] { return get_branch_count("conditions released their pages") > 0; }));
+  inject_fault(0, kGet, "packs/", kHoldResponse);
+  put_row(make_key(0), "overtook");
+  ASSERT_FALSE(replies.back().is_ready());
+  remove_faults(0);
+  EXPECT_EQ(wait_for_reply(replies.back()).get_error_code(), "CONFLICT");
+
+  commands[1][4] = "overtook";
+  EXPECT_THAT(wait_for_error_codes(send_pipeline(commands)), testing::Each(""));
+}
+
 TEST_F(WriteTest, LostRepliesToSegmentAndRootPutsChangeNothing) {
   start_cluster();
   inject_fault(0, kPut, "log/", kFailResponse, 1);

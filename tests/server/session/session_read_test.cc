@@ -43,6 +43,40 @@ TEST_F(SessionRead, RefusesWhileRecovering) {
   EXPECT_THAT(execute_command("INFO"), AllOf(HasSubstr("state:recovering"), Not(HasSubstr("applied_position"))));
 }
 
+TEST_F(SessionRead, IsServedIfRecoveryEndsWithinItsWait) {
+  node.engine = &recovering_engine;
+  open_session();
+  EXPECT_THAT(execute_command("TABLE.LIST WAIT 0"), StartsWith("-LOADING "));
+  EXPECT_THAT(execute_commands({"TABLE.LIST AFTER 0"}), IsEmpty());
+  EXPECT_THAT(run_for(999ms), IsEmpty());
+  recovering_engine.restart_from_checkpoint({});
+  recovering_engine.certify_freshness({{get_time(), 0}, {get_time(), 0}});
+  EXPECT_THAT(take_replies(), ElementsAre("[0 0 []]"));
+}
+
+TEST_F(SessionRead, WaitEndsAtItsLimitOrSoonAfterTheEndOfTheInput) {
+  execute_commands({"ROW.GET t a AFTER 2 WAIT 18446744073709551615"});
+  EXPECT_THAT(run_for(kMaxWaitTimeout - 1ms), IsEmpty());
+  EXPECT_THAT(run_for(1ms), ElementsAre(StartsWith("-BEHIND ")));
+  execute_commands(Replies(3, "ROW.GET t a AFTER 2 WAIT 60000"));
+  EXPECT_THAT(run_for(10s), IsEmpty());
+  session->close_input();
+  EXPECT_THAT(run_for(250ms), AllOf(SizeIs(3), Each(StartsWith("-BEHIND "))));
+  EXPECT_EQ(session->get_state(), Session::State::kClosed);
+}
+
+TEST_F(SessionRead, PrefetchedResultIsUsedOnlyAtItsPosition) {
+  create_cold_rows(200);
+  EXPECT_THAT(execute_commands({"ROW.GET t a AFTER 3", "ROW.GET t k0007", "ROW.SCAN t FROM k0007 LIMIT 1"}), IsEmpty());
+  EXPECT_THAT(run_for(900ms), IsEmpty());
+  const std::weak_ptr<const Snapshot> previous = database.follower.get_snapshot();
+  put_row("k0007", "new");
+  database.pages.reclaimer.collect();
+  database.pages.reclaimer.collect();
+  EXPECT_TRUE(previous.expired());
+  EXPECT_THAT(run_for(1s), ElementsAre("[3 1 1]", "[3 1 new]", "[3 1 [k0007 new]]"));
+}
+
 TEST_F(SessionRead, FirstReadWaitsForTheBarrierUntilOneIsServed) {
   run_for(1ms);
   EXPECT_THAT(execute_commands({"ROW.GET t a WAIT 10"}), IsEmpty());

@@ -1,0 +1,1 @@
+fstore_add_test(admission fstore_admission fstore_support)

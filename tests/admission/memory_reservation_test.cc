@@ -1,0 +1,126 @@
+#include "admission/memory_reservation.h"
+
+#include <gmock/gmock.h>
+
+#include <latch>
+#include <random>
+
+#include "runtime/base/event_loop.h"
+#include "runtime/base/task_group.h"
+#include "support/scheduler.h"
+
+namespace fstore {
+namespace {
+
+constexpr size_t kLimitBytes = 64 * kMiB;
+constexpr size_t kQueueBytes = kLimitBytes / 2;
+constexpr size_t kMaxStepBytes = 12 * kMiB;
+constexpr size_t kStepCount = 4;
+
+// Grows in steps, to more than the queue's limit at times.
+Task<> run_request(std::shared_ptr<MemoryPool> pool, uint64_t client) {
+  std::mt19937_64 random(client);
+  const TimePoint arrival_time = get_current_time();
+  MemoryReservation memory(pool);
+  for (size_t step = 0; step < kStepCount; ++step) {
+    const size_t byte_count = memory.get_byte_count() + 1 + random() % kMaxStepBytes;
+    const MemoryOwner owner{client};
+    EXPECT_TRUE(memory.try_grow(byte_count, owner) ||
+                co_await memory.wait_to_grow(byte_count, owner, arrival_time, kNoDeadline));
+    EXPECT_LE(pool->get_queue().get_used_bytes(), kQueueBytes + kStepCount * kMaxStepBytes);
+    co_await yield_to_executor();
+  }
+}
+
+class MemoryReservationTest : public testing::Test {
+ public:
+  Task<> append_when_granted(size_t byte_count, uint64_t client, TimePoint arrival_time) {
+    MemoryReservation memory(pool);
+    if (co_await memory.wait_to_grow(byte_count, {client}, arrival_time, get_current_time() + 1s)) {
+      granted_clients.push_back(client);
+      co_await sleep_for(1ms);
+    }
+  }
+
+  Scheduler scheduler;
+  Executor::Scope scope{scheduler.create_executor()};
+  MemoryAccount account{kLimitBytes};
+  std::shared_ptr<MemoryPool> pool = account.create_reader_pool();
+  std::vector<uint64_t> granted_clients;
+  TaskGroup tasks;
+};
+
+TEST_F(MemoryReservationTest, OnlyOneOwnerExceedsTheLimit) {
+  MemoryReservation first(pool);
+  MemoryReservation second(pool);
+  EXPECT_FALSE(first.try_grow(kQueueBytes + 1));
+  EXPECT_TRUE(first.try_grow(kQueueBytes + 1, MemoryOwner{1, 0}));
+  EXPECT_TRUE(account.is_under_pressure());
+  EXPECT_FALSE(second.try_grow(kMiB, MemoryOwner{2, 0}));
+  EXPECT_FALSE(second.try_grow(kMiB, MemoryOwner{1, 1}));
+  EXPECT_TRUE(second.try_grow(16 * kKiB));
+  EXPECT_TRUE(second.try_grow(kMiB, MemoryOwner{1, 0}));
+  EXPECT_EQ(account.get_used_bytes(), kQueueBytes + 1 + kMiB);
+}
+
+TEST_F(MemoryReservationTest, SmallReservationsNeverPutThePoolUnderPressure) {
+  std::vector<MemoryReservation> reservations;
+  for (size_t byte_count = kMaxSmallReservationBytes; byte_count >= kKiB; byte_count /= 4) {
+    const size_t previous_bytes = pool->get_used_bytes();
+    while (reservations.emplace_back(pool).try_grow(byte_count)) EXPECT_FALSE(account.is_under_pressure());
+    EXPECT_GT(pool->get_used_bytes(), previous_bytes);
+  }
+  reservations.clear();
+  EXPECT_EQ(account.get_used_bytes(), 0);
+}
+
+TEST_F(MemoryReservationTest, GrantsSmallReservationsFirstAndThenByAge) {
+  MemoryReservation holder(pool);
+  ASSERT_TRUE(holder.try_grow(kLimitBytes, MemoryOwner()));
+  const TimePoint now = get_current_time();
+  tasks.spawn(append_when_granted(kLimitBytes, 3, now - 1s));
+  tasks.spawn(append_when_granted(kLimitBytes, 2, now - 2s));
+  tasks.spawn(append_when_granted(kKiB, 1, now));
+  holder.set_byte_count(0);
+  scheduler.run_for(1s);
+  EXPECT_THAT(granted_clients, testing::ElementsAre(1, 2, 3));
+}
+
+TEST_F(MemoryReservationTest, TimeoutAndCancellationLeaveNothingReserved) {
+  MemoryReservation holder(pool);
+  ASSERT_TRUE(holder.try_grow(kLimitBytes, MemoryOwner()));
+  tasks.spawn(append_when_granted(kLimitBytes, 1, get_current_time()));
+  scheduler.run_for(1s);
+  tasks.spawn(append_when_granted(kLimitBytes, 2, get_current_time()));
+  tasks.spawn(append_when_granted(kLimitBytes, 3, get_current_time()));
+  holder.set_byte_count(0);  // One of them has its grant, but does not resume.
+  tasks.cancel_all();
+  EXPECT_THAT(granted_clients, testing::IsEmpty());
+  EXPECT_EQ(account.get_used_bytes(), 0);
+}
+
+Task<> run_requests(std::shared_ptr<MemoryPool> pool, uint64_t first_client, std::latch& finished) {
+  TaskGroup tasks;
+  for (uint64_t client = first_client; client < first_client + 200; ++client) tasks.spawn(run_request(pool, client));
+  co_await tasks.join();
+  finished.count_down();
+}
+
+TEST(MemoryQueueTest, GrowingRequestsOfSeveralThreadsAllFinish) {
+  constexpr size_t kThreadCount = 3;
+  MemoryAccount account(kLimitBytes);
+  std::latch finished(kThreadCount);
+  std::array<EventLoop, kThreadCount> loops;
+  std::array<TaskGroup, kThreadCount> tasks;
+  for (size_t index = 0; index < kThreadCount; ++index) {
+    loops[index].post(
+        [&, index] { tasks[index].spawn(run_requests(account.create_reader_pool(), 1000 * index, finished)); });
+    loops[index].start_thread("requests");
+  }
+  finished.wait();
+  for (EventLoop& loop : loops) loop.stop();
+  EXPECT_EQ(account.get_used_bytes(), 0);
+}
+
+}  // namespace
+}  // namespace fstore

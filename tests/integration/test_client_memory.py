@@ -1,0 +1,255 @@
+"""No client can take a node's resident memory beyond the bound in docs/caching.md, or stop it from serving others."""
+
+import random
+import resource
+import socket
+import struct
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, suppress
+from pathlib import Path
+
+import pytest
+
+from harness.client import WAIT, Client, encode_command, get_error_code
+from harness.waiting import wait_until
+
+MIB = 1 << 20
+MEMORY_CACHE_BYTES = 512 * MIB
+# --memory-cache, the allowance above it, and the default --client-buffer-limit.
+BOUND_BYTES = MEMORY_CACHE_BYTES + 256 * MIB + 256 * MIB
+# A primary also holds the largest transaction in its log and its overlay.
+PRIMARY_BOUND_BYTES = BOUND_BYTES + 512 * MIB
+MAX_VALUE_BYTES = 16 * MIB
+UNREACHABLE = ("AFTER", 999_999_999_999, "WAIT", 3_600_000)
+SMALL_ROW_COUNT = 20_000
+
+
+def read_memory_status(process_id, name):
+    status = Path(f"/proc/{process_id}/status").read_text()
+    return int(status.partition(f"{name}:")[2].split()[0]) * 1024
+
+
+def make_large_value(index):
+    return random.Random(index).randbytes(MIB) * (MAX_VALUE_BYTES // MIB)
+
+
+def make_small_value(index):
+    return random.Random(index).randbytes(200)
+
+
+def load_database(cluster, large_row_count):
+    """Returns a restarted primary, which has cached none of the rows."""
+    primary = cluster.start_primary(memory_cache="512MiB", write_timeout="60s")
+    with primary.connect() as writer:
+        writer.write("TABLE.CREATE", "small", "large", "scratch")
+        rows = (part for index in range(SMALL_ROW_COUNT) for part in (index, make_small_value(index)))
+        position = writer.write("ROW.PUT", "small", *rows)
+        for index in range(large_row_count):
+            position = writer.write("ROW.PUT", "large", f"{index:03}", make_large_value(index))
+    primary.wait_for_checkpoint(position)
+    primary.restart()
+    primary.wait_until_primary()
+    return primary
+
+
+@contextmanager
+def expect_bounded_memory_and_service(node, bound_bytes=BOUND_BYTES):
+    """Checks the node's peak resident memory, and that it answers every small read of another client."""
+    process_id = node.get_info()["process_id"]
+    is_finished = threading.Event()
+
+    def read_small_rows():
+        generator = random.Random(0)
+        with Client(node.port) as client:
+            read_count = 0
+            while not is_finished.wait(0.005):
+                index = generator.randrange(SMALL_ROW_COUNT)
+                assert client.read("ROW.GET", "small", index, "AFTER", 0, *WAIT).result == make_small_value(index)
+                read_count += 1
+        return read_count
+
+    with ThreadPoolExecutor(1) as executor:
+        reader = executor.submit(read_small_rows)
+        try:
+            yield
+        finally:
+            is_finished.set()
+        peak_bytes = read_memory_status(process_id, "VmHWM")
+        print(f"{node}: peak of {peak_bytes // MIB} MiB")
+        assert peak_bytes <= bound_bytes
+        assert reader.result() > 0
+
+
+def wait_until_released(node):
+    wait_until(lambda: node.has_info(connected_clients=1, client_buffer_bytes=0), "the node has released all clients")
+
+
+def test_waiting_reads_are_counted_and_end_with_their_connections(cluster):
+    load_database(cluster, 0)
+    follower = cluster.start_follower(memory_cache="512MiB")
+    row_count = 60 * MIB // 4096
+    request = encode_command(["ROW.MGET", row_count, *["small", bytes(4096)] * row_count, *UNREACHABLE])
+    clients = [follower.connect() for _ in range(30)]
+    clients[0].socket.sendall(request)
+    with expect_bounded_memory_and_service(follower), ThreadPoolExecutor(len(clients)) as executor:
+        first_bytes = follower.get_info()["client_buffer_bytes"]
+        list(executor.map(lambda client: client.socket.sendall(request), clients[1:]))
+    assert first_bytes >= len(request) // 2  # The rest may have been in the socket.
+    for client in clients:
+        client.close()
+    wait_until_released(follower)
+
+
+@pytest.mark.parametrize("pipelined_bytes", [0, 100_000, 20 * MIB])
+def test_waiting_read_of_a_half_closed_connection_is_answered_soon(follower, table, pipelined_bytes):
+    with Client(follower.port, timeout_s=20) as client:
+        client.send("ROW.GET", table, "key", *UNREACHABLE)
+        client.socket.sendall(b"PING\r\n" * (pipelined_bytes // 6))
+        client.socket.shutdown(socket.SHUT_WR)
+        assert get_error_code(client.receive()) == "BEHIND"
+        assert client.stream.read() == b"+PONG\r\n" * (pipelined_bytes // 6)
+
+
+@pytest.mark.page_store
+def test_large_reads_are_served_in_turn(cluster):
+    row_count = 32
+    load_database(cluster, row_count)
+    follower = cluster.start_follower(memory_cache="512MiB")
+    values = [make_large_value(index) for index in range(row_count)]
+    clients = [follower.connect() for _ in range(128)]
+
+    def receive_row(index):
+        time.sleep(1)
+        return clients[index].receive()[2] == values[index % row_count]
+
+    with expect_bounded_memory_and_service(follower), ThreadPoolExecutor(len(clients)) as executor:
+        for index, client in enumerate(clients):
+            client.send("ROW.GET", "large", f"{index % row_count:03}", "AFTER", 0)
+        assert all(executor.map(receive_row, range(len(clients))))
+    assert follower.get_info()["clients_evicted_total"] == 0
+
+
+@pytest.mark.page_store
+def test_conditions_on_large_rows_are_read_in_rounds(cluster):
+    row_count = 48
+    primary = load_database(cluster, row_count)
+    client = primary.connect()
+    keys = [f"{index:03}" for index in range(row_count)]
+    with expect_bounded_memory_and_service(primary):
+        wrong = [["ROW.CAS", "large", key, "EXPECT", "wrong", "DEL"] for key in keys]
+        assert get_error_code(client.call_transaction(*wrong)) == "CONFLICT"
+        # These keys are in the key ranges of the large rows' pages.
+        absent = [["ROW.CAS", "large", key + "x", "ABSENT", "PUT", "new"] for key in keys]
+        assert get_error_code(client.call_transaction(*absent, wrong[-1])) == "CONFLICT"
+        assert get_error_code(client.call_transaction(*absent)) is None
+    assert client.read_latest("ROW.GET", "large", keys[-1] + "x") == b"new"
+
+
+def encode_repeated_arguments(head, repeated, repeat_count, tail=()):
+    def encode_arguments(arguments):
+        return encode_command(arguments).partition(b"\r\n")[2]
+
+    header = b"*%d\r\n" % (len(head) + len(repeated) * repeat_count + len(tail))
+    return header + encode_arguments(head) + encode_arguments(repeated) * repeat_count + encode_arguments(tail)
+
+
+def build_hostile_requests(large_row_count):
+    """Returns byte strings that are at or just past the stated limits."""
+    value, key, name = bytes(MAX_VALUE_BYTES), bytes(4096), "n" * 255
+    large_keys = [f"{index:03}" for index in range(large_row_count)]
+    large_rows = [part for large_key in large_keys for part in ("large", large_key)]
+    max_pair_count = (1 << 21) - 4
+    commands = [
+        ["ROW.GET", "small", key, *UNREACHABLE],
+        ["ROW.GET", "small", 1, "MAXSTALE", 0, "WAIT", 2**64 - 1],
+        ["ROW.MGET", 3, *large_rows[:6], "LATEST"],
+        ["ROW.MGET", large_row_count, *large_rows],
+        ["ROW.SCAN", "large", "LIMIT", 3, "REV"],
+        ["ROW.SCAN", "large", "LIMIT", 100_000],
+        ["ROW.SCAN", "small", "FROM", key, "LIMIT", 100_000],
+        ["TABLE.LIST", "LIMIT", 100_000],
+        ["ROW.PUT", "scratch", key, value],
+        ["ROW.PUT", "scratch", "a", value, "b", value, "c", value, "d", value[:-1000]],
+        ["ROW.PUT", "scratch", "a", value + b"x"],
+        ["ROW.CAS", "large", large_keys[0], "EXPECT", value, "PUT", value],
+        ["TABLE.CREATE", name, *(f"{name[:250]}{index}" for index in range(2000))],
+        ["TABLE.DROP", *(f"{name[:250]}{index}" for index in range(2000))],
+        ["TABLE.RENAME", name, "renamed"],
+        ["TABLE.TRUNCATE", "scratch"],
+        ["IMPORT.COMMIT", 1, value * 3],
+        *([command, value * 3] for command in ("ECHO", "PING", "AUTH", "SELECT", "UNKNOWN", "IDENTIFY")),
+        ["HELLO", 3, "AUTH", value, value],
+        ["CLIENT", "SETNAME", value],
+        ["COMMAND", "DOCS", *["ROW.GET"] * 1000],
+    ]
+    short_commands = b"IMPORT.BEGIN LEASE 1,IMPORT.RENEW 1,IMPORT.ABORT 1,EXPORT.BEGIN LEASE 1,EXPORT.RENEW 1,"
+    short_commands += b"EXPORT.END 1,SNAPSHOT.BEGIN,SNAPSHOT.END,MULTI,EXEC,DISCARD,PROMOTE,REPLICATE,QUIT,HELLO 3"
+    conditions = b"".join(encode_command(["ROW.CAS", "large", key + "x", "ABSENT", "DEL"]) for key in large_keys)
+    return [
+        *(encode_command(command) for command in commands),
+        *(command + b"\r\n" for command in short_commands.split(b",")),
+        *(encode_command(["ROW.GET", "large", large_key]) * 4 for large_key in large_keys),
+        b"".join(encode_command(["ROW.GET", "small", index]) for index in range(SMALL_ROW_COUNT)) * 20,
+        encode_repeated_arguments(["ROW.MGET", max_pair_count], ["small", ""], max_pair_count, UNREACHABLE),
+        encode_repeated_arguments(["ROW.MGET", 15_000], ["small", key], 15_000, UNREACHABLE),
+        encode_repeated_arguments(["ROW.MGET", 300_000], ["small", 1], 300_000),
+        encode_repeated_arguments(["ROW.DEL", name], ["k"], 1 << 20),
+        encode_repeated_arguments(["ROW.DEL", "scratch"], ["k"], (1 << 20) + 1),
+        encode_repeated_arguments(["INFO"], [""], (1 << 22) - 1),
+        encode_repeated_arguments(["CONFIG", "GET"], [""], 1 << 22),
+        encode_repeated_arguments(["ECHO"], [value], 5),
+        b"MULTI\r\n" + encode_command(["ROW.PUT", "scratch", "a", value[:-100]]) * 4,
+        b"MULTI\r\n" + b"ROW.DEL scratch k\r\n" * (1 << 20) + b"EXEC\r\n",
+        b"MULTI\r\n" + conditions + b"EXEC\r\n",
+        conditions * 20,
+        b"ROW.DEL scratch k\r\nCOMMAND DOCS\r\n" * 10_000,
+        b"PING\r\n" * (11 * MIB),
+        b"ECHO" + b" a" * 32_000 + b"\r\n",
+        b"x" * 70_000,
+    ]
+
+
+def run_hostile_connections(port, requests, generator, deadline):
+    """Sends some of `requests` on each connection, and then reads, stalls, shuts down or resets it."""
+    while time.monotonic() < deadline:
+        with socket.create_connection(("127.0.0.1", port)) as connection, suppress(OSError):
+            connection.settimeout(generator.choice([0.2, 1, 3]))
+            for request in generator.choices(requests, k=generator.randint(1, 4)):
+                is_truncated = generator.random() < 0.1
+                connection.sendall(memoryview(request)[: generator.randrange(len(request)) if is_truncated else None])
+            ending = generator.choice(["read", "shutdown", "stall", "reset"])
+            if ending == "shutdown":
+                connection.shutdown(socket.SHUT_WR)
+            if ending == "stall":
+                time.sleep(generator.uniform(0, 2))
+            if ending == "reset":
+                connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+            while ending in ("read", "shutdown") and time.monotonic() < deadline and connection.recv(MIB):
+                pass
+
+
+@pytest.mark.page_store
+@pytest.mark.parametrize("role", ["follower", "primary"])
+def test_hostile_mix_of_every_command(cluster, pytestconfig, role):
+    large_row_count = 12
+    node = load_database(cluster, large_row_count)
+    if role == "follower":
+        node = cluster.start_follower(memory_cache="512MiB")
+    requests = build_hostile_requests(large_row_count)
+    with node.connect() as client:
+        command_names = client.call("COMMAND", "LIST")
+        process_id = client.get_info()["process_id"]
+    assert [name for name in command_names if not any(name.upper() in request[:100] for request in requests)] == []
+
+    bound_bytes = PRIMARY_BOUND_BYTES if role == "primary" else BOUND_BYTES
+    # An allocation beyond the cap fails, which ends the node. It counts address space, not all of which is resident.
+    resource.prlimit(process_id, resource.RLIMIT_DATA, (read_memory_status(process_id, "VmData") + 3 * bound_bytes,) * 2)
+    seed, thread_count = pytestconfig.getoption("--seed"), 48
+    deadline = time.monotonic() + (120 if pytestconfig.getoption("--long") else 15)
+    with expect_bounded_memory_and_service(node, bound_bytes), ThreadPoolExecutor(thread_count) as executor:
+        generators = [random.Random(f"{seed}/{index}") for index in range(thread_count)]
+        list(executor.map(lambda each: run_hostile_connections(node.port, requests, each, deadline), generators))
+    wait_until_released(node)
+    assert node.connect().read_latest("ROW.GET", "large", "001") == make_large_value(1)
