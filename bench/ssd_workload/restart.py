@@ -55,12 +55,15 @@ def measure_restart(system: Fstore, stop_signal: signal.Signals, keeps_disk: boo
         system.server.wait_for_listener(poll_interval_s=0.002)
         start_second, listen_seconds = STOP_SECOND + down_seconds, get_boot_time_s() - stop_time_s - down_seconds
 
-    options = {"report-interval": 1, "duration": f"{STOP_SECOND + 1 + system.settings.seconds}s"}
+    def is_last_second(second: int) -> bool:
+        return start_second > 0 and second == start_second + system.settings.seconds
+
+    options = {"report-interval": 1, "duration": "1d"}
     try:
-        report = run_generator(system, options, lambda _: None, handle_interval)
+        report = run_generator(system, options, is_last_second, handle_interval)
     finally:
         shutil.rmtree(old_files_directory, ignore_errors=True)
-    intervals = intervals[start_second:]
+    intervals = intervals[start_second : start_second + system.settings.seconds]
     p99_ms = [interval["reads"]["p99_ms"] for interval in intervals]
     failures = count_failures_after_listening(intervals, listen_seconds)
     slow_seconds = [index + 1 for index, latency_ms in enumerate(p99_ms) if not 0 < latency_ms < P99_LIMIT_MS]

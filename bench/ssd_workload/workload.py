@@ -3,6 +3,7 @@
 import json
 import random
 import re
+import signal
 import time
 from collections.abc import Callable, Iterator
 
@@ -32,9 +33,12 @@ def follow_log(process: Process) -> Iterator[str]:
 
 
 def run_generator(
-    system: System, options: Options, handle_second: Callable[[int], None], handle_interval: Callable[[Metrics], None]
+    system: System, options: Options, handle_second: Callable[[int], object], handle_interval: Callable[[Metrics], None]
 ) -> Metrics:
-    """Returns the generator's report, in which `passed` is false after a wrong answer."""
+    """Returns the generator's report, in which `passed` is false after a wrong answer.
+
+    A true result of `handle_second` ends the workload.
+    """
     settings = system.settings
     defaults: Options = {
         "json": "",
@@ -51,8 +55,8 @@ def run_generator(
         options = defaults | system.get_target_options() | settings.bench_options | options
         generator = system.start_generator(options, settings.cpus.others, stdout=output)
     for line in follow_log(generator):
-        if match := PROGRESS_LINE.match(line):
-            handle_second(int(match[1]))
+        if (match := PROGRESS_LINE.match(line)) and handle_second(int(match[1])):
+            generator.popen.send_signal(signal.SIGINT)
         elif line.startswith("{"):
             handle_interval(json.loads(line))
     if not (report := report_path.read_text()):
