@@ -35,6 +35,8 @@ void TreeBuilder::add_fragment(TreeFragment fragment) {
 Tree TreeBuilder::finish_tree() {
   write_leaf();
   if (levels_.empty()) return {};
+  // Without a parent, a read of any key would have to fetch a large leaf.
+  if (levels_.size() == 1 && Subtree{levels_.front().pages.front().page}.is_large_leaf()) write_parent(0);
   for (size_t level = 0; level + 1 < levels_.size() || levels_[level].pages.size() > 1; ++level) write_parent(level);
   const TreeFragment fragment = finish_fragment();
   return {fragment.entries.front().subtree, fragment.byte_count, fragment.row_count};

@@ -20,7 +20,7 @@ constexpr uint64_t kMinLimitThresholdCount = 4;
 
 uint64_t MergeBacklog::Entry::get_unmerged_bytes() const {
   const Tree& run = table.runs.back();
-  return count_run_bytes(table) - run.byte_count / run.row_count * progress.row_count;
+  return count_run_bytes(table) - run.get_mean_row_bytes() * progress.row_count;
 }
 
 // Relocation changes the root of a run, but not its totals.
@@ -130,7 +130,7 @@ size_t MergeBacklog::choose_step_bytes(const Entry& entry) const {
 
 Task<> MergeBacklog::load_step(TableId table, Entry& entry, size_t max_bytes) {
   entry.state = State::kLoading;
-  entry.step = std::make_unique<Step>(context_.fetcher, entry.progress, max_bytes, options_.layout.page_bytes);
+  entry.step = std::make_unique<Step>(context_.fetcher, entry.progress, max_bytes, options_.layout);
   set_reserved_bytes(entry, std::min(max_bytes, entry.table.base.byte_count + entry.table.runs.back().byte_count));
   for (Backoff backoff; !entry.step->merge.load_inputs(entry.table);) {
     const Status status = co_await reader_.fetch_missing_pages(entry.step->loader);

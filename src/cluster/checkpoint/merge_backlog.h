@@ -18,8 +18,8 @@ namespace fstore {
 class MergeBacklog {
  public:
   struct Step {
-    Step(PageFetcher& fetcher, const MergeProgress& progress, size_t max_bytes, size_t page_bytes)
-        : loader(fetcher, PageLoader::Mode::kBackground), merge(progress, max_bytes, page_bytes, loader) {}
+    Step(PageFetcher& fetcher, const MergeProgress& progress, size_t max_bytes, const TableLayout& layout)
+        : loader(fetcher, PageLoader::Mode::kBackground), merge(progress, max_bytes, layout, loader) {}
 
     PageLoader loader;
     MergeStep merge;

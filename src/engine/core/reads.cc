@@ -3,12 +3,15 @@
 #include <algorithm>
 #include <boost/container/small_vector.hpp>
 
+#include "engine/table/tree_cursor.h"
+
 namespace fstore {
 namespace {
 
 // The cost of merging one row, in bytes copied.
 constexpr size_t kRowCostBytes = 256;
-constexpr size_t kMaxReadAheadBytes = kMiB;
+// A release also drops the pages that the scan is in the middle of, so a short scan keeps its pins.
+constexpr size_t kMinReleasedBytes = 128 * kKiB;
 
 ValueLookup to_value_lookup(const RowLookup& lookup) {
   if (!lookup.row || lookup.row->is_deleted) return {lookup.is_missing_page, lookup.missing_page_count, std::nullopt};
@@ -44,13 +47,6 @@ std::span<RowCursor* const> find_next_cursors(std::span<RowCursor* const> cursor
     output[count++] = cursor;
   }
   return {output, count};
-}
-
-// Enough leaves for the remaining rows at the tree's mean row size, or more if deleted rows prolong the scan.
-size_t estimate_read_ahead_bytes(const Tree& tree, size_t remaining_row_count, size_t scanned_bytes) {
-  const size_t row_bytes = tree.byte_count / tree.row_count;
-  const size_t row_count = std::min(remaining_row_count - 1, kMaxReadAheadBytes);  // Keeps the product in range.
-  return std::min(kMaxReadAheadBytes, std::max(row_count * row_bytes * 3 / 2, scanned_bytes));
 }
 
 }  // namespace
@@ -104,25 +100,29 @@ TableScan::Progress TableScan::run_slice(const Snapshot& snapshot, PageLoader& l
     memtable_cursors.emplace_back(*memtable, table_, snapshot.point.position, range_, direction_);
   }
   boost::container::small_vector<TreeCursor, 5> tree_cursors;
-  const auto add_tree = [&](const Tree& tree) {
-    tree_cursors.emplace_back(tree, range_, direction_,
-                              estimate_read_ahead_bytes(tree, remaining_row_count_, scanned_bytes_), loader);
-  };
-  std::ranges::for_each(trees.runs, add_tree);
-  if (trees.base != nullptr) add_tree(*trees.base);
+  for (const Tree& run : trees.runs) tree_cursors.emplace_back(run, range_, direction_, loader);
+  if (trees.base != nullptr) tree_cursors.emplace_back(*trees.base, range_, direction_, loader);
   boost::container::small_vector<RowCursor*, 9> cursors;  // Newest layer first.
   for (RowCursor& cursor : memtable_cursors) cursors.push_back(&cursor);
   for (RowCursor& cursor : tree_cursors) cursors.push_back(&cursor);
 
   std::optional<std::string_view> last_key;
   const Progress progress = merge_cursors({cursors.data(), cursors.size()}, budget_bytes, visit, last_key);
+  if (progress == Progress::kMissingPages) {
+    TreeCursor::request_pages(
+        {tree_cursors.data(), tree_cursors.size()},
+        {remaining_row_count_, visited_bytes_ / std::max<size_t>(visited_row_count_, 1), skipped_bytes_});
+  }
   if (progress == Progress::kFinished || !last_key) return progress;
   if (direction_ == Direction::kForward) {
     range_.lower.assign(*last_key).push_back('\0');
   } else {
     range_.upper = *last_key;
   }
-  if (progress == Progress::kMissingPages) loader.release_pages();
+  if (progress == Progress::kMissingPages && scanned_bytes_ - released_bytes_ >= kMinReleasedBytes) {
+    released_bytes_ = scanned_bytes_;
+    loader.release_pages();
+  }
   return progress;
 }
 
@@ -137,10 +137,16 @@ TableScan::Progress TableScan::merge_cursors(std::span<RowCursor*> cursors, size
     const Row& row = next.front()->get_row();
     if (is_past_range(row.key)) return Progress::kFinished;
     if (last_key && scanned_bytes_ - start_bytes >= budget_bytes) return Progress::kBudgetExhausted;
+    if (next.front()->get_state() == RowCursor::State::kAtKey && !next.front()->load_row())
+      return Progress::kMissingPages;
 
-    if (!row.is_deleted) {
+    if (row.is_deleted) {
+      for (const RowCursor* cursor : next) skipped_bytes_ += get_stored_size(cursor->get_row());
+    } else {
       visit(row.key, row.value);
       if (--remaining_row_count_ == 0) return Progress::kFinished;
+      ++visited_row_count_;
+      visited_bytes_ += get_stored_size(row);
     }
     last_key.emplace(row.key.data(), row.key.size());
     scanned_bytes_ += kRowCostBytes + row.key.size() + row.value.size();

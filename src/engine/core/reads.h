@@ -10,6 +10,7 @@
 
 #include "cache/fetch/page_loader.h"
 #include "engine/core/snapshot.h"
+#include "engine/table/row_cursor.h"
 #include "engine/table/tree_reader.h"
 
 namespace fstore {
@@ -39,7 +40,7 @@ void get_row_values(const Snapshot& snapshot, std::span<RowQuery> queries, PageL
 
 ValueLookup get_row_value(const Snapshot& snapshot, TableId table, std::string_view key, PageLoader& loader);
 
-// A scan that can stop and resume. Between slices it holds only its remaining range, no page and no ReadSection.
+// A scan that can stop and resume. Between slices it holds only its remaining range, no view and no ReadSection.
 class TableScan {
  public:
   enum class Progress : uint8_t { kFinished, kMissingPages, kBudgetExhausted };
@@ -49,7 +50,7 @@ class TableScan {
       : table_(table), range_(std::move(range)), direction_(direction), remaining_row_count_(limit) {}
 
   // Visits the next rows, doing about `budget_bytes` of work; deleted rows count too. Every slice of a scan takes the
-  // same snapshot. It releases the loader's pins once it has moved past them.
+  // same snapshot. It releases the loader's pins once it has moved past many.
   Progress run_slice(const Snapshot& snapshot, PageLoader& loader, size_t budget_bytes, RowVisitor visit);
 
  private:
@@ -64,6 +65,10 @@ class TableScan {
   Direction direction_;
   size_t remaining_row_count_;
   size_t scanned_bytes_ = 0;
+  size_t released_bytes_ = 0;  // scanned_bytes_ at the last release of the pins.
+  size_t visited_row_count_ = 0;
+  size_t visited_bytes_ = 0;
+  size_t skipped_bytes_ = 0;  // Of deletions and the rows that they hide.
 };
 
 }  // namespace fstore

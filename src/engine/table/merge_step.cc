@@ -21,7 +21,7 @@ bool MergeStep::load_inputs(const TableDescriptor& table) {
     if (!has_loaded_rows_) return false;
     FSTORE_CHECK(!rows_.empty());
   }
-  const MergeInputs inputs = load_merge_inputs(table.base, rows_, max_bytes_, page_bytes_, loader_);
+  const MergeInputs inputs = load_merge_inputs(table.base, rows_, max_bytes_, layout_, loader_);
   rows_.resize(inputs.row_count);
   base_bytes_ = inputs.byte_count;
   run_pages_.clear();
@@ -36,7 +36,7 @@ bool MergeStep::collect_rows(const Tree& run) {
     const bool has_no_rows = is_complete && rows_.empty();
     if (run_bytes_ >= max_bytes_ / kRunBytesDivisor && !has_no_rows) return PageView();
     const PageView page = loader_.find_page(node.subtree.page);
-    run_bytes_ += node.subtree.page.length;
+    run_bytes_ += node.subtree.page.get_plain_length();
     if (!page) {
       is_complete = false;
       if (!node.is_leaf()) run_bytes_ += max_bytes_;  // The size of its subtree is unknown.
@@ -64,7 +64,7 @@ bool MergeStep::collect_run_pages(const Tree& run) {
 }
 
 void MergeStep::write_pages(TableDescriptor& table, PageSink& sink) {
-  table.base = merge_into_base(table.base, rows_, page_bytes_, loader_, sink);
+  table.base = merge_into_base(table.base, rows_, layout_, loader_, sink);
   if (is_last_step(table.runs.back())) {
     for (const PageReference& reference : run_pages_) sink.release_page(reference);
     table.runs.pop_back();

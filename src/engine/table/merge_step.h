@@ -19,8 +19,8 @@ struct MergeProgress {
 class MergeStep {
  public:
   // The inputs take about `max_bytes`. `loader` is in Mode::kBackground, and keeps its pins.
-  MergeStep(MergeProgress progress, size_t max_bytes, size_t page_bytes, PageLoader& loader)
-      : progress_(std::move(progress)), max_bytes_(max_bytes), page_bytes_(page_bytes), loader_(loader) {}
+  MergeStep(MergeProgress progress, size_t max_bytes, const TableLayout& layout, PageLoader& loader)
+      : progress_(std::move(progress)), max_bytes_(max_bytes), layout_(layout), loader_(loader) {}
 
   // Returns false while pages are missing from the loader. Between calls, `table` may get newer runs and have pages
   // relocated. Its oldest run is the one that the progress refers to.
@@ -39,7 +39,7 @@ class MergeStep {
 
   MergeProgress progress_;
   size_t max_bytes_;
-  size_t page_bytes_;
+  TableLayout layout_;
   PageLoader& loader_;
   bool has_loaded_rows_ = false;
   std::vector<Row> rows_;  // Each round of loading the base can only shorten it.

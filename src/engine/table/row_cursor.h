@@ -17,17 +17,20 @@ struct KeyRange {
 
 enum class Direction : uint8_t { kForward, kReverse };
 
-// Walks one sorted layer of a table from one end of a KeyRange. It does not stop at the other end.
+// Walks one sorted layer of a table from one end of a KeyRange. It need not stop at the other end.
 class RowCursor {
  public:
-  enum class State : uint8_t { kAtRow, kAtEnd, kMissingPage };
+  // At kAtKey, the row's key is known from an interior page, and its leaf has not been read.
+  enum class State : uint8_t { kAtRow, kAtKey, kAtEnd, kMissingPage };
 
   virtual ~RowCursor() = default;
 
   [[nodiscard]] State get_state() const { return state_; }
-  // These two require State::kAtRow.
+  // These two require State::kAtRow or State::kAtKey.
   [[nodiscard]] const Row& get_row() const { return row_; }
   virtual void advance() = 0;
+  // Moves from State::kAtKey to State::kAtRow, or returns false and moves to State::kMissingPage.
+  virtual bool load_row() { return true; }
 
  protected:
   State state_ = State::kAtEnd;

@@ -19,11 +19,20 @@ uint64_t compute_merge_threshold_bytes(const Tree& base, const TableLayout& layo
   return std::min(mean_bytes / 2 + base.root.page.key.checksum % (mean_bytes + 1), base.byte_count / kBaseDivisor);
 }
 
+// Estimates the bytes of the base that a scan reads in vain below `row_count` newer rows. A deletion is small, but
+// hides as much as any other row. Scans skip the largest rows without reading them, so a row counts as at most a page.
+uint64_t estimate_hidden_bytes(const Tree& base, const TableLayout& layout, uint64_t row_count) {
+  if (layout.format < StoredFormat::k2) return 0;
+  return row_count * std::min<uint64_t>(base.get_mean_row_bytes(), layout.page_bytes);
+}
+
 bool is_delta_large(const TableDescriptor& table, const TableLayout& layout, uint64_t new_bytes,
                     uint64_t new_row_count) {
   uint64_t row_count = new_row_count;
   for (const Tree& run : table.runs) row_count += run.row_count;
-  return new_bytes + count_run_bytes(table) >= compute_merge_threshold_bytes(table.base, layout) ||
+  const uint64_t byte_count =
+      std::max(new_bytes + count_run_bytes(table), estimate_hidden_bytes(table.base, layout, row_count));
+  return byte_count >= compute_merge_threshold_bytes(table.base, layout) ||
          row_count >= table.base.row_count / kBaseDivisor;
 }
 
@@ -65,7 +74,7 @@ void TableUpdate::choose_inputs(Scope scope) {
 bool TableUpdate::load_inputs(size_t max_base_bytes) {
   if (!has_loaded_runs_ && !load_runs()) return false;
   if (!merges_into_base_) return true;
-  const MergeInputs inputs = load_merge_inputs(table_.base, rows_, max_base_bytes, layout_.page_bytes, loader_);
+  const MergeInputs inputs = load_merge_inputs(table_.base, rows_, max_base_bytes, layout_, loader_);
   base_input_bytes_ = inputs.byte_count;
   return inputs.is_complete && inputs.row_count == rows_.size();
 }
@@ -91,9 +100,9 @@ bool TableUpdate::load_runs() {
 
 TableDescriptor TableUpdate::write_pages(PageSink& sink) {
   for (const PageReference& reference : run_pages_) sink.release_page(reference);
-  if (merges_into_base_) return {merge_into_base(table_.base, rows_, layout_.page_bytes, loader_, sink)};
+  if (merges_into_base_) return {merge_into_base(table_.base, rows_, layout_, loader_, sink)};
   table_.runs.erase(table_.runs.begin(), table_.runs.begin() + static_cast<ptrdiff_t>(absorbed_run_count_));
-  table_.runs.insert(table_.runs.begin(), write_run(rows_, layout_.page_bytes, sink));
+  table_.runs.insert(table_.runs.begin(), write_run(rows_, layout_, sink));
   return std::move(table_);
 }
 

@@ -1,27 +1,26 @@
 #include "engine/table/tree_reader.h"
 
 #include <algorithm>
+#include <boost/container/small_vector.hpp>
 
 namespace fstore {
 namespace {
 
 constexpr size_t kMaxIndexPrefetchBytes = 768;
-constexpr size_t kMaxScanPrefetchBytes = 2 * kKiB;
 // Covers a child's entry, or a row's key, unless the key is long.
 constexpr size_t kMaxEntryPrefetchBytes = 64;
 
 // Estimates the bytes before the entries of a page without a filter, and an interior page's first key.
 size_t estimate_index_bytes(const Subtree& subtree, size_t mean_row_bytes) {
-  const size_t length = subtree.page.length;
+  const size_t length = subtree.page.get_plain_length();
   return std::min(subtree.level == 0 ? PageView::get_leaf_index_bytes(length / mean_row_bytes) : 32 + length / 6,
                   kMaxIndexPrefetchBytes);
 }
 
-size_t get_mean_row_bytes(const Tree& tree) { return std::max<size_t>(tree.byte_count / tree.row_count, 1); }
-
 // `address` is from PageCache::guess_page_address().
 void prefetch_index(const char* address, const Subtree& subtree, const Tree& tree) {
-  prefetch_bytes(address + sizeof(CachedPage), estimate_index_bytes(subtree, get_mean_row_bytes(tree)));
+  prefetch_bytes(address + sizeof(CachedPage),
+                 estimate_index_bytes(subtree, std::max<size_t>(tree.get_mean_row_bytes(), 1)));
 }
 
 // Newest first.
@@ -51,6 +50,7 @@ struct Descent {  // NOLINT(cppcoreguidelines-pro-type-member-init): search_page
 
   // Searches the page of `subtree`, and prefetches what the search leads to. Returns true if the descent continues.
   bool search_page(PageLoader& loader, size_t row_prefetch_bytes) {
+    if (state == State::kAbsent) return false;
     if (state != State::kPastFilter) page = loader.peek_page(subtree.page);
     if (!page) {
       state = State::kMissingPage;
@@ -73,8 +73,11 @@ struct Descent {  // NOLINT(cppcoreguidelines-pro-type-member-init): search_page
   void enter_child() {
     if (state != State::kAtChild) return;
     subtree = get_child_subtree(page, entry_index);
-    state = State::kAtPage;
+    state = subtree.is_large_leaf() && page.get_key(entry_index) != query->key.bytes ? State::kAbsent : State::kAtPage;
   }
+
+  // True if the key has passed the filter of a run, which then almost certainly has the row.
+  [[nodiscard]] bool is_past_filter() const { return tree != query->trees.base && subtree.level < tree->root.level; }
 
   TableQuery* query;
   const Tree* tree;
@@ -116,16 +119,21 @@ void find_table_rows(std::span<TableQuery> queries, PageLoader& loader) {
     active.resize(active_count);
     for (Descent* descent : active) descent->enter_child();
   }
+  const TableQuery* query_past_filter = nullptr;
   for (const Descent& descent : descents) {
     RowLookup& result = descent.query->result;
     if (descent.state == Descent::State::kAbsent || result.row) continue;
     if (descent.state == Descent::State::kAtCandidate) {
       result.row = descent.page.find_row(descent.query->key, descent.entry_index);
-    } else {
-      result.is_missing_page = true;
-      ++result.missing_page_count;
-      loader.note_missing_page(descent.subtree.page);
+      continue;
     }
+    const Subtree& missing = descent.subtree;
+    if (missing.level == 0 && descent.query == query_past_filter) continue;
+    if (missing.is_large_leaf() && result.is_missing_page) continue;
+    if (descent.is_past_filter()) query_past_filter = descent.query;
+    result.is_missing_page = true;
+    ++result.missing_page_count;
+    loader.note_missing_page(missing.page);
   }
 }
 
@@ -137,84 +145,6 @@ void prefetch_roots(const TableTrees& trees, const PageCache& cache) {
     __builtin_prefetch(address);
     prefetch_index(address, tree.root, tree);
   });
-}
-
-TreeCursor::TreeCursor(const Tree& tree, const KeyRange& range, Direction direction, size_t read_ahead_bytes,
-                       PageLoader& loader)
-    : range_(range),
-      is_forward_(direction == Direction::kForward),
-      step_(is_forward_ ? 1 : SIZE_MAX),
-      read_ahead_bytes_(read_ahead_bytes),
-      loader_(loader) {
-  for (PageReference reference = tree.root.page; push_page(reference);) {
-    Frame& frame = path_.back();
-    frame.index = find_start_index(frame.page);
-    if (frame.page.is_leaf()) {
-      move_to_valid_row();
-      return;
-    }
-    reference = frame.page.get_child(frame.index);
-  }
-}
-
-void TreeCursor::advance() {
-  Frame& leaf = path_.back();
-  leaf.index += step_;
-  if (leaf.index >= leaf.page.get_entry_count()) return move_to_valid_row();
-  row_ = leaf.page.get_row(leaf.index);
-}
-
-// Enters the page at its first entry in the cursor's direction.
-bool TreeCursor::push_page(const PageReference& reference) {
-  const PageView page = loader_.find_page(reference);
-  if (!page) {
-    state_ = State::kMissingPage;
-    request_read_ahead();
-    return false;
-  }
-  if (page.is_leaf() && is_forward_) page.prefetch_entries(0, page.get_entry_count(), kMaxScanPrefetchBytes);
-  path_.push_back({page, is_forward_ ? 0 : page.get_entry_count() - 1});
-  return true;
-}
-
-void TreeCursor::request_read_ahead() {
-  if (path_.empty() || path_.back().page.get_level() != 1) return;
-  const PageView parent = path_.back().page;
-  size_t byte_count = 0;
-  for (size_t index = path_.back().index + step_; index < parent.get_entry_count(); index += step_) {
-    const bool is_outside_range = is_forward_ ? range_.upper && parent.get_key(index) >= *range_.upper
-                                              : parent.get_key(index + 1) <= range_.lower;
-    const PageReference leaf = parent.get_child(index);
-    byte_count += leaf.length;
-    if (is_outside_range || byte_count > read_ahead_bytes_) return;
-    loader_.find_page(leaf);
-  }
-}
-
-size_t TreeCursor::find_start_index(PageView page) const {
-  if (is_forward_) return page.is_leaf() ? page.count_keys_below(range_.lower) : page.find_child_index(range_.lower);
-  if (!range_.upper) return page.get_entry_count() - 1;
-  return page.is_leaf() ? page.count_keys_below(*range_.upper) - 1 : page.find_child_index(*range_.upper);
-}
-
-void TreeCursor::move_to_valid_row() {
-  while (true) {
-    const Frame& frame = path_.back();
-    if (frame.index >= frame.page.get_entry_count()) {
-      path_.pop_back();
-      if (path_.empty()) {
-        state_ = State::kAtEnd;
-        return;
-      }
-      path_.back().index += step_;
-    } else if (frame.page.is_leaf()) {
-      state_ = State::kAtRow;
-      row_ = frame.page.get_row(frame.index);
-      return;
-    } else if (!push_page(frame.page.get_child(frame.index))) {
-      return;
-    }
-  }
 }
 
 }  // namespace fstore

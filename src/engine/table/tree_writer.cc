@@ -32,15 +32,22 @@ void split_into_pages(std::span<const Entry> entries, size_t page_bytes, size_t 
   }
 }
 
+// Followers of stored format 1 repeat merges that read and rewrite every leaf on the path of a row.
+bool is_separate_leaf(const Subtree& subtree, const TableLayout& layout) {
+  return subtree.is_large_leaf() && layout.format >= StoredFormat::k2;
+}
+
 // Writes the pages of one tree and keeps its totals.
 class TreeWriter {
  public:
-  TreeWriter(Tree& tree, size_t page_bytes, PageLifetime leaf_lifetime, PageSink& sink)
-      : tree_(tree), page_bytes_(page_bytes), leaf_lifetime_(leaf_lifetime), sink_(sink) {}
+  TreeWriter(Tree& tree, const TableLayout& layout, PageLifetime leaf_lifetime, PageSink& sink)
+      : tree_(tree), layout_(layout), leaf_lifetime_(leaf_lifetime), sink_(sink) {
+    FSTORE_CHECK(layout.is_valid());
+  }
 
   void write_leaves(std::span<const Row> rows, Children& output) {
     tree_.row_count += rows.size();
-    split_into_pages(rows, page_bytes_, 1, [&](std::span<const Row> slice) {
+    split_into_pages(rows, layout_.page_bytes, 1, [&](std::span<const Row> slice) {
       build_leaf_page(slice, buffer_);
       output.push_back(write_buffer(slice.front().key, leaf_lifetime_));
     });
@@ -62,21 +69,30 @@ class TreeWriter {
     Children children;
     std::vector<PageReference> leaves;  // Touched, consecutive and not yet merged.
     const Row* first_leaf_row = rows.data();
-    const auto flush_leaves = [&] {
-      if (!leaves.empty()) merge_leaves(leaves, {first_leaf_row, rows.data()}, loader, children);
+    const auto flush_leaves = [&](const Row* end_row) {
+      if (first_leaf_row != end_row) merge_leaves(leaves, {first_leaf_row, end_row}, loader, children);
       leaves.clear();
-      first_leaf_row = rows.data();
+      first_leaf_row = end_row;
     };
     for (size_t index = 0; index < page.get_entry_count(); ++index) {
+      const Row* first_child_row = rows.data();
       const std::span<const Row> child_rows = take_child_rows(page, index, rows);
-      if (child_rows.empty()) {
-        flush_leaves();
-        children.push_back({std::string(page.get_key(index)), page.get_child(index)});
+      const Subtree child = get_child_subtree(page, index);
+      if (!child_rows.empty() && !is_separate_leaf(child, layout_)) {
+        leaves.push_back(child.page);
+        continue;
+      }
+      const std::string_view key = page.get_key(index);
+      const auto next_row = std::ranges::lower_bound(child_rows, key, {}, &Row::key);
+      if (next_row != child_rows.end() && next_row->key == key) {
+        release_page(child.page);
+        --tree_.row_count;
       } else {
-        leaves.push_back(page.get_child(index));
+        flush_leaves(first_child_row + (next_row - child_rows.begin()));
+        children.push_back({std::string(key), child.page});
       }
     }
-    flush_leaves();
+    flush_leaves(rows.data());
     return children;
   }
 
@@ -99,7 +115,7 @@ class TreeWriter {
   // Adds levels above `pages`, which are at `level`, until one page remains.
   Tree finish_tree(Children pages, uint8_t level, std::span<const Row> filter_rows) {
     if (pages.empty()) return {};
-    while (pages.size() > 1) {
+    while (pages.size() > 1 || is_separate_leaf({pages.front().page, level}, layout_)) {
       Children parents;
       write_interior_pages(++level, pages, filter_rows, parents);
       pages = std::move(parents);
@@ -112,16 +128,20 @@ class TreeWriter {
   // The filter is stored only if one page holds all children.
   void write_interior_pages(uint8_t level, std::span<const ChildEntry> children, std::span<const Row> filter_rows,
                             Children& output) {
-    split_into_pages(children, page_bytes_, kMinChildCount, [&](std::span<const ChildEntry> slice) {
+    split_into_pages(children, layout_.page_bytes, kMinChildCount, [&](std::span<const ChildEntry> slice) {
       build_interior_page(level, slice, slice.size() == children.size() ? filter_rows : std::span<const Row>(),
                           buffer_);
       output.push_back(write_buffer(slice.front().first_key, PageLifetime::kShort));
     });
   }
 
-  const PagePointer& take_page(const PageReference& reference, PageLoader& loader) {
-    tree_.byte_count -= reference.length;
+  void release_page(const PageReference& reference) {
+    tree_.byte_count -= reference.get_plain_length();
     sink_.release_page(reference);
+  }
+
+  const PagePointer& take_page(const PageReference& reference, PageLoader& loader) {
+    release_page(reference);
     return loader.get_pinned_page(reference.key);
   }
 
@@ -131,7 +151,7 @@ class TreeWriter {
   }
 
   Tree& tree_;
-  size_t page_bytes_;
+  const TableLayout& layout_;
   PageLifetime leaf_lifetime_;
   PageSink& sink_;
   std::string buffer_;
@@ -146,37 +166,42 @@ std::vector<Row> merge_rows(std::span<const Row> newer, std::span<const Row> old
   return rows;
 }
 
-Tree write_run(std::span<const Row> rows, size_t page_bytes, PageSink& sink) {
+Tree write_run(std::span<const Row> rows, const TableLayout& layout, PageSink& sink) {
   Tree run;
-  TreeWriter writer(run, page_bytes, PageLifetime::kShort, sink);
+  TreeWriter writer(run, layout, PageLifetime::kShort, sink);
   Children leaves;
   writer.write_leaves(rows, leaves);
   return writer.finish_tree(std::move(leaves), 0, rows);
 }
 
-MergeInputs load_merge_inputs(const Tree& base, std::span<const Row> rows, size_t max_bytes, size_t page_bytes,
+MergeInputs load_merge_inputs(const Tree& base, std::span<const Row> rows, size_t max_bytes, const TableLayout& layout,
                               PageLoader& loader) {
   if (base.is_empty()) return {rows.size()};
   MergeInputs inputs;
   walk_key_paths(base.root, rows, [&](const Subtree& subtree, std::span<const Row> subtree_rows) {
     if (inputs.row_count > 0 && inputs.byte_count >= max_bytes) return PageView();
+    if (base.root.level > 0 && is_separate_leaf(subtree, layout)) {
+      inputs.row_count += subtree_rows.size();
+      return PageView();
+    }
     const PageView page = loader.find_page(subtree.page);
     if (!page) inputs.is_complete = false;
-    inputs.byte_count += subtree.page.length;
+    inputs.byte_count += subtree.page.get_plain_length();
     if (page && subtree.level > 0) return page;
     // Below a missing page, each row may need a page of its own on every level.
-    const size_t max_path_count = subtree.level == 1 ? subtree.page.length / sizeof(PageReference) : SIZE_MAX;
-    inputs.byte_count += std::min(subtree_rows.size(), max_path_count) * subtree.level * page_bytes;
+    const size_t max_path_count =
+        subtree.level == 1 ? subtree.page.get_plain_length() / kStoredReferenceBytes : SIZE_MAX;
+    inputs.byte_count += std::min(subtree_rows.size(), max_path_count) * subtree.level * layout.page_bytes;
     inputs.row_count += subtree_rows.size();
     return PageView();
   });
   return inputs;
 }
 
-Tree merge_into_base(const Tree& base, std::span<const Row> rows, size_t page_bytes, PageLoader& loader,
+Tree merge_into_base(const Tree& base, std::span<const Row> rows, const TableLayout& layout, PageLoader& loader,
                      PageSink& sink) {
   Tree merged = base;
-  TreeWriter writer(merged, page_bytes, PageLifetime::kLong, sink);
+  TreeWriter writer(merged, layout, PageLifetime::kLong, sink);
   if (base.root.level > 0) {
     return writer.finish_tree(writer.merge_children(base.root.page, rows, loader), base.root.level - 1, {});
   }

@@ -16,8 +16,8 @@ inline constexpr size_t kMinChildCount = 8;
 // On equal keys the row of `newer` wins.
 std::vector<Row> merge_rows(std::span<const Row> newer, std::span<const Row> older);
 
-// Writes `rows`, deletions included. If they need several leaves, the root gets a filter.
-Tree write_run(std::span<const Row> rows, size_t page_bytes, PageSink& sink);
+// Writes `rows`, deletions included. If the root is an interior page, it gets a filter.
+Tree write_run(std::span<const Row> rows, const TableLayout& layout, PageSink& sink);
 
 // The pages of a base that merging some rows reads.
 struct MergeInputs {
@@ -28,11 +28,21 @@ struct MergeInputs {
 
 // Pins the input pages for a prefix of `rows`, which ends after the leaf at which they reach `max_bytes`. `rows` and
 // the prefix are not empty. `loader` is in Mode::kBackground.
-MergeInputs load_merge_inputs(const Tree& base, std::span<const Row> rows, size_t max_bytes, size_t page_bytes,
+MergeInputs load_merge_inputs(const Tree& base, std::span<const Row> rows, size_t max_bytes, const TableLayout& layout,
                               PageLoader& loader);
 
-// Applies `rows` to `base`, rewriting only the pages on their paths, which load_merge_inputs() has pinned.
-Tree merge_into_base(const Tree& base, std::span<const Row> rows, size_t page_bytes, PageLoader& loader,
+// Applies `rows` to `base`, rewriting only the pages on their paths, which load_merge_inputs() has pinned. From stored
+// format 2 on, a large leaf is neither read nor rewritten for its neighbors, and gets a parent instead of being a root.
+Tree merge_into_base(const Tree& base, std::span<const Row> rows, const TableLayout& layout, PageLoader& loader,
                      PageSink& sink);
+
+// The same, in stored format 1.
+inline Tree write_run(std::span<const Row> rows, size_t page_bytes, PageSink& sink) {
+  return write_run(rows, TableLayout{.page_bytes = static_cast<uint32_t>(page_bytes)}, sink);
+}
+inline Tree merge_into_base(const Tree& base, std::span<const Row> rows, size_t page_bytes, PageLoader& loader,
+                            PageSink& sink) {
+  return merge_into_base(base, rows, TableLayout{.page_bytes = static_cast<uint32_t>(page_bytes)}, loader, sink);
+}
 
 }  // namespace fstore

@@ -15,6 +15,8 @@ struct Subtree {
   PageReference page;
   uint8_t level = 0;  // 0 for a leaf.
 
+  // If true, it holds one row, whose key is that of its entry in its parent.
+  [[nodiscard]] bool is_large_leaf() const { return page.get_plain_length() > kMaxSharedLeafBytes && level == 0; }
   bool operator==(const Subtree&) const = default;
   static void visit_fields(auto& self, auto& archive) { archive(self.page, self.level); }
 };
@@ -30,6 +32,7 @@ struct Tree {
   uint64_t row_count = 0;   // Deletions included.
 
   [[nodiscard]] bool is_empty() const { return row_count == 0; }
+  [[nodiscard]] uint64_t get_mean_row_bytes() const { return is_empty() ? 0 : byte_count / row_count; }
   bool operator==(const Tree&) const = default;
   static void visit_fields(auto& self, auto& archive) {
     archive(self.row_count);
@@ -97,7 +100,9 @@ struct TableLayout {
   uint32_t merge_threshold_bytes = 256 * kKiB;
   StoredFormat format = StoredFormat::k1;  // Never above that of the root.
 
-  [[nodiscard]] bool is_valid() const { return page_bytes > 0 && max_run_count > 0 && is_known_format(format); }
+  [[nodiscard]] bool is_valid() const {
+    return page_bytes > 0 && page_bytes <= kMaxPageBytes && max_run_count > 0 && is_known_format(format);
+  }
   static void visit_fields(auto& self, auto& archive) {
     archive(self.page_bytes, self.max_run_count, self.merge_threshold_bytes);
     if (archive.get_version() >= 2) archive(self.format);

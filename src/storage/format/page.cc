@@ -48,6 +48,7 @@ bool has_valid_structure(std::string_view bytes) {
                                entry_count * PageView::get_tag_bytes(header.level);
   size_t begin = offsets_begin + (entry_count + 1) * sizeof(uint32_t);
   if (entry_count == 0 || begin > bytes.size() || load_fixed<uint32_t>(&bytes[offsets_begin]) != begin) return false;
+  if (header.level == 0 && entry_count > 1 && bytes.size() > kMaxSharedLeafBytes) return false;
   for (size_t index = 1; index <= entry_count; ++index) {
     const size_t end = load_fixed<uint32_t>(&bytes[offsets_begin + index * sizeof(uint32_t)]);
     if (end > bytes.size() || end < begin + sizeof(uint16_t)) return false;

@@ -122,6 +122,11 @@ class PageView {
   const char* bytes_ = nullptr;
 };
 
+// Writers fill pages up to at most this size, and give a larger row a leaf of its own.
+inline constexpr size_t kMaxPageBytes = 32 * kKiB;
+// A longer leaf has exactly one row, which is not a deletion. Readers and merges rely on that to avoid fetching it.
+inline constexpr size_t kMaxSharedLeafBytes = kMaxPageBytes + sizeof(PageView::Header) + sizeof(uint32_t);
+
 // Checks the checksum in `reference`, the version and the structure.
 Status verify_page(std::string_view bytes, const PageReference& reference);
 

@@ -87,5 +87,18 @@ TEST(TreeBuilderTest, WritesNoPageForAnEmptyTreeAndOneForASmallTree) {
   EXPECT_EQ(sink.pages.size(), 1);
 }
 
+TEST(TreeBuilderTest, GivesSingleLargeLeafAParent) {
+  MemorySink sink;
+  TreeBuilder builder(sink);
+  const Rows rows{{"key", std::string(kMaxSharedLeafBytes, 'v')}};
+  builder.add_row(rows.front().first, rows.front().second);
+  const Tree tree = builder.finish_tree();
+  EXPECT_EQ(tree.root.level, 1);
+  Rows stored_rows;
+  sink.read_subtree(tree.root, stored_rows);
+  EXPECT_EQ(stored_rows, rows);
+  EXPECT_EQ(tree.byte_count, sink.read_byte_count);
+}
+
 }  // namespace
 }  // namespace fstore

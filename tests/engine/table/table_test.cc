@@ -1,154 +1,23 @@
 #include <gtest/gtest.h>
 
-#include <set>
-
-#include "engine/table/merge_step.h"
-#include "engine/table/table_relocation.h"
-#include "engine/table/table_update.h"
-#include "support/row_model.h"
+#include "stored_table.h"
 
 namespace fstore {
 namespace {
 
-using Locations = std::map<std::pair<PackId, uint32_t>, PageReference>;
+// Seeds from 12 on use stored format 2, and those from 18 on have many large rows.
+StoredFormat choose_format(uint32_t seed) { return seed < 12 ? StoredFormat::k1 : StoredFormat::k2; }
+size_t choose_large_row_period(uint32_t seed) { return seed < 18 ? 300 : 15; }
 
-// Stores pages in the bucket, and tracks those that were written and not released.
-struct AccountingSink final : RelocationSink {
-  explicit AccountingSink(MemoryBucket& target) : bucket(target) {}
-
-  PageReference write_page(std::string_view bytes, PageLifetime /*lifetime*/) override {
-    return append_page({next_page_id++, compute_hash(bytes)}, bytes);
-  }
-  void release_page(const PageReference& reference) override {
-    EXPECT_EQ(live_pages.erase({reference.pack, reference.offset}), 1);
-  }
-  PageReference move_page(const PageReference& reference) override {
-    release_page(reference);
-    const GetRequest request{get_pack_key(reference.pack), ByteRange{reference.offset, reference.length}};
-    return append_page(reference.key, *bucket.get_object(request)->body);
-  }
-  PageReference append_page(const PageKey& key, std::string_view bytes) {
-    const PageReference reference{key, pack, static_cast<uint32_t>(body.size()), static_cast<uint32_t>(bytes.size())};
-    body += bytes;
-    pack_pages[pack].push_back(reference);
-    return live_pages[{pack, reference.offset}] = reference;
-  }
-  void finish_pack() { EXPECT_TRUE(bucket.put_object({get_pack_key(pack++), share_bytes(std::exchange(body, {}))})); }
-
-  MemoryBucket& bucket;
-  PackId pack = 1;
-  uint64_t next_page_id = 1;
-  std::string body;
-  Locations live_pages;
-  std::map<PackId, std::vector<PageReference>> pack_pages;
-};
-
-using Changes = std::map<std::string, std::optional<std::string>>;
-
-// A table with its own cache and bucket.
-struct StoredTable {
-  StoredTable(const TableLayout& table_layout, size_t cache_bytes) : layout(table_layout), pages(cache_bytes) {}
-
-  void apply_changes(const Changes& changes) {
-    std::vector<Row> rows;
-    for (const auto& [key, value] : changes) rows.push_back({key, value ? *value : std::string_view(), !value});
-    PageLoader loader(pages.fetcher, PageLoader::Mode::kBackground);
-    TableUpdate update(descriptor, rows, layout, loader, scope);
-    pages.repeat_with_fetches(loader, [&] { return update.load_inputs(); });
-    descriptor = update.write_pages(sink);
-    sink.finish_pack();
-  }
-
-  // Calls `interleave` between loading and writing the step. Returns the bytes that it fetched.
-  size_t apply_merge_step(size_t max_bytes, absl::FunctionRef<void()> interleave = [] {}) {
-    PageLoader loader(pages.fetcher, PageLoader::Mode::kBackground);
-    MergeStep step(progress, max_bytes, layout.page_bytes, loader);
-    size_t fetched_bytes = 0;
-    const auto load_inputs = [&] {
-      const bool is_complete = step.load_inputs(descriptor);
-      fetched_bytes += loader.get_missing_bytes();
-      return is_complete;
-    };
-    pages.repeat_with_fetches(loader, load_inputs);
-    interleave();
-    pages.repeat_with_fetches(loader, load_inputs);
-    step.write_pages(descriptor, sink);
-    sink.finish_pack();
-    progress = step.get_progress();
-    return fetched_bytes;
-  }
-
-  // Moves the live pages out of `pack`, and deletes it.
-  void evacuate_pack(PackId pack) {
-    const std::set<PackId> packs{pack};
-    const auto fetched =
-        pages.scheduler.wait_for_future(pages.fetcher.fetch_pages(sink.pack_pages[pack], Priority::kBackground));
-    PageLoader loader(pages.fetcher, PageLoader::Mode::kBackground);
-    TableRelocation relocation(descriptor, packs, fetched.value(), loader);
-    pages.repeat_with_fetches(loader, [&] { return relocation.load_inputs(); });
-    descriptor = relocation.write_pages(sink);
-    sink.finish_pack();
-    sink.pack_pages.erase(pack);
-    pages.bucket.delete_object(get_pack_key(pack));
-  }
-
-  // Reads the subtree from the bucket, and adds its pages to `reachable` and its sizes to `totals`.
-  void walk_subtree(const Subtree& subtree, Locations& reachable, Tree& totals) const {
-    const PageReference& reference = subtree.page;
-    const auto object =
-        pages.bucket.get_object({get_pack_key(reference.pack), ByteRange{reference.offset, reference.length}});
-    ASSERT_TRUE(object && verify_page(*object->body, reference));
-    const PageView page(object->body->data());
-    ASSERT_EQ(page.get_level(), subtree.level);
-    reachable[{reference.pack, reference.offset}] = reference;
-    totals.byte_count += reference.length;
-    if (page.is_leaf()) totals.row_count += page.get_entry_count();
-    for (size_t index = 0; !page.is_leaf() && index < page.get_entry_count(); ++index) {
-      walk_subtree(get_child_subtree(page, index), reachable, totals);
-    }
-  }
-
-  void check_accounting() const {
-    Locations reachable;
-    std::vector<Tree> trees = descriptor.runs;
-    EXPECT_LE(trees.size(), std::max(layout.max_run_count, scope == TableUpdate::Scope::kRunsOnly ? 2U : 1U));
-    if (!descriptor.base.is_empty()) trees.push_back(descriptor.base);
-    for (const Tree& tree : trees) {
-      Tree totals{tree.root};
-      walk_subtree(tree.root, reachable, totals);
-      EXPECT_TRUE(totals == tree);
-    }
-    EXPECT_TRUE(reachable == sink.live_pages);
-  }
-
-  void check_reads(const RowModel& model, std::mt19937_64& random) {
-    Snapshot snapshot;
-    snapshot.handles.insert_or_assign(1, new TableHandle(descriptor));
-    for (const ScanRequest& request : {ScanRequest(), generate_scan(random), generate_scan(random)}) {
-      ASSERT_TRUE(scan_table(pages, snapshot, 1, request) == scan_model(model, request));
-    }
-    for (int probe = 0; probe < 20; ++probe) {
-      const auto row = model.lower_bound(generate_key(random, 6));
-      const std::string key = probe % 2 == 0 && row != model.end() ? row->first : generate_key(random, 4);
-      ASSERT_TRUE(read_table(pages, snapshot, 1, key) == read_model(model, key));
-    }
-  }
-
-  TableLayout layout;
-  PageEnvironment pages;
-  AccountingSink sink{pages.bucket};
-  TableDescriptor descriptor;
-  TableUpdate::Scope scope = TableUpdate::Scope::kRunsAndBase;
-  MergeProgress progress;
-};
-
-Changes generate_changes(std::mt19937_64& random, size_t count) {
+Changes generate_changes(std::mt19937_64& random, size_t count, uint32_t seed) {
   Changes changes;
   for (size_t index = 0; index < count; ++index) {
     std::string key = generate_key(random, 7);
     if (random() % 200 == 0) key.resize(kMaxKeyBytes, 'k');
     std::optional<std::string>& value = changes[key];
-    if (random() % 4 != 0) value.emplace(random() % 300 == 0 ? 40 * kKiB : random() % 30, static_cast<char>(random()));
+    if (random() % 4 != 0)
+      value.emplace(random() % choose_large_row_period(seed) == 0 ? 40 * kKiB : random() % 30,
+                    static_cast<char>(random()));
   }
   return changes;
 }
@@ -166,7 +35,7 @@ class TableModelTest : public testing::TestWithParam<uint32_t> {};
 TEST_P(TableModelTest, MatchesModelThroughUpdatesRelocationsAndDeletionOfAllRows) {
   const uint32_t seed = GetParam();
   std::mt19937_64 random(seed);
-  const TableLayout layout{32U << (seed % 3 * 3), 1 + seed % 4, seed % 5 == 0 ? 0U : 20000U};
+  const TableLayout layout{32U << (seed % 3 * 3), 1 + seed % 4, seed % 5 == 0 ? 0U : 20000U, choose_format(seed)};
   StoredTable table(layout, 8 * kKiB);
   StoredTable twin(layout, 8 * kMiB);
   RowModel model;
@@ -186,10 +55,10 @@ TEST_P(TableModelTest, MatchesModelThroughUpdatesRelocationsAndDeletionOfAllRows
     table.check_reads(model, random);
   };
 
-  apply_and_check(generate_changes(random, 700));
+  apply_and_check(generate_changes(random, 700, seed));
   if (layout.page_bytes == 32) EXPECT_GE(table.descriptor.base.root.level, 3);
   for (int round = 0; round < 25 && !HasFailure(); ++round)
-    apply_and_check(generate_changes(random, 1 + random() % 30));
+    apply_and_check(generate_changes(random, 1 + random() % 30, seed));
   while (!model.empty() && !HasFailure()) {
     Changes deletions;
     const bool deletes_prefix = random() % 2 == 0;
@@ -205,11 +74,11 @@ TEST_P(TableModelTest, MatchesModelThroughUpdatesRelocationsAndDeletionOfAllRows
 TEST_P(TableModelTest, MatchesModelThroughMergeStepsRelocationsAndLostProgress) {
   const uint32_t seed = GetParam();
   std::mt19937_64 random(seed);
-  StoredTable table({32U << (seed % 3 * 3), 1 + seed % 4, 0}, 8 * kKiB);
+  StoredTable table({32U << (seed % 3 * 3), 1 + seed % 4, 0, choose_format(seed)}, 8 * kKiB);
   table.scope = TableUpdate::Scope::kRunsOnly;
   RowModel model;
   const auto add_run = [&](size_t row_count) {
-    const Changes changes = generate_changes(random, row_count);
+    const Changes changes = generate_changes(random, row_count, seed);
     apply_to_model(changes, model);
     table.apply_changes(changes);
   };
@@ -229,7 +98,7 @@ TEST_P(TableModelTest, MatchesModelThroughMergeStepsRelocationsAndLostProgress) 
   EXPECT_EQ(table.descriptor.base.row_count, model.size());
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, TableModelTest, testing::Range(0U, 12U));
+INSTANTIATE_TEST_SUITE_P(Seeds, TableModelTest, testing::Range(0U, 24U));
 
 TEST(TableTest, StoresLargestKeyAndValue) {
   StoredTable table({}, kMiB);

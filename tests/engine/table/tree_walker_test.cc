@@ -17,7 +17,7 @@ class TreeWalkerTest : public testing::Test, public PageSink {
   TreeWalkerTest() {
     for (size_t index = 0; index < kRowCount; ++index)
       rows_.push_back({keys_.emplace_back(fmt::format("{:05}", index))});
-    tree_ = write_run(rows_, 1, *this);
+    tree_ = write_run(rows_, {.page_bytes = 1}, *this);
   }
 
   PageReference write_page(std::string_view bytes, PageLifetime /*lifetime*/) override {

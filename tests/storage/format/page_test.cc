@@ -57,5 +57,14 @@ TEST(PageTest, RejectsTruncationBitFlipsAndNewerVersion) {
   EXPECT_FALSE(verify_structure(page));
 }
 
+TEST(PageTest, RejectsLargeLeafWithSeveralRows) {
+  const std::string value(kMaxSharedLeafBytes, 'v');
+  std::string page;
+  build_leaf_page(std::vector<Row>{{"a", value}}, page);
+  EXPECT_TRUE(verify_structure(page));
+  build_leaf_page(std::vector<Row>{{"a", value}, {"b", ""}}, page);
+  EXPECT_FALSE(verify_structure(page));
+}
+
 }  // namespace
 }  // namespace fstore

@@ -1,0 +1,186 @@
+#include "engine/table/tree_cursor.h"
+
+#include <algorithm>
+
+namespace fstore {
+namespace {
+
+constexpr size_t kMaxScanPrefetchBytes = 2 * kKiB;
+constexpr size_t kMaxReadAheadBytes = kMiB;
+// A scan that skips deleted rows reads this multiple of them ahead, so its rounds grow geometrically.
+constexpr size_t kSkippedBytesFactor = 4;
+// Rows vary in size, so this fraction is added to their count.
+constexpr size_t kRowMarginDivisor = 4;
+
+}  // namespace
+
+TreeCursor::TreeCursor(const Tree& tree, const KeyRange& range, Direction direction, PageLoader& loader)
+    : tree_(tree),
+      range_(range),
+      is_forward_(direction == Direction::kForward),
+      step_(is_forward_ ? 1 : SIZE_MAX),
+      loader_(loader) {
+  for (PageReference reference = tree.root.page; push_page(reference); reference = get_current_child().page) {
+    Frame& frame = path_.back();
+    frame.index = find_start_index(frame.page);
+    if (frame.page.is_leaf() || (frame.page.get_level() == 1 && !starts_inside_leaf())) {
+      move_to_valid_row();
+      return;
+    }
+  }
+}
+
+void TreeCursor::advance() {
+  // The row after that of a large leaf is in the next leaf.
+  if (state_ == State::kAtKey && !get_current_child().is_large_leaf() && !load_row()) return;
+  Frame& frame = path_.back();
+  frame.index += step_;
+  if (state_ == State::kAtKey || frame.index >= frame.page.get_entry_count()) return move_to_valid_row();
+  row_ = frame.page.get_row(frame.index);
+}
+
+bool TreeCursor::load_row() {
+  if (!push_page(get_current_child().page)) return false;
+  move_to_valid_row();
+  return true;
+}
+
+// Enters the page at its first entry in the cursor's direction.
+bool TreeCursor::push_page(const PageReference& reference) {
+  const PageView page = loader_.peek_page(reference);
+  if (!page) {
+    state_ = State::kMissingPage;
+    return false;
+  }
+  if (page.is_leaf() && is_forward_) page.prefetch_entries(0, page.get_entry_count(), kMaxScanPrefetchBytes);
+  path_.push_back({page, is_forward_ ? 0 : page.get_entry_count() - 1});
+  return true;
+}
+
+// Returns false, with the state set, if the cursor stops before the current child.
+bool TreeCursor::enter_child() {
+  const Subtree child = get_current_child();
+  if (!child.is_large_leaf() && push_page(child.page)) return true;
+  const auto& [parent, index] = path_.back();
+  if (is_child_past_end(parent, index, get_range_end())) {
+    state_ = State::kAtEnd;
+  } else if (child.is_large_leaf() || (child.level == 0 && is_forward_)) {
+    state_ = State::kAtKey;
+    row_ = {parent.get_key(index)};
+  }
+  return false;
+}
+
+size_t TreeCursor::find_start_index(PageView page) const {
+  if (is_forward_) return page.is_leaf() ? page.count_keys_below(range_.lower) : page.find_child_index(range_.lower);
+  if (!range_.upper) return page.get_entry_count() - 1;
+  return page.is_leaf() ? page.count_keys_below(*range_.upper) - 1 : page.find_child_index(*range_.upper);
+}
+
+// True if the current child has to be searched for the first row. Otherwise the cursor moves to the child that the
+// range starts with.
+bool TreeCursor::starts_inside_leaf() {
+  Frame& parent = path_.back();
+  const std::string_view first_key = parent.page.get_key(parent.index);
+  const bool is_before_range = is_forward_ ? first_key < range_.lower : range_.upper && first_key >= *range_.upper;
+  if (is_before_range == is_forward_ && !get_current_child().is_large_leaf()) return true;
+  if (is_before_range) parent.index += step_;
+  return false;
+}
+
+void TreeCursor::move_to_valid_row() {
+  while (true) {
+    const Frame& frame = path_.back();
+    if (frame.index >= frame.page.get_entry_count()) {
+      path_.pop_back();
+      if (path_.empty()) {
+        state_ = State::kAtEnd;
+        return;
+      }
+      path_.back().index += step_;
+    } else if (frame.page.is_leaf()) {
+      state_ = State::kAtRow;
+      row_ = frame.page.get_row(frame.index);
+      return;
+    } else if (!enter_child()) {
+      return;
+    }
+  }
+}
+
+bool TreeCursor::is_child_past_end(PageView parent, size_t index, EndKey end_key) const {
+  if (!end_key) return false;
+  if (is_forward_) return parent.get_key(index) >= *end_key;
+  return index + 1 < parent.get_entry_count() && parent.get_key(index + 1) <= *end_key;
+}
+
+const TreeCursor::Frame* TreeCursor::find_leaf_parent() const {
+  const auto parent = std::ranges::find(path_, 1, [](const Frame& frame) { return frame.page.get_level(); });
+  return state_ != State::kAtEnd && parent != path_.end() ? &*parent : nullptr;
+}
+
+bool TreeCursor::is_before_whole_leaf() const {
+  const auto& [parent, index] = path_.back();
+  if (is_forward_) return parent.get_key(index) >= range_.lower;
+  return !range_.upper || (index + 1 < parent.get_entry_count() && parent.get_key(index + 1) <= *range_.upper);
+}
+
+void TreeCursor::request_pages(std::span<const TreeCursor> cursors, const ScanStatistics& scan) {
+  bool is_missing_interior_page = false;
+  for (const TreeCursor& cursor : cursors) {
+    if (cursor.state_ != State::kMissingPage) continue;
+    const Subtree missing = cursor.path_.empty() ? cursor.tree_.root : cursor.get_current_child();
+    is_missing_interior_page = is_missing_interior_page || missing.level > 0;
+    cursor.loader_.note_missing_page(missing.page);
+  }
+  // Another round follows in any case, and can estimate better.
+  if (is_missing_interior_page) return;
+  // No tree is needed beyond the key at which another one has enough rows.
+  const bool is_forward = cursors.front().is_forward_;
+  EndKey end_key = cursors.front().get_range_end();
+  for (const TreeCursor& cursor : cursors) {
+    const EndKey key = cursor.estimate_scan_end(scan);
+    if (key && (!end_key || (*key < *end_key) == is_forward)) end_key = key;
+  }
+  for (const TreeCursor& cursor : cursors) cursor.request_leaves(end_key);
+}
+
+TreeCursor::EndKey TreeCursor::estimate_scan_end(const ScanStatistics& scan) const {
+  const Frame* parent = find_leaf_parent();
+  if (parent == nullptr) return std::nullopt;
+  size_t row_count = std::min(scan.remaining_row_count - 1, kMaxReadAheadBytes);  // Keeps the product in range.
+  size_t byte_count = 0;
+  if (const Frame& leaf = path_.back(); state_ == State::kAtRow) {
+    row_count -= std::min(row_count, is_forward_ ? leaf.page.get_entry_count() - leaf.index - 1 : leaf.index);
+  } else if (is_before_whole_leaf()) {
+    // Otherwise the scan may start at the leaf's last row.
+    byte_count = get_current_child().page.get_plain_length();
+    if (!get_current_child().is_large_leaf()) row_count += row_count / kRowMarginDivisor;
+  }
+  const size_t mean_row_bytes = std::max<size_t>(tree_.get_mean_row_bytes(), scan.mean_row_bytes);
+  const size_t row_bytes = std::min(row_count * mean_row_bytes, kMaxReadAheadBytes);
+  const size_t max_bytes = std::min(row_bytes + kSkippedBytesFactor * scan.skipped_bytes, kMaxReadAheadBytes);
+  for (size_t index = parent->index + step_; index < parent->page.get_entry_count(); index += step_) {
+    const Subtree child = get_child_subtree(parent->page, index);
+    const bool has_enough_bytes = byte_count >= max_bytes;
+    byte_count += child.page.get_plain_length();
+    // A large leaf is read ahead only where such rows are usual.
+    if (has_enough_bytes || (child.is_large_leaf() && byte_count > row_bytes)) {
+      return parent->page.get_key(is_forward_ ? index : index + 1);
+    }
+  }
+  return std::nullopt;
+}
+
+void TreeCursor::request_leaves(EndKey end_key) const {
+  const Frame* parent = find_leaf_parent();
+  if (parent == nullptr) return;
+  for (size_t index = parent->index + (state_ == State::kAtKey ? 0 : step_);
+       index < parent->page.get_entry_count() && !is_child_past_end(parent->page, index, end_key); index += step_) {
+    const Subtree child = get_child_subtree(parent->page, index);
+    // Otherwise the page that another tree is missing may hide the row.
+    if (state_ == State::kMissingPage || !child.is_large_leaf()) loader_.find_page(child.page);
+  }
+}
+
+}  // namespace fstore

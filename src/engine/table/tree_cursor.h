@@ -1,0 +1,69 @@
+#pragma once
+
+#include <boost/container/small_vector.hpp>
+#include <optional>
+#include <span>
+
+#include "cache/fetch/page_loader.h"
+#include "engine/table/row_cursor.h"
+#include "storage/format/manifest.h"
+
+namespace fstore {
+
+// What predicts how many leaves the rest of a scan needs.
+struct ScanStatistics {
+  size_t remaining_row_count = 0;  // Not 0.
+  size_t mean_row_bytes = 0;       // Of the rows that it has returned.
+  size_t skipped_bytes = 0;        // Of deletions and the rows that they hide.
+};
+
+// Walks the pages of a tree that are in memory. A parent has the first key of each leaf, so the cursor can be at that
+// key without the leaf. A scan that ends before the key never fetches the leaf, and neither does one that skips a large
+// row.
+class TreeCursor final : public RowCursor {
+ public:
+  // The references must outlive the cursor.
+  TreeCursor(const Tree& tree, const KeyRange& range, Direction direction, PageLoader& loader);
+
+  void advance() override;
+  bool load_row() override;
+
+  // Notes in the loader the pages that the cursors of one scan are missing, and the leaves that the scan is likely to
+  // reach, so that one round of fetches finishes it. That is at most about 1 MiB of further leaves for each tree.
+  static void request_pages(std::span<const TreeCursor> cursors, const ScanStatistics& scan);
+
+ private:
+  struct Frame {
+    PageView page;
+    size_t index;  // Wraps around below 0.
+  };
+  // The far end of a key range in the cursor's direction: an exclusive upper key, or an inclusive lower one.
+  using EndKey = std::optional<std::string_view>;
+
+  [[nodiscard]] Subtree get_current_child() const { return get_child_subtree(path_.back().page, path_.back().index); }
+  bool push_page(const PageReference& reference);
+  bool enter_child();
+  [[nodiscard]] size_t find_start_index(PageView page) const;
+  bool starts_inside_leaf();
+  void move_to_valid_row();
+
+  [[nodiscard]] EndKey get_range_end() const { return is_forward_ ? EndKey(range_.upper) : EndKey(range_.lower); }
+  [[nodiscard]] bool is_child_past_end(PageView parent, size_t index, EndKey end_key) const;
+  // Null unless the cursor is in or before a leaf that has a parent.
+  [[nodiscard]] const Frame* find_leaf_parent() const;
+  // True if the range starts before the leaf that the cursor has not entered.
+  [[nodiscard]] bool is_before_whole_leaf() const;
+  // The end of the leaves with which this tree alone would finish the scan, if that is within their parent.
+  [[nodiscard]] EndKey estimate_scan_end(const ScanStatistics& scan) const;
+  void request_leaves(EndKey end_key) const;
+
+  const Tree& tree_;
+  const KeyRange& range_;
+  bool is_forward_;
+  size_t step_;  // 1 or -1.
+  PageLoader& loader_;
+  // Ends with a leaf at State::kAtRow. Otherwise the page that was not entered is the current child, or the root.
+  boost::container::small_vector<Frame, 6> path_;
+};
+
+}  // namespace fstore

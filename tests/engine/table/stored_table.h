@@ -1,0 +1,150 @@
+// One table in a bucket, changed by the production code without a cluster.
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "engine/table/merge_step.h"
+#include "engine/table/table_relocation.h"
+#include "engine/table/table_update.h"
+#include "support/row_model.h"
+
+namespace fstore {
+
+using Locations = std::map<std::pair<PackId, uint32_t>, PageReference>;
+
+// Stores pages in the bucket, and tracks those that were written and not released.
+struct AccountingSink final : RelocationSink {
+  explicit AccountingSink(MemoryBucket& target) : bucket(target) {}
+
+  PageReference write_page(std::string_view bytes, PageLifetime /*lifetime*/) override {
+    return append_page({next_page_id++, compute_hash(bytes)}, bytes);
+  }
+  void release_page(const PageReference& reference) override {
+    EXPECT_EQ(live_pages.erase({reference.pack, reference.offset}), 1);
+  }
+  PageReference move_page(const PageReference& reference) override {
+    release_page(reference);
+    const GetRequest request{get_pack_key(reference.pack), ByteRange{reference.offset, reference.length}};
+    return append_page(reference.key, *bucket.get_object(request)->body);
+  }
+  PageReference append_page(const PageKey& key, std::string_view bytes) {
+    const PageReference reference{key, pack, static_cast<uint32_t>(body.size()), static_cast<uint32_t>(bytes.size())};
+    body += bytes;
+    pack_pages[pack].push_back(reference);
+    return live_pages[{pack, reference.offset}] = reference;
+  }
+  void finish_pack() { EXPECT_TRUE(bucket.put_object({get_pack_key(pack++), share_bytes(std::exchange(body, {}))})); }
+
+  MemoryBucket& bucket;
+  PackId pack = 1;
+  uint64_t next_page_id = 1;
+  std::string body;
+  Locations live_pages;
+  std::map<PackId, std::vector<PageReference>> pack_pages;
+};
+
+using Changes = std::map<std::string, std::optional<std::string>>;
+
+// A table with its own cache and bucket.
+struct StoredTable {
+  StoredTable(const TableLayout& table_layout, size_t cache_bytes) : layout(table_layout), pages(cache_bytes) {}
+
+  void apply_changes(const Changes& changes) {
+    std::vector<Row> rows;
+    for (const auto& [key, value] : changes) rows.push_back({key, value ? *value : std::string_view(), !value});
+    PageLoader loader(pages.fetcher, PageLoader::Mode::kBackground);
+    TableUpdate update(descriptor, rows, layout, loader, scope);
+    pages.repeat_with_fetches(loader, [&] { return update.load_inputs(); });
+    descriptor = update.write_pages(sink);
+    sink.finish_pack();
+  }
+
+  // Calls `interleave` between loading and writing the step. Returns the bytes that it fetched.
+  size_t apply_merge_step(size_t max_bytes, absl::FunctionRef<void()> interleave = [] {}) {
+    PageLoader loader(pages.fetcher, PageLoader::Mode::kBackground);
+    MergeStep step(progress, max_bytes, layout, loader);
+    size_t fetched_bytes = 0;
+    const auto load_inputs = [&] {
+      const bool is_complete = step.load_inputs(descriptor);
+      fetched_bytes += loader.get_missing_bytes();
+      return is_complete;
+    };
+    pages.repeat_with_fetches(loader, load_inputs);
+    interleave();
+    pages.repeat_with_fetches(loader, load_inputs);
+    step.write_pages(descriptor, sink);
+    sink.finish_pack();
+    progress = step.get_progress();
+    return fetched_bytes;
+  }
+
+  // Moves the live pages out of `pack`, and deletes it.
+  void evacuate_pack(PackId pack) {
+    const std::set<PackId> packs{pack};
+    const auto fetched =
+        pages.scheduler.wait_for_future(pages.fetcher.fetch_pages(sink.pack_pages[pack], Priority::kBackground));
+    PageLoader loader(pages.fetcher, PageLoader::Mode::kBackground);
+    TableRelocation relocation(descriptor, packs, fetched.value(), loader);
+    pages.repeat_with_fetches(loader, [&] { return relocation.load_inputs(); });
+    descriptor = relocation.write_pages(sink);
+    sink.finish_pack();
+    sink.pack_pages.erase(pack);
+    pages.bucket.delete_object(get_pack_key(pack));
+  }
+
+  // Reads the subtree from the bucket, and adds its pages to `reachable` and its sizes to `totals`.
+  void walk_subtree(const Subtree& subtree, std::optional<std::string_view> first_key, Locations& reachable,
+                    Tree& totals) const {
+    const PageReference& reference = subtree.page;
+    const auto object =
+        pages.bucket.get_object({get_pack_key(reference.pack), ByteRange{reference.offset, reference.length}});
+    ASSERT_TRUE(object && verify_page(*object->body, reference));
+    const PageView page(object->body->data());
+    ASSERT_EQ(page.get_level(), subtree.level);
+    if (first_key) ASSERT_EQ(page.get_key(0), *first_key);
+    reachable[{reference.pack, reference.offset}] = reference;
+    totals.byte_count += reference.length;
+    if (page.is_leaf()) totals.row_count += page.get_entry_count();
+    for (size_t index = 0; !page.is_leaf() && index < page.get_entry_count(); ++index) {
+      walk_subtree(get_child_subtree(page, index), page.get_key(index), reachable, totals);
+    }
+  }
+
+  void check_accounting() const {
+    Locations reachable;
+    std::vector<Tree> trees = descriptor.runs;
+    EXPECT_LE(trees.size(), std::max(layout.max_run_count, scope == TableUpdate::Scope::kRunsOnly ? 2U : 1U));
+    if (!descriptor.base.is_empty()) trees.push_back(descriptor.base);
+    for (const Tree& tree : trees) {
+      Tree totals{tree.root};
+      EXPECT_FALSE(layout.format >= StoredFormat::k2 && tree.root.is_large_leaf());
+      walk_subtree(tree.root, std::nullopt, reachable, totals);
+      EXPECT_TRUE(totals == tree);
+    }
+    EXPECT_TRUE(reachable == sink.live_pages);
+  }
+
+  void check_reads(const RowModel& model, std::mt19937_64& random) {
+    Snapshot snapshot;
+    snapshot.handles.insert_or_assign(1, new TableHandle(descriptor));
+    for (const ScanRequest& request : {ScanRequest(), generate_scan(random), generate_scan(random)}) {
+      ASSERT_TRUE(scan_table(pages, snapshot, 1, request) == scan_model(model, request));
+    }
+    for (int probe = 0; probe < 20; ++probe) {
+      const auto row = model.lower_bound(generate_key(random, 6));
+      const std::string key = probe % 2 == 0 && row != model.end() ? row->first : generate_key(random, 4);
+      ASSERT_TRUE(read_table(pages, snapshot, 1, key) == read_model(model, key));
+    }
+  }
+
+  TableLayout layout;
+  PageEnvironment pages;
+  AccountingSink sink{pages.bucket};
+  TableDescriptor descriptor;
+  TableUpdate::Scope scope = TableUpdate::Scope::kRunsAndBase;
+  MergeProgress progress;
+};
+
+}  // namespace fstore
