@@ -11,8 +11,8 @@ fstore_add_microbenchmark(adoption_cost --adoptions 5 --max-tables 1000 --evicti
 fstore_add_microbenchmark(table_layout smoke)
 target_link_libraries(table_layout PRIVATE fstore_support)
 
-pkg_check_modules(lz4 IMPORTED_TARGET liblz4)
-if(lz4_FOUND)
-  fstore_add_microbenchmark(page_compression)
-  target_link_libraries(page_compression PRIVATE PkgConfig::lz4)
+pkg_check_modules(zstd IMPORTED_TARGET libzstd)
+if(zstd_FOUND)
+  fstore_add_microbenchmark(page_compression 800)
+  target_link_libraries(page_compression PRIVATE PkgConfig::zstd)
 endif()

@@ -1,9 +1,11 @@
-// Builds a page, damages it, recomputes its checksum, and uses every accessor if it still passes verification.
+// Builds a page, damages it, recomputes its checksum, and uses every accessor if it still passes verification. Also
+// damages its compressed form.
 #include <fuzzer/FuzzedDataProvider.h>
 
 #include <set>
 
 #include "storage/format/page.h"
+#include "storage/format/page_compression.h"
 
 namespace fstore {
 namespace {
@@ -38,16 +40,34 @@ void search_page(PageView page, std::string_view key) {
   }
 }
 
+void damage_bytes(FuzzedDataProvider& input, std::string& bytes) {
+  for (int count = input.ConsumeIntegralInRange(0, 6); count > 0; --count) {
+    bytes[input.ConsumeIntegralInRange<size_t>(0, bytes.size() - 1)] = input.ConsumeIntegral<char>();
+  }
+  if (input.ConsumeBool()) bytes.resize(input.ConsumeIntegralInRange<size_t>(0, bytes.size() + 8));
+}
+
+void decode_damaged_page(FuzzedDataProvider& input, std::string_view page) {
+  std::string buffer;
+  const StoredPage stored = encode_page(page, kNewestStoredFormat, buffer);
+  std::string damaged(stored.bytes);
+  damage_bytes(input, damaged);
+  const PageReference reference{
+      {1, compute_hash(page)}, 0, 0, static_cast<uint32_t>(damaged.size()), stored.saved_bytes};
+  const std::vector<char> storage(damaged.begin(), damaged.end());
+  std::vector<char> output(reference.get_plain_length());
+  const Status status = decode_page({storage.data(), storage.size()}, reference, output);
+  FSTORE_CHECK(status ? std::ranges::equal(output, page) : damaged != stored.bytes);
+}
+
 }  // namespace
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   FuzzedDataProvider input(data, size);
   std::string page = build_page(input);
   FSTORE_CHECK(verify_page(page, {{1, compute_hash(page)}}));
-  for (int count = input.ConsumeIntegralInRange(0, 6); count > 0; --count) {
-    page[input.ConsumeIntegralInRange<size_t>(0, page.size() - 1)] = input.ConsumeIntegral<char>();
-  }
-  if (input.ConsumeBool()) page.resize(input.ConsumeIntegralInRange<size_t>(0, page.size() + 8));
+  decode_damaged_page(input, page);
+  damage_bytes(input, page);
 
   // An allocation of the exact size, so that AddressSanitizer reports any read past the end.
   const std::vector<char> storage(page.begin(), page.end());

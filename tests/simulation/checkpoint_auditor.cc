@@ -1,8 +1,12 @@
 #include "simulation/checkpoint_auditor.h"
 
+#include "storage/format/page_compression.h"
+
 namespace fstore::simulation {
 
 Result<std::set<std::string>> CheckpointAuditor::audit_root(const Root& root) {
+  format_ = root.stored_format;
+  decompressed_pages_.clear();
   std::set<std::string> keys;
   FSTORE_RETURN_IF_ERROR(read_catalog(root, keys));
   if (catalog_.checkpoint != root.checkpoint) {
@@ -70,8 +74,7 @@ Status CheckpointAuditor::audit_tables() {
   return {};
 }
 
-Result<CheckpointAuditor::TableTrace> CheckpointAuditor::trace_table(const CatalogEntry& entry,
-                                                                     Position position) const {
+Result<CheckpointAuditor::TableTrace> CheckpointAuditor::trace_table(const CatalogEntry& entry, Position position) {
   TableTrace trace{entry.descriptor, position};
   std::vector<Tree> trees = entry.descriptor.runs;
   if (!entry.descriptor.base.is_empty()) trees.push_back(entry.descriptor.base);
@@ -90,14 +93,18 @@ Result<CheckpointAuditor::TableTrace> CheckpointAuditor::trace_table(const Catal
   return trace;
 }
 
-Status CheckpointAuditor::trace_subtree(const Subtree& subtree, PackBytes& pack_bytes, std::vector<Row>& rows) const {
+Status CheckpointAuditor::trace_subtree(const Subtree& subtree, PackBytes& pack_bytes, std::vector<Row>& rows) {
   const PageReference& reference = subtree.page;
   const Result<StoredObject> pack = bucket_.get_object({get_pack_key(reference.pack)});
   FSTORE_RETURN_IF_ERROR(pack);
-  const std::string_view bytes = std::string_view(*pack->body).substr(reference.offset, reference.length);
-  FSTORE_RETURN_IF_ERROR(verify_page(bytes, reference));
+  const std::string_view stored_bytes = std::string_view(*pack->body).substr(reference.offset, reference.length);
+  if (reference.is_compressed() && format_ == StoredFormat::k1) {
+    return make_error(ErrorCode::kCorrupt, "a page is compressed in stored format 1");
+  }
+  const Result<std::string_view> bytes = open_page(stored_bytes, reference, decompressed_pages_.emplace_back());
+  FSTORE_RETURN_IF_ERROR(bytes);
   pack_bytes[reference.pack] += reference.length;
-  const PageView page(bytes.data());
+  const PageView page(bytes->data());
   if (page.is_leaf()) page.append_rows(rows);
   for (size_t index = 0; !page.is_leaf() && index < page.get_entry_count(); ++index) {
     FSTORE_RETURN_IF_ERROR(trace_subtree(get_child_subtree(page, index), pack_bytes, rows));

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <set>
 #include <string>
@@ -32,13 +33,15 @@ class CheckpointAuditor {
 
   Status read_catalog(const Root& root, std::set<std::string>& keys);
   Status audit_tables();
-  [[nodiscard]] Result<TableTrace> trace_table(const CatalogEntry& entry, Position position) const;
-  // Appends the rows of `subtree`, which point into the bucket's objects.
-  Status trace_subtree(const Subtree& subtree, PackBytes& pack_bytes, std::vector<Row>& rows) const;
+  Result<TableTrace> trace_table(const CatalogEntry& entry, Position position);
+  // Appends the rows of `subtree`, which point into the bucket's objects or `decompressed_pages_`.
+  Status trace_subtree(const Subtree& subtree, PackBytes& pack_bytes, std::vector<Row>& rows);
 
   const MemoryBucket& bucket_;
   const DatabaseModel& model_;
   Catalog catalog_;
+  StoredFormat format_ = StoredFormat::k1;
+  std::deque<std::string> decompressed_pages_;
   std::map<TableId, TableTrace> traces_;  // Spare tracing a table that did not change.
 };
 

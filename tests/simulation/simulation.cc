@@ -8,6 +8,7 @@
 #include "runtime/base/coverage.h"
 #include "simulation/fault_injector.h"
 #include "simulation/history_checker.h"
+#include "storage/metadata/format_upgrade.h"
 
 namespace fstore::simulation {
 namespace {
@@ -50,6 +51,7 @@ ClusterOptions draw_cluster_options(Random& random) {
     checkpoint.backlog_limit_bytes = random.draw_scaled(256, 16 * kKiB);
   }
 
+  options.node.new_database_format = random.draw_value({StoredFormat::k1, kNewestStoredFormat});
   options.session.snapshot_timeout = random.draw_duration(50ms, 2s);
   options.session.page_fetch_timeout = random.draw_duration(300ms, 3s);
   return options;
@@ -141,10 +143,23 @@ class Simulation final : private BranchObserver {
         options_.node.memory_cache_bytes, primary.overlay_limit_bytes);
   }
 
+  // Races with checkpoints and takeovers, like `fstore upgrade`.
+  Task<> raise_format(Duration delay, Duration store_latency) {
+    MemoryObjectStore store(cluster_.get_bucket(), store_latency);
+    ErrorReporter errors;
+    RootTracker roots(store, errors);
+    do {
+      co_await sleep_for(delay);
+    } while (!co_await raise_stored_format(roots, store_.get_root().term, kNewestStoredFormat));
+  }
+
   Task<Status> run_phases() {
     faults_.start_faults();
     workload_.start_clients();
+    TaskGroup upgrade;
+    upgrade.spawn(raise_format(random_.draw_duration(10ms, 10s), random_.draw_duration(1ms, 50ms)));
     co_await sleep_for(random_.draw_chance(0.01) ? 40s : random_.draw_duration(2500ms, 8s));
+    upgrade.cancel_all();
     workload_.stop_clients();
     faults_.stop_faults();
     if (random_.draw_chance(0.05)) FSTORE_CO_RETURN_IF_ERROR(co_await commit_while_degraded());

@@ -98,6 +98,7 @@ void StoreAuditor::observe_root(const std::string& body) {
   spdlog::debug("root version {}: term {} of {}, checkpoint {} at position {}, floor {}", root_.version, root_.term,
                 root_.primary_address, checkpoint.id, checkpoint.point.position, root_.get_log_floor());
   const bool is_successor = root_.version == previous.version + 1 && root_.term >= previous.term &&
+                            root_.stored_format >= previous.stored_format &&
                             root_.get_log_floor() >= previous.get_log_floor() &&
                             (checkpoint == previous.checkpoint || checkpoint.id == previous.checkpoint.id + 1);
   if (previous.database_id != 0 && !is_successor) {

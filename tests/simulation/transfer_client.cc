@@ -42,7 +42,8 @@ class TransferClient {
     const Term first_term = store_.get_root().term;
     // The pages are built here first, so that their upload can be late or fail.
     PageEnvironment pages;
-    TestImport import(pages.bucket, lease, pages.fetcher, random_.draw_scaled(200, 2 * kKiB));
+    TestImport import(pages.bucket, lease, pages.fetcher, random_.draw_scaled(200, 2 * kKiB),
+                      store_.get_root().stored_format);
     const Request commit = build_tables(import);
     const std::vector<std::string> keys = pages.bucket.get_keys();
     for (const std::string& key : keys) {

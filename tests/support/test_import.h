@@ -3,7 +3,7 @@
 
 #include "engine/table/tree_writer.h"
 #include "storage/format/import.h"
-#include "storage/format/pack.h"
+#include "storage/format/pack_builder.h"
 #include "support/page_environment.h"
 #include "support/row_model.h"
 
@@ -11,8 +11,9 @@ namespace fstore {
 
 class TestImport final : private PageSink {
  public:
-  TestImport(MemoryBucket& bucket, LeaseId import, PageFetcher& fetcher, size_t page_bytes = 128)
-      : bucket_(bucket), import_(import), fetcher_(fetcher), page_bytes_(page_bytes) {}
+  TestImport(MemoryBucket& bucket, LeaseId import, PageFetcher& fetcher, size_t page_bytes = 128,
+             StoredFormat format = StoredFormat::k1)
+      : bucket_(bucket), import_(import), fetcher_(fetcher), page_bytes_(page_bytes), format_(format) {}
 
   const ImportedTable& write_table(const std::string& name, const RowModel& model) {
     std::vector<Row> rows;
@@ -21,11 +22,11 @@ class TestImport final : private PageSink {
         contents_.tables.emplace_back(get_first_import_table(import_) + contents_.tables.size(), name);
     if (rows.empty()) return table;
     PageLoader loader(fetcher_, PageLoader::Mode::kBackground);
+    pack_ = PackBuilder(get_first_import_pack(import_) + contents_.packs.size());
     table.base = merge_into_base({}, rows, page_bytes_, loader, *this);
-    const auto byte_count = static_cast<uint32_t>(pack_bytes_.size());
-    pack_bytes_.append(encode_object(std::exchange(directory_, {})));
-    FSTORE_CHECK(bucket_.put_object({get_pack_key(get_open_pack()), share_bytes(std::exchange(pack_bytes_, {}))}));
-    contents_.packs.push_back({get_open_pack(), byte_count, byte_count});
+    const auto byte_count = static_cast<uint32_t>(pack_.get_byte_count());
+    const PackId pack = contents_.packs.emplace_back(pack_.get_id(), byte_count, byte_count).pack;
+    FSTORE_CHECK(bucket_.put_object({get_pack_key(pack), std::move(pack_).finish_pack()}));
     return table;
   }
 
@@ -33,16 +34,12 @@ class TestImport final : private PageSink {
   ImportContents& get_contents() { return contents_; }
 
  private:
-  [[nodiscard]] PackId get_open_pack() const { return get_first_import_pack(import_) + contents_.packs.size(); }
-
   PageReference write_page(std::string_view bytes, PageLifetime /*lifetime*/) override {
-    const PageReference reference{{get_first_import_pack(import_) + page_count_++, compute_hash(bytes)},
-                                  get_open_pack(),
-                                  static_cast<uint32_t>(pack_bytes_.size()),
-                                  static_cast<uint32_t>(bytes.size())};
-    pack_bytes_.append(bytes);
-    directory_.entries.push_back({contents_.tables.back().id, reference.key, reference.length});
-    return reference;
+    std::string buffer;
+    const StoredPage page = encode_page(bytes, format_, buffer);
+    contents_.saved_bytes += page.saved_bytes;
+    const PageKey key{get_first_import_pack(import_) + page_count_++, compute_hash(bytes)};
+    return pack_.append_page(contents_.tables.back().id, key, page);
   }
   void release_page(const PageReference& /*reference*/) override {}
 
@@ -50,10 +47,10 @@ class TestImport final : private PageSink {
   LeaseId import_;
   PageFetcher& fetcher_;
   size_t page_bytes_;
+  StoredFormat format_;
   ImportContents contents_;
   uint64_t page_count_ = 0;
-  std::string pack_bytes_;
-  PackDirectory directory_;
+  PackBuilder pack_;
 };
 
 }  // namespace fstore

@@ -46,7 +46,7 @@ class DatasetImporter {
     FinishedImport import{lease.get_id(), {std::vector<ImportedTable>(tables.size())}};
     PackIdRange pack_ids{get_first_import_pack(import.id), get_first_import_pack(import.id) + UINT32_MAX};
     std::atomic<size_t> next_index = 0;
-    Mutex mutex;  // Guards import.contents.packs.
+    Mutex mutex;  // Guards the packs and saved bytes of import.contents.
     const auto write_next_tables = [&](const std::atomic<bool>& has_failed) -> Status {
       PackUploader uploader(database_, pack_ids, kUploadBytesPerThread);
       for (size_t index = next_index++; index < tables.size() && !has_failed; index = next_index++) {
@@ -61,6 +61,7 @@ class DatasetImporter {
       FSTORE_RETURN_IF_ERROR(packs);
       const MutexLock lock(mutex);
       import.contents.packs.insert(import.contents.packs.end(), packs->begin(), packs->end());
+      import.contents.saved_bytes += uploader.get_saved_bytes();
       return {};
     };
     FSTORE_RETURN_IF_ERROR(run_in_parallel(options_.load_thread_count, write_next_tables));

@@ -21,7 +21,7 @@ struct PackIdRange {
 // Collects one thread's pages in packs and uploads them while that thread goes on.
 class PackUploader final : public PageSink {
  public:
-  static constexpr size_t kPackBytes = 8 * kMiB;
+  static constexpr size_t kPackBytes = kMaxPackBytes;
 
   // write_page() blocks while the packs in flight would exceed `max_upload_bytes`; one is always allowed.
   PackUploader(DatabaseClient& database, PackIdRange& pack_ids, size_t max_upload_bytes);
@@ -33,6 +33,8 @@ class PackUploader final : public PageSink {
 
   // The first failure of an upload. After it, pages are discarded.
   [[nodiscard]] const Status& get_status() const { return status_; }
+  // By compressing all pages so far.
+  [[nodiscard]] uint64_t get_saved_bytes() const { return saved_bytes_; }
   // Returns the packs written since the last call, once they are durable. All their pages count as live.
   Result<std::vector<PackUsage>> flush_packs();
 
@@ -54,6 +56,8 @@ class PackUploader final : public PageSink {
   std::deque<Upload> uploads_;
   size_t upload_bytes_ = 0;
   std::vector<PackUsage> packs_;
+  uint64_t saved_bytes_ = 0;
+  std::string compression_buffer_;
   Status status_;
 };
 

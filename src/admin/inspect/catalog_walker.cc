@@ -1,6 +1,7 @@
 #include "admin/inspect/catalog_walker.h"
 
 #include "cache/fetch/pack_ranges.h"
+#include "storage/format/page_compression.h"
 
 namespace fstore::inspect {
 namespace {
@@ -11,15 +12,16 @@ constexpr int kMaxCatalogCount = 10;
 
 }  // namespace
 
-Status verify_page_and_order(std::string_view bytes, const PageReference& reference) {
-  FSTORE_RETURN_IF_ERROR(verify_page(bytes, reference));
-  const PageView page(bytes.data());
+Result<PageView> open_ordered_page(std::string_view stored_bytes, const PageReference& reference, std::string& buffer) {
+  const Result<std::string_view> bytes = open_page(stored_bytes, reference, buffer);
+  FSTORE_RETURN_IF_ERROR(bytes);
+  const PageView page(bytes->data());
   for (size_t index = 1; index < page.get_entry_count(); ++index) {
     if (page.get_key(index - 1) >= page.get_key(index)) {
       return make_error(ErrorCode::kCorrupt, "page at offset {}: its keys are not in order", reference.offset);
     }
   }
-  return {};
+  return page;
 }
 
 Task<Result<Catalog>> read_newest_catalog(ObjectStore& store) {
@@ -88,21 +90,23 @@ Task<Status> CatalogWalker::read_range(ByteRange range, std::span<PendingPage> p
   std::vector<bool> is_done(pages.size());
   const Status status = co_await check_object(store_, {key, range}, [&](const SharedBytes& bytes) {
     Status first_error;
+    std::string buffer;
     for (size_t index = 0; index < pages.size(); ++index) {
       if (is_done[index]) continue;
       const auto& [reference, level] = pages[index].subtree;
-      const std::string_view page =
+      const std::string_view stored_bytes =
           std::string_view(*bytes).substr(std::min(reference.offset - range.offset, bytes->size()), reference.length);
-      Status page_status = verify_page_and_order(page, reference);
-      if (page_status && PageView(page.data()).get_level() != level) {
-        page_status = make_error(ErrorCode::kCorrupt, "page at offset {}: expected level {}", reference.offset, level);
+      Result<PageView> page = open_ordered_page(stored_bytes, reference, buffer);
+      if (page && page->get_level() != level) {
+        page = make_error(ErrorCode::kCorrupt, "page at offset {}: expected level {}", reference.offset, level);
       }
-      is_done[index] = page_status.has_value();
-      if (page_status) {
-        visit_children(pages[index].get_node(), PageView(page.data()),
+      is_done[index] = page.has_value();
+      if (page) {
+        visit_children(pages[index].get_node(), *page,
                        [&](const TreeNode& child) { add_page(child, pages[index].context); });
+      } else if (first_error) {
+        first_error = tl::unexpected(page.error());
       }
-      if (first_error) first_error = std::move(page_status);
     }
     return first_error;
   });

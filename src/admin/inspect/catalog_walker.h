@@ -47,8 +47,8 @@ class CatalogWalker {
   bool is_blocked_by_damage_ = false;
 };
 
-// Checks what verify_page() does, and the order of the keys.
-Status verify_page_and_order(std::string_view bytes, const PageReference& reference);
+// Like open_page(), but also checks the order of the keys.
+Result<PageView> open_ordered_page(std::string_view stored_bytes, const PageReference& reference, std::string& buffer);
 
 // The newest catalog with the log's attachments.
 Task<Result<Catalog>> read_newest_catalog(ObjectStore& store);

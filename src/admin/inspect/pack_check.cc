@@ -17,6 +17,9 @@ Result<PackDirectory> decode_directory(std::string_view bytes, const PackUsage& 
   if (!directory) return make_error(ErrorCode::kCorrupt, "its directory: {}", directory.error().message);
   const uint64_t page_bytes = std::transform_reduce(directory->entries.begin(), directory->entries.end(), uint64_t{0},
                                                     std::plus(), std::mem_fn(&PackEntry::length));
+  if (directory->get_version() > 1 && page_bytes > kMaxPackBytes) {
+    return make_error(ErrorCode::kCorrupt, "it has compressed pages, and over {} bytes of pages", kMaxPackBytes);
+  }
   if (page_bytes == usage.total_bytes) return directory;
   return make_error(ErrorCode::kCorrupt, "its directory lists {} bytes of pages, and the catalog {}", page_bytes,
                     usage.total_bytes);
@@ -33,20 +36,20 @@ PackCheck check_pack(std::string_view bytes, const PackUsage& usage, std::span<c
   PackCheck check{.is_directory_valid = true, .page_count = directory->entries.size()};
   size_t corrupt_count = 0;
   size_t unmatched_count = 0;
+  std::string buffer;
   uint32_t offset = 0;
   for (const PackEntry& entry : directory->entries) {
-    const PageReference reference{entry.key, usage.pack, offset, entry.length};
-    const std::string_view page = bytes.substr(offset, entry.length);
-    const Status status = verify_page_and_order(page, reference);
-    if (!status && corrupt_count++ == 0) check.problems.push_back(status.error().message);
+    const PageReference reference = entry.get_reference(usage.pack, offset);
+    const Result<PageView> page = open_ordered_page(bytes.substr(offset, entry.length), reference, buffer);
+    if (!page && corrupt_count++ == 0) check.problems.push_back(page.error().message);
     offset += entry.length;
     for (; !expected.empty() && expected.front().offset < offset; expected = expected.subspan(1)) {
-      if (status && expected.front() == ExpectedPage({reference, PageView(page.data()).get_level()})) {
+      if (page && expected.front() == ExpectedPage({reference, page->get_level()})) {
         check.expected_bytes += entry.length;
         continue;
       }
       check.damaged_offsets.push_back(expected.front().offset);
-      if (status) ++unmatched_count;
+      if (page) ++unmatched_count;
     }
   }
   for (const ExpectedPage& page : expected) check.damaged_offsets.push_back(page.offset);

@@ -122,11 +122,17 @@ Result<uint32_t> ImportState::assign_table_index(std::string_view name) {
 
 std::optional<ImportAttempt> ImportState::find_earlier_attempt() const {
   const auto entry = results_.find(kAttemptFingerprint);
-  return entry != results_.end() ? decode_value<ImportAttempt>(entry->second) : std::nullopt;
+  if (entry == results_.end()) return std::nullopt;
+  // The journal records no version. Each version of the contents adds fields at the end, so only one decodes.
+  for (uint8_t version = 1; version <= ImportContents::kNewestVersion; ++version) {
+    if (std::optional<ImportAttempt> attempt = decode_value<ImportAttempt>(entry->second, version)) return attempt;
+  }
+  return std::nullopt;
 }
 
 Status ImportState::save_attempt(const ImportAttempt& attempt) {
-  return is_resumable() ? append_entry(kAttemptFingerprint, encode_value(attempt)) : Status();
+  return is_resumable() ? append_entry(kAttemptFingerprint, encode_value(attempt, attempt.contents.get_version()))
+                        : Status();
 }
 
 Status ImportState::append_entry(uint64_t fingerprint, std::string result) {

@@ -32,8 +32,11 @@ struct UploadResult {
   std::vector<Table> tables;
   std::vector<PackUsage> packs;
   uint64_t duplicate_count = 0;
+  uint64_t saved_bytes = 0;  // By compression.
 
-  static void visit_fields(auto& self, auto& archive) { archive(self.tables, self.packs, self.duplicate_count); }
+  static void visit_fields(auto& self, auto& archive) {
+    archive(self.tables, self.packs, self.duplicate_count, self.saved_bytes);
+  }
 };
 
 // The import on the primary that the work belongs to.

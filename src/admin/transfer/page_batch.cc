@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "storage/format/page_compression.h"
+
 namespace fstore::transfer {
 namespace {
 
@@ -51,10 +53,13 @@ Status PageBatch::add_range(const PackRange& range, const Result<StoredObject>& 
   FSTORE_RETURN_IF_ERROR(object);
   for (const PageReference& page : range.pages) {
     const auto bytes = std::string_view(*object->body).substr(page.offset - range.bytes.offset, page.length);
-    FSTORE_RETURN_IF_ERROR(verify_page(bytes, page));
-    pages_.insert_or_assign(page.key, PageView(bytes.data()));
+    std::string buffer;
+    Result<std::string_view> plain_bytes = open_page(bytes, page, buffer);
+    FSTORE_RETURN_IF_ERROR(plain_bytes);
+    if (page.is_compressed()) plain_bytes = *buffers_.emplace_back(share_bytes(std::move(buffer)));
+    pages_.insert_or_assign(page.key, PageView(plain_bytes->data()));
   }
-  ranges_.push_back(object->body);
+  buffers_.push_back(object->body);
   return {};
 }
 

@@ -19,7 +19,7 @@ class PageBatch {
  private:
   Status add_range(const PackRange& range, const Result<StoredObject>& object);
 
-  std::vector<SharedBytes> ranges_;
+  std::vector<SharedBytes> buffers_;  // Ranges, and decompressed pages.
   boost::unordered_flat_map<PageKey, PageView> pages_;
 };
 

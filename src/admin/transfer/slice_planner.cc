@@ -52,7 +52,7 @@ Status SlicePlanner::expand_nodes() {
   for (size_t byte_count = 0; !heap_.empty() && byte_count < kExpansionBytes && leaves.size() < kMaxLookaheadCount;) {
     Node node = pop_node();
     if (node.subtree && node.subtree->level > 0) {
-      byte_count += pages.emplace_back(node.subtree->page).length;
+      byte_count += pages.emplace_back(node.subtree->page).get_plain_length();
       parents.push_back(std::move(node));
     } else {
       leaves.push_back(std::move(node));
@@ -102,7 +102,7 @@ Result<Slice> SlicePlanner::plan_next_slice() {
     ++node_count;
     if (!node.subtree) continue;
     slice.back().leaves[node.tree_index].push_back(node.subtree->page);
-    byte_count += node.subtree->page.length;
+    byte_count += node.subtree->page.get_plain_length();
   }
 }
 

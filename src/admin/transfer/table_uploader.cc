@@ -64,6 +64,7 @@ class RangeWriter {
     finish_table();
     return uploader_.flush_packs().map([&](std::vector<PackUsage> packs) {
       result_.packs = std::move(packs);
+      result_.saved_bytes = uploader_.get_saved_bytes();
       return std::move(result_);
     });
   }
@@ -112,6 +113,7 @@ Result<ImportContents> link_fragments(UploadContext& context, std::vector<Upload
   for (UploadResult& result : results) {
     for (auto& [index, fragment] : std::exchange(result.tables, {})) tables[index].push_back(std::move(fragment));
     std::ranges::copy(result.packs, std::back_inserter(contents.packs));
+    contents.saved_bytes += result.saved_bytes;
     duplicate_count += result.duplicate_count;
   }
   if (duplicate_count > 0) spdlog::warn("skipped {} rows with duplicate keys", duplicate_count);
@@ -126,6 +128,7 @@ Result<ImportContents> link_fragments(UploadContext& context, std::vector<Upload
   }
   return uploader.flush_packs().map([&](const std::vector<PackUsage>& packs) {
     std::ranges::copy(packs, std::back_inserter(contents.packs));
+    contents.saved_bytes += uploader.get_saved_bytes();
     return std::move(contents);
   });
 }

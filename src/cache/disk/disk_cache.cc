@@ -64,9 +64,10 @@ PagePointer DiskCache::try_read_page(const PageReference& reference) {
   if (lookup.unwritten_page) page = copy_unwritten_page(*lookup.unwritten_page, reference, Lifetime::kTransient);
   // A failure is left to read_pages(), which reports it.
   if (lookup.location) {
-    page = CachedPage::create(reference.key, reference.length, Lifetime::kTransient, [&](std::span<char> bytes) {
-      return files_->try_read_page(*lookup.location, bytes) && verify_page({bytes.data(), bytes.size()}, reference);
-    });
+    page = CachedPage::create(
+        reference.key, reference.get_plain_length(), Lifetime::kTransient, [&](std::span<char> bytes) {
+          return files_->try_read_page(*lookup.location, bytes) && verify_page({bytes.data(), bytes.size()}, reference);
+        });
   }
   if (page) ++hit_count_;
   return page;

@@ -21,7 +21,7 @@ PageView PageLoader::peek_page_slowly(const PageReference& reference) {
 
 size_t PageLoader::get_missing_bytes() const {
   size_t byte_count = 0;
-  for (const PageReference& reference : missing_) byte_count += reference.length;
+  for (const PageReference& reference : missing_) byte_count += reference.get_plain_length();
   return byte_count;
 }
 

@@ -5,6 +5,7 @@
 #include <new>
 
 #include "cache/memory/jemalloc_api.h"
+#include "storage/format/page_compression.h"
 
 namespace fstore {
 namespace {
@@ -44,8 +45,13 @@ PagePointer CachedPage::create(const PageKey& key, size_t length, Lifetime lifet
 
 Result<PagePointer> CachedPage::decode(const PageReference& reference, std::string_view stored_bytes,
                                        Lifetime lifetime) {
-  FSTORE_RETURN_IF_ERROR(verify_page(stored_bytes, reference));
-  return create(reference.key, stored_bytes, lifetime);
+  Status status;
+  PagePointer page = create(reference.key, reference.get_plain_length(), lifetime, [&](std::span<char> output) {
+    status = decode_page(stored_bytes, reference, output);
+    return status.has_value();
+  });
+  FSTORE_RETURN_IF_ERROR(status);
+  return page;
 }
 
 PagePointer CachedPage::make_cacheable(PagePointer page) {

@@ -39,7 +39,9 @@ class CheckpointBuilder::TableSink final : public RelocationSink {
     // The next checkpoints read short-lived pages again to merge them.
     builder_.context_.fetcher.get_cache().insert_page(
         page, lifetime == PageLifetime::kShort ? PageCache::Admission::kProtected : PageCache::Admission::kProbation);
-    return written_->emplace_back(append_page(*page, lifetime));
+    const StoredPage stored = builder_.packs_.encode_page(bytes);
+    if (stored.saved_bytes > 0) record_rare_branch("page compressed");
+    return written_->emplace_back(append_page(page->get_key(), stored, lifetime));
   }
 
   void release_page(const PageReference& reference) override {
@@ -50,13 +52,12 @@ class CheckpointBuilder::TableSink final : public RelocationSink {
   PageReference move_page(const PageReference& reference) override {
     record_rare_branch("page relocated");
     builder_.release_pack_bytes(reference);
-    return append_page(*loader_.get_pinned_page(reference.key), PageLifetime::kLong);
+    return append_page(reference.key, builder_.sparse_packs_.get_stored_page(reference), PageLifetime::kLong);
   }
 
  private:
-  PageReference append_page(const CachedPage& page, PageLifetime lifetime) {
-    const PageReference reference =
-        builder_.packs_.append_page(pages_.table, page.get_key(), page.get_bytes(), lifetime);
+  PageReference append_page(const PageKey& key, const StoredPage& page, PageLifetime lifetime) {
+    const PageReference reference = builder_.packs_.append_page(pages_.table, key, page, lifetime);
     PackUsage& usage = builder_.edit_pack_usage(reference.pack);
     usage.total_bytes += reference.length;
     usage.live_bytes += reference.length;
@@ -117,7 +118,7 @@ class CheckpointBuilder::TableWriter {
     backlog.set_progress(table_, progress);
   }
 
-  Task<> relocate_pages(TableDescriptor& descriptor, std::span<const PagePointer> pages) {
+  Task<> relocate_pages(TableDescriptor& descriptor, const RelocatedPages& pages) {
     sink_.begin_relocation();
     TableRelocation relocation(descriptor, builder_.sparse_packs_.packs, pages, loader_);
     if (!co_await load_inputs(loader_, [&] { return relocation.load_inputs(); })) co_return;

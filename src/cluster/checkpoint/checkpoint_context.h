@@ -11,7 +11,9 @@ struct CheckpointOptions {
   // How long an object stays in the store after the last checkpoint that needs it was replaced.
   Duration retention = 60s;
   TableLayout layout;
-  size_t pack_bytes = 8 * kMiB;
+  size_t pack_bytes = kMaxPackBytes;
+  // Where the stored format allows it. Off only in tests whose sizes are meant as stored bytes.
+  bool compresses_pages = true;
   // Bounds the memory of rewriting: up to three batches of this many sparse packs are held at a time.
   size_t max_rewritten_pack_count = 64;
   size_t catalog_shard_entry_count = 16384;

@@ -160,6 +160,7 @@ Task<> Checkpointer::load_ancestors(TableId table, SparsePacks& sparse_packs) {
 Task<Status> Checkpointer::publish_checkpoint(Memtables memtables, GarbageCollector& collector) {
   const TimePoint start_time = get_current_time();
   options_.layout.format = context_.roots.get_newest_root()->stored_format;
+  packs_.set_page_format(options_.compresses_pages ? options_.layout.format : StoredFormat::k1);
   SparsePacks sparse_packs;
   if (sparse_packs_ && sparse_packs_->is_ready()) {
     sparse_packs = sparse_packs_->take_value();

@@ -9,15 +9,15 @@ namespace {
 constexpr size_t kMaxUploadCount = 16;
 }  // namespace
 
-PageReference PackWriter::append_page(TableId table, const PageKey& key, std::string_view bytes,
+PageReference PackWriter::append_page(TableId table, const PageKey& key, const StoredPage& page,
                                       PageLifetime lifetime) {
   PackBuilder& pack = open_packs_[static_cast<size_t>(lifetime)];
-  if (pack.get_byte_count() + bytes.size() > pack_bytes_) upload_pack(pack);
+  if (pack.get_byte_count() + page.bytes.size() > pack_bytes_) upload_pack(pack);
   if (pack.get_byte_count() == 0) {
     pack = PackBuilder(next_pack_++);
     FSTORE_CHECK(get_pack_term(next_pack_) == get_pack_term(pack.get_id()));
   }
-  return pack.append_page(table, key, bytes);
+  return pack.append_page(table, key, page);
 }
 
 Task<> PackWriter::wait_for_room() { return uploads_.wait_for_task_count(kMaxUploadCount); }

@@ -14,9 +14,15 @@ namespace fstore {
 class PackWriter {
  public:
   PackWriter(ObjectStore& store, ErrorReporter& errors, PackId first_pack, size_t pack_bytes)
-      : store_(store), errors_(errors), next_pack_(first_pack), pack_bytes_(pack_bytes) {}
+      : store_(store), errors_(errors), next_pack_(first_pack), pack_bytes_(pack_bytes) {
+    FSTORE_CHECK(pack_bytes <= kMaxPackBytes);
+  }
 
-  PageReference append_page(TableId table, const PageKey& key, std::string_view bytes, PageLifetime lifetime);
+  // Applies to the following calls of encode_page().
+  void set_page_format(StoredFormat format) { page_format_ = format; }
+  // The result is valid until the next call, at most as long as `plain_bytes` is.
+  StoredPage encode_page(std::string_view plain_bytes) { return fstore::encode_page(plain_bytes, page_format_, compression_buffer_); }
+  PageReference append_page(TableId table, const PageKey& key, const StoredPage& page, PageLifetime lifetime);
   // Bounds the memory held by uploads.
   Task<> wait_for_room();
   // Resumes when every appended page is durable.
@@ -33,6 +39,8 @@ class PackWriter {
   ErrorReporter& errors_;
   PackId next_pack_;
   size_t pack_bytes_;
+  StoredFormat page_format_ = StoredFormat::k1;
+  std::string compression_buffer_;
   std::array<PackBuilder, 2> open_packs_;  // Indexed by lifetime.
   TaskGroup uploads_;
 };

@@ -20,19 +20,23 @@ constexpr size_t kMinSmallPackCount = 16;
 constexpr size_t kMaxChosenPackCount = 64;
 constexpr size_t kMinReadLimitPackCount = 16;
 
-Status split_pack(const PackUsage& usage, std::string_view bytes, SparsePacks& output) {
-  const auto directory = decode_object<PackDirectory>(bytes.substr(std::min<size_t>(usage.total_bytes, bytes.size())));
+Status split_pack(const PackUsage& usage, const SharedBytes& body, SparsePacks& output) {
+  const auto get_tail = [&](size_t offset) { return std::string_view(*body).substr(std::min(offset, body->size())); };
+  const auto directory = decode_object<PackDirectory>(get_tail(usage.total_bytes));
   FSTORE_RETURN_IF_ERROR(directory);
-  std::vector<std::pair<TableId, PagePointer>> pages;
+  std::map<TableId, RelocatedPages> tables;
+  std::string buffer;
   uint32_t offset = 0;
   for (const PackEntry& entry : directory->entries) {
-    const std::string_view page = bytes.substr(std::min<size_t>(offset, bytes.size()), entry.length);
-    FSTORE_RETURN_IF_ERROR(verify_page(page, {entry.key, usage.pack, offset, entry.length}));
-    pages.emplace_back(entry.table, CachedPage::create(entry.key, page));
+    const Result<std::string_view> page =
+        open_page(get_tail(offset).substr(0, entry.length), entry.get_reference(usage.pack, offset), buffer);
+    FSTORE_RETURN_IF_ERROR(page);
+    tables[entry.table].add_page(entry.key, *page);
     offset += entry.length;
   }
   output.packs.insert(usage.pack);
-  for (auto& [table, page] : pages) output.pages[table].push_back(std::move(page));
+  output.bodies.emplace(usage.pack, body);
+  for (auto& [table, pages] : tables) output.pages[table].append_pages(std::move(pages));
   return {};
 }
 
@@ -51,6 +55,11 @@ PackId find_first_exempt_pack(const Catalog& catalog, PackId first_young_pack, s
 }
 
 }  // namespace
+
+StoredPage SparsePacks::get_stored_page(const PageReference& reference) const {
+  const std::string_view body = *bodies.at(reference.pack);
+  return {body.substr(std::min<size_t>(reference.offset, body.size()), reference.length), reference.saved_bytes};
+}
 
 std::vector<PackUsage> choose_sparse_packs(const Catalog& catalog, PackId first_young_pack,
                                            const std::set<PackId>& excluded_packs, size_t pack_bytes,
@@ -102,7 +111,7 @@ Task<SparsePacks> read_sparse_packs(const CheckpointContext& context, std::vecto
   for (size_t index = 0; index < packs.size(); ++index) {
     const Result<StoredObject> object = co_await objects[index];
     const Status status =
-        object.and_then([&](const StoredObject& pack) { return split_pack(packs[index], *pack.body, result); });
+        object.and_then([&](const StoredObject& pack) { return split_pack(packs[index], pack.body, result); });
     if (status) continue;
     context.errors.report_error("reading " + get_pack_key(packs[index].pack), status.error());
     if (status.error().code != ErrorCode::kUnavailable) unreadable_packs.insert(packs[index].pack);

@@ -5,15 +5,20 @@
 #include <set>
 #include <vector>
 
-#include "cache/fetch/page_loader.h"
 #include "cluster/checkpoint/checkpoint_context.h"
+#include "engine/table/table_relocation.h"
+#include "storage/format/page_compression.h"
 
 namespace fstore {
 
 struct SparsePacks {
   std::set<PackId> packs;
-  std::map<TableId, std::vector<PagePointer>> pages;  // Live or not.
-  std::map<TableId, PageLoader> loaders;  // They pin the pages on the paths to those, as far as they were loaded.
+  std::map<PackId, SharedBytes> bodies;     // Verified. Pages are moved as they are stored.
+  std::map<TableId, RelocatedPages> pages;  // Live or not.
+  std::map<TableId, PageLoader> loaders;    // They pin the pages on the paths to those, as far as they were loaded.
+
+  // `reference` is to a page in `packs`.
+  [[nodiscard]] StoredPage get_stored_page(const PageReference& reference) const;
 };
 
 // Returns the sparsest packs, as far as rewriting them is worthwhile. Packs from `first_young_pack` on are left alone,

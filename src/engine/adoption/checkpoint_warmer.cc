@@ -27,7 +27,7 @@ class RebuildSink final : public PageSink {
     if (expected_pages_.empty()) return {};
     const PageReference reference = expected_pages_.front();
     expected_pages_ = expected_pages_.subspan(1);
-    if (bytes.size() == reference.length && compute_hash(bytes) == reference.key.checksum) {
+    if (bytes.size() == reference.get_plain_length() && compute_hash(bytes) == reference.key.checksum) {
       // The next checkpoints read short-lived pages again to merge them.
       const bool is_protected = lifetime == PageLifetime::kShort || has_hot_row(PageView(bytes.data()));
       cache_.insert_page(CachedPage::create(reference.key, bytes),
@@ -89,7 +89,7 @@ Task<> CheckpointWarmer::rebuild_pages(const Catalog& earlier_changes, const Man
     if (pacer.count_step()) co_await pacer.end_slice();
     obsolete_pages_.insert(obsolete_pages_.end(), table.obsolete.begin(), table.obsolete.end());
     size_t missing_bytes = 0;
-    for (const PageReference& page : table.updated) missing_bytes += is_missing(page) ? page.length : 0;
+    for (const PageReference& page : table.updated) missing_bytes += is_missing(page) ? page.get_plain_length() : 0;
     const bool is_merge = !table.updated.empty() && tables_without_runs.contains(table.table);
     const bool is_step = pages.is_merge_step(table);
     if (is_step || (is_merge && (missing_bytes > free_bytes_ || merged_tables_.contains(table.table)))) {

@@ -43,8 +43,8 @@ Task<Status> MergeWarmer::warm_tables(std::vector<MergedTable> tables, size_t re
   size_t budget_bytes = std::max(recent_row_budget_bytes, kMinRecentRowBudgetBytes);
   logged_row_leaves_.insert(logged_row_leaves_.end(), run_row_leaves_.begin(), run_row_leaves_.end());
   for (const PageReference& leaf : logged_row_leaves_) {
-    if (leaf.length > budget_bytes) continue;
-    budget_bytes -= leaf.length;
+    if (leaf.get_plain_length() > budget_bytes) continue;
+    budget_bytes -= leaf.get_plain_length();
     warm_leaves_.push_back(leaf);
   }
   Future<Status> hot = tasks.spawn(fetch_new_pages(fetcher_, std::move(hot_leaves_), Admission::kProtected, deadline_));
@@ -125,7 +125,7 @@ void MergeWarmer::warm_leaves(const MergedTable& table, std::span<const NewSubtr
     if (rows.empty() || cache_.is_page_local(reference.key)) continue;
     const bool is_hot = hot_keys.intersects_range(rows.front().key, rows.back().key);
     build_leaf_page(rows, bytes);
-    if (bytes.size() == reference.length && compute_hash(bytes) == reference.key.checksum) {
+    if (bytes.size() == reference.get_plain_length() && compute_hash(bytes) == reference.key.checksum) {
       cache_.insert_page(CachedPage::create(reference.key, bytes),
                          is_hot ? Admission::kProtected : Admission::kProbation);
     } else if (is_hot) {

@@ -1,6 +1,7 @@
 #include "engine/table/table_relocation.h"
 
 #include <algorithm>
+#include <iterator>
 #include <string>
 #include <utility>
 
@@ -8,13 +9,22 @@
 
 namespace fstore {
 
-TableRelocation::TableRelocation(TableDescriptor table, const std::set<PackId>& packs,
-                                 std::span<const PagePointer> pages, PageLoader& loader)
+void RelocatedPages::add_page(const PageKey& key, std::string_view plain_bytes) {
+  const PageView page(plain_bytes.data());
+  first_keys.emplace_back(page.get_key(0));
+  if (!page.is_leaf()) interior_pages.push_back(CachedPage::create(key, plain_bytes));
+}
+
+void RelocatedPages::append_pages(RelocatedPages other) {
+  std::ranges::move(other.first_keys, std::back_inserter(first_keys));
+  std::ranges::move(other.interior_pages, std::back_inserter(interior_pages));
+}
+
+TableRelocation::TableRelocation(TableDescriptor table, const std::set<PackId>& packs, const RelocatedPages& pages,
+                                 PageLoader& loader)
     : table_(std::move(table)), packs_(packs), loader_(loader) {
-  for (const PagePointer& page : pages) {
-    loader_.pin_page(page);
-    first_keys_.push_back({loader_.get_pinned_page(page->get_key())->get_view().get_key(0)});
-  }
+  for (const PagePointer& page : pages.interior_pages) loader_.pin_page(page);
+  for (const std::string& key : pages.first_keys) first_keys_.push_back({key});
   std::ranges::sort(first_keys_, {}, &Row::key);
 }
 

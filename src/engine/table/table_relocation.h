@@ -2,6 +2,7 @@
 
 #include <set>
 #include <span>
+#include <string>
 #include <vector>
 
 #include "cache/fetch/page_loader.h"
@@ -16,13 +17,23 @@ class RelocationSink : public PageSink {
   virtual PageReference move_page(const PageReference& reference) = 0;
 };
 
+// What relocation needs of the pages that a table ever had in some packs. Leaves are not kept: decompressed, they could
+// take many times the memory of the packs.
+struct RelocatedPages {
+  std::vector<std::string> first_keys;
+  std::vector<PagePointer> interior_pages;
+
+  // `plain_bytes` is a verified page.
+  void add_page(const PageKey& key, std::string_view plain_bytes);
+  void append_pages(RelocatedPages other);
+};
+
 // Moves a table's live pages out of sparse packs. A live page lies on the search path of its own first key, so only
 // the paths of the packs' pages are visited, never the whole tree.
 class TableRelocation {
  public:
-  // `pages` are all pages that the table ever had in `packs`. They are pinned in `loader`, which is in
-  // Mode::kBackground. `packs` must outlive the relocation.
-  TableRelocation(TableDescriptor table, const std::set<PackId>& packs, std::span<const PagePointer> pages,
+  // `pages` are all those of the table in `packs`; both outlive the relocation. `loader` is in Mode::kBackground.
+  TableRelocation(TableDescriptor table, const std::set<PackId>& packs, const RelocatedPages& pages,
                   PageLoader& loader);
 
   // Returns false while pages are missing from the loader.

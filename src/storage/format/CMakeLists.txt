@@ -1,1 +1,1 @@
-fstore_add_library(format fstore_base absl::btree PkgConfig::xxhash)
+fstore_add_library(format fstore_base absl::btree PkgConfig::lz4 PkgConfig::xxhash)

@@ -121,9 +121,9 @@ class Decoder {
 };
 
 template <typename T>
-std::string encode_value(const T& value) {
+std::string encode_value(const T& value, uint8_t version = 1) {
   std::string bytes;
-  Encoder{bytes}(value);
+  Encoder{bytes, version}(value);
   return bytes;
 }
 

@@ -38,9 +38,10 @@ Status validate_import_contents(const ImportContents& contents, LeaseId import) 
     }
     page_bytes += table.base.byte_count;
   }
-  if (page_bytes != live_bytes) {
-    return make_error(ErrorCode::kInvalidArgument, "the tables have {} bytes of pages, but the packs {} live bytes",
-                      page_bytes, live_bytes);
+  if (page_bytes < live_bytes || page_bytes - live_bytes != contents.saved_bytes) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the tables have {} bytes of pages, but the packs {} live bytes, and compression saved {}",
+                      page_bytes, live_bytes, contents.saved_bytes);
   }
   return {};
 }

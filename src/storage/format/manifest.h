@@ -28,7 +28,7 @@ inline Subtree get_child_subtree(PageView page, size_t index) {
 // An immutable B+tree.
 struct Tree {
   Subtree root;
-  uint64_t byte_count = 0;  // Of all its pages.
+  uint64_t byte_count = 0;  // Of all its pages, before compression.
   uint64_t row_count = 0;   // Deletions included.
 
   [[nodiscard]] bool is_empty() const { return row_count == 0; }

@@ -1,10 +1,10 @@
 #pragma once
 
 #include <string>
-#include <string_view>
 #include <utility>
 
 #include "storage/format/pack.h"
+#include "storage/format/page_compression.h"
 
 namespace fstore {
 
@@ -18,11 +18,11 @@ class PackBuilder {
   // Of the pages.
   [[nodiscard]] size_t get_byte_count() const { return bytes_.size(); }
 
-  PageReference append_page(TableId table, const PageKey& key, std::string_view page) {
-    const PageReference reference{key, id_, static_cast<uint32_t>(bytes_.size()), static_cast<uint32_t>(page.size())};
-    bytes_.append(page);
-    directory_.entries.push_back({table, key, reference.length});
-    return reference;
+  PageReference append_page(TableId table, const PageKey& key, const StoredPage& page) {
+    const auto offset = static_cast<uint32_t>(bytes_.size());
+    bytes_.append(page.bytes);
+    directory_.entries.push_back({table, key, static_cast<uint32_t>(page.bytes.size()), page.saved_bytes});
+    return directory_.entries.back().get_reference(id_, offset);
   }
 
   // Returns the object's body.

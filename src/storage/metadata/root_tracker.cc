@@ -85,6 +85,7 @@ Task<Result<StoredRoot>> RootTracker::replace_root(StoredRoot expected, Root roo
       if (etag.error().code == ErrorCode::kPreconditionFailed) {
         errors_.report_error("updating the root, which has not changed", etag.error());
       }
+      record_rare_branch("root update repeated after the format was raised");
       expected = std::move(*actual);  // Copying an object in place can change its ETag.
       continue;
     }
@@ -96,6 +97,7 @@ Task<Result<StoredRoot>> RootTracker::replace_root(StoredRoot expected, Root roo
       co_return make_error(ErrorCode::kPreconditionFailed, "{} updated the root first, in term {}",
                            actual->root.primary_address, actual->root.term);
     }
+    record_rare_branch("root update repeated after the format was raised");
     expected = std::move(*actual);
   }
 }

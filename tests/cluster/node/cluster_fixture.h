@@ -27,6 +27,8 @@ class ClusterFixture : public testing::Test, private BranchObserver {
     spdlog::set_level(spdlog::level::err);
     BranchObserver::current = this;
     options_.node.primary.checkpoint.retention = kRetention;
+    // The values of fill_table() would shrink to nothing, and the scenarios with them.
+    options_.node.primary.checkpoint.compresses_pages = false;
   }
 
   // Applies options_, and creates the table "t". The followers are streaming, and their challenges have left nothing.

@@ -8,6 +8,7 @@
 #include "engine/table/merge_step.h"
 #include "engine/table/table_relocation.h"
 #include "engine/table/table_update.h"
+#include "storage/format/page_compression.h"
 #include "support/row_model.h"
 
 namespace fstore {
@@ -19,7 +20,8 @@ struct AccountingSink final : RelocationSink {
   explicit AccountingSink(MemoryBucket& target) : bucket(target) {}
 
   PageReference write_page(std::string_view bytes, PageLifetime /*lifetime*/) override {
-    return append_page({next_page_id++, compute_hash(bytes)}, bytes);
+    std::string buffer;
+    return append_page({next_page_id++, compute_hash(bytes)}, encode_page(bytes, page_format, buffer));
   }
   void release_page(const PageReference& reference) override {
     EXPECT_EQ(live_pages.erase({reference.pack, reference.offset}), 1);
@@ -27,17 +29,19 @@ struct AccountingSink final : RelocationSink {
   PageReference move_page(const PageReference& reference) override {
     release_page(reference);
     const GetRequest request{get_pack_key(reference.pack), ByteRange{reference.offset, reference.length}};
-    return append_page(reference.key, *bucket.get_object(request)->body);
+    return append_page(reference.key, {*bucket.get_object(request)->body, reference.saved_bytes});
   }
-  PageReference append_page(const PageKey& key, std::string_view bytes) {
-    const PageReference reference{key, pack, static_cast<uint32_t>(body.size()), static_cast<uint32_t>(bytes.size())};
-    body += bytes;
+  PageReference append_page(const PageKey& key, const StoredPage& page) {
+    const PageReference reference{key, pack, static_cast<uint32_t>(body.size()),
+                                  static_cast<uint32_t>(page.bytes.size()), page.saved_bytes};
+    body += page.bytes;
     pack_pages[pack].push_back(reference);
     return live_pages[{pack, reference.offset}] = reference;
   }
   void finish_pack() { EXPECT_TRUE(bucket.put_object({get_pack_key(pack++), share_bytes(std::exchange(body, {}))})); }
 
   MemoryBucket& bucket;
+  StoredFormat page_format = StoredFormat::k1;  // Decides only whether pages are compressed.
   PackId pack = 1;
   uint64_t next_page_id = 1;
   std::string body;
@@ -86,7 +90,9 @@ struct StoredTable {
     const auto fetched =
         pages.scheduler.wait_for_future(pages.fetcher.fetch_pages(sink.pack_pages[pack], Priority::kBackground));
     PageLoader loader(pages.fetcher, PageLoader::Mode::kBackground);
-    TableRelocation relocation(descriptor, packs, fetched.value(), loader);
+    RelocatedPages relocated;
+    for (const PagePointer& page : fetched.value()) relocated.add_page(page->get_key(), page->get_bytes());
+    TableRelocation relocation(descriptor, packs, relocated, loader);
     pages.repeat_with_fetches(loader, [&] { return relocation.load_inputs(); });
     descriptor = relocation.write_pages(sink);
     sink.finish_pack();
@@ -100,12 +106,14 @@ struct StoredTable {
     const PageReference& reference = subtree.page;
     const auto object =
         pages.bucket.get_object({get_pack_key(reference.pack), ByteRange{reference.offset, reference.length}});
-    ASSERT_TRUE(object && verify_page(*object->body, reference));
-    const PageView page(object->body->data());
+    ASSERT_TRUE(object);
+    const Result<PagePointer> decoded = CachedPage::decode(reference, *object->body);
+    ASSERT_TRUE(decoded);
+    const PageView page = (*decoded)->get_view();
     ASSERT_EQ(page.get_level(), subtree.level);
     if (first_key) ASSERT_EQ(page.get_key(0), *first_key);
     reachable[{reference.pack, reference.offset}] = reference;
-    totals.byte_count += reference.length;
+    totals.byte_count += reference.get_plain_length();
     if (page.is_leaf()) totals.row_count += page.get_entry_count();
     for (size_t index = 0; !page.is_leaf() && index < page.get_entry_count(); ++index) {
       walk_subtree(get_child_subtree(page, index), page.get_key(index), reachable, totals);

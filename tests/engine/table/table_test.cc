@@ -38,6 +38,7 @@ TEST_P(TableModelTest, MatchesModelThroughUpdatesRelocationsAndDeletionOfAllRows
   const TableLayout layout{32U << (seed % 3 * 3), 1 + seed % 4, seed % 5 == 0 ? 0U : 20000U, choose_format(seed)};
   StoredTable table(layout, 8 * kKiB);
   StoredTable twin(layout, 8 * kMiB);
+  table.sink.page_format = twin.sink.page_format = layout.format;
   RowModel model;
   const auto apply_and_check = [&](const Changes& changes) {
     apply_to_model(changes, model);

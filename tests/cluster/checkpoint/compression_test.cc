@@ -1,0 +1,78 @@
+#include "cluster/node/cluster_fixture.h"
+#include "storage/metadata/format_upgrade.h"
+
+namespace fstore::simulation {
+namespace {
+
+using testing::IsEmpty;
+
+class CompressionTest : public ClusterFixture {
+ protected:
+  static constexpr size_t kRowCount = 2000;
+
+  CompressionTest() { options_.node.primary.checkpoint.compresses_pages = true; }
+
+  const Tree& get_base(size_t index) {
+    snapshot_ = get_snapshot(index);
+    return snapshot_->handles.find(1)->descriptor.base;
+  }
+  void raise_format() {
+    MemoryObjectStore store(get_bucket());
+    ErrorReporter errors;
+    RootTracker roots(store, errors);
+    ASSERT_TRUE(get_cluster().get_scheduler().run_task(
+        get_cluster().get_executor(), raise_stored_format(roots, read_stored_root().term, StoredFormat::k2)));
+  }
+
+ private:
+  std::shared_ptr<const Snapshot> snapshot_;
+};
+
+TEST_F(CompressionTest, FollowerRebuildsCompressedPagesWithoutFetchingPacks) {
+  options_.node.primary.checkpoint.retention = 10min;  // No relocation, whose interior pages are fetched.
+  start_cluster();
+  const auto& pack_reads = record_requests(1, StoreOperation::kGet, "packs/");
+  fill_table("t", kRowCount, 'a');
+  wait_for_checkpoint();
+  EXPECT_GT(get_base(1).byte_count, kRowCount * 200);
+  EXPECT_LT(count_stored_bytes("packs/"), get_base(1).byte_count / 4);
+  for (size_t round = 0; round < 20; ++round) {
+    fill_table("t", 100, static_cast<char>('b' + round), round + 1);
+    wait_for_checkpoint();
+  }
+  EXPECT_EQ(scan_table(1, "t").size(), 2 * kRowCount);
+  EXPECT_THAT(pack_reads, IsEmpty());
+}
+
+TEST_F(CompressionTest, PagesOfBothFormatsShareATreeAndSurviveRelocation) {
+  options_.node.new_database_format = StoredFormat::k1;
+  start_cluster();
+  commit_write({"TABLE.CREATE", "temporary"});
+  fill_table("t", kRowCount, 'a');
+  fill_table("temporary", 2 * kRowCount, 'a');
+  wait_for_checkpoint();
+  EXPECT_EQ(get_branch_count("page compressed"), 0);
+
+  raise_format();
+  run_for(200ms);
+  fill_table("t", kRowCount / 2, 'b');
+  fill_table("temporary", 2 * kRowCount, 'b');
+  wait_for_merges();
+  EXPECT_GT(get_branch_count("page compressed"), 0);
+  EXPECT_EQ(read_stored_root().term, 1);
+  const std::vector<std::string> expected = scan_table(0, "t");
+  const uint64_t plain_bytes = get_base(0).byte_count;
+  const std::vector<std::string> old_packs = list_keys("packs/");
+
+  commit_write({"TABLE.DROP", "temporary"});
+  run_for(5 * kRetention);
+  EXPECT_GT(get_branch_count("page relocated"), 0);
+  EXPECT_THAT(list_keys(old_packs.front()), IsEmpty());
+  EXPECT_EQ(get_base(0).byte_count, plain_bytes);
+  EXPECT_LT(count_stored_bytes("packs/"), plain_bytes * 3 / 4);
+  restart_node(2);
+  EXPECT_EQ(scan_table(2, "t"), expected);
+}
+
+}  // namespace
+}  // namespace fstore::simulation
