@@ -1,0 +1,1 @@
+fstore_add_library(peer_cache fstore_fetch)

@@ -1,0 +1,112 @@
+#include "cache/peer/placement.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+namespace fstore {
+namespace {
+
+// The finalizer of SplitMix64. All versions must compute the same value, or an upgrade would move every pack.
+uint64_t mix_bits(uint64_t value) {
+  value = (value ^ value >> 30) * 0xbf58476d1ce4e5b9;
+  value = (value ^ value >> 27) * 0x94d049bb133111eb;
+  return value ^ value >> 31;
+}
+
+// Exponentially distributed with the capacity as its rate, so a member has the lowest in proportion to its capacity.
+double compute_distance(const Member& member, uint64_t pack_hash) {
+  const double uniform = static_cast<double>((mix_bits(member.id ^ pack_hash) >> 11) + 1) * 0x1p-53;
+  return -std::log(uniform) / static_cast<double>(std::max<uint64_t>(member.capacity_bytes, 1));
+}
+
+}  // namespace
+
+Placement::Placement(std::vector<Member> members, size_t copy_count, MemberId own_id)
+    : members_(std::move(members)),
+      copy_count_(std::clamp<size_t>(copy_count, 1, std::max<size_t>(members_.size(), 1))),
+      own_id_(own_id) {
+  std::ranges::sort(members_, {}, &Member::id);
+  if (const Member* self = find_member(own_id)) own_member_index_ = self - members_.data();
+}
+
+const Member* Placement::find_member(MemberId id) const {
+  const auto member = std::ranges::lower_bound(members_, id, {}, &Member::id);
+  return member != members_.end() && member->id == id ? &*member : nullptr;
+}
+
+Placement::Members Placement::rank_members(PackId pack) const {
+  const uint64_t pack_hash = mix_bits(pack);
+  boost::container::small_vector<std::pair<double, const Member*>, Members::static_capacity> distances;
+  for (const Member& member : members_) distances.emplace_back(compute_distance(member, pack_hash), &member);
+  std::ranges::sort(distances);
+  Members ranking;
+  for (const auto& [distance, member] : distances) ranking.push_back(member);
+  return ranking;
+}
+
+bool Placement::owns_pack(PackId pack) const {
+  if (!own_member_index_) return members_.empty();
+  if (copy_count_ == members_.size()) return true;
+  const uint64_t pack_hash = mix_bits(pack);
+  const double own_distance = compute_distance(members_[*own_member_index_], pack_hash);
+  const auto is_closer = [&](const Member& member) { return compute_distance(member, pack_hash) < own_distance; };
+  return std::cmp_less(std::ranges::count_if(members_, is_closer), copy_count_);
+}
+
+// The peers up to the rank at which copy_count_ members are filled.
+Placement::Members Placement::list_holders(PackId pack) const {
+  Members holders;
+  size_t filled_count = 0;
+  for (const Member* member : rank_members(pack)) {
+    if (member->id != own_id_) holders.push_back(member);
+    if (member->is_filled && ++filled_count == copy_count_) break;
+  }
+  return holders;
+}
+
+Placement::Members Placement::list_sources(PackId pack) const {
+  const Members holders = list_holders(pack);
+  Members sources;
+  for (const int delay_class : {0, 1, 2}) {
+    for (const Member* member : holders) {
+      if ((member->is_connected ? (member->is_filled ? 0 : 1) : 2) != delay_class) continue;
+      sources.push_back(member);
+      if (sources.size() == kMaxSourceCount) return sources;
+    }
+  }
+  return sources;
+}
+
+bool Placement::has_filled_source(PackId pack) const {
+  return std::ranges::any_of(list_holders(pack),
+                             [](const Member* member) { return member->is_connected && member->is_filled; });
+}
+
+bool Placement::has_same_ownership(const Placement& other) const {
+  const auto get_weight = [](const Member& member) { return std::pair(member.id, member.capacity_bytes); };
+  return own_id_ == other.own_id_ && copy_count_ == other.copy_count_ &&
+         std::ranges::equal(members_, other.members_, {}, get_weight, get_weight);
+}
+
+std::shared_ptr<const Placement> PlacementHolder::get_placement() const {
+  const MutexLock lock(mutex_);
+  return placement_;
+}
+
+void PlacementHolder::set_placement(Placement placement) {
+  auto pointer = std::make_shared<const Placement>(std::move(placement));
+  {
+    const MutexLock lock(mutex_);
+    placement_.swap(pointer);
+  }
+  changed_.notify_all();
+}
+
+const std::shared_ptr<const Placement>& CachedPlacement::get_placement() {
+  const uint64_t generation = holder_.get_change_signal().get_generation();
+  if (std::exchange(generation_, generation) != generation || !placement_) placement_ = holder_.get_placement();
+  return placement_;
+}
+
+}  // namespace fstore
