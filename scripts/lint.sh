@@ -19,7 +19,7 @@ run_clang_tidy() {
 
 # The thread-safety analysis does not see the standard mutexes.
 check_mutexes() {
-  if grep -rnE 'std::(\w+_)?mutex\b' src tools | grep -vE '^src/(runtime/base/mutex\.h:|cache/disk/)'; then
+  if grep -rnE 'std::(\w+_)?mutex\b' src tools | grep -v '^src/runtime/base/mutex\.h:'; then
     echo "use Mutex from runtime/base/mutex.h, and annotate the members that it guards" >&2
     return 1
   fi

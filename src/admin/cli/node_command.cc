@@ -158,13 +158,14 @@ void add_node_options(CLI::App& command, NodeArguments& arguments) {
   add_size_option(command, "--memory-cache", options.node.memory_cache_bytes,
                   "Memory limit; cached pages get what the overlay and buffers leave", kMinCacheBytes);
   CLI::Option* cache_directory =
-      command.add_option("--cache-dir", options.disk_cache.directory, "Directory of this node's disk cache")
+      command.add_option("--cache-dir", options.cache_directory, "Directory of this node's disk cache")
           ->type_name("DIR");
-  add_size_option(command, "--disk-cache", options.disk_cache.capacity_bytes, "Size of the disk cache",
+  add_size_option(command, "--disk-cache", options.node.disk_cache.capacity_bytes, "Size of the disk cache",
                   DiskCacheOptions::kMinCapacityBytes)
       ->needs(cache_directory);
-  add_size_option(command, "--disk-cache-write-rate", options.disk_cache.write_bytes_per_second,
+  add_size_option(command, "--disk-cache-write-rate", options.node.disk_cache.fill.write_bytes_per_second,
                   "Sustained bytes per second that the disk cache may write", kKiB)
+      ->default_str("no limit")
       ->needs(cache_directory);
   command.add_option("--max-clients", options.server.max_connection_count, "Connections accepted at a time")
       ->check(CLI::Range(1, 1 << 24))

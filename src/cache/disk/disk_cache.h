@@ -1,83 +1,56 @@
 #pragma once
 
-#include <array>
-#include <atomic>
-#include <condition_variable>
-#include <filesystem>
-#include <mutex>
-#include <optional>
-#include <thread>
-
-#include "cache/disk/block_writer.h"
-#include "cache/memory/secondary_cache.h"
-#include "runtime/base/event_loop.h"
+#include "cache/disk/disk_source.h"
+#include "cache/disk/disk_statistics.h"
+#include "cache/disk/pack_filler.h"
 
 namespace fstore {
 
 struct DiskCacheOptions {
   static constexpr size_t kMinCapacityBytes = 4 * kMiB;
 
-  std::filesystem::path directory;
-  size_t capacity_bytes = 8 * kGiB;  // Of both files. At least kMinCapacityBytes.
-  // The sustained limit. The cache may write its capacity at full speed first, and saves up to that much again.
-  size_t write_bytes_per_second = 32 * kMiB;
+  size_t capacity_bytes = 8 * kGiB;  // Of both files.
+  FillOptions fill;
 };
 
-// Pages on a local disk. It needs no fsync and no invalidation: each read is verified against the checksum in the
-// page's reference, so a torn, corrupt, old or foreign file yields misses. Every system call that can block runs on the
-// cache's own threads, behind bounded queues, so a disk that is slow, full or gone blocks nobody.
-class DiskCache final : public SecondaryCache {
+// Copies of the database's packs on a local disk. A page's reference names its pack and offset, so neither memory nor
+// start time depends on the page count. The disk is not trusted: every page is verified when it is read. All methods
+// are thread-safe.
+class DiskCache {
  public:
-  // Starts the threads, which open the directory and retry until they can.
-  explicit DiskCache(DiskCacheOptions options);
-  // Drops the queued reads and writes.
-  ~DiskCache() override;
+  // Fills run on `executor`.
+  DiskCache(const DiskCacheOptions& options, Executor& executor, DiskDevice& device, ObjectStore& store,
+            ErrorReporter& errors);
 
-  [[nodiscard]] bool is_loading() const override { return is_loading_; }
-  [[nodiscard]] bool contains_page(const PageKey& key) const override;
-  PagePointer try_read_page(const PageReference& reference) override;
-  Future<std::vector<PagePointer>> read_pages(std::vector<PageReference> references, Priority priority) override;
-  bool offer_page(const PagePointer& page, Urgency urgency) override;
-  void erase_page(const PageKey& key) override { index_.erase_page(hash_value(key)); }
-  [[nodiscard]] SecondaryCacheStatistics get_statistics() const override;
+  // Starts opening the files, unless an earlier call has. The other calls that change the cache follow this one.
+  void start(uint64_t database_id);
+  // Resumes once the files are open, have failed to open, or `deadline` has passed.
+  Signal::Awaiter wait_until_opened(TimePoint deadline) { return open_attempted_.wait_for_change(0, deadline); }
+
+  // See PackFiller.
+  void replace_catalog(std::vector<PackUsage> packs);
+  Future<Status> add_checkpoints(uint64_t base_checkpoint_id, std::vector<PackUsage> changes);
+  void stage_packs(std::vector<PackUsage> packs);
+  void release_staged_packs(LeaseId import);
+
+  [[nodiscard]] PageSource& get_source() { return source_; }
+  // True if the disk has all that it can get for now, or is unusable.
+  [[nodiscard]] bool is_filled() const;
+  [[nodiscard]] DiskCacheStatistics get_statistics() const;
 
  private:
-  struct ReadThread {
-    EventLoop loop;
-    std::atomic<size_t> request_count = 0;                    // Queued or running.
-    std::atomic<Duration> mean_request_time{};                // A moving average.
-    std::atomic<TimePoint> request_start_time = kNoDeadline;  // Of the running request.
+  Task<> run(uint64_t database_id);
+  Task<> forward_checkpoints(uint64_t base_checkpoint_id, std::vector<PackUsage> changes, Promise<Status> promise);
 
-    [[nodiscard]] Duration estimate_wait_time(TimePoint now) const;
-  };
-
-  std::vector<PagePointer> read_pages_blocking(std::span<const PageReference> references);
-  PagePointer read_page_blocking(const PageReference& reference);
-  void run_writer(const std::stop_token& stop);
-  void write_offered_pages(BlockWriter& writer, const std::stop_token& stop);
-  std::vector<PagePointer> take_offered_pages(const std::stop_token& stop);
-  void pause_writer(Duration duration, const std::stop_token& stop);
-  void report_error(const Error& error);
-
-  const DiskCacheOptions options_;
-  const size_t block_count_;
-  mutable DiskIndex index_;
-  std::unique_ptr<const CacheFiles> files_;  // Set before is_open_, and before the index has an entry.
-  std::atomic<bool> is_open_ = false;
-  std::atomic<bool> is_loading_ = true;
-  std::atomic<uint64_t> hit_count_ = 0;
-  std::atomic<uint64_t> written_bytes_ = 0;
-  std::atomic<uint64_t> error_count_ = 0;
-  std::atomic<TimePoint> last_warning_time_ = kDistantPast;
-
-  std::mutex mutex_;
-  std::condition_variable_any offered_;
-  std::vector<PagePointer> offered_pages_;  // Guarded by mutex_, like the next one.
-  size_t offered_bytes_ = 0;
-
-  std::array<ReadThread, 8> client_read_threads_;
-  std::array<ReadThread, 2> background_read_threads_;
-  std::jthread writer_thread_;
+  Executor& executor_;
+  DiskHealth health_;
+  PackIndex index_;
+  PackFile file_;
+  DiskSource source_;
+  PackFiller filler_;
+  std::atomic<bool> is_started_ = false;
+  Signal open_attempted_;
+  TaskGroup tasks_;
 };
 
 }  // namespace fstore

@@ -8,8 +8,8 @@ namespace {
 // The children of such a page are about 1/20,000 of their subtrees. With them cached, a miss reads at most two levels.
 constexpr uint8_t kMinPrefetchLevel = 3;
 
-bool is_complete(std::span<const PageRead> reads) {
-  return std::ranges::all_of(reads, [](const PageRead& read) { return read.page != nullptr; });
+size_t count_missing_pages(std::span<const PageRead> reads) {
+  return static_cast<size_t>(std::ranges::count_if(reads, [](const PageRead& read) { return !read.page; }));
 }
 
 }  // namespace
@@ -20,19 +20,21 @@ PageFetcher::PageFetcher(Executor& read_executor, Executor& background_executor,
       cache_(cache),
       cache_sources_(std::move(cache_sources)),
       inserter_(read_executor, cache, [this](PageView page) { prefetch_children(page); }),
-      store_source_(read_executor, background_executor, store, cache, inserter_) {
-  if (cache.get_secondary_cache() != nullptr) cache_sources_.push_back(&secondary_source_);
-}
+      store_source_(read_executor, background_executor, store, cache, inserter_) {}
 
-Task<Status> PageFetcher::read_pages(std::span<PageRead> reads, const FetchOptions& options) {
-  // The store is asked for whatever the other sources fail to deliver, so only its error matters.
-  for (PageSource* source : cache_sources_) {
-    if (!is_complete(reads)) static_cast<void>(co_await source->read_pages(reads, options));
+Task<Status> PageFetcher::read_pages(std::span<PageRead> reads, const FetchOptions& options, FetchObserver* observer) {
+  size_t missing_count = reads.size();
+  for (auto source = cache_sources_.begin(); source != cache_sources_.end() && missing_count > 0; ++source) {
+    // The store is asked for whatever the other sources fail to deliver, so only its error matters.
+    static_cast<void>(co_await (*source)->read_pages(reads, options));
+    const size_t earlier_count = std::exchange(missing_count, count_missing_pages(reads));
+    if (observer != nullptr && missing_count < earlier_count) observer->observe_tier((*source)->get_tier());
   }
   for (PageRead& read : reads) {
     if (read.page) admit_page(read.page, options);
   }
-  if (is_complete(reads)) co_return Status();
+  if (missing_count == 0) co_return Status();
+  if (observer != nullptr) observer->observe_tier(PageTier::kStore);
   co_return co_await store_source_.read_pages(reads, options);
 }
 

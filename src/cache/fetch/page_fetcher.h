@@ -3,10 +3,17 @@
 #include <atomic>
 #include <vector>
 
-#include "cache/fetch/secondary_source.h"
 #include "cache/fetch/store_source.h"
 
 namespace fstore {
+
+// Learns which tiers a read waits for.
+class FetchObserver {
+ public:
+  virtual ~FetchObserver() = default;
+  // Called before the store is asked, and after any other source has delivered a page.
+  virtual void observe_tier(PageTier tier) = 0;
+};
 
 // Brings pages into memory from an ordered list of sources, which ends with the store.
 class PageFetcher {
@@ -20,7 +27,7 @@ class PageFetcher {
       : PageFetcher(executor, executor, store, cache) {}
 
   // Runs on the caller's executor, which has just missed the pages in memory. Sets all of them, or fails.
-  Task<Status> read_pages(std::span<PageRead> reads, const FetchOptions& options);
+  Task<Status> read_pages(std::span<PageRead> reads, const FetchOptions& options, FetchObserver* observer = nullptr);
 
   // Thread-safe. Also looks in memory, and continues if the future is discarded. The pages are in the order of
   // `references`.
@@ -49,8 +56,7 @@ class PageFetcher {
 
   Executor& background_executor_;
   PageCache& cache_;
-  SecondarySource secondary_source_{cache_.get_secondary_cache()};
-  std::vector<PageSource*> cache_sources_;
+  const std::vector<PageSource*> cache_sources_;
   std::atomic<size_t> prefetching_session_count_ = 0;
   PageInserter inserter_;
   StoreSource store_source_;

@@ -31,16 +31,12 @@ size_t PageLoader::get_pinned_bytes() const {
   return byte_count;
 }
 
-bool PageLoader::needs_store() const {
-  return std::ranges::any_of(missing_, [&](const PageReference& reference) { return fetcher_.needs_store(reference); });
-}
-
-Task<Status> PageLoader::fetch_missing_pages(RequestContext request, TimePoint shedding_time) {
+Task<Status> PageLoader::fetch_missing_pages(RequestContext request, TimePoint shedding_time, FetchObserver* observer) {
   boost::container::small_vector<PageRead, 4> reads;
   for (const PageReference& reference : missing_) reads.push_back({reference});
   missing_.clear();
   const FetchOptions options{.request = std::move(request), .shedding_time = shedding_time};
-  FSTORE_CO_RETURN_IF_ERROR(co_await fetcher_.read_pages({reads.data(), reads.size()}, options));
+  FSTORE_CO_RETURN_IF_ERROR(co_await fetcher_.read_pages({reads.data(), reads.size()}, options, observer));
   for (PageRead& read : reads) pin_page(std::move(read.page));
   co_return Status();
 }

@@ -49,11 +49,10 @@ class PageLoader {
   [[nodiscard]] std::span<const PageReference> get_missing_pages() const { return missing_; }
   [[nodiscard]] size_t get_missing_bytes() const;
   [[nodiscard]] size_t get_pinned_bytes() const;
-  // True if only the store has one of the missing pages.
-  [[nodiscard]] bool needs_store() const;
   // Fetches and pins the missing pages, together. Fails with kUnavailable at the request's deadline. After
   // `shedding_time` it also fails instead of adding a store request to a busy fetcher.
-  Task<Status> fetch_missing_pages(RequestContext request, TimePoint shedding_time = kNoDeadline);
+  Task<Status> fetch_missing_pages(RequestContext request, TimePoint shedding_time = kNoDeadline,
+                                   FetchObserver* observer = nullptr);
   // The same, in the class that corresponds to the loader's mode.
   Task<Status> fetch_missing_pages(TimePoint deadline = kNoDeadline, TimePoint shedding_time = kNoDeadline) {
     return fetch_missing_pages({get_priority(), deadline}, shedding_time);

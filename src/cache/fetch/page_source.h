@@ -24,11 +24,15 @@ struct PageRead {
   PagePointer page;  // Null until a source has delivered it.
 };
 
+enum class PageTier : uint8_t { kDisk, kStore };
+inline constexpr size_t kPageTierCount = 2;
+
 // Supplies pages that are not in memory. Pages are immutable and verified, so a source affects only speed.
 class PageSource {
  public:
   virtual ~PageSource() = default;
 
+  [[nodiscard]] virtual PageTier get_tier() const = 0;
   // Thread-safe. True if read_pages() would probably deliver the page.
   [[nodiscard]] virtual bool has_page(const PageReference& reference) const = 0;
   // Runs on the caller's executor, until the request's deadline at most. Delivers, together, those of the null pages

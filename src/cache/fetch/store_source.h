@@ -37,6 +37,7 @@ class StoreSource final : public PageSource {
         read_queue_{read_executor},
         background_queue_{background_executor} {}
 
+  [[nodiscard]] PageTier get_tier() const override { return PageTier::kStore; }
   [[nodiscard]] bool has_page(const PageReference& /*reference*/) const override { return true; }
   Task<Status> read_pages(std::span<PageRead> reads, const FetchOptions& options) override;
 

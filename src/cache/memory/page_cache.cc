@@ -7,19 +7,14 @@
 namespace fstore {
 namespace {
 
-using Urgency = SecondaryCache::Urgency;
-
 // Bounds the page count, which keeps at least a third of the slots empty.
 constexpr size_t kMinChargeBytes = kKiB;
 constexpr size_t kBytesPerGhost = 8 * kKiB;
 constexpr size_t kProbationDivisor = 10;
 constexpr size_t kInteriorDivisor = 4;
 constexpr size_t kUpperDivisor = 8;
-// These bound the time for which the mutex is held.
+// Bounds the time for which the mutex is held.
 constexpr size_t kShrinkStepBytes = 256 * kKiB;
-constexpr size_t kSweptSlotsPerLock = 1024;
-// Bounds the CPU time of sweeping a very large cache, whose sweeps take longer instead.
-constexpr size_t kMaxSweptSlotsPerStep = 128 * kSweptSlotsPerLock;
 // Obsolete pages serve only pinned snapshots, so they get a small share even while memory is free.
 constexpr size_t kObsoleteDivisor = 32;
 
@@ -32,10 +27,9 @@ size_t get_entry_queue_bytes(size_t capacity_bytes) {
 
 }  // namespace
 
-PageCache::PageCache(size_t max_capacity_bytes, Reclaimer& reclaimer, SecondaryCache* secondary)
+PageCache::PageCache(size_t max_capacity_bytes, Reclaimer& reclaimer)
     : max_capacity_bytes_(max_capacity_bytes),
       reclaimer_(reclaimer),
-      secondary_(secondary),
       slots_(std::bit_ceil(max_capacity_bytes / kMinChargeBytes * 3 / 2 + 2)),
       slot_mask_(slots_.size() - 1),
       capacity_bytes_(max_capacity_bytes),
@@ -50,17 +44,15 @@ PagePointer PageCache::pin_page(const PageKey& key) const {
   return probe_slots(key).page;
 }
 
-PageCache::Heat PageCache::get_heat(const PageKey& key) const {
-  {
-    const MutexLock lock(mutex_);
-    if (const CachedPage* page = probe_slots(key).page) return get_heat(*page);
-  }
-  return secondary_ != nullptr && secondary_->contains_page(key) ? Heat::kSecondary : Heat::kAbsent;
+PageCache::PageUse PageCache::get_page_use(const PageKey& key) const {
+  const MutexLock lock(mutex_);
+  const CachedPage* page = probe_slots(key).page;
+  return page != nullptr ? get_page_use(*page) : PageUse::kAbsent;
 }
 
-PageCache::Heat PageCache::get_heat(const CachedPage& page) {
-  if (page.frequency_ > 0 || page.was_hit_) return Heat::kHot;
-  return page.queue_index_ == kProtectedQueue ? Heat::kProtected : Heat::kCold;
+PageCache::PageUse PageCache::get_page_use(const CachedPage& page) {
+  if (page.frequency_ > 0 || page.was_hit_) return PageUse::kHot;
+  return page.queue_index_ == kProtectedQueue ? PageUse::kProtected : PageUse::kCold;
 }
 
 void PageCache::insert_page(const PagePointer& page, Admission admission) {
@@ -109,7 +101,6 @@ void PageCache::insert_page_locked(const PagePointer& page, Admission admission)
 }
 
 void PageCache::mark_obsolete(const PageKey& key) {
-  if (secondary_ != nullptr) secondary_->erase_page(key);
   const MutexLock lock(mutex_);
   CachedPage* page = probe_slots(key).page;
   if (page == nullptr) return;
@@ -123,24 +114,6 @@ void PageCache::set_capacity_bytes(size_t capacity_bytes) {
     const MutexLock lock(mutex_);
     capacity_bytes_ = std::max(capacity_bytes, std::max(get_used_bytes(), kShrinkStepBytes) - kShrinkStepBytes);
     while (get_used_bytes() > capacity_bytes_) run_eviction_step();
-  }
-}
-
-void PageCache::sweep_pages(size_t step_count) {
-  if (secondary_ == nullptr) return;
-  std::vector<std::pair<PagePointer, Heat>> pages;
-  for (size_t slot_count = std::min(slots_.size() / step_count + 1, kMaxSweptSlotsPerStep); slot_count > 0;) {
-    {
-      const MutexLock lock(mutex_);
-      for (size_t count = 0; count < kSweptSlotsPerLock && slot_count > 0; ++count, --slot_count) {
-        CachedPage* page = get_slot_page(slots_[sweep_index_++ & slot_mask_]);
-        if (page == nullptr || page->queue_index_ == kObsoleteQueue) continue;
-        if (std::exchange(page->was_swept_, true)) pages.emplace_back(page, get_heat(*page));
-      }
-    }
-    for (const auto& [page, heat] : pages)
-      secondary_->offer_page(page, heat >= Heat::kProtected ? Urgency::kHigh : Urgency::kLow);
-    pages.clear();
   }
 }
 
@@ -192,7 +165,6 @@ void PageCache::run_eviction_step() {
     return move_page(page, page.get_view().is_leaf() ? kProtectedQueue : queue_index);
   }
   if (queue_index == kProbationQueue) get_ghost(page.key_).store(get_fingerprint(page.key_), std::memory_order_relaxed);
-  if (secondary_ != nullptr) secondary_->offer_page(&page, page.was_hit_ ? Urgency::kHigh : Urgency::kNormal);
   evict_page(page);
 }
 

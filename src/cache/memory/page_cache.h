@@ -5,7 +5,7 @@
 #include <boost/intrusive/list.hpp>
 #include <vector>
 
-#include "cache/memory/secondary_cache.h"
+#include "cache/memory/cached_page.h"
 #include "runtime/base/mutex.h"
 #include "runtime/base/prefetch.h"
 #include "runtime/base/reclaimer.h"
@@ -26,16 +26,14 @@ namespace fstore {
 class PageCache {
  public:
   enum class Admission : uint8_t { kProbation, kProtected, kNone };
-  enum class Heat : uint8_t {
+  enum class PageUse : uint8_t {
     kAbsent,
-    kSecondary,  // Only in the secondary cache.
-    kCold,       // In memory, with no sign of reuse.
+    kCold,       // With no sign of reuse.
     kProtected,  // Admitted as likely to be used, but not hit since.
     kHot,        // Hit by a reader.
   };
 
-  // `secondary`, unless null, is offered each evicted page that is not obsolete.
-  PageCache(size_t max_capacity_bytes, Reclaimer& reclaimer, SecondaryCache* secondary = nullptr);
+  PageCache(size_t max_capacity_bytes, Reclaimer& reclaimer);
   ~PageCache();
 
   // Lock-free; counts as a hit. The view is valid until the caller's ReadSection closes.
@@ -70,20 +68,15 @@ class PageCache {
 
   // The remaining methods are thread-safe, take a mutex, and do not count as hits.
   [[nodiscard]] PagePointer pin_page(const PageKey& key) const;
-  [[nodiscard]] Heat get_heat(const PageKey& key) const;
-  // True if the page is in memory or in the secondary cache.
-  [[nodiscard]] bool is_page_local(const PageKey& key) const { return get_heat(key) != Heat::kAbsent; }
+  [[nodiscard]] PageUse get_page_use(const PageKey& key) const;
+  [[nodiscard]] bool contains_page(const PageKey& key) const { return get_page_use(key) != PageUse::kAbsent; }
   // Does nothing if the key is cached already, or the page is too large for the cache.
   void insert_page(const PagePointer& page, Admission admission);
   // Makes a page that the newest checkpoint no longer references the first to be evicted.
   void mark_obsolete(const PageKey& key);
   // Evicts down to the new capacity, which is at most the maximum.
   void set_capacity_bytes(size_t capacity_bytes);
-  // Visits the next 1/`step_count` of the pages, and offers those that the previous sweep also saw to the secondary
-  // cache. Hot pages, which are never evicted, reach it this way, and short-lived ones do not. One thread calls it.
-  void sweep_pages(size_t step_count);
 
-  [[nodiscard]] SecondaryCache* get_secondary_cache() const { return secondary_; }
   [[nodiscard]] Reclaimer& get_reclaimer() const { return reclaimer_; }
   [[nodiscard]] size_t get_capacity_bytes() const { return capacity_bytes_; }
   // A full cache is always slightly below its capacity, so the last eighth does not count. Lock-free.
@@ -92,6 +85,8 @@ class PageCache {
   [[nodiscard]] size_t get_used_bytes() const { return used_bytes_.load(std::memory_order_relaxed); }
 
  private:
+  friend struct PageCacheTestPeer;
+
   static constexpr uint8_t kMaxFrequency = 3;
   // A slot holds a page's address below 16 bits of its key's hash.
   static constexpr uint64_t kAddressMask = (uint64_t{1} << 48) - 1;
@@ -130,7 +125,7 @@ class PageCache {
   }
 
   static size_t get_charge(const CachedPage& page);
-  static Heat get_heat(const CachedPage& page);
+  static PageUse get_page_use(const CachedPage& page);
   std::atomic<uint32_t>& get_ghost(const PageKey& key);
   void insert_page_locked(const PagePointer& page, Admission admission) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void enqueue_page(CachedPage& page, QueueIndex queue_index) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
@@ -142,13 +137,11 @@ class PageCache {
 
   const size_t max_capacity_bytes_;
   Reclaimer& reclaimer_;
-  SecondaryCache* const secondary_;
   std::vector<std::atomic<uint64_t>> slots_;
   const size_t slot_mask_;
 
   alignas(64) mutable Mutex mutex_;
   std::atomic<size_t> capacity_bytes_;  // Changed under the mutex.
-  size_t sweep_index_ ABSL_GUARDED_BY(mutex_) = 0;
   std::array<Queue, kQueueCount> queues_ ABSL_GUARDED_BY(mutex_);
   std::atomic<size_t> used_bytes_ = 0;  // The sum over queues_.
   // Fingerprints of pages recently evicted from probation, or not admitted.

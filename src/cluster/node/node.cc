@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "cluster/primary/failure_detector.h"
+#include "engine/adoption/import_stager.h"
 #include "runtime/base/coverage.h"
 #include "storage/metadata/database_opener.h"
 
@@ -14,20 +15,34 @@ namespace {
 
 constexpr Duration kReclaimInterval = 20ms;
 constexpr int kReclaimsPerCapacityAdjustment = 5;
-// A page reaches the secondary cache after one to two sweeps, unless it is evicted earlier.
-constexpr Duration kSweepDuration = 5s;
-constexpr Duration kSweepStepInterval = 25ms;
 constexpr Duration kDrainPollInterval = 5ms;
 constexpr Duration kPromotionTimeout = 30s;
 constexpr Duration kSuccessorTimeout = 1s;
 constexpr int kMaxFirstContactFactor = 32;
 // A batch of sparse packs takes at most this fraction of the memory.
 constexpr size_t kRewriteMemoryDivisor = 8;
+// The same for the packs on their way to the disk.
+constexpr size_t kFillMemoryDivisor = 8;
 
 // These release space or, like renewing a lease, must not be lost for lack of it.
 bool is_allowed_when_full(const Mutation& mutation) {
   return mutation.type == Mutation::Type::kDropTable || mutation.type == Mutation::Type::kTruncateTable ||
          mutation.type == Mutation::Type::kChangeLease;
+}
+
+std::unique_ptr<DiskCache> create_disk_cache(const NodeOptions& options, const NodeEnvironment& environment,
+                                             ErrorReporter& errors) {
+  if (environment.disk == nullptr) return nullptr;
+  DiskCacheOptions disk_options = options.disk_cache;
+  // A snapshot can be pinned until the adoption that follows the release.
+  disk_options.fill.release_delay = options.min_retention + options.min_retention / 3;
+  disk_options.fill.buffer_bytes =
+      std::min(disk_options.fill.buffer_bytes, options.memory_cache_bytes / kFillMemoryDivisor);
+  return std::make_unique<DiskCache>(disk_options, environment.warm, *environment.disk, environment.store, errors);
+}
+
+std::vector<PageSource*> list_cache_sources(DiskCache* disk) {
+  return disk != nullptr ? std::vector{&disk->get_source()} : std::vector<PageSource*>();
 }
 
 }  // namespace
@@ -37,13 +52,14 @@ Node::Node(NodeOptions options, const NodeEnvironment& environment)
       environment_(environment),
       random_(options_.random_seed),
       roots_(environment.store, errors_),
-      cache_(options_.memory_cache_bytes, reclaimer_, environment.secondary_cache),
-      fetcher_(environment.fetch, environment.warm, environment.store, cache_),
+      cache_(options_.memory_cache_bytes, reclaimer_),
+      disk_cache_(create_disk_cache(options_, environment, errors_)),
+      fetcher_(environment.fetch, environment.warm, environment.store, cache_, list_cache_sources(disk_cache_.get())),
       engine_(reclaimer_, environment.adoption),
-      adopter_(engine_, environment.store, fetcher_, roots_, errors_, options_.primary.overlay_limit_bytes,
-               options_.min_retention),
+      adopter_(engine_, environment.store, fetcher_, disk_cache_.get(), roots_, errors_,
+               options_.primary.overlay_limit_bytes, options_.min_retention),
       replica_{environment.store, errors_, roots_, reclaimer_, fetcher_, engine_, adopter_, freshness_, client_memory_},
-      prewarmer_(engine_, environment.store, fetcher_),
+      prewarmer_(engine_, environment.store, fetcher_, disk_cache_.get()),
       hot_set_saver_(engine_, environment.store, cache_, is_primary_, ~options_.random_seed),
       tailer_(replica_),
       store_checker_(environment.store, roots_, errors_,
@@ -55,15 +71,13 @@ Node::Node(NodeOptions options, const NodeEnvironment& environment)
 
 void Node::start() {
   environment_.control.post([this] { control_tasks_.spawn(run_roles()); });
-  environment_.adoption.post([this] {
-    adoption_tasks_.spawn(adopter_.run());
-    if (environment_.secondary_cache != nullptr) adoption_tasks_.spawn(sweep_cache());
-  });
+  environment_.adoption.post([this] { adoption_tasks_.spawn(adopter_.run()); });
   environment_.warm.post([this] {
     // Not on the adoption executor: its low priority would let evicted pages pile up while the CPUs are saturated.
     warm_tasks_.spawn(reclaim_memory());
     warm_tasks_.spawn(prewarmer_.run());
     warm_tasks_.spawn(hot_set_saver_.run());
+    if (disk_cache_) warm_tasks_.spawn(stage_imported_packs(engine_, environment_.store, errors_, *disk_cache_));
   });
 }
 
@@ -77,10 +91,6 @@ Task<> Node::reclaim_memory() {
     }
     if (limiter) limiter->adjust_capacity();
   }
-}
-
-Task<> Node::sweep_cache() {
-  for (;; co_await sleep_for(kSweepStepInterval)) cache_.sweep_pages(kSweepDuration / kSweepStepInterval);
 }
 
 Task<> Node::run_roles() {
@@ -202,6 +212,7 @@ NodeStatus Node::get_status() const {
                     .last_store_error = errors_.get_recent_error(environment_.control.get_time()),
                     .store_traffic = environment_.store.get_traffic(),
                     .node_id = responder_.get_node_id()};
+  if (disk_cache_) status.disk = disk_cache_->get_statistics();
   if (const std::shared_ptr<const Root> root = roots_.get_newest_root()) {
     status.term = root->term;
     status.recorded_primary_address = root->primary_address;

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "cache/disk/disk_cache.h"
 #include "cache/memory/memory_limiter.h"
 #include "cluster/node/node_api.h"
 #include "cluster/primary/primary.h"
@@ -32,6 +33,7 @@ struct NodeOptions {
   // A lower bound of every primary's retention. A follower knows only that it exceeds its own snapshot timeout.
   Duration min_retention = 30s;
   StoredFormat new_database_format = kNewestStoredFormat;
+  DiskCacheOptions disk_cache;  // Unused without NodeEnvironment::disk.
   PrimaryOptions primary;
   uint64_t random_seed = 0;  // Must differ between all starts of all nodes.
 };
@@ -44,8 +46,8 @@ struct NodeEnvironment {
   Executor& fetch;              // Readers' cache misses.
   Executor& adoption;           // Adoption's first phase.
   Executor& checkpoint;         // Checkpoints and garbage collection, on the primary.
-  Executor& warm = checkpoint;  // Background fetches, prewarming, and freeing retired memory.
-  SecondaryCache* secondary_cache = nullptr;
+  Executor& warm = checkpoint;  // Background fetches, fills of the disk, prewarming, and freeing retired memory.
+  DiskDevice* disk = nullptr;
   Heap* heap = nullptr;
 };
 
@@ -87,7 +89,6 @@ class Node final : public NodeApi {
   Task<> wait_for_write_replies(Promise<Status> promise);
   Task<> run_challenge(Challenge challenge, Promise<ChallengeResponse> promise);
   Task<> reclaim_memory();
-  Task<> sweep_cache();
   Task<> refuse_write(Promise<WriteResult> promise);
   [[nodiscard]] bool is_primary_about_to_be_known() const;
   [[nodiscard]] WriteResult get_write_refusal() const;
@@ -100,6 +101,7 @@ class Node final : public NodeApi {
   MemoryAccount client_memory_{options_.client_memory_bytes};
   Reclaimer reclaimer_;
   PageCache cache_;
+  std::unique_ptr<DiskCache> disk_cache_;  // Null without a disk.
   PageFetcher fetcher_;
   Engine engine_;
   Adopter adopter_;

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "admission/memory_account.h"
+#include "cache/disk/disk_statistics.h"
 #include "cache/fetch/page_fetcher.h"
 #include "cluster/primary/write.h"
 #include "cluster/replication/subscriber_info.h"
@@ -26,6 +27,7 @@ struct NodeStatus {
   uint64_t newest_checkpoint_id = 0;     // Published, but not necessarily adopted.
   std::string recorded_primary_address;  // In the root. Another database may be using it.
   StoredFormat stored_format = StoredFormat::k1;
+  DiskCacheStatistics disk;
   NodeId node_id = 0;
   NodeId primary_id = 0;  // Of the node at `primary_address`, or 0.
 };

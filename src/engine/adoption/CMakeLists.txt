@@ -1,1 +1,1 @@
-fstore_add_library(adoption fstore_engine fstore_metadata)
+fstore_add_library(adoption fstore_disk_cache fstore_engine fstore_metadata)

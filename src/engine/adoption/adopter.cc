@@ -21,14 +21,27 @@ constexpr Duration kMaxWarmingTimeout = 10s;
 // An attempt that starts after the deadline, as at the end of an outage, still gets this fraction of the timeout.
 constexpr int kLastAttemptDivisor = 5;
 constexpr Duration kLogPollInterval = 20ms;
+constexpr Duration kDiskOpenTimeout = 2s;
+
+// The last change of each pack.
+std::vector<PackUsage> collect_pack_changes(std::span<const Manifest> manifests) {
+  absl::btree_map<PackId, PackUsage> changes;
+  for (const Manifest& manifest : manifests) {
+    for (const PackUsage& usage : manifest.packs) changes.insert_or_assign(usage.pack, usage);
+  }
+  std::vector<PackUsage> packs;
+  for (const auto& [pack, usage] : changes) packs.push_back(usage);
+  return packs;
+}
 
 }  // namespace
 
-Adopter::Adopter(Engine& engine, ObjectStore& store, PageFetcher& fetcher, RootTracker& roots, ErrorReporter& errors,
-                 size_t overlay_limit_bytes, Duration min_retention)
+Adopter::Adopter(Engine& engine, ObjectStore& store, PageFetcher& fetcher, DiskCache* disk, RootTracker& roots,
+                 ErrorReporter& errors, size_t overlay_limit_bytes, Duration min_retention)
     : engine_(engine),
       store_(store),
       fetcher_(fetcher),
+      disk_(disk),
       roots_(roots),
       errors_(errors),
       overlay_limit_bytes_(overlay_limit_bytes),
@@ -93,7 +106,7 @@ bool Adopter::should_restart(const Snapshot& snapshot, const Root& root) const {
 
 Task<Status> Adopter::restart_from_checkpoint(const Root& root) {
   const TimePoint start_time = get_current_time();
-  const Result<Catalog> catalog = co_await read_catalog(store_, root);
+  const Result<Catalog> catalog = co_await read_full_catalog(root);
   FSTORE_CO_RETURN_IF_ERROR(catalog);
   if (engine_.get_snapshot()) record_rare_branch("restart from a checkpoint");
   if (engine_.restart_from_checkpoint(*catalog)) {
@@ -102,6 +115,20 @@ Task<Status> Adopter::restart_from_checkpoint(const Root& root) {
                  catalog->tables.size());
   }
   co_return Status();
+}
+
+// The disk cache opens meanwhile, so that the first reads find it.
+Task<Result<Catalog>> Adopter::read_full_catalog(const Root& root) {
+  if (disk_ != nullptr) disk_->start(root.database_id);
+  const TimePoint open_deadline = get_current_time() + kDiskOpenTimeout;
+  Result<Catalog> catalog = co_await read_catalog(store_, root);
+  if (!catalog || disk_ == nullptr) co_return catalog;
+  std::vector<PackUsage> packs;
+  packs.reserve(catalog->packs.size());
+  for (const auto& [pack, usage] : catalog->packs) packs.push_back(usage);
+  disk_->replace_catalog(std::move(packs));
+  if (!engine_.get_snapshot()) co_await disk_->wait_until_opened(open_deadline);
+  co_return catalog;
 }
 
 Task<Status> Adopter::adopt_checkpoint(const Root& root) {
@@ -128,7 +155,7 @@ Task<Result<Catalog>> Adopter::read_changes_and_warm(const Root& root, const Sna
   const uint64_t first_id = snapshot.checkpoint.id + 1;
   if (!root.retains_checkpoint(first_id)) {
     record_rare_branch("adoption from the full catalog");
-    co_return co_await read_catalog(store_, root);
+    co_return co_await read_full_catalog(root);
   }
   if (first_id < root.checkpoint.id) record_rare_branch("adoption skips checkpoints");
 
@@ -163,6 +190,9 @@ Task<Result<Catalog>> Adopter::read_changes_and_warm(const Root& root, const Sna
 
 Task<Status> Adopter::warm_checkpoints(std::span<Manifest>& manifests, std::vector<Future<Result<PageList>>> page_lists,
                                        Catalog& changes, CheckpointWarmer& warmer, TimePoint deadline) const {
+  Future<Status> filled = disk_ != nullptr
+                              ? disk_->add_checkpoints(changes.checkpoint.id, collect_pack_changes(manifests))
+                              : make_ready_future(Status());
   for (Future<Result<PageList>>& page_list : page_lists) {
     const Result<PageList> pages = co_await page_list;
     if (has_error_code(pages, ErrorCode::kUnavailable)) co_return tl::unexpected(pages.error());
@@ -170,6 +200,7 @@ Task<Status> Adopter::warm_checkpoints(std::span<Manifest>& manifests, std::vect
     changes.apply_manifest(std::move(manifests.front()));
     manifests = manifests.subspan(1);
   }
+  FSTORE_CO_RETURN_IF_ERROR(co_await filled);
   co_return co_await warmer.fetch_remaining_pages(changes, deadline);
 }
 

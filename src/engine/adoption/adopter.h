@@ -6,6 +6,7 @@
 #include <span>
 #include <vector>
 
+#include "cache/disk/disk_cache.h"
 #include "engine/adoption/checkpoint_warmer.h"
 #include "engine/core/engine.h"
 #include "runtime/base/pacer.h"
@@ -17,9 +18,9 @@ namespace fstore {
 // When the log cannot bring the node to that checkpoint, or would take too long, it restarts from the checkpoint.
 class Adopter {
  public:
-  // The primary keeps the packs that a checkpoint releases for at least `min_retention`.
-  Adopter(Engine& engine, ObjectStore& store, PageFetcher& fetcher, RootTracker& roots, ErrorReporter& errors,
-          size_t overlay_limit_bytes, Duration min_retention);
+  // The primary keeps the packs that a checkpoint releases for at least `min_retention`. `disk` may be null.
+  Adopter(Engine& engine, ObjectStore& store, PageFetcher& fetcher, DiskCache* disk, RootTracker& roots,
+          ErrorReporter& errors, size_t overlay_limit_bytes, Duration min_retention);
 
   Task<> run();
 
@@ -36,6 +37,7 @@ class Adopter {
   Task<Status> advance_to_checkpoint(const Root& root);
   [[nodiscard]] bool should_restart(const Snapshot& snapshot, const Root& root) const;
   Task<Status> restart_from_checkpoint(const Root& root);
+  Task<Result<Catalog>> read_full_catalog(const Root& root);
   Task<Status> adopt_checkpoint(const Root& root);
   Task<Result<Catalog>> read_changes_and_warm(const Root& root, const Snapshot& snapshot, CheckpointWarmer& warmer);
   // Moves each manifest into `changes` and removes it from `manifests`, so that it can be cancelled at any point.
@@ -45,6 +47,7 @@ class Adopter {
   Engine& engine_;
   ObjectStore& store_;
   PageFetcher& fetcher_;
+  DiskCache* disk_;
   RootTracker& roots_;
   ErrorReporter& errors_;
   size_t overlay_limit_bytes_;

@@ -14,8 +14,6 @@ using Admission = PageCache::Admission;
 
 // Passes that only look pages up take a small part of the time of rebuilding them.
 constexpr int kCheckingPeriodDivisor = 8;
-// Tables that wait for the secondary cache at a time. Each pins its inputs.
-constexpr size_t kMaxConcurrentTableCount = 8;
 
 // Gives each page the reference that the primary gave it, and caches it if the content is the same.
 class RebuildSink final : public PageSink {
@@ -65,24 +63,18 @@ Task<> CheckpointWarmer::rebuild_pages(const Catalog& earlier_changes, const Man
   const uint64_t end_sequence = manifest.checkpoint.point.next_slot.sequence;
   const auto memtables =
       snapshot_.get_frozen_memtables(earlier_changes.checkpoint.point.next_slot.sequence, end_sequence);
-  const auto is_missing = [&](const PageReference& page) { return !cache_.is_page_local(page.key); };
+  const auto is_missing = [&](const PageReference& page) { return !cache_.contains_page(page.key); };
   boost::unordered_flat_set<TableId> tables_without_runs;
   for (const CatalogEntry& entry : manifest.tables) {
     if (entry.descriptor.runs.empty()) tables_without_runs.insert(entry.id);
   }
-  TaskGroup tasks;
   Pacer pacer(pages.tables.size(), pacing_period);
   for (const TablePages& table : pages.tables) {
     if (pacer.count_step()) co_await pacer.end_slice();
     if (pages.is_merge_step(table) || std::ranges::none_of(table.updated, is_missing)) continue;
-    if (tasks.get_task_count() == kMaxConcurrentTableCount) {
-      co_await tasks.wait_for_task_count(kMaxConcurrentTableCount - 1);
-    }
-    tasks.spawn(rebuild_table(find_descriptor(snapshot_, earlier_changes, table.table),
-                              collect_table_rows(memtables, table.table), pages.layout, table,
-                              tables_without_runs.contains(table.table)));
+    rebuild_table(find_descriptor(snapshot_, earlier_changes, table.table), collect_table_rows(memtables, table.table),
+                  pages.layout, table, tables_without_runs.contains(table.table));
   }
-  co_await tasks.join();
 
   pacer = Pacer(pages.tables.size(), pacing_period / kCheckingPeriodDivisor);
   for (const TablePages& table : pages.tables) {
@@ -101,23 +93,20 @@ Task<> CheckpointWarmer::rebuild_pages(const Catalog& earlier_changes, const Man
     }
     if (table.relocated.empty()) continue;
     for (const PageReference& page : table.relocated) new_pages_.insert(page.key);
-    const auto is_local = [&](const PageKey& key) { return cache_.is_page_local(key); };
+    const auto is_local = [&](const PageKey& key) { return cache_.contains_page(key); };
     if (free_bytes_ > 0 || std::ranges::any_of(table.obsolete, is_local)) {
       std::ranges::copy_if(table.relocated, std::back_inserter(remaining_pages_), is_missing);
     }
   }
 }
 
-Task<> CheckpointWarmer::rebuild_table(TableDescriptor table, std::vector<Row> rows, const TableLayout& layout,
-                                       const TablePages& pages, bool is_merge) {
-  if (rows.empty()) co_return;
+void CheckpointWarmer::rebuild_table(TableDescriptor table, std::vector<Row> rows, const TableLayout& layout,
+                                     const TablePages& pages, bool is_merge) {
+  if (rows.empty()) return;
   PageLoader loader(fetcher_, PageLoader::Mode::kBackground);
   TableUpdate update(std::move(table), std::move(rows), layout, loader,
                      is_merge ? TableUpdate::Scope::kRunsAndBase : TableUpdate::Scope::kRunsOnly);
-  while (!update.load_inputs()) {
-    if (loader.needs_store()) co_return record_rare_branch("pages fetched because their inputs are not cached");
-    if (!co_await loader.fetch_missing_pages()) co_return;
-  }
+  if (!update.load_inputs()) return record_rare_branch("pages fetched because their inputs are not cached");
   RebuildSink sink(pages, cache_);
   update.write_pages(sink);
 }

@@ -14,7 +14,7 @@ namespace fstore {
 //
 // The node already has the rows that the primary wrote, and usually the pages that it merged them with. It therefore
 // repeats the primary's table updates and keeps each page whose checksum equals the primary's. Where an input is not
-// local it fetches the new pages: all of them while memory is free, and otherwise the runs and what MergeWarmer
+// in memory it fetches the new pages: all of them while memory is free, and otherwise the runs and what MergeWarmer
 // selects. A failure here costs cache misses, never a wrong answer.
 class CheckpointWarmer {
  public:
@@ -31,8 +31,8 @@ class CheckpointWarmer {
   Task<> mark_replaced_pages_obsolete(Duration pacing_period);
 
  private:
-  Task<> rebuild_table(TableDescriptor table, std::vector<Row> rows, const TableLayout& layout, const TablePages& pages,
-                       bool is_merge);
+  void rebuild_table(TableDescriptor table, std::vector<Row> rows, const TableLayout& layout, const TablePages& pages,
+                     bool is_merge);
   Task<Status> warm_merged_tables(const Catalog& changes, TimePoint deadline);
 
   const Snapshot& snapshot_;

@@ -6,7 +6,7 @@ namespace fstore {
 
 HotKeys::HotKeys(std::span<const PageKey> pages, const PageCache& cache) {
   for (const PageKey& key : pages) {
-    PagePointer page = cache.get_heat(key) == PageCache::Heat::kHot ? cache.pin_page(key) : nullptr;
+    PagePointer page = cache.get_page_use(key) == PageCache::PageUse::kHot ? cache.pin_page(key) : nullptr;
     if (!page || !page->get_view().is_leaf()) continue;
     const PageView leaf = leaves_.emplace_back(std::move(page))->get_view();
     for (size_t index = 0; index < leaf.get_entry_count(); ++index) keys_.push_back(leaf.get_key(index));

@@ -13,7 +13,6 @@ using Admission = PageCache::Admission;
 // Every follower pays for these gaps at every checkpoint, so they are smaller than a reader's.
 constexpr size_t kMaxGapBytes = 8 * kKiB;
 constexpr size_t kMinRecentRowBudgetBytes = kMiB;
-constexpr size_t kMaxConcurrentTableCount = 4;
 
 }  // namespace
 
@@ -32,13 +31,10 @@ Task<Status> MergeWarmer::warm_tables(std::vector<MergedTable> tables, size_t re
   record_rare_branch("merge warmed leaf by leaf");
   std::vector<std::vector<NewSubtree>> leaves(tables.size());
   FSTORE_CO_RETURN_IF_ERROR(co_await find_new_leaves(tables, leaves));
-  TaskGroup tasks;
   for (size_t index = 0; index < tables.size(); ++index) {
-    co_await tasks.wait_for_task_count(kMaxConcurrentTableCount - 1);
-    tasks.spawn(warm_table(tables[index], leaves[index]));
+    warm_leaves(tables[index], leaves[index]);
     co_await yield_to_executor();
   }
-  co_await tasks.join();
 
   size_t budget_bytes = std::max(recent_row_budget_bytes, kMinRecentRowBudgetBytes);
   logged_row_leaves_.insert(logged_row_leaves_.end(), run_row_leaves_.begin(), run_row_leaves_.end());
@@ -47,6 +43,7 @@ Task<Status> MergeWarmer::warm_tables(std::vector<MergedTable> tables, size_t re
     budget_bytes -= leaf.get_plain_length();
     warm_leaves_.push_back(leaf);
   }
+  TaskGroup tasks;
   Future<Status> hot = tasks.spawn(fetch_new_pages(fetcher_, std::move(hot_leaves_), Admission::kProtected, deadline_));
   FSTORE_CO_RETURN_IF_ERROR(
       co_await fetch_new_pages(fetcher_, std::move(warm_leaves_), Admission::kProbation, deadline_));
@@ -76,32 +73,20 @@ Task<Status> MergeWarmer::find_new_leaves(const std::vector<MergedTable>& tables
   co_return Status();
 }
 
-Task<> MergeWarmer::warm_table(const MergedTable& table, std::span<const NewSubtree> leaves) {
-  PageLoader loader(fetcher_, PageLoader::Mode::kBackground);
-  // Each round loads one more level from the secondary cache.
-  do {
-    const auto ignore_leaf = [](const PageKey&) {};
-    for (const Tree& run : table.old_table.runs) visit_input_leaves(run, true, loader, ignore_leaf);
-    visit_input_leaves(table.old_table.base, false, loader, ignore_leaf);
-  } while (loader.has_missing_pages() && co_await loader.fetch_missing_pages(deadline_));
-  warm_leaves(table, leaves, loader);
-}
-
-// Visits the leaves of a run, or the replaced ones of a base, that are in memory, in key order. Those in the secondary
-// cache are noted as missing.
+// Visits the leaves of a run, or the replaced ones of a base, that are in memory, in key order.
 void MergeWarmer::visit_input_leaves(const Tree& tree, bool is_run, PageLoader& loader,
                                      absl::FunctionRef<void(const PageKey&)> visit) {
   walk_tree({tree.root}, [&](const TreeNode& node) {
     const PageKey& key = node.subtree.page.key;
-    const bool is_input = is_run || obsolete_pages_.contains(key);
-    if (!is_input || !(loader.is_page_pinned(key) || cache_.is_page_local(key))) return PageView();
-    const PageView page = loader.find_page(node.subtree.page);
+    if (!is_run && !obsolete_pages_.contains(key)) return PageView();
+    const PageView page = loader.peek_page(node.subtree.page);
     if (page && node.is_leaf()) visit(key);
     return page;
   });
 }
 
-void MergeWarmer::warm_leaves(const MergedTable& table, std::span<const NewSubtree> leaves, PageLoader& loader) {
+void MergeWarmer::warm_leaves(const MergedTable& table, std::span<const NewSubtree> leaves) {
+  PageLoader loader(fetcher_, PageLoader::Mode::kBackground);
   std::vector<PageKey> old_leaves;
   const auto collect_rows = [&](const Tree& tree, bool is_run) {
     std::vector<Row> rows;
@@ -122,7 +107,7 @@ void MergeWarmer::warm_leaves(const MergedTable& table, std::span<const NewSubtr
     const TreeNode node = leaf.get_node();
     std::vector<Row> rows = merge_rows(node.select_rows(recent_rows), node.select_rows(base_rows));
     std::erase_if(rows, [](const Row& row) { return row.is_deleted; });
-    if (rows.empty() || cache_.is_page_local(reference.key)) continue;
+    if (rows.empty() || cache_.contains_page(reference.key)) continue;
     const bool is_hot = hot_keys.intersects_range(rows.front().key, rows.back().key);
     build_leaf_page(rows, bytes);
     if (bytes.size() == reference.get_plain_length() && compute_hash(bytes) == reference.key.checksum) {

@@ -47,10 +47,9 @@ class MergeWarmer {
   using NewSubtree = PendingNode<size_t>;  // With the index of its table.
 
   Task<Status> find_new_leaves(const std::vector<MergedTable>& tables, std::vector<std::vector<NewSubtree>>& leaves);
-  Task<> warm_table(const MergedTable& table, std::span<const NewSubtree> leaves);
   void visit_input_leaves(const Tree& tree, bool is_run, PageLoader& loader,
                           absl::FunctionRef<void(const PageKey&)> visit);
-  void warm_leaves(const MergedTable& table, std::span<const NewSubtree> leaves, PageLoader& loader);
+  void warm_leaves(const MergedTable& table, std::span<const NewSubtree> leaves);
 
   PageFetcher& fetcher_;
   PageCache& cache_;

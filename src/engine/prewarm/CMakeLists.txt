@@ -1,1 +1,1 @@
-fstore_add_library(prewarm fstore_engine fstore_metadata)
+fstore_add_library(prewarm fstore_disk_cache fstore_engine fstore_metadata)

@@ -8,7 +8,7 @@
 namespace fstore {
 namespace {
 
-using Heat = PageCache::Heat;
+using PageUse = PageCache::PageUse;
 
 constexpr size_t kTablesPerStep = 8;
 constexpr Duration kCollectionPeriod = 1s;
@@ -21,11 +21,11 @@ class TableSummarizer {
 
   void add_base(const Tree& base) {
     if (base.is_empty()) return;
-    visit_leaves(base, [&](const TreeNode& node, Heat heat) {
-      const bool is_hot = heat >= Heat::kProtected;
+    visit_leaves(base, [&](const TreeNode& node, PageUse use) {
+      const bool is_hot = use >= PageUse::kProtected;
       const bool is_in_range = summary_.boundaries.size() % 2 == 1;
       if (is_hot != is_in_range) summary_.boundaries.emplace_back(node.lower_key);
-      if (is_hot) summary_.byte_count += node.subtree.page.length;
+      if (is_hot) summary_.byte_count += node.subtree.page.get_plain_length();
     });
   }
 
@@ -34,8 +34,8 @@ class TableSummarizer {
     uint64_t byte_count = 0;
     for (const Tree& run : runs) {
       byte_count += run.byte_count;
-      visit_leaves(run, [&](const TreeNode&, Heat heat) {
-        summary_.has_hot_runs = summary_.has_hot_runs || heat == Heat::kHot;
+      visit_leaves(run, [&](const TreeNode&, PageUse use) {
+        summary_.has_hot_runs = summary_.has_hot_runs || use == PageUse::kHot;
       });
     }
     if (summary_.has_hot_runs) summary_.byte_count += byte_count;
@@ -57,10 +57,10 @@ class TableSummarizer {
       PagePointer& page = path[node.subtree.level];
       if (!node.is_leaf()) page = cache_.pin_page(key);
       if (page) return page->get_view();
-      const Heat heat = node.is_leaf() ? cache_.get_heat(key) : Heat::kAbsent;
+      const PageUse use = node.is_leaf() ? cache_.get_page_use(key) : PageUse::kAbsent;
       ++leaf_count_;
-      if (heat == Heat::kHot) ++hit_count_;
-      visit(node, heat);
+      if (use == PageUse::kHot) ++hit_count_;
+      visit(node, use);
       return PageView();
     });
   }

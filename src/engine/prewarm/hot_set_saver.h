@@ -5,6 +5,8 @@
 
 #include "cache/memory/page_cache.h"
 #include "engine/core/engine.h"
+#include "runtime/base/task.h"
+#include "storage/object_store/object_store.h"
 
 namespace fstore {
 

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "engine/prewarm/secondary_filler.h"
 #include "engine/table/tree_walker.h"
 #include "storage/metadata/stored_objects.h"
 
@@ -15,7 +14,6 @@ using Admission = PageCache::Admission;
 
 constexpr Duration kRestartPollInterval = 250ms;
 constexpr Duration kStartPollInterval = 10ms;
-constexpr Duration kSecondaryLoadTimeout = 5s;
 // At full load, fetching a cold node's misses one page at a time takes more CPU than prewarming all of them, so at
 // first readers get fewer connections. See journal/prewarming.md.
 constexpr size_t kLimitedReadRequestCount = 128;
@@ -42,8 +40,6 @@ constexpr size_t kConvergenceDivisor = 64;
 constexpr int kMaxPassCount = 3;
 constexpr int kMaxFailedPassCount = 30;
 constexpr Duration kRetryDelayIncrement = 1s;
-constexpr Duration kRefillInterval = 1min;
-constexpr int kRefillPauseFactor = 20;
 constexpr size_t kPagesPerYield = 1024;
 const HotTable kNoRanges;
 
@@ -58,11 +54,12 @@ std::span<const HotTable> get_hottest_tables(const HotSet& hot_set, size_t byte_
 
 }  // namespace
 
-Prewarmer::Prewarmer(Engine& engine, ObjectStore& store, PageFetcher& fetcher)
+Prewarmer::Prewarmer(Engine& engine, ObjectStore& store, PageFetcher& fetcher, const DiskCache* disk)
     : engine_(engine),
       store_(store),
       fetcher_(fetcher),
       cache_(fetcher.get_cache()),
+      disk_(disk),
       concurrency_({kMinRequestCount, kMaxRequestCount, kMaxRequestCount, kTargetRequestTime}) {}
 
 uint64_t Prewarmer::get_restart_count() const { return engine_.get_adoption_statistics().get_summary().restart_count; }
@@ -103,18 +100,14 @@ Task<> Prewarmer::fill_caches(Promise<bool> finished) {
   co_await fill_memory_cache();
   limiter.cancel_all();
   fetcher_.limit_read_requests({});
-  co_await fill_secondary_cache(std::move(finished));
+  while (disk_ != nullptr && !disk_->is_filled()) co_await sleep_for(kStartPollInterval);
+  finished.set_value(true);
 }
 
 Task<> Prewarmer::fill_memory_cache() {
-  const TimePoint load_deadline = get_current_time() + kSecondaryLoadTimeout;
   const uint64_t database_bytes = co_await get_database_bytes(engine_);
   if (database_bytes == 0) co_return;
   const HotSet hot_set = co_await read_hot_set();
-  const SecondaryCache* secondary = cache_.get_secondary_cache();
-  while (secondary != nullptr && secondary->is_loading() && get_current_time() < load_deadline) {
-    co_await sleep_for(kStartPollInterval);
-  }
 
   const size_t budget_bytes = get_budget_bytes();
   const bool warms_all_tables = database_bytes <= budget_bytes || hot_set.tables.empty();
@@ -136,24 +129,6 @@ Task<> Prewarmer::fill_memory_cache() {
   // The hot set may be from a node with less memory, and of a database this small any page is likely to be read.
   if (!warms_all_tables && database_bytes / 2 <= budget_bytes && cache_.get_used_bytes() < budget_bytes / 8 * 7) {
     co_await warm_all_tables(Extent::kAll, budget_bytes);
-  }
-}
-
-Task<> Prewarmer::fill_secondary_cache(Promise<bool> finished) {
-  if (cache_.get_secondary_cache() == nullptr) co_return finished.set_value(true);
-  SecondaryFiller filler(engine_, fetcher_);
-  // Otherwise the pages are in memory, and reach the secondary cache from there.
-  if (co_await get_database_bytes(engine_) > get_budget_bytes()) {
-    for (int pass = 0; pass<kMaxPassCount&& co_await filler.fill_cache()> kMiB;) ++pass;
-  }
-  finished.set_value(true);
-  // Later passes find what was imported, or was refused by a busy disk.
-  for (Duration pass_time{};;) {
-    co_await sleep_for(std::max(kRefillInterval, kRefillPauseFactor * pass_time));
-    const TimePoint start_time = get_current_time();
-    const size_t missing_bytes = co_await filler.fill_cache();
-    pass_time = get_current_time() - start_time;
-    spdlog::debug("copied {} KiB to the disk cache in {} ms", missing_bytes / kKiB, to_milliseconds(pass_time));
   }
 }
 
@@ -205,7 +180,7 @@ Task<size_t> Prewarmer::warm_subtrees(std::vector<Target> targets, Extent extent
   const auto accept_node = [&](const TreeNode& node, const Target& target) {
     const bool is_base_leaf = node.is_leaf() && !target.is_run;
     if (is_base_leaf && extent == Extent::kIndex) return;
-    budget_bytes -= std::min<size_t>(budget_bytes, node.subtree.page.length);
+    budget_bytes -= std::min<size_t>(budget_bytes, node.subtree.page.get_plain_length());
     if (budget_bytes == 0) return;
     (is_base_leaf ? base_leaves : index_pages).push_back(node.subtree.page);
     if (!node.is_leaf()) parents.add_node(node, &target);
@@ -232,20 +207,19 @@ Task<size_t> Prewarmer::warm_subtrees(std::vector<Target> targets, Extent extent
 Task<size_t> Prewarmer::fetch_pages(std::vector<PageReference> pages, Admission admission) {
   const TimePoint start_time = get_current_time();
   std::vector<PageReference> from_store;
-  std::vector<PageReference> from_secondary;
+  std::vector<PageReference> from_disk;
   size_t missing_bytes = 0;
   for (size_t index = 0; index < pages.size(); ++index) {
     if ((index + 1) % kPagesPerYield == 0) co_await yield_to_executor();
-    const PageCache::Heat heat = cache_.get_heat(pages[index].key);
-    if (heat > PageCache::Heat::kSecondary) continue;
-    (heat == PageCache::Heat::kAbsent ? from_store : from_secondary).push_back(pages[index]);
-    missing_bytes += pages[index].length;
+    if (cache_.contains_page(pages[index].key)) continue;
+    (fetcher_.needs_store(pages[index]) ? from_store : from_disk).push_back(pages[index]);
+    missing_bytes += pages[index].get_plain_length();
   }
   pages = {};
   // The store's pages come first, because a reader gets the others quickly by itself.
   std::vector<PackRange> ranges = coalesce_pages(std::move(from_store), kMaxGapBytes);
   const size_t store_request_count = ranges.size();
-  std::ranges::move(coalesce_pages(std::move(from_secondary), kMaxGapBytes), std::back_inserter(ranges));
+  std::ranges::move(coalesce_pages(std::move(from_disk), kMaxGapBytes), std::back_inserter(ranges));
   const size_t max_in_flight_bytes = std::min(kMaxInFlightBytes, cache_.get_capacity_bytes() / kInFlightDivisor);
   TaskGroup requests;
   for (PackRange& range : ranges) {
@@ -265,8 +239,8 @@ Task<> Prewarmer::fetch_range(PackRange range, Admission admission, const TaskGr
   in_flight_bytes_ += range.bytes.length;
   const PageFetcher::Pages pages =
       co_await fetcher_.fetch_pages(std::move(range.pages), Priority::kBackground, admission, kMaxGapBytes);
-  if (!pages) spdlog::debug("prewarming skips pages: {}", pages.error().message);
-  has_failed_request_ = has_failed_request_ || !pages;
+  if (!pages && !std::exchange(has_failed_request_, true))
+    spdlog::warn("prewarming skips pages: {}", pages.error().message);
   const TimePoint now = get_current_time();
   concurrency_.record_response(now - start_time, requests.get_task_count());
   if (now - start_time > kTargetRequestTime / 2) {

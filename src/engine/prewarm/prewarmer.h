@@ -3,6 +3,7 @@
 #include <atomic>
 #include <span>
 
+#include "cache/disk/disk_cache.h"
 #include "cache/fetch/page_fetcher.h"
 #include "engine/core/engine.h"
 #include "engine/prewarm/hot_set.h"
@@ -11,15 +12,15 @@
 namespace fstore {
 
 // Fills the memory cache after the node has loaded a checkpoint: with the saved hot set, hottest tables first, and
-// with everything that fits if the database is small or no hot set was saved. A database that fits into the secondary
-// cache is then copied there. Failures only leave pages cold.
+// with everything that fits if the database is small or no hot set was saved. Failures only leave pages cold.
 //
 // It descends all trees level by level, so that the pages of many tables share a few large reads of each pack.
 class Prewarmer {
  public:
   static constexpr Duration kTimeout = 60s;
 
-  Prewarmer(Engine& engine, ObjectStore& store, PageFetcher& fetcher);
+  // The node is warm only once `disk`, unless null, is filled too.
+  Prewarmer(Engine& engine, ObjectStore& store, PageFetcher& fetcher, const DiskCache* disk);
 
   // Prewarms after each restart from a checkpoint, including the first.
   Task<> run();
@@ -34,7 +35,7 @@ class Prewarmer {
     const HotTable* filter = nullptr;
   };
 
-  // kIndex is the interior pages and the runs: few bytes that nearly every read needs, and the least likely on disk.
+  // kIndex is the interior pages and the runs: few bytes that nearly every read needs.
   enum class Extent : uint8_t { kIndex, kAll };
 
   [[nodiscard]] uint64_t get_restart_count() const;
@@ -42,8 +43,6 @@ class Prewarmer {
   Task<> limit_read_requests();
   Task<> fill_caches(Promise<bool> finished);
   Task<> fill_memory_cache();
-  // Sets `finished` after the first passes, and keeps repeating them.
-  Task<> fill_secondary_cache(Promise<bool> finished);
   Task<HotSet> read_hot_set();
   // These three return the bytes that they had to fetch. They stop at `budget_bytes` of pages, cached or not.
   Task<size_t> warm_hot_tables(std::span<const HotTable> tables, Extent extent, size_t budget_bytes);
@@ -57,6 +56,7 @@ class Prewarmer {
   ObjectStore& store_;
   PageFetcher& fetcher_;
   PageCache& cache_;
+  const DiskCache* disk_;
   std::atomic<uint64_t> warm_restart_count_ = UINT64_MAX;
   ConcurrencyLimit concurrency_;
   TimePoint read_limit_end_time_ = kDistantPast;

@@ -123,11 +123,13 @@ Task<bool> PendingRead::wait_for_memory(MemoryOwner owner, TimePoint deadline) {
 }
 
 Task<Status> PendingRead::fetch_pages(TimePoint deadline, TimePoint shedding_time) {
-  if (!is_store_miss_counted_ && loader_.needs_store()) {
-    is_store_miss_counted_ = true;
-    service_.counters.store_misses.increment();
-  }
-  return loader_.fetch_missing_pages({Priority::kRead, deadline, request_.get_tenant(), memory_}, shedding_time);
+  return loader_.fetch_missing_pages({Priority::kRead, deadline, request_.get_tenant(), memory_}, shedding_time, this);
+}
+
+void PendingRead::observe_tier(PageTier tier) {
+  if (counted_tiers_[static_cast<size_t>(tier)]) return;
+  counted_tiers_.set(static_cast<size_t>(tier));
+  (tier == PageTier::kStore ? service_.counters.store_misses : service_.counters.disk_reads).increment();
 }
 
 void PendingRead::transfer_memory(MemoryReservation& destination) {

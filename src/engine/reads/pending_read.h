@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bitset>
 #include <optional>
 
 #include "admission/memory_reservation.h"
@@ -28,13 +29,13 @@ struct FirstLookup {
 
 // A read that cannot be answered at once: its execution, its pinned snapshot and pages, and the memory of those pages
 // and of its result. It ignores the request's options, which its ReadSession checks.
-class PendingRead {
+class PendingRead final : private FetchObserver {
  public:
   using Progress = ReadExecution::Progress;
 
   // The references must outlive it.
   PendingRead(ReadService& service, const ReadRequest& request, ResultBuffer& result);
-  ~PendingRead();
+  ~PendingRead() override;
 
   [[nodiscard]] const ReadRequest& get_request() const { return request_; }
   // Null before start_execution() and after release_snapshot().
@@ -80,6 +81,7 @@ class PendingRead {
   // Reserves memory for a result of at least `result_bytes`, and returns the size that fits.
   size_t allocate_result(size_t result_bytes, std::optional<MemoryOwner> owner);
   void update_prefetch_share();
+  void observe_tier(PageTier tier) override;
 
   ReadService& service_;
   const ReadRequest& request_;
@@ -92,7 +94,7 @@ class PendingRead {
   std::optional<ReadExecution> execution_;
   Progress progress_ = Progress::kBudgetExhausted;
   std::optional<ReadOutcome> outcome_;  // Once the execution has ended.
-  bool is_store_miss_counted_ = false;
+  std::bitset<kPageTierCount> counted_tiers_;
   PrefetchShare* prefetch_share_ = nullptr;
   size_t prefetch_bytes_ = 0;  // Its part of the share.
   Signal prefetch_finished_;

@@ -16,6 +16,7 @@ struct ReadTimeouts {
 
 struct ReadCounters {
   Counter reads;
+  Counter disk_reads;
   Counter store_misses;
 };
 

@@ -182,6 +182,8 @@ InfoSection describe_clients(const ServerState& context) {
   section.add_number("reads_total", sum_counters(context, std::mem_fn(&WorkerCounters::reads)), "Reads served.");
   section.add_number("reads_store_miss_total", sum_counters(context, std::mem_fn(&WorkerCounters::store_misses)),
                      "Reads that needed a page from the store.");
+  section.add_number("reads_disk_total", sum_counters(context, std::mem_fn(&WorkerCounters::disk_reads)),
+ "Reads that waited for the disk cache.");
   const auto sum_by_code = [&](auto member) {
     return [&context, member](size_t index) {
       return sum_counters(context,
@@ -282,9 +284,12 @@ InfoSection describe_cpu(InfoState& state) {
   return section.take_section();
 }
 
-InfoSection describe_disk_cache(const SecondaryCache* cache) {
-  const SecondaryCacheStatistics statistics = cache != nullptr ? cache->get_statistics() : SecondaryCacheStatistics();
+InfoSection describe_disk_cache(const DiskCacheStatistics& statistics) {
   SectionBuilder section("Disk");
+  section.add_number("cache_coverage_percent", statistics.get_coverage_percent(),
+                     "The share of the database's live bytes that the disk cache can serve, rounded down.");
+  section.add_number("disk_cache_live_bytes", statistics.live_bytes,
+                     "The stored size of the database's live pages, or 0 without a disk cache.");
   section.add_number("disk_cache_bytes", statistics.used_bytes, "Bytes in the disk cache.");
   section.add_number("disk_cache_capacity_bytes", statistics.capacity_bytes, "0 without a usable disk cache.");
   section.add_number("disk_cache_hits_total", statistics.hit_count, "Pages read from the disk cache.");
@@ -344,7 +349,7 @@ std::vector<InfoSection> collect_info(ServerState& context) {
       describe_store(condition.status, engine),
       describe_memory(context, cache, condition),
       describe_cpu(context.info),
-      describe_disk_cache(cache.get_secondary_cache())};
+      describe_disk_cache(condition.status.disk)};
   if (condition.is_serving) {
     const ReadSection section(context.info.reader);
     sections.push_back(describe_snapshot(*engine.get_readable_snapshot(), context.info.executor->get_time()));

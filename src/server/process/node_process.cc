@@ -6,6 +6,9 @@ namespace fstore {
 namespace {
 
 constexpr Duration kReplyFlushTimeout = 2s;
+// The reads that one thread may have in the device. A reader waits behind those of the background threads.
+constexpr size_t kReaderDiskDepth = 64;
+constexpr size_t kBackgroundDiskDepth = 4;
 
 }  // namespace
 
@@ -15,9 +18,13 @@ NodeProcess::NodeProcess(const NodeProcessOptions& options, FileDescriptor liste
       transport_(control_loop_, options.server.security),
       store_(std::move(store)),
       heap_(open_jemalloc_heap()) {
-  if (!options.disk_cache.directory.empty()) disk_cache_ = std::make_unique<DiskCache>(options.disk_cache);
+  if (!options.cache_directory.empty()) {
+    disk_ = std::make_unique<FileDevice>(options.cache_directory);
+    for (EventLoop& loop : reader_loops_) disk_->attach_loop(loop, kReaderDiskDepth);
+    for (EventLoop* loop : {&adoption_loop_, &checkpoint_loop_, &warm_loop_}) disk_->attach_loop(*loop, kBackgroundDiskDepth);
+  }
   node_.emplace(options.node, NodeEnvironment{*store_, transport_, control_loop_, fetch_loop_, adoption_loop_,
-                                              checkpoint_loop_, warm_loop_, disk_cache_.get(), heap_.get()});
+                                              checkpoint_loop_, warm_loop_, disk_.get(), heap_.get()});
   server_.emplace(*node_, std::move(listener), control_loop_, reader_loops_, options.server);
   server_->get_context().info.security = options.server.security;
   monitor_.emplace(server_->get_context(), reader_loops_, options.node, std::move(metrics_listener));
@@ -41,7 +48,7 @@ NodeProcess::~NodeProcess() {
   for (EventLoop* loop : {&control_loop_, &fetch_loop_, &adoption_loop_, &checkpoint_loop_, &warm_loop_}) loop->stop();
   // Their threads complete futures that the node's coroutines wait for, so they end first.
   store_.reset();
-  disk_cache_.reset();
+  disk_.reset();
 }
 
 void NodeProcess::drain() {

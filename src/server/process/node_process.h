@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "cache/disk/disk_cache.h"
+#include "cache/disk/file_device.h"
 #include "cluster/node/node.h"
 #include "runtime/base/scheduling.h"
 #include "server/connection/server.h"
@@ -20,7 +20,7 @@ struct NodeProcessOptions {
   S3Options store;
   size_t thread_count = 2;
   CpuList reader_cpus;
-  DiskCacheOptions disk_cache;  // Unused if its directory is empty.
+  std::filesystem::path cache_directory;  // Empty for no disk cache.
   NodeOptions node;
   ServerOptions server;
   MonitorOptions monitor;
@@ -51,7 +51,7 @@ class NodeProcess {
 
   SocketTransport transport_;
   std::unique_ptr<ObjectStore> store_;
-  std::unique_ptr<DiskCache> disk_cache_;
+  std::unique_ptr<FileDevice> disk_;
   std::unique_ptr<Heap> heap_;
   std::optional<Node> node_;
   std::optional<Server> server_;

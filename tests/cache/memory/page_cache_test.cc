@@ -46,7 +46,7 @@ TEST(PageCacheTest, StaysBoundedAndKeepsHotPagesDuringScan) {
     ASSERT_LE(pages.cache.get_used_bytes(), pages.cache.get_capacity_bytes());
   }
   for (uint64_t id = 0; id < 50; ++id) {
-    EXPECT_EQ(pages.cache.get_heat(make_page(id)->get_key()), PageCache::Heat::kHot) << id;
+    EXPECT_EQ(pages.cache.get_page_use(make_page(id)->get_key()), PageCache::PageUse::kHot) << id;
   }
 }
 

@@ -1,4 +1,4 @@
-// The memory cache, its limiter and the fetcher, together with a secondary cache.
+// The memory cache, its limiter and the fetcher, with sources before the store.
 #include <gtest/gtest.h>
 
 #include <latch>
@@ -13,42 +13,39 @@
 #include "support/test_pages.h"
 
 namespace fstore {
+
+struct PageCacheTestPeer {
+  static Mutex& get_mutex(PageCache& cache) { return cache.mutex_; }
+};
+
 namespace {
 
 constexpr auto kProbation = PageCache::Admission::kProbation;
 
-class MapCache final : public SecondaryCache {
+class MapSource final : public PageSource {
  public:
-  [[nodiscard]] bool is_loading() const override { return false; }
-  [[nodiscard]] bool contains_page(const PageKey& key) const override { return pages.contains(key); }
-  Future<std::vector<PagePointer>> read_pages(std::vector<PageReference> references, Priority /*priority*/) override {
-    if (is_stalled) return Promise<std::vector<PagePointer>>().get_future();
-    std::vector<PagePointer> result(references.size());
-    for (size_t index = 0; index < result.size() && !is_corrupt; ++index) {
-      result[index] = CachedPage::create(references[index].key, pages.at(references[index].key));
+  [[nodiscard]] PageTier get_tier() const override { return PageTier::kDisk; }
+  [[nodiscard]] bool has_page(const PageReference& reference) const override { return pages.contains(reference.key); }
+  Task<Status> read_pages(std::span<PageRead> reads, const FetchOptions& /*options*/) override {
+    ++call_count;
+    if (is_failing) co_return make_error(ErrorCode::kCorrupt, "injected failure");
+    for (PageRead& read : reads) {
+      if (read.page || !has_page(read.reference)) continue;
+      read.page = CachedPage::create(read.reference.key, pages.at(read.reference.key), CachedPage::Lifetime::kTransient);
     }
-    return make_ready_future(std::move(result));
+    co_return Status();
   }
-  PagePointer try_read_page(const PageReference& reference) override {
-    if (!is_resident || !contains_page(reference.key)) return nullptr;
-    return CachedPage::create(reference.key, pages.at(reference.key));
-  }
-  bool offer_page(const PagePointer& page, Urgency /*urgency*/) override {
-    on_offer();
+  PageReference add_page(const PagePointer& page) {
     pages[page->get_key()] = page->get_bytes();
-    return true;
+    return make_reference(*page, page->get_key().id);
   }
-  void erase_page(const PageKey& key) override { pages.erase(key); }
-  [[nodiscard]] SecondaryCacheStatistics get_statistics() const override { return {}; }
 
   std::map<PageKey, std::string> pages;
-  std::function<void()> on_offer = [] {};
-  bool is_resident = false;
-  bool is_stalled = false;
-  bool is_corrupt = false;
+  size_t call_count = 0;
+  bool is_failing = false;
 };
 
-class SecondaryCacheTest : public testing::Test {
+class PageSourceTest : public testing::Test {
  protected:
   static constexpr size_t kCapacityBytes = 256 * kKiB;
 
@@ -83,44 +80,33 @@ class SecondaryCacheTest : public testing::Test {
   MemoryBucket bucket_{executor_};
   MemoryObjectStore store_{bucket_};
   Reclaimer reclaimer_;
-  MapCache secondary_;
-  PageCache cache_{kCapacityBytes, reclaimer_, &secondary_};
-  PageFetcher fetcher_{executor_, background_executor_, store_, cache_};
+  MapSource first_source_;
+  MapSource second_source_;
+  PageCache cache_{kCapacityBytes, reclaimer_};
+  PageFetcher fetcher_{executor_, background_executor_, store_, cache_, {&first_source_, &second_source_}};
   VirtualExecutor& reader_executor_ = scheduler_.create_executor();
   TaskGroup reads_;
 };
 
-TEST_F(SecondaryCacheTest, EvictedPagesAreServedWithoutTheStore) {
-  for (uint64_t id = 0; id < 500; ++id) cache_.insert_page(make_page(id), kProbation);
-  EXPECT_EQ(cache_.get_heat(make_page(0)->get_key()), PageCache::Heat::kSecondary);
-  for (uint64_t id = 0; id < 500; ++id) EXPECT_TRUE(read_page(make_reference(*make_page(id), id)));
-  EXPECT_EQ(store_.get_traffic().request_count, 0);
+TEST_F(PageSourceTest, SourcesAreAskedInOrderForWhatIsStillMissing) {
+  const std::vector references{first_source_.add_page(make_page(1)), second_source_.add_page(make_page(2)),
+                               store_page(make_page(3))};
+  EXPECT_TRUE(read_page(references[0]));
+  EXPECT_EQ(second_source_.call_count, 0);
+  const PageFetcher::Pages pages = scheduler_.wait_for_future(fetcher_.fetch_pages(references, Priority::kBackground));
+  ASSERT_TRUE(pages);
+  for (size_t index = 0; index < references.size(); ++index) EXPECT_EQ((*pages)[index]->get_key(), references[index].key);
+  EXPECT_EQ(store_.get_traffic().request_count, 1);
 }
 
-TEST_F(SecondaryCacheTest, OnlyPagesThatOutliveASweepAreStored) {
-  cache_.insert_page(make_page(0), kProbation);
-  cache_.insert_page(make_page(1), kProbation);
-  cache_.sweep_pages(2);
-  EXPECT_TRUE(secondary_.pages.empty());
-  cache_.mark_obsolete(make_page(1)->get_key());
-  for (int step = 0; step < 3; ++step) cache_.sweep_pages(2);
-  EXPECT_TRUE(secondary_.contains_page(make_page(0)->get_key()));
-  cache_.mark_obsolete(make_page(0)->get_key());
-  cache_.set_capacity_bytes(0);
-  EXPECT_TRUE(secondary_.pages.empty());
+TEST_F(PageSourceTest, StoreServesWhatAFailingSourceDoesNot) {
+  first_source_.add_page(make_page(1));
+  first_source_.is_failing = true;
+  EXPECT_TRUE(read_page(store_page(make_page(1))));
+  EXPECT_EQ(store_.get_traffic().request_count, 1);
 }
 
-TEST_F(SecondaryCacheTest, StoreServesWhatAStalledOrCorruptSecondaryCacheDoesNot) {
-  for (uint64_t id = 0; id < 2; ++id) {
-    secondary_.offer_page(make_page(id), SecondaryCache::Urgency::kNormal);
-    secondary_.is_stalled = id == 0;
-    secondary_.is_corrupt = id == 1;
-    EXPECT_TRUE(read_page(store_page(make_page(id))));
-  }
-  EXPECT_EQ(store_.get_traffic().request_count, 2);
-}
-
-TEST_F(SecondaryCacheTest, ReaderDoesNotWaitForBackgroundFetchOfTheSamePage) {
+TEST_F(PageSourceTest, ReaderDoesNotWaitForBackgroundFetchOfTheSamePage) {
   const PageReference reference = store_page(make_page(0));
   store_.add_fault_rule({.fault = StoreFault::kHoldRequest, .request_count = 1});
   const auto background = fetcher_.fetch_pages({reference}, Priority::kBackground);
@@ -133,7 +119,7 @@ TEST_F(SecondaryCacheTest, ReaderDoesNotWaitForBackgroundFetchOfTheSamePage) {
   EXPECT_TRUE(scheduler_.wait_for_future(background));
 }
 
-TEST_F(SecondaryCacheTest, QueuedReadsReportCongestionAndAreDroppedOnceTheirPagesAreCached) {
+TEST_F(PageSourceTest, QueuedReadsReportCongestionAndAreDroppedOnceTheirPagesAreCached) {
   fetcher_.limit_read_requests({.max_count = 0});
   std::vector<Future<Status>> reads;
   while (!fetcher_.is_congested()) reads.push_back(start_read(make_reference(*make_page(0))));
@@ -145,7 +131,7 @@ TEST_F(SecondaryCacheTest, QueuedReadsReportCongestionAndAreDroppedOnceTheirPage
   EXPECT_EQ(store_.get_traffic().request_count, 0);
 }
 
-TEST_F(SecondaryCacheTest, ReadThatIsQueuedForLongFailsOnlyIfSheddingIsAllowed) {
+TEST_F(PageSourceTest, ReadThatIsQueuedForLongFailsOnlyIfSheddingIsAllowed) {
   for (const bool allows_shedding : {false, true}) {
     fetcher_.limit_read_requests({.max_count = 0});
     auto future = start_read(store_page(make_page(allows_shedding ? 1 : 2)));
@@ -155,7 +141,7 @@ TEST_F(SecondaryCacheTest, ReadThatIsQueuedForLongFailsOnlyIfSheddingIsAllowed) 
   }
 }
 
-TEST_F(SecondaryCacheTest, StandingQueueRefusesNewReadsAtOnce) {
+TEST_F(PageSourceTest, StandingQueueRefusesNewReadsAtOnce) {
   fetcher_.limit_read_requests({.max_count = 0});
   const auto is_refused = [&](uint64_t id) {
     auto future = start_read(store_page(make_page(id)), executor_.get_time() + 1h);
@@ -171,27 +157,20 @@ TEST_F(SecondaryCacheTest, StandingQueueRefusesNewReadsAtOnce) {
   EXPECT_FALSE(fetcher_.is_congested());
 }
 
-TEST_F(SecondaryCacheTest, ReaderWaitsForTheSecondaryCacheItselfAndOnlyOnce) {
-  VirtualExecutor& reader_executor = scheduler_.create_executor();
-  const auto fetch_page = [&](uint64_t id) {
-    secondary_.offer_page(make_page(id), SecondaryCache::Urgency::kNormal);
-    PageLoader loader(fetcher_, PageLoader::Mode::kReader);
-    loader.note_missing_page(store_page(make_page(id)));
-    return scheduler_.run_task(reader_executor, loader.fetch_missing_pages(reader_executor.get_time() + 1500ms));
-  };
+TEST_F(PageSourceTest, ReaderGetsACachedPageWithoutAnotherExecutor) {
   executor_.pause();
-  EXPECT_TRUE(fetch_page(1));
+  background_executor_.pause();
+  const PageReference reference = first_source_.add_page(make_page(1));
+  EXPECT_TRUE(read_page(reference));
   executor_.resume();
-  secondary_.is_stalled = true;
-  EXPECT_TRUE(fetch_page(2));
-  EXPECT_TRUE(cache_.pin_page(make_page(1)->get_key()));
+  scheduler_.run_for(1s);
+  EXPECT_TRUE(cache_.pin_page(reference.key));
 }
 
-TEST_F(SecondaryCacheTest, FullCacheAdmitsAResidentPageAtItsSecondRead) {
-  secondary_.is_resident = true;
+TEST_F(PageSourceTest, FullCacheAdmitsACheapPageAtItsSecondRead) {
   for (uint64_t id = 1; cache_.get_free_bytes() > 0; ++id) cache_.insert_page(make_page(id), kProbation);
   const PagePointer page = make_page(0);
-  secondary_.offer_page(page, SecondaryCache::Urgency::kNormal);
+  first_source_.add_page(page);
   for (const bool is_admitted : {false, true}) {
     EXPECT_TRUE(read_page(make_reference(*page)));
     scheduler_.run_for(1s);
@@ -199,7 +178,7 @@ TEST_F(SecondaryCacheTest, FullCacheAdmitsAResidentPageAtItsSecondRead) {
   }
 }
 
-TEST_F(SecondaryCacheTest, CongestedFetcherShedsOnlyLateCallsThatNeedANewStoreRequest) {
+TEST_F(PageSourceTest, CongestedFetcherShedsOnlyLateCallsThatNeedANewStoreRequest) {
   const auto fetch_late = [&](const PageReference& reference) { return start_read(reference, kDistantPast); };
   EXPECT_TRUE(scheduler_.wait_for_future(fetch_late(store_page(make_page(100)))));
 
@@ -214,7 +193,7 @@ TEST_F(SecondaryCacheTest, CongestedFetcherShedsOnlyLateCallsThatNeedANewStoreRe
   const PageReference cold = store_page(make_page(101));
   EXPECT_TRUE(has_error_code(scheduler_.wait_for_future(fetch_late(cold)), ErrorCode::kUnavailable));
   EXPECT_TRUE(read_page(cold));
-  secondary_.offer_page(make_page(102), SecondaryCache::Urgency::kNormal);
+  first_source_.add_page(make_page(102));
   EXPECT_TRUE(scheduler_.wait_for_future(fetch_late(make_reference(*make_page(102), 102))));
   const auto joined = fetch_late(make_reference(*make_page(0), make_page(0)->get_key().id));
   scheduler_.run_for(1s);
@@ -224,16 +203,15 @@ TEST_F(SecondaryCacheTest, CongestedFetcherShedsOnlyLateCallsThatNeedANewStoreRe
   EXPECT_FALSE(fetcher_.is_congested());
 }
 
-// Eviction calls the secondary cache with the mutex held, which stands in for a preempted low-priority thread.
-TEST_F(SecondaryCacheTest, ReadersFetchWhileAnotherThreadHoldsTheMutex) {
-  cache_.insert_page(make_page(0), kProbation);
+// The thread stands in for a low-priority one that is preempted.
+TEST_F(PageSourceTest, ReadersFetchWhileAnotherThreadHoldsTheMutex) {
   std::latch is_locked(1);
   std::latch may_unlock(1);
-  secondary_.on_offer = [&] {
+  std::jthread thread([&] {
+    const MutexLock lock(PageCacheTestPeer::get_mutex(cache_));
     is_locked.count_down();
     may_unlock.wait();
-  };
-  std::jthread thread([&] { cache_.set_capacity_bytes(0), cache_.set_capacity_bytes(kCapacityBytes); });
+  });
   is_locked.wait();
   const PageReference reference = store_page(make_page(1));
   EXPECT_TRUE(read_page(reference));
@@ -245,7 +223,7 @@ TEST_F(SecondaryCacheTest, ReadersFetchWhileAnotherThreadHoldsTheMutex) {
   EXPECT_TRUE(cache_.pin_page(reference.key));
 }
 
-TEST_F(SecondaryCacheTest, UpperLevelsArePrefetchedAndOutliveProtectedLeaves) {
+TEST_F(PageSourceTest, UpperLevelsArePrefetchedAndOutliveProtectedLeaves) {
   const PageReference level_1 = store_page(make_parent(1, store_page(make_page(0))));
   const PageReference level_2 = store_page(make_parent(2, level_1));
   EXPECT_TRUE(read_page(store_page(make_parent(3, level_2))));
@@ -255,7 +233,7 @@ TEST_F(SecondaryCacheTest, UpperLevelsArePrefetchedAndOutliveProtectedLeaves) {
   EXPECT_FALSE(cache_.pin_page(level_1.key));
 }
 
-TEST_F(SecondaryCacheTest, LimiterShrinksTheCacheAtOnceAndRegrowsItSlowly) {
+TEST_F(PageSourceTest, LimiterShrinksTheCacheAtOnceAndRegrowsItSlowly) {
   struct FakeHeap final : Heap {
     explicit FakeHeap(const PageCache& page_cache) : cache(page_cache) {}
     size_t measure_and_trim(size_t /*max_resident_bytes*/) override { return cache.get_used_bytes() + other_bytes; }

@@ -1,0 +1,72 @@
+// The storage under the disk cache: files in production, memory in the simulator.
+#pragma once
+
+#include <atomic>
+#include <cstdlib>
+#include <memory>
+#include <string>
+
+#include "runtime/base/bytes.h"
+#include "runtime/base/future.h"
+
+namespace fstore {
+
+struct FreeDeleter {
+  void operator()(char* bytes) const { std::free(bytes); }
+};
+using AlignedBuffer = std::unique_ptr<char, FreeDeleter>;
+
+// `byte_count` is a multiple of `alignment`.
+inline AlignedBuffer allocate_aligned_buffer(size_t alignment, size_t byte_count) {
+  AlignedBuffer buffer(static_cast<char*>(std::aligned_alloc(alignment, byte_count)));
+  FSTORE_CHECK(buffer != nullptr);
+  return buffer;
+}
+
+// One read of the data file, shared by the requester and the device. The device may skip it once the requester has
+// dropped its pointer.
+struct DiskRead {
+  // `file_offset` and `byte_count` are multiples of `alignment`.
+  DiskRead(uint64_t file_offset, size_t byte_count, size_t alignment)
+      : offset(file_offset), length(byte_count), buffer(allocate_aligned_buffer(alignment, byte_count)) {}
+
+  [[nodiscard]] bool is_finished() const { return finished.get_generation() != 0; }
+  void finish(int64_t byte_count_or_error) {
+    result = byte_count_or_error;
+    finished.notify_all();
+  }
+
+  const uint64_t offset;
+  const size_t length;
+  std::shared_ptr<const void> reservation;  // See RequestContext.
+  const AlignedBuffer buffer;
+  std::atomic<bool> is_submitted = false;  // It has left this process's queues.
+  int64_t result = 0;                      // The byte count, or a negated errno value.
+  Signal finished;
+};
+
+// A data file and an index file. No method blocks, and on a hung device no operation completes. Writes run in order,
+// but are not synchronized: after a power loss any subset of them may have happened.
+class DiskDevice {
+ public:
+  struct Contents {
+    std::string index;
+    uint64_t data_bytes = 0;
+    size_t read_alignment = 0;  // A power of two, at most kMaxAlignment.
+  };
+  static constexpr size_t kMaxAlignment = 4 * kKiB;
+
+  virtual ~DiskDevice() = default;
+
+  // Shortens files that exceed the limits. It may be repeated after a failure; the other methods need a success.
+  virtual Future<Result<Contents>> open_files(uint64_t max_data_bytes, uint64_t max_index_bytes) = 0;
+  // Extends the data file with allocated space.
+  virtual Future<Status> grow_data(uint64_t old_byte_count, uint64_t new_byte_count) = 0;
+  // `bytes` is part of `owner`. `offset` is a multiple of kMaxAlignment, and the write is padded to one.
+  virtual Future<Status> write_data(uint64_t offset, std::string_view bytes, SharedBytes owner) = 0;
+  virtual Future<Status> write_index(uint64_t offset, std::string bytes) = 0;
+  // Called on any executor.
+  virtual void start_read(std::shared_ptr<DiskRead> read) = 0;
+};
+
+}  // namespace fstore

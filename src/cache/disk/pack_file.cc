@@ -1,0 +1,195 @@
+#include "cache/disk/pack_file.h"
+
+#include <algorithm>
+
+#include "runtime/base/coverage.h"
+#include "storage/format/coding.h"
+#include "storage/object_store/object_store.h"
+
+namespace fstore {
+namespace {
+
+// The index file has room for this many records, and for one more for each such part of the capacity.
+constexpr uint64_t kMinRecordCount = 1024;
+constexpr uint64_t kBytesPerRecord = 256 * kKiB;
+// The file grows by an eighth, within these limits. Readers use threads meanwhile.
+constexpr uint64_t kGrowthDivisor = 8;
+constexpr uint64_t kMinGrowthBytes = 32 * kMiB;
+constexpr uint64_t kMaxGrowthBytes = 8 * kGiB;
+constexpr Duration kRetryInterval = 1s;
+// A read can queue behind one write, so writes are short.
+constexpr uint64_t kWriteBytes = 256 * kKiB;
+
+struct Record {
+  PackId pack = 0;
+  uint64_t database_id = 0;
+  uint32_t byte_count = 0;
+  Extents extents;
+  uint64_t checksum = 0;
+
+  [[nodiscard]] uint64_t compute_checksum() const {
+    return compute_hash({reinterpret_cast<const char*>(this), offsetof(Record, checksum)});
+  }
+};
+static_assert(sizeof(Record) == 64);
+
+struct UsedExtent {
+  uint32_t first_block;
+  uint32_t block_count;
+  uint32_t record_index;
+
+  [[nodiscard]] uint64_t get_end_block() const { return uint64_t{first_block} + block_count; }
+};
+
+}  // namespace
+
+PackFile::PackFile(DiskDevice& device, PackIndex& index, DiskHealth& health, uint64_t capacity_bytes)
+    : device_(device),
+      index_(index),
+      health_(health),
+      max_record_count_(static_cast<uint32_t>(
+          kMinRecordCount + std::min(capacity_bytes, kMaxDiskBlockCount * kDiskBlockBytes) / kBytesPerRecord)),
+      max_block_count_(static_cast<uint32_t>(
+          std::min((capacity_bytes - max_record_count_ * sizeof(Record)) / kDiskBlockBytes, kMaxDiskBlockCount))) {
+  FSTORE_CHECK(capacity_bytes > max_record_count_ * sizeof(Record));
+}
+
+Task<> PackFile::open_files(uint64_t database_id, Signal& attempted) {
+  database_id_ = database_id;
+  for (;; co_await sleep_for(kRetryInterval)) {
+    const TimePoint start_time = get_current_time();
+    const Result<DiskDevice::Contents> contents =
+        co_await device_.open_files(get_data_capacity_bytes(), max_record_count_ * sizeof(Record));
+    if (!contents) {
+      health_.report_error(contents.error());
+      attempted.notify_all();
+      continue;
+    }
+    block_count_ = static_cast<uint32_t>(contents->data_bytes / kDiskBlockBytes);
+    load_records(contents->index);
+    health_.read_alignment = contents->read_alignment;
+    spdlog::info("disk cache: found {} MiB in {} ms", index_.get_totals().stored_bytes / kMiB,
+                 to_milliseconds(get_current_time() - start_time));
+    co_return attempted.notify_all();
+  }
+}
+
+void PackFile::load_records(std::string_view bytes) {
+  record_count_ = static_cast<uint32_t>(bytes.size() / sizeof(Record));
+  const auto get_record = [&](uint32_t index) { return load_fixed<Record>(&bytes[index * sizeof(Record)]); };
+  std::vector<bool> is_valid(record_count_);
+  std::vector<UsedExtent> extents;
+  for (uint32_t index = 0; index < record_count_; ++index) {
+    const Record record = get_record(index);
+    is_valid[index] = record.checksum == record.compute_checksum() && record.database_id == database_id_ &&
+                      !record.extents.is_empty() && record.byte_count <= record.extents.get_byte_count();
+    for (size_t part = 0; is_valid[index] && part < Extents::kMaxCount; ++part) {
+      const UsedExtent extent{record.extents.first_blocks[part], record.extents.block_counts[part], index};
+      if (extent.block_count > 0) extents.push_back(extent);
+      is_valid[index] = extent.get_end_block() <= block_count_;
+    }
+  }
+  // After a power loss, a record that was erased can share blocks with a later one.
+  std::ranges::sort(extents, {}, &UsedExtent::first_block);
+  for (size_t index = 1, farthest = 0; index < extents.size(); ++index) {
+    if (extents[index].first_block < extents[farthest].get_end_block()) {
+      record_rare_branch("disk records overlap");
+      is_valid[extents[index].record_index] = is_valid[extents[farthest].record_index] = false;
+    }
+    if (extents[index].get_end_block() > extents[farthest].get_end_block()) farthest = index;
+  }
+
+  for (uint32_t index = record_count_; index-- > 0;) {
+    const Record record = get_record(index);
+    if (is_valid[index]) {
+      index_.edit_pack(record.pack, [&](PackState& state) {
+        is_valid[index] = !state.is_stored() && state.total_bytes <= record.byte_count;
+        if (!is_valid[index]) return;
+        state.extents = record.extents;
+        state.record_index = index;
+        if (state.total_bytes == 0) state.total_bytes = record.byte_count;
+      });
+    }
+    if (is_valid[index]) continue;
+    record.checksum != 0 ? erase_record(index) : free_records_.push_back(index);
+  }
+  uint32_t next_block = 0;
+  for (const UsedExtent& extent : extents) {
+    if (!is_valid[extent.record_index]) continue;
+    allocator_.add_free_blocks(next_block, extent.first_block - next_block);
+    next_block = extent.first_block + extent.block_count;
+  }
+  allocator_.add_free_blocks(next_block, block_count_ - next_block);
+}
+
+Task<std::optional<PackFile::Allocation>> PackFile::allocate_pack(uint64_t byte_count) {
+  if (free_records_.empty() && record_count_ == max_record_count_) co_return std::nullopt;
+  std::optional<Extents> extents = allocator_.allocate_extents(byte_count);
+  if (!extents && co_await grow_file(byte_count)) extents = allocator_.allocate_extents(byte_count);
+  if (!extents) co_return std::nullopt;
+  if (free_records_.empty()) free_records_.push_back(record_count_++);
+  const Allocation allocation{*extents, free_records_.back()};
+  free_records_.pop_back();
+  co_return allocation;
+}
+
+Task<bool> PackFile::grow_file(uint64_t min_byte_count) {
+  if (block_count_ == max_block_count_ || get_current_time() < next_growth_time_) co_return false;
+  const uint64_t old_bytes = block_count_ * kDiskBlockBytes;
+  // On a file system that is nearly full, the second attempt may succeed.
+  for (const uint64_t step_bytes : {std::clamp(old_bytes / kGrowthDivisor, kMinGrowthBytes, kMaxGrowthBytes), 0UL}) {
+    const uint64_t new_bytes = std::min(old_bytes + round_up(std::max(step_bytes, min_byte_count), kDiskBlockBytes),
+                                        get_data_capacity_bytes());
+    const Status status = co_await device_.grow_data(old_bytes, new_bytes);
+    if (status) {
+      const uint32_t old_count = std::exchange(block_count_, static_cast<uint32_t>(new_bytes / kDiskBlockBytes));
+      allocator_.add_free_blocks(old_count, block_count_ - old_count);
+      co_return true;
+    }
+    health_.report_error(status.error());
+  }
+  next_growth_time_ = get_current_time() + kRetryInterval;
+  co_return false;
+}
+
+void PackFile::release_allocation(const Allocation& allocation) {
+  erase_record(allocation.record_index);
+  allocator_.release_extents(allocation.extents);
+}
+
+// The result is not awaited: the device orders it before any write that reuses the blocks.
+void PackFile::erase_record(uint32_t record_index) {
+  device_.write_index(record_index * sizeof(Record), std::string(sizeof(Record), '\0'));
+  free_records_.push_back(record_index);
+}
+
+Task<Status> PackFile::write_pack(PackId pack, Allocation allocation, SharedBytes bytes) {
+  for (uint64_t offset = 0; offset < bytes->size();) {
+    std::optional<ByteRange> part;
+    allocation.extents.visit_range(offset, std::min(kWriteBytes, bytes->size() - offset),
+                                   [&](uint64_t file_offset, uint64_t length) {
+                                     if (!part) part = ByteRange{file_offset, length};
+                                   });
+    FSTORE_CHECK(part);
+    FSTORE_CO_RETURN_IF_ERROR(
+        co_await device_.write_data(part->offset, std::string_view(*bytes).substr(offset, part->length), bytes));
+    offset += part->length;
+    written_bytes_ += round_up(part->length, DiskDevice::kMaxAlignment);
+  }
+  Record record{pack, database_id_, static_cast<uint32_t>(bytes->size()), allocation.extents};
+  record.checksum = record.compute_checksum();
+  std::string record_bytes;
+  append_fixed(record_bytes, record);
+  co_return co_await device_.write_index(allocation.record_index * sizeof(Record), std::move(record_bytes));
+}
+
+void PackFile::remove_pack(PackId pack) {
+  Allocation allocation;
+  index_.edit_pack(pack, [&](PackState& state) {
+    allocation = {std::exchange(state.extents, {}), state.record_index};
+    state.is_damaged = false;
+  });
+  if (!allocation.extents.is_empty()) release_allocation(allocation);
+}
+
+}  // namespace fstore

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <vector>
+
+#include "cache/disk/disk_device.h"
+#include "cache/disk/disk_health.h"
+#include "cache/disk/pack_index.h"
+
+namespace fstore {
+
+// Places packs in the data file, and keeps a record of each in the index file. It needs no fsync: every page is
+// verified when it is read, so a record that outlived its data costs one refill. Used on one executor.
+class PackFile {
+ public:
+  struct Allocation {
+    Extents extents;
+    uint32_t record_index = 0;
+  };
+
+  // `capacity_bytes` limits both files together.
+  PackFile(DiskDevice& device, PackIndex& index, DiskHealth& health, uint64_t capacity_bytes);
+
+  // Retries until the files open, and adds the packs of this database to the index.
+  Task<> open_files(uint64_t database_id, Signal& attempted);
+
+  // Extends the data file if the pack does not fit otherwise. One call at a time.
+  Task<std::optional<Allocation>> allocate_pack(uint64_t byte_count);
+  void release_allocation(const Allocation& allocation);
+  // After a success, the caller adds the allocation to the index.
+  Task<Status> write_pack(PackId pack, Allocation allocation, SharedBytes bytes);
+  // Does nothing unless the pack is stored.
+  void remove_pack(PackId pack);
+
+  // Thread-safe, like the next one.
+  [[nodiscard]] uint64_t get_data_capacity_bytes() const { return max_block_count_ * kDiskBlockBytes; }
+  [[nodiscard]] uint64_t get_written_bytes() const { return written_bytes_; }
+
+ private:
+  void load_records(std::string_view bytes);
+  void erase_record(uint32_t record_index);
+  Task<bool> grow_file(uint64_t min_byte_count);
+
+  DiskDevice& device_;
+  PackIndex& index_;
+  DiskHealth& health_;
+  const uint32_t max_record_count_;
+  const uint32_t max_block_count_;
+  uint64_t database_id_ = 0;
+  uint32_t block_count_ = 0;
+  uint32_t record_count_ = 0;
+  std::vector<uint32_t> free_records_;
+  ExtentAllocator allocator_;
+  TimePoint next_growth_time_ = kDistantPast;
+  std::atomic<uint64_t> written_bytes_ = 0;
+};
+
+}  // namespace fstore

@@ -1,0 +1,334 @@
+#include "cache/disk/pack_filler.h"
+
+#include <algorithm>
+#include <tuple>
+
+#include "runtime/base/coverage.h"
+#include "storage/format/object_keys.h"
+
+namespace fstore {
+namespace {
+
+using Use = PackState::Use;
+
+constexpr Duration kPollInterval = 250ms;
+// An adoption stops waiting for a disk that has written nothing for this long.
+constexpr Duration kWriteStallTime = 1s;
+constexpr Duration kRankingInterval = 1s;
+constexpr size_t kMaxRankedPackCount = 1024;
+// Read counts halve at this interval.
+constexpr Duration kDecayInterval = 10s;
+// To displace a live pack, another needs this many reads, and this multiple of its reads per byte.
+constexpr uint16_t kMinDisplacingReadCount = 16;
+constexpr double kMinDisplacingRatio = 2;
+// Downloads that take longer mean that the store is saturated, and lower the concurrency of backfills.
+constexpr ConcurrencyLimit::Options kBackfillLimit{1, 8, 32, 1s};
+constexpr size_t kMaxFillCount = 64;
+constexpr Duration kMinRetryDelay = 500ms;
+constexpr Duration kMaxRetryDelay = 30s;
+
+// Keeps the last kMaxRankedPackCount elements in the order of `get_rank`.
+void keep_highest(auto& elements, auto get_rank) {
+  if (elements.size() <= kMaxRankedPackCount) return;
+  std::ranges::nth_element(elements, elements.end() - kMaxRankedPackCount, {}, get_rank);
+  elements.erase(elements.begin(), elements.end() - kMaxRankedPackCount);
+}
+
+}  // namespace
+
+PackFiller::PackFiller(const FillOptions& options, ObjectStore& store, ErrorReporter& errors, PackIndex& index,
+                       PackFile& file, DiskHealth& health)
+    : options_(options),
+      store_(store),
+      errors_(errors),
+      index_(index),
+      file_(file),
+      health_(health),
+      backfill_limit_(kBackfillLimit),
+      write_budget_bytes_(static_cast<double>(file.get_data_capacity_bytes())) {}
+
+Task<> PackFiller::run() {
+  while (!has_catalog_) co_await changed_.wait();
+  release_packs([](PackId, const PackState& state) { return state.use == Use::kUnknown; });
+  while (true) {
+    const uint64_t generation = changed_.get_generation();
+    while (remove_released_pack(get_current_time() - options_.release_delay)) {
+    }
+    if (get_current_time() >= next_ranking_time_) rank_packs();
+    co_await start_fills();
+    if (candidates_.empty() && backfill_count_ == 0 && get_current_time() < next_ranking_time_) is_idle_ = true;
+    co_await changed_.wait_for_change(generation, std::min(next_ranking_time_, get_current_time() + kPollInterval));
+  }
+}
+
+void PackFiller::replace_catalog(std::span<const PackUsage> packs) {
+  for (const PackUsage& usage : packs) set_pack_use(usage, Use::kLive);
+  if (has_catalog_.exchange(true)) {
+    release_packs([&](PackId pack, const PackState& state) {
+      return (state.use == Use::kLive || state.use == Use::kNew) &&
+             !std::ranges::binary_search(packs, pack, {}, &PackUsage::pack);
+    });
+  }
+  new_packs_.clear();
+  is_idle_ = false;
+  next_ranking_time_ = kDistantPast;
+  changed_.notify_all();
+}
+
+Task<Status> PackFiller::add_checkpoints(uint64_t base_checkpoint_id, std::vector<PackUsage> changes) {
+  if (std::exchange(base_checkpoint_id_, base_checkpoint_id) != base_checkpoint_id) {
+    while (!new_packs_.empty()) finish_new_pack(*new_packs_.begin());
+  }
+  for (const PackUsage& usage : changes) {
+    if (usage.live_bytes == 0) {
+      release_pack(usage.pack);
+      continue;
+    }
+    // The tables of an import are visible already, so nothing is gained by waiting for its packs.
+    if (!is_import_pack(usage.pack) && !index_.find_pack(usage.pack)) new_packs_.insert(usage.pack);
+    set_pack_use(usage, new_packs_.contains(usage.pack) ? Use::kNew : Use::kLive);
+  }
+  new_pack_error_.reset();
+  changed_.notify_all();
+
+  TimePoint progress_time = get_current_time();
+  for (uint64_t written_bytes = file_.get_written_bytes(); !new_packs_.empty();) {
+    if (new_pack_error_) co_return tl::unexpected(*new_pack_error_);
+    // Downloads that are all in flight wait for the store, not for the disk.
+    if (std::exchange(written_bytes, file_.get_written_bytes()) != file_.get_written_bytes() ||
+        (download_count_ > 0 && download_count_ == filling_packs_.size())) {
+      progress_time = get_current_time();
+    }
+    if (health_.read_alignment == 0 || health_.is_suspended || get_current_time() - progress_time >= kWriteStallTime) {
+      record_rare_branch("adoption does not wait for the disk");
+      while (!new_packs_.empty()) finish_new_pack(*new_packs_.begin());
+      break;
+    }
+    co_await changed_.wait(get_current_time() + kPollInterval);
+  }
+  co_return Status();
+}
+
+void PackFiller::stage_packs(std::span<const PackUsage> packs) {
+  for (const PackUsage& usage : packs) {
+    const std::optional<PackState> state = index_.find_pack(usage.pack);
+    if (!state || state->use == Use::kUnknown || state->use == Use::kReleased) set_pack_use(usage, Use::kStaged);
+  }
+  next_ranking_time_ = kDistantPast;
+  changed_.notify_all();
+}
+
+void PackFiller::release_staged_packs(LeaseId import) {
+  release_packs(
+      [&](PackId pack, const PackState& state) { return state.use == Use::kStaged && get_pack_import(pack) == import; });
+}
+
+void PackFiller::set_pack_use(const PackUsage& usage, Use use) {
+  bool is_too_short = false;
+  index_.edit_pack(usage.pack, [&](PackState& state) {
+    is_too_short = state.is_stored() && state.total_bytes < usage.total_bytes;
+    if (state.use == Use::kReleased) release_times_.erase(usage.pack);
+    state.use = use;
+    state.total_bytes = usage.total_bytes;
+    state.live_bytes = usage.live_bytes;
+  });
+  // A copy of this database has used the same name.
+  if (is_too_short) file_.remove_pack(usage.pack);
+}
+
+void PackFiller::release_pack(PackId pack) {
+  new_packs_.erase(pack);
+  retries_.erase(pack);
+  index_.edit_pack(pack, [&](PackState& state) {
+    if (std::exchange(state.use, Use::kReleased) == Use::kReleased || !state.is_stored()) return;
+    release_queue_.emplace_back(pack, release_times_[pack] = get_current_time());
+  });
+}
+
+void PackFiller::release_packs(absl::FunctionRef<bool(PackId, const PackState&)> predicate) {
+  std::vector<PackId> packs;
+  index_.visit_packs([&](PackId pack, const PackState& state) {
+    if (predicate(pack, state)) packs.push_back(pack);
+  });
+  std::ranges::sort(packs);
+  for (const PackId pack : packs) release_pack(pack);
+}
+
+// Removes the pack that was released first, unless that was after `max_release_time`.
+bool PackFiller::remove_released_pack(TimePoint max_release_time) {
+  while (!release_queue_.empty() && release_queue_.front().second <= max_release_time) {
+    const auto [pack, time] = release_queue_.front();
+    release_queue_.pop_front();
+    const auto entry = release_times_.find(pack);
+    if (entry == release_times_.end() || entry->second != time) continue;
+    release_times_.erase(entry);
+    file_.remove_pack(pack);
+    return true;
+  }
+  return false;
+}
+
+// No adoption waits for the pack any longer.
+void PackFiller::finish_new_pack(PackId pack) {
+  if (new_packs_.erase(pack) == 0) return;
+  index_.edit_pack(pack, [](PackState& state) { state.use = Use::kLive; });
+  changed_.notify_all();
+}
+
+void PackFiller::rank_packs() {
+  const TimePoint now = get_current_time();
+  next_ranking_time_ = now + kRankingInterval;
+  candidates_.clear();
+  victims_.clear();
+  if (index_.get_totals().unfilled_bytes == 0) return;
+  const bool halves_counts = now >= next_decay_time_;
+  if (halves_counts) next_decay_time_ = now + kDecayInterval;
+  // Newer packs hold the tables that are written, and most runs and interior pages.
+  const auto get_urgency = [](const Candidate& pack) {
+    return std::tuple(pack.is_live(), pack.get_read_density(), !is_import_pack(pack.pack), pack.pack);
+  };
+  const auto get_coldness = [](const Candidate& pack) {
+    return std::tuple(!pack.is_live(), -pack.get_read_density(), is_import_pack(pack.pack), ~pack.pack);
+  };
+  index_.visit_packs([&](PackId pack, PackState& state) {
+    if (state.needs_fill()) {
+      const auto retry = retries_.find(pack);
+      if (retry == retries_.end() || retry->second.time <= now) candidates_.push_back({pack, state});
+    } else if (state.use == Use::kLive || state.use == Use::kStaged) {
+      victims_.push_back({pack, state});
+    }
+    if (halves_counts) state.read_count /= 2;
+    if (candidates_.size() == 2 * kMaxRankedPackCount) keep_highest(candidates_, get_urgency);
+    if (victims_.size() == 2 * kMaxRankedPackCount) keep_highest(victims_, get_coldness);
+  });
+  keep_highest(candidates_, get_urgency);
+  keep_highest(victims_, get_coldness);
+  std::ranges::sort(candidates_, {}, get_urgency);
+  std::ranges::sort(victims_, {}, get_coldness);
+}
+
+Task<> PackFiller::start_fills() {
+  for (const PackId pack : std::vector(new_packs_.begin(), new_packs_.end())) {
+    const auto retry = retries_.find(pack);
+    if (filling_packs_.contains(pack) || (retry != retries_.end() && retry->second.time > get_current_time())) continue;
+    if (!can_start_fill(/*is_new=*/true)) co_return;
+    if (const std::optional<PackState> state = index_.find_pack(pack);
+        state && !co_await start_fill({pack, *state})) {
+      finish_new_pack(pack);
+    }
+  }
+  while (!candidates_.empty() && can_start_fill(/*is_new=*/false)) {
+    Candidate candidate = candidates_.back();
+    candidates_.pop_back();
+    const std::optional<PackState> state = index_.find_pack(candidate.pack);
+    if (!state || !state->needs_fill() || filling_packs_.contains(candidate.pack)) continue;
+    candidate.state = *state;
+    // There may be more than one ranking holds.
+    if (co_await start_fill(candidate) && candidates_.empty()) next_ranking_time_ = kDistantPast;
+  }
+}
+
+// Backfills leave half of the buffer to new packs.
+bool PackFiller::can_start_fill(bool is_new) {
+  const TimePoint now = get_current_time();
+  const std::chrono::duration<double> elapsed = now - std::exchange(write_budget_time_, now).value_or(now);
+  write_budget_bytes_ = std::min(write_budget_bytes_ + elapsed.count() * static_cast<double>(options_.write_bytes_per_second),
+                                 static_cast<double>(file_.get_data_capacity_bytes()));
+  if (health_.is_suspended || write_budget_bytes_ <= 0 || filling_packs_.size() >= kMaxFillCount) return false;
+  if (is_new) return filling_bytes_ < options_.buffer_bytes || filling_packs_.size() == backfill_count_;
+  return filling_packs_.empty() ||
+         (filling_bytes_ < options_.buffer_bytes / 2 && backfill_count_ < backfill_limit_.get_count());
+}
+
+// Returns false if there is no space for the pack.
+Task<bool> PackFiller::start_fill(Candidate candidate) {
+  const uint32_t byte_count = candidate.state.total_bytes;
+  if (byte_count > file_.get_data_capacity_bytes()) co_return false;
+  if (candidate.state.is_damaged) {
+    // The store's copy may be damaged too.
+    postpone_pack(candidate.pack);
+    file_.remove_pack(candidate.pack);
+  }
+  std::optional<PackFile::Allocation> allocation;
+  while (!(allocation = co_await file_.allocate_pack(byte_count))) {
+    if (!remove_released_pack(kNoDeadline) && !evict_colder_pack(candidate)) co_return false;
+  }
+  write_budget_bytes_ -= byte_count;
+  fills_.spawn(fill_pack(candidate.pack, byte_count, *allocation, candidate.state.use == Use::kNew));
+  co_return true;
+}
+
+bool PackFiller::evict_colder_pack(const Candidate& candidate) {
+  if (candidate.state.use == Use::kStaged || victims_.empty()) return false;
+  const Candidate victim = victims_.back();
+  const bool is_hotter = candidate.state.read_count >= kMinDisplacingReadCount &&
+                         candidate.get_read_density() > kMinDisplacingRatio * victim.get_read_density();
+  if (victim.is_live() && !is_hotter) return false;
+  record_rare_branch("pack displaced from the disk");
+  victims_.pop_back();
+  release_times_.erase(victim.pack);
+  file_.remove_pack(victim.pack);
+  return true;
+}
+
+Task<> PackFiller::fill_pack(PackId pack, uint32_t byte_count, PackFile::Allocation allocation, bool is_new) {
+  filling_packs_.insert(pack);
+  filling_bytes_ += byte_count;
+  backfill_count_ += is_new ? 0 : 1;
+  const Status status = co_await copy_pack(pack, byte_count, allocation, is_new);
+  bool is_kept = false;
+  if (status) {
+    index_.edit_pack(pack, [&](PackState& state) {
+      is_kept = state.total_bytes != 0 && state.total_bytes <= byte_count && !state.is_stored();
+      if (!is_kept) return;
+      state.extents = allocation.extents;
+      state.record_index = allocation.record_index;
+    });
+    finish_new_pack(pack);
+  } else if (index_.find_pack(pack)) {
+    postpone_pack(pack);
+  }
+  if (!is_kept) file_.release_allocation(allocation);
+  filling_packs_.erase(pack);
+  filling_bytes_ -= byte_count;
+  backfill_count_ -= is_new ? 0 : 1;
+  changed_.notify_all();
+}
+
+Task<Status> PackFiller::copy_pack(PackId pack, uint32_t byte_count, PackFile::Allocation allocation, bool is_new) {
+  const TimePoint start_time = get_current_time();
+  const std::string key = get_pack_key(pack);
+  ++download_count_;
+  Result<StoredObject> object = co_await store_.get_object({key, ByteRange{0, byte_count}});
+  --download_count_;
+  if (!is_new) backfill_limit_.record_response(get_current_time() - start_time, backfill_count_);
+  if (object && object->body->size() != byte_count) {
+    object = make_error(ErrorCode::kCorrupt, "{} has {} bytes, expected {}", key, object->body->size(), byte_count);
+  }
+  if (!object) {
+    // A pack that is not found was usually collected, and the next checkpoint releases it.
+    if (object.error().code != ErrorCode::kNotFound || retries_.contains(pack)) {
+      errors_.report_error("copying a pack to the disk cache", object.error());
+    }
+    if (object.error().code != ErrorCode::kUnavailable) {
+      finish_new_pack(pack);
+    } else if (new_packs_.contains(pack)) {
+      new_pack_error_ = object.error();
+    }
+    co_return tl::unexpected(object.error());
+  }
+  const Status status = co_await file_.write_pack(pack, allocation, std::move(object->body));
+  if (!status) {
+    health_.report_error(status.error());
+    finish_new_pack(pack);
+  }
+  co_return status;
+}
+
+void PackFiller::postpone_pack(PackId pack) {
+  Retry& retry = retries_[pack];
+  retry.delay = std::clamp(2 * retry.delay, kMinRetryDelay, kMaxRetryDelay);
+  retry.time = get_current_time() + retry.delay;
+}
+
+}  // namespace fstore

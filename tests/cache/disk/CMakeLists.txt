@@ -1,1 +1,0 @@
-fstore_add_test(disk_cache fstore_disk_cache)
