@@ -37,6 +37,15 @@ void MemoryReservation::transfer_bytes(MemoryReservation& other, size_t byte_cou
   usage_ = {usage_.pool_bytes - pool_bytes, usage_.queue_bytes - queue_bytes};
 }
 
+// Half of the pool is left to try_grow() for as long as the queue has free memory.
+void MemoryReservation::force_growth(size_t byte_count) {
+  if (pool_->get_used_bytes() > pool_->get_pressure_bytes() / 2 &&
+      pool_->queue_->try_acquire_bytes(byte_count - usage_.queue_bytes, std::nullopt)) {
+    return move_to_queue(byte_count);
+  }
+  change_byte_count(byte_count);
+}
+
 void MemoryReservation::change_byte_count(size_t byte_count) {
   // The queue's bytes are released first, since other requests may be waiting for them.
   const size_t queue_bytes = std::min(usage_.queue_bytes, byte_count - std::min(byte_count, usage_.pool_bytes));

@@ -32,9 +32,10 @@ class MemoryReservation {
   // Called after try_grow() has failed. Returns false at `deadline`. The reservation does not change meanwhile.
   Task<bool> wait_to_grow(size_t byte_count, MemoryOwner owner, TimePoint arrival_time, TimePoint deadline);
   // Shrinks, or grows even beyond the pool's limit. The latter is for small buffers whose bytes have been received or
-  // produced already; a pool that they fill is relieved by closing connections.
+  // produced already; a pool that they overfill is relieved by closing connections.
   void set_byte_count(size_t byte_count) {
-    if (byte_count != get_byte_count()) change_byte_count(byte_count);
+    if (byte_count > get_byte_count()) return force_growth(byte_count);
+    if (byte_count < get_byte_count()) change_byte_count(byte_count);
   }
   // Takes over all bytes of `other`, which has the same pool.
   void merge(MemoryReservation& other) { usage_ += std::exchange(other.usage_, {}); }
@@ -42,6 +43,8 @@ class MemoryReservation {
   void transfer_bytes(MemoryReservation& other, size_t byte_count);
 
  private:
+  void force_growth(size_t byte_count);
+  // Takes any growth from the pool.
   void change_byte_count(size_t byte_count);
   // The queue has granted what was missing of `byte_count`, and replaces the pool.
   void move_to_queue(size_t byte_count);

@@ -76,8 +76,8 @@ def expect_bounded_memory_and_service(node, bound_bytes=BOUND_BYTES):
             yield
         finally:
             is_finished.set()
-        peak_bytes = read_memory_status(process_id, "VmHWM")
-        print(f"{node}: peak of {peak_bytes // MIB} MiB")
+            peak_bytes = read_memory_status(process_id, "VmHWM")
+            print(f"{node}: peak of {peak_bytes // MIB} MiB")
         assert peak_bytes <= bound_bytes
         assert reader.result() > 0
 
@@ -110,6 +110,20 @@ def test_waiting_read_of_a_half_closed_connection_is_answered_soon(follower, tab
         client.socket.shutdown(socket.SHUT_WR)
         assert get_error_code(client.receive()) == "BEHIND"
         assert client.stream.read() == b"+PONG\r\n" * (pipelined_bytes // 6)
+
+
+def test_many_small_holders_share_the_limit(cluster):
+    load_database(cluster, 0)
+    follower = cluster.start_follower(memory_cache="512MiB", client_buffer_limit="128MiB")
+    # Each pipeline waits, with prefetched pages and then an incomplete request.
+    gets = (encode_command(["ROW.GET", "small", index * 100, *UNREACHABLE]) for index in range(100))
+    requests = b"".join(gets) + encode_command(["ECHO", bytes(MIB)])[:240_000]
+    with expect_bounded_memory_and_service(follower):
+        for _ in range(800):
+            with suppress(OSError):
+                follower.connect().socket.sendall(requests)
+        wait_until(lambda: follower.get_info()["clients_evicted_total"] > 0, "the node closes stalled connections")
+        assert follower.get_info()["client_buffer_bytes"] <= 128 * MIB
 
 
 @pytest.mark.page_store
@@ -233,7 +247,7 @@ def run_hostile_connections(port, requests, generator, deadline):
 @pytest.mark.page_store
 @pytest.mark.parametrize("role", ["follower", "primary"])
 def test_hostile_mix_of_every_command(cluster, pytestconfig, role):
-    large_row_count = 12
+    large_row_count = 32  # They fill the cache.
     node = load_database(cluster, large_row_count)
     if role == "follower":
         node = cluster.start_follower(memory_cache="512MiB")
