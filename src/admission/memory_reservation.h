@@ -20,9 +20,7 @@ class MemoryReservation {
  public:
   explicit MemoryReservation(std::shared_ptr<MemoryPool> pool) : pool_(std::move(pool)) {}
   ~MemoryReservation() { set_byte_count(0); }
-  MemoryReservation(MemoryReservation&& other) noexcept
-      : pool_(other.pool_),
-        usage_(std::exchange(other.usage_, {})) {}  // NOLINT(*-move-constructor-init, cert-oop11-cpp)
+  MemoryReservation(MemoryReservation&& other) noexcept : MemoryReservation(other.pool_) { merge(other); }
 
   [[nodiscard]] size_t get_byte_count() const { return usage_.pool_bytes + usage_.queue_bytes; }
   [[nodiscard]] const MemoryUsage& get_usage() const { return usage_; }

@@ -92,11 +92,10 @@ def test_waiting_reads_are_counted_and_end_with_their_connections(cluster):
     row_count = 60 * MIB // 4096
     request = encode_command(["ROW.MGET", row_count, *["small", bytes(4096)] * row_count, *UNREACHABLE])
     clients = [follower.connect() for _ in range(30)]
-    clients[0].socket.sendall(request)
-    with expect_bounded_memory_and_service(follower), ThreadPoolExecutor(len(clients)) as executor:
-        first_bytes = follower.get_info()["client_buffer_bytes"]
-        list(executor.map(lambda client: client.socket.sendall(request), clients[1:]))
-    assert first_bytes >= len(request) // 2  # The rest may have been in the socket.
+    with expect_bounded_memory_and_service(follower):
+        for client in clients:
+            client.socket.sendall(request)
+    assert follower.get_info()["client_buffer_bytes"] >= len(request) // 2  # The rest may be in the socket.
     for client in clients:
         client.close()
     wait_until_released(follower)
@@ -259,7 +258,9 @@ def test_hostile_mix_of_every_command(cluster, pytestconfig, role):
 
     bound_bytes = PRIMARY_BOUND_BYTES if role == "primary" else BOUND_BYTES
     # An allocation beyond the cap fails, which ends the node. It counts address space, not all of which is resident.
-    resource.prlimit(process_id, resource.RLIMIT_DATA, (read_memory_status(process_id, "VmData") + 3 * bound_bytes,) * 2)
+    resource.prlimit(
+        process_id, resource.RLIMIT_DATA, (read_memory_status(process_id, "VmData") + 3 * bound_bytes,) * 2
+    )
     seed, thread_count = pytestconfig.getoption("--seed"), 48
     deadline = time.monotonic() + (120 if pytestconfig.getoption("--long") else 15)
     with expect_bounded_memory_and_service(node, bound_bytes), ThreadPoolExecutor(thread_count) as executor:

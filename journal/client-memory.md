@@ -1,0 +1,76 @@
+# Memory that clients control
+
+## The problem
+
+`BufferBudget` counted input, output and open transactions after they were allocated, and closed connections when the
+sum was too high. It missed the copy of a waiting read, fetched pages, prefetches, submitted writes and the pages of
+conditions. A waiting read also outlived its connection, because a closed connection looks like a half-closed one.
+
+Peak resident memory (`VmHWM`) with `--memory-cache 512MiB`, from `tests/integration/test_client_memory.py -rP`, on a shared
+and loaded 32-core machine. Ranges are over the runs made during development; 0a95955 has one run each.
+
+| Input | 0a95955 | Now |
+| --- | --- | --- |
+| 30 connections, each with a waiting `ROW.MGET` of 60 MiB | 2,083 MiB | 320 MiB |
+| 128 connections, each getting an uncached row of 16 MiB | 1,890 MiB, and connections closed | 616 to 711 MiB, all served |
+| Transactions with 48 conditions on uncached rows of 16 MiB | 1,388 MiB | 595 to 608 MiB |
+| A hostile mix of every command, on a follower | Ends with `bad_alloc` at the test's cap | 678 to 801 MiB |
+| The same on a primary | Ends at the cap | 696 to 844 MiB |
+
+## The design
+
+One `MemoryAccount` is divided into a pool per reader thread and a queue that all threads share.
+
+**Avoiding deadlock.** RESP does not announce the size of a request, and a read does not know the size of its reply. So
+reservations grow, and requests that each hold a part could wait for each other.
+
+| Option | Verdict |
+| --- | --- |
+| Reserve the worst case at the start | A 200 KiB request would reserve over 64 MiB, so two would run at a time. Not built. |
+| Refuse whatever does not fit | Simple, but 128 reads of 16 MiB should be served, and a transaction of a million rows needs more than the smallest limit. Not built. |
+| One request at a time may exceed the limit | Chosen. That request can always finish, and the excess is bounded by one request. |
+
+Three details turned out to matter, all found on paper:
+
+- The right to exceed the limit belongs to a request, not to a connection, or a pipeline of large writes would keep it
+  for ever. It does pass on within a transaction and within one large input buffer, whose memory is released only
+  after later requests have run.
+- Waiters are ordered by the arrival of their request, not of their reservation. Otherwise a read that has its page
+  and needs memory for its reply would queue behind all that have nothing yet. A fetch also reserves twice its pages,
+  first for the response and then for the reply, so a get normally waits once.
+- The pages of a write's conditions cannot wait in the same queue as the write, which may be the one that exceeds the
+  limit. They have their own.
+
+**Small requests** take memory from their thread's pool, with an uncontended atomic addition. A reservation may take
+1/64 of what is free, so the smallest are refused last. A fixed allowance per connection would be a stronger guarantee,
+but 32 KiB for each of 65,536 connections is 2 GiB.
+
+Up to one receive call of input and 256 KiB of one reply are counted after they exist, because the thread's own buffers
+hold them first and normally nothing remains. At first these went only to the pool. That would have closed deep pipelines
+at 3/8 of the limit, so they now overflow into the queue.
+
+**Conditions.** A validation stops at 16 MiB of missing pages. From 1 MiB of pinned pages, conditions that hold are
+remembered and their pages released. A remembered result must not survive a write to its row:
+
+- Comparing with the overlay fails, since a checkpoint may have absorbed the write between two rounds.
+- A fixed table of versions by hash would invalidate a large transaction for ever under other clients' writes.
+- Chosen: the sequencer counts commits for exactly the remembered rows.
+
+A `ROW.DEL` of a million keys copied the table name for each, up to 255 MiB. Further rows of a command now omit it.
+
+**A closed connection.** TCP does not tell a close from a shutdown until the node sends something, and it has nothing to
+send before the reply. Keepalive probes are acknowledged for a minute, and urgent data would confuse proxies. So the end
+of the input shortens `WAIT` to its default of 1 s, and a half-closed client still gets every reply.
+
+`EPOLLRDHUP` alone was a wrong guess. The hostile test left four connections waiting: the client's FIN was queued behind
+requests that the node had stopped receiving. A session whose read has waited for a second now keeps receiving.
+
+A `WAIT` above one hour counts as one hour. An error would have broken programs that pass a huge value for "no limit".
+
+## What remains
+
+- Holders that stall delay other clients' *large* requests by 5 s each, and one that transfers 1 MiB every 5 s delays
+  them until their timeout. That needs shares by tenant; `MemoryQueue::Rank` is where they go.
+- The bound of resident memory is tested, not proven. The account does not see the gaps that a coalesced GET reads
+  between pages, TLS buffers, or memory that the allocator retains. `IMPORT.COMMIT` is reserved by an estimate of eight
+  times its size, and corrected after it is decoded.
