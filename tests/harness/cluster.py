@@ -100,11 +100,12 @@ class Cluster:
         self._resources.callback(proxy.close)
         return proxy
 
-    def start_store(self, latency_profile: str = "none") -> Store:
+    def start_store(self, latency_profile: str = "none", total_bandwidth: str = "") -> Store:
         if self._store_kind == "minio":
             self._store = self.own_process(MinioStore(self.store_port, self.directory))
         else:
-            self._store = self.own_process(PageStore(self.binary, self.store_port, self.directory, latency_profile))
+            store = PageStore(self.binary, self.store_port, self.directory, latency_profile, total_bandwidth)
+            self._store = self.own_process(store)
         self._store.wait_until_serving()
         return self._store
 

@@ -73,8 +73,9 @@ class Store(Process):
 
 
 class PageStore(Store):
-    def __init__(self, binary: Path, port: int, directory: Path, latency_profile: str) -> None:
+    def __init__(self, binary: Path, port: int, directory: Path, latency_profile: str, total_bandwidth: str) -> None:
         options = ["--listen", format_address(port), "--data-dir", directory / "store"]
+        options += ["--total-bandwidth", total_bandwidth] if total_bandwidth else []
         arguments = [binary, "page-store", *options, "--latency-profile", latency_profile]
         super().__init__(port, arguments, directory / "page-store.log", {})
 

@@ -103,6 +103,8 @@ void add_page_store_command(CLI::App& app, int& exit_code) {
       ->type_name("DIR")
       ->required();
   add_latency_options(command, *arguments);
+  add_size_option(command, "--total-bandwidth", options.total_bytes_per_second,
+                  "Bytes per second of all connections, in both directions together; 0 is unlimited");
   command.add_option("--threads", options.thread_count, "Network threads")
       ->check(CLI::Range(1, 256))
       ->capture_default_str();

@@ -77,11 +77,16 @@ class OperationRunner {
       result = make_s3_error(400, "IncompleteBody", body.error().message);
     } else {
       state_.bytes_received += size;
+      co_await wait_for_link(size);
       start_time_ = std::max(get_current_time(), start_time_ + profile_.get_transfer_time(size));
       result = co_await state_.write_pool->run_job([&] { return stage_object(*body); });
     }
     state_.buffered_bytes -= size;
     co_return result;
+  }
+
+  Task<> wait_for_link(uint64_t size) {
+    return state_.link.transfer_bytes(size, state_.options.total_bytes_per_second);
   }
 
   S3Result<void> stage_object(const std::string& body) {
@@ -215,6 +220,7 @@ class OperationRunner {
       range_.length /= 2;
     }
     state_.bytes_sent += response.body.size() + range_.length;
+    co_await wait_for_link(response.body.size());
     co_await connection_.start_response(std::move(response), content_length_);
     co_await send_range(/*corrupts_body=*/fault && !is_truncated);
     if (is_truncated && fault->hangs) co_await wait_for_release(*fault, kNoDeadline);
@@ -227,6 +233,7 @@ class OperationRunner {
       const uint64_t length = std::min(range_.length - sent_size, kChunkSize);
       const bool corrupts_chunk = corrupts_body && sent_size == 0;
       sent_size += length;
+      co_await wait_for_link(length);
       co_await sleep_unless_past(first_byte_time_ + profile_.get_transfer_time(sent_size));
       if (!corrupts_chunk && is_byte_resident(file_->get(), offset + length - 1)) {
         co_await connection_.send_file(file_->get(), offset, length);

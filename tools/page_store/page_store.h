@@ -24,6 +24,7 @@ struct PageStoreOptions {
   bool allow_anonymous = false;
   size_t thread_count = 4;
   size_t max_object_size = 512 * kMiB;
+  size_t total_bytes_per_second = 0;  // Of all connections in both directions; 0 is unlimited.
 };
 
 // An S3-compatible object store on a local directory, with injected latency and faults. It serves until destroyed.

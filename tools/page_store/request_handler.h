@@ -10,6 +10,7 @@
 #include "tools/page_store/fault_injector.h"
 #include "tools/page_store/object_directory.h"
 #include "tools/page_store/page_store.h"
+#include "tools/page_store/shared_link.h"
 
 namespace fstore {
 
@@ -18,6 +19,7 @@ struct PageStoreState {
   PageStoreOptions options;
   std::unique_ptr<ObjectDirectory> directory;
   FaultInjector faults;
+  SharedLink link;
   std::optional<BlockingPool> read_pool;
   std::optional<BlockingPool> write_pool;
 

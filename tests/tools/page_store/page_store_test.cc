@@ -1,5 +1,6 @@
 #include <algorithm>
 #include <fstream>
+#include <thread>
 
 #include "runtime/http/message.h"
 #include "support/page_store_fixture.h"
@@ -80,6 +81,22 @@ TEST_F(PageStoreTest, LimitsBandwidthInBothDirections) {
   ASSERT_TRUE(get_object("key"));
   EXPECT_GE(put_time - start_time, 100ms);
   EXPECT_GE(BootClock::now() - put_time, 100ms);
+}
+
+TEST_F(PageStoreTest, ConnectionsShareTheTotalBandwidth) {
+  server_options_.total_bytes_per_second = 10'000'000;
+  restart_server();
+  const std::string body(500'000, 'x');
+  ASSERT_THAT(send_request("PUT /b/key", body), StartsWith("HTTP/1.1 200"));
+  const TimePoint start_time = BootClock::now();
+  {
+    std::vector<std::jthread> clients;
+    for (int index = 0; index < 3; ++index) {
+      clients.emplace_back([&] { EXPECT_TRUE(send_request("GET /b/key").ends_with(body)); });
+      clients.emplace_back([&] { EXPECT_THAT(send_request("PUT /b/other", body), StartsWith("HTTP/1.1 200")); });
+    }
+  }
+  EXPECT_GE(BootClock::now() - start_time, 300ms);
 }
 
 TEST_F(PageStoreTest, KeysAreNotFilePaths) {
