@@ -64,11 +64,13 @@ def measure_workload(
     """Runs the workload after its warm-up, and prints the metrics of the first follower."""
     options, server = cluster.options, cluster.followers[0]
     cpu_seconds: dict[int, Counter[str]] = {}
+    checkpoint_seconds: dict[int, float] = {}
     last_second = options.duration_s - 1
 
     def sample_cpu_time(second: int) -> None:
         if second in (0, last_second):
             cpu_seconds[second] = server.get_cpu_seconds()
+            checkpoint_seconds[second] = cluster.primary.get_cpu_seconds()["checkpoint"]
         handle_second(second)
 
     times = ["--duration", f"{options.duration_s}s", "--warmup", f"{options.warmup_s}s"]
@@ -85,6 +87,7 @@ def measure_workload(
         store_requests_per_s=round(follower["store_requests_total"] / seconds),
         primary_puts_per_s=round(primary["store_puts_total"] / seconds),
         primary_requests_per_s=round(primary["store_requests_total"] / seconds),
+        primary_checkpoint_cores=round((checkpoint_seconds[last_second] - checkpoint_seconds[0]) / last_second, 3),
         adoptions=follower["adoptions_total"],
         write_amplification=primary["store_bytes_written_total"] / log_bytes if log_bytes else None,
         read_amplification=follower["store_bytes_read_total"] / log_bytes if log_bytes else None,
@@ -227,6 +230,12 @@ def run_overload_scenario(cluster: Cluster) -> None:
         measure_workload(cluster, f"{request_rate}-requests-per-s", [*arguments, "--schema-change-rate", 0])
 
 
+def run_traffic_scenario(cluster: Cluster) -> None:
+    """Reads of cold rows would dominate the store traffic, so this run has few reads."""
+    start_with_dataset(cluster)
+    measure_workload(cluster, "writes", ["--read-rate", 10])
+
+
 def run_hit_rate_scenario(cluster: Cluster) -> None:
     options = cluster.options
     cluster.load_dataset()
@@ -259,6 +268,7 @@ SCENARIOS = {
     "large": (run_large_scenario, 32768, 1024, 7168),
     "miss": (run_miss_scenario, 4096, 256, 0),
     "overload": (run_overload_scenario, 3072, 128, 0),
+    "traffic": (run_traffic_scenario, 4096, 512, 512),
     "hit-rate": (run_hit_rate_scenario, 2048, 1024, 0),
     "load": (run_load_scenario, 4096, 512, 1024),
 }
@@ -276,6 +286,7 @@ def main() -> None:
     parser.add_argument("--generator-cpus", type=int, nargs="+", default=[], help="one for each generator thread")
     parser.add_argument("--output-directory", type=Path, default=Path("build/cold-cache"))
     parser.add_argument("--base-port", type=int, default=7400)
+    parser.add_argument("--value-format", choices=["random", "json"], default="random")
     parser.add_argument("--followers", type=int, default=1)
     parser.add_argument("--read-rate", type=int, default=40000, help="per follower")
     parser.add_argument("--duration-s", type=int, default=40, help="of each phase")

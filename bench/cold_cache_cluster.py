@@ -97,7 +97,7 @@ class Cluster:
 
     def load_dataset(self) -> None:
         """Imports the rows without store latency and without followers, unless an earlier run left them."""
-        marker = self._store_directory / f"loaded-{self.options.data_mib}MiB"
+        marker = self._store_directory / f"loaded-{self.options.data_mib}MiB-{self.options.value_format}"
         if marker.exists():
             return
         self.start_store_and_primary("none")
@@ -180,7 +180,8 @@ class Cluster:
         return report
 
     def _get_dataset_arguments(self) -> list[str]:
-        return ["--store", f"http://{self.store.address}/fstore", "--data-size", f"{self.options.data_mib}MiB"]
+        content = ["--data-size", f"{self.options.data_mib}MiB", "--value-format", self.options.value_format]
+        return ["--store", f"http://{self.store.address}/fstore", *content]
 
     def _start_node(self, name: str, port_offset: int, arguments: list[object]) -> Server:
         common = ["--store", f"http://{self.store_address}/fstore", "--threads", THREAD_COUNT]
