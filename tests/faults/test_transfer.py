@@ -158,7 +158,7 @@ def test_a_commit_without_a_reply_is_applied_once(cluster, tmp_path, has_lease_e
     """The importer dies while its commit is in flight, and the rerun must not replace the later write."""
     primary = cluster.start_primary()
     client = primary.connect()
-    path = write_shuffled_file(tmp_path / "input.jsonl", {b"t": {b"key": b"imported"}})
+    path = write_shuffled_file(tmp_path / "input.jsonl", {b"t": {b"key": b"imported" * 100}})  # Its page compresses.
     options = {"replace": True, "resume_dir": tmp_path / "state", "lease": "5s" if has_lease_ended else "1h"}
     stall_upload(cluster, 0)
     importer = start_command(cluster, "import", path, **options)

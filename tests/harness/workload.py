@@ -32,9 +32,11 @@ class Workload:
     """`fstore bench`, which checks every answer against a model of the database, running until it is stopped."""
 
     def __init__(self, cluster: Cluster, nodes: Sequence[Node], is_long: bool, **options: object) -> None:
+        """The option `binary` replaces that of the cluster; the others go to `fstore bench`."""
+        binary = options.pop("binary", cluster.binary)
         addresses = {"primary": nodes[0].address, "followers": ",".join(node.address for node in nodes[1:])}
         options = COMMON_OPTIONS | (LONG_OPTIONS if is_long else SHORT_OPTIONS) | addresses | options
-        arguments = [cluster.binary, "bench", *format_options(options)]
+        arguments = [binary, "bench", *format_options(options)]
         self._process = cluster.own_process(Process(arguments, cluster.directory / "bench.log"))
 
     def _read_progress(self) -> list[tuple[int, ...]]:

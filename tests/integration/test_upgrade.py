@@ -68,7 +68,8 @@ def assert_stops_at_newer_format(process):
 def test_released_cluster_is_upgraded_node_by_node_under_load(cluster, binary, released_binary):
     cluster.binary = released_binary
     scenario = Scenario(cluster, is_long=False)
-    for first in scenario.run_rounds(promotable_count=2):
+    # These rows compress, so the release would fail on a page that is written in format 2 too early.
+    for first in scenario.run_rounds(promotable_count=2, workload_options={"binary": binary, "value_format": "json"}):
         second, third = scenario.get_other_nodes(first)
         cluster.binary = binary
         for node in [third, second]:
@@ -138,7 +139,7 @@ def test_running_programs_of_the_release_stop_when_the_format_is_raised(cluster,
         run_successfully(cluster, "upgrade", timeout="2s")
         cluster.page_store.set_faults()
         assert_stops_at_newer_format(importer)
-        new_tables = generate_tables("new", [100])
+        new_tables = {b"new0": {b"key%d" % index: b"compressible " * 20 for index in range(100)}}
         run_successfully(cluster, "import", write_shuffled_file(tmp_path / "input", new_tables))
         primary.wait_for_checkpoint(client.write("ROW.PUT", "t1", "key0", "new value"))
         exported_text += pipe.read()

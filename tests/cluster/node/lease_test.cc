@@ -170,6 +170,7 @@ TEST_F(LeaseTest, InconsistentContentsAreRefused) {
       [](ImportContents& contents) { contents.tables[0].base.root.page.pack = make_pack_id(1, 0); },
       [](ImportContents& contents) { contents.packs[0].pack = make_pack_id(1, 0); },
       [](ImportContents& contents) { --contents.packs[0].live_bytes; },
+      [](ImportContents& contents) { ++contents.saved_bytes; },
       [](ImportContents& contents) { contents.packs.pop_back(); }};
   for (const auto add_defect : defects) {
     import.get_contents() = valid;
