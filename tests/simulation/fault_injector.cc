@@ -25,7 +25,8 @@ FaultInjector::FaultInjector(Cluster& cluster, Workload& workload, const Cluster
       store_faults_(cluster.get_executor(), random_.draw_seed()),
       preemption_probability_(random_.draw_value({0.0, 0.001, 0.02})),
       takeover_fault_probability_(random_.draw_value({0.0, 0.2, 0.6})),
-      requests_until_interruption_(options.roles.size()) {
+      requests_until_interruption_(options.roles.size()),
+      page_request_counts_(options.roles.size()) {
   // Omitting kinds lets each run go deeper into the others.
   for (const Fault fault : {&FaultInjector::crash_node,
                             &FaultInjector::crash_node,
@@ -43,6 +44,10 @@ FaultInjector::FaultInjector(Cluster& cluster, Workload& workload, const Cluster
                             &FaultInjector::refuse_checkpoint_uploads,
                             &FaultInjector::corrupt_pack_reads,
                             &FaultInjector::limit_store_capacity,
+                            &FaultInjector::degrade_disk,
+                            &FaultInjector::hang_disk,
+                            &FaultInjector::corrupt_disk,
+                            &FaultInjector::restore_old_disk,
                             &FaultInjector::depose_silently,
                             &FaultInjector::delay_seal_past_collection,
                             &FaultInjector::restart_during_commit,
@@ -53,9 +58,19 @@ FaultInjector::FaultInjector(Cluster& cluster, Workload& workload, const Cluster
   for (size_t count = random_.draw_integer(1, kStoreFaultKindCount); count > 0; --count) {
     store_fault_kinds_.push_back(static_cast<StoreFaultKind>(random_.draw_integer(0, kStoreFaultKindCount - 1)));
   }
+  healthy_disk_behavior_ = {.read_latency = random_.draw_duration(50us, 2ms),
+                            .write_latency = random_.draw_duration(50us, 2ms),
+                            .queue_depth = random_.draw_scaled(1, 64),
+                            .read_alignment = random_.draw_value<size_t>({512, 4096})};
+  const double disk_probability = random_.draw_value({0.0, 0.7, 0.7, 1.0});
   for (size_t index = 0; index < options.roles.size(); ++index) {
+    if (random_.draw_chance(disk_probability)) {
+      cluster.get_node(index).attach_disk(draw_disk_capacity());
+      cluster.get_node(index).get_disk()->get_behavior() = healthy_disk_behavior_;
+    }
     cluster.get_node(index).get_store().set_request_hook(
         [this, index](const StoreRequest& request, RequestBehavior& behavior) {
+          if (request.priority == Priority::kRead) ++page_request_counts_[index];
           store_faults_.choose_behavior(index, request, behavior);
           if (is_active_) intercept_request(index, request, behavior);
         });
@@ -81,6 +96,10 @@ void FaultInjector::stop_faults() {
   const size_t lost_index = can_lose_node && random_.draw_chance(0.3) ? draw_node() : SIZE_MAX;
   for (size_t index = 0; index < cluster_.get_nodes().size(); ++index) {
     cluster_.get_node(index).resume();
+    if (MemoryDisk* disk = cluster_.get_node(index).get_disk()) {
+      disk->get_behavior() = healthy_disk_behavior_;
+      disk->resume();
+    }
     if (index != lost_index) start_node(index);
   }
 }
@@ -122,6 +141,7 @@ Task<> FaultInjector::crash_node(size_t index) {
   spdlog::info("fault: node{} {}", index, is_power_loss ? "loses power" : "crashes");
   if (is_power_loss) cluster_.get_network().silence_connections(node.get_address());
   node.crash();
+  if (is_power_loss && node.get_disk() != nullptr) node.get_disk()->lose_power();
   co_await sleep_for(random_.draw_chance(0.5) ? 1ms : draw_fault_duration());
   start_node(index);
 }
@@ -246,6 +266,67 @@ Task<> FaultInjector::limit_store_capacity(size_t index) {
   if (random_.draw_chance(0.3)) promote_other_node(index);
   co_await sleep_for(duration);
   bucket.set_capacity(SIZE_MAX);
+}
+
+Task<> FaultInjector::degrade_disk(size_t index) {
+  MemoryDisk* disk = cluster_.get_node(index).get_disk();
+  if (disk == nullptr) co_return;
+  const Duration duration = draw_fault_duration();
+  spdlog::info("fault: the disk of node{} is slow, failing or full for {} ms", index, to_milliseconds(duration));
+  DiskBehavior& behavior = disk->get_behavior();
+  if (random_.draw_chance(0.4)) behavior.read_latency = random_.draw_duration(5ms, 1s);
+  if (random_.draw_chance(0.4)) behavior.write_latency = random_.draw_duration(5ms, 1s);
+  behavior.read_error_probability = random_.draw_value({0.0, 0.0, 0.1, 1.0});
+  behavior.write_error_probability = random_.draw_value({0.0, 0.0, 0.1, 1.0});
+  behavior.fails_to_open = random_.draw_chance(0.3);
+  if (random_.draw_chance(0.4)) behavior.max_data_bytes = random_.draw_scaled(1, kMiB);
+  // Opening and extending the files are rare otherwise.
+  TaskGroup restart;
+  if (random_.draw_chance(0.3)) restart.spawn(crash_node(index));
+  co_await sleep_for(duration);
+  behavior = healthy_disk_behavior_;
+  co_await restart.join();
+}
+
+Task<> FaultInjector::hang_disk(size_t index) {
+  MemoryDisk* disk = cluster_.get_node(index).get_disk();
+  if (disk == nullptr) co_return;
+  const Duration duration = draw_fault_duration();
+  spdlog::info("fault: the disk of node{} hangs for {} ms", index, to_milliseconds(duration));
+  disk->hang();
+  co_await sleep_for(duration);
+  disk->resume();
+}
+
+Task<> FaultInjector::corrupt_disk(size_t index) {
+  MemoryDisk* disk = cluster_.get_node(index).get_disk();
+  if (disk == nullptr) co_return;
+  spdlog::info("fault: bits flip on the disk of node{}", index);
+  disk->flip_random_bits(random_.draw_scaled(1, 200), random_.draw_integer(0, 8));
+}
+
+// The node comes back with earlier files, possibly another node's or mixed with the current ones, or another capacity.
+Task<> FaultInjector::restore_old_disk(size_t index) {
+  SimulatedNode& node = cluster_.get_node(index);
+  const MemoryDisk* source = cluster_.get_node(random_.draw_chance(0.7) ? index : draw_node()).get_disk();
+  if (node.get_disk() == nullptr) co_return;
+  DiskFiles files = source != nullptr ? source->get_files() : DiskFiles();
+  co_await sleep_for(draw_fault_duration());
+  spdlog::info("fault: node{} restarts with an old disk", index);
+  node.crash();
+  const DiskFiles& current = node.get_disk()->get_files();
+  if (random_.draw_chance(0.5)) files.data = current.data;
+  constexpr size_t kRecordBytes = 64;
+  const double probability = random_.draw_value({0.0, 0.5, 1.0});
+  const size_t shift_bytes = random_.draw_chance(0.2) ? kRecordBytes : 0;  // Misdirected writes.
+  for (uint64_t offset = 0; offset < current.index.get_size(); offset += kRecordBytes) {
+    if (random_.draw_chance(probability)) {
+      files.index.write_bytes(offset + shift_bytes, current.index.read_bytes(offset, kRecordBytes));
+    }
+  }
+  node.get_disk()->replace_files(std::move(files));
+  if (random_.draw_chance(0.3)) node.attach_disk(draw_disk_capacity());
+  start_node(index);
 }
 
 // The root of the copy names this cluster's primary.
@@ -393,6 +474,11 @@ size_t FaultInjector::draw_node() {
     if (cluster_.get_node(index).is_primary() && random_.draw_chance(0.3)) return index;
   }
   return random_.draw_integer(0, cluster_.get_nodes().size() - 1);
+}
+
+// The index file takes 64 KiB of it, and each pack at least 16 KiB.
+size_t FaultInjector::draw_disk_capacity() {
+  return random_.draw_chance(0.6) ? 4 * kGiB : 72 * kKiB + random_.draw_scaled(16 * kKiB, 2 * kMiB);
 }
 
 Duration FaultInjector::draw_fault_duration() {

@@ -8,7 +8,8 @@
 
 namespace fstore::simulation {
 
-// Starts the nodes and injects overlapping faults, of a random subset of the kinds, until it is stopped.
+// Gives most nodes a disk, starts the nodes, and injects overlapping faults, of a random subset of the kinds, until it
+// is stopped.
 class FaultInjector {
  public:
   FaultInjector(Cluster& cluster, Workload& workload, const ClusterOptions& options, uint64_t seed);
@@ -25,6 +26,8 @@ class FaultInjector {
   void start_node(size_t index);
   // If false, timers have fired on time.
   [[nodiscard]] bool has_stalled_executors() const { return has_paused_ || preemption_probability_ > 0; }
+  // The node's store requests for pages that clients waited for.
+  [[nodiscard]] uint64_t get_page_request_count(size_t index) const { return page_request_counts_[index]; }
 
  private:
   using Fault = Task<> (FaultInjector::*)(size_t node_index);
@@ -46,6 +49,10 @@ class FaultInjector {
   Task<> limit_store_capacity(size_t index);
   Task<> start_node_on_copy(size_t index);
   Task<> reuse_address(size_t index);
+  Task<> degrade_disk(size_t index);
+  Task<> hang_disk(size_t index);
+  Task<> corrupt_disk(size_t index);
+  Task<> restore_old_disk(size_t index);
   // These three combine faults that rarely coincide by chance.
   Task<> depose_silently(size_t index);
   Task<> delay_seal_past_collection(size_t index);
@@ -58,6 +65,7 @@ class FaultInjector {
   void promote_other_node(size_t excluded_index);
 
   size_t draw_node();
+  size_t draw_disk_capacity();
   Duration draw_fault_duration();
   // Long enough for a takeover, a checkpoint and the deletion of what that releases.
   Duration draw_collection_duration();
@@ -72,6 +80,8 @@ class FaultInjector {
   double preemption_probability_;
   double takeover_fault_probability_;
   std::vector<size_t> requests_until_interruption_;  // By node; 0 if none is planned.
+  std::vector<uint64_t> page_request_counts_;
+  DiskBehavior healthy_disk_behavior_;
   bool delays_next_seal_ = false;
   bool has_paused_ = false;
   bool is_active_ = false;

@@ -9,9 +9,10 @@ struct SimulatedNode::Process {
 
   Process(SimulatedNode& machine, Executors process_executors)
       : executors(process_executors),
-        node(machine.options_, {machine.store_, *machine.transport_, get_executor(ExecutorRole::kControl),
-                                get_executor(ExecutorRole::kFetch), get_executor(ExecutorRole::kAdoption),
-                                get_executor(ExecutorRole::kCheckpoint)}),
+        node(machine.options_,
+             {machine.store_, *machine.transport_, get_executor(ExecutorRole::kControl),
+              get_executor(ExecutorRole::kFetch), get_executor(ExecutorRole::kAdoption),
+              get_executor(ExecutorRole::kCheckpoint), get_executor(ExecutorRole::kCheckpoint), machine.disk_.get()}),
         context(node, machine.session_options_),
         worker(context, get_executor(ExecutorRole::kWorker)) {}
 
@@ -64,6 +65,12 @@ void SimulatedNode::crash() {
     if (const std::shared_ptr<ClientConnection> live = connection.lock()) live->close();
   }
   process_.reset();
+  if (disk_) disk_->close_files();
+}
+
+void SimulatedNode::attach_disk(size_t capacity_bytes) {
+  if (!disk_) disk_ = std::make_unique<MemoryDisk>(network_.get_executor(), random_());
+  options_.disk_cache.capacity_bytes = capacity_bytes;
 }
 
 void SimulatedNode::restart() {

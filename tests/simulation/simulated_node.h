@@ -5,6 +5,7 @@
 
 #include "cluster/node/node.h"
 #include "simulation/client_connection.h"
+#include "support/memory_disk.h"
 #include "support/memory_object_store.h"
 
 namespace fstore::simulation {
@@ -13,7 +14,7 @@ namespace fstore::simulation {
 enum class ExecutorRole : uint8_t { kControl, kFetch, kAdoption, kCheckpoint, kWorker };
 inline constexpr size_t kExecutorRoleCount = 5;
 
-// A machine that runs one production Node at a time. Only its view of the store survives a crash.
+// A machine that runs one production Node at a time. Only its disk and its view of the store survive a crash.
 class SimulatedNode {
  public:
   SimulatedNode(Scheduler& scheduler, Network& network, MemoryBucket& bucket, NodeOptions options,
@@ -52,6 +53,10 @@ class SimulatedNode {
 
   // For faults and latency between this node and the store.
   MemoryObjectStore& get_store() { return store_; }
+  // The node has a disk cache from its next start on.
+  void attach_disk(size_t capacity_bytes);
+  // Null unless one is attached.
+  MemoryDisk* get_disk() { return disk_.get(); }
   // Changes take effect at the next start.
   NodeOptions& get_options() { return options_; }
   SessionOptions& get_session_options() { return session_options_; }
@@ -62,6 +67,7 @@ class SimulatedNode {
   Scheduler& scheduler_;
   Network& network_;
   MemoryObjectStore store_;
+  std::unique_ptr<MemoryDisk> disk_;
   std::unique_ptr<Transport> transport_;
   NodeOptions options_;
   SessionOptions session_options_;

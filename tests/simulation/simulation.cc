@@ -259,9 +259,30 @@ class Simulation final : private BranchObserver {
       co_return make_error(ErrorCode::kUnavailable, "not reclaimed: {}", *garbage);
     }
     for (size_t index = 0; index < options_.roles.size(); ++index) {
-      if (cluster_.get_node(index).is_running()) FSTORE_CO_RETURN_IF_ERROR(co_await read_database(index, deadline));
+      if (!cluster_.get_node(index).is_running()) continue;
+      const uint64_t request_count = faults_.get_page_request_count(index);
+      FSTORE_CO_RETURN_IF_ERROR(co_await read_database(index, deadline));
+      FSTORE_CO_RETURN_IF_ERROR(check_disk_coverage(index, faults_.get_page_request_count(index) - request_count));
     }
     co_return Status();
+  }
+
+  // Unless the node's disk is too small, it covers the database, and reading all of that took no store request.
+  Status check_disk_coverage(size_t index, uint64_t store_request_count) {
+    SimulatedNode& node = cluster_.get_node(index);
+    if (node.get_disk() == nullptr || !node.is_running()) return {};
+    uint64_t pack_bytes = 0;
+    for (const std::string& key : cluster_.get_bucket().get_keys("packs/")) {
+      pack_bytes += round_up(cluster_.get_bucket().get_object({key})->body->size(), kDiskBlockBytes);
+    }
+    const DiskCacheStatistics disk = node.get_node().get_status().disk;
+    if (disk.capacity_bytes != 0 && disk.capacity_bytes < pack_bytes) return {};
+    if (disk.get_coverage_percent() < 100 || store_request_count > 0) {
+      return make_error(ErrorCode::kUnavailable, "the disk of node{} covers {} of {} bytes; {} reads went to the store",
+                        index, disk.covered_bytes, disk.live_bytes, store_request_count);
+    }
+    record_rare_branch("disk covers the database");
+    return {};
   }
 
   Task<Status> commit_write(TimePoint deadline) {

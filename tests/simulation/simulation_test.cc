@@ -13,6 +13,7 @@ constexpr uint64_t kSeedCount = FSTORE_IS_SANITIZED ? 30 : 800;
 constexpr uint64_t kReplayedSeedCount = FSTORE_IS_SANITIZED ? 3 : 30;
 
 constexpr std::array kExpectedBranches = {
+    "adoption does not wait for the disk",
     "adoption from the full catalog",
     "adoption rebased outside the lock",
     "adoption rebased under the lock",
@@ -22,8 +23,12 @@ constexpr std::array kExpectedBranches = {
     "candidate superseded while sealing",
     "checkpoint waits for the log",
     "corrupt page",
+    "damaged pack on the disk",
     "deposed primary failed to publish a checkpoint",
     "deposed primary refused to certify freshness",
+    "disk covers the database",
+    "disk records overlap",
+    "disk suspended",
     "empty slot below the log floor",
     "gap in the replication stream",
     "import committed in a later term",
@@ -36,6 +41,7 @@ constexpr std::array kExpectedBranches = {
     "merge in several steps",
     "merge postponed because a page is unreadable",
     "object collected",
+    "pack displaced from the disk",
     "pack held for an export",
     "page compressed",
     "page relocated",
