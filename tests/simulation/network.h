@@ -9,7 +9,7 @@
 #include <set>
 #include <string>
 
-#include "cluster/replication/transport.h"
+#include "runtime/net/transport.h"
 #include "support/scheduler.h"
 
 namespace fstore::simulation {

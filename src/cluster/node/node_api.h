@@ -9,9 +9,9 @@
 #include "cache/fetch/page_fetcher.h"
 #include "cluster/primary/write.h"
 #include "cluster/replication/subscriber_info.h"
-#include "cluster/replication/transport.h"
 #include "engine/core/engine.h"
 #include "runtime/base/future.h"
+#include "runtime/net/transport.h"
 #include "storage/object_store/object_store.h"
 
 namespace fstore {

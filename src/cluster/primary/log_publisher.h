@@ -6,8 +6,8 @@
 
 #include "cluster/primary/term_verifier.h"
 #include "cluster/replication/subscriber_info.h"
-#include "cluster/replication/transport.h"
 #include "runtime/base/task_group.h"
+#include "runtime/net/transport.h"
 
 namespace fstore {
 

@@ -4,7 +4,7 @@
 
 #include "cluster/replication/primary_verifier.h"
 #include "cluster/replication/subscriber_info.h"
-#include "cluster/replication/transport.h"
+#include "runtime/net/transport.h"
 
 namespace fstore {
 

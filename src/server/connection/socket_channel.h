@@ -5,11 +5,11 @@
 #include <optional>
 #include <string>
 
-#include "cluster/replication/transport.h"
 #include "runtime/base/event_loop.h"
 #include "runtime/base/signal.h"
 #include "runtime/client/connector.h"
 #include "runtime/net/socket.h"
+#include "runtime/net/transport.h"
 #include "server/auth/login.h"
 
 namespace fstore {

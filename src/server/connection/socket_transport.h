@@ -1,7 +1,7 @@
 #pragma once
 
-#include "cluster/replication/transport.h"
 #include "runtime/base/event_loop.h"
+#include "runtime/net/transport.h"
 #include "server/auth/node_security.h"
 
 namespace fstore {
