@@ -40,13 +40,6 @@ class PageFetcher {
   [[nodiscard]] bool is_congested() const { return store_source_.is_congested(); }
   void limit_read_requests(const StoreSource::RequestLimit& limit) { store_source_.limit_read_requests(limit); }
 
-  // The sessions that hold prefetched pages have equal shares of an eighth of the memory cache.
-  void join_prefetch_budget() { ++prefetching_session_count_; }
-  void leave_prefetch_budget() { --prefetching_session_count_; }
-  [[nodiscard]] size_t get_prefetch_share_bytes() const {
-    return cache_.get_capacity_bytes() / 8 / std::max<size_t>(prefetching_session_count_, 1);
-  }
-
   [[nodiscard]] PageCache& get_cache() const { return cache_; }
 
  private:
@@ -57,7 +50,6 @@ class PageFetcher {
   Executor& background_executor_;
   PageCache& cache_;
   const std::vector<PageSource*> cache_sources_;
-  std::atomic<size_t> prefetching_session_count_ = 0;
   PageInserter inserter_;
   StoreSource store_source_;
   TaskGroup background_tasks_;

@@ -8,10 +8,6 @@ namespace fstore {
 
 PageView PageLoader::peek_page_slowly(const PageReference& reference) {
   if (const auto entry = pinned_.find(reference.key); entry != pinned_.end()) return entry->second->get_view();
-  if (prefetched_ != nullptr) {
-    if (const auto entry = prefetched_->find(reference.key); entry != prefetched_->end())
-      return entry->second->get_view();
-  }
   if (mode_ == Mode::kReader) return cache_.find_page(reference.key);
   const PagePointer page = cache_.pin_page(reference.key);
   if (!page) return {};
@@ -41,17 +37,9 @@ Task<Status> PageLoader::fetch_missing_pages(RequestContext request, TimePoint s
   co_return Status();
 }
 
-void PageLoader::request_missing_pages() {
-  if (has_missing_pages()) fetcher_.fetch_pages(take_missing_pages(), get_priority());
-}
-
 void PageLoader::pin_page(PagePointer page) {
   const PageKey key = page->get_key();
   pinned_.try_emplace(key, std::move(page));
-}
-
-void PageLoader::move_pinned_pages(PinnedPages& output) {
-  output.empty() ? output.swap(pinned_) : output.merge(pinned_);
 }
 
 void PageLoader::release_pages() { pinned_.clear(); }

@@ -8,8 +8,6 @@
 
 namespace fstore {
 
-using PinnedPages = boost::unordered_flat_map<PageKey, PagePointer>;
-
 // The pages of one operation. Tree algorithms are synchronous: they run against whatever is in memory and note what is
 // missing. The caller then awaits fetch_missing_pages() and runs them again. Fetched pages stay pinned, so every
 // round makes progress however small the cache is. Construction allocates nothing.
@@ -21,13 +19,10 @@ class PageLoader {
   };
 
   PageLoader(PageFetcher& fetcher, Mode mode) : fetcher_(fetcher), cache_(fetcher.get_cache()), mode_(mode) {}
-  // For Mode::kReader. `prefetched_pages` may be null, and is used without counting hits. It outlives the loader.
-  PageLoader(PageFetcher& fetcher, const PinnedPages* prefetched_pages)
-      : fetcher_(fetcher), cache_(fetcher.get_cache()), mode_(Mode::kReader), prefetched_(prefetched_pages) {}
 
   // Returns an empty view if the page is not in memory.
   PageView peek_page(const PageReference& reference) {
-    const bool uses_only_cache = mode_ == Mode::kReader && pinned_.empty() && prefetched_ == nullptr;
+    const bool uses_only_cache = mode_ == Mode::kReader && pinned_.empty();
     return uses_only_cache ? cache_.find_page(reference.key) : peek_page_slowly(reference);
   }
   // The same, but it notes the page as missing.
@@ -57,11 +52,8 @@ class PageLoader {
   Task<Status> fetch_missing_pages(TimePoint deadline = kNoDeadline, TimePoint shedding_time = kNoDeadline) {
     return fetch_missing_pages({get_priority(), deadline}, shedding_time);
   }
-  // Starts fetching the missing pages into the cache, and forgets them.
-  void request_missing_pages();
 
   void pin_page(PagePointer page);
-  void move_pinned_pages(PinnedPages& output);
   void release_pages();
 
  private:
@@ -73,8 +65,7 @@ class PageLoader {
   PageFetcher& fetcher_;
   const PageCache& cache_;
   Mode mode_;
-  const PinnedPages* prefetched_ = nullptr;
-  PinnedPages pinned_;
+  boost::unordered_flat_map<PageKey, PagePointer> pinned_;
   std::vector<PageReference> missing_;
 };
 

@@ -52,7 +52,9 @@ void ConnectionGroup::relieve_memory_pressure() {
   std::vector<MemoryHolder> holders;
   for (const auto& [key, connection] : connections_) {
     const MemoryUsage usage = connection->is_closed() ? MemoryUsage() : connection->get_session().get_memory_usage();
-    if (!(is_queue_exceeded && usage.queue_bytes > 0) && !(pool.is_under_pressure() && usage.pool_bytes > 0)) continue;
+    const bool holds_scarce_memory =
+        (is_queue_exceeded && usage.queue_bytes > 0) || (pool.is_under_pressure() && usage.pool_bytes > 0);
+    if (!holds_scarce_memory) continue;
     connection->get_session().shorten_wait();
     holders.push_back({connection.get(), usage, connection->measure_stall(now) >= kStallTimeout});
   }

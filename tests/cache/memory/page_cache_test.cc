@@ -55,8 +55,8 @@ TEST(PageCacheTest, PrefetchedPageIsReadWithoutAHitAndAfterItsEviction) {
   const ReadSection section(pages.reader);
   const PagePointer page = make_page(0);
   pages.cache.insert_page(page, kProbation);
-  const PinnedPages prefetched_pages{{page->get_key(), page}};
-  PageLoader loader(pages.fetcher, &prefetched_pages);
+  PageLoader loader(pages.fetcher, PageLoader::Mode::kReader);
+  loader.pin_page(page);
   for (uint64_t id = 1; id < 1000; ++id) {
     ASSERT_TRUE(loader.find_page(make_reference(*page)));
     pages.cache.insert_page(make_page(id), kProbation);
