@@ -1,5 +1,7 @@
 #include "simulation/request_generator.h"
 
+#include "storage/format/page.h"
+
 namespace fstore::simulation {
 namespace {
 
@@ -14,7 +16,7 @@ RequestGenerator::RequestGenerator(const DatabaseModel& model, uint64_t seed)
       random_(seed),
       table_count_(random_.draw_scaled(2, random_.draw_chance(0.05) ? 150 : 12)),
       key_count_(random_.draw_scaled(4, 120)),
-      max_value_bytes_(random_.draw_chance(0.02) ? 30 * kKiB : random_.draw_scaled(8, 300)),
+      max_value_bytes_(random_.draw_chance(0.02) ? 2 * kMaxSharedLeafBytes : random_.draw_scaled(8, 300)),
       max_batch_row_count_(random_.draw_scaled(2, 24)),
       schema_change_probability_(random_.draw_value({0.01, 0.05, 0.15, 0.4})),
       option_probability_(random_.draw_value({0.1, 0.3})) {}

@@ -59,7 +59,8 @@ Task<> Checkpointer::run() {
 
 Task<> Checkpointer::load_catalog() {
   backlog_.clear_tables();
-  std::set<TableId> overdue_tables;  // In any of the manifests.
+  options_.layout.format = context_.roots.get_newest_root()->stored_format;  // It decides which merges are overdue.
+  std::set<TableId> overdue_tables;                                          // In any of the manifests.
   for (Backoff backoff;; co_await backoff.sleep()) {
     catalog_ = {};
     tables_ = {};

@@ -36,13 +36,4 @@ MergeInputs load_merge_inputs(const Tree& base, std::span<const Row> rows, size_
 Tree merge_into_base(const Tree& base, std::span<const Row> rows, const TableLayout& layout, PageLoader& loader,
                      PageSink& sink);
 
-// The same, in stored format 1.
-inline Tree write_run(std::span<const Row> rows, size_t page_bytes, PageSink& sink) {
-  return write_run(rows, TableLayout{.page_bytes = static_cast<uint32_t>(page_bytes)}, sink);
-}
-inline Tree merge_into_base(const Tree& base, std::span<const Row> rows, size_t page_bytes, PageLoader& loader,
-                            PageSink& sink) {
-  return merge_into_base(base, rows, TableLayout{.page_bytes = static_cast<uint32_t>(page_bytes)}, loader, sink);
-}
-
 }  // namespace fstore

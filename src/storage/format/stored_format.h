@@ -8,7 +8,7 @@ namespace fstore {
 // consult it: each object and page has its own version, and a database holds those of earlier formats indefinitely.
 enum class StoredFormat : uint8_t {
   k1 = 1,
-  k2 = 2,  // Adds compressed pages, and large values outside leaves.
+  k2 = 2,  // Adds compressed pages, and a merge policy for large rows and deletions.
 };
 
 inline constexpr StoredFormat kNewestStoredFormat = StoredFormat::k2;

@@ -182,6 +182,47 @@ TEST_F(CheckpointerTest, RestartedPrimaryFinishesMergeWithoutFurtherWrites) {
   expect_no_packs_after_drop();
 }
 
+TEST_F(CheckpointerTest, RestartedPrimaryMergesDeletionsOfIdleTableByTheBytesThatTheyHide) {
+  options_.node.primary.checkpoint.layout = {.page_bytes = 2 * kKiB, .merge_threshold_bytes = 32 * kKiB};
+  start_cluster();
+  fill_table("t", 4000, 'a');
+  wait_for_checkpoint();
+  const auto get_run_count = [&] {
+    const std::shared_ptr<const Snapshot> snapshot = get_snapshot(1);
+    return snapshot->handles.find(*snapshot->names.find_table("t"))->descriptor.runs.size();
+  };
+  hold_reads_of_current_packs(0);
+  restart_node(0);
+  wait_for_takeover(0);
+  CommandLine command{"ROW.DEL", "t"};  // 8 KB that hide 100 KB.
+  for (size_t index = 0; index < 500; ++index) command.push_back(make_key(index));
+  commit_write(command);
+  wait_for_checkpoint();
+  ASSERT_EQ(get_run_count(), 1);
+
+  restart_node(0);
+  remove_faults(0);
+  wait_for_takeover(0);
+  EXPECT_TRUE(run_until([&] { return get_run_count() == 0; }));
+  EXPECT_EQ(scan_table(1, "t").size(), 2 * 3500);
+}
+
+TEST_F(CheckpointerTest, FollowerRebuildsPagesBesideLargeRowWithoutFetching) {
+  options_.node.primary.checkpoint.layout.merge_threshold_bytes = 0;
+  options_.node.primary.checkpoint.retention = 10min;  // No relocation.
+  start_cluster();
+  const auto& fetched_keys = record_requests(1, kGet, "packs/");
+  for (const char fill : {'a', 'b'}) {
+    put_row(make_key(5), std::string(2 * kMaxSharedLeafBytes, fill));
+    wait_for_checkpoint();
+    fill_table("t", 5, fill, 2);
+    wait_for_checkpoint();
+    EXPECT_EQ(scan_table(1, "t").size(), 2 * 6);
+  }
+  EXPECT_THAT(fetched_keys, IsEmpty());
+  EXPECT_EQ(read_row(1, make_key(5)), '"' + std::string(2 * kMaxSharedLeafBytes, 'b') + '"');
+}
+
 TEST_F(CheckpointerTest, FollowerRebuildsMostLeavesOfMergeSteps) {
   options_.node.primary.checkpoint.pack_bytes = 16 * kKiB;
   options_.node.primary.checkpoint.layout = {.page_bytes = 2 * kKiB, .merge_threshold_bytes = 0};
