@@ -5,6 +5,7 @@ import re
 import shutil
 import signal
 import socket
+import time
 from contextlib import closing
 from http.client import HTTPConnection
 from pathlib import Path
@@ -127,6 +128,49 @@ def test_probes_through_startup_outage_and_drain(cluster):
         assert node.wait_for_exit() == 0
 
 
+def start_watched_node(cluster, start_node, **options):
+    endpoint = Endpoint(cluster)
+    node = start_node(metrics_listen=endpoint.address, **options)
+    endpoint.wait_for_response("/readyz", 200, "ready")
+    return node, endpoint
+
+
+@pytest.mark.sanitizer
+def test_watched_follower_serves_while_it_drains_until_a_second_signal(cluster):
+    primary = cluster.start_primary()
+    writer = primary.connect()
+    writer.write("TABLE.CREATE", "table")
+    follower, endpoint = start_watched_node(cluster, cluster.start_follower)
+    follower.send_signal(signal.SIGTERM)
+    endpoint.wait_for_response("/readyz", 503, "draining")
+    position = writer.write("ROW.PUT", "table", "key", "value")
+    assert follower.connect().call("ROW.GET", "table", "key", "AFTER", position, "WAIT", 5000)[2] == b"value"
+    assert follower.stop() == 0
+    assert "serving reads for the drain period of 10000 ms" in follower.read_log()
+    assert "stopping at once" in follower.read_log()
+
+
+def test_follower_exits_after_its_drain_period_and_does_not_take_over(cluster):
+    primary = cluster.start_primary()
+    follower = cluster.start_follower(promotable=True, failover_timeout="200ms", drain_period="2s")
+    start_time = time.monotonic()
+    follower.send_signal(signal.SIGTERM)
+    wait_until(lambda: "drain period" in follower.read_log(), "the follower drains")
+    primary.kill()
+    assert follower.wait_for_exit() == 0
+    assert time.monotonic() - start_time >= 2
+    assert "now the primary" not in follower.read_log()
+
+
+def test_no_drain_period_for_a_primary_an_unwatched_follower_or_sigint(cluster):
+    primary, _ = start_watched_node(cluster, cluster.start_primary, drain_period="1h")
+    unwatched = cluster.start_follower(metrics_listen=Endpoint(cluster).address)
+    interrupted, _ = start_watched_node(cluster, cluster.start_follower, drain_period="1h")
+    for node, signal_number in [(unwatched, signal.SIGTERM), (interrupted, signal.SIGINT), (primary, signal.SIGTERM)]:
+        assert node.stop(signal_number) == 0
+        assert "drain period" not in node.read_log()
+
+
 @pytest.mark.page_store
 def test_lag_shows_which_side_is_behind(cluster):
     primary, endpoint = start_monitored_primary(cluster, checkpoint_interval="20ms")
@@ -134,6 +178,7 @@ def test_lag_shows_which_side_is_behind(cluster):
     writer = primary.connect()
     writer.write("TABLE.CREATE", "table")
 
+    follower.wait_for_info(primary_address=primary.address)  # The verification needs the store.
     follower.store_proxy.block()
     for index in range(12):
         primary.wait_for_checkpoint(writer.write("ROW.PUT", "table", index, "value"))

@@ -28,6 +28,8 @@ struct NodeArguments {
   std::string listen_address;
   bool allow_anonymous = false;
   bool is_promotable = false;
+  bool has_drain_period = false;
+  Duration drain_period{};
 };
 
 // Half of the usable CPUs; the node's other threads need the rest.
@@ -71,18 +73,25 @@ Status validate_arguments(const NodeArguments& arguments) {
   return validate_addresses(arguments);
 }
 
-// Returns once one of `signals`, which are blocked, is pending, or with the node's fatal error. SIGHUP only reloads.
-Status wait_for_termination(const sigset_t& signals, Future<Error> fatal_error, NodeSecurity& security) {
+// `signals` are blocked. The first one drains the node, and the second one ends the wait. SIGHUP only reloads.
+Status wait_for_termination(const sigset_t& signals, NodeProcess& process, NodeSecurity& security,
+                            std::optional<Duration> drain_period) {
   constexpr timespec kPollInterval{.tv_nsec = Duration(50ms).count()};
-  while (!fatal_error.is_ready()) {
-    if (const int signal_number = sigtimedwait(&signals, nullptr, &kPollInterval); signal_number == SIGHUP) {
+  constexpr timespec kDrainPollInterval{.tv_nsec = Duration(2ms).count()};
+  Future<Error> fatal_error = process.get_fatal_error();
+  std::optional<Future<Status>> drained;
+  while (!drained || !drained->is_ready()) {
+    if (!drained && fatal_error.is_ready()) return tl::unexpected(fatal_error.take_value());
+    const int signal_number = sigtimedwait(&signals, nullptr, drained ? &kDrainPollInterval : &kPollInterval);
+    if (signal_number == SIGHUP) {
       security.request_reload();
     } else if (signal_number > 0) {
-      spdlog::info("stopping on signal {}", signal_number);
-      return {};
+      spdlog::info("stopping {}on signal {}", drained ? "at once " : "", signal_number);
+      if (drained) break;
+      drained = process.drain(signal_number == SIGINT ? 0s : drain_period);
     }
   }
-  return tl::unexpected(fatal_error.take_value());
+  return {};
 }
 
 Status run_node(const NodeArguments& arguments) {
@@ -120,9 +129,8 @@ Status run_node(const NodeArguments& arguments) {
                options.thread_count, format_size(options.node.memory_cache_bytes), options.store.url);
 
   NodeProcess process(options, std::move(*listener), std::move(*metrics_listener), std::move(*store));
-  FSTORE_RETURN_IF_ERROR(wait_for_termination(signals, process.get_fatal_error(), **security));
-  process.drain();
-  return {};
+  return wait_for_termination(signals, process, **security,
+                              arguments.has_drain_period ? std::optional(arguments.drain_period) : std::nullopt);
 }
 
 void add_node_options(CLI::App& command, NodeArguments& arguments) {
@@ -181,6 +189,9 @@ void add_node_options(CLI::App& command, NodeArguments& arguments) {
                       "Time without a heartbeat before a takeover", 100ms);
   add_duration_option(command, "--auth-timeout", options.server.session.auth_timeout,
                       "Time that a client has for the TLS handshake, and then for AUTH", 1ms);
+  add_duration_option(command, "--drain-period", arguments.drain_period,
+                      "Time for which a follower is unready but serves reads after SIGTERM")
+      ->default_str(format_duration(kDefaultDrainPeriod) + " if /readyz is in use, else 0");
   add_security_options(command, arguments.security);
 
   PrimaryOptions& primary = options.node.primary;
@@ -213,6 +224,7 @@ void add_node_command(CLI::App& command, StartupRole role, int& exit_code) {
   }
   command.callback([&exit_code, &command, arguments] {
     arguments->options.node.min_retention = arguments->options.server.session.snapshot_timeout;
+    arguments->has_drain_period = command.count("--drain-period") > 0;
     if (command.count("--client-buffer-limit") == 0) {
       size_t& limit_bytes = arguments->options.node.client_memory_bytes;
       limit_bytes = std::clamp(arguments->options.node.memory_cache_bytes / 4, kMinDefaultBufferBytes, limit_bytes);

@@ -16,6 +16,8 @@ namespace {
 constexpr Duration kSampleInterval = 100ms;
 // The control thread never waits for I/O, so this much silence means that it is deadlocked.
 constexpr Duration kControlTimeout = 30s;
+// Twice the longest default interval of the common load balancers' health checks.
+constexpr Duration kMaxProbeInterval = 60s;
 constexpr size_t kMaxHttpConnectionCount = 256;
 constexpr size_t kMinTokenBytes = 16;
 constexpr std::string_view kBearerScheme = "bearer ";
@@ -87,6 +89,8 @@ Monitor::Monitor(ServerState& context, std::span<EventLoop> reader_loops, const 
 void Monitor::mark_draining() {
   loop_.post([this] { context_.info.is_draining = true; });
 }
+
+bool Monitor::is_watched() const { return ready_reply_time_.load() > BootClock::now() - kMaxProbeInterval; }
 
 void Monitor::stop() {
   if (http_server_) http_server_->stop();
@@ -173,6 +177,7 @@ HttpResponse Monitor::answer_readiness(const HttpFields& query) {
   if (max_staleness_ms && std::cmp_greater(to_milliseconds(condition.staleness), *max_staleness_ms)) {
     return make_text_response(503, "stale");
   }
+  ready_reply_time_ = BootClock::now();
   return make_text_response(200, "ready");
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <optional>
 #include <span>
 #include <string>
@@ -34,6 +35,8 @@ class Monitor {
 
   // Thread-safe. /readyz fails from now on.
   void mark_draining();
+  // Thread-safe. True if /readyz has succeeded recently, so that a load balancer may be sending clients here.
+  [[nodiscard]] bool is_watched() const;
   // Joins the threads. Called before anything that the node refers to is destroyed.
   void stop();
 
@@ -52,6 +55,7 @@ class Monitor {
   const std::string token_;
   EventReporter events_;
   TimePoint control_reply_time_ = loop_.get_time();  // When the control thread last answered.
+  std::atomic<TimePoint> ready_reply_time_ = kDistantPast;
   std::optional<HttpServer> http_server_;
   TaskGroup tasks_;
 };

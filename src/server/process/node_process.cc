@@ -1,11 +1,14 @@
 #include "server/process/node_process.h"
 
+#include <spdlog/spdlog.h>
+
 #include "cache/memory/jemalloc_heap.h"
 
 namespace fstore {
 namespace {
 
 constexpr Duration kReplyFlushTimeout = 2s;
+constexpr Duration kRolePollInterval = 10ms;
 // The reads that one thread may have in the device. A reader waits behind those of the background threads.
 constexpr size_t kReaderDiskDepth = 64;
 constexpr size_t kBackgroundDiskDepth = 4;
@@ -21,7 +24,8 @@ NodeProcess::NodeProcess(const NodeProcessOptions& options, FileDescriptor liste
   if (!options.cache_directory.empty()) {
     disk_ = std::make_unique<FileDevice>(options.cache_directory);
     for (EventLoop& loop : reader_loops_) disk_->attach_loop(loop, kReaderDiskDepth);
-    for (EventLoop* loop : {&adoption_loop_, &checkpoint_loop_, &warm_loop_}) disk_->attach_loop(*loop, kBackgroundDiskDepth);
+    for (EventLoop* loop : {&adoption_loop_, &checkpoint_loop_, &warm_loop_})
+      disk_->attach_loop(*loop, kBackgroundDiskDepth);
   }
   node_.emplace(options.node, NodeEnvironment{*store_, transport_, control_loop_, fetch_loop_, adoption_loop_,
                                               checkpoint_loop_, warm_loop_, disk_.get(), heap_.get()});
@@ -51,20 +55,24 @@ NodeProcess::~NodeProcess() {
   disk_.reset();
 }
 
-void NodeProcess::drain() {
+Future<Status> NodeProcess::drain(std::optional<Duration> period) {
   monitor_->mark_draining();
-  std::promise<void> finished;
-  const std::future<void> future = finished.get_future();
-  control_loop_.post([this, finished = std::move(finished)]() mutable {
-    control_tasks_.spawn(drain_node_and_server(std::move(finished)));
+  const Promise<Status> finished;
+  control_loop_.post([this, finished, period = period.value_or(monitor_->is_watched() ? kDefaultDrainPeriod : 0s)] {
+    control_tasks_.spawn(drain_node_and_server(period, finished));
   });
-  future.wait();
+  return finished.get_future();
 }
 
-Task<> NodeProcess::drain_node_and_server(std::promise<void> finished) {
+Task<> NodeProcess::drain_node_and_server(Duration period, Promise<Status> finished) {
+  const TimePoint end_time = get_current_time() + period;
   std::ignore = co_await node_->drain();
+  // No successor takes over while a primary runs. A takeover that was in flight may still make this node one.
+  const auto keeps_serving = [&] { return get_current_time() < end_time && !node_->get_status().is_primary; };
+  if (keeps_serving()) spdlog::info("serving reads for the drain period of {} ms", to_milliseconds(period));
+  while (keeps_serving()) co_await sleep_for(kRolePollInterval);
   co_await server_->drain(get_current_time() + kReplyFlushTimeout);
-  finished.set_value();
+  finished.set_value({});
 }
 
 }  // namespace fstore

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <future>
 #include <memory>
 #include <optional>
 #include <string>
@@ -15,6 +14,9 @@
 #include "storage/object_store/s3_client.h"
 
 namespace fstore {
+
+// Long enough for three failed probes at intervals of 3 s.
+inline constexpr Duration kDefaultDrainPeriod = 10s;
 
 struct NodeProcessOptions {
   S3Options store;
@@ -35,11 +37,12 @@ class NodeProcess {
   ~NodeProcess();
 
   [[nodiscard]] Future<Error> get_fatal_error() const { return node_->get_fatal_error(); }
-  // Blocks until the writes in flight have finished and clients have their replies, within a bounded time.
-  void drain();
+  // Makes the node unready, and refuses writes and takeovers. A follower then serves reads for `period`, which by
+  // default is 0 unless a load balancer watches it. Completes when clients have their replies, within a bounded time.
+  Future<Status> drain(std::optional<Duration> period);
 
  private:
-  Task<> drain_node_and_server(std::promise<void> finished);
+  Task<> drain_node_and_server(Duration period, Promise<Status> finished);
 
   // Declared first, because everything below posts to them or has timers on them.
   EventLoop control_loop_;
