@@ -16,7 +16,7 @@ root as fatal. `tests/integration/test_upgrade.py` shows what it does when the f
 | Program of 0.1.0 | Behavior |
 | --- | --- |
 | A node that starts; `status`, `inspect`, `export` | Exits with "format version 2 needs a newer fstore", and writes nothing |
-| A running follower | Its stream ends at the new root, it falls back to the store, and exits with that message. It learns checkpoints only from roots, so it never adopts a new page. It can apply an import of format 2 from the log first; those pages fail their checksum |
+| A running follower | Its stream ends at the new root, it falls back to the store, and exits with that message. It learns checkpoints only from roots, so it never adopts a new page. It can apply an import of format 2 from the log first; reads of those pages fail on their length or checksum |
 | A running importer | Fails with that message at its commit, since it reads the root before each request to the primary. Its packs are collected when the lease ends |
 | A running exporter | Finishes: its checkpoint is of format 1. It cannot renew its lease, so one that outlasts `--lease` can fail on a collected pack |
 

@@ -77,6 +77,8 @@ leaf once. Only smaller pages, or a level of runs that grows with the base, woul
 
 ## Compression: none
 
+Later reversed; see [page-compression](page-compression.md), whose benchmark replaced this one.
+
 `build/release/bin/page_compression` applies LZ4 to real leaves. The JSON rows are generated orders with fixed field
 names, random identifiers and one to seven items. Times are the median of five passes over pages that are not in the
 CPU cache.
