@@ -95,8 +95,9 @@ class Database:
         self.wait_for_checkpoint()
         after = self.primary.get_info()
         written_bytes = after["store_bytes_written_total"] - before["store_bytes_written_total"]
+        log_bytes = after["log_bytes_total"] - before["log_bytes_total"]
         metrics["written_kib"] = written_bytes // 1024
-        metrics["written_per_log_byte"] = round(written_bytes / (after["log_bytes_total"] - before["log_bytes_total"]), 1)
+        metrics["written_per_log_byte"] = round(written_bytes / log_bytes, 1)
 
 
 def measure_large_value(database: Database) -> Metrics:
