@@ -84,7 +84,7 @@ class CheckpointBuilder::TableWriter {
   Task<> add_rows(TableDescriptor& descriptor) {
     std::vector<Row> rows = collect_table_rows(builder_.memtables_, table_);
     if (rows.empty()) co_return;
-    co_await builder_.packs_.wait_for_room();
+    co_await builder_.packs_.wait_for_capacity();
     if (try_merge_rows(descriptor, rows)) co_return;
     // One damaged page neither stops the checkpoints of the whole database nor lets the runs of its table accumulate:
     // the runs from the newest unreadable one on are left as they are. The update of no runs needs no input.
@@ -95,7 +95,7 @@ class CheckpointBuilder::TableWriter {
         record_rare_branch("run written because a page is unreadable");
         continue;
       }
-      co_await builder_.packs_.wait_for_room();
+      co_await builder_.packs_.wait_for_capacity();
       std::vector<Tree> runs = update.write_pages(sink_).runs;
       runs.insert(runs.end(), end, descriptor.runs.end());
       descriptor.runs = std::move(runs);
@@ -110,7 +110,7 @@ class CheckpointBuilder::TableWriter {
     if (!co_await load_inputs(step->loader, [&] { return step->merge.load_inputs(descriptor); })) {
       co_return backlog.remove_table(table_);
     }
-    co_await builder_.packs_.wait_for_room();
+    co_await builder_.packs_.wait_for_capacity();
     step->merge.write_pages(descriptor, step_sink_);
     const MergeProgress& progress = step->merge.get_progress();
     if (progress.row_count == 0) co_return backlog.remove_table(table_);
@@ -122,7 +122,7 @@ class CheckpointBuilder::TableWriter {
     sink_.begin_relocation();
     TableRelocation relocation(descriptor, builder_.sparse_packs_.packs, pages, loader_);
     if (!co_await load_inputs(loader_, [&] { return relocation.load_inputs(); })) co_return;
-    co_await builder_.packs_.wait_for_room();
+    co_await builder_.packs_.wait_for_capacity();
     descriptor = relocation.write_pages(sink_);
   }
 
@@ -226,7 +226,7 @@ Task<CheckpointBuilder::Output> CheckpointBuilder::build_checkpoint(Duration pac
     if (pacer.count_step()) co_await pacer.end_slice();
     if (!catalog_.tables.contains(table)) continue;
     co_await tasks.wait_for_task_count(kMaxConcurrentTableCount);
-    co_await packs_.wait_for_room();
+    co_await packs_.wait_for_capacity();
     tasks.spawn(write_table(table));
   }
   co_await tasks.join();

@@ -29,7 +29,7 @@ constexpr int kFullStoreRetentionCount = 2;
 }  // namespace
 
 Checkpointer::Checkpointer(const CheckpointContext& context, const CheckpointOptions& options, StoredRoot root,
-                           uint64_t first_page_id, std::shared_ptr<WriteAllowances> allowances)
+                           uint64_t first_page_id, std::shared_ptr<WriteCredits> credits)
     : context_(context),
       options_(options),
       root_(std::move(root)),
@@ -37,7 +37,7 @@ Checkpointer::Checkpointer(const CheckpointContext& context, const CheckpointOpt
       packs_(context.store, context.errors, make_pack_id(root_.root.term, 0), options.pack_bytes),
       reader_(context.fetcher),
       backlog_(context, options_, reader_),
-      allowances_(std::move(allowances)) {}
+      credits_(std::move(credits)) {}
 
 Task<> Checkpointer::run() {
   backlog_.start();
@@ -85,7 +85,7 @@ Task<> Checkpointer::load_catalog() {
 
 void Checkpointer::update_backlog(const Manifest& manifest) {
   backlog_.apply_manifest(manifest);
-  allowances_->replace_allowances(backlog_.compute_allowances());
+  credits_->replace_credits(backlog_.compute_credits());
 }
 
 // While no writes arrive, a checkpoint is written only to finish merging and reclaiming space.
@@ -249,7 +249,7 @@ Task<CheckpointBuilder::Output> Checkpointer::build_checkpoint(Memtables memtabl
   co_return output;
 }
 
-// Returns false if the store stays full for so long that waiting for the collector is futile.
+// Returns false if the store stays full for so long that the collector cannot have more space to free.
 Task<bool> Checkpointer::wait_for_packs(Future<CheckpointBuilder::Output>& built) const {
   for (TimePoint space_time = get_current_time(); !built.is_ready();) {
     const TimePoint now = get_current_time();

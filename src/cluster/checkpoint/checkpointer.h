@@ -17,7 +17,7 @@ class Checkpointer {
  public:
   // `root` is this node's claim of its term. Page ids count up from `first_page_id`, which is random.
   Checkpointer(const CheckpointContext& context, const CheckpointOptions& options, StoredRoot root,
-               uint64_t first_page_id, std::shared_ptr<WriteAllowances> allowances);
+               uint64_t first_page_id, std::shared_ptr<WriteCredits> credits);
 
   // Called on the executor that runs it and, unless that is stopped, destroys it.
   void start() { tasks_.spawn(run()); }
@@ -57,7 +57,7 @@ class Checkpointer {
   PackWriter packs_;
   BackgroundReader reader_;
   MergeBacklog backlog_;
-  std::shared_ptr<WriteAllowances> allowances_;
+  std::shared_ptr<WriteCredits> credits_;
   PacingSchedule pacing_;
   std::deque<std::pair<TimePoint, PackId>> pack_history_;  // The next pack id at recent times.
   size_t written_pack_count_ = 0;                          // By the last checkpoint.

@@ -62,9 +62,9 @@ std::vector<TableId> MergeBacklog::list_loaded_tables() const {
 }
 
 // The tables with a large backlog have equal shares of the limit. Refusing writes cannot help a damaged one.
-WriteAllowances::ByteCounts MergeBacklog::compute_allowances() const {
+WriteCredits::ByteCounts MergeBacklog::compute_credits() const {
   const uint64_t min_limit_bytes = kMinLimitThresholdCount * options_.layout.merge_threshold_bytes;
-  WriteAllowances::ByteCounts byte_counts;
+  WriteCredits::ByteCounts byte_counts;
   for (const auto& [table, entry] : entries_) {
     const uint64_t unmerged_bytes = entry.get_unmerged_bytes();
     if (entry.state != State::kUnreadable && unmerged_bytes > min_limit_bytes / 2) {

@@ -6,7 +6,7 @@
 
 #include "cluster/checkpoint/background_reader.h"
 #include "cluster/checkpoint/checkpoint_context.h"
-#include "cluster/checkpoint/write_allowances.h"
+#include "cluster/checkpoint/write_credits.h"
 #include "engine/table/merge_step.h"
 
 namespace fstore {
@@ -36,7 +36,7 @@ class MergeBacklog {
 
   [[nodiscard]] bool is_empty() const { return entries_.empty(); }
   [[nodiscard]] std::vector<TableId> list_loaded_tables() const;
-  [[nodiscard]] WriteAllowances::ByteCounts compute_allowances() const;
+  [[nodiscard]] WriteCredits::ByteCounts compute_credits() const;
 
   // These three are for the builder of a checkpoint. The first is called when a table loses its oldest run.
   void remove_table(TableId table);

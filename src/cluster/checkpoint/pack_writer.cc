@@ -20,7 +20,7 @@ PageReference PackWriter::append_page(TableId table, const PageKey& key, const S
   return pack.append_page(table, key, page);
 }
 
-Task<> PackWriter::wait_for_room() { return uploads_.wait_for_task_count(kMaxUploadCount); }
+Task<> PackWriter::wait_for_capacity() { return uploads_.wait_for_task_count(kMaxUploadCount); }
 
 Task<> PackWriter::flush_packs() {
   for (PackBuilder& pack : open_packs_) upload_pack(pack);

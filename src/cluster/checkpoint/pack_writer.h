@@ -21,10 +21,12 @@ class PackWriter {
   // Applies to the following calls of encode_page().
   void set_page_format(StoredFormat format) { page_format_ = format; }
   // The result is valid until the next call, at most as long as `plain_bytes` is.
-  StoredPage encode_page(std::string_view plain_bytes) { return fstore::encode_page(plain_bytes, page_format_, compression_buffer_); }
+  StoredPage encode_page(std::string_view plain_bytes) {
+    return fstore::encode_page(plain_bytes, page_format_, compression_buffer_);
+  }
   PageReference append_page(TableId table, const PageKey& key, const StoredPage& page, PageLifetime lifetime);
   // Bounds the memory held by uploads.
-  Task<> wait_for_room();
+  Task<> wait_for_capacity();
   // Resumes when every appended page is durable.
   Task<> flush_packs();
   // Forgets the open packs and stops retrying uploads. Their ids are not reused.

@@ -40,12 +40,12 @@ RequestContext make_read_context(const Transaction& transaction, TimePoint deadl
 
 }  // namespace
 
-Sequencer::Sequencer(const Replica& replica, LogWriter& writer, LogPublisher& publisher, WriteAllowances& allowances,
+Sequencer::Sequencer(const Replica& replica, LogWriter& writer, LogPublisher& publisher, WriteCredits& credits,
                      const SequencerOptions& options)
     : replica_(replica),
       writer_(writer),
       publisher_(publisher),
-      allowances_(allowances),
+      credits_(credits),
       write_timeout_(options.write_timeout),
       overlay_limit_bytes_(options.overlay_limit_bytes),
       import_slice_table_count_(options.import_slice_table_count),
@@ -112,8 +112,8 @@ Task<> Sequencer::run_suspended_client(ClientId client) {
     }
     while (true) {
       while (write.reply && !has_capacity()) co_await wait_for_capacity();
-      Signal& allowances_changed = allowances_.get_change_signal();
-      const uint64_t generation = allowances_changed.get_generation();
+      Signal& credits_changed = credits_.get_change_signal();
+      const uint64_t generation = credits_changed.get_generation();
       const Attempt attempt = try_sequence(write, conditions);
       if (attempt == Attempt::kConsumed) break;
       if (attempt == Attempt::kMissingPages) {
@@ -123,7 +123,7 @@ Task<> Sequencer::run_suspended_client(ClientId client) {
       }
       record_rare_branch("write waits for a merge");
       throttled_clients_.insert(client);
-      co_await allowances_changed.wait_for_change(generation, write.deadline);
+      co_await credits_changed.wait_for_change(generation, write.deadline);
       throttled_clients_.erase(client);
       if (get_current_time() >= write.deadline) refuse_write(write, kThrottlingReason);
     }
@@ -200,7 +200,7 @@ Sequencer::Attempt Sequencer::try_sequence(Write& write, ConditionReader& condit
     validation = WriteResult{Outcome::kLeaseConflict, 0, write.missing_packs_error};
   }
   if (auto* resolved = std::get_if<ResolvedTransaction>(&validation)) {
-    if (!allowances_.try_consume_allowances(resolved->record)) {
+    if (!credits_.try_consume_credits(resolved->record)) {
       const TimePoint now = get_current_time();
       if (now >= throttled_refusal_end_time_) return Attempt::kThrottled;
       throttled_refusal_end_time_ = now + write_timeout_;
@@ -309,7 +309,7 @@ void Sequencer::refuse_throttled_writes_if_many() {
   if (unsequenced_bytes_ <= kMaxUnsequencedBytes / 2 && (write_count < kOverloadWriteCount || !is_queue_old)) return;
   record_rare_branch("writes refused because their merges are behind");
   throttled_refusal_end_time_ = now + write_timeout_;
-  allowances_.get_change_signal().notify_all();
+  credits_.get_change_signal().notify_all();
 }
 
 void Sequencer::abort_writes() {

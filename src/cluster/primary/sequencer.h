@@ -4,7 +4,7 @@
 #include <map>
 #include <set>
 
-#include "cluster/checkpoint/write_allowances.h"
+#include "cluster/checkpoint/write_credits.h"
 #include "cluster/primary/import_pack_checker.h"
 #include "cluster/primary/import_preparation.h"
 #include "cluster/primary/log_publisher.h"
@@ -25,11 +25,11 @@ struct SequencerOptions {
 // of uncommitted records, and only that commit proves that no successor had changed the data.
 //
 // A write whose condition needs a page from the store is suspended, along with its client's later writes. So is a
-// write to a table that has used its allowance, which is then *throttled*, and an import while it is checked.
+// write to a table that has used its credit, which is then *throttled*, and an import while it is checked.
 class Sequencer {
  public:
   // The engine is at the writer's committed position.
-  Sequencer(const Replica& replica, LogWriter& writer, LogPublisher& publisher, WriteAllowances& allowances,
+  Sequencer(const Replica& replica, LogWriter& writer, LogPublisher& publisher, WriteCredits& credits,
             const SequencerOptions& options);
 
   void submit_write(ClientId client, Transaction transaction, Promise<WriteResult> reply);
@@ -81,7 +81,7 @@ class Sequencer {
   Replica replica_;
   LogWriter& writer_;
   LogPublisher& publisher_;
-  WriteAllowances& allowances_;
+  WriteCredits& credits_;
   Duration write_timeout_;
   size_t overlay_limit_bytes_;
   size_t import_slice_table_count_;
@@ -93,7 +93,7 @@ class Sequencer {
   RowVersions row_versions_;
   std::deque<Write> queue_;
   std::map<ClientId, std::deque<Write>> suspended_;
-  std::set<ClientId> throttled_clients_;                 // Suspended until the allowances change.
+  std::set<ClientId> throttled_clients_;                 // Suspended until the credits change.
   TimePoint throttled_refusal_end_time_ = kDistantPast;  // Until then throttled writes are refused instead.
   std::deque<Write> sequenced_;                          // In position order.
   size_t unsequenced_bytes_ = 0;

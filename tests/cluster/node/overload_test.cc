@@ -50,7 +50,7 @@ TEST_F(OverloadTest, FewWritesWaitForTheCheckpoint) {
   for (const Future<Response>& reply : replies) EXPECT_EQ(wait_for_reply(reply).get_error_code(), "");
 }
 
-// The table "t" has used its allowance, and the merge that would renew it does not proceed.
+// The table "t" has used its credit, and the merge that would renew it does not proceed.
 class MergeBacklogTest : public ClusterFixture {
  protected:
   static constexpr size_t kRowCount = 20'000;

@@ -11,14 +11,14 @@ namespace fstore {
 
 // The bytes that each table with a large merge backlog may still receive before the next checkpoint. The checkpointer
 // sets them and the sequencer consumes them. Other tables have no limit. Thread-safe.
-class WriteAllowances {
+class WriteCredits {
  public:
   using ByteCounts = std::map<TableId, int64_t>;
 
-  void replace_allowances(ByteCounts byte_counts);
-  // Returns false, and consumes nothing, if `record` writes a row of a table that has no allowance left.
-  bool try_consume_allowances(const LogRecord& record);
-  // Notified by replace_allowances().
+  void replace_credits(ByteCounts byte_counts);
+  // Returns false, and consumes nothing, if `record` writes a row of a table that has no credit left.
+  bool try_consume_credits(const LogRecord& record);
+  // Notified by replace_credits().
   Signal& get_change_signal() { return changed_; }
 
  private:
