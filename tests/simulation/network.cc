@@ -14,6 +14,7 @@ struct Network::Pipe {
 
   std::string source;
   std::string destination;
+  ChannelKind kind = ChannelKind::kLog;
   std::deque<Message> unread;
   size_t delivered_count = 0;  // A prefix of `unread`.
   size_t unread_bytes = 0;
@@ -60,8 +61,8 @@ class Network::HostTransport final : public Transport {
  public:
   HostTransport(Network& network, std::string address) : network_(network), address_(std::move(address)) {}
 
-  Task<Result<std::unique_ptr<Channel>>> connect(std::string address, TimePoint deadline) override {
-    return network_.connect(address_, std::move(address), deadline);
+  Task<Result<std::unique_ptr<Channel>>> connect(std::string address, ChannelKind kind, TimePoint deadline) override {
+    return network_.connect(address_, std::move(address), kind, deadline);
   }
 
  private:
@@ -117,7 +118,8 @@ Duration Network::draw_delay() {
   return options_.min_delay + Duration(random_() % (range + 1));
 }
 
-Task<Result<std::unique_ptr<Channel>>> Network::connect(std::string client, std::string server, TimePoint deadline) {
+Task<Result<std::unique_ptr<Channel>>> Network::connect(std::string client, std::string server, ChannelKind kind,
+                                                        TimePoint deadline) {
   co_await sleep_until(std::min(deadline, get_current_time() + draw_delay() + draw_delay()));
   if (get_current_time() >= deadline || blocked_links_.contains({client, server}) ||
       blocked_links_.contains({server, client})) {
@@ -128,7 +130,8 @@ Task<Result<std::unique_ptr<Channel>>> Network::connect(std::string client, std:
   if (listener == listeners_.end()) co_return make_error(ErrorCode::kUnavailable, "connection refused");
   const std::shared_ptr<Pipe> forward = create_pipe(client, server);
   const std::shared_ptr<Pipe> backward = create_pipe(server, client);
-  listener->second(std::make_unique<PipeChannel>(*this, forward, backward));
+  forward->kind = backward->kind = kind;
+  listener->second(std::make_unique<PipeChannel>(*this, forward, backward), kind);
   co_return std::make_unique<PipeChannel>(*this, backward, forward);
 }
 
@@ -140,6 +143,13 @@ std::shared_ptr<Network::Pipe> Network::create_pipe(const std::string& source, c
 
 void Network::send_message(const std::shared_ptr<Pipe>& pipe, SharedBytes message) {
   if (pipe->is_reset) return;
+  if (message && pipe->kind != ChannelKind::kLog && peer_corruption_probability_ > 0 &&
+      static_cast<double>(random_() >> 11) * 0x1p-53 < peer_corruption_probability_) {
+    std::string bytes = *message;
+    const size_t bit_index = random_() % (8 * bytes.size());
+    bytes[bit_index / 8] = static_cast<char>(bytes[bit_index / 8] ^ 1 << bit_index % 8);
+    message = share_bytes(std::move(bytes));
+  }
   TimePoint arrival_time = executor_.get_time() + draw_delay();
   if (!pipe->unread.empty()) arrival_time = std::max(arrival_time, pipe->unread.back().arrival_time);
   if (message) pipe->unread_bytes += message->size();

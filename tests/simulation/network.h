@@ -1,4 +1,4 @@
-// The replication transport of a simulated cluster: ordered streams with delays, partitions and resets.
+// The transport of a simulated cluster: ordered streams with delays, partitions and resets.
 #pragma once
 
 #include <functional>
@@ -23,7 +23,7 @@ struct NetworkOptions {
 // Hosts are named by their addresses.
 class Network {
  public:
-  using AcceptCallback = std::function<void(std::unique_ptr<Channel>)>;
+  using AcceptCallback = std::function<void(std::unique_ptr<Channel>, ChannelKind)>;
 
   Network(Scheduler& scheduler, NetworkOptions options, uint64_t seed);
 
@@ -41,6 +41,9 @@ class Network {
   // The present connections of `address` deliver nothing more, not even their closing, as after a power loss.
   void silence_connections(const std::string& address);
 
+  // Flips one bit in this share of the messages on the connections between peers. The log has its own checksums.
+  void set_peer_corruption_probability(double probability) { peer_corruption_probability_ = probability; }
+
   void set_delay_range(Duration min_delay, Duration max_delay);
   Duration draw_delay();
   // Never paused. Its clock is that of the scheduler.
@@ -52,7 +55,8 @@ class Network {
   class PipeChannel;
   class HostTransport;
 
-  Task<Result<std::unique_ptr<Channel>>> connect(std::string client, std::string server, TimePoint deadline);
+  Task<Result<std::unique_ptr<Channel>>> connect(std::string client, std::string server, ChannelKind kind,
+                                                 TimePoint deadline);
   std::shared_ptr<Pipe> create_pipe(const std::string& source, const std::string& destination);
   // A null `message` closes the pipe.
   void send_message(const std::shared_ptr<Pipe>& pipe, SharedBytes message);
@@ -63,6 +67,7 @@ class Network {
   VirtualExecutor& executor_;
   NetworkOptions options_;
   std::mt19937_64 random_;
+  double peer_corruption_probability_ = 0;
   std::map<std::string, AcceptCallback> listeners_;
   std::set<std::pair<std::string, std::string>> blocked_links_;
   std::list<std::weak_ptr<Pipe>> pipes_;

@@ -9,10 +9,16 @@ struct SimulatedNode::Process {
 
   Process(SimulatedNode& machine, Executors process_executors)
       : executors(process_executors),
-        node(machine.options_,
-             {machine.store_, *machine.transport_, get_executor(ExecutorRole::kControl),
-              get_executor(ExecutorRole::kFetch), get_executor(ExecutorRole::kAdoption),
-              get_executor(ExecutorRole::kCheckpoint), get_executor(ExecutorRole::kCheckpoint), machine.disk_.get()}),
+        node(machine.options_, {machine.store_,
+                                *machine.transport_,
+                                get_executor(ExecutorRole::kControl),
+                                get_executor(ExecutorRole::kFetch),
+                                get_executor(ExecutorRole::kAdoption),
+                                get_executor(ExecutorRole::kCheckpoint),
+                                get_executor(ExecutorRole::kCheckpoint),
+                                machine.disk_.get(),
+                                nullptr,
+                                {&get_executor(ExecutorRole::kWorker)}}),
         context(node, machine.session_options_),
         worker(context, get_executor(ExecutorRole::kWorker)) {}
 
@@ -48,10 +54,16 @@ void SimulatedNode::start(Duration clock_offset) {
   process_ = std::make_unique<Process>(*this, executors);
   process_->node.start();
   // As in production, the handshake passes through a worker.
-  network_.start_listening(get_address(), [&process = *process_](std::unique_ptr<Channel> channel) {
-    process.worker.executor.post([&node = process.node, channel = std::move(channel)]() mutable {
-      node.get_control_executor().post(
-          [&node, channel = std::move(channel)]() mutable { node.accept_subscriber(std::move(channel)); });
+  network_.start_listening(get_address(), [&process = *process_](std::unique_ptr<Channel> channel, ChannelKind kind) {
+    Node& node = process.node;
+    Executor& executor = kind == ChannelKind::kLog           ? node.get_control_executor()
+                         : kind == ChannelKind::kClientReads ? process.worker.executor
+                                                             : node.get_warm_executor();
+    process.worker.executor.post([&node, &executor, kind, channel = std::move(channel)]() mutable {
+      executor.post([&node, kind, channel = std::move(channel)]() mutable {
+        kind == ChannelKind::kLog ? node.accept_subscriber(std::move(channel))
+                                  : node.accept_peer(std::move(channel), kind);
+      });
     });
   });
 }

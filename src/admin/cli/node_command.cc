@@ -185,6 +185,8 @@ void add_node_options(CLI::App& command, NodeArguments& arguments) {
                       "Lifetime of a client's snapshot", 1ms);
   add_duration_option(command, "--page-fetch-timeout", options.server.session.page_fetch_timeout,
                       "Time that a read waits for a page before UNAVAILABLE", 1ms);
+  command.add_flag("!--no-peer-hedging", options.node.is_peer_hedging_enabled,
+                   "Never ask a second peer for a page before the first has timed out; for measurements");
   add_duration_option(command, "--failover-timeout", options.node.failover_timeout,
                       "Time without a heartbeat before a takeover", 100ms);
   add_duration_option(command, "--auth-timeout", options.server.session.auth_timeout,

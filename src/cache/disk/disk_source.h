@@ -5,13 +5,13 @@
 #include "cache/disk/disk_device.h"
 #include "cache/disk/disk_health.h"
 #include "cache/disk/pack_index.h"
-#include "cache/fetch/page_source.h"
+#include "cache/fetch/pack_reader.h"
 
 namespace fstore {
 
 // Reads pages from the packs on the disk. A backlog is waited out, because the store could not serve it either. Only a
 // device that is itself slower than the store is taken out of use.
-class DiskSource final : public PageSource {
+class DiskSource final : public PackReader {
  public:
   DiskSource(DiskDevice& device, PackIndex& index, DiskHealth& health)
       : device_(device), index_(index), health_(health) {}
@@ -19,6 +19,8 @@ class DiskSource final : public PageSource {
   [[nodiscard]] PageTier get_tier() const override { return PageTier::kDisk; }
   [[nodiscard]] bool has_page(const PageReference& reference) const override;
   Task<Status> read_pages(std::span<PageRead> reads, const FetchOptions& options) override;
+  Task<Status> read_stored_bytes(PackId pack, ByteRange range, const RequestContext& request,
+                                 absl::FunctionRef<void(std::string_view)> consume) override;
 
   // Takes a suspended device back into use once a read is fast again.
   Task<> run_probes();
@@ -27,23 +29,27 @@ class DiskSource final : public PageSource {
   [[nodiscard]] uint64_t get_hit_count() const { return hit_count_; }
 
  private:
-  // Neighbouring pages of one pack.
+  // The reads of a contiguous part of a pack.
   struct Range {
-    std::span<PageRead*> pages;
+    // After all have finished. `buffer` is used only if the range spans extents.
+    [[nodiscard]] Result<std::string_view> join_parts(std::string& buffer) const;
+
     Extents extents;
     uint64_t offset = 0;  // In the pack, aligned.
     boost::container::small_vector<std::shared_ptr<DiskRead>, 1> parts;
   };
 
   [[nodiscard]] bool is_usable() const { return health_.read_alignment != 0 && !health_.is_suspended; }
-  void start_range(Range& range, const RequestContext& request);
+  [[nodiscard]] uint64_t get_finished_count() const { return hit_count_ + served_count_; }
+  Range start_range(const Extents& extents, ByteRange bytes, const RequestContext& request);
   Task<Status> wait_for_read(DiskRead& read, const RequestContext& request, TimePoint start_time);
-  Status decode_range(const Range& range, CachedPage::Lifetime lifetime);
+  void report_damage(PackId pack, const Extents& extents, const Error& error);
 
   DiskDevice& device_;
   PackIndex& index_;
   DiskHealth& health_;
   std::atomic<uint64_t> hit_count_ = 0;
+  std::atomic<uint64_t> served_count_ = 0;  // Of read_stored_bytes().
   std::atomic<uint64_t> stalled_offset_ = 0;
   Signal suspended_;
 };

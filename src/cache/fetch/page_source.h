@@ -24,8 +24,8 @@ struct PageRead {
   PagePointer page;  // Null until a source has delivered it.
 };
 
-enum class PageTier : uint8_t { kDisk, kStore };
-inline constexpr size_t kPageTierCount = 2;
+enum class PageTier : uint8_t { kDisk, kPeer, kStore };
+inline constexpr size_t kPageTierCount = 3;
 
 // Supplies pages that are not in memory. Pages are immutable and verified, so a source affects only speed.
 class PageSource {

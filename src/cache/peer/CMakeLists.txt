@@ -1,1 +1,1 @@
-fstore_add_library(peer_cache fstore_fetch)
+fstore_add_library(peer_cache fstore_fetch fstore_metadata fstore_object_store)

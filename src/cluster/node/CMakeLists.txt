@@ -1,1 +1,1 @@
-fstore_add_library(node fstore_prewarm fstore_primary)
+fstore_add_library(node fstore_peer_cache fstore_prewarm fstore_primary)

@@ -41,8 +41,17 @@ std::unique_ptr<DiskCache> create_disk_cache(const NodeOptions& options, const N
   return std::make_unique<DiskCache>(disk_options, environment.warm, *environment.disk, environment.store, errors);
 }
 
-std::vector<PageSource*> list_cache_sources(DiskCache* disk) {
-  return disk != nullptr ? std::vector{&disk->get_source()} : std::vector<PageSource*>();
+std::vector<PageSource*> list_cache_sources(DiskCache* disk, PeerSource& peers) {
+  if (disk == nullptr) return {&peers};
+  return {&disk->get_source(), &peers};
+}
+
+PeerSource::Executors list_peer_executors(const NodeOptions& options, const NodeEnvironment& environment) {
+  PeerSource::Executors executors{
+      environment.readers, {&environment.adoption, &environment.checkpoint, &environment.warm}, environment.warm};
+  // A primary reads the conditions of writes there.
+  if (options.role != StartupRole::kFollower) executors.readers.push_back(&environment.control);
+  return executors;
 }
 
 }  // namespace
@@ -53,8 +62,14 @@ Node::Node(NodeOptions options, const NodeEnvironment& environment)
       random_(options_.random_seed),
       roots_(environment.store, errors_),
       cache_(options_.memory_cache_bytes, reclaimer_),
+      peer_source_({environment.transport, environment.store, peer_identity_}, placement_,
+                   list_peer_executors(options_, environment), options_.is_peer_hedging_enabled),
       disk_cache_(create_disk_cache(options_, environment, errors_)),
-      fetcher_(environment.fetch, environment.warm, environment.store, cache_, list_cache_sources(disk_cache_.get())),
+      peer_server_(
+          disk_cache_ ? dynamic_cast<PackReader*>(&disk_cache_->get_source()) : nullptr, peer_identity_,
+          [this] { return answer_challenge({}); }, environment.readers, environment.warm),
+      fetcher_(environment.fetch, environment.warm, environment.store, cache_,
+               list_cache_sources(disk_cache_.get(), peer_source_)),
       engine_(reclaimer_, environment.adoption),
       adopter_(engine_, environment.store, fetcher_, disk_cache_.get(), roots_, errors_,
                options_.primary.overlay_limit_bytes, options_.min_retention),
@@ -67,10 +82,16 @@ Node::Node(NodeOptions options, const NodeEnvironment& environment)
       responder_(environment.store, random_()),
       primary_verifier_(replica_, responder_.get_node_id(), options_.role != StartupRole::kFollower,
                         options_.min_retention, random_()),
-      first_contact_timeout_(options_.failover_timeout) {}
+      first_contact_timeout_(options_.failover_timeout) {
+  peer_identity_.set_own_id(responder_.get_node_id());
+}
 
 void Node::start() {
-  environment_.control.post([this] { control_tasks_.spawn(run_roles()); });
+  environment_.control.post([this] {
+    control_tasks_.spawn(record_verified_primaries());
+    control_tasks_.spawn(run_roles());
+  });
+  peer_source_.start();
   environment_.adoption.post([this] { adoption_tasks_.spawn(adopter_.run()); });
   environment_.warm.post([this] {
     // Not on the adoption executor: its low priority would let evicted pages pile up while the CPUs are saturated.
@@ -79,6 +100,14 @@ void Node::start() {
     warm_tasks_.spawn(hot_set_saver_.run());
     if (disk_cache_) warm_tasks_.spawn(stage_imported_packs(engine_, environment_.store, errors_, *disk_cache_));
   });
+}
+
+Task<> Node::record_verified_primaries() {
+  while (true) {
+    co_await primary_verifier_.get_change_signal().wait();
+    const NodeId primary_id = primary_verifier_.find_confirmed_primary(roots_.get_newest_root()->term).value_or(0);
+    if (primary_id != 0) peer_identity_.add_verified_primary(primary_id);
+  }
 }
 
 Task<> Node::reclaim_memory() {
@@ -212,6 +241,8 @@ NodeStatus Node::get_status() const {
                     .last_store_error = errors_.get_recent_error(environment_.control.get_time()),
                     .store_traffic = environment_.store.get_traffic(),
                     .node_id = responder_.get_node_id()};
+  status.peers = peer_source_.get_statistics();
+  peer_server_.add_statistics(status.peers);
   if (disk_cache_) status.disk = disk_cache_->get_statistics();
   if (const std::shared_ptr<const Root> root = roots_.get_newest_root()) {
     status.term = root->term;

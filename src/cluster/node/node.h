@@ -9,6 +9,8 @@
 
 #include "cache/disk/disk_cache.h"
 #include "cache/memory/memory_limiter.h"
+#include "cache/peer/peer_server.h"
+#include "cache/peer/peer_source.h"
 #include "cluster/node/node_api.h"
 #include "cluster/primary/primary.h"
 #include "cluster/replication/follower.h"
@@ -34,6 +36,7 @@ struct NodeOptions {
   Duration min_retention = 30s;
   StoredFormat new_database_format = kNewestStoredFormat;
   DiskCacheOptions disk_cache;  // Unused without NodeEnvironment::disk.
+  bool is_peer_hedging_enabled = true;
   PrimaryOptions primary;
   uint64_t random_seed = 0;  // Must differ between all starts of all nodes.
 };
@@ -49,6 +52,7 @@ struct NodeEnvironment {
   Executor& warm = checkpoint;  // Background fetches, fills of the disk, prewarming, and freeing retired memory.
   DiskDevice* disk = nullptr;
   Heap* heap = nullptr;
+  std::vector<Executor*> readers;  // Client sessions, and the page reads of peers.
 };
 
 // One member of the cluster, without its client connections. It starts no threads. It is destroyed after its
@@ -73,6 +77,10 @@ class Node final : public NodeApi {
   Future<WriteResult> submit_write(ClientId client, Transaction transaction) override;
   Future<Status> promote() override;
   Future<ChallengeResponse> answer_challenge(Challenge challenge) override;
+  Executor& get_warm_executor() override { return environment_.warm; }
+  void accept_peer(std::unique_ptr<Channel> channel, ChannelKind kind) override {
+    peer_server_.accept_peer(std::move(channel), kind);
+  }
   Executor& get_control_executor() override { return environment_.control; }
   void accept_subscriber(std::unique_ptr<Channel> channel) override;
   [[nodiscard]] std::vector<SubscriberInfo> list_subscribers() const override;
@@ -88,6 +96,7 @@ class Node final : public NodeApi {
   Task<> wait_for_promotion(Promise<Status> promise);
   Task<> wait_for_write_replies(Promise<Status> promise);
   Task<> run_challenge(Challenge challenge, Promise<ChallengeResponse> promise);
+  Task<> record_verified_primaries();
   Task<> reclaim_memory();
   Task<> refuse_write(Promise<WriteResult> promise);
   [[nodiscard]] bool is_primary_about_to_be_known() const;
@@ -101,7 +110,11 @@ class Node final : public NodeApi {
   MemoryAccount client_memory_{options_.client_memory_bytes};
   Reclaimer reclaimer_;
   PageCache cache_;
+  PlacementHolder placement_;
+  PeerIdentity peer_identity_;
+  PeerSource peer_source_;
   std::unique_ptr<DiskCache> disk_cache_;  // Null without a disk.
+  PeerServer peer_server_;
   PageFetcher fetcher_;
   Engine engine_;
   Adopter adopter_;

@@ -7,6 +7,7 @@
 #include "admission/memory_account.h"
 #include "cache/disk/disk_statistics.h"
 #include "cache/fetch/page_fetcher.h"
+#include "cache/peer/peer_statistics.h"
 #include "cluster/primary/write.h"
 #include "cluster/replication/subscriber_info.h"
 #include "engine/core/engine.h"
@@ -28,6 +29,7 @@ struct NodeStatus {
   std::string recorded_primary_address;  // In the root. Another database may be using it.
   StoredFormat stored_format = StoredFormat::k1;
   DiskCacheStatistics disk;
+  PeerStatistics peers;
   NodeId node_id = 0;
   NodeId primary_id = 0;  // Of the node at `primary_address`, or 0.
 };
@@ -52,6 +54,10 @@ class NodeApi {
   // Completes when this node is the primary, or the attempt has failed.
   virtual Future<Status> promote() = 0;
   virtual Future<ChallengeResponse> answer_challenge(Challenge challenge) = 0;
+
+  virtual Executor& get_warm_executor() = 0;
+  // Called on a reader's executor for kClientReads, and on the warm executor for kBackgroundReads.
+  virtual void accept_peer(std::unique_ptr<Channel> channel, ChannelKind kind) = 0;
 
   virtual Executor& get_control_executor() = 0;
   // Called on the control executor.

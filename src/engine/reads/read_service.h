@@ -17,6 +17,7 @@ struct ReadTimeouts {
 struct ReadCounters {
   Counter reads;
   Counter disk_reads;
+  Counter peer_reads;
   Counter store_misses;
 };
 

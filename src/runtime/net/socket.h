@@ -31,6 +31,7 @@ class Socket {
 
   // Called before any transfer. A client passes the host name or IP address that the certificate must name.
   void enable_tls(const TlsContext& context, const std::optional<std::string>& server_host = std::nullopt);
+  [[nodiscard]] bool uses_tls() const { return tls_ != nullptr; }
   // Returns whether the TLS handshake, if any, is complete. Transfers call it themselves.
   Result<bool> advance_handshake();
   // While this is true, a send makes progress only once the socket is readable.

@@ -1,4 +1,4 @@
-// The replication transport: sockets in production, queues in the simulator.
+// The transport between nodes: sockets in production, queues in the simulator.
 #pragma once
 
 #include <memory>
@@ -11,7 +11,13 @@
 
 namespace fstore {
 
-// An ordered, reliable stream of messages, used from the node's control executor. Destroying it closes it.
+enum class ChannelKind : uint8_t {
+  kLog,
+  kClientReads,      // Pages that clients wait for. A reader thread serves them.
+  kBackgroundReads,  // Other pages, and packs.
+};
+
+// An ordered, reliable stream of messages, used on one executor. Destroying it closes it.
 class Channel {
  public:
   virtual ~Channel() = default;
@@ -27,8 +33,12 @@ class Transport {
  public:
   virtual ~Transport() = default;
 
-  // Connects to the --listen port of a node, which passes its end to Node::accept_subscriber().
-  virtual Task<Result<std::unique_ptr<Channel>>> connect(std::string address, TimePoint deadline) = 0;
+  // Connects to the --listen port of a node, which passes its end to Node::accept_subscriber() or accept_peer(). The
+  // channel belongs to the calling executor.
+  virtual Task<Result<std::unique_ptr<Channel>>> connect(std::string address, ChannelKind kind, TimePoint deadline) = 0;
+  Task<Result<std::unique_ptr<Channel>>> connect(std::string address, TimePoint deadline) {
+    return connect(std::move(address), ChannelKind::kLog, deadline);
+  }
 };
 
 }  // namespace fstore

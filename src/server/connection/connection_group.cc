@@ -91,9 +91,15 @@ void ConnectionGroup::release_connection(Connection& connection, Socket socket, 
     --connection_count_;
   });
   if (!is_subscriber) return;
-  control_loop_.post([this, socket = std::move(socket), login = connection.get_login()]() mutable {
-    worker_.context.node.accept_subscriber(std::make_unique<SocketChannel>(
-        control_loop_, std::move(socket), SocketChannel::kMaxSubscriberMessageBytes, login));
+  NodeApi& node = worker_.context.node;
+  const ChannelKind kind = connection.get_session().get_channel_kind();
+  auto& loop = kind == ChannelKind::kLog           ? control_loop_
+               : kind == ChannelKind::kClientReads ? loop_
+                                                   : dynamic_cast<EventLoop&>(node.get_warm_executor());
+  loop.post([&node, &loop, kind, socket = std::move(socket), login = connection.get_login()]() mutable {
+    auto channel =
+        std::make_unique<SocketChannel>(loop, std::move(socket), SocketChannel::kMaxSubscriberMessageBytes, login);
+    kind == ChannelKind::kLog ? node.accept_subscriber(std::move(channel)) : node.accept_peer(std::move(channel), kind);
   });
 }
 

@@ -16,6 +16,7 @@ constexpr size_t kHeaderBytes = sizeof(uint32_t);
 constexpr size_t kMaxBuffersPerSend = 64;
 // The loop runs its other work after receiving this much.
 constexpr size_t kReceiveSliceBytes = 256 * kKiB;
+constexpr size_t kReadAheadBytes = 32 * kKiB;
 constexpr size_t kMaxHandshakeReplyBytes = 512;
 
 SharedBytes encode_header(size_t message_size) {
@@ -28,16 +29,21 @@ SharedBytes encode_header(size_t message_size) {
 
 SocketChannel::SocketChannel(EventLoop& loop, Socket socket, size_t max_message_bytes, Login peer)
     : loop_(loop), socket_(std::move(socket)), max_message_bytes_(max_message_bytes), peer_(std::move(peer)) {
-  // Edge-triggered: both directions wait only after a call that would block.
-  loop_.watch(socket_.get_descriptor(), EPOLLIN | EPOLLOUT | EPOLLET, *this);
+  // Edge-triggered: both directions wait only after a call that would block, or a short receive.
+  loop_.watch(socket_.get_descriptor(), EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET, *this);
 }
 
 SocketChannel::~SocketChannel() { loop_.unwatch(socket_.get_descriptor()); }
 
-Task<Status> SocketChannel::perform_handshake(const client::Connector& connector, TimePoint deadline) {
+Task<Status> SocketChannel::perform_handshake(const client::Connector& connector, ChannelKind kind,
+                                              TimePoint deadline) {
   std::string requests;
   const size_t reply_count = connector.append_login(requests) + 1;
-  client::append_command(requests, {"REPLICATE"});
+  if (kind == ChannelKind::kLog) {
+    client::append_command(requests, {"REPLICATE"});
+  } else {
+    client::append_command(requests, {"REPLICATE", kind == ChannelKind::kClientReads ? "READS" : "BACKGROUND"});
+  }
   // While the socket is connecting, a send would block; a failed attempt fails the send or the receive.
   unsent_bytes_ += unsent_.emplace_back(share_bytes(std::move(requests)))->size();
   send_queued_buffers();
@@ -66,7 +72,7 @@ Task<Result<std::string>> SocketChannel::receive_reply_line(TimePoint deadline) 
 void SocketChannel::send_message(SharedBytes message) {
   if (failure_) return;
   if (peer_.refresh_user() && !peer_.get_permissions().has_right(Right::kReplicate)) {
-    fail_channel("the subscriber's user has lost the right 'replicate'", ErrorCode::kPermissionDenied);
+    fail_channel("the peer's user has lost the right 'replicate'", ErrorCode::kPermissionDenied);
     return;
   }
   unsent_bytes_ += kHeaderBytes + message->size();
@@ -88,7 +94,11 @@ Task<Result<SharedBytes>> SocketChannel::receive_message(Duration idle_timeout) 
 }
 
 void SocketChannel::handle_events(uint32_t events) {
-  if ((events & ~uint32_t{EPOLLOUT}) != 0) readable_.notify_all();
+  if ((events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0) has_peer_shut_down_ = true;
+  if ((events & ~uint32_t{EPOLLOUT}) != 0) {
+    is_drained_ = false;
+    readable_.notify_all();
+  }
   is_writable_ = true;
   send_queued_buffers();
 }
@@ -126,10 +136,8 @@ Task<Status> SocketChannel::fill_buffer(std::string& buffer, size_t size, Durati
       bytes_since_yield_ = 0;
       co_await yield_to_executor();
     }
-    const size_t offset = buffer.size();
-    buffer.resize(std::min(size, offset + kReceiveSliceBytes));
-    const Socket::Transfer transfer = socket_.receive_bytes(std::span(buffer).subspan(offset));
-    buffer.resize(offset + transfer.byte_count);
+    if (is_drained_ && read_ahead_.empty()) co_await readable_.wait(deadline);
+    const Socket::Transfer transfer = receive_available_bytes(buffer, size);
     if (transfer.is_failed()) co_return fail_transfer(transfer);
     if (transfer.is_end_of_stream) co_return fail_channel("the peer closed the connection");
     if (transfer.byte_count > 0) {
@@ -138,11 +146,39 @@ Task<Status> SocketChannel::fill_buffer(std::string& buffer, size_t size, Durati
     } else if (loop_.get_time() >= deadline) {
       co_return make_error(ErrorCode::kUnavailable, "timeout while waiting for the peer");
     } else {
-      co_await readable_.wait(deadline);
+      is_drained_ = true;
     }
   }
   if (failure_) co_return tl::unexpected(*failure_);
   co_return Status();
+}
+
+// A short message and its header cost one system call, and a long one is not copied.
+Transfer SocketChannel::receive_available_bytes(std::string& buffer, size_t size) {
+  const size_t offset = buffer.size();
+  if (!read_ahead_.empty()) {
+    buffer.append(read_ahead_, read_ahead_offset_, size - offset);
+    read_ahead_offset_ += buffer.size() - offset;
+    if (read_ahead_offset_ == read_ahead_.size()) read_ahead_.clear();
+    return {.byte_count = buffer.size() - offset};
+  }
+  const auto receive_bytes = [this](std::span<char> output) {
+    const Transfer transfer = socket_.receive_bytes(output);
+    is_drained_ = transfer.byte_count < output.size() && !has_peer_shut_down_ && !socket_.uses_tls();
+    return transfer;
+  };
+  if (size - offset >= kReadAheadBytes) {
+    buffer.resize(std::min(size, offset + kReceiveSliceBytes));
+    const Transfer transfer = receive_bytes(std::span(buffer).subspan(offset));
+    buffer.resize(offset + transfer.byte_count);
+    return transfer;
+  }
+  std::array<char, kReadAheadBytes> bytes;  // NOLINT(cppcoreguidelines-pro-type-member-init): filled by the kernel.
+  const Transfer transfer = receive_bytes(bytes);
+  if (transfer.byte_count == 0) return transfer;
+  read_ahead_.assign(bytes.data(), transfer.byte_count);
+  read_ahead_offset_ = 0;
+  return receive_available_bytes(buffer, size);
 }
 
 tl::unexpected<Error> SocketChannel::fail_transfer(const Transfer& transfer) {

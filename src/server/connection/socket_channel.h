@@ -14,10 +14,11 @@
 
 namespace fstore {
 
-// A replication channel on a socket. Each message is a little-endian 32-bit length followed by that many bytes.
+// A channel on a socket. Each message is a little-endian 32-bit length followed by that many bytes.
 class SocketChannel final : public Channel, private EventLoop::Watcher {
  public:
   static constexpr size_t kMaxPrimaryMessageBytes = 256 * kMiB;
+  static constexpr size_t kMaxPeerMessageBytes = kMiB;
   static constexpr size_t kMaxSubscriberMessageBytes = 64 * kKiB;
 
   // Called on `loop`. An incoming message above `max_message_bytes` breaks the channel, and so does sending one
@@ -27,7 +28,7 @@ class SocketChannel final : public Channel, private EventLoop::Watcher {
 
   // The connecting side's first call: waits for the connection, authenticates and sends REPLICATE. Fails with
   // kPermissionDenied if the peer answers, but one side does not accept the other.
-  Task<Status> perform_handshake(const client::Connector& connector, TimePoint deadline);
+  Task<Status> perform_handshake(const client::Connector& connector, ChannelKind kind, TimePoint deadline);
 
   void send_message(SharedBytes message) override;
   [[nodiscard]] size_t get_unsent_bytes() const override { return unsent_bytes_; }
@@ -38,6 +39,8 @@ class SocketChannel final : public Channel, private EventLoop::Watcher {
   void send_queued_buffers();
   // Appends to `buffer` until it has `size` bytes.
   Task<Status> fill_buffer(std::string& buffer, size_t size, Duration idle_timeout);
+  // Appends what is available, until `buffer` has `size` bytes.
+  Transfer receive_available_bytes(std::string& buffer, size_t size);
   Task<Result<std::string>> receive_reply_line(TimePoint deadline);
   tl::unexpected<Error> fail_channel(std::string reason, ErrorCode code = ErrorCode::kUnavailable);
   tl::unexpected<Error> fail_transfer(const Transfer& transfer);
@@ -56,6 +59,10 @@ class SocketChannel final : public Channel, private EventLoop::Watcher {
   // A partly received message survives the cancellation of receive_message().
   std::string header_;
   std::string body_;
+  std::string read_ahead_;  // Received with an earlier message.
+  size_t read_ahead_offset_ = 0;
+  bool is_drained_ = false;  // No byte can be received before the next event.
+  bool has_peer_shut_down_ = false;
   size_t bytes_since_yield_ = 0;
   Signal readable_;
 };

@@ -6,12 +6,12 @@
 
 namespace fstore {
 
-SocketTransport::SocketTransport(EventLoop& control_loop, const NodeSecurity* security)
-    : control_loop_(control_loop), security_(security) {
+SocketTransport::SocketTransport(const NodeSecurity* security) : security_(security) {
   resolver_loop_.start_thread("resolver");
 }
 
-Task<Result<std::unique_ptr<Channel>>> SocketTransport::connect(std::string address, TimePoint deadline) {
+Task<Result<std::unique_ptr<Channel>>> SocketTransport::connect(std::string address, ChannelKind kind,
+                                                                TimePoint deadline) {
   Promise<Result<SocketAddress>> promise;
   Future<Result<SocketAddress>> lookup = promise.get_future();
   resolver_loop_.post([promise, address, deadline]() mutable {
@@ -25,9 +25,10 @@ Task<Result<std::unique_ptr<Channel>>> SocketTransport::connect(std::string addr
   const client::Connector connector = security_ != nullptr ? security_->get_connector() : client::Connector();
   Result<Socket> socket = connector.open_socket(*resolved);
   FSTORE_CO_RETURN_IF_ERROR(socket);
-  auto channel =
-      std::make_unique<SocketChannel>(control_loop_, std::move(*socket), SocketChannel::kMaxPrimaryMessageBytes);
-  if (const Status status = co_await channel->perform_handshake(connector, deadline); !status) {
+  auto channel = std::make_unique<SocketChannel>(
+      dynamic_cast<EventLoop&>(Executor::get_current()), std::move(*socket),
+      kind == ChannelKind::kLog ? SocketChannel::kMaxPrimaryMessageBytes : SocketChannel::kMaxPeerMessageBytes);
+  if (const Status status = co_await channel->perform_handshake(connector, kind, deadline); !status) {
     co_return make_error(status.error().code, "cannot connect to {}: {}", address, status.error().message);
   }
   co_return std::move(channel);

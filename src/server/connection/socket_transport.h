@@ -6,15 +6,14 @@
 
 namespace fstore {
 
-// Connects to other nodes over TCP. Used from `control_loop`, which must outlive it, as must `security`.
+// Connects to other nodes over TCP. Used from any EventLoop. `security` must outlive it.
 class SocketTransport final : public Transport {
  public:
-  explicit SocketTransport(EventLoop& control_loop, const NodeSecurity* security = nullptr);
+  explicit SocketTransport(const NodeSecurity* security = nullptr);
 
-  Task<Result<std::unique_ptr<Channel>>> connect(std::string address, TimePoint deadline) override;
+  Task<Result<std::unique_ptr<Channel>>> connect(std::string address, ChannelKind kind, TimePoint deadline) override;
 
  private:
-  EventLoop& control_loop_;
   const NodeSecurity* security_;
   EventLoop resolver_loop_;  // A host name lookup blocks its thread.
 };

@@ -183,7 +183,9 @@ InfoSection describe_clients(const ServerState& context) {
   section.add_number("reads_store_miss_total", sum_counters(context, std::mem_fn(&WorkerCounters::store_misses)),
                      "Reads that needed a page from the store.");
   section.add_number("reads_disk_total", sum_counters(context, std::mem_fn(&WorkerCounters::disk_reads)),
- "Reads that waited for the disk cache.");
+                     "Reads that waited for the disk cache.");
+  section.add_number("reads_peer_total", sum_counters(context, std::mem_fn(&WorkerCounters::peer_reads)),
+                     "Reads that got a page from a peer.");
   const auto sum_by_code = [&](auto member) {
     return [&context, member](size_t index) {
       return sum_counters(context,
@@ -284,6 +286,23 @@ InfoSection describe_cpu(InfoState& state) {
   return section.take_section();
 }
 
+InfoSection describe_peers(const PeerStatistics& statistics) {
+  SectionBuilder section("Peers");
+  section.add_number("peer_connections", statistics.connection_count, "This node's connections to peers.");
+  section.add_number("peer_requests_total", statistics.request_count, "Ranges requested from peers.");
+  section.add_number("peer_bytes_read_total", statistics.read_bytes, "Bytes of pages and packs read from peers.");
+  section.add_number("peer_hedges_total", statistics.hedge_count,
+                     "Requests repeated to a second peer because the first was slow.");
+  section.add_number("peer_absent_total", statistics.absent_count, "Requests for a pack that the peer did not have.");
+  section.add_number("peer_errors_total", statistics.error_count,
+                     "Requests to peers that were refused, lost or timed out, and replies that failed verification.");
+  section.add_number("peer_requests_served_total", statistics.served_request_count, "Ranges sent to peers.");
+  section.add_number("peer_bytes_served_total", statistics.served_bytes, "Bytes of pages and packs sent to peers.");
+  section.add_number("peer_requests_refused_total", statistics.refused_request_count,
+                     "Requests of peers that this node refused because it was overloaded.");
+  return section.take_section();
+}
+
 InfoSection describe_disk_cache(const DiskCacheStatistics& statistics) {
   SectionBuilder section("Disk");
   section.add_number("cache_coverage_percent", statistics.get_coverage_percent(),
@@ -349,7 +368,8 @@ std::vector<InfoSection> collect_info(ServerState& context) {
       describe_store(condition.status, engine),
       describe_memory(context, cache, condition),
       describe_cpu(context.info),
-      describe_disk_cache(condition.status.disk)};
+      describe_disk_cache(condition.status.disk),
+      describe_peers(condition.status.peers)};
   if (condition.is_serving) {
     const ReadSection section(context.info.reader);
     sections.push_back(describe_snapshot(*engine.get_readable_snapshot(), context.info.executor->get_time()));

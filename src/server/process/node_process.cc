@@ -18,7 +18,7 @@ constexpr size_t kBackgroundDiskDepth = 4;
 NodeProcess::NodeProcess(const NodeProcessOptions& options, FileDescriptor listener, MetricsListener metrics_listener,
                          std::unique_ptr<ObjectStore> store)
     : reader_loops_(options.thread_count),
-      transport_(control_loop_, options.server.security),
+      transport_(options.server.security),
       store_(std::move(store)),
       heap_(open_jemalloc_heap()) {
   if (!options.cache_directory.empty()) {
@@ -27,8 +27,10 @@ NodeProcess::NodeProcess(const NodeProcessOptions& options, FileDescriptor liste
     for (EventLoop* loop : {&adoption_loop_, &checkpoint_loop_, &warm_loop_})
       disk_->attach_loop(*loop, kBackgroundDiskDepth);
   }
+  std::vector<Executor*> readers;
+  for (EventLoop& loop : reader_loops_) readers.push_back(&loop);
   node_.emplace(options.node, NodeEnvironment{*store_, transport_, control_loop_, fetch_loop_, adoption_loop_,
-                                              checkpoint_loop_, warm_loop_, disk_.get(), heap_.get()});
+                                              checkpoint_loop_, warm_loop_, disk_.get(), heap_.get(), readers});
   server_.emplace(*node_, std::move(listener), control_loop_, reader_loops_, options.server);
   server_->get_context().info.security = options.server.security;
   monitor_.emplace(server_->get_context(), reader_loops_, options.node, std::move(metrics_listener));

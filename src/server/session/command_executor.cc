@@ -177,12 +177,29 @@ Wait CommandExecutor::execute_login(const Request& request) {
 Wait CommandExecutor::execute_control_command(const Request& request) {
   const CommandId command = request.command->id;
   if (command == CommandId::kIdentify) return execute_identify(request.arguments);
+  if (command == CommandId::kReplicate) return execute_replicate(request.arguments);
   if (command == CommandId::kPromote) return start_operation(complete_promotion());
   if (command == CommandId::kInfo)
     return start_operation(complete_info(produce_info(worker_, request.arguments.subspan(1))));
   if (command == CommandId::kSnapshotEnd) reader_.get_session().end_snapshot();
   if (command == CommandId::kQuit) final_state_ = SessionState::kClosed;
-  if (command == CommandId::kReplicate) final_state_ = SessionState::kReplicating;
+  get_reply_writer().write_status("OK");
+  return Wait::kNone;
+}
+
+Wait CommandExecutor::execute_replicate(Arguments arguments) {
+  const auto has_option = [&](std::string_view keyword) {
+    return arguments.size() == 2 && is_keyword(arguments[1], keyword);
+  };
+  if (has_option("READS")) {
+    channel_kind_ = ChannelKind::kClientReads;
+  } else if (has_option("BACKGROUND")) {
+    channel_kind_ = ChannelKind::kBackgroundReads;
+  } else if (arguments.size() > 1) {
+    reject_request("REPLICATE takes no argument, READS or BACKGROUND");
+    return Wait::kNone;
+  }
+  final_state_ = SessionState::kReplicating;
   get_reply_writer().write_status("OK");
   return Wait::kNone;
 }

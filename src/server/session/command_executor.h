@@ -41,6 +41,7 @@ class CommandExecutor {
 
   // Takes effect once the earlier requests are answered.
   [[nodiscard]] SessionState get_final_state() const { return final_state_; }
+  [[nodiscard]] ChannelKind get_channel_kind() const { return channel_kind_; }
   [[nodiscard]] const Login& get_login() const { return login_; }
   SessionReader& get_reader() { return reader_; }
   [[nodiscard]] const SessionReader& get_reader() const { return reader_; }
@@ -59,6 +60,7 @@ class CommandExecutor {
   Wait execute_write(const Request& request);
   Wait execute_login(const Request& request);
   Wait execute_control_command(const Request& request);
+  Wait execute_replicate(Arguments arguments);
   Wait execute_identify(Arguments arguments);
   Wait start_operation(Task<> operation);
   void reject_if_failed(const Status& status);
@@ -78,6 +80,7 @@ class CommandExecutor {
   SessionWorker& worker_;
   ReplyQueue& replies_;
   SessionState final_state_ = SessionState::kOpen;
+  ChannelKind channel_kind_ = ChannelKind::kLog;
   Login login_;
   ClientState client_;
   uint64_t memory_owner_index_ = 0;

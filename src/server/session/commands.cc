@@ -49,7 +49,8 @@ constexpr auto kCommands = std::to_array<Command>({
     {"QUIT", kQuit, kControl, -1, "Closes the connection after its earlier replies."},
     {"INFO", kInfo, kControl, -1, "Returns the node's state and counters."},
     {"PROMOTE", kPromote, kControl, 1, "Makes this node the primary."},
-    {"REPLICATE", kReplicate, kControl, 1, "Turns the connection into a replication stream; used between nodes."},
+    {"REPLICATE", kReplicate, kControl, -1,
+     "Turns the connection into a stream of the log or of pages; used between nodes."},
     {"IDENTIFY", kIdentify, kControl, -1, "Returns the node's id, and proves which store it uses; used by tools."},
 });
 

@@ -48,6 +48,8 @@ class Session {
   void record_blocked_send() { overload_.record_blocked_send(requests_.get_byte_count()); }
 
   [[nodiscard]] State get_state() const;
+  // In State::kReplicating.
+  [[nodiscard]] ChannelKind get_channel_kind() const { return executor_.get_channel_kind(); }
   [[nodiscard]] const Login& get_login() const { return executor_.get_login(); }
 
   [[nodiscard]] MemoryUsage get_memory_usage() const;

@@ -8,8 +8,6 @@ namespace {
 constexpr size_t kUpdateInterval = 32;
 constexpr size_t kTokensPerHedge = 10;
 constexpr size_t kMaxTokenCount = 32 * kTokensPerHedge;
-// Below this, a slow response is scheduling noise that a second request would share.
-constexpr Duration kMinDelay = 2ms;
 
 }  // namespace
 
@@ -21,7 +19,7 @@ void HedgingPolicy::record_latency(Duration latency) {
   const size_t sample_count = std::min(latency_count_, samples.size());
   const size_t rank = sample_count * 95 / 100;
   std::nth_element(samples.begin(), samples.begin() + rank, samples.begin() + sample_count);
-  delay_ = std::max(samples[rank], kMinDelay);
+  delay_ = std::max(samples[rank], min_delay_);
 }
 
 bool HedgingPolicy::try_acquire_hedge() {

@@ -11,6 +11,9 @@ namespace fstore {
 // the requests, so that hedging cannot overload a store that is slow as a whole.
 class HedgingPolicy {
  public:
+  // Below `min_delay`, a slow response is scheduling noise that a second request would share.
+  explicit HedgingPolicy(Duration min_delay = 2ms) : min_delay_(min_delay) {}
+
   void record_latency(Duration latency);
   // Absent until enough latencies are recorded.
   [[nodiscard]] std::optional<Duration> get_delay() const { return delay_; }
@@ -18,6 +21,7 @@ class HedgingPolicy {
   bool try_acquire_hedge();
 
  private:
+  Duration min_delay_;
   std::array<Duration, 256> latencies_{};  // A ring buffer.
   size_t latency_count_ = 0;
   std::optional<Duration> delay_;

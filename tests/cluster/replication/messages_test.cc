@@ -43,7 +43,7 @@ class StreamTest : public ClusterFixture {
 
   void subscribe(uint64_t next_sequence) {
     transport_ = get_cluster().get_network().create_transport("peer:1");
-    channel_ = run_task(transport_->connect(get_node(0).get_address(), kNoDeadline)).value();
+    channel_ = run_task(transport_->connect(get_node(0).get_address(), ChannelKind::kLog, kNoDeadline)).value();
     channel_->send_message(encode_message(Subscribe{read_stored_root().database_id, next_sequence, "peer:1"}));
   }
   // Returns the types of the messages up to the reply to a new probe.
@@ -92,10 +92,11 @@ TEST_F(StreamTest, FollowerSkipsUnknownMessages) {
   start_cluster();
   get_node(0).crash();
   size_t connection_count = 0;
-  get_cluster().get_network().start_listening(get_node(0).get_address(), [&](std::unique_ptr<Channel> channel) {
-    ++connection_count;
-    channel_ = std::move(channel);
-  });
+  get_cluster().get_network().start_listening(get_node(0).get_address(),
+                                              [&](std::unique_ptr<Channel> channel, ChannelKind /*kind*/) {
+                                                ++connection_count;
+                                                channel_ = std::move(channel);
+                                              });
   ASSERT_TRUE(run_until([&] { return channel_ != nullptr; }));
   channel_->send_message(encode_message(Hello{5, kNewestStoredFormat, FollowerMessages::list_types()}));
   for (int index = 0; index < 30; ++index, run_for(100ms)) channel_->send_message(encode_message(UnknownMessage()));

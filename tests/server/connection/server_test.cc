@@ -183,9 +183,9 @@ TEST_F(ServerTest, DrainDeliversPendingReplies) {
 }
 
 Task<> check_replication_channel(ServerTest& test) {
-  SocketTransport transport(test.loop);
+  SocketTransport transport;
   const std::unique_ptr<Channel> follower =
-      (co_await transport.connect(test.address, get_current_time() + kTimeout)).value();
+      (co_await transport.connect(test.address, ChannelKind::kLog, get_current_time() + kTimeout)).value();
   while (!test.node.subscriber) co_await sleep_for(1ms);
   Channel& primary = *test.node.subscriber;
 
@@ -205,8 +205,9 @@ Task<> check_replication_channel(ServerTest& test) {
   EXPECT_THAT((co_await follower->receive_message(kTimeout)).error().message, testing::Not(HasSubstr("timeout")));
 
   co_await test.server->drain(get_current_time() + kTimeout);
-  EXPECT_THAT((co_await transport.connect(test.address, get_current_time() + kTimeout)).error().message,
-              StartsWith("cannot connect"));
+  EXPECT_THAT(
+      (co_await transport.connect(test.address, ChannelKind::kLog, get_current_time() + kTimeout)).error().message,
+      StartsWith("cannot connect"));
 }
 
 TEST_F(ServerTest, ReplicateTurnsTheConnectionIntoAChannel) {

@@ -1,0 +1,1 @@
+fstore_add_test(peer_cache fstore_cluster)

@@ -1,0 +1,309 @@
+#include "cache/peer/peer_source.h"
+
+#include <gtest/gtest.h>
+
+#include "cache/peer/peer_server.h"
+#include "simulation/network.h"
+#include "support/memory_object_store.h"
+#include "support/test_pages.h"
+
+namespace fstore {
+namespace {
+
+using simulation::Network;
+
+constexpr NodeId kPrimaryId = 999;
+constexpr size_t kPackCount = 64;
+constexpr Duration kDiskLatency = 200us;
+
+// Every pack has the same bytes.
+class FakeDisk final : public PackReader {
+ public:
+  [[nodiscard]] PageTier get_tier() const override { return PageTier::kDisk; }
+  [[nodiscard]] bool has_page(const PageReference& /*reference*/) const override { return !bytes.empty(); }
+  Task<Status> read_pages(std::span<PageRead> reads, const FetchOptions& /*options*/) override {
+    verified_pages.push_back(reads.front().reference);
+    co_return Status();
+  }
+  Task<Status> read_stored_bytes(PackId /*pack*/, ByteRange range, const RequestContext& /*request*/,
+                                 absl::FunctionRef<void(std::string_view)> consume) override {
+    if (bytes.empty() || range.offset + range.length > bytes.size())
+      co_return make_error(ErrorCode::kNotFound, "absent");
+    max_pending_count = std::max(max_pending_count, ++pending_count);
+    co_await sleep_for(latency);
+    --pending_count;
+    ++read_count;
+    consume(std::string_view(bytes).substr(range.offset, range.length));
+    co_return Status();
+  }
+
+  std::string bytes;
+  Duration latency = kDiskLatency;
+  size_t read_count = 0;
+  size_t pending_count = 0;
+  size_t max_pending_count = 0;
+  std::vector<PageReference> verified_pages;
+};
+
+struct Peer {
+  Peer(Scheduler& scheduler, Network& network, MemoryBucket& bucket, MemberId id)
+      : member{.id = id,
+               .address = fmt::format("peer-{}", id),
+               .capacity_bytes = kGiB,
+               .is_connected = true,
+               .is_filled = true},
+        executor(scheduler.create_executor()),
+        store(bucket),
+        responder(store, id),
+        server(&disk, identity, [this] { return tasks.spawn(responder.answer_challenge({})); }, {}, executor) {
+    identity.set_own_id(responder.get_node_id());
+    network.start_listening(member.address, [this](std::unique_ptr<Channel> channel, ChannelKind kind) {
+      executor.post(
+          [this, kind, channel = std::move(channel)]() mutable { server.accept_peer(std::move(channel), kind); });
+    });
+  }
+
+  Member member;
+  VirtualExecutor& executor;
+  MemoryObjectStore store;
+  ChallengeResponder responder;
+  TaskGroup tasks;
+  FakeDisk disk;
+  PeerIdentity identity;
+  PeerServer server;
+};
+
+struct LoadResult {
+  [[nodiscard]] Duration get_percentile(size_t percent) {
+    std::ranges::sort(latencies);
+    return latencies[(latencies.size() - 1) * percent / 100];
+  }
+
+  std::vector<Duration> latencies;
+  size_t miss_count = 0;
+};
+
+class PeerSourceTest : public testing::Test {
+ protected:
+  PeerSourceTest() {
+    identity_.set_own_id(1);
+    identity_.add_verified_primary(kPrimaryId);
+  }
+
+  Peer& add_peer(MemoryBucket& bucket, NodeId primary_id) {
+    Peer& peer = *peers_.emplace_back(std::make_unique<Peer>(scheduler_, network_, bucket, peers_.size() + 1));
+    peer.identity.add_verified_primary(primary_id);
+    peer.disk.bytes = page_->get_bytes();
+    return peer;
+  }
+
+  void start_source(size_t peer_count, size_t copy_count, bool is_hedging_enabled = true) {
+    while (peers_.size() < peer_count) add_peer(bucket_, kPrimaryId);
+    std::vector<Member> members;
+    for (const auto& peer : peers_) members.push_back(peer->member);
+    placement_.set_placement(Placement(members, copy_count, 0));
+    source_.emplace(PeerEnvironment{*transport_, store_, identity_}, placement_,
+                    PeerSource::Executors{{&executor_}, {}, executor_}, is_hedging_enabled);
+    source_->start();
+    scheduler_.run_for(10ms);
+  }
+
+  Task<> read_page(PackId pack, LoadResult& result) {
+    const TimePoint start_time = get_current_time();
+    PageRead read{make_reference(*page_, pack)};
+    const FetchOptions options{{Priority::kRead, start_time + 5s}};
+    EXPECT_TRUE(co_await source_->read_pages({&read, 1}, options));
+    result.latencies.push_back(get_current_time() - start_time);
+    result.miss_count += read.page ? 0 : 1;
+    EXPECT_TRUE(!read.page || read.page->get_bytes() == page_->get_bytes());
+  }
+
+  // Open loop.
+  LoadResult run_load(size_t read_count, Duration interval = 50us) {
+    LoadResult result;
+    const Executor::Scope scope(executor_);
+    TaskGroup tasks;
+    for (size_t index = 0; index < read_count; ++index) {
+      executor_.post([&, index] { tasks.spawn(read_page(index % kPackCount, result)); });
+      if (interval > 0s) scheduler_.run_for(interval);
+    }
+    EXPECT_TRUE(scheduler_.run_until([&] { return result.latencies.size() == read_count; }));
+    return result;
+  }
+
+  Result<SharedBytes> read_pack(const Peer& peer, ByteRange range) {
+    return scheduler_.run_task(executor_, source_->read_pack_range(peer.member, 1, range, {}));
+  }
+
+  // Four peers with two copies, after the source has learned their latency.
+  Duration measure_usual_p99(bool is_hedging_enabled = true) {
+    start_source(4, 2, is_hedging_enabled);
+    return run_load(2000).get_percentile(99);
+  }
+
+  Scheduler scheduler_;
+  VirtualExecutor& executor_ = scheduler_.create_executor();
+  Network network_{scheduler_, {.min_delay = 50us, .max_delay = 150us}, 1};
+  MemoryBucket bucket_{network_.get_executor()};
+  MemoryBucket copy_bucket_{network_.get_executor()};
+  MemoryObjectStore store_{bucket_};
+  PagePointer page_ = make_page(1);
+  std::vector<std::unique_ptr<Peer>> peers_;
+  std::unique_ptr<Transport> transport_ = network_.create_transport("reader");
+  PeerIdentity identity_;
+  PlacementHolder placement_;
+  std::optional<PeerSource> source_;
+};
+
+TEST_F(PeerSourceTest, SpreadsReadsOverAllCopiesWithoutTheStore) {
+  start_source(4, 4);
+  EXPECT_EQ(source_->get_statistics().connection_count, 4);
+  EXPECT_EQ(run_load(4000).miss_count, 0);
+  for (const auto& peer : peers_) EXPECT_NEAR(static_cast<double>(peer->disk.read_count), 1000, 250);
+  EXPECT_LE(source_->get_statistics().hedge_count, 400);
+  EXPECT_TRUE(bucket_.get_keys().empty());
+}
+
+TEST_F(PeerSourceTest, AvoidsAPausedPeerAndReturnsToIt) {
+  const Duration usual_p99 = measure_usual_p99();
+  peers_[0]->executor.pause();
+  LoadResult result = run_load(4000);
+  EXPECT_EQ(result.miss_count, 0);
+  EXPECT_LE(result.get_percentile(99), 2 * usual_p99);
+  EXPECT_LE(result.get_percentile(100), 4 * usual_p99);
+  peers_[0]->executor.resume();
+  run_load(1000, 1ms);
+  const size_t earlier_count = peers_[0]->disk.read_count;
+  run_load(1000);
+  EXPECT_GE(peers_[0]->disk.read_count - earlier_count, 100);
+}
+
+TEST_F(PeerSourceTest, WithoutHedgingAPauseDelaysReadsUntilTheTimeout) {
+  measure_usual_p99(false);
+  peers_[0]->executor.pause();
+  LoadResult result = run_load(4000);
+  EXPECT_EQ(result.miss_count, 0);
+  EXPECT_GE(result.get_percentile(100), 100ms);
+}
+
+TEST_F(PeerSourceTest, AvoidsAPeerThatIsTenTimesSlower) {
+  const Duration usual_p99 = measure_usual_p99();
+  peers_[0]->disk.latency = 10 * usual_p99;
+  const size_t earlier_count = peers_[0]->disk.read_count;
+  LoadResult result = run_load(4000);
+  EXPECT_EQ(result.miss_count, 0);
+  EXPECT_LE(result.get_percentile(99), 2 * usual_p99);
+  EXPECT_LE(peers_[0]->disk.read_count - earlier_count, 40);
+}
+
+TEST_F(PeerSourceTest, RetriesAtOnceWhenAPeerDies) {
+  const Duration usual_p99 = measure_usual_p99();
+  network_.get_executor().start_timer(scheduler_.get_time() + 20ms, [this] {
+    network_.stop_listening("peer-1");
+    network_.reset_connections("peer-1");
+  });
+  LoadResult result = run_load(4000);
+  EXPECT_EQ(result.miss_count, 0);
+  EXPECT_LE(result.get_percentile(100), 3 * usual_p99);
+  EXPECT_FALSE(source_->is_reachable(1));
+  EXPECT_TRUE(source_->is_reachable(2));
+  EXPECT_TRUE(has_error_code(read_pack(*peers_[0], {0, 1}), ErrorCode::kUnavailable));
+}
+
+TEST_F(PeerSourceTest, LeavesPagesToTheStoreWhileTheOnlyPeerIsSilent) {
+  start_source(1, 1);
+  network_.silence_connections("peer-1");
+  LoadResult result = run_load(1);
+  EXPECT_EQ(result.miss_count, 1);
+  EXPECT_EQ(result.latencies[0], 200ms);
+  scheduler_.run_for(1ms);
+  EXPECT_EQ(run_load(1).latencies[0], 0ms);
+  scheduler_.run_for(7s);
+  EXPECT_EQ(run_load(1).miss_count, 0);
+}
+
+TEST_F(PeerSourceTest, AsksTheNextOwnerForAnAbsentOrCorruptPage) {
+  start_source(3, 3);
+  peers_[0]->disk.bytes.clear();
+  peers_[1]->disk.bytes[100] ^= 1;
+  EXPECT_EQ(run_load(300).miss_count, 0);
+  EXPECT_GT(source_->get_statistics().absent_count, 0);
+  EXPECT_GT(source_->get_statistics().error_count, 0);
+  ASSERT_FALSE(peers_[1]->disk.verified_pages.empty());
+  EXPECT_EQ(peers_[1]->disk.verified_pages[0].key, page_->get_key());
+  EXPECT_TRUE(peers_[2]->disk.verified_pages.empty());
+}
+
+TEST_F(PeerSourceTest, NeverDeliversAPageThatTheNetworkCorrupted) {
+  start_source(2, 2);
+  network_.set_peer_corruption_probability(0.05);
+  EXPECT_LT(run_load(4000, 1ms).miss_count, 4000);
+  EXPECT_GT(source_->get_statistics().error_count, 0);
+  network_.set_peer_corruption_probability(0);
+  scheduler_.run_for(10s);
+  run_load(200, 10ms);
+  EXPECT_EQ(run_load(100).miss_count, 0);
+}
+
+TEST_F(PeerSourceTest, AnOverloadedPeerRefusesAtOnce) {
+  start_source(1, 1);
+  peers_[0]->disk.latency = 50ms;
+  LoadResult result = run_load(1000, 0s);
+  EXPECT_EQ(peers_[0]->disk.max_pending_count, 256);
+  EXPECT_EQ(result.miss_count, 1000 - 256);
+  EXPECT_LT(result.get_percentile(70), 1ms);
+}
+
+TEST_F(PeerSourceTest, ReadsPacksAndLargePagesInChunks) {
+  page_ = make_page(2, 3 * kMiB + 5);
+  start_source(2, 2);
+  peers_[1]->disk.bytes.clear();
+  EXPECT_EQ(*read_pack(*peers_[0], {7, 3 * kMiB}).value(), page_->get_bytes().substr(7, 3 * kMiB));
+  EXPECT_EQ(*read_pack(*peers_[0], {0, 0}).value(), "");
+  EXPECT_TRUE(has_error_code(read_pack(*peers_[1], {0, kMiB}), ErrorCode::kNotFound));
+  EXPECT_EQ(run_load(4, 10ms).miss_count, 0);
+}
+
+TEST_F(PeerSourceTest, ConcurrentFillsWaitInsteadOfBeingRefused) {
+  page_ = make_page(2, 2 * kMiB);
+  start_source(1, 1);
+  const Executor::Scope scope(executor_);
+  TaskGroup tasks;
+  std::vector<Future<Result<SharedBytes>>> fills(16, make_ready_future(Result<SharedBytes>()));
+  for (auto& fill : fills) fill = tasks.spawn(source_->read_pack_range(peers_[0]->member, 1, {0, 2 * kMiB}, {}));
+  for (auto& fill : fills) EXPECT_TRUE(scheduler_.wait_for_future(fill));
+  EXPECT_LE(peers_[0]->disk.max_pending_count, 16);
+}
+
+TEST_F(PeerSourceTest, ChallengesAPeerThatHasVerifiedNoCommonPrimary) {
+  add_peer(bucket_, kPrimaryId + 2);
+  start_source(1, 1);
+  EXPECT_EQ(run_load(1).miss_count, 1);
+  scheduler_.run_for(3s);
+  EXPECT_EQ(run_load(1).miss_count, 0);
+}
+
+TEST_F(PeerSourceTest, ExchangesNoPageWithANodeOfACopy) {
+  const Peer& peer = add_peer(copy_bucket_, kPrimaryId + 2);
+  start_source(1, 1);
+  EXPECT_EQ(run_load(100, 100ms).miss_count, 100);
+  EXPECT_FALSE(read_pack(peer, {0, 1}));
+  EXPECT_EQ(source_->get_statistics().request_count, 0);
+  EXPECT_EQ(copy_bucket_.get_keys().size(), 1) << "one challenge suffices";
+
+  // The server enforces it by itself.
+  const std::unique_ptr<Channel> channel =
+      scheduler_.run_task(executor_, transport_->connect("peer-1", ChannelKind::kClientReads, kNoDeadline)).value();
+  channel->send_message(encode_peer_message(PeerHello{{kPrimaryId}}));
+  std::string requests(1, static_cast<char>(PeerMessageType::kRequests));
+  append_fixed(requests, PeerRequest{.length = 1});
+  channel->send_message(share_bytes(requests));
+  EXPECT_EQ(decode_peer_message<PeerHelloReply>(*scheduler_.run_task(executor_, channel->receive_message(1s)).value())
+                ->common_id,
+            0);
+  EXPECT_FALSE(scheduler_.run_task(executor_, channel->receive_message(1s)));
+  EXPECT_EQ(peer.disk.read_count, 0);
+}
+
+}  // namespace
+}  // namespace fstore
