@@ -59,3 +59,12 @@ Those runs included an attempt that failed and was reverted: writing the line en
 `append` cost 25 more instructions per string.
 
 A miss still makes about 14 allocations in the session and the read service, half of them coroutine frames.
+
+The shop workload from memory (`fstore bench` of 0a95955, 100 MiB, 20,000 reads/s on one reader thread, 8 s, alternating)
+had a p50 of 78, 74 and 72 µs on 0a95955, and of 74, 75 and 70 µs now. Its p99 was 4.1, 2.5 and 1.3 ms against 3.2, 1.4
+and 2.2 ms, which is the noise of the loaded machine and decides nothing.
+
+`test_closed_loop_clients_saturate_the_node_without_refusals[send_sliding_window]` failed once after this change. With
+twelve copies on six CPUs it fails in 3 of 24 runs on 0a95955 and in 4 of 24 now, each time with "the node is
+overloaded". Probably a client that is starved and then refills its window looks like an open loop to `OverloadDetector`.
+That is not fixed.
