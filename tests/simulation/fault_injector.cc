@@ -35,6 +35,7 @@ FaultInjector::FaultInjector(Cluster& cluster, Workload& workload, const Cluster
                             &FaultInjector::pause_executor,
                             &FaultInjector::partition_network,
                             &FaultInjector::reset_connections,
+                            &FaultInjector::corrupt_peer_messages,
                             &FaultInjector::promote_nodes,
                             &FaultInjector::degrade_store,
                             &FaultInjector::degrade_store,
@@ -90,6 +91,7 @@ void FaultInjector::stop_faults() {
   store_faults_.clear_windows();
   cluster_.get_bucket().set_capacity(SIZE_MAX);
   cluster_.get_network().unblock_all_links();
+  cluster_.get_network().set_peer_corruption_probability(0);
   const bool has_spare = std::ranges::count_if(cluster_.get_nodes(), is_promotable) > 1;
   // Only node 0 is certain to be able to create the database.
   const bool can_lose_node = has_spare && cluster_.get_bucket().get_object({std::string(kRootKey)});
@@ -203,6 +205,14 @@ Task<> FaultInjector::partition_network(size_t index) {
 Task<> FaultInjector::reset_connections(size_t index) {
   spdlog::info("fault: the connections of node{} are reset", index);
   co_return cluster_.get_network().reset_connections(cluster_.get_node(index).get_address());
+}
+
+Task<> FaultInjector::corrupt_peer_messages(size_t /*index*/) {
+  const Duration duration = draw_fault_duration();
+  spdlog::info("fault: bits flip between peers for {} ms", to_milliseconds(duration));
+  cluster_.get_network().set_peer_corruption_probability(random_.draw_value({0.02, 0.2, 0.5}));
+  co_await sleep_for(duration);
+  cluster_.get_network().set_peer_corruption_probability(0);
 }
 
 Task<> FaultInjector::promote_nodes(size_t index) {

@@ -40,6 +40,7 @@ class FaultInjector {
   Task<> pause_executor(size_t index);
   Task<> partition_network(size_t index);
   Task<> reset_connections(size_t index);
+  Task<> corrupt_peer_messages(size_t index);
   Task<> promote_nodes(size_t index);
   Task<> degrade_store(size_t index);
   Task<> cut_off_store(size_t index);

@@ -3,6 +3,9 @@
 #include <algorithm>
 #include <deque>
 
+#include "cache/peer/peer_protocol.h"
+#include "runtime/base/coverage.h"
+
 namespace fstore::simulation {
 
 // One direction of a connection.
@@ -18,6 +21,7 @@ struct Network::Pipe {
   std::deque<Message> unread;
   size_t delivered_count = 0;  // A prefix of `unread`.
   size_t unread_bytes = 0;
+  bool crosses_buckets = false;
   bool is_reset = false;
   bool is_silenced = false;
   Signal changed;
@@ -131,6 +135,7 @@ Task<Result<std::unique_ptr<Channel>>> Network::connect(std::string client, std:
   const std::shared_ptr<Pipe> forward = create_pipe(client, server);
   const std::shared_ptr<Pipe> backward = create_pipe(server, client);
   forward->kind = backward->kind = kind;
+  forward->crosses_buckets = backward->crosses_buckets = buckets_[client] != buckets_[server];
   listener->second(std::make_unique<PipeChannel>(*this, forward, backward), kind);
   co_return std::make_unique<PipeChannel>(*this, backward, forward);
 }
@@ -143,7 +148,13 @@ std::shared_ptr<Network::Pipe> Network::create_pipe(const std::string& source, c
 
 void Network::send_message(const std::shared_ptr<Pipe>& pipe, SharedBytes message) {
   if (pipe->is_reset) return;
-  if (message && pipe->kind != ChannelKind::kLog && peer_corruption_probability_ > 0 &&
+  const bool is_peer_message = message && pipe->kind != ChannelKind::kLog;
+  if (is_peer_message && pipe->crosses_buckets) {
+    record_rare_branch("peer of another database contacted");
+    FSTORE_CHECK(has_peer_message_type(*message, PeerMessageType::kHello) ||
+                 has_peer_message_type(*message, PeerMessageType::kHelloReply));
+  }
+  if (is_peer_message && peer_corruption_probability_ > 0 &&
       static_cast<double>(random_() >> 11) * 0x1p-53 < peer_corruption_probability_) {
     std::string bytes = *message;
     const size_t bit_index = random_() % (8 * bytes.size());

@@ -29,6 +29,8 @@ class Network {
 
   std::unique_ptr<Transport> create_transport(std::string local_address);
   void start_listening(const std::string& address, AcceptCallback accept);
+  // Sending a page or a request for one between hosts of different buckets aborts.
+  void set_bucket(const std::string& address, const void* bucket) { buckets_[address] = bucket; }
   // Later connections to `address` are refused.
   void stop_listening(const std::string& address) { listeners_.erase(address); }
 
@@ -68,6 +70,7 @@ class Network {
   NetworkOptions options_;
   std::mt19937_64 random_;
   double peer_corruption_probability_ = 0;
+  std::map<std::string, const void*> buckets_;
   std::map<std::string, AcceptCallback> listeners_;
   std::set<std::pair<std::string, std::string>> blocked_links_;
   std::list<std::weak_ptr<Pipe>> pipes_;

@@ -53,6 +53,7 @@ void SimulatedNode::start(Duration clock_offset) {
   for (VirtualExecutor*& executor : executors) executor = &scheduler_.create_executor(clock_offset);
   process_ = std::make_unique<Process>(*this, executors);
   process_->node.start();
+  network_.set_bucket(get_address(), &store_.get_bucket());
   // As in production, the handshake passes through a worker.
   network_.start_listening(get_address(), [&process = *process_](std::unique_ptr<Channel> channel, ChannelKind kind) {
     Node& node = process.node;

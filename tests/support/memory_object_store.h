@@ -104,6 +104,8 @@ class MemoryObjectStore final : public ObjectStore {
   // `latency` is the round-trip time of every request.
   explicit MemoryObjectStore(MemoryBucket& bucket, Duration latency = 1ms) : bucket_(bucket), latency_(latency) {}
 
+  [[nodiscard]] const MemoryBucket& get_bucket() const { return bucket_; }
+
   Future<Result<StoredObject>> get_object(GetRequest request) override;
   Future<Result<std::string>> put_object(PutRequest request) override;
   Future<Result<ObjectListing>> list_objects(std::string prefix,
