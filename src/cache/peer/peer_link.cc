@@ -82,6 +82,7 @@ Task<> PeerLink::maintain_connection() {
     channel_ = std::make_shared<BatchingChannel>(std::move(*channel), PeerMessageType::kRequests);
     ++counters_.connection_count;
     average_latency_ = {};
+    is_delivering_ = false;
     TaskGroup receiver;
     Future<Status> end = receiver.spawn(receive_replies());
     while (!end.is_ready() && get_silence(get_current_time()) < kSilenceTimeout) {
@@ -112,6 +113,9 @@ Task<Result<std::unique_ptr<Channel>>> PeerLink::open_channel(bool may_challenge
     }
   }
   FSTORE_CO_RETURN_IF_ERROR(reply);
+  if (reply->node_id == environment_.identity.list_verified_ids().front()) {
+    co_return make_error(ErrorCode::kUnavailable, "this node has taken over the member's address");
+  }
   if (reply->common_id != 0) co_return channel;
   if (reply->node_id == foreign_id_) co_return make_error(ErrorCode::kPermissionDenied, "it uses another store");
   co_return make_error(ErrorCode::kUnavailable, "it has not verified the same primary");
@@ -160,7 +164,8 @@ void PeerLink::finish_request(PendingRequest& request, PeerReplies::Reply reply,
   reply.latency = now - request.send_time;
   const bool has_failed = reply.outcome == PeerOutcome::kUnavailable;
   record_latency(has_failed ? std::max({reply.latency, average_latency_, kFailurePenalty}) : reply.latency);
-  if (reply.outcome == PeerOutcome::kData) {
+  is_delivering_ = reply.outcome == PeerOutcome::kData;
+  if (is_delivering_) {
     counters_.read_bytes += reply.bytes.size();
   } else {
     ++(has_failed ? counters_.error_count : counters_.absent_count);

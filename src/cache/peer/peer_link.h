@@ -72,6 +72,8 @@ class PeerLink {
   Signal::Awaiter wait_for_first_attempt(TimePoint deadline) { return attempt_ended_.wait_for_change(0, deadline); }
   // The recent latency, or the age of the oldest pending request if that is higher.
   [[nodiscard]] Duration estimate_latency(TimePoint now) const;
+  // The latest reply had data. Otherwise the latency may not include the peer's disk.
+  [[nodiscard]] bool is_delivering() const { return is_delivering_; }
   // For how long requests have been pending without any reply.
   [[nodiscard]] Duration get_silence(TimePoint now) const;
 
@@ -117,6 +119,7 @@ class PeerLink {
   std::deque<PendingRequest> pending_;  // By id. The first is not answered.
   uint64_t first_pending_id_ = 0;
   Duration average_latency_{};
+  bool is_delivering_ = false;
   TimePoint last_send_time_ = kDistantPast;
   TimePoint last_reply_time_ = kDistantPast;
   TaskGroup tasks_;

@@ -82,7 +82,7 @@ PeerPool::Source* PeerPool::select_source(Sources& sources, const PageRun& run, 
   const auto is_available = [](const Source& source) { return !source.was_asked && source.link->is_connected(); };
   Duration latency_limit = 2 * attempt_timeout_;
   for (const Source& source : sources) {
-    if (!is_available(source) || !source.is_filled) continue;
+    if (!is_available(source) || !source.is_filled || !source.link->is_delivering()) continue;
     latency_limit = std::min(latency_limit, kSlowFactor * source.link->estimate_latency(now) + kSlowMargin);
   }
   boost::container::small_vector<Source*, Placement::kMaxSourceCount> filled;

@@ -85,10 +85,8 @@ Task<Status> PeerServer::serve_requests(Worker& worker, const Connection& connec
       const Result<PeerRequest> request = take_peer_request(records);
       FSTORE_CO_RETURN_IF_ERROR(request);
       // A refused fill would use the store, so background requests wait. They stay in the socket's buffer meanwhile.
-      while (priority == Priority::kBackground && is_overloaded()) {
-        co_await worker.read_finished.wait(get_current_time() + kUnsentPollInterval);
-      }
-      if (is_overloaded()) {
+      if (priority == Priority::kBackground) co_await wait_for_capacity(worker, *connection);
+      if (priority == Priority::kRead && is_overloaded()) {
         record_rare_branch("peer request refused");
         ++worker.refused_request_count;
         connection->send_record(PeerReplyHeader{request->id, PeerOutcome::kUnavailable});
@@ -102,6 +100,16 @@ Task<Status> PeerServer::serve_requests(Worker& worker, const Connection& connec
   co_return make_error(ErrorCode::kUnavailable, "it does not receive its replies");
 }
 
+Task<> PeerServer::wait_for_capacity(Worker& worker, const BatchingChannel& connection) {
+  while (connection.get_unsent_bytes() >= kMaxUnsentBytes) co_await sleep_for(kUnsentPollInterval);
+  const uint64_t ticket = worker.next_ticket++;
+  while (ticket != worker.current_ticket || worker.pending_bytes >= kMaxPendingBytes) {
+    co_await worker.capacity_changed.wait();
+  }
+  ++worker.current_ticket;
+  worker.capacity_changed.notify_all();
+}
+
 Task<> PeerServer::serve_request(Worker& worker, Connection connection, PeerRequest request, Priority priority) {
   const RequestContext context{priority};
   const auto send_bytes = [&](std::string_view bytes) {
@@ -113,7 +121,7 @@ Task<> PeerServer::serve_request(Worker& worker, Connection connection, PeerRequ
   const Status status =
       co_await disk_->read_stored_bytes(request.pack, {request.offset, request.length}, context, send_bytes);
   worker.pending_bytes -= get_charged_bytes(request.length);
-  if (priority == Priority::kBackground) worker.read_finished.notify_all();
+  if (priority == Priority::kBackground) worker.capacity_changed.notify_all();
   if (status) co_return;
   const bool is_absent = status.error().code == ErrorCode::kNotFound;
   connection->send_record(PeerReplyHeader{request.id, is_absent ? PeerOutcome::kAbsent : PeerOutcome::kUnavailable});
@@ -127,6 +135,7 @@ Task<> PeerServer::verify_page(Worker& worker, PageReference page) {
   worker.pending_bytes += get_charged_bytes(page.get_plain_length());
   std::ignore = co_await disk_->read_pages({&read, 1}, options);
   worker.pending_bytes -= get_charged_bytes(page.get_plain_length());
+  worker.capacity_changed.notify_all();
 }
 
 }  // namespace fstore

@@ -31,7 +31,10 @@ class PeerServer {
 
     Executor& executor;
     size_t pending_bytes = 0;  // Of the disk reads.
-    Signal read_finished;
+    // Background requests start in the order of their tickets. A connection holds one at a time, so all take turns.
+    uint64_t next_ticket = 0;
+    uint64_t current_ticket = 0;
+    Signal capacity_changed;
     std::atomic<uint64_t> served_request_count = 0;
     std::atomic<uint64_t> served_bytes = 0;
     std::atomic<uint64_t> refused_request_count = 0;
@@ -42,6 +45,7 @@ class PeerServer {
   Task<> serve_connection(Worker& worker, Connection connection, Priority priority);
   Task<Status> verify_requester(Channel& channel);
   Task<Status> serve_requests(Worker& worker, const Connection& connection, Priority priority);
+  static Task<> wait_for_capacity(Worker& worker, const BatchingChannel& connection);
   Task<> serve_request(Worker& worker, Connection connection, PeerRequest request, Priority priority);
   Task<> verify_page(Worker& worker, PageReference page);
 

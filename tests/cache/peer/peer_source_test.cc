@@ -275,6 +275,26 @@ TEST_F(PeerSourceTest, ConcurrentFillsWaitInsteadOfBeingRefused) {
   EXPECT_LE(peers_[0]->disk.max_pending_count, 16);
 }
 
+TEST_F(PeerSourceTest, OneNodesFillsDoNotStarveAnother) {
+  page_ = make_page(2, kMiB);
+  start_source(1, 1);
+  peers_[0]->disk.latency = 50ms;
+  const Executor::Scope scope(executor_);
+  PeerSource other({*transport_, store_, identity_}, placement_, {{}, {}, executor_}, true);
+  TaskGroup tasks;
+  for (int count = 0; count < 100; ++count) tasks.spawn(other.read_pack_range(peers_[0]->member, 1, {0, kMiB}, {}));
+  scheduler_.run_for(10ms);
+  const TimePoint start_time = scheduler_.get_time();
+  EXPECT_TRUE(read_pack(*peers_[0], {0, kMiB}));
+  EXPECT_LE(scheduler_.get_time() - start_time, 150ms);
+}
+
+TEST_F(PeerSourceTest, DoesNotAskItselfAtTheAddressOfAnEarlierMember) {
+  identity_.set_own_id(add_peer(bucket_, kPrimaryId).responder.get_node_id());
+  start_source(1, 1);
+  EXPECT_FALSE(source_->is_reachable(1));
+}
+
 TEST_F(PeerSourceTest, ChallengesAPeerThatHasVerifiedNoCommonPrimary) {
   add_peer(bucket_, kPrimaryId + 2);
   start_source(1, 1);
