@@ -38,6 +38,7 @@ MUTATIONS: dict[str, list[Edit]] = {
             "if (term > 0) co_return Leadership{*claimed, {end.time, end.position, {term, end.free_slot.sequence}}};",
         )
     ],
+    "cached-row-update": [Edit("engine/adoption/row_updater.cc", "cache.update_row(table, row)", "std::ignore = row")],
     # Seals still link the terms, but no longer stop the old primary.
     "seal-stops-writer": [Edit("cluster/primary/log_writer.cc", ".if_absent = true", ".if_absent = false")],
     "root-reread-after-sealing": [

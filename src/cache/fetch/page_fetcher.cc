@@ -42,7 +42,7 @@ void PageFetcher::admit_page(PagePointer& page, const FetchOptions& options) {
   if (options.request.priority == Priority::kBackground) {
     page = CachedPage::make_cacheable(std::move(page));
     cache_.insert_page(page, options.admission);
-  } else if (cache_.should_admit_cheap_page(*page)) {
+  } else if (cache_.should_admit_cheap_page(*page, options.admission)) {
     inserter_.insert_later(page);
   }
 }

@@ -40,6 +40,9 @@ class PageFetcher {
   [[nodiscard]] bool is_congested() const { return store_source_.is_congested(); }
   void limit_read_requests(const StoreSource::RequestLimit& limit) { store_source_.limit_read_requests(limit); }
 
+  // `row` is a transient CachedRow.
+  void offer_row(PagePointer row) { inserter_.insert_later(std::move(row)); }
+
   [[nodiscard]] PageCache& get_cache() const { return cache_; }
 
  private:

@@ -4,7 +4,7 @@ namespace fstore {
 namespace {
 
 // Insertions are batched over this time, and retried after it while another thread holds the cache's mutex.
-constexpr Duration kInsertionInterval = 1ms;
+constexpr Duration kInsertionInterval = 2ms;
 constexpr size_t kMaxPendingInsertionCount = 4096;
 
 }  // namespace

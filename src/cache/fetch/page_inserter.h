@@ -17,7 +17,7 @@ class PageInserter {
   PageInserter(Executor& executor, PageCache& cache, absl::AnyInvocable<void(PageView)> observer)
       : executor_(executor), cache_(cache), observer_(std::move(observer)) {}
 
-  // Thread-safe. The page is inserted about a millisecond later, together with others.
+  // Thread-safe. The page is inserted a few milliseconds later, together with others.
   void insert_later(PagePointer page);
   // Called on the inserter's executor, like `on_finished`, which may be null.
   void insert_without_blocking(PagePointer page, PageCache::Admission admission, Callback on_finished);

@@ -31,10 +31,20 @@ Task<Status> PageLoader::fetch_missing_pages(RequestContext request, TimePoint s
   boost::container::small_vector<PageRead, 4> reads;
   for (const PageReference& reference : missing_) reads.push_back({reference});
   missing_.clear();
-  const FetchOptions options{.request = std::move(request), .shedding_time = shedding_time};
+  const FetchOptions options{.request = std::move(request), .admission = admission_, .shedding_time = shedding_time};
   FSTORE_CO_RETURN_IF_ERROR(co_await fetcher_.read_pages({reads.data(), reads.size()}, options, observer));
   for (PageRead& read : reads) pin_page(std::move(read.page));
   co_return Status();
+}
+
+void PageLoader::offer_fetched_row(TableId table, const HashedKey& key, const Row& row, uint64_t checkpoint_id) {
+  const auto holds_row = [&](const auto& entry) {
+    const std::string_view bytes = entry.second->get_bytes();
+    return entry.second->get_lifetime() == CachedPage::Lifetime::kTransient &&
+           std::less()(bytes.data(), row.key.data()) && std::less_equal()(row.key.data(), std::to_address(bytes.end()));
+  };
+  if (!CachedRow::can_hold(row) || cache_.get_free_bytes() > 0 || std::ranges::none_of(pinned_, holds_row)) return;
+  fetcher_.offer_row(CachedRow::create(table, key, row.value, checkpoint_id, CachedPage::Lifetime::kTransient));
 }
 
 void PageLoader::pin_page(PagePointer page) {

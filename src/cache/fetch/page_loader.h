@@ -53,11 +53,21 @@ class PageLoader {
     return fetch_missing_pages({get_priority(), deadline}, shedding_time);
   }
 
+  // True if the caller may use PageCache::find_row().
+  [[nodiscard]] bool can_find_rows() const { return mode_ == Mode::kReader && cache_.has_rows(); }
+  // For an operation that looks up single rows: the cache then prefers them to their pages.
+  void prefer_rows() { admission_ = PageCache::Admission::kRowsFirst; }
+  // Caches a row of checkpoint `checkpoint_id` if it is in a page that was read from a cache source for this operation.
+  void offer_row(TableId table, const HashedKey& key, const Row& row, uint64_t checkpoint_id) {
+    if (!pinned_.empty() && admission_ == PageCache::Admission::kRowsFirst) offer_fetched_row(table, key, row, checkpoint_id);
+  }
+
   void pin_page(PagePointer page);
   void release_pages();
 
  private:
   PageView peek_page_slowly(const PageReference& reference);
+  void offer_fetched_row(TableId table, const HashedKey& key, const Row& row, uint64_t checkpoint_id);
   [[nodiscard]] Priority get_priority() const {
     return mode_ == Mode::kReader ? Priority::kRead : Priority::kBackground;
   }
@@ -65,6 +75,7 @@ class PageLoader {
   PageFetcher& fetcher_;
   const PageCache& cache_;
   Mode mode_;
+  PageCache::Admission admission_ = PageCache::Admission::kProbation;
   boost::unordered_flat_map<PageKey, PagePointer> pinned_;
   std::vector<PageReference> missing_;
 };

@@ -7,9 +7,16 @@
 namespace fstore {
 namespace {
 
-// Bounds the page count, which keeps at least a third of the slots empty.
-constexpr size_t kMinChargeBytes = kKiB;
-constexpr size_t kBytesPerGhost = 8 * kKiB;
+// The table holds an entry for each such part of the capacity, with a third of its slots empty.
+constexpr size_t kBytesPerEntry = kKiB;
+constexpr size_t kBytesPerGhost = 4 * kKiB;
+// The low bits of a ghost count its page's misses, downward from all ones.
+constexpr uint32_t kMissCountMask = 0xF;
+// A cheap page enters a full cache at this miss, so that it is worth more than the rows that it displaces. Reads that
+// cache their rows instead need one more for each kBytesPerMiss of the page. journal/row-cache.md has the measurements.
+constexpr size_t kMinMissCount = 3;
+constexpr size_t kBytesPerMiss = 2 * kKiB;
+constexpr size_t kMaxMissCount = 6;
 constexpr size_t kProbationDivisor = 10;
 constexpr size_t kInteriorDivisor = 4;
 constexpr size_t kUpperDivisor = 8;
@@ -18,7 +25,7 @@ constexpr size_t kShrinkStepBytes = 256 * kKiB;
 // Obsolete pages serve only pinned snapshots, so they get a small share even while memory is free.
 constexpr size_t kObsoleteDivisor = 32;
 
-uint32_t get_fingerprint(const PageKey& key) { return static_cast<uint32_t>(hash_value(key) >> 32) | 1; }
+uint32_t get_fingerprint(const PageKey& key) { return static_cast<uint32_t>(hash_value(key) >> 32) | kMissCountMask; }
 
 // Enough for the read-ahead of a few scans, unless the cache is tiny.
 size_t get_entry_queue_bytes(size_t capacity_bytes) {
@@ -30,7 +37,7 @@ size_t get_entry_queue_bytes(size_t capacity_bytes) {
 PageCache::PageCache(size_t max_capacity_bytes, Reclaimer& reclaimer)
     : max_capacity_bytes_(max_capacity_bytes),
       reclaimer_(reclaimer),
-      slots_(std::bit_ceil(max_capacity_bytes / kMinChargeBytes * 3 / 2 + 2)),
+      slots_(std::bit_ceil(max_capacity_bytes / kBytesPerEntry * 3 / 2 + 4)),
       slot_mask_(slots_.size() - 1),
       capacity_bytes_(max_capacity_bytes),
       ghosts_(max_capacity_bytes / kBytesPerGhost + 1) {}
@@ -60,10 +67,15 @@ void PageCache::insert_page(const PagePointer& page, Admission admission) {
   insert_page_locked(page, admission);
 }
 
-bool PageCache::should_admit_cheap_page(const CachedPage& page) {
+bool PageCache::should_admit_cheap_page(const CachedPage& page, Admission admission) {
+  if (!page.get_view().is_leaf() || get_free_bytes() > 0) return true;
   const uint32_t fingerprint = get_fingerprint(page.key_);
-  return !page.get_view().is_leaf() || get_free_bytes() > 0 ||
-         get_ghost(page.key_).exchange(fingerprint, std::memory_order_relaxed) == fingerprint;
+  std::atomic<uint32_t>& ghost = get_ghost(page.key_);
+  const uint32_t old_value = ghost.load(std::memory_order_relaxed);
+  const size_t earlier_count = (old_value | kMissCountMask) == fingerprint ? 1 + fingerprint - old_value : 0;
+  ghost.store(fingerprint - static_cast<uint32_t>(std::min(earlier_count, kMaxMissCount)), std::memory_order_relaxed);
+  const size_t size_count = admission == Admission::kRowsFirst ? page.length_ / kBytesPerMiss : 0;
+  return earlier_count + 1 >= std::min(kMinMissCount + size_count, kMaxMissCount);
 }
 
 size_t PageCache::get_free_bytes() const {
@@ -81,14 +93,24 @@ bool PageCache::try_insert_page(const PagePointer& page, Admission admission) {
 void PageCache::insert_page_locked(const PagePointer& page, Admission admission) {
   const size_t charge = get_charge(*page);
   const PageKey& key = page->key_;
+  const bool is_row = CachedRow::is_row(*page);
+  if (is_row) {
+    if (CachedRow(*page).get_checkpoint_id() != updated_checkpoint_id_) return;
+    CachedPage* old_row = probe_slots(key).page;
+    if (old_row != nullptr && CachedRow(*old_row).get_checkpoint_id() < min_row_checkpoint_id_) evict_page(*old_row);
+    if (!has_rows()) has_rows_ = true;
+  }
   if (admission == Admission::kNone || charge > capacity_bytes_ / 2 || probe_slots(key).page != nullptr) return;
-  const bool is_protected = admission == Admission::kProtected || get_ghost(key) == get_fingerprint(key);
-  const QueueIndex leaf_queue_index = is_protected ? kProtectedQueue : kEntryQueue;
-  while (get_used_bytes() + charge > capacity_bytes_) run_eviction_step();
+  const bool is_protected =
+      admission == Admission::kProtected || (get_ghost(key) | kMissCountMask) == get_fingerprint(key);
+  const QueueIndex first_queue_index = is_row ? kProbationQueue : kEntryQueue;
+  const QueueIndex leaf_queue_index = is_protected ? kProtectedQueue : first_queue_index;
+  while (get_used_bytes() + charge > capacity_bytes_ || entry_count_ >= slots_.size() / 3 * 2) run_eviction_step();
 
   const auto address = reinterpret_cast<uint64_t>(page.get());
   FSTORE_CHECK(address <= kAddressMask);
   intrusive_ptr_add_ref(page.get());
+  ++entry_count_;
   const uint8_t level = page->get_view().get_level();
   const QueueIndex interior_queue_index = level == 1 ? kParentQueue : kUpperQueue;
   enqueue_page(*page, level == 0 ? leaf_queue_index : interior_queue_index);
@@ -108,6 +130,44 @@ void PageCache::mark_obsolete(const PageKey& key) {
   while (queues_[kObsoleteQueue].byte_count > capacity_bytes_ / kObsoleteDivisor) run_eviction_step();
 }
 
+std::optional<std::string_view> PageCache::find_row(TableId table, const HashedKey& key, uint64_t checkpoint_id) const {
+  if (checkpoint_id > max_row_checkpoint_id_) return std::nullopt;
+  CachedPage* entry = probe_slots(CachedRow::get_entry_key(table, key)).page;
+  if (entry == nullptr) return std::nullopt;
+  const CachedRow row(*entry);
+  const bool is_valid = row.get_checkpoint_id() >= min_row_checkpoint_id_ && row.get_checkpoint_id() <= checkpoint_id;
+  if (!is_valid || row.get_key() != key.bytes) return std::nullopt;
+  count_hit(*entry);
+  return row.get_value();
+}
+
+bool PageCache::start_row_update(std::optional<uint64_t> old_checkpoint_id, uint64_t new_checkpoint_id) {
+  const MutexLock lock(mutex_);
+  // After a restart from a checkpoint, or an adoption that failed, it is unknown which rows have changed.
+  const bool is_continuous = old_checkpoint_id == updated_checkpoint_id_ && old_checkpoint_id == max_row_checkpoint_id_;
+  if (!is_continuous) min_row_checkpoint_id_ = std::max(new_checkpoint_id, updated_checkpoint_id_ + 1);
+  updated_checkpoint_id_ = new_checkpoint_id;
+  return is_continuous && has_rows();
+}
+
+void PageCache::update_row(TableId table, const Row& row) {
+  const HashedKey key(row.key);
+  const MutexLock lock(mutex_);
+  CachedPage* old_entry = probe_slots(CachedRow::get_entry_key(table, key)).page;
+  if (old_entry == nullptr) return;
+  const Admission admission =
+      old_entry->queue_index_ == kProtectedQueue ? Admission::kProtected : Admission::kProbation;
+  evict_page(*old_entry);
+  if (!CachedRow::can_hold(row)) return;
+  insert_page_locked(CachedRow::create(table, key, row.value, updated_checkpoint_id_, CachedPage::Lifetime::kCached),
+                     admission);
+}
+
+void PageCache::finish_row_update() {
+  const MutexLock lock(mutex_);
+  max_row_checkpoint_id_ = updated_checkpoint_id_;
+}
+
 void PageCache::set_capacity_bytes(size_t capacity_bytes) {
   capacity_bytes = std::min(capacity_bytes, max_capacity_bytes_);
   while (capacity_bytes_ != capacity_bytes) {
@@ -117,9 +177,7 @@ void PageCache::set_capacity_bytes(size_t capacity_bytes) {
   }
 }
 
-size_t PageCache::get_charge(const CachedPage& page) {
-  return std::max(kMinChargeBytes, sizeof(CachedPage) + page.length_);
-}
+size_t PageCache::get_charge(const CachedPage& page) { return sizeof(CachedPage) + page.length_; }
 
 std::atomic<uint32_t>& PageCache::get_ghost(const PageKey& key) { return ghosts_[hash_value(key) % ghosts_.size()]; }
 
@@ -180,6 +238,7 @@ void PageCache::evict_page(CachedPage& page) {
     }
   }
   slots_[vacant_index] = 0;
+  --entry_count_;
   reclaimer_.retire(PagePointer(&page, /*add_ref=*/false));
 }
 

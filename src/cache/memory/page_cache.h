@@ -5,7 +5,7 @@
 #include <boost/intrusive/list.hpp>
 #include <vector>
 
-#include "cache/memory/cached_page.h"
+#include "cache/memory/cached_row.h"
 #include "runtime/base/mutex.h"
 #include "runtime/base/prefetch.h"
 #include "runtime/base/reclaimer.h"
@@ -23,9 +23,18 @@ namespace fstore {
 // a scan or a crawler hits each page several times right after fetching it. Neither can therefore displace the hot set.
 // Interior pages are not evicted while they take less than a quarter of the capacity. Those above level 1 are kept
 // longest, so that a miss needs at most two sequential fetches.
+//
+// A full cache also holds single rows from pages that are cheap to read again, in the same table and queues. A row
+// entry has the value of one checkpoint, and is replaced before any later checkpoint that changes the row is adopted.
+// It therefore serves every snapshot from its own checkpoint to the newest, however the row's page is rewritten.
 class PageCache {
  public:
-  enum class Admission : uint8_t { kProbation, kProtected, kNone };
+  enum class Admission : uint8_t {
+    kProbation,
+    kProtected,
+    kNone,
+    kRowsFirst,  // Like kProbation, for the pages of a read that will offer its rows.
+  };
   enum class PageUse : uint8_t {
     kAbsent,
     kCold,       // With no sign of reuse.
@@ -40,11 +49,13 @@ class PageCache {
   [[nodiscard]] PageView find_page(const PageKey& key) const {
     CachedPage* page = probe_slots(key).page;
     if (page == nullptr) return {};
-    if (const uint8_t frequency = page->frequency_.load(std::memory_order_relaxed); frequency < kMaxFrequency) {
-      page->frequency_.store(frequency + 1, std::memory_order_relaxed);
-    }
+    count_hit(*page);
     return page->get_view();
   }
+  // The same for the value that a row has in the trees of checkpoint `checkpoint_id`. Nothing means a miss.
+  [[nodiscard]] std::optional<std::string_view> find_row(TableId table, const HashedKey& key,
+                                                         uint64_t checkpoint_id) const;
+  [[nodiscard]] bool has_rows() const { return has_rows_.load(std::memory_order_relaxed); }
   // Addresses to prefetch, in the order in which find_page() reads them: the slot, and then what is probably the page,
   // which must not be dereferenced.
   [[nodiscard]] const void* get_slot_address(const PageKey& key) const { return &slots_[hash_value(key) & slot_mask_]; }
@@ -61,8 +72,8 @@ class PageCache {
     return probe_slots(key).page;
   }
   // Lock-free. For a page that is nearly as cheap to read again as to cache: true if it displaces nothing, is an
-  // interior page, or was evicted or offered recently.
-  [[nodiscard]] bool should_admit_cheap_page(const CachedPage& page);
+  // interior page, or has been missed often enough recently.
+  [[nodiscard]] bool should_admit_cheap_page(const CachedPage& page, Admission admission);
   // Like insert_page(), but returns false instead of waiting for the mutex.
   [[nodiscard]] bool try_insert_page(const PagePointer& page, Admission admission);
 
@@ -74,6 +85,12 @@ class PageCache {
   void insert_page(const PagePointer& page, Admission admission);
   // Makes a page that the newest checkpoint no longer references the first to be evicted.
   void mark_obsolete(const PageKey& key);
+  // An adoption calls these three in order, update_row() for each row that its checkpoints write, oldest version
+  // first. The first returns false if the second is unnecessary. Without them, the new checkpoint uses no cached row. A
+  // restart has no old checkpoint.
+  bool start_row_update(std::optional<uint64_t> old_checkpoint_id, uint64_t new_checkpoint_id);
+  void update_row(TableId table, const Row& row);
+  void finish_row_update();
   // Evicts down to the new capacity, which is at most the maximum.
   void set_capacity_bytes(size_t capacity_bytes);
 
@@ -124,6 +141,11 @@ class PageCache {
     }
   }
 
+  static void count_hit(CachedPage& page) {
+    if (const uint8_t frequency = page.frequency_.load(std::memory_order_relaxed); frequency < kMaxFrequency) {
+      page.frequency_.store(frequency + 1, std::memory_order_relaxed);
+    }
+  }
   static size_t get_charge(const CachedPage& page);
   static PageUse get_page_use(const CachedPage& page);
   std::atomic<uint32_t>& get_ghost(const PageKey& key);
@@ -139,12 +161,18 @@ class PageCache {
   Reclaimer& reclaimer_;
   std::vector<std::atomic<uint64_t>> slots_;
   const size_t slot_mask_;
+  // Rows are valid from their own checkpoint, if it is at least the first of these, up to the second.
+  std::atomic<uint64_t> min_row_checkpoint_id_ = 0;
+  std::atomic<uint64_t> max_row_checkpoint_id_ = 0;
+  std::atomic<bool> has_rows_ = false;  // Stays set.
 
   alignas(64) mutable Mutex mutex_;
   std::atomic<size_t> capacity_bytes_;  // Changed under the mutex.
   std::array<Queue, kQueueCount> queues_ ABSL_GUARDED_BY(mutex_);
   std::atomic<size_t> used_bytes_ = 0;  // The sum over queues_.
-  // Fingerprints of pages recently evicted from probation, or not admitted.
+  size_t entry_count_ ABSL_GUARDED_BY(mutex_) = 0;
+  uint64_t updated_checkpoint_id_ ABSL_GUARDED_BY(mutex_) = 0;  // A row from another one may have missed an update.
+  // Fingerprints of entries recently evicted from probation, or of pages not admitted, with their miss counts.
   std::vector<std::atomic<uint32_t>> ghosts_;
 };
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "engine/adoption/row_updater.h"
 #include "runtime/base/backoff.h"
 #include "runtime/base/coverage.h"
 #include "storage/metadata/stored_objects.h"
@@ -20,6 +21,7 @@ constexpr Duration kMinWarmingTimeout = 1s;
 constexpr Duration kMaxWarmingTimeout = 10s;
 // An attempt that starts after the deadline, as at the end of an outage, still gets this fraction of the timeout.
 constexpr int kLastAttemptDivisor = 5;
+constexpr int kRowUpdatePeriodDivisor = 8;
 constexpr Duration kLogPollInterval = 20ms;
 constexpr Duration kDiskOpenTimeout = 2s;
 
@@ -110,6 +112,8 @@ Task<Status> Adopter::restart_from_checkpoint(const Root& root) {
   FSTORE_CO_RETURN_IF_ERROR(catalog);
   if (engine_.get_snapshot()) record_rare_branch("restart from a checkpoint");
   if (engine_.restart_from_checkpoint(*catalog)) {
+    fetcher_.get_cache().start_row_update(std::nullopt, root.checkpoint.id);
+    fetcher_.get_cache().finish_row_update();
     engine_.get_background_times().catalog_load.record_duration(get_current_time() - start_time);
     spdlog::info("loaded checkpoint {}: position {}, {} tables", root.checkpoint.id, root.checkpoint.point.position,
                  catalog->tables.size());
@@ -140,6 +144,8 @@ Task<Status> Adopter::adopt_checkpoint(const Root& root) {
   const Result<Catalog> changes = co_await read_changes_and_warm(root, *snapshot, warmer);
   FSTORE_CO_RETURN_IF_ERROR(changes);
 
+  co_await update_cached_rows(*snapshot, root.checkpoint, fetcher_.get_cache(),
+                              pacing_period_ / kRowUpdatePeriodDivisor);
   const TimePoint plan_time = get_current_time();
   AdoptionPlan plan = AdoptionPlan::prepare(*snapshot, *changes);
   engine_.get_background_times().plan.record_duration(get_current_time() - plan_time);

@@ -72,21 +72,30 @@ ValueLookup get_row_value(const Snapshot& snapshot, TableId table, std::string_v
 }
 
 void get_row_values(const Snapshot& snapshot, std::span<RowQuery> queries, PageLoader& loader) {
+  const PageCache& cache = loader.get_cache();
+  const bool can_find_rows = loader.can_find_rows();
   for (const RowQuery& query : queries) {
     for (const auto& memtable : snapshot.memtables) memtable->prefetch_filter(query.table.id, query.key);
+    if (can_find_rows) __builtin_prefetch(cache.get_slot_address(CachedRow::get_entry_key(query.table.id, query.key)));
   }
   boost::container::static_vector<TableQuery, kMaxBatchSize> table_queries;
-  boost::container::static_vector<ValueLookup*, kMaxBatchSize> table_results;
+  boost::container::static_vector<RowQuery*, kMaxBatchSize> row_queries;
   for (RowQuery& query : queries) {
     const std::optional<Row> row = find_overlay_row(snapshot, query);
     query.result = to_value_lookup({.row = row});
     if (row) continue;
+    if (can_find_rows) query.result.value = cache.find_row(query.table.id, query.key, snapshot.checkpoint.id);
+    if (query.result.value) continue;
     table_queries.push_back({query.table.trees, query.key});
-    table_results.push_back(&query.result);
+    row_queries.push_back(&query);
   }
   find_table_rows({table_queries.data(), table_queries.size()}, loader);
-  for (size_t index = 0; index < table_queries.size(); ++index)
-    *table_results[index] = to_value_lookup(table_queries[index].result);
+  for (size_t index = 0; index < table_queries.size(); ++index) {
+    const RowLookup& lookup = table_queries[index].result;
+    RowQuery& query = *row_queries[index];
+    query.result = to_value_lookup(lookup);
+    if (lookup.row && !lookup.is_missing_page) loader.offer_row(query.table.id, query.key, *lookup.row, snapshot.checkpoint.id);
+  }
 }
 
 TableScan::Progress TableScan::run_slice(const Snapshot& snapshot, PageLoader& loader, size_t budget_bytes,

@@ -18,7 +18,9 @@ PendingRead::PendingRead(ReadService& service, const ReadRequest& request, Resul
       request_(request),
       result_(result),
       memory_(std::make_shared<MemoryReservation>(service.memory)),
-      loader_(service.fetcher, PageLoader::Mode::kReader) {}
+      loader_(service.fetcher, PageLoader::Mode::kReader) {
+  if (request.type != ReadRequest::Type::kScan) loader_.prefer_rows();
+}
 
 PendingRead::~PendingRead() {
   if (prefetch_share_ != nullptr) prefetch_share_->replace_bytes(prefetch_bytes_, 0);
@@ -129,7 +131,10 @@ Task<Status> PendingRead::fetch_pages(TimePoint deadline, TimePoint shedding_tim
 void PendingRead::observe_tier(PageTier tier) {
   if (counted_tiers_[static_cast<size_t>(tier)]) return;
   counted_tiers_.set(static_cast<size_t>(tier));
-  (tier == PageTier::kStore ? service_.counters.store_misses : service_.counters.disk_reads).increment();
+  ReadCounters& counters = service_.counters;
+  if (tier == PageTier::kDisk) counters.disk_reads.increment();
+  if (tier == PageTier::kPeer) counters.peer_reads.increment();
+  if (tier == PageTier::kStore) counters.store_misses.increment();
 }
 
 void PendingRead::transfer_memory(MemoryReservation& destination) {

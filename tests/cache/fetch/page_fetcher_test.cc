@@ -31,7 +31,8 @@ class MapSource final : public PageSource {
     if (is_failing) co_return make_error(ErrorCode::kCorrupt, "injected failure");
     for (PageRead& read : reads) {
       if (read.page || !has_page(read.reference)) continue;
-      read.page = CachedPage::create(read.reference.key, pages.at(read.reference.key), CachedPage::Lifetime::kTransient);
+      read.page =
+          CachedPage::create(read.reference.key, pages.at(read.reference.key), CachedPage::Lifetime::kTransient);
     }
     co_return Status();
   }
@@ -95,7 +96,8 @@ TEST_F(PageSourceTest, SourcesAreAskedInOrderForWhatIsStillMissing) {
   EXPECT_EQ(second_source_.call_count, 0);
   const PageFetcher::Pages pages = scheduler_.wait_for_future(fetcher_.fetch_pages(references, Priority::kBackground));
   ASSERT_TRUE(pages);
-  for (size_t index = 0; index < references.size(); ++index) EXPECT_EQ((*pages)[index]->get_key(), references[index].key);
+  for (size_t index = 0; index < references.size(); ++index)
+    EXPECT_EQ((*pages)[index]->get_key(), references[index].key);
   EXPECT_EQ(store_.get_traffic().request_count, 1);
 }
 
@@ -167,11 +169,11 @@ TEST_F(PageSourceTest, ReaderGetsACachedPageWithoutAnotherExecutor) {
   EXPECT_TRUE(cache_.pin_page(reference.key));
 }
 
-TEST_F(PageSourceTest, FullCacheAdmitsACheapPageAtItsSecondRead) {
+TEST_F(PageSourceTest, FullCacheAdmitsACheapPageAtItsThirdRead) {
   for (uint64_t id = 1; cache_.get_free_bytes() > 0; ++id) cache_.insert_page(make_page(id), kProbation);
   const PagePointer page = make_page(0);
   first_source_.add_page(page);
-  for (const bool is_admitted : {false, true}) {
+  for (const bool is_admitted : {false, false, true}) {
     EXPECT_TRUE(read_page(make_reference(*page)));
     scheduler_.run_for(1s);
     EXPECT_EQ(cache_.pin_page(page->get_key()) != nullptr, is_admitted);

@@ -1,0 +1,102 @@
+#include <gtest/gtest.h>
+
+#include <map>
+#include <random>
+
+#include "cache/memory/page_cache.h"
+
+namespace fstore {
+namespace {
+
+constexpr TableId kTable = 7;
+
+class CachedRowTest : public testing::Test {
+ protected:
+  void insert_row(std::string_view key, std::string_view value, uint64_t checkpoint_id) {
+    cache_.insert_page(CachedRow::create(kTable, HashedKey(key), value, checkpoint_id, CachedPage::Lifetime::kCached),
+                       PageCache::Admission::kProbation);
+  }
+  std::optional<std::string_view> find_row(std::string_view key, uint64_t checkpoint_id) {
+    return cache_.find_row(kTable, HashedKey(key), checkpoint_id);
+  }
+  void restart(uint64_t checkpoint_id) {
+    cache_.start_row_update(std::nullopt, checkpoint_id);
+    cache_.finish_row_update();
+  }
+
+  Reclaimer reclaimer_;
+  PageCache cache_{kMiB, reclaimer_};
+};
+
+TEST_F(CachedRowTest, RowServesLaterCheckpointsUntilItIsWritten) {
+  restart(1);
+  for (const char* key : {"kept", "written", "deleted"}) insert_row(key, "old", 1);
+  EXPECT_FALSE(find_row("kept", 2));
+  ASSERT_TRUE(cache_.start_row_update(1, 2));
+  cache_.update_row(kTable, {"written", "new"});
+  cache_.update_row(kTable, {"deleted", "", true});
+  cache_.update_row(kTable, {"uncached", "new"});
+  cache_.finish_row_update();
+
+  EXPECT_EQ(find_row("kept", 1), "old");
+  EXPECT_EQ(find_row("kept", 2), "old");
+  EXPECT_EQ(find_row("written", 2), "new");
+  EXPECT_FALSE(find_row("written", 1));
+  EXPECT_FALSE(find_row("deleted", 2));
+  EXPECT_FALSE(find_row("uncached", 2));
+  EXPECT_FALSE(cache_.find_row(kTable + 1, HashedKey("kept"), 2));
+}
+
+// Readers of any adopted checkpoint insert and look up rows between the steps of adoptions, failed ones and restarts.
+TEST_F(CachedRowTest, NeverDiffersFromTheCheckpoint) {
+  std::mt19937_64 random(1);  // NOLINT(cert-msc51-cpp): seeded on purpose.
+  const auto draw_key = [&] { return std::to_string(random() % 16); };
+  std::vector<std::map<std::string, std::string>> checkpoints(2);
+  std::vector<uint64_t> adopted_ids{1};
+  size_t hit_count = 0;
+  const auto run_readers = [&] {
+    for (int count = 0; count < 8; ++count) {
+      const uint64_t id = adopted_ids[adopted_ids.size() - 1 - random() % std::min<size_t>(adopted_ids.size(), 3)];
+      const std::string key = draw_key();
+      const auto row = checkpoints[id].find(key);
+      if (const std::optional<std::string_view> value = find_row(key, id)) {
+        ++hit_count;
+        ASSERT_TRUE(row != checkpoints[id].end() && row->second == *value) << key << " in checkpoint " << id;
+      } else if (row != checkpoints[id].end()) {
+        insert_row(key, row->second, id);
+      }
+    }
+  };
+  restart(1);
+  std::vector<std::pair<std::string, std::string>> log;  // Since the adopted checkpoint. An empty value deletes.
+  for (int step = 0; step < 5000; ++step) {
+    if (random() % 8 != 0) {
+      checkpoints.push_back(checkpoints.back());
+      const auto& [key, value] = log.emplace_back(draw_key(), random() % 4 == 0 ? "" : std::to_string(step));
+      value.empty() ? void(checkpoints.back().erase(key)) : void(checkpoints.back()[key] = value);
+    }
+    const uint64_t id = checkpoints.size() - 1;
+    if (id == adopted_ids.back() || random() % 4 == 0) continue;
+    if (random() % 32 == 0) {
+      adopted_ids.push_back(id);
+      run_readers();
+      restart(id);
+    } else {
+      const bool has_rows = cache_.start_row_update(adopted_ids.back(), id);
+      for (const auto& [key, value] : log) {
+        run_readers();
+        if (has_rows) cache_.update_row(kTable, {key, value, value.empty()});
+      }
+      cache_.finish_row_update();
+      run_readers();
+      if (random() % 32 == 0) continue;
+      adopted_ids.push_back(id);
+    }
+    log.clear();
+    run_readers();
+  }
+  EXPECT_GT(hit_count, 10'000);
+}
+
+}  // namespace
+}  // namespace fstore
