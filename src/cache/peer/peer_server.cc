@@ -11,6 +11,8 @@ constexpr Duration kHelloTimeout = 30s;
 // Of one executor, where a short read counts as kMinChargedBytes: at most 256 reads precede one of its own clients.
 constexpr size_t kMaxPendingBytes = 4 * kMiB;
 constexpr size_t kMinChargedBytes = 16 * kKiB;
+// A burst of page reads waits, because the store would be slower. A backlog that has lasted this long is overload.
+constexpr Duration kMaxBacklogTime = 20ms;
 // Of one connection.
 constexpr size_t kMaxUnsentBytes = 2 * kMiB;
 // Only refusals can exceed this, to a requester that sends and does not receive.
@@ -20,6 +22,17 @@ constexpr Duration kUnsentPollInterval = 5ms;
 size_t get_charged_bytes(uint32_t length) { return std::max<size_t>(length, kMinChargedBytes); }
 
 }  // namespace
+
+void PeerServer::Worker::reserve_capacity(uint32_t length) {
+  const bool had_backlog = pending_bytes >= kMaxPendingBytes / 2;
+  pending_bytes += get_charged_bytes(length);
+  if (!had_backlog && pending_bytes >= kMaxPendingBytes / 2) backlog_start_time = executor.get_time();
+}
+
+void PeerServer::Worker::release_capacity(uint32_t length) {
+  pending_bytes -= get_charged_bytes(length);
+  capacity_changed.notify_all();
+}
 
 PeerServer::PeerServer(PackReader* disk, const PeerIdentity& identity, ChallengeHandler answer_challenge,
                        std::span<Executor* const> readers, Executor& background)
@@ -86,6 +99,10 @@ Task<Status> PeerServer::serve_requests(Worker& worker, const Connection& connec
       FSTORE_CO_RETURN_IF_ERROR(request);
       // A refused fill would use the store, so background requests wait. They stay in the socket's buffer meanwhile.
       if (priority == Priority::kBackground) co_await wait_for_capacity(worker, *connection);
+      while (priority == Priority::kRead && worker.pending_bytes >= kMaxPendingBytes &&
+             get_current_time() < worker.backlog_start_time + kMaxBacklogTime) {
+        co_await worker.capacity_changed.wait(worker.backlog_start_time + kMaxBacklogTime);
+      }
       if (priority == Priority::kRead && is_overloaded()) {
         record_rare_branch("peer request refused");
         ++worker.refused_request_count;
@@ -117,11 +134,10 @@ Task<> PeerServer::serve_request(Worker& worker, Connection connection, PeerRequ
     ++worker.served_request_count;
     worker.served_bytes += bytes.size();
   };
-  worker.pending_bytes += get_charged_bytes(request.length);
+  worker.reserve_capacity(request.length);
   const Status status =
       co_await disk_->read_stored_bytes(request.pack, {request.offset, request.length}, context, send_bytes);
-  worker.pending_bytes -= get_charged_bytes(request.length);
-  if (priority == Priority::kBackground) worker.capacity_changed.notify_all();
+  worker.release_capacity(request.length);
   if (status) co_return;
   const bool is_absent = status.error().code == ErrorCode::kNotFound;
   connection->send_record(PeerReplyHeader{request.id, is_absent ? PeerOutcome::kAbsent : PeerOutcome::kUnavailable});
@@ -132,10 +148,9 @@ Task<> PeerServer::verify_page(Worker& worker, PageReference page) {
   if (disk_ == nullptr || page.length == 0 || page.length > kMaxPageBytes) co_return;
   PageRead read{page};
   const FetchOptions options{{Priority::kRead}};
-  worker.pending_bytes += get_charged_bytes(page.get_plain_length());
+  worker.reserve_capacity(page.get_plain_length());
   std::ignore = co_await disk_->read_pages({&read, 1}, options);
-  worker.pending_bytes -= get_charged_bytes(page.get_plain_length());
-  worker.capacity_changed.notify_all();
+  worker.release_capacity(page.get_plain_length());
 }
 
 }  // namespace fstore

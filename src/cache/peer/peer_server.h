@@ -28,9 +28,12 @@ class PeerServer {
  private:
   struct alignas(64) Worker {
     explicit Worker(Executor& worker_executor) : executor(worker_executor) {}
+    void reserve_capacity(uint32_t length);
+    void release_capacity(uint32_t length);
 
     Executor& executor;
-    size_t pending_bytes = 0;  // Of the disk reads.
+    size_t pending_bytes = 0;      // Of the disk reads.
+    TimePoint backlog_start_time;  // Since then, half of the capacity has been in use.
     // Background requests start in the order of their tickets. A connection holds one at a time, so all take turns.
     uint64_t next_ticket = 0;
     uint64_t current_ticket = 0;

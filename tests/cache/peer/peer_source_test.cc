@@ -245,13 +245,19 @@ TEST_F(PeerSourceTest, NeverDeliversAPageThatTheNetworkCorrupted) {
   EXPECT_EQ(run_load(100).miss_count, 0);
 }
 
+TEST_F(PeerSourceTest, ABurstWaitsForAFastDisk) {
+  start_source(1, 1);
+  EXPECT_EQ(run_load(5000, 0s).miss_count, 0);
+  EXPECT_EQ(peers_[0]->disk.max_pending_count, 256);
+}
+
 TEST_F(PeerSourceTest, AnOverloadedPeerRefusesAtOnce) {
   start_source(1, 1);
   peers_[0]->disk.latency = 50ms;
-  LoadResult result = run_load(1000, 0s);
+  LoadResult result = run_load(4000);
   EXPECT_EQ(peers_[0]->disk.max_pending_count, 256);
-  EXPECT_EQ(result.miss_count, 1000 - 256);
-  EXPECT_LT(result.get_percentile(70), 1ms);
+  EXPECT_GT(result.miss_count, 2500);
+  EXPECT_LT(result.get_percentile(60), 1ms);
 }
 
 TEST_F(PeerSourceTest, ReadsPacksAndLargePagesInChunks) {
