@@ -7,7 +7,7 @@
 namespace fstore::simulation {
 namespace {
 
-bool is_promotable(SimulatedNode& node) { return node.get_options().role != StartupRole::kFollower; }
+bool is_promotable(SimulatedNode& node) { return node.get_options().is_promotable(); }
 
 // A challenge or the store check. Stalling their PUTs like seals would leave many seeds without any primary.
 bool is_store_test(const StoreRequest& request) {
@@ -64,8 +64,10 @@ FaultInjector::FaultInjector(Cluster& cluster, Workload& workload, const Cluster
                             .queue_depth = random_.draw_scaled(1, 64),
                             .read_alignment = random_.draw_value<size_t>({512, 4096})};
   const double disk_probability = random_.draw_value({0.0, 0.7, 0.7, 1.0});
+  const double zone_probability = random_.draw_value({0.0, 0.0, 0.0, 0.4});
   for (size_t index = 0; index < options.roles.size(); ++index) {
-    if (random_.draw_chance(disk_probability)) {
+    if (random_.draw_chance(zone_probability)) cluster.get_node(index).get_options().membership.zone = "second";
+    if (random_.draw_chance(disk_probability) || options.roles[index] == StartupRole::kCacheOnly) {
       cluster.get_node(index).attach_disk(draw_disk_capacity());
       cluster.get_node(index).get_disk()->get_behavior() = healthy_disk_behavior_;
     }
@@ -362,6 +364,7 @@ Task<> FaultInjector::reuse_address(size_t index) {
 
 // The copy's node gets writes of its own, so that the two histories differ.
 Task<> FaultInjector::run_copy(NodeOptions options, bool is_empty, Duration duration) {
+  if (options.role == StartupRole::kCacheOnly) options.role = StartupRole::kFollower;  // A copy has no disk.
   SimulatedNode& node = copies_.emplace_back(cluster_, std::move(options), is_empty, random_.draw_seed()).get_node();
   node.start();
   const std::shared_ptr<ClientConnection> client = node.connect_client();

@@ -27,6 +27,9 @@ ClusterOptions draw_cluster_options(Random& random) {
   for (size_t count = random.draw_value({1, 1, 2, 2, 2, 3, 4}); count > 0; --count) {
     options.roles.push_back(random.draw_value({kPrimary, kPromotableFollower, kPromotableFollower, kFollower}));
   }
+  if (random.draw_chance(0.1)) options.roles.push_back(kCacheOnly);
+  options.node.membership.copy_count = random.draw_value<size_t>({0, 0, 1, 2});
+  options.node.membership.absence_timeout = random.draw_duration(1s, 10s);
   options.listing_page_size = random.draw_scaled(8, 1000);
   options.network.max_delay = random.draw_duration(200us, 20ms);
   options.node.memory_cache_bytes = random.draw_scaled(2 * kKiB, 256 * kKiB);
@@ -212,7 +215,7 @@ class Simulation final : private BranchObserver {
   // If another node can take over, checkpoints must resume even though the primary can never upload one again.
   Task<Status> checkpoint_despite_refused_uploads() {
     const auto is_candidate = [](SimulatedNode& node) {
-      return node.is_running() && node.get_options().role != StartupRole::kFollower;
+      return node.is_running() && node.get_options().is_promotable();
     };
     if (std::ranges::count_if(cluster_.get_nodes(), is_candidate) < 2) co_return Status();
     const TimePoint deadline = get_current_time() + kDegradedTimeout;
@@ -261,27 +264,42 @@ class Simulation final : private BranchObserver {
     for (size_t index = 0; index < options_.roles.size(); ++index) {
       if (!cluster_.get_node(index).is_running()) continue;
       const uint64_t request_count = faults_.get_page_request_count(index);
-      FSTORE_CO_RETURN_IF_ERROR(co_await read_database(index, deadline));
+      if (options_.roles[index] != StartupRole::kCacheOnly)
+        FSTORE_CO_RETURN_IF_ERROR(co_await read_database(index, deadline));
       FSTORE_CO_RETURN_IF_ERROR(check_disk_coverage(index, faults_.get_page_request_count(index) - request_count));
     }
     co_return Status();
   }
 
-  // Unless the node's disk is too small, it covers the database, and reading all of that took no store request.
+  // If the disks of its zone are large enough, or its own is and nothing limits the copies, the node can read the
+  // whole database without the store, and just did.
   Status check_disk_coverage(size_t index, uint64_t store_request_count) {
     SimulatedNode& node = cluster_.get_node(index);
-    if (node.get_disk() == nullptr || !node.is_running()) return {};
+    if (!node.is_running()) return {};
     uint64_t pack_bytes = 0;
     for (const std::string& key : cluster_.get_bucket().get_keys("packs/")) {
       pack_bytes += round_up(cluster_.get_bucket().get_object({key})->body->size(), kDiskBlockBytes);
     }
     const DiskCacheStatistics disk = node.get_node().get_status().disk;
-    if (disk.capacity_bytes != 0 && disk.capacity_bytes < pack_bytes) return {};
-    if (disk.get_coverage_percent() < 100 || store_request_count > 0) {
-      return make_error(ErrorCode::kUnavailable, "the disk of node{} covers {} of {} bytes; {} reads went to the store",
-                        index, disk.covered_bytes, disk.live_bytes, store_request_count);
+    const auto is_large_enough = [&](SimulatedNode& member) {
+      const uint64_t capacity_bytes = member.get_node().get_status().disk.capacity_bytes;
+      return member.get_disk() != nullptr && (capacity_bytes == 0 || capacity_bytes >= pack_bytes);
+    };
+    std::vector<bool> members_fit;
+    for (SimulatedNode& member : cluster_.get_nodes()) {
+      if (!member.is_running() || member.get_disk() == nullptr) continue;
+      if (member.get_options().membership.zone == node.get_options().membership.zone)
+        members_fit.push_back(is_large_enough(member));
     }
-    record_rare_branch("disk covers the database");
+    const bool does_zone_fit = !members_fit.empty() && std::ranges::count(members_fit, false) == 0;
+    if (!does_zone_fit && (!is_large_enough(node) || options_.node.membership.copy_count != 0)) return {};
+    if (disk.get_coverage_percent() < 100 || store_request_count > 0) {
+      return make_error(ErrorCode::kUnavailable,
+                        "node{} has a coverage of {}% and {} of {} bytes on its disk; {} reads went to the store",
+                        index, disk.get_coverage_percent(), disk.covered_bytes, disk.live_bytes, store_request_count);
+    }
+    record_rare_branch(disk.get_local_coverage_percent() == 100 ? "disk covers the database"
+                                                                : "peers cover the database");
     return {};
   }
 

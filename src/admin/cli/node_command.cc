@@ -1,5 +1,8 @@
 #include "admin/cli/node_command.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
+#include <absl/strings/numbers.h>
 #include <spdlog/spdlog.h>
 
 #include <csignal>
@@ -21,6 +24,7 @@ constexpr size_t kMinOverlayLimitBytes = 64 * kMiB;
 constexpr size_t kMinCacheBytes = kMiB;
 constexpr size_t kMinDefaultBufferBytes = 4 * kMaxRequestBytes;
 constexpr size_t kMaxDefaultThreadCount = 8;
+constexpr size_t kMaxZoneNameBytes = 64;
 
 struct NodeArguments {
   NodeProcessOptions options;
@@ -28,12 +32,31 @@ struct NodeArguments {
   std::string listen_address;
   bool allow_anonymous = false;
   bool is_promotable = false;
+  bool is_cache_only = false;
   bool has_drain_period = false;
   Duration drain_period{};
 };
 
 // Half of the usable CPUs; the node's other threads need the rest.
 size_t get_default_thread_count() { return std::clamp<size_t>(count_usable_cpus() / 2, 1, kMaxDefaultThreadCount); }
+
+// Like the next one, it returns an error message or an empty string.
+std::string check_zone_name(const std::string& name) {
+  const auto is_allowed = [](char letter) {
+    return absl::ascii_isalnum(letter) || std::string_view("-_.").find(letter) != std::string_view::npos;
+  };
+  if (name.size() <= kMaxZoneNameBytes && std::ranges::all_of(name, is_allowed)) return {};
+  return fmt::format("{:?} is not a name of at most {} letters, digits, '-', '_' and '.'", name, kMaxZoneNameBytes);
+}
+
+std::string convert_copy_count(std::string& text) {
+  size_t count = 0;
+  if (!absl::EqualsIgnoreCase(text, "auto") && (!absl::SimpleAtoi(text, &count) || count == 0)) {
+    return fmt::format("{:?} is neither a positive integer nor auto", text);
+  }
+  text = std::to_string(count);
+  return {};
+}
 
 Status validate_addresses(const NodeArguments& arguments) {
   const Result<SocketAddress> address = resolve_address(arguments.listen_address);
@@ -98,6 +121,7 @@ Status run_node(const NodeArguments& arguments) {
   FSTORE_RETURN_IF_ERROR(validate_arguments(arguments));
   NodeProcessOptions options = arguments.options;
   if (arguments.is_promotable) options.node.role = StartupRole::kPromotableFollower;
+  if (arguments.is_cache_only) options.node.role = StartupRole::kCacheOnly;
   if (options.node.advertise_address.empty()) options.node.advertise_address = arguments.listen_address;
   // A follower's overlay can reach twice this limit, which is then half of its memory.
   size_t& overlay_limit_bytes = options.node.primary.overlay_limit_bytes;
@@ -175,6 +199,17 @@ void add_node_options(CLI::App& command, NodeArguments& arguments) {
                   "Sustained bytes per second that the disk cache may write", kKiB)
       ->default_str("no limit")
       ->needs(cache_directory);
+  MembershipOptions& membership = options.node.membership;
+  command.add_option("--zone", membership.zone, "Nodes share their disk caches within a zone")
+      ->type_name("NAME")
+      ->check(CLI::Validator(check_zone_name, ""))
+      ->default_str("one zone");
+  command
+      .add_option("--cache-copies", membership.copy_count,
+                  "Copies of each pack in a zone; auto is as many as the disks hold")
+      ->type_name("N|auto")
+      ->transform(CLI::Validator(convert_copy_count, ""))
+      ->default_str("auto");
   command.add_option("--max-clients", options.server.max_connection_count, "Connections accepted at a time")
       ->check(CLI::Range(1, 1 << 24))
       ->capture_default_str();
@@ -202,6 +237,8 @@ void add_node_options(CLI::App& command, NodeArguments& arguments) {
                                "Time between checkpoints", 1ms),
            add_duration_option(command, "--retention", primary.checkpoint.retention,
                                "Time before an unreferenced object is deleted; exceeds every node's snapshot timeout"),
+           add_duration_option(command, "--cache-absence-timeout", membership.absence_timeout,
+                               "Time before the packs of a disconnected node are reassigned", 1s),
            add_duration_option(command, "--write-timeout", primary.write_timeout,
                                "Time within which a write gets its reply", 1ms),
        }) {
@@ -215,7 +252,13 @@ void add_node_command(CLI::App& command, StartupRole role, int& exit_code) {
   arguments->listen_address = role == StartupRole::kPrimary ? "127.0.0.1:7401" : "127.0.0.1:7402";
   add_node_options(command, *arguments);
   if (role == StartupRole::kFollower) {
-    command.add_flag("--promotable", arguments->is_promotable, "Take over when the primary fails, or on PROMOTE");
+    CLI::Option* promotable =
+        command.add_flag("--promotable", arguments->is_promotable, "Take over when the primary fails, or on PROMOTE");
+    command
+        .add_flag("--cache-only", arguments->is_cache_only,
+                  "Hold packs for other nodes, without following the log or serving reads")
+        ->needs("--cache-dir")
+        ->excludes(promotable);
   } else {
     command
         .add_option("--create-format", arguments->options.node.new_database_format,

@@ -3,11 +3,12 @@
 namespace fstore {
 
 DiskCache::DiskCache(const DiskCacheOptions& options, Executor& executor, DiskDevice& device, ObjectStore& store,
-                     ErrorReporter& errors)
+                     ErrorReporter& errors, PackSupplier* supplier)
     : executor_(executor),
       file_(device, index_, health_, options.capacity_bytes),
       source_(device, index_, health_),
-      filler_(options.fill, store, errors, index_, file_, health_) {}
+      store_supplier_(store),
+      filler_(options.fill, supplier != nullptr ? *supplier : store_supplier_, errors, index_, file_, health_) {}
 
 void DiskCache::start(uint64_t database_id) {
   if (!is_started_.exchange(true)) executor_.post([this, database_id] { tasks_.spawn(run(database_id)); });
@@ -44,6 +45,10 @@ void DiskCache::release_staged_packs(LeaseId import) {
   executor_.post([this, import] { filler_.release_staged_packs(import); });
 }
 
+void DiskCache::set_member_id(uint64_t id) {
+  executor_.post([this, id] { file_.set_member_id(id); });
+}
+
 bool DiskCache::is_filled() const {
   return filler_.is_idle() || health_.is_suspended ||
          (health_.read_alignment == 0 && open_attempted_.get_generation() > 0);
@@ -53,13 +58,37 @@ DiskCacheStatistics DiskCache::get_statistics() const {
   const PackIndex::Totals& totals = index_.get_totals();
   const bool is_open = health_.read_alignment != 0;
   const uint64_t live_bytes = totals.live_bytes;
+  const uint64_t owned_bytes = totals.owned_bytes;
+  const uint64_t uncovered_bytes = is_open && !health_.is_suspended ? totals.uncovered_owned_bytes.load() : owned_bytes;
   return {.capacity_bytes = is_open && filler_.has_catalog() ? file_.get_data_capacity_bytes() : 0,
           .used_bytes = totals.stored_bytes,
           .live_bytes = live_bytes,
           .covered_bytes = is_open && !health_.is_suspended ? std::min<uint64_t>(totals.covered_bytes, live_bytes) : 0,
           .hit_count = source_.get_hit_count(),
           .written_bytes = file_.get_written_bytes(),
-          .error_count = health_.get_error_count()};
+          .error_count = health_.get_error_count(),
+          .database_bytes = totals.database_bytes,
+          .owned_bytes = owned_bytes,
+          .covered_owned_bytes = owned_bytes - std::min(owned_bytes, uncovered_bytes),
+          .unfilled_bytes = totals.unfilled_bytes};
+}
+
+std::vector<PackUsage> list_packs(const Catalog& catalog) {
+  std::vector<PackUsage> packs;
+  packs.reserve(catalog.packs.size());
+  for (const auto& [pack, usage] : catalog.packs) packs.push_back(usage);
+  return packs;
+}
+
+// The last change of each pack.
+std::vector<PackUsage> collect_pack_changes(std::span<const Manifest> manifests) {
+  absl::btree_map<PackId, PackUsage> changes;
+  for (const Manifest& manifest : manifests) {
+    for (const PackUsage& usage : manifest.packs) changes.insert_or_assign(usage.pack, usage);
+  }
+  std::vector<PackUsage> packs;
+  for (const auto& [pack, usage] : changes) packs.push_back(usage);
+  return packs;
 }
 
 }  // namespace fstore

@@ -3,6 +3,7 @@
 #include "cache/disk/disk_source.h"
 #include "cache/disk/disk_statistics.h"
 #include "cache/disk/pack_filler.h"
+#include "storage/format/catalog.h"
 
 namespace fstore {
 
@@ -18,9 +19,9 @@ struct DiskCacheOptions {
 // are thread-safe.
 class DiskCache {
  public:
-  // Fills run on `executor`.
+  // Fills run on `executor`. Without `supplier`, the disk downloads every pack from `store`.
   DiskCache(const DiskCacheOptions& options, Executor& executor, DiskDevice& device, ObjectStore& store,
-            ErrorReporter& errors);
+            ErrorReporter& errors, PackSupplier* supplier = nullptr);
 
   // Starts opening the files, unless an earlier call has. The other calls that change the cache follow this one.
   void start(uint64_t database_id);
@@ -33,10 +34,14 @@ class DiskCache {
   void stage_packs(std::vector<PackUsage> packs);
   void release_staged_packs(LeaseId import);
 
-  [[nodiscard]] PageSource& get_source() { return source_; }
+  [[nodiscard]] DiskSource& get_source() { return source_; }
   // True if the disk has all that it can get for now, or is unusable.
   [[nodiscard]] bool is_filled() const;
   [[nodiscard]] DiskCacheStatistics get_statistics() const;
+
+  // The id that the files hold, or 0. Both require that they are open.
+  [[nodiscard]] uint64_t get_member_id() const { return file_.get_member_id(); }
+  void set_member_id(uint64_t id);
 
  private:
   Task<> run(uint64_t database_id);
@@ -47,10 +52,15 @@ class DiskCache {
   PackIndex index_;
   PackFile file_;
   DiskSource source_;
+  PackSupplier store_supplier_;
   PackFiller filler_;
   std::atomic<bool> is_started_ = false;
   Signal open_attempted_;
   TaskGroup tasks_;
 };
+
+// The arguments of replace_catalog() and add_checkpoints().
+std::vector<PackUsage> list_packs(const Catalog& catalog);
+std::vector<PackUsage> collect_pack_changes(std::span<const Manifest> manifests);
 
 }  // namespace fstore

@@ -1,11 +1,21 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 
 namespace fstore {
 
 struct DiskCacheStatistics {
+  // The share of the live bytes that this node can read without the store.
   [[nodiscard]] uint64_t get_coverage_percent() const {
+    return std::max(get_local_coverage_percent(), static_cast<uint64_t>(100 * reachable_fraction));
+  }
+  // The share of this disk's own packs that it has, from 0 to 1.
+  [[nodiscard]] double get_filled_fraction() const {
+    if (capacity_bytes == 0) return 0;
+    return owned_bytes == 0 ? 1 : static_cast<double>(covered_owned_bytes) / static_cast<double>(owned_bytes);
+  }
+  [[nodiscard]] uint64_t get_local_coverage_percent() const {
     if (capacity_bytes == 0) return 0;
     return live_bytes == 0 ? 100 : 100 * covered_bytes / live_bytes;
   }
@@ -16,7 +26,17 @@ struct DiskCacheStatistics {
   uint64_t covered_bytes = 0;  // The part of them that the disk can serve.
   uint64_t hit_count = 0;
   uint64_t written_bytes = 0;
-  uint64_t error_count = 0;  // Failed system calls, stalls, and pages that failed verification.
+  uint64_t error_count = 0;     // Failed system calls, stalls, and pages that failed verification.
+  uint64_t database_bytes = 0;  // The space that all live packs would take.
+  uint64_t owned_bytes = 0;     // The live bytes in the packs that this node owns.
+  uint64_t covered_owned_bytes = 0;
+  uint64_t unfilled_bytes = 0;  // Of the packs that this node owns and lacks.
+
+  // SharedCache sets these, also without a disk.
+  double reachable_fraction = 0;  // Of the live bytes: those on this disk or on a reachable peer's.
+  uint64_t fill_bytes_per_second = 0;
+  uint64_t store_fill_bytes = 0;
+  uint64_t peer_fill_bytes = 0;
 };
 
 }  // namespace fstore

@@ -33,6 +33,13 @@ struct Record {
 };
 static_assert(sizeof(Record) == 64);
 
+std::string encode_record(Record record) {
+  record.checksum = record.compute_checksum();
+  std::string bytes;
+  append_fixed(bytes, record);
+  return bytes;
+}
+
 struct UsedExtent {
   uint32_t first_block;
   uint32_t block_count;
@@ -111,6 +118,12 @@ void PackFile::load_records(std::string_view bytes) {
       });
     }
     if (is_valid[index]) continue;
+    if (record.extents.is_empty() && !member_record_index_ && record.checksum == record.compute_checksum() &&
+        record.database_id == database_id_) {
+      member_record_index_ = index;
+      member_id_ = record.pack;
+      continue;
+    }
     record.checksum != 0 ? erase_record(index) : free_records_.push_back(index);
   }
   uint32_t next_block = 0;
@@ -123,14 +136,26 @@ void PackFile::load_records(std::string_view bytes) {
 }
 
 Task<std::optional<PackFile::Allocation>> PackFile::allocate_pack(uint64_t byte_count) {
-  if (free_records_.empty() && record_count_ == max_record_count_) co_return std::nullopt;
   std::optional<Extents> extents = allocator_.allocate_extents(byte_count);
   if (!extents && co_await grow_file(byte_count)) extents = allocator_.allocate_extents(byte_count);
   if (!extents) co_return std::nullopt;
-  if (free_records_.empty()) free_records_.push_back(record_count_++);
-  const Allocation allocation{*extents, free_records_.back()};
+  if (const std::optional<uint32_t> record_index = allocate_record()) co_return Allocation{*extents, *record_index};
+  allocator_.release_extents(*extents);
+  co_return std::nullopt;
+}
+
+std::optional<uint32_t> PackFile::allocate_record() {
+  if (free_records_.empty()) return record_count_ < max_record_count_ ? std::optional(record_count_++) : std::nullopt;
+  const uint32_t record_index = free_records_.back();
   free_records_.pop_back();
-  co_return allocation;
+  return record_index;
+}
+
+void PackFile::set_member_id(uint64_t id) {
+  if (member_id_.exchange(id) == id) return;
+  if (!member_record_index_) member_record_index_ = allocate_record();
+  if (member_record_index_)
+    device_.write_index(*member_record_index_ * sizeof(Record), encode_record({id, database_id_}));
 }
 
 Task<bool> PackFile::grow_file(uint64_t min_byte_count) {
@@ -176,11 +201,8 @@ Task<Status> PackFile::write_pack(PackId pack, Allocation allocation, SharedByte
     offset += part->length;
     written_bytes_ += round_up(part->length, DiskDevice::kMaxAlignment);
   }
-  Record record{pack, database_id_, static_cast<uint32_t>(bytes->size()), allocation.extents};
-  record.checksum = record.compute_checksum();
-  std::string record_bytes;
-  append_fixed(record_bytes, record);
-  co_return co_await device_.write_index(allocation.record_index * sizeof(Record), std::move(record_bytes));
+  const Record record{pack, database_id_, static_cast<uint32_t>(bytes->size()), allocation.extents};
+  co_return co_await device_.write_index(allocation.record_index * sizeof(Record), encode_record(record));
 }
 
 void PackFile::remove_pack(PackId pack) {

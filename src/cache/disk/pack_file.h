@@ -31,12 +31,17 @@ class PackFile {
   // Does nothing unless the pack is stored.
   void remove_pack(PackId pack);
 
-  // Thread-safe, like the next one.
+  // Keeps the id in a record without extents.
+  void set_member_id(uint64_t id);
+
+  // Thread-safe, like the next two. 0 if the files hold none.
+  [[nodiscard]] uint64_t get_member_id() const { return member_id_; }
   [[nodiscard]] uint64_t get_data_capacity_bytes() const { return max_block_count_ * kDiskBlockBytes; }
   [[nodiscard]] uint64_t get_written_bytes() const { return written_bytes_; }
 
  private:
   void load_records(std::string_view bytes);
+  std::optional<uint32_t> allocate_record();
   void erase_record(uint32_t record_index);
   Task<bool> grow_file(uint64_t min_byte_count);
 
@@ -51,6 +56,8 @@ class PackFile {
   std::vector<uint32_t> free_records_;
   ExtentAllocator allocator_;
   TimePoint next_growth_time_ = kDistantPast;
+  std::optional<uint32_t> member_record_index_;
+  std::atomic<uint64_t> member_id_ = 0;
   std::atomic<uint64_t> written_bytes_ = 0;
 };
 

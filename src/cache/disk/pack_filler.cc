@@ -4,7 +4,7 @@
 #include <tuple>
 
 #include "runtime/base/coverage.h"
-#include "storage/format/object_keys.h"
+#include "storage/format/import.h"
 
 namespace fstore {
 namespace {
@@ -36,10 +36,10 @@ void keep_highest(auto& elements, auto get_rank) {
 
 }  // namespace
 
-PackFiller::PackFiller(const FillOptions& options, ObjectStore& store, ErrorReporter& errors, PackIndex& index,
+PackFiller::PackFiller(const FillOptions& options, PackSupplier& supplier, ErrorReporter& errors, PackIndex& index,
                        PackFile& file, DiskHealth& health)
     : options_(options),
-      store_(store),
+      supplier_(supplier),
       errors_(errors),
       index_(index),
       file_(file),
@@ -50,14 +50,31 @@ PackFiller::PackFiller(const FillOptions& options, ObjectStore& store, ErrorRepo
 Task<> PackFiller::run() {
   while (!has_catalog_) co_await changed_.wait();
   release_packs([](PackId, const PackState& state) { return state.use == Use::kUnknown; });
+  fills_.spawn(follow_roles());
   while (true) {
     const uint64_t generation = changed_.get_generation();
     while (remove_released_pack(get_current_time() - options_.release_delay)) {
     }
+    if (!supplier_.has_roles()) {
+      co_await changed_.wait_for_change(generation, get_current_time() + kPollInterval);
+      continue;
+    }
     if (get_current_time() >= next_ranking_time_) rank_packs();
     co_await start_fills();
-    if (candidates_.empty() && backfill_count_ == 0 && get_current_time() < next_ranking_time_) is_idle_ = true;
+    if (!has_candidates() && backfill_count_ == 0 && get_current_time() < next_ranking_time_) is_idle_ = true;
     co_await changed_.wait_for_change(generation, std::min(next_ranking_time_, get_current_time() + kPollInterval));
+  }
+}
+
+Task<> PackFiller::follow_roles() {
+  for (;; co_await supplier_.get_role_signal().wait()) {
+    index_.visit_packs([&](PackId pack, PackState& state) { state.role = supplier_.get_role(pack); });
+    for (const PackId pack : std::vector(new_packs_.begin(), new_packs_.end())) {
+      if (supplier_.get_role(pack) == PackRole::kNone) finish_new_pack(pack);
+    }
+    if (index_.get_totals().unfilled_bytes > 0) is_idle_ = false;
+    next_ranking_time_ = kDistantPast;
+    changed_.notify_all();
   }
 }
 
@@ -85,7 +102,8 @@ Task<Status> PackFiller::add_checkpoints(uint64_t base_checkpoint_id, std::vecto
       continue;
     }
     // The tables of an import are visible already, so nothing is gained by waiting for its packs.
-    if (!is_import_pack(usage.pack) && !index_.find_pack(usage.pack)) new_packs_.insert(usage.pack);
+    const bool is_owned = supplier_.has_roles() && supplier_.get_role(usage.pack) != PackRole::kNone;
+    if (is_owned && !is_import_pack(usage.pack) && !index_.find_pack(usage.pack)) new_packs_.insert(usage.pack);
     set_pack_use(usage, new_packs_.contains(usage.pack) ? Use::kNew : Use::kLive);
   }
   new_pack_error_.reset();
@@ -119,16 +137,19 @@ void PackFiller::stage_packs(std::span<const PackUsage> packs) {
 }
 
 void PackFiller::release_staged_packs(LeaseId import) {
-  release_packs(
-      [&](PackId pack, const PackState& state) { return state.use == Use::kStaged && get_pack_import(pack) == import; });
+  release_packs([&](PackId pack, const PackState& state) {
+    return state.use == Use::kStaged && get_pack_import(pack) == import;
+  });
 }
 
 void PackFiller::set_pack_use(const PackUsage& usage, Use use) {
+  const PackRole role = supplier_.get_role(usage.pack);
   bool is_too_short = false;
   index_.edit_pack(usage.pack, [&](PackState& state) {
     is_too_short = state.is_stored() && state.total_bytes < usage.total_bytes;
     if (state.use == Use::kReleased) release_times_.erase(usage.pack);
     state.use = use;
+    state.role = role;
     state.total_bytes = usage.total_bytes;
     state.live_bytes = usage.live_bytes;
   });
@@ -178,9 +199,12 @@ void PackFiller::finish_new_pack(PackId pack) {
 void PackFiller::rank_packs() {
   const TimePoint now = get_current_time();
   next_ranking_time_ = now + kRankingInterval;
-  candidates_.clear();
+  for (Backfills& backfills : backfills_) backfills.candidates.clear();
+  // On a full disk, a checkpoint's new packs take the space of packs that are no longer owned.
+  const PackIndex::Totals& totals = index_.get_totals();
+  if (totals.surplus_bytes == 0) victims_.clear();
+  if (totals.unfilled_bytes == 0 && (totals.surplus_bytes == 0 || !victims_.empty())) return;
   victims_.clear();
-  if (index_.get_totals().unfilled_bytes == 0) return;
   const bool halves_counts = now >= next_decay_time_;
   if (halves_counts) next_decay_time_ = now + kDecayInterval;
   // Newer packs hold the tables that are written, and most runs and interior pages.
@@ -188,22 +212,26 @@ void PackFiller::rank_packs() {
     return std::tuple(pack.is_live(), pack.get_read_density(), !is_import_pack(pack.pack), pack.pack);
   };
   const auto get_coldness = [](const Candidate& pack) {
-    return std::tuple(!pack.is_live(), -pack.get_read_density(), is_import_pack(pack.pack), ~pack.pack);
+    return std::tuple(!pack.state.is_owned(), !pack.is_live(), -pack.get_read_density(), is_import_pack(pack.pack),
+                      ~pack.pack);
   };
   index_.visit_packs([&](PackId pack, PackState& state) {
+    std::vector<Candidate>& candidates = get_backfills(state.role).candidates;
     if (state.needs_fill()) {
       const auto retry = retries_.find(pack);
-      if (retry == retries_.end() || retry->second.time <= now) candidates_.push_back({pack, state});
-    } else if (state.use == Use::kLive || state.use == Use::kStaged) {
+      if (retry == retries_.end() || retry->second.time <= now) candidates.push_back({pack, state});
+    } else if (state.is_stored() && (state.use == Use::kLive || state.use == Use::kStaged)) {
       victims_.push_back({pack, state});
     }
     if (halves_counts) state.read_count /= 2;
-    if (candidates_.size() == 2 * kMaxRankedPackCount) keep_highest(candidates_, get_urgency);
+    if (candidates.size() == 2 * kMaxRankedPackCount) keep_highest(candidates, get_urgency);
     if (victims_.size() == 2 * kMaxRankedPackCount) keep_highest(victims_, get_coldness);
   });
-  keep_highest(candidates_, get_urgency);
+  for (Backfills& backfills : backfills_) {
+    keep_highest(backfills.candidates, get_urgency);
+    std::ranges::sort(backfills.candidates, {}, get_urgency);
+  }
   keep_highest(victims_, get_coldness);
-  std::ranges::sort(candidates_, {}, get_urgency);
   std::ranges::sort(victims_, {}, get_coldness);
 }
 
@@ -211,32 +239,45 @@ Task<> PackFiller::start_fills() {
   for (const PackId pack : std::vector(new_packs_.begin(), new_packs_.end())) {
     const auto retry = retries_.find(pack);
     if (filling_packs_.contains(pack) || (retry != retries_.end() && retry->second.time > get_current_time())) continue;
-    if (!can_start_fill(/*is_new=*/true)) co_return;
-    if (const std::optional<PackState> state = index_.find_pack(pack);
-        state && !co_await start_fill({pack, *state})) {
+    if (!can_start_fill(nullptr)) co_return;
+    if (const std::optional<PackState> state = index_.find_pack(pack); state && !co_await start_fill({pack, *state})) {
       finish_new_pack(pack);
     }
   }
-  while (!candidates_.empty() && can_start_fill(/*is_new=*/false)) {
-    Candidate candidate = candidates_.back();
-    candidates_.pop_back();
+  while (Backfills* backfills = select_backfills()) {
+    std::vector<Candidate>& candidates = backfills->candidates;
+    Candidate candidate = candidates.back();
+    candidates.pop_back();
     const std::optional<PackState> state = index_.find_pack(candidate.pack);
     if (!state || !state->needs_fill() || filling_packs_.contains(candidate.pack)) continue;
     candidate.state = *state;
     // There may be more than one ranking holds.
-    if (co_await start_fill(candidate) && candidates_.empty()) next_ranking_time_ = kDistantPast;
+    if (co_await start_fill(candidate) && candidates.empty()) next_ranking_time_ = kDistantPast;
   }
 }
 
-// Backfills leave half of the buffer to new packs.
-bool PackFiller::can_start_fill(bool is_new) {
+bool PackFiller::has_candidates() const {
+  return std::ranges::any_of(backfills_, [](const Backfills& backfills) { return !backfills.candidates.empty(); });
+}
+
+// Returns null if no backfill can start.
+PackFiller::Backfills* PackFiller::select_backfills() {
+  Backfills& next = *std::ranges::min_element(backfills_, {}, [](const Backfills& backfills) {
+    return std::pair(backfills.candidates.empty(), backfills.running_count);
+  });
+  return !next.candidates.empty() && can_start_fill(&next) ? &next : nullptr;
+}
+
+// `backfills` is null for a new pack. Backfills leave half of the buffer to new packs.
+bool PackFiller::can_start_fill(const Backfills* backfills) {
   const TimePoint now = get_current_time();
   const std::chrono::duration<double> elapsed = now - std::exchange(write_budget_time_, now).value_or(now);
-  write_budget_bytes_ = std::min(write_budget_bytes_ + elapsed.count() * static_cast<double>(options_.write_bytes_per_second),
-                                 static_cast<double>(file_.get_data_capacity_bytes()));
+  write_budget_bytes_ =
+      std::min(write_budget_bytes_ + elapsed.count() * static_cast<double>(options_.write_bytes_per_second),
+               static_cast<double>(file_.get_data_capacity_bytes()));
   if (health_.is_suspended || write_budget_bytes_ <= 0 || filling_packs_.size() >= kMaxFillCount) return false;
-  if (is_new) return filling_bytes_ < options_.buffer_bytes || filling_packs_.size() == backfill_count_;
-  return filling_packs_.empty() ||
+  if (backfills == nullptr) return filling_bytes_ < options_.buffer_bytes || filling_packs_.size() == backfill_count_;
+  return (backfills->running_count == 0 && filling_packs_.size() == backfill_count_) ||
          (filling_bytes_ < options_.buffer_bytes / 2 && backfill_count_ < backfill_limit_.get_count());
 }
 
@@ -247,23 +288,27 @@ Task<bool> PackFiller::start_fill(Candidate candidate) {
   if (candidate.state.is_damaged) {
     // The store's copy may be damaged too.
     postpone_pack(candidate.pack);
+    retries_[candidate.pack].needs_store = true;
     file_.remove_pack(candidate.pack);
+    if (!candidate.state.is_owned()) co_return true;
   }
   std::optional<PackFile::Allocation> allocation;
   while (!(allocation = co_await file_.allocate_pack(byte_count))) {
     if (!remove_released_pack(kNoDeadline) && !evict_colder_pack(candidate)) co_return false;
   }
   write_budget_bytes_ -= byte_count;
-  fills_.spawn(fill_pack(candidate.pack, byte_count, *allocation, candidate.state.use == Use::kNew));
+  fills_.spawn(fill_pack(candidate, *allocation));
   co_return true;
 }
 
 bool PackFiller::evict_colder_pack(const Candidate& candidate) {
-  if (candidate.state.use == Use::kStaged || victims_.empty()) return false;
-  const Candidate victim = victims_.back();
+  if (victims_.empty()) return false;
+  Candidate victim = victims_.back();
+  if (const std::optional<PackState> state = index_.find_pack(victim.pack)) victim.state.use = state->use;
   const bool is_hotter = candidate.state.read_count >= kMinDisplacingReadCount &&
                          candidate.get_read_density() > kMinDisplacingRatio * victim.get_read_density();
-  if (victim.is_live() && !is_hotter) return false;
+  const bool is_needed = candidate.state.use == Use::kStaged || (victim.is_live() && !is_hotter);
+  if (victim.state.is_owned() && is_needed) return false;
   record_rare_branch("pack displaced from the disk");
   victims_.pop_back();
   release_times_.erase(victim.pack);
@@ -271,7 +316,12 @@ bool PackFiller::evict_colder_pack(const Candidate& candidate) {
   return true;
 }
 
-Task<> PackFiller::fill_pack(PackId pack, uint32_t byte_count, PackFile::Allocation allocation, bool is_new) {
+Task<> PackFiller::fill_pack(Candidate candidate, PackFile::Allocation allocation) {
+  const PackId pack = candidate.pack;
+  const uint32_t byte_count = candidate.state.total_bytes;
+  const bool is_new = candidate.state.use == Use::kNew;
+  size_t& running_count = get_backfills(candidate.state.role).running_count;
+  running_count += is_new ? 0 : 1;
   filling_packs_.insert(pack);
   filling_bytes_ += byte_count;
   backfill_count_ += is_new ? 0 : 1;
@@ -289,6 +339,8 @@ Task<> PackFiller::fill_pack(PackId pack, uint32_t byte_count, PackFile::Allocat
     postpone_pack(pack);
   }
   if (!is_kept) file_.release_allocation(allocation);
+  supplier_.finish_fetch(pack, is_kept);
+  running_count -= is_new ? 0 : 1;
   filling_packs_.erase(pack);
   filling_bytes_ -= byte_count;
   backfill_count_ -= is_new ? 0 : 1;
@@ -297,27 +349,25 @@ Task<> PackFiller::fill_pack(PackId pack, uint32_t byte_count, PackFile::Allocat
 
 Task<Status> PackFiller::copy_pack(PackId pack, uint32_t byte_count, PackFile::Allocation allocation, bool is_new) {
   const TimePoint start_time = get_current_time();
-  const std::string key = get_pack_key(pack);
+  const auto retry = retries_.find(pack);
+  const PackFetch fetch{pack, byte_count, is_new, retry != retries_.end() && retry->second.needs_store};
   ++download_count_;
-  Result<StoredObject> object = co_await store_.get_object({key, ByteRange{0, byte_count}});
+  Result<SharedBytes> bytes = co_await supplier_.fetch_pack(fetch);
   --download_count_;
   if (!is_new) backfill_limit_.record_response(get_current_time() - start_time, backfill_count_);
-  if (object && object->body->size() != byte_count) {
-    object = make_error(ErrorCode::kCorrupt, "{} has {} bytes, expected {}", key, object->body->size(), byte_count);
-  }
-  if (!object) {
+  if (!bytes) {
     // A pack that is not found was usually collected, and the next checkpoint releases it.
-    if (object.error().code != ErrorCode::kNotFound || retries_.contains(pack)) {
-      errors_.report_error("copying a pack to the disk cache", object.error());
+    if (bytes.error().code != ErrorCode::kNotFound || retries_.contains(pack)) {
+      errors_.report_error("copying a pack to the disk cache", bytes.error());
     }
-    if (object.error().code != ErrorCode::kUnavailable) {
+    if (bytes.error().code != ErrorCode::kUnavailable) {
       finish_new_pack(pack);
     } else if (new_packs_.contains(pack)) {
-      new_pack_error_ = object.error();
+      new_pack_error_ = bytes.error();
     }
-    co_return tl::unexpected(object.error());
+    co_return tl::unexpected(bytes.error());
   }
-  const Status status = co_await file_.write_pack(pack, allocation, std::move(object->body));
+  const Status status = co_await file_.write_pack(pack, allocation, std::move(*bytes));
   if (!status) {
     health_.report_error(status.error());
     finish_new_pack(pack);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <deque>
 #include <map>
 #include <set>
@@ -10,7 +11,6 @@
 #include "storage/format/manifest.h"
 #include "storage/metadata/error_reporter.h"
 #include "storage/object_store/concurrency_limit.h"
-#include "storage/object_store/object_store.h"
 
 namespace fstore {
 
@@ -23,13 +23,13 @@ struct FillOptions {
   size_t write_bytes_per_second = SIZE_MAX;
 };
 
-// Makes the disk follow the catalog. A checkpoint's new packs come first, then the missing packs that are read most,
-// then those of unfinished imports. On a disk that cannot hold them all, a pack displaces only much colder ones.
-// Used on one executor.
+// Makes the disk follow its share of the catalog. A checkpoint's new packs come first, then the missing packs that are
+// read most, then those of unfinished imports. On a disk that cannot hold them all, a pack displaces only much colder
+// ones. Used on one executor.
 class PackFiller {
  public:
-  PackFiller(const FillOptions& options, ObjectStore& store, ErrorReporter& errors, PackIndex& index, PackFile& file,
-             DiskHealth& health);
+  PackFiller(const FillOptions& options, PackSupplier& supplier, ErrorReporter& errors, PackIndex& index,
+             PackFile& file, DiskHealth& health);
 
   // Called once the files are open.
   Task<> run();
@@ -58,6 +58,12 @@ class PackFiller {
   struct Retry {
     TimePoint time;
     Duration delay{};
+    bool needs_store = false;  // See PackFetch.
+  };
+  // The missing packs of one PackRole. The two roles take turns, so that downloads and copies from peers overlap.
+  struct Backfills {
+    std::vector<Candidate> candidates;  // The most urgent is last.
+    size_t running_count = 0;
   };
 
   void set_pack_use(const PackUsage& usage, PackState::Use use);
@@ -66,17 +72,21 @@ class PackFiller {
   bool remove_released_pack(TimePoint max_release_time);
   void finish_new_pack(PackId pack);
 
+  Task<> follow_roles();
   void rank_packs();
+  Backfills& get_backfills(PackRole role) { return backfills_[role == PackRole::kFirstOwner ? 0 : 1]; }
+  [[nodiscard]] bool has_candidates() const;
+  Backfills* select_backfills();
   Task<> start_fills();
-  [[nodiscard]] bool can_start_fill(bool is_new);
+  [[nodiscard]] bool can_start_fill(const Backfills* backfills);
   Task<bool> start_fill(Candidate candidate);
   bool evict_colder_pack(const Candidate& candidate);
-  Task<> fill_pack(PackId pack, uint32_t byte_count, PackFile::Allocation allocation, bool is_new);
+  Task<> fill_pack(Candidate candidate, PackFile::Allocation allocation);
   Task<Status> copy_pack(PackId pack, uint32_t byte_count, PackFile::Allocation allocation, bool is_new);
   void postpone_pack(PackId pack);
 
   const FillOptions options_;
-  ObjectStore& store_;
+  PackSupplier& supplier_;
   ErrorReporter& errors_;
   PackIndex& index_;
   PackFile& file_;
@@ -90,8 +100,8 @@ class PackFiller {
   std::deque<std::pair<PackId, TimePoint>> release_queue_;  // An element counts if release_times_ has it too.
   std::map<PackId, Retry> retries_;
 
-  std::vector<Candidate> candidates_;  // The most urgent is last.
-  std::vector<Candidate> victims_;     // The coldest is last.
+  std::array<Backfills, 2> backfills_;
+  std::vector<Candidate> victims_;  // The coldest is last.
   TimePoint next_ranking_time_ = kDistantPast;
   TimePoint next_decay_time_ = kDistantPast;
 

@@ -6,8 +6,16 @@ namespace {
 using Use = PackState::Use;
 
 uint64_t get_live_bytes(const PackState& state) { return state.use == Use::kLive ? state.live_bytes : 0; }
-uint64_t get_covered_bytes(const PackState& state) { return state.needs_fill() ? 0 : get_live_bytes(state); }
+uint64_t get_covered_bytes(const PackState& state) {
+  return state.is_stored() && !state.is_damaged ? get_live_bytes(state) : 0;
+}
 uint64_t get_unfilled_bytes(const PackState& state) { return state.needs_fill() ? state.total_bytes : 0; }
+uint64_t get_database_bytes(const PackState& state) {
+  return state.use == Use::kLive ? round_up(state.total_bytes, kDiskBlockBytes) : 0;
+}
+uint64_t get_owned_bytes(const PackState& state) { return state.is_owned() ? get_live_bytes(state) : 0; }
+uint64_t get_uncovered_owned_bytes(const PackState& state) { return state.needs_fill() ? get_owned_bytes(state) : 0; }
+uint64_t get_surplus_bytes(const PackState& state) { return state.is_owned() ? 0 : state.extents.get_byte_count(); }
 
 }  // namespace
 
@@ -50,7 +58,11 @@ void PackIndex::edit_pack(PackId pack, absl::FunctionRef<void(PackState&)> edit)
 void PackIndex::visit_packs(absl::FunctionRef<void(PackId, PackState&)> visit) {
   for (Shard& shard : shards_) {
     const MutexLock lock(shard.mutex);
-    for (auto& [pack, state] : shard.packs) visit(pack, state);
+    for (auto& [pack, state] : shard.packs) {
+      const PackState old_state = state;
+      visit(pack, state);
+      if (state.role != old_state.role) update_totals(old_state, state);
+    }
   }
 }
 
@@ -60,6 +72,10 @@ void PackIndex::update_totals(const PackState& old_state, const PackState& new_s
   totals_.live_bytes += get_live_bytes(new_state) - get_live_bytes(old_state);
   totals_.covered_bytes += get_covered_bytes(new_state) - get_covered_bytes(old_state);
   totals_.unfilled_bytes += get_unfilled_bytes(new_state) - get_unfilled_bytes(old_state);
+  totals_.database_bytes += get_database_bytes(new_state) - get_database_bytes(old_state);
+  totals_.owned_bytes += get_owned_bytes(new_state) - get_owned_bytes(old_state);
+  totals_.uncovered_owned_bytes += get_uncovered_owned_bytes(new_state) - get_uncovered_owned_bytes(old_state);
+  totals_.surplus_bytes += get_surplus_bytes(new_state) - get_surplus_bytes(old_state);
 }
 
 }  // namespace fstore

@@ -6,6 +6,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "cache/disk/extent_allocator.h"
+#include "cache/disk/pack_supplier.h"
 #include "runtime/base/mutex.h"
 #include "storage/format/types.h"
 
@@ -21,8 +22,9 @@ struct PackState {
   };
 
   [[nodiscard]] bool is_stored() const { return !extents.is_empty(); }
+  [[nodiscard]] bool is_owned() const { return role != PackRole::kNone; }
   [[nodiscard]] bool needs_fill() const {
-    return (use == Use::kLive || use == Use::kStaged) && (!is_stored() || is_damaged);
+    return (use == Use::kLive || use == Use::kStaged) && (is_stored() ? is_damaged : is_owned());
   }
 
   Extents extents;
@@ -31,6 +33,7 @@ struct PackState {
   uint32_t live_bytes = 0;
   uint16_t read_count = 0;  // Recent reads, from the disk or not. It saturates.
   Use use = Use::kUnknown;
+  PackRole role = PackRole::kFirstOwner;
   bool is_damaged = false;  // A read failed. The other pages remain readable until the pack is filled again.
 };
 
@@ -40,8 +43,12 @@ class PackIndex {
   struct Totals {
     std::atomic<uint64_t> stored_bytes = 0;
     std::atomic<uint64_t> live_bytes = 0;
-    std::atomic<uint64_t> covered_bytes = 0;  // The live bytes in stored, undamaged packs.
+    std::atomic<uint64_t> covered_bytes = 0;   // The live bytes in stored, undamaged packs.
     std::atomic<uint64_t> unfilled_bytes = 0;  // Of the packs that need a fill.
+    std::atomic<uint64_t> database_bytes = 0;  // The space that all live packs would take.
+    std::atomic<uint64_t> owned_bytes = 0;     // The live bytes in owned packs.
+    std::atomic<uint64_t> uncovered_owned_bytes = 0;
+    std::atomic<uint64_t> surplus_bytes = 0;  // Of the stored packs that are not owned.
   };
 
   [[nodiscard]] std::optional<PackState> find_pack(PackId pack) const;
@@ -52,7 +59,7 @@ class PackIndex {
 
   // A pack that is absent starts in the default state. One that ends up neither needed nor stored is erased.
   void edit_pack(PackId pack, absl::FunctionRef<void(PackState&)> edit);
-  // `visit` must not call the index, or change anything but the read count.
+  // `visit` must not call the index, or change anything but the read count and the role.
   void visit_packs(absl::FunctionRef<void(PackId, PackState&)> visit);
 
   [[nodiscard]] const Totals& get_totals() const { return totals_; }

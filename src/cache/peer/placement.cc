@@ -1,11 +1,15 @@
 #include "cache/peer/placement.h"
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 #include <utility>
 
 namespace fstore {
 namespace {
+
+// Enough to notice the packs that two of 32 members share.
+constexpr PackId kSamplePackCount = 2048;
 
 // The finalizer of SplitMix64. All versions must compute the same value, or an upgrade would move every pack.
 uint64_t mix_bits(uint64_t value) {
@@ -45,13 +49,12 @@ Placement::Members Placement::rank_members(PackId pack) const {
   return ranking;
 }
 
-bool Placement::owns_pack(PackId pack) const {
-  if (!own_member_index_) return members_.empty();
-  if (copy_count_ == members_.size()) return true;
+size_t Placement::get_own_rank(PackId pack) const {
+  if (!own_member_index_) return members_.empty() ? 0 : SIZE_MAX;
   const uint64_t pack_hash = mix_bits(pack);
   const double own_distance = compute_distance(members_[*own_member_index_], pack_hash);
   const auto is_closer = [&](const Member& member) { return compute_distance(member, pack_hash) < own_distance; };
-  return std::cmp_less(std::ranges::count_if(members_, is_closer), copy_count_);
+  return static_cast<size_t>(std::ranges::count_if(members_, is_closer));
 }
 
 // The peers up to the rank at which copy_count_ members are filled.
@@ -81,6 +84,25 @@ Placement::Members Placement::list_sources(PackId pack) const {
 bool Placement::has_filled_source(PackId pack) const {
   return std::ranges::any_of(list_holders(pack),
                              [](const Member* member) { return member->is_connected && member->is_filled; });
+}
+
+Placement::Coverage Placement::estimate_peer_coverage(std::span<const uint32_t> fills_ppm) const {
+  const uint32_t max_fill_ppm = fills_ppm.empty() ? 0 : std::ranges::max(fills_ppm);
+  if (max_fill_ppm == 0 || copy_count_ == members_.size()) {
+    const double share = static_cast<double>(max_fill_ppm) / kMillion;
+    return {share, share};
+  }
+  if (std::cmp_greater(std::ranges::count(fills_ppm, kMillion) + copy_count_, members_.size())) return {1, 1};
+  std::array<double, 2> sums{};  // Of the owned packs, and of the others.
+  std::array<double, 2> counts{};
+  for (PackId pack = 0; pack < kSamplePackCount; ++pack) {
+    uint32_t fill_ppm = 0;
+    for (const Member* holder : list_holders(pack)) fill_ppm = std::max(fill_ppm, fills_ppm[holder - members_.data()]);
+    const size_t index = owns_pack(pack) ? 0 : 1;
+    sums[index] += fill_ppm;
+    counts[index] += kMillion;
+  }
+  return {sums[0] / std::max(counts[0], 1.0), sums[1] / std::max(counts[1], 1.0)};
 }
 
 bool Placement::has_same_ownership(const Placement& other) const {

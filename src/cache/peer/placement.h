@@ -19,6 +19,12 @@ class Placement {
   using Members = boost::container::small_vector<const Member*, 32>;
   static constexpr size_t kMaxSourceCount = 4;
 
+  // Shares from 0 to 1.
+  struct Coverage {
+    double of_owned_packs = 0;
+    double of_other_packs = 0;
+  };
+
   // No peers: this node owns every pack.
   Placement() = default;
   // `own_id` is 0 for a node without a disk. A node that `members` does not list yet owns every pack if it is empty,
@@ -34,12 +40,17 @@ class Placement {
 
   // All members. The first get_copy_count() own the pack.
   [[nodiscard]] Members rank_members(PackId pack) const;
-  [[nodiscard]] bool owns_pack(PackId pack) const;
+  // This node's index in rank_members(), or SIZE_MAX.
+  [[nodiscard]] size_t get_own_rank(PackId pack) const;
+  [[nodiscard]] bool owns_pack(PackId pack) const { return get_own_rank(pack) < copy_count_; }
   // At most kMaxSourceCount peers, in the order in which to ask them: the owners and, while owners are being filled,
   // the previous ones. Filled members precede the others, and disconnected members are last.
   [[nodiscard]] Members list_sources(PackId pack) const;
   // True if a peer that is connected and filled owns the pack, or did before members that are not filled yet.
   [[nodiscard]] bool has_filled_source(PackId pack) const;
+  // The share of packs that peers can serve. `fills_ppm` has each member's Member::fill_ppm, or 0 for one that this
+  // node cannot reach.
+  [[nodiscard]] Coverage estimate_peer_coverage(std::span<const uint32_t> fills_ppm) const;
 
   // True if both give every pack the same owners.
   [[nodiscard]] bool has_same_ownership(const Placement& other) const;

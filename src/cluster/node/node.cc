@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "cluster/membership/catalog_follower.h"
 #include "cluster/primary/failure_detector.h"
 #include "engine/adoption/import_stager.h"
 #include "runtime/base/coverage.h"
@@ -30,15 +31,13 @@ bool is_allowed_when_full(const Mutation& mutation) {
          mutation.type == Mutation::Type::kChangeLease;
 }
 
-std::unique_ptr<DiskCache> create_disk_cache(const NodeOptions& options, const NodeEnvironment& environment,
-                                             ErrorReporter& errors) {
-  if (environment.disk == nullptr) return nullptr;
+DiskCacheOptions make_disk_options(const NodeOptions& options) {
   DiskCacheOptions disk_options = options.disk_cache;
   // A snapshot can be pinned until the adoption that follows the release.
   disk_options.fill.release_delay = options.min_retention + options.min_retention / 3;
   disk_options.fill.buffer_bytes =
       std::min(disk_options.fill.buffer_bytes, options.memory_cache_bytes / kFillMemoryDivisor);
-  return std::make_unique<DiskCache>(disk_options, environment.warm, *environment.disk, environment.store, errors);
+  return disk_options;
 }
 
 std::vector<PageSource*> list_cache_sources(DiskCache* disk, PeerSource& peers) {
@@ -50,7 +49,7 @@ PeerSource::Executors list_peer_executors(const NodeOptions& options, const Node
   PeerSource::Executors executors{
       environment.readers, {&environment.adoption, &environment.checkpoint, &environment.warm}, environment.warm};
   // A primary reads the conditions of writes there.
-  if (options.role != StartupRole::kFollower) executors.readers.push_back(&environment.control);
+  if (options.is_promotable()) executors.readers.push_back(&environment.control);
   return executors;
 }
 
@@ -64,24 +63,37 @@ Node::Node(NodeOptions options, const NodeEnvironment& environment)
       cache_(options_.memory_cache_bytes, reclaimer_),
       peer_source_({environment.transport, environment.store, peer_identity_}, placement_,
                    list_peer_executors(options_, environment), options_.is_peer_hedging_enabled),
-      disk_cache_(create_disk_cache(options_, environment, errors_)),
+      shared_cache_(options_.membership, make_disk_options(options_), options_.advertise_address,
+                    {environment.control, environment.warm, environment.store, errors_, environment.disk, peer_source_,
+                     placement_},
+                    options_.random_seed + 2),
       peer_server_(
-          disk_cache_ ? dynamic_cast<PackReader*>(&disk_cache_->get_source()) : nullptr, peer_identity_,
-          [this] { return answer_challenge({}); }, environment.readers, environment.warm),
+          disk_cache_ ? &disk_cache_->get_source() : nullptr, peer_identity_, [this] { return answer_challenge({}); },
+          environment.readers, environment.warm),
       fetcher_(environment.fetch, environment.warm, environment.store, cache_,
-               list_cache_sources(disk_cache_.get(), peer_source_)),
+               list_cache_sources(disk_cache_, peer_source_)),
       engine_(reclaimer_, environment.adoption),
-      adopter_(engine_, environment.store, fetcher_, disk_cache_.get(), roots_, errors_,
+      adopter_(engine_, environment.store, fetcher_, shared_cache_, roots_, errors_,
                options_.primary.overlay_limit_bytes, options_.min_retention),
-      replica_{environment.store, errors_, roots_, reclaimer_, fetcher_, engine_, adopter_, freshness_, client_memory_},
-      prewarmer_(engine_, environment.store, fetcher_, disk_cache_.get()),
-      hot_set_saver_(engine_, environment.store, cache_, is_primary_, ~options_.random_seed),
+      replica_{environment.store,
+               errors_,
+               roots_,
+               reclaimer_,
+               fetcher_,
+               engine_,
+               adopter_,
+               freshness_,
+               client_memory_,
+               shared_cache_.get_coordinator_client(),
+               options_.role == StartupRole::kCacheOnly},
+      prewarmer_(engine_, environment.store, fetcher_, shared_cache_),
+      hot_set_saver_(engine_, environment.store, cache_, prewarmer_, is_primary_, ~options_.random_seed),
       tailer_(replica_),
       store_checker_(environment.store, roots_, errors_,
                      std::min(options_.min_retention, options_.primary.checkpoint.retention), options_.random_seed + 1),
       responder_(environment.store, random_()),
-      primary_verifier_(replica_, responder_.get_node_id(), options_.role != StartupRole::kFollower,
-                        options_.min_retention, random_()),
+      primary_verifier_(replica_, responder_.get_node_id(), options_.is_promotable(), options_.min_retention,
+                        random_()),
       first_contact_timeout_(options_.failover_timeout) {
   peer_identity_.set_own_id(responder_.get_node_id());
 }
@@ -92,6 +104,12 @@ void Node::start() {
     control_tasks_.spawn(run_roles());
   });
   peer_source_.start();
+  shared_cache_.start();
+  if (replica_.is_cache_only) {
+    FSTORE_CHECK(disk_cache_ != nullptr);
+    return environment_.warm.post(
+        [this] { warm_tasks_.spawn(follow_catalog(environment_.store, roots_, errors_, *disk_cache_)); });
+  }
   environment_.adoption.post([this] { adoption_tasks_.spawn(adopter_.run()); });
   environment_.warm.post([this] {
     // Not on the adoption executor: its low priority would let evicted pages pile up while the CPUs are saturated.
@@ -128,7 +146,7 @@ Task<> Node::run_roles() {
   if (starts_as_primary) new_root = {.database_id = random_(), .stored_format = options_.new_database_format};
   co_await open_database(environment_.store, roots_, errors_, std::move(new_root));
   initial_term_ = roots_.get_newest_root()->term;
-  if (options_.role != StartupRole::kFollower) control_tasks_.spawn(store_checker_.run(starts_as_primary));
+  if (options_.is_promotable()) control_tasks_.spawn(store_checker_.run(starts_as_primary));
   bool takes_over_at_once = starts_as_primary;
   if (starts_as_primary) takes_over_at_once = co_await is_recorded_primary_absent();
   while (true) {
@@ -168,7 +186,7 @@ Task<> Node::wait_for_takeover_reason(const Follower& follower) {
     co_await sleep_for(FailureDetector::kCheckInterval);
     if (is_draining_) continue;
     if (promotion_request_count_ > 0) co_return;
-    if (options_.role == StartupRole::kFollower || store_checker_.get_violation()) continue;
+    if (!options_.is_promotable() || store_checker_.get_violation()) continue;
     // As if the recorded primary had not answered at the start.
     if (options_.role == StartupRole::kPrimary && roots_.get_newest_root()->term == initial_term_ &&
         primary_verifier_.get_identity() == PrimaryIdentity::kForeign) {
@@ -192,7 +210,7 @@ Task<Result<Leadership>> Node::acquire_leadership() {
                                                       options_.primary.checkpoint.retention));
   FSTORE_CO_RETURN_IF_ERROR(co_await store_checker_.wait_for_result());
   spdlog::info("taking over from term {}", current->root.term);
-  publisher_.emplace(replica_, responder_, current->root.term + 1);
+  publisher_.emplace(replica_, responder_, current->root.term + 1, options_.membership);
   Result<Leadership> leadership = co_await take_over(replica_, tailer_, *current, options_.advertise_address, random_(),
                                                      publisher_->get_pending_seal());
   // A checkpoint of the current primary also makes the attempt fail, but leaves the term unchanged.
@@ -215,6 +233,7 @@ Task<> Node::serve_as_primary(Leadership leadership) {
   // The other candidate that caused the backoff has not been reachable since, and sees activity only in the store.
   if (first_contact_timeout_ > options_.failover_timeout) options.keepalive_interval = options_.failover_timeout;
   Primary& primary = primary_.emplace(replica_, options, leadership, *publisher_, environment_.checkpoint, random_());
+  const LocalCoordinatorLink link(publisher_->get_cache_coordinator(), shared_cache_.get_coordinator_client());
   role_changed_.notify_all();
   spdlog::info("primary of term {} from position {}", term, leadership.log_end.position);
 
@@ -243,7 +262,9 @@ NodeStatus Node::get_status() const {
                     .node_id = responder_.get_node_id()};
   status.peers = peer_source_.get_statistics();
   peer_server_.add_statistics(status.peers);
-  if (disk_cache_) status.disk = disk_cache_->get_statistics();
+  status.disk = shared_cache_.get_statistics();
+  status.placement = placement_.get_placement();
+  status.is_cache_only = replica_.is_cache_only;
   if (const std::shared_ptr<const Root> root = roots_.get_newest_root()) {
     status.term = root->term;
     status.recorded_primary_address = root->primary_address;
@@ -300,7 +321,7 @@ WriteResult Node::get_write_refusal() const {
 }
 
 Future<Status> Node::promote() {
-  if (options_.role == StartupRole::kFollower) {
+  if (!options_.is_promotable()) {
     return make_ready_future<Status>(
         make_error(ErrorCode::kInvalidArgument, "this follower was started without --promotable"));
   }

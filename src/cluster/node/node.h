@@ -7,10 +7,10 @@
 #include <string>
 #include <vector>
 
-#include "cache/disk/disk_cache.h"
 #include "cache/memory/memory_limiter.h"
 #include "cache/peer/peer_server.h"
 #include "cache/peer/peer_source.h"
+#include "cluster/membership/shared_cache.h"
 #include "cluster/node/node_api.h"
 #include "cluster/primary/primary.h"
 #include "cluster/replication/follower.h"
@@ -21,12 +21,17 @@
 namespace fstore {
 
 enum class StartupRole : uint8_t {
-  kFollower,            // Never becomes the primary.
+  kFollower,   // Never becomes the primary.
+  kCacheOnly,  // A follower that holds packs for its peers, without the log. It needs a disk, and serves no reads.
   kPromotableFollower,  // Takes over when the primary fails, or on request.
   kPrimary,             // Also creates the database, and takes over at once unless the recorded primary is running.
 };
 
 struct NodeOptions {
+  [[nodiscard]] bool is_promotable() const {
+    return role == StartupRole::kPromotableFollower || role == StartupRole::kPrimary;
+  }
+
   StartupRole role = StartupRole::kFollower;
   std::string advertise_address;
   size_t memory_cache_bytes = kGiB;  // Bounds the whole heap, or without NodeEnvironment::heap the page cache only.
@@ -37,6 +42,7 @@ struct NodeOptions {
   StoredFormat new_database_format = kNewestStoredFormat;
   DiskCacheOptions disk_cache;  // Unused without NodeEnvironment::disk.
   bool is_peer_hedging_enabled = true;
+  MembershipOptions membership;
   PrimaryOptions primary;
   uint64_t random_seed = 0;  // Must differ between all starts of all nodes.
 };
@@ -113,7 +119,8 @@ class Node final : public NodeApi {
   PlacementHolder placement_;
   PeerIdentity peer_identity_;
   PeerSource peer_source_;
-  std::unique_ptr<DiskCache> disk_cache_;  // Null without a disk.
+  SharedCache shared_cache_;
+  DiskCache* disk_cache_ = shared_cache_.get_disk();  // Null without a disk.
   PeerServer peer_server_;
   PageFetcher fetcher_;
   Engine engine_;

@@ -8,6 +8,7 @@
 #include "cache/disk/disk_statistics.h"
 #include "cache/fetch/page_fetcher.h"
 #include "cache/peer/peer_statistics.h"
+#include "cache/peer/placement.h"
 #include "cluster/primary/write.h"
 #include "cluster/replication/subscriber_info.h"
 #include "engine/core/engine.h"
@@ -29,6 +30,8 @@ struct NodeStatus {
   std::string recorded_primary_address;  // In the root. Another database may be using it.
   StoredFormat stored_format = StoredFormat::k1;
   DiskCacheStatistics disk;
+  std::shared_ptr<const Placement> placement = std::make_shared<const Placement>();
+  bool is_cache_only = false;
   PeerStatistics peers;
   NodeId node_id = 0;
   NodeId primary_id = 0;  // Of the node at `primary_address`, or 0.

@@ -19,8 +19,9 @@ uint64_t get_age_ms(TimePoint time) { return std::max<int64_t>(0, to_millisecond
 
 bool LogPublisher::Subscriber::has_capacity() const { return channel->get_unsent_bytes() < kMaxUnsentBytes; }
 
-LogPublisher::LogPublisher(const Replica& replica, ChallengeResponder& responder, Term term)
-    : replica_(replica), responder_(responder), term_(term) {
+LogPublisher::LogPublisher(const Replica& replica, ChallengeResponder& responder, Term term,
+                           const MembershipOptions& membership)
+    : replica_(replica), responder_(responder), term_(term), coordinator_(membership, replica.store) {
   tasks_.spawn(send_heartbeats());
   tasks_.spawn(send_roots());
 }
@@ -104,6 +105,9 @@ Task<> LogPublisher::answer_challenge(Subscriber& subscriber, Challenge challeng
 void LogPublisher::handle_message(Subscriber& subscriber, const StartStream& start) {
   subscriber.next_sequence = start.next_sequence;
   subscriber.root_version = 0;  // The follower has ignored the roots so far.
+  subscriber.cache_session.emplace(coordinator_, [&subscriber](SharedBytes bytes) {
+    if (subscriber.has_capacity()) subscriber.channel->send_message(std::move(bytes));
+  });
   send_updates(subscriber);
 }
 

@@ -4,6 +4,7 @@
 #include <list>
 #include <memory>
 
+#include "cluster/membership/cache_coordinator.h"
 #include "cluster/primary/term_verifier.h"
 #include "cluster/replication/subscriber_info.h"
 #include "runtime/base/task_group.h"
@@ -18,7 +19,7 @@ namespace fstore {
 // out of the buffer it sees a gap and catches up from the store.
 class LogPublisher {
  public:
-  LogPublisher(const Replica& replica, ChallengeResponder& responder, Term term);
+  LogPublisher(const Replica& replica, ChallengeResponder& responder, Term term, const MembershipOptions& membership);
 
   void add_subscriber(std::unique_ptr<Channel> channel);
   // These two count only subscribers whose stream has started, which excludes those that use a copy of the store.
@@ -31,6 +32,7 @@ class LogPublisher {
     writer_ = &writer;
     verifier_ = &verifier;
   }
+  CacheCoordinator& get_cache_coordinator() { return coordinator_; }
   void publish_segment(const Segment& segment);
   // Called before validating or applying operations, which holds up the heartbeats if they are very many.
   void announce_operations(size_t operation_count);
@@ -42,6 +44,7 @@ class LogPublisher {
     Hello hello;
     uint64_t next_sequence = 0;
     uint64_t root_version = 0;
+    std::optional<CacheCoordinator::Session> cache_session;  // From StartStream on.
     TaskGroup challenge;
 
     [[nodiscard]] bool is_streaming() const { return next_sequence != Subscribe::kHandshake; }
@@ -59,6 +62,10 @@ class LogPublisher {
   void handle_message(Subscriber& subscriber, const ChallengeRequest& request);
   void handle_message(Subscriber& subscriber, const StartStream& start);
   void handle_message(Subscriber& subscriber, const Probe& probe);
+  template <typename CacheMessage>
+  static void handle_message(Subscriber& subscriber, const CacheMessage& message) {
+    if (subscriber.cache_session) subscriber.cache_session->handle_message(message);
+  }
   Task<> answer_challenge(Subscriber& subscriber, Challenge challenge);
   Task<> send_heartbeats();
   void report_upload_stall();
@@ -75,6 +82,7 @@ class LogPublisher {
   std::deque<SharedBytes> recent_segments_;
   uint64_t end_sequence_ = 0;  // Follows the last of recent_segments_.
   size_t recent_bytes_ = 0;
+  CacheCoordinator coordinator_;
   std::list<std::shared_ptr<Subscriber>> subscribers_;
   TaskGroup tasks_;
 };

@@ -127,6 +127,7 @@ Task<> LogWriter::write_segment(LogSlot slot, InFlightSegment& segment) {
                          occupant ? Error{ErrorCode::kCorrupt, key + " holds other content"} : occupant.error());
   }
   segment.is_durable = true;
+  if (callbacks_.on_durable) callbacks_.on_durable(get_current_time() - segment.send_time);
   commit_durable_prefix();
 }
 

@@ -24,6 +24,7 @@ class LogWriter {
   struct Callbacks {
     absl::AnyInvocable<void(const Segment&)> on_commit;
     Callback on_fenced;
+    absl::AnyInvocable<void(Duration)> on_durable;  // With the time that a segment took. It may be null.
   };
 
   LogWriter(ObjectStore& store, ErrorReporter& errors, uint64_t database_id, LogSlot first_slot, Position position,

@@ -7,6 +7,7 @@ namespace {
 // Above the age that proofs reach on a healthy stream, yet low enough for the store to keep staleness under a second.
 constexpr Duration kMaxStreamProofAge = 500ms;
 constexpr Duration kStreamCheckInterval = 25ms;
+constexpr Duration kRootPollInterval = 500ms;
 }  // namespace
 
 Follower::Follower(const Replica& replica, Transport& transport, LogTailer& tailer, PrimaryVerifier& verifier,
@@ -15,8 +16,17 @@ Follower::Follower(const Replica& replica, Transport& transport, LogTailer& tail
       tailer_(tailer),
       verifier_(verifier),
       subscriber_(replica, transport, verifier, std::move(self)) {
-  tasks_.spawn(fall_back_to_store());
+  tasks_.spawn(replica.is_cache_only ? poll_root() : fall_back_to_store());
   tasks_.spawn(subscriber_.run());
+}
+
+Task<> Follower::poll_root() {
+  while (true) {
+    co_await sleep_for(kRootPollInterval);
+    if (get_primary_contact().is_connected && verifier_.get_identity() == PrimaryIdentity::kVerified) continue;
+    const Result<StoredRoot> root = co_await replica_.roots.read_root();
+    if (!root) replica_.errors.report_error("reading the root", root.error());
+  }
 }
 
 Task<> Follower::fall_back_to_store() {

@@ -18,6 +18,7 @@ class Follower {
 
  private:
   Task<> fall_back_to_store();
+  Task<> poll_root();
 
   Replica replica_;
   LogTailer& tailer_;

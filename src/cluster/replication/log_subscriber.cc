@@ -13,7 +13,7 @@ constexpr Duration kIdleTimeout = 1s;
 constexpr Duration kReconnectDelay = 50ms;
 // Each attempt makes the primary of another database write an object.
 constexpr Duration kMaxForeignReconnectDelay = 30s;
-constexpr size_t kMaxUnsentProbeBytes = 64 * kKiB;
+constexpr size_t kMaxUnsentBytes = 64 * kKiB;
 
 }  // namespace
 
@@ -66,6 +66,7 @@ Task<Status> LogSubscriber::receive_stream(Channel& channel) {
 
   Stream stream{channel, *hello};
   verifier_.record_connection(hello->node_id);
+  replica_.membership.observe_primary(hello->accepts_message(MessageType::kAnnouncement));
   if (hello->accepts_message(MessageType::kChallengeRequest)) {
     channel.send_message(
         encode_message(Hello{self_.node_id, self_.newest_stored_format, PrimaryMessages::list_types()}));
@@ -73,7 +74,7 @@ Task<Status> LogSubscriber::receive_stream(Channel& channel) {
   }
   // Before the verification, probes only keep the stream open.
   stream.prober.spawn(replica_.freshness.send_probes([&stream](const Probe& probe) {
-    if (stream.channel.get_unsent_bytes() >= kMaxUnsentProbeBytes) return;
+    if (stream.channel.get_unsent_bytes() >= kMaxUnsentBytes) return;
     stream.channel.send_message(encode_message(Probe{probe.send_time, probe.is_urgent && stream.is_verified}));
   }));
   while (!stream.is_foreign) {
@@ -92,8 +93,16 @@ Task<> LogSubscriber::verify_primary(Stream& stream) {
   if (!is_same_store) co_return reject_primary(stream);
   stream.is_verified = true;
   const std::shared_ptr<const Snapshot> snapshot = replica_.engine.get_snapshot();
-  stream.channel.send_message(encode_message(
-      StartStream{snapshot ? snapshot->point.next_slot.sequence : replica_.roots.get_newest_root()->get_log_floor()}));
+  const uint64_t next_sequence =
+      snapshot ? snapshot->point.next_slot.sequence : replica_.roots.get_newest_root()->get_log_floor();
+  stream.channel.send_message(
+      encode_message(StartStream{replica_.is_cache_only ? StartStream::kNoLog : next_sequence}));
+  if (stream.primary.accepts_message(MessageType::kAnnouncement)) {
+    stream.membership.reset(&replica_.membership);
+    stream.membership->attach_coordinator([&channel = stream.channel](SharedBytes bytes) {
+      if (channel.get_unsent_bytes() < kMaxUnsentBytes) channel.send_message(std::move(bytes));
+    });
+  }
   // A read that is waiting must not depend on a probe whose reply was ignored.
   replica_.freshness.request_proof(get_current_time());
 }
@@ -150,6 +159,14 @@ void LogSubscriber::handle_message(Stream& stream, const ProbeReply& reply) {
 
 void LogSubscriber::handle_message(Stream& stream, const ChallengeReply& reply) {
   if (auto response = std::exchange(stream.challenge_response, std::nullopt)) response->set_value(reply);
+}
+
+void LogSubscriber::handle_message(Stream& stream, const MemberList& list) {
+  if (stream.membership) stream.membership->handle_message(list);
+}
+
+void LogSubscriber::handle_message(Stream& stream, const DownloadReply& reply) {
+  if (stream.membership) stream.membership->handle_message(reply);
 }
 
 Task<bool> is_primary_answering(Transport& transport, const Root& root, Duration timeout) {

@@ -32,13 +32,18 @@ class LogSubscriber {
   [[nodiscard]] const PrimaryContact& get_contact() const { return contact_; }
 
  private:
+  struct DetachCoordinator {
+    void operator()(CoordinatorClient* client) const { client->detach_coordinator(); }
+  };
+
   struct Stream {
     Channel& channel;
     Hello primary;
     bool is_verified = false;
     bool is_foreign = false;
     std::optional<Promise<ChallengeResponse>> challenge_response;
-    std::optional<Root> uncompared_root;  // From a primary that knows no challenge.
+    std::optional<Root> uncompared_root;                               // From a primary that knows no challenge.
+    std::unique_ptr<CoordinatorClient, DetachCoordinator> membership;  // Set once it is verified.
     TaskGroup verification;
     TaskGroup prober;
   };
@@ -54,6 +59,8 @@ class LogSubscriber {
   void handle_message(Stream& stream, const ProbeReply& reply);
   void handle_message(Stream& stream, const StalledUpload& upload);
   static void handle_message(Stream& stream, const ChallengeReply& reply);
+  static void handle_message(Stream& stream, const MemberList& list);
+  static void handle_message(Stream& stream, const DownloadReply& reply);
 
   Replica replica_;
   Transport& transport_;

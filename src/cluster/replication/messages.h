@@ -13,7 +13,7 @@
 
 #include <algorithm>
 
-#include "cluster/replication/message_coding.h"
+#include "cluster/replication/cache_messages.h"
 #include "runtime/base/executor.h"
 #include "storage/format/stored_format.h"
 #include "storage/format/types.h"
@@ -22,18 +22,6 @@
 namespace fstore {
 
 inline constexpr Duration kHeartbeatInterval = 100ms;
-
-enum class MessageType : uint8_t {
-  kSubscribe = 16,
-  kHeartbeat = 17,
-  kProbe = 18,
-  kProbeReply = 19,
-  kStalledUpload = 20,
-  kHello = 21,
-  kChallengeRequest = 22,
-  kChallengeReply = 23,
-  kStartStream = 24,
-};
 
 // The follower's first message.
 struct Subscribe {
@@ -75,6 +63,9 @@ struct ChallengeReply : ChallengeResponse {
 // The follower has proven that the primary uses its store.
 struct StartStream {
   static constexpr MessageType kType = MessageType::kStartStream;
+  // As `next_sequence`, it asks for everything but segments.
+  static constexpr uint64_t kNoLog = UINT64_MAX;
+
   uint64_t next_sequence = 0;
 
   static void visit_fields(auto& self, auto& archive) { archive(self.next_sequence); }
@@ -128,7 +119,8 @@ struct ProbeReply {
 };
 
 // By sender.
-using FollowerMessages = MessageSet<Probe, Hello, ChallengeRequest, StartStream>;
-using PrimaryMessages = MessageSet<Heartbeat, ProbeReply, StalledUpload, ChallengeReply>;
+using FollowerMessages =
+    MessageSet<Probe, Hello, ChallengeRequest, StartStream, Announcement, DownloadRequest, DownloadReport>;
+using PrimaryMessages = MessageSet<Heartbeat, ProbeReply, StalledUpload, ChallengeReply, MemberList, DownloadReply>;
 
 }  // namespace fstore

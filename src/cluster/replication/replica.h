@@ -19,6 +19,8 @@ struct Replica {
   Adopter& adopter;
   FreshnessSchedule& freshness;
   MemoryAccount& client_memory;
+  CoordinatorClient& membership;
+  bool is_cache_only = false;  // It holds packs for its peers, and needs no log.
 };
 
 // Decodes and applies a segment that is known to be committed, subject to the overlay limit.

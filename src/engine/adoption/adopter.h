@@ -6,7 +6,7 @@
 #include <span>
 #include <vector>
 
-#include "cache/disk/disk_cache.h"
+#include "cache/disk/cache_tiers.h"
 #include "engine/adoption/checkpoint_warmer.h"
 #include "engine/core/engine.h"
 #include "runtime/base/pacer.h"
@@ -18,8 +18,8 @@ namespace fstore {
 // When the log cannot bring the node to that checkpoint, or would take too long, it restarts from the checkpoint.
 class Adopter {
  public:
-  // The primary keeps the packs that a checkpoint releases for at least `min_retention`. `disk` may be null.
-  Adopter(Engine& engine, ObjectStore& store, PageFetcher& fetcher, DiskCache* disk, RootTracker& roots,
+  // The primary keeps the packs that a checkpoint releases for at least `min_retention`.
+  Adopter(Engine& engine, ObjectStore& store, PageFetcher& fetcher, CacheTiers& tiers, RootTracker& roots,
           ErrorReporter& errors, size_t overlay_limit_bytes, Duration min_retention);
 
   Task<> run();
@@ -47,7 +47,8 @@ class Adopter {
   Engine& engine_;
   ObjectStore& store_;
   PageFetcher& fetcher_;
-  DiskCache* disk_;
+  CacheTiers& tiers_;
+  DiskCache* disk_ = tiers_.get_disk();
   RootTracker& roots_;
   ErrorReporter& errors_;
   size_t overlay_limit_bytes_;

@@ -17,6 +17,7 @@ Task<> HotSetSaver::run() {
     const Result<std::string> etag = co_await read_etag();
     if (!etag) spdlog::warn("checking the saved hot set: {}; retrying", etag.error().message);
     if (!etag || (std::exchange(known_etag_, *etag) != *etag && !etag->empty())) continue;
+    if (!etag->empty() && !prewarmer_.is_memory_filled()) continue;
     const Status status = co_await save_hot_set();
     if (has_error_code(status, ErrorCode::kPermissionDenied)) {
       spdlog::info("this node does not save its hot set: {}", status.error().message);

@@ -40,6 +40,8 @@ constexpr size_t kConvergenceDivisor = 64;
 constexpr int kMaxPassCount = 3;
 constexpr int kMaxFailedPassCount = 30;
 constexpr Duration kRetryDelayIncrement = 1s;
+// The first node of a fleet that starts together has no peers for about this long.
+constexpr Duration kPeerArrivalTime = 2s;
 constexpr size_t kPagesPerYield = 1024;
 const HotTable kNoRanges;
 
@@ -54,12 +56,12 @@ std::span<const HotTable> get_hottest_tables(const HotSet& hot_set, size_t byte_
 
 }  // namespace
 
-Prewarmer::Prewarmer(Engine& engine, ObjectStore& store, PageFetcher& fetcher, const DiskCache* disk)
+Prewarmer::Prewarmer(Engine& engine, ObjectStore& store, PageFetcher& fetcher, const CacheTiers& tiers)
     : engine_(engine),
       store_(store),
       fetcher_(fetcher),
       cache_(fetcher.get_cache()),
-      disk_(disk),
+      tiers_(tiers),
       concurrency_({kMinRequestCount, kMaxRequestCount, kMaxRequestCount, kTargetRequestTime}) {}
 
 uint64_t Prewarmer::get_restart_count() const { return engine_.get_adoption_statistics().get_summary().restart_count; }
@@ -97,7 +99,9 @@ Task<> Prewarmer::limit_read_requests() {
 Task<> Prewarmer::fill_caches(Promise<bool> finished) {
   TaskGroup limiter;
   limiter.spawn(limit_read_requests());
+  is_memory_filled_ = false;
   co_await fill_memory_cache();
+  is_memory_filled_ = true;
   limiter.cancel_all();
   fetcher_.limit_read_requests({});
   while (disk_ != nullptr && !disk_->is_filled()) co_await sleep_for(kStartPollInterval);
@@ -110,6 +114,9 @@ Task<> Prewarmer::fill_memory_cache() {
   const HotSet hot_set = co_await read_hot_set();
 
   const size_t budget_bytes = get_budget_bytes();
+  while (!tiers_.is_placed()) co_await sleep_for(kStartPollInterval);
+  // The disk gets a small database about as soon as the memory would get its part.
+  fill_priority_end_time_ = database_bytes / 2 <= budget_bytes ? kNoDeadline : get_current_time() + kPeerArrivalTime;
   const bool warms_all_tables = database_bytes <= budget_bytes || hot_set.tables.empty();
   const auto warm_tables = [&](Extent extent) {
     return warms_all_tables ? warm_all_tables(extent, budget_bytes)
@@ -223,6 +230,7 @@ Task<size_t> Prewarmer::fetch_pages(std::vector<PageReference> pages, Admission 
   const size_t max_in_flight_bytes = std::min(kMaxInFlightBytes, cache_.get_capacity_bytes() / kInFlightDivisor);
   TaskGroup requests;
   for (PackRange& range : ranges) {
+    while (awaits_fill(range.pages.front())) co_await sleep_for(kStartPollInterval);
     while (requests.get_task_count() >= concurrency_.get_count() || in_flight_bytes_ > max_in_flight_bytes) {
       co_await requests.wait_for_task_count(requests.get_task_count() - 1);
     }
@@ -232,6 +240,12 @@ Task<size_t> Prewarmer::fetch_pages(std::vector<PageReference> pages, Admission 
   spdlog::debug("prewarmed {} KiB with {} store requests in {} ms", missing_bytes / kKiB, store_request_count,
                 to_milliseconds(get_current_time() - start_time));
   co_return missing_bytes;
+}
+
+// Fetching such a page from the store would repeat a fill's download on every node, outside the fleet's budget.
+bool Prewarmer::awaits_fill(const PageReference& page) const {
+  return (get_current_time() < fill_priority_end_time_ || tiers_.has_peers()) && tiers_.is_filling() &&
+         fetcher_.needs_store(page);
 }
 
 Task<> Prewarmer::fetch_range(PackRange range, Admission admission, const TaskGroup& requests) {

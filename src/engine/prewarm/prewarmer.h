@@ -3,7 +3,7 @@
 #include <atomic>
 #include <span>
 
-#include "cache/disk/disk_cache.h"
+#include "cache/disk/cache_tiers.h"
 #include "cache/fetch/page_fetcher.h"
 #include "engine/core/engine.h"
 #include "engine/prewarm/hot_set.h"
@@ -19,13 +19,15 @@ class Prewarmer {
  public:
   static constexpr Duration kTimeout = 60s;
 
-  // The node is warm only once `disk`, unless null, is filled too.
-  Prewarmer(Engine& engine, ObjectStore& store, PageFetcher& fetcher, const DiskCache* disk);
+  // The node is warm only once its disk, if any, is filled too.
+  Prewarmer(Engine& engine, ObjectStore& store, PageFetcher& fetcher, const CacheTiers& tiers);
 
   // Prewarms after each restart from a checkpoint, including the first.
   Task<> run();
   // Thread-safe. True once the latest prewarming has finished, or has run for kTimeout.
   [[nodiscard]] bool is_warm() const { return warm_restart_count_ == get_restart_count(); }
+  // Called on its executor. True once the latest prewarming has filled the memory, however long that took.
+  [[nodiscard]] bool is_memory_filled() const { return is_memory_filled_; }
 
  private:
   // A tree to warm: all of it if `filter` is null, and otherwise what intersects the filter's ranges.
@@ -50,13 +52,17 @@ class Prewarmer {
   Task<size_t> warm_subtrees(std::vector<Target> targets, Extent extent, size_t budget_bytes,
                              PageCache::Admission admission);
   Task<size_t> fetch_pages(std::vector<PageReference> pages, PageCache::Admission admission);
+  [[nodiscard]] bool awaits_fill(const PageReference& page) const;
   Task<> fetch_range(PackRange range, PageCache::Admission admission, const TaskGroup& requests);
 
   Engine& engine_;
   ObjectStore& store_;
   PageFetcher& fetcher_;
   PageCache& cache_;
-  const DiskCache* disk_;
+  const CacheTiers& tiers_;
+  const DiskCache* disk_ = tiers_.get_disk();
+  bool is_memory_filled_ = false;
+  TimePoint fill_priority_end_time_ = kDistantPast;  // Until then, even a node without peers waits for its disk.
   std::atomic<uint64_t> warm_restart_count_ = UINT64_MAX;
   ConcurrencyLimit concurrency_;
   TimePoint read_limit_end_time_ = kDistantPast;

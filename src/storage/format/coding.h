@@ -158,8 +158,8 @@ enum class ObjectType : uint8_t {
   kPageList = 5,
   kPackDirectory = 6,
   kHotSet = 7,
-  kBlockDirectory = 8,  // In the disk cache.
   kImportContents = 9,  // The argument of IMPORT.COMMIT.
+  kMembers = 10,
 };
 
 // Each object type has its own version. A type with more than one declares kNewestVersion and get_version(), which

@@ -12,6 +12,8 @@ namespace fstore {
 inline constexpr std::string_view kRootKey = "root";
 // Replaced in place, like the root. It is only a hint for prewarming.
 inline constexpr std::string_view kHotSetKey = "hot-set";
+// Also replaced in place, and only a hint: the members of the shared cache.
+inline constexpr std::string_view kMembersKey = "members";
 // The objects below it are needed for one exchange: see storage/metadata/store_challenge.h.
 inline constexpr std::string_view kChallengeKeyPrefix = "challenges/";
 

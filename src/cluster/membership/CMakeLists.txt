@@ -1,0 +1,1 @@
+fstore_add_library(membership fstore_disk_cache fstore_peer_cache fstore_replication)

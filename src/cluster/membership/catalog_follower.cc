@@ -1,0 +1,48 @@
+#include "cluster/membership/catalog_follower.h"
+
+#include "runtime/base/backoff.h"
+#include "storage/metadata/stored_objects.h"
+
+namespace fstore {
+namespace {
+
+// The disk goes on with a checkpoint's packs after this time, but no longer before the next one's.
+constexpr Duration kFillTimeout = 2s;
+
+Task<Status> advance_catalog(ObjectStore& store, DiskCache& disk, std::optional<uint64_t> checkpoint_id,
+                             const Root& root) {
+  if (checkpoint_id && root.retains_checkpoint(*checkpoint_id + 1)) {
+    const Result<std::vector<Manifest>> manifests = co_await read_manifests(store, root, *checkpoint_id);
+    FSTORE_CO_RETURN_IF_ERROR(manifests);
+    Future<Status> filled = disk.add_checkpoints(*checkpoint_id, collect_pack_changes(*manifests));
+    co_await filled.wait_until_ready(get_current_time() + kFillTimeout);
+    co_return Status();
+  }
+  disk.start(root.database_id);
+  const Result<Catalog> catalog = co_await read_catalog(store, root);
+  FSTORE_CO_RETURN_IF_ERROR(catalog);
+  disk.replace_catalog(list_packs(*catalog));
+  co_return Status();
+}
+
+}  // namespace
+
+Task<> follow_catalog(ObjectStore& store, RootTracker& roots, ErrorReporter& errors, DiskCache& disk) {
+  Backoff backoff;
+  for (std::optional<uint64_t> checkpoint_id;;) {
+    const uint64_t generation = roots.get_change_signal().get_generation();
+    const std::shared_ptr<const Root> root = roots.get_newest_root();
+    if (!root || (checkpoint_id && *checkpoint_id >= root->checkpoint.id)) {
+      co_await roots.get_change_signal().wait_for_change(generation);
+    } else if (const Status status = co_await advance_catalog(store, disk, checkpoint_id, *root); status) {
+      checkpoint_id = root->checkpoint.id;
+      errors.mark_started();
+      backoff.reset();
+    } else {
+      errors.report_error(fmt::format("reading checkpoint {}", root->checkpoint.id), status.error());
+      co_await backoff.sleep();
+    }
+  }
+}
+
+}  // namespace fstore

@@ -1,0 +1,71 @@
+#include "cluster/membership/fill_budget.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+namespace fstore {
+namespace {
+
+// A period ends after the first time if it has enough log writes or none, and otherwise after the second.
+constexpr Duration kMinPeriod = 250ms;
+constexpr Duration kMaxPeriod = 1s;
+constexpr size_t kMinWriteCount = 16;
+constexpr double kMaxLatencyRatio = 1.3;
+// Less than this is scheduling noise.
+constexpr double kLatencyToleranceSeconds = 0.001;
+// The sign of congestion while nothing is written.
+constexpr Duration kSlowDownloadTime = 1s;
+constexpr double kDecreaseFactor = 0.7;
+constexpr double kIncreaseFactor = 1.125;
+constexpr double kMaxLimit = 4096;
+// The log's latency also changes with its own load, so a congested budget measures it again at this interval.
+constexpr Duration kPauseInterval = 20s;
+constexpr double kSmoothingWeight = 0.25;
+
+}  // namespace
+
+void FillBudget::record_log_write(Duration duration) {
+  ++period_.write_count;
+  period_.write_log_sum += std::log(std::chrono::duration<double>(std::max<Duration>(duration, 1us)).count());
+}
+
+void FillBudget::record_download(Duration duration) {
+  ++(duration > kSlowDownloadTime ? period_.slow_download_count : period_.fast_download_count);
+}
+
+void FillBudget::update_limit(size_t download_count, bool has_queue, TimePoint now) {
+  const bool has_few_writes = period_.write_count > 0 && period_.write_count < kMinWriteCount;
+  // A pause is measured from the end of the last download.
+  const bool has_drained = is_paused_ && period_.max_download_count > 0 && download_count == 0;
+  if (has_drained || now - period_start_time_ >= (has_few_writes ? kMaxPeriod : kMinPeriod)) {
+    if (!is_paused_ || period_.max_download_count == 0) evaluate_period(now);
+    period_ = {};
+    period_start_time_ = now;
+  }
+  period_.max_download_count = std::max(period_.max_download_count, download_count);
+  period_.has_queue = period_.has_queue || has_queue;
+}
+
+void FillBudget::evaluate_period(TimePoint now) {
+  const bool has_writes = period_.write_count > 0;
+  const double latency = has_writes ? std::exp(period_.write_log_sum / static_cast<double>(period_.write_count)) : 0;
+  if (period_.max_download_count == 0) {
+    const bool was_paused = std::exchange(is_paused_, false);
+    if (has_writes || was_paused) unloaded_latency_time_ = now;
+    if (!has_writes) return;
+    unloaded_latency_ = std::lerp(unloaded_latency_.value_or(latency), latency, was_paused ? 1 : kSmoothingWeight);
+    return;
+  }
+  const bool delays_writes =
+      has_writes && (!unloaded_latency_ || latency > kMaxLatencyRatio * *unloaded_latency_ + kLatencyToleranceSeconds);
+  is_paused_ = delays_writes && now - unloaded_latency_time_ >= kPauseInterval;
+  if (delays_writes || period_.slow_download_count > period_.fast_download_count) {
+    has_met_congestion_ = true;
+    limit_ = std::max(1.0, kDecreaseFactor * std::min(limit_, static_cast<double>(period_.max_download_count)));
+  } else if (period_.has_queue && period_.fast_download_count > 0) {
+    limit_ = std::min(kMaxLimit, has_met_congestion_ ? std::max(limit_ + 0.5, kIncreaseFactor * limit_) : 2 * limit_);
+  }
+}
+
+}  // namespace fstore

@@ -1,0 +1,24 @@
+#pragma once
+
+#include "cluster/replication/message_coding.h"
+
+namespace fstore {
+
+enum class MessageType : uint8_t {
+  kSubscribe = 16,
+  kHeartbeat = 17,
+  kProbe = 18,
+  kProbeReply = 19,
+  kStalledUpload = 20,
+  kHello = 21,
+  kChallengeRequest = 22,
+  kChallengeReply = 23,
+  kStartStream = 24,
+  kAnnouncement = 40,
+  kMemberList = 41,
+  kDownloadRequest = 42,
+  kDownloadReply = 43,
+  kDownloadReport = 44,
+};
+
+}  // namespace fstore

@@ -1,0 +1,1 @@
+fstore_add_test(membership fstore_cluster)

@@ -1,0 +1,81 @@
+#include "cluster/membership/member_registry.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+namespace fstore {
+namespace {
+
+class MemberRegistryTest : public testing::Test {
+ protected:
+  static Announcement make_announcement(MemberId id, uint64_t database_bytes = 0) {
+    return {.member = {.id = id, .address = fmt::format("node{}", id), .capacity_bytes = 100 * kGiB},
+            .database_bytes = database_bytes};
+  }
+  void announce_members(MemberId count, uint64_t database_bytes) {
+    for (MemberId id = 1; id <= count; ++id) registry_.record_announcement(make_announcement(id, database_bytes), now_);
+    registry_.advance_time(now_);
+  }
+  uint64_t get_copy_count() { return registry_.make_list("").copy_count; }
+
+  TimePoint now_;
+  MemberRegistry registry_{{}, {}, now_};
+};
+
+TEST_F(MemberRegistryTest, AutomaticCopyCountDoesNotAlternateAtAThreshold) {
+  announce_members(8, 50 * kGiB);
+  EXPECT_EQ(get_copy_count(), 8);
+  announce_members(8, 250 * kGiB);
+  EXPECT_EQ(get_copy_count(), 2);
+  // Three copies need 242 GiB or less.
+  for (int round = 0; round < 10; ++round) {
+    now_ += 10min;
+    announce_members(8, (round % 2 == 0 ? 230 : 250) * kGiB);
+    EXPECT_EQ(get_copy_count(), 2);
+  }
+  announce_members(8, 200 * kGiB);
+  EXPECT_EQ(get_copy_count(), 2);
+  now_ += 10min;
+  announce_members(8, 200 * kGiB);
+  EXPECT_EQ(get_copy_count(), 3);
+}
+
+TEST_F(MemberRegistryTest, RequestedCopyCountAppliesToItsZone) {
+  announce_members(4, kGiB);
+  Announcement announcement = make_announcement(9);
+  announcement.member.zone = "b";
+  announcement.requested_copy_count = 2;
+  registry_.record_announcement(announcement, now_);
+  EXPECT_EQ(get_copy_count(), 4);
+  EXPECT_EQ(registry_.make_list("b").copy_count, 2);
+  EXPECT_EQ(registry_.make_list("b").members.size(), 1);
+}
+
+TEST_F(MemberRegistryTest, AbsentMemberKeepsItsPlaceUntilTheTimeout) {
+  announce_members(3, kGiB);
+  now_ += 4min;
+  announce_members(2, kGiB);
+  EXPECT_EQ(registry_.make_list("").members.size(), 3);
+  EXPECT_FALSE(registry_.is_connected(3));
+  now_ += 2min;
+  announce_members(2, kGiB);
+  EXPECT_EQ(registry_.make_list("").members.size(), 2);
+}
+
+TEST_F(MemberRegistryTest, StoredMembersReturnOnlyWithOneThatHasData) {
+  announce_members(3, kGiB);
+  MemberRegistry copy({}, registry_.make_stored_members(), now_);
+  copy.record_announcement(make_announcement(1), now_);
+  copy.record_announcement(make_announcement(7), now_);
+  EXPECT_EQ(copy.make_list("").members.size(), 2);
+
+  MemberRegistry successor({}, registry_.make_stored_members(), now_);
+  Announcement announcement = make_announcement(1);
+  announcement.member.covered_bytes = kGiB;
+  successor.record_announcement(announcement, now_);
+  EXPECT_EQ(successor.make_stored_members(), registry_.make_stored_members());
+  EXPECT_EQ(successor.make_list("").members[1].address, "");
+}
+
+}  // namespace
+}  // namespace fstore

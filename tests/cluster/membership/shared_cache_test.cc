@@ -1,0 +1,295 @@
+#include "cluster/node/cluster_fixture.h"
+
+namespace fstore::simulation {
+namespace {
+
+using testing::Each;
+using testing::IsEmpty;
+using testing::Pair;
+
+constexpr auto kGet = StoreOperation::kGet;
+constexpr size_t kRowCount = 10'000;  // About 2 MiB.
+constexpr size_t kLargeDiskBytes = 512 * kMiB;
+constexpr Duration kAbsenceTimeout = 20s;
+
+// Node 0 is the primary, and has no disk.
+class SharedCacheTest : public ClusterFixture {
+ protected:
+  SharedCacheTest() {
+    options_.node.memory_cache_bytes = 512 * kKiB;
+    options_.node.primary.checkpoint.pack_bytes = 16 * kKiB;
+    options_.node.membership.absence_timeout = kAbsenceTimeout;
+  }
+
+  // Leaves the followers stopped, with empty disks.
+  void create_database(size_t follower_count, size_t table_count = 1) {
+    options_.roles = {StartupRole::kPrimary};
+    options_.roles.resize(1 + follower_count, StartupRole::kFollower);
+    start_cluster();
+    for (size_t index = 1; index <= follower_count; ++index) get_node(index).crash();
+    fill_table("t", kRowCount, 'a');
+    for (size_t table = 1; table < table_count; ++table) {
+      commit_write({"TABLE.CREATE", std::to_string(table)});
+      fill_table(std::to_string(table), kRowCount, 'a');
+    }
+    wait_for_collection();
+    for (size_t index = 1; index <= follower_count; ++index) {
+      get_node(index).attach_disk(kLargeDiskBytes);
+      get_store(index).set_request_hook([this](const StoreRequest& request, RequestBehavior& behavior) {
+        if (request.operation == kGet && request.key.starts_with("packs/")) ++download_counts_[request.key];
+        delay_request(request, behavior);
+      });
+    }
+  }
+  // All requests share one link, in the order of their arrival.
+  void delay_request(const StoreRequest& request, RequestBehavior& behavior) {
+    if (link_bytes_per_second_ == 0) return;
+    const uint64_t byte_count = request.range ? request.range->length : 200;
+    link_free_time_ = std::max(link_free_time_, get_time()) + Duration(1s) * byte_count / link_bytes_per_second_;
+    behavior.response_latency = 40ms + (link_free_time_ - get_time());
+  }
+
+  void start_followers(size_t first_index, size_t last_index) {
+    for (size_t index = first_index; index <= last_index; ++index) get_node(index).start();
+  }
+  NodeStatus get_status(size_t index) { return get_node(index).get_node().get_status(); }
+  bool are_disks_filled() {
+    return std::ranges::all_of(get_cluster().get_nodes(), [](SimulatedNode& node) {
+      if (!node.is_running() || node.get_disk() == nullptr) return true;
+      const DiskCacheStatistics disk = node.get_node().get_status().disk;
+      return disk.live_bytes > 0 && disk.unfilled_bytes == 0 && disk.get_coverage_percent() == 100;
+    });
+  }
+  void wait_for_fills() {
+    ASSERT_TRUE(run_until([&] { return are_disks_filled(); }, 2min));
+    run_for(2s);
+  }
+  uint64_t count_written_bytes() {
+    uint64_t byte_count = 0;
+    for (SimulatedNode& node : get_cluster().get_nodes()) {
+      if (node.get_disk() != nullptr) byte_count += node.get_disk()->get_counters().written_data_bytes;
+    }
+    return byte_count;
+  }
+  double get_downloads_per_pack() {
+    size_t count = 0;
+    for (const auto& [key, download_count] : download_counts_) count += download_count;
+    return static_cast<double>(count) / static_cast<double>(download_counts_.size());
+  }
+  void expect_scan_without_store(size_t index) {
+    download_counts_.clear();
+    EXPECT_EQ(scan_table(index, "t").size(), 2 * kRowCount);
+    EXPECT_THAT(download_counts_, IsEmpty());
+  }
+  // Sorted.
+  std::vector<Duration> measure_writes(absl::FunctionRef<bool(size_t)> is_finished) {
+    std::vector<Duration> durations;
+    while (!is_finished(durations.size())) {
+      const TimePoint start_time = get_time();
+      commit_write({"ROW.PUT", "log", "key", "value"});
+      durations.push_back(get_time() - start_time);
+    }
+    std::ranges::sort(durations);
+    return durations;
+  }
+
+  std::map<std::string, size_t> download_counts_;  // By followers, of any part of a pack.
+  uint64_t link_bytes_per_second_ = 0;
+  TimePoint link_free_time_;
+};
+
+TEST_F(SharedCacheTest, EmptyFollowersTogetherDownloadEachPackOnce) {
+  create_database(32);
+  start_followers(1, 32);
+  wait_for_fills();
+  EXPECT_EQ(get_status(32).disk.get_local_coverage_percent(), 100);
+  EXPECT_GT(download_counts_.size(), 100);
+  EXPECT_THAT(download_counts_, Each(Pair(testing::_, 1)));
+
+  download_counts_.clear();
+  fill_table("t", kRowCount, 'b');
+  wait_for_collection();
+  EXPECT_GT(download_counts_.size(), 100);
+  EXPECT_LE(get_downloads_per_pack(), 1.05);
+}
+
+TEST_F(SharedCacheTest, EachZoneDownloadsItsOwnCopy) {
+  create_database(4);
+  for (const size_t index : {3, 4}) get_node(index).get_options().membership.zone = "b";
+  start_followers(1, 4);
+  wait_for_fills();
+  EXPECT_EQ(get_status(3).placement->get_members().size(), 2);
+  EXPECT_THAT(download_counts_, Each(Pair(testing::_, 2)));
+}
+
+TEST_F(SharedCacheTest, FillsOfACongestedStoreSpareTheLogAndUseTheBandwidth) {
+  options_.node.memory_cache_bytes = 4 * kMiB;
+  create_database(8, 10);
+  commit_write({"TABLE.CREATE", "log"});
+  link_bytes_per_second_ = 2 * kMiB;
+  get_store(0).set_request_hook([&](const auto& request, auto& behavior) { delay_request(request, behavior); });
+  const std::vector<Duration> usual = measure_writes([](size_t count) { return count == 200; });
+  const TimePoint start_time = get_time();
+  start_followers(1, 8);
+  const std::vector<Duration> loaded = measure_writes([&](size_t count) { return count > 5000 || are_disks_filled(); });
+  const double seconds = std::chrono::duration<double>(get_time() - start_time).count();
+  EXPECT_GE(static_cast<double>(get_status(1).disk.live_bytes) / seconds, 0.8 * 2 * kMiB);
+  EXPECT_LE(loaded[loaded.size() * 99 / 100], usual[usual.size() * 99 / 100] * 3 / 2);
+}
+
+TEST_F(SharedCacheTest, RestartsAndTakeoversMoveNothing) {
+  options_.node.membership.copy_count = 2;
+  create_database(5);
+  get_node(1).get_options().role = StartupRole::kPromotableFollower;
+  start_followers(1, 5);
+  wait_for_fills();
+  EXPECT_LT(get_status(2).disk.get_local_coverage_percent(), 70);
+  const std::shared_ptr<const Placement> placement = get_status(2).placement;
+  const uint64_t written_bytes = count_written_bytes();
+
+  get_node(3).crash();
+  get_node(0).crash();
+  wait_for_takeover(1);
+  run_for(kAbsenceTimeout / 2);
+  EXPECT_EQ(get_status(2).disk.get_coverage_percent(), 100);
+  expect_scan_without_store(2);
+  for (size_t index = 1; index <= 5; ++index) get_node(index).crash();
+  start_followers(0, 4);
+  run_for(kAbsenceTimeout / 2);
+  start_followers(5, 5);
+  run_for(2 * kAbsenceTimeout);
+  EXPECT_TRUE(get_status(2).placement->has_same_ownership(*placement));
+  EXPECT_EQ(count_written_bytes(), written_bytes);
+}
+
+TEST_F(SharedCacheTest, NodeThatLostItsDiskRefillsItsShareFromPeers) {
+  options_.node.membership.copy_count = 2;
+  create_database(4);
+  start_followers(1, 4);
+  wait_for_fills();
+  const std::shared_ptr<const Placement> placement = get_status(2).placement;
+  download_counts_.clear();
+  get_node(1).crash();
+  get_node(1).get_disk()->replace_files({});
+  get_node(1).start();
+  wait_for_fills();
+  EXPECT_TRUE(get_status(2).placement->has_same_ownership(*placement));
+  EXPECT_THAT(download_counts_, IsEmpty());
+}
+
+TEST_F(SharedCacheTest, SingleCopiesMoveToNewMembersAndAwayFromAbsentOnes) {
+  options_.node.membership.copy_count = 1;
+  create_database(4);
+  start_followers(1, 2);
+  wait_for_fills();
+  download_counts_.clear();
+  start_followers(3, 4);
+  wait_for_fills();
+  EXPECT_THAT(download_counts_, IsEmpty());
+  expect_scan_without_store(4);
+
+  get_node(1).crash();
+  run_for(kAbsenceTimeout / 2);
+  EXPECT_NEAR(get_status(4).disk.get_coverage_percent(), 75, 8);
+  EXPECT_THAT(download_counts_, IsEmpty());
+  wait_for_fills();
+  EXPECT_EQ(get_status(4).placement->get_members().size(), 3);
+  expect_scan_without_store(4);
+}
+
+TEST_F(SharedCacheTest, FollowerWithoutADiskReadsNewPacksFromNodesThatOnlyHoldThem) {
+  options_.node.membership.copy_count = 1;
+  create_database(2);
+  for (const size_t index : {1, 2}) get_node(index).get_options().role = StartupRole::kCacheOnly;
+  start_followers(1, 2);
+  wait_for_fills();
+  EXPECT_EQ(get_status(0).disk.get_coverage_percent(), 100);
+  const auto& log_reads = record_requests(1, kGet, "log/");
+  const auto& primary_reads = record_requests(0, kGet, "packs/");
+  commit_write({"TABLE.CREATE", "new"});
+  fill_table("new", kRowCount, 'b');
+  wait_for_checkpoint();
+  EXPECT_GT(get_branch_count("adoption waits for a peer"), 0);
+  EXPECT_EQ(scan_table(0, "new").size(), 2 * kRowCount);
+  EXPECT_THAT(primary_reads, IsEmpty());
+  EXPECT_THAT(log_reads, IsEmpty());
+  EXPECT_EQ(get_snapshot(1), nullptr);
+}
+
+TEST_F(SharedCacheTest, StalledDownloaderAndPausedOwnerDelayAdoptionOnlyBriefly) {
+  options_.node.membership.copy_count = 2;
+  create_database(4);
+  start_followers(1, 4);
+  wait_for_fills();
+  inject_fault(1, kGet, "packs/", StoreFault::kHoldRequest);
+  get_node(2).pause();
+  const TimePoint start_time = get_time();
+  fill_table("t", 500, 'b');
+  const Position position = put_row("last", "value");
+  ASSERT_TRUE(run_until([&] { return get_snapshot(3)->checkpoint.point.position >= position; }));
+  EXPECT_LT(get_time() - start_time, 8s);
+  EXPECT_GT(get_branch_count("slow download reassigned"), 0);
+}
+
+TEST_F(SharedCacheTest, DamagedCopyFromAPeerIsReplacedFromTheStore) {
+  create_database(2);
+  start_followers(1, 1);
+  wait_for_fills();
+  get_node(1).get_disk()->flip_random_bits(50, 0);
+  start_followers(2, 2);
+  wait_for_fills();
+  const std::vector<std::string> rows = scan_table(0, "t");
+  EXPECT_EQ(scan_table(2, "t"), rows);
+  EXPECT_GT(get_status(2).disk.error_count, 0);
+  wait_for_fills();
+  get_node(1).crash();
+  expect_scan_without_store(2);
+}
+
+TEST_F(SharedCacheTest, ClonedCacheDirectoryGetsAnIdOfItsOwn) {
+  create_database(2);
+  start_followers(1, 1);
+  wait_for_fills();
+  get_node(2).get_disk()->replace_files(get_node(1).get_disk()->get_files());
+  start_followers(2, 2);
+  ASSERT_TRUE(run_until([&] { return get_status(1).placement->get_members().size() == 2; }));
+  run_for(1s);
+  const MemberId id = get_status(2).placement->get_own_id();
+  EXPECT_NE(id, get_status(1).placement->get_own_id());
+  restart_node(2);
+  run_for(1s);
+  EXPECT_EQ(get_status(2).placement->get_own_id(), id);
+}
+
+TEST_F(SharedCacheTest, FollowersFillWithoutAPrimary) {
+  create_database(2);
+  get_node(0).crash();
+  start_followers(1, 2);
+  wait_for_fills();
+  EXPECT_EQ(get_status(2).disk.get_local_coverage_percent(), 100);
+}
+
+TEST_F(SharedCacheTest, NodeThatIsStillPrewarmingDoesNotReplaceTheHotSet) {
+  create_database(1);
+  const auto read_rows = [&](size_t first_index) {
+    for (size_t count = 0; count < 150; ++count) read_row(1, make_key(first_index + count % 50 * 10));
+  };
+  start_followers(1, 1);
+  wait_for_fills();
+  read_rows(0);
+  run_for(2 * HotSetSaver::kInterval);
+  const std::string etag = get_bucket().get_object({std::string(kHotSetKey)}).value().etag;
+
+  get_node(1).crash();
+  get_node(1).get_disk()->replace_files({});
+  get_store(1).set_request_hook([](const StoreRequest& request, RequestBehavior& behavior) {
+    if (request.key.starts_with("packs/") && request.priority != Priority::kRead) behavior.response_latency = 1h;
+  });
+  restart_node(1);
+  read_rows(5000);
+  run_for(4 * HotSetSaver::kInterval);
+  EXPECT_EQ(get_bucket().get_object({std::string(kHotSetKey)})->etag, etag);
+}
+
+}  // namespace
+}  // namespace fstore::simulation
