@@ -32,6 +32,10 @@ def count_failures_after_listening(intervals: list[Metrics], listen_seconds: flo
     return counts
 
 
+def find_last_slow_second(p99_ms: list[float]) -> int:
+    return max((index + 1 for index, latency_ms in enumerate(p99_ms) if not 0 < latency_ms < P99_LIMIT_MS), default=0)
+
+
 def measure_restart(system: Fstore, stop_signal: signal.Signals, keeps_disk: bool) -> Metrics:
     intervals: list[Metrics] = []
     start_second = 0
@@ -66,12 +70,11 @@ def measure_restart(system: Fstore, stop_signal: signal.Signals, keeps_disk: boo
     intervals = intervals[start_second : start_second + system.settings.seconds]
     p99_ms = [interval["reads"]["p99_ms"] for interval in intervals]
     failures = count_failures_after_listening(intervals, listen_seconds)
-    slow_seconds = [index + 1 for index, latency_ms in enumerate(p99_ms) if not 0 < latency_ms < P99_LIMIT_MS]
     return {
         "listening_after_s": listen_seconds,
         "failed_reads_after_listening": failures.total(),
         "failures_after_listening": dict(failures),
-        "p99_under_5_ms_after_s": max(slow_seconds, default=0),
+        "p99_under_5_ms_after_s": find_last_slow_second(p99_ms),
         "p99_ms_by_second": p99_ms,
         "failed_reads_by_second": [interval["reads"]["failed"] for interval in intervals],
         "seconds": [describe_requests(interval) for interval in intervals],

@@ -65,6 +65,11 @@ def format_summary(runs: Sequence[Metrics]) -> str:
     rows = [["rows", "phase", "system", "runs", *columns]]
     for key, group in sorted(groups.items()):
         rows.append([*key, str(len(group)), *(format_range(group, field) for field in columns.values())])
+    return format_rows(rows)
+
+
+def format_rows(rows: list[list[str]]) -> str:
+    """Returns a Markdown table whose headings are the first row."""
     widths = [max(map(len, column)) for column in zip(*rows, strict=True)]
     rows.insert(1, ["-" * width for width in widths])
     return "\n".join("| " + " | ".join(map(str.ljust, row, widths)) + " |" for row in rows)
