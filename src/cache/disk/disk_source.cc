@@ -44,7 +44,8 @@ Task<Status> DiskSource::read_pages(std::span<PageRead> reads, const FetchOption
     const Status decoded =
         bytes ? run.decode_pages(*bytes, range.offset, options.request.priority) : tl::unexpected(bytes.error());
     range.parts.clear();
-    const auto page_count = std::ranges::count_if(run.pages, [](const PageRead* read) { return bool(read->page); });
+    const auto page_count =
+        std::ranges::count_if(run.pages, [](const PageRead* read) { return read->page != nullptr; });
     hit_count_.fetch_add(static_cast<uint64_t>(page_count), std::memory_order_relaxed);
     if (decoded) continue;
     status = decoded;

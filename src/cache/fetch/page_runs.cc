@@ -20,7 +20,7 @@ size_t count_run_pages(std::span<PageRead* const> reads) {
     const PageReference& page = reads[count]->reference;
     const bool is_near = page.offset <= get_end_offset(reads[count - 1]) + kMaxGapBytes &&
                          get_end_offset(reads[count]) - first.offset <= kMaxRunBytes;
-    if (page.pack != first.pack || !(is_near || page.offset == first.offset)) break;
+    if (page.pack != first.pack || (!is_near && page.offset != first.offset)) break;
   }
   return count;
 }

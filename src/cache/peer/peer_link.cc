@@ -24,8 +24,12 @@ constexpr Duration kFailurePenalty = 20ms;
 
 }  // namespace
 
-PeerLink::PeerLink(const PeerEnvironment& environment, ChannelKind kind, const Member& member, PeerCounters& counters)
-    : environment_(environment), kind_(kind), member_id_(member.id), address_(member.address), counters_(counters) {
+PeerLink::PeerLink(PeerEnvironment environment, ChannelKind kind, const Member& member, PeerCounters& counters)
+    : environment_(std::move(environment)),
+      kind_(kind),
+      member_id_(member.id),
+      address_(member.address),
+      counters_(counters) {
   // After a failover, the primary has no address for a member until that has connected.
   address_.empty() ? attempt_ended_.notify_all() : tasks_.spawn(maintain_connection());
 }

@@ -32,7 +32,7 @@ struct PeerEnvironment {
   Transport& transport;
   ObjectStore& store;
   const PeerIdentity& identity;
-  const std::shared_ptr<UnreachableMembers> unreachable = std::make_shared<UnreachableMembers>();
+  std::shared_ptr<UnreachableMembers> unreachable = std::make_shared<UnreachableMembers>();
 };
 
 // Written by one executor. See PeerStatistics.
@@ -63,7 +63,7 @@ struct PeerReplies {
 class PeerLink {
  public:
   // Called on the executor.
-  PeerLink(const PeerEnvironment& environment, ChannelKind kind, const Member& member, PeerCounters& counters);
+  PeerLink(PeerEnvironment environment, ChannelKind kind, const Member& member, PeerCounters& counters);
 
   [[nodiscard]] const std::string& get_address() const { return address_; }
   // The peer has accepted this node, and uses its store.

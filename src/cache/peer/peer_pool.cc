@@ -32,9 +32,9 @@ bool decode_reply(PeerLink& link, const PageRun& run, std::string_view bytes, Pr
 
 }  // namespace
 
-PeerPool::PeerPool(const PeerEnvironment& environment, const PlacementHolder& placement, Executor& executor,
-                   ChannelKind kind, bool is_hedging_enabled)
-    : environment_(environment),
+PeerPool::PeerPool(PeerEnvironment environment, const PlacementHolder& placement, Executor& executor, ChannelKind kind,
+                   bool is_hedging_enabled)
+    : environment_(std::move(environment)),
       placement_holder_(placement),
       executor_(executor),
       kind_(kind),

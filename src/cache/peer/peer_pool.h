@@ -12,7 +12,7 @@ namespace fstore {
 // One executor's links of one kind, and the choice among them. Used on that executor.
 class PeerPool {
  public:
-  PeerPool(const PeerEnvironment& environment, const PlacementHolder& placement, Executor& executor, ChannelKind kind,
+  PeerPool(PeerEnvironment environment, const PlacementHolder& placement, Executor& executor, ChannelKind kind,
            bool is_hedging_enabled);
 
   // Thread-safe, like the next two. Unless `connects_in_advance`, a link is created when a read needs it.

@@ -52,7 +52,7 @@ struct PeerRequest {
   uint32_t length = 0;
 };
 
-enum class PeerOutcome : uint32_t {
+enum class PeerOutcome : uint32_t {  // NOLINT(performance-enum-size): a record has no padding.
   kData = 0,
   kAbsent = 1,
   kUnavailable = 2,  // Overloaded, or its disk has failed.

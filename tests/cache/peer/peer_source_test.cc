@@ -100,6 +100,7 @@ class PeerSourceTest : public testing::Test {
   void start_source(size_t peer_count, size_t copy_count, bool is_hedging_enabled = true) {
     while (peers_.size() < peer_count) add_peer(bucket_, kPrimaryId);
     std::vector<Member> members;
+    members.reserve(peers_.size());
     for (const auto& peer : peers_) members.push_back(peer->member);
     placement_.set_placement(Placement(members, copy_count, 0));
     source_.emplace(PeerEnvironment{*transport_, store_, identity_}, placement_,
