@@ -77,6 +77,7 @@ bool GarbageCollector::is_garbage(const ObjectSummary& object) const {
     return has_begun && !holds_.is_import_open(import);
   }
   if (const std::optional<CheckpointName> name = parse_checkpoint_key(object.key)) {
+    if (name->term == 0 && keeps_store_check_objects_) return false;
     if (name->term > root_.term || (name->term == root_.term && name->id > root_.checkpoint.id)) return false;
     return !root_.retains_checkpoint(name->id) || root_.get_checkpoint_name(name->id).term != name->term;
   }

@@ -25,6 +25,9 @@ class GarbageCollector {
   void note_published_checkpoint(const Root& root, const Manifest& manifest, PackId next_pack);
   // No root names the packs from `first_pack` up to `next_pack`, and none ever will.
   void note_abandoned_packs(PackId first_pack, PackId next_pack);
+  // For a candidate, before it suspends. Deleting the object of a store check makes the check start again, so with a
+  // retention shorter than a check, no candidate could take over. The next primary deletes these objects.
+  void keep_store_check_objects() { keeps_store_check_objects_ = true; }
 
  private:
   struct Deletion {
@@ -47,6 +50,7 @@ class GarbageCollector {
   absl::btree_set<PackId> live_packs_;
   PackId next_pack_;
   LeaseHolds holds_;
+  bool keeps_store_check_objects_ = false;
   std::vector<std::string> closed_import_prefixes_;  // To be listed.
   std::deque<Deletion> deletions_;                   // By due time.
   absl::btree_set<std::string> scheduled_keys_;

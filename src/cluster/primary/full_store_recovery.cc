@@ -51,7 +51,8 @@ Task<> collect_garbage_when_store_is_full(CheckpointContext context, Duration re
       continue;
     }
     record_rare_branch("candidate collects garbage");
-    const GarbageCollector collector(context, retention, *root, *catalog);
+    GarbageCollector collector(context, retention, *root, *catalog);
+    collector.keep_store_check_objects();
     // The claim of the next term turns the unpublished packs of this one into garbage.
     while (context.roots.get_newest_root()->term == root->term) co_await sleep_for(kRetryPeriod);
   }

@@ -92,6 +92,21 @@ TEST_F(FullStoreTest, CandidateDeletesGarbageToFreeSpaceForItsTakeover) {
   EXPECT_EQ(read_row(2, make_key(kRowCount - 1)), '"' + std::string(200, 'b') + '"');
 }
 
+TEST_F(FullStoreTest, CollectingCandidateDoesNotStarveAStoreCheckThatOutlastsTheRetention) {
+  get_node(0).crash();
+  get_bucket().set_capacity(get_bucket().get_stored_bytes());
+  get_node(1).restart();
+  ASSERT_TRUE(run_until([&] { return get_branch_count("candidate collects garbage") > 0; }));
+  get_store(1).set_request_hook([](const StoreRequest& request, RequestBehavior& behavior) {
+    if (request.key.starts_with("checkpoints/0000000000/")) behavior.request_latency = kRetention;
+  });
+  get_bucket().set_capacity(SIZE_MAX);
+  ASSERT_TRUE(run_until([&] { return get_node(1).is_primary(); }, 30 * kRetention));
+  put_row("k", "1");
+  run_for(4 * kRetention);
+  EXPECT_THAT(list_keys("checkpoints/0000000000/"), testing::IsEmpty());
+}
+
 TEST_F(FullStoreTest, OnlyDropsAreAcceptedUntilTheCheckpointFits) {
   commit_write({"TABLE.CREATE", "dropped"});
   wait_for_collection();
