@@ -153,6 +153,22 @@ def test_a_killed_import_resumes(cluster, tmp_path, input_path, change):
     assert read_tables(primary.connect()) == expected_tables
 
 
+def test_an_import_killed_during_its_first_upload_resumes_and_leaves_nothing(cluster, tmp_path):
+    """That upload is the token, which an abandoned import would keep for its lease of an hour."""
+    client = cluster.start_primary(**SHORT_RETENTION).connect()
+    path = write_shuffled_file(tmp_path / "input.jsonl", {b"t": {b"key": b"value"}})
+    cluster.page_store.set_faults(
+        {"fault": "lose_reply", "hang": True, "methods": ["PUT"], "key_contains": IMPORTED_PACK_PREFIX}
+    )
+    importer = start_command(cluster, "import", path, resume_dir=tmp_path / "state")
+    wait_until(lambda: list_imported_packs(cluster), "the token is stored")
+    importer.kill()
+    cluster.page_store.set_faults()
+    run_successfully(cluster, "import", path, resume_dir=tmp_path / "state")
+    client.write("TABLE.DROP", "t")
+    wait_until(lambda: not list_imported_packs(cluster), "the import's objects are collected")
+
+
 @pytest.mark.parametrize("has_lease_ended", [False, True])
 def test_a_commit_without_a_reply_is_applied_once(cluster, tmp_path, has_lease_ended):
     """The importer dies while its commit is in flight, and the rerun must not replace the later write."""

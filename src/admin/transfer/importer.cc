@@ -113,9 +113,6 @@ class Importer {
   }
 
   Status write_token() {
-    std::random_device entropy;
-    attempt_.token = make_random_id(std::uniform_int_distribution<uint64_t>()(entropy));
-    attempt_.store_url = database_.get_store_url();
     const PutRequest request{get_token_key(attempt_.import), share_bytes(encode_value(attempt_.token))};
     return database_.retry_request([&] { return database_.wait_for_future(database_.get_store().put_object(request)); })
         .map([](const std::string& /*etag*/) {});
@@ -127,9 +124,16 @@ class Importer {
     FSTORE_RETURN_IF_ERROR(grant);
     attempt_ = {database_.get_database_id(), grant->id, 0,
                 static_cast<uint64_t>(to_milliseconds(options_.lease_duration))};
+    if (state_.is_resumable()) {
+      std::random_device entropy;
+      attempt_.token = make_random_id(std::uniform_int_distribution<uint64_t>()(entropy));
+      attempt_.store_url = database_.get_store_url();
+    }
+    // Saved before any upload: no later process would end an import that the journal does not name.
+    FSTORE_RETURN_IF_ERROR(start_attempt());
     if (state_.is_resumable()) FSTORE_RETURN_IF_ERROR(write_token());
     spdlog::info("began import {}", attempt_.import);
-    return start_attempt();
+    return {};
   }
 
   Status start_attempt() {
