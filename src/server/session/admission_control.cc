@@ -12,6 +12,8 @@ constexpr Duration kMaxIdleTime = kWindowDuration / 20;
 constexpr Duration kStepInterval = 10ms;
 constexpr Duration kOverloadDelay = 50ms;
 constexpr Duration kOverloadDuration = 1s;
+// A burst after a pause is no window, so an estimate expires unless the backlog keeps reaching half of it.
+constexpr Duration kClientWindowLifetime = 10s;
 
 }  // namespace
 
@@ -35,10 +37,18 @@ void OverloadDetector::start_backlog(size_t input_bytes, TimePoint now) {
   peak_bytes_ = baseline_bytes_ = std::min(input_bytes, kMaxBacklogBytes);
   step_time_ = baseline_time_ = now;
   step_count_ = 0;
+  update_window(peak_bytes_, now);
+  if (!is_overloading(now)) window_bytes_ = std::max(window_bytes_, peak_bytes_);
+}
+
+void OverloadDetector::update_window(size_t backlog_bytes, TimePoint now) {
+  if (now >= window_expiry_time_) window_bytes_ = 0;
+  if (backlog_bytes >= window_bytes_ / 2) window_expiry_time_ = now + kClientWindowLifetime;
 }
 
 void OverloadDetector::record_arrival(size_t backlog_bytes, TimePoint now) {
   backlog_bytes = std::min(backlog_bytes, kMaxBacklogBytes);
+  update_window(backlog_bytes, now);
   if (backlog_bytes <= peak_bytes_ + peak_bytes_ / 8 || now - step_time_ < kStepInterval) return;
   peak_bytes_ = backlog_bytes;
   step_time_ = now;
@@ -58,9 +68,10 @@ void OverloadDetector::record_turn(size_t backlog_bytes, Duration delay, TimePoi
   }
   const bool is_standing =
       now - baseline_time_ >= kOverloadDelay && backlog_bytes >= std::max<size_t>(baseline_bytes_, 1);
-  if (!is_open_loop() || !is_standing || delay < kOverloadDelay) return;
+  const bool exceeds_window = backlog_bytes >= std::min(window_bytes_ + window_bytes_ / 2, kMaxBacklogBytes);
+  if (!is_open_loop() || !is_standing || !exceeds_window || delay < kOverloadDelay) return;
   overload_end_time_ = now + kOverloadDuration;
-  step_count_ = 0;
+  step_count_ = window_bytes_ = 0;
 }
 
 }  // namespace fstore

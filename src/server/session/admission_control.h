@@ -47,7 +47,8 @@ class TurnQuota {
 //
 // The client sends without waiting for replies, so the backlog has grown in several steps. A client that bounds its
 // outstanding requests has a constant backlog, however long it waits. A bulk pipeline reaches kMaxBacklogBytes in a
-// step or two, and TCP then slows it down.
+// step or two, and TCP then slows it down. A client that has fallen behind with its replies refills its window in
+// steps, so the backlog must also exceed the window, which is estimated from the largest recent burst.
 //
 // And the backlog waits for the CPU and does not shrink, as it would after a pause or a slow page fetch.
 class OverloadDetector {
@@ -69,10 +70,14 @@ class OverloadDetector {
  private:
   static constexpr size_t kOpenLoopStepCount = 4;
 
+  void update_window(size_t backlog_bytes, TimePoint now);
+
   TimePoint overload_end_time_ = kDistantPast;
   size_t step_count_ = 0;
   TimePoint step_time_;
   size_t peak_bytes_ = 0;
+  size_t window_bytes_ = 0;
+  TimePoint window_expiry_time_ = kDistantPast;
   TimePoint baseline_time_ = kNoDeadline;  // Since when the session has waited only for the CPU.
   size_t baseline_bytes_ = 0;
 };

@@ -52,6 +52,29 @@ TEST_F(OverloadDetectorTest, SlidingWindowIsNoOverload) {
   EXPECT_FALSE(run_turns(1000, [](size_t index) { return 8000 + index * 7919 % 4000; }));
 }
 
+TEST_F(OverloadDetectorTest, WindowThatIsRefilledInStepsIsNoOverload) {
+  detector.start_backlog(8000, now);
+  for (int round = 0; round < 100; ++round) {
+    detector.start_backlog(50, now);
+    ASSERT_FALSE(run_turns(20, [](size_t index) { return std::min<size_t>(1000 * index, 8050); })) << round;
+  }
+  EXPECT_TRUE(run_turns(5, [](size_t index) { return 8000 + 1000 * index; }));
+}
+
+TEST_F(OverloadDetectorTest, EarlierBurstDelaysOnlyOneDetection) {
+  detector.start_backlog(kMaxBacklogBytes, now);
+  detector.start_backlog(1000, now);
+  EXPECT_TRUE(run_turns(16, [](size_t index) { return kMaxBacklogBytes / 16 * index; }));
+  detector.start_backlog(1000, now += 1s);
+  EXPECT_TRUE(run_turns(5, [](size_t index) { return 1000 + 500 * index; }));
+}
+
+TEST_F(OverloadDetectorTest, OldBurstDelaysNoDetection) {
+  detector.start_backlog(kMaxBacklogBytes, now);
+  detector.start_backlog(1000, now += 10s);
+  EXPECT_TRUE(run_turns(5, [](size_t index) { return 1000 + 500 * index; }));
+}
+
 TEST_F(OverloadDetectorTest, BulkPipelineIsNoOverload) {
   detector.start_backlog(6000, now);
   EXPECT_FALSE(run_turns(1000, [](size_t index) { return kMaxBacklogBytes + index * 1000; }));
