@@ -18,6 +18,7 @@ from random import Random
 from typing import Any
 
 from harness.client import LATEST, Argument, Client, ErrorReply, get_error_code
+from harness.values import generate_value
 from harness.waiting import TIMEOUT_S, wait_until
 
 Command = Sequence[Argument]
@@ -38,7 +39,8 @@ def format_key(index: int) -> bytes:
 
 
 def format_value(table: str, index: int, version: int) -> bytes:
-    return (b"%b:%d:%d" % (table.encode(), index, version)).ljust(VALUE_BYTES, b"v")
+    label = b"%b:%d:%d:" % (table.encode(), index, version)
+    return label + generate_value(VALUE_BYTES - len(label), label)
 
 
 @dataclass(frozen=True)

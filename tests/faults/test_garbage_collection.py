@@ -1,6 +1,7 @@
 import statistics
 import time
 
+from harness.values import generate_value
 from harness.waiting import wait_until
 
 
@@ -24,19 +25,20 @@ def test_object_count_and_descriptors_level_off(scenario):
 def test_stored_bytes_return_to_twice_the_live_data(cluster):
     primary = cluster.start_primary(retention="1s", snapshot_timeout="500ms", checkpoint_interval="50ms")
     client = primary.connect()
-    row_count, value = 4000, bytes(range(250)) * 4
+    row_count, value_bytes = 4000, 1000
+    values = [generate_value(value_bytes, key) for key in range(row_count)]
     client.write("TABLE.CREATE", "overwritten", "retained")
     for round_index in range(16):
         # Each pack mixes rows that stay live with rows that become garbage, so it must be rewritten to be freed.
         retained_keys = range(round_index * row_count // 16, (round_index + 1) * row_count // 16)
         client.write("TABLE.CREATE", "dropped")
         for table, keys in [("retained", retained_keys), ("overwritten", range(row_count)), ("dropped", range(2000))]:
-            position = client.write("ROW.PUT", table, *(part for key in keys for part in (f"{key:05}", value)))
+            position = client.write("ROW.PUT", table, *(part for key in keys for part in (f"{key:05}", values[key])))
         primary.wait_for_checkpoint(position)
         client.write("TABLE.DROP", "dropped")
 
-    live_bytes = 2 * row_count * (5 + len(value))
+    live_bytes = 2 * row_count * (5 + value_bytes)
     wait_until(lambda: sum(cluster.store.list_objects().values()) <= 2 * live_bytes, "the garbage is collected")
     reader = cluster.start_follower().connect()
     for table in ["overwritten", "retained"]:
-        assert reader.read_latest("ROW.SCAN", table, "LIMIT", row_count + 1)[1::2] == [value] * row_count
+        assert reader.read_latest("ROW.SCAN", table, "LIMIT", row_count + 1)[1::2] == values

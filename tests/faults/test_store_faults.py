@@ -7,6 +7,7 @@ import pytest
 from harness.client import WAIT, get_error_code
 from harness.scenario import MARKER_TABLE, RETENTION_S, call_until_answered
 from harness.store import format_store_url
+from harness.values import generate_value
 from harness.waiting import wait_until
 
 FAULT_RULES = {
@@ -127,7 +128,7 @@ def test_silently_dropped_store_connections_are_replaced_together(cluster):
     keys = [f"{index:05}" for index in range(10_000)]
     writer = primary.connect()
     writer.write("TABLE.CREATE", "table")
-    position = writer.write("ROW.PUT", "table", *(part for key in keys for part in (key, bytes(1000))))
+    position = writer.write("ROW.PUT", "table", *(part for key in keys for part in (key, generate_value(1000, key))))
     primary.wait_for_checkpoint(position)
     follower = cluster.start_follower(use_proxies=True, memory_cache="1MiB")
     client = follower.connect()
@@ -179,8 +180,9 @@ def test_unreadable_pack_does_not_postpone_adoption_past_the_retention(cluster):
     writer, store = primary.connect(), cluster.page_store
     writer.write("TABLE.CREATE", "rewritten", "other")
 
-    def fill_table(table, value):
-        position = writer.write("ROW.PUT", table, *(part for key in range(2000) for part in (key, value * 500)))
+    def fill_table(table, version):
+        rows = (part for key in range(2000) for part in (key, generate_value(500, key, version)))
+        position = writer.write("ROW.PUT", table, *rows)
         primary.wait_for_checkpoint(position)
         return position
 
@@ -200,4 +202,4 @@ def test_unreadable_pack_does_not_postpone_adoption_past_the_retention(cluster):
 
     wait_until(lambda: not old_packs & set(store.list_objects("packs/")), "the replaced packs are deleted")
     assert int(follower.get_info()["checkpoint_position"]) >= position
-    assert client.read("ROW.GET", "other", 7, "AFTER", position, *WAIT).result == b"b" * 500
+    assert client.read("ROW.GET", "other", 7, "AFTER", position, *WAIT).result == generate_value(500, 7, "b")

@@ -9,6 +9,7 @@ import pytest
 from harness.client import Client
 from harness.process import run_program
 from harness.store import format_store_url
+from harness.values import generate_value
 
 DAMAGE_EXIT_STATUS = 3
 
@@ -29,8 +30,8 @@ def write_checkpoint(primary, *commands):
     return primary.get_info()["checkpoint_id"]
 
 
-def build_rows(row_count, value):
-    return [field for index in range(row_count) for field in (f"key{index:06}", value)]
+def build_rows(row_count, value_bytes):
+    return [field for index in range(row_count) for field in (f"key{index:06}", generate_value(value_bytes, index))]
 
 
 @pytest.mark.sanitizer
@@ -41,8 +42,8 @@ def test_reports_describe_the_checkpoints(cluster):
     first_id = write_checkpoint(
         primary,
         ["TABLE.CREATE", "a:kept", "a:dropped", "a:old", "a:same", odd_name],
-        ["ROW.PUT", "a:kept", *build_rows(100, "v" * 200)],
-        ["ROW.PUT", "a:dropped", *build_rows(3, "v")],
+        ["ROW.PUT", "a:kept", *build_rows(100, 200)],
+        ["ROW.PUT", "a:dropped", *build_rows(3, 1)],
     )
     for index in range(10):  # Enough for a full catalog.
         write_checkpoint(primary, ["ROW.PUT", odd_name, index, "value"])
@@ -88,7 +89,7 @@ def test_damage_is_named_with_its_tables(cluster):
     primary = cluster.start_primary()
     write_checkpoint(primary, ["TABLE.CREATE", "intact"], ["ROW.PUT", "intact", "key", "value"])
     earlier_keys = set(cluster.store.list_objects("packs/"))
-    write_checkpoint(primary, ["TABLE.CREATE", "broken"], ["ROW.PUT", "broken", *build_rows(200, "v" * 200)])
+    write_checkpoint(primary, ["TABLE.CREATE", "broken"], ["ROW.PUT", "broken", *build_rows(200, 200)])
     primary.stop()
     for key in set(cluster.store.list_objects("packs/")) - earlier_keys:
         body = cluster.store.get_object(key)
@@ -109,7 +110,7 @@ def test_damage_is_named_with_its_tables(cluster):
 @pytest.mark.sanitizer
 def test_live_database_verifies_while_its_objects_are_collected(cluster):
     primary = cluster.start_primary(checkpoint_interval="20ms", retention="2s", snapshot_timeout="1s")
-    write_checkpoint(primary, ["TABLE.CREATE", "table"], ["ROW.PUT", "table", *build_rows(5000, "v" * 300)])
+    write_checkpoint(primary, ["TABLE.CREATE", "table"], ["ROW.PUT", "table", *build_rows(5000, 300)])
     first_keys = set(cluster.store.list_objects("packs/"))
     is_stopped = threading.Event()
 
@@ -118,7 +119,7 @@ def test_live_database_verifies_while_its_objects_are_collected(cluster):
         with Client(primary.port) as writer:
             while not is_stopped.wait(0.01):
                 keys = [f"key{generator.randrange(5000):06}" for _ in range(100)]
-                writer.write("ROW.PUT", "table", *(field for key in keys for field in (key, "w" * 300)))
+                writer.write("ROW.PUT", "table", *(field for key in keys for field in (key, generator.randbytes(300))))
 
     thread = threading.Thread(target=overwrite_rows)
     thread.start()
