@@ -1,5 +1,7 @@
 #include "cluster/membership/shared_pack_supplier.h"
 
+#include <spdlog/spdlog.h>
+
 #include "runtime/base/coverage.h"
 
 namespace fstore {
@@ -81,13 +83,17 @@ Task<SharedBytes> SharedPackSupplier::copy_from_member(PackFetch fetch, MemberId
   if (member == nullptr || member->address.empty()) co_return nullptr;
   Result<SharedBytes> bytes =
       co_await peers_.read_pack_range(*member, fetch.pack, {0, fetch.byte_count}, {Priority::kBackground, deadline});
-  if (!bytes) co_return nullptr;
+  if (!bytes) {
+ spdlog::debug("copying pack {:x}: {}", fetch.pack, bytes.error().message);
+ co_return nullptr;
+ }
   record_rare_branch("pack copied from a peer");
   peer_bytes_ += fetch.byte_count;
   co_return std::move(*bytes);
 }
 
 Task<Result<SharedBytes>> SharedPackSupplier::download_pack(PackFetch fetch) {
+  spdlog::debug("downloading pack {:x} of {} bytes", fetch.pack, fetch.byte_count);
   Result<SharedBytes> bytes = co_await PackSupplier::fetch_pack(fetch);
   membership_.report_download({fetch.pack, bytes ? Progress::kDownloaded : Progress::kFailed});
   if (bytes) {
