@@ -60,7 +60,8 @@ void FillBudget::evaluate_period(TimePoint now) {
     return;
   }
   spdlog::debug("fill budget: {} of {:.1f} downloads; {} log writes took {:.1f} ms, and {:.1f} ms without fills",
-                period_.max_download_count, limit_, period_.write_count, 1e3 * latency, 1e3 * unloaded_latency_.value_or(0));
+                period_.max_download_count, limit_, period_.write_count, 1e3 * latency,
+                1e3 * unloaded_latency_.value_or(0));
   const bool delays_writes =
       has_writes && (!unloaded_latency_ || latency > kMaxLatencyRatio * *unloaded_latency_ + kLatencyToleranceSeconds);
   is_paused_ = delays_writes && now - unloaded_latency_time_ >= kPauseInterval;

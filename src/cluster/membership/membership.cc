@@ -9,7 +9,8 @@ namespace {
 
 // Until the node is placed, it announces itself at this interval.
 constexpr Duration kStartInterval = 25ms;
-// A starting node waits this long for a primary to answer, and then the second time for its list.
+// A starting node waits this long after its first failure to reach a primary, or the second time for the list of one
+// that answers. Neither counts from the start of the process, which is slow when many nodes start together.
 constexpr Duration kContactTimeout = 1s;
 constexpr Duration kListTimeout = 10s;
 // Covers a takeover. Meanwhile backfills wait, and members that have not reconnected yet count as connected.
@@ -23,7 +24,6 @@ constexpr Duration kConflictTimeout = 3 * MemberRegistry::kSilenceTimeout;
 
 Task<> Membership::run(DiskCache* disk) {
   has_disk_ = disk != nullptr;
-  placement_deadline_ = get_current_time() + kContactTimeout;
   while (true) {
     if (disk != nullptr) choose_member_id(*disk);
     if (send_message_) send_announcement(disk);
@@ -90,8 +90,13 @@ void Membership::detach_coordinator() {
 void Membership::observe_primary(bool is_coordinator) {
   if (is_coordinator && !std::exchange(has_seen_coordinator_, true)) {
     placement_deadline_ = get_current_time() + kListTimeout;
+    listed_time_ = get_current_time();
   }
   if (std::exchange(is_primary_coordinator_, is_coordinator) && !is_coordinator) place_without_coordinator();
+}
+
+void Membership::observe_connection_failure() {
+  if (!has_seen_coordinator_) placement_deadline_ = std::min(placement_deadline_, get_current_time() + kContactTimeout);
 }
 
 void Membership::handle_message(const MemberList& list) {

@@ -35,6 +35,7 @@ class Membership final : public CoordinatorClient {
   void attach_coordinator(MessageSender send_message) override;
   void detach_coordinator() override;
   void observe_primary(bool is_coordinator) override;
+  void observe_connection_failure() override;
   void handle_message(const MemberList& list) override;
   void handle_message(const DownloadReply& reply) override;
 
@@ -64,7 +65,7 @@ class Membership final : public CoordinatorClient {
   bool has_seen_coordinator_ = false;
   TimePoint placement_deadline_ = kNoDeadline;
   TimePoint attachment_time_ = kDistantPast;
-  TimePoint listed_time_ = kDistantPast;   // When is_listed_ was last true.
+  TimePoint listed_time_ = kDistantPast;   // When is_listed_ was last true, or the first coordinator answered.
   TimePoint conflict_time_ = kNoDeadline;  // Since when another node has had member_id_.
   std::atomic<bool> is_placed_ = false;
   std::map<PackId, PendingRequest> requests_;

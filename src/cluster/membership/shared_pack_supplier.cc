@@ -84,9 +84,9 @@ Task<SharedBytes> SharedPackSupplier::copy_from_member(PackFetch fetch, MemberId
   Result<SharedBytes> bytes =
       co_await peers_.read_pack_range(*member, fetch.pack, {0, fetch.byte_count}, {Priority::kBackground, deadline});
   if (!bytes) {
- spdlog::debug("copying pack {:x}: {}", fetch.pack, bytes.error().message);
- co_return nullptr;
- }
+    spdlog::debug("copying pack {:x}: {}", fetch.pack, bytes.error().message);
+    co_return nullptr;
+  }
   record_rare_branch("pack copied from a peer");
   peer_bytes_ += fetch.byte_count;
   co_return std::move(*bytes);

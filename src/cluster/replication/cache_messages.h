@@ -81,6 +81,8 @@ class CoordinatorClient {
   virtual void detach_coordinator() = 0;
   // A primary answers, and may be verified soon. One of version 0.1.0 is no coordinator.
   virtual void observe_primary(bool is_coordinator) = 0;
+  // An attempt to reach the primary has failed, or a stream has ended.
+  virtual void observe_connection_failure() = 0;
   virtual void handle_message(const MemberList& list) = 0;
   virtual void handle_message(const DownloadReply& reply) = 0;
 };

@@ -41,6 +41,7 @@ Task<> LogSubscriber::follow_primary(std::string address) {
     Status status = channel.map([](const auto& /*channel*/) {});
     if (has_error_code(status, ErrorCode::kPermissionDenied)) contact_.refusal_time = get_current_time();
     if (channel) status = co_await receive_stream(**channel);
+    replica_.membership.observe_connection_failure();
     // These recur at every attempt, until the store has supplied the missing segments or a checkpoint is adopted.
     const bool is_lagging = contact_.is_connected && (status.error().code == ErrorCode::kPreconditionFailed ||
                                                       !replica_.adopter.check_overlay_capacity());

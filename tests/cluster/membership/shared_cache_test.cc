@@ -105,12 +105,27 @@ TEST_F(SharedCacheTest, EmptyFollowersTogetherDownloadEachPackOnce) {
   EXPECT_EQ(get_status(32).disk.get_local_coverage_percent(), 100);
   EXPECT_GT(download_counts_.size(), 100);
   EXPECT_THAT(download_counts_, Each(Pair(testing::_, 1)));
+}
 
+TEST_F(SharedCacheTest, NewPacksAreDownloadedOnce) {
+  create_database(6);
+  start_followers(1, 6);
+  wait_for_fills();
   download_counts_.clear();
   fill_table("t", kRowCount, 'b');
   wait_for_collection();
   EXPECT_GT(download_counts_.size(), 100);
   EXPECT_LE(get_downloads_per_pack(), 1.05);
+}
+
+TEST_F(SharedCacheTest, SlowStartDoesNotBypassTheCoordinator) {
+  create_database(4);
+  for (size_t index = 1; index <= 4; ++index) inject_fault(index, kGet, kRootKey, StoreFault::kHoldResponse);
+  start_followers(1, 4);
+  run_for(15s);
+  for (size_t index = 1; index <= 4; ++index) remove_faults(index);
+  wait_for_fills();
+  EXPECT_THAT(download_counts_, Each(Pair(testing::_, 1)));
 }
 
 TEST_F(SharedCacheTest, EachZoneDownloadsItsOwnCopy) {
