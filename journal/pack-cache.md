@@ -1,0 +1,62 @@
+# A disk cache of whole packs
+
+It replaces the cache of [disk-cache.md](disk-cache.md).
+
+**Problem.** With 12 GiB of rows behind 1 GiB of memory and the whole database in its disk cache, 0.1.0 had a read p99 of
+59 ms to over 5 s on 3.3 to 3.7 cores, and failed up to 21% of its reads. Each read crossed two threads, went through the
+kernel's page cache, and a backlog spilled to the store. Its index had an entry per page: over 10 GB for 4 TB.
+
+## The limit
+
+A server that only answers RESP and reads 8 KiB for 70% of its lookups (`fstore bench null-server --file`) takes 15 to 17 µs
+of CPU per get when saturated, and 30 µs at 40,000/s, where nearly every event is a wakeup. `fio` alone takes 18 µs per
+read here, because each submission is an exit from the virtual machine. So the number of device reads decides both the CPU
+and the tail, and user space can add only a few microseconds to each.
+
+## Decisions
+
+Only the chosen option of each row was built, unless it has numbers.
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| Unit | Pages; 1 MiB chunks; packs | Packs. A reference has the pack and offset, so an entry is 64 bytes per 8 MiB. Chunks would make the index eight times larger, and have no more locality than packs. |
+| Files | One per pack; one for all | One. 675,000 files exceed the descriptor limit, and `open` can block a reader. |
+| Allocation | Fixed slots; contiguous best fit; a few extents | Up to six extents of 16 KiB blocks. Each checkpoint ends with two partial packs, which would waste slots or fragment contiguous space. |
+| Preallocation | All at the start; prewriting; growth in steps | `fallocate` in steps of an eighth. Prewriting 6 TB takes hours, and most nodes never fill their limit. During a step `RWF_NOWAIT` sends reads to threads. |
+| Crash safety | `fsync`; sequence numbers; none | None. Overlapping records are both dropped, and a stale one fails the page checksum. |
+| New packs on a full disk | Always admit; admit by reads | By reads. Always admitting downloads 45 to 80 MB/s into a disk that cannot keep it. |
+| Overload | Spill after an estimated wait; wait | Wait, for up to 1 s. The store path costs 120 µs of CPU per page, so spilling feeds the backlog. |
+| A slow device | Timeouts by the clock; counted checks | Two checks of 100 ms. By the clock, a paused process or a starved background thread would suspend a healthy disk. |
+| Short-lived packs | Write after some seconds; write all | All. Adoption would otherwise need the store for the newest and hottest pages. |
+| Rebuilding merges from the disk | Read the inputs; only from memory | Only from memory. The output is on the disk anyway, and reading it is less work than reading its inputs. |
+
+[disk-io.md](disk-io.md) compares AIO with `io_uring` and threads, and [row-cache.md](row-cache.md) has the memory side.
+
+### Write size
+
+`fio` with four readers of 8.5 KiB and one writer at 60 MiB/s, 4 s each, on a machine with a load of 17:
+
+| Writes | None | 64 KiB | 128 KiB | 256 KiB | 1 MiB | 128 KiB, unpaced (596 MiB/s) |
+| --- | --- | --- | --- | --- | --- | --- |
+| Read p99, µs | 651 | 634 | 460 | 411 | 1,138 | 485 |
+
+Up to 256 KiB the effect is below the noise, so that is the size. The pause after each write equals its duration. A controller
+that follows the readers' p99 was not built: this device gave it nothing to react to. A physical SSD's tail under writes is
+unmeasured.
+
+## First measurements
+
+6 GiB of random rows, 512 MiB of memory, two reader threads, three 8-core virtual machines, one run of 10 s each, before the
+row cache. No read reached the store.
+
+| Machine | Shop p99, null; fstore | Gets p99, null; fstore | Saturated gets per core, null; fstore |
+| --- | --- | --- | --- |
+| 1 | 1.9; 575 ms | 2.4; 9.4 ms | 62,000; 30,000 |
+| 2 | 24 ms; over 5 s | 2.6; 5.1 ms | 58,000; 32,000 |
+| 3 | 65 ms; over 5 s | 2.6; 3,500 ms | 67,000; 24,000 |
+
+These devices saturate at 45,000 to 80,000 reads/s, and the shop mix needed 1.25 for each client read. That led to the row
+cache. I had expected the profile to show one large item; it was flat, with 58% in the kernel, and bound by CPU cache misses.
+
+More reader threads cost CPU. On a quiet 32-core machine with JSON rows, 2, 3 and 4 threads had a p99 of 0.98, 0.75 and
+0.98 ms on 1.74, 2.13 and 2.42 cores (6 s each); the null server had 0.39 to 0.51 ms on 1.25 to 1.66.
