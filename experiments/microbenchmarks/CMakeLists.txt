@@ -16,3 +16,6 @@ if(zstd_FOUND)
   fstore_add_microbenchmark(page_compression 800)
   target_link_libraries(page_compression PRIVATE PkgConfig::zstd)
 endif()
+
+fstore_add_microbenchmark(synthetic_database ${CMAKE_CURRENT_BINARY_DIR}/synthetic-database --packs 10)
+target_link_libraries(synthetic_database PRIVATE fstore_support CLI11::CLI11)

@@ -4,12 +4,14 @@ import os
 import random
 import resource
 import shutil
+import time
 from pathlib import Path
 
 import pytest
 
 from harness.cluster import Cluster, Node
 from harness.scenario import compute_table_digests
+from harness.transfer import generate_tables, read_tables, run_successfully, write_shuffled_file
 from harness.waiting import wait_until
 
 MIB = 1 << 20
@@ -21,8 +23,8 @@ def start_cached_follower(cluster: Cluster, directory: Path) -> Node:
     return cluster.start_follower(memory_cache="1MiB", cache_dir=directory, disk_cache=f"{DISK_CACHE_BYTES}B")
 
 
-def attach_cache_directory(node: Node, directory: Path) -> None:
-    node.arguments += ["--cache-dir", str(directory), "--disk-cache", f"{DISK_CACHE_BYTES}B"]
+def attach_cache_directory(node: Node, directory: Path, capacity_bytes: int = DISK_CACHE_BYTES) -> None:
+    node.arguments += ["--cache-dir", str(directory), "--disk-cache", f"{capacity_bytes}B"]
     node.restart()
     node.wait_until_serving()
 
@@ -43,19 +45,17 @@ def overwrite_random_bytes(path: Path, interval_bytes: int) -> None:
             file.write(generator.randbytes(8))
 
 
-def load_table(node: Node, value: str) -> None:
+def load_table(node: Node, seed: str) -> None:
     client = node.connect()
     client.write("TABLE.CREATE", "rows")
-    rows = (part for index in range(4000) for part in (f"{index:05}", value * 1000))
+    generator = random.Random(seed)
+    rows = (part for index in range(4000) for part in (f"{index:05}", generator.randbytes(1000)))
     node.wait_for_checkpoint(client.write("ROW.PUT", "rows", *rows))
 
 
 def fill_disk_cache(node: Node) -> None:
-    def is_filled() -> bool:
-        compute_table_digests(node)
-        return node.get_info()["disk_cache_bytes"] > 3.5 * MIB
-
-    wait_until(is_filled, f"{node} has the table on its disk")
+    node.wait_for_info(cache_coverage_percent=100)
+    assert node.get_info()["disk_cache_bytes"] > 3.5 * MIB
 
 
 @pytest.mark.sanitizer
@@ -65,7 +65,6 @@ def test_empty_old_corrupt_and_deleted_directory(scenario):
     for _ in scenario.run_rounds():
         follower = scenario.nodes[2]
         attach_cache_directory(follower, directory)
-        # Hits alone do not show that the files hold anything: a page that waits to be written counts as one too.
         wait_for_counter(follower, "disk_cache_bytes", MIB)
         wait_for_new_disk_hits(follower)
         shutil.copytree(directory, old_copy)
@@ -84,7 +83,7 @@ def test_empty_old_corrupt_and_deleted_directory(scenario):
             follower.kill()
             shutil.copytree(old_copy, directory, dirs_exist_ok=True)
             if is_corrupt:
-                overwrite_random_bytes(directory / "fstore-cache.blocks", 1000)
+                overwrite_random_bytes(directory / "fstore-cache.packs", 1000)
             follower.restart()
             follower.wait_until_serving()
             wait_for_new_disk_hits(follower)
@@ -149,7 +148,8 @@ def test_killed_follower_reads_from_its_disk_and_a_second_follower_does_not_shar
     follower.restart()
     follower.wait_for_info(warm=1)
     assert compute_table_digests(follower) == compute_table_digests(primary)
-    assert follower.get_info()["store_bytes_read_total"] < MIB
+    assert follower.get_info()["store_bytes_read_total"] < MIB / 16
+    assert follower.has_info(disk_cache_bytes_written_total=0, reads_store_miss_total=0)
 
     second_follower = start_cached_follower(cluster, cluster.directory / "cache")
     assert compute_table_digests(second_follower) == compute_table_digests(primary)
@@ -162,3 +162,42 @@ def test_new_follower_copies_a_database_that_fits_to_its_disk(cluster, tmp_path)
     wait_for_counter(follower, "warm")
     assert len(compute_table_digests(follower)) == 1
     assert follower.get_info()["reads_store_miss_total"] == 0
+
+
+def test_disk_covers_the_database_through_collection_and_an_import(scenario, tmp_path):
+    scenario.round_count = 1
+    for _ in scenario.run_rounds():
+        follower, store = scenario.nodes[2], scenario.cluster.store
+        attach_cache_directory(follower, scenario.cluster.directory / "cache", 1024 * MIB)
+        follower.wait_for_info(warm=1, cache_coverage_percent=100)
+        scenario.workload.wait_for_progress()
+        miss_count = follower.get_info()["reads_store_miss_total"]
+        old_packs = set(store.list_objects("packs/"))
+        deleted_packs: set[str] = set()
+        deadline = time.monotonic() + 60
+        while len(deleted_packs) < 3:
+            assert time.monotonic() < deadline, "no packs are collected"
+            info = follower.get_info()
+            assert (info["cache_coverage_percent"], info["reads_store_miss_total"]) == (100, miss_count)
+            packs = set(store.list_objects("packs/"))
+            deleted_packs |= old_packs - packs
+            old_packs = packs
+
+        # An import's commit does not wait for the disks, so its own rows are read only once they are covered.
+        tables = generate_tables("imported", [3000, 10])
+        run_successfully(scenario.cluster, "import", write_shuffled_file(tmp_path / "rows.jsonl", tables))
+        follower.wait_for_checkpoint(scenario.write_marker()[1])
+        follower.wait_for_info(cache_coverage_percent=100)
+        assert read_tables(follower.connect(), "imported") == tables
+        wait_for_new_disk_hits(follower)
+        assert follower.has_info(reads_store_miss_total=miss_count, disk_cache_errors_total=0)
+
+
+def test_files_of_version_0_1_0_are_removed(cluster, tmp_path):
+    load_table(cluster.start_primary(), "a")
+    directory = tmp_path / "cache"
+    directory.mkdir()
+    for name in ["fstore-cache.blocks", "fstore-cache.index"]:
+        (directory / name).write_bytes(bytes(MIB))
+    fill_disk_cache(start_cached_follower(cluster, directory))
+    assert sorted(path.name for path in directory.iterdir()) == ["fstore-cache.directory", "fstore-cache.packs"]

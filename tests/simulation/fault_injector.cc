@@ -489,9 +489,9 @@ size_t FaultInjector::draw_node() {
   return random_.draw_integer(0, cluster_.get_nodes().size() - 1);
 }
 
-// The index file takes 64 KiB of it, and each pack at least 16 KiB.
+// Each pack takes at least 16 KiB.
 size_t FaultInjector::draw_disk_capacity() {
-  return random_.draw_chance(0.6) ? 4 * kGiB : 72 * kKiB + random_.draw_scaled(16 * kKiB, 2 * kMiB);
+  return random_.draw_chance(0.6) ? 4 * kGiB : random_.draw_scaled(24 * kKiB, 2 * kMiB);
 }
 
 Duration FaultInjector::draw_fault_duration() {

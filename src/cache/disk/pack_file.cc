@@ -9,9 +9,6 @@
 namespace fstore {
 namespace {
 
-// The index file has room for this many records, and for one more for each such part of the capacity.
-constexpr uint64_t kMinRecordCount = 1024;
-constexpr uint64_t kBytesPerRecord = 256 * kKiB;
 // The file grows by an eighth, within these limits. Readers use threads meanwhile.
 constexpr uint64_t kGrowthDivisor = 8;
 constexpr uint64_t kMinGrowthBytes = 32 * kMiB;
@@ -54,11 +51,11 @@ PackFile::PackFile(DiskDevice& device, PackIndex& index, DiskHealth& health, uin
     : device_(device),
       index_(index),
       health_(health),
-      max_record_count_(static_cast<uint32_t>(
-          kMinRecordCount + std::min(capacity_bytes, kMaxDiskBlockCount * kDiskBlockBytes) / kBytesPerRecord)),
       max_block_count_(static_cast<uint32_t>(
-          std::min((capacity_bytes - max_record_count_ * sizeof(Record)) / kDiskBlockBytes, kMaxDiskBlockCount))) {
-  FSTORE_CHECK(capacity_bytes > max_record_count_ * sizeof(Record));
+          std::min((capacity_bytes - sizeof(Record)) / (kDiskBlockBytes + sizeof(Record)), kMaxDiskBlockCount - 1))),
+      // One for each block, so that small packs can fill the file, and one for the member id.
+      max_record_count_(max_block_count_ + 1) {
+  FSTORE_CHECK(capacity_bytes > sizeof(Record));
 }
 
 Task<> PackFile::open_files(uint64_t database_id, Signal& attempted) {

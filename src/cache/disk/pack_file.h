@@ -48,8 +48,8 @@ class PackFile {
   DiskDevice& device_;
   PackIndex& index_;
   DiskHealth& health_;
-  const uint32_t max_record_count_;
   const uint32_t max_block_count_;
+  const uint32_t max_record_count_;
   uint64_t database_id_ = 0;
   uint32_t block_count_ = 0;
   uint32_t record_count_ = 0;

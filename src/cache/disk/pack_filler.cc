@@ -17,14 +17,16 @@ constexpr Duration kWriteStallTime = 1s;
 constexpr Duration kRankingInterval = 1s;
 constexpr size_t kMaxRankedPackCount = 1024;
 // Read counts halve at this interval.
-constexpr Duration kDecayInterval = 10s;
-// To displace a live pack, another needs this many reads, and this multiple of its reads per byte.
-constexpr uint16_t kMinDisplacingReadCount = 16;
+constexpr Duration kDecayInterval = 20s;
+// To displace a live pack, another needs this multiple of its reads per byte, even if both counts are off by the
+// margin. Without the margin, the noise of uniform reads would displace packs forever.
+constexpr double kReadCountMargin = 16;
 constexpr double kMinDisplacingRatio = 2;
 // Downloads that take longer mean that the store is saturated, and lower the concurrency of backfills.
 constexpr ConcurrencyLimit::Options kBackfillLimit{1, 8, 32, 1s};
 constexpr size_t kMaxFillCount = 64;
 constexpr Duration kMinRetryDelay = 500ms;
+constexpr Duration kMinBackfillPause = 10ms;
 constexpr Duration kMaxRetryDelay = 30s;
 
 // Keeps the last kMaxRankedPackCount elements in the order of `get_rank`.
@@ -61,8 +63,11 @@ Task<> PackFiller::run() {
     }
     if (get_current_time() >= next_ranking_time_) rank_packs();
     co_await start_fills();
-    if (!has_candidates() && backfill_count_ == 0 && get_current_time() < next_ranking_time_) is_idle_ = true;
-    co_await changed_.wait_for_change(generation, std::min(next_ranking_time_, get_current_time() + kPollInterval));
+    const bool is_blocked = backfill_retry_.delay >= kMinRetryDelay;
+    if ((!has_candidates() || is_blocked) && backfill_count_ == 0 && get_current_time() < next_ranking_time_)
+      is_idle_ = true;
+    const Duration delay = backfill_retry_.delay > 0s ? std::min(backfill_retry_.delay, kPollInterval) : kPollInterval;
+    co_await changed_.wait_for_change(generation, std::min(next_ranking_time_, get_current_time() + delay));
   }
 }
 
@@ -212,8 +217,8 @@ void PackFiller::rank_packs() {
     return std::tuple(pack.is_live(), pack.get_read_density(), !is_import_pack(pack.pack), pack.pack);
   };
   const auto get_coldness = [](const Candidate& pack) {
-    return std::tuple(!pack.state.is_owned(), !pack.is_live(), -pack.get_read_density(), is_import_pack(pack.pack),
-                      ~pack.pack);
+    return std::tuple(!pack.state.is_owned(), !pack.is_live(), -pack.get_read_density(kReadCountMargin),
+                      is_import_pack(pack.pack), ~pack.pack);
   };
   index_.visit_packs([&](PackId pack, PackState& state) {
     std::vector<Candidate>& candidates = get_backfills(state.role).candidates;
@@ -277,6 +282,7 @@ bool PackFiller::can_start_fill(const Backfills* backfills) {
                static_cast<double>(file_.get_data_capacity_bytes()));
   if (health_.is_suspended || write_budget_bytes_ <= 0 || filling_packs_.size() >= kMaxFillCount) return false;
   if (backfills == nullptr) return filling_bytes_ < options_.buffer_bytes || filling_packs_.size() == backfill_count_;
+  if (backfill_retry_.delay > 0s) return now >= backfill_retry_.time && backfill_count_ == 0;
   return (backfills->running_count == 0 && filling_packs_.size() == backfill_count_) ||
          (filling_bytes_ < options_.buffer_bytes / 2 && backfill_count_ < backfill_limit_.get_count());
 }
@@ -289,12 +295,20 @@ Task<bool> PackFiller::start_fill(Candidate candidate) {
     // The store's copy may be damaged too.
     postpone_pack(candidate.pack);
     retries_[candidate.pack].needs_store = true;
-    file_.remove_pack(candidate.pack);
-    if (!candidate.state.is_owned()) co_return true;
+    if (!candidate.state.is_owned()) {
+      file_.remove_pack(candidate.pack);
+      co_return true;
+    }
   }
   std::optional<PackFile::Allocation> allocation;
   while (!(allocation = co_await file_.allocate_pack(byte_count))) {
-    if (!remove_released_pack(kNoDeadline) && !evict_colder_pack(candidate)) co_return false;
+    if (remove_released_pack(kNoDeadline)) continue;
+    // If there is space for both, a damaged copy serves its other pages until the new one is stored.
+    if (std::exchange(candidate.state.is_damaged, false)) {
+      file_.remove_pack(candidate.pack);
+    } else if (!evict_colder_pack(candidate)) {
+      co_return false;
+    }
   }
   write_budget_bytes_ -= byte_count;
   fills_.spawn(fill_pack(candidate, *allocation));
@@ -305,8 +319,8 @@ bool PackFiller::evict_colder_pack(const Candidate& candidate) {
   if (victims_.empty()) return false;
   Candidate victim = victims_.back();
   if (const std::optional<PackState> state = index_.find_pack(victim.pack)) victim.state.use = state->use;
-  const bool is_hotter = candidate.state.read_count >= kMinDisplacingReadCount &&
-                         candidate.get_read_density() > kMinDisplacingRatio * victim.get_read_density();
+  const bool is_hotter =
+      candidate.get_read_density(-kReadCountMargin) > kMinDisplacingRatio * victim.get_read_density(kReadCountMargin);
   const bool is_needed = candidate.state.use == Use::kStaged || (victim.is_live() && !is_hotter);
   if (victim.state.is_owned() && is_needed) return false;
   record_rare_branch("pack displaced from the disk");
@@ -328,15 +342,23 @@ Task<> PackFiller::fill_pack(Candidate candidate, PackFile::Allocation allocatio
   const Status status = co_await copy_pack(pack, byte_count, allocation, is_new);
   bool is_kept = false;
   if (status) {
+    backfill_retry_ = {};
+    PackFile::Allocation damaged_copy;
     index_.edit_pack(pack, [&](PackState& state) {
-      is_kept = state.total_bytes != 0 && state.total_bytes <= byte_count && !state.is_stored();
+      is_kept = state.total_bytes != 0 && state.total_bytes <= byte_count && (!state.is_stored() || state.is_damaged);
       if (!is_kept) return;
-      state.extents = allocation.extents;
-      state.record_index = allocation.record_index;
+      damaged_copy = {std::exchange(state.extents, allocation.extents),
+                      std::exchange(state.record_index, allocation.record_index)};
+      state.is_damaged = false;
     });
+    if (!damaged_copy.extents.is_empty()) file_.release_allocation(damaged_copy);
     finish_new_pack(pack);
   } else if (index_.find_pack(pack)) {
     postpone_pack(pack);
+  }
+  // While the store or the disk fails every copy, trying each missing pack in turn would only load the store.
+  if (has_error_code(status, ErrorCode::kUnavailable) && get_current_time() >= backfill_retry_.time) {
+    backfill_retry_.postpone(kMinBackfillPause);
   }
   if (!is_kept) file_.release_allocation(allocation);
   supplier_.finish_fetch(pack, is_kept);
@@ -375,10 +397,11 @@ Task<Status> PackFiller::copy_pack(PackId pack, uint32_t byte_count, PackFile::A
   co_return status;
 }
 
-void PackFiller::postpone_pack(PackId pack) {
-  Retry& retry = retries_[pack];
-  retry.delay = std::clamp(2 * retry.delay, kMinRetryDelay, kMaxRetryDelay);
-  retry.time = get_current_time() + retry.delay;
+void PackFiller::postpone_pack(PackId pack) { retries_[pack].postpone(kMinRetryDelay); }
+
+void PackFiller::Retry::postpone(Duration min_delay) {
+  delay = std::clamp(2 * delay, min_delay, kMaxRetryDelay);
+  time = get_current_time() + delay;
 }
 
 }  // namespace fstore

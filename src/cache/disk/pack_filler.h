@@ -52,11 +52,15 @@ class PackFiller {
     PackId pack;
     PackState state;
 
-    [[nodiscard]] double get_read_density() const { return static_cast<double>(state.read_count) / state.total_bytes; }
+    [[nodiscard]] double get_read_density(double added_count = 0) const {
+      return (state.read_count + added_count) / state.total_bytes;
+    }
     [[nodiscard]] bool is_live() const { return state.use == PackState::Use::kLive; }
   };
   struct Retry {
-    TimePoint time;
+    void postpone(Duration min_delay);
+
+    TimePoint time = kDistantPast;
     Duration delay{};
     bool needs_store = false;  // See PackFetch.
   };
@@ -99,6 +103,7 @@ class PackFiller {
   std::map<PackId, TimePoint> release_times_;
   std::deque<std::pair<PackId, TimePoint>> release_queue_;  // An element counts if release_times_ has it too.
   std::map<PackId, Retry> retries_;
+  Retry backfill_retry_;  // After a failed copy, backfills run one at a time until any copy succeeds.
 
   std::array<Backfills, 2> backfills_;
   std::vector<Candidate> victims_;  // The coldest is last.

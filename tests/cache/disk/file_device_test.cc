@@ -1,0 +1,138 @@
+#include "cache/disk/file_device.h"
+
+#include <gtest/gtest.h>
+#include <sys/stat.h>
+
+#include <future>
+#include <random>
+
+#include "support/temporary_directory.h"
+
+namespace {
+
+enum class Kernel : uint8_t { kNormal, kWithoutAio, kRefusesSubmissions, kWithoutDirectIo };
+std::atomic<Kernel> kernel = Kernel::kNormal;
+std::atomic<size_t> submit_call_count = 0;
+
+}  // namespace
+
+// NOLINTBEGIN(bugprone-reserved-identifier,readability-identifier-naming,cert-dcl37-c,cert-dcl51-cpp): see --wrap.
+extern "C" {
+decltype(io_setup) __real_io_setup;
+decltype(io_submit) __real_io_submit;
+decltype(statx) __real_statx;
+
+int __wrap_io_setup(int depth, io_context_t* context) {
+  return kernel == Kernel::kWithoutAio ? -ENOSYS : __real_io_setup(depth, context);
+}
+
+int __wrap_io_submit(io_context_t context, long count, iocb** controls) {
+  ++submit_call_count;
+  return kernel == Kernel::kRefusesSubmissions ? -EAGAIN : __real_io_submit(context, count, controls);
+}
+
+int __wrap_statx(int directory, const char* path, int flags, unsigned mask, struct statx* status) {
+  if (kernel != Kernel::kWithoutDirectIo) return __real_statx(directory, path, flags, mask, status);
+  *status = {.stx_mask = STATX_DIOALIGN};
+  return 0;
+}
+}
+// NOLINTEND(bugprone-reserved-identifier,readability-identifier-naming,cert-dcl37-c,cert-dcl51-cpp)
+
+namespace fstore {
+namespace {
+
+class FileDeviceTest : public testing::TestWithParam<Kernel> {
+ protected:
+  static constexpr size_t kDepth = 32;
+  static constexpr size_t kReadBytes = DiskDevice::kMaxAlignment;
+
+  void SetUp() override {
+    kernel = GetParam();
+    submit_call_count = 0;
+    std::mt19937_64 random(1);
+    std::string bytes(kMiB, '\0');
+    for (char& byte : bytes) byte = static_cast<char>(random());
+    bytes_ = std::make_shared<const std::string>(std::move(bytes));
+    device_.attach_loop(loop_, kDepth);
+    loop_.start_thread("test");
+    ASSERT_TRUE(wait_for_future(device_.open_files(kGiB, kMiB)));
+    ASSERT_TRUE(wait_for_future(device_.grow_data(0, kMiB)));
+    ASSERT_TRUE(wait_for_future(device_.write_data(0, *bytes_, bytes_)));
+  }
+  void TearDown() override { loop_.stop(); }
+
+  template <typename T>
+  static T wait_for_future(Future<T> future) {
+    while (!future.is_ready()) std::this_thread::yield();
+    return future.take_value();
+  }
+
+  // Starts the reads in one callback of the loop, and waits for them.
+  void run_reads(const std::vector<std::shared_ptr<DiskRead>>& reads) {
+    loop_.post([this, reads] {
+      for (const std::shared_ptr<DiskRead>& read : reads) device_.start_read(read);
+    });
+    for (const std::shared_ptr<DiskRead>& read : reads) {
+      while (!read->is_finished()) std::this_thread::yield();
+    }
+  }
+
+  void expect_reads(size_t read_count, size_t length = kReadBytes) {
+    std::vector<std::shared_ptr<DiskRead>> reads(read_count);
+    for (size_t index = 0; index < read_count; ++index) {
+      reads[index] = std::make_shared<DiskRead>(index * kReadBytes, length, kReadBytes);
+    }
+    run_reads(reads);
+    for (const std::shared_ptr<DiskRead>& read : reads) {
+      const std::string expected = bytes_->substr(read->offset, length);
+      ASSERT_EQ(read->result, expected.size());
+      EXPECT_TRUE(std::string_view(read->buffer.get(), expected.size()) == expected) << read->offset;
+    }
+  }
+
+  TemporaryDirectory directory_;
+  SharedBytes bytes_;
+  EventLoop loop_;
+  FileDevice device_{directory_.get_path()};
+};
+
+TEST_P(FileDeviceTest, BatchTakesOneSubmission) {
+  expect_reads(kDepth);
+  if (GetParam() != Kernel::kRefusesSubmissions) EXPECT_EQ(submit_call_count, GetParam() == Kernel::kNormal ? 1 : 0);
+}
+
+TEST_P(FileDeviceTest, ReadsBeyondTheQueueDepthWait) { expect_reads(7 * kDepth); }
+
+TEST_P(FileDeviceTest, LongReadsAndReadsAtTheEndOfTheFile) {
+  expect_reads(2, kMiB);
+  expect_reads(kMiB / kReadBytes + 1, 2 * kReadBytes);
+}
+
+TEST_P(FileDeviceTest, StopsWithAbandonedReadsInFlight) {
+  std::promise<void> started;
+  loop_.post([&] {
+    std::vector<std::shared_ptr<DiskRead>> reads(4 * kDepth);
+    for (auto& read : reads) device_.start_read(read = std::make_shared<DiskRead>(0, 128 * kKiB, kReadBytes));
+    loop_.post([&, reads] {
+      loop_.stop();
+      started.set_value();
+    });
+  });
+  started.get_future().wait();
+  loop_.stop();
+  EXPECT_EQ(submit_call_count > 0, GetParam() == Kernel::kNormal || GetParam() == Kernel::kRefusesSubmissions);
+}
+
+TEST_P(FileDeviceTest, SecondProcessCannotOpenOrTruncateTheFiles) {
+  FileDevice other(directory_.get_path());
+  EXPECT_FALSE(wait_for_future(other.open_files(0, 0)));
+  expect_reads(1);
+}
+
+INSTANTIATE_TEST_SUITE_P(Kernels, FileDeviceTest,
+                         testing::Values(Kernel::kNormal, Kernel::kWithoutAio, Kernel::kRefusesSubmissions,
+                                         Kernel::kWithoutDirectIo));
+
+}  // namespace
+}  // namespace fstore
