@@ -12,6 +12,7 @@ import sys
 import tempfile
 import time
 from pathlib import Path
+from typing import Any
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
 
@@ -30,14 +31,14 @@ def read_process_usage(node: Node) -> tuple[float, dict[str, int]]:
     return ticks / os.sysconf("SC_CLK_TCK"), {line[0]: int(line[1]) << 10 for line in lines}
 
 
-def measure_start(cluster: Cluster, **options: object) -> dict[str, object]:
+def measure_start(cluster: Cluster, **options: Any) -> dict[str, object]:
     start_time = time.monotonic()
     node = cluster.spawn_node("follower", memory_cache="4GiB", **options)
     node.wait_until_serving()
     start_s = time.monotonic() - start_time
     if options:
         assert node.connect().read("ROW.GET", "table0", "1").result == b"v" * 2000
-        wait_until(lambda: node.get_info()["disk_cache_capacity_bytes"] > 0, "the disk cache has the catalog")
+        wait_until(lambda: not node.has_info(disk_cache_capacity_bytes=0), "the disk cache has the catalog")
     time.sleep(1)
     first_cpu_s, _ = read_process_usage(node)
     time.sleep(IDLE_S)

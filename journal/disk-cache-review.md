@@ -40,6 +40,9 @@ file was in the kernel's cache. These runs precede the fixes above and the shari
 "disk records overlap" was reached by 6 of 5,600 seeds: nearly all simulated packs take one block, and a new pack reuses
 both the record and the block of the last one removed. Misdirected writes of records now reach it within the 800 seeds of CI.
 
+A node that restarted with another node's files exposed a defect in membership. In another zone it had the same member id,
+was refused, never saw the conflict in its zone's list, and so never joined. The stored id is now masked with the zone's hash.
+
 ## Independent check of three changed tests
 
 - `test_empty_old_corrupt_and_deleted_directory` gained one wait, for 1 MiB in the cache, before it corrupts the files. No

@@ -37,8 +37,10 @@ Task<> Membership::run(DiskCache* disk) {
 
 // An empty disk derives its id from the address, so a node that has lost its disk takes over its former share.
 void Membership::choose_member_id(DiskCache& disk) {
+  // A node sees conflicts only in its own zone's list, so a clone of a disk must have another id in another zone.
+  const uint64_t zone_mask = compute_hash(options_.zone) << 1;
   if (member_id_ == 0 && disk.get_statistics().capacity_bytes != 0) {
-    member_id_ = disk.get_member_id() != 0 ? disk.get_member_id() : compute_hash(address_) | 1;
+    member_id_ = disk.get_member_id() != 0 ? disk.get_member_id() ^ zone_mask : compute_hash(address_) | 1;
   } else if (conflict_time_ < get_current_time() - kConflictTimeout) {
     record_rare_branch("cache member id replaced");
     spdlog::warn("another node has the cache member id {:016x}; choosing a new one", member_id_);
@@ -48,7 +50,7 @@ void Membership::choose_member_id(DiskCache& disk) {
   } else {
     return;
   }
-  disk.set_member_id(member_id_);
+  disk.set_member_id(member_id_ ^ zone_mask);
 }
 
 void Membership::send_announcement(DiskCache* disk) {
