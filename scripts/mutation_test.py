@@ -39,6 +39,11 @@ MUTATIONS: dict[str, list[Edit]] = {
         )
     ],
     "cached-row-update": [Edit("engine/adoption/row_updater.cc", "cache.update_row(table, row)", "std::ignore = row")],
+    "cached-row-checkpoint": [Edit("cache/memory/page_cache.cc", " && row.get_checkpoint_id() <= checkpoint_id", "")],
+    "cached-row-restart": [Edit("cache/memory/page_cache.cc", "if (!is_continuous) min_row", "if (false) min_row")],
+    "cached-row-late-insertion": [
+        Edit("cache/memory/page_cache.cc", "get_checkpoint_id() != updated_checkpoint_id_", "get_key().empty()")
+    ],
     # Seals still link the terms, but no longer stop the old primary.
     "seal-stops-writer": [Edit("cluster/primary/log_writer.cc", ".if_absent = true", ".if_absent = false")],
     "root-reread-after-sealing": [

@@ -3,8 +3,8 @@ add_library(fstore_cluster STATIC client_connection.cc cluster.cc network.cc sim
 target_link_libraries(fstore_cluster PUBLIC fstore_client fstore_node fstore_session fstore_support)
 
 add_library(fstore_simulation STATIC checkpoint_auditor.cc database_model.cc fault_injector.cc history.cc
-            history_checker.cc request_generator.cc simulation.cc store_auditor.cc store_faults.cc transfer_client.cc
-            workload.cc)
+            history_checker.cc hot_row_client.cc request_generator.cc simulation.cc store_auditor.cc store_faults.cc
+            transfer_client.cc workload.cc)
 target_link_libraries(fstore_simulation PUBLIC fstore_cluster fstore_history)
 
 add_executable(fstore_simulator main.cc)

@@ -21,6 +21,8 @@ constexpr uint64_t kMaxStepCount = 5'000'000;
 constexpr size_t kMaxTakeoversPerNode = 2;
 constexpr size_t kMaxDegradedTakeoversPerNode = 8;  // Five of them bring its timeout to the maximum.
 
+bool has_hot_rows(const ClusterOptions& options) { return options.seed % 4 == 0; }
+
 ClusterOptions draw_cluster_options(Random& random) {
   using enum StartupRole;
   ClusterOptions options{.roles = {kPrimary}, .seed = random.draw_seed()};
@@ -52,6 +54,11 @@ ClusterOptions draw_cluster_options(Random& random) {
     checkpoint.pack_bytes = random.draw_scaled(32, 256);
     checkpoint.layout.page_bytes = 200;
     checkpoint.backlog_limit_bytes = random.draw_scaled(256, 16 * kKiB);
+  }
+
+  if (has_hot_rows(options)) {  // Rows are cached only if bytes, not entries, limit the cache.
+    options.node.memory_cache_bytes = 4 * kKiB;
+    checkpoint.layout.page_bytes = 800;
   }
 
   options.node.new_database_format = random.draw_value({StoredFormat::k1, kNewestStoredFormat});
@@ -159,6 +166,7 @@ class Simulation final : private BranchObserver {
   Task<Status> run_phases() {
     faults_.start_faults();
     workload_.start_clients();
+    if (has_hot_rows(options_)) workload_.start_hot_row_client();
     TaskGroup upgrade;
     upgrade.spawn(raise_format(random_.draw_duration(10ms, 10s), random_.draw_duration(1ms, 50ms)));
     co_await sleep_for(random_.draw_chance(0.01) ? 40s : random_.draw_duration(2500ms, 8s));

@@ -21,6 +21,7 @@ constexpr std::array kExpectedBranches = {
     "adoption skips checkpoints",
     "adoption waits for a peer",
     "cache members restored",
+    "cached rows updated",
     "candidate collects garbage",
     "candidate lost the root update",
     "candidate superseded while sealing",

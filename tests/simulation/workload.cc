@@ -1,5 +1,6 @@
 #include "simulation/workload.h"
 
+#include "simulation/hot_row_client.h"
 #include "simulation/transfer_client.h"
 
 namespace fstore::simulation {
@@ -13,6 +14,12 @@ void Workload::start_clients() {
   for (size_t count = random_.draw_value({0, 0, 1, 2}); count > 0; --count) {
     clients_.spawn(run_transfers(cluster_, *this, generator_, store_, random_.draw_seed()));
   }
+}
+
+void Workload::start_hot_row_client() {
+  // The other clients also use "t1".
+  const std::string table = random_.draw_value({"t1", "hot"});
+  clients_.spawn(run_hot_row_client(*this, store_.get_model(), table, random_.draw_seed()));
 }
 
 ConnectionHistory& Workload::open_connection(size_t node_index) {

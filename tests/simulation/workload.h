@@ -13,6 +13,7 @@ class Workload {
   Workload(Cluster& cluster, StoreAuditor& store, uint64_t seed);
 
   void start_clients();
+  void start_hot_row_client();
   void stop_clients() { clients_.cancel_all(); }
   // For further requests that the checker should see.
   ConnectionHistory& open_connection(size_t node_index);

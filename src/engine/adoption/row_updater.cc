@@ -1,5 +1,6 @@
 #include "engine/adoption/row_updater.h"
 
+#include "runtime/base/coverage.h"
 #include "runtime/base/pacer.h"
 
 namespace fstore {
@@ -7,6 +8,7 @@ namespace fstore {
 Task<> update_cached_rows(const Snapshot& snapshot, const Checkpoint& checkpoint, PageCache& cache,
                           Duration pacing_period) {
   if (cache.start_row_update(snapshot.checkpoint.id, checkpoint.id)) {
+    record_rare_branch("cached rows updated");
     // Exactly the memtables that the adoption discards. The others hide their rows from the cache as from the trees.
     const auto memtables = snapshot.get_frozen_memtables(0, checkpoint.point.next_slot.sequence);
     size_t table_count = 0;
