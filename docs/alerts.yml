@@ -24,11 +24,11 @@ groups:
           summary: "The primary of {{ $labels.job }} keeps changing. Check the network between the promotable nodes."
 
       - alert: FstoreNodeNotReady
-        expr: fstore_ready == 0
+        expr: fstore_ready == 0 unless fstore_cache_only == 1
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} is still recovering or prewarming. Its log has the cause."
+          summary: "{{ $labels.instance }} is recovering or filling its caches. fstore status has its progress."
 
       - alert: FstoreNodeStale
         expr: fstore_staleness_seconds > 2
@@ -66,6 +66,27 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $value | humanizePercentage }} of the reads on {{ $labels.instance }} wait for the store."
+
+      - alert: FstoreCoverageLow
+        expr: fstore_cache_coverage_percent < 99 and fstore_cache_members > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The disks that {{ $labels.instance }} can reach hold only {{ $value }}% of the database."
+
+      - alert: FstoreFillStalled
+        expr: fstore_fill_remaining_bytes > 0 and delta(fstore_fill_remaining_bytes[5m]) >= 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} lacks {{ $value | humanize1024 }}B and makes no progress."
+
+      - alert: FstorePeersFailing
+        expr: rate(fstore_peer_errors_total[2m]) / rate(fstore_peer_requests_total[2m]) > 0.01
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the requests of {{ $labels.instance }} to its peers fail."
 
       - alert: FstoreReadersSaturated
         expr: rate(fstore_reader_cpu_seconds_total[2m]) / fstore_reader_threads > 0.8

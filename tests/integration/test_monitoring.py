@@ -15,6 +15,7 @@ import pytest
 from harness.client import LATEST
 from harness.ports import LOOPBACK, format_address
 from harness.process import run_program
+from harness.store import format_store_url
 from harness.waiting import TIMEOUT_S, wait_until
 
 ALERT_RULES_PATH = Path(__file__).parents[2] / "docs/alerts.yml"
@@ -128,6 +129,57 @@ def test_probes_through_startup_outage_and_drain(cluster):
         assert node.wait_for_exit() == 0
 
 
+@pytest.mark.page_store
+def test_readiness_follows_the_coverage_and_is_kept_through_an_outage(cluster):
+    def start_follower(name):
+        endpoint = Endpoint(cluster)
+        options = {"cache_dir": cluster.directory / name, "disk_cache": "64MiB", "metrics_listen": endpoint.address}
+        return cluster.start_follower(**options), endpoint
+
+    primary = cluster.start_primary()
+    writer = primary.connect()
+    writer.write("TABLE.CREATE", "table")
+    primary.wait_for_checkpoint(writer.write("ROW.PUT", "table", "key", "value"))
+    stall = {"fault": "stall", "methods": ["GET"], "key_contains": "packs/"}
+    cluster.page_store.set_faults(stall)
+    first, first_endpoint = start_follower("first")
+    wait_until(lambda: first.get_info()["fill_remaining_bytes"] > 0, "the fill has started")
+    assert first_endpoint.send_request("/readyz") == (503, "prewarming")
+    assert {"warm": 0, "cache_coverage_percent": 0, "fill_percent": 0}.items() <= first.get_info().items()
+    cluster.page_store.set_faults()
+    first_endpoint.wait_for_response("/readyz?warm=1", 200, "ready")
+    first.wait_for_info(cache_coverage_percent=100, fill_percent=100, fill_remaining_ms=0, cache_members=1)
+
+    # Without a disk and without the store, this one depends on its peer alone.
+    cluster.page_store.set_faults(stall)
+    second, endpoint = start_watched_node(cluster, cluster.start_follower)
+    second.wait_for_info(cache_coverage_percent=100, disk_cache_coverage_percent=0)
+    first.kill()
+    second.wait_for_info(cache_coverage_percent=0, cache_members_connected=0)
+    assert endpoint.send_request("/readyz") == (200, "ready")
+
+
+def test_cache_only_node_is_healthy_but_never_ready_for_reads(cluster):
+    cluster.start_primary()
+    endpoint = Endpoint(cluster)
+    options = {"cache_dir": cluster.directory / "cache", "disk_cache": "64MiB", "metrics_listen": endpoint.address}
+    node = cluster.spawn_node("follower", cache_only=True, **options)
+    endpoint.wait_for_response("/readyz?warm=1", 200, "ready")
+    assert endpoint.send_request("/readyz") == (503, "cache only")
+    command = [
+        cluster.binary,
+        "status",
+        "--store",
+        format_store_url(cluster.store_port),
+        "--node",
+        node.address,
+        "--interval",
+        "100ms",
+    ]
+    wait_until(lambda: run_program(*command).returncode == 0, "the cluster is healthy")
+    assert " caching " in run_program(*command).stdout
+
+
 def start_watched_node(cluster, start_node, **options):
     endpoint = Endpoint(cluster)
     node = start_node(metrics_listen=endpoint.address, **options)
@@ -206,7 +258,7 @@ def test_bad_requests_are_refused(cluster, tmp_path):
     assert endpoint.send_request("/healthz", "HEAD") == (200, "")
     assert endpoint.send_request("/healthz", "POST")[0] == 405
     assert endpoint.send_request("/")[0] == 404
-    for query in ["role=leader", "max_staleness_ms=1s", "max_staleness=1"]:
+    for query in ["role=leader", "max_staleness_ms=1s", "max_staleness=1", "warm=yes"]:
         assert endpoint.send_request(f"/readyz?{query}")[0] == 400
     assert TOKEN not in node.read_log() + str(node.get_info())
 
@@ -267,6 +319,12 @@ def test_each_alert_fires_only_on_its_failure(tmp_path):
         "fstore_reads_store_miss_total": "0+100",
         "fstore_reader_cpu_seconds_total": "0+60",
         "fstore_reader_threads": "2+0",
+        "fstore_cache_only": "0+0",
+        "fstore_cache_coverage_percent": "99+0",
+        "fstore_cache_members": "8+0",
+        "fstore_fill_remaining_bytes": "1000000-1000",
+        "fstore_peer_requests_total": "0+100000",
+        "fstore_peer_errors_total": "0+10",
         "fstore_adoption_backlog": "1+0",
         "fstore_checkpoints_behind": "0+0",
         "fstore_store_failing": "0+0",
@@ -288,6 +346,9 @@ def test_each_alert_fires_only_on_its_failure(tmp_path):
         "FstoreWritesFailing": {'fstore_writes_failed_total{code="INDETERMINATE"}': "0+5"},
         "FstoreReadsSlow": {'fstore_read_duration_seconds_bucket{path="fast",le="0.001"}': "0+90000"},
         "FstoreCacheTooSmall": {"fstore_reads_store_miss_total": "0+5000"},
+        "FstoreCoverageLow": {"fstore_cache_coverage_percent": "90+0"},
+        "FstoreFillStalled": {"fstore_fill_remaining_bytes": "1000000+0"},
+        "FstorePeersFailing": {"fstore_peer_errors_total": "0+5000"},
         "FstoreReadersSaturated": {"fstore_reader_cpu_seconds_total": "0+110"},
         "FstoreAdoptionBehind": {"fstore_adoption_backlog": "0+60"},
         "FstoreCheckpointsBehind": {"fstore_checkpoints_behind": "1+0"},

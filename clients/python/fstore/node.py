@@ -165,7 +165,7 @@ class Node:
         self.expected_primary_id = ""
         self.primary_id = ""
         self.is_healthy = True
-        self.is_warm = True
+        self.is_ready = True
         self.is_primary = False
         self.primary_address = ""
         self.next_check_time = 0.0
@@ -189,7 +189,7 @@ class Node:
             self.record_failure(time.monotonic() - start_time)
             raise
         self.is_healthy = True
-        self.is_warm = fields.get("warm") == "1"
+        self.is_ready = fields.get("ready") == "1"
         self.is_primary = fields.get("role") == "primary"
         self.primary_address = fields.get("primary_address", "")
         self.primary_id = fields.get("primary_id", "")
@@ -201,8 +201,8 @@ class Node:
         self.next_check_time = time.monotonic() + interval_s
 
     def get_read_rank(self) -> int:
-        """Reads go to the nodes of the lowest rank: warm followers, other followers, the primary, failed nodes."""
-        return 4 * (not self.is_healthy) + 2 * self.is_primary + (not self.is_warm)
+        """Reads go to the nodes of the lowest rank: ready followers, other followers, the primary, failed nodes."""
+        return 4 * (not self.is_healthy) + 2 * self.is_primary + (not self.is_ready)
 
     def close_idle_connections(self) -> None:
         self.read_pool.close_idle_connections()

@@ -19,6 +19,8 @@ std::string format_bytes(double byte_count) {
 
 std::string format_microseconds(double value) {
   if (value < 1e3) return fmt::format("{:g}us", value);
+  if (value >= 3600e6) return fmt::format("{:.1f}h", value / 3600e6);
+  if (value >= 120e6) return fmt::format("{:.0f}m", value / 60e6);
   return value < 1e6 ? fmt::format("{:g}ms", value / 1e3) : fmt::format("{:.1f}s", value / 1e6);
 }
 
@@ -29,7 +31,7 @@ std::string format_report_value(std::string_view key, const boost::json::value& 
   if (value.is_string()) return std::string(value.get_string());
   if (value.is_bool()) return value.get_bool() ? "yes" : "no";
   const auto number = value.to_number<double>();
-  if (key.ends_with("bytes")) return format_bytes(number);
+  if (key.ends_with("bytes") || key.ends_with("bytes_per_second")) return format_bytes(number);
   if (key.ends_with("_us")) return format_microseconds(number);
   if (key.ends_with("_ms")) return format_microseconds(number * 1e3);
   if (key.ends_with("_percent")) return fmt::format("{:.1f}%", number);

@@ -73,9 +73,19 @@ bool is_access_denied(const NodeSample& node) {
 std::string get_state(const NodeSample& node) {
   if (has_error_code(node.info, ErrorCode::kPreconditionFailed)) return "foreign";
   if (!node.info) return is_access_denied(node) ? "denied" : "unreachable";
+  if (node.get_number("draining") == 1) return "draining";
+  const bool is_ready = node.get_number("ready") != 0;
+  const bool is_warm = node.get_number("warm") != 0;
+  if (node.get_number("cache_only") == 1) return is_warm ? "caching" : "filling";
   if (node.get_text("state") != "serving") return "recovering";
-  if (node.get_number("warm") == 0) return "prewarming";
-  return node.get_number("ready") == 0 ? "draining" : "serving";
+  if (!is_warm) return is_ready ? "filling" : "prewarming";
+  return is_ready ? "serving" : "draining";  // Version 0.1.0 has no field for draining.
+}
+
+// Returns nothing for a node that neither has a disk nor knows a peer with one.
+std::optional<int64_t> get_cache_number(const NodeSample& node, std::string_view name) {
+  const bool has_disks = node.get_number("cache_members") > 0 || node.get_number("disk_cache_capacity_bytes") > 0;
+  return has_disks ? node.get_number(name) : std::nullopt;
 }
 
 class StatusBuilder {
@@ -156,6 +166,10 @@ class StatusBuilder {
             {"reads_per_second", to_json(interval.get_rate("reads_total"))},
             {"read_p99_us", to_json(interval.get_read_p99_us())},
             {"hit_percent", to_json(interval.get_hit_percent())},
+            {"coverage_percent", to_json(get_cache_number(node, "cache_coverage_percent"))},
+            {"peer_bytes_per_second", to_json(interval.get_rate("peer_bytes_read_total"))},
+            {"fill_percent", to_json(get_cache_number(node, "fill_percent"))},
+            {"fill_remaining_ms", to_json(node.get_number("fill_remaining_ms"))},
             {"refusals_per_second", to_json(interval.get_rate("reads_refused_total"))},
             {"writes_per_second", to_json(interval.get_rate("writes_total"))},
             {"client_count", to_json(count_other_clients(node))},
@@ -173,7 +187,9 @@ class StatusBuilder {
     if (is_access_denied(node)) return add_problem("{}: this user lacks the right 'monitor'", address);
     if (is_foreign(node)) return add_problem("{} serves another database", address);
     if (!node.uses_same_store) add_problem("{}", node.uses_same_store.error().message);
-    if (const std::string state = get_state(node); state != "serving") add_problem("{} is {}", address, state);
+    if (const std::string state = get_state(node); state != "serving" && state != "caching") {
+      add_problem("{} is {}", address, state);
+    }
     if (address != primary_address_ && node.get_text("role") == "primary") {
       add_problem("{} still acts as the primary of an earlier term", address);
     }

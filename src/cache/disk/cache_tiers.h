@@ -16,6 +16,8 @@ class CacheTiers {
   [[nodiscard]] virtual bool has_peers() const = 0;
   // True while this disk or a peer's is fetching missing packs.
   [[nodiscard]] virtual bool is_filling() const = 0;
+  // True if the disks that this node can reach have nearly all pages.
+  [[nodiscard]] virtual bool is_covered() const = 0;
   // Completes once an owner has each of the `packs` that this node does not own, or none that responds is about to
   // get it, and shortly after `deadline` at the latest. It does not fail.
   virtual Future<Status> wait_for_peers(std::vector<PackId> packs, TimePoint deadline) = 0;

@@ -10,6 +10,8 @@ struct DiskCacheStatistics {
   [[nodiscard]] uint64_t get_coverage_percent() const {
     return std::max(get_local_coverage_percent(), static_cast<uint64_t>(100 * reachable_fraction));
   }
+  // Replies are ordered, so a p99 of 5 ms allows about 0.15% of the lookups to go to the store.
+  [[nodiscard]] bool is_covered() const { return reachable_fraction >= 0.9985 || get_coverage_percent() == 100; }
   // The share of this disk's own packs that it has, from 0 to 1.
   [[nodiscard]] double get_filled_fraction() const {
     if (capacity_bytes == 0) return 0;
@@ -37,6 +39,8 @@ struct DiskCacheStatistics {
   uint64_t fill_bytes_per_second = 0;
   uint64_t store_fill_bytes = 0;
   uint64_t peer_fill_bytes = 0;
+  uint64_t remaining_fill_bytes = 0;  // What this disk is still going to fetch.
+  bool is_fleet_cold = false;         // See MemberList.
 };
 
 }  // namespace fstore

@@ -64,8 +64,8 @@ Task<> PackFiller::run() {
     if (get_current_time() >= next_ranking_time_) rank_packs();
     co_await start_fills();
     const bool is_blocked = backfill_retry_.delay >= kMinRetryDelay;
-    if ((!has_candidates() || is_blocked) && backfill_count_ == 0 && get_current_time() < next_ranking_time_)
-      is_idle_ = true;
+    const bool has_work = (has_candidates() && !is_blocked) || backfill_count_ > 0;
+    if (!is_idle_ && !has_work && get_current_time() < next_ranking_time_) is_idle_ = !awaits_store();
     const Duration delay = backfill_retry_.delay > 0s ? std::min(backfill_retry_.delay, kPollInterval) : kPollInterval;
     co_await changed_.wait_for_change(generation, std::min(next_ranking_time_, get_current_time() + delay));
   }
@@ -355,6 +355,8 @@ Task<> PackFiller::fill_pack(Candidate candidate, PackFile::Allocation allocatio
     finish_new_pack(pack);
   } else if (index_.find_pack(pack)) {
     postpone_pack(pack);
+  } else {
+    retries_.erase(pack);
   }
   // While the store or the disk fails every copy, trying each missing pack in turn would only load the store.
   if (has_error_code(status, ErrorCode::kUnavailable) && get_current_time() >= backfill_retry_.time) {
@@ -382,6 +384,7 @@ Task<Status> PackFiller::copy_pack(PackId pack, uint32_t byte_count, PackFile::A
     if (bytes.error().code != ErrorCode::kNotFound || retries_.contains(pack)) {
       errors_.report_error("copying a pack to the disk cache", bytes.error());
     }
+    retries_[pack].awaits_store = bytes.error().code == ErrorCode::kUnavailable;
     if (bytes.error().code != ErrorCode::kUnavailable) {
       finish_new_pack(pack);
     } else if (new_packs_.contains(pack)) {
@@ -389,12 +392,19 @@ Task<Status> PackFiller::copy_pack(PackId pack, uint32_t byte_count, PackFile::A
     }
     co_return tl::unexpected(bytes.error());
   }
+  if (const auto entry = retries_.find(pack); entry != retries_.end()) entry->second.awaits_store = false;
   const Status status = co_await file_.write_pack(pack, allocation, std::move(*bytes));
   if (!status) {
     health_.report_error(status.error());
     finish_new_pack(pack);
   }
   co_return status;
+}
+
+bool PackFiller::awaits_store() const {
+  return std::ranges::any_of(retries_, [&](const auto& entry) {
+    return entry.second.awaits_store && index_.find_pack(entry.first).value_or(PackState()).needs_fill();
+  });
 }
 
 void PackFiller::postpone_pack(PackId pack) { retries_[pack].postpone(kMinRetryDelay); }

@@ -62,7 +62,8 @@ class PackFiller {
 
     TimePoint time = kDistantPast;
     Duration delay{};
-    bool needs_store = false;  // See PackFetch.
+    bool needs_store = false;   // See PackFetch.
+    bool awaits_store = false;  // The last attempt found the store unavailable.
   };
   // The missing packs of one PackRole. The two roles take turns, so that downloads and copies from peers overlap.
   struct Backfills {
@@ -80,6 +81,7 @@ class PackFiller {
   void rank_packs();
   Backfills& get_backfills(PackRole role) { return backfills_[role == PackRole::kFirstOwner ? 0 : 1]; }
   [[nodiscard]] bool has_candidates() const;
+  [[nodiscard]] bool awaits_store() const;
   Backfills* select_backfills();
   Task<> start_fills();
   [[nodiscard]] bool can_start_fill(const Backfills* backfills);

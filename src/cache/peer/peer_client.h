@@ -14,7 +14,7 @@ class PeerClient {
  public:
   virtual ~PeerClient() = default;
 
-  // Thread-safe. False only if the latest attempt to connect to the member has failed.
+  // Thread-safe. True if the latest attempt to connect has succeeded, so false before the first one has ended.
   [[nodiscard]] virtual bool is_reachable(MemberId id) const = 0;
   // Called on the warm executor. Returns exactly `range`, of any length, which the caller verifies. Fails with
   // kNotFound if `member` does not have the pack, and with kUnavailable if it is unreachable, overloaded or silent.

@@ -66,7 +66,7 @@ void PeerLink::report_damage(const PageReference& page) {
 void PeerLink::close() {
   tasks_.cancel_all();
   disconnect();
-  environment_.unreachable->set_reachable(member_id_, true);
+  environment_.reachable->set_reachable(member_id_, false);
 }
 
 Task<> PeerLink::maintain_connection() {
@@ -76,7 +76,7 @@ Task<> PeerLink::maintain_connection() {
     Result<std::unique_ptr<Channel>> channel =
         co_await open_channel(get_current_time() - disconnection_time >= kChallengeDelay);
     attempt_ended_.notify_all();
-    environment_.unreachable->set_reachable(member_id_, channel.has_value());
+    environment_.reachable->set_reachable(member_id_, channel.has_value());
     if (!channel) {
       if (channel.error().code == ErrorCode::kPermissionDenied && !std::exchange(has_warned, true)) {
         spdlog::warn("not reading from the peer at {}: {}", address_, channel.error().message);

@@ -11,12 +11,12 @@
 
 namespace fstore {
 
-// The members to which the latest attempt to connect has failed. Thread-safe.
-class UnreachableMembers {
+// The members to which the latest attempt to connect has succeeded. Thread-safe.
+class ReachableMembers {
  public:
   void set_reachable(MemberId id, bool is_reachable) {
     const MutexLock lock(mutex_);
-    is_reachable ? void(ids_.erase(id)) : void(ids_.insert(id));
+    is_reachable ? void(ids_.insert(id)) : void(ids_.erase(id));
   }
   [[nodiscard]] bool contains(MemberId id) const {
     const MutexLock lock(mutex_);
@@ -32,7 +32,7 @@ struct PeerEnvironment {
   Transport& transport;
   ObjectStore& store;
   const PeerIdentity& identity;
-  std::shared_ptr<UnreachableMembers> unreachable = std::make_shared<UnreachableMembers>();
+  std::shared_ptr<ReachableMembers> reachable = std::make_shared<ReachableMembers>();
 };
 
 // Written by one executor. See PeerStatistics.

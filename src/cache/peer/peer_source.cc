@@ -12,7 +12,7 @@ constexpr size_t kMaxPendingRunCount = 32;
 
 PeerSource::PeerSource(const PeerEnvironment& environment, const PlacementHolder& placement, const Executors& executors,
                        bool is_hedging_enabled)
-    : placement_(placement), unreachable_(environment.unreachable), reader_count_(executors.readers.size()) {
+    : placement_(placement), reachable_(environment.reachable), reader_count_(executors.readers.size()) {
   const auto add_pool = [&](Executor& executor, ChannelKind kind) {
     pools_.push_back(std::make_unique<PeerPool>(environment, placement, executor, kind, is_hedging_enabled));
   };

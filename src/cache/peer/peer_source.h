@@ -28,13 +28,13 @@ class PeerSource final : public PageSource, public PeerClient {
   [[nodiscard]] bool has_page(const PageReference& reference) const override;
   // Delivers nothing on an executor that the constructor was not given.
   Task<Status> read_pages(std::span<PageRead> reads, const FetchOptions& options) override;
-  [[nodiscard]] bool is_reachable(MemberId id) const override { return !unreachable_->contains(id); }
+  [[nodiscard]] bool is_reachable(MemberId id) const override { return reachable_->contains(id); }
   Task<Result<SharedBytes>> read_pack_range(Member member, PackId pack, ByteRange range,
                                             RequestContext request) override;
 
  private:
   const PlacementHolder& placement_;
-  const std::shared_ptr<const UnreachableMembers> unreachable_;
+  const std::shared_ptr<const ReachableMembers> reachable_;
   const size_t reader_count_;
   std::vector<std::unique_ptr<PeerPool>> pools_;  // The readers' are first, and that of fills is last.
 };

@@ -113,9 +113,16 @@ bool MemberRegistry::is_connected(MemberId id) const {
 
 MemberList MemberRegistry::make_list(const std::string& zone) const {
   MemberList list{.version = version_};
+  size_t connected_count = 0;
+  size_t cold_count = 0;
   for (const auto& [id, entry] : entries_) {
-    if (entry.member.zone == zone) list.members.push_back(entry.member);
+    const Member& member = entry.member;
+    if (member.zone == zone) list.members.push_back(member);
+    connected_count += member.is_connected ? 1 : 0;
+    cold_count += member.is_connected && member.is_filling && !member.is_filled ? 1 : 0;
   }
+  // A single member says nothing about the nodes without a disk, or of version 0.1.0, which may be warm.
+  list.is_fleet_cold = cold_count >= 2 && 2 * cold_count > connected_count;
   if (!list.members.empty()) list.copy_count = copy_counts_.at(zone);
   return list;
 }

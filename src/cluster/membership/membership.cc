@@ -85,6 +85,7 @@ void Membership::attach_coordinator(MessageSender send_message) {
 
 void Membership::detach_coordinator() {
   send_message_ = nullptr;
+  is_fleet_cold_ = false;
   is_listed_ = false;
   conflict_time_ = kNoDeadline;
 }
@@ -103,6 +104,7 @@ void Membership::observe_connection_failure() {
 
 void Membership::handle_message(const MemberList& list) {
   list_version_ = list.version;
+  is_fleet_cold_ = list.is_fleet_cold;
   const TimePoint now = get_current_time();
   const std::shared_ptr<const Placement> previous = placement_.get_placement();
   std::vector<Member> members = list.members;

@@ -28,6 +28,8 @@ class Membership final : public CoordinatorClient {
   // Thread-safe, like the next two. False until the node knows its share, or has stopped waiting for a coordinator.
   // The placement's signal is notified when it changes.
   [[nodiscard]] bool is_placed() const { return is_placed_; }
+  // Thread-safe. See MemberList.
+  [[nodiscard]] bool is_fleet_cold() const { return is_fleet_cold_; }
   // Completes with DownloadReply::source, or with nothing if no coordinator answers. One request per pack at a time.
   Future<std::optional<MemberId>> request_download(DownloadRequest request);
   void report_download(DownloadReport report);
@@ -68,6 +70,7 @@ class Membership final : public CoordinatorClient {
   TimePoint listed_time_ = kDistantPast;   // When is_listed_ was last true, or the first coordinator answered.
   TimePoint conflict_time_ = kNoDeadline;  // Since when another node has had member_id_.
   std::atomic<bool> is_placed_ = false;
+  std::atomic<bool> is_fleet_cold_ = false;
   std::map<PackId, PendingRequest> requests_;
   Signal attached_;
 };

@@ -80,6 +80,11 @@ DiskCacheStatistics SharedCache::get_statistics() const {
   statistics.fill_bytes_per_second = fill_bytes_per_second_;
   statistics.store_fill_bytes = supplier_.get_store_bytes();
   statistics.peer_fill_bytes = supplier_.get_peer_bytes();
+  statistics.is_fleet_cold = membership_.is_fleet_cold();
+  if (disk_ && !disk_->is_filled()) {
+    const uint64_t free_bytes = statistics.capacity_bytes - std::min(statistics.capacity_bytes, statistics.used_bytes);
+    statistics.remaining_fill_bytes = std::min(statistics.unfilled_bytes, free_bytes);
+  }
   if (statistics.capacity_bytes == 0) {
     statistics.reachable_fraction = unowned_peer_coverage_;
   } else if (statistics.live_bytes > 0) {

@@ -28,6 +28,7 @@ class SharedCache final : public CacheTiers {
   [[nodiscard]] bool is_placed() const override { return membership_.is_placed(); }
   [[nodiscard]] bool has_peers() const override { return placement_.get_placement()->has_peers(); }
   [[nodiscard]] bool is_filling() const override;
+  [[nodiscard]] bool is_covered() const override { return get_statistics().is_covered(); }
   Future<Status> wait_for_peers(std::vector<PackId> packs, TimePoint deadline) override;
 
   CoordinatorClient& get_coordinator_client() { return membership_; }

@@ -256,7 +256,7 @@ void Node::yield_to_successor() {
 
 NodeStatus Node::get_status() const {
   NodeStatus status{.is_primary = is_primary_,
-                    .is_warm = prewarmer_.is_warm(),
+                    .is_warm = replica_.is_cache_only ? disk_cache_->is_filled() : prewarmer_.is_warm(),
                     .last_store_error = errors_.get_recent_error(environment_.control.get_time()),
                     .store_traffic = environment_.store.get_traffic(),
                     .node_id = responder_.get_node_id()};

@@ -19,6 +19,9 @@
 namespace fstore {
 
 struct NodeStatus {
+  // True if the node can serve its full load, can gain nothing by waiting, or is no worse than most other nodes.
+  [[nodiscard]] bool is_usable() const { return is_warm || disk.is_covered() || disk.is_fleet_cold; }
+
   bool is_primary = false;
   bool is_warm = false;
   Term term = 0;

@@ -34,8 +34,12 @@ struct MemberList {
   uint64_t version = 0;
   std::vector<Member> members;
   uint64_t copy_count = 0;
+  // In all zones together, at least two members and most of the connected ones are filling and not filled yet.
+  bool is_fleet_cold = false;
 
-  static void visit_fields(auto& self, auto& archive) { archive(self.version, self.members, self.copy_count); }
+  static void visit_fields(auto& self, auto& archive) {
+    archive(self.version, self.members, self.copy_count, self.is_fleet_cold);
+  }
 };
 
 // Asks where to get a pack. It may be repeated, and the reply may take as long as the queue of downloads.

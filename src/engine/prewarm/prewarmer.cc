@@ -14,11 +14,13 @@ using Admission = PageCache::Admission;
 
 constexpr Duration kRestartPollInterval = 250ms;
 constexpr Duration kStartPollInterval = 10ms;
+constexpr Duration kDiskPollInterval = 50ms;
 // At full load, fetching a cold node's misses one page at a time takes more CPU than prewarming all of them, so at
 // first readers get fewer connections. See journal/prewarming.md.
 constexpr size_t kLimitedReadRequestCount = 128;
-// The limit applies until kTimeout, and then for this long after each slow request. On a saturated store, the readers'
-// small requests would otherwise displace the prewarming that is to end them.
+// The limit applies for the first time, and then for the second after each slow request. On a saturated store, the
+// readers' small requests would otherwise displace the prewarming that is to end them.
+constexpr Duration kReadLimitTime = 60s;
 constexpr Duration kReadLimitExtension = 5s;
 // Prewarming usually ends before a read's timeout, so until then no read is refused.
 constexpr Duration kSheddingDelay = 5s;
@@ -71,24 +73,27 @@ size_t Prewarmer::get_budget_bytes() const { return cache_.get_capacity_bytes() 
 Task<> Prewarmer::run() {
   // Catching up with the log comes first.
   while (engine_.get_readable_snapshot() == nullptr) co_await sleep_for(kStartPollInterval);
-  for (TaskGroup tasks;; co_await sleep_for(kRestartPollInterval)) {
+  while (true) {
     const uint64_t restart_count = get_restart_count();
-    if (restart_count == warm_restart_count_) continue;
     const TimePoint start_time = get_current_time();
-    tasks.cancel_all();
-    in_flight_bytes_ = 0;
-    const Promise<bool> finished;
-    tasks.spawn(fill_caches(finished));
-    co_await finished.get_future().wait_until_ready(start_time + kTimeout);
+    TaskGroup limiter;
+    limiter.spawn(limit_read_requests());
+    is_memory_filled_ = false;
+    co_await fill_memory_cache();
+    is_memory_filled_ = true;
+    limiter.cancel_all();
+    fetcher_.limit_read_requests({});
+    while (get_restart_count() == restart_count && awaits_disks()) co_await sleep_for(kDiskPollInterval);
+    if (get_restart_count() != restart_count) continue;
     warm_restart_count_ = restart_count;
-    spdlog::info("prewarming {} after {} ms with {} MiB in memory",
-                 finished.get_future().is_ready() ? "finished" : "continues in the background",
+    spdlog::info("prewarming finished after {} ms with {} MiB in memory",
                  to_milliseconds(get_current_time() - start_time), cache_.get_used_bytes() / kMiB);
+    while (get_restart_count() == restart_count) co_await sleep_for(kRestartPollInterval);
   }
 }
 
 Task<> Prewarmer::limit_read_requests() {
-  read_limit_end_time_ = get_current_time() + kTimeout;
+  read_limit_end_time_ = get_current_time() + kReadLimitTime;
   fetcher_.limit_read_requests({.max_count = kLimitedReadRequestCount, .allows_shedding = false});
   for (co_await sleep_for(kSheddingDelay);; co_await sleep_for(kRestartPollInterval)) {
     const bool is_limited = get_current_time() < read_limit_end_time_;
@@ -96,16 +101,8 @@ Task<> Prewarmer::limit_read_requests() {
   }
 }
 
-Task<> Prewarmer::fill_caches(Promise<bool> finished) {
-  TaskGroup limiter;
-  limiter.spawn(limit_read_requests());
-  is_memory_filled_ = false;
-  co_await fill_memory_cache();
-  is_memory_filled_ = true;
-  limiter.cancel_all();
-  fetcher_.limit_read_requests({});
-  while (disk_ != nullptr && !disk_->is_filled()) co_await sleep_for(kStartPollInterval);
-  finished.set_value(true);
+bool Prewarmer::awaits_disks() const {
+  return (disk_ != nullptr && !disk_->is_filled()) || (tiers_.is_filling() && !tiers_.is_covered());
 }
 
 Task<> Prewarmer::fill_memory_cache() {
@@ -127,11 +124,13 @@ Task<> Prewarmer::fill_memory_cache() {
     co_await warm_hot_tables(get_hottest_tables(hot_set, total_bytes / kFirstTierDivisor), Extent::kAll, budget_bytes);
   }
   // A cache that is full after one pass has no room for another.
-  for (int pass = 0; pass < kMaxFailedPassCount && cache_.get_used_bytes() < get_budget_bytes(); ++pass) {
-    has_failed_request_ = false;
+  for (int pass = 0; cache_.get_used_bytes() < get_budget_bytes(); ++pass) {
+    has_failed_request_ = is_store_unavailable_ = false;
     const bool has_converged = co_await warm_tables(Extent::kAll) < budget_bytes / kConvergenceDivisor;
     if (!has_failed_request_ && (has_converged || pass + 1 >= kMaxPassCount)) break;
-    if (has_failed_request_) co_await sleep_for(pass * kRetryDelayIncrement);
+    // A damaged page must not keep the node unready, but the end of an outage is worth waiting for.
+    if (pass + 1 >= kMaxFailedPassCount && !is_store_unavailable_) break;
+    if (has_failed_request_) co_await sleep_for(std::min(pass, kMaxFailedPassCount) * kRetryDelayIncrement);
   }
   // The hot set may be from a node with less memory, and of a database this small any page is likely to be read.
   if (!warms_all_tables && database_bytes / 2 <= budget_bytes && cache_.get_used_bytes() < budget_bytes / 8 * 7) {
@@ -253,6 +252,7 @@ Task<> Prewarmer::fetch_range(PackRange range, Admission admission, const TaskGr
   in_flight_bytes_ += range.bytes.length;
   const PageFetcher::Pages pages =
       co_await fetcher_.fetch_pages(std::move(range.pages), Priority::kBackground, admission, kMaxGapBytes);
+  is_store_unavailable_ |= has_error_code(pages, ErrorCode::kUnavailable);
   if (!pages && !std::exchange(has_failed_request_, true))
     spdlog::warn("prewarming skips pages: {}", pages.error().message);
   const TimePoint now = get_current_time();

@@ -17,14 +17,12 @@ namespace fstore {
 // It descends all trees level by level, so that the pages of many tables share a few large reads of each pack.
 class Prewarmer {
  public:
-  static constexpr Duration kTimeout = 60s;
-
-  // The node is warm only once its disk, if any, is filled too.
   Prewarmer(Engine& engine, ObjectStore& store, PageFetcher& fetcher, const CacheTiers& tiers);
 
   // Prewarms after each restart from a checkpoint, including the first.
   Task<> run();
-  // Thread-safe. True once the latest prewarming has finished, or has run for kTimeout.
+  // Thread-safe. True once the latest prewarming has finished, the node's disk is filled, and its peers either cover
+  // the rest or have stopped filling.
   [[nodiscard]] bool is_warm() const { return warm_restart_count_ == get_restart_count(); }
   // Called on its executor. True once the latest prewarming has filled the memory, however long that took.
   [[nodiscard]] bool is_memory_filled() const { return is_memory_filled_; }
@@ -43,7 +41,7 @@ class Prewarmer {
   [[nodiscard]] uint64_t get_restart_count() const;
   [[nodiscard]] size_t get_budget_bytes() const;
   Task<> limit_read_requests();
-  Task<> fill_caches(Promise<bool> finished);
+  [[nodiscard]] bool awaits_disks() const;
   Task<> fill_memory_cache();
   Task<HotSet> read_hot_set();
   // These three return the bytes that they had to fetch. They stop at `budget_bytes` of pages, cached or not.
@@ -68,6 +66,7 @@ class Prewarmer {
   TimePoint read_limit_end_time_ = kDistantPast;
   size_t in_flight_bytes_ = 0;
   bool has_failed_request_ = false;
+  bool is_store_unavailable_ = false;  // In the current pass.
 };
 
 }  // namespace fstore

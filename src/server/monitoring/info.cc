@@ -14,6 +14,8 @@
 namespace fstore {
 namespace {
 
+constexpr Duration kMaxFillEstimate = 30 * 24h;
+
 int64_t divide_rounding_up(Duration value, Duration unit) { return (value + unit - 1ns) / unit; }
 
 // Builds a section. Each number becomes an INFO field and a metric; text is only an INFO field.
@@ -107,8 +109,10 @@ InfoSection describe_server(const NodeCondition& condition, const InfoState& sta
   section.add_metric({"primary", "1 on the primary, 0 on a follower.", status.is_primary ? 1.0 : 0.0});
   section.add_text("state", condition.is_serving ? "serving" : "recovering");
   section.add_metric({"serving", "0 while the node is recovering.", condition.is_serving ? 1.0 : 0.0});
-  section.add_number("warm", status.is_warm ? 1 : 0, "1 once prewarming has finished or timed out.");
-  section.add_number("ready", condition.is_ready() ? 1 : 0, "1 while the node is serving, warm and not draining.");
+  section.add_number("warm", status.is_warm ? 1 : 0, "1 once the node's caches have all that they can get.");
+  section.add_number("ready", condition.is_ready() ? 1 : 0, "1 while /readyz succeeds.");
+  section.add_number("draining", condition.is_draining ? 1 : 0, "1 after SIGTERM.");
+  section.add_number("cache_only", status.is_cache_only ? 1 : 0, "1 if the node only holds packs for its peers.");
   section.add_number("term", status.term, "The term of the newest root that the node has seen.");
   section.add_text("advertised_address", state.advertised_address);
   section.add_text("primary_address", status.primary_address);
@@ -303,10 +307,36 @@ InfoSection describe_peers(const PeerStatistics& statistics) {
   return section.take_section();
 }
 
+InfoSection describe_coverage(const DiskCacheStatistics& statistics, const Placement& placement) {
+  SectionBuilder section("Coverage");
+  section.add_number("cache_coverage_percent", statistics.get_coverage_percent(),
+                     "The share of the live bytes that this node can read without the store, rounded down.");
+  const std::span<const Member> members = placement.get_members();
+  section.add_number("cache_members", members.size(), "Nodes of this zone that have a disk cache.");
+  section.add_number("cache_members_connected", std::ranges::count_if(members, &Member::is_connected),
+                     "Those that are connected to the primary.");
+  section.add_number("cache_copies", std::min(placement.get_copy_count(), members.size()),
+                     "Copies of each pack that the zone aims for.");
+  section.add_number("fill_percent", static_cast<uint64_t>(100 * statistics.get_filled_fraction()),
+                     "How much of its own share of the database this node's disk has, rounded down.");
+  section.add_number("fill_remaining_bytes", statistics.remaining_fill_bytes, "What the disk is still going to fetch.");
+  // Without progress there is no estimate, and a rate that has decayed to almost 0 would overflow a Duration.
+  const std::chrono::duration<double> remaining_time(
+      static_cast<double>(statistics.remaining_fill_bytes) /
+      std::max(static_cast<double>(statistics.fill_bytes_per_second), 1.0));
+  if (remaining_time < kMaxFillEstimate) {
+    section.add_duration("fill_remaining_ms", std::chrono::duration_cast<Duration>(remaining_time),
+                         "Estimated time for that, at the recent rate. Absent while the fill makes no progress.");
+  }
+  section.add_number("fill_peer_bytes_total", statistics.peer_fill_bytes, "Bytes of packs copied from peers.");
+  section.add_number("fill_store_bytes_total", statistics.store_fill_bytes, "Bytes of packs copied from the store.");
+  return section.take_section();
+}
+
 InfoSection describe_disk_cache(const DiskCacheStatistics& statistics) {
   SectionBuilder section("Disk");
-  section.add_number("cache_coverage_percent", statistics.get_coverage_percent(),
-                     "The share of the database's live bytes that the disk cache can serve, rounded down.");
+  section.add_number("disk_cache_coverage_percent", statistics.get_local_coverage_percent(),
+                     "The share of the database's live bytes on this node's disk, rounded down.");
   section.add_number("disk_cache_live_bytes", statistics.live_bytes,
                      "The stored size of the database's live pages, or 0 without a disk cache.");
   section.add_number("disk_cache_bytes", statistics.used_bytes, "Bytes in the disk cache.");
@@ -346,6 +376,8 @@ NodeCondition get_node_condition(ServerState& context) {
   const Snapshot* snapshot = context.node.get_engine().get_readable_snapshot();
   if (snapshot == nullptr) return condition;
   condition.is_serving = true;
+  context.info.has_been_usable |= condition.status.is_usable();
+  condition.has_been_usable = context.info.has_been_usable;
   condition.checkpoint = snapshot->checkpoint;
   condition.position = snapshot->point.position;
   condition.overlay_bytes = snapshot->get_overlay_bytes();
@@ -368,6 +400,7 @@ std::vector<InfoSection> collect_info(ServerState& context) {
       describe_store(condition.status, engine),
       describe_memory(context, cache, condition),
       describe_cpu(context.info),
+      describe_coverage(condition.status.disk, *condition.status.placement),
       describe_disk_cache(condition.status.disk),
       describe_peers(condition.status.peers)};
   if (condition.is_serving) {

@@ -26,13 +26,14 @@ struct NodeCondition {
   NodeStatus status;
   bool is_serving = false;
   bool is_draining = false;
+  bool has_been_usable = false;  // See InfoState.
   // The rest is zero while the node is recovering.
   Checkpoint checkpoint;
   Position position = 0;
   size_t overlay_bytes = 0;
   Duration staleness{};
 
-  [[nodiscard]] bool is_ready() const { return is_serving && status.is_warm && !is_draining; }
+  [[nodiscard]] bool is_ready() const { return is_serving && has_been_usable && !is_draining; }
   // The checkpoints that are published but not adopted.
   [[nodiscard]] uint64_t get_adoption_backlog() const {
     return is_serving ? status.newest_checkpoint_id - std::min(status.newest_checkpoint_id, checkpoint.id) : 0;

@@ -36,6 +36,9 @@ struct InfoState {
   size_t memory_limit_bytes = 0;
   const NodeSecurity* security = nullptr;
   bool is_draining = false;
+  // NodeStatus::is_usable() has held once. What lowers the coverage later, such as a store outage, the loss of peers or
+  // a large import, affects all followers together, and a load balancer would remove them all.
+  bool has_been_usable = false;
   Duration checkpoint_lag{};            // For how long the oldest applied write has been in no adopted checkpoint.
   bool are_checkpoints_behind = false;  // On the primary, the lag is far above the checkpoint interval.
   std::map<std::string, Follower> followers;  // By advertised address. Only the primary has any.

@@ -38,7 +38,7 @@ void EventReporter::observe_condition(const NodeCondition& condition, TimePoint 
   }
   if (condition.is_ready() != previous_.is_ready()) {
     log_event(kInfo, condition.is_ready() ? "ready" : "not_ready",
-              condition.is_ready() ? "the node is serving and warm" : "the node is prewarming or draining",
+              condition.is_ready() ? "the node is ready for its load" : "the node is recovering or draining",
               {{"position", condition.position}, {"uptime_ms", to_milliseconds(now - state_.start_time)}});
   }
   if (const bool is_failing = !status.last_store_error.empty();

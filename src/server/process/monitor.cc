@@ -156,24 +156,33 @@ HttpResponse Monitor::answer_health() const {
 HttpResponse Monitor::answer_readiness(const HttpFields& query) {
   std::optional<bool> expects_primary;
   std::optional<uint64_t> max_staleness_ms;
+  bool expects_warm = false;
   for (const auto& [name, value] : query) {
     if (name == "role" && (value == "primary" || value == "follower")) {
       expects_primary = value == "primary";
     } else if (name == "max_staleness_ms" && parse_decimal(value)) {
       max_staleness_ms = parse_decimal(value);
+    } else if (name == "warm" && value == "1") {
+      expects_warm = true;
     } else {
-      return make_text_response(400, "the parameters are role=primary|follower and max_staleness_ms=INTEGER");
+      return make_text_response(400, "the parameters are role=primary|follower, warm=1 and max_staleness_ms=INTEGER");
     }
   }
   const NodeCondition condition = get_node_condition(context_);
   const bool is_primary = condition.status.is_primary;
   if (condition.is_draining) return make_text_response(503, "draining");
+  if (condition.status.is_cache_only) {
+    return expects_warm && condition.status.is_warm ? make_text_response(200, "ready")
+                                                    : make_text_response(503, "cache only");
+  }
   if (!condition.is_serving) return make_text_response(503, "recovering");
   if (expects_primary && expects_primary != is_primary) {
     return make_text_response(503, is_primary ? "primary" : "follower");
   }
   // No other node can take the writes while the primary is prewarming.
-  if (!condition.status.is_warm && !expects_primary.value_or(false)) return make_text_response(503, "prewarming");
+  if (expects_warm ? !condition.status.is_warm : !condition.is_ready() && !expects_primary.value_or(false)) {
+    return make_text_response(503, "prewarming");
+  }
   if (max_staleness_ms && std::cmp_greater(to_milliseconds(condition.staleness), *max_staleness_ms)) {
     return make_text_response(503, "stale");
   }

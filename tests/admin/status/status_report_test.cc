@@ -38,6 +38,28 @@ TEST(StatusReport, RatesCoverTheInterval) {
   EXPECT_EQ(follower.at("hit_percent"), 90.0);
 }
 
+TEST(StatusReport, ShowsTheProgressOfAFill) {
+  ClusterSample previous = make_healthy_sample(1000);
+  ClusterSample current = make_healthy_sample(3000);
+  previous.nodes.at("a:1").info->emplace("peer_bytes_read_total", "1000");
+  current.nodes.at("a:1").info->insert({{"warm", "0"},
+                                        {"ready", "0"},
+                                        {"cache_members", "2"},
+                                        {"cache_coverage_percent", "70"},
+                                        {"fill_percent", "40"},
+                                        {"fill_remaining_ms", "9000"},
+                                        {"peer_bytes_read_total", "5000"}});
+  current.nodes.at("p:1").info->insert({{"cache_members", "0"}, {"cache_coverage_percent", "0"}});
+  const boost::json::object report = report_status(previous, current);
+  EXPECT_TRUE(report.at("nodes").at(0).at("coverage_percent").is_null());
+  const boost::json::value& follower = report.at("nodes").at(1);
+  EXPECT_EQ(follower.at("state"), "prewarming");
+  EXPECT_EQ(follower.at("coverage_percent"), 70);
+  EXPECT_EQ(follower.at("fill_percent"), 40);
+  EXPECT_EQ(follower.at("fill_remaining_ms"), 9000);
+  EXPECT_EQ(follower.at("peer_bytes_per_second"), 2000.0);
+}
+
 TEST(StatusReport, RestartedNodeHasNoRates) {
   const boost::json::object report = report_status(make_healthy_sample(3000), make_healthy_sample(1000));
   EXPECT_TRUE(report.at("nodes").at(1).at("reads_per_second").is_null());
@@ -49,7 +71,8 @@ TEST(StatusReport, EachProblemDegradesTheCluster) {
   };
   for (const Case& test :
        std::initializer_list<Case>{{"a:1", "state", "recovering", "a:1 is recovering"},
-                                   {"a:1", "warm", "0", "a:1 is prewarming"},
+                                   {"a:1", "warm", "0", "a:1 is filling"},
+                                   {"a:1", "draining", "1", "a:1 is draining"},
                                    {"a:1", "ready", "0", "a:1 is draining"},
                                    {"a:1", "database_id", "0000000000000008", "another database"},
                                    {"a:1", "role", "primary", "earlier term"},

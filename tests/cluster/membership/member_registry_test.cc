@@ -40,6 +40,21 @@ TEST_F(MemberRegistryTest, AutomaticCopyCountDoesNotAlternateAtAThreshold) {
   EXPECT_EQ(get_copy_count(), 3);
 }
 
+TEST_F(MemberRegistryTest, FleetIsColdWhileMostMembersOfAllZonesAreFilling) {
+  const auto add_cold_member = [&](MemberId id) {
+    Announcement announcement = make_announcement(id);
+    announcement.member.zone = "new";
+    announcement.member.is_filling = true;
+    registry_.record_announcement(announcement, now_);
+    return registry_.make_list("new").is_fleet_cold;
+  };
+  EXPECT_FALSE(add_cold_member(11));
+  EXPECT_TRUE(add_cold_member(12));
+  announce_members(3, kGiB);
+  EXPECT_FALSE(add_cold_member(13));
+  EXPECT_TRUE(add_cold_member(14));
+}
+
 TEST_F(MemberRegistryTest, RequestedCopyCountAppliesToItsZone) {
   announce_members(4, kGiB);
   Announcement announcement = make_announcement(9);

@@ -22,7 +22,7 @@ class PrewarmTest : public ClusterFixture {
   bool is_warm() { return get_node(kFollower).get_node().get_status().is_warm; }
   void restart_and_wait_until_warm() {
     restart_node(kFollower);
-    ASSERT_TRUE(run_until([&] { return is_warm(); }, 2 * Prewarmer::kTimeout));
+    ASSERT_TRUE(run_until([&] { return is_warm(); }, 2min));
   }
   // Reads rows in three separate ranges near the end of the table, and returns the packs that this fetched from.
   std::vector<std::string> read_hot_rows(size_t node_index = kFollower) {
@@ -82,17 +82,28 @@ TEST_F(PrewarmTest, SmallHotSetOfADatabaseThatNearlyFitsLeavesNoMemoryUnused) {
   EXPECT_THAT(read_hot_rows(), IsEmpty());
 }
 
-TEST_F(PrewarmTest, NodeServesWhileStoreWithholdsPagesAndReportsWarmAtTheTimeout) {
+TEST_F(PrewarmTest, NodeServesWhileStoreWithholdsPagesAndIsNotWarmBeforeItHasThem) {
   start_with_rows(16 * kMiB);
   inject_fault(kFollower, kGet, "packs/", StoreFault::kHoldRequest, 1);
   restart_node(kFollower);
   run_for(1s);
   EXPECT_GE(read_row(kFollower, make_key(0)).size(), 200);
   EXPECT_FALSE(is_warm());
-  run_for(Prewarmer::kTimeout);
-  EXPECT_TRUE(is_warm());
+  run_for(5min);
+  EXPECT_FALSE(is_warm());
   remove_faults(kFollower);
   run_for(1s);
+  EXPECT_TRUE(is_warm());
+  EXPECT_THAT(read_hot_rows(), IsEmpty());
+}
+
+TEST_F(PrewarmTest, NoNumberOfFailedPassesMakesTheNodeWarm) {
+  start_with_rows(16 * kMiB);
+  inject_fault(kFollower, kGet, "packs/", StoreFault::kFailRequest);
+  restart_node(kFollower);
+  EXPECT_FALSE(run_until([&] { return is_warm(); }, 15min));
+  remove_faults(kFollower);
+  EXPECT_TRUE(run_until([&] { return is_warm(); }, 2min));
   EXPECT_THAT(read_hot_rows(), IsEmpty());
 }
 

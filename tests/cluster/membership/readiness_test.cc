@@ -1,0 +1,98 @@
+#include "cluster/node/cluster_fixture.h"
+
+namespace fstore::simulation {
+namespace {
+
+constexpr auto kGet = StoreOperation::kGet;
+constexpr size_t kRowCount = 10'000;  // About 2 MiB, or four times the memory.
+constexpr size_t kLargeDiskBytes = 512 * kMiB;
+
+// Node 0 is the primary, and has no disk. The three followers are stopped.
+class ReadinessTest : public ClusterFixture {
+ protected:
+  void create_database(size_t table_count = 1) {
+    options_.node.memory_cache_bytes = 512 * kKiB;
+    options_.node.primary.checkpoint.pack_bytes = 64 * kKiB;
+    options_.roles = {StartupRole::kPrimary};
+    options_.roles.resize(4, StartupRole::kFollower);
+    start_cluster();
+    for (size_t index = 1; index < options_.roles.size(); ++index) get_node(index).crash();
+    fill_table("t", kRowCount, 'a');
+    for (size_t table = 1; table < table_count; ++table) {
+      commit_write({"TABLE.CREATE", std::to_string(table)});
+      fill_table(std::to_string(table), kRowCount, 'a');
+    }
+    wait_for_collection();
+  }
+  void start_follower(size_t index, size_t disk_bytes = kLargeDiskBytes) {
+    get_node(index).attach_disk(disk_bytes);
+    get_node(index).start();
+  }
+  void fail_pack_reads(size_t index) { inject_fault(index, kGet, "packs/", StoreFault::kFailRequest); }
+  NodeStatus get_status(size_t index) { return get_node(index).get_node().get_status(); }
+  bool wait_until_usable(size_t index, Duration timeout = 2min) {
+    return run_until([&] { return get_status(index).is_usable(); }, timeout);
+  }
+  bool wait_until_warm(size_t index, Duration timeout = 2min) {
+    return run_until([&] { return get_status(index).is_warm; }, timeout);
+  }
+};
+
+TEST_F(ReadinessTest, OnlyMemberIsUsableOnceItsDiskIsFilledHoweverLongThatTakes) {
+  create_database();
+  inject_fault(1, kGet, list_keys("packs/").front(), StoreFault::kFailRequest);
+  start_follower(1);
+  EXPECT_FALSE(wait_until_usable(1, 10min));
+  EXPECT_GT(get_status(1).disk.remaining_fill_bytes, 0);
+  remove_faults(1);
+  EXPECT_TRUE(wait_until_warm(1));
+  EXPECT_EQ(get_status(1).disk.get_coverage_percent(), 100);
+  EXPECT_EQ(get_status(1).disk.remaining_fill_bytes, 0);
+}
+
+TEST_F(ReadinessTest, EmptyFollowerIsUsableThroughItsPeer) {
+  create_database();
+  start_follower(1);
+  ASSERT_TRUE(wait_until_warm(1));
+  run_for(1s);
+  start_follower(2);
+  get_node(2).get_disk()->hang();
+  ASSERT_TRUE(wait_until_usable(2));
+  EXPECT_TRUE(get_status(2).disk.is_covered());
+  EXPECT_FALSE(get_status(2).disk.is_fleet_cold);
+}
+
+TEST_F(ReadinessTest, PeerThatCannotBeReachedDoesNotCount) {
+  create_database();
+  start_follower(1);
+  ASSERT_TRUE(wait_until_warm(1));
+  run_for(1s);  // Its next announcement says so.
+  get_cluster().get_network().block_link(get_node(2).get_address(), get_node(1).get_address());
+  fail_pack_reads(2);
+  start_follower(2);
+  EXPECT_FALSE(wait_until_usable(2));
+}
+
+TEST_F(ReadinessTest, FleetThatIsColdEverywhereIsUsableButNotWarm) {
+  create_database();
+  for (const size_t index : {1, 2, 3}) {
+    fail_pack_reads(index);
+    start_follower(index);
+  }
+  for (const size_t index : {1, 2, 3}) EXPECT_TRUE(wait_until_usable(index, 10s));
+  EXPECT_FALSE(wait_until_warm(1, 5min));
+  for (const size_t index : {1, 2, 3}) remove_faults(index);
+  for (const size_t index : {1, 2, 3}) EXPECT_TRUE(wait_until_warm(index));
+}
+
+TEST_F(ReadinessTest, NodeWithoutADiskOrWithASmallOneBecomesWarm) {
+  create_database(4);
+  get_node(1).start();
+  EXPECT_TRUE(wait_until_warm(1));
+  start_follower(2, DiskCacheOptions::kMinCapacityBytes);
+  EXPECT_TRUE(wait_until_warm(2));
+  EXPECT_LT(get_status(2).disk.get_coverage_percent(), 60);
+}
+
+}  // namespace
+}  // namespace fstore::simulation
