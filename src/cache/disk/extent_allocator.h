@@ -58,7 +58,7 @@ class ExtentAllocator {
   void insert_extent(uint32_t first_block, uint32_t block_count);
   void erase_extent(uint32_t first_block, uint32_t block_count);
 
-  absl::btree_map<uint32_t, uint32_t> block_counts_;       // By first block. No two extents are adjacent.
+  absl::btree_map<uint32_t, uint32_t> block_counts_;        // By first block. No two extents are adjacent.
   absl::btree_set<std::pair<uint32_t, uint32_t>> by_size_;  // The block count and the first block.
 };
 

@@ -177,7 +177,8 @@ void FileDevice::start_read(std::shared_ptr<DiskRead> read) {
   if (!has_recent_read_.load(std::memory_order_relaxed)) has_recent_read_.store(true, std::memory_order_relaxed);
   if (is_direct_ && read->length <= kMaxAsynchronousReadBytes) {
     for (const std::unique_ptr<AioQueue>& queue : queues_) {
-      if (&queue->get_executor() == &Executor::get_current()) return queue->start_read(data_file_.get(), std::move(read));
+      if (&queue->get_executor() == &Executor::get_current())
+        return queue->start_read(data_file_.get(), std::move(read));
     }
   }
   start_blocking_read(std::move(read));

@@ -59,7 +59,8 @@ class PageLoader {
   void prefer_rows() { admission_ = PageCache::Admission::kRowsFirst; }
   // Caches a row of checkpoint `checkpoint_id` if it is in a page that was read from a cache source for this operation.
   void offer_row(TableId table, const HashedKey& key, const Row& row, uint64_t checkpoint_id) {
-    if (!pinned_.empty() && admission_ == PageCache::Admission::kRowsFirst) offer_fetched_row(table, key, row, checkpoint_id);
+    if (!pinned_.empty() && admission_ == PageCache::Admission::kRowsFirst)
+      offer_fetched_row(table, key, row, checkpoint_id);
   }
 
   void pin_page(PagePointer page);

@@ -94,7 +94,8 @@ void get_row_values(const Snapshot& snapshot, std::span<RowQuery> queries, PageL
     const RowLookup& lookup = table_queries[index].result;
     RowQuery& query = *row_queries[index];
     query.result = to_value_lookup(lookup);
-    if (lookup.row && !lookup.is_missing_page) loader.offer_row(query.table.id, query.key, *lookup.row, snapshot.checkpoint.id);
+    if (lookup.row && !lookup.is_missing_page)
+      loader.offer_row(query.table.id, query.key, *lookup.row, snapshot.checkpoint.id);
   }
 }
 
