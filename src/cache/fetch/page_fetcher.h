@@ -39,6 +39,7 @@ class PageFetcher {
   [[nodiscard]] bool needs_store(const PageReference& reference) const;
   [[nodiscard]] bool is_congested() const { return store_source_.is_congested(); }
   void limit_read_requests(const StoreSource::RequestLimit& limit) { store_source_.limit_read_requests(limit); }
+  void throttle_read_requests(size_t max_count) { store_source_.throttle_read_requests(max_count); }
 
   // `row` is a transient CachedRow.
   void offer_row(PagePointer row) { inserter_.insert_later(std::move(row)); }

@@ -55,6 +55,13 @@ void StoreSource::limit_read_requests(const RequestLimit& limit) {
   });
 }
 
+void StoreSource::throttle_read_requests(size_t max_count) {
+  read_queue_.executor.post([this, max_count] {
+    read_queue_.throttled_count = max_count;
+    start_queued_ranges(read_queue_);
+  });
+}
+
 Task<> StoreSource::serve_request(std::vector<PageReference> references, FetchOptions options, Promise<Pages> promise) {
   promise.set_value(co_await collect_pages(references, options));
   --get_queue(options).pending_call_count;
@@ -93,14 +100,14 @@ Task<StoreSource::Pages> StoreSource::collect_pages(std::span<const PageReferenc
 }
 
 void StoreSource::start_queued_ranges(RequestQueue& queue) {
-  while (!queue.ranges.empty() && queue.request_start_times.size() < queue.limit.max_count) {
+  while (queue.can_start_request()) {
     queue.tasks.spawn(read_queued_ranges(queue));
   }
   queue.update_congestion_time();
 }
 
 Task<> StoreSource::read_queued_ranges(RequestQueue& queue) {
-  while (!queue.ranges.empty() && queue.request_start_times.size() < queue.limit.max_count) {
+  while (queue.can_start_request()) {
     auto [range, options, queue_time] = std::move(queue.ranges.front());
     queue.ranges.pop_front();
     std::erase_if(range.pages, [&](const PageReference& reference) {
@@ -169,7 +176,7 @@ PagePointer StoreSource::pin_page(const PageKey& key, const FetchOptions& option
 
 bool StoreSource::should_shed(std::span<const PageReference> references, const FetchOptions& options) {
   const RequestQueue& queue = get_queue(options);
-  if (options.shedding_time == kNoDeadline || !queue.limit.allows_shedding) return false;
+  if (options.shedding_time == kNoDeadline || !(queue.limit.allows_shedding || queue.is_sheddable())) return false;
   const TimePoint now = get_current_time();
   const bool is_busy =
       queue.request_start_times.size() >= std::min(kBusyRequestCount, queue.limit.max_count) || is_congested();

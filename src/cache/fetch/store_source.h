@@ -48,6 +48,8 @@ class StoreSource final : public PageSource {
   }
   // Thread-safe.
   void limit_read_requests(const RequestLimit& limit);
+  // Thread-safe. A second, independent limit that always allows shedding. SIZE_MAX removes it.
+  void throttle_read_requests(size_t max_count);
 
  private:
   using Pages = Result<std::vector<PagePointer>>;
@@ -67,7 +69,12 @@ class StoreSource final : public PageSource {
     TimePoint queue_time;
   };
   struct RequestQueue {
-    [[nodiscard]] bool is_sheddable() const { return limit.allows_shedding && limit.max_count != SIZE_MAX; }
+    [[nodiscard]] bool is_sheddable() const {
+      return throttled_count != SIZE_MAX || (limit.allows_shedding && limit.max_count != SIZE_MAX);
+    }
+    [[nodiscard]] bool can_start_request() const {
+      return !ranges.empty() && request_start_times.size() < std::min(limit.max_count, throttled_count);
+    }
     [[nodiscard]] TimePoint get_standing_queue_time() const;
     void update_congestion_time();
 
@@ -80,6 +87,7 @@ class StoreSource final : public PageSource {
     // When too many of them become overdue, or the queue a standing one.
     std::atomic<TimePoint> congestion_time = kNoDeadline;
     RequestLimit limit;
+    size_t throttled_count = SIZE_MAX;
     TaskGroup tasks;
   };
 

@@ -21,7 +21,7 @@ class SharedCache final : public CacheTiers {
   SharedCache(const MembershipOptions& options, const DiskCacheOptions& disk_options, std::string address,
               const Environment& environment, uint64_t random_seed);
 
-  // Thread-safe, like all methods.
+  // Thread-safe, like the other methods, except where noted.
   void start();
 
   [[nodiscard]] DiskCache* get_disk() const override { return disk_.get(); }
@@ -33,6 +33,8 @@ class SharedCache final : public CacheTiers {
 
   CoordinatorClient& get_coordinator_client() { return membership_; }
   [[nodiscard]] DiskCacheStatistics get_statistics() const;
+  // Called on the warm executor. See SharedPackSupplier.
+  [[nodiscard]] Duration get_download_wait_time() const { return supplier_.get_download_wait_time(); }
 
  private:
   Task<> measure_progress();

@@ -42,11 +42,24 @@ PackRole SharedPackSupplier::get_role(PackId pack) const {
 }
 
 Task<Result<SharedBytes>> SharedPackSupplier::fetch_pack(PackFetch fetch) {
-  const bool is_first_owner = get_role(fetch.pack) == PackRole::kFirstOwner;
-  if (fetch.is_urgent && !is_first_owner) co_await sleep_for(kFirstOwnerLead);
   if (!fetch.is_urgent) {
     if (SharedBytes bytes = co_await copy_from_sources(fetch)) co_return bytes;
+    wait_start_times_[fetch.pack] = get_current_time();
   }
+  Result<SharedBytes> bytes = co_await fetch_through_coordinator(fetch);
+  wait_start_times_.erase(fetch.pack);
+  co_return bytes;
+}
+
+Duration SharedPackSupplier::get_download_wait_time() const {
+  Duration wait_time{};
+  for (const auto& [pack, time] : wait_start_times_) wait_time = std::max(wait_time, get_current_time() - time);
+  return wait_time;
+}
+
+Task<Result<SharedBytes>> SharedPackSupplier::fetch_through_coordinator(PackFetch fetch) {
+  const bool is_first_owner = get_role(fetch.pack) == PackRole::kFirstOwner;
+  if (fetch.is_urgent && !is_first_owner) co_await sleep_for(kFirstOwnerLead);
   DownloadRequest request{fetch.pack, fetch.is_urgent, fetch.needs_store};
   for (int referral_count = 0; referral_count <= kMaxReferralCount; ++referral_count) {
     request.needs_store = fetch.needs_store || referral_count == kMaxReferralCount;

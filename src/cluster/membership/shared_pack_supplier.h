@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "cache/disk/pack_supplier.h"
@@ -23,6 +24,9 @@ class SharedPackSupplier final : public PackSupplier {
   Task<Result<SharedBytes>> fetch_pack(PackFetch fetch) override;
   void finish_fetch(PackId pack, bool is_stored) override;
 
+  // Of the backfill that has waited longest for a download, its own or a peer's.
+  [[nodiscard]] Duration get_download_wait_time() const;
+
   // Thread-safe, like the next one.
   [[nodiscard]] uint64_t get_store_bytes() const { return store_bytes_; }
   [[nodiscard]] uint64_t get_peer_bytes() const { return peer_bytes_; }
@@ -31,6 +35,7 @@ class SharedPackSupplier final : public PackSupplier {
   // These two return null if the peers do not deliver.
   Task<SharedBytes> copy_from_sources(PackFetch fetch);
   Task<SharedBytes> copy_from_member(PackFetch fetch, MemberId id);
+  Task<Result<SharedBytes>> fetch_through_coordinator(PackFetch fetch);
   Task<Result<SharedBytes>> download_pack(PackFetch fetch);
 
   PeerClient& peers_;
@@ -38,6 +43,7 @@ class SharedPackSupplier final : public PackSupplier {
   const PlacementHolder& placement_;
   std::shared_ptr<const Placement> role_placement_;  // It changes only with the ownership.
   std::set<PackId> downloaded_packs_;                // Until finish_fetch().
+  std::map<PackId, TimePoint> wait_start_times_;
   std::atomic<uint64_t> store_bytes_ = 0;
   std::atomic<uint64_t> peer_bytes_ = 0;
 };

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "cluster/membership/catalog_follower.h"
+#include "cluster/membership/miss_throttle.h"
 #include "cluster/primary/failure_detector.h"
 #include "engine/adoption/import_stager.h"
 #include "runtime/base/coverage.h"
@@ -116,6 +117,7 @@ void Node::start() {
     warm_tasks_.spawn(reclaim_memory());
     warm_tasks_.spawn(prewarmer_.run());
     warm_tasks_.spawn(hot_set_saver_.run());
+    if (disk_cache_) warm_tasks_.spawn(throttle_misses(shared_cache_, placement_, environment_.store, fetcher_));
     if (disk_cache_) warm_tasks_.spawn(stage_imported_packs(engine_, environment_.store, errors_, *disk_cache_));
   });
 }
