@@ -152,6 +152,22 @@ TEST_F(SharedCacheTest, FillsOfACongestedStoreSpareTheLogAndUseTheBandwidth) {
   EXPECT_LE(loaded[loaded.size() * 99 / 100], usual[usual.size() * 99 / 100] * 3 / 2);
 }
 
+TEST_F(SharedCacheTest, ReadsThatSaturateTheStoreDoNotKeepTheFleetCold) {
+  constexpr size_t kTableCount = 10;
+  options_.node.memory_cache_bytes = 2 * kMiB;
+  create_database(4, kTableCount);
+  link_bytes_per_second_ = 2 * kMiB;
+  start_followers(1, 4);
+  std::mt19937_64 random(1);
+  // The link alone needs 10 s.
+  for (const TimePoint deadline = get_time() + 25s; !are_disks_filled() && get_time() < deadline; run_for(1ms)) {
+    const std::string table = std::to_string(1 + random() % (kTableCount - 1));
+    send_command(1 + random() % 4, {"ROW.GET", table, make_key(random() % kRowCount), "AFTER", "0"});
+  }
+  EXPECT_TRUE(are_disks_filled());
+  EXPECT_GT(get_branch_count("misses throttled for fills"), 0);
+}
+
 TEST_F(SharedCacheTest, RestartsAndTakeoversMoveNothing) {
   options_.node.membership.copy_count = 2;
   create_database(5);
