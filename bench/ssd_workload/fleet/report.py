@@ -14,6 +14,8 @@ from ..settings import MIB
 from ..summary import format_rows, format_value
 from ..workload import divide
 
+MIN_FILLED_PERCENT = 99  # The newest packs are always on their way.
+
 Records = dict[str, list[Metrics]]  # By kind.
 
 
@@ -96,6 +98,7 @@ def describe_start(records: Records, start: Metrics, end: int) -> Metrics:
         "listening_after_s": start["end"] - start["start"],
         "ready_after_s": find_first_second("ready", 1),
         "covered_after_s": find_first_second("cache_coverage_percent", 100),
+        "filled_after_s": find_first_second("fill_percent", MIN_FILLED_PERCENT),
         "failures_after_listening": failures,
         "p99_under_5_ms_after_s": find_last_slow_second(latencies_ms),
         "p99_ms_by_second": latencies_ms,
@@ -107,17 +110,18 @@ def describe_starts(starts: Sequence[Metrics]) -> Metrics:
     if not starts:
         return {}
     metrics: Metrics = {"started_failed_after_listening": sum(s["failures_after_listening"].total() for s in starts)}
-    for name in ("listening_after_s", "ready_after_s", "covered_after_s", "p99_under_5_ms_after_s"):
+    for name in ("listening_after_s", "ready_after_s", "covered_after_s", "filled_after_s", "p99_under_5_ms_after_s"):
         values = [start[name] for start in starts]
         metrics[f"started_{name}"] = "never" if None in values else max(values)
     return metrics
 
 
 def describe_refill(records: Records, phase: Metrics, pack_bytes: int, starts: Sequence[Metrics]) -> Metrics:
-    """The refill lasts until one follower covers the database, or else to the end of the phase."""
+    """The refill lasts until every disk has its share. The reported coverage is only an estimate."""
     start_second = min((start["second"] for start in starts), default=phase["start"])
-    covered_times = [start["covered_after_s"] for start in starts if start["covered_after_s"]]
-    refill_seconds = min(covered_times, default=phase["end"] - start_second)
+    filled_times = [start["filled_after_s"] for start in starts]
+    is_filled = bool(filled_times) and None not in filled_times
+    refill_seconds = max(filled_times) if is_filled else phase["end"] - start_second
 
     def count_pack_bytes(end: int) -> float:
         samples = select_seconds(records["primary"], phase["start"], end)
@@ -127,13 +131,13 @@ def describe_refill(records: Records, phase: Metrics, pack_bytes: int, starts: S
     link_bytes = records["plan"][0]["store_mib_per_s"] * MIB * refill_seconds
     followers = select_seconds(records["follower"], phase["start"], phase["end"])
     return {
-        "refill_s": refill_seconds if covered_times else "never",
+        "refill_s": refill_seconds if is_filled else "never",
         "store_bytes_per_pack_byte": sum_field(followers, "store_bytes_read_total") / count_pack_bytes(phase["end"]),
         "store_busy_percent": divide(
             100 * (sum_field(store, "bytes_sent") + sum_field(store, "bytes_received")), link_bytes
         ),
         "refill_percent_of_bandwidth": divide(100 * count_pack_bytes(start_second + refill_seconds), link_bytes)
-        if covered_times
+        if is_filled
         else None,
     }
 

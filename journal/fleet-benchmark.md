@@ -1,0 +1,66 @@
+# The fleet benchmark
+
+## Design
+
+It had to run on machines that allow one command each and no remote control, and on one machine.
+
+| Option | Result |
+| --- | --- |
+| A controller that waits for each step to finish | Needs a command channel, and a second code path for one machine. |
+| **A fixed schedule that each machine applies by its wall clock** | Chosen. `local` forks one process per machine, so both modes are one code path. A step that overruns shows as failures in the next one. |
+
+- Readers run beside their follower, so only peer requests cross the network, whose round trip a null server measures.
+  Histories of 320,000 reads/s are too large to collect, so only the writer's 200 reads/s per follower are checked in full.
+- A slow link needs privileges, and a proxy in Python would be the bottleneck. `slow` stops the process for 18 ms in 20
+  instead, and `external` leaves a real fault to the operator.
+- The first version counted the reads of a follower's last 7 ms before its kill among the others', since the generator's
+  seconds are offset. A second that overlaps a fault now belongs to the target.
+- The refill first ended when one follower reported full coverage. That gave "80% of the bandwidth" for a run in which the
+  estimate was wrong and the disks were half empty. It now ends when every disk has its share.
+
+## First runs
+
+All ran on 16 CPUs of one 32-CPU machine that also compiled and tested, with random rows and the `s3` profile, on the first
+version of the shared cache. **The load average was 25 to 170, so the latencies measure the machine**: the null server's p99
+was 2 to 15 ms in the median second. Each ran once, and no checked answer was wrong.
+
+```sh
+C="--data-mib 1024 --merchants 500 --read-rate 1000 --write-rate 300 --sessions 10 --setup-seconds 25 --store-mib-per-s 100"
+P="baseline=10 empty-restart=10 kill=9 pause=9 slow=9 rolling-restart=3"
+bench/fleet.py local two-copies $C --phases $P add=12 remove=24    # load 24 to 82
+bench/fleet.py local full-copies $C --disk-mib 1400 --phases $P    # load 82 to 113
+```
+
+| The other followers | Baseline | Empty restart | Kill | Pause | Slow | Rolling | Add | Remove |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Two copies: failed reads | 0 | 0 | 0 | 0 | 0 | 384 | 0 | 0 |
+| Reads from the store, % | 0 | 0 | 0 | 0.10 | 0 | 0.05 | 0.04 | 0.44 |
+| Worst second's p99, ms | 129 | 129 | 38 | 245 | 41 | failed | 3,708 | 352 |
+| The null server's, ms | 13 | 21 | 11 | 6 | 12 | 34 | 15 | 44 |
+| Full copies: failed reads | 0 | 0 | 0 | 0 | 0 | 249 | | |
+| Reads from the store, % | 0 | 0 | 0 | 0 | 0 | 0.10 | | |
+| Worst second's p99, ms | 17 | 27 | 111 | 1,636 | 675 | failed | | |
+| The null server's, ms | 3 | 4 | 11 | 116 | 73 | 102 | | |
+
+- With two copies 53% of the reads waited for a peer and 19% for the disk; with full copies none and 69%.
+- A follower that restarted with an empty disk was ready within 1 s, and failed no read and sent none to the store, with
+  either. Its p99 never fell under 5 ms with two copies, nor did the baseline's.
+- The 384 failures were `LOADING` from a follower whose start outlasted its turn of 3 s; the 249 were not examined. Under CPU
+  contention a start took up to 2.5 s from listening to the first root, and added followers failed 5,225 reads that way.
+- Removing two followers at once loses both copies of some packs, hence the 0.44%.
+- A first run at 2,000 reads/s and a load of 47 to 83 collapsed for 25 s, with 145,000 failed reads on the other followers.
+  Their CPU time fell to a fifth as that began, so they were probably starved. That was not proven.
+
+## What the runs found
+
+**A fleet without disks did not recover under reads.** Four followers at 1,500 reads/s, 768 MiB, a store of 50 MiB/s, CPUs 20
+to 45% busy at first: 38 s after the loss of every disk the coverage was 5%, where 16 s would do. 4,000 page misses a second
+filled the link, the fills yielded, and the write p99 was 3.2 times the usual.
+
+**32 empty followers with two copies read 3.5 bytes per pack byte**, at 5 reads/s each, 1,000 writes/s and 512 MiB. Fills took
+379 MiB from the store, and page reads 1,660 MiB. From the eighth second all reported full coverage, while their disks had 12
+to 100% of their shares and 40% of the reads went to the store; none was warm after 25 s. The write p99 was 1.5 times the usual
+in the median second and 3.2 times in the worst. Three requests failed, as not sent by the generator.
+
+With 10,000 writes/s, at a load of 170, the same start failed 197,000 writes. All followers together got one core, so
+this proves nothing; but followers without a stream read the log from the store, and 32 such readers exceed its 100 MiB/s.
