@@ -302,9 +302,17 @@ class Simulation final : private BranchObserver {
     const bool does_zone_fit = !members_fit.empty() && std::ranges::count(members_fit, false) == 0;
     if (!does_zone_fit && (!is_large_enough(node) || options_.node.membership.copy_count != 0)) return {};
     if (disk.get_coverage_percent() < 100 || store_request_count > 0) {
+      const std::shared_ptr<const Placement> placement = node.get_node().get_status().placement;
+      std::string members;
+      for (const Member& member : placement->get_members()) {
+        members += fmt::format(", {} with {} ppm of its share in {} bytes", member.address, member.fill_ppm,
+                               member.capacity_bytes);
+      }
       return make_error(ErrorCode::kUnavailable,
-                        "node{} has a coverage of {}% and {} of {} bytes on its disk; {} reads went to the store",
-                        index, disk.get_coverage_percent(), disk.covered_bytes, disk.live_bytes, store_request_count);
+                        "node{} has a coverage of {}% and {} of {} bytes on its disk; {} reads went to the store; "
+                        "{} copies of {} bytes{}",
+                        index, disk.get_coverage_percent(), disk.covered_bytes, disk.live_bytes, store_request_count,
+                        placement->get_copy_count(), pack_bytes, members);
     }
     record_rare_branch(disk.get_local_coverage_percent() == 100 ? "disk covers the database"
                                                                 : "peers cover the database");
