@@ -72,13 +72,16 @@ def test_cached_rows_follow_writes_snapshots_and_restarts_from_a_checkpoint(clus
 
 
 def test_cached_rows_under_the_checked_workload(scenario):
-    options = {"data_size": "8MiB", "read_rate": 3000, "write_rate": 500, "list_percent": 0}
+    # Gets and overwrites of the same rows. In a smaller cache, the pages that an adoption warms would evict all rows.
+    options = {"data_size": "32MiB", "read_rate": 4000, "write_rate": 1000, "schema_change_rate": 1}
+    options |= {f"{name}_percent": 0 for name in ["list", "scan", "append", "recent_read", "recent_write"]}
     for primary in scenario.run_rounds(workload_options=None if scenario.is_long else options):
         follower = scenario.nodes[2]
         if "--cache-dir" not in follower.arguments:
             follower.arguments += ["--cache-dir", str(scenario.cluster.directory / "cache"), "--disk-cache", "1GiB"]
+            follower.arguments[follower.arguments.index("--memory-cache") + 1] = "16MiB"
         follower.restart()
-        wait_until(lambda: follower.get_info().get("reads_disk_total", 0) > 500, "reads use the disk")  # noqa: B023
+        wait_until(lambda: follower.get_info().get("reads_disk_total", 0) > 4000, "reads use the disk")  # noqa: B023
         scenario.workload.wait_for_progress()
         follower.pause()
         scenario.wait_for_log_collection()
