@@ -18,7 +18,7 @@ from audit.access import ADMINISTRATOR, Access
 from audit.checker import SNAPSHOT_TIMEOUT_S
 from audit.history import Connection, Operation, Recorder, Request
 from audit.library import LibraryConnection
-from audit.requests import BankRequests, MixedRequests, Requests, make_multi_get, make_write
+from audit.requests import BankRequests, ColdRequests, MixedRequests, Requests, make_multi_get, make_write
 from audit.transfers import Tools, Transfers
 from harness.ports import format_address
 
@@ -37,6 +37,7 @@ class Environment:
     ports: list[int]
     access: Access
     tools: Tools
+    groups: list["Group"]
 
     def is_running(self) -> bool:
         parent = multiprocessing.parent_process()
@@ -48,7 +49,7 @@ class Group:
     """One merchant, with a user that reads its tables and one that writes them."""
 
     prefix: bytes
-    request_type: type[MixedRequests] | type[BankRequests]
+    request_type: type[Requests]
     writer_count: int
 
     @property
@@ -69,6 +70,7 @@ class Group:
 
 IMPORT_GROUP = Group(b"audit-import/", MixedRequests, writer_count=1)
 BANK_GROUP = Group(b"audit-bank/", BankRequests, writer_count=4)
+COLD_GROUP = Group(b"audit-cold/", ColdRequests, writer_count=2)
 GROUPS = [
     Group(b"audit-0/", MixedRequests, writer_count=2),
     Group(b"audit-1/", MixedRequests, writer_count=2),
@@ -222,7 +224,7 @@ def create_group_tasks(group: Group, recorder: Recorder, environment: Environmen
 
 def create_transfers(recorder: Recorder, environment: Environment, name: str) -> Transfers:
     requests = MixedRequests(IMPORT_GROUP.prefix, f"{environment.seed}/{name}")
-    return Transfers(name, recorder, environment.tools, requests, [group.prefix for group in GROUPS])
+    return Transfers(name, recorder, environment.tools, requests, [group.prefix for group in environment.groups])
 
 
 def create_transfer_tasks(recorder: Recorder, environment: Environment) -> list[Task]:
@@ -245,7 +247,8 @@ def run_tasks(
 class ClientProcesses:
     def __init__(self, environment: Environment, output_directory: Path) -> None:
         self._stop_path = environment.tools.stop_path
-        factories: list[object] = [*(partial(create_group_tasks, group) for group in GROUPS), create_transfer_tasks]
+        factories: list[object] = [partial(create_group_tasks, group) for group in environment.groups]
+        factories += [create_transfer_tasks] if IMPORT_GROUP in environment.groups else []
         self._output_paths = [output_directory / f"operations-{index}.pickle" for index in range(len(factories))]
         self._processes = [
             multiprocessing.get_context("spawn").Process(target=run_tasks, args=(factory, environment, output_path))

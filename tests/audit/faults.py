@@ -1,5 +1,6 @@
 """Runs a cluster through a seeded schedule of faults, and returns what its clients recorded."""
 
+import os
 import shutil
 import time
 from collections.abc import Callable, Iterator
@@ -57,10 +58,9 @@ def delete_directory(directory: Path) -> None:
 
 def corrupt_directory(directory: Path) -> None:
     for path in filter(Path.is_file, directory.rglob("*")):
-        content = bytearray(path.read_bytes())
-        for offset in range(5000, len(content), 20_000):
-            content[offset] ^= 1
-        path.write_bytes(content)
+        with path.open("r+b", buffering=0) as file:
+            for offset in range(5000, path.stat().st_size, 20_000):
+                os.pwrite(file.fileno(), bytes(byte ^ 1 for byte in os.pread(file.fileno(), 1, offset)), offset)
 
 
 def exchange_with_old_copy(directory: Path) -> None:
@@ -77,6 +77,8 @@ class Audit:
     Two have far less memory than data, two have a disk cache, and two serve all connections on one thread.
     """
 
+    GROUPS = GROUPS
+
     def __init__(self, cluster: Cluster, seed: int) -> None:
         self._cluster = cluster
         self._seed = seed
@@ -84,18 +86,11 @@ class Audit:
         self._recorder = Recorder()
         self._history = History(self._recorder.operations)
         self.recovery_times_s: list[float] = []
+        self._cache_directories: dict[Node, Path] = {}
         cluster.start_store("s3-express")
-        cache_directories = [cluster.directory / f"cache-{index}" for index in range(2)]
-        rights = {user: rights for group in GROUPS for user, rights in group.get_rights().items()}
-        self._access, security_options = create_access(cluster.binary, cluster.directory, rights, seed % 2 == 1)
-        options = NODE_OPTIONS | security_options
-        cached_options = [options | {"cache_dir": path, "disk_cache": "16MiB"} for path in cache_directories]
-        self._nodes = [
-            self._start_node("primary", **cached_options[0]),
-            self._start_node("follower", promotable=True, memory_cache="1MiB", **cached_options[1]),
-            self._start_node("follower", promotable=True, threads=1, **options),
-            self._start_node("follower", memory_cache="1MiB", threads=1, **options),
-        ]
+        rights = {user: rights for group in [*GROUPS, *self.GROUPS] for user, rights in group.get_rights().items()}
+        self._access, self._security_options = create_access(cluster.binary, cluster.directory, rights, seed % 2 == 1)
+        self._nodes = self._start_nodes()
         self._client_options = self._access.get_client_options(ADMINISTRATOR)
         tools = Tools(
             cluster.binary,
@@ -105,20 +100,19 @@ class Audit:
             cluster.directory / "stop",
         )
         ports = [node.port for node in self._nodes]
-        self._environment = Environment(seed, ports, self._access, tools)
+        self._environment = Environment(seed, ports, self._access, tools, self.GROUPS)
         self._candidates = self._nodes[:3]
-        self._cache_directories = dict(zip(self._nodes, cache_directories, strict=False))
 
-    def record_history(self, is_long: bool) -> History:
-        """Each round injects every fault once, in random order, half of them on top of random store faults."""
-        with self._access.connect_client(self._find_primary().port) as client:
-            client.write("TABLE.CREATE", FENCE_TABLE)
-        for group in GROUPS:
-            with closing(self._connect_node(self._nodes[0], group.prefix)) as connection:
-                assert connection.execute_request(group.create_requests("setup").make_setup()).is_committed
-        workload = Workload(self._cluster, self._nodes, is_long=False, **self._client_options) if is_long else None
-        if workload:
-            workload.wait_for_progress()
+    def _start_nodes(self) -> list[Node]:
+        """The first three are promotable."""
+        return [
+            self._start_node("primary", disk_cache="16MiB"),
+            self._start_node("follower", promotable=True, memory_cache="1MiB", disk_cache="16MiB"),
+            self._start_node("follower", promotable=True, threads=1),
+            self._start_node("follower", memory_cache="1MiB", threads=1),
+        ]
+
+    def _list_faults(self, is_long: bool) -> list[Callable[[], None]]:
         faults: list[Callable[[], None]] = [
             self._kill_primary,
             self._kill_follower,
@@ -134,11 +128,20 @@ class Audit:
         ]
         if is_long:
             faults += [self._fill_store, self._reject_primary_writes, self._overload_reads, self._overload_writes]
+        return faults
+
+    def record_history(self, is_long: bool) -> History:
+        """Each round injects every fault once, in random order, half of them on top of random store faults."""
+        with self._access.connect_client(self._find_primary().port) as client:
+            client.write("TABLE.CREATE", FENCE_TABLE)
+        for group in self.GROUPS:
+            with closing(self._connect_node(self._nodes[0], group.prefix)) as connection:
+                assert connection.execute_request(group.create_requests("setup").make_setup()).is_committed
+        workload = Workload(self._cluster, self._nodes, is_long=False, **self._client_options) if is_long else None
+        if workload:
+            workload.wait_for_progress()
         with closing(ClientProcesses(self._environment, self._cluster.directory)) as clients:
-            for _ in range(LONG_ROUND_COUNT if is_long else 1):
-                for inject_fault in self._random.sample(faults, len(faults)):
-                    time.sleep(1 if is_long else 0.3)
-                    self._run_fault(inject_fault)
+            self._run_rounds(is_long)
             self._history.operations.extend(clients.collect_operations())
         if workload:
             workload.finish()
@@ -149,6 +152,13 @@ class Audit:
         code = create_transfers(self._recorder, self._environment, "verifier").verify_store()
         assert code == "OK", self._recorder.operations[-1].result
         return self._history
+
+    def _run_rounds(self, is_long: bool) -> None:
+        faults = self._list_faults(is_long)
+        for _ in range(LONG_ROUND_COUNT if is_long else 1):
+            for inject_fault in self._random.sample(faults, len(faults)):
+                time.sleep(1 if is_long else 0.3)
+                self._run_fault(inject_fault)
 
     def drop_all_tables(self) -> None:
         with self._access.connect_client(self._find_primary().port) as client:
@@ -166,8 +176,16 @@ class Audit:
         with self._access.connect_client(node.port) as client:
             return client.get_info()
 
+    def _spawn_node(self, command: str, **options: Any) -> Node:
+        if "disk_cache" in options:
+            options.setdefault("cache_dir", self._cluster.directory / f"cache-{len(self._cluster.nodes)}")
+        node = self._cluster.spawn_node(command, **NODE_OPTIONS | self._security_options | options)
+        if "cache_dir" in options:
+            self._cache_directories[node] = options["cache_dir"]
+        return node
+
     def _start_node(self, command: str, **options: Any) -> Node:
-        node = self._cluster.spawn_node(command, **options)
+        node = self._spawn_node(command, **options)
         expected_fields = {"state": "serving", "role": command}
         wait_until(lambda: expected_fields.items() <= self._get_info(node).items(), f"{node} serves")
         return node
@@ -204,7 +222,7 @@ class Audit:
             return connection.execute_request(Request([("ROW.GET", FENCE_TABLE, b"")], {"LATEST": None})).code == "OK"
 
     def _dump_nodes(self) -> None:
-        pending = [(node, group.create_requests("dump")) for node in self._nodes for group in GROUPS]
+        pending = [(node, group.create_requests("dump")) for node in self._nodes for group in self.GROUPS]
 
         def dump_pending() -> bool:
             while pending:
@@ -234,7 +252,7 @@ class Audit:
     @contextmanager
     def _probe_node(self, node: Node) -> Iterator[Callable[[], None]]:
         """Yields a function that sends `node` the requests that an outdated node is most likely to answer wrongly."""
-        requests = GROUPS[-1].create_requests("probe")
+        requests = self.GROUPS[-1].create_requests("probe")
         commands = requests.make_read().commands
         probes = [
             Request(commands),

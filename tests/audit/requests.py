@@ -14,6 +14,8 @@ EDGE_KEYS = [
 BULK_KEY_COUNT = 1500
 LONG_KEY_COUNT = 40
 INITIAL_BALANCE = 1000
+COLD_KEYS = [b"%05d" % index for index in range(16_000)]
+HOT_KEYS = COLD_KEYS[::200]  # Each is in another leaf.
 ACCOUNT_KEYS = [b"account-%d" % index for index in range(4)]
 
 
@@ -189,8 +191,55 @@ class BankRequests:
         return [make_write(*commands), self.make_read()]
 
 
+class ColdRequests:
+    """One table of 8 MB. Most requests use a few rows, whose leaves exceed the memory cache although they do not."""
+
+    def __init__(self, group: bytes, seed: str) -> None:
+        self.group = group
+        self.random = Random(seed)
+        self.tables = [group + b"rows"]
+
+    def make_setup(self) -> Request:
+        return make_write(("TABLE.CREATE", *self.tables), self._make_put(COLD_KEYS))
+
+    def make_get(self) -> Request:
+        return Request([("ROW.GET", self.tables[0], self._choose_key())])
+
+    def make_read(self) -> Request:
+        match self.random.choice(["get", "get", "mget", "mget", "scan"]):
+            case "get":
+                return self.make_get()
+            case "mget":
+                return make_multi_get([(self.tables[0], self._choose_key()) for _ in range(10)])
+        return Request([("ROW.SCAN", self.tables[0], "FROM", self._choose_key(), "LIMIT", 20)])
+
+    def make_pipeline(self, connection: Executor) -> list[Request]:
+        """The writes of ranges cause merges, which replace the packs."""
+        table, key, draw = self.tables[0], self._choose_key(), self.random.random()
+        command: Command
+        if draw < 0.2:
+            value = connection.execute_request(Request([("ROW.GET", table, key)])).result
+            condition = ("EXPECT", value) if isinstance(value, bytes) else ("ABSENT",)
+            command = ("ROW.CAS", table, key, *condition, "PUT", self._make_value())
+        elif draw < 0.3:
+            command = ("ROW.DEL", table, key)
+        else:
+            command = self._make_put(COLD_KEYS[int(key) :][: 150 if draw < 0.4 else 1])
+        return [make_write(command), self.make_read()]
+
+    def _choose_key(self) -> bytes:
+        return self.random.choice(HOT_KEYS if self.random.random() < 0.8 else COLD_KEYS)
+
+    def _make_value(self) -> bytes:
+        """Equal lengths give the pages of a copied database the same offsets. The padding makes them compressible."""
+        return self.random.randbytes(300).ljust(500)
+
+    def _make_put(self, keys: list[bytes]) -> Command:
+        return ("ROW.PUT", self.tables[0], *(part for key in keys for part in (key, self._make_value())))
+
+
 def make_multi_get(rows: list[tuple[bytes, bytes]]) -> Request:
     return Request([("ROW.MGET", len(rows), *itertools.chain(*rows))])
 
 
-Requests = MixedRequests | BankRequests
+Requests = MixedRequests | BankRequests | ColdRequests

@@ -6,6 +6,7 @@ from dataclasses import replace
 
 import pytest
 
+from audit.cache_faults import CacheAudit
 from audit.checker import Checker, History
 from audit.faults import Audit
 from audit.history import ANY_NODE
@@ -19,14 +20,9 @@ def _disable_garbage_collection():
     gc.enable()
 
 
-@pytest.mark.page_store
-def test_history_under_faults_keeps_the_guarantees(cluster, pytestconfig):
-    seed, is_long = pytestconfig.getoption("--seed"), pytestconfig.getoption("--long")
-    audit = Audit(cluster, seed)
-    history = audit.record_history(is_long)
-    audit.drop_all_tables()
+def assert_no_violations(history, output_path, seed):
+    """Returns how often each check was evaluated."""
     verdict = Checker(history).check_history()
-    print(f"seed {seed}, longest recovery {max(audit.recovery_times_s):.1f} s")
     print("replies", dict(Counter(f"{each.request.kind} {each.code}" for each in history.operations)))
     indirect_operations = [each for each in history.operations if each.node_port == ANY_NODE]
     print(
@@ -36,10 +32,26 @@ def test_history_under_faults_keeps_the_guarantees(cluster, pytestconfig):
     print("tool errors", dict(Counter(re.sub(r'\d+|".*"', "_", "".join(lines)[25:90]) for lines in failures)))
     print("checks", dict(verdict.check_counts))
     if verdict.violations:
-        (cluster.directory / "history.pickle").write_bytes(pickle.dumps(history))
+        output_path.write_bytes(pickle.dumps(history))
     assert not verdict.violations, f"--seed={seed}\n{verdict.format_violations()}"
+    return verdict.check_counts
+
+
+def run_audit(audit, cluster, pytestconfig):
+    seed = pytestconfig.getoption("--seed")
+    history = audit.record_history(pytestconfig.getoption("--long"))
+    audit.drop_all_tables()
+    print(f"seed {seed}, longest recovery {max(audit.recovery_times_s):.1f} s")
+    check_counts = assert_no_violations(history, cluster.directory / "history.pickle", seed)
     for name in ("rights", "import_outcome", "export_result"):
-        assert verdict.check_counts[name] > 0, f"{name} was never checked"
+        assert check_counts[name] > 0, f"{name} was never checked"
+    return history
+
+
+@pytest.mark.page_store
+def test_history_under_faults_keeps_the_guarantees(cluster, pytestconfig):
+    audit = Audit(cluster, pytestconfig.getoption("--seed"))
+    history = run_audit(audit, cluster, pytestconfig)
 
     # The replay must not be so permissive on a real history that it accepts a refused write that took effect.
     bank_operations = [each for each in history.operations if each.group == b"audit-bank/"]
@@ -50,4 +62,16 @@ def test_history_under_faults_keeps_the_guarantees(cluster, pytestconfig):
     ]
     assert "read_result" in Checker(History(operations, history.pauses)).check_history().violations
 
+    audit.wait_until_packs_are_collected()
+
+
+@pytest.mark.page_store
+def test_disks_peers_and_a_copy_keep_the_guarantees(cluster, pytestconfig):
+    seed = pytestconfig.getoption("--seed")
+    audit = CacheAudit(cluster, seed)
+    run_audit(audit, cluster, pytestconfig)
+    check_counts = assert_no_violations(audit.copy_history, cluster.directory / "copy-history.pickle", seed)
+    assert check_counts["committed_write"] > 1, "the copy never diverged"
+    print("highest counters", audit.highest_counters)
+    assert all(audit.highest_counters.values()), audit.highest_counters
     audit.wait_until_packs_are_collected()
