@@ -129,6 +129,18 @@ def test_import_does_not_resume_the_import_of_the_same_id_in_a_copy(cluster, imp
     assert read_tables(copy.connect()) == IMPORTED | {b"staged": {b"key": b"value"}}
 
 
+def test_challenge_writes_nothing_into_a_prefix_without_a_database(cluster):
+    """The nodes of an earlier cluster challenge whoever has their peers' addresses now."""
+    cluster.start_store()
+    follower = cluster.spawn_node("follower")
+    wait_until(follower.get_info, "the follower listens")
+    assert follower.connect().call("IDENTIFY", 0) == [2, 0]
+    assert not cluster.store.list_objects()
+    cluster.start_primary()
+    follower.wait_until_serving()
+    assert follower.connect().call("IDENTIFY", 0)[0] == 0
+
+
 def test_primary_on_a_copy_is_independent(cluster):
     primary = start_original(cluster)
     copy = cluster.spawn_node("primary", store=copy_prefix(cluster))

@@ -356,6 +356,8 @@ Future<ChallengeResponse> Node::answer_challenge(Challenge challenge) {
 }
 
 Task<> Node::run_challenge(Challenge challenge, Promise<ChallengeResponse> promise) {
+  // An object in a prefix without a root would make the first primary refuse that prefix.
+  if (roots_.get_newest_root() == nullptr) co_return promise.set_value({});
   promise.set_value(co_await responder_.answer_challenge(challenge));
 }
 
