@@ -1,7 +1,6 @@
 """The audit of the cache tiers: faults of disks and peers, a format upgrade, and a running copy of the database."""
 
 import shutil
-import time
 from collections.abc import Callable
 from contextlib import closing, suppress
 from dataclasses import replace
@@ -21,7 +20,7 @@ from harness.store import PREFIX, format_store_url
 from harness.waiting import wait_until
 
 COPY_PREFIX = "copy"
-# Two copies of the data and its garbage fit on the four disks, so every node also reads from its peers.
+# Four disks hold two copies of each pack, so every node also reads from its peers.
 READER_OPTIONS = {"memory_cache": "2MiB", "cache_copies": 2, "cache_absence_timeout": "3s"}
 MEMBER_OPTIONS = READER_OPTIONS | {"disk_cache": "64MiB"}
 COUNTERS = [
