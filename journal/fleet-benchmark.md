@@ -55,7 +55,14 @@ bench/fleet.py local full-copies $C --disk-mib 1400 --phases $P    # load 82 to 
 
 **A fleet without disks did not recover under reads.** Four followers at 1,500 reads/s, 768 MiB, a store of 50 MiB/s, CPUs 20
 to 45% busy at first: 38 s after the loss of every disk the coverage was 5%, where 16 s would do. 4,000 page misses a second
-filled the link, the fills yielded, and the write p99 was 3.2 times the usual.
+filled the link, the fills yielded, and the write p99 was 3.2 times the usual. With the throttle on page misses that followed, at a load of 105 to 134, the disks were
+filled after 22 s, or at 75% of the bandwidth, with 1.15 store bytes per pack byte. No write failed, and their p99 was 1.2 times
+the usual in the median second. The followers failed 37,500 reads meanwhile.
+
+```sh
+bench/fleet.py local two-copies --data-mib 768 --merchants 500 --followers 4 --disk-mib 600 --read-rate 1500 \
+  --write-rate 300 --sessions 25 --setup-seconds 26 --store-mib-per-s 50 --phases baseline=5 disk-loss=35
+```
 
 **32 empty followers with two copies read 3.5 bytes per pack byte**, at 5 reads/s each, 1,000 writes/s and 512 MiB. Fills took
 379 MiB from the store, and page reads 1,660 MiB. From the eighth second all reported full coverage, while their disks had 12
@@ -64,3 +71,10 @@ in the median second and 3.2 times in the worst. Three requests failed, as not s
 
 With 10,000 writes/s, at a load of 170, the same start failed 197,000 writes. All followers together got one core, so
 this proves nothing; but followers without a stream read the log from the store, and 32 such readers exceed its 100 MiB/s.
+With full copies, 256 MiB and 1,000 writes/s, at a load of 110 and with the throttle, 162 writes failed, the store sent 1.7 bytes
+per pack byte, and not every disk was filled after 22 s. The start of 32 followers has thus not met its target on one machine.
+
+```sh
+bench/fleet.py local cold-start --data-mib 512 --merchants 200 --memory-mib 128 --disk-mib 256 --read-rate 5 --sessions 1 \
+  --node-option cache-copies=2 threads=1 --write-rate 1000 --setup-seconds 11 --store-mib-per-s 100 --phases baseline=8 cold-start=25
+```
