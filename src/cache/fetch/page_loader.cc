@@ -44,6 +44,7 @@ void PageLoader::offer_fetched_row(TableId table, const HashedKey& key, const Ro
            std::less()(bytes.data(), row.key.data()) && std::less_equal()(row.key.data(), std::to_address(bytes.end()));
   };
   if (!CachedRow::can_hold(row) || cache_.get_free_bytes() > 0 || std::ranges::none_of(pinned_, holds_row)) return;
+  if (!fetcher_.get_cache().should_admit_row(table, key)) return;
   fetcher_.offer_row(CachedRow::create(table, key, row.value, checkpoint_id, CachedPage::Lifetime::kTransient));
 }
 

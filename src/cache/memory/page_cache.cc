@@ -9,7 +9,8 @@ namespace {
 
 // The table holds an entry for each such part of the capacity, with a third of its slots empty.
 constexpr size_t kBytesPerEntry = kKiB;
-constexpr size_t kBytesPerGhost = 4 * kKiB;
+constexpr size_t kBytesPerGhost = 8 * kKiB;
+constexpr size_t kBytesPerRowGhost = 4 * kKiB;
 // The low bits of a ghost count its page's misses, downward from all ones.
 constexpr uint32_t kMissCountMask = 0xF;
 // A cheap page enters a full cache at this miss, so that it is worth more than the rows that it displaces. Reads that
@@ -17,6 +18,10 @@ constexpr uint32_t kMissCountMask = 0xF;
 constexpr size_t kMinMissCount = 3;
 constexpr size_t kBytesPerMiss = 2 * kKiB;
 constexpr size_t kMaxMissCount = 6;
+// Most rows are read only once, and inserting one costs a third of a disk read. See journal/row-eviction.md.
+constexpr size_t kMinRowMissCount = 2;
+// One in this many rows is admitted at its first miss, because rows that are read in a cycle overwrite their ghosts.
+constexpr size_t kRowSamplingPeriod = 32;
 constexpr size_t kProbationDivisor = 10;
 constexpr size_t kInteriorDivisor = 4;
 constexpr size_t kUpperDivisor = 8;
@@ -26,6 +31,16 @@ constexpr size_t kShrinkStepBytes = 256 * kKiB;
 constexpr size_t kObsoleteDivisor = 32;
 
 uint32_t get_fingerprint(const PageKey& key) { return static_cast<uint32_t>(hash_value(key) >> 32) | kMissCountMask; }
+
+// Returns the number of recent misses of the entry, with this one.
+size_t count_miss(std::span<std::atomic<uint32_t>> ghosts, const PageKey& key) {
+  const uint32_t fingerprint = get_fingerprint(key);
+  std::atomic<uint32_t>& ghost = ghosts[hash_value(key) % ghosts.size()];
+  const uint32_t old_value = ghost.load(std::memory_order_relaxed);
+  const size_t earlier_count = (old_value | kMissCountMask) == fingerprint ? 1 + fingerprint - old_value : 0;
+  ghost.store(fingerprint - static_cast<uint32_t>(std::min(earlier_count, kMaxMissCount)), std::memory_order_relaxed);
+  return earlier_count + 1;
+}
 
 // Enough for the read-ahead of a few scans, unless the cache is tiny.
 size_t get_entry_queue_bytes(size_t capacity_bytes) {
@@ -40,7 +55,8 @@ PageCache::PageCache(size_t max_capacity_bytes, Reclaimer& reclaimer)
       slots_(std::bit_ceil(max_capacity_bytes / kBytesPerEntry * 3 / 2 + 4)),
       slot_mask_(slots_.size() - 1),
       capacity_bytes_(max_capacity_bytes),
-      ghosts_(max_capacity_bytes / kBytesPerGhost + 1) {}
+      ghosts_(max_capacity_bytes / kBytesPerGhost + 1),
+      row_ghosts_(max_capacity_bytes / kBytesPerRowGhost + 1) {}
 
 PageCache::~PageCache() {
   for (Queue& queue : queues_) queue.pages.clear_and_dispose([](CachedPage* page) { intrusive_ptr_release(page); });
@@ -69,13 +85,13 @@ void PageCache::insert_page(const PagePointer& page, Admission admission) {
 
 bool PageCache::should_admit_cheap_page(const CachedPage& page, Admission admission) {
   if (!page.get_view().is_leaf() || get_free_bytes() > 0) return true;
-  const uint32_t fingerprint = get_fingerprint(page.key_);
-  std::atomic<uint32_t>& ghost = get_ghost(page.key_);
-  const uint32_t old_value = ghost.load(std::memory_order_relaxed);
-  const size_t earlier_count = (old_value | kMissCountMask) == fingerprint ? 1 + fingerprint - old_value : 0;
-  ghost.store(fingerprint - static_cast<uint32_t>(std::min(earlier_count, kMaxMissCount)), std::memory_order_relaxed);
   const size_t size_count = admission == Admission::kRowsFirst ? page.length_ / kBytesPerMiss : 0;
-  return earlier_count + 1 >= std::min(kMinMissCount + size_count, kMaxMissCount);
+  return count_miss(ghosts_, page.key_) >= std::min(kMinMissCount + size_count, kMaxMissCount);
+}
+
+bool PageCache::should_admit_row(TableId table, const HashedKey& key) {
+  return count_miss(row_ghosts_, CachedRow::get_entry_key(table, key)) >= kMinRowMissCount ||
+         first_row_miss_count_.fetch_add(1, std::memory_order_relaxed) % kRowSamplingPeriod == kRowSamplingPeriod - 1;
 }
 
 size_t PageCache::get_free_bytes() const {
@@ -103,8 +119,8 @@ void PageCache::insert_page_locked(const PagePointer& page, Admission admission)
   if (admission == Admission::kNone || charge > capacity_bytes_ / 2 || probe_slots(key).page != nullptr) return;
   const bool is_protected =
       admission == Admission::kProtected || (get_ghost(key) | kMissCountMask) == get_fingerprint(key);
-  const QueueIndex first_queue_index = is_row ? kProbationQueue : kEntryQueue;
-  const QueueIndex leaf_queue_index = is_protected ? kProtectedQueue : first_queue_index;
+  const QueueIndex page_queue_index = is_protected ? kProtectedQueue : kEntryQueue;
+  const QueueIndex leaf_queue_index = is_row ? kRowQueue : page_queue_index;
   while (get_used_bytes() + charge > capacity_bytes_ || entry_count_ >= slots_.size() / 3 * 2) run_eviction_step();
 
   const auto address = reinterpret_cast<uint64_t>(page.get());
@@ -155,12 +171,10 @@ void PageCache::update_row(TableId table, const Row& row) {
   const MutexLock lock(mutex_);
   CachedPage* old_entry = probe_slots(CachedRow::get_entry_key(table, key)).page;
   if (old_entry == nullptr) return;
-  const Admission admission =
-      old_entry->queue_index_ == kProtectedQueue ? Admission::kProtected : Admission::kProbation;
   evict_page(*old_entry);
   if (!CachedRow::can_hold(row)) return;
   insert_page_locked(CachedRow::create(table, key, row.value, updated_checkpoint_id_, CachedPage::Lifetime::kCached),
-                     admission);
+                     Admission::kProtected);
 }
 
 void PageCache::finish_row_update() {
@@ -200,13 +214,21 @@ void PageCache::move_page(CachedPage& page, QueueIndex queue_index) {
   enqueue_page(page, queue_index);
 }
 
-PageCache::QueueIndex PageCache::choose_eviction_queue() const {
+PageCache::QueueIndex PageCache::choose_eviction_queue() {
   if (!queues_[kObsoleteQueue].pages.empty()) return kObsoleteQueue;
   const size_t upper_bytes = queues_[kUpperQueue].byte_count;
   if (queues_[kParentQueue].byte_count + upper_bytes > capacity_bytes_ / kInteriorDivisor) {
     return upper_bytes > capacity_bytes_ / kUpperDivisor ? kUpperQueue : kParentQueue;
   }
   if (queues_[kProbationQueue].byte_count > capacity_bytes_ / kProbationDivisor) return kProbationQueue;
+  // The two queues get steps in proportion to their bytes, so entries with equal hits per byte are equally safe.
+  if (!queues_[kRowQueue].pages.empty()) {
+    if (row_step_credit_ >= 0 || queues_[kProtectedQueue].pages.empty()) {
+      row_step_credit_ -= static_cast<int64_t>(queues_[kProtectedQueue].byte_count);
+      return kRowQueue;
+    }
+    row_step_credit_ += static_cast<int64_t>(queues_[kRowQueue].byte_count);
+  }
   for (const QueueIndex queue_index : {kProtectedQueue, kProbationQueue, kEntryQueue, kParentQueue}) {
     if (!queues_[queue_index].pages.empty()) return queue_index;
   }
@@ -220,7 +242,7 @@ void PageCache::run_eviction_step() {
   if (const uint8_t frequency = page.frequency_; frequency > 0) {
     page.frequency_.store(frequency - 1, std::memory_order_relaxed);
     page.was_hit_ = true;
-    return move_page(page, page.get_view().is_leaf() ? kProtectedQueue : queue_index);
+    return move_page(page, queue_index < kProtectedQueue ? kProtectedQueue : queue_index);
   }
   if (queue_index == kProbationQueue) get_ghost(page.key_).store(get_fingerprint(page.key_), std::memory_order_relaxed);
   evict_page(page);

@@ -24,9 +24,10 @@ namespace fstore {
 // Interior pages are not evicted while they take less than a quarter of the capacity. Those above level 1 are kept
 // longest, so that a miss needs at most two sequential fetches.
 //
-// A full cache also holds single rows from pages that are cheap to read again, in the same table and queues. A row
+// A full cache also holds single rows from pages that are cheap to read again, in the same table. A row
 // entry has the value of one checkpoint, and is replaced before any later checkpoint that changes the row is adopted.
-// It therefore serves every snapshot from its own checkpoint to the newest, however the row's page is rewritten.
+// It therefore serves every snapshot from its own checkpoint to the newest, however the row's page is rewritten. Rows
+// have a queue of their own, in which they outlast a protected page by the ratio of the sizes.
 class PageCache {
  public:
   enum class Admission : uint8_t {
@@ -74,6 +75,8 @@ class PageCache {
   // Lock-free. For a page that is nearly as cheap to read again as to cache: true if it displaces nothing, is an
   // interior page, or has been missed often enough recently.
   [[nodiscard]] bool should_admit_cheap_page(const CachedPage& page, Admission admission);
+  // Lock-free. For a row that was just read from such a page: true if it was missed recently too, or is sampled.
+  [[nodiscard]] bool should_admit_row(TableId table, const HashedKey& key);
   // Like insert_page(), but returns false instead of waiting for the mutex.
   [[nodiscard]] bool try_insert_page(const PagePointer& page, Admission admission);
 
@@ -112,6 +115,7 @@ class PageCache {
     kEntryQueue,
     kProbationQueue,
     kProtectedQueue,
+    kRowQueue,
     kParentQueue,  // Pages of level 1.
     kUpperQueue,   // Pages of higher levels.
     kObsoleteQueue,
@@ -153,7 +157,7 @@ class PageCache {
   void enqueue_page(CachedPage& page, QueueIndex queue_index) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void dequeue_page(CachedPage& page) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void move_page(CachedPage& page, QueueIndex queue_index) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  [[nodiscard]] QueueIndex choose_eviction_queue() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  [[nodiscard]] QueueIndex choose_eviction_queue() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void run_eviction_step() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void evict_page(CachedPage& page) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
@@ -170,10 +174,14 @@ class PageCache {
   std::atomic<size_t> capacity_bytes_;  // Changed under the mutex.
   std::array<Queue, kQueueCount> queues_ ABSL_GUARDED_BY(mutex_);
   std::atomic<size_t> used_bytes_ = 0;  // The sum over queues_.
+  // Negative while the row queue has had more than its share of the eviction steps.
+  int64_t row_step_credit_ ABSL_GUARDED_BY(mutex_) = 0;
   size_t entry_count_ ABSL_GUARDED_BY(mutex_) = 0;
   uint64_t updated_checkpoint_id_ ABSL_GUARDED_BY(mutex_) = 0;  // A row from another one may have missed an update.
-  // Fingerprints of entries recently evicted from probation, or of pages not admitted, with their miss counts.
+  // Fingerprints of pages recently evicted from probation, or not admitted, with their miss counts.
   std::vector<std::atomic<uint32_t>> ghosts_;
+  std::vector<std::atomic<uint32_t>> row_ghosts_;  // The same for rows that were not admitted.
+  std::atomic<size_t> first_row_miss_count_ = 0;
 };
 
 }  // namespace fstore

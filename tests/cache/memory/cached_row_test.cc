@@ -4,6 +4,7 @@
 #include <random>
 
 #include "cache/memory/page_cache.h"
+#include "support/test_pages.h"
 
 namespace fstore {
 namespace {
@@ -45,6 +46,41 @@ TEST_F(CachedRowTest, RowServesLaterCheckpointsUntilItIsWritten) {
   EXPECT_FALSE(find_row("deleted", 2));
   EXPECT_FALSE(find_row("uncached", 2));
   EXPECT_FALSE(cache_.find_row(kTable + 1, HashedKey("kept"), 2));
+}
+
+TEST_F(CachedRowTest, AdmitsRowAtItsSecondMiss) {
+  EXPECT_FALSE(cache_.should_admit_row(kTable, HashedKey("key")));
+  EXPECT_FALSE(cache_.should_admit_row(kTable + 1, HashedKey("key")));
+  EXPECT_TRUE(cache_.should_admit_row(kTable, HashedKey("key")));
+}
+
+TEST_F(CachedRowTest, AdmitsRowsOfACycleThatIsLongerThanTheMissHistory) {
+  std::vector<std::string> missing_keys;
+  for (int index = 0; index < 1200; ++index) missing_keys.push_back(std::to_string(index));
+  for (int cycle = 0; cycle < 100; ++cycle) {
+    std::erase_if(missing_keys, [&](const auto& key) { return cache_.should_admit_row(kTable, HashedKey(key)); });
+  }
+  EXPECT_LT(missing_keys.size(), 60);
+}
+
+TEST_F(CachedRowTest, RowOutlastsLargerPagesButNotForever) {
+  restart(1);
+  constexpr int kRowCount = 200;
+  for (int index = 0; index < kRowCount; ++index) insert_row(std::to_string(index), std::string(32, 'x'), 1);
+  const PageKey middle_entry = CachedRow::get_entry_key(kTable, HashedKey("100"));
+  uint64_t page_id = 0;
+  const auto insert_pages = [&](size_t total_bytes) {
+    for (size_t byte_count = 0; byte_count < total_bytes;) {
+      const PagePointer page = make_page(page_id++);
+      cache_.insert_page(page, PageCache::Admission::kProtected);
+      byte_count += page->get_bytes().size();
+    }
+  };
+  insert_pages(2 * kMiB);
+  EXPECT_FALSE(cache_.contains_page(make_page(0)->get_key()));
+  EXPECT_TRUE(cache_.contains_page(middle_entry));
+  insert_pages(32 * kMiB);
+  EXPECT_FALSE(cache_.contains_page(middle_entry));
 }
 
 // Readers of any adopted checkpoint insert and look up rows between the steps of adoptions, failed ones and restarts.
