@@ -19,3 +19,9 @@ endif()
 
 fstore_add_microbenchmark(synthetic_database ${CMAKE_CURRENT_BINARY_DIR}/synthetic-database --packs 10)
 target_link_libraries(synthetic_database PRIVATE fstore_support CLI11::CLI11)
+
+pkg_check_modules(liburing IMPORTED_TARGET liburing)
+if(liburing_FOUND)
+  fstore_add_microbenchmark(disk_queues --file-mib 4 --reads 200 --rounds 1)
+  target_link_libraries(disk_queues PRIVATE PkgConfig::liburing)
+endif()
