@@ -55,8 +55,8 @@ TEST_F(CachedRowTest, AdmitsRowAtItsSecondMiss) {
 }
 
 TEST_F(CachedRowTest, AdmitsRowsOfACycleThatIsLongerThanTheMissHistory) {
-  std::vector<std::string> missing_keys;
-  for (int index = 0; index < 1200; ++index) missing_keys.push_back(std::to_string(index));
+  std::vector<std::string> missing_keys(1200);
+  for (size_t index = 0; index < missing_keys.size(); ++index) missing_keys[index] = std::to_string(index);
   for (int cycle = 0; cycle < 100; ++cycle) {
     std::erase_if(missing_keys, [&](const auto& key) { return cache_.should_admit_row(kTable, HashedKey(key)); });
   }
