@@ -23,6 +23,7 @@ COPY_PREFIX = "copy"
 # Four disks hold two copies of each pack, so every node also reads from its peers.
 READER_OPTIONS = {"memory_cache": "2MiB", "cache_copies": 2, "cache_absence_timeout": "3s"}
 MEMBER_OPTIONS = READER_OPTIONS | {"disk_cache": "64MiB"}
+MIN_FILLED_BYTES = 4 << 20
 COUNTERS = [
     *["reads_disk_total", "reads_peer_total", "reads_store_miss_total"],
     *["fill_peer_bytes_total", "peer_errors_total", "disk_cache_errors_total"],
@@ -82,11 +83,9 @@ class CacheAudit(Audit):
         return faults
 
     def _run_rounds(self, is_long: bool) -> None:
-        for node in self._members:
-            wait_until(partial(self._has_packs, node), f"the disk of {node} has packs")
-            directory = self._cache_directories[node]
+        self._start_copy(wait_until(self._find_filled_directories, "two disks have packs of the large table"))
+        for directory in map(self._cache_directories.__getitem__, self._members):
             clone_directory(directory, directory.with_suffix(".old"))
-        self._start_copy()
         directory = self._cluster.directory / COPY_PREFIX
         directory.mkdir()
         environment = replace(
@@ -129,8 +128,12 @@ class CacheAudit(Audit):
     def _has_packs(self, node: Node) -> bool:
         return bool(self._get_info(node).get("disk_cache_bytes"))
 
-    def _start_copy(self) -> None:
-        """Follows the manual: the root first. The pause of the primary's deletions stands for a long retention."""
+    def _find_filled_directories(self) -> list[Path] | None:
+        nodes = [node for node in self._members if self._get_info(node).get("disk_cache_bytes", 0) >= MIN_FILLED_BYTES]
+        return [self._cache_directories[node] for node in nodes[:2]] if len(nodes) >= 2 else None
+
+    def _start_copy(self, original_directories: list[Path]) -> None:
+        """Follows the manual: the root first. The partition stops all deletions, as a long retention would."""
         store = self._cluster.store
         for node in self._candidates:
             node.store_proxy.block()
@@ -139,8 +142,8 @@ class CacheAudit(Audit):
             with suppress(ClientError):  # A deletion was on its way.
                 store.copy_objects([key], COPY_PREFIX)
         directories = [self._cluster.directory / f"copy-cache-{index}" for index in range(2)]
-        for member, directory in zip(self._members, directories, strict=False):
-            clone_directory(self._cache_directories[member], directory)
+        for original_directory, directory in zip(original_directories, directories, strict=True):
+            clone_directory(original_directory, directory)
         self._heal_links()
         url = format_store_url(store.port).removesuffix(PREFIX) + COPY_PREFIX
         # The follower starts while the copy's root still names the original's primary.
