@@ -179,8 +179,8 @@ class Audit:
     def _spawn_node(self, command: str, **options: Any) -> Node:
         if "disk_cache" in options:
             options.setdefault("cache_dir", self._cluster.directory / f"cache-{len(self._cluster.nodes)}")
-        options = NODE_OPTIONS | self._security_options | options
-        node = self._cluster.spawn_node(command, **options)
+        all_options: dict[str, Any] = NODE_OPTIONS | self._security_options | options
+        node = self._cluster.spawn_node(command, **all_options)
         if "cache_dir" in options:
             self._cache_directories[node] = options["cache_dir"]
         return node

@@ -379,6 +379,11 @@ Task<Status> PackFiller::copy_pack(PackId pack, uint32_t byte_count, PackFile::A
   Result<SharedBytes> bytes = co_await supplier_.fetch_pack(fetch);
   --download_count_;
   if (!is_new) backfill_limit_.record_response(get_current_time() - start_time, backfill_count_);
+  // No checkpoint would release it: the garbage of a committed import is collected long before its lease ends.
+  if (has_error_code(bytes, ErrorCode::kNotFound) && index_.find_pack(pack).value_or(PackState()).use == Use::kStaged) {
+    release_pack(pack);
+    co_return tl::unexpected(bytes.error());
+  }
   if (!bytes) {
     // A pack that is not found was usually collected, and the next checkpoint releases it.
     if (bytes.error().code != ErrorCode::kNotFound || retries_.contains(pack)) {

@@ -112,6 +112,7 @@ class DiskFixture : public testing::Test {
   DiskCache& get_cache() { return process_->cache; }
   DiskCacheStatistics get_statistics() { return get_cache().get_statistics(); }
   bool has_pack(PackId pack) { return get_cache().get_source().has_page(pages_.at(pack).front()); }
+  std::string get_recent_error() { return process_->errors.get_recent_error(process_->executor.get_time()); }
   uint64_t get_download_count() { return fill_store_.get_request_count(StoreOperation::kGet); }
   uint64_t get_store_read_count() { return read_store_.get_request_count(StoreOperation::kGet); }
 
@@ -128,6 +129,7 @@ class DiskFixture : public testing::Test {
  private:
   Task<bool> fetch_and_compare(std::vector<PageReference> references) {
     std::vector<PageRead> reads;
+    reads.reserve(references.size());
     for (const PageReference& reference : references) reads.push_back({reference});
     const FetchOptions options{.request = {Priority::kRead, get_current_time() + 5s},
                                .admission = PageCache::Admission::kNone};

@@ -117,6 +117,15 @@ TEST_F(PackFillerTest, ImportIsCoveredBeforeItsCheckpointAndSurvivesARestart) {
   EXPECT_EQ(get_download_count(), 2);
 }
 
+TEST_F(PackFillerTest, StagedPackThatWasCollectedIsNeitherRetriedNorReported) {
+  start_and_fill();
+  get_cache().stage_packs({{get_first_import_pack(1), 9}});
+  scheduler_.run_for(60s);
+  EXPECT_EQ(get_download_count(), 1);
+  EXPECT_EQ(get_statistics().unfilled_bytes, 0);
+  EXPECT_EQ(get_recent_error(), "");
+}
+
 TEST_F(PackFillerTest, StagedPacksYieldToLiveOnes) {
   options_.capacity_bytes = get_capacity_bytes(2);
   add_packs(1);
