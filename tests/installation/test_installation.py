@@ -128,7 +128,7 @@ def test_installation_from_a_clone_runs_the_shop_workload(cluster, pytestconfig,
 
     settings = ["FSTORE_FOLLOWERS=1", "FSTORE_PIN=0", f"FSTORE_BASE_PORT={cluster.reserve_ports(3)}"]
     run_checked("env", *settings, "scripts/run.sh", *SMALL_WORKLOAD, cwd=clone)
-    assert not re.search("GTest|liburing|lz4", (clone / "build/release/CMakeCache.txt").read_text())
+    assert not re.search("GTest|liburing|libzstd", (clone / "build/release/CMakeCache.txt").read_text())
     run_checked("cmake", "--install", "build/release", "--prefix", prefix, cwd=clone)
     shutil.rmtree(clone)
     monkeypatch.chdir(tmp_path)

@@ -1,5 +1,7 @@
 #include "cache/disk/disk_source.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
 #include "cache/fetch/page_runs.h"
@@ -15,6 +17,9 @@ constexpr size_t kStallCheckCount = 2;
 constexpr size_t kBytesPerStallCheck = 2 * kMiB;
 // A client's read that has been queued for this long still has time to try the store.
 constexpr Duration kMaxQueueTime = 1s;
+// This many reads keep the device busy. More would only pin pages, at the expense of the memory cache, whose misses
+// would then prolong the backlog.
+constexpr size_t kCongestedCallCount = 64;
 constexpr Duration kProbeInterval = 10ms;
 constexpr Duration kMaxProbeTime = 25ms;
 
@@ -22,6 +27,10 @@ constexpr Duration kMaxProbeTime = 25ms;
 
 bool DiskSource::has_page(const PageReference& reference) const {
   return is_usable() && index_.find_pack(reference.pack).value_or(PackState()).is_stored();
+}
+
+bool DiskSource::is_congested() const {
+  return pending_call_count_.load(std::memory_order_relaxed) >= kCongestedCallCount;
 }
 
 Task<Status> DiskSource::read_pages(std::span<PageRead> reads, const FetchOptions& options) {
@@ -33,6 +42,9 @@ Task<Status> DiskSource::read_pages(std::span<PageRead> reads, const FetchOption
     if (!extents.is_empty()) ranges.emplace_back(run, start_range(extents, run.get_range(), options.request));
   }
 
+  const size_t call_count = options.request.priority == Priority::kRead ? 1 : 0;
+  pending_call_count_.fetch_add(call_count, std::memory_order_relaxed);
+  const absl::Cleanup end_call = [&] { pending_call_count_.fetch_sub(call_count, std::memory_order_relaxed); };
   const TimePoint start_time = get_current_time();
   Status status;
   for (auto& [run, range] : ranges) {

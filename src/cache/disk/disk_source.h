@@ -18,6 +18,7 @@ class DiskSource final : public PackReader {
 
   [[nodiscard]] PageTier get_tier() const override { return PageTier::kDisk; }
   [[nodiscard]] bool has_page(const PageReference& reference) const override;
+  [[nodiscard]] bool is_congested() const override;
   Task<Status> read_pages(std::span<PageRead> reads, const FetchOptions& options) override;
   Task<Status> read_stored_bytes(PackId pack, ByteRange range, const RequestContext& request,
                                  absl::FunctionRef<void(std::string_view)> consume) override;
@@ -49,7 +50,8 @@ class DiskSource final : public PackReader {
   PackIndex& index_;
   DiskHealth& health_;
   std::atomic<uint64_t> hit_count_ = 0;
-  std::atomic<uint64_t> served_count_ = 0;  // Of read_stored_bytes().
+  std::atomic<size_t> pending_call_count_ = 0;  // Of read_pages(), for clients.
+  std::atomic<uint64_t> served_count_ = 0;      // Of read_stored_bytes().
   std::atomic<uint64_t> stalled_offset_ = 0;
   Signal suspended_;
 };

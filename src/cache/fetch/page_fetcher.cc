@@ -77,6 +77,10 @@ bool PageFetcher::needs_store(const PageReference& reference) const {
   return std::ranges::none_of(cache_sources_, [&](const PageSource* source) { return source->has_page(reference); });
 }
 
+bool PageFetcher::is_congested() const {
+  return store_source_.is_congested() || std::ranges::any_of(cache_sources_, &PageSource::is_congested);
+}
+
 void PageFetcher::prefetch_children(PageView page) {
   if (page.get_level() < kMinPrefetchLevel) return;
   std::vector<PageReference> children(page.get_entry_count());

@@ -37,7 +37,7 @@ class PageFetcher {
 
   // Thread-safe, like the rest. True if no source before the store has the page.
   [[nodiscard]] bool needs_store(const PageReference& reference) const;
-  [[nodiscard]] bool is_congested() const { return store_source_.is_congested(); }
+  [[nodiscard]] bool is_congested() const;
   void limit_read_requests(const StoreSource::RequestLimit& limit) { store_source_.limit_read_requests(limit); }
   void throttle_read_requests(size_t max_count) { store_source_.throttle_read_requests(max_count); }
 

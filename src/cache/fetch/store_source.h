@@ -41,8 +41,7 @@ class StoreSource final : public PageSource {
   [[nodiscard]] bool has_page(const PageReference& /*reference*/) const override { return true; }
   Task<Status> read_pages(std::span<PageRead> reads, const FetchOptions& options) override;
 
-  // Thread-safe. True if speculative reads would only queue in front of the pages that clients are blocked on.
-  [[nodiscard]] bool is_congested() const {
+  [[nodiscard]] bool is_congested() const override {
     return read_queue_.pending_call_count >= kCongestedCallCount ||
            read_queue_.executor.get_time() > read_queue_.congestion_time.load();
   }
