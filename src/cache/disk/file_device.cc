@@ -16,7 +16,7 @@ namespace {
 
 // Submitting a longer read would occupy a reader's thread with the page faults of its buffer.
 constexpr size_t kMaxAsynchronousReadBytes = 256 * kKiB;
-constexpr Duration kMaxWritePause = 5ms;
+constexpr Duration kMaxWritePause = 1ms;
 
 tl::unexpected<Error> make_file_error(std::string_view operation, int error_number) {
   return make_error(ErrorCode::kUnavailable, "cannot {}: {}", operation, describe_errno(error_number));

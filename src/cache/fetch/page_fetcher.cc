@@ -34,6 +34,9 @@ Task<Status> PageFetcher::read_pages(std::span<PageRead> reads, const FetchOptio
     if (read.page) admit_page(read.page, options);
   }
   if (missing_count == 0) co_return Status();
+  if (!cache_sources_.empty() && get_current_time() >= options.request.deadline) {
+    co_return make_error(ErrorCode::kUnavailable, "timeout while reading pages from the caches");
+  }
   if (observer != nullptr) observer->observe_tier(PageTier::kStore);
   co_return co_await store_source_.read_pages(reads, options);
 }
@@ -48,9 +51,10 @@ void PageFetcher::admit_page(PagePointer& page, const FetchOptions& options) {
 }
 
 Future<PageFetcher::Pages> PageFetcher::fetch_pages(std::vector<PageReference> references, Priority priority,
-                                                    PageCache::Admission admission, size_t max_gap_bytes) {
+                                                    PageCache::Admission admission, size_t max_gap_bytes,
+                                                    TimePoint deadline) {
   const Promise<Pages> promise;
-  FetchOptions options{{priority}, admission, max_gap_bytes};
+  FetchOptions options{{priority, deadline}, admission, max_gap_bytes};
   background_executor_.post(
       [this, promise, options = std::move(options), references = std::move(references)]() mutable {
         background_tasks_.spawn(serve_fetch(std::move(references), std::move(options), promise));

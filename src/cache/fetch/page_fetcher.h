@@ -33,7 +33,7 @@ class PageFetcher {
   // `references`.
   Future<Pages> fetch_pages(std::vector<PageReference> references, Priority priority,
                             PageCache::Admission admission = PageCache::Admission::kProbation,
-                            size_t max_gap_bytes = kDefaultMaxGapBytes);
+                            size_t max_gap_bytes = kDefaultMaxGapBytes, TimePoint deadline = kNoDeadline);
 
   // Thread-safe, like the rest. True if no source before the store has the page.
   [[nodiscard]] bool needs_store(const PageReference& reference) const;

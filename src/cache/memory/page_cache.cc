@@ -217,7 +217,10 @@ void PageCache::move_page(CachedPage& page, QueueIndex queue_index) {
 PageCache::QueueIndex PageCache::choose_eviction_queue() {
   if (!queues_[kObsoleteQueue].pages.empty()) return kObsoleteQueue;
   const size_t upper_bytes = queues_[kUpperQueue].byte_count;
-  if (queues_[kParentQueue].byte_count + upper_bytes > capacity_bytes_ / kInteriorDivisor) {
+  const size_t interior_bytes = queues_[kParentQueue].byte_count + upper_bytes;
+  // Beyond their share, interior pages get every other step. Those in use survive that: each serves a hundred leaves.
+  is_interior_step_ = !is_interior_step_ || interior_bytes > capacity_bytes_ - capacity_bytes_ / kInteriorDivisor;
+  if (interior_bytes > capacity_bytes_ / kInteriorDivisor && is_interior_step_) {
     return upper_bytes > capacity_bytes_ / kUpperDivisor ? kUpperQueue : kParentQueue;
   }
   if (queues_[kProbationQueue].byte_count > capacity_bytes_ / kProbationDivisor) return kProbationQueue;

@@ -21,8 +21,8 @@ namespace fstore {
 // Eviction is S3-FIFO (SOSP 2023): only a hit in a small probation queue, or a return soon after eviction,
 // admits a page to the protected queue. Before probation a page passes an entry queue whose hits are discarded, because
 // a scan or a crawler hits each page several times right after fetching it. Neither can therefore displace the hot set.
-// Interior pages are not evicted while they take less than a quarter of the capacity. Those above level 1 are kept
-// longest, so that a miss needs at most two sequential fetches.
+// Interior pages are not evicted while they take less than a quarter of the capacity, and those in use may take three
+// quarters. Those above level 1 are kept longest, so that a miss needs at most two sequential fetches.
 //
 // A full cache also holds single rows from pages that are cheap to read again, in the same table. A row
 // entry has the value of one checkpoint, and is replaced before any later checkpoint that changes the row is adopted.
@@ -176,6 +176,7 @@ class PageCache {
   std::atomic<size_t> used_bytes_ = 0;  // The sum over queues_.
   // Negative while the row queue has had more than its share of the eviction steps.
   int64_t row_step_credit_ ABSL_GUARDED_BY(mutex_) = 0;
+  bool is_interior_step_ ABSL_GUARDED_BY(mutex_) = false;
   size_t entry_count_ ABSL_GUARDED_BY(mutex_) = 0;
   uint64_t updated_checkpoint_id_ ABSL_GUARDED_BY(mutex_) = 0;  // A row from another one may have missed an update.
   // Fingerprints of pages recently evicted from probation, or not admitted, with their miss counts.

@@ -12,18 +12,31 @@ using Admission = PageCache::Admission;
 
 // Every follower pays for these gaps at every checkpoint, so they are smaller than a reader's.
 constexpr size_t kMaxGapBytes = 8 * kKiB;
+// A reader gets a page from a disk almost as quickly by itself. On a saturated disk, waiting longer would only grow the
+// overlay, at the expense of the memory cache.
+constexpr Duration kCachedPageTimeout = 250ms;
 constexpr size_t kMinRecentRowBudgetBytes = kMiB;
 
 }  // namespace
 
 Task<Status> fetch_new_pages(PageFetcher& fetcher, std::vector<PageReference> pages, Admission admission,
                              TimePoint deadline) {
-  if (pages.empty()) co_return Status();
-  Future<PageFetcher::Pages> fetch =
-      fetcher.fetch_pages(std::move(pages), Priority::kBackground, admission, kMaxGapBytes);
-  co_await fetch.wait_until_ready(deadline);
-  if (!fetch.is_ready()) co_return make_error(ErrorCode::kUnavailable, "timeout while fetching new pages");
-  FSTORE_CO_RETURN_IF_ERROR(fetch.take_value());
+  const auto cached =
+      std::ranges::partition(pages, [&](const PageReference& page) { return fetcher.needs_store(page); });
+  std::optional<Future<PageFetcher::Pages>> read;
+  if (!cached.empty()) {
+    read = fetcher.fetch_pages({cached.begin(), cached.end()}, Priority::kBackground, admission, kMaxGapBytes,
+                               std::min(deadline, get_current_time() + kCachedPageTimeout));
+    pages.erase(cached.begin(), cached.end());
+  }
+  if (!pages.empty()) {
+    Future<PageFetcher::Pages> fetch =
+        fetcher.fetch_pages(std::move(pages), Priority::kBackground, admission, kMaxGapBytes);
+    co_await fetch.wait_until_ready(deadline);
+    if (!fetch.is_ready()) co_return make_error(ErrorCode::kUnavailable, "timeout while fetching new pages");
+    FSTORE_CO_RETURN_IF_ERROR(fetch.take_value());
+  }
+  if (read) co_await read->wait_until_ready(deadline);
   co_return Status();
 }
 

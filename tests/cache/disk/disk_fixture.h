@@ -36,6 +36,8 @@ class DiskFixture : public testing::Test {
   DiskFixture() { spdlog::set_level(spdlog::level::err); }
   void TearDown() override { stop_process(); }
 
+  PageFetcher& get_fetcher() { return process_->fetcher; }
+
   // The capacity whose data file has `block_count` blocks.
   static size_t get_capacity_bytes(size_t block_count) { return block_count * (kDiskBlockBytes + 64) + 64; }
 

@@ -31,9 +31,21 @@ TEST_F(DiskSourceTest, BacklogDoesNotSpillToTheStore) {
   disk_.get_behavior() = {.read_latency = 1ms, .queue_depth = 2};
   std::vector<Future<bool>> reads(1600, make_ready_future(false));
   for (Future<bool>& read : reads) read = start_read({pages_[1][0]});
+  EXPECT_TRUE(get_fetcher().is_congested());
   for (const Future<bool>& read : reads) EXPECT_TRUE(scheduler_.wait_for_future(read));
+  EXPECT_FALSE(get_fetcher().is_congested());
   EXPECT_EQ(get_store_read_count(), 0);
   EXPECT_EQ(get_statistics().error_count, 0);
+}
+
+TEST_F(DiskSourceTest, FetchThatTimesOutOnTheDiskDoesNotGoToTheStore) {
+  add_packs(1);
+  start_and_fill();
+  disk_.get_behavior().read_latency = 50ms;
+  EXPECT_FALSE(scheduler_.wait_for_future(get_fetcher().fetch_pages(
+      {pages_[1][0]}, Priority::kBackground, PageCache::Admission::kProbation, 0, scheduler_.get_time() + 10ms)));
+  scheduler_.run_for(1s);
+  EXPECT_EQ(get_store_read_count(), 0);
 }
 
 TEST_F(DiskSourceTest, HungDiskDelaysOneReadAndGetsOneProbe) {

@@ -97,6 +97,31 @@ TEST(PageCacheTest, ConcurrentHitsReturnRequestedPageDuringEviction) {
   }
 }
 
+TEST(PageCacheTest, InteriorPagesExceedTheirShareOnlyWhileTheyAreUsed) {
+  Reclaimer reclaimer;
+  PageCache cache(kMiB, reclaimer);
+  std::vector<PagePointer> parents;
+  while (cache.get_used_bytes() < kMiB / 2) {
+    std::string bytes;
+    build_interior_page(1, std::vector<ChildEntry>{{std::string(2000, 'k') + std::to_string(parents.size()), {}}}, {},
+                        bytes);
+    parents.push_back(CachedPage::create({1'000'000 + parents.size(), compute_hash(bytes)}, bytes));
+    cache.insert_page(parents.back(), PageCache::Admission::kProbation);
+  }
+  const auto count_parents = [&] {
+    return static_cast<size_t>(
+        std::ranges::count_if(parents, [&](const PagePointer& page) { return cache.contains_page(page->get_key()); }));
+  };
+  for (uint64_t id = 0; id < 5000; ++id) {
+    for (uint64_t read = 0; read < 4; ++read)
+      std::ignore = cache.find_page(parents[(4 * id + read) % parents.size()]->get_key());
+    cache.insert_page(make_page(id), PageCache::Admission::kProtected);
+  }
+  EXPECT_EQ(count_parents(), parents.size());
+  for (uint64_t id = 5000; id < 10'000; ++id) cache.insert_page(make_page(id), PageCache::Admission::kProtected);
+  EXPECT_LE(count_parents(), parents.size() / 2);
+}
+
 class PageFetcherTest : public testing::Test, protected PageEnvironment {
  protected:
   std::vector<PageReference> store_pack(PackId pack, size_t page_count) {
