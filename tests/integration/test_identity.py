@@ -11,7 +11,16 @@ import pytest
 import fstore
 from harness.client import WAIT
 from harness.store import BUCKET, PREFIX, format_store_url
-from harness.transfer import read_tables, run_command, run_successfully, write_shuffled_file, write_tables
+from harness.transfer import (
+    IMPORTED_PACK_PREFIX,
+    SHORT_RETENTION,
+    read_tables,
+    run_command,
+    run_successfully,
+    start_command,
+    write_shuffled_file,
+    write_tables,
+)
 from harness.waiting import wait_until
 
 ORIGINAL = {b"table": {b"key": b"original"}}
@@ -127,6 +136,36 @@ def test_import_does_not_resume_the_import_of_the_same_id_in_a_copy(cluster, imp
     run_successfully(cluster, "import", import_file, store=copy_url, replace=True, resume_dir=tmp_path / "state")
     run_successfully(cluster, "import", store=copy_url, commit=staged_id)
     assert read_tables(copy.connect()) == IMPORTED | {b"staged": {b"key": b"value"}}
+
+
+@pytest.mark.page_store
+@pytest.mark.parametrize("fault", ["late_put", "corrupt_body"])
+def test_resumed_import_does_not_take_its_own_token_for_that_of_a_copy(cluster, import_file, tmp_path, fault):
+    """It would leave the first import open, and its objects in the store, for the hour of its lease."""
+    primary = start_original(cluster, **SHORT_RETENTION)
+    options = {"replace": True, "resume_dir": tmp_path / "state"}
+    rule = {"fault": fault, "key_contains": IMPORTED_PACK_PREFIX}
+    if fault == "late_put":
+        cluster.page_store.set_faults(rule | {"delay_ms": 3000, "hang": True})
+        importer = start_command(cluster, "import", import_file, **options)
+        cluster.page_store.wait_for_injections(1)
+        importer.kill()
+        cluster.page_store.set_faults()
+        application_time = time.monotonic() + 3.5
+        run_successfully(cluster, "import", import_file, **options)
+        time.sleep(max(application_time - time.monotonic(), 0))
+    else:
+        (bad_file := tmp_path / "bad.jsonl").write_text("not JSON\n")
+        assert run_command(cluster, "import", bad_file, **options).returncode == 1
+        cluster.page_store.set_faults(rule)
+        importer = start_command(cluster, "import", import_file, **options)
+        cluster.page_store.wait_for_injections(1)
+        cluster.page_store.set_faults()
+        assert importer.wait_for_exit() == 0
+    client = primary.connect()
+    assert read_tables(client) == IMPORTED
+    client.write("TABLE.DROP", "table")
+    wait_until(lambda: not cluster.store.list_objects(IMPORTED_PACK_PREFIX), "the imports' objects are collected")
 
 
 def test_challenge_writes_nothing_into_a_prefix_without_a_database(cluster):

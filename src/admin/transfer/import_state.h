@@ -52,13 +52,14 @@ struct ImportAttempt {
   // this random number beside its packs. Journals of version 0.1.0 have neither it nor the URL.
   uint64_t token = 0;
   std::string store_url;
+  bool is_token_stored = false;  // Until then, the import has uploaded nothing else.
 
   static void visit_fields(auto& self, auto& archive) {
     archive(self.database_id, self.import, self.index, self.lease_ms, self.finished_fingerprint, self.contents);
     if constexpr (requires { archive.is_at_end(); }) {
       if (archive.is_at_end()) return;
     }
-    archive(self.token, self.store_url);
+    archive(self.token, self.store_url, self.is_token_stored);
   }
 };
 

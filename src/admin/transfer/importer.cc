@@ -38,6 +38,15 @@ Status check_tables_are_new(DatabaseClient& database, std::span<const std::strin
   return {};
 }
 
+struct StoredToken {
+  uint64_t token = 0;
+  uint64_t checksum = 0;
+
+  static uint64_t compute_checksum(uint64_t token) { return compute_hash(encode_value(token)); }
+  [[nodiscard]] bool is_valid() const { return checksum == compute_checksum(token); }
+  static void visit_fields(auto& self, auto& archive) { archive(self.token, self.checksum); }
+};
+
 class Importer {
  public:
   Importer(DatabaseClient& database, const ImportOptions& options, ImportState& state)
@@ -79,6 +88,11 @@ class Importer {
     Result<LeaseStatus> status = renew_import(database_, earlier->import);
     FSTORE_RETURN_IF_ERROR(status);
     if (earlier->token != 0 && *token != earlier->token) {
+      // The earlier process ended during the token's PUT, which may still be applied.
+      if (!*token && !earlier->is_token_stored && earlier->store_url == database_.get_store_url()) {
+        FSTORE_RETURN_IF_ERROR(end_lease(database_, LeaseKind::kImport, earlier->import));
+        return begin_import();
+      }
       if (*token || status->state == LeaseState::kOpen) {
         spdlog::warn("import {} was begun in another copy of this database, so its uploads are repeated",
                      earlier->import);
@@ -90,6 +104,7 @@ class Importer {
       }
     }
     attempt_ = std::move(*earlier);
+    attempt_.is_token_stored = true;
     if (status->state == LeaseState::kCommitted) return {};
     if (status->state == LeaseState::kClosed && attempt_.finished_fingerprint != 0 && replaces_tables()) {
       return make_error(ErrorCode::kPreconditionFailed,
@@ -106,16 +121,23 @@ class Importer {
   }
 
   Result<std::optional<uint64_t>> read_token(LeaseId import) {
-    const Result<StoredObject> object = database_.retry_request(
-        [&] { return database_.wait_for_future(database_.get_store().get_object({get_token_key(import)})); });
-    if (has_error_code(object, ErrorCode::kNotFound)) return std::nullopt;
-    return object.map([](const StoredObject& token) { return decode_value<uint64_t>(*token.body); });
+    const std::string key = get_token_key(import);
+    return database_.retry_request([&]() -> Result<std::optional<uint64_t>> {
+      const Result<StoredObject> object = database_.wait_for_future(database_.get_store().get_object({key}));
+      if (has_error_code(object, ErrorCode::kNotFound)) return std::nullopt;
+      FSTORE_RETURN_IF_ERROR(object);
+      if (const std::optional<StoredToken> stored = decode_value<StoredToken>(*object->body)) return stored->token;
+      return make_error(ErrorCode::kUnavailable, "{}, the token of import {}, fails its checksum", key, import);
+    });
   }
 
   Status write_token() {
-    const PutRequest request{get_token_key(attempt_.import), share_bytes(encode_value(attempt_.token))};
-    return database_.retry_request([&] { return database_.wait_for_future(database_.get_store().put_object(request)); })
-        .map([](const std::string& /*etag*/) {});
+    const StoredToken stored{attempt_.token, StoredToken::compute_checksum(attempt_.token)};
+    const PutRequest request{get_token_key(attempt_.import), share_bytes(encode_value(stored))};
+    FSTORE_RETURN_IF_ERROR(
+        database_.retry_request([&] { return database_.wait_for_future(database_.get_store().put_object(request)); }));
+    attempt_.is_token_stored = true;
+    return state_.save_attempt(attempt_);
   }
 
   Status begin_import() {
