@@ -48,7 +48,7 @@ The shop mix at 25,000 reads/s after 22 s of warmup. The runs of a machine share
 | 3 | No | 3 | 3 | The same | 9.97 |
 
 So rows save 9 to 18% of the device's bytes for gets, and about 5% for the shop mix, where scans cause a third of the bytes.
-Warming stays as it was, since no variant clearly won.
+Warming stays as it was, since no variant clearly won. Rows have since got their own [admission and eviction](row-eviction.md).
 
 **Wrong guesses.** I expected rows to halve the misses. At this size a hot merchant has only a few MiB, so all of its pages
 are warm and caching it whole is nearly as good; and half a minute of reads is too short to find 400,000 rows. The gain should
