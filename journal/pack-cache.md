@@ -60,3 +60,25 @@ cache. I had expected the profile to show one large item; it was flat, with 58% 
 
 More reader threads cost CPU. On a quiet 32-core machine with JSON rows, 2, 3 and 4 threads had a p99 of 0.98, 0.75 and
 0.98 ms on 1.74, 2.13 and 2.42 cores (6 s each); the null server had 0.39 to 0.51 ms on 1.25 to 1.66.
+
+## A collapse after twelve minutes
+
+Short runs looked good. The first long ones (6 GiB of rows growing by 3 MB/s, 512 MiB of memory, 8-core machines) did not:
+
+| Load | p99 by minute, ms |
+| --- | --- |
+| JSON, uniform, 15,000 reads/s | 2.1, 2.3, 3.3, 27, 3.2, 2.4, 2.4, 2.5, 2.9, 3.1, 3.4, 8.2, then over 5,000 with a third of the reads failing, for good |
+| Random, moving hot set, 20,000/s | 6 to 1,400 for ten minutes, then over 4,000 |
+| JSON, moving hot set, 40,000/s | Over 200 in 14 of the first 18 minutes, then failures |
+
+I first blamed the hosts. Sampling `INFO` and the device each second showed the memory cache at its floor of 64 MB, and two
+device reads for each client read. Three mechanisms fed each other:
+
+1. Interior pages were evicted first once they took a quarter of the cache. The growing database reached that, and the device
+   bytes per read jumped from 7.5 to 13 KiB within a minute. They now get every other eviction step, up to three quarters.
+2. Under a backlog every session prefetched its queued reads, which pinned 60 to 100 MB that the limiter took from the cache.
+   With 64 client reads pending on the disk, sessions no longer prefetch.
+3. Warming read thousands of pages at a queue depth of 4 through a device with 4 ms of latency. Adoptions timed out, the overlay
+   grew, and the abandoned reads kept their buffers. Pages that a disk holds now get 250 ms and are then dropped.
+
+The three were changed together, so their separate gains are not known. `docs/performance.md` has the runs after them.

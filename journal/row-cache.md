@@ -55,4 +55,6 @@ are warm and caching it whole is nearly as good; and half a minute of reads is t
 be larger at 4 TB, where a model gives 51% hits against 36%, but that is not measured. I also expected warming to pollute the
 cache with runs. Reads outnumber writes four to one on every table, so most runs are read before they are replaced.
 
-The simulation did not reach this code at first: removing the update passed 600 seeds.
+The simulation did not reach this code at first: removing the update passed 600 seeds ([fault-review.md](fault-review.md)).
+Doubling the ghost table made a repeated cold scan displace hot pages, which a prewarming test caught.
+[row-eviction.md](row-eviction.md) has the later changes to admission and eviction.

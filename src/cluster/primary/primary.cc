@@ -24,12 +24,12 @@ Primary::Primary(const Replica& replica, const PrimaryOptions& options, const Le
               {[this](const Segment& segment) { commit_segment(segment); }, [this] { deposed_.notify_all(); },
                [this](Duration duration) { publisher_.get_cache_coordinator().record_log_write(duration); }}),
       verifier_(replica, term_, writer_),
-      sequencer_(replica, writer_, publisher, *allowances_,
+      sequencer_(replica, writer_, publisher, *credits_,
                  {options.write_timeout, options.overlay_limit_bytes, options.import_slice_table_count}),
       full_store_gate_(replica, options.checkpoint),
       checkpointer_(std::make_unique<Checkpointer>(
           CheckpointContext{replica.store, replica.errors, replica.roots, replica.fetcher, replica.engine},
-          options.checkpoint, leadership.root, random_seed, allowances_)) {
+          options.checkpoint, leadership.root, random_seed, credits_)) {
   publisher_.start_term(writer_, verifier_);
   checkpoint_executor_.post([checkpointer = checkpointer_.get()] { checkpointer->start(); });
   tasks_.spawn(watch_term());

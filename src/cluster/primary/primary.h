@@ -52,7 +52,7 @@ class Primary {
   Signal deposed_;
   LogWriter writer_;
   TermVerifier verifier_;
-  std::shared_ptr<WriteCredits> allowances_ = std::make_shared<WriteCredits>();
+  std::shared_ptr<WriteCredits> credits_ = std::make_shared<WriteCredits>();
   Sequencer sequencer_;
   FullStoreGate full_store_gate_;
   std::unique_ptr<Checkpointer> checkpointer_;

@@ -8,7 +8,7 @@
 
 namespace fstore {
 
-// The keys in those of some pages that readers have hit. A new leaf inherits their heat if it holds one of them.
+// The keys in those of some pages that readers have hit. A new leaf counts as hot if it holds one of them.
 class HotKeys {
  public:
   HotKeys(std::span<const PageKey> pages, const PageCache& cache);

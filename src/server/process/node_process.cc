@@ -28,6 +28,7 @@ NodeProcess::NodeProcess(const NodeProcessOptions& options, FileDescriptor liste
       disk_->attach_loop(*loop, kBackgroundDiskDepth);
   }
   std::vector<Executor*> readers;
+  readers.reserve(reader_loops_.size());
   for (EventLoop& loop : reader_loops_) readers.push_back(&loop);
   node_.emplace(options.node, NodeEnvironment{*store_, transport_, control_loop_, fetch_loop_, adoption_loop_,
                                               checkpoint_loop_, warm_loop_, disk_.get(), heap_.get(), readers});

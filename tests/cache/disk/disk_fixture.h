@@ -132,6 +132,7 @@ class DiskFixture : public testing::Test {
   Task<bool> fetch_and_compare(std::vector<PageReference> references) {
     std::vector<PageRead> reads;
     reads.reserve(references.size());
+    reads.reserve(references.size());
     for (const PageReference& reference : references) reads.push_back({reference});
     const FetchOptions options{.request = {Priority::kRead, get_current_time() + 5s},
                                .admission = PageCache::Admission::kNone};
