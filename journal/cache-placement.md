@@ -74,7 +74,28 @@ Verifying a copied pack needs its directory, which only the store has: one more 
 estimated 10 to 25% more bytes with 32 nodes. Pages are verified when they are read in any case, so a copy is stored
 unverified, and a pack that turns out damaged is replaced from the store, never from a peer.
 
+## Unequal disks
+
+About one simulation seed in 10,000 failed the coverage check: under `auto`, a tiny disk owned more than it could store,
+and a disk with room for everything did not take those packs. Such a disk now owns every pack, in addition to the owners
+by rank. Ranking it first instead would move the other members' packs whenever the database crosses its capacity, and
+would need hysteresis. As an additional owner it moves nothing, so the threshold is the capacity itself.
+
+## Previous owners
+
+The first version took any filled member further down the ranking for a previous owner. In a cold fleet with two copies,
+the first filled members then made all report a coverage of 100%, and prewarming read from the store what they lacked.
+With 32 real followers the store sent 3.5 bytes per pack byte, and the simulated test has 3.6 requests per pack. The
+primary now marks members as new from their arrival until all new members have finished filling, and the previous owners
+are the first by rank among the others. Clearing the mark for each member separately would repeat the error. The marks
+are not stored: after a takeover the coverage is too low until the fills end, and reads still try the next in rank.
+
+## Reports without a primary
+
+A peer's `is_filling` arrives only through the primary. If that died during the fills, prewarming waited until another
+ran. The flags now expire 4 s after the stream ends. Asking the peers directly would need another message for a rare case.
+
 ## Known limits
 
-With several copies, rendezvous hashing gives a small disk more than its proportional share. Among very unequal disks,
-`auto` can therefore leave packs on owners that are full while another disk has space.
+With several copies, rendezvous hashing gives a small disk more than its proportional share. Among very unequal disks of
+which none fits the database, `auto` can therefore leave packs on owners that are full while another disk has space.

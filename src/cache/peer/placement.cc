@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <tuple>
 #include <utility>
 
 namespace fstore {
@@ -57,19 +58,36 @@ size_t Placement::get_own_rank(PackId pack) const {
   return static_cast<size_t>(std::ranges::count_if(members_, is_closer));
 }
 
-// The peers up to the rank at which copy_count_ members are filled.
-Placement::Members Placement::list_holders(PackId pack) const {
+bool Placement::owns_pack(PackId pack) const {
+  return (own_member_index_ && members_[*own_member_index_].owns_all_packs) || get_own_rank(pack) < copy_count_;
+}
+
+// The peers that have the pack if they are filled. Previous owners count only while a new owner is not filled.
+Placement::Members Placement::list_holders(const Members& ranking) const {
   Members holders;
-  size_t filled_count = 0;
-  for (const Member* member : rank_members(pack)) {
-    if (member->id != own_id_) holders.push_back(member);
-    if (member->is_filled && ++filled_count == copy_count_) break;
+  size_t old_member_count = 0;
+  bool is_moving = false;
+  for (size_t rank = 0; rank < ranking.size(); ++rank) {
+    const Member* member = ranking[rank];
+    const bool is_owner = rank < copy_count_ || member->owns_all_packs;
+    const bool is_previous_owner = !member->is_new && old_member_count++ < copy_count_;
+    is_moving = is_moving || (is_owner && member->is_new && !member->is_filled);
+    if (member->id != own_id_ && (is_owner || (is_previous_owner && is_moving))) holders.push_back(member);
   }
   return holders;
 }
 
 Placement::Members Placement::list_sources(PackId pack) const {
-  const Members holders = list_holders(pack);
+  const Members ranking = rank_members(pack);
+  Members holders = list_holders(ranking);
+  // A member can have the pack from a placement that was never filled, or from before a takeover.
+  if (std::ranges::none_of(holders, &Member::is_filled)) {
+    for (const Member* member : ranking) {
+      if (holders.size() >= kMaxSourceCount) break;
+      if (member->id != own_id_ && std::ranges::count(holders, member) == 0) holders.push_back(member);
+      if (member->is_filled) break;
+    }
+  }
   Members sources;
   for (const int delay_class : {0, 1, 2}) {
     for (const Member* member : holders) {
@@ -82,7 +100,7 @@ Placement::Members Placement::list_sources(PackId pack) const {
 }
 
 bool Placement::has_filled_source(PackId pack) const {
-  return std::ranges::any_of(list_holders(pack),
+  return std::ranges::any_of(list_holders(rank_members(pack)),
                              [](const Member* member) { return member->is_connected && member->is_filled; });
 }
 
@@ -97,7 +115,9 @@ Placement::Coverage Placement::estimate_peer_coverage(std::span<const uint32_t> 
   std::array<double, 2> counts{};
   for (PackId pack = 0; pack < kSamplePackCount; ++pack) {
     uint32_t fill_ppm = 0;
-    for (const Member* holder : list_holders(pack)) fill_ppm = std::max(fill_ppm, fills_ppm[holder - members_.data()]);
+    for (const Member* holder : list_holders(rank_members(pack))) {
+      fill_ppm = std::max(fill_ppm, fills_ppm[holder - members_.data()]);
+    }
     const size_t index = owns_pack(pack) ? 0 : 1;
     sums[index] += fill_ppm;
     counts[index] += kMillion;
@@ -106,7 +126,9 @@ Placement::Coverage Placement::estimate_peer_coverage(std::span<const uint32_t> 
 }
 
 bool Placement::has_same_ownership(const Placement& other) const {
-  const auto get_weight = [](const Member& member) { return std::pair(member.id, member.capacity_bytes); };
+  const auto get_weight = [](const Member& member) {
+    return std::tuple(member.id, member.capacity_bytes, member.owns_all_packs, member.is_new);
+  };
   return own_id_ == other.own_id_ && copy_count_ == other.copy_count_ &&
          std::ranges::equal(members_, other.members_, {}, get_weight, get_weight);
 }

@@ -38,25 +38,25 @@ class Placement {
   [[nodiscard]] size_t get_copy_count() const { return copy_count_; }
   [[nodiscard]] bool has_peers() const { return members_.size() > (own_member_index_ ? 1 : 0); }
 
-  // All members. The first get_copy_count() own the pack.
+  // All members. The first get_copy_count() own the pack, as do those with Member::owns_all_packs.
   [[nodiscard]] Members rank_members(PackId pack) const;
   // This node's index in rank_members(), or SIZE_MAX.
   [[nodiscard]] size_t get_own_rank(PackId pack) const;
-  [[nodiscard]] bool owns_pack(PackId pack) const { return get_own_rank(pack) < copy_count_; }
-  // At most kMaxSourceCount peers, in the order in which to ask them: the owners and, while owners are being filled,
-  // the previous ones. Filled members precede the others, and disconnected members are last.
+  [[nodiscard]] bool owns_pack(PackId pack) const;
+  // At most kMaxSourceCount peers, in the order in which to ask them: the owners and the previous ones and, if none of
+  // those is filled, the next in rank. Filled members precede the others, and disconnected members are last.
   [[nodiscard]] Members list_sources(PackId pack) const;
-  // True if a peer that is connected and filled owns the pack, or did before members that are not filled yet.
+  // True if a peer that is connected and filled owns the pack, or did before the new members joined.
   [[nodiscard]] bool has_filled_source(PackId pack) const;
   // The share of packs that peers can serve. `fills_ppm` has each member's Member::fill_ppm, or 0 for one that this
   // node cannot reach.
   [[nodiscard]] Coverage estimate_peer_coverage(std::span<const uint32_t> fills_ppm) const;
 
-  // True if both give every pack the same owners.
+  // True if both give every pack the same owners and previous owners.
   [[nodiscard]] bool has_same_ownership(const Placement& other) const;
 
  private:
-  [[nodiscard]] Members list_holders(PackId pack) const;
+  [[nodiscard]] Members list_holders(const Members& ranking) const;
 
   std::vector<Member> members_;
   size_t copy_count_ = 1;

@@ -27,6 +27,8 @@ bool MemberRegistry::record_announcement(const Announcement& announcement, TimeP
       std::ranges::count(unconfirmed_.entries, member.id, &StoredMembers::Entry::id) > 0) {
     restore_members();
   }
+  member.owns_all_packs = member.capacity_bytes >= announcement.database_bytes;
+  member.is_new = !entries_.contains(member.id) || entries_[member.id].member.is_new;
   Entry& entry = entries_[member.id];
   if (entry.member.is_connected && entry.member.address != member.address) return false;
   if (entry.member.address != member.address) {
@@ -41,7 +43,20 @@ bool MemberRegistry::record_announcement(const Announcement& announcement, TimeP
     peak_time_ = now;
   }
   update_copy_counts();
+  settle_new_members(announcement.member.zone);
   return true;
+}
+
+// All at once: a new member that is filled has only its share, and not the packs of new members that rank before it.
+void MemberRegistry::settle_new_members(const std::string& zone) {
+  for (const auto& [id, entry] : entries_) {
+    const Member& member = entry.member;
+    const bool has_finished = member.is_filled || (member.is_connected && !member.is_filling);
+    if (member.zone == zone && member.is_new && !has_finished) return;
+  }
+  for (auto& [id, entry] : entries_) {
+    if (entry.member.zone == zone && std::exchange(entry.member.is_new, false)) ++version_;
+  }
 }
 
 void MemberRegistry::restore_members() {
@@ -115,12 +130,15 @@ MemberList MemberRegistry::make_list(const std::string& zone) const {
   MemberList list{.version = version_};
   size_t connected_count = 0;
   size_t cold_count = 0;
+  bool is_count_automatic = options_.copy_count == 0;
   for (const auto& [id, entry] : entries_) {
     const Member& member = entry.member;
     if (member.zone == zone) list.members.push_back(member);
+    if (member.zone == zone && entry.requested_copy_count != 0) is_count_automatic = false;
     connected_count += member.is_connected ? 1 : 0;
     cold_count += member.is_connected && member.is_filling && !member.is_filled ? 1 : 0;
   }
+  for (Member& member : list.members) member.owns_all_packs = member.owns_all_packs && is_count_automatic;
   // A single member says nothing about the nodes without a disk, or of version 0.1.0, which may be warm.
   list.is_fleet_cold = cold_count >= 2 && 2 * cold_count > connected_count;
   if (!list.members.empty()) list.copy_count = copy_counts_.at(zone);

@@ -68,6 +68,7 @@ class MemberRegistry {
   };
 
   void restore_members();
+  void settle_new_members(const std::string& zone);
   void update_copy_counts();
   [[nodiscard]] uint64_t count_fitting_copies(const std::string& zone, double headroom) const;
 

@@ -30,6 +30,7 @@ Task<> Membership::run(DiskCache* disk) {
     if (!is_placed_ && (!is_primary_coordinator_ || get_current_time() >= placement_deadline_)) {
       place_without_coordinator();
     }
+    if (get_current_time() >= report_expiry_time_) expire_reports();
     send_pending_requests();
     co_await attached_.wait(get_current_time() + (is_placed_ ? kAnnouncementInterval : kStartInterval));
   }
@@ -75,6 +76,15 @@ void Membership::place_without_coordinator() {
   placement_.set_placement({});
 }
 
+// Without a coordinator, this node cannot learn that a peer's fills have ended, so it must not wait for them.
+void Membership::expire_reports() {
+  report_expiry_time_ = kNoDeadline;
+  const std::shared_ptr<const Placement> placement = placement_.get_placement();
+  std::vector<Member> members(placement->get_members().begin(), placement->get_members().end());
+  for (Member& member : members) member.is_filling = false;
+  placement_.set_placement({std::move(members), placement->get_copy_count(), placement->get_own_id()});
+}
+
 void Membership::attach_coordinator(MessageSender send_message) {
   send_message_ = std::move(send_message);
   attachment_time_ = get_current_time();
@@ -85,6 +95,7 @@ void Membership::attach_coordinator(MessageSender send_message) {
 
 void Membership::detach_coordinator() {
   send_message_ = nullptr;
+  report_expiry_time_ = std::min(report_expiry_time_, get_current_time() + kReconnectTimeout);
   is_fleet_cold_ = false;
   is_listed_ = false;
   conflict_time_ = kNoDeadline;
@@ -104,6 +115,7 @@ void Membership::observe_connection_failure() {
 
 void Membership::handle_message(const MemberList& list) {
   list_version_ = list.version;
+  report_expiry_time_ = kNoDeadline;
   is_fleet_cold_ = list.is_fleet_cold;
   const TimePoint now = get_current_time();
   const std::shared_ptr<const Placement> previous = placement_.get_placement();

@@ -10,8 +10,8 @@
 
 namespace fstore {
 
-// A node's link to the primary's CacheCoordinator. It announces the node's disk and publishes the placement, which
-// stays as it is while no coordinator answers. Used on the control executor, except where noted.
+// A node's link to the primary's CacheCoordinator. It announces the node's disk and publishes the placement, whose
+// owners stay as they are while no coordinator answers. Used on the control executor, except where noted.
 class Membership final : public CoordinatorClient {
  public:
   Membership(MembershipOptions options, std::string address, Executor& executor, PlacementHolder& placement,
@@ -52,6 +52,7 @@ class Membership final : public CoordinatorClient {
   void choose_member_id(DiskCache& disk);
   void send_pending_requests();
   void place_without_coordinator();
+  void expire_reports();
 
   const MembershipOptions options_;
   const std::string address_;
@@ -69,6 +70,7 @@ class Membership final : public CoordinatorClient {
   TimePoint attachment_time_ = kDistantPast;
   TimePoint listed_time_ = kDistantPast;   // When is_listed_ was last true, or the first coordinator answered.
   TimePoint conflict_time_ = kNoDeadline;  // Since when another node has had member_id_.
+  TimePoint report_expiry_time_ = kNoDeadline;
   std::atomic<bool> is_placed_ = false;
   std::atomic<bool> is_fleet_cold_ = false;
   std::map<PackId, PendingRequest> requests_;

@@ -36,9 +36,8 @@ Task<> SharedPackSupplier::run() {
 
 PackRole SharedPackSupplier::get_role(PackId pack) const {
   if (!role_placement_) return PackRole::kFirstOwner;
-  const size_t rank = role_placement_->get_own_rank(pack);
-  if (rank == 0) return PackRole::kFirstOwner;
-  return rank < role_placement_->get_copy_count() ? PackRole::kOwner : PackRole::kNone;
+  if (!role_placement_->owns_pack(pack)) return PackRole::kNone;
+  return role_placement_->get_own_rank(pack) == 0 ? PackRole::kFirstOwner : PackRole::kOwner;
 }
 
 Task<Result<SharedBytes>> SharedPackSupplier::fetch_pack(PackFetch fetch) {

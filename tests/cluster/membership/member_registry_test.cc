@@ -55,6 +55,33 @@ TEST_F(MemberRegistryTest, FleetIsColdWhileMostMembersOfAllZonesAreFilling) {
   EXPECT_TRUE(add_cold_member(14));
 }
 
+TEST_F(MemberRegistryTest, DiskThatFitsTheDatabaseOwnsAllPacksUnlessACopyCountIsRequested) {
+  const auto owns_all_packs = [&] { return registry_.make_list("").members.front().owns_all_packs; };
+  announce_members(2, 101 * kGiB);
+  EXPECT_FALSE(owns_all_packs());
+  announce_members(2, 100 * kGiB);
+  EXPECT_TRUE(owns_all_packs());
+  Announcement announcement = make_announcement(3);
+  announcement.requested_copy_count = 1;
+  registry_.record_announcement(announcement, now_);
+  EXPECT_FALSE(owns_all_packs());
+}
+
+TEST_F(MemberRegistryTest, MembersAreNewUntilAllThatJoinedHaveFinishedFilling) {
+  const auto count_new_members = [&](MemberId id, bool is_filling) {
+    Announcement announcement = make_announcement(id);
+    announcement.member.is_filling = is_filling;
+    registry_.record_announcement(announcement, now_);
+    return std::ranges::count_if(registry_.make_list("").members, &Member::is_new);
+  };
+  EXPECT_EQ(count_new_members(1, false), 0);
+  EXPECT_EQ(count_new_members(2, true), 1);
+  EXPECT_EQ(count_new_members(3, true), 2);
+  EXPECT_EQ(count_new_members(2, false), 2);
+  EXPECT_EQ(count_new_members(3, false), 0);
+  EXPECT_EQ(count_new_members(3, true), 0);
+}
+
 TEST_F(MemberRegistryTest, RequestedCopyCountAppliesToItsZone) {
   announce_members(4, kGiB);
   Announcement announcement = make_announcement(9);

@@ -65,9 +65,45 @@ TEST(PlacementTest, PreviousOwnerPrecedesAnEmptyOneAndDisconnectedOnesAreLast) {
   std::vector<Member> members = make_members(6);
   const std::vector<MemberId> ranking = list_ids(Placement(members, 2, 0).rank_members(7));
   members[ranking[0] - 1].is_filled = false;
+  members[ranking[0] - 1].is_new = true;
   members[ranking[1] - 1].is_connected = false;
   EXPECT_THAT(list_ids(Placement(members, 2, 0).list_sources(7)), ElementsAre(ranking[2], ranking[0], ranking[1]));
   EXPECT_THAT(list_ids(Placement(members, 2, ranking[0]).list_sources(7)), ElementsAre(ranking[2], ranking[1]));
+}
+
+TEST(PlacementTest, FilledMembersOfAColdZoneCoverOnlyTheirOwnShares) {
+  std::vector<Member> members = make_members(8);
+  for (Member& member : members) {
+    member.is_new = true;
+    member.is_filled = member.id <= 2;
+  }
+  const Placement placement(members, 2, 0);
+  const std::vector<uint32_t> fills_ppm{kMillion, kMillion, 0, 0, 0, 0, 0, 0};
+  EXPECT_NEAR(placement.estimate_peer_coverage(fills_ppm).of_other_packs, 13.0 / 28, 0.03);
+  for (PackId pack = 0; pack < 500; ++pack) {
+    const std::vector<MemberId> ranking = list_ids(placement.rank_members(pack));
+    ASSERT_EQ(placement.has_filled_source(pack), std::min(ranking[0], ranking[1]) <= 2);
+  }
+
+  members[0].is_new = members[1].is_new = false;
+  EXPECT_EQ(Placement(members, 2, 0).estimate_peer_coverage(fills_ppm).of_other_packs, 1);
+}
+
+TEST(PlacementTest, MemberThatLostItsDiskHasNoPreviousOwners) {
+  std::vector<Member> members = make_members(4);
+  members[0].is_filled = false;
+  const std::vector<uint32_t> fills_ppm{0, kMillion, kMillion, kMillion};
+  EXPECT_NEAR(Placement(members, 1, 0).estimate_peer_coverage(fills_ppm).of_other_packs, 0.75, 0.03);
+}
+
+TEST(PlacementTest, MemberThatOwnsAllPacksIsASourceOfEachAndMovesNone) {
+  std::vector<Member> members = make_members(4);
+  members[0].owns_all_packs = true;
+  for (PackId pack = 0; pack < 500; ++pack) {
+    ASSERT_TRUE(Placement(members, 1, 1).owns_pack(pack));
+    ASSERT_THAT(list_ids(Placement(members, 1, 2).list_sources(pack)), testing::Contains(1));
+    ASSERT_EQ(Placement(members, 1, 2).owns_pack(pack), Placement(make_members(4), 1, 2).owns_pack(pack));
+  }
 }
 
 TEST(PlacementTest, CoverageOmitsThePacksOfUnreachableOwners) {

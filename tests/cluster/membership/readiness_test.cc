@@ -85,6 +85,20 @@ TEST_F(ReadinessTest, FleetThatIsColdEverywhereIsUsableButNotWarm) {
   for (const size_t index : {1, 2, 3}) EXPECT_TRUE(wait_until_warm(index));
 }
 
+TEST_F(ReadinessTest, PeersThatWereFillingWhenThePrimaryDiedDoNotDelayWarmth) {
+  options_.node.membership.copy_count = 1;
+  create_database();
+  for (const size_t index : {1, 2, 3}) {
+    fail_pack_reads(index);
+    start_follower(index);
+  }
+  EXPECT_FALSE(wait_until_warm(1, 5s));
+  get_node(0).crash();
+  run_for(1s);
+  for (const size_t index : {1, 2, 3}) remove_faults(index);
+  for (const size_t index : {1, 2, 3}) EXPECT_TRUE(wait_until_warm(index));
+}
+
 TEST_F(ReadinessTest, NodeWithoutADiskOrWithASmallOneBecomesWarm) {
   create_database(4);
   get_node(1).start();

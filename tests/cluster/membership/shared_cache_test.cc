@@ -107,6 +107,32 @@ TEST_F(SharedCacheTest, EmptyFollowersTogetherDownloadEachPackOnce) {
   EXPECT_THAT(download_counts_, Each(Pair(testing::_, 1)));
 }
 
+TEST_F(SharedCacheTest, ColdFleetWithTwoCopiesNeitherOverstatesItsCoverageNorPrewarmsFromTheStore) {
+  options_.node.membership.copy_count = 2;
+  options_.node.memory_cache_bytes = 4 * kMiB;
+  create_database(8);
+  // Two members get their shares long before the others.
+  for (size_t index = 3; index <= 8; ++index) get_node(index).get_disk()->get_behavior().write_latency = 300ms;
+  link_bytes_per_second_ = 2 * kMiB;
+  start_followers(1, 8);
+  ASSERT_TRUE(run_until([&] { return get_status(1).disk.get_coverage_percent() == 100; }, 2min));
+  EXPECT_EQ(download_counts_.size(), list_keys("packs/").size());
+  for (size_t index = 1; index <= 8; ++index) ASSERT_TRUE(run_until([&] { return get_status(index).is_warm; }, 2min));
+  EXPECT_LE(get_downloads_per_pack(), 1.2);
+}
+
+TEST_F(SharedCacheTest, DiskThatFitsTheDatabaseStoresThePacksOfASmallOne) {
+  create_database(2, 3);
+  get_node(1).attach_disk(16 * kMiB);
+  get_node(2).attach_disk(4 * kMiB);
+  start_followers(1, 2);
+  wait_for_fills();
+  EXPECT_EQ(get_status(1).placement->get_copy_count(), 1);
+  EXPECT_EQ(get_status(1).disk.get_local_coverage_percent(), 100);
+  EXPECT_LT(get_status(2).disk.get_local_coverage_percent(), 50);
+  expect_scan_without_store(2);
+}
+
 TEST_F(SharedCacheTest, NewPacksAreDownloadedOnce) {
   create_database(6);
   start_followers(1, 6);
