@@ -4,7 +4,7 @@ The audit is independent of the product's code: it lists the promises, records c
 Its code is in `tests/audit/`; [testing](../docs/testing.md) has the commands. **No node has given a wrong answer.**
 The first audit found two availability defects in the S3 client. The [second](#second-audit) found seven defects in the
 import and export tools, one of which lost acknowledged writes. All are fixed. The [third](#third-audit) found none in the
-product.
+product. The [fourth](#fourth-audit) found four defects, none of which changed an answer or lost a write. All are fixed.
 
 ## Promises and their checks
 
@@ -244,3 +244,80 @@ On 7 to 24 cores shared with other work, up to four runs at once. All passed, ex
 | d32de8b with ASan | Long 71; longest recovery 7.4 s | Long 72 |
 | 4d0b6cc | Long 81; longest recovery 11.6 s | Long 82 |
 | 4d0b6cc with ASan | Short 83 | Short 83 |
+
+## Fourth audit
+
+It covers what followed version 0.1.0: identity checks, the client memory account and the request path, stored format 2, the
+disk cache of packs, the row cache, peers, membership and draining. Like the third, it combines a review with recorded runs.
+
+### Promises
+
+All earlier checks apply unchanged, now with most reads served by the new tiers. Counts are from the four long runs with seeds 95
+and 96, and include the copy's histories.
+
+| Promise | Check | Count |
+| --- | --- | --- |
+| A read is the exact state at its position, from any tier, in either stored format | `read_result` | 1,745,385 |
+| Sessions and nodes never go backward, whatever disk a node restarts with | `session_order`, `node_order`, `first_read` | 1,845,364; 3,363,090; 12,640 |
+| Writes apply in log order; conditions that read from disks and peers are true | `committed_write` | 71,668 |
+| `MAXSTALE` and `LATEST` | `maxstale`, `latest` | 158,747; 59,318 |
+| Recovery within 30 s, also after the loss of every node and disk, with every acknowledged write | After each fault; a full scan | Longest 10.0 s |
+| Cached and prefetched rows reach no user without the right | `rights` | 16,047 |
+| Imports are atomic and exports exact, across the format upgrade | `import_outcome`, `export_result` | 764; 621 |
+| A disk that is old, cloned, corrupt or from a copy costs only time, and so does a faulty peer | `read_result`; errors must have been counted | 141 and 428 disk errors, 325 and 468 peer errors, on one process |
+| A copy of the prefix is independent, although it has the same id, member list and disks | Two histories, checked separately | 32,736 commits on the copy |
+| `fstore upgrade` works under load and store faults; a draining follower exits with status 0 | Assertions | Every run |
+| An abandoned import leaves no object | No pack remains after all tables are dropped | Every run |
+
+### Method
+
+`CacheAudit` reuses the clients and the checker. Four nodes have 2 MiB of memory, and a fifth is `--cache-only`. Four disks hold
+two copies of each pack, and one promotable node has none. A new table has 16,000 rows of 500 bytes. Four fifths of its requests
+use 80 rows in different leaves, so that the rows fit in the cache and their pages do not. Values have one length and compress.
+
+The copy is taken from the running cluster, and starts on clones of two disks. Its follower starts first, while the copied root
+still names the original's primary. Its clients write other values to the same keys. Its history begins with one write that stands
+for the first scan, so what it inherits is compared between its nodes, but not with the original.
+
+No counter shows hits of cached rows. After the load, each node must serve the 80 rows with fewer than 20 misses. That they are
+also used during the load is shown by the first of three planted bugs. Each failed the short form with seed 1:
+
+| Planted bug | Result |
+| --- | --- |
+| Adoption does not update cached rows | 326 `read_result` violations, one `committed_write` and one `export_result` |
+| Every challenge succeeds | The copy's follower exits |
+| Pages are not verified | The primary crashes |
+
+A wrong first version cloned the disks as soon as they had any pack. In each of four runs, one of the two clones had under 1 MiB.
+The audit now waits for two disks with 4 MiB.
+
+### Findings
+
+| Defect | Found by | Fix |
+| --- | --- | --- |
+| A follower that waited on an empty prefix answered a challenge by writing an object there. `fstore primary` then refused the prefix as foreign until someone deleted it. The nodes of an earlier cluster send such challenges to reused addresses. | Review: the opener's comment that the root is always the first object no longer held | A node without a root replies with a store error |
+| The disk cache lists an import's objects, also those that are garbage after the commit. A node that came to own one after its deletion retried it and reported `store_failing` until the lease ended, by default for an hour. | Warnings in the logs of runs that had passed | A staged object that is not found is forgotten |
+| An importer was killed while the PUT of its token was delayed. The resumed one found no token, took the import for a copy's, and left it open for its lease. | The check for leaked packs: long 92, and short 6 with TSan | The journal records whether the token is stored. If not, and the URL is the same, the import is aborted. |
+| The token had no checksum, so one garbled GET had the same effect, and repeated all uploads. | Looking for the cause of that leak | It has one, and the read is retried |
+
+Each has a test that fails without its fix. The logs do not tell which of the last two caused the leaks in the runs. The first
+guess was a challenge object. The first conclusion was that an object that stays for one lease is documented behavior, and that only
+the test was too strict. But the importer had been resumed as the manual says, so the product was changed and the test was not.
+
+The review covered the session and its batches, deferred and prefetched reads, memory reservations, the disk source, the AIO queue,
+the filler, the peer protocol, membership, the replication handshake and the order of shutdown. It found no wrong answer, dangling
+reference, unbounded queue or row that bypasses the rights. That is evidence from one reading, not a proof.
+
+Not checked here: latency; the bound of the client memory account, `/readyz`, the store check and clusters of mixed versions, which
+have their own tests; several zones; a disk that hangs or is full, or loses power; and data of more than about 100 MB.
+
+### Runs of the fourth audit
+
+On 26 cores shared with other work, at load averages of 10 to 110, up to ten runs at once. "Caches" is the new run, and "faults" the
+earlier one.
+
+| Product | Form and seeds | Result |
+| --- | --- | --- |
+| Before the fixes | Caches: short 1, twice; long 91 and 92; with ASan short 4 and long 93. Faults: short 1; long 91 | Passed; longest recovery 15.6 s |
+| With the first fix | Faults: long 92. Caches with TSan: short 6 | No violation and no race, but the token leaked |
+| With all fixes | Caches, faults and the three further tests: long 95 and 96 | Passed |
