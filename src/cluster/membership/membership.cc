@@ -30,6 +30,8 @@ Task<> Membership::run(DiskCache* disk) {
     if (!is_placed_ && (!is_primary_coordinator_ || get_current_time() >= placement_deadline_)) {
       place_without_coordinator();
     }
+    // A coordinator repeats no list that this node has.
+    if (send_message_ && list_version_ != 0) report_expiry_time_ = get_current_time() + kReconnectTimeout;
     if (get_current_time() >= report_expiry_time_) expire_reports();
     send_pending_requests();
     co_await attached_.wait(get_current_time() + (is_placed_ ? kAnnouncementInterval : kStartInterval));
@@ -95,7 +97,6 @@ void Membership::attach_coordinator(MessageSender send_message) {
 
 void Membership::detach_coordinator() {
   send_message_ = nullptr;
-  report_expiry_time_ = std::min(report_expiry_time_, get_current_time() + kReconnectTimeout);
   is_fleet_cold_ = false;
   is_listed_ = false;
   conflict_time_ = kNoDeadline;
@@ -115,9 +116,9 @@ void Membership::observe_connection_failure() {
 
 void Membership::handle_message(const MemberList& list) {
   list_version_ = list.version;
-  report_expiry_time_ = kNoDeadline;
   is_fleet_cold_ = list.is_fleet_cold;
   const TimePoint now = get_current_time();
+  report_expiry_time_ = now + kReconnectTimeout;
   const std::shared_ptr<const Placement> previous = placement_.get_placement();
   std::vector<Member> members = list.members;
   bool has_conflict = false;
