@@ -7,7 +7,7 @@ It had to run on machines that allow one command each and no remote control, and
 | Option | Result |
 | --- | --- |
 | A controller that waits for each step to finish | Needs a command channel, and a second code path for one machine. |
-| **A fixed schedule that each machine applies by its wall clock** | Chosen. `local` forks one process per machine, so both modes are one code path. A step that overruns shows as failures in the next one. |
+| **A fixed schedule that each machine applies by its wall clock** | Chosen. `local` forks one process per machine, so both modes are one code path. |
 
 - Readers run beside their follower, so only peer requests cross the network, whose round trip a null server measures.
   Histories of 320,000 reads/s are too large to collect, so only the writer's 200 reads/s per follower are checked in full.
@@ -15,6 +15,10 @@ It had to run on machines that allow one command each and no remote control, and
   instead, and `external` leaves a real fault to the operator.
 - The first version counted the reads of a follower's last 7 ms before its kill among the others', since the generator's
   seconds are offset. A second that overlaps a fault now belongs to the target.
+- A loaded CI run counted 112 failed reads on the others in `pause`, and one failed write. Its records were gone. A run
+  on a starved CPU gave both symptoms: the reads were those of followers whose restart had overrun the previous phase, and
+  the write was never sent, which happens to a schema change when all churning merchants have one in flight. A follower
+  now remains a target until it serves, and the test has churning merchants for 5 s of schema changes, not 0.5 s.
 - The refill first ended when one follower reported full coverage. That gave "80% of the bandwidth" for a run in which the
   estimate was wrong and the disks were half empty. It now ends when every disk has its share.
 

@@ -12,7 +12,9 @@ def run_scenario(cluster, pytestconfig, scenario, *options):
         *(pytestconfig.rootpath / "bench/fleet.py", "local", scenario, "--fstore", cluster.binary),
         *("--directory", data_directory, "--output-directory", output_directory),
         *("--base-port", cluster.reserve_ports(9), "--latency-profile", "none", "--followers", 3),
-        *("--data-mib", 16, "--merchants", 20, "--memory-mib", 64, "--disk-mib", 128, "--added-followers", 1),
+        *("--data-mib", 16, "--memory-mib", 64, "--disk-mib", 128, "--added-followers", 1),
+        # The writer counts a schema change as failed while every churning merchant, one in 20, has one in flight.
+        *("--merchants", 2000),
         *("--read-rate", 100, "--write-rate", 100, "--sessions", 4, "--warmup-seconds", 2, "--setup-seconds", 7),
         *options,
     )
@@ -35,6 +37,25 @@ def test_faults_fail_no_read_on_the_other_followers(cluster, pytestconfig):
     path.write_text("".join(path.read_text().splitlines(keepends=True)[:-1]))
     result = run_program(pytestconfig.rootpath / "bench/fleet.py", "summarize", path.parent)
     assert (result.returncode, "the records of machine 2 are incomplete" in result.stdout) == (1, True)
+
+
+def test_follower_is_a_target_until_its_late_restart_serves(cluster, pytestconfig):
+    phases = [
+        {"name": "kill", "start": 0, "end": 2, "targets": [{"follower": 0, "start": 0, "end": 2}]},
+        {"name": "pause", "start": 2, "end": 6, "targets": []},
+    ]
+    records = [
+        {"kind": "plan", "start_time": 0, "machine_count": 0, "phases": phases},
+        {"kind": "start", "follower": 0, "second": 1, "start": 1.0, "end": 1.5},
+    ]
+    for follower, failure_counts in enumerate([[100, 100, 100, 40, 0, 1], [0, 0, 2, 0, 0, 0]]):
+        for second, failed in enumerate(failure_counts):
+            counts = {"count": 100, "failed": failed, "p99_ms": 1, "outcomes": {"LOADING": failed}}
+            records.append({"kind": "reads", "follower": follower, "second": second, "start": second + 0.1, **counts})
+    (cluster.directory / "machine-0.jsonl").write_text("".join(f"{json.dumps(record)}\n" for record in records))
+    run_program(pytestconfig.rootpath / "bench/fleet.py", "summarize", cluster.directory)
+    kill, pause = json.loads((cluster.directory / "summary.json").read_text())["phases"]
+    assert (kill["started_failed_after_listening"], pause["others_failed"]) == (240, 3)
 
 
 def test_cold_start_reports_the_traffic_of_the_store(cluster, pytestconfig):

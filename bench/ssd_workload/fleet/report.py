@@ -28,6 +28,21 @@ def convert_counters_to_increases(samples: Sequence[Metrics], counter_suffixes: 
             sample[name], totals[name] = sample[name] - totals.get(name, 0), sample[name]
 
 
+def extend_targets_of_late_starts(records: Records) -> None:
+    """A follower whose start overruns its phase remains a target until its first second without a failed read."""
+    targets = [target for phase in records["plan"][0]["phases"] for target in phase["targets"]]
+    for start in records["start"]:
+        serving_times = [
+            second["start"]
+            for second in records["reads"]
+            if second["follower"] == start["follower"] and second["start"] >= start["start"]
+            if second["count"] > 0 and second["failed"] == 0
+        ]
+        for target in targets:
+            if target["follower"] == start["follower"] and target["start"] <= start["second"] < target["end"]:
+                target["end"] = max(target["end"], min(serving_times, default=0))
+
+
 def read_records(directory: Path) -> Records:
     records: Records = defaultdict(list)
     for path in sorted(directory.rglob("machine-*.jsonl")):
@@ -37,6 +52,7 @@ def read_records(directory: Path) -> Records:
         raise MeasurementError(f"{directory} must contain the files machine-N.jsonl of exactly one run")
     convert_counters_to_increases(records["follower"] + records["primary"], ("_total",))
     convert_counters_to_increases(records["store"], ("bytes_sent", "bytes_received"))
+    extend_targets_of_late_starts(records)
     return records
 
 
