@@ -90,10 +90,25 @@ primary now marks members as new from their arrival until all new members have f
 are the first by rank among the others. Clearing the mark for each member separately would repeat the error. The marks
 are not stored: after a takeover the coverage is too low until the fills end, and reads still try the next in rank.
 
+```sh
+bench/fleet.py local cold-start --data-mib 512 --merchants 200 --memory-mib 128 --disk-mib 256 --read-rate 5 --sessions 1 \
+  --node-option cache-copies=2 threads=1 --write-rate 1000 --setup-seconds 11 --store-mib-per-s 100 --phases baseline=8 cold-start=25
+```
+
+| Store bytes per pack byte; the CPUs peaked at 97 to 100% in every run | Before | After |
+| --- | --- | --- |
+| The store on the shared disk | 3.65 (never filled) | 1.30 (filled in 10 s), 1.87 (never filled) |
+| The store in memory | 1.38 (13 s) | 1.34 (13 s), 1.31 (10 s) |
+
+The target of 1.2 is missed. Fills download each pack once, and the other 190 MiB were not broken down by object; 3 MiB/s
+of them continue on a warm fleet. In the run with 1.87, writes took seconds, the fills nearly stopped, and adoptions timed
+out while warming. Each node then fetches the new pages by itself, which is the likely source of the other bytes.
+
 ## Reports without a primary
 
 A peer's `is_filling` arrives only through the primary. If that died during the fills, prewarming waited until another
 ran. The flags now expire 4 s after the stream ends. Asking the peers directly would need another message for a rare case.
+The first version read the clock on detaching, which a stopping node does outside its executor, and aborted on SIGTERM.
 
 ## Known limits
 
