@@ -4,7 +4,7 @@ The audit is independent of the product's code: it lists the promises, records c
 Its code is in `tests/audit/`; [testing](../docs/testing.md) has the commands. **No node has given a wrong answer.**
 The first audit found two availability defects in the S3 client. The [second](#second-audit) found seven defects in the
 import and export tools, one of which lost acknowledged writes. All are fixed. The [third](#third-audit) found none in the
-product. The [fourth](#fourth-audit) found four defects, none of which changed an answer or lost a write. All are fixed.
+product. The [fourth](#fourth-audit) found four defects, none of which changed an answer or lost a write. All are fixed, but one missed recovery limit is unexplained.
 
 ## Promises and their checks
 
@@ -320,4 +320,13 @@ earlier one.
 | --- | --- | --- |
 | Before the fixes | Caches: short 1, twice; long 91 and 92; with ASan short 4 and long 93. Faults: short 1; long 91 | Passed; longest recovery 15.6 s |
 | With the first fix | Faults: long 92. Caches with TSan: short 6 | No violation and no race, but the token leaked |
-| With all fixes | Caches, faults and the three further tests: long 95 and 96 | Passed |
+| With the four fixes | Caches, faults and the three further tests: long 95 and 96 | Passed |
+| 2f5d5b8 | Caches: short 1, with TSan short 6, long 97. Faults: long 92 | All failed: a node aborted on SIGTERM. 1105301 fixed that regression. |
+| 6bec8e4 | Caches: short 1; with TSan short 6 | Passed |
+| 6bec8e4 | Caches: long 97 | Unfinished when this was written |
+| 6bec8e4 | Faults: long 92 | **Missed the recovery limit**, so its history was not checked |
+
+**That last failure is open.** It followed the flood of 70 MiB of writes while uploads of packs stall, when the primary was a node with
+1 MiB of memory. No process ended. Warming timed out on every node, the primary could not fetch the row of a condition, and its
+checkpoints were over 10 s behind for a while. The same fault had taken up to 15.6 s in earlier runs. The Python proxies
+now also carry the peers' reads and fills, and may have been saturated, but that was not measured. The run was not repeated.
