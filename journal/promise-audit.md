@@ -323,7 +323,7 @@ earlier one.
 | With the four fixes | Caches, faults and the three further tests: long 95 and 96 | Passed |
 | 2f5d5b8 | Caches: short 1, with TSan short 6, long 97. Faults: long 92 | All failed: a node aborted on SIGTERM. 1105301 fixed that regression. |
 | 6bec8e4 | Caches: short 1; with TSan short 6 | Passed |
-| 6bec8e4 | Caches: long 97 | Unfinished when this was written |
+| 6bec8e4 | Caches: long 97 | Passed |
 | 6bec8e4 | Faults: long 92 | **Missed the recovery limit**, so its history was not checked |
 
 **That last failure is open.** It followed the flood of 70 MiB of writes while uploads of packs stall, when the primary was a node with
