@@ -82,3 +82,18 @@ device reads for each client read. Three mechanisms fed each other:
    grew, and the abandoned reads kept their buffers. Pages that a disk holds now get 250 ms and are then dropped.
 
 The three were changed together, so their separate gains are not known. `docs/performance.md` has the runs after them.
+
+### The fourth cause: huge pages
+
+With those three fixed, the uniform run still collapsed in minute 14, and the others' caches had halved to 150 MB. I suspected
+slab fragmentation from the rows. jemalloc's statistics ruled that out (237 MB allocated, 264 active), and showed 402 MB
+resident where the kernel had about 600. This is the effect in [soak.md](soak.md): `khugepaged` refills purged holes. What that
+entry missed is that it does not settle. The limiter takes the refilled bytes from the cache, the evicted pages are purged, and
+those holes are refilled in turn, so any node at its limit loses its cache at up to 1.6 MB/s.
+
+| Option | Judgement |
+| --- | --- |
+| No huge pages | A cached read takes a fifth longer |
+| `MADV_NOHUGEPAGE` on purged ranges | Splits the mappings without bound |
+| Never purge the page arena | The limit would not hold when the overlay grows |
+| **`PR_SET_THP_DISABLE` while the untracked memory exceeds its allowance** | Existing huge pages stay, and a node below its limit is unaffected |

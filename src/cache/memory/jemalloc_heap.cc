@@ -1,6 +1,7 @@
 #include "cache/memory/jemalloc_heap.h"
 
 #include <fmt/format.h>
+#include <sys/prctl.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -86,6 +87,7 @@ class JemallocHeap final : public Heap {
     const size_t tracked_bytes = read_statistic("stats.resident");
     const size_t resident_bytes = get_resident_bytes();
     const size_t excess_bytes = resident_bytes - std::min(resident_bytes, tracked_bytes + kUntrackedAllowanceBytes);
+    limit_huge_pages(resident_bytes - std::min(resident_bytes, tracked_bytes));
     const size_t used_bytes = read_statistic("stats.active") + read_statistic("stats.metadata");
     const size_t free_page_bytes = get_free_bytes(get_page_arena_index());
     const size_t retained_bytes = get_free_bytes(kAllArenas) - free_page_bytes;
@@ -96,6 +98,17 @@ class JemallocHeap final : public Heap {
     }
     return used_bytes + excess_bytes + std::min(retained_bytes, max_retained_bytes);
   }
+
+ private:
+  // The kernel refills the holes that purging leaves in huge pages. Unless it is stopped, that memory displaces cached
+  // pages, whose purging makes more holes, until the cache is at its minimum. See journal/pack-cache.md.
+  void limit_huge_pages(size_t untracked_bytes) {
+    const bool should_disable = untracked_bytes > kUntrackedAllowanceBytes / (are_huge_pages_disabled_ ? 2 : 1);
+    if (std::exchange(are_huge_pages_disabled_, should_disable) == should_disable) return;
+    prctl(PR_SET_THP_DISABLE, should_disable ? 1UL : 0UL, 0UL, 0UL, 0UL);
+  }
+
+  bool are_huge_pages_disabled_ = false;
 };
 
 }  // namespace
