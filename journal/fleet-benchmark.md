@@ -82,3 +82,40 @@ per pack byte, and not every disk was filled after 22 s. The start of 32 followe
 bench/fleet.py local cold-start --data-mib 512 --merchants 200 --memory-mib 128 --disk-mib 256 --read-rate 5 --sessions 1 \
   --node-option cache-copies=2 threads=1 --write-rate 1000 --setup-seconds 11 --store-mib-per-s 100 --phases baseline=8 cold-start=25
 ```
+
+## On separate machines
+
+Fourteen virtual machines: the store, the primary, eight followers with 8 cores and four more with 4. 6 GiB of random rows,
+512 MiB of memory each, 10,000 writes/s, one run of each line. Their network is a tunnel in user space: the null server's p99
+between two of them was 7 to 34 ms in the median second, and up to 490 ms. The full-rate readers check only the shape of replies.
+
+| Copies, reads/s each, commit | Phase | Failed on the others | Their store share | Their p99: median; worst second |
+| --- | --- | --- | --- | --- |
+| Two, 40,000, before the fixes of the [collapse](pack-cache.md#a-collapse-after-twelve-minutes) | Baseline | 2.5 million, about half | 10% | Over 5 s |
+| Full, 40,000, the same | Baseline | 380,000 | 0.01% | 1.6 s; over 5 s |
+| Full, 15,000, f9a2f7e | Baseline | 0 | 0 | 3.7; 53 ms |
+| | Empty restart | 0 | 0 | 3.4; 101 ms |
+| | Kill | 0 | 0.12% | 6.8; 380 ms |
+| | Pause | 0 | 0.12% | 3.8; 261 ms |
+| | Slow | 0 | 0.33% | 5.7; 522 ms |
+| | Rolling restart | 0 | 0.71% | 9.1; 1,795 ms |
+| Two, 8,000, f9a2f7e | Baseline | 0 | 0 | 13; 22 ms |
+| | Empty restart | 0 | 0 | 22; 124 ms |
+| | Kill | 0 | 0.03% | 24; 83 ms |
+| | Pause | 0 | 0 | 20; 52 ms |
+| | Slow | 0 | 0.03% | 28; 230 ms |
+| | Rolling restart | 0 | 0 | 31; 145 ms |
+| | Add four | 0 | 0.001% | 68; 268 ms |
+| | Remove two | 5 | 1.2% | 87; 2,181 ms |
+
+- A follower restarted with an empty disk was ready after 1 s and failed no read, in both of the later runs. Its p99 did not
+  stay under 5 ms, which this network does not allow.
+- With full copies, followers that were killed or restarted failed 1,365 and 2,433 reads after they listened; the cause was not
+  examined. Adoptions timed out while waiting for packs from peers (the benchmark gives them 1.7 s), and the write p99 of the worst
+  second rose to 1.8 s.
+- After the loss of every disk, with two copies under reads, no write failed and their median p99 was 1.26 times the usual. The
+  store sent 151 of its 200 MiB/s, the disks were not filled after 60 s, and 3.7 million reads failed.
+- 32 empty followers with two copies and 1,000 reads/s each (2f5d5b8): no write failed, but **their p99 was 8.7 times the
+  usual**. The store was 99% busy and had sent 1.37 bytes per pack byte after 60 s, when the disks were not yet filled.
+
+So the shared cache gives right answers and survives these faults, but misses its targets for latency and for cold starts.
