@@ -97,3 +97,19 @@ those holes are refilled in turn, so any node at its limit loses its cache at up
 | `MADV_NOHUGEPAGE` on purged ranges | Splits the mappings without bound |
 | Never purge the page arena | The limit would not hold when the overlay grows |
 | **`PR_SET_THP_DISABLE` while the untracked memory exceeds its allowance** | Existing huge pages stay, and a node below its limit is unaffected |
+
+## Against the targets
+
+Commit 793dddc against 0a95955, Kvrocks and the null server, on a quiet 32-core machine; `docs/performance.md` has the ranges.
+The rounds shared one growing database.
+
+| Rows | Shop p99, ms | Null server's | Saturated gets per core, share of the null server's | Restart: under 5 ms after |
+| --- | --- | --- | --- | --- |
+| Random | 1.68, 1.19, 1.93 | 0.46, 0.56, 0.49 | 68, 71, 52% | 2, 2, 2 s |
+| JSON | 1.08, 0.69, 1.53 | 0.52, 0.39, 0.51 | 60, 61, 64% | 7, 4, 3 s |
+
+An earlier comparison of cached gets, on 3e23b8f, had 264,000 to 275,000 a second against 276,000 to 280,000 for 0a95955; this
+one has 261,000 to 274,000 against 249,000 to 268,000. So the difference is within the noise between machines.
+
+Not tried yet: a filter for runs of one leaf, which a model credits with a tenth of the device reads; fewer allocations and
+coroutine frames per miss, each at most 2% of the profile; and the 72 MiB that the threads' arenas keep from the cache.
