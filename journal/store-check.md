@@ -78,3 +78,8 @@ objects of the check left behind, and it deleted them after it had taken over.
 A store error names the endpoint, the bucket and an object, and a checksum error names a pack. Removing those from the text
 afterwards would miss each new message, so the error travels beside the reason: a read's reply appends it for users with
 the `monitor` right, and a write's reply never has it. The primary reports it in the log and in `INFO` instead.
+
+**A refused node left objects behind.** In one CI run the check took 1.7 s, and four of its objects remained after the node had
+exited. That is longer than the client's stall timeout, so I infer that an abandoned PUT landed after the DELETE; late PUTs
+reproduce the symptom. A slow check that finds a violation now waits 1 s before it deletes. A PUT that is later still remains,
+until a primary collects it.

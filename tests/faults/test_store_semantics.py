@@ -1,5 +1,7 @@
 """Stores that differ from S3: a node works on them, or refuses to become the primary and says why."""
 
+import time
+
 import pytest
 
 from harness.client import WAIT
@@ -48,6 +50,19 @@ def test_primary_does_not_start_on_an_unsafe_store(cluster, name):
     primary = cluster.spawn_node("primary")
     assert wait_for_exit(primary) == 1
     assert cause in primary.read_log()
+    assert list(cluster.store.list_objects()) == ["root"]
+
+
+@pytest.mark.page_store
+def test_refusal_on_a_slow_store_leaves_no_object_of_a_repeated_put(cluster):
+    (missing_object,), cause = UNSAFE_STORES["no_read_after_write"]
+    cluster.start_store()
+    late_put = {"fault": "late_put", "key_contains": CHECK_PREFIX, "count": 8, "delay_ms": 1200}
+    cluster.page_store.set_faults(missing_object | {"delay_ms": 700}, late_put)
+    primary = cluster.spawn_node("primary")
+    assert wait_for_exit(primary) == 1
+    assert cause in primary.read_log()
+    time.sleep(late_put["delay_ms"] / 1000)
     assert list(cluster.store.list_objects()) == ["root"]
 
     cluster.page_store.set_faults()

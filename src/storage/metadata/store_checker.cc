@@ -13,6 +13,7 @@ namespace {
 // A race is detected only with some probability, so the trials run on several objects at once.
 constexpr size_t kTrialCount = 8;
 constexpr size_t kWriterCount = 4;
+constexpr Duration kLateWriteTime = 1s;
 
 tl::unexpected<Error> make_violation(std::string_view cause) {
   return make_error(ErrorCode::kUnsupported, "the store cannot hold a database safely: {}", cause);
@@ -177,6 +178,8 @@ Task<> StoreChecker::run_trial(bool is_required) {
                          {ErrorCode::kUnavailable, fmt::format("{}, unless the object was collected within {} ms",
                                                                error.message, to_milliseconds(duration))});
   }
+  // No primary will collect this object, and a PUT that stalled and was repeated could create it again.
+  if (pending_violation_ && duration > kLateWriteTime) co_await sleep_for(kLateWriteTime);
   if (const Status status = co_await store_.delete_object(key); !status && form) {
     errors_.report_error("deleting an object of the store check", {ErrorCode::kUnavailable, status.error().message});
   }
