@@ -108,6 +108,9 @@ The rounds shared one growing database.
 | Random | 1.68, 1.19, 1.93 | 0.46, 0.56, 0.49 | 68, 71, 52% | 2, 2, 2 s |
 | JSON | 1.08, 0.69, 1.53 | 0.52, 0.39, 0.51 | 60, 61, 64% | 7, 4, 3 s |
 
+With three reader threads, on 4ba5a2b, the shop p99 was 0.82, 1.20 and 0.89 ms on random rows and 1.03, 0.68 and 0.90 ms on JSON
+rows, on 2.07 to 2.29 cores, and a restart took 2, 3, 3 and 2, 3, 3 s. So a third thread buys the latency target with the CPU target.
+
 An earlier comparison of cached gets, on 3e23b8f, had 264,000 to 275,000 a second against 276,000 to 280,000 for 0a95955; this
 one has 261,000 to 274,000 against 249,000 to 268,000. So the difference is within the noise between machines.
 
