@@ -62,6 +62,16 @@ condition and 0 of 24 with it. The open-loop test passed 24 of 24 with both. The
 | The injector's takeover faults skip the store check and challenges | Sound, and stronger: those requests had absorbed the faults meant for seals. Store fault windows are applied before the exemption, and still hit them. |
 | Values that compress | Weakened. `test_stored_bytes_return_to_twice_the_live_data` compared compressed bytes with a bound in plain bytes. The dropped-connection, unreadable-pack, inspect and large-table tests had far smaller packs than intended. All have incompressible values now, different in each row, with unchanged limits. |
 
+A second reviewer, also a model that had written none of them, checked these:
+
+| Change | Verdict |
+| --- | --- |
+| 6bec8e4: a follower remains a target until its late restart serves | Right in intent, but weaker than necessary. It excused every failure until the first second without one, so a follower that served but refused some reads in each second stayed uncounted. Now only seconds without an answer, or with `LOADING` or a connection error, extend a target. A follower that never serves still fails the test. The implicit limit of one phase on a restart is gone; the test was never meant to assert latency. This tightening is the reviewer's own, and has had no review. |
+| 6bec8e4: 2,000 merchants instead of 20 | Sound. The failed write was never sent, so it said nothing about the server. Rates, bytes, timeouts and the requirement of no failure are unchanged. A stall of schema changes now fails the test by this route after 5 s, not 0.5 s, and the tables are smaller. |
+| f51b844: the prewarm timeout test asserts that the node stays cold | Sound. The promise was reversed on purpose. The test still requires reads while pages are withheld, and now also warmth within 1 s of their release. A new test covers failing requests. |
+| ee12088: the lag test waits until the primary is verified | Sound. `primary_address` appears only after the verification, which needs the store. Only the setup changed. |
+| d773b27: the installation test looks for `libzstd`, not `lz4` | Sound. It checks that an installation needs no dependency of the tests or experiments. The product now links LZ4, and only the compression experiment looks for `libzstd`. A plain `zstd` would match libcurl's flags. |
+
 ## Open
 
 About 1 seed in 6,000 to 20,000 fails the coverage check. In the one that was examined, a zone had disks of 32 KiB and

@@ -48,14 +48,15 @@ def test_follower_is_a_target_until_its_late_restart_serves(cluster, pytestconfi
         {"kind": "plan", "start_time": 0, "machine_count": 0, "phases": phases},
         {"kind": "start", "follower": 0, "second": 1, "start": 1.0, "end": 1.5},
     ]
-    for follower, failure_counts in enumerate([[100, 100, 100, 40, 0, 1], [0, 0, 2, 0, 0, 0]]):
+    for follower, failure_counts in enumerate([[100, 100, 100, 40, 4, 1], [0, 0, 2, 0, 0, 0]]):
         for second, failed in enumerate(failure_counts):
-            counts = {"count": 100, "failed": failed, "p99_ms": 1, "outcomes": {"LOADING": failed}}
+            outcome = "UNAVAILABLE" if second == 4 else "LOADING"
+            counts = {"count": 100, "failed": failed, "p99_ms": 1, "outcomes": {outcome: failed}}
             records.append({"kind": "reads", "follower": follower, "second": second, "start": second + 0.1, **counts})
     (cluster.directory / "machine-0.jsonl").write_text("".join(f"{json.dumps(record)}\n" for record in records))
     run_program(pytestconfig.rootpath / "bench/fleet.py", "summarize", cluster.directory)
     kill, pause = json.loads((cluster.directory / "summary.json").read_text())["phases"]
-    assert (kill["started_failed_after_listening"], pause["others_failed"]) == (240, 3)
+    assert (kill["started_failed_after_listening"], pause["others_failed"]) == (244, 7)
 
 
 def test_cold_start_reports_the_traffic_of_the_store(cluster, pytestconfig):

@@ -9,12 +9,13 @@ from pathlib import Path
 from bench.peers.machine import MeasurementError
 from bench.peers.system import Metrics
 
-from ..restart import count_failures_after_listening, find_last_slow_second
+from ..restart import CONNECTION_OUTCOMES, count_failures_after_listening, find_last_slow_second
 from ..settings import MIB
 from ..summary import format_rows, format_value
 from ..workload import divide
 
 MIN_FILLED_PERCENT = 99  # The newest packs are always on their way.
+STARTUP_OUTCOMES = CONNECTION_OUTCOMES | {"LOADING"}
 
 Records = dict[str, list[Metrics]]  # By kind.
 
@@ -29,14 +30,14 @@ def convert_counters_to_increases(samples: Sequence[Metrics], counter_suffixes: 
 
 
 def extend_targets_of_late_starts(records: Records) -> None:
-    """A follower whose start overruns its phase remains a target until its first second without a failed read."""
+    """A follower whose start overruns its phase remains a target while its reads fail with STARTUP_OUTCOMES."""
     targets = [target for phase in records["plan"][0]["phases"] for target in phase["targets"]]
     for start in records["start"]:
         serving_times = [
             second["start"]
             for second in records["reads"]
             if second["follower"] == start["follower"] and second["start"] >= start["start"]
-            if second["count"] > 0 and second["failed"] == 0
+            if second["count"] > second["failed"] and not any(map(second["outcomes"].get, STARTUP_OUTCOMES))
         ]
         for target in targets:
             if target["follower"] == start["follower"] and target["start"] <= start["second"] < target["end"]:
