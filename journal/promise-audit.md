@@ -330,3 +330,34 @@ earlier one.
 1 MiB of memory. No process ended. Warming timed out on every node, the primary could not fetch the row of a condition, and its
 checkpoints were over 10 s behind for a while. The same fault had taken up to 15.6 s in earlier runs. The Python proxies
 now also carry the peers' reads and fills, and may have been saturated, but that was not measured. The run was not repeated.
+
+### The missed recovery limit, examined
+
+**The miss was not reproduced, and nothing in the product or the test was changed.** The fault ran alone under the audit's
+clients, on a primary with 1 MiB of memory. Both versions ran at the same time, on 32 cores with a load average of 40 to 55.
+
+| Setup | Recovery now, in s | Recovery of 0a95955, in s |
+| --- | --- | --- |
+| Four floods, 1 s apart | 1.0, 5.9, 2.1, 4.2 | 7.3, 5.2, 1.3, 2.3 |
+| Eight floods, 6 s apart | 1.7 to 9.5, median 6.9 | 0.7 to 4.7, median 4.1 |
+| The same without proxies | 0.2 to 2.9 | 0.1 to 3.4 |
+| The same with proxies that have half a core | 0.8 to 5.3 | 0.5 to 4.9 |
+| Seven floods, each just after a switchover | 0.8 to 3.3, and once **17.1** | 0.6 to 6.6 |
+| The whole schedule of seed 92, with logging and without the checker | 1.1, 4.5, 9.1, 5.0 | Not run |
+
+- **The test waits for a merge.** Its probe writes to the flooded table, so it gets `writes to this table arrive faster than
+  they can be merged` until the backlog is below the table's limit. That takes one merge step per checkpoint, so the
+  recovery is a multiple of a checkpoint's duration. In the failed run the benchmark's writes to other tables committed
+  with few exceptions, and by the log one checkpoint took about 15 s. The probe's replies were not logged then.
+- **The proxies cause most of the ordinary delay.** Their process uses 0.9 of a core with both versions. Without them,
+  no warming timed out and no checkpoint took over 1.4 s. Less CPU time alone did not make it worse, so that guess was wrong.
+- **The slow case is not limited by bandwidth.** In the recovery of 17.1 s, checkpoints took 2 to 4 s while the primary moved
+  3 to 30 MB/s to and from the store. No peer request failed.
+- **One suspect remains, unproven.** Slow downloads through the proxies cut the primary's limit on background requests from 64
+  per thread to as few as 2, and it needs about 8 s to return. A checkpoint's fetches then queue with those of merges
+  and fills. 0a95955 has the same rule. Seven floods took 0.6 to 6.8 s with it and 1.0 to 6.4 s without it, but
+  neither series had a slow case.
+
+The reads through peers, the fill grants, the miss throttle and f9a2f7e were not disabled one by one. 0a95955 never took over
+7.3 s here, so a regression in the tail is not excluded. The next step is to log that
+limit during floods after a switchover until a slow case recurs.
