@@ -84,7 +84,9 @@ def test_children_of_a_cluster_do_not_inherit_options(cluster, config_path):
     }
     start_process(cluster, ["cluster"], environment, "ready store=")
     with Client(base_port + 2) as follower:
-        assert follower.get_info()["primary_address"] == format_address(base_port + 1)
+        # A follower can serve before it has verified the primary.
+        address = wait_until(lambda: follower.get_info()["primary_address"], "the follower names its primary")
+        assert address == format_address(base_port + 1)
 
 
 @pytest.mark.sanitizer
