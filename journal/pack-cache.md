@@ -116,3 +116,19 @@ one has 261,000 to 274,000 against 249,000 to 268,000. So the difference is with
 
 Not tried yet: a filter for runs of one leaf, which a model credits with a tenth of the device reads; fewer allocations and
 coroutine frames per miss, each at most 2% of the profile; and the 72 MiB that the threads' arenas keep from the cache.
+
+## Thirty minutes
+
+8-core machines, JSON rows, one run each. The machines differ, so the first two lines do not compare the commits.
+
+| Commit, load | Null server's p99 | p99 by minute, ms |
+| --- | --- | --- |
+| f9a2f7e, 40,000/s, moving hot set, 3 threads | 2.0 ms | 4.8, 2.7, 4.0, 4.8, 4.9, 0.9, 0.9, 0.9, 1.2, 2.3, 3.3, 1.2, 1.7, 3.3, 3.5, 65, 3.7, 14, 5.9, 24, 5.3, 14, 16, 2.3, 1.8, 1.4, 3.0, 30, 6.3, 11; no read failed |
+| 3d79ae0, the same | 13.5 ms | 6.6, 177, 6.3, 522, 30, 151, 3.2, 902, 956, 459, 116, 371, 5.4, 120, 7.5, 554, 321, 826, 772, 604, 298, 369, 14, 784, 1,325, 960, three over 5,000 with 456,000 failed reads, 1,233 |
+| f9a2f7e, 15,000/s, uniform | | 2 to 6 for eleven minutes, 23, 172, 2,080, then over 5,000 with failures; stopped after 18 |
+| 3d79ae0, the same | 1.3 ms | 3.0 to 5.1 for 19 minutes, then 6.8, 11, 4.4, 4.1, 23, 7.7, 591, 4.2, 78, 4.3, 6.2; no read failed |
+| f9a2f7e, 20,000/s, random rows, moving hot set | | 2 to 51 for nine minutes, then 4 to 1,099; stopped after 18 |
+
+With the limit on huge pages the caches held 248 and 275 MB in minute 16, where they had held 66 to 178 MB, and the uniform run
+no longer collapses. The spikes fall mostly on the minutes in which the hot set moves. The failures in minutes 27 to 29 of the second
+line, and the store reads in minute 26 of the fourth, were not examined.
