@@ -83,3 +83,10 @@ the `monitor` right, and a write's reply never has it. The primary reports it in
 exited. That is longer than the client's stall timeout, so I infer that an abandoned PUT landed after the DELETE; late PUTs
 reproduce the symptom. A slow check that finds a violation now waits 1 s before it deletes. A PUT that is later still remains,
 until a primary collects it.
+
+**An inconclusive trial made a healthy node look failing.** In another run all four PUTs of one trial got 412, presumably because the
+winner had been repeated, and `fstore status` showed that as a store error for 30 s. It is now logged, and reported only once no
+trial passes.
+
+The tests of the check remain sensitive to the machine's disk: right after a link, when PUTs stalled for 3 s, two of them failed,
+and they passed once it was idle. Late PUTs are the likely cause. `scripts/test.sh` now syncs after its first build.

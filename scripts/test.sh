@@ -78,6 +78,8 @@ trap stop_background_jobs EXIT
 trap 'exit 130' INT TERM
 mkdir -p build
 [[ " $* " != *" release "* ]] || build_preset release
+# Writing back a fresh build stalls the page stores' syncs for seconds.
+sync
 for stage; do
   [[ ! -v background_pids[$stage] ]] || exit_with_error "stage '$stage' is given twice"
   case $stage in

@@ -1,5 +1,7 @@
 #include "storage/metadata/store_checker.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <vector>
 
@@ -140,7 +142,7 @@ Task<> StoreChecker::run(bool is_required) {
     const size_t earlier_count = passed_trial_count_;
     const size_t trial_count = is_failing ? 1 : kTrialCount - earlier_count;
     TaskGroup trials;
-    for (size_t index = 0; index < trial_count; ++index) trials.spawn(run_trial(is_required));
+    for (size_t index = 0; index < trial_count; ++index) trials.spawn(run_trial(is_required, is_failing));
     co_await trials.join();
     if (pending_violation_) {
       violation_ = pending_violation_;
@@ -158,7 +160,7 @@ Task<Status> StoreChecker::wait_for_result() {
   co_return Status();
 }
 
-Task<> StoreChecker::run_trial(bool is_required) {
+Task<> StoreChecker::run_trial(bool is_required, bool is_failing) {
   const TimePoint start_time = get_current_time();
   const std::string key = get_manifest_key({.term = 0, .id = random_() >> 16});
   Trial trial(store_, key);
@@ -168,6 +170,9 @@ Task<> StoreChecker::run_trial(bool is_required) {
     roots_.set_etag_form(*form);
     ++passed_trial_count_;
     state_changed_.notify_all();  // A takeover does not wait for the deletion.
+  } else if (form.error().code == ErrorCode::kPreconditionFailed && !is_failing) {
+    // A repeated PUT can lose to its own first attempt. That is an error only once no trial passes.
+    spdlog::info("repeating a trial of the store check: {}", form.error().message);
   } else if (Error error = form.error(); error.code != ErrorCode::kUnsupported) {
     if (!is_required && error.code != ErrorCode::kStoreFull) error.code = ErrorCode::kUnavailable;
     errors_.report_error("checking the store", error);

@@ -26,7 +26,7 @@ class StoreChecker {
   [[nodiscard]] const std::optional<Error>& get_violation() const { return violation_; }
 
  private:
-  Task<> run_trial(bool is_required);
+  Task<> run_trial(bool is_required, bool is_failing);
 
   ObjectStore& store_;
   RootTracker& roots_;
