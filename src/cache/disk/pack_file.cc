@@ -111,6 +111,7 @@ void PackFile::load_records(std::string_view bytes) {
         if (!is_valid[index]) return;
         state.extents = record.extents;
         state.record_index = index;
+        state.stored_bytes = record.byte_count;
         if (state.total_bytes == 0) state.total_bytes = record.byte_count;
       });
     }
@@ -206,6 +207,7 @@ void PackFile::remove_pack(PackId pack) {
   Allocation allocation;
   index_.edit_pack(pack, [&](PackState& state) {
     allocation = {std::exchange(state.extents, {}), state.record_index};
+    state.stored_bytes = 0;
     state.is_damaged = false;
   });
   if (!allocation.extents.is_empty()) release_allocation(allocation);

@@ -349,6 +349,7 @@ Task<> PackFiller::fill_pack(Candidate candidate, PackFile::Allocation allocatio
       if (!is_kept) return;
       damaged_copy = {std::exchange(state.extents, allocation.extents),
                       std::exchange(state.record_index, allocation.record_index)};
+      state.stored_bytes = byte_count;
       state.is_damaged = false;
     });
     if (!damaged_copy.extents.is_empty()) file_.release_allocation(damaged_copy);
@@ -362,6 +363,7 @@ Task<> PackFiller::fill_pack(Candidate candidate, PackFile::Allocation allocatio
   if (has_error_code(status, ErrorCode::kUnavailable) && get_current_time() >= backfill_retry_.time) {
     backfill_retry_.postpone(kMinBackfillPause);
   }
+  index_.set_buffer(pack, nullptr);
   if (!is_kept) file_.release_allocation(allocation);
   supplier_.finish_fetch(pack, is_kept);
   running_count -= is_new ? 0 : 1;
@@ -398,6 +400,7 @@ Task<Status> PackFiller::copy_pack(PackId pack, uint32_t byte_count, PackFile::A
     co_return tl::unexpected(bytes.error());
   }
   if (const auto entry = retries_.find(pack); entry != retries_.end()) entry->second.awaits_store = false;
+  index_.set_buffer(pack, *bytes);
   const Status status = co_await file_.write_pack(pack, allocation, std::move(*bytes));
   if (!status) {
     health_.report_error(status.error());

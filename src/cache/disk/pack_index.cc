@@ -26,6 +26,27 @@ std::optional<PackState> PackIndex::find_pack(PackId pack) const {
   return entry != shard.packs.end() ? std::optional(entry->second) : std::nullopt;
 }
 
+PackLocation PackIndex::locate_pack(PackId pack, bool counts_read) {
+  Shard& shard = shards_[pack % kShardCount];
+  const MutexLock lock(shard.mutex);
+  const auto entry = shard.packs.find(pack);
+  if (entry == shard.packs.end()) return {};
+  PackState& state = entry->second;
+  if (counts_read && state.read_count < UINT16_MAX) ++state.read_count;
+  if (!state.is_stored() || state.is_damaged) {
+    if (const auto buffer = shard.buffers.find(pack); buffer != shard.buffers.end()) {
+      return {.buffer = buffer->second, .byte_count = static_cast<uint32_t>(buffer->second->size())};
+    }
+  }
+  return {.extents = state.extents, .byte_count = state.stored_bytes, .is_damaged = state.is_damaged};
+}
+
+void PackIndex::set_buffer(PackId pack, SharedBytes buffer) {
+  Shard& shard = shards_[pack % kShardCount];
+  const MutexLock lock(shard.mutex);
+  buffer ? void(shard.buffers[pack] = std::move(buffer)) : void(shard.buffers.erase(pack));
+}
+
 Extents PackIndex::record_read(PackId pack) {
   Shard& shard = shards_[pack % kShardCount];
   const MutexLock lock(shard.mutex);

@@ -29,6 +29,7 @@ struct PackState {
 
   Extents extents;
   uint32_t record_index = 0;  // In the index file, if it is stored.
+  uint32_t stored_bytes = 0;  // Of the copy in `extents`.
   uint32_t total_bytes = 0;
   uint32_t live_bytes = 0;
   uint16_t read_count = 0;  // Recent reads, from the disk or not. It saturates.
@@ -37,7 +38,17 @@ struct PackState {
   bool is_damaged = false;  // A read failed. The other pages remain readable until the pack is filled again.
 };
 
-// The packs that the disk has or should have: 64 bytes each, whatever their page count. Thread-safe.
+// Where a pack's bytes can be read.
+struct PackLocation {
+  [[nodiscard]] bool is_readable() const { return buffer != nullptr || !extents.is_empty(); }
+
+  Extents extents;
+  SharedBytes buffer;  // Instead of `extents`, from the pack's fetch until it is written.
+  uint32_t byte_count = 0;
+  bool is_damaged = false;
+};
+
+// The packs that the disk has or should have: 72 bytes each, whatever their page count. Thread-safe.
 class PackIndex {
  public:
   struct Totals {
@@ -52,6 +63,9 @@ class PackIndex {
   };
 
   [[nodiscard]] std::optional<PackState> find_pack(PackId pack) const;
+  PackLocation locate_pack(PackId pack, bool counts_read);
+  // A null `buffer` removes the pack's buffer.
+  void set_buffer(PackId pack, SharedBytes buffer);
   // Counts a read, and returns the pack's extents, which are empty unless it is stored.
   Extents record_read(PackId pack);
   // Returns false, and does nothing, if the pack is no longer at `extents`.
@@ -71,6 +85,7 @@ class PackIndex {
   struct alignas(64) Shard {
     mutable Mutex mutex;
     boost::unordered_flat_map<PackId, PackState> packs ABSL_GUARDED_BY(mutex);
+    boost::unordered_flat_map<PackId, SharedBytes> buffers ABSL_GUARDED_BY(mutex);
   };
 
   void update_totals(const PackState& old_state, const PackState& new_state);
