@@ -91,7 +91,8 @@ def test_unreachable_store_is_reported_and_retried(cluster, command):
     wait_until(lambda: store_port in client.expect_error("LOADING", "TABLE.LIST").text, "LOADING names the store")
     wait_until(lambda: "connect" in node.read_log().lower(), "the log names the cause")
     client.expect_error("LOADING", "ROW.GET", "table", "key", "AFTER", 0, "WAIT", 0)
-    assert client.call("PING") == "PONG"
+    client.expect_error("LOADING", "PING")
+    assert client.call("ROLE") == [b"slave", b"", 0, b"connect", -1]
     assert "applied_position" not in client.get_info()
 
     cluster.start_store()

@@ -22,6 +22,7 @@ struct ReadOptions {
   std::optional<Position> after;
   std::optional<Duration> max_staleness;
   bool is_latest = false;
+  bool has_barrier = false;  // Waits at the first-read barrier, even with `after` or after earlier reads.
   Duration wait_timeout = kDefaultWaitTimeout;
 };
 

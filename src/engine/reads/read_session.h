@@ -62,7 +62,7 @@ class ReadSession {
   };
 
   [[nodiscard]] bool requires_first_read_barrier(const ReadRequest& request) const {
-    return !has_served_read_ && !request.options.after;
+    return request.options.has_barrier || (!has_served_read_ && !request.options.after);
   }
   [[nodiscard]] Duration get_wait_timeout(const ReadRequest& request) const;
   // These need an open ReadSection. `snapshot` may be null.

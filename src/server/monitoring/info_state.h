@@ -7,6 +7,7 @@
 
 #include "runtime/base/reclaimer.h"
 #include "storage/format/stored_format.h"
+#include "storage/metadata/store_challenge.h"
 
 namespace fstore {
 
@@ -19,6 +20,7 @@ struct InfoState {
     bool is_connected = false;
     TimePoint last_seen_time;
     StoredFormat newest_stored_format = StoredFormat::k1;
+    NodeId node_id = 0;
   };
 
   struct ReaderThread {
@@ -33,6 +35,7 @@ struct InfoState {
   Reclaimer::Reader reader;
   TimePoint start_time = executor->get_time();
   std::string advertised_address;
+  std::string zone;
   size_t memory_limit_bytes = 0;
   const NodeSecurity* security = nullptr;
   bool is_draining = false;

@@ -86,7 +86,8 @@ void EventReporter::observe_followers(const std::vector<SubscriberInfo>& subscri
     // A candidate that only tests whether the primary answers subscribes without an address.
     if (address.empty() || address.size() > kMaxAddressBytes) continue;
     if (state_.followers.size() >= kMaxFollowerCount && !state_.followers.contains(address)) continue;
-    if (!std::exchange(state_.followers[address], {true, now, subscriber.newest_stored_format}).is_connected) {
+    const InfoState::Follower follower{true, now, subscriber.newest_stored_format, subscriber.node_id};
+    if (!std::exchange(state_.followers[address], follower).is_connected) {
       log_event(kInfo, "follower_connected", "a follower subscribed to the log", {{"address", address}});
     }
   }

@@ -69,6 +69,7 @@ Monitor::Monitor(ServerState& context, std::span<EventLoop> reader_loops, const 
       events_(context.info, node_options.primary.checkpoint.interval) {
   context.info.executor = &loop_;
   context.info.advertised_address = node_options.advertise_address;
+  context.info.zone = node_options.membership.zone;
   context.info.memory_limit_bytes = node_options.memory_cache_bytes;
   for (EventLoop& reader_loop : reader_loops) {
     reader_loop.post([this, &reader_loop] {

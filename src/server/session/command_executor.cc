@@ -3,6 +3,7 @@
 #include "server/session/authorization.h"
 #include "server/session/info_reply.h"
 #include "server/session/request_queue.h"
+#include "server/session/topology_reply.h"
 
 namespace fstore {
 namespace {
@@ -44,6 +45,10 @@ Wait CommandExecutor::try_execute(Request& request, FirstLookup& lookup, TimePoi
   if (command.group == CommandGroup::kRead) return execute_read(request, lookup, now, refuses_reads);
   if (command.group == CommandGroup::kControl) return execute_control_command(request);
   if (command.id == CommandId::kAuth || command.id == CommandId::kHello) return execute_login(request);
+  if (command.id == CommandId::kPing && worker_.reads.engine.get_readable_snapshot() == nullptr) {
+    reject_request("the node is recovering", "LOADING");
+    return Wait::kNone;
+  }
   reject_if_failed(execute_connection_command(command, request.arguments, client_, get_reply_buffer()));
   writer_.update_memory();
   return Wait::kNone;
@@ -169,7 +174,7 @@ Wait CommandExecutor::execute_login(const Request& request) {
     // As in Redis without a password, the default user accepts any password and no other user exists.
     reject_request("invalid username-password pair or user is disabled; this node has no --users-file.", "WRONGPASS");
   } else {
-    accept_login_request(*login, worker_.context.node, client_, get_reply_buffer());
+    accept_login_request(*login, worker_.context.node.get_status().is_primary, client_, get_reply_buffer());
   }
   return Wait::kNone;
 }
@@ -179,6 +184,8 @@ Wait CommandExecutor::execute_control_command(const Request& request) {
   if (command == CommandId::kIdentify) return execute_identify(request.arguments);
   if (command == CommandId::kReplicate) return execute_replicate(request.arguments);
   if (command == CommandId::kPromote) return start_operation(complete_promotion());
+  if (command == CommandId::kRole || command == CommandId::kTopology)
+    return start_operation(complete_topology(command));
   if (command == CommandId::kInfo)
     return start_operation(complete_info(produce_info(worker_, request.arguments.subspan(1))));
   if (command == CommandId::kSnapshotEnd) reader_.get_session().end_snapshot();
@@ -242,7 +249,7 @@ Task<> CommandExecutor::complete_login(LoginRequest request) {
   Result<UserPointer> user = co_await worker_.context.options.authenticator->authenticate_user(name, *request.password);
   if (user) {
     login_.set_user(std::move(*user));
-    co_return accept_login_request(request, worker_.context.node, client_, get_reply_buffer());
+    co_return accept_login_request(request, worker_.context.node.get_status().is_primary, client_, get_reply_buffer());
   }
   worker_.counters.failed_logins.increment();
   reject_request(user.error().message, user.error().code == ErrorCode::kUnavailable ? "UNAVAILABLE" : "WRONGPASS");
@@ -265,6 +272,12 @@ Task<> CommandExecutor::complete_info(Task<std::string> info) {
   const std::string text = co_await info;
   get_reply_writer().write_text(login_.get_permissions().has_right(Right::kMonitor) ? text
                                                                                     : remove_restricted_info(text));
+}
+
+Task<> CommandExecutor::complete_topology(CommandId command) {
+  Topology topology = co_await collect_topology(worker_);
+  if (!login_.get_permissions().has_right(Right::kMonitor)) topology.followers.clear();
+  (command == CommandId::kRole ? write_role_reply : write_topology_reply)(topology, get_reply_writer());
 }
 
 Task<> CommandExecutor::deliver_write_replies() {

@@ -69,6 +69,7 @@ class CommandExecutor {
   Task<> complete_promotion();
   Task<> complete_challenge(Challenge challenge);
   Task<> complete_info(Task<std::string> info);
+  Task<> complete_topology(CommandId command);
   Task<> deliver_write_replies();
 
   // Where the next reply goes.

@@ -52,6 +52,8 @@ constexpr auto kCommands = std::to_array<Command>({
     {"REPLICATE", kReplicate, kControl, -1,
      "Turns the connection into a stream of the log or of pages; used between nodes."},
     {"IDENTIFY", kIdentify, kControl, -1, "Returns the node's id, and proves which store it uses; used by tools."},
+    {"ROLE", kRole, kControl, 1, "Returns the node's role, and its primary or followers."},
+    {"TOPOLOGY", kTopology, kControl, 1, "Returns the node's id and readiness, and the nodes that it has verified."},
 });
 
 }  // namespace

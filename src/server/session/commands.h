@@ -45,6 +45,8 @@ enum class CommandId : uint8_t {
   kPromote,
   kReplicate,
   kIdentify,
+  kRole,
+  kTopology,
 };
 
 enum class CommandGroup : uint8_t {

@@ -31,7 +31,7 @@ Status validate_client_name(std::string_view name) {
   return {};
 }
 
-void write_hello_reply(const NodeApi& node, const ClientState& client, ReplyWriter writer) {
+void write_hello_reply(bool is_primary, const ClientState& client, ReplyWriter writer) {
   const auto write_entry = [&](std::string_view name, std::string_view value) {
     writer.write_string(name);
     writer.write_string(value);
@@ -44,7 +44,7 @@ void write_hello_reply(const NodeApi& node, const ClientState& client, ReplyWrit
   writer.write_string("id");
   writer.write_integer(client.id);
   write_entry("mode", "standalone");
-  write_entry("role", node.get_status().is_primary ? "master" : "replica");
+  write_entry("role", is_primary ? "master" : "replica");
   writer.write_string("modules");
   writer.write_array_header(0);
 }
@@ -164,10 +164,10 @@ Result<LoginRequest> parse_login_request(const Command& command, Arguments argum
                       .client = client};
 }
 
-void accept_login_request(const LoginRequest& request, const NodeApi& node, ClientState& client, std::string& output) {
+void accept_login_request(const LoginRequest& request, bool is_primary, ClientState& client, std::string& output) {
   client = request.client;
   ReplyWriter writer(output, client.protocol);
-  request.is_hello ? write_hello_reply(node, client, writer) : writer.write_status("OK");
+  request.is_hello ? write_hello_reply(is_primary, client, writer) : writer.write_status("OK");
 }
 
 Status execute_connection_command(const Command& command, Arguments arguments, ClientState& client,

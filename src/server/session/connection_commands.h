@@ -4,7 +4,7 @@
 #include <optional>
 #include <string>
 
-#include "cluster/node/node_api.h"
+#include "cluster/primary/write.h"
 #include "server/resp/reply_writer.h"
 #include "server/session/commands.h"
 
@@ -27,7 +27,7 @@ struct LoginRequest {
 // Fails with kUnsupported for an unknown protocol version.
 Result<LoginRequest> parse_login_request(const Command& command, Arguments arguments, const ClientState& client);
 // Updates `client` and appends the reply. The caller has verified the password.
-void accept_login_request(const LoginRequest& request, const NodeApi& node, ClientState& client, std::string& output);
+void accept_login_request(const LoginRequest& request, bool is_primary, ClientState& client, std::string& output);
 
 // `command` is any other in CommandGroup::kConnection and accepts the number of `arguments`. On failure nothing is
 // appended to `output`, and the caller replies with ERR.

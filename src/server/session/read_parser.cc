@@ -10,11 +10,23 @@ namespace {
 // Longer durations are clamped, so that no sum with a clock reading overflows.
 constexpr uint64_t kMaxMilliseconds = std::chrono::years(10) / 1ms;
 
-enum Option : uint8_t { kMaxStale, kAfter, kLimit, kFrom, kTo, kPrefix, kWait, kLatest, kReverse, kOptionCount };
+enum Option : uint8_t {
+  kMaxStale,
+  kAfter,
+  kLimit,
+  kFrom,
+  kTo,
+  kPrefix,
+  kWait,
+  kLatest,
+  kReverse,
+  kBarrier,
+  kOptionCount
+};
 constexpr std::array<std::string_view, kOptionCount> kOptionNames = {"MAXSTALE", "AFTER", "LIMIT",  "FROM", "TO",
-                                                                     "PREFIX",   "WAIT",  "LATEST", "REV"};
+                                                                     "PREFIX",   "WAIT",  "LATEST", "REV",  "BARRIER"};
 
-constexpr unsigned kCommonOptions = 1U << kMaxStale | 1U << kAfter | 1U << kWait | 1U << kLatest;
+constexpr unsigned kCommonOptions = 1U << kMaxStale | 1U << kAfter | 1U << kWait | 1U << kLatest | 1U << kBarrier;
 constexpr unsigned kListOptions = kCommonOptions | 1U << kLimit | 1U << kFrom | 1U << kPrefix;
 constexpr unsigned kScanOptions = kListOptions | 1U << kTo | 1U << kReverse;
 
@@ -59,6 +71,8 @@ Status parse_options(Arguments arguments, unsigned allowed_options, ReadRequest&
     seen_options |= bit;
     if (option == kLatest) {
       request.options.is_latest = true;
+    } else if (option == kBarrier) {
+      request.options.has_barrier = true;
     } else if (option == kReverse) {
       request.direction = Direction::kReverse;
     } else if (++index == arguments.size()) {

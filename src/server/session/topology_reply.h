@@ -1,0 +1,26 @@
+// The commands with which routers and clients find the nodes of a cluster.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "server/monitoring/info.h"
+#include "server/resp/reply_writer.h"
+#include "server/session/session_context.h"
+
+namespace fstore {
+
+struct Topology {
+  NodeCondition condition;
+  std::string zone;
+  std::vector<SubscriberInfo> followers;  // The connected ones. Only the primary has any.
+};
+
+// Runs on the worker's executor, and suspends while the monitor collects the fields.
+Task<Topology> collect_topology(SessionWorker& worker);
+
+void write_topology_reply(const Topology& topology, ReplyWriter writer);
+// In the format of Redis.
+void write_role_reply(const Topology& topology, ReplyWriter writer);
+
+}  // namespace fstore

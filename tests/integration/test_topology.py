@@ -1,0 +1,61 @@
+"""What nodes offer to routers and to clients that look for the primary."""
+
+from harness.client import LATEST, WAIT
+from harness.ports import LOOPBACK
+from harness.waiting import wait_until
+
+
+def get_topology(client):
+    reply = client.call("TOPOLOGY")
+    return {name.decode(): value for name, value in zip(reply[::2], reply[1::2], strict=True)}
+
+
+def test_topology_and_role_name_the_verified_nodes(cluster):
+    primary, follower = cluster.start_primary(zone="east"), cluster.start_follower(zone="west")
+    writer, reader = primary.connect(), follower.connect()
+    position = writer.write("TABLE.CREATE", "table")
+    reader.read("TABLE.LIST", *LATEST)
+    primary_id, follower_id = writer.call("IDENTIFY"), reader.call("IDENTIFY")
+    expected_followers = [[follower_id, follower.address.encode()]]
+    wait_until(lambda: get_topology(writer)["followers"] == expected_followers, "the primary lists the follower")
+    wait_until(lambda: get_topology(reader)["ready"] == 1, "the follower is ready")
+
+    topology = get_topology(reader)
+    assert topology.pop("staleness_ms") >= 0
+    assert topology == {
+        "node_id": follower_id,
+        "database_id": get_topology(writer)["database_id"],
+        "term": 1,
+        "role": b"follower",
+        "zone": b"west",
+        "serving": 1,
+        "ready": 1,
+        "draining": 0,
+        "applied_position": position,
+        "primary_id": primary_id,
+        "primary_address": primary.address.encode(),
+        "followers": [],
+    }
+    host = LOOPBACK.encode()
+    assert writer.call("ROLE") == [b"master", position, [[host, b"%d" % follower.port, b"0"]]]
+    assert reader.call("ROLE") == [b"slave", host, primary.port, b"connected", position]
+
+
+def test_followers_are_listed_only_with_the_monitor_right(secure):
+    port = secure.start_primary().port
+    secure.start_follower()
+    admin, merchant = secure.connect(port, "admin"), secure.connect(port, "shop1")
+    wait_until(lambda: get_topology(admin)["followers"], "the primary lists the follower")
+    assert get_topology(merchant)["followers"] == merchant.call("ROLE")[2] == []
+    assert get_topology(merchant)["node_id"] == admin.call("IDENTIFY")
+
+
+def test_barrier_needs_a_new_proof_despite_after_and_earlier_reads(cluster):
+    cluster.start_primary()
+    reader = cluster.start_follower().connect()
+    reader.read("TABLE.LIST", "AFTER", 0, "BARRIER", *WAIT)
+    cluster.store.pause()
+    reader.read("TABLE.LIST")
+    reader.expect_error("STALE", "TABLE.LIST", "AFTER", 0, "BARRIER", "WAIT", 100)
+    cluster.store.resume()
+    reader.read("TABLE.LIST", "BARRIER", *WAIT)
