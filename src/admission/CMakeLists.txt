@@ -1,1 +1,1 @@
-fstore_add_library(admission fstore_base)
+fstore_add_library(admission fstore_base fstore_metrics)

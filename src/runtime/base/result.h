@@ -20,6 +20,7 @@ enum class ErrorCode : uint8_t {
   kStoreFull,    // The object store is out of space, or a quota is exhausted.
   kCorrupt,      // A checksum or structure check failed.
   kUnsupported,  // Valid data that this version cannot use, such as a newer format.
+  kOverloaded,   // A resource refused a sheddable request, which had no effect.
 };
 
 struct Error {
