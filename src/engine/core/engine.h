@@ -6,6 +6,7 @@
 
 #include "engine/core/adoption_plan.h"
 #include "engine/core/adoption_statistics.h"
+#include "engine/core/key_sampler.h"
 #include "engine/core/snapshot.h"
 #include "runtime/base/mutex.h"
 #include "runtime/base/signal.h"
@@ -50,6 +51,7 @@ class Engine {
   [[nodiscard]] const BackgroundTimes& get_background_times() const { return background_times_; }
   BackgroundTimes& get_background_times() { return background_times_; }
   [[nodiscard]] uint64_t get_applied_log_bytes() const { return applied_log_bytes_; }
+  KeySampler& get_key_sampler() { return key_sampler_; }
 
  private:
   static Status validate_plan(const AdoptionPlan& plan, const Snapshot& snapshot);
@@ -61,6 +63,7 @@ class Engine {
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(writer_mutex_);
   void finish_publication(std::shared_ptr<const Snapshot> previous) ABSL_LOCKS_EXCLUDED(writer_mutex_);
 
+  KeySampler key_sampler_;
   Reclaimer& reclaimer_;
   const Executor& clock_;
   alignas(64) std::atomic<const Snapshot*> readable_ = nullptr;

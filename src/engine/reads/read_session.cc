@@ -1,5 +1,6 @@
 #include "engine/reads/read_session.h"
 
+#include "engine/reads/read_sampling.h"
 #include "runtime/base/coverage.h"
 
 namespace fstore {
@@ -227,6 +228,8 @@ void ReadSession::record_served_read(const ReadRequest& request, const Snapshot&
   last_position_ = snapshot.point.position;
   has_served_read_ = true;
   service_.counters.reads.increment();
+  KeySampler& sampler = service_.engine.get_key_sampler();
+  if (sampler.is_sample_due(request.arrival_time)) sample_keys(request, snapshot, sampler);
   if (request.type != ReadRequest::Type::kBeginSnapshot) return;
   pinned_snapshot_.emplace(snapshot, service_.reclaimer);
   snapshot_deadline_ = service_.executor.get_time() + service_.timeouts.snapshot_timeout;

@@ -160,6 +160,7 @@ enum class ObjectType : uint8_t {
   kHotSet = 7,
   kImportContents = 9,  // The argument of IMPORT.COMMIT.
   kMembers = 10,
+  kSampledKeys = 11,
 };
 
 // Each object type has its own version. A type with more than one declares kNewestVersion and get_version(), which

@@ -10,7 +10,9 @@
 namespace fstore {
 
 inline constexpr std::string_view kRootKey = "root";
-// Replaced in place, like the root. It is only a hint for prewarming.
+// Each node has an object below it, which is replaced in place like the root, and is only a hint for prewarming.
+inline constexpr std::string_view kHotSetKeyPrefix = "hot-sets/";
+// The one hot set of version 0.1.0, which is only deleted.
 inline constexpr std::string_view kHotSetKey = "hot-set";
 // Also replaced in place, and only a hint: the members of the shared cache.
 inline constexpr std::string_view kMembersKey = "members";

@@ -1,0 +1,27 @@
+#include "engine/reads/read_sampling.h"
+
+namespace fstore {
+namespace {
+
+constexpr size_t kMaxSamplesPerRead = 128;
+constexpr std::string_view kEndOfTable = "\xff\xff\xff\xff";
+
+}  // namespace
+
+void sample_keys(const ReadRequest& request, const Snapshot& snapshot, KeySampler& sampler) {
+  const auto add_sample = [&](std::string_view name, std::string_view key, size_t row_count) {
+    const std::optional<TableId> table = snapshot.names.find_table(name);
+    if (table) sampler.add_sample(*table, key, row_count, request.arrival_time);
+  };
+  if (request.type == ReadRequest::Type::kScan) {
+    const KeyRange range = request.get_key_range();
+    const std::string_view end_key = range.upper ? std::string_view(*range.upper) : kEndOfTable;
+    return add_sample(request.table, request.direction == Direction::kForward ? range.lower : end_key, request.limit);
+  }
+  const size_t row_count = std::min(request.rows.size() / 2, kMaxSamplesPerRead);
+  for (size_t index = 0; index < row_count && sampler.is_sample_due(request.arrival_time); ++index) {
+    add_sample(request.rows[2 * index], request.rows[2 * index + 1], 1);
+  }
+}
+
+}  // namespace fstore
