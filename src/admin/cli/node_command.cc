@@ -23,7 +23,7 @@ constexpr size_t kMaxDefaultCacheBytes = 4 * kGiB;
 constexpr size_t kMinOverlayLimitBytes = 64 * kMiB;
 constexpr size_t kMinCacheBytes = kMiB;
 constexpr size_t kMinDefaultBufferBytes = 4 * kMaxRequestBytes;
-constexpr size_t kMaxDefaultThreadCount = 8;
+constexpr size_t kMaxDefaultThreadCount = 64;
 constexpr size_t kMaxZoneNameBytes = 64;
 
 struct NodeArguments {
@@ -37,8 +37,11 @@ struct NodeArguments {
   Duration drain_period{};
 };
 
-// Half of the usable CPUs; the node's other threads need the rest.
-size_t get_default_thread_count() { return std::clamp<size_t>(count_usable_cpus() / 2, 1, kMaxDefaultThreadCount); }
+// One per usable CPU. More threads than a cgroup's quota could exhaust it early in a period, and all would then stop.
+size_t get_default_thread_count() {
+  const auto cpu_count = static_cast<double>(std::min(count_usable_cpus(), kMaxDefaultThreadCount));
+  return static_cast<size_t>(std::clamp(get_cpu_quota(), 1.0, cpu_count));
+}
 
 // Like the next one, it returns an error message or an empty string.
 std::string check_zone_name(const std::string& name) {
