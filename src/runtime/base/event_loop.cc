@@ -118,6 +118,7 @@ void EventLoop::stop() {
 }
 
 PollTimes EventLoop::poll_descriptors() {
+  call_pollers();
   const TimePoint poll_time = get_time();
   int timeout_ms = -1;
   timespec precise_timeout{};
@@ -129,13 +130,15 @@ PollTimes EventLoop::poll_descriptors() {
     precise_timeout = {.tv_sec = delay / 1s, .tv_nsec = (delay % 1s).count()};
   }
   std::array<epoll_event, 256> events;  // NOLINT(cppcoreguidelines-pro-type-member-init): filled by the kernel.
+  int event_count = 0;
   const auto poll = [&](bool may_block) {
-    return may_block && has_precise_timers_ && timeout_ms > 0
-               ? epoll_pwait2(epoll_.get(), events.data(), events.size(), &precise_timeout, nullptr)
-               : epoll_wait(epoll_.get(), events.data(), events.size(), may_block ? timeout_ms : 0);
+    if (!may_block && call_pollers()) return 1;
+    return event_count = may_block && has_precise_timers_ && timeout_ms > 0
+                             ? epoll_pwait2(epoll_.get(), events.data(), events.size(), &precise_timeout, nullptr)
+                             : epoll_wait(epoll_.get(), events.data(), events.size(), may_block ? timeout_ms : 0);
   };
   if (time_slicer_ && timeout_ms != 0) time_slicer_->stop();
-  const int event_count = busy_poller_ && timeout_ms != 0 ? busy_poller_->wait_for_events(poll) : poll(true);
+  busy_poller_&& timeout_ms != 0 ? busy_poller_->wait_for_events(poll) : poll(true);
   if (time_slicer_) time_slicer_->start();
   const std::span<const epoll_event> ready = get_filled_events(events, event_count);
   const TimePoint start_time = get_time();
@@ -146,6 +149,12 @@ PollTimes EventLoop::poll_descriptors() {
   }
   const TimePoint end_time = get_time();
   return {timeout_ms != 0 ? start_time - poll_time : Duration::zero(), end_time - start_time, end_time};
+}
+
+bool EventLoop::call_pollers() {
+  bool has_worked = false;
+  for (Poller* poller : pollers_) has_worked |= poller->poll();
+  return has_worked;
 }
 
 void EventLoop::call_watchers(std::span<const epoll_event> events) {

@@ -34,6 +34,15 @@ class EventLoop final : public Executor {
     virtual void handle_events(uint32_t events) = 0;
   };
 
+  // Work that the loop finds without a system call, such as the entries of a ring that is shared with the kernel.
+  class Poller {
+   public:
+    virtual ~Poller() = default;
+    // Called before each poll of the descriptors, also while the loop busy-polls. Returns true if it has done work.
+    // Work that arrives while the loop sleeps must wake it through a descriptor.
+    virtual bool poll() = 0;
+  };
+
   // While normal descriptors are ready, deferred ones get about a fifth of the calls, round-robin.
   enum class Urgency : uint8_t { kNormal, kDeferred };
 
@@ -61,6 +70,10 @@ class EventLoop final : public Executor {
   // The watcher gets no further call, even for events that were already collected.
   void unwatch(int descriptor);
 
+  // These two are called while the loop is not running.
+  void add_poller(Poller& poller) { pollers_.push_back(&poller); }
+  void remove_poller(Poller& poller) { std::erase(pollers_, &poller); }
+
   // Called from a watcher. `callback` runs after the watchers of all events that were collected together, and before
   // any timer or posted callback.
   void call_after_watchers(Callback callback) { after_watchers_.push_back(std::move(callback)); }
@@ -82,6 +95,7 @@ class EventLoop final : public Executor {
   };
 
   PollTimes poll_descriptors();
+  bool call_pollers();
   void call_watchers(std::span<const epoll_event> events);
   void run_due_timers(Duration budget);
   void run_posted_callbacks(Duration budget);
@@ -91,6 +105,7 @@ class EventLoop final : public Executor {
   FileDescriptor deferred_epoll_;  // Nested in epoll_.
   FileDescriptor wakeup_;
   std::vector<Registration> registrations_;  // Indexed by descriptor.
+  std::vector<Poller*> pollers_;
   std::vector<Callback> after_watchers_;
   std::function<void(const PollTimes&)> poll_observer_;
   std::map<TimerId, Callback> timers_;

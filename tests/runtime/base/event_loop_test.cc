@@ -94,6 +94,22 @@ TEST(EventLoop, UnwatchSuppressesEventsAlreadyCollected) {
   EXPECT_EQ(call_count, 1);
 }
 
+TEST(EventLoop, RunsWhatAPollerPostsWithoutAnEvent) {
+  struct StoppingPoller final : EventLoop::Poller {
+    EventLoop loop;
+    int call_count = 0;
+    bool poll() override {
+      loop.post([this, count = ++call_count] {
+        if (count == 3) loop.stop();
+      });
+      return true;
+    }
+  } poller;
+  poller.loop.add_poller(poller);
+  poller.loop.run();
+  EXPECT_EQ(poller.call_count, 3);
+}
+
 TEST(EventLoop, DestructionReleasesPendingCallbacks) {
   const auto resource = std::make_shared<int>(0);
   {
