@@ -69,7 +69,7 @@ bool Connection::receive_requests() {
   } else if (transfer.byte_count > 0) {
     transferred_bytes_ += transfer.byte_count;
     load_meter_.record_transfer(load_, transfer.byte_count, 0);
-    round_.add_requests(*this, session_, transfer.byte_count);
+    round_.add_requests(*this, session_, transfer);
     return true;
   }
   return false;

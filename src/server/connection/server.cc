@@ -67,6 +67,7 @@ Server::Server(NodeApi& node, FileDescriptor listener, EventLoop& control_loop, 
                                                            context_.failed_handshake_count));
   }
   enable_keepalive(listener_);
+  enable_arrival_times(listener_.get());
   control_loop_.watch(listener_.get(), EPOLLIN, *this);
   const Executor::Scope scope(control_loop_);
   tasks_.spawn(enforce_memory_limit());
