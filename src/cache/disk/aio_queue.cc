@@ -35,8 +35,9 @@ AioQueue::~AioQueue() {
   if (context_ != nullptr) io_destroy(context_);
 }
 
-void AioQueue::start_read(int descriptor, std::shared_ptr<DiskRead> read) {
+void AioQueue::start_read(int descriptor, size_t depth, std::shared_ptr<DiskRead> read) {
   descriptor_ = descriptor;
+  depth_ = std::min(depth, slots_.size());
   queued_reads_.push_back(std::move(read));
   if (std::exchange(is_submission_posted_, true)) return;
   loop_.post([this] {
@@ -49,7 +50,7 @@ void AioQueue::submit_reads() {
   for (; !queued_reads_.empty(); queued_reads_.pop_front()) {
     std::shared_ptr<DiskRead>& read = queued_reads_.front();
     if (read.use_count() == 1) continue;
-    if (free_slots_.empty()) break;
+    if (slots_.size() - free_slots_.size() >= depth_) break;
     Slot& slot = *free_slots_.back();
     free_slots_.pop_back();
     io_prep_pread(&slot.control, descriptor_, read->buffer.get(), read->length, static_cast<long long>(read->offset));

@@ -23,8 +23,8 @@ class AioQueue final : private EventLoop::Watcher {
   ~AioQueue() override;
 
   [[nodiscard]] const Executor& get_executor() const { return loop_; }
-  // Called on the loop, always with the same `descriptor`, which has O_DIRECT.
-  void start_read(int descriptor, std::shared_ptr<DiskRead> read);
+  // Called on the loop, always with the same `descriptor`, which has O_DIRECT. `depth` lowers that of create().
+  void start_read(int descriptor, size_t depth, std::shared_ptr<DiskRead> read);
 
  private:
   struct Slot {
@@ -42,6 +42,7 @@ class AioQueue final : private EventLoop::Watcher {
   io_context_t context_ = nullptr;
   FileDescriptor completions_;
   int descriptor_ = -1;
+  size_t depth_ = 0;
   std::deque<std::shared_ptr<DiskRead>> queued_reads_;
   bool is_submission_posted_ = false;
   std::vector<Slot> slots_;

@@ -26,7 +26,7 @@ constexpr Duration kMaxProbeTime = 25ms;
 }  // namespace
 
 bool DiskSource::has_page(const PageReference& reference) const {
-  return is_usable() && index_.find_pack(reference.pack).value_or(PackState()).is_stored();
+  return is_readable(index_.locate_pack(reference.pack, false));
 }
 
 bool DiskSource::is_congested() const {
@@ -34,12 +34,15 @@ bool DiskSource::is_congested() const {
 }
 
 Task<Status> DiskSource::read_pages(std::span<PageRead> reads, const FetchOptions& options) {
-  if (!is_usable()) co_return Status();
   const PageRuns runs(reads);
   boost::container::small_vector<std::pair<PageRun, Range>, 2> ranges;
   for (const PageRun& run : runs.get_runs()) {
-    const Extents extents = index_.record_read(run.get_pack());
-    if (!extents.is_empty()) ranges.emplace_back(run, start_range(extents, run.get_range(), options.request));
+    const PackLocation location = index_.locate_pack(run.get_pack(), true);
+    if (location.buffer) {
+      if (run.decode_pages(*location.buffer, 0, options.request.priority)) hit_count_ += run.pages.size();
+    } else if (is_readable(location)) {
+      ranges.emplace_back(run, start_range(location.extents, run.get_range(), options.request));
+    }
   }
 
   const size_t call_count = options.request.priority == Priority::kRead ? 1 : 0;
@@ -68,21 +71,24 @@ Task<Status> DiskSource::read_pages(std::span<PageRead> reads, const FetchOption
 
 Task<Status> DiskSource::read_stored_bytes(PackId pack, ByteRange range, const RequestContext& request,
                                            absl::FunctionRef<void(std::string_view)> consume) {
-  // A client can use the intact pages of a damaged pack, but a fill would copy the damage.
-  const auto find_extents = [&] {
-    const PackState state = index_.find_pack(pack).value_or(PackState());
-    return state.is_damaged && request.priority == Priority::kBackground ? Extents() : state.extents;
-  };
   const tl::unexpected<Error> absent({ErrorCode::kNotFound, "absent"});
-  const Extents extents = request.priority == Priority::kRead ? index_.record_read(pack) : find_extents();
-  if (!is_usable() || extents.is_empty() || range.offset + range.length > extents.get_byte_count()) co_return absent;
+  const PackLocation location = index_.locate_pack(pack, request.priority == Priority::kRead);
+  // The rest of the pack's last block holds older data, possibly of another database.
+  if (!is_readable(location) || range.offset + range.length > location.byte_count) co_return absent;
+  // A client can use the intact pages of a damaged pack, but a fill would copy the damage.
+  if (location.is_damaged && request.priority == Priority::kBackground) co_return absent;
+  if (location.buffer) {
+    consume(std::string_view(*location.buffer).substr(range.offset, range.length));
+    co_return Status();
+  }
+  const Extents& extents = location.extents;
   const Range read = start_range(extents, range, request);
   const TimePoint start_time = get_current_time();
   for (const std::shared_ptr<DiskRead>& part : read.parts) {
     if (!part->is_finished()) FSTORE_CO_RETURN_IF_ERROR(co_await wait_for_read(*part, request, start_time));
   }
   served_count_.fetch_add(1, std::memory_order_relaxed);
-  if (find_extents() != extents) co_return absent;  // Another pack may have overwritten it.
+  if (index_.locate_pack(pack, false).extents != extents) co_return absent;  // Another pack may have overwritten it.
   std::string buffer;
   const Result<std::string_view> bytes = read.join_parts(buffer);
   if (!bytes) report_damage(pack, extents, bytes.error());

@@ -40,7 +40,9 @@ class DiskSource final : public PackReader {
     boost::container::small_vector<std::shared_ptr<DiskRead>, 1> parts;
   };
 
-  [[nodiscard]] bool is_usable() const { return health_.read_alignment != 0 && !health_.is_suspended; }
+  [[nodiscard]] bool is_readable(const PackLocation& location) const {
+    return location.buffer || (location.is_readable() && health_.read_alignment != 0 && !health_.is_suspended);
+  }
   [[nodiscard]] uint64_t get_finished_count() const { return hit_count_ + served_count_; }
   Range start_range(const Extents& extents, ByteRange bytes, const RequestContext& request);
   Task<Status> wait_for_read(DiskRead& read, const RequestContext& request, TimePoint start_time);

@@ -55,14 +55,21 @@ std::optional<size_t> enable_direct_io(const FileDescriptor& file) {
 }
 
 // Returns the byte count, which is short only at the end of the file, or a negated errno value.
-int64_t read_bytes(const FileDescriptor& file, uint64_t offset, std::span<char> output) {
-  const ssize_t read_count = pread(file.get(), output.data(), output.size(), static_cast<off_t>(offset));
-  return read_count < 0 ? -errno : read_count;
+int64_t read_bytes(const FileDescriptor& file, uint64_t offset, std::span<char> output, size_t chunk_bytes = SIZE_MAX) {
+  for (size_t position = 0; position < output.size();) {
+    const size_t length = std::min(chunk_bytes, output.size() - position);
+    const ssize_t read_count = pread(file.get(), &output[position], length, static_cast<off_t>(offset + position));
+    if (read_count < 0) return -errno;
+    position += static_cast<size_t>(read_count);
+    if (std::cmp_less(read_count, length)) return static_cast<int64_t>(position);
+  }
+  return std::ssize(output);
 }
 
-Status write_bytes(const FileDescriptor& file, uint64_t offset, std::string_view bytes) {
+Status write_bytes(const FileDescriptor& file, uint64_t offset, std::string_view bytes, size_t chunk_bytes = SIZE_MAX) {
   while (!bytes.empty()) {
-    const ssize_t written_count = pwrite(file.get(), bytes.data(), bytes.size(), static_cast<off_t>(offset));
+    const ssize_t written_count =
+        pwrite(file.get(), bytes.data(), std::min(chunk_bytes, bytes.size()), static_cast<off_t>(offset));
     if (written_count <= 0) return make_file_error("write", written_count == 0 ? ENOSPC : errno);
     bytes.remove_prefix(static_cast<size_t>(written_count));
     offset += static_cast<size_t>(written_count);
@@ -132,6 +139,7 @@ Result<DiskDevice::Contents> FileDevice::open_files_blocking(uint64_t max_data_b
     spdlog::warn("the disk cache reads through threads, which is slower: {} has no direct I/O", directory_.string());
     posix_fadvise(data_file.get(), 0, 0, POSIX_FADV_RANDOM);
   }
+  limits_ = read_block_queue_limits(data_file.get());
   index_file_ = std::move(index_file);
   data_file_ = std::move(data_file);
   return contents;
@@ -162,7 +170,7 @@ Status FileDevice::write_data_blocking(uint64_t offset, std::string_view bytes) 
   std::memcpy(buffer.get(), bytes.data(), bytes.size());
   std::memset(buffer.get() + bytes.size(), 0, length - bytes.size());
   const TimePoint start_time = BootClock::now();
-  const Status status = write_bytes(data_file_, offset, {buffer.get(), length});
+  const Status status = write_bytes(data_file_, offset, {buffer.get(), length}, limits_.max_request_bytes);
   if (has_recent_read_.exchange(false, std::memory_order_relaxed)) {
     std::this_thread::sleep_for(std::min<Duration>(BootClock::now() - start_time, kMaxWritePause));
   }
@@ -175,10 +183,12 @@ Future<Status> FileDevice::write_index(uint64_t offset, std::string bytes) {
 
 void FileDevice::start_read(std::shared_ptr<DiskRead> read) {
   if (!has_recent_read_.load(std::memory_order_relaxed)) has_recent_read_.store(true, std::memory_order_relaxed);
-  if (is_direct_ && read->length <= kMaxAsynchronousReadBytes) {
+  if (is_direct_ && read->length <= std::min(kMaxAsynchronousReadBytes, limits_.max_request_bytes)) {
+    // A quarter of the kernel's queue is left to this device's threads, which have one request each, and to others.
+    const size_t depth = std::max<size_t>(limits_.request_count * 3 / 4 / std::max<size_t>(queues_.size(), 1), 1);
     for (const std::unique_ptr<AioQueue>& queue : queues_) {
       if (&queue->get_executor() == &Executor::get_current())
-        return queue->start_read(data_file_.get(), std::move(read));
+        return queue->start_read(data_file_.get(), depth, std::move(read));
     }
   }
   start_blocking_read(std::move(read));
@@ -189,7 +199,7 @@ void FileDevice::start_blocking_read(std::shared_ptr<DiskRead> read) {
   read_threads_[blocking_read_count_++ % read_threads_.size()].post([this, read = std::move(read)] {
     if (read.use_count() == 1) return;
     read->is_submitted.store(true, std::memory_order_relaxed);
-    read->finish(read_bytes(data_file_, read->offset, {read->buffer.get(), read->length}));
+    read->finish(read_bytes(data_file_, read->offset, {read->buffer.get(), read->length}, limits_.max_request_bytes));
   });
 }
 

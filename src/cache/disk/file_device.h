@@ -4,6 +4,7 @@
 #include <filesystem>
 
 #include "cache/disk/aio_queue.h"
+#include "cache/disk/block_queue_limits.h"
 
 namespace fstore {
 
@@ -39,6 +40,7 @@ class FileDevice final : public DiskDevice {
   FileDescriptor data_file_;
   FileDescriptor index_file_;
   bool is_direct_ = false;
+  BlockQueueLimits limits_;
   std::vector<std::unique_ptr<AioQueue>> queues_;
   std::atomic<bool> has_recent_read_ = false;  // Since the last write started.
   std::atomic<size_t> blocking_read_count_ = 0;

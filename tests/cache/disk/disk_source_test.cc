@@ -25,6 +25,19 @@ TEST_F(DiskSourceTest, ReadsAPageThatSpansExtents) {
   EXPECT_EQ(read_pack(6) + read_pack(2) + read_pack(4), 0);
 }
 
+TEST_F(DiskSourceTest, PeerCannotReadPastTheEndOfAPack) {
+  add_packs(1);
+  start_and_fill();
+  const auto read_range = [&](uint64_t offset, uint64_t length) {
+    const RequestContext request;
+    return scheduler_.run_task(environment_executor_, get_cache().get_source().read_stored_bytes(
+                                                          1, {offset, length}, request, [](std::string_view) {}));
+  };
+  EXPECT_TRUE(read_range(0, catalog_[0].total_bytes));
+  EXPECT_TRUE(has_error_code(read_range(0, kDiskBlockBytes), ErrorCode::kNotFound));
+  EXPECT_TRUE(has_error_code(read_range(kDiskBlockBytes - 1, 1), ErrorCode::kNotFound));
+}
+
 TEST_F(DiskSourceTest, BacklogDoesNotSpillToTheStore) {
   add_packs(1);
   start_and_fill();

@@ -1,0 +1,71 @@
+"""A follower whose block device completes no request keeps serving its clients and adopting checkpoints."""
+
+import random
+from collections.abc import Iterator
+
+import pytest
+
+from harness.client import Argument
+from harness.cluster import Cluster, Node
+from harness.pausable_disk import PausableDisk, can_mount_pausable_disk, mount_pausable_disk
+
+ROW_COUNT = 8000
+THREAD_COUNT = 4
+
+
+@pytest.fixture
+def disk(tmp_path) -> Iterator[PausableDisk]:
+    """A test requests it before `cluster`, so that it outlives the nodes."""
+    if not can_mount_pausable_disk():
+        pytest.skip("needs the right to mount FUSE and loop devices")
+    with mount_pausable_disk(tmp_path) as mounted_disk:
+        yield mounted_disk
+
+
+def make_value(index: int) -> bytes:
+    return random.Random(index).randbytes(2000)
+
+
+def load_rows(primary: Node) -> None:
+    client = primary.connect()
+    client.write("TABLE.CREATE", "table")
+    for start in range(0, ROW_COUNT, 1000):
+        rows: list[Argument] = []
+        for index in range(start, start + 1000):
+            rows += [index, make_value(index)]
+        position = client.write("ROW.PUT", "table", *rows)
+    primary.wait_for_checkpoint(position)
+
+
+def start_filled_follower(cluster: Cluster, cache_directory: object) -> Node:
+    follower = cluster.start_follower(
+        threads=THREAD_COUNT, memory_cache="1MiB", cache_dir=cache_directory, disk_cache="128MiB"
+    )
+    follower.wait_for_info(warm=1, cache_coverage_percent=100)
+    return follower
+
+
+def read_rows_on_every_thread(follower: Node, generator: random.Random) -> None:
+    """Together, the pages exceed the 128 requests that the queue of a loop device holds."""
+    requests = [(follower.connect(), generator.sample(range(ROW_COUNT), 120)) for _ in range(2 * THREAD_COUNT)]
+    for client, indexes in requests:
+        client.send(
+            "ROW.MGET", len(indexes), *[str(part) for index in indexes for part in ("table", index)], "AFTER", 0
+        )
+    for client, indexes in requests:
+        assert client.receive()[2] == [make_value(index) for index in indexes]
+
+
+def test_hung_disk_blocks_no_thread(disk, cluster):
+    primary = cluster.start_primary()
+    load_rows(primary)
+    follower = start_filled_follower(cluster, disk.directory)
+    generator = random.Random(1)
+    with disk.pause():
+        read_rows_on_every_thread(follower, generator)
+        assert all(follower.connect().call("PING") == "PONG" for _ in range(2 * THREAD_COUNT))
+        follower.wait_for_checkpoint(primary.connect().write("ROW.PUT", "table", "new", "value"))
+    follower.wait_for_info(cache_coverage_percent=100)
+    hit_count = follower.get_info()["disk_cache_hits_total"]
+    read_rows_on_every_thread(follower, generator)
+    assert follower.get_info()["disk_cache_hits_total"] > hit_count
