@@ -10,8 +10,10 @@ constexpr uint64_t kMaxSpaceAmplification = 2;
 constexpr int kMaxGarbageAgeInRetentions = 2;
 constexpr Duration kMaxIdleCutInterval = 3s;  // Twice the longest failover timeout.
 
-// The objects that are replaced in place are at the top level.
-bool is_immutable(const std::string& key) { return key.find('/') != std::string::npos; }
+// The objects that are replaced in place are at the top level, except for the hot sets.
+bool is_immutable(const std::string& key) {
+  return !key.starts_with(kHotSetKeyPrefix) && key.find('/') != std::string::npos;
+}
 bool is_seal(const std::string& body) { return has_object_type(body, Seal::kType); }
 
 }  // namespace

@@ -87,8 +87,8 @@ Node::Node(NodeOptions options, const NodeEnvironment& environment)
                client_memory_,
                shared_cache_.get_coordinator_client(),
                options_.role == StartupRole::kCacheOnly},
-      prewarmer_(engine_, environment.store, fetcher_, shared_cache_),
-      hot_set_saver_(engine_, environment.store, cache_, prewarmer_, is_primary_, ~options_.random_seed),
+      prewarmer_(engine_, environment.store, fetcher_, shared_cache_, get_hot_set_key(options_.advertise_address)),
+      hot_set_saver_(engine_.get_key_sampler(), environment.store, prewarmer_, options_.memory_cache_bytes),
       tailer_(replica_),
       store_checker_(environment.store, roots_, errors_,
                      std::min(options_.min_retention, options_.primary.checkpoint.retention), options_.random_seed + 1),
@@ -117,6 +117,7 @@ void Node::start() {
     warm_tasks_.spawn(reclaim_memory());
     warm_tasks_.spawn(prewarmer_.run());
     warm_tasks_.spawn(hot_set_saver_.run());
+    warm_tasks_.spawn(delete_abandoned_hot_sets(environment_.store, is_primary_));
     if (disk_cache_) warm_tasks_.spawn(throttle_misses(shared_cache_, placement_, environment_.store, fetcher_));
     if (disk_cache_) warm_tasks_.spawn(stage_imported_packs(engine_, environment_.store, errors_, *disk_cache_));
   });

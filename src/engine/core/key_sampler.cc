@@ -50,13 +50,13 @@ void KeySampler::age_slot(SampledKey& slot) {
   key_bytes_ -= std::exchange(slot, {}).key.size();
 }
 
-bool KeySampler::copy_keys(size_t first_index, size_t slot_count, std::vector<SampledKey>& output) const {
+std::vector<SampledKey> KeySampler::copy_keys(size_t first_index, size_t slot_count) const {
+  std::vector<SampledKey> keys;
   const MutexLock lock(mutex_);
-  const size_t end_index = std::min(first_index + slot_count, slots_.size());
-  for (size_t index = first_index; index < end_index; ++index) {
-    if (slots_[index].read_count > 0) output.push_back(slots_[index]);
+  for (size_t index = first_index; index < std::min(first_index + slot_count, slots_.size()); ++index) {
+    if (slots_[index].read_count > 0) keys.push_back(slots_[index]);
   }
-  return end_index < slots_.size();
+  return keys;
 }
 
 uint64_t KeySampler::get_sample_count() const {

@@ -34,8 +34,8 @@ class KeySampler {
   // Never blocks.
   void add_sample(TableId table, std::string_view key, size_t row_count, TimePoint now);
 
-  // Appends the keys of up to `slot_count` slots from `first_index` on. Returns false if no slot follows them.
-  bool copy_keys(size_t first_index, size_t slot_count, std::vector<SampledKey>& output) const;
+  // Returns the keys of up to `slot_count` slots from `first_index` on.
+  [[nodiscard]] std::vector<SampledKey> copy_keys(size_t first_index, size_t slot_count) const;
   [[nodiscard]] uint64_t get_sample_count() const;
 
  private:

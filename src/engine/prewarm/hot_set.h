@@ -1,47 +1,30 @@
+// The hot sets in the store: one for each node, since a router sends each node other tables. They may always be lost.
 #pragma once
 
+#include <atomic>
 #include <string>
 #include <vector>
 
-#include "cache/memory/page_cache.h"
-#include "engine/core/engine.h"
+#include "engine/core/key_sampler.h"
 #include "runtime/base/task.h"
+#include "storage/format/coding.h"
+#include "storage/object_store/object_store.h"
 
 namespace fstore {
 
-// What readers used of one table. Keys outlive page addresses, which change with every merge.
-struct HotTable {
-  TableId table = 0;
-  uint64_t byte_count = 0;  // Of the pages that this entry stands for.
-  bool has_hot_runs = false;
-  // The ranges of the base's hot leaves: ascending keys that alternately start and end a range. The end is exclusive,
-  // and a range without one extends to the end of the table.
-  std::vector<std::string> boundaries;
-
-  // True if a range intersects the keys from `lower` to `upper`, exclusive.
-  [[nodiscard]] bool intersects_range(std::string_view lower, std::optional<std::string_view> upper) const;
-  static void visit_fields(auto& self, auto& archive) {
-    archive(self.table, self.byte_count, self.has_hot_runs, self.boundaries);
-  }
-};
-
 struct HotSet {
-  static constexpr ObjectType kType = ObjectType::kHotSet;
-  std::vector<HotTable> tables;  // Hottest first.
+  static constexpr ObjectType kType = ObjectType::kSampledKeys;
+  std::vector<SampledKey> keys;
 
-  [[nodiscard]] bool is_valid() const;
-  static void visit_fields(auto& self, auto& archive) { archive(self.tables); }
+  static void visit_fields(auto& self, auto& archive) { archive(self.keys); }
 };
 
-// Calls `visit` with the id and descriptor of each table that has pages, and yields to the executor in between.
-Task<> visit_tables(const Snapshot& snapshot, absl::AnyInvocable<void(TableId, const TableDescriptor&)> visit,
-                    Duration pacing_period = {});
+std::string get_hot_set_key(std::string_view advertise_address);
 
-// Describes the pages of `snapshot` that readers use and that are in memory, in at most about 8 MiB.
-// The result is empty if the node has no readers.
-Task<HotSet> collect_hot_set(const Snapshot& snapshot, const PageCache& cache);
+// Returns the hot set at `key`, or else the largest of another node, sorted by table and key. It is empty on an error.
+Task<HotSet> read_hot_set(ObjectStore& store, std::string key);
 
-// The bytes of all pages of the engine's current snapshot.
-Task<uint64_t> get_database_bytes(Engine& engine);
+// While `is_primary`, deletes the hot sets that have not changed for an hour although another one has.
+Task<> delete_abandoned_hot_sets(ObjectStore& store, const std::atomic<bool>& is_primary);
 
 }  // namespace fstore

@@ -2,50 +2,64 @@
 
 #include <spdlog/spdlog.h>
 
-#include "engine/prewarm/hot_set.h"
+#include "runtime/base/pacer.h"
 
 namespace fstore {
 namespace {
-constexpr int kPrimaryIntervalFactor = 6;
+
+constexpr Duration kPauseAfterSave = 2 * HotSetSaver::kInterval;
+// The leaves of all sampled keys take at most half of the memory.
+constexpr size_t kMemoryBytesPerSlot = 16 * kKiB;
+constexpr size_t kMinSlotCount = 4096;
+constexpr size_t kMaxSlotCount = 131'072;
+constexpr size_t kSlotsPerStep = 1024;
+constexpr Duration kEncodingPeriod = 1s;
+
 }  // namespace
 
+HotSetSaver::HotSetSaver(KeySampler& sampler, ObjectStore& store, const Prewarmer& prewarmer, size_t memory_bytes)
+    : sampler_(sampler),
+      store_(store),
+      prewarmer_(prewarmer),
+      slot_count_(std::clamp(memory_bytes / kMemoryBytesPerSlot, kMinSlotCount, kMaxSlotCount)) {
+  sampler.allocate_slots(slot_count_);
+}
+
 Task<> HotSetSaver::run() {
-  while (true) {
-    // The jitter is one-sided and small, so the node that saved last usually saves again before another one's turn.
-    const Duration interval = kInterval + kInterval * (random_() % 256) / 1024;
-    co_await sleep_for(is_primary_ ? kPrimaryIntervalFactor * interval : interval);
-    const Result<std::string> etag = co_await read_etag();
-    if (!etag) spdlog::warn("checking the saved hot set: {}; retrying", etag.error().message);
-    if (!etag || (std::exchange(known_etag_, *etag) != *etag && !etag->empty())) continue;
-    if (!etag->empty() && !prewarmer_.is_memory_filled()) continue;
-    const Status status = co_await save_hot_set();
-    if (has_error_code(status, ErrorCode::kPermissionDenied)) {
-      spdlog::info("this node does not save its hot set: {}", status.error().message);
+  for (uint64_t saved_sample_count = 0;;) {
+    co_await sleep_for(kInterval);
+    const uint64_t sample_count = sampler_.get_sample_count();
+    if (sample_count == saved_sample_count || !prewarmer_.is_memory_filled()) continue;
+    const SharedBytes body = co_await encode_hot_set();
+    const Result<std::string> etag = co_await store_.put_object({prewarmer_.get_hot_set_key(), body});
+    if (etag) {
+      saved_sample_count = sample_count;
+      co_await sleep_for(kPauseAfterSave);
+    } else if (etag.error().code == ErrorCode::kPermissionDenied) {
+      spdlog::info("this node does not save its hot set: {}", etag.error().message);
       co_return;
+    } else {
+      spdlog::warn("saving the hot set: {}; retrying", etag.error().message);
     }
-    if (!status) spdlog::warn("saving the hot set: {}; retrying", status.error().message);
   }
 }
 
-Task<Result<std::string>> HotSetSaver::read_etag() {
-  const Result<StoredObject> object = co_await store_.get_object({std::string(kHotSetKey), ByteRange{0, 1}});
-  if (has_error_code(object, ErrorCode::kNotFound)) co_return std::string();
-  FSTORE_CO_RETURN_IF_ERROR(object);
-  co_return object->etag;
-}
-
-Task<Status> HotSetSaver::save_hot_set() {
-  const std::shared_ptr<const Snapshot> snapshot = engine_.get_snapshot();
-  if (!snapshot) co_return Status();
-  const HotSet hot_set = co_await collect_hot_set(*snapshot, cache_);
-  const SharedBytes body = share_bytes(encode_object(hot_set));
-  const uint64_t hash = compute_hash(*body);
-  if (hot_set.tables.empty() || hash == saved_hash_) co_return Status();
-  const Result<std::string> etag = co_await store_.put_object({std::string(kHotSetKey), body});
-  FSTORE_CO_RETURN_IF_ERROR(etag);
-  known_etag_ = *etag;
-  saved_hash_ = hash;
-  co_return Status();
+// Equivalent to encode_object() of a HotSet, in slices.
+Task<SharedBytes> HotSetSaver::encode_hot_set() const {
+  std::string elements;
+  size_t key_count = 0;
+  Pacer pacer(slot_count_ / kSlotsPerStep, kEncodingPeriod);
+  for (size_t index = 0; index < slot_count_; index += kSlotsPerStep) {
+    if (pacer.count_step()) co_await pacer.end_slice();
+    const std::vector<SampledKey> keys = sampler_.copy_keys(index, kSlotsPerStep);
+    for (const SampledKey& key : keys) Encoder{elements}(key);
+    key_count += keys.size();
+  }
+  std::string bytes = begin_envelope(HotSet::kType);
+  Encoder{bytes}(key_count);
+  bytes += elements;
+  finish_envelope(bytes);
+  co_return share_bytes(std::move(bytes));
 }
 
 }  // namespace fstore

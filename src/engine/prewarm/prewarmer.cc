@@ -4,9 +4,6 @@
 
 #include <algorithm>
 
-#include "engine/table/tree_walker.h"
-#include "storage/metadata/stored_objects.h"
-
 namespace fstore {
 namespace {
 
@@ -33,10 +30,11 @@ constexpr size_t kMaxInFlightBytes = 128 * kMiB;
 constexpr size_t kInFlightDivisor = 16;
 // Prewarming is limited by round trips, not by bandwidth.
 constexpr size_t kMaxGapBytes = 256 * kKiB;
-// The hottest tables are warmed first, up to this share of the budget. More tiers would read each pack more often.
-constexpr size_t kFirstTierDivisor = 8;
-// Less than this loads in seconds, and a first tier, whose pages are spread over all packs, would only delay that.
-constexpr size_t kMinTieredBytes = 4 * kGiB;
+// Without a hot set, a large database gets only the top of its trees.
+constexpr size_t kMaxUnsampledIndexBytes = 128 * kMiB;
+// A page that was sampled only once is probably not read again soon, and a disk delivers it quickly if it is.
+constexpr size_t kMinReadCountOnDisk = 2;
+constexpr size_t kMinDenseRowCount = 4;
 // Checkpoints replace pages during a pass, so passes repeat until one fetches less than this share of the budget.
 constexpr size_t kConvergenceDivisor = 64;
 constexpr int kMaxPassCount = 3;
@@ -45,25 +43,47 @@ constexpr Duration kRetryDelayIncrement = 1s;
 // The first node of a fleet that starts together has no peers for about this long.
 constexpr Duration kPeerArrivalTime = 2s;
 constexpr size_t kPagesPerYield = 1024;
-const HotTable kNoRanges;
+constexpr size_t kTablesPerYield = 1024;
 
-// The hottest tables that add up to at least `byte_count`.
-std::span<const HotTable> get_hottest_tables(const HotSet& hot_set, size_t byte_count) {
-  size_t table_count = 0;
-  for (size_t sum = 0; table_count < hot_set.tables.size() && sum < byte_count; ++table_count) {
-    sum += hot_set.tables[table_count].byte_count;
+size_t sum_counts(std::span<const SampledKey> keys, uint8_t SampledKey::* count) {
+  size_t sum = 0;
+  for (const SampledKey& key : keys) sum += key.*count;
+  return sum;
+}
+
+// Removes from the front of `keys`, and returns, those that satisfy `predicate`.
+std::span<const SampledKey> take_keys(std::span<const SampledKey>& keys, const auto& predicate) {
+  const std::span<const SampledKey> taken(keys.begin(), std::ranges::partition_point(keys, predicate));
+  keys = keys.subspan(taken.size());
+  return taken;
+}
+
+// Calls `visit` with each tree of the engine's current snapshot, and with whether that is a run.
+Task<> visit_trees(const Engine& engine, absl::AnyInvocable<void(const Tree&, bool)> visit) {
+  const std::shared_ptr<const Snapshot> snapshot = engine.get_snapshot();
+  for (std::optional<TableId> next = 0; next; co_await yield_to_executor()) {
+    size_t count = 0;
+    const TableId first = *std::exchange(next, std::nullopt);
+    snapshot->handles.visit_from(first, [&](TableId table, const TableHandle& handle) {
+      if (count++ == kTablesPerYield) next = table;
+      if (next) return false;
+      if (!handle.descriptor.base.is_empty()) visit(handle.descriptor.base, false);
+      for (const Tree& run : handle.descriptor.runs) visit(run, true);
+      return true;
+    });
   }
-  return std::span(hot_set.tables).first(table_count);
 }
 
 }  // namespace
 
-Prewarmer::Prewarmer(Engine& engine, ObjectStore& store, PageFetcher& fetcher, const CacheTiers& tiers)
+Prewarmer::Prewarmer(Engine& engine, ObjectStore& store, PageFetcher& fetcher, const CacheTiers& tiers,
+                     std::string hot_set_key)
     : engine_(engine),
       store_(store),
       fetcher_(fetcher),
       cache_(fetcher.get_cache()),
       tiers_(tiers),
+      hot_set_key_(std::move(hot_set_key)),
       concurrency_({kMinRequestCount, kMaxRequestCount, kMaxRequestCount, kTargetRequestTime}) {}
 
 uint64_t Prewarmer::get_restart_count() const { return engine_.get_adoption_statistics().get_summary().restart_count; }
@@ -106,108 +126,108 @@ bool Prewarmer::awaits_disks() const {
 }
 
 Task<> Prewarmer::fill_memory_cache() {
-  const uint64_t database_bytes = co_await get_database_bytes(engine_);
+  uint64_t database_bytes = 0;
+  co_await visit_trees(engine_, [&](const Tree& tree, bool /*is_run*/) { database_bytes += tree.byte_count; });
   if (database_bytes == 0) co_return;
-  const HotSet hot_set = co_await read_hot_set();
-
   const size_t budget_bytes = get_budget_bytes();
+  HotSet hot_set;
+  if (database_bytes > budget_bytes) hot_set = co_await read_hot_set(store_, hot_set_key_);
+
   while (!tiers_.is_placed()) co_await sleep_for(kStartPollInterval);
-  // The disk gets a small database about as soon as the memory would get its part.
-  fill_priority_end_time_ = database_bytes / 2 <= budget_bytes ? kNoDeadline : get_current_time() + kPeerArrivalTime;
-  const bool warms_all_tables = database_bytes <= budget_bytes || hot_set.tables.empty();
-  const auto warm_tables = [&](Extent extent) {
-    return warms_all_tables ? warm_all_tables(extent, budget_bytes)
-                            : warm_hot_tables(get_hottest_tables(hot_set, budget_bytes), extent, budget_bytes);
-  };
-  co_await warm_tables(Extent::kIndex);
-  if (const size_t total_bytes = std::min<size_t>(budget_bytes, database_bytes); total_bytes >= kMinTieredBytes) {
-    co_await warm_hot_tables(get_hottest_tables(hot_set, total_bytes / kFirstTierDivisor), Extent::kAll, budget_bytes);
-  }
+  // Any page of such a database is likely to be read, and the disk gets it about as soon as the memory would.
+  const bool is_small = database_bytes / 2 <= budget_bytes;
+  fill_priority_end_time_ = is_small ? kNoDeadline : get_current_time() + kPeerArrivalTime;
   // A cache that is full after one pass has no room for another.
-  for (int pass = 0; cache_.get_used_bytes() < get_budget_bytes(); ++pass) {
+  for (int pass_index = 0; pass_index == 0 || cache_.get_used_bytes() < get_budget_bytes(); ++pass_index) {
     has_failed_request_ = is_store_unavailable_ = false;
-    const bool has_converged = co_await warm_tables(Extent::kAll) < budget_bytes / kConvergenceDivisor;
-    if (!has_failed_request_ && (has_converged || pass + 1 >= kMaxPassCount)) break;
+    Pass pass{budget_bytes};
+    co_await warm_sampled_keys(hot_set, pass);
+    if (is_small) {
+      for (const Extent extent : {Extent::kIndex, Extent::kAll}) {
+        pass.budget_bytes = budget_bytes;
+        co_await warm_subtrees(co_await list_all_trees(), extent, pass);
+      }
+    } else if (hot_set.keys.empty()) {
+      std::vector<Target> bases = co_await list_all_trees();
+      std::erase_if(bases, [](const Target& target) { return target.is_run; });
+      pass.budget_bytes = std::min(budget_bytes, kMaxUnsampledIndexBytes);
+      co_await warm_subtrees(std::move(bases), Extent::kIndex, pass);
+    }
+    const bool has_converged = !is_small || pass.fetched_bytes < budget_bytes / kConvergenceDivisor;
+    if (!has_failed_request_ && (has_converged || pass_index + 1 >= kMaxPassCount)) break;
     // A damaged page must not keep the node unready, but the end of an outage is worth waiting for.
-    if (pass + 1 >= kMaxFailedPassCount && !is_store_unavailable_) break;
-    if (has_failed_request_) co_await sleep_for(std::min(pass, kMaxFailedPassCount) * kRetryDelayIncrement);
-  }
-  // The hot set may be from a node with less memory, and of a database this small any page is likely to be read.
-  if (!warms_all_tables && database_bytes / 2 <= budget_bytes && cache_.get_used_bytes() < budget_bytes / 8 * 7) {
-    co_await warm_all_tables(Extent::kAll, budget_bytes);
+    if (pass_index + 1 >= kMaxFailedPassCount && !is_store_unavailable_) break;
+    if (has_failed_request_) co_await sleep_for(std::min(pass_index, kMaxFailedPassCount) * kRetryDelayIncrement);
   }
 }
 
-Task<HotSet> Prewarmer::read_hot_set() {
-  Result<HotSet> hot_set = co_await read_object<HotSet>(store_, {std::string(kHotSetKey)});
-  if (hot_set) co_return std::move(*hot_set);
-  if (hot_set.error().code != ErrorCode::kNotFound) {
-    spdlog::warn("prewarming without the saved hot set: {}", hot_set.error().message);
-  }
-  co_return HotSet();
-}
-
-Task<size_t> Prewarmer::warm_hot_tables(std::span<const HotTable> tables, Extent extent, size_t budget_bytes) {
+Task<> Prewarmer::warm_sampled_keys(const HotSet& hot_set, Pass& pass) {
   std::vector<Target> targets;
   {
     const std::shared_ptr<const Snapshot> snapshot = engine_.get_snapshot();
-    for (const HotTable& table : tables) {
-      const TableHandle* handle = snapshot->handles.find(table.table);
+    for (std::span<const SampledKey> remaining = hot_set.keys; !remaining.empty();) {
+      const TableId table = remaining.front().table;
+      const auto keys = take_keys(remaining, [&](const SampledKey& sample) { return sample.table == table; });
+      const TableHandle* handle = snapshot->handles.find(table);
       if (handle == nullptr) continue;
-      if (!handle->descriptor.base.is_empty()) targets.push_back({handle->descriptor.base.root, false, &table});
-      for (const Tree& run : handle->descriptor.runs) {
-        // A read of the base probes the root of every run first.
-        targets.push_back({run.root, true, table.has_hot_runs || run.root.level == 0 ? nullptr : &kNoRanges});
+      if (!handle->descriptor.base.is_empty()) targets.push_back({handle->descriptor.base.root, false, keys});
+      for (const Tree& run : handle->descriptor.runs) targets.push_back({run.root, true, keys});
+    }
+  }
+  co_await warm_subtrees(std::move(targets), Extent::kSampled, pass);
+  std::ranges::sort(pass.dense_parents, std::greater(), [](const Target& parent) { return parent.keys.size(); });
+  co_await warm_subtrees(std::exchange(pass.dense_parents, {}), Extent::kAll, pass);
+}
+
+Task<std::vector<Prewarmer::Target>> Prewarmer::list_all_trees() {
+  std::vector<Target> targets;
+  co_await visit_trees(engine_, [&](const Tree& tree, bool is_run) { targets.push_back({tree.root, is_run}); });
+  co_return targets;
+}
+
+Task<> Prewarmer::warm_subtrees(std::vector<Target> targets, Extent extent, Pass& pass) {
+  const bool is_sampled = extent == Extent::kSampled;
+  const Admission admission = is_sampled ? Admission::kProtected : Admission::kProbation;
+  // The budget bounds these, and one batch for each level has the fewest requests.
+  std::vector<Target> parents;
+  std::vector<PageReference> index_pages;
+  std::vector<PageReference> base_leaves;
+  const auto accept_target = [&](const Target& target) {
+    const auto& [page, level] = target.subtree;
+    const bool is_base_leaf = level == 0 && !target.is_run;
+    if (is_base_leaf && extent == Extent::kIndex) return;
+    if (is_sampled && !fetcher_.needs_store(page)) {
+      if (sum_counts(target.keys, &SampledKey::read_count) < kMinReadCountOnDisk) return;
+    } else if (is_sampled && level == 1 && sum_counts(target.keys, &SampledKey::row_count) >= kMinDenseRowCount) {
+      pass.dense_parents.push_back(target);
+    }
+    pass.budget_bytes -= std::min<size_t>(pass.budget_bytes, page.get_plain_length());
+    if (pass.budget_bytes == 0) return;
+    (is_base_leaf ? base_leaves : index_pages).push_back(page);
+    if (level > 0) parents.push_back(target);
+  };
+  std::ranges::for_each(targets, accept_target);
+  while (!index_pages.empty()) {
+    pass.fetched_bytes += co_await fetch_pages(std::exchange(index_pages, {}), admission);
+    size_t page_count = 0;
+    for (Target& parent : std::exchange(parents, {})) {
+      if (++page_count % kPagesPerYield == 0) co_await yield_to_executor();
+      const PagePointer pinned_page = cache_.pin_page(parent.subtree.page.key);
+      if (!pinned_page) continue;
+      const PageView page = pinned_page->get_view();
+      for (size_t index = 0; !is_sampled && index < page.get_entry_count(); ++index) {
+        accept_target({get_child_subtree(page, index), parent.is_run});
+      }
+      while (is_sampled && !parent.keys.empty()) {
+        const size_t index = page.find_child_index(parent.keys.front().key);
+        const auto is_in_child = [&](const SampledKey& sample) {
+          return index + 1 == page.get_entry_count() || sample.key < page.get_key(index + 1);
+        };
+        accept_target({get_child_subtree(page, index), parent.is_run, take_keys(parent.keys, is_in_child)});
       }
     }
   }
-  co_return co_await warm_subtrees(std::move(targets), extent, budget_bytes, Admission::kProtected);
-}
-
-Task<size_t> Prewarmer::warm_all_tables(Extent extent, size_t budget_bytes) {
-  std::vector<Target> targets;
-  {
-    const std::shared_ptr<const Snapshot> snapshot = engine_.get_snapshot();
-    co_await visit_tables(*snapshot, [&](TableId, const TableDescriptor& table) {
-      if (!table.base.is_empty()) targets.push_back({table.base.root});
-      for (const Tree& run : table.runs) targets.push_back({run.root, true});
-    });
-  }
-  co_return co_await warm_subtrees(std::move(targets), extent, budget_bytes, Admission::kProbation);
-}
-
-Task<size_t> Prewarmer::warm_subtrees(std::vector<Target> targets, Extent extent, size_t budget_bytes,
-                                      Admission admission) {
-  size_t fetched_bytes = 0;
-  // The budget bounds the queue, and one batch for each level has the fewest requests.
-  TreeWalkQueue<const Target*> parents(SIZE_MAX);
-  std::vector<PageReference> index_pages;  // Of the next round.
-  std::vector<PageReference> base_leaves;
-  const auto accept_node = [&](const TreeNode& node, const Target& target) {
-    const bool is_base_leaf = node.is_leaf() && !target.is_run;
-    if (is_base_leaf && extent == Extent::kIndex) return;
-    budget_bytes -= std::min<size_t>(budget_bytes, node.subtree.page.get_plain_length());
-    if (budget_bytes == 0) return;
-    (is_base_leaf ? base_leaves : index_pages).push_back(node.subtree.page);
-    if (!node.is_leaf()) parents.add_node(node, &target);
-  };
-  for (const Target& target : targets) accept_node({target.root}, target);
-  while (!index_pages.empty()) {
-    fetched_bytes += co_await fetch_pages(std::exchange(index_pages, {}), admission);
-    size_t page_count = 0;
-    for (const auto& parent : parents.take_batch()) {
-      if (++page_count % kPagesPerYield == 0) co_await yield_to_executor();
-      const PagePointer page = cache_.pin_page(parent.subtree.page.key);
-      if (!page) continue;
-      const Target& target = *parent.context;
-      visit_children(parent.get_node(), page->get_view(), [&](const TreeNode& child) {
-        if (target.filter == nullptr || target.filter->intersects_range(child.lower_key, child.upper_key)) {
-          accept_node(child, target);
-        }
-      });
-    }
-  }
-  co_return fetched_bytes + co_await fetch_pages(std::move(base_leaves), admission);
+  pass.fetched_bytes += co_await fetch_pages(std::move(base_leaves), admission);
 }
 
 Task<size_t> Prewarmer::fetch_pages(std::vector<PageReference> pages, Admission admission) {
@@ -225,7 +245,7 @@ Task<size_t> Prewarmer::fetch_pages(std::vector<PageReference> pages, Admission 
   // The store's pages come first, because a reader gets the others quickly by itself.
   std::vector<PackRange> ranges = coalesce_pages(std::move(from_store), kMaxGapBytes);
   const size_t store_request_count = ranges.size();
-  std::ranges::move(coalesce_pages(std::move(from_disk), kMaxGapBytes), std::back_inserter(ranges));
+  std::ranges::move(coalesce_pages(std::move(from_disk), kDefaultMaxGapBytes), std::back_inserter(ranges));
   const size_t max_in_flight_bytes = std::min(kMaxInFlightBytes, cache_.get_capacity_bytes() / kInFlightDivisor);
   TaskGroup requests;
   for (PackRange& range : ranges) {
@@ -249,7 +269,9 @@ bool Prewarmer::awaits_fill(const PageReference& page) const {
 
 Task<> Prewarmer::fetch_range(PackRange range, Admission admission, const TaskGroup& requests) {
   const TimePoint start_time = get_current_time();
-  in_flight_bytes_ += range.bytes.length;
+  size_t byte_count = range.bytes.length;
+  for (const PageReference& page : range.pages) byte_count += page.get_plain_length() - page.length;
+  in_flight_bytes_ += byte_count;
   const PageFetcher::Pages pages =
       co_await fetcher_.fetch_pages(std::move(range.pages), Priority::kBackground, admission, kMaxGapBytes);
   is_store_unavailable_ |= has_error_code(pages, ErrorCode::kUnavailable);
@@ -261,7 +283,7 @@ Task<> Prewarmer::fetch_range(PackRange range, Admission admission, const TaskGr
     read_limit_end_time_ = std::max(read_limit_end_time_, now + kReadLimitExtension);
   }
   if (now - start_time > 2 * kTargetRequestTime) concurrency_.record_stall(start_time, now, requests.get_task_count());
-  in_flight_bytes_ -= range.bytes.length;
+  in_flight_bytes_ -= byte_count;
 }
 
 }  // namespace fstore

@@ -11,13 +11,14 @@
 
 namespace fstore {
 
-// Fills the memory cache after the node has loaded a checkpoint: with the saved hot set, hottest tables first, and
-// with everything that fits if the database is small or no hot set was saved. Failures only leave pages cold.
+// Fills the memory cache after the node has loaded a checkpoint: with everything that fits if the database is small,
+// and otherwise with the search paths of the saved hot set, which takes the same work at any size. Failures only leave
+// pages cold.
 //
 // It descends all trees level by level, so that the pages of many tables share a few large reads of each pack.
 class Prewarmer {
  public:
-  Prewarmer(Engine& engine, ObjectStore& store, PageFetcher& fetcher, const CacheTiers& tiers);
+  Prewarmer(Engine& engine, ObjectStore& store, PageFetcher& fetcher, const CacheTiers& tiers, std::string hot_set_key);
 
   // Prewarms after each restart from a checkpoint, including the first.
   Task<> run();
@@ -26,29 +27,36 @@ class Prewarmer {
   [[nodiscard]] bool is_warm() const { return warm_restart_count_ == get_restart_count(); }
   // Called on its executor. True once the latest prewarming has filled the memory, however long that took.
   [[nodiscard]] bool is_memory_filled() const { return is_memory_filled_; }
+  [[nodiscard]] const std::string& get_hot_set_key() const { return hot_set_key_; }
 
  private:
-  // A tree to warm: all of it if `filter` is null, and otherwise what intersects the filter's ranges.
   struct Target {
-    Subtree root;
+    Subtree subtree;
     bool is_run = false;
-    const HotTable* filter = nullptr;
+    std::span<const SampledKey> keys;  // Those of the subtree.
   };
 
-  // kIndex is the interior pages and the runs: few bytes that nearly every read needs.
-  enum class Extent : uint8_t { kIndex, kAll };
+  enum class Extent : uint8_t {
+    kSampled,  // The search paths of the targets' keys.
+    kIndex,    // The interior pages and the runs: few bytes that nearly every read needs.
+    kAll,
+  };
+
+  struct Pass {
+    size_t budget_bytes;  // What remains for pages, cached or not.
+    size_t fetched_bytes = 0;
+    // The lowest interior pages whose unsampled leaves are likely to be read too, and would then need the store.
+    std::vector<Target> dense_parents;
+  };
 
   [[nodiscard]] uint64_t get_restart_count() const;
   [[nodiscard]] size_t get_budget_bytes() const;
   Task<> limit_read_requests();
   [[nodiscard]] bool awaits_disks() const;
   Task<> fill_memory_cache();
-  Task<HotSet> read_hot_set();
-  // These three return the bytes that they had to fetch. They stop at `budget_bytes` of pages, cached or not.
-  Task<size_t> warm_hot_tables(std::span<const HotTable> tables, Extent extent, size_t budget_bytes);
-  Task<size_t> warm_all_tables(Extent extent, size_t budget_bytes);
-  Task<size_t> warm_subtrees(std::vector<Target> targets, Extent extent, size_t budget_bytes,
-                             PageCache::Admission admission);
+  Task<> warm_sampled_keys(const HotSet& hot_set, Pass& pass);
+  Task<std::vector<Target>> list_all_trees();
+  Task<> warm_subtrees(std::vector<Target> targets, Extent extent, Pass& pass);
   Task<size_t> fetch_pages(std::vector<PageReference> pages, PageCache::Admission admission);
   [[nodiscard]] bool awaits_fill(const PageReference& page) const;
   Task<> fetch_range(PackRange range, PageCache::Admission admission, const TaskGroup& requests);
@@ -58,6 +66,7 @@ class Prewarmer {
   PageFetcher& fetcher_;
   PageCache& cache_;
   const CacheTiers& tiers_;
+  const std::string hot_set_key_;
   const DiskCache* disk_ = tiers_.get_disk();
   bool is_memory_filled_ = false;
   TimePoint fill_priority_end_time_ = kDistantPast;  // Until then, even a node without peers waits for its disk.

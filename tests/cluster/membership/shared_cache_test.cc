@@ -335,7 +335,8 @@ TEST_F(SharedCacheTest, NodeThatIsStillPrewarmingDoesNotReplaceTheHotSet) {
   wait_for_fills();
   read_rows(0);
   run_for(2 * HotSetSaver::kInterval);
-  const std::string etag = get_bucket().get_object({std::string(kHotSetKey)}).value().etag;
+  const std::string key = list_keys(kHotSetKeyPrefix).at(0);
+  const std::string etag = get_bucket().get_object({key}).value().etag;
 
   get_node(1).crash();
   get_node(1).get_disk()->replace_files({});
@@ -345,7 +346,7 @@ TEST_F(SharedCacheTest, NodeThatIsStillPrewarmingDoesNotReplaceTheHotSet) {
   restart_node(1);
   read_rows(5000);
   run_for(4 * HotSetSaver::kInterval);
-  EXPECT_EQ(get_bucket().get_object({std::string(kHotSetKey)})->etag, etag);
+  EXPECT_EQ(get_bucket().get_object({key})->etag, etag);
 }
 
 }  // namespace

@@ -36,24 +36,12 @@ class PrewarmTest : public ClusterFixture {
   }
   void save_hot_set() {
     for (int count = 0; count < 3; ++count) read_hot_rows();
-    ASSERT_TRUE(run_until([&] { return !list_keys(kHotSetKey).empty(); }));
+    ASSERT_TRUE(run_until([&] { return !list_keys(kHotSetKeyPrefix).empty(); }));
   }
 };
 
-TEST(HotTableTest, IntersectsOnlyItsRanges) {
-  const HotTable table{.boundaries = {"b", "d", "x"}};
-  EXPECT_FALSE(table.intersects_range("a", "b"));
-  EXPECT_TRUE(table.intersects_range("a", "c"));
-  EXPECT_TRUE(table.intersects_range("b", "c"));
-  EXPECT_FALSE(table.intersects_range("d", "x"));
-  EXPECT_TRUE(table.intersects_range("d", std::nullopt));
-  EXPECT_TRUE(table.intersects_range("y", "z"));
-  EXPECT_FALSE(HotTable().intersects_range("", std::nullopt));
-}
-
-TEST_F(PrewarmTest, DatabaseThatFitsIsLoadedWithFewRequestsDespiteCorruptHotSet) {
+TEST_F(PrewarmTest, DatabaseThatFitsIsLoadedWithFewRequests) {
   start_with_rows(16 * kMiB);
-  ASSERT_TRUE(get_bucket().put_object({std::string(kHotSetKey), share_bytes("corrupt")}));
   const auto& prewarm_reads = record_requests(kFollower, kGet, "packs/");
   restart_and_wait_until_warm();
   EXPECT_LE(prewarm_reads.size(), 8);
@@ -72,6 +60,55 @@ TEST_F(PrewarmTest, SavedRangesAreWarmAfterEveryPageWasRewritten) {
   wait_for_merges();
   restart_and_wait_until_warm();
   EXPECT_THAT(read_hot_rows(), IsEmpty());
+}
+
+TEST_F(PrewarmTest, CorruptHotSetIsIgnored) {
+  start_with_rows(kMiB);
+  save_hot_set();
+  ASSERT_TRUE(get_bucket().put_object({list_keys(kHotSetKeyPrefix).at(0), share_bytes("corrupt")}));
+  restart_and_wait_until_warm();
+  EXPECT_THAT(read_hot_rows(), Not(IsEmpty()));
+}
+
+TEST_F(PrewarmTest, NodePrefersItsOwnHotSetAndOtherwiseUsesTheLargest) {
+  options_.roles = {StartupRole::kPrimary};
+  options_.roles.resize(4, StartupRole::kFollower);
+  start_with_rows(kMiB);
+  read_hot_rows(1);
+  read_row(2, make_key(3000));
+  ASSERT_TRUE(run_until([&] { return list_keys(kHotSetKeyPrefix).size() == 2; }));
+  for (const size_t index : {2, 3}) {
+    restart_node(index);
+    ASSERT_TRUE(run_until([&] { return get_node(index).get_node().get_status().is_warm; }));
+  }
+  const auto& pack_reads = record_requests(2, kGet, "packs/");
+  read_row(2, make_key(3000));
+  EXPECT_THAT(pack_reads, IsEmpty());
+  EXPECT_THAT(read_hot_rows(2), Not(IsEmpty()));
+  EXPECT_THAT(read_hot_rows(3), IsEmpty());
+}
+
+TEST_F(PrewarmTest, ScannedRangeIsWarmAfterARestart) {
+  start_with_rows(2 * kMiB);
+  const auto scan_rows = [&] { run_read(kFollower, {"ROW.SCAN", "t", "LIMIT", "100", "REV"}); };
+  scan_rows();
+  ASSERT_TRUE(run_until([&] { return !list_keys(kHotSetKeyPrefix).empty(); }));
+  restart_and_wait_until_warm();
+  const auto& pack_reads = record_requests(kFollower, kGet, "packs/");
+  scan_rows();
+  EXPECT_THAT(pack_reads, IsEmpty());
+}
+
+TEST_F(PrewarmTest, PrimaryDeletesAbandonedHotSetsUnlessTheClusterIsIdle) {
+  start_with_rows(16 * kMiB);
+  for (const std::string& key : {get_hot_set_key("removed:7400"), std::string(kHotSetKey)}) {
+    ASSERT_TRUE(get_bucket().put_object({key, share_bytes("abandoned")}));
+  }
+  run_for(150min);
+  EXPECT_EQ(list_keys(kHotSetKey).size(), 2);
+  read_hot_rows();
+  run_for(1h);
+  EXPECT_THAT(list_keys(kHotSetKey), testing::ElementsAre(get_hot_set_key(get_node(kFollower).get_address())));
 }
 
 TEST_F(PrewarmTest, SmallHotSetOfADatabaseThatNearlyFitsLeavesNoMemoryUnused) {
@@ -126,27 +163,16 @@ TEST_F(PrewarmTest, RestartFromCheckpointPrewarmsAgain) {
   EXPECT_THAT(read_hot_rows(), IsEmpty());
 }
 
-TEST_F(PrewarmTest, FollowersTogetherSaveAboutOncePerIntervalAndNotWhenIdle) {
-  options_.roles = {StartupRole::kPrimary};
-  options_.roles.resize(7, StartupRole::kFollower);
+TEST_F(PrewarmTest, FollowerSavesOncePerMinuteAndNotWhenIdle) {
   start_with_rows(16 * kMiB);
-  const auto count_puts = [&] {
-    uint64_t count = 0;
-    for (size_t index = 1; index < options_.roles.size(); ++index) count += get_store(index).get_request_count(kPut);
-    return count;
-  };
-  constexpr size_t kIntervalCount = 6;
-  for (size_t round = 0; round < kIntervalCount; ++round) {
-    for (size_t index = 1; index < options_.roles.size(); ++index)
-      read_row(index, make_key(kRowCount - 1 - round * 99));
-    run_for(HotSetSaver::kInterval);
+  const auto& saves = record_requests(kFollower, kPut, kHotSetKeyPrefix);
+  for (size_t second = 0; second < 180; ++second) {
+    read_row(kFollower, make_key(second));
+    run_for(1s);
   }
-  EXPECT_GE(count_puts(), 2);
-  EXPECT_LE(count_puts(), kIntervalCount);
-  run_for(20 * HotSetSaver::kInterval);
-  const uint64_t put_count = count_puts();
-  run_for(5 * HotSetSaver::kInterval);
-  EXPECT_EQ(count_puts(), put_count);
+  EXPECT_EQ(saves.size(), 3);
+  run_for(10min);
+  EXPECT_EQ(saves.size(), 4);
 }
 
 TEST_F(PrewarmTest, ReadOnlyCredentialsOnlyStopTheSaving) {
@@ -164,7 +190,7 @@ TEST_F(PrewarmTest, ReadOnlyCredentialsOnlyStopTheSaving) {
 TEST_F(PrewarmTest, MissInAnOpenTableTakesAtMostTwoRequests) {
   options_.node.primary.checkpoint.layout.page_bytes = 512;
   options_.node.primary.checkpoint.layout.merge_threshold_bytes = 0;
-  start_with_rows(2 * kMiB);
+  start_with_rows(kMiB / 2);
   restart_and_wait_until_warm();
   read_row(kFollower, make_key(0));
   run_for(1s);
