@@ -20,8 +20,8 @@ inline constexpr const char* kMemoryTimeoutReason =
 // reserves from it, but any may release.
 class alignas(64) MemoryPool {
  public:
-  MemoryPool(std::shared_ptr<MemoryQueue> queue, size_t limit_bytes)
-      : queue_(std::move(queue)), limit_bytes_(limit_bytes) {}
+  MemoryPool(std::shared_ptr<MemoryQueue> queue, std::shared_ptr<MemoryQueue> output_share, size_t limit_bytes)
+      : queue_(std::move(queue)), output_share_(std::move(output_share)), limit_bytes_(limit_bytes) {}
 
   // Serves the reservations that are large, or do not fit.
   [[nodiscard]] const MemoryQueue& get_queue() const { return *queue_; }
@@ -36,6 +36,7 @@ class alignas(64) MemoryPool {
   friend class MemoryReservation;
 
   const std::shared_ptr<MemoryQueue> queue_;
+  const std::shared_ptr<MemoryQueue> output_share_;
   std::atomic<size_t> limit_bytes_;
   std::atomic<size_t> used_bytes_ = 0;
 };
@@ -59,6 +60,7 @@ class MemoryAccount {
  private:
   const size_t limit_bytes_;
   const std::shared_ptr<MemoryQueue> request_queue_;
+  const std::shared_ptr<MemoryQueue> output_share_;  // Nothing waits in it.
   const std::shared_ptr<MemoryPool> condition_pool_;
   mutable Mutex mutex_;
   std::vector<std::shared_ptr<MemoryPool>> reader_pools_ ABSL_GUARDED_BY(mutex_);

@@ -60,13 +60,13 @@ void MemoryQueue::release_bytes(size_t byte_count) {
 }
 
 bool MemoryQueue::try_grant_bytes(size_t byte_count, std::optional<MemoryOwner> owner) {
-  if (owner ? is_exceeded() && *owner != last_owner_ : used_bytes_ + byte_count > limit_bytes_) return false;
-  used_bytes_ += byte_count;
+  if (owner ? is_exceeded() && *owner != last_owner_.load() : used_bytes_ + byte_count > limit_bytes_) return false;
   if (owner) last_owner_ = *owner;
+  used_bytes_ += byte_count;
   return true;
 }
 
-// It visits every waiter, because the request that has exceeded the limit may be waiting for a second reservation.
+// It visits every waiter, because the client that has exceeded the limit may be waiting for a second reservation.
 void MemoryQueue::grant_to_waiters() {
   for (auto entry = waiters_.begin(); entry != waiters_.end();) {
     Waiter& waiter = *entry->second;

@@ -4,7 +4,6 @@
 #include <cstdint>
 #include <map>
 #include <optional>
-#include <utility>
 
 #include "runtime/base/mutex.h"
 #include "runtime/base/signal.h"
@@ -12,24 +11,23 @@
 
 namespace fstore {
 
-// The request that memory is reserved for. It may grow several reservations, in several steps.
+// The client that memory is reserved for. It may grow several reservations, in several steps.
 struct MemoryOwner {
   uint64_t client = 0;
-  uint64_t request_index = 0;
 
   bool operator==(const MemoryOwner&) const = default;
 };
 
-// Memory that all threads share, granted to the oldest request first. Thread-safe.
+// Memory that all threads share, granted in the order of rank. Thread-safe.
 //
-// A request does not know its final size, so requests that each hold a part could wait for each other for ever. The
-// request whose grant exceeds the limit therefore gets all further grants at once, and no other gets any until the
-// usage is within the limit again. So one request can always finish, and the usage is at most the limit plus what that
-// request holds.
+// A request does not know its final size, so clients that each hold a part could wait for each other for ever. The
+// client whose grant exceeds the limit therefore gets all further grants at once, and no other gets any until the
+// usage is within the limit again. Invariant: the other clients together hold at most the limit. So whenever a client
+// waits, one client does not, and ends the wait by releasing what it holds.
 class MemoryQueue {
  public:
-  // Lower values are granted first: whether the reservation is large, and when its request arrived.
-  using Rank = std::pair<bool, TimePoint>;
+  // Lower values are granted first.
+  using Rank = TimePoint;
 
   explicit MemoryQueue(size_t limit_bytes) : limit_bytes_(limit_bytes) {}
 
@@ -42,6 +40,9 @@ class MemoryQueue {
   [[nodiscard]] size_t get_used_bytes() const { return used_bytes_.load(std::memory_order_relaxed); }
   // Requests wait only while this is true.
   [[nodiscard]] bool is_exceeded() const { return get_used_bytes() > limit_bytes_; }
+  [[nodiscard]] bool is_exceeded_by(MemoryOwner owner) const {
+    return is_exceeded() && last_owner_.load(std::memory_order_relaxed) == owner;
+  }
 
  private:
   class Waiter;
@@ -51,8 +52,9 @@ class MemoryQueue {
 
   const size_t limit_bytes_;
   Mutex mutex_;
-  std::atomic<size_t> used_bytes_ = 0;  // Changed under the mutex.
-  MemoryOwner last_owner_ ABSL_GUARDED_BY(mutex_);
+  // Both are changed under the mutex.
+  std::atomic<size_t> used_bytes_ = 0;
+  std::atomic<MemoryOwner> last_owner_;
   std::multimap<Rank, Waiter*> waiters_ ABSL_GUARDED_BY(mutex_);
 };
 

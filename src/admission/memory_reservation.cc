@@ -7,6 +7,9 @@ namespace {
 
 // A reservation takes at most this fraction of a pool's free memory, so the smallest are the last to be refused.
 constexpr size_t kFreePoolDivisor = 64;
+// Small reservations go first. Input goes last, because a complete request finishes without its client and frees
+// memory. A request that is older by this much per class goes first all the same, so that none starves.
+constexpr Duration kRankIntervalPerClass = 5s;
 
 }  // namespace
 
@@ -23,8 +26,9 @@ bool MemoryReservation::try_grow(size_t byte_count, std::optional<MemoryOwner> o
 }
 
 Task<bool> MemoryReservation::wait_to_grow(size_t byte_count, MemoryOwner owner, TimePoint arrival_time,
-                                           TimePoint deadline) {
-  const MemoryQueue::Rank rank(byte_count > kMaxSmallReservationBytes, arrival_time);
+                                           TimePoint deadline, Purpose purpose) {
+  const int rank_class = purpose == Purpose::kInput ? 2 : static_cast<int>(byte_count > kMaxSmallReservationBytes);
+  const MemoryQueue::Rank rank = arrival_time + rank_class * kRankIntervalPerClass;
   if (!co_await pool_->queue_->acquire_bytes(byte_count - usage_.queue_bytes, owner, rank, deadline)) co_return false;
   move_to_queue(byte_count);
   co_return true;
@@ -35,6 +39,23 @@ void MemoryReservation::transfer_bytes(MemoryReservation& other, size_t byte_cou
   const size_t pool_bytes = std::min(usage_.pool_bytes, byte_count - queue_bytes);
   other.usage_ += {pool_bytes, queue_bytes};
   usage_ = {usage_.pool_bytes - pool_bytes, usage_.queue_bytes - queue_bytes};
+  if (output_bytes_ > usage_.queue_bytes) {
+    other.output_bytes_ += output_bytes_ - usage_.queue_bytes;
+    output_bytes_ = usage_.queue_bytes;
+  }
+}
+
+bool MemoryReservation::try_move_to_output_share() {
+  const size_t byte_count = usage_.queue_bytes - output_bytes_;
+  if (byte_count == 0) return true;
+  if (!pool_->output_share_->try_acquire_bytes(byte_count, std::nullopt)) return false;
+  output_bytes_ = usage_.queue_bytes;
+  pool_->queue_->release_bytes(byte_count);
+  return true;
+}
+
+void MemoryReservation::move_to_pool() {
+  if (get_byte_count() <= kMaxSmallReservationBytes) change_usage({.pool_bytes = get_byte_count()});
 }
 
 // Half of the pool is left to try_grow() for as long as the queue has free memory.
@@ -49,10 +70,18 @@ void MemoryReservation::force_growth(size_t byte_count) {
 void MemoryReservation::change_byte_count(size_t byte_count) {
   // The queue's bytes are released first, since other requests may be waiting for them.
   const size_t queue_bytes = std::min(usage_.queue_bytes, byte_count - std::min(byte_count, usage_.pool_bytes));
-  const size_t pool_bytes = byte_count - queue_bytes;
-  if (queue_bytes != usage_.queue_bytes) pool_->queue_->release_bytes(usage_.queue_bytes - queue_bytes);
-  pool_->used_bytes_.fetch_add(pool_bytes - usage_.pool_bytes, std::memory_order_relaxed);  // May wrap around.
-  usage_ = {pool_bytes, queue_bytes};
+  change_usage({byte_count - queue_bytes, queue_bytes});
+}
+
+void MemoryReservation::change_usage(MemoryUsage usage) {
+  size_t released_bytes = usage_.queue_bytes - usage.queue_bytes;
+  if (output_bytes_ > usage.queue_bytes) {
+    pool_->output_share_->release_bytes(output_bytes_ - usage.queue_bytes);
+    released_bytes = usage_.queue_bytes - std::exchange(output_bytes_, usage.queue_bytes);
+  }
+  if (released_bytes > 0) pool_->queue_->release_bytes(released_bytes);
+  pool_->used_bytes_.fetch_add(usage.pool_bytes - usage_.pool_bytes, std::memory_order_relaxed);  // May wrap around.
+  usage_ = usage;
 }
 
 void MemoryReservation::move_to_queue(size_t byte_count) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <utility>
+
 #include "admission/memory_account.h"
 
 namespace fstore {
@@ -18,6 +20,8 @@ struct MemoryUsage {
 // The right to hold some bytes. It is used on the thread of its pool, and may be destroyed on any.
 class MemoryReservation {
  public:
+  enum class Purpose : uint8_t { kExecution, kInput };
+
   explicit MemoryReservation(std::shared_ptr<MemoryPool> pool) : pool_(std::move(pool)) {}
   ~MemoryReservation() { set_byte_count(0); }
   MemoryReservation(MemoryReservation&& other) noexcept : MemoryReservation(other.pool_) { merge(other); }
@@ -28,7 +32,8 @@ class MemoryReservation {
   // Grows to at least `byte_count`, unless that needs a wait. Speculative work passes no `owner`.
   [[nodiscard]] bool try_grow(size_t byte_count, std::optional<MemoryOwner> owner = std::nullopt);
   // Called after try_grow() has failed. Returns false at `deadline`. The reservation does not change meanwhile.
-  Task<bool> wait_to_grow(size_t byte_count, MemoryOwner owner, TimePoint arrival_time, TimePoint deadline);
+  Task<bool> wait_to_grow(size_t byte_count, MemoryOwner owner, TimePoint arrival_time, TimePoint deadline,
+                          Purpose purpose = Purpose::kExecution);
   // Shrinks, or grows even beyond the pool's limit. The latter is for small buffers whose bytes have been received or
   // produced already; a pool that they overfill is relieved by closing connections.
   void set_byte_count(size_t byte_count) {
@@ -36,9 +41,18 @@ class MemoryReservation {
     if (byte_count < get_byte_count()) change_byte_count(byte_count);
   }
   // Takes over all bytes of `other`, which has the same pool.
-  void merge(MemoryReservation& other) { usage_ += std::exchange(other.usage_, {}); }
+  void merge(MemoryReservation& other) {
+    usage_ += std::exchange(other.usage_, {});
+    output_bytes_ += std::exchange(other.output_bytes_, 0);
+  }
   // Passes `byte_count` of its bytes to `other`, which has the same pool.
   void transfer_bytes(MemoryReservation& other, size_t byte_count);
+
+  // With these two, the client that exceeds the queue's limit ends the wait of the others before it can free its bytes.
+  // For replies and submitted writes, which need no further memory. Returns false if the share is full.
+  bool try_move_to_output_share();
+  // Does nothing to a large reservation.
+  void move_to_pool();
 
  private:
   void force_growth(size_t byte_count);
@@ -46,9 +60,12 @@ class MemoryReservation {
   void change_byte_count(size_t byte_count);
   // The queue has granted what was missing of `byte_count`, and replaces the pool.
   void move_to_queue(size_t byte_count);
+  // `usage` has no more queue bytes than the reservation.
+  void change_usage(MemoryUsage usage);
 
   std::shared_ptr<MemoryPool> pool_;
   MemoryUsage usage_;
+  size_t output_bytes_ = 0;  // The part of usage_.queue_bytes that is charged to the output share instead.
 };
 
 }  // namespace fstore

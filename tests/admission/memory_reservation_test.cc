@@ -13,7 +13,8 @@ namespace fstore {
 namespace {
 
 constexpr size_t kLimitBytes = 64 * kMiB;
-constexpr size_t kQueueBytes = kLimitBytes / 2;
+constexpr size_t kQueueBytes = kLimitBytes / 8 * 3;
+constexpr size_t kOutputShareBytes = kLimitBytes / 8;
 constexpr size_t kMaxStepBytes = 12 * kMiB;
 constexpr size_t kStepCount = 4;
 
@@ -54,13 +55,38 @@ TEST_F(MemoryReservationTest, OnlyOneOwnerExceedsTheLimit) {
   MemoryReservation first(pool);
   MemoryReservation second(pool);
   EXPECT_FALSE(first.try_grow(kQueueBytes + 1));
-  EXPECT_TRUE(first.try_grow(kQueueBytes + 1, MemoryOwner{1, 0}));
+  EXPECT_TRUE(first.try_grow(kQueueBytes + 1, MemoryOwner{1}));
   EXPECT_TRUE(account.is_under_pressure());
-  EXPECT_FALSE(second.try_grow(kMiB, MemoryOwner{2, 0}));
-  EXPECT_FALSE(second.try_grow(kMiB, MemoryOwner{1, 1}));
+  EXPECT_FALSE(second.try_grow(kMiB, MemoryOwner{2}));
+  EXPECT_TRUE(pool->get_queue().is_exceeded_by({1}));
   EXPECT_TRUE(second.try_grow(16 * kKiB));
-  EXPECT_TRUE(second.try_grow(kMiB, MemoryOwner{1, 0}));
+  EXPECT_TRUE(second.try_grow(kMiB, MemoryOwner{1}));
   EXPECT_EQ(account.get_used_bytes(), kQueueBytes + 1 + kMiB);
+}
+
+TEST_F(MemoryReservationTest, RandomOperationsKeepTheAccountExactAndBounded) {
+  std::mt19937_64 random(1);
+  std::vector<MemoryReservation> reservations;
+  for (int count = 0; count < 8; ++count) reservations.emplace_back(pool);
+  for (int step = 0; step < 100'000; ++step) {
+    const size_t index = random() % reservations.size();
+    MemoryReservation& memory = reservations[index];
+    MemoryReservation& other = reservations[(index + 1) % reservations.size()];
+    const size_t byte_count = random() % (size_t{1} << random() % 25);
+    const uint64_t operation = random() % 6;
+    if (operation == 0) std::ignore = memory.try_grow(byte_count);
+    if (operation == 1) memory.set_byte_count(std::min(byte_count, memory.get_byte_count()));
+    if (operation == 2) memory.merge(other);
+    if (operation == 3) memory.transfer_bytes(other, byte_count);
+    if (operation == 4) memory.try_move_to_output_share();
+    if (operation == 5) memory.move_to_pool();
+    MemoryUsage usage;
+    for (const MemoryReservation& reservation : reservations) usage += reservation.get_usage();
+    ASSERT_EQ(pool->get_used_bytes(), usage.pool_bytes);
+    ASSERT_EQ(account.get_used_bytes(), usage.pool_bytes + usage.queue_bytes);
+    ASSERT_LE(usage.queue_bytes - pool->get_queue().get_used_bytes(), kOutputShareBytes);
+    ASSERT_FALSE(pool->get_queue().is_exceeded());
+  }
 }
 
 TEST_F(MemoryReservationTest, SmallReservationsNeverPutThePoolUnderPressure) {

@@ -144,6 +144,45 @@ def test_large_reads_are_served_in_turn(cluster):
     assert follower.get_info()["clients_evicted_total"] == 0
 
 
+def send_pipelines_at_once(node, connection_count, command, depth=3):
+    """Each connection sends all its requests before it receives. Yields the replies."""
+    clients = [node.connect() for _ in range(connection_count)]
+    requests = encode_command(command) * depth
+    barrier = threading.Barrier(connection_count)
+
+    def run_pipeline(client):
+        barrier.wait()
+        client.socket.sendall(requests)
+        return [client.receive() for _ in range(depth)]
+
+    with ThreadPoolExecutor(connection_count) as executor:
+        for replies in executor.map(run_pipeline, clients):
+            yield from replies
+
+
+@pytest.mark.page_store
+def test_pipelined_large_writes_do_not_wait_for_each_other(cluster):
+    primary = cluster.start_primary(memory_cache="1GiB", write_timeout="60s")
+    primary.connect().write("TABLE.CREATE", "scratch")
+    replies = send_pipelines_at_once(primary, 300, ["ROW.PUT", "scratch", "key", bytes(MIB)])
+    assert [reply for reply in replies if get_error_code(reply)] == []
+    assert primary.get_info()["clients_evicted_total"] == 0
+
+
+@pytest.mark.page_store
+def test_pipelined_large_reads_do_not_wait_for_each_other(cluster):
+    primary = cluster.start_primary(memory_cache="1GiB")
+    value, absent_key_count = make_large_value(0)[:400_000], 256
+    with primary.connect() as writer:
+        writer.write("TABLE.CREATE", "large")
+        writer.write("ROW.PUT", "large", "key", value)
+    command = ["ROW.MGET", 1 + absent_key_count, "large", "key", *["large", bytes(4096)] * absent_key_count, "AFTER", 0]
+    for reply in send_pipelines_at_once(primary, 300, command):
+        assert get_error_code(reply) is None
+        assert reply[2] == [value, *[None] * absent_key_count]
+    assert primary.get_info()["clients_evicted_total"] == 0
+
+
 @pytest.mark.page_store
 def test_conditions_on_large_rows_are_read_in_rounds(cluster):
     row_count = 48

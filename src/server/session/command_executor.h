@@ -49,9 +49,7 @@ class CommandExecutor {
   [[nodiscard]] const SessionWriter& get_writer() const { return writer_; }
   [[nodiscard]] bool has_pending_writes() const { return !writer_.get_pending_writes().is_empty(); }
 
-  [[nodiscard]] MemoryOwner get_memory_owner() const { return {client_.id, memory_owner_index_}; }
-  // Later reservations belong to another request, which has to wait for its own turn.
-  void change_memory_owner() { ++memory_owner_index_; }
+  [[nodiscard]] MemoryOwner get_memory_owner() const { return {client_.id}; }
 
  private:
   // Returns false after it has rejected the request.
@@ -84,7 +82,6 @@ class CommandExecutor {
   ChannelKind channel_kind_ = ChannelKind::kLog;
   Login login_;
   ClientState client_;
-  uint64_t memory_owner_index_ = 0;
   SessionReader reader_;
   SessionWriter writer_;
   DeferredRequest::Read* pending_read_ = nullptr;  // Of the request that is being executed, if it has one.

@@ -99,7 +99,7 @@ Task<bool> RequestQueue::grow_input(MemoryOwner owner) {
   MemoryReservation memory(pool_);
   if (!memory.try_grow(capacity_bytes, owner) &&
       !co_await memory.wait_to_grow(capacity_bytes, owner, input_.get_arrival_time(1),
-                                    get_current_time() + kMemoryTimeout)) {
+                                    get_current_time() + kMemoryTimeout, MemoryReservation::Purpose::kInput)) {
     co_return false;
   }
   if (has_input_capacity()) co_return true;  // The session has executed requests meanwhile.

@@ -49,7 +49,10 @@ class RequestQueue {
   [[nodiscard]] bool has_input_capacity() const {
     return input_.get_bytes().size() < kReceiveBytes || input_.get_free_bytes() >= kReceiveBytes;
   }
-  [[nodiscard]] bool has_large_input() const { return input_.get_capacity_bytes() > kMaxSmallRequestBytes; }
+  // Any session may hold this much input without a grant.
+  void move_small_input_to_pool() {
+    if (input_.get_capacity_bytes() <= kMaxSmallRequestBytes) input_memory_.move_to_pool();
+  }
   // Returns false after a timeout.
   Task<bool> grow_input(MemoryOwner owner);
   // For an incomplete request that has got no memory, when none is deferred: defers a refusal, and skips its input.

@@ -16,6 +16,8 @@ constexpr size_t kRefusalsPerRead = 8;  // In the same CPU time, at least.
 // All that a client may send until it is authenticated.
 constexpr size_t kMaxAnonymousInputBytes = 16 * kKiB;
 constexpr std::string_view kTlsHandshakePrefix = "\x16\x03";
+// A client that has taken more than this is reading its replies, so it needs no memory for further requests to go on.
+constexpr size_t kMaxSocketBufferBytes = 16 * kMiB;
 // Of the requests that are parsed ahead.
 constexpr size_t kMaxPrefetchCount = 128;
 constexpr size_t kMaxPrefetchInputBytes = 32 * kKiB;
@@ -87,6 +89,7 @@ void Session::close_input() {
 
 void Session::consume_output(size_t byte_count) {
   replies_.consume_front(byte_count);
+  bytes_sent_over_limit_ = is_over_memory_limit() ? bytes_sent_over_limit_ + byte_count : 0;
   if (blocker_ == Blocker::kCapacity && !is_at_capacity()) capacity_changed_.notify_all();
 }
 
@@ -108,12 +111,12 @@ bool Session::is_waiting_for_client() const {
 
 Session::Blocker Session::run_turn(Turn turn, const Reception* reception) {
   const ReadSection section(worker_.reads.reader);
+  yield_memory();
   replies_.borrow_spare_buffer();
   if (get_login().is_authenticated()) anonymous_offset_ = requests_.get_input().get_stream_offset();
   executor_.refresh_login();
   Blocker blocker = Blocker::kNone;
   if (reception != nullptr && reception->batch != nullptr) {
-    start_next_request();
     blocker = execute_batch(*reception->batch, reception->begin_index, reception->end_index, turn);
   }
   if (blocker == Blocker::kNone) blocker = execute_requests(turn);
@@ -121,6 +124,7 @@ Session::Blocker Session::run_turn(Turn turn, const Reception* reception) {
   if (!is_open()) requests_.discard_requests();
   requests_.retain_input();
   replies_.return_spare_buffer();
+  yield_memory();
   return blocker;
 }
 
@@ -133,7 +137,6 @@ Session::Blocker Session::execute_requests(Turn& turn) {
       turn.max_work_bytes = turn.work_bytes + kRefusalsPerRead * kTurnBytes;
     }
     if (turn.work_bytes >= turn.max_work_bytes) return Blocker::kFairness;
-    start_next_request();
     if (!requests_.get_deferred_requests().empty()) {
       if (const Blocker blocker = execute_deferred_request(turn); blocker != Blocker::kNone) return blocker;
       continue;
@@ -173,7 +176,6 @@ Session::Blocker Session::execute_batch(RequestBatch& batch, size_t begin_index,
     defer_requests(batch, index + 1, end_index, wait_ == Wait::kRead);
     return Blocker::kRequest;
   }
-  has_finished_request_ = has_finished_request_ || begin_index < end_index;
   return Blocker::kNone;
 }
 
@@ -203,16 +205,15 @@ void Session::finish_deferred_request() {
   if (is_large) replies_.get_memory().merge(deferred.memory);
   requests_.remove_first_request();
   if (is_large) replies_.release_unused_memory();
-  has_finished_request_ = true;
 }
 
-// A request that has exceeded the memory limit passes that right on to those that must finish before its memory is
-// released: the rest of its transaction, and the requests in the same large input buffer.
-void Session::start_next_request() {
-  if (std::exchange(has_finished_request_, false) && !executor_.get_writer().is_in_transaction() &&
-      !requests_.has_large_input()) {
-    executor_.change_memory_owner();
-  }
+// What a finished request leaves behind would keep the queue exceeded until the next request has grown, and so on for
+// a whole pipeline.
+void Session::yield_memory() {
+  if (!is_over_memory_limit()) return;
+  requests_.move_small_input_to_pool();
+  executor_.get_writer().move_writes_to_output_share();
+  if (!replies_.get_memory().try_move_to_output_share()) replies_.get_memory().move_to_pool();
 }
 
 bool Session::check_anonymous_input(ParseStop stop) {
@@ -312,7 +313,8 @@ bool Session::needs_input() const {
   // Many client libraries send a whole pipeline before they read a reply, and would deadlock with a low limit.
   // And the end of the input, which ends a long wait, arrives only after all that precedes it.
   const bool drains_socket =
-      (blocker_ == Blocker::kCapacity && replies_.is_full()) || executor_.get_reader().get_session().is_wait_long();
+      (blocker_ == Blocker::kCapacity && replies_.is_full() && bytes_sent_over_limit_ <= kMaxSocketBufferBytes) ||
+      executor_.get_reader().get_session().is_wait_long();
   return requests_.get_input().get_bytes().size() < (drains_socket ? kMaxRequestBytes : kMaxBacklogBytes);
 }
 

@@ -84,7 +84,7 @@ class Session {
   Blocker execute_deferred_request(Turn& turn);
   void record_work(const Request& request, size_t previous_reply_bytes, Turn& turn);
   void finish_deferred_request();
-  void start_next_request();
+  void yield_memory();
   // Closes the session and returns false if it has sent too much before authenticating.
   bool check_anonymous_input(RequestQueue::ParseStop stop);
 
@@ -100,7 +100,12 @@ class Session {
   void reserve_input();
   Task<> grow_input();
   [[nodiscard]] bool is_at_capacity() const {
-    return replies_.is_full() || executor_.get_writer().get_pending_writes().is_full();
+    return replies_.is_full() || executor_.get_writer().get_pending_writes().is_full() ||
+           (executor_.has_pending_writes() && is_over_memory_limit());
+  }
+  // True while the large requests of all other sessions wait for this one; see MemoryQueue.
+  [[nodiscard]] bool is_over_memory_limit() const {
+    return worker_.reads.memory->get_queue().is_exceeded_by(executor_.get_memory_owner());
   }
   [[nodiscard]] bool is_open() const { return executor_.get_final_state() == State::kOpen; }
 
@@ -109,7 +114,7 @@ class Session {
   Wait wait_ = Wait::kNone;
   bool is_input_closed_ = false;
   bool is_growing_input_ = false;
-  bool has_finished_request_ = false;  // Since the memory owner was last considered for a change.
+  size_t bytes_sent_over_limit_ = 0;  // Since is_over_memory_limit() became true.
   OverloadDetector overload_;
   ReplyQueue replies_;
   CommandExecutor executor_;

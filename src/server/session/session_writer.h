@@ -34,6 +34,9 @@ class SessionWriter {
   Position move_replies(ReplyQueue& replies);
   // After the transaction or the pending writes have changed.
   void update_memory();
+  void move_writes_to_output_share() {
+    if (!is_in_transaction()) memory_.try_move_to_output_share();
+  }
   [[nodiscard]] const MemoryUsage& get_memory_usage() const { return memory_.get_usage(); }
   // Before the session is destroyed. The node still holds the pending writes, so their memory stays reserved.
   void detach_writes();
