@@ -48,6 +48,11 @@ class ReadSession {
   void end_snapshot();
   // For a position that a write reported.
   void advance_position(Position position) { last_position_ = std::max(last_position_, position); }
+  // Takes over the guarantees of `previous`, which has no read and no snapshot.
+  void continue_session(const ReadSession& previous) {
+    last_position_ = previous.last_position_;
+    has_served_read_ = previous.has_served_read_;
+  }
 
  private:
   // The last interval that this session spent in a wait that timed out. A read that was queued behind it for the same

@@ -14,14 +14,17 @@ constexpr const char* kDefaultUser = "default";
 
 }  // namespace
 
-CommandExecutor::CommandExecutor(SessionWorker& worker, ReplyQueue& replies, Callback on_change)
+CommandExecutor::CommandExecutor(SessionWorker& worker, ReplyQueue& replies, Callback on_change,
+                                 const CommandExecutor* previous)
     : worker_(worker),
       replies_(replies),
-      login_(worker.context.options.authenticator),
-      client_{.id = worker.context.next_client_id++},
+      login_(previous != nullptr ? previous->login_ : Login(worker.context.options.authenticator)),
+      client_(previous != nullptr ? previous->client_ : ClientState{.id = worker.context.next_client_id++}),
       reader_(worker, replies, client_.protocol, login_, [this] { on_change_(); }),
       writer_(worker, client_.id),
-      on_change_(std::move(on_change)) {}
+      on_change_(std::move(on_change)) {
+  if (previous != nullptr) reader_.get_session().continue_session(previous->reader_.get_session());
+}
 
 Wait CommandExecutor::try_execute(Request& request, FirstLookup& lookup, TimePoint now, bool refuses_reads) {
   if (request.command == nullptr) {

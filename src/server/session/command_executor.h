@@ -23,7 +23,8 @@ class CommandExecutor {
   enum class Wait : uint8_t { kNone, kEarlierWrites, kWriteMemory, kRead, kOperation };
 
   // `on_change` is called after replies to writes were appended, and periodically during a long wait of a read.
-  CommandExecutor(SessionWorker& worker, ReplyQueue& replies, Callback on_change);
+  // It continues `previous`, which is_movable(), unless that is null.
+  CommandExecutor(SessionWorker& worker, ReplyQueue& replies, Callback on_change, const CommandExecutor* previous);
 
   // These two need an open ReadSection. `now` is a clock reading from the start of the turn. After a result other than
   // kNone, the caller defers the request, passes a read and `lookup` to SessionReader::start_read(), and calls wait().
@@ -47,6 +48,10 @@ class CommandExecutor {
   [[nodiscard]] const SessionReader& get_reader() const { return reader_; }
   SessionWriter& get_writer() { return writer_; }
   [[nodiscard]] const SessionWriter& get_writer() const { return writer_; }
+  [[nodiscard]] bool is_movable() const {
+    return final_state_ == SessionState::kOpen && login_.is_authenticated() && !writer_.is_in_transaction() &&
+           !has_pending_writes() && !reader_.get_session().is_in_snapshot();
+  }
   [[nodiscard]] bool has_pending_writes() const { return !writer_.get_pending_writes().is_empty(); }
 
   [[nodiscard]] MemoryOwner get_memory_owner() const { return {client_.id}; }

@@ -30,15 +30,17 @@ bool is_login(const Request& request) {
 
 }  // namespace
 
-Session::Session(SessionWorker& worker, Callback on_change)
+Session::Session(SessionWorker& worker, Callback on_change, const Session* previous)
     : worker_(worker),
       replies_(worker.reads.memory, worker.spare_output),
-      executor_(worker, replies_,
-                [this] {
-                  capacity_changed_.notify_all();
-                  reserve_input();
-                  on_change_();
-                }),
+      executor_(
+          worker, replies_,
+          [this] {
+            capacity_changed_.notify_all();
+            reserve_input();
+            on_change_();
+          },
+          previous != nullptr ? &previous->executor_ : nullptr),
       requests_(worker.reads.memory),
       on_change_(std::move(on_change)) {
   ++worker_.context.session_count;

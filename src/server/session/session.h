@@ -25,7 +25,8 @@ class Session {
 
   // `on_change` is called when the output, the state or can_receive() may have changed. The owner also checks them
   // after each of its own calls. The callback may call consume_output(), but must not destroy the session.
-  Session(SessionWorker& worker, Callback on_change);
+  // If `previous` is given, this session continues it. That one is_movable(), and may belong to another thread.
+  Session(SessionWorker& worker, Callback on_change, const Session* previous = nullptr);
   ~Session();
 
   void receive_bytes(std::string_view bytes) { finish_receive(start_receive(bytes, worker_.executor.get_time())); }
@@ -48,6 +49,11 @@ class Session {
   void record_blocked_send() { overload_.record_blocked_send(requests_.get_byte_count()); }
 
   [[nodiscard]] State get_state() const;
+  // True if the session has no work, so that what a successor copies stays unchanged until the owner's next call.
+  [[nodiscard]] bool is_movable() const {
+    return blocker_ == Blocker::kNone && !is_input_closed_ && !is_growing_input_ && requests_.is_empty() &&
+           !requests_.is_skipping_request() && replies_.get_byte_count() == 0 && executor_.is_movable();
+  }
   // In State::kReplicating.
   [[nodiscard]] ChannelKind get_channel_kind() const { return executor_.get_channel_kind(); }
   [[nodiscard]] const Login& get_login() const { return executor_.get_login(); }
