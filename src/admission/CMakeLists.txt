@@ -1,1 +1,1 @@
-fstore_add_library(admission fstore_base fstore_metrics)
+fstore_add_library(admission fstore_base fstore_format fstore_metrics)

@@ -12,6 +12,7 @@
 #include "admin/cli/options.h"
 #include "admin/cli/resource_limits.h"
 #include "admin/cli/security_options.h"
+#include "admin/cli/tenants_file.h"
 #include "runtime/base/address.h"
 #include "runtime/metrics/logging.h"
 #include "server/process/node_process.h"
@@ -29,6 +30,8 @@ constexpr size_t kMaxZoneNameBytes = 64;
 struct NodeArguments {
   NodeProcessOptions options;
   SecurityOptions security;
+  TenantRule tenant_rule;
+  std::string tenants_path;
   std::string listen_address;
   bool allow_anonymous = false;
   bool is_promotable = false;
@@ -120,6 +123,13 @@ Status wait_for_termination(const sigset_t& signals, NodeProcess& process, NodeS
   return {};
 }
 
+Status load_tenants(const std::string& path, TenantRegistry& tenants) {
+  Result<TenantPolicy> policy = read_tenants_file(path, tenants.get_rule());
+  FSTORE_RETURN_IF_ERROR(policy);
+  tenants.replace_policy(std::move(*policy));
+  return {};
+}
+
 Status run_node(const NodeArguments& arguments) {
   FSTORE_RETURN_IF_ERROR(validate_arguments(arguments));
   NodeProcessOptions options = arguments.options;
@@ -141,7 +151,13 @@ Status run_node(const NodeArguments& arguments) {
   sigaddset(&signals, SIGHUP);
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
 
-  const Result<std::unique_ptr<NodeSecurity>> security = NodeSecurity::create(arguments.security);
+  options.node.tenants = std::make_shared<TenantRegistry>(arguments.tenant_rule);
+  std::vector<NodeSecurity::WatchedFile> watched_files;
+  if (const std::string& path = arguments.tenants_path; !path.empty()) {
+    watched_files.push_back(
+        {"tenants", path, [path, tenants = options.node.tenants] { return load_tenants(path, *tenants); }});
+  }
+  const Result<std::unique_ptr<NodeSecurity>> security = NodeSecurity::create(arguments.security, watched_files);
   FSTORE_RETURN_IF_ERROR(security);
   options.server.security = security->get();
 
@@ -158,6 +174,26 @@ Status run_node(const NodeArguments& arguments) {
   NodeProcess process(options, std::move(*listener), std::move(*metrics_listener), std::move(*store));
   return wait_for_termination(signals, process, **security,
                               arguments.has_drain_period ? std::optional(arguments.drain_period) : std::nullopt);
+}
+
+void add_tenant_options(CLI::App& command, NodeArguments& arguments) {
+  const auto set_separator = [&rule = arguments.tenant_rule](const std::string& text) { rule.separator = text[0]; };
+  for (CLI::Option* option : {
+           command
+               .add_option_function<std::string>("--tenant-separator", set_separator,
+                                                 "A table's tenant is its name up to this character")
+               ->type_name("CHARACTER")
+               ->check([](const std::string& text) { return text.size() == 1 ? "" : "it must be one ASCII character"; })
+               ->default_str(std::string(1, arguments.tenant_rule.separator)),
+           command
+               .add_option("--tenant-depth", arguments.tenant_rule.depth, "Which occurrence of the separator ends it")
+               ->check(CLI::Range(1, 16))
+               ->default_str("the last"),
+           command.add_option("--tenants-file", arguments.tenants_path, "Weights and limits; reloaded when it changes")
+               ->type_name("FILE"),
+       }) {
+    option->group("Tenants");
+  }
 }
 
 void add_node_options(CLI::App& command, NodeArguments& arguments) {
@@ -233,6 +269,7 @@ void add_node_options(CLI::App& command, NodeArguments& arguments) {
                       "Time for which a follower is unready but serves reads after SIGTERM")
       ->default_str(format_duration(kDefaultDrainPeriod) + " if /readyz is in use, else 0");
   add_security_options(command, arguments.security);
+  add_tenant_options(command, arguments);
 
   PrimaryOptions& primary = options.node.primary;
   for (CLI::Option* option : {

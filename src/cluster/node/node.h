@@ -36,6 +36,7 @@ struct NodeOptions {
   std::string advertise_address;
   size_t memory_cache_bytes = kGiB;  // Bounds the whole heap, or without NodeEnvironment::heap the page cache only.
   size_t client_memory_bytes = kGiB;
+  std::shared_ptr<TenantRegistry> tenants = std::make_shared<TenantRegistry>();
   Duration failover_timeout = 1500ms;
   // A lower bound of every primary's retention. A follower knows only that it exceeds its own snapshot timeout.
   Duration min_retention = 30s;
@@ -78,6 +79,7 @@ class Node final : public NodeApi {
   Reclaimer& get_reclaimer() override { return reclaimer_; }
   PageFetcher& get_page_fetcher() override { return fetcher_; }
   MemoryAccount& get_client_memory() override { return client_memory_; }
+  TenantRegistry& get_tenants() override { return *options_.tenants; }
   [[nodiscard]] NodeStatus get_status() const override;
   void request_freshness(TimePoint time) override { freshness_.request_proof(time); }
   Future<WriteResult> submit_write(ClientId client, Transaction transaction) override;

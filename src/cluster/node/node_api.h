@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "admission/memory_account.h"
+#include "admission/tenant_registry.h"
 #include "cache/disk/disk_statistics.h"
 #include "cache/fetch/page_fetcher.h"
 #include "cache/peer/peer_statistics.h"
@@ -49,6 +50,7 @@ class NodeApi {
   virtual Reclaimer& get_reclaimer() = 0;
   virtual PageFetcher& get_page_fetcher() = 0;
   virtual MemoryAccount& get_client_memory() = 0;
+  virtual TenantRegistry& get_tenants() = 0;
   [[nodiscard]] virtual NodeStatus get_status() const = 0;
 
   // Asks for a snapshot whose two freshness bounds have times of at least `time`, which is not in the future. It is

@@ -32,18 +32,21 @@ Result<client::Connector> SecurityOptions::create_connector() const {
 
 NodeSecurity::NodeSecurity(SecurityOptions options)
     : options_(std::move(options)), authenticator_({&hashing_loops_.front(), &hashing_loops_.back()}) {
-  if (!options_.users_path.empty()) sources_.push_back({"users", {options_.users_path}, &NodeSecurity::load_users});
+  if (!options_.users_path.empty())
+    sources_.push_back({"users", {options_.users_path}, [this] { return load_users(); }});
   if (!options_.tls_certificate_path.empty()) {
     sources_.push_back(
-        {"certificate", {options_.tls_certificate_path, options_.tls_key_path}, &NodeSecurity::load_certificate});
+        {"certificate", {options_.tls_certificate_path, options_.tls_key_path}, [this] { return load_certificate(); }});
   }
   sources_.push_back({"replication credentials",
                       {options_.replication.password_path, options_.replication.tls_ca_path},
-                      &NodeSecurity::load_connector});
+                      [this] { return load_connector(); }});
 }
 
-Result<std::unique_ptr<NodeSecurity>> NodeSecurity::create(const SecurityOptions& options) {
+Result<std::unique_ptr<NodeSecurity>> NodeSecurity::create(const SecurityOptions& options,
+                                                           const std::vector<WatchedFile>& other_files) {
   std::unique_ptr<NodeSecurity> security(new NodeSecurity(options));
+  for (const WatchedFile& file : other_files) security->sources_.push_back({file.name, {file.path}, file.load});
   for (Source& source : security->sources_) FSTORE_RETURN_IF_ERROR(security->load_source(source));
   const auto start_loop = [](EventLoop& loop, std::string thread_name) {
     loop.post(lower_current_thread_priority);
@@ -116,7 +119,7 @@ Status NodeSecurity::load_connector() {
 
 Status NodeSecurity::load_source(Source& source) {
   source.loaded_version = read_version(source.paths);
-  Status status = (this->*source.load)();
+  Status status = source.load();
   source.is_valid = status.has_value();
   is_current_ = std::ranges::all_of(sources_, &Source::is_valid);
   return status;

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <atomic>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -29,8 +30,16 @@ struct SecurityOptions {
 // as it was if the new files are invalid. Thread-safe.
 class NodeSecurity {
  public:
+  // Another file that is reloaded in the same way.
+  struct WatchedFile {
+    std::string_view name;
+    std::string path;
+    std::function<Status()> load;
+  };
+
   // Loads the files and starts the threads that hash passwords and reload.
-  static Result<std::unique_ptr<NodeSecurity>> create(const SecurityOptions& options);
+  static Result<std::unique_ptr<NodeSecurity>> create(const SecurityOptions& options,
+                                                      const std::vector<WatchedFile>& other_files = {});
   ~NodeSecurity();
 
   // Null without a users file.
@@ -48,7 +57,7 @@ class NodeSecurity {
   struct Source {
     std::string_view name;
     std::vector<std::string> paths;
-    Status (NodeSecurity::*load)();
+    std::function<Status()> load;
     std::string loaded_version;  // Of the last attempt.
     std::string polled_version;
     bool is_valid = true;

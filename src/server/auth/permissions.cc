@@ -1,9 +1,8 @@
 #include "server/auth/permissions.h"
 
-#include <absl/strings/ascii.h>
 #include <fmt/format.h>
 
-#include <charconv>
+#include "server/auth/word_file.h"
 
 namespace fstore {
 namespace {
@@ -13,23 +12,7 @@ Result<std::string> parse_prefix(std::string_view text) {
     return make_error(ErrorCode::kInvalidArgument, "a table prefix must end in '*', as in read=shop42:*");
   }
   text.remove_suffix(1);
-  std::string prefix;
-  for (size_t index = 0; index < text.size(); ++index) {
-    auto byte = static_cast<uint8_t>(text[index]);
-    if (byte == '*' || byte == ',' || byte == ' ' || absl::ascii_iscntrl(byte)) {
-      return make_error(ErrorCode::kInvalidArgument, "byte {} of a table prefix must be written as %{:02X}", index + 1,
-                        byte);
-    }
-    if (byte == '%') {
-      const std::string_view digits = text.substr(index + 1, 2);
-      if (digits.size() != 2 || std::from_chars(digits.begin(), digits.end(), byte, 16).ptr != digits.end()) {
-        return make_error(ErrorCode::kInvalidArgument, "'%' in a table prefix needs two hexadecimal digits, as in %25");
-      }
-      index += digits.size();
-    }
-    prefix.push_back(static_cast<char>(byte));
-  }
-  return prefix;
+  return decode_table_prefix(text);
 }
 
 }  // namespace

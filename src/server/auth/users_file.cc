@@ -12,39 +12,19 @@
 #include <cerrno>
 #include <cstdlib>
 
-#include "runtime/base/bytes.h"
 #include "runtime/base/file_descriptor.h"
+#include "server/auth/word_file.h"
 
 namespace fstore {
 namespace {
 
-constexpr size_t kMaxFileBytes = 64 * kMiB;
+constexpr std::string_view kOption = "--users-file";
 constexpr size_t kMaxRightCount = 4096;
-
-tl::unexpected<Error> make_file_error(std::string_view action, const std::filesystem::path& path) {
-  return make_error(errno == ENOENT ? ErrorCode::kNotFound : ErrorCode::kInvalidArgument,
-                    "cannot {} --users-file {}: {}", action, path.string(), describe_errno(errno));
-}
-
-Result<std::string> read_text(const std::filesystem::path& path) {
-  const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  if (!file.is_open()) return make_file_error("open", path);
-  std::string text;
-  std::string chunk(64 * kKiB, '\0');
-  while (text.size() <= kMaxFileBytes) {
-    const ssize_t byte_count = read(file.get(), chunk.data(), chunk.size());
-    if (byte_count < 0) return make_file_error("read", path);
-    if (byte_count == 0) return text;
-    text.append(chunk, 0, static_cast<size_t>(byte_count));
-  }
-  return make_error(ErrorCode::kInvalidArgument, "--users-file {} exceeds the limit of {} MiB", path.string(),
-                    kMaxFileBytes / kMiB);
-}
 
 Status replace_file(const std::filesystem::path& path, const FileDescriptor& directory, std::string_view text) {
   std::string temporary_path = path.string() + ".XXXXXX";
   const FileDescriptor file(mkostemp(temporary_path.data(), O_CLOEXEC));
-  if (!file.is_open()) return make_file_error("write next to", path);
+  if (!file.is_open()) return make_file_error("write next to", kOption, path);
   struct stat previous{};
   bool is_written = stat(path.c_str(), &previous) != 0 || (fchown(file.get(), previous.st_uid, previous.st_gid) == 0 &&
                                                            fchmod(file.get(), previous.st_mode) == 0);
@@ -57,7 +37,7 @@ Status replace_file(const std::filesystem::path& path, const FileDescriptor& dir
       fsync(directory.get()) == 0) {
     return {};
   }
-  const tl::unexpected<Error> error = make_file_error("replace", path);
+  const tl::unexpected<Error> error = make_file_error("replace", kOption, path);
   unlink(temporary_path.c_str());
   return error;
 }
@@ -103,33 +83,24 @@ Result<Permissions> parse_rights(std::span<const std::string> rights) {
 }
 
 Result<std::vector<UserEntry>> parse_users(std::string_view text) {
-  constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
-  if (text.starts_with(kByteOrderMark)) text.remove_prefix(kByteOrderMark.size());
   std::vector<UserEntry> entries;
   absl::flat_hash_map<std::string, size_t> line_numbers;
-  size_t line_number = 0;
-  for (const absl::string_view line : absl::StrSplit(absl::string_view(text.data(), text.size()), '\n')) {
-    ++line_number;
-    std::vector<std::string> words;
-    for (const absl::string_view word : absl::StrSplit(line, absl::ByAnyChar(" \t\r"), absl::SkipEmpty())) {
-      if (word[0] == '#' || words.size() > kMaxRightCount + 2) break;
-      words.emplace_back(word);
-    }
-    if (words.empty()) continue;
+  const auto parse_line = [&](std::span<const std::string> words, size_t line_number) -> Status {
     Result<UserEntry> entry = parse_entry(words);
-    if (!entry) return make_error(entry.error().code, "line {}: {}", line_number, entry.error().message);
+    FSTORE_RETURN_IF_ERROR(entry);
     if (const auto [earlier, is_new] = line_numbers.emplace(entry->name, line_number); !is_new) {
-      return make_error(ErrorCode::kInvalidArgument, "line {}: line {} has the same user", line_number,
-                        earlier->second);
+      return make_error(ErrorCode::kInvalidArgument, "line {} has the same user", earlier->second);
     }
     entry->line_index = line_number - 1;
     entries.push_back(std::move(*entry));
-  }
+    return {};
+  };
+  FSTORE_RETURN_IF_ERROR(parse_word_lines(text, kMaxRightCount + 3, parse_line));
   return entries;
 }
 
 Result<std::vector<UserEntry>> read_users_file(const std::filesystem::path& path) {
-  return read_text(path).and_then([&](const std::string& text) { return parse_file_text(path, text); });
+  return read_word_file(kOption, path).and_then([&](const std::string& text) { return parse_file_text(path, text); });
 }
 
 Status edit_users_file(const std::filesystem::path& path, std::string_view name,
@@ -139,9 +110,9 @@ Status edit_users_file(const std::filesystem::path& path, std::string_view name,
   const std::filesystem::path target = std::filesystem::weakly_canonical(std::filesystem::absolute(path, error), error);
   const FileDescriptor directory(open(target.parent_path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   if (!directory.is_open() || flock(directory.get(), LOCK_EX) != 0)
-    return make_file_error("lock the directory of", path);
+    return make_file_error("lock the directory of", kOption, path);
 
-  Result<std::string> text = read_text(target);
+  Result<std::string> text = read_word_file(kOption, target);
   if (has_error_code(text, ErrorCode::kNotFound)) text = "";
   FSTORE_RETURN_IF_ERROR(text);
   const Result<std::vector<UserEntry>> entries = parse_file_text(path, *text);

@@ -23,6 +23,7 @@ class FakeNode final : public NodeApi {
   Reclaimer& get_reclaimer() override { return database_.pages.reclaimer; }
   PageFetcher& get_page_fetcher() override { return database_.pages.fetcher; }
   MemoryAccount& get_client_memory() override { return *client_memory; }
+  TenantRegistry& get_tenants() override { return *tenants; }
   [[nodiscard]] NodeStatus get_status() const override { return status; }
   void request_freshness(TimePoint time) override { requested_time = std::max(requested_time, time); }
   Future<WriteResult> submit_write(ClientId /*client*/, Transaction transaction) override {
@@ -43,6 +44,7 @@ class FakeNode final : public NodeApi {
  public:
   Engine* engine;
   std::optional<MemoryAccount> client_memory{kGiB};
+  std::unique_ptr<TenantRegistry> tenants = std::make_unique<TenantRegistry>();
   NodeStatus status;
   TimePoint requested_time = kDistantPast;
   std::deque<Write> writes;
