@@ -57,3 +57,23 @@ came back.
 Reading the next batch during a checkpoint (d8fa6fa) is safe: a batch chosen from an older catalog holds at worst dead
 pages, which relocation ignores. But two batches of up to 512 MiB, and the bodies of one, could be in memory whatever
 the node's limit. A batch is now at most an eighth of `--memory-cache`, and at least 128 MiB.
+
+That limit was in stored bytes, but a batch keeps the first key of each page and the interior pages decompressed. Padded keys
+of 4 KiB compress about a hundredfold, so one pack alone can exceed a node's memory, and fewer packs per batch cannot fix it.
+A batch now ends inside a pack, and the next one continues there. Pages of dropped tables are skipped. Imported tables of
+1,000 such rows, three quarters of them dropped; peak resident memory of the primary, one run each:
+
+| | 160 tables, limit of 256 MiB |
+| --- | --- |
+| Bounded in stored bytes | 2,137 MiB |
+| Bounded in plain bytes | 526 MiB |
+| A retained byte counts four times, for its copies in the old and new parent and the next batch | 357 MiB |
+
+500 tables with a limit of 512 MiB peak at 606 MiB. Measuring what the loaders really pin was rejected on paper: it needs the
+parents of one slice before the next is taken, which serializes the round trips.
+
+## Work that grew with the database
+
+Choosing a batch visited every pack twice at each checkpoint: a million steps a second at 4 TB. `PackSelector` keeps the totals
+and the sparse packs in order of density, and visits the young packs and at most 128 others. The listing of packs, 500 requests
+at that size, now takes four pages per sweep, except for the first one of a term.

@@ -102,6 +102,10 @@ class Process:
     def get_resident_bytes(self) -> int:
         return int(Path(f"/proc/{self._child.pid}/statm").read_text().split()[1]) * os.sysconf("SC_PAGESIZE")
 
+    def get_peak_resident_bytes(self) -> int:
+        status = Path(f"/proc/{self._child.pid}/status").read_text()
+        return int(status.split("VmHWM:")[1].split()[0]) << 10
+
     def get_device_read_bytes(self) -> int:
         return int(re.findall(r"^read_bytes: (\d+)", Path(f"/proc/{self._child.pid}/io").read_text(), re.MULTILINE)[0])
 

@@ -14,6 +14,7 @@ namespace fstore {
 class CatalogTables {
  public:
   [[nodiscard]] size_t get_table_count() const { return names_.size(); }
+  [[nodiscard]] bool has_table(TableId table) const { return names_.find(table) != nullptr; }
   [[nodiscard]] std::optional<CatalogEntry> find_entry(TableId table) const;
   // Returns up to `max_entry_count` entries in order of their ids.
   [[nodiscard]] std::vector<CatalogEntry> list_entries(TableId first_table, size_t max_entry_count) const;

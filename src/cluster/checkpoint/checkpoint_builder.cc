@@ -50,9 +50,11 @@ class CheckpointBuilder::TableSink final : public RelocationSink {
   }
 
   PageReference move_page(const PageReference& reference) override {
+    const std::optional<StoredPage> page = builder_.sparse_packs_.find_stored_page(reference);
+    if (!page) return reference;
     record_rare_branch("page relocated");
     builder_.release_pack_bytes(reference);
-    return append_page(reference.key, builder_.sparse_packs_.get_stored_page(reference), PageLifetime::kLong);
+    return append_page(reference.key, *page, PageLifetime::kLong);
   }
 
  private:
@@ -120,7 +122,7 @@ class CheckpointBuilder::TableWriter {
 
   Task<> relocate_pages(TableDescriptor& descriptor, const RelocatedPages& pages) {
     sink_.begin_relocation();
-    TableRelocation relocation(descriptor, builder_.sparse_packs_.packs, pages, loader_);
+    TableRelocation relocation(descriptor, pages, loader_);
     if (!co_await load_inputs(loader_, [&] { return relocation.load_inputs(); })) co_return;
     co_await builder_.packs_.wait_for_capacity();
     descriptor = relocation.write_pages(sink_);
@@ -230,7 +232,7 @@ Task<CheckpointBuilder::Output> CheckpointBuilder::build_checkpoint(Duration pac
     tasks.spawn(write_table(table));
   }
   co_await tasks.join();
-  co_return Output{extract_manifest(), std::move(page_list_)};
+  co_return Output{extract_manifest(), std::move(page_list_), std::move(old_pack_usages_)};
 }
 
 void CheckpointBuilder::apply_schema_changes(const Memtable& memtable) {
@@ -327,8 +329,9 @@ Task<> CheckpointBuilder::release_dropped_subtrees() {
 }
 
 PackUsage& CheckpointBuilder::edit_pack_usage(PackId pack) {
-  changed_packs_.insert(pack);
-  return catalog_.packs.try_emplace(pack, PackUsage{pack}).first->second;
+  PackUsage& usage = catalog_.packs.try_emplace(pack, PackUsage{pack}).first->second;
+  if (changed_packs_.insert(pack).second) old_pack_usages_.push_back(usage);
+  return usage;
 }
 
 void CheckpointBuilder::release_pack_bytes(const PageReference& reference) {

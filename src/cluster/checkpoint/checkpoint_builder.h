@@ -22,6 +22,7 @@ class CheckpointBuilder {
   struct Output {
     Manifest manifest;
     PageList pages;
+    std::vector<PackUsage> old_pack_usages;  // Of the manifest's packs, before the checkpoint.
   };
 
   // `memtables` (oldest first, possibly none) hold the log from the catalog's checkpoint to the new one. Of its
@@ -62,6 +63,7 @@ class CheckpointBuilder {
 
   absl::btree_set<TableId> changed_tables_;
   absl::btree_set<PackId> changed_packs_;
+  std::vector<PackUsage> old_pack_usages_;
   std::vector<Lease> changed_leases_;
   PageList page_list_;
 };

@@ -14,7 +14,8 @@ struct CheckpointOptions {
   size_t pack_bytes = kMaxPackBytes;
   // Where the stored format allows it. Off only in tests whose sizes are meant as stored bytes.
   bool compresses_pages = true;
-  // Bounds the memory of rewriting: up to three batches of this many sparse packs are held at a time.
+  // Bounds the memory of rewriting: up to three batches of sparse packs are held at a time, each with the size of this
+  // many packs, both as stored and decompressed.
   size_t max_rewritten_pack_count = 64;
   size_t catalog_shard_entry_count = 16384;
   // A follower that is further behind reads the full catalog instead of the manifests.

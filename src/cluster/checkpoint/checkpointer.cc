@@ -75,6 +75,7 @@ Task<> Checkpointer::load_catalog() {
     if (status) break;
     context_.errors.report_error("reading the catalog", status.error());
   }
+  pack_selector_ = std::make_unique<PackSelector>(catalog_, options_.pack_bytes);
   entry_count_since_full_catalog_ = tables_.get_table_count() / 2;  // Unknown; this only times the next one.
   Manifest overdue;
   for (const TableId table : overdue_tables) {
@@ -117,7 +118,7 @@ Checkpointer::Memtables Checkpointer::find_new_memtables() const {
   return snapshot->get_frozen_memtables(catalog_.checkpoint.point.next_slot.sequence, UINT64_MAX);
 }
 
-void Checkpointer::start_reading_sparse_packs(std::set<PackId> excluded_packs) {
+void Checkpointer::start_reading_sparse_packs(const SparsePacks& current_batch) {
   const TimePoint now = get_current_time();
   pack_history_.emplace_back(now, packs_.get_next_pack());
   while (pack_history_.size() > 1 && pack_history_[1].first <= now - options_.retention / 2) pack_history_.pop_front();
@@ -126,16 +127,25 @@ void Checkpointer::start_reading_sparse_packs(std::set<PackId> excluded_packs) {
     unreadable_packs_.clear();
     unreadable_packs_reset_time_ = now;
   }
-  excluded_packs.insert(unreadable_packs_.begin(), unreadable_packs_.end());
-  std::vector<PackUsage> packs = choose_sparse_packs(catalog_, pack_history_.front().second, excluded_packs,
-                                                     options_.pack_bytes, written_pack_count_);
+  std::set<PackId> excluded_packs = unreadable_packs_;
+  for (const auto& [id, pack] : current_batch.packs) excluded_packs.insert(id);
+  std::vector<SparsePack> packs = current_batch.remainder;
+  std::erase_if(packs, [&](const SparsePack& pack) { return !catalog_.packs.contains(pack.usage.pack); });
+  for (const SparsePack& pack : packs) excluded_packs.insert(pack.usage.pack);
+  const std::vector<PackUsage> chosen =
+      pack_selector_->choose_packs(pack_history_.front().second, excluded_packs, written_pack_count_);
+  // The remainder counts towards the number of packs that a batch holds.
+  for (auto usage = chosen.begin(); packs.size() < chosen.size(); ++usage) packs.push_back({*usage});
   if (!packs.empty()) sparse_packs_ = tasks_.spawn(load_sparse_packs(std::move(packs)));
 }
 
 // Relocation rewrites the parent of each page, and on large tables few pages share one. Whatever is not loaded here,
 // the checkpoint fetches itself.
-Task<SparsePacks> Checkpointer::load_sparse_packs(std::vector<PackUsage> packs) {
-  SparsePacks sparse_packs = co_await read_sparse_packs(context_, std::move(packs), unreadable_packs_);
+Task<SparsePacks> Checkpointer::load_sparse_packs(std::vector<SparsePack> packs) {
+  const size_t max_plain_bytes =
+      std::max(kMinRewrittenPackCount, options_.max_rewritten_pack_count) * options_.pack_bytes;
+  SparsePacks sparse_packs =
+      co_await read_sparse_packs(context_, tables_, std::move(packs), max_plain_bytes, unreadable_packs_);
   TaskGroup tasks;
   Pacer pacer(sparse_packs.pages.size(), {});
   for (const auto& [table, pages] : sparse_packs.pages) {
@@ -152,7 +162,7 @@ Task<> Checkpointer::load_ancestors(TableId table, SparsePacks& sparse_packs) {
   if (!entry) co_return;
   PageLoader& loader =
       sparse_packs.loaders.try_emplace(table, context_.fetcher, PageLoader::Mode::kBackground).first->second;
-  TableRelocation relocation(std::move(entry->descriptor), sparse_packs.packs, sparse_packs.pages.at(table), loader);
+  TableRelocation relocation(std::move(entry->descriptor), sparse_packs.pages.at(table), loader);
   while (!relocation.load_inputs()) {
     if (!co_await reader_.fetch_missing_pages(loader)) co_return;
   }
@@ -167,11 +177,14 @@ Task<Status> Checkpointer::publish_checkpoint(Memtables memtables, GarbageCollec
     sparse_packs = sparse_packs_->take_value();
     sparse_packs_.reset();
     // When checkpoints follow each other without a pause, a read that starts after this one misses the next.
-    start_reading_sparse_packs(sparse_packs.packs);
+    start_reading_sparse_packs(sparse_packs);
   }
   const PackId first_pack = packs_.get_next_pack();
   const bool has_log = !memtables.empty();
-  const std::set<PackId> rewritten_packs = sparse_packs.packs;
+  std::vector<PackId> rewritten_packs;
+  for (const auto& [id, pack] : sparse_packs.packs) {
+    if (pack.is_complete()) rewritten_packs.push_back(id);
+  }
   TaskGroup builder;
   Future<CheckpointBuilder::Output> built =
       builder.spawn(build_checkpoint(std::move(memtables), std::move(sparse_packs)));
@@ -241,6 +254,7 @@ Task<CheckpointBuilder::Output> Checkpointer::build_checkpoint(Memtables memtabl
                                  std::move(sparse_packs), backlog)
           .build_checkpoint(pacing_.start_run());
   catalog_.tables.clear();
+  pack_selector_->replace_packs(output.old_pack_usages, output.manifest.packs);
   // Before the manifest is sent: after that its name is taken, and the checkpoint cannot be abandoned.
   co_await packs_.flush_packs();
   // Background reads follow these descriptors, so their pages must be durable.

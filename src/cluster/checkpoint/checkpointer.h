@@ -7,6 +7,7 @@
 #include "cluster/checkpoint/catalog_tables.h"
 #include "cluster/checkpoint/checkpoint_builder.h"
 #include "cluster/checkpoint/garbage_collector.h"
+#include "cluster/checkpoint/pack_selector.h"
 #include "runtime/base/pacer.h"
 
 namespace fstore {
@@ -34,8 +35,9 @@ class Checkpointer {
   void update_backlog(const Manifest& manifest);
   Task<Memtables> wait_for_work();
   [[nodiscard]] Memtables find_new_memtables() const;
-  void start_reading_sparse_packs(std::set<PackId> excluded_packs = {});
-  Task<SparsePacks> load_sparse_packs(std::vector<PackUsage> packs);
+  // `current_batch` is that of the checkpoint that is about to be built.
+  void start_reading_sparse_packs(const SparsePacks& current_batch = {});
+  Task<SparsePacks> load_sparse_packs(std::vector<SparsePack> packs);
   Task<> load_ancestors(TableId table, SparsePacks& sparse_packs);
   Task<Status> publish_checkpoint(Memtables memtables, GarbageCollector& collector);
   void start_upload(std::string key, std::string bytes, TaskGroup& uploads);
@@ -52,6 +54,7 @@ class Checkpointer {
   uint64_t next_page_id_;
   Catalog catalog_;  // Without its tables, except for those of the checkpoint that is being built.
   CatalogTables tables_;
+  std::unique_ptr<PackSelector> pack_selector_;
   std::optional<Future<FullCatalog>> full_catalog_;  // Being written, or not yet named by a root.
   size_t entry_count_since_full_catalog_ = 0;
   PackWriter packs_;

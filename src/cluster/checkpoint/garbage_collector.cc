@@ -7,7 +7,10 @@ namespace {
 
 constexpr int kSweepsPerRetention = 4;
 // Packs are released by the checkpoints. Listing them, which is long for a large database, finds only orphans.
+// The first listing of a term, which finds those of its predecessors, is done at once. Later ones are spread over the
+// sweeps, so that the requests per sweep do not grow with the database.
 constexpr int kSweepsPerPackListing = 40;
+constexpr size_t kMaxPackPagesPerSweep = 4;
 constexpr size_t kMaxConcurrentDeletionCount = 32;
 
 }  // namespace
@@ -89,6 +92,8 @@ void GarbageCollector::schedule_deletion(std::string key) {
 }
 
 Task<> GarbageCollector::find_garbage() {
+  std::optional<std::string> pack_token;
+  size_t max_pack_page_count = SIZE_MAX;
   for (int sweeps_until_pack_listing = 0;; --sweeps_until_pack_listing) {
     Status status = co_await sweep_prefix("log/");
     if (status) status = co_await sweep_prefix("checkpoints/");
@@ -98,8 +103,13 @@ Task<> GarbageCollector::find_garbage() {
       if (!status) closed_import_prefixes_.push_back(prefix);
     }
     if (status && sweeps_until_pack_listing <= 0) {
-      status = co_await sweep_prefix("packs/");
-      if (status) sweeps_until_pack_listing = kSweepsPerPackListing;
+      status = co_await sweep_pages("packs/", pack_token, max_pack_page_count);
+      if (status && !pack_token) {
+        sweeps_until_pack_listing = kSweepsPerPackListing;
+        max_pack_page_count = kMaxPackPagesPerSweep;
+      }
+      // The store may have rejected the token.
+      if (!status && status.error().code != ErrorCode::kUnavailable) pack_token.reset();
     }
     if (!status) context_.errors.report_error("listing garbage", status.error());
     co_await sleep_for(retention_ / kSweepsPerRetention);
@@ -108,6 +118,11 @@ Task<> GarbageCollector::find_garbage() {
 
 Task<Status> GarbageCollector::sweep_prefix(std::string prefix) {
   std::optional<std::string> continuation_token;
+  co_return co_await sweep_pages(std::move(prefix), continuation_token, SIZE_MAX);
+}
+
+Task<Status> GarbageCollector::sweep_pages(std::string prefix, std::optional<std::string>& continuation_token,
+                                           size_t max_page_count) {
   do {
     Result<ObjectListing> listing = co_await context_.store.list_objects(prefix, continuation_token);
     FSTORE_CO_RETURN_IF_ERROR(listing);
@@ -117,7 +132,7 @@ Task<Status> GarbageCollector::sweep_prefix(std::string prefix) {
       pack ? release_pack(*pack) : schedule_deletion(std::move(object.key));
     }
     continuation_token = std::move(listing->continuation_token);
-  } while (continuation_token);
+  } while (continuation_token && --max_page_count > 0);
   co_return Status();
 }
 

@@ -41,6 +41,8 @@ class GarbageCollector {
   void schedule_deletion(std::string key);
   Task<> find_garbage();
   Task<Status> sweep_prefix(std::string prefix);
+  // Lists up to `max_page_count` pages from `continuation_token` on, which is empty at the start and at the end.
+  Task<Status> sweep_pages(std::string prefix, std::optional<std::string>& continuation_token, size_t max_page_count);
   Task<> run_deletions();
   Task<> delete_object(std::string key);
 

@@ -1,35 +1,42 @@
-// The choice and reading of the packs that the next checkpoint empties.
+// The reading of the packs that the next checkpoint empties.
 #pragma once
 
 #include <map>
 #include <set>
 #include <vector>
 
+#include "cluster/checkpoint/catalog_tables.h"
 #include "cluster/checkpoint/checkpoint_context.h"
 #include "engine/table/table_relocation.h"
 #include "storage/format/page_compression.h"
 
 namespace fstore {
 
-struct SparsePacks {
-  std::set<PackId> packs;
-  std::map<PackId, SharedBytes> bodies;     // Verified. Pages are moved as they are stored.
-  std::map<TableId, RelocatedPages> pages;  // Live or not.
-  std::map<TableId, PageLoader> loaders;    // They pin the pages on the paths to those, as far as they were loaded.
+// A pack that is being emptied. If its pages compress well, that takes several checkpoints.
+struct SparsePack {
+  PackUsage usage;
+  SharedBytes body;         // Null until it is read.
+  uint32_t end_offset = 0;  // The pages before it are verified, and are in this batch or an earlier one.
 
-  // `reference` is to a page in `packs`.
-  [[nodiscard]] StoredPage get_stored_page(const PageReference& reference) const;
+  [[nodiscard]] bool is_complete() const { return end_offset >= usage.total_bytes; }
 };
 
-// Returns the sparsest packs, as far as rewriting them is worthwhile. Packs from `first_young_pack` on are left alone,
-// newest first up to a limit on their garbage, since most of their pages are about to be replaced anyway. So are those
-// in `excluded_packs`. `written_pack_count` is that of the last checkpoint.
-std::vector<PackUsage> choose_sparse_packs(const Catalog& catalog, PackId first_young_pack,
-                                           const std::set<PackId>& excluded_packs, size_t pack_bytes,
-                                           size_t written_pack_count);
+// The batch of one checkpoint.
+struct SparsePacks {
+  std::map<PackId, SparsePack> packs;
+  std::map<TableId, RelocatedPages> pages;  // Live or not.
+  std::map<TableId, PageLoader> loaders;    // They pin the pages on the paths to those, as far as they were loaded.
+  std::vector<SparsePack> remainder;        // For the next batch. The first one may be in `packs` too.
 
-// A pack that cannot be read is left out, and added to `unreadable_packs` if the cause is not transient.
-Task<SparsePacks> read_sparse_packs(const CheckpointContext& context, std::vector<PackUsage> packs,
+  // Empty unless the page is to be moved. Pages are moved as they are stored.
+  [[nodiscard]] std::optional<StoredPage> find_stored_page(const PageReference& reference) const;
+};
+
+// Takes the pages of `packs` that belong to `tables`, until they total `max_plain_bytes` decompressed: the memory of
+// their keys and parents depends on that size, not on the stored one. A pack that cannot be read is left out, and added
+// to `unreadable_packs` if the cause is not transient.
+Task<SparsePacks> read_sparse_packs(const CheckpointContext& context, const CatalogTables& tables,
+                                    std::vector<SparsePack> packs, size_t max_plain_bytes,
                                     std::set<PackId>& unreadable_packs);
 
 }  // namespace fstore

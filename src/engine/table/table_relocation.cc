@@ -9,10 +9,12 @@
 
 namespace fstore {
 
-void RelocatedPages::add_page(const PageKey& key, std::string_view plain_bytes) {
+size_t RelocatedPages::add_page(const PageKey& key, std::string_view plain_bytes) {
   const PageView page(plain_bytes.data());
   first_keys.emplace_back(page.get_key(0));
-  if (!page.is_leaf()) interior_pages.push_back(CachedPage::create(key, plain_bytes));
+  if (page.is_leaf()) return first_keys.back().size();
+  interior_pages.push_back(CachedPage::create(key, plain_bytes));
+  return plain_bytes.size();
 }
 
 void RelocatedPages::append_pages(RelocatedPages other) {
@@ -20,9 +22,8 @@ void RelocatedPages::append_pages(RelocatedPages other) {
   std::ranges::move(other.interior_pages, std::back_inserter(interior_pages));
 }
 
-TableRelocation::TableRelocation(TableDescriptor table, const std::set<PackId>& packs, const RelocatedPages& pages,
-                                 PageLoader& loader)
-    : table_(std::move(table)), packs_(packs), loader_(loader) {
+TableRelocation::TableRelocation(TableDescriptor table, const RelocatedPages& pages, PageLoader& loader)
+    : table_(std::move(table)), loader_(loader) {
   for (const PagePointer& page : pages.interior_pages) loader_.pin_page(page);
   for (const std::string& key : pages.first_keys) first_keys_.push_back({key});
   std::ranges::sort(first_keys_, {}, &Row::key);
@@ -72,7 +73,7 @@ PageReference TableRelocation::relocate_subtree(const Subtree& subtree, std::spa
       return sink.write_page(patched_bytes, PageLifetime::kShort);
     }
   }
-  return packs_.contains(subtree.page.pack) ? sink.move_page(subtree.page) : subtree.page;
+  return sink.move_page(subtree.page);
 }
 
 }  // namespace fstore

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -14,6 +13,7 @@ namespace fstore {
 class RelocationSink : public PageSink {
  public:
   // Copies an unchanged page to a new pack and releases the old copy. The page keeps its key, so caches stay warm.
+  // Returns `reference` if the page is not in a pack that is being emptied.
   virtual PageReference move_page(const PageReference& reference) = 0;
 };
 
@@ -23,8 +23,8 @@ struct RelocatedPages {
   std::vector<std::string> first_keys;
   std::vector<PagePointer> interior_pages;
 
-  // `plain_bytes` is a verified page.
-  void add_page(const PageKey& key, std::string_view plain_bytes);
+  // `plain_bytes` is a verified page. Returns how many of its bytes are retained.
+  size_t add_page(const PageKey& key, std::string_view plain_bytes);
   void append_pages(RelocatedPages other);
 };
 
@@ -32,9 +32,8 @@ struct RelocatedPages {
 // the paths of the packs' pages are visited, never the whole tree.
 class TableRelocation {
  public:
-  // `pages` are all those of the table in `packs`; both outlive the relocation. `loader` is in Mode::kBackground.
-  TableRelocation(TableDescriptor table, const std::set<PackId>& packs, const RelocatedPages& pages,
-                  PageLoader& loader);
+  // `pages` outlives the relocation. `loader` is in Mode::kBackground.
+  TableRelocation(TableDescriptor table, const RelocatedPages& pages, PageLoader& loader);
 
   // Returns false while pages are missing from the loader.
   bool load_inputs();
@@ -46,7 +45,6 @@ class TableRelocation {
   PageReference relocate_subtree(const Subtree& subtree, std::span<const Row> keys, RelocationSink& sink);
 
   TableDescriptor table_;
-  const std::set<PackId>& packs_;
   std::vector<Row> first_keys_;  // Sorted.
   PageLoader& loader_;
 };

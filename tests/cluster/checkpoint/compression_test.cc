@@ -74,5 +74,29 @@ TEST_F(CompressionTest, PagesOfBothFormatsShareATreeAndSurviveRelocation) {
   EXPECT_EQ(scan_table(2, "t"), expected);
 }
 
+TEST_F(CompressionTest, PackThatExceedsABatchWhenDecompressedIsEmptiedBySeveralCheckpoints) {
+  options_.node.primary.checkpoint.pack_bytes = 64 * kKiB;
+  start_cluster();
+  const auto connection = get_node(0).connect_client();
+  get_cluster().run_command(*connection, {"MULTI"});
+  for (size_t table = 0; table < 40; ++table) {
+    get_cluster().run_command(*connection, {"TABLE.CREATE", make_key(table)});
+    CommandLine command{"ROW.PUT", make_key(table)};
+    for (size_t row = 0; row < 100; ++row) command.insert(command.end(), {make_key(row) + std::string(4000, ' '), "v"});
+    get_cluster().run_command(*connection, command);
+  }
+  ASSERT_EQ(get_cluster().run_command(*connection, {"EXEC"}).get_error_code(), "");
+  wait_for_checkpoint();
+  const size_t stored_bytes = count_stored_bytes("packs/");
+  const std::vector<std::string> expected = scan_table(0, make_key(1));
+
+  for (size_t table = 0; table < 40; table += 2) commit_write({"TABLE.DROP", make_key(table)});
+  run_for(20 * kRetention);
+  EXPECT_GT(get_branch_count("sparse pack left for the next batch"), 0);
+  EXPECT_LT(count_stored_bytes("packs/"), stored_bytes * 3 / 4);
+  restart_node(2);
+  for (size_t table = 1; table < 40; table += 2) EXPECT_EQ(scan_table(2, make_key(table)), expected);
+}
+
 }  // namespace
 }  // namespace fstore::simulation

@@ -177,5 +177,28 @@ TEST_F(GarbageCollectorTest, DroppedTableWithUnreadableInteriorPageCausesNoIdleC
   EXPECT_THAT(list_keys("packs/"), IsEmpty()) << "the release resumes once the page is readable";
 }
 
+TEST_F(GarbageCollectorTest, ListsAFixedNumberOfPackPagesPerSweepAndStillFindsALateOrphan) {
+  start_cluster();
+  fill_table("t", 20'000, 'a');
+  wait_for_collection();
+  ASSERT_GT(list_keys("packs/").size(), 10 * options_.listing_page_size);
+  commit_write({"TABLE.CREATE", "dropped"});
+  fill_table("dropped", 1, 'a');
+  wait_for_checkpoint();
+  const std::string orphan_key = list_keys("packs/").back();
+  commit_write({"TABLE.DROP", "dropped"});
+  wait_for_collection();
+  ASSERT_THAT(list_keys(orphan_key), IsEmpty());
+  ASSERT_TRUE(get_bucket().put_object({orphan_key, share_bytes(std::string("a late PUT"))}));
+
+  const auto& listings = record_requests(0, kList, "packs/");
+  for (int sweep = 0; sweep < 60; ++sweep) {
+    const size_t listing_count = listings.size();
+    run_for(kRetention / 4);
+    EXPECT_LE(listings.size() - listing_count, 4);
+  }
+  EXPECT_THAT(list_keys(orphan_key), IsEmpty());
+}
+
 }  // namespace
 }  // namespace fstore::simulation

@@ -27,6 +27,7 @@ struct AccountingSink final : RelocationSink {
     EXPECT_EQ(live_pages.erase({reference.pack, reference.offset}), 1);
   }
   PageReference move_page(const PageReference& reference) override {
+    if (reference.pack != emptied_pack) return reference;
     release_page(reference);
     const GetRequest request{get_pack_key(reference.pack), ByteRange{reference.offset, reference.length}};
     return append_page(reference.key, {*bucket.get_object(request)->body, reference.saved_bytes});
@@ -41,6 +42,7 @@ struct AccountingSink final : RelocationSink {
   void finish_pack() { EXPECT_TRUE(bucket.put_object({get_pack_key(pack++), share_bytes(std::exchange(body, {}))})); }
 
   MemoryBucket& bucket;
+  std::optional<PackId> emptied_pack;
   StoredFormat page_format = StoredFormat::k1;  // Decides only whether pages are compressed.
   PackId pack = 1;
   uint64_t next_page_id = 1;
@@ -86,13 +88,13 @@ struct StoredTable {
 
   // Moves the live pages out of `pack`, and deletes it.
   void evacuate_pack(PackId pack) {
-    const std::set<PackId> packs{pack};
+    sink.emptied_pack = pack;
     const auto fetched =
         pages.scheduler.wait_for_future(pages.fetcher.fetch_pages(sink.pack_pages[pack], Priority::kBackground));
     PageLoader loader(pages.fetcher, PageLoader::Mode::kBackground);
     RelocatedPages relocated;
     for (const PagePointer& page : fetched.value()) relocated.add_page(page->get_key(), page->get_bytes());
-    TableRelocation relocation(descriptor, packs, relocated, loader);
+    TableRelocation relocation(descriptor, relocated, loader);
     pages.repeat_with_fetches(loader, [&] { return relocation.load_inputs(); });
     descriptor = relocation.write_pages(sink);
     sink.finish_pack();
