@@ -38,6 +38,17 @@ def test_shards_form_a_dataset_that_serves_several_runs(cluster):
     assert_passed(run_bench(cluster, followers=follower.address))
 
 
+def test_uuid_keys_and_padded_values_are_checked(cluster):
+    client = cluster.start_primary().connect()
+    formats = {"key_format": "uuid", "value_format": "padded"}
+    assert run_bench(cluster, load_only=True, **formats).returncode == 0
+    assert sum(cluster.store.list_objects("packs/").values()) < (20 << 20) / 8
+    assert_passed(run_bench(cluster, skip_load=True, **formats))
+    keys = client.read_latest("ROW.SCAN", "bench:00000000")[::2]
+    assert {len(key) for key in keys} == {36}
+    assert len({key[-12:] for key in keys}) == len(keys)
+
+
 def test_a_misplaced_imported_value_is_a_violation(cluster):
     client = cluster.start_primary().connect()
     assert run_bench(cluster, load_only=True, data_size="1MiB").returncode == 0

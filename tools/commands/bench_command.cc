@@ -41,6 +41,13 @@ CLI::Option* add_number_option(CLI::App& group, const std::string& name, T& targ
       ->capture_default_str();
 }
 
+template <typename T>
+CLI::Option* add_choice_option(CLI::App& group, const std::string& name, T& target, const std::string& description,
+                               const std::map<std::string, T>& choices) {
+  const auto set_target = [&target, choices](const std::string& choice) { target = choices.at(choice); };
+  return group.add_option_function<std::string>(name, set_target, description)->check(CLI::IsMember(choices));
+}
+
 void add_percent_option(CLI::App& group, const std::string& name, double& target, const std::string& description) {
   add_number_option(group, name, target, description, 0, 100);
 }
@@ -91,15 +98,16 @@ void add_data_options(CLI::App& group, bench::Options& options) {
   add_size_option(group, "--data-size", options.data_size, "Total size of the initial values", 1);
   add_size_option(group, "--min-value-size", options.min_value_size, "Smallest value", 1);
   add_size_option(group, "--max-value-size", options.max_value_size, "Largest value", 1);
-  group
-      .add_option_function<std::string>(
-          "--value-format",
-          [&options](const std::string& name) {
-            options.value_format = name == "json" ? bench::ValueFormat::kJson : bench::ValueFormat::kRandom;
-          },
-          "random bytes do not compress; json rows are orders, products and customers")
-      ->check(CLI::IsMember({"random", "json"}))
+  add_choice_option(group, "--value-format", options.value_format,
+                    "random bytes do not compress; json rows are orders, products and customers; padded rows compress "
+                    "about 18 times, which fits a large database on a small disk",
+                    {{"random", bench::ValueFormat::kRandom},
+                     {"json", bench::ValueFormat::kJson},
+                     {"padded", bench::ValueFormat::kPadded}})
       ->default_str("random");
+  add_choice_option(group, "--key-format", options.key_format, "12 digits, or 36 mostly random characters",
+                    {{"decimal", history::KeyFormat::kDecimal}, {"uuid", history::KeyFormat::kUuid}})
+      ->default_str("decimal");
   add_number_option(group, "--zipf", options.zipf_exponent, "Zipf exponent over merchants and keys; 0 is uniform", 0,
                     4);
   add_duration_option(group, "--hot-set-period", options.hot_set_period,
@@ -222,9 +230,9 @@ void add_null_server_command(CLI::App& parent, int& exit_code) {
                     "Lookups that read a block; a get has 1 lookup, a scan 2 and a multi-get 10", 0, 100)
       ->needs(file);
   add_size_option(command, "--read-size", options->read_size, "Size of a block; a multiple of the sector size", 1)
-      ->check(CLI::Range(size_t{1}, kMiB).description(""))
       ->needs(file);
   command.callback([address, options, &exit_code] {
+    if (options->read_size > kMiB) throw CLI::ValidationError("--read-size", "must be at most 1MiB");
     const Status status = listen_on_address(*address).and_then([&](const FileDescriptor& listener) {
       const std::atomic<bool>& is_interrupted = install_interrupt_handlers();
       spdlog::info("null server listening on {}", *address);

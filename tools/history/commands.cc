@@ -17,8 +17,6 @@ using client::ReplyValue;
 
 constexpr size_t kArgumentSuffixSize = 2;  // CR LF.
 
-void append_key(std::string& output, KeyNumber key) { append_name(output, "", key, CommandCodec::kKeyDigitCount); }
-
 template <typename Number>
 bool parse_number(std::string_view text, Number& number) {
   const auto [end, error] = std::from_chars(text.begin(), text.end(), number);
@@ -66,6 +64,11 @@ void append_name(std::string& output, std::string_view prefix, uint64_t number, 
 
 void CommandCodec::append_table(std::string& output, TableNumber table) const {
   append_name(output, table_prefix_, table, kTableDigitCount);
+}
+
+void CommandCodec::append_key(std::string& output, KeyNumber key) const {
+  const KeyText text = format_key(key, key_format_);
+  append_argument(output, std::string_view(text.data(), text.size()));
 }
 
 void CommandCodec::append_write_command(std::string& output, std::span<Operation> operations,
@@ -189,7 +192,9 @@ bool CommandCodec::decode_result(Reply result, Read& read) const {
     if (read.kind == ReadKind::kMultiGet) return decode_value(*element++, row);
     const ReplyValue& key = *element++;
     const ReplyValue& value = *element++;
-    return parse_name(key, "", kKeyDigitCount, row.key) && decode_value(value, row) && row.value != kNil;
+    const std::optional<KeyNumber> number = parse_key(key.text, key_format_);
+    row.key = number.value_or(0);
+    return key.type == ReplyType::kString && number && decode_value(value, row) && row.value != kNil;
   });
 }
 

@@ -8,6 +8,7 @@
 
 #include "runtime/client/resp.h"
 #include "tools/history/event.h"
+#include "tools/history/key_format.h"
 #include "tools/history/value_stamp.h"
 
 namespace fstore::history {
@@ -15,14 +16,15 @@ namespace fstore::history {
 // Appends the argument that consists of `prefix` and `number`, padded with zeros to `digit_count` digits.
 void append_name(std::string& output, std::string_view prefix, uint64_t number, size_t digit_count);
 
-// Table 12 is named PREFIX00000012, and key 34 is 000000000034.
+// Table 12 is named PREFIX00000012.
 class CommandCodec {
  public:
   static constexpr size_t kTableDigitCount = 8;
   static constexpr size_t kKeyDigitCount = 12;
 
-  explicit CommandCodec(std::string table_prefix, std::optional<ValueStamp> stamp = {})
-      : table_prefix_(std::move(table_prefix)), stamp_(stamp) {}
+  explicit CommandCodec(std::string table_prefix, std::optional<ValueStamp> stamp = {},
+                        KeyFormat key_format = KeyFormat::kDecimal)
+      : table_prefix_(std::move(table_prefix)), stamp_(stamp), key_format_(key_format) {}
 
   // Appends one command, or a transaction if `operations` need several, and returns the number of replies to expect.
   // Takes the value of each put from `generate_value` and stores its hash in the operation.
@@ -37,6 +39,7 @@ class CommandCodec {
 
  private:
   void append_table(std::string& output, TableNumber table) const;
+  void append_key(std::string& output, KeyNumber key) const;
   void append_write_command(std::string& output, std::span<Operation> operations,
                             absl::FunctionRef<std::string_view(TableNumber)> generate_value) const;
   bool decode_value(const client::ReplyValue& value, Row& row) const;
@@ -44,6 +47,7 @@ class CommandCodec {
 
   std::string table_prefix_;
   std::optional<ValueStamp> stamp_;
+  KeyFormat key_format_;
 };
 
 }  // namespace fstore::history

@@ -1,6 +1,5 @@
 #include "tools/load_generator/dataset_import.h"
 
-#include <fmt/compile.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -72,14 +71,13 @@ class DatasetImporter {
     const history::ValueStamp stamp{dataset_.get_dataset_id()};
     ValueGenerator values(options_, table);
     TreeBuilder tree(uploader);
-    std::array<char, CommandCodec::kKeyDigitCount> key{};
     const KeyNumber row_count = dataset_.get_initial_row_count(table);
     for (history::Row row{table}; row.key < row_count;) {
       uint64_t byte_count = 0;
       for (const KeyNumber end = std::min(row.key + kRowsPerStatusCheck, row_count); row.key < end; ++row.key) {
         const std::span<char> value = values.generate_mutable_value(table);
         stamp.stamp_value(row, value);
-        fmt::format_to(key.data(), FMT_COMPILE("{:0{}}"), row.key, key.size());
+        const history::KeyText key = history::format_key(row.key, options_.key_format);
         tree.add_row({key.data(), key.size()}, {value.data(), value.size()});
         byte_count += value.size();
       }

@@ -9,11 +9,12 @@
 #include "runtime/base/scheduling.h"
 #include "runtime/client/connector.h"
 #include "tools/history/checker.h"
+#include "tools/history/key_format.h"
 
 namespace fstore::bench {
 
 enum class Peer : uint8_t { kNone, kValkey, kKvrocks, kPostgresql };
-enum class ValueFormat : uint8_t { kRandom, kJson };
+enum class ValueFormat : uint8_t { kRandom, kJson, kPadded };
 
 // The defaults are the shop workload. tools/commands/bench_command.cc describes each field.
 struct Options {
@@ -40,6 +41,7 @@ struct Options {
   size_t min_value_size = 100;
   size_t max_value_size = 1000;
   ValueFormat value_format = ValueFormat::kRandom;
+  history::KeyFormat key_format = history::KeyFormat::kDecimal;
   double zipf_exponent = 0.99;
   Duration hot_set_period{};
 

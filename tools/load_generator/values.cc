@@ -43,8 +43,17 @@ std::span<char> ValueGenerator::generate_mutable_value(history::TableNumber tabl
     generate_json_row(table, size, random_, json_row_);
     return json_row_;
   }
-  std::generate_n(words_.begin(), (size / sizeof(uint64_t)) + 1, Random(random_(), 0));
-  return {reinterpret_cast<char*>(words_.data()), size};
+  const std::span value(reinterpret_cast<char*>(words_.data()), size);
+  if (options_.value_format == ValueFormat::kRandom) {
+    std::generate_n(words_.begin(), (size / sizeof(uint64_t)) + 1, Random(random_(), 0));
+    return value;
+  }
+  // Padded values differ only in their last bytes, which a stamp may overwrite.
+  const auto suffix = std::bit_cast<std::array<char, sizeof(uint64_t)>>(random_());
+  const std::span end = value.last(std::min(size, suffix.size()));
+  std::ranges::fill(value, ' ');
+  std::copy_n(suffix.begin(), end.size(), end.begin());
+  return value;
 }
 
 std::string add_row_checksum(const history::Row& row, std::string_view value) {
