@@ -35,17 +35,20 @@ done
   exit_with_error "the SSD workload needs $((MIN_DATA_MIB * DISK_MIB_PER_DATA_MIB + GARBAGE_MIB)) MiB in $directory," \
     "which has $((free_disk_mib)), and 1 GiB of memory; set TMPDIR, or pass --cached"
 
-options=(--systems null fstore --phases shop saturated --value-formats json --rounds 1 --seconds 20)
+options=(--systems null fstore --phases shop saturated --value-formats json --rounds 1 --seconds 30)
 options+=(--data-mib "$data_mib" --directory "$directory")
 options+=(--base-port "${FSTORE_BASE_PORT:-7400}" --latency-profile "${FSTORE_LATENCY_PROFILE:-s3}")
 if ((core_count < FULL_CORE_COUNT)); then
   # The follower has at most half of the cores, and shares the machine with the primary, the store and the generator.
   read_rate=$((FULL_READ_RATE * core_count / FULL_CORE_COUNT / 2))
   write_rate=$((FULL_WRITE_RATE * core_count / FULL_CORE_COUNT / 2))
-  options+=(--threads "$((core_count < 4 ? 1 : 2))" --bench-option "read-rate=$read_rate" "write-rate=$write_rate")
+  options+=(--bench-option "read-rate=$read_rate" "write-rate=$write_rate")
   echo "Scaled down for $core_count cores: $read_rate reads/s and $write_rate writes/s. The full workload has" \
     "$FULL_READ_RATE and $FULL_WRITE_RATE, and needs $FULL_CORE_COUNT cores." >&2
 fi
 
+[[ " $* " == *" --data-mib"* ]] ||
+  echo "$data_mib MiB of rows take up to $((data_mib * DISK_MIB_PER_DATA_MIB + GARBAGE_MIB)) MiB in $directory, which has" \
+    "$((free_disk_mib)) MiB free. They are deleted afterwards." >&2
 print_step "Running the SSD workload on one follower, and on a null server that shows the device's limit"
 exec bench/ssd.py compare "${options[@]}" "$@"

@@ -54,17 +54,24 @@ def format_cpus(cpus: Iterable[int]) -> str:
 class CpuSample:
     boot_time_s: float
     idle_times_s: dict[int, float]
+    steal_times_s: dict[int, float]
 
 
 def sample_cpus() -> CpuSample:
     rows = [line.split() for line in Path("/proc/stat").read_text().splitlines()[1:] if line.startswith("cpu")]
     idle_times_s = {int(row[0][3:]): (int(row[4]) + int(row[5])) / os.sysconf("SC_CLK_TCK") for row in rows}
-    return CpuSample(time.clock_gettime(time.CLOCK_BOOTTIME), idle_times_s)
+    steal_times_s = {int(row[0][3:]): int(row[8]) / os.sysconf("SC_CLK_TCK") for row in rows}
+    return CpuSample(time.clock_gettime(time.CLOCK_BOOTTIME), idle_times_s, steal_times_s)
 
 
 def compute_busy_percent(first: CpuSample, last: CpuSample, cpus: Sequence[int]) -> float:
     idle_time_s = sum(last.idle_times_s[cpu] - first.idle_times_s[cpu] for cpu in cpus) / len(cpus)
     return max(0, round(100 * (1 - idle_time_s / (last.boot_time_s - first.boot_time_s))))
+
+
+def compute_steal_percent(first: CpuSample, last: CpuSample, cpus: Sequence[int]) -> float:
+    steal_time_s = sum(last.steal_times_s[cpu] - first.steal_times_s[cpu] for cpu in cpus) / len(cpus)
+    return 100 * steal_time_s / (last.boot_time_s - first.boot_time_s)
 
 
 def pin_threads(thread_ids: Iterable[int], cpus: Sequence[int]) -> None:

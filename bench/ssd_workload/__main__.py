@@ -18,10 +18,13 @@ from bench.peers.machine import MeasurementError, print_progress
 from bench.peers.system import Metrics, run_command
 
 from .arguments import parse_arguments
+from .capacity import find_capacity
 from .scenarios import Phases, run_comparison, run_restart, run_steady_state
 from .settings import CpuLayout, Options, Settings, divide_cpus
 from .summary import format_metrics, format_summary
 from .systems import Fstore, Kvrocks, NullServer, System
+from .verdict import format_verdict
+from .workload import run_generator
 
 APPENDED_MIB_PER_S = 3
 GARBAGE_MIB = 1024  # The packs that are released but still retained.
@@ -69,7 +72,7 @@ def create_settings(arguments: argparse.Namespace, cpus: CpuLayout, value_format
         memory_mib=arguments.memory_mib,
         disk_mib=arguments.disk_mib or 2 * (arguments.data_mib + appended_mib) + GARBAGE_MIB,
         thread_count=arguments.threads,
-        pins_threads=not arguments.unpinned,
+        pins_threads=arguments.pinned,
         latency_profile=arguments.latency_profile,
         warmup_seconds=arguments.warmup_seconds,
         seconds=arguments.seconds,
@@ -82,6 +85,7 @@ def create_settings(arguments: argparse.Namespace, cpus: CpuLayout, value_format
         follower_environment=dict(arguments.follower_environment),
         kvrocks_options=dict(arguments.kvrocks_option),
         null_options=dict(arguments.null_option),
+        aging_seconds=arguments.aging_seconds,
     )
 
 
@@ -96,6 +100,12 @@ def create_systems(arguments: argparse.Namespace, settings: Settings) -> Iterato
 
 
 def run_scenario(arguments: argparse.Namespace, system: System) -> Phases:
+    if arguments.cache_warmup_seconds and isinstance(system, Fstore):
+        options: Options = {"warmup": 0, "duration": f"{arguments.cache_warmup_seconds}s"}
+        if not (report := run_generator(system, options, lambda _: False, print))["passed"]:
+            raise MeasurementError(f"the warm-up failed a check; see {report['report_path']}")
+    if arguments.scenario == "capacity":
+        return find_capacity(system, arguments.first_rate, arguments.max_rate)
     if arguments.scenario == "steady":
         return run_steady_state(system, arguments.interval_seconds)
     if arguments.scenario == "restart":
@@ -140,6 +150,7 @@ def main() -> int:
     with suppress(FileNotFoundError):
         results.write_file(arguments.output_directory)
     print(format_summary(results.runs))
+    print(format_verdict(results.runs, results.errors, len(results.cpus.server)), end="")
     return 1 if results.errors else 0
 
 

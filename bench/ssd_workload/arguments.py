@@ -16,7 +16,8 @@ SYSTEMS = ["null", "fstore", "kvrocks"]
 VALUE_FORMATS = ["random", "json"]
 # The systems, value formats, rounds and seconds of each scenario.
 DEFAULTS: dict[str, dict[str, object]] = {
-    "compare": {"systems": SYSTEMS, "value_formats": VALUE_FORMATS, "rounds": 3, "seconds": 15},
+    "compare": {"systems": SYSTEMS, "value_formats": VALUE_FORMATS, "rounds": 3, "seconds": 30},
+    "capacity": {"systems": ["null", "fstore"], "value_formats": ["json"], "rounds": 3, "seconds": 10},
     "steady": {"systems": ["fstore"], "value_formats": ["json"], "rounds": 1, "seconds": 1800},
     "restart": {"systems": ["fstore"], "value_formats": ["json"], "rounds": 3, "seconds": 15},
 }
@@ -45,6 +46,10 @@ def add_options(parser: argparse.ArgumentParser, scenario: str) -> None:
         add_option("--systems", SYSTEMS, "what to measure", nargs="+", choices=SYSTEMS)
         add_option("--phases", DEFAULT_PHASES, "what to measure of each", nargs="+", choices=list(PHASES))
         add_option("--kvrocks", None, "the binary; by default from PATH or .tools/bin", type=Path)
+    elif scenario == "capacity":
+        add_option("--systems", defaults["systems"], "what to measure", nargs="+", choices=defaults["systems"])
+        add_option("--first-rate", 40_000, "reads/s at which the search starts")
+        add_option("--max-rate", 1_000_000, "reads/s at which it ends")
     elif scenario == "steady":
         add_option("--interval-seconds", 60, "time between reports")
     else:
@@ -54,16 +59,20 @@ def add_options(parser: argparse.ArgumentParser, scenario: str) -> None:
     add_option(
         "--fstore", [], "nodes to compare; by default --generator", type=parse_binary, nargs="+", metavar="NAME=PATH"
     )
-    add_option("--value-formats", defaults["value_formats"], "kinds of rows", nargs="+", choices=VALUE_FORMATS)
+    add_option(
+        "--value-formats", defaults["value_formats"], "kinds of rows", nargs="+", choices=[*VALUE_FORMATS, "padded"]
+    )
     add_option("--rounds", defaults["rounds"], "measurements of each system")
     add_option("--seconds", defaults["seconds"], "length of a measurement")
     add_option("--warmup-seconds", 5, "load before each measurement")
+    add_option("--aging-seconds", 0, "writes after loading, which give the tables their runs and the packs garbage")
+    add_option("--cache-warmup-seconds", 0, "load after each start of fstore, which fills its memory")
     add_option("--data-mib", 12 * 1024, "total size of the initial values")
     add_option("--merchants", 2000, "merchants, with 8 tables each")
     add_option("--memory-mib", 0, f"the server's memory; by default 1/{MIN_DATA_TO_MEMORY_RATIO} of the data")
     add_option("--disk-mib", 0, "the follower's disk cache; by default twice the data and 1 GiB")
-    add_option("--threads", 2, "reader threads of the follower and the null server")
-    parser.add_argument("--unpinned", action="store_true", help="let those threads use any of the server's CPUs")
+    add_option("--threads", 0, "reader threads of the follower and the null server, instead of their defaults")
+    parser.add_argument("--pinned", action="store_true", help="give each of those threads one of the server's CPUs")
     add_option("--latency-profile", "s3", "of the page store")
     add_option("--directory", Path(tempfile.gettempdir()), "a directory on the device under test")
     add_option(
@@ -92,6 +101,7 @@ def parse_arguments(description: str) -> argparse.Namespace:
     scenarios = parser.add_subparsers(dest="scenario", required=True)
     for name, purpose in {
         "compare": "measure fstore, Kvrocks and the null server alternately",
+        "capacity": "find the highest rates at which the median second's p99 is below 5 ms, alternately",
         "steady": "measure every interval of a long run",
         "restart": "restart the follower under load",
     }.items():

@@ -7,11 +7,11 @@ from collections import Counter
 
 from bench.peers.system import Metrics
 
+from .settings import P99_LIMIT_MS
 from .systems import Fstore
 from .workload import describe_checks, describe_files, describe_requests, run_generator
 
 STOP_SECOND = 2
-P99_LIMIT_MS = 5
 CONNECTION_OUTCOMES = {"not_sent", "disconnected"}
 ANSWER_OUTCOMES = {"ok", "NOTABLE"}
 # A session fails its reads without sending them for 50 ms after a refused connection.

@@ -5,8 +5,9 @@ from dataclasses import dataclass
 from pathlib import Path
 
 MIB = 1 << 20
+P99_LIMIT_MS = 5
 FOLLOWER_CPU_COUNT = 4
-MAX_READER_CPU_COUNT = 4
+MAX_READER_CPU_COUNT = 8
 
 # Option names without dashes. An empty value is a flag.
 Options = dict[str, object]
@@ -48,7 +49,7 @@ class Settings:
     merchant_count: int
     memory_mib: int
     disk_mib: int
-    thread_count: int
+    thread_count: int  # 0 is the default.
     pins_threads: bool
     latency_profile: str
     warmup_seconds: int
@@ -62,3 +63,4 @@ class Settings:
     follower_environment: Options
     kvrocks_options: Options
     null_options: Options
+    aging_seconds: int = 0

@@ -7,6 +7,7 @@ from bench.peers.system import Metrics
 
 # The metrics that are printed. The output file has all.
 FIELDS = [
+    *("capacity", "median_second_p99_ms", "worst_second_p99_ms", "device_reads_per_read", "steal_percent"),
     *("reads_per_s", "p50_ms", "p99_ms", "p999_ms", "adoption_p99_ms", "worst_interval_p99_ms", "send_delay_p99_ms"),
     *("failed_reads", "writes_per_s", "failed_writes", "store_read_percent", "coverage_percent"),
     *("cores", "thread_cores", "busy_cpus", "reads_per_core_s", "rss_mib"),
@@ -18,6 +19,7 @@ FIELDS = [
 ]
 # The columns of the final table, by their headings.
 COLUMNS = {
+    "capacity": "capacity",
     "reads/s": "reads_per_s",
     "p50 ms": "p50_ms",
     "p99 ms": "p99_ms",
@@ -28,11 +30,13 @@ COLUMNS = {
     "store %": "store_read_percent",
     "cores": "cores",
     "reads/s per core": "reads_per_core_s",
+    "device reads per read": "device_reads_per_read",
     "device KiB per read": "device_kib_per_read",
     "listening after s": "listening_after_s",
     "failed once listening": "failed_reads_after_listening",
     "p99 < 5 ms after s": "p99_under_5_ms_after_s",
     "resident %": "resident_percent",
+    "steal %": "steal_percent",
 }
 
 

@@ -22,6 +22,7 @@ from .settings import MIB, Options, Settings, format_options
 # A follower that does not report its coverage has filled its disk once it has written nothing for this long.
 FILL_PAUSE_S = 3
 NULL_FILE_CHUNK_MIB = 64
+MAX_NULL_FILE_MIB = 4096  # Its reads bypass the kernel's cache, so a larger file would change nothing.
 PORT_COUNT = 3
 
 
@@ -108,10 +109,13 @@ class System(ABC):
         arguments = [settings.generator, "bench", *format_options(dataset | settings.bench_options | options)]
         return self.start_process("generator", arguments, cpus, **process_options)
 
+    def run_to_completion(self, options: Options) -> None:
+        generator = self.start_generator(options, self.settings.cpus.all_cpus)
+        if generator.popen.wait() != 0:
+            raise generator.create_error(f"exited with {generator.popen.returncode}")
+
     def run_loader(self, options: Options) -> None:
-        loader = self.start_generator(options | {"load-only": ""}, self.settings.cpus.all_cpus)
-        if loader.popen.wait() != 0:
-            raise loader.create_error(f"exited with {loader.popen.returncode}")
+        self.run_to_completion(options | {"load-only": ""})
 
     def start_listener(
         self, role: str, command: Sequence[object], options: Options, port: int, cpus: Sequence[int], **others: Any
@@ -121,11 +125,10 @@ class System(ABC):
         return Server(self.start_process(role, arguments, cpus, **others), port)
 
     def get_thread_options(self) -> Options:
-        """A polling thread would count its idle time as CPU time."""
         settings = self.settings
-        options: Options = {"threads": settings.thread_count, "busy-poll": 0}
-        if settings.cpus.readers and settings.pins_threads:
-            options["reader-cpus"] = format_cpus(settings.cpus.server[: settings.thread_count])
+        options: Options = {"threads": settings.thread_count} if settings.thread_count else {}
+        if settings.pins_threads:
+            options["reader-cpus"] = format_cpus(settings.cpus.server[: settings.thread_count or None])
         return options
 
 
@@ -155,9 +158,16 @@ class Fstore(System):
         cpus = self.settings.cpus.all_cpus
         self._start_primary("none", cpus)
         self.run_loader({"store": self._store_url, "load-threads": min(len(cpus), 16)})
+        if self.settings.aging_seconds:
+            self._age_data()
         position = int(fetch_info(self._primary)["applied_position"])
         self._primary.process.wait_until(lambda: int(fetch_info(self._primary)["checkpoint_position"]) >= position)
         evict_files(self._store_directory, waits_for_writeback=True)
+
+    def _age_data(self) -> None:
+        print_progress(f"{self.name}: writing for {self.settings.aging_seconds} s")
+        options: Options = {"store": self._store_url, "skip-load": "", "skip-verification": "", "read-rate": 0}
+        self.run_to_completion(options | {"warmup": 0, "duration": f"{self.settings.aging_seconds}s"})
 
     def get_server_options(self) -> Options:
         settings = self.settings
@@ -250,11 +260,13 @@ class NullServer(System):
     def load_data(self) -> None:
         chunk = os.urandom(min(NULL_FILE_CHUNK_MIB, self.settings.data_mib) * MIB)
         with (self.files_directory / "blocks").open("wb") as file:
-            for _ in range(self.settings.data_mib * MIB // len(chunk)):
+            for _ in range(min(self.settings.data_mib, MAX_NULL_FILE_MIB) * MIB // len(chunk)):
                 file.write(chunk)
 
     def get_server_options(self) -> Options:
-        return {"file": self.files_directory / "blocks"} | self.get_thread_options() | self.settings.null_options
+        options: Options = {"file": self.files_directory / "blocks", "miss-percent": 50, "read-size": "4KiB"}
+        options["threads"] = len(self.settings.cpus.server)
+        return options | self.get_thread_options() | self.settings.null_options
 
     def start_servers(self) -> None:
         command, port = [self.binary, "bench", "null-server"], self.settings.base_port + 2

@@ -8,7 +8,7 @@ from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 
-from bench.peers.machine import CpuSample, compute_busy_percent, sample_cpus
+from bench.peers.machine import CpuSample, compute_busy_percent, compute_steal_percent, sample_cpus
 from bench.peers.system import Metrics
 
 from .settings import MIB
@@ -22,6 +22,7 @@ class UsageSample:
     read_bytes: int  # From the device. Hits in the kernel's cache do not count.
     written_bytes: int
     rss_bytes: int
+    device_read_count: int  # Of all processes.
 
 
 def sample_thread_seconds(process_id: int) -> dict[str, float]:
@@ -33,7 +34,14 @@ def sample_thread_seconds(process_id: int) -> dict[str, float]:
     return seconds
 
 
-def sample_usage(process_id: int) -> UsageSample:
+def count_device_reads(directory: Path) -> int:
+    """Returns 0 if the file system of `directory` has no single block device."""
+    device = directory.stat().st_dev
+    path = Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}/stat")
+    return int(path.read_text().split()[0]) if path.exists() else 0
+
+
+def sample_usage(process_id: int, directory: Path = Path()) -> UsageSample:
     user_ticks, system_ticks = Path(f"/proc/{process_id}/stat").read_text().rpartition(")")[2].split()[11:13]
     counts = dict(line.split(": ") for line in Path(f"/proc/{process_id}/io").read_text().splitlines())
     return UsageSample(
@@ -43,6 +51,7 @@ def sample_usage(process_id: int) -> UsageSample:
         int(counts["read_bytes"]),
         int(counts["write_bytes"]),
         int(Path(f"/proc/{process_id}/statm").read_text().split()[1]) * os.sysconf("SC_PAGESIZE"),
+        count_device_reads(directory),
     )
 
 
@@ -54,6 +63,8 @@ def compute_usage(first: UsageSample, last: UsageSample, cpus: Sequence[int]) ->
         "thread_cores": {name: round(count, 2) for name, count in cores.items() if count >= 0.005},
         # It includes interrupts, kernel threads and other processes.
         "busy_cpus": compute_busy_percent(first.cpus, last.cpus, cpus) * len(cpus) / 100,
+        "steal_percent": compute_steal_percent(first.cpus, last.cpus, cpus),
+        "device_reads_per_s": (last.device_read_count - first.device_read_count) / seconds,
         "rss_mib": last.rss_bytes / MIB,
         "device_read_mib_per_s": (last.read_bytes - first.read_bytes) / MIB / seconds,
         "device_written_mib_per_s": (last.written_bytes - first.written_bytes) / MIB / seconds,

@@ -4,6 +4,7 @@ import json
 import random
 import re
 import signal
+import statistics
 import time
 from collections.abc import Callable, Iterator
 
@@ -101,6 +102,7 @@ def describe_interval(system: System, report: Metrics, first: UsageSample, last:
     read_kib_per_s = metrics["device_read_mib_per_s"] * 1024
     return metrics | {
         "reads_per_core_s": divide(metrics["reads_per_s"], metrics["cores"]),
+        "device_reads_per_read": divide(metrics["device_reads_per_s"], metrics["reads_per_s"]),
         "device_kib_per_read": divide(read_kib_per_s, metrics["reads_per_s"]),
         "device_kib_per_disk_read": divide(read_kib_per_s, metrics.get("disk_reads_per_s")),
         "device_written_per_log_byte": divide(metrics["device_written_mib_per_s"], metrics.get("log_mib_per_s")),
@@ -118,6 +120,13 @@ def describe_files(system: System) -> Metrics:
     }
 
 
+def describe_seconds(report: Metrics) -> Metrics:
+    """A second without any reply counts as the slowest read of the run."""
+    points = [point for point in report["series"] if point["second"] > 0]
+    p99_ms = [point["read_p99_ms"] if point["reads"] else report["reads"]["max_ms"] for point in points]
+    return {"median_second_p99_ms": statistics.median(p99_ms), "worst_second_p99_ms": max(p99_ms)}
+
+
 def describe_checks(report: Metrics) -> Metrics:
     return {name: report[name] for name in ("passed", "report_path", "checker_stalls")} | {
         "send_delay_p99_ms": report["send_delay"]["p99_ms"]
@@ -129,14 +138,14 @@ def measure_workload(
 ) -> Metrics:
     """Returns the metrics of the whole measurement, and passes on those of each --report-interval in `options`."""
     # The generator reports a second shortly after its end, so the load has stopped before it reports the last one.
-    last_second = system.settings.seconds - 1
+    last_second = int(str(options.get("duration", system.settings.seconds)).removesuffix("s")) - 1
     samples: dict[int, UsageSample] = {}
     file_metrics: Metrics = {}
 
     def sample_server(second: int) -> None:
         if (exit_code := system.server.process.popen.poll()) is not None:
             raise system.server.process.create_error(f"exited with {exit_code}")
-        samples[second] = sample_usage(system.server.process.popen.pid)
+        samples[second] = sample_usage(system.server.process.popen.pid, system.directory)
         if second == last_second:
             file_metrics.update(describe_files(system))
 
@@ -146,4 +155,5 @@ def measure_workload(
         handle_interval({"second": second} | describe_interval(system, report, first, last) | describe_files(system))
 
     report = run_generator(system, options, sample_server, finish_interval)
-    return describe_interval(system, report, samples[0], samples[last_second]) | file_metrics | describe_checks(report)
+    metrics = describe_interval(system, report, samples[0], samples[last_second]) | describe_seconds(report)
+    return metrics | file_metrics | describe_checks(report)

@@ -26,7 +26,7 @@ def run_benchmark(cluster, pytestconfig, scenario, *options):
         *(pytestconfig.rootpath / "bench/ssd.py", scenario, "--generator", cluster.binary),
         *("--directory", data_directory, "--output-directory", output_directory),
         *("--base-port", cluster.reserve_ports(3), "--latency-profile", "none", "--value-formats", "json"),
-        *("--data-mib", 16, "--merchants", 20, "--memory-mib", 64, "--disk-mib", 256, "--unpinned"),
+        *("--data-mib", 16, "--merchants", 20, "--memory-mib", 64, "--disk-mib", 256),
         *("--rounds", 1, "--warmup-seconds", 1, "--seconds", 2),
         *("--bench-option", "read-rate=500", "write-rate=100", "sessions=4", "spin=0", "read-timeout=1m", *options),
     )
@@ -34,6 +34,7 @@ def run_benchmark(cluster, pytestconfig, scenario, *options):
     assert list(data_directory.iterdir()) == []
     runs = json.loads((output_directory / "results.json").read_text())["runs"]
     assert all(run["passed"] and f"| {run['phase']} " in result.stdout for run in runs)
+    assert ("no wrong answer" in result.stdout) == any(run["phase"] == "shop" for run in runs)
     return {(run["system"], run["phase"]): run for run in runs}
 
 
@@ -46,6 +47,14 @@ def test_comparison_reports_every_system(cluster, pytestconfig):
     assert runs["null", "shop"]["device_kib_per_read"] > 0
     assert runs["null", "shop"]["resident_percent"] == 0
     assert runs["fstore", "shop"]["writes_per_s"] > 0
+
+
+def test_capacity_scenario_measures_both_systems(cluster, pytestconfig):
+    options = ["--first-rate", 500, "--max-rate", 500, "--aging-seconds", 1, "--cache-warmup-seconds", 1]
+    runs = run_benchmark(cluster, pytestconfig, "capacity", *options)
+    for system in ("null", "fstore"):
+        [step] = runs[system, "capacity"]["steps"]
+        assert runs[system, "capacity"]["capacity"] == (500 if step["median_second_p99_ms"] < 5 else 0)
 
 
 def test_steady_scenario_reports_every_interval(cluster, pytestconfig):
