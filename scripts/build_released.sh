@@ -1,34 +1,40 @@
 #!/usr/bin/env bash
-# Builds the last release from the repository's history into build/released/bin, for the upgrade tests. It also builds
-# experiments/adoption_designs there, which replaces private functions of that release.
+# Builds the earlier releases from the repository's history into build/released/VERSION, for the upgrade tests. It also
+# builds experiments/adoption_designs, which replaces private functions of version 0.1.0.
 # shellcheck source=scripts/common.sh
 source "$(dirname "$0")/common.sh"
 
-released_commit=0a95955 # Version 0.1.0.
-source_directory=build/released/$released_commit
+declare -A commits=([0.1.0]=0a95955 [0.2.0]=20042d8)
 
-if [[ ! -d $source_directory ]]; then
-  if [[ ! -e .git ]] || ! git cat-file -e "$released_commit^{commit}" 2>/dev/null; then
-    message="commit $released_commit not found; it needs a Git checkout with the full history"
+# extract_source VERSION
+extract_source() {
+  local commit=${commits[$1]}
+  local directory=build/released/$commit
+  [[ ! -d $directory ]] || return 0
+  if [[ ! -e .git ]] || ! git cat-file -e "$commit^{commit}" 2>/dev/null; then
+    local message="commit $commit not found; it needs a Git checkout with the full history"
     [[ ${CI:-} != true ]] || exit_with_error "$message"
     echo "warning: $message. Skipping the tests that need it." >&2
     exit 0
   fi
-  rm -rf build/released
-  mkdir -p "$source_directory.partial"
-  git archive "$released_commit" | tar -x -C "$source_directory.partial"
-  mv "$source_directory.partial" "$source_directory"
-fi
+  mkdir -p "$directory.partial"
+  git archive "$commit" | tar -x -C "$directory.partial"
+  mv "$directory.partial" "$directory"
+}
 
-install_packages build test
-rm -r "$source_directory/experiments/adoption_designs"
-cp -a experiments/adoption_designs "$source_directory/experiments/"
-(
-  cd "$source_directory"
+# build_version VERSION TARGET...
+build_version() (
+  cd "build/released/${commits[$1]}"
   export CCACHE_BASEDIR=$PWD
-  print_step "Building commit $released_commit"
-  configure_preset release
-  cmake --build --preset release --parallel "$(get_job_count)" \
-    --target fstore fstore-{locked-walk,invalidate-all,retry-walk,retry-diff} >&2
+  print_step "Building version $1"
+  configure_preset release "-DCMAKE_CXX_FLAGS_RELEASE=-O2 -DNDEBUG"
+  cmake --build --preset release --parallel "$(get_job_count)" --target "${@:2}" >&2
+  ln -sfn "${commits[$1]}/build/release/bin" "../$1"
 )
-ln -sfn "$released_commit/build/release/bin" build/released/bin
+
+for version in "${!commits[@]}"; do extract_source "$version"; done
+install_packages build test
+build_version 0.2.0 fstore
+rm -r "build/released/${commits[0.1.0]}/experiments/adoption_designs"
+cp -a experiments/adoption_designs "build/released/${commits[0.1.0]}/experiments/"
+build_version 0.1.0 fstore fstore-{locked-walk,invalidate-all,retry-walk,retry-diff}

@@ -44,16 +44,25 @@ def binary(pytestconfig: pytest.Config) -> Path:
     return path
 
 
-@pytest.fixture(scope="session")
-def released_binary(pytestconfig: pytest.Config) -> Path:
+def find_released_binary(pytestconfig: pytest.Config, version: str) -> Path:
     """For tests with the `released` marker."""
-    path = pytestconfig.rootpath / "build/released/bin/fstore"
+    path = pytestconfig.rootpath / f"build/released/{version}/fstore"
     if not path.is_file():
         message = f"{path} does not exist; run scripts/build_released.sh in a Git checkout"
         if os.environ.get("CI") == "true":
             pytest.fail(message)
         pytest.skip(message)
     return path
+
+
+@pytest.fixture(scope="session")
+def released_binary(pytestconfig: pytest.Config) -> Path:
+    return find_released_binary(pytestconfig, "0.2.0")
+
+
+@pytest.fixture(scope="session")
+def first_release_binary(pytestconfig: pytest.Config) -> Path:
+    return find_released_binary(pytestconfig, "0.1.0")
 
 
 @pytest.fixture

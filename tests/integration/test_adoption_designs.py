@@ -17,9 +17,9 @@ from harness.workload import Workload
         ("retry-diff", "design_plans_discarded_total"),
     ],
 )
-def test_design_serves_right_answers_across_a_restart(cluster, released_binary, design, counter):
+def test_design_serves_right_answers_across_a_restart(cluster, first_release_binary, design, counter):
     cluster.start_store("s3")
-    cluster.binary = released_binary
+    cluster.binary = first_release_binary
     primary = cluster.start_primary()
     cluster.binary = cluster.binary.with_name(f"fstore-{design}")
     follower = cluster.start_follower()

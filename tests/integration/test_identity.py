@@ -9,7 +9,6 @@ import botocore.exceptions
 import pytest
 
 import fstore
-from harness.client import WAIT
 from harness.store import BUCKET, PREFIX, format_store_url
 from harness.transfer import (
     IMPORTED_PACK_PREFIX,
@@ -281,46 +280,22 @@ def test_python_client_does_not_read_from_another_database_at_a_listed_address(c
 
 
 @pytest.mark.released
-class TestWithReleasedPrimary:
-    """Version 0.1.0 cannot answer a challenge."""
-
-    @pytest.fixture
-    def primary(self, cluster, released_binary):
-        cluster.start_store()
-        binary, cluster.binary = cluster.binary, released_binary
-        node = start_original(cluster)
-        cluster.binary = binary
-        return node
-
-    def test_follower_is_fresh_redirects_and_does_not_take_over(self, cluster, primary):
-        follower = cluster.start_follower(promotable=True, failover_timeout="200ms")
-        reader = follower.connect()
-        assert f"primary={primary.address} " in reader.expect_error("READONLY", "ROW.PUT", "table", "key", "v").text
-        time.sleep(8)  # Longer than an unverified primary postpones a takeover.
-        primary.connect().write("ROW.PUT", "table", "key", "later")
-        assert reader.read_latest("ROW.GET", "table", "key") == b"later"
-        assert reader.read("ROW.GET", "table", "key", "MAXSTALE", 500, *WAIT).result == b"later"
-        assert follower.has_info(role="follower", term=1)
-
-    def test_tools_work(self, cluster, primary, import_file):
-        run_successfully(cluster, "import", import_file, replace=True)
-        assert json.loads(run_successfully(cluster, "export"))["value"] == "imported"
-        assert json.loads(run_successfully(cluster, "status", json=True))["primary_address"] == primary.address
-
-    def test_tools_refuse_a_copy(self, cluster, primary, import_file):
-        copy_url = copy_prefix(cluster)
-        assert (
-            run_command(cluster, "import", import_file, store=copy_url, replace=True, retry_timeout="1s").returncode
-            == 1
-        )
-        assert run_command(cluster, "export", store=copy_url, retry_timeout="1s").returncode == 1
-        assert json.loads(run_command(cluster, "status", store=copy_url, json=True).stdout)["health"] == "no_primary"
-        assert read_tables(primary.connect()) == ORIGINAL
-
-    def test_primary_on_a_copy_takes_over_once_the_original_changes(self, cluster, primary):
-        copy = cluster.spawn_node("primary", store=copy_prefix(cluster))
-        copy.wait_until_serving()
-        primary.connect().write("ROW.PUT", "table", "key", "later")
-        assert read_tables(copy.connect()) == ORIGINAL
-        wait_until(lambda: copy.has_info(role="primary"), "the copy's node takes over")
-        assert read_tables(copy.connect()) == ORIGINAL
+def test_primary_that_cannot_answer_a_challenge_is_not_trusted(cluster, binary, first_release_binary, import_file):
+    cluster.start_store()
+    cluster.binary = first_release_binary
+    primary = start_original(cluster)
+    cluster.binary = binary
+    follower = cluster.start_follower(promotable=True)
+    wait_until(lambda: "it runs fstore 0.1.0" in follower.read_log(), "the follower names the cause")
+    reader = follower.connect()
+    assert "primary=unknown " in reader.expect_error("READONLY", "ROW.PUT", "table", "key", "v").text
+    assert run_command(cluster, "import", import_file, replace=True, retry_timeout="1s").returncode == 1
+    assert run_command(cluster, "export", retry_timeout="1s").returncode == 1
+    upgrade = run_command(cluster, "upgrade", node=follower.address)
+    assert (upgrade.returncode, primary.address in upgrade.stderr, follower.address in upgrade.stderr) == (
+        1,
+        True,
+        False,
+    )
+    assert read_tables(reader) == ORIGINAL
+    assert follower.has_info(role="follower", term=1)

@@ -116,15 +116,6 @@ def test_two_copies_on_small_disks_survive_a_takeover_and_the_loss_of_a_node(clu
         reader.wait_for_info(cache_coverage_percent=100)
 
 
-def test_every_disk_keeps_everything_under_a_primary_of_the_released_version(cluster, released_binary):
-    cluster.start_store()
-    binary, cluster.binary = cluster.binary, released_binary
-    load_tables(cluster.start_primary(), 4)
-    cluster.binary = binary
-    followers = [spawn_member(cluster, cache_copies=1), spawn_member(cluster, cache_copies=1, cache_only=True)]
-    wait_until(lambda: all(map(is_filled, followers)), "every disk has the database")
-
-
 @pytest.mark.parametrize(
     ("arguments", "message"),
     [

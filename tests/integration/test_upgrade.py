@@ -1,7 +1,9 @@
-"""A cluster of the last release is upgraded node by node under load, and its stored format is raised afterward."""
+"""A cluster of the last release is upgraded node by node under load. A database of the first release still opens."""
 
 import json
 import os
+import random
+from functools import partial
 
 import pytest
 
@@ -17,6 +19,7 @@ from harness.transfer import (
     write_tables,
 )
 from harness.waiting import wait_until
+from harness.workload import Workload
 
 NEWER_FORMAT_MESSAGE = "format version 2 needs a newer fstore"
 TABLES = generate_tables("t", [5000, 2], value_bytes=500)
@@ -68,8 +71,8 @@ def assert_stops_at_newer_format(process):
 def test_released_cluster_is_upgraded_node_by_node_under_load(cluster, binary, released_binary):
     cluster.binary = released_binary
     scenario = Scenario(cluster, is_long=False)
-    # These rows compress, so the release would fail on a page that is written in format 2 too early.
-    for first in scenario.run_rounds(promotable_count=2, workload_options={"binary": binary, "value_format": "json"}):
+    workload_options = {"binary": binary, "value_format": "json"}
+    for first in scenario.run_rounds(promotable_count=2, workload_options=workload_options):
         second, third = scenario.get_other_nodes(first)
         cluster.binary = binary
         for node in [third, second]:
@@ -79,32 +82,96 @@ def test_released_cluster_is_upgraded_node_by_node_under_load(cluster, binary, r
 
         restart_with_binary(second, binary)
         verify_progress(scenario)
-        assert_upgrade_is_refused(cluster, first.address)
         switch_primary(scenario, second)
         restart_with_binary(third, binary)
-        assert_upgrade_is_refused(cluster, first.address)
         switch_primary(scenario, first)
+        wait_for_disk_hit(third)
 
-        # Until the format is raised, a node can go back, with the directory that the new version has used.
+        # A node can go back, with the directory that the new version has used.
         restart_with_binary(third, released_binary)
+        wait_for_disk_hit(third)
         switch_primary(scenario, third)
         switch_primary(scenario, second)
         for node in [third, first]:
             restart_with_binary(node, binary)
         verify_progress(scenario)
-        assert get_stored_format(cluster) == 1
-
-        assert "from 1 to 2" in run_successfully(cluster, "upgrade")
-        verify_progress(scenario)
-        second.restart()
-        switch_primary(scenario, third)
-        for node in scenario.nodes:
-            node.wait_for_info(stored_format=2)
         wait_for_disk_hit(third)
 
-    run_successfully(cluster, "inspect", verify=True)
-    objects = cluster.store.list_objects("")
+    for cluster.binary in [binary, released_binary]:
+        run_successfully(cluster, "inspect", verify=True)
+
+
+@pytest.mark.released
+def test_versions_share_their_disk_caches_and_keep_them(cluster, binary, released_binary):
+    generator = random.Random(0)
+    tables = {b"t%d" % table: {b"%d" % row: generator.randbytes(4096) for row in range(512)} for table in range(12)}
     cluster.binary = released_binary
+    primary = cluster.start_primary()
+    for name, rows in tables.items():
+        primary.wait_for_checkpoint(write_tables(primary.connect(), {name: rows}))
+    options = {"memory_cache": "2MiB", "cache_copies": 2, "disk_cache": "256MiB"}
+    members = [
+        cluster.spawn_node("follower", cache_dir=cluster.directory / f"cache-{index}", **options) for index in range(4)
+    ]
+    readers = [cluster.start_follower(memory_cache="2MiB") for cluster.binary in [released_binary, binary]]
+
+    def reads_without_store(node):
+        with node.connect() as client:
+            before = client.get_info()
+            assert read_tables(client) == tables
+            return before["warm"] == 1 and node.has_info(reads_store_miss_total=before["reads_store_miss_total"])
+
+    def wait_until_disks_serve_all_reads():
+        for node in members + readers:
+            wait_until(partial(reads_without_store, node), f"{node} reads every row from the disks")
+
+    wait_until_disks_serve_all_reads()
+    for node in [*members[:2], primary, *members[2:]]:
+        restart_with_binary(node, binary)
+        wait_until_disks_serve_all_reads()
+        info = node.get_info()
+        assert info["fill_store_bytes_total"] + info["fill_peer_bytes_total"] == 0
+
+
+@pytest.mark.released
+def test_tools_work_with_nodes_of_the_other_version(cluster, binary, released_binary, tmp_path):
+    primary = cluster.start_primary()
+    for node_binary, cluster.binary in [(released_binary, binary), (binary, released_binary)]:
+        restart_with_binary(primary, node_binary)
+        run_successfully(cluster, "import", write_shuffled_file(tmp_path / "input", {b"t": {b"k": b"v"}}), replace=True)
+        assert json.loads(run_successfully(cluster, "export"))["value"] == "v"
+        wait_until(lambda: run_command(cluster, "status", interval="10ms").returncode == 0, "the cluster is healthy")
+
+
+@pytest.mark.released
+def test_database_of_the_first_release_opens_and_its_format_is_raised_under_load(cluster, binary, first_release_binary):
+    cluster.start_store()
+    cluster.binary = first_release_binary
+    primary = cluster.start_primary()
+    primary.wait_for_checkpoint(write_tables(primary.connect(), TABLES))
+    restart_with_binary(primary, binary)
+    cluster.binary = binary
+    follower = cluster.start_follower(memory_cache="1MiB")
+    workload = Workload(cluster, [primary, follower], is_long=False, value_format="json")
+    workload.wait_for_progress()
+    # The workload's rows compress, so this fails on a page that is written in format 2 too early.
+    primary.wait_for_checkpoint(primary.get_info()["applied_position"])
+    cluster.binary = first_release_binary
+    run_successfully(cluster, "inspect", verify=True)
+
+    cluster.binary = binary
+    assert "from 1 to 2" in run_successfully(cluster, "upgrade")
+    follower.wait_for_info(stored_format=2)
+    workload.wait_for_progress()
+    follower.wait_for_checkpoint(primary.get_info()["applied_position"])
+    workload.wait_for_progress()
+    workload.finish()
+    assert TABLES.items() <= read_tables(follower.connect()).items()
+    assert [follower.stop(), primary.stop()] == [0, 0]
+    run_successfully(cluster, "inspect", verify=True)
+
+    objects = cluster.store.list_objects("")
+    cluster.binary = first_release_binary
     for command in ["primary", "follower"]:
         assert_stops_at_newer_format(cluster.spawn_node(command))
     for command in ["inspect", "status", "export"]:
@@ -116,12 +183,14 @@ def test_released_cluster_is_upgraded_node_by_node_under_load(cluster, binary, r
 
 @pytest.mark.released
 @pytest.mark.page_store
-def test_running_programs_of_the_release_stop_when_the_format_is_raised(cluster, binary, released_binary, tmp_path):
+def test_running_programs_of_the_first_release_stop_when_the_format_is_raised(
+    cluster, binary, first_release_binary, tmp_path
+):
     """The upgrade cannot see a follower that is paused, an importer or an exporter."""
     primary = cluster.start_primary(create_format=1)
     client = primary.connect()
     write_tables(client, TABLES)
-    cluster.binary = released_binary
+    cluster.binary = first_release_binary
     follower = cluster.start_follower(promotable=True, failover_timeout="1h")
     reader = follower.connect()
     reader.read("TABLE.LIST", *LATEST)

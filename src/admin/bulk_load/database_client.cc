@@ -8,14 +8,12 @@
 #include <thread>
 
 #include "runtime/client/blocking_client.h"
-#include "storage/format/lease.h"
 #include "storage/metadata/stored_objects.h"
 
 namespace fstore {
 namespace {
 
 constexpr Duration kMaxRetryDelay = 500ms;
-constexpr Duration kRootPollInterval = 20ms;
 constexpr Duration kWarningInterval = 5s;
 constexpr Duration kReplyTimeout = 15s;  // Above the default --write-timeout of a node.
 constexpr std::array<std::string_view, 6> kTransientErrorCodes = {"READONLY",      "LOADING", "UNAVAILABLE",
@@ -115,8 +113,7 @@ Result<client::BlockingClient> DatabaseClient::connect_to_primary() {
   if (root->primary_address.empty()) return make_error(ErrorCode::kUnavailable, "the database has no primary yet");
   Result<client::BlockingClient> connection =
       client::BlockingClient::connect(root->primary_address, kReplyTimeout, options_.connector);
-  Result<bool> is_same_store = connection.and_then([&](auto& node) { return verifier_->verify_node(node); });
-  if (has_error_code(is_same_store, ErrorCode::kUnsupported)) is_same_store = verify_by_lease(*connection, *root);
+  const Result<bool> is_same_store = connection.and_then([&](auto& node) { return verifier_->verify_node(node); });
   FSTORE_RETURN_IF_ERROR(is_same_store.map_error(name_primary));
   if (*is_same_store) return connection;
   // A failover may replace the address.
@@ -124,33 +121,6 @@ Result<client::BlockingClient> DatabaseClient::connect_to_primary() {
                     "{} has no running primary: the node at {} uses another store, so the prefix is a copy or the "
                     "address was reused",
                     options_.store.url, root->primary_address);
-}
-
-// Version 0.1.0 knows no challenge, but it writes a checkpoint for each new lease. This one expires at once.
-Result<bool> DatabaseClient::verify_by_lease(client::BlockingClient& connection, const Root& earlier_root) {
-  std::string command;
-  client::append_command(command,
-                         {options_.access == StoreAccess::kWrite ? "IMPORT.BEGIN" : "EXPORT.BEGIN", "LEASE", "1"});
-  const Result<std::vector<PrimaryReply>> replies = exchange_commands(connection, command, 1);
-  FSTORE_RETURN_IF_ERROR(replies);
-  const PrimaryReply& reply = replies->front();
-  if (reply.integers.size() != 2) {
-    return make_error(ErrorCode::kInvalidArgument, "{} replied {}", connection.get_address(), reply.error);
-  }
-  const Position position = reply.integers[0];
-  const TableId first_table = get_first_import_table(static_cast<LeaseId>(reply.integers[1]));
-  const LogPoint& earlier = earlier_root.checkpoint.point;
-  if (earlier.position >= position || earlier.next_table_id > first_table) return false;
-  for (const TimePoint deadline = BootClock::now() + std::min(kReplyTimeout, options_.retry_timeout);
-       BootClock::now() < deadline; std::this_thread::sleep_for(kRootPollInterval)) {
-    FSTORE_RETURN_IF_ERROR(check_interrupt());
-    const Result<Root> root = read_root_once();
-    FSTORE_RETURN_IF_ERROR(root);
-    if (root->term != earlier_root.term) break;
-    if (root->checkpoint.point.position >= position) return root->checkpoint.point.next_table_id > first_table;
-  }
-  return make_error(ErrorCode::kUnavailable, "{} has written no checkpoint to {}, so it may use another store",
-                    connection.get_address(), options_.store.url);
 }
 
 }  // namespace fstore

@@ -94,7 +94,6 @@ class DatabaseClient {
   Status wait_for_retry(RetryState& state, const Error& error);
   Result<Root> read_root_once();
   Result<client::BlockingClient> connect_to_primary();
-  Result<bool> verify_by_lease(client::BlockingClient& connection, const Root& earlier_root);
 
   DatabaseClientOptions options_;
   const std::atomic<bool>& is_interrupted_;

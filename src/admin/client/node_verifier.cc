@@ -18,7 +18,6 @@ Result<std::vector<uint64_t>> call_identify(client::BlockingClient& connection,
   }));
   if (integers.size() == integer_count) return integers;
   ErrorCode code = ErrorCode::kUnavailable;
-  if (text.starts_with("ERR unknown command")) code = ErrorCode::kUnsupported;
   if (text.starts_with("NOAUTH") || text.starts_with("NOPERM")) code = ErrorCode::kPermissionDenied;
   return make_error(code, "{} replied {}", connection.get_address(), text);
 }

@@ -17,7 +17,7 @@ class NodeVerifier {
   NodeVerifier(TaskRunner& runner, ObjectStore& store, StoreAccess access)
       : runner_(runner), store_(store), access_(access) {}
 
-  // True if the node on `connection` uses this store. Fails with kUnsupported if its version, 0.1.0, lacks IDENTIFY.
+  // True if the node on `connection` uses this store.
   Result<bool> verify_node(client::BlockingClient& connection);
 
  private:

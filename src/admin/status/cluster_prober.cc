@@ -111,19 +111,9 @@ NodeSample ClusterProber::probe_node(const std::string& address, const Result<Ro
   NodeSample node{connection.and_then(&client::BlockingClient::fetch_info), BootClock::now()};
   if (root && has_database_id(node, *root) &&
       (address == root->primary_address || node.get_text("role") == "primary")) {
-    node.uses_same_store = verify_primary(*connection, node);
+    node.uses_same_store = verifier_.verify_node(*connection);
   }
   return node;
-}
-
-Result<bool> ClusterProber::verify_primary(client::BlockingClient& connection, const NodeSample& node) {
-  Result<bool> uses_same_store = verifier_.verify_node(connection);
-  if (!has_error_code(uses_same_store, ErrorCode::kUnsupported)) return uses_same_store;
-  // Version 0.1.0 knows no challenge. It can only be found to be ahead of this store.
-  return runner_.run_task(inspect::read_root(store_)).map([&](const Root& root) {
-    return node.get_number("term") <= root.term &&
-           node.get_number("checkpoint_id") <= static_cast<int64_t>(root.checkpoint.id);
-  });
 }
 
 }  // namespace fstore::monitoring

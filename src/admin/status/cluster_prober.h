@@ -51,7 +51,6 @@ class ClusterProber {
 
  private:
   NodeSample probe_node(const std::string& address, const Result<Root>& root);
-  Result<bool> verify_primary(client::BlockingClient& connection, const NodeSample& node);
 
   TaskRunner& runner_;
   ObjectStore& store_;

@@ -22,17 +22,18 @@ Status check_format_support(const ClusterSample& sample, StoredFormat format) {
                       uses_same_store.error().message);
   }
 
-  std::set<std::string> outdated_addresses;
+  // A node's own report is newer than the primary's, which may be of the process that had the address before.
+  std::map<std::string, int64_t> newest_formats;
+  for (const auto& [address, follower] : primary->second.get_followers()) {
+    if (follower.is_connected) newest_formats[address] = follower.newest_stored_format;
+  }
   for (const auto& [address, node] : sample.nodes) {
     // Version 0.1.0 lacks the field.
-    if (is_member(node) && node.get_number("newest_stored_format").value_or(1) < fmt::underlying(format)) {
-      outdated_addresses.insert(escape_unprintable(address));
-    }
+    if (is_member(node)) newest_formats[address] = node.get_number("newest_stored_format").value_or(1);
   }
-  for (const auto& [address, follower] : primary->second.get_followers()) {
-    if (follower.is_connected && follower.newest_stored_format < fmt::underlying(format)) {
-      outdated_addresses.insert(escape_unprintable(address));
-    }
+  std::vector<std::string> outdated_addresses;
+  for (const auto& [address, newest_format] : newest_formats) {
+    if (newest_format < fmt::underlying(format)) outdated_addresses.push_back(escape_unprintable(address));
   }
   if (outdated_addresses.empty()) return {};
   return make_error(ErrorCode::kPreconditionFailed,

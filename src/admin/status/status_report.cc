@@ -79,7 +79,7 @@ std::string get_state(const NodeSample& node) {
   if (node.get_number("cache_only") == 1) return is_warm ? "caching" : "filling";
   if (node.get_text("state") != "serving") return "recovering";
   if (!is_warm) return is_ready ? "filling" : "prewarming";
-  return is_ready ? "serving" : "draining";  // Version 0.1.0 has no field for draining.
+  return "serving";
 }
 
 // Returns nothing for a node that neither has a disk nor knows a peer with one.

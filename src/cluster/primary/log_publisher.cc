@@ -74,11 +74,8 @@ Task<> LogPublisher::serve_subscriber(std::unique_ptr<Channel> channel) {
   Subscriber& subscriber = **entry;
   subscriber.channel = std::move(channel);
   subscriber.address = subscribe->address;
-  subscriber.next_sequence = subscribe->next_sequence;
-  if (!subscriber.is_streaming()) {
-    subscriber.channel->send_message(
-        encode_message(Hello{responder_.get_node_id(), kNewestStoredFormat, FollowerMessages::list_types()}));
-  }
+  subscriber.channel->send_message(
+      encode_message(Hello{responder_.get_node_id(), kNewestStoredFormat, FollowerMessages::list_types()}));
   subscriber.send_message(make_heartbeat());
   send_updates(subscriber);
   std::ignore = co_await receive_messages(subscriber);

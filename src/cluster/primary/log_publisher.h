@@ -42,12 +42,12 @@ class LogPublisher {
     std::unique_ptr<Channel> channel;
     std::string address;
     Hello hello;
-    uint64_t next_sequence = 0;
+    uint64_t next_sequence = StartStream::kNoLog;
     uint64_t root_version = 0;
     std::optional<CacheCoordinator::Session> cache_session;  // From StartStream on.
     TaskGroup challenge;
 
-    [[nodiscard]] bool is_streaming() const { return next_sequence != Subscribe::kHandshake; }
+    [[nodiscard]] bool is_streaming() const { return cache_session.has_value(); }
     [[nodiscard]] bool has_capacity() const;
     // Drops the message if the send queue is full, or if the subscriber does not know its type.
     template <typename Message>

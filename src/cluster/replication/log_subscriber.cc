@@ -39,8 +39,8 @@ Task<> LogSubscriber::follow_primary(std::string address) {
     const Result<std::unique_ptr<Channel>> channel =
         co_await transport_.connect(address, get_current_time() + kConnectTimeout);
     Status status = channel.map([](const auto& /*channel*/) {});
-    if (has_error_code(status, ErrorCode::kPermissionDenied)) contact_.refusal_time = get_current_time();
     if (channel) status = co_await receive_stream(**channel);
+    if (has_error_code(status, ErrorCode::kPermissionDenied)) contact_.refusal_time = get_current_time();
     replica_.membership.observe_connection_failure();
     // These recur at every attempt, until the store has supplied the missing segments or a checkpoint is adopted.
     const bool is_lagging = contact_.is_connected && (status.error().code == ErrorCode::kPreconditionFailed ||
@@ -62,17 +62,17 @@ Task<Status> LogSubscriber::receive_stream(Channel& channel) {
       encode_message(Subscribe{replica_.roots.get_newest_root()->database_id, Subscribe::kHandshake, self_.address}));
   Result<SharedBytes> bytes = co_await channel.receive_message(kIdleTimeout);
   FSTORE_CO_RETURN_IF_ERROR(bytes);
-  const Result<Hello> hello = has_message_type<Hello>(**bytes) ? decode_message<Hello>(**bytes) : Hello();
+  if (has_message_type<Heartbeat>(**bytes)) {
+    co_return make_error(ErrorCode::kPermissionDenied, "it runs fstore 0.1.0, which cannot prove its identity");
+  }
+  const Result<Hello> hello = decode_message<Hello>(**bytes);
   FSTORE_CO_RETURN_IF_ERROR(hello);
 
   Stream stream{channel, *hello};
   verifier_.record_connection(hello->node_id);
-  replica_.membership.observe_primary(hello->accepts_message(MessageType::kAnnouncement));
-  if (hello->accepts_message(MessageType::kChallengeRequest)) {
-    channel.send_message(
-        encode_message(Hello{self_.node_id, self_.newest_stored_format, PrimaryMessages::list_types()}));
-    stream.verification.spawn(verify_primary(stream));
-  }
+  replica_.membership.observe_primary(/*is_coordinator=*/true);
+  channel.send_message(encode_message(Hello{self_.node_id, self_.newest_stored_format, PrimaryMessages::list_types()}));
+  stream.verification.spawn(verify_primary(stream));
   // Before the verification, probes only keep the stream open.
   stream.prober.spawn(replica_.freshness.send_probes([&stream](const Probe& probe) {
     if (stream.channel.get_unsent_bytes() >= kMaxUnsentBytes) return;
@@ -98,20 +98,12 @@ Task<> LogSubscriber::verify_primary(Stream& stream) {
       snapshot ? snapshot->point.next_slot.sequence : replica_.roots.get_newest_root()->get_log_floor();
   stream.channel.send_message(
       encode_message(StartStream{replica_.is_cache_only ? StartStream::kNoLog : next_sequence}));
-  if (stream.primary.accepts_message(MessageType::kAnnouncement)) {
-    stream.membership.reset(&replica_.membership);
-    stream.membership->attach_coordinator([&channel = stream.channel](SharedBytes bytes) {
-      if (channel.get_unsent_bytes() < kMaxUnsentBytes) channel.send_message(std::move(bytes));
-    });
-  }
+  stream.membership.reset(&replica_.membership);
+  stream.membership->attach_coordinator([&channel = stream.channel](SharedBytes bytes) {
+    if (channel.get_unsent_bytes() < kMaxUnsentBytes) channel.send_message(std::move(bytes));
+  });
   // A read that is waiting must not depend on a probe whose reply was ignored.
   replica_.freshness.request_proof(get_current_time());
-}
-
-Task<> LogSubscriber::compare_roots(Stream& stream) {
-  while (std::optional<Root> root = std::exchange(stream.uncompared_root, std::nullopt)) {
-    if (!co_await verifier_.compare_root(std::move(*root))) co_return reject_primary(stream);
-  }
 }
 
 void LogSubscriber::reject_primary(Stream& stream) {
@@ -128,16 +120,10 @@ Status LogSubscriber::handle_bytes(Stream& stream, const SharedBytes& bytes) {
     return status;
   }
   if (has_object_type(*bytes, Root::kType)) {
-    return decode_object<Root>(*bytes).map([&](const Root& root) { handle_root(stream, root); });
+    if (!stream.is_verified) return {};
+    return decode_object<Root>(*bytes).map([&](const Root& root) { replica_.roots.observe_root(root); });
   }
   return PrimaryMessages::dispatch_message(*bytes, [&](const auto& message) { handle_message(stream, message); });
-}
-
-void LogSubscriber::handle_root(Stream& stream, const Root& root) {
-  if (stream.is_verified) return replica_.roots.observe_root(root);
-  if (stream.primary.accepts_message(MessageType::kChallengeRequest)) return;
-  stream.uncompared_root = root;
-  if (stream.verification.get_task_count() == 0) stream.verification.spawn(compare_roots(stream));
 }
 
 // An unverified primary's reports only decide when to take over, which is safe at any time.

@@ -42,7 +42,6 @@ class LogSubscriber {
     bool is_verified = false;
     bool is_foreign = false;
     std::optional<Promise<ChallengeResponse>> challenge_response;
-    std::optional<Root> uncompared_root;                               // From a primary that knows no challenge.
     std::unique_ptr<CoordinatorClient, DetachCoordinator> membership;  // Set once it is verified.
     TaskGroup verification;
     TaskGroup prober;
@@ -51,10 +50,8 @@ class LogSubscriber {
   Task<> follow_primary(std::string address);
   Task<Status> receive_stream(Channel& channel);
   Task<> verify_primary(Stream& stream);
-  Task<> compare_roots(Stream& stream);
   void reject_primary(Stream& stream);
   Status handle_bytes(Stream& stream, const SharedBytes& bytes);
-  void handle_root(Stream& stream, const Root& root);
   void handle_message(Stream& stream, const Heartbeat& heartbeat);
   void handle_message(Stream& stream, const ProbeReply& reply);
   void handle_message(Stream& stream, const StalledUpload& upload);

@@ -3,9 +3,8 @@
 //   follower: Subscribe              Hello, ChallengeRequest                  StartStream
 //   primary:             Hello                                ChallengeReply               segments
 //
-// Heartbeats, roots and probes flow from the start. Version 0.1.0 has no handshake: its Subscribe starts the stream,
-// and it ends a stream at any message or field that it does not know. So types 16 to 20 take no further fields, and
-// other types are sent only to a peer whose Hello lists them.
+// Heartbeats, roots and probes flow from the start. Types 16 to 20 take no further fields, and other types are sent
+// only to a peer whose Hello lists them.
 //
 // To add a message, give it a type, add it to FollowerMessages or PrimaryMessages, and overload the receiver's
 // handle_message().
@@ -26,7 +25,7 @@ inline constexpr Duration kHeartbeatInterval = 100ms;
 // The follower's first message.
 struct Subscribe {
   static constexpr MessageType kType = MessageType::kSubscribe;
-  // As `next_sequence`, it asks for a Hello. Version 0.1.0 replies with a heartbeat instead, and sends no segments.
+  // As `next_sequence`, it asks a primary of version 0.2.0 for a Hello. Later ones ignore the field.
   static constexpr uint64_t kHandshake = UINT64_MAX - 1;
 
   uint64_t database_id = 0;
@@ -36,7 +35,7 @@ struct Subscribe {
   static void visit_fields(auto& self, auto& archive) { archive(self.database_id, self.next_sequence, self.address); }
 };
 
-// What a peer is and supports. The defaults describe version 0.1.0, which sends none.
+// What a peer is and supports.
 struct Hello {
   static constexpr MessageType kType = MessageType::kHello;
   NodeId node_id = 0;

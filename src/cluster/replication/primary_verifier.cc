@@ -13,13 +13,6 @@ using enum PrimaryIdentity;
 constexpr Duration kMinChallengeTimeout = 1s;
 constexpr int kChallengesPerWarning = 20;
 
-// False if `stored`, read after a primary had stored `sent`, cannot be from the same store.
-bool is_same_or_successor(const Root& stored, const Root& sent) {
-  if (stored.version == sent.version) return encode_object(stored) == encode_object(sent);
-  return stored.version > sent.version &&
-         (stored.term > sent.term || (stored.term == sent.term && stored.primary_nonce == sent.primary_nonce));
-}
-
 }  // namespace
 
 std::optional<NodeId> PrimaryVerifier::find_confirmed_primary(Term term) const {
@@ -83,17 +76,6 @@ Task<Result<bool>> PrimaryVerifier::run_challenge(ChallengeSender& send_challeng
   if (challenge || is_same_store != true || challenge.error().code == ErrorCode::kPermissionDenied)
     co_return is_same_store;
   co_return tl::unexpected(challenge.error());
-}
-
-Task<bool> PrimaryVerifier::compare_root(Root root) {
-  for (Backoff backoff;; co_await backoff.sleep()) {
-    const Result<StoredRoot> stored = co_await replica_.roots.read_root();
-    if (stored) {
-      set_identity(is_same_or_successor(stored->root, root) ? kConsistent : kForeign);
-      co_return identity_ == kConsistent;
-    }
-    replica_.errors.report_error("verifying the primary", stored.error());
-  }
 }
 
 void PrimaryVerifier::set_identity(PrimaryIdentity identity) {

@@ -15,7 +15,6 @@ enum class PrimaryIdentity : uint8_t {
   kPending,     // The first connection or the verification is under way.
   kUnverified,  // It does not answer, or the store fails the challenge.
   kVerified,    // It has passed the challenge. Only then are its segments, roots and proofs of freshness used.
-  kConsistent,  // It is of version 0.1.0, which knows no challenge, and the roots that it sent are in this store.
   kForeign,     // It uses another store.
 };
 
@@ -36,10 +35,8 @@ class PrimaryVerifier {
 
   [[nodiscard]] PrimaryIdentity get_identity() const { return identity_; }
   // True if clients may be sent to the primary, and its heartbeats prevent a takeover indefinitely.
-  [[nodiscard]] bool is_confirmed() const {
-    return identity_ == PrimaryIdentity::kVerified || identity_ == PrimaryIdentity::kConsistent;
-  }
-  // Thread-safe. Returns nothing unless the primary of `term` is confirmed, and 0 for one of version 0.1.0.
+  [[nodiscard]] bool is_confirmed() const { return identity_ == PrimaryIdentity::kVerified; }
+  // Thread-safe. Returns nothing unless the primary of `term` is confirmed.
   [[nodiscard]] std::optional<NodeId> find_confirmed_primary(Term term) const;
   // True while the verification result for the primary of `term` is expected soon.
   [[nodiscard]] bool is_pending(Term term) const { return term != term_ || identity_ == PrimaryIdentity::kPending; }
@@ -51,10 +48,8 @@ class PrimaryVerifier {
   void record_connection(NodeId primary_id);
   void record_disconnection();
 
-  // Both return false if the primary is foreign, and retry until the store answers.
+  // Returns false if the primary is foreign. Retries until the store answers.
   Task<bool> challenge_primary(NodeId primary_id, ChallengeSender send_challenge);
-  // `root` is from a primary that knows no challenge.
-  Task<bool> compare_root(Root root);
 
  private:
   Task<Result<bool>> run_challenge(ChallengeSender& send_challenge);

@@ -10,7 +10,6 @@ namespace fstore {
 // A follower that receives the log from this node.
 struct SubscriberInfo {
   std::string address;  // Advertised.
-  // Not 0 if the follower has proven that this node uses its store. Version 0.1.0 proves nothing.
   NodeId node_id = 0;
   StoredFormat newest_stored_format = StoredFormat::k1;
 };

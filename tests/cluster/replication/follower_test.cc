@@ -207,11 +207,12 @@ class StalledChannel final : public Channel {
   [[nodiscard]] size_t get_unsent_bytes() const override { return *unsent_bytes_; }
   Task<Result<SharedBytes>> receive_message(Duration /*idle_timeout*/) override {
     co_await sleep_for(1ms);
-    co_return std::exchange(next_message_, encode_message(Probe()));
+    co_return std::exchange(next_message_, std::exchange(following_message_, encode_message(Probe())));
   }
 
  private:
   SharedBytes next_message_;
+  SharedBytes following_message_ = encode_message(StartStream{0});
   std::shared_ptr<size_t> unsent_bytes_;
 };
 

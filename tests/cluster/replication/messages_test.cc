@@ -63,14 +63,12 @@ class StreamTest : public ClusterFixture {
   std::unique_ptr<Channel> channel_;
 };
 
-TEST_F(StreamTest, SubscriberWithoutHandshakeGetsOnlyTheOriginalTypes) {
+TEST_F(StreamTest, SubscriberWithoutHandshakeGetsNoSegments) {
   start_cluster();
   subscribe(0);
-  channel_->send_message(encode_message(ChallengeRequest()));
   run_for(1s);
-  EXPECT_THAT(receive_types(), testing::ElementsAre(kRoot, kSegment, 17, 19));
-  EXPECT_EQ(get_last_subscriber().node_id, 0);
-  EXPECT_EQ(get_last_subscriber().newest_stored_format, StoredFormat::k1);
+  EXPECT_THAT(receive_types(), testing::Not(testing::Contains(kSegment)));
+  EXPECT_NE(get_last_subscriber().address, "peer:1");
 }
 
 TEST_F(StreamTest, PrimarySkipsUnknownMessagesAndSendsSegmentsOnlyAfterStartStream) {
