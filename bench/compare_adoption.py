@@ -241,7 +241,7 @@ def save_plot(runs_by_design: dict[str, list[Run]], path: Path) -> None:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
-    parser.add_argument("--binary-directory", type=Path, default=Path("build/released/bin"), help="has the binaries")
+    parser.add_argument("--binary-directory", type=Path, default=Path("build/released/0.1.0"), help="has the binaries")
     parser.add_argument("--output-directory", type=Path, default=Path("build/adoption"), help="created if missing")
     parser.add_argument("--designs", nargs="+", choices=DESIGNS, default=DESIGNS, help="the designs to run")
     parser.add_argument("--runs", type=int, default=3, help="runs of each design")

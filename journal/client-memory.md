@@ -30,11 +30,8 @@ reservations grow, and requests that each hold a part could wait for each other.
 | Refuse whatever does not fit | Simple, but 128 reads of 16 MiB should be served, and a transaction of a million rows needs more than the smallest limit. Not built. |
 | One request at a time may exceed the limit | Chosen. That request can always finish, and the excess is bounded by one request. |
 
-Three details turned out to matter, all found on paper:
+Two details turned out to matter, both found on paper:
 
-- The right to exceed the limit belongs to a request, not to a connection, or a pipeline of large writes would keep it
-  for ever. It does pass on within a transaction and within one large input buffer, whose memory is released only
-  after later requests have run.
 - Waiters are ordered by the arrival of their request, not of their reservation. Otherwise a read that has its page
   and needs memory for its reply would queue behind all that have nothing yet. A fetch also reserves twice its pages,
   first for the response and then for the reply, so a get normally waits once.
@@ -66,6 +63,30 @@ of the input shortens `WAIT` to its default of 1 s, and a half-closed client sti
 requests that the node had stopped receiving. A session whose read has waited for a second now keeps receiving.
 
 A `WAIT` above one hour counts as one hour. An error would have broken programs that pass a huge value for "no limit".
+
+## A deadlock in 0.2.0
+
+The right to exceed the limit first belonged to a request, so that a pipeline could not keep it. That was wrong. With 300
+connections that each pipeline three writes of 1 MiB, the request that had the right finished, and the first bytes of its
+successor kept the queue just above its limit. The successor was another owner, so nothing was granted until the timeout of
+30 s. A wait for input that was granted after its request had finished did the same.
+
+| Option | Verdict |
+| --- | --- |
+| Pass the right on in these two further cases | Progress would still depend on a complete list of what outlives a request. Not built. |
+| Separate queues for input and for execution | A client that sends its whole pipeline before it reads needs input while it holds a reply, and others need the reverse, so the two rights form a cycle. Not built. |
+| The right belongs to the client | Chosen. The others together hold at most the limit, so progress follows from the queue alone, and a mistake in the session can cost only fairness. |
+
+Fairness is then the session's job. While it exceeds the limit:
+
+- It moves small leftover input to its pool, where any connection may have that much.
+- It moves its replies and submitted writes, which need no further memory, to a share of their own. Without that, a queue
+  that is full of incomplete requests admits one write per commit. If that share is full, it waits for its writes.
+- It stops reading ahead behind unsent replies once the client has taken 16 MiB, which shows that it reads.
+
+Input ranks behind complete requests by 5 s, so another client's large read does not wait for a burst of writes.
+`session_progress_test.cc` runs random pipelines in virtual time that stands still, so that no timeout can hide a deadlock.
+The 900 writes now take 2.4 s on a busy machine, including the start of the cluster.
 
 ## What remains
 

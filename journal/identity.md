@@ -43,6 +43,8 @@ inconclusive. Keys in term 0 of the log would have needed no new listing, but ar
 
 ## A primary of 0.1.0
 
+This held for version 0.2.0. Version 0.3.0 deleted these weaker checks, and neither trusts nor replaces such a primary.
+
 It closes a stream at any unknown message or trailing byte, and its `REPLICATE` takes no argument.
 
 | Way to announce the handshake | Result |
