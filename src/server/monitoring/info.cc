@@ -183,6 +183,11 @@ InfoSection describe_clients(const ServerState& context) {
                      "Connections rejected because of --max-clients.");
   section.add_number("clients_evicted_total", sum_counters(context, std::mem_fn(&WorkerCounters::evicted_clients)),
                      "Connections closed because of --client-buffer-limit.");
+  section.add_number("connections_moved_total", sum_counters(context, std::mem_fn(&WorkerCounters::moved_connections)),
+                     "Moves of a connection to another reader thread.");
+  section.add_number("connections_stolen_total",
+                     sum_counters(context, std::mem_fn(&WorkerCounters::stolen_connections)),
+                     "Moves of a connection whose request waited for a stalled or saturated reader thread.");
   section.add_number("reads_total", sum_counters(context, std::mem_fn(&WorkerCounters::reads)), "Reads served.");
   section.add_number("reads_store_miss_total", sum_counters(context, std::mem_fn(&WorkerCounters::store_misses)),
                      "Reads that needed a page from the store.");

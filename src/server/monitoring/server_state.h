@@ -25,6 +25,8 @@ struct alignas(64) WorkerCounters : ReadCounters {
   Counter overload_refusals;  // Also counted as UNAVAILABLE.
   Counter writes;
   Counter evicted_clients;
+  Counter moved_connections;   // To this thread.
+  Counter stolen_connections;  // Those of them that this thread took from one that was late.
   Counter failed_logins;
   Counter denied_requests;  // With NOAUTH or NOPERM.
   std::array<Counter, kRefusalCodes.size()> refusals;
