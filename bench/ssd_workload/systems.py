@@ -105,6 +105,7 @@ class System(ABC):
             "merchants": settings.merchant_count,
             "data-size": f"{settings.data_mib}MiB",
             "value-format": settings.value_format,
+            "merchant-tenants": "",
         }
         arguments = [settings.generator, "bench", *format_options(dataset | settings.bench_options | options)]
         return self.start_process("generator", arguments, cpus, **process_options)

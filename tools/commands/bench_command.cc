@@ -94,6 +94,8 @@ void add_run_options(CLI::App& command, bench::Options& options) {
 void add_data_options(CLI::App& group, bench::Options& options) {
   group.add_option("--table-prefix", options.table_prefix, "Prefix of the tables that the benchmark drops and creates")
       ->capture_default_str();
+  group.add_flag("--merchant-tenants", options.name_formats.has_tenants,
+                 "Give each merchant's tables their own prefix, which makes the merchant a tenant");
   add_number_option(group, "--merchants", options.merchant_count, "Merchants, with 8 tables each", 4, kMaxCount);
   add_size_option(group, "--data-size", options.data_size, "Total size of the initial values", 1);
   add_size_option(group, "--min-value-size", options.min_value_size, "Smallest value", 1);
@@ -105,7 +107,7 @@ void add_data_options(CLI::App& group, bench::Options& options) {
                      {"json", bench::ValueFormat::kJson},
                      {"padded", bench::ValueFormat::kPadded}})
       ->default_str("random");
-  add_choice_option(group, "--key-format", options.key_format, "12 digits, or 36 mostly random characters",
+  add_choice_option(group, "--key-format", options.name_formats.keys, "12 digits, or 36 mostly random characters",
                     {{"decimal", history::KeyFormat::kDecimal}, {"uuid", history::KeyFormat::kUuid}})
       ->default_str("decimal");
   add_number_option(group, "--zipf", options.zipf_exponent, "Zipf exponent over merchants and keys; 0 is uniform", 0,
@@ -190,6 +192,7 @@ bench::Options complete_options(const CLI::App& command, bench::Options options)
   set_default("--checker-threads", options.checker.thread_count,
               options.is_closed_loop() ? std::min(options.thread_count, 8U) : (options.thread_count + 3) / 4);
   if (command.count("--burst") > 0) {
+    set_default("--merchant-tenants", options.name_formats.has_tenants, !options.skips_load);
     set_default("--burst-read-factor", options.burst_read_factor, 2.0);
     set_default("--burst-write-factor", options.burst_write_factor, 5.0);
   }

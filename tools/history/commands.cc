@@ -16,17 +16,12 @@ using client::ReplyType;
 using client::ReplyValue;
 
 constexpr size_t kArgumentSuffixSize = 2;  // CR LF.
+constexpr TableNumber kTablesPerTenant = 8;
 
 template <typename Number>
 bool parse_number(std::string_view text, Number& number) {
   const auto [end, error] = std::from_chars(text.begin(), text.end(), number);
   return error == std::errc() && end == text.end();
-}
-
-template <typename Number>
-bool parse_name(const ReplyValue& name, std::string_view prefix, size_t digit_count, Number& number) {
-  return name.type == ReplyType::kString && name.text.size() == prefix.size() + digit_count &&
-         name.text.starts_with(prefix) && parse_number(name.text.substr(prefix.size()), number);
 }
 
 bool is_position(const ReplyValue& value) {
@@ -62,12 +57,28 @@ void append_name(std::string& output, std::string_view prefix, uint64_t number, 
   append_argument(output, std::string_view(name.data(), name.size()));
 }
 
+fmt::memory_buffer CommandCodec::format_table(TableNumber table) const {
+  fmt::memory_buffer name;
+  const TableNumber number = formats_.has_tenants ? table / kTablesPerTenant : table;
+  fmt::format_to(fmt::appender(name), FMT_COMPILE("{}{:0{}}"), table_prefix_, number, kTableDigitCount);
+  if (formats_.has_tenants) fmt::format_to(fmt::appender(name), FMT_COMPILE(":{}"), table % kTablesPerTenant);
+  return name;
+}
+
+bool CommandCodec::parse_table(const ReplyValue& name, TableNumber& table) const {
+  if (name.type != ReplyType::kString || !name.text.starts_with(table_prefix_)) return false;
+  if (!parse_number(name.text.substr(table_prefix_.size(), kTableDigitCount), table)) return false;
+  if (formats_.has_tenants) table = (table * kTablesPerTenant) + static_cast<TableNumber>(name.text.back() - '0');
+  return std::ranges::equal(format_table(table), name.text);
+}
+
 void CommandCodec::append_table(std::string& output, TableNumber table) const {
-  append_name(output, table_prefix_, table, kTableDigitCount);
+  const fmt::memory_buffer name = format_table(table);
+  append_argument(output, std::string_view(name.data(), name.size()));
 }
 
 void CommandCodec::append_key(std::string& output, KeyNumber key) const {
-  const KeyText text = format_key(key, key_format_);
+  const KeyText text = format_key(key, formats_.keys);
   append_argument(output, std::string_view(text.data(), text.size()));
 }
 
@@ -188,11 +199,11 @@ bool CommandCodec::decode_result(Reply result, Read& read) const {
 
   auto element = elements.begin();
   return std::ranges::all_of(read.rows, [&](Row& row) {
-    if (read.kind == ReadKind::kListTables) return parse_name(*element++, table_prefix_, kTableDigitCount, row.table);
+    if (read.kind == ReadKind::kListTables) return parse_table(*element++, row.table);
     if (read.kind == ReadKind::kMultiGet) return decode_value(*element++, row);
     const ReplyValue& key = *element++;
     const ReplyValue& value = *element++;
-    const std::optional<KeyNumber> number = parse_key(key.text, key_format_);
+    const std::optional<KeyNumber> number = parse_key(key.text, formats_.keys);
     row.key = number.value_or(0);
     return key.type == ReplyType::kString && number && decode_value(value, row) && row.value != kNil;
   });

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <absl/functional/function_ref.h>
+#include <fmt/format.h>
 
 #include <span>
 #include <string>
@@ -16,15 +17,21 @@ namespace fstore::history {
 // Appends the argument that consists of `prefix` and `number`, padded with zeros to `digit_count` digits.
 void append_name(std::string& output, std::string_view prefix, uint64_t number, size_t digit_count);
 
-// Table 12 is named PREFIX00000012.
+struct NameFormats {
+  // If true, table 12 is named PREFIX00000001:4, so each 8 tables are a tenant. Otherwise it is PREFIX00000012.
+  bool has_tenants = false;
+  KeyFormat keys = KeyFormat::kDecimal;
+};
+
 class CommandCodec {
  public:
   static constexpr size_t kTableDigitCount = 8;
   static constexpr size_t kKeyDigitCount = 12;
 
-  explicit CommandCodec(std::string table_prefix, std::optional<ValueStamp> stamp = {},
-                        KeyFormat key_format = KeyFormat::kDecimal)
-      : table_prefix_(std::move(table_prefix)), stamp_(stamp), key_format_(key_format) {}
+  explicit CommandCodec(std::string table_prefix, std::optional<ValueStamp> stamp = {}, NameFormats formats = {})
+      : table_prefix_(std::move(table_prefix)), stamp_(stamp), formats_(formats) {}
+
+  [[nodiscard]] fmt::memory_buffer format_table(TableNumber table) const;
 
   // Appends one command, or a transaction if `operations` need several, and returns the number of replies to expect.
   // Takes the value of each put from `generate_value` and stores its hash in the operation.
@@ -42,12 +49,13 @@ class CommandCodec {
   void append_key(std::string& output, KeyNumber key) const;
   void append_write_command(std::string& output, std::span<Operation> operations,
                             absl::FunctionRef<std::string_view(TableNumber)> generate_value) const;
+  bool parse_table(const client::ReplyValue& name, TableNumber& table) const;
   bool decode_value(const client::ReplyValue& value, Row& row) const;
   bool decode_result(client::Reply result, Read& read) const;
 
   std::string table_prefix_;
   std::optional<ValueStamp> stamp_;
-  KeyFormat key_format_;
+  NameFormats formats_;
 };
 
 }  // namespace fstore::history

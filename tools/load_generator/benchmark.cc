@@ -47,7 +47,7 @@ Status validate_options(const Options& options) {
     return reject(fmt::format("--value-format json needs a --min-value-size of at least {}", kMinJsonRowSize));
   }
   if (options.peer == Peer::kNone) return {};
-  if (options.key_format != history::KeyFormat::kDecimal) return reject("--peer needs --key-format decimal");
+  if (options.name_formats.keys != history::KeyFormat::kDecimal) return reject("--peer needs --key-format decimal");
   if (options.scan_percent + options.multi_get_percent + options.list_percent + options.delete_percent > 0) {
     return reject("--peer needs --scan-percent, --mget-percent, --list-percent and --delete-percent to be 0");
   }

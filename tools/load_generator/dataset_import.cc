@@ -53,8 +53,7 @@ class DatasetImporter {
         uploader.set_table(id);
         const Result<Tree> tree = write_rows(tables[index], uploader, lease);
         FSTORE_RETURN_IF_ERROR(tree);
-        import.contents.tables[index] = {
-            id, fmt::format("{}{:0{}}", options_.table_prefix, tables[index], CommandCodec::kTableDigitCount), *tree};
+        import.contents.tables[index] = {id, fmt::to_string(codec_.format_table(tables[index])), *tree};
       }
       const Result<std::vector<PackUsage>> packs = uploader.flush_packs();
       FSTORE_RETURN_IF_ERROR(packs);
@@ -77,7 +76,7 @@ class DatasetImporter {
       for (const KeyNumber end = std::min(row.key + kRowsPerStatusCheck, row_count); row.key < end; ++row.key) {
         const std::span<char> value = values.generate_mutable_value(table);
         stamp.stamp_value(row, value);
-        const history::KeyText key = history::format_key(row.key, options_.key_format);
+        const history::KeyText key = history::format_key(row.key, options_.name_formats.keys);
         tree.add_row({key.data(), key.size()}, {value.data(), value.size()});
         byte_count += value.size();
       }
@@ -91,6 +90,7 @@ class DatasetImporter {
   const Options& options_;
   const Dataset& dataset_;
   DatabaseClient& database_;
+  const CommandCodec codec_{options_.table_prefix, {}, options_.name_formats};
   ProgressLog progress_;
 };
 

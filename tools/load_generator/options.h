@@ -9,7 +9,7 @@
 #include "runtime/base/scheduling.h"
 #include "runtime/client/connector.h"
 #include "tools/history/checker.h"
-#include "tools/history/key_format.h"
+#include "tools/history/commands.h"
 
 namespace fstore::bench {
 
@@ -41,7 +41,7 @@ struct Options {
   size_t min_value_size = 100;
   size_t max_value_size = 1000;
   ValueFormat value_format = ValueFormat::kRandom;
-  history::KeyFormat key_format = history::KeyFormat::kDecimal;
+  history::NameFormats name_formats;
   double zipf_exponent = 0.99;
   Duration hot_set_period{};
 

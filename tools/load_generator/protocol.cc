@@ -12,7 +12,7 @@ using history::Outcome;
 class FstoreProtocol final : public Protocol {
  public:
   FstoreProtocol(const Options& options, const Dataset& dataset)
-      : connector_(options.connector), codec_(options.table_prefix, dataset.get_value_stamp(), options.key_format) {}
+      : connector_(options.connector), codec_(options.table_prefix, dataset.get_value_stamp(), options.name_formats) {}
 
   [[nodiscard]] Result<Socket> open_socket(const SocketAddress& address) const override {
     return connector_.open_socket(address);
