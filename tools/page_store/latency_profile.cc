@@ -46,6 +46,12 @@ const std::map<std::string, LatencyProfile>& get_latency_profiles() {
       {"page-server", {.read = {1ms, 3ms}, .write = {2ms, 6ms}, .bytes_per_second = 500'000'000}},
       {"s3-express", {.read = {5ms, 20ms}, .write = {8ms, 35ms}, .bytes_per_second = 200'000'000}},
       {"s3", {.read = {25ms, 75ms}, .write = {45ms, 125ms}, .bytes_per_second = 90'000'000}},
+      {"s3-throttled",
+       {.read = {25ms, 75ms},
+        .write = {45ms, 125ms},
+        .bytes_per_second = 90'000'000,
+        .prefix_reads_per_second = 5500,
+        .prefix_writes_per_second = 3500}},
   };
   return kProfiles;
 }

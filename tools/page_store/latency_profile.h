@@ -23,6 +23,9 @@ struct LatencyProfile {
   LatencyDistribution write;    // PUT and DELETE.
   size_t bytes_per_second = 0;  // Per connection; 0 is unlimited.
   double cold_factor = 2;       // Multiplies the latency of an object that is not cached.
+  // Further requests for the keys of one prefix get status 503. 0 is unlimited.
+  uint32_t prefix_reads_per_second = 0;
+  uint32_t prefix_writes_per_second = 0;
 
   [[nodiscard]] Duration get_transfer_time(uint64_t size) const;
   [[nodiscard]] Status validate() const;

@@ -45,6 +45,11 @@ class OperationRunner {
       }
     }
     const Duration latency = draw_latency();
+    if (!is_within_request_rate()) {
+      co_await sleep_unless_past(start_time_ + latency);
+      co_await connection_.send_response(make_s3_error(503, "SlowDown", "Please reduce your request rate.").value());
+      co_return;
+    }
     const std::optional<Fault> fault = state_.faults.draw_fault(FaultStage::kRequest, operation_);
     if (fault && !co_await inject_request_fault(*fault, latency)) co_return;
 
@@ -100,9 +105,19 @@ class OperationRunner {
     return {};
   }
 
+  [[nodiscard]] bool is_write() const {
+    return operation_.method == S3Method::kPut || operation_.method == S3Method::kDelete;
+  }
+
+  bool is_within_request_rate() {
+    return is_write() ? state_.write_limiter.try_admit_request(operation_.path, profile_.prefix_writes_per_second,
+                                                               get_current_time())
+                      : state_.read_limiter.try_admit_request(operation_.path, profile_.prefix_reads_per_second,
+                                                              get_current_time());
+  }
+
   Duration draw_latency() {
-    const bool is_write = operation_.method == S3Method::kPut || operation_.method == S3Method::kDelete;
-    const Duration latency = (is_write ? profile_.write : profile_.read).draw_sample(get_random_generator());
+    const Duration latency = (is_write() ? profile_.write : profile_.read).draw_sample(get_random_generator());
     is_cold_ = operation_.method == S3Method::kGet && state_.directory->is_cold(operation_.path);
     if (!is_cold_) return latency;
     ++state_.cold_read_count;

@@ -10,6 +10,7 @@
 #include "tools/page_store/fault_injector.h"
 #include "tools/page_store/object_directory.h"
 #include "tools/page_store/page_store.h"
+#include "tools/page_store/prefix_limiter.h"
 #include "tools/page_store/shared_link.h"
 
 namespace fstore {
@@ -20,6 +21,8 @@ struct PageStoreState {
   std::unique_ptr<ObjectDirectory> directory;
   FaultInjector faults;
   SharedLink link;
+  PrefixLimiter read_limiter;
+  PrefixLimiter write_limiter;
   std::optional<BlockingPool> read_pool;
   std::optional<BlockingPool> write_pool;
 
