@@ -88,5 +88,10 @@ until a primary collects it.
 winner had been repeated, and `fstore status` showed that as a store error for 30 s. It is now logged, and reported only once no
 trial passes.
 
-The tests of the check remain sensitive to the machine's disk: right after a link, when PUTs stalled for 3 s, two of them failed,
-and they passed once it was idle. Late PUTs are the likely cause. `scripts/test.sh` now syncs after its first build.
+**A stalling disk failed the tests, and the product was wrong.** A preloaded `fsync` that blocks for 3 s of every 3.06 s failed
+three of the 16 tests, for one reason. The client repeats a PUT after 1.5 s, so each winner lost to its own first attempt.
+Such a trial proves nothing, and on a store that is always this slow almost none passes, so no node becomes the primary. Its
+abandoned PUTs also recreated objects after their deletion, which only the last round of trials had guarded against.
+
+After a slow trial, the PUTs of the check now wait for their replies, and a refusal deletes the objects of all slow trials again.
+Waiting from the start would make one lost packet delay a primary's start by 10 s. The tests are unchanged.

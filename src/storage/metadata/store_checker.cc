@@ -16,6 +16,7 @@ namespace {
 constexpr size_t kTrialCount = 8;
 constexpr size_t kWriterCount = 4;
 constexpr Duration kLateWriteTime = 1s;
+constexpr size_t kMaxSlowTrialCount = 256;
 
 tl::unexpected<Error> make_violation(std::string_view cause) {
   return make_error(ErrorCode::kUnsupported, "the store cannot hold a database safely: {}", cause);
@@ -25,7 +26,8 @@ tl::unexpected<Error> make_violation(std::string_view cause) {
 // correct store never gives. A lost reply can turn a successful write into kPreconditionFailed, but never the reverse.
 class Trial {
  public:
-  Trial(ObjectStore& store, std::string key) : store_(store), key_(std::move(key)) {}
+  Trial(ObjectStore& store, std::string key, bool waits_for_replies)
+      : store_(store), key_(std::move(key)), waits_for_replies_(waits_for_replies) {}
 
   Task<Result<EtagForm>> run() {
     // A cache in front of the store may remember this answer, as it would for the next slot of the log.
@@ -65,7 +67,8 @@ class Trial {
                               .body = share_bytes(make_body()),
                               .if_absent = !etag,
                               .if_match_etag = etag,
-                              .priority = Priority::kControl});
+                              .priority = Priority::kControl,
+                              .waits_for_reply = waits_for_replies_});
   }
 
   // Fails if no write succeeds, with kPreconditionFailed only if all do so.
@@ -131,6 +134,7 @@ class Trial {
 
   ObjectStore& store_;
   std::string key_;
+  bool waits_for_replies_;
   size_t write_count_ = 0;
 };
 
@@ -145,6 +149,7 @@ Task<> StoreChecker::run(bool is_required) {
     for (size_t index = 0; index < trial_count; ++index) trials.spawn(run_trial(is_required, is_failing));
     co_await trials.join();
     if (pending_violation_) {
+      co_await delete_late_objects();
       violation_ = pending_violation_;
       errors_.report_permanent_error("this node will not become the primary: " + violation_->message);
       co_return state_changed_.notify_all();
@@ -152,6 +157,16 @@ Task<> StoreChecker::run(bool is_required) {
     is_failing = passed_trial_count_ == earlier_count;
     if (is_failing) co_await backoff.sleep();
   }
+}
+
+// No primary will collect an object that an abandoned PUT has created again after its deletion.
+Task<> StoreChecker::delete_late_objects() {
+  if (slow_trial_keys_.empty()) co_return;
+  co_await sleep_for(kLateWriteTime);
+  std::vector<Future<Status>> deletions;
+  deletions.reserve(slow_trial_keys_.size());
+  for (const std::string& key : slow_trial_keys_) deletions.push_back(store_.delete_object(key));
+  for (Future<Status>& deletion : deletions) std::ignore = co_await deletion;
 }
 
 Task<Status> StoreChecker::wait_for_result() {
@@ -163,7 +178,8 @@ Task<Status> StoreChecker::wait_for_result() {
 Task<> StoreChecker::run_trial(bool is_required, bool is_failing) {
   const TimePoint start_time = get_current_time();
   const std::string key = get_manifest_key({.term = 0, .id = random_() >> 16});
-  Trial trial(store_, key);
+  // The first trials repeat a stalled PUT, which is quicker after a lost packet. On a slow store, every winner would.
+  Trial trial(store_, key, /*waits_for_replies=*/!slow_trial_keys_.empty());
   const Result<EtagForm> form = co_await trial.run();
   const Duration duration = get_current_time() - start_time;
   if (form) {
@@ -183,8 +199,8 @@ Task<> StoreChecker::run_trial(bool is_required, bool is_failing) {
                          {ErrorCode::kUnavailable, fmt::format("{}, unless the object was collected within {} ms",
                                                                error.message, to_milliseconds(duration))});
   }
-  // No primary will collect this object, and a PUT that stalled and was repeated could create it again.
-  if (pending_violation_ && duration > kLateWriteTime) co_await sleep_for(kLateWriteTime);
+  const bool is_slow = duration > kLateWriteTime || has_error_code(form, ErrorCode::kPreconditionFailed);
+  if (is_slow && slow_trial_keys_.size() < kMaxSlowTrialCount) slow_trial_keys_.push_back(key);
   if (const Status status = co_await store_.delete_object(key); !status && form) {
     errors_.report_error("deleting an object of the store check", {ErrorCode::kUnavailable, status.error().message});
   }

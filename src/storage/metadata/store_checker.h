@@ -3,6 +3,7 @@
 #include <optional>
 #include <random>
 #include <string>
+#include <vector>
 
 #include "storage/metadata/root_tracker.h"
 
@@ -27,6 +28,7 @@ class StoreChecker {
 
  private:
   Task<> run_trial(bool is_required, bool is_failing);
+  Task<> delete_late_objects();
 
   ObjectStore& store_;
   RootTracker& roots_;
@@ -34,6 +36,7 @@ class StoreChecker {
   Duration min_retention_;
   std::mt19937_64 random_;
   size_t passed_trial_count_ = 0;
+  std::vector<std::string> slow_trial_keys_;
   std::optional<Error> pending_violation_;  // Published when the other trials have deleted their objects.
   std::optional<Error> violation_;
   Signal state_changed_;

@@ -9,6 +9,7 @@
 #include "runtime/base/future.h"
 #include "runtime/base/request_context.h"
 #include "runtime/base/result.h"
+#include "runtime/metrics/duration_histogram.h"
 
 namespace fstore {
 
@@ -29,6 +30,8 @@ struct PutRequest {
   bool if_absent = false;
   std::optional<std::string> if_match_etag;
   Priority priority = Priority::kBackground;
+  // A stalled attempt is not repeated, so that the put does not fail its own condition.
+  bool waits_for_reply = false;
 };
 
 struct StoredObject {
@@ -51,6 +54,9 @@ struct StoreTraffic {
   uint64_t put_count = 0;
   uint64_t bytes_read = 0;
   uint64_t bytes_written = 0;
+  // With retries, and without the requests of Priority::kBackground, which are large.
+  HistogramCounts get_durations;
+  HistogramCounts put_durations;
 };
 
 // Strongly consistent object storage. Keys are relative to the database's prefix. All methods are thread-safe and

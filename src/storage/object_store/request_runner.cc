@@ -34,6 +34,9 @@ void RequestRunner::add_traffic_to(StoreTraffic& traffic) const {
   traffic.put_count += put_count_;
   traffic.bytes_read += bytes_read_;
   traffic.bytes_written += bytes_written_;
+  if (options_.is_limited_by_downloads) return;
+  traffic.get_durations += get_durations_.get_counts();
+  traffic.put_durations += put_durations_.get_counts();
 }
 
 void RequestRunner::enqueue_call(std::unique_ptr<Call> call) {
@@ -87,7 +90,9 @@ Task<> RequestRunner::drain_queue() {
     const std::unique_ptr<Call> call = take_next_call();
     if (loop_.get_time() + min_attempt_time < call->deadline) {
       ++running_count_;
+      const TimePoint start_time = loop_.get_time();
       co_await run_call(*call);
+      (call->request.body ? put_durations_ : get_durations_).record_duration(loop_.get_time() - start_time);
       --running_count_;
       start_worker();  // The limit may have risen.
     } else {
@@ -104,7 +109,8 @@ Task<> RequestRunner::run_call(Call& call) {
                                                          : std::string(kUnsignedPayload));
   }
   // The store sends nothing while it makes an upload durable, for a time that grows with the size.
-  Duration stall_timeout = options_.stall_timeout + get_transfer_time(get_body_size(request), 4 * kMiB);
+  Duration stall_timeout = (request.waits_for_reply ? options_.request_timeout : options_.stall_timeout) +
+                           get_transfer_time(get_body_size(request), 4 * kMiB);
   call.deadline += get_transfer_time(get_body_size(request), kMiB);
 
   Duration backoff = kInitialBackoff;

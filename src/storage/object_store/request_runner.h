@@ -25,6 +25,7 @@ struct S3Request {
   SharedBytes body;  // Null unless the method is PUT.
   size_t max_response_size = 0;
   bool is_hedgeable = false;
+  bool waits_for_reply = false;  // See PutRequest.
 };
 
 struct RequestRunnerOptions {
@@ -114,6 +115,8 @@ class RequestRunner {
   std::atomic<uint64_t> put_count_ = 0;
   std::atomic<uint64_t> bytes_read_ = 0;
   std::atomic<uint64_t> bytes_written_ = 0;
+  DurationHistogram get_durations_;
+  DurationHistogram put_durations_;
 
   EventLoop loop_;
   HttpClient client_;

@@ -109,6 +109,7 @@ class S3Client final : public ObjectStore {
     FSTORE_CHECK(request.body && request.if_match_etag != "");
     S3Request put = make_request("PUT", url_.prefix + request.key);
     put.body = std::move(request.body);
+    put.waits_for_reply = request.waits_for_reply;
     put.head.headers["content-type"] = "application/octet-stream";
     if (request.if_absent) put.head.headers["if-none-match"] = "*";
     if (request.if_match_etag) put.head.headers["if-match"] = *request.if_match_etag;

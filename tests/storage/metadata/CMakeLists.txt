@@ -1,1 +1,1 @@
-fstore_add_test(metadata fstore_metadata fstore_support)
+fstore_add_test(metadata fstore_metadata fstore_page_store fstore_support)
