@@ -61,6 +61,7 @@ def compute_usage(first: UsageSample, last: UsageSample, cpus: Sequence[int]) ->
     return {
         "cores": (last.cpu_seconds - first.cpu_seconds) / seconds,
         "thread_cores": {name: round(count, 2) for name, count in cores.items() if count >= 0.005},
+        "background_cores": sum(cores.values()) - cores["reader"] if "reader" in cores else None,
         # It includes interrupts, kernel threads and other processes.
         "busy_cpus": compute_busy_percent(first.cpus, last.cpus, cpus) * len(cpus) / 100,
         "steal_percent": compute_steal_percent(first.cpus, last.cpus, cpus),

@@ -88,6 +88,8 @@ def describe_requests(report: Metrics) -> Metrics:
     disk_read_count = follower.get("reads_disk_total", follower.get("disk_cache_hits_total"))
     return metrics | {
         "store_read_percent": divide(100 * follower["reads_store_miss_total"], follower["reads_total"]),
+        "prepare_p99_ms": follower["adoption_prepare_us_p99"] / 1000,
+        "prepare_mean_ms": divide(follower["adoption_prepare_us_total"] / 1000, follower["adoptions_total"]),
         "coverage_percent": follower.get("cache_coverage_percent"),
         "disk_reads_per_s": divide(disk_read_count, report["seconds"]),
         "log_mib_per_s": divide(log_bytes, MIB * report["seconds"]),
