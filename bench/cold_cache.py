@@ -12,7 +12,6 @@ import os
 import sys
 import threading
 import time
-from collections import Counter
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -20,10 +19,16 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 
-from bench.cold_cache_cluster import HOST, Cluster, Report, Server, start_cluster
+from bench.cluster import wait_until_warm
+from bench.cold_cache_cluster import Cluster, Report, get_peak_resident_mib, pin_threads, start_cluster
+from bench.peers.system import HOST
+from bench.ssd_workload.usage import sample_thread_seconds
+from harness.process import Process
 
 MIB = 1 << 20
 P99_TARGET_MS = 5
+# A server is killed when the thread that started it exits, so these threads outlive the scenario.
+RESTART_THREADS = ThreadPoolExecutor()
 
 # A second client, whose 1 MiB of rows is read often enough to stay in memory while every checkpoint rewrites some.
 CACHED_CLIENT_ARGUMENTS = [
@@ -63,21 +68,24 @@ def measure_workload(
 ) -> None:
     """Runs the workload after its warm-up, and prints the metrics of the first follower."""
     options, server = cluster.options, cluster.followers[0]
-    cpu_seconds: dict[int, Counter[str]] = {}
+    cpu_seconds: dict[int, dict[str, float]] = {}
     checkpoint_seconds: dict[int, float] = {}
     last_second = options.duration_s - 1
 
     def sample_cpu_time(second: int) -> None:
         if second in (0, last_second):
-            cpu_seconds[second] = server.get_cpu_seconds()
-            checkpoint_seconds[second] = cluster.primary.get_cpu_seconds()["checkpoint"]
+            cpu_seconds[second] = sample_thread_seconds(server.popen.pid)
+            checkpoint_seconds[second] = sample_thread_seconds(cluster.primary.popen.pid)["checkpoint"]
         handle_second(second)
 
     times = ["--duration", f"{options.duration_s}s", "--warmup", f"{options.warmup_s}s"]
     report = cluster.run_bench(name, [*times, *arguments], sample_cpu_time)
     primary, follower = report["nodes"][0]["info"], report["nodes"][1]["info"]
     seconds, log_bytes = report["seconds"], follower["log_bytes_total"]
-    cores = {thread: time_s / last_second for thread, time_s in (cpu_seconds[last_second] - cpu_seconds[0]).items()}
+    cores = {
+        thread: (time_s - cpu_seconds[0].get(thread, 0)) / last_second
+        for thread, time_s in cpu_seconds[last_second].items()
+    }
     print_result(
         name,
         **get_read_metrics(report),
@@ -91,7 +99,7 @@ def measure_workload(
         adoptions=follower["adoptions_total"],
         write_amplification=primary["store_bytes_written_total"] / log_bytes if log_bytes else None,
         read_amplification=follower["store_bytes_read_total"] / log_bytes if log_bytes else None,
-        peak_resident_mib=server.get_peak_resident_mib(),
+        peak_resident_mib=get_peak_resident_mib(server),
         cores={thread: round(count, 2) for thread, count in cores.items() if count >= 0.01},
     )
 
@@ -105,22 +113,40 @@ def restart_followers(cluster: Cluster, name: str, count: int, keeps_disk: bool,
     followers = cluster.followers[:count]
     start_time = time.monotonic()
     with ThreadPoolExecutor(count + 1) as pool:
-        list(pool.map(Server.kill, [*followers, cluster.store] if restarts_store else followers))
+        list(pool.map(Process.kill, [*followers, cluster.store] if restarts_store else followers))
     for index in range(0 if keeps_disk else count):
         cluster.move_disk_cache_away(index)
     if restarts_store:
-        cluster.store.start()
-        cluster.store.wait_until_listening()
+        cluster.store.restart()
+        cluster.store.wait_until_serving()
     elapsed_s = {"start": time.monotonic() - start_time}
     for follower in followers:
-        follower.start()
-    for field, value in [("state", "serving"), ("warm", "1")]:
-        for follower in followers:
-            follower.wait_for_info(field, value)
-        elapsed_s[field] = time.monotonic() - start_time
+        follower.restart()
+    for follower in followers:
+        follower.wait_until_serving()
+    elapsed_s["state"] = time.monotonic() - start_time
+    for follower in followers:
+        wait_until_warm(follower)
+    elapsed_s["warm"] = time.monotonic() - start_time
     print_result(
         name, started_after_s=elapsed_s["start"], serving_after_s=elapsed_s["state"], warm_after_s=elapsed_s["warm"]
     )
+
+
+def run_with_restarts(
+    cluster: Cluster, name: str, duration_s: int, restarts: dict[int, tuple[str, int, bool, bool]]
+) -> Report:
+    """`restarts` has the last arguments of restart_followers() by second."""
+    futures = []
+
+    def start_restart(second: int) -> None:
+        if second in restarts:
+            futures.append(RESTART_THREADS.submit(restart_followers, cluster, *restarts[second]))
+
+    report = cluster.run_bench(name, ["--duration", f"{duration_s}s"], start_restart)
+    for future in futures:
+        future.result()
+    return report
 
 
 def plot_restarts(series: dict[str, list[Report]], path: Path) -> None:
@@ -138,9 +164,9 @@ def plot_restarts(series: dict[str, list[Report]], path: Path) -> None:
     figure.savefig(path)
 
 
-def start_with_dataset(cluster: Cluster, *store_arguments: object) -> None:
+def start_with_dataset(cluster: Cluster, **store_options: object) -> None:
     cluster.load_dataset()
-    cluster.start_store_and_primary("s3", *store_arguments)
+    cluster.start_store_and_primary("s3", **store_options)
     start_time = time.monotonic()
     cluster.start_followers(cluster.options.memory_mib, cluster.options.disk_mib)
     print_result("start", warm_after_s=time.monotonic() - start_time)
@@ -154,14 +180,8 @@ def run_restart_scenario(cluster: Cluster) -> None:
         ("one follower, empty disk", 1, False, False),
         ("all followers, empty disks, cold store", options.followers, False, True),
     ]
-    restarts = {
-        options.duration_s * (index + 1): threading.Thread(target=restart_followers, args=(cluster, *case))
-        for index, case in enumerate(cases)
-    }
-    duration = f"{options.duration_s * (len(cases) + 1)}s"
-    report = cluster.run_bench(
-        "restart", ["--duration", duration], lambda second: restarts[second].start() if second in restarts else None
-    )
+    restarts = {options.duration_s * (index + 1): case for index, case in enumerate(cases)}
+    report = run_with_restarts(cluster, "restart", options.duration_s * (len(cases) + 1), restarts)
     series = {}
     for (name, count, *_), second in zip(cases, restarts, strict=True):
         points = [point if count > 1 else point["nodes"][1] for point in report["series"] if point["second"] > second]
@@ -171,19 +191,17 @@ def run_restart_scenario(cluster: Cluster) -> None:
         lag_ms = [round(point["lag_p99_ms"], 1) for point in points]
         print_result(name, p99_under_5_ms_after_s=recovery_s, p99_ms=p99_ms, lag_p99_ms=lag_ms)
     plot_restarts(series, options.output_directory / "restart.svg")
-    print_result("restart", peak_resident_mib=max(server.get_peak_resident_mib() for server in cluster.followers))
+    print_result("restart", peak_resident_mib=max(get_peak_resident_mib(server) for server in cluster.followers))
 
 
 def run_saturated_scenario(cluster: Cluster) -> None:
     """All followers restart with empty disks under full load, while the store has a single CPU."""
     options = cluster.options
     start_with_dataset(cluster)
-    cluster.store.pin_threads(max(os.sched_getaffinity(0)))
-    restart = threading.Thread(target=restart_followers, args=(cluster, "restart", options.followers, False, False))
-    report = cluster.run_bench(
-        "saturated", ["--duration", f"{options.duration_s}s"], lambda second: restart.start() if second == 2 else None
+    pin_threads(cluster.store, max(os.sched_getaffinity(0)))
+    report = run_with_restarts(
+        cluster, "saturated", options.duration_s, {2: ("restart", options.followers, False, False)}
     )
-    restart.join()
     for name in ["reads", "writes"]:
         print_result(name, **{field: report[name][field] for field in ["count", "p99_ms", "outcomes"]})
 
@@ -209,7 +227,7 @@ def run_large_scenario(cluster: Cluster) -> None:
 def run_miss_scenario(cluster: Cluster) -> None:
     """Every GET takes the same time, so the latency of a read gives its number of sequential store requests."""
     request_ms = 100
-    start_with_dataset(cluster, "--get-median", f"{request_ms}ms", "--get-p99", f"{request_ms}ms", "--cold-factor", 1)
+    start_with_dataset(cluster, get_median=f"{request_ms}ms", get_p99=f"{request_ms}ms", cold_factor=1)
     # With many sessions a read rarely waits behind another, and roaming sessions would wait for proofs of freshness.
     arguments = ["--scan-percent", 0, "--read-rate", 1000, "--sessions", 5000, "--roaming-sessions", 0]
     measure_workload(cluster, f"gets-with-{request_ms}-ms-requests", [*arguments, "--write-rate", 1000])
@@ -220,11 +238,11 @@ def run_overload_scenario(cluster: Cluster) -> None:
     options = cluster.options
     cluster.load_dataset()
     cluster.start_store_and_primary("s3")
-    for index, request_rate in enumerate([100, 2000]):
-        port = options.base_port + 2 + options.followers + index
+    for request_rate in [100, 2000]:
+        port = cluster.servers.reserve_ports()
         proxy = forward_at_limited_rate(port, cluster.store.port, request_rate)
         threading.Thread(target=asyncio.run, args=[proxy], daemon=True).start()
-        cluster.store_address = f"{HOST}:{port}"
+        cluster.follower_store_port = port
         cluster.start_followers(options.memory_mib, 0)
         arguments = ["--read-rate", 3 * request_rate, "--scan-percent", 0, "--mget-percent", 0, "--write-rate", 0]
         measure_workload(cluster, f"{request_rate}-requests-per-s", [*arguments, "--schema-change-rate", 0])
@@ -255,8 +273,8 @@ def run_load_scenario(cluster: Cluster) -> None:
     cluster.run_bench("load", arguments, uses_dataset=False)
     print_result(
         "load",
-        peak_resident_mib=cluster.followers[0].get_peak_resident_mib(),
-        primary_peak_resident_mib=cluster.primary.get_peak_resident_mib(),
+        peak_resident_mib=get_peak_resident_mib(cluster.followers[0]),
+        primary_peak_resident_mib=get_peak_resident_mib(cluster.primary),
         checkpoint_restarts=int(cluster.followers[0].get_info()["checkpoint_restarts_total"]) - 1,
     )
 

@@ -16,7 +16,7 @@ import statistics
 import sys
 import tempfile
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import closing, suppress
 from dataclasses import asdict, dataclass
@@ -26,15 +26,16 @@ from typing import Any
 
 from matplotlib.figure import Figure
 
-sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
+sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 
+from bench.cluster import MeasuredCluster
 from harness.client import WAIT, Client
-from harness.cluster import Cluster, Node, format_options
+from harness.cluster import Node, format_options
 from harness.process import Process
 from harness.waiting import wait_until
 
 DESIGNS = ["locked-walk", "invalidate-all", "retry-walk", "retry-diff", "product"]
-NODE_OPTIONS: dict[str, Any] = {"memory_cache": "2GiB", "checkpoint_interval": "1s"}
+NODE_OPTIONS: dict[str, Any] = {"memory_cache": "2GiB", "threads": 2}
 # Of the 20 schema changes per second, the probes send these and `fstore bench` sends the rest.
 SCHEMA_CHANGE_RATE = 20
 PROBE_RATE = 5
@@ -61,15 +62,6 @@ class Run:
     schema_waits_ms: list[float]
     failed_read_percent: float
     discarded_plan_count: int
-
-
-class SequentialPortCluster(Cluster):
-    def __init__(self, binary: Path, directory: Path, ports: Iterator[int]) -> None:
-        self._ports = ports
-        super().__init__(binary, directory)
-
-    def reserve_ports(self, port_count: int = 1) -> int:
-        return next(self._ports)
 
 
 def measure_schema_wait(primary: Node, follower: Node, table: str) -> float:
@@ -140,7 +132,7 @@ def run_design(design: str, seed: int, options: argparse.Namespace) -> Run:
     binary = options.binary_directory / "fstore"
     with (
         tempfile.TemporaryDirectory(prefix="compare-adoption-") as directory,
-        closing(SequentialPortCluster(binary, Path(directory), count(options.first_port))) as cluster,
+        closing(MeasuredCluster(binary, Path(directory), count(options.first_port))) as cluster,
     ):
         cluster.start_store("s3")
         primary = cluster.start_primary(**NODE_OPTIONS)

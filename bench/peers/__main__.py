@@ -91,7 +91,7 @@ def create_systems(arguments: argparse.Namespace, settings: Settings, exit_stack
     systems: list[System] = []
     for name in arguments.systems:
         if name == "fstore":
-            systems += [Fstore(label, settings, exit_stack, [path]) for label, path in arguments.fstore]
+            systems += [Fstore(label, settings, exit_stack, path) for label, path in arguments.fstore]
         elif name in null_commands:
             systems.append(NullServer(name, settings, exit_stack, null_commands[name]))
         else:

@@ -10,6 +10,8 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
+from harness.cpus import format_cpus as format_cpus
+
 MIN_CPU_COUNT = 8
 WAIT_TIMEOUT_S = 600
 POLL_INTERVAL_S = 0.05
@@ -44,10 +46,6 @@ def divide_cpus() -> CpuLayout:
 
 def print_progress(message: str) -> None:
     print(time.strftime("%T"), message, file=sys.stderr)
-
-
-def format_cpus(cpus: Iterable[int]) -> str:
-    return ",".join(map(str, cpus))
 
 
 @dataclass(frozen=True)

@@ -8,11 +8,13 @@ import socket
 import subprocess
 import time
 from abc import ABC, abstractmethod
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from contextlib import ExitStack
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
+
+from harness.cluster import Node
 
 from .machine import POLL_INTERVAL_S, CpuLayout, Process, compute_busy_percent, format_cpus, sample_cpus
 
@@ -97,6 +99,14 @@ class Server:
     def address(self) -> str:
         return f"{HOST}:{self.port}"
 
+    @property
+    def popen(self) -> subprocess.Popen[str]:
+        return self.process.popen
+
+    def assert_running(self) -> None:
+        if self.popen.poll() is not None:
+            raise self.process.create_error(f"exited with {self.popen.returncode}")
+
     def wait_for_listener(self, poll_interval_s: float = POLL_INTERVAL_S) -> "Server":
         def is_listening() -> bool:
             with socket.socket() as connection:
@@ -109,8 +119,8 @@ class Server:
 class NetworkSystem(System):
     """A primary and one replica per core count. The replicas run during the load, which fills their caches."""
 
-    primary: Server
-    replicas: dict[int, Server]
+    primary: Server | Node
+    replicas: Mapping[int, Server | Node]
     warmup_seconds = 1
 
     @abstractmethod

@@ -9,9 +9,13 @@ import socket
 import subprocess
 from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 from typing import Any
+
+from bench.cluster import MeasuredCluster
+from harness.cluster import Node
+from harness.cpus import use_cpus
 
 from .machine import MeasurementError, Process, format_cpus, pin_threads
 from .system import (
@@ -37,21 +41,21 @@ def find_program(peer: str, name: str) -> Path:
     return path
 
 
-def fetch_info(server: Server) -> dict[str, str]:
+def fetch_info(server: Server | Node) -> dict[str, str]:
     with socket.create_connection((HOST, server.port)) as connection, connection.makefile("rb") as reply:
         connection.sendall(b"*1\r\n$4\r\nINFO\r\n")
         text = reply.read(int(reply.readline()[1:])).decode()
     return dict(re.findall(r"^(\w+):(.*)\r$", text, re.MULTILINE))
 
 
-def send_commands(server: Server, commands: Sequence[bytes]) -> Iterator[bytes]:
+def send_commands(server: Server | Node, commands: Sequence[bytes]) -> Iterator[bytes]:
     """Sends inline commands, and yields the bytes of their replies."""
     with socket.create_connection((HOST, server.port)) as connection:
         connection.sendall(b"\r\n".join([*commands, b"QUIT", b""]))
         yield from iter(lambda: connection.recv(1 << 20), b"")
 
 
-def scan_all_tables(server: Server) -> None:
+def scan_all_tables(server: Server | Node) -> None:
     """Fills the cache of a follower that fell behind during the load and restarted from a checkpoint."""
     names = re.findall(rb"bench:\S+", b"".join(send_commands(server, [b"TABLE.LIST LIMIT 100000"])))
 
@@ -63,58 +67,57 @@ def scan_all_tables(server: Server) -> None:
         list(pool.map(scan_tables, range(SCAN_CONNECTION_COUNT)))
 
 
-class ProjectSystem(NetworkSystem):
-    """Servers that take fstore's --listen, --threads and --reader-cpus. `command` is the start of their arguments."""
+class NullServer(NetworkSystem):
+    """`command` is the start of its arguments."""
 
     def __init__(self, name: str, settings: Settings, exit_stack: ExitStack, command: Sequence[object]) -> None:
         super().__init__(name, settings, exit_stack)
         self._command = command
 
-    def start_server(self, role: str, options: Sequence[object], cpus: Sequence[int]) -> Server:
+    def _start_replica(self, cpus: Sequence[int]) -> Server:
         port = next(self.settings.ports)
-        arguments = [*self._command, *options, "--listen", f"{HOST}:{port}"]
-        return Server(self.start_process(role, arguments, cpus), port).wait_for_listener()
+        options = ["--threads", len(cpus), "--reader-cpus", format_cpus(cpus), "--listen", f"{HOST}:{port}"]
+        return Server(
+            self.start_process(f"replica-{len(cpus)}", [*self._command, *options], cpus), port
+        ).wait_for_listener()
 
-    def start_replicas(self, options: Sequence[object]) -> None:
-        self.replicas = {
-            count: self.start_server(
-                f"replica-{count}", [*options, "--threads", count, "--reader-cpus", format_cpus(cpus)], cpus
-            )
-            for count, cpus in self.settings.cpus.replicas.items()
-        }
-
-
-class NullServer(ProjectSystem):
     def start_servers(self) -> None:
-        self.start_replicas([])
+        self.replicas = {count: self._start_replica(cpus) for count, cpus in self.settings.cpus.replicas.items()}
         self.primary = self.replicas[4]  # It gets no writes.
 
     def list_target_options(self, core_count: int) -> list[object]:
         return ["--null-target"]
 
 
-class Fstore(ProjectSystem):
+class Fstore(NetworkSystem):
+    def __init__(self, name: str, settings: Settings, exit_stack: ExitStack, binary: Path) -> None:
+        super().__init__(name, settings, exit_stack)
+        self._cluster = exit_stack.enter_context(closing(MeasuredCluster(binary, self.directory, settings.ports)))
+        self._cluster.default_node_options = {"memory_cache": f"{4 * settings.data_size_mib + 2048}MiB"}
+
     def start(self) -> None:
         super().start()
         for server in self.replicas.values():
             scan_all_tables(server)
 
+    def _start_replica(self, cpus: Sequence[int]) -> Node:
+        with use_cpus(cpus):
+            return self._cluster.start_follower(threads=len(cpus), reader_cpus=format_cpus(cpus))
+
     def start_servers(self) -> None:
-        cpus = self.settings.cpus.primary
-        store = self.start_server("store", ["page-store", "--data-dir", "store", "--latency-profile", "s3"], cpus)
-        memory_size = f"{4 * self.settings.data_size_mib + 2048}MiB"
-        options = ["--store", f"http://{store.address}/peers", "--memory-cache", memory_size]
-        self.primary = self.start_server("primary", ["primary", *options, "--threads", min(4, len(cpus))], cpus)
-        self.start_replicas(["follower", *options])
-        self.primary.process.wait_until(
-            lambda: all(fetch_info(server)["state"] == "serving" for server in self.replicas.values())
-        )
+        with use_cpus(self.settings.cpus.primary):
+            self._cluster.start_store("s3")
+            self.primary = self._cluster.start_primary(threads=min(4, len(self.settings.cpus.primary)))
+        self.replicas = {count: self._start_replica(cpus) for count, cpus in self.settings.cpus.replicas.items()}
 
     def list_target_options(self, core_count: int) -> list[object]:
         return ["--checker-threads", max(1, len(self.settings.cpus.checkers) - 2)]
 
 
 class Valkey(NetworkSystem):
+    primary: Server
+    replicas: dict[int, Server]
+
     def _start_server(self, role: str, options: Sequence[object], cpus: Sequence[int]) -> Server:
         port = next(self.settings.ports)
         arguments = [
@@ -153,6 +156,8 @@ class Valkey(NetworkSystem):
 
 
 class Postgresql(NetworkSystem):
+    primary: Server
+    replicas: dict[int, Server]
     stop_signal = signal.SIGQUIT  # The postmaster then ends its children.
     warmup_seconds = 5  # Each new backend fills its own catalog cache.
     SESSIONS_PER_CORE = 2

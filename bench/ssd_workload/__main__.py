@@ -127,7 +127,7 @@ def run_round(arguments: argparse.Namespace, system: System, round_number: int, 
                 if not metrics["passed"]:
                     results.record_error(f"{label} {phase} failed a check; see {metrics['report_path']}")
                 results.write_file(arguments.output_directory)
-    except (MeasurementError, OSError, subprocess.CalledProcessError) as error:
+    except (MeasurementError, AssertionError, OSError, subprocess.CalledProcessError) as error:
         results.record_error(f"{label}: {error} {getattr(error, 'stderr', '')}")
     if arguments.reload:
         system.delete_data()

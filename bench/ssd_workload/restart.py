@@ -6,12 +6,15 @@ import time
 from collections import Counter
 
 from bench.peers.system import Metrics
+from harness.cpus import use_cpus
+from harness.ports import is_listening
 
 from .settings import P99_LIMIT_MS
 from .systems import Fstore
 from .workload import describe_checks, describe_files, describe_requests, run_generator
 
 STOP_SECOND = 2
+LISTENER_POLL_INTERVAL_S = 0.002
 CONNECTION_OUTCOMES = {"not_sent", "disconnected"}
 ANSWER_OUTCOMES = {"ok", "NOTABLE"}
 # A session fails its reads without sending them for 50 ms after a refused connection.
@@ -47,7 +50,7 @@ def measure_restart(system: Fstore, stop_signal: signal.Signals, keeps_disk: boo
         intervals.append(interval)
         if interval["second"] != STOP_SECOND:
             return
-        system.server.process.stop(stop_signal)
+        system.server.stop(stop_signal)
         if not keeps_disk:  # Deleting gigabytes would delay the start.
             system.files_directory.rename(old_files_directory)
             system.files_directory.mkdir()
@@ -55,8 +58,11 @@ def measure_restart(system: Fstore, stop_signal: signal.Signals, keeps_disk: boo
         stop_time_s = interval["end_boot_ms"] / 1000
         down_seconds = int(get_boot_time_s() - stop_time_s) + 1
         time.sleep(max(0, stop_time_s + down_seconds - get_boot_time_s()))
-        system.start_follower()
-        system.server.wait_for_listener(poll_interval_s=0.002)
+        with use_cpus(system.settings.cpus.server):
+            system.server.restart()
+        while not is_listening(system.server.port):
+            system.server.assert_running()
+            time.sleep(LISTENER_POLL_INTERVAL_S)
         start_second, listen_seconds = STOP_SECOND + down_seconds, get_boot_time_s() - stop_time_s - down_seconds
 
     def is_last_second(second: int) -> bool:

@@ -1,44 +1,38 @@
 """How each system is loaded, started and tuned. docs/benchmarking.md gives the reasons."""
 
+import itertools
 import json
 import os
 import shutil
 import signal
-import socket
 import time
 from abc import ABC, abstractmethod
 from collections.abc import Iterator, Sequence
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, closing, contextmanager
 from pathlib import Path
 from typing import Any
 
-from bench.peers.machine import MeasurementError, Process, format_cpus, print_progress
+from bench.cluster import SHORT_RETENTION, MeasuredCluster, check_ports_are_free, wait_for_checkpoint, wait_until_warm
+from bench.peers.machine import WAIT_TIMEOUT_S, MeasurementError, Process, format_cpus, print_progress
 from bench.peers.system import HOST, Metrics, Server, run_command
 from bench.peers.systems import fetch_info, send_commands
+from harness.cluster import Node
+from harness.cpus import use_cpus
+from harness.store import format_store_url
+from harness.waiting import wait_until
 
 from .kernel_cache import evict_continually, evict_files
 from .settings import MIB, Options, Settings, format_options
 
-# A follower that does not report its coverage has filled its disk once it has written nothing for this long.
-FILL_PAUSE_S = 3
 NULL_FILE_CHUNK_MIB = 64
 MAX_NULL_FILE_MIB = 4096  # Its reads bypass the kernel's cache, so a larger file would change nothing.
 PORT_COUNT = 3
 
 
-def check_ports_are_free(base_port: int) -> None:
-    """Otherwise the benchmark could write to another cluster before its own servers report the conflict."""
-    for port in range(base_port, base_port + PORT_COUNT):
-        try:
-            socket.create_server((HOST, port)).close()
-        except OSError as error:
-            raise MeasurementError(f"cannot listen on port {port}; choose another --base-port: {error}") from error
-
-
 class System(ABC):
     """Its processes run only within run_servers(), so that its background work cannot disturb another system."""
 
-    server: Server  # The one that answers the measured reads.
+    server: Server | Node  # The one that answers the measured reads.
     has_shop_reads = True
     has_buffered_reads = False
     stop_signal = signal.SIGKILL
@@ -73,7 +67,7 @@ class System(ABC):
 
     @contextmanager
     def run_servers(self) -> Iterator[None]:
-        check_ports_are_free(self.settings.base_port)
+        check_ports_are_free(range(self.settings.base_port, self.settings.base_port + PORT_COUNT))
         marker = self.directory / "loaded"
         if not marker.exists():
             print_progress(f"{self.name}: loading {self.settings.data_mib} MiB of {self.settings.value_format} rows")
@@ -134,11 +128,12 @@ class System(ABC):
 
 
 class Fstore(System):
+    server: Node
+
     def __init__(self, name: str, binary: Path, settings: Settings) -> None:
         super().__init__(name, binary, settings)
         self._store_directory = settings.store_directory / f"{name}.store"
-        self._store_url = f"http://{HOST}:{settings.base_port}/fstore"
-        self._node_options: Options = {"store": self._store_url, "retention": "10s", "snapshot-timeout": "5s"}
+        self._store_url = format_store_url(settings.base_port)
 
     def delete_data(self) -> None:
         super().delete_data()
@@ -146,14 +141,14 @@ class Fstore(System):
 
     def _start_primary(self, latency_profile: str, cpus: Sequence[int]) -> None:
         settings = self.settings
-        options: Options = {"data-dir": self._store_directory, "latency-profile": latency_profile}
-        store = self.start_listener("store", [settings.generator, "page-store"], options, settings.base_port, cpus)
-        store.wait_for_listener()
-        options = {"threads": 2, "busy-poll": 0, "memory-cache": f"{max(settings.memory_mib, 1024)}MiB"}
-        options |= self._node_options | settings.primary_options
-        self._primary = self.start_listener("primary", [self.binary, "primary"], options, settings.base_port + 1, cpus)
-        expected_fields = {"role": "primary", "state": "serving"}
-        self._primary.process.wait_until(lambda: expected_fields.items() <= fetch_info(self._primary).items())
+        directory = self.create_log_path("cluster").with_suffix("")
+        self.cluster = MeasuredCluster(settings.generator, directory, itertools.count(settings.base_port))
+        self._exit_stack.enter_context(closing(self.cluster))
+        options: dict[str, Any] = {"threads": 2, "busy-poll": 0, "memory-cache": f"{max(settings.memory_mib, 1024)}MiB"}
+        with use_cpus(cpus):
+            self.cluster.start_store(latency_profile, data_dir=self._store_directory)
+            self.cluster.binary = self.binary
+            self._primary = self.cluster.start_primary(**options | SHORT_RETENTION | settings.primary_options)
 
     def load_data(self) -> None:
         cpus = self.settings.cpus.all_cpus
@@ -161,8 +156,7 @@ class Fstore(System):
         self.run_loader({"store": self._store_url, "load-threads": min(len(cpus), 16)})
         if self.settings.aging_seconds:
             self._age_data()
-        position = int(fetch_info(self._primary)["applied_position"])
-        self._primary.process.wait_until(lambda: int(fetch_info(self._primary)["checkpoint_position"]) >= position)
+        wait_for_checkpoint(self._primary)
         evict_files(self._store_directory, waits_for_writeback=True)
 
     def _age_data(self) -> None:
@@ -177,32 +171,25 @@ class Fstore(System):
             "cache-dir": self.files_directory,
             "disk-cache": f"{settings.disk_mib}MiB",
         }
-        return options | self.get_thread_options() | self._node_options | settings.follower_options
+        return options | self.get_thread_options() | SHORT_RETENTION | settings.follower_options
 
     def start_follower(self) -> None:
         settings = self.settings
-        environment = os.environ | {name: str(value) for name, value in settings.follower_environment.items()}
-        command, port = [self.binary, "follower"], settings.base_port + 2
-        options = self.get_server_options()
-        self.server = self.start_listener("follower", command, options, port, settings.cpus.server, env=environment)
+        self.cluster.node_environment = {name: str(value) for name, value in settings.follower_environment.items()}
+        options: dict[str, Any] = self.get_server_options()
+        with use_cpus(settings.cpus.server):
+            self.server = self.cluster.spawn_node("follower", **options)
 
     def start_servers(self) -> None:
         self._start_primary(self.settings.latency_profile, self.settings.cpus.others)
         self.start_follower()
         start_time = time.monotonic()
-        self.server.process.wait_until(lambda: fetch_info(self.server).get("warm") == "1")
-        # Only the versions that read with O_DIRECT report their coverage.
-        self.has_buffered_reads = "cache_coverage_percent" not in fetch_info(self.server)
-        self.server.process.wait_until(self._has_stopped_writing if self.has_buffered_reads else self._is_covered)
+        wait_until_warm(self.server)
+        wait_until(self._is_covered, "the follower's disk holds the database", WAIT_TIMEOUT_S)
         print_progress(f"{self.name}: the follower's disk is filled after {time.monotonic() - start_time:.1f} s")
 
     def _is_covered(self) -> bool:
-        return float(fetch_info(self.server)["cache_coverage_percent"]) >= 100
-
-    def _has_stopped_writing(self) -> bool:
-        written_bytes = int(fetch_info(self.server)["disk_cache_bytes_written_total"])
-        time.sleep(FILL_PAUSE_S)
-        return int(fetch_info(self.server)["disk_cache_bytes_written_total"]) - written_bytes < MIB
+        return float(self.server.get_info()["cache_coverage_percent"]) >= 100
 
     def get_target_options(self) -> Options:
         return {"store": self._store_url, "primary": self._primary.address, "followers": self.server.address}
@@ -214,6 +201,7 @@ class Fstore(System):
 class Kvrocks(System):
     """One node takes the reads and the writes, since a replica would apply the same writes to its own RocksDB."""
 
+    server: Server
     has_shop_reads = False
     has_buffered_reads = True  # Kvrocks 2.14 does not expose RocksDB's use_direct_reads.
     stop_signal = signal.SIGTERM  # It then flushes its memtables.

@@ -1,6 +1,7 @@
 """Says in a few lines whether the follower kept its promise on the shop workload, and what limited it."""
 
 from collections.abc import Sequence
+from operator import itemgetter
 
 from bench.peers.system import Metrics
 
@@ -32,7 +33,7 @@ def format_verdict(runs: Sequence[Metrics], errors: Sequence[str], cpu_count: in
 
     def find_worst_run(system: str) -> Metrics | None:
         shop_runs = (run for run in runs if (run["system"], run["phase"]) == (system, "shop"))
-        return max(shop_runs, key=lambda run: float(run["p99_ms"]), default=None)
+        return next(iter(sorted(shop_runs, key=itemgetter("p99_ms"), reverse=True)), None)
 
     worst_run = find_worst_run("fstore")
     if worst_run is None:

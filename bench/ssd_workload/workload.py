@@ -145,9 +145,8 @@ def measure_workload(
     file_metrics: Metrics = {}
 
     def sample_server(second: int) -> None:
-        if (exit_code := system.server.process.popen.poll()) is not None:
-            raise system.server.process.create_error(f"exited with {exit_code}")
-        samples[second] = sample_usage(system.server.process.popen.pid, system.directory)
+        system.server.assert_running()
+        samples[second] = sample_usage(system.server.popen.pid, system.directory)
         if second == last_second:
             file_metrics.update(describe_files(system))
 

@@ -1,5 +1,5 @@
 import shutil
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from contextlib import ExitStack
 from pathlib import Path
 from typing import Any, TypeVar
@@ -31,8 +31,15 @@ class Node(Process):
     store_proxy: Proxy
     peer_proxy: Proxy
 
-    def __init__(self, port: int, arguments: Sequence[object], log_path: Path, resources: ExitStack) -> None:
-        super().__init__(arguments, log_path)
+    def __init__(
+        self,
+        port: int,
+        arguments: Sequence[object],
+        log_path: Path,
+        resources: ExitStack,
+        environment: Mapping[str, str] = {},
+    ) -> None:
+        super().__init__(arguments, log_path, environment)
         self.port = port
         self.address = format_address(port)
         self._resources = resources
@@ -73,6 +80,8 @@ class Cluster:
         self.binary = binary
         self.directory = directory
         self.nodes: list[Node] = []
+        self.default_node_options = DEFAULT_NODE_OPTIONS
+        self.node_environment: dict[str, str] = {}
         self._store_kind = store_kind
         self._resources = ExitStack()
         self._store: Store | None = None
@@ -100,11 +109,12 @@ class Cluster:
         self._resources.callback(proxy.close)
         return proxy
 
-    def start_store(self, latency_profile: str = "none", total_bandwidth: str = "") -> Store:
+    def start_store(self, latency_profile: str = "none", **options: object) -> Store:
         if self._store_kind == "minio":
             self._store = self.own_process(MinioStore(self.store_port, self.directory))
         else:
-            store = PageStore(self.binary, self.store_port, self.directory, latency_profile, total_bandwidth)
+            options = {"data_dir": self.directory / "store", "latency_profile": latency_profile} | options
+            store = PageStore(self.binary, self.store_port, self.directory, format_options(options))
             self._store = self.own_process(store)
         self._store.wait_until_serving()
         return self._store
@@ -116,9 +126,9 @@ class Cluster:
         if use_proxies:
             store_proxy, peer_proxy = self.start_proxy(self.store_port), self.start_proxy(port)
             addresses |= {"store": format_store_url(store_proxy.port), "advertise": format_address(peer_proxy.port)}
-        arguments = [self.binary, command, *format_options(DEFAULT_NODE_OPTIONS | addresses | options)]
+        arguments = [self.binary, command, *format_options(self.default_node_options | addresses | options)]
         log_path = self.directory / f"node-{len(self.nodes)}-{command}.log"
-        node = self.own_process(Node(port, arguments, log_path, self._resources))
+        node = self.own_process(Node(port, arguments, log_path, self._resources, self.node_environment))
         if use_proxies:
             node.store_proxy, node.peer_proxy = store_proxy, peer_proxy
         self.nodes.append(node)

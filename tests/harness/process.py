@@ -47,7 +47,7 @@ class Process:
         self.name = log_path.stem
         self._environment = build_environment() | dict(environment)
         self._is_exit_expected = False
-        self._child = self._spawn_child()
+        self.popen = self._spawn_child()
 
     def __repr__(self) -> str:
         return self.name
@@ -61,16 +61,16 @@ class Process:
             )
 
     def is_running(self) -> bool:
-        return self._child.poll() is None
+        return self.popen.poll() is None
 
     def assert_running(self) -> None:
-        assert self.is_running(), f"{self.name} ended with status {self._child.returncode}:\n{self.read_log()[-4000:]}"
+        assert self.is_running(), f"{self.name} ended with status {self.popen.returncode}:\n{self.read_log()[-4000:]}"
 
     def restart(self) -> None:
         """Kills the process if it is running, and starts it again without waiting for it to serve."""
         self.kill()
         self._is_exit_expected = False
-        self._child = self._spawn_child()
+        self.popen = self._spawn_child()
 
     def kill(self) -> None:
         self.stop(signal.SIGKILL)
@@ -79,38 +79,38 @@ class Process:
         """Returns the exit status."""
         if not self._is_exit_expected:
             self.assert_running()
-        self._child.send_signal(signal_number)
+        self.popen.send_signal(signal_number)
         self.resume()
         return self.wait_for_exit(timeout_s)
 
     def wait_for_exit(self, timeout_s: float = TIMEOUT_S) -> int:
         self._is_exit_expected = True
-        return self._child.wait(timeout_s)
+        return self.popen.wait(timeout_s)
 
     def send_signal(self, signal_number: int) -> None:
-        self._child.send_signal(signal_number)
+        self.popen.send_signal(signal_number)
 
     def pause(self) -> None:
-        self._child.send_signal(signal.SIGSTOP)
+        self.popen.send_signal(signal.SIGSTOP)
 
     def resume(self) -> None:
-        self._child.send_signal(signal.SIGCONT)
+        self.popen.send_signal(signal.SIGCONT)
 
     def read_log(self) -> str:
         return self.log_path.read_text(errors="replace")
 
     def get_resident_bytes(self) -> int:
-        return int(Path(f"/proc/{self._child.pid}/statm").read_text().split()[1]) * os.sysconf("SC_PAGESIZE")
+        return int(Path(f"/proc/{self.popen.pid}/statm").read_text().split()[1]) * os.sysconf("SC_PAGESIZE")
 
     def get_peak_resident_bytes(self) -> int:
-        status = Path(f"/proc/{self._child.pid}/status").read_text()
+        status = Path(f"/proc/{self.popen.pid}/status").read_text()
         return int(status.split("VmHWM:")[1].split()[0]) << 10
 
     def get_device_read_bytes(self) -> int:
-        return int(re.findall(r"^read_bytes: (\d+)", Path(f"/proc/{self._child.pid}/io").read_text(), re.MULTILINE)[0])
+        return int(re.findall(r"^read_bytes: (\d+)", Path(f"/proc/{self.popen.pid}/io").read_text(), re.MULTILINE)[0])
 
     def get_descriptor_count(self) -> int:
-        return len(list(Path(f"/proc/{self._child.pid}/fd").iterdir()))
+        return len(list(Path(f"/proc/{self.popen.pid}/fd").iterdir()))
 
     def close(self) -> None:
         """Ends the process. Fails if it had ended by itself."""
@@ -118,5 +118,5 @@ class Process:
             if not self._is_exit_expected:
                 self.assert_running()
         finally:
-            self._child.kill()
-            self._child.wait()
+            self.popen.kill()
+            self.popen.wait()

@@ -1,12 +1,10 @@
 import json
 from collections.abc import Iterable
 from contextlib import closing
+from functools import cached_property
 from http.client import HTTPConnection
 from pathlib import Path
 from typing import Any
-
-import botocore.config
-import botocore.session
 
 from harness.ports import LOOPBACK, format_address
 from harness.process import ACCESS_KEY, SECRET_KEY, Process
@@ -26,10 +24,17 @@ class Store(Process):
     def __init__(self, port: int, arguments: list[object], log_path: Path, environment: dict[str, str]) -> None:
         super().__init__(arguments, log_path, environment)
         self.port = port
-        self._s3 = botocore.session.Session().create_client(
+
+    @cached_property
+    def _s3(self) -> Any:
+        # Benchmarks start a store on machines that lack this package.
+        import botocore.config
+        import botocore.session
+
+        return botocore.session.Session().create_client(
             "s3",
             region_name="us-east-1",
-            endpoint_url=f"http://{format_address(port)}",
+            endpoint_url=f"http://{format_address(self.port)}",
             aws_access_key_id=ACCESS_KEY,
             aws_secret_access_key=SECRET_KEY,
             config=botocore.config.Config(s3={"addressing_style": "path"}, proxies={}),
@@ -73,10 +78,8 @@ class Store(Process):
 
 
 class PageStore(Store):
-    def __init__(self, binary: Path, port: int, directory: Path, latency_profile: str, total_bandwidth: str) -> None:
-        options = ["--listen", format_address(port), "--data-dir", directory / "store"]
-        options += ["--total-bandwidth", total_bandwidth] if total_bandwidth else []
-        arguments = [binary, "page-store", *options, "--latency-profile", latency_profile]
+    def __init__(self, binary: Path, port: int, directory: Path, options: list[str]) -> None:
+        arguments = [binary, "page-store", "--listen", format_address(port), *options]
         super().__init__(port, arguments, directory / "page-store.log", {})
 
     def wait_until_serving(self) -> None:
