@@ -12,6 +12,7 @@
 #include "admin/cli/inspect_command.h"
 #include "admin/cli/logging_options.h"
 #include "admin/cli/node_command.h"
+#include "admin/cli/router_command.h"
 #include "admin/cli/status_command.h"
 #include "admin/cli/transfer_commands.h"
 #include "admin/cli/upgrade_command.h"
@@ -47,6 +48,7 @@ int run_command_line(int argument_count, char** arguments) {
 
   int exit_code = EXIT_SUCCESS;
   add_node_commands(app, exit_code);
+  add_router_command(app, exit_code);
   add_page_store_command(app, exit_code);
   add_cluster_command(app, exit_code);
   add_status_command(app, exit_code);

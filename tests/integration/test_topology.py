@@ -51,11 +51,13 @@ def test_followers_are_listed_only_with_the_monitor_right(secure):
 
 
 def test_barrier_needs_a_new_proof_despite_after_and_earlier_reads(cluster):
-    cluster.start_primary()
-    reader = cluster.start_follower().connect()
+    cluster.start_primary(use_proxies=True)
+    reader = cluster.start_follower(use_proxies=True).connect()
     reader.read("TABLE.LIST", "AFTER", 0, "BARRIER", *WAIT)
-    cluster.store.pause()
+    for node in cluster.nodes:
+        node.store_proxy.block()
     reader.read("TABLE.LIST")
     reader.expect_error("STALE", "TABLE.LIST", "AFTER", 0, "BARRIER", "WAIT", 100)
-    cluster.store.resume()
+    for node in cluster.nodes:
+        node.store_proxy.heal()
     reader.read("TABLE.LIST", "BARRIER", *WAIT)

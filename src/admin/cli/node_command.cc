@@ -1,18 +1,18 @@
 #include "admin/cli/node_command.h"
 
-#include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
 #include <spdlog/spdlog.h>
 
-#include <csignal>
 #include <cstdlib>
 #include <random>
 
 #include "admin/cli/options.h"
 #include "admin/cli/resource_limits.h"
 #include "admin/cli/security_options.h"
+#include "admin/cli/server_options.h"
 #include "admin/cli/tenants_file.h"
+#include "admin/cli/termination.h"
 #include "runtime/base/address.h"
 #include "runtime/metrics/logging.h"
 #include "server/process/node_process.h"
@@ -25,7 +25,6 @@ constexpr size_t kMinOverlayLimitBytes = 64 * kMiB;
 constexpr size_t kMinCacheBytes = kMiB;
 constexpr size_t kMinDefaultBufferBytes = 4 * kMaxRequestBytes;
 constexpr size_t kMaxDefaultThreadCount = 64;
-constexpr size_t kMaxZoneNameBytes = 64;
 
 struct NodeArguments {
   NodeProcessOptions options;
@@ -46,15 +45,7 @@ size_t get_default_thread_count() {
   return static_cast<size_t>(std::clamp(get_cpu_quota(), 1.0, cpu_count));
 }
 
-// Like the next one, it returns an error message or an empty string.
-std::string check_zone_name(const std::string& name) {
-  const auto is_allowed = [](char letter) {
-    return absl::ascii_isalnum(letter) || std::string_view("-_.").find(letter) != std::string_view::npos;
-  };
-  if (name.size() <= kMaxZoneNameBytes && std::ranges::all_of(name, is_allowed)) return {};
-  return fmt::format("{:?} is not a name of at most {} letters, digits, '-', '_' and '.'", name, kMaxZoneNameBytes);
-}
-
+// Returns an error message or an empty string.
 std::string convert_copy_count(std::string& text) {
   size_t count = 0;
   if (!absl::EqualsIgnoreCase(text, "auto") && (!absl::SimpleAtoi(text, &count) || count == 0)) {
@@ -102,27 +93,6 @@ Status validate_arguments(const NodeArguments& arguments) {
   return validate_addresses(arguments);
 }
 
-// `signals` are blocked. The first one drains the node, and the second one ends the wait. SIGHUP only reloads.
-Status wait_for_termination(const sigset_t& signals, NodeProcess& process, NodeSecurity& security,
-                            std::optional<Duration> drain_period) {
-  constexpr timespec kPollInterval{.tv_nsec = Duration(50ms).count()};
-  constexpr timespec kDrainPollInterval{.tv_nsec = Duration(2ms).count()};
-  Future<Error> fatal_error = process.get_fatal_error();
-  std::optional<Future<Status>> drained;
-  while (!drained || !drained->is_ready()) {
-    if (!drained && fatal_error.is_ready()) return tl::unexpected(fatal_error.take_value());
-    const int signal_number = sigtimedwait(&signals, nullptr, drained ? &kDrainPollInterval : &kPollInterval);
-    if (signal_number == SIGHUP) {
-      security.request_reload();
-    } else if (signal_number > 0) {
-      spdlog::info("stopping {}on signal {}", drained ? "at once " : "", signal_number);
-      if (drained) break;
-      drained = process.drain(signal_number == SIGINT ? 0s : drain_period);
-    }
-  }
-  return {};
-}
-
 Status load_tenants(const std::string& path, TenantRegistry& tenants) {
   Result<TenantPolicy> policy = read_tenants_file(path, tenants.get_rule());
   FSTORE_RETURN_IF_ERROR(policy);
@@ -143,13 +113,7 @@ Status run_node(const NodeArguments& arguments) {
   options.node.random_seed = std::uniform_int_distribution<uint64_t>()(entropy);
 
   exclude_cpus(options.reader_cpus);
-  // Blocked before any thread starts, so that only wait_for_termination() receives them.
-  sigset_t signals;
-  sigemptyset(&signals);
-  sigaddset(&signals, SIGINT);
-  sigaddset(&signals, SIGTERM);
-  sigaddset(&signals, SIGHUP);
-  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  const sigset_t signals = block_termination_signals();
 
   options.node.tenants = std::make_shared<TenantRegistry>(arguments.tenant_rule);
   std::vector<NodeSecurity::WatchedFile> watched_files;
@@ -172,8 +136,9 @@ Status run_node(const NodeArguments& arguments) {
                options.thread_count, format_size(options.node.memory_cache_bytes), options.store.url);
 
   NodeProcess process(options, std::move(*listener), std::move(*metrics_listener), std::move(*store));
-  return wait_for_termination(signals, process, **security,
-                              arguments.has_drain_period ? std::optional(arguments.drain_period) : std::nullopt);
+  return wait_for_termination(
+      signals, **security, arguments.has_drain_period ? std::optional(arguments.drain_period) : std::nullopt,
+      [&](auto period) { return process.drain(period); }, process.get_fatal_error());
 }
 
 void add_tenant_options(CLI::App& command, NodeArguments& arguments) {
@@ -209,15 +174,7 @@ void add_node_options(CLI::App& command, NodeArguments& arguments) {
   command.add_option("--advertise", options.node.advertise_address, "Address that others use; defaults to --listen")
       ->type_name("HOST:PORT");
   command.add_flag("--allow-anonymous", arguments.allow_anonymous, "Listen beyond loopback without credentials");
-  CLI::Option* metrics_address =
-      command
-          .add_option("--metrics-listen", options.monitor.listen_address, "Address for /metrics, /healthz and /readyz")
-          ->type_name("HOST:PORT");
-  command
-      .add_option("--metrics-token-file", options.monitor.token_path,
-                  "File with the bearer token that /metrics requires")
-      ->type_name("FILE")
-      ->needs(metrics_address);
+  add_monitor_options(command, options.monitor);
   command.add_option("--threads", options.thread_count, "Threads that serve clients")
       ->check(CLI::Range(1, 256))
       ->capture_default_str();
@@ -239,10 +196,7 @@ void add_node_options(CLI::App& command, NodeArguments& arguments) {
       ->default_str("no limit")
       ->needs(cache_directory);
   MembershipOptions& membership = options.node.membership;
-  command.add_option("--zone", membership.zone, "Nodes share their disk caches within a zone")
-      ->type_name("NAME")
-      ->check(CLI::Validator(check_zone_name, ""))
-      ->default_str("one zone");
+  add_zone_option(command, membership.zone, "Nodes share their disk caches within a zone")->default_str("one zone");
   command
       .add_option("--cache-copies", membership.copy_count,
                   "Copies of each pack in a zone; auto is as many as the disks hold")

@@ -3,20 +3,29 @@
 #include "admin/cli/client_options.h"
 
 namespace fstore {
+namespace {
+
+CLI::Option* add_file_option(CLI::App& command, const std::string& name, std::string& path,
+                             const std::string& description) {
+  // An unset shell variable must not turn a protection off.
+  const auto reject_empty_path = [](const std::string& text) { return text.empty() ? "the path is empty" : ""; };
+  return command.add_option(name, path, description)
+      ->type_name("FILE")
+      ->check(reject_empty_path)
+      ->group("Security; files are reloaded when they change");
+}
+
+}  // namespace
+
+void add_tls_server_options(CLI::App& command, SecurityOptions& options) {
+  CLI::Option* certificate = add_file_option(command, "--tls-cert", options.tls_certificate_path,
+                                             "Require TLS, with this PEM certificate chain; implies --tls");
+  certificate->needs(add_file_option(command, "--tls-key", options.tls_key_path, "Its PEM key")->needs(certificate));
+}
 
 void add_security_options(CLI::App& command, SecurityOptions& options) {
-  // An unset shell variable must not turn a protection off.
-  const auto reject_empty_path = [](const std::string& path) { return path.empty() ? "the path is empty" : ""; };
-  const auto add_file_option = [&](const std::string& name, std::string& path, const std::string& description) {
-    return command.add_option(name, path, description)
-        ->type_name("FILE")
-        ->check(reject_empty_path)
-        ->group("Security; files are reloaded when they change");
-  };
-  add_file_option("--users-file", options.users_path, "Require AUTH as one of these users; see `fstore user`");
-  CLI::Option* certificate = add_file_option("--tls-cert", options.tls_certificate_path,
-                                             "Require TLS, with this PEM certificate chain; implies --tls");
-  certificate->needs(add_file_option("--tls-key", options.tls_key_path, "Its PEM key")->needs(certificate));
+  add_file_option(command, "--users-file", options.users_path, "Require AUTH as one of these users; see `fstore user`");
+  add_tls_server_options(command, options);
   add_client_options(command, options.replication, "Replication from the primary");
 }
 

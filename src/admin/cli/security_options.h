@@ -6,6 +6,8 @@
 
 namespace fstore {
 
+// Adds --tls-cert and --tls-key.
+void add_tls_server_options(CLI::App& command, SecurityOptions& options);
 // Adds --users-file, --tls-cert, --tls-key and the client options of replication. `options` must outlive `command`.
 void add_security_options(CLI::App& command, SecurityOptions& options);
 // Appends the command-line arguments that give a node the same `options`.

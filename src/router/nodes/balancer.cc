@@ -1,0 +1,175 @@
+#include "router/nodes/balancer.h"
+
+#include <xxhash.h>
+
+#include <algorithm>
+
+namespace fstore::router {
+namespace {
+
+// A node lags if its newest proof of freshness is this much older than the best node's.
+constexpr Duration kMaxLag = 500ms;
+constexpr Duration kMinHedgeDelay = 1ms;
+constexpr Duration kMinLatency = 50us;
+
+// The weight is steady when a tenth of the node's reads are late.
+constexpr double kLateFactor = 0.91;
+constexpr double kTimelyFactor = 1.01;
+constexpr double kProbeFactor = 1.05;  // Lets a node with few reads recover within about 10 s.
+constexpr double kMinWeight = 1.0 / 256;
+constexpr double kInitialWeight = 1.0 / 16;
+constexpr double kSlowWeightRatio = 1.0 / 32;
+
+// A node is overloaded with more than twice the mean number of outstanding reads, plus this.
+constexpr size_t kLoadTolerance = 8;
+
+uint64_t get_rendezvous_score(const Backend& node, uint64_t table_hash) {
+  const __uint128_t product = static_cast<__uint128_t>(node.address_hash ^ table_hash) * 0x9e3779b97f4a7c15;
+  return (static_cast<uint64_t>(product) ^ static_cast<uint64_t>(product >> 64)) * 0xbf58476d1ce4e5b9;
+}
+
+bool is_local(const Backend& node, const std::string& zone) { return zone.empty() || node.report.zone == zone; }
+
+Rank get_rank(const Backend& node, const std::string& zone, Duration min_staleness) {
+  if (!node.is_usable() || !node.report.is_serving) return Rank::kUnusable;
+  if (node.is_ejected) return Rank::kEjected;
+  if (node.report.staleness - min_staleness > kMaxLag) return Rank::kLagging;
+  if (!node.report.is_ready) return Rank::kUnready;
+  if (node.report.is_primary) return Rank::kPrimary;
+  return is_local(node, zone) ? Rank::kLocalFollower : Rank::kRemoteFollower;
+}
+
+void scale_weight(Backend& node, double factor) { node.weight = std::clamp(node.weight * factor, kMinWeight, 1.0); }
+
+}  // namespace
+
+uint64_t hash_name(std::string_view name) { return XXH3_64bits(name.data(), name.size()); }
+
+void Balancer::rank_backends(const Backends& backends, TimePoint now) {
+  Duration min_staleness = Duration::max();
+  for (const auto& node : backends) {
+    if (!node->is_usable() || !node->report.is_serving || node->is_silent) continue;
+    min_staleness = std::min(min_staleness, node->report.staleness);
+  }
+  usable_.clear();
+  best_rank_ = Rank::kUnusable;
+  for (const auto& node : backends) {
+    node->rank = get_rank(*node, options_.zone, min_staleness);
+    best_rank_ = std::min(best_rank_, node->rank);
+    if (node->rank != Rank::kUnusable) usable_.push_back(node.get());
+  }
+  members_.clear();
+  if (usable_.empty()) return;
+  for (const auto& node : backends) {
+    const bool keeps_tables = node->has_served && !node->is_alias && !node->report.is_primary &&
+                              is_local(*node, options_.zone) && now - node->contact_time < kAbsenceTimeout;
+    if (keeps_tables || node->rank == best_rank_) members_.push_back(node.get());
+  }
+
+  // What is usual is defined by the nodes that get reads, or by all if that is a single one.
+  std::vector<Backend*> references = usable_;
+  if (std::ranges::count(usable_, best_rank_, &Backend::rank) > 1) {
+    std::erase_if(references, [&](const Backend* node) { return node->rank != best_rank_; });
+  }
+  slow_weight_ = std::ranges::max(references, {}, &Backend::weight)->weight * kSlowWeightRatio;
+  for (size_t index = 0; index < kTimedClassCount; ++index) {
+    const auto median = references.begin() + (std::ssize(references) - 1) / 2;
+    std::ranges::nth_element(references, median, {}, [&](const Backend* node) { return node->latencies[index]; });
+    hedge_delays_[index] = std::max(kMinHedgeDelay, 2 * (*median)->latencies[index]);
+  }
+}
+
+Backend* Balancer::choose_node(uint64_t table_hash) {
+  if (!options_.is_affinity_enabled) table_hash = random_();
+  overflow_budget_.record_request();
+  auto [first, second] = find_preferred_nodes(table_hash);
+  if (first == nullptr) first = second;
+  if (second == nullptr) second = first;
+  if (first == nullptr) return find_alternative(table_hash, 0);
+  Backend* choice = choose_between(first, second);
+  const bool are_both_slow = is_slow(*first) && is_slow(*second);
+  // A third node has more misses, which would cause more overflow without a limit.
+  if (!are_both_slow && !(is_overloaded(*first) && is_overloaded(*second) && overflow_budget_.has_tokens(1))) {
+    return choice;
+  }
+  Backend* third = find_alternative(table_hash, first->get_mask() | second->get_mask());
+  if (third == nullptr || !third->is_healthy() || choose_between(choice, third) == choice) return choice;
+  if (!are_both_slow) overflow_budget_.spend_token();
+  counters_.overflows.increment();
+  return third;
+}
+
+// An element is null if that node gets no reads now.
+std::array<Backend*, 2> Balancer::find_preferred_nodes(uint64_t table_hash) const {
+  std::array<Backend*, 2> nodes{};
+  std::array<uint64_t, 2> scores{};
+  for (Backend* node : members_) {
+    const uint64_t score = get_rendezvous_score(*node, table_hash);
+    if (score >= scores[0]) {
+      nodes = {node, nodes[0]};
+      scores = {score, scores[0]};
+    } else if (score >= scores[1]) {
+      nodes[1] = node;
+      scores[1] = score;
+    }
+  }
+  for (Backend*& node : nodes) {
+    if (node != nullptr && node->rank != best_rank_) node = nullptr;
+  }
+  return nodes;
+}
+
+// The choice is random, so that the worse node keeps a share and a warm cache.
+Backend* Balancer::choose_between(Backend* first, Backend* second) {
+  const auto get_share = [](const Backend& node) {
+    const auto load = static_cast<double>(node.outstanding_count + 1);
+    return node.weight / (load * load);
+  };
+  const double first_share = get_share(*first);
+  const double fraction = static_cast<double>(random_() >> 11) * 0x1p-53;
+  return fraction * (first_share + get_share(*second)) < first_share ? first : second;
+}
+
+bool Balancer::is_overloaded(const Backend& node) const {
+  if (node.outstanding_count <= kLoadTolerance) return false;
+  size_t total_count = 0;
+  size_t node_count = 0;
+  for (const Backend* other : usable_) {
+    if (other->rank != best_rank_) continue;
+    total_count += other->outstanding_count;
+    ++node_count;
+  }
+  return (node.outstanding_count - kLoadTolerance) * node_count > 2 * total_count;
+}
+
+Backend* Balancer::find_alternative(uint64_t table_hash, BackendMask excluded, Position position) const {
+  const auto get_order = [&](const Backend& node) {
+    return std::tuple(node.rank, is_slow(node), ~get_rendezvous_score(node, table_hash));
+  };
+  Backend* best = nullptr;
+  for (Backend* node : usable_) {
+    if ((node->get_mask() & excluded) != 0 || node->position < position) continue;
+    if (best == nullptr || get_order(*node) < get_order(*best)) best = node;
+  }
+  return best;
+}
+
+void Balancer::record_latency(Backend& node, LatencyClass type, Duration latency) const {
+  // The steps cancel out when one sample in 20 is above the estimate.
+  Duration& estimate = node.latencies[static_cast<size_t>(type)];
+  estimate = std::max(kMinLatency, latency > estimate ? estimate + estimate / 10 : estimate - estimate / 200);
+  if (latency < get_hedge_delay(type)) scale_weight(node, kTimelyFactor);
+}
+
+void Balancer::penalize_node(Backend& node) { scale_weight(node, kLateFactor); }
+
+void Balancer::record_probe(Backend& node, Duration round_trip_time) const {
+  if (round_trip_time < get_hedge_delay(LatencyClass::kGet)) scale_weight(node, kProbeFactor);
+}
+
+void Balancer::reset_node(Backend& node) {
+  node.weight = kInitialWeight;
+  node.latencies = kInitialLatencies;
+}
+
+}  // namespace fstore::router

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <random>
+
+#include "router/nodes/backend.h"
+#include "router/nodes/request_budget.h"
+#include "router/nodes/routing_options.h"
+
+namespace fstore::router {
+
+// Equal in all processes, so that all routers prefer the same nodes for a table.
+uint64_t hash_name(std::string_view name);
+
+// Chooses the node for a read, and knows when a read is late.
+//
+// Rendezvous hashing gives each table two preferred followers. A follower keeps its tables during a short absence, in
+// which the other one of each pair takes their reads with a warm cache.
+class Balancer {
+ public:
+  static constexpr Duration kAbsenceTimeout = 2min;
+
+  Balancer(const RoutingOptions& options, RouterCounters& counters)
+      : options_(options), counters_(counters), random_(options.random_seed) {}
+
+  // Called after each change of `backends`, other than through this class.
+  void rank_backends(const Backends& backends, TimePoint now);
+  [[nodiscard]] bool has_usable_node() const { return !usable_.empty(); }
+
+  // These two return null if there is no such node.
+  Backend* choose_node(uint64_t table_hash);
+  // The best node outside `excluded` that is known to have `position`.
+  [[nodiscard]] Backend* find_alternative(uint64_t table_hash, BackendMask excluded, Position position = 0) const;
+  // False if new reads should avoid `node`.
+  [[nodiscard]] bool is_active(const Backend& node) const { return node.rank == best_rank_ && !is_slow(node); }
+
+  [[nodiscard]] Duration get_hedge_delay(LatencyClass type) const { return hedge_delays_[static_cast<size_t>(type)]; }
+  void record_latency(Backend& node, LatencyClass type, Duration latency) const;
+  // For a read that is late, refused or lost.
+  static void penalize_node(Backend& node);
+  void record_probe(Backend& node, Duration round_trip_time) const;
+  // The node's process is new, so its share starts small.
+  static void reset_node(Backend& node);
+
+ private:
+  [[nodiscard]] std::array<Backend*, 2> find_preferred_nodes(uint64_t table_hash) const;
+  Backend* choose_between(Backend* first, Backend* second);
+  [[nodiscard]] bool is_slow(const Backend& node) const { return node.weight < slow_weight_; }
+  [[nodiscard]] bool is_overloaded(const Backend& node) const;
+
+  const RoutingOptions& options_;
+  RouterCounters& counters_;
+  std::mt19937_64 random_;
+  std::vector<Backend*> members_;  // Those that tables prefer, present or not.
+  std::vector<Backend*> usable_;
+  Rank best_rank_ = Rank::kUnusable;
+  double slow_weight_ = 0;
+  ClassDurations hedge_delays_ = kInitialLatencies;
+  RequestBudget overflow_budget_{0.1};
+};
+
+}  // namespace fstore::router

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "runtime/base/executor.h"
+#include "runtime/base/result.h"
+#include "storage/format/types.h"
+#include "storage/metadata/store_challenge.h"
+
+namespace fstore::router {
+
+inline constexpr const char* kTopologyCommand = "*1\r\n$8\r\nTOPOLOGY\r\n";
+
+// A node's reply to TOPOLOGY.
+struct NodeReport {
+  struct Member {
+    NodeId id = 0;
+    std::string address;
+  };
+
+  NodeId node_id = 0;
+  std::string database_id;
+  Term term = 0;
+  std::string zone;
+  bool is_primary = false;  // Of `term`.
+  bool is_serving = false;
+  bool is_ready = false;
+  bool is_draining = false;
+  Position position = 0;
+  Duration staleness{};
+  NodeId primary_id = 0;
+  std::vector<Member> members;  // The nodes that are proven to use its store: its primary, and its followers.
+};
+
+// `reply` is complete, and in RESP2. Unknown fields are ignored.
+Result<NodeReport> parse_node_report(std::string_view reply);
+
+}  // namespace fstore::router

@@ -1,0 +1,52 @@
+// The router's byte streams: sockets in production, queues in the simulator.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "runtime/base/executor.h"
+#include "runtime/base/result.h"
+#include "runtime/base/task.h"
+
+namespace fstore::router {
+
+// Used on one executor. Destroying it closes it and discards the unsent bytes.
+class Stream {
+ public:
+  // Never called from inside a method of the stream. Each call may destroy the stream.
+  class Handler {
+   public:
+    virtual ~Handler() = default;
+    // `bytes` is valid during the call, even if the stream is destroyed.
+    virtual void receive_bytes(std::string_view bytes) = 0;
+    // No more bytes arrive. With a `failure`, none can be sent either, and this call may follow one without.
+    virtual void handle_end_of_stream(const Error* failure) = 0;
+    // get_unsent_bytes() has decreased.
+    virtual void handle_sent_bytes() {}
+  };
+
+  virtual ~Stream() = default;
+
+  // Nothing is received before the first call.
+  virtual void set_handler(Handler& handler) = 0;
+  // Copies only the bytes that cannot be sent at once.
+  virtual void send_bytes(std::string_view bytes) = 0;
+  [[nodiscard]] virtual size_t get_unsent_bytes() const = 0;
+  // While `is_receiving` is false, bytes stay in the socket, and the peer's sends eventually block.
+  virtual void set_receiving(bool is_receiving) = 0;
+  // Sends the end of the stream. Requires that no bytes are unsent.
+  virtual void close_output() = 0;
+};
+
+class StreamTransport {
+ public:
+  virtual ~StreamTransport() = default;
+
+  // Connects to the --listen port of a node. Fails with kNotFound only if no process listens at `address`.
+  virtual Task<Result<std::unique_ptr<Stream>>> connect(std::string address, TimePoint deadline) = 0;
+  // The encoded AUTH command of the router's own user, or "".
+  [[nodiscard]] virtual std::string get_login_command() const { return {}; }
+};
+
+}  // namespace fstore::router

@@ -1,0 +1,131 @@
+#include "router/nodes/upstream.h"
+
+#include "router/nodes/upstream_pool.h"
+
+namespace fstore::router {
+namespace {
+
+// More than any node sends.
+constexpr size_t kMaxBufferedReplyBytes = 128 * kMiB;
+
+bool is_timed(const Attempt& attempt) { return attempt.latency_class != LatencyClass::kUnbounded; }
+
+}  // namespace
+
+std::string& Upstream::add_attempt(const Attempt& attempt) {
+  append_element(attempts_, attempt);
+  if (is_timed(attempt)) ++node_.outstanding_count;
+  if (attempts_.size() == 1) pool_.start_waiting(*this);
+  return output_;
+}
+
+void Upstream::flush_output() {
+  if (!stream_ || output_.empty()) return;
+  stream_->send_bytes(output_);
+  clear_buffer(output_);
+}
+
+void Upstream::set_receiving(bool is_receiving, bool is_next) {
+  if (!is_receiving && !is_next) was_held_back_ = true;
+  if (std::exchange(is_receiving_, is_receiving) == is_receiving) return;
+  if (stream_) stream_->set_receiving(is_receiving);
+  pool_.start_waiting(*this);
+}
+
+void Upstream::release() {
+  owner_ = nullptr;
+  flush_output();
+  if (is_closed_ || !is_reusable_ || is_logged_out_ || !stream_ || stream_->get_unsent_bytes() > 0) return close();
+  set_receiving(true, true);
+  was_held_back_ = false;
+  is_skipping_reply_ = true;
+  if (!incomplete_reply_.empty()) clear_buffer(incomplete_reply_, 0);
+  if (attempts_.empty()) pool_.return_upstream(*this);
+}
+
+void Upstream::close() {
+  owner_ = nullptr;
+  stream_.reset();
+  node_.outstanding_count -= static_cast<size_t>(std::ranges::count_if(attempts_, is_timed));
+  attempts_.clear();
+  if (!std::exchange(is_closed_, true)) pool_.remove_upstream(*this);
+}
+
+void Upstream::attach_stream(std::unique_ptr<Stream> stream, TimePoint login_time) {
+  stream_ = std::move(stream);
+  login_time_ = login_time;
+  stream_->set_handler(*this);
+  stream_->set_receiving(is_receiving_);
+  pool_.start_waiting(*this);
+  flush_output();
+}
+
+void Upstream::receive_bytes(std::string_view bytes) {
+  node_.receive_time = pool_.update_time();
+  std::string completed_reply;
+  const bool is_valid = receive_replies(bytes, completed_reply);
+  Owner* owner = owner_;
+  if (!is_valid) {
+    fail(Failure::kLost);
+  } else if (owner == nullptr && attempts_.empty()) {
+    release();
+  }
+  if (owner != nullptr) owner->resume_session();
+}
+
+bool Upstream::receive_replies(std::string_view bytes, std::string& completed_reply) {
+  while (!bytes.empty()) {
+    if (attempts_.empty()) return false;
+    if (scanner_.is_complete()) {
+      scanner_.start_reply(attempts_.front().reply_count);
+      is_skipping_reply_ = owner_ == nullptr || !owner_->needs_reply(attempts_.front());
+      is_error_reply_ = is_error(bytes);
+    }
+    const std::optional<size_t> byte_count = scanner_.scan_bytes(bytes);
+    if (!byte_count || incomplete_reply_.size() > kMaxBufferedReplyBytes) return false;
+    std::string_view reply = is_skipping_reply_ ? std::string_view() : bytes.substr(0, *byte_count);
+    bytes.remove_prefix(*byte_count);
+    if (!scanner_.is_complete() || !incomplete_reply_.empty()) {
+      incomplete_reply_ += reply;
+      if (!scanner_.is_complete()) break;
+      completed_reply.swap(incomplete_reply_);
+      reply = completed_reply;
+    }
+    finish_attempt(reply);
+  }
+  // A large reply that keeps arriving is not late.
+  pool_.start_waiting(*this);
+  return true;
+}
+
+void Upstream::finish_attempt(std::string_view reply) {
+  const Attempt attempt = attempts_.front();
+  remove_first_element(attempts_);
+  if (is_timed(attempt)) {
+    --node_.outstanding_count;
+    // Replies that arrive together are one sample. A quick refusal must not make a node look fast.
+    const Duration latency = node_.receive_time - std::exchange(start_time_, node_.receive_time);
+    if (!is_error_reply_ && latency > 0s) pool_.balancer_.record_latency(node_, attempt.latency_class, latency);
+  }
+  // A skipped error can have been NOAUTH, which for SNAPSHOT.END would leave the snapshot in place.
+  if (is_error(reply, "NOAUTH") || (is_error_reply_ && reply.empty() && !is_timed(attempt))) is_logged_out_ = true;
+  if (owner_ != nullptr) owner_->receive_reply(*this, attempt, reply);
+}
+
+void Upstream::handle_end_of_stream(const Error* /*failure*/) {
+  pool_.update_time();
+  fail(Failure::kLost);
+}
+
+void Upstream::handle_sent_bytes() {
+  pool_.update_time();
+  if (owner_ != nullptr) owner_->resume_session();
+}
+
+void Upstream::fail(Failure failure) {
+  if (failure >= Failure::kLost) stream_.reset();
+  if (owner_ != nullptr) owner_->handle_failure(*this, failure);
+  if (owner_ == nullptr && (failure == Failure::kTimeout || failure >= Failure::kLost)) close();
+}
+
+}  // namespace fstore::router

@@ -1,0 +1,1 @@
+fstore_add_library(router_process fstore_process fstore_router_session)

@@ -1,0 +1,2 @@
+fstore_add_library(router_session fstore_router_nodes fstore_session)
+target_compile_definitions(fstore_router_session PRIVATE FSTORE_VERSION="${PROJECT_VERSION}")

@@ -1,0 +1,62 @@
+#include "router/session/buffer_limiter.h"
+
+namespace fstore::router {
+namespace {
+
+constexpr Duration kStallTimeout = 5s;
+// A smaller transfer does not end a stall, or a client could keep its bytes for ever by sending single ones.
+constexpr size_t kMinProgressBytes = kMiB;
+
+}  // namespace
+
+void BufferLimiter::set_byte_count(Client& client, size_t byte_count, bool has_finished_request, TimePoint now) {
+  const bool was_exceeded = is_exceeded();
+  const bool was_large = client.byte_count_ > kMaxSmallBytes;
+  const bool had_turn = was_large && &client == &large_clients_.front();
+  byte_count_ += byte_count - std::exchange(client.byte_count_, byte_count);
+  const bool is_large = byte_count > kMaxSmallBytes;
+  const bool moves = !was_large || !is_large || has_finished_request;
+  if (moves) {
+    client.limiter_hook.unlink();
+    client.progress_time_ = now;
+    client.transferred_bytes_ = 0;
+    if (byte_count > 0) (is_large ? large_clients_ : small_clients_).push_back(client);
+  }
+  if (!was_exceeded || (is_exceeded() && !(had_turn && moves))) return;
+  for (Client& other : large_clients_) {
+    if (!can_grow(other)) break;
+    other.progress_time_ = now;
+    other.schedule_advance();
+  }
+}
+
+void BufferLimiter::reclaim_memory(TimePoint now) {
+  for (auto entry = large_clients_.begin(); entry != large_clients_.end() && is_exceeded();) {
+    Client& client = *entry++;
+    if (client.transferred_bytes_ >= kMinProgressBytes) {
+      client.transferred_bytes_ = 0;
+      client.progress_time_ = now;
+    }
+    if (now - client.progress_time_ < kStallTimeout) continue;
+    if (client.is_waiting_for_client()) {
+      client.evict_client();
+    } else if (can_grow(client)) {
+      set_byte_count(client, client.byte_count_, true, now);  // A long WAIT must not keep the turn.
+    }
+  }
+  // Many clients can each be a little above the size at which they stop growing.
+  while (byte_count_ - (large_clients_.empty() ? 0 : large_clients_.front().byte_count_) > 2 * limit_bytes_) {
+    find_largest_client()->evict_client();
+  }
+}
+
+// Of those that do not have the turn. Small ones are not compared.
+BufferLimiter::Client* BufferLimiter::find_largest_client() {
+  Client* largest = small_clients_.empty() ? nullptr : &small_clients_.front();
+  for (Client& client : large_clients_) {
+    if (!can_grow(client) && (largest == nullptr || client.byte_count_ > largest->byte_count_)) largest = &client;
+  }
+  return largest;
+}
+
+}  // namespace fstore::router

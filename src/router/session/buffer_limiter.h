@@ -1,0 +1,61 @@
+#pragma once
+
+#include "router/nodes/containers.h"
+#include "runtime/base/bytes.h"
+#include "runtime/base/executor.h"
+
+namespace fstore::router {
+
+// Bounds the bytes that the clients of one thread have in the router.
+//
+// Above the limit, the clients with large buffers stop growing, except the one that has waited longest. So any request
+// within the protocol's limits finishes, and small requests do not wait for large ones.
+class BufferLimiter {
+ public:
+  class Client {
+   public:
+    virtual ~Client() = default;
+    // can_grow() may have become true.
+    virtual void schedule_advance() = 0;
+    // True if its bytes are released only once the peer sends or receives more.
+    [[nodiscard]] virtual bool is_waiting_for_client() const = 0;
+    // Closes the connection, which sets its bytes to 0.
+    virtual void evict_client() = 0;
+
+    ListHook limiter_hook;
+
+   private:
+    friend class BufferLimiter;
+    size_t byte_count_ = 0;
+    size_t transferred_bytes_ = 0;  // Since progress_time_.
+    TimePoint progress_time_;
+  };
+
+  explicit BufferLimiter(size_t limit_bytes) : limit_bytes_(limit_bytes) {}
+
+  [[nodiscard]] size_t get_byte_count() const { return byte_count_; }
+  [[nodiscard]] bool is_exceeded() const { return byte_count_ > limit_bytes_; }
+  [[nodiscard]] static bool is_small(const Client& client) { return client.byte_count_ <= kMaxSmallBytes; }
+  [[nodiscard]] bool can_grow(const Client& client) const {
+    return !is_exceeded() || is_small(client) || &client == &large_clients_.front();
+  }
+
+  // With `has_finished_request`, the client passes on its turn.
+  void set_byte_count(Client& client, size_t byte_count, bool has_finished_request, TimePoint now);
+  static void record_transfer(Client& client, size_t byte_count) { client.transferred_bytes_ += byte_count; }
+  // Called periodically. Above the limit, it evicts the clients that keep their bytes without making progress.
+  void reclaim_memory(TimePoint now);
+
+ private:
+  using ClientList = IntrusiveList<Client, &Client::limiter_hook>;
+  static constexpr size_t kMaxSmallBytes = 64 * kKiB;
+
+  [[nodiscard]] Client* find_largest_client();
+
+  size_t limit_bytes_;
+  size_t byte_count_ = 0;
+  ClientList small_clients_;  // Without those that have no bytes.
+  ClientList large_clients_;  // The first one has the turn.
+};
+
+}  // namespace fstore::router

@@ -1,0 +1,196 @@
+#include "router/session/client_session.h"
+
+#include <spdlog/spdlog.h>
+
+namespace fstore::router {
+namespace {
+
+// A session starts no further request at one of these limits.
+constexpr size_t kMaxUnsentBytes = 256 * kKiB;
+constexpr size_t kMaxReadCount = 1024;
+constexpr size_t kMaxReadBytes = 2 * kMiB;
+constexpr size_t kMaxWriteCount = 8192;
+constexpr size_t kMaxWriteBytes = 16 * kMiB;
+
+constexpr size_t kMaxBacklogBytes = 256 * kKiB;
+constexpr size_t kMaxAnonymousInputBytes = 16 * kKiB;
+constexpr size_t kMaxRetainedArgumentCount = 4096;
+constexpr Duration kLingerTimeout = 1s;
+constexpr std::string_view kTlsHandshakePrefix = "\x16\x03";
+
+}  // namespace
+
+ClientSession::ClientSession(RouterContext& router_context, Owner& owner, std::unique_ptr<Stream> stream)
+    : SessionState(router_context), owner_(owner), stream_(std::move(stream)) {
+  stream_->set_handler(*this);
+  if (!dispatcher_.is_authenticated()) set_close_timer(context.options.auth_timeout);
+}
+
+ClientSession::~ClientSession() { set_close_timer(std::nullopt); }
+
+void ClientSession::receive_bytes(std::string_view bytes) {
+  if (is_lingering_) return;
+  if (input_.get_stream_offset() == 0 && input_.get_bytes().empty() && bytes.starts_with(kTlsHandshakePrefix)) {
+    dispatcher_.close_session("ERR this port does not use TLS");
+  }
+  BufferLimiter::record_transfer(*this, bytes.size());
+  if (const size_t size = input_.get_bytes().size(); size >= kReceiveBytes && input_.get_free_bytes() < bytes.size()) {
+    input_.reallocate(size + size / 2 + bytes.size());
+  }
+  input_.append_bytes(bytes, context.upstreams.update_time());
+  is_input_incomplete_ = false;
+  advance();
+}
+
+void ClientSession::handle_end_of_stream(const Error* failure) {
+  context.upstreams.update_time();
+  has_peer_closed_ = true;
+  failure != nullptr || is_lingering_ ? close() : close_input();
+}
+
+void ClientSession::handle_sent_bytes() {
+  context.upstreams.update_time();
+  advance();
+}
+
+void ClientSession::close_input() {
+  is_input_closed_ = true;
+  dispatcher_.shorten_waits();
+  advance();
+}
+
+void ClientSession::advance() {
+  if (!stream_ || is_lingering_) return;
+  do {
+    dispatcher_.advance_requests();
+  } while (start_requests());
+  input_.retain_bytes();
+  dispatcher_.visit_upstreams([](Upstream& upstream) { upstream.flush_output(); });
+  const bool had_capacity = is_input_incomplete_ || has_capacity();
+  const size_t output_bytes = unsent_bytes_ + pipeline.flush_output(*stream_);
+  unsent_bytes_ = stream_->get_unsent_bytes();
+  BufferLimiter::record_transfer(*this, output_bytes - unsent_bytes_);
+
+  const bool has_more_requests = !dispatcher_.is_closing() && !(is_input_closed_ && is_input_incomplete_);
+  if (!has_more_requests && pipeline.is_empty() && unsent_bytes_ == 0) return finish_session();
+  update_flow_control();
+  if (!had_capacity && has_capacity()) schedule_advance();
+  if (dispatcher_.is_authenticated() == close_timer_.has_value()) {
+    set_close_timer(close_timer_ ? std::nullopt : std::optional(context.options.auth_timeout));
+  }
+}
+
+bool ClientSession::start_requests() {
+  const uint64_t end_sequence = pipeline.get_end_sequence();
+  if (pipeline.is_empty()) is_next_request_held_ = false;
+  while (!is_input_incomplete_ && !is_next_request_held_ && !dispatcher_.is_exclusive() && !dispatcher_.is_closing() &&
+         has_capacity() && start_next_request()) {
+  }
+  if (dispatcher_.is_in_transaction() && (input_.get_bytes().empty() || is_input_closed_) && is_input_incomplete_) {
+    dispatcher_.answer_queued_commands();
+  }
+  return pipeline.get_end_sequence() != end_sequence;
+}
+
+bool ClientSession::start_next_request() {
+  using Outcome = ParseResult::Outcome;
+  const std::string_view bytes = input_.get_bytes();
+  const ParseResult parsed = parser_.parse_request(bytes, context.arguments);
+  is_input_incomplete_ = parsed.outcome == Outcome::kIncomplete;
+  const uint64_t end_offset = input_.get_stream_offset() + (is_input_incomplete_ ? bytes.size() : parsed.byte_count);
+  if (dispatcher_.is_authenticated()) {
+    anonymous_offset_ = end_offset;
+  } else if (parser_.is_skipping() || end_offset > anonymous_offset_ + kMaxAnonymousInputBytes) {
+    dispatcher_.close_session("NOAUTH Authentication required; the input before AUTH exceeds the limit of 16 KiB.");
+    return false;
+  }
+  if (is_input_incomplete_) return false;
+  const TimePoint arrival_time = input_.get_arrival_time(parsed.byte_count);
+  if (parsed.outcome == Outcome::kRequest) {
+    is_next_request_held_ = !dispatcher_.try_start_request(Request(context.arguments, arrival_time));
+    parser_.release_memory();
+    if (context.arguments.capacity() > kMaxRetainedArgumentCount) context.arguments = std::vector<std::string_view>();
+    if (is_next_request_held_) return false;
+  } else if (parsed.outcome != Outcome::kSkipped) {
+    dispatcher_.reject_input(parsed.error, parsed.outcome == Outcome::kMalformed);
+  }
+  input_.consume_bytes(parsed.byte_count);
+  is_input_incomplete_ = input_.get_bytes().empty();
+  return true;
+}
+
+bool ClientSession::has_capacity() const {
+  const bool has_writes = dispatcher_.has_writes();
+  if (context.buffers.is_exceeded() && !BufferLimiter::is_small(*this)) {
+    return context.buffers.can_grow(*this) && pipeline.is_empty() && unsent_bytes_ == 0 &&
+           pipeline.get_memory_bytes() < kMaxUnsentBytes;
+  }
+  return unsent_bytes_ < kMaxUnsentBytes &&
+         pipeline.get_request_count() < (has_writes ? kMaxWriteCount : kMaxReadCount) &&
+         pipeline.get_memory_bytes() < (has_writes ? kMaxWriteBytes : kMaxReadBytes);
+}
+
+bool ClientSession::needs_input() const {
+  if (is_input_closed_ || dispatcher_.is_closing() || !context.buffers.can_grow(*this)) return false;
+  if (is_input_incomplete_ && (pipeline.is_empty() || dispatcher_.is_authenticated())) return true;
+  // Many client libraries send a whole pipeline before they read a reply, and would deadlock with a low limit.
+  return dispatcher_.is_authenticated() &&
+         input_.get_bytes().size() < (unsent_bytes_ > 0 ? kMaxRequestBytes : kMaxBacklogBytes);
+}
+
+void ClientSession::update_flow_control() {
+  size_t upstream_bytes = 0;
+  dispatcher_.visit_upstreams([&](const Upstream& upstream) { upstream_bytes += upstream.get_buffered_bytes(); });
+  const size_t pipeline_bytes = pipeline.get_memory_bytes() + upstream_bytes;
+  const uint64_t first_sequence = pipeline.get_first_sequence();
+  const bool has_finished_request = unsent_bytes_ == 0 && !dispatcher_.is_in_transaction() &&
+                                    std::exchange(accounted_sequence_, first_sequence) != first_sequence;
+  BufferLimiter& buffers = context.buffers;
+  buffers.set_byte_count(*this,
+                         input_.get_capacity_bytes() + dispatcher_.get_memory_bytes() + pipeline_bytes + unsent_bytes_,
+                         has_finished_request, context.get_time());
+
+  // The reply that the client gets next is admitted whatever the later ones hold, since only it can release them.
+  const bool admits_next_reply = buffers.can_grow(*this) && unsent_bytes_ < kMaxUnsentBytes;
+  const bool admits_later_replies = admits_next_reply && pipeline_bytes < kMaxReadBytes;
+  dispatcher_.visit_upstreams([&](Upstream& upstream) {
+    const bool is_next = upstream.get_attempts().empty() || upstream.get_attempts().front().sequence <= first_sequence;
+    upstream.set_receiving(is_next ? admits_next_reply : admits_later_replies, is_next);
+  });
+  stream_->set_receiving(needs_input());
+}
+
+bool ClientSession::is_waiting_for_client() const {
+  return unsent_bytes_ > 0 || (pipeline.is_empty() && is_input_incomplete_ && context.buffers.can_grow(*this));
+}
+
+void ClientSession::evict_client() {
+  spdlog::warn("closing a client connection, because --client-buffer-limit is reached");
+  context.counters.evicted_clients.increment();
+  close();
+}
+
+void ClientSession::set_close_timer(std::optional<Duration> timeout) {
+  if (close_timer_) context.executor.cancel_timer(*std::exchange(close_timer_, std::nullopt));
+  if (timeout) close_timer_ = context.executor.start_timer(context.executor.get_time() + *timeout, [this] { close(); });
+}
+
+void ClientSession::finish_session() {
+  if (has_peer_closed_) return close();
+  // Closing with unread input resets the connection, which can destroy replies that the client has not read yet. So the
+  // input is discarded until the client closes too.
+  is_lingering_ = true;
+  stream_->close_output();
+  stream_->set_receiving(true);
+  set_close_timer(kLingerTimeout);
+}
+
+void ClientSession::close() {
+  stream_.reset();
+  set_close_timer(std::nullopt);
+  dispatcher_.close_upstreams();
+  context.buffers.set_byte_count(*this, 0, true, context.get_time());
+  owner_.remove_session(*this);
+}
+
+}  // namespace fstore::router

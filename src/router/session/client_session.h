@@ -1,0 +1,72 @@
+#pragma once
+
+#include "router/session/command_dispatcher.h"
+#include "server/resp/input_buffer.h"
+
+namespace fstore::router {
+
+// One client's connection: parses its requests, and applies backpressure in both directions.
+class ClientSession final : public SessionState, private Stream::Handler {
+ public:
+  class Owner {
+   public:
+    virtual ~Owner() = default;
+    // These two make a later call of advance().
+    virtual void schedule_session(ClientSession& session) = 0;
+    virtual void wait_for_node(ClientSession& session) = 0;
+    // The owner destroys `session` after the current callback.
+    virtual void remove_session(ClientSession& session) = 0;
+  };
+
+  ClientSession(RouterContext& router_context, Owner& owner, std::unique_ptr<Stream> stream);
+  ~ClientSession() override;
+  ClientSession(const ClientSession&) = delete;
+  ClientSession& operator=(const ClientSession&) = delete;
+
+  void advance() override;
+  // Receives nothing more, answers the complete requests, and closes.
+  void close_input();
+
+  // For the owner.
+  ListHook scheduled_hook;
+  ListHook waiting_hook;
+  std::list<ClientSession>::iterator entry;
+
+ private:
+  void receive_bytes(std::string_view bytes) override;
+  void handle_end_of_stream(const Error* failure) override;
+  void handle_sent_bytes() override;
+
+  void schedule_advance() override { owner_.schedule_session(*this); }
+  void wait_for_node() override { owner_.wait_for_node(*this); }
+  [[nodiscard]] bool is_waiting_for_client() const override;
+  void evict_client() override;
+
+  // Returns true if it has started any.
+  bool start_requests();
+  // Returns false if the input has no complete request, or the next one has to wait.
+  bool start_next_request();
+  [[nodiscard]] bool has_capacity() const;
+  [[nodiscard]] bool needs_input() const;
+  void update_flow_control();
+  void set_close_timer(std::optional<Duration> timeout);
+  void finish_session();
+  void close();
+
+  Owner& owner_;
+  std::unique_ptr<Stream> stream_;  // Null once the session is closed.
+  CommandDispatcher dispatcher_{*this};
+  InputBuffer input_;
+  RequestParser parser_;
+  uint64_t anonymous_offset_ = 0;      // The stream offset at which the session was last authenticated.
+  uint64_t accounted_sequence_ = 0;    // The first request when the BufferLimiter last saw no unsent output.
+  size_t unsent_bytes_ = 0;            // Of the stream, when it was last asked.
+  bool is_input_incomplete_ = true;    // The input has no complete request.
+  bool is_next_request_held_ = false;  // It waits until the pipeline is empty.
+  bool is_input_closed_ = false;
+  bool has_peer_closed_ = false;
+  bool is_lingering_ = false;
+  std::optional<TimerId> close_timer_;
+};
+
+}  // namespace fstore::router

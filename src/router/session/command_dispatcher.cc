@@ -1,0 +1,264 @@
+#include "router/session/command_dispatcher.h"
+
+#include "router/session/read_encoding.h"
+#include "router/session/router_info.h"
+#include "runtime/client/resp.h"
+#include "server/session/authorization.h"
+
+namespace fstore::router {
+
+CommandDispatcher::CommandDispatcher(SessionState& session)
+    : session_(session),
+      pipeline_(session.pipeline),
+      is_authenticated_(!session.context.options.requires_login),
+      client_{.id = session.context.process.next_client_id++} {
+  session.account = session.context.upstreams.get_account({}, client_.protocol);
+}
+
+bool CommandDispatcher::try_start_request(const Request& request) {
+  if (transaction_) return try_continue_transaction(request);
+  if (request.command == nullptr) return try_execute_locally(request);
+  const Command& command = *request.command;
+  if (!is_authenticated_ && !is_allowed_before_login(command.id)) {
+    pipeline_.add_local_reply(kNoAuthReply);
+    return true;
+  }
+  if (request.is_valid_read()) return try_start_read(request);
+  if (command.group == CommandGroup::kWrite && !snapshot_.is_in_snapshot()) return try_start_write(request);
+  if (command.id == CommandId::kAuth || command.id == CommandId::kHello) return try_start_login(request);
+  return try_execute_locally(request);
+}
+
+void CommandDispatcher::reject_input(std::string_view reason, bool closes_connection) {
+  held_rejection_ = std::make_unique<Request>(Error{ErrorCode::kInvalidArgument, std::string(reason)},
+                                              closes_connection, TimePoint());
+  if (try_start_request(*held_rejection_)) held_rejection_.reset();
+}
+
+RoutedRequest* CommandDispatcher::try_add_request(RequestType type, TimePoint arrival_time) {
+  if (!pipeline_.is_empty() && type != type_) return nullptr;
+  type_ = type;
+  return &pipeline_.add_request(type, arrival_time);
+}
+
+bool CommandDispatcher::try_start_read(const Request& request) {
+  const RequestType type = snapshot_.is_in_snapshot()                         ? RequestType::kPinnedRead
+                           : request.command->id == CommandId::kSnapshotBegin ? RequestType::kSnapshotBegin
+                                                                              : RequestType::kRead;
+  RoutedRequest* read = try_add_request(type, request.read.arrival_time);
+  if (read == nullptr) return false;
+  if (type == RequestType::kPinnedRead) {
+    client::append_command(read->bytes, request.arguments);
+    snapshot_.forward_read(*read);
+  } else {
+    store_read(request.arguments, request.read, *read);
+    if (are_waits_shortened_) read->options.wait_timeout = std::min(read->options.wait_timeout, kDefaultWaitTimeout);
+    reads_.forward_request(*read);
+  }
+  pipeline_.update_memory(*read);
+  return true;
+}
+
+// Also for EXEC.
+bool CommandDispatcher::try_start_write(const Request& request) {
+  RoutedRequest* write = try_add_request(RequestType::kWrite, request.read.arrival_time);
+  if (write == nullptr) return false;
+  if (const std::unique_ptr<OpenTransaction> transaction = std::move(transaction_)) {
+    transaction->fill_commit(*write);
+  } else {
+    client::append_command(write->bytes, request.arguments);
+  }
+  pipeline_.update_memory(*write);
+  session_.context.counters.writes.increment();
+  return true;
+}
+
+bool CommandDispatcher::try_start_login(const Request& request) {
+  if (!pipeline_.is_empty()) return false;
+  Result<LoginRequest> login = parse_login_request(*request.command, request.arguments, client_);
+  if (!login) {
+    reject_request(login.error().message, login.error().code == ErrorCode::kUnsupported ? "NOPROTO" : "ERR");
+  } else if (login->password) {
+    RoutedRequest& verification = *try_add_request(RequestType::kLogin, request.read.arrival_time);
+    login->user ? client::append_command(verification.bytes, {"AUTH", *login->user, *login->password})
+                : client::append_command(verification.bytes, {"AUTH", *login->password});
+    // A node remembers a password once it has hashed it.
+    verification.table_hash = hash_name(login->user.value_or(""));
+    pending_login_ = std::make_unique<LoginRequest>(std::move(*login));
+    pipeline_.update_memory(verification);
+    reads_.forward_request(verification);
+  } else if (!is_authenticated_) {
+    reject_request("Authentication required; send HELLO version AUTH user password, or AUTH first.", "NOAUTH");
+  } else {
+    pipeline_.add_local_reply(accept_login(*login, *session_.account->login_command));
+  }
+  return true;
+}
+
+bool CommandDispatcher::try_continue_transaction(const Request& request) {
+  const Command* command = request.command;
+  const bool is_write = command != nullptr && command->group == CommandGroup::kWrite;
+  const Status size = is_write ? transaction_->check_size(request.arguments) : Status();
+  if (is_write && size && !snapshot_.is_in_snapshot()) {
+    transaction_->add_command(request.arguments);
+    return true;
+  }
+  const bool is_exec = command != nullptr && command->id == CommandId::kExec;
+  if (is_exec && !transaction_->is_aborted() && !transaction_->is_empty()) return try_start_write(request);
+  if (transaction_->has_unanswered_commands()) {
+    answer_queued_commands();
+    return false;
+  }
+  if (!size) {
+    reject_request(size.error().message);
+  } else if (command == nullptr || is_write || command->id == CommandId::kQuit) {
+    return try_execute_locally(request);
+  } else if (command->id == CommandId::kMulti) {
+    pipeline_.add_local_reply("-ERR MULTI calls can not be nested\r\n");
+  } else if (command->group != CommandGroup::kTransaction) {
+    reject_request(fmt::format("{} is not allowed inside MULTI; only writes are", command->name));
+  } else {
+    const bool is_aborted = std::exchange(transaction_, nullptr)->is_aborted();
+    pipeline_.add_local_reply(!is_exec     ? "+OK\r\n"
+                              : is_aborted ? "-EXECABORT Transaction discarded because of previous errors.\r\n"
+                                           : "*0\r\n");
+  }
+  return true;
+}
+
+void CommandDispatcher::answer_queued_commands() {
+  if (!transaction_ || !transaction_->has_unanswered_commands() || !pipeline_.is_empty()) return;
+  RoutedRequest& validation = *try_add_request(RequestType::kValidation, session_.context.get_time());
+  transaction_->fill_validation(validation);
+  validation.table_hash = client_.id;
+  pipeline_.update_memory(validation);
+  reads_.forward_request(validation);
+}
+
+bool CommandDispatcher::try_execute_locally(const Request& request) {
+  if (!request.status) {
+    reject_request(request.status.error().message);
+    is_closing_ = request.closes_connection;
+    return true;
+  }
+  const Command& command = *request.command;
+  const RouterContext& context = session_.context;
+  std::string reply;
+  ReplyWriter writer(reply, client_.protocol);
+  if (command.id == CommandId::kPing && !context.balancer.has_usable_node()) {
+    reject_request("the router reaches no node that serves reads", "LOADING");
+  } else if (command.group == CommandGroup::kConnection) {
+    const Status status = execute_connection_command(command, request.arguments, client_, reply);
+    if (!status) reject_request(status.error().message);
+  } else if (command.group == CommandGroup::kWrite) {
+    reject_request(fmt::format("{} is not allowed inside a snapshot; send SNAPSHOT.END first", command.name));
+  } else if (command.id == CommandId::kMulti) {
+    transaction_ = std::make_unique<OpenTransaction>();
+    writer.write_status("OK");
+  } else if (command.group == CommandGroup::kTransaction) {
+    reject_request(fmt::format("{} without MULTI", command.name));
+  } else if (command.id == CommandId::kQuit) {
+    is_closing_ = true;
+    transaction_.reset();
+    writer.write_status("OK");
+  } else if (!pipeline_.is_empty()) {
+    return false;
+  } else if (command.id == CommandId::kSnapshotEnd) {
+    snapshot_.end_snapshot();
+    writer.write_status("OK");
+  } else if (command.id == CommandId::kInfo) {
+    writer.write_text(format_router_info(context, request.arguments.subspan(1)));
+  } else if (command.id == CommandId::kRole) {
+    write_router_role(context, writer);
+  } else {
+    reject_request(fmt::format("{} applies to one node, and this is a router; send it to that node", command.name));
+  }
+  if (!reply.empty()) pipeline_.add_local_reply(reply);
+  return true;
+}
+
+void CommandDispatcher::reject_request(std::string_view reason, std::string_view code) {
+  std::string reply;
+  ReplyWriter(reply, client_.protocol).write_error(fmt::format("{} {}", code, reason));
+  pipeline_.add_local_reply(reply);
+  if (transaction_) transaction_->abort();
+}
+
+void CommandDispatcher::close_session(std::string_view error) {
+  pipeline_.add_local_reply(fmt::format("-{}\r\n", error));
+  is_closing_ = true;
+}
+
+void CommandDispatcher::advance_requests() {
+  if (type_ == RequestType::kWrite || writes_.get_upstream() != nullptr) writes_.forward_writes();
+  reads_.forward_unsent_requests();
+  while (!pipeline_.is_empty() && try_deliver_reply(*pipeline_.get_requests().front())) {
+  }
+  reads_.release_upstreams();
+  if (!held_rejection_ || !pipeline_.is_empty()) return;
+  if (try_start_request(*held_rejection_)) held_rejection_.reset();
+  advance_requests();
+}
+
+bool CommandDispatcher::try_deliver_reply(RoutedRequest& request) {
+  if (request.state != RequestState::kAnswered) return false;
+  if (request.type != RequestType::kLocal && is_error(request.reply, "NOAUTH")) {
+    is_authenticated_ = false;
+    // After a new AUTH, the client could not tell whether its next writes still belong to the transaction.
+    is_closing_ = is_closing_ || transaction_ != nullptr;
+  }
+  switch (request.type) {
+    case RequestType::kSnapshotBegin:
+      if (request.summary.position) snapshot_.begin_snapshot(reads_.take_pinned_upstream());
+      [[fallthrough]];
+    case RequestType::kRead:
+    case RequestType::kPinnedRead:
+      return reads_.try_deliver_held_reply(request);
+    case RequestType::kWrite:
+      writes_.deliver_held_reply(request);
+      return true;
+    case RequestType::kLogin:
+      finish_login(request);
+      break;
+    case RequestType::kValidation:
+      pipeline_.append_output(transaction_->finish_validation(request));
+      break;
+    case RequestType::kLocal:
+      pipeline_.append_output(request.reply);
+  }
+  pipeline_.remove_first_request();
+  return true;
+}
+
+void CommandDispatcher::finish_login(RoutedRequest& request) {
+  const std::unique_ptr<LoginRequest> login = std::move(pending_login_);
+  if (is_error(request.reply)) {
+    session_.context.counters.failed_logins.increment();
+    return pipeline_.append_output(request.reply);
+  }
+  is_authenticated_ = true;
+  session_.login_time = session_.context.get_time();
+  pipeline_.append_output(accept_login(*login, request.bytes));
+}
+
+std::string CommandDispatcher::accept_login(const LoginRequest& login, const std::string& login_command) {
+  std::shared_ptr<Account> account = session_.context.upstreams.get_account(login_command, login.client.protocol);
+  if (account != session_.account) snapshot_.close_upstream();
+  session_.account = std::move(account);
+  std::string reply;
+  accept_login_request(login, true, client_, reply);
+  return reply;
+}
+
+void CommandDispatcher::shorten_waits() {
+  are_waits_shortened_ = true;
+  reads_.shorten_waits();
+}
+
+void CommandDispatcher::close_upstreams() {
+  reads_.close_upstreams();
+  writes_.close_upstream();
+  snapshot_.close_upstream();
+}
+
+}  // namespace fstore::router

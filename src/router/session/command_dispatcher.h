@@ -1,0 +1,82 @@
+#pragma once
+
+#include "router/session/open_transaction.h"
+#include "router/session/read_forwarder.h"
+#include "router/session/snapshot_forwarder.h"
+#include "router/session/write_forwarder.h"
+#include "server/session/connection_commands.h"
+#include "server/session/request.h"
+
+namespace fstore::router {
+
+// Answers the commands of one session or passes them to a forwarder, and delivers their replies in order.
+//
+// Invariant: the pipeline holds reads or writes, never both. A write starts once the earlier reads are delivered, or a
+// repeated one could see it. A read starts once the earlier writes are, so that its AFTER covers them.
+class CommandDispatcher {
+ public:
+  explicit CommandDispatcher(SessionState& session);
+
+  // Returns false if `request` is to be passed again once the pipeline is empty.
+  [[nodiscard]] bool try_start_request(const Request& request);
+  // For input that is no request. `reason` is a literal.
+  void reject_input(std::string_view reason, bool closes_connection);
+  // The client has sent nothing further, so it may be waiting for the replies to the commands of a transaction.
+  void answer_queued_commands();
+  // Forwards what can be forwarded, and delivers what is next in order.
+  void advance_requests();
+
+  // True while a request is in progress that changes how the next one is executed.
+  [[nodiscard]] bool is_exclusive() const {
+    return held_rejection_ || (!pipeline_.is_empty() && type_ >= RequestType::kSnapshotBegin);
+  }
+  [[nodiscard]] bool has_writes() const { return !pipeline_.is_empty() && type_ == RequestType::kWrite; }
+  [[nodiscard]] bool is_authenticated() const { return is_authenticated_; }
+  [[nodiscard]] bool is_in_transaction() const { return transaction_ != nullptr; }
+  // True if the session closes after the replies to the started requests.
+  [[nodiscard]] bool is_closing() const { return is_closing_ || writes_.is_order_lost(); }
+  [[nodiscard]] size_t get_memory_bytes() const { return transaction_ ? transaction_->get_memory_bytes() : 0; }
+
+  // Replies with `error`, which starts with its code.
+  void close_session(std::string_view error);
+  void shorten_waits();
+  void close_upstreams();
+
+  template <typename Visitor>
+  void visit_upstreams(const Visitor& visit) const {
+    for (Upstream* upstream : reads_.get_upstreams()) visit(*upstream);
+    if (writes_.get_upstream() != nullptr) visit(*writes_.get_upstream());
+    if (snapshot_.get_upstream() != nullptr) visit(*snapshot_.get_upstream());
+  }
+
+ private:
+  // Null if requests of another type are in progress.
+  RoutedRequest* try_add_request(RequestType type, TimePoint arrival_time);
+  bool try_start_read(const Request& request);
+  bool try_start_write(const Request& request);
+  bool try_start_login(const Request& request);
+  bool try_continue_transaction(const Request& request);
+  bool try_execute_locally(const Request& request);
+  void reject_request(std::string_view reason, std::string_view code = "ERR");
+
+  bool try_deliver_reply(RoutedRequest& request);
+  void finish_login(RoutedRequest& request);
+  // Returns the reply.
+  std::string accept_login(const LoginRequest& login, const std::string& login_command);
+
+  SessionState& session_;
+  Pipeline& pipeline_;
+  RequestType type_ = RequestType::kRead;  // Of the requests in the pipeline that are not local.
+  bool is_authenticated_;
+  bool is_closing_ = false;
+  bool are_waits_shortened_ = false;
+  ReadForwarder reads_{session_};
+  WriteForwarder writes_{session_};
+  SnapshotForwarder snapshot_{session_};
+  std::unique_ptr<OpenTransaction> transaction_;
+  std::unique_ptr<LoginRequest> pending_login_;
+  std::unique_ptr<Request> held_rejection_;  // It follows commands of a transaction that have no reply yet.
+  ClientState client_;
+};
+
+}  // namespace fstore::router

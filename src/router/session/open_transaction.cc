@@ -1,0 +1,71 @@
+#include "router/session/open_transaction.h"
+
+#include "runtime/client/resp.h"
+#include "server/session/transaction_builder.h"
+
+namespace fstore::router {
+namespace {
+
+constexpr std::string_view kMultiCommand = "*1\r\n$5\r\nMULTI\r\n";
+// Only a transaction above the limit of operations can have this many bytes of framing.
+constexpr size_t kMaxEncodedBytes = 2 * kMaxTransactionBytes;
+
+size_t count_argument_bytes(Arguments arguments) {
+  size_t byte_count = 0;
+  for (const std::string_view argument : arguments.subspan(1)) byte_count += argument.size();
+  return byte_count;
+}
+
+}  // namespace
+
+OpenTransaction::OpenTransaction() : bytes_(kMultiCommand), answered_bytes_(bytes_.size()) {}
+
+Status OpenTransaction::check_size(Arguments arguments) const {
+  const size_t argument_bytes = argument_bytes_ + count_argument_bytes(arguments);
+  if (argument_bytes > kMaxTransactionBytes)
+    return make_size_error("transaction", argument_bytes, kMaxTransactionBytes);
+  if (command_count_ < kMaxMutationCount && bytes_.size() <= kMaxEncodedBytes) return {};
+  return make_error(ErrorCode::kInvalidArgument, "transaction exceeds the limit of {} operations", kMaxMutationCount);
+}
+
+void OpenTransaction::add_command(Arguments arguments) {
+  argument_bytes_ += count_argument_bytes(arguments);
+  ++command_count_;
+  client::append_command(bytes_, arguments);
+}
+
+void OpenTransaction::abort() {
+  *this = {};
+  bytes_.shrink_to_fit();
+  is_aborted_ = true;
+}
+
+void OpenTransaction::fill_validation(RoutedRequest& request) {
+  request.bytes.append(kMultiCommand).append(bytes_, std::exchange(answered_bytes_, bytes_.size()));
+  client::append_command(request.bytes, {"DISCARD"});
+  request.reply_count = command_count_ - std::exchange(answered_count_, command_count_) + 2;
+}
+
+std::string OpenTransaction::finish_validation(const RoutedRequest& request) {
+  std::string replies;
+  const std::string_view following = skip_lines(request.reply, 1);
+  if (is_error(request.reply)) {
+    // It is the router's own, or NOAUTH.
+    for (size_t count = 2; count < request.reply_count; ++count) {
+      replies.append(request.reply, 0, request.reply.size() - following.size());
+    }
+  } else {
+    replies = following.substr(0, following.size() - skip_lines(following, request.reply_count - 2).size());
+  }
+  if (is_aborted_ || is_error(replies) || replies.find("\n-") != std::string::npos) abort();
+  return replies;
+}
+
+void OpenTransaction::fill_commit(RoutedRequest& request) {
+  request.bytes.swap(bytes_);
+  client::append_command(request.bytes, {"EXEC"});
+  request.reply_count = command_count_ + 2;
+  request.acknowledged_count = answered_count_ + 1;
+}
+
+}  // namespace fstore::router

@@ -1,0 +1,60 @@
+#include "router/session/pipeline.h"
+
+namespace fstore::router {
+
+RoutedRequest& Pipeline::add_request(RequestType type, TimePoint arrival_time) {
+  const uint64_t sequence = get_end_sequence();
+  append_element(requests_, pool_.take_request());
+  RoutedRequest& request = *requests_.back();
+  request.type = type;
+  request.sequence = sequence;
+  request.arrival_time = arrival_time;
+  return request;
+}
+
+void Pipeline::update_memory(RoutedRequest& request) {
+  const size_t byte_count = sizeof(RoutedRequest) + request.bytes.size() + request.reply.size();
+  request_bytes_ += byte_count - std::exchange(request.memory_bytes, byte_count);
+}
+
+void Pipeline::hold_reply(RoutedRequest& request, std::string_view reply) {
+  request.state = RequestState::kAnswered;
+  request.reply = reply;
+  update_memory(request);
+}
+
+void Pipeline::add_local_reply(std::string_view reply) {
+  is_empty() ? append_output(reply) : hold_reply(add_request(RequestType::kLocal, {}), reply);
+}
+
+void Pipeline::remove_first_request() {
+  request_bytes_ -= requests_.front()->memory_bytes;
+  pool_.return_request(std::move(requests_.front()));
+  remove_first_element(requests_);
+  ++first_sequence_;
+}
+
+void Pipeline::append_output(std::string_view bytes) {
+  if (!borrowed_output_.empty()) output_ = std::exchange(borrowed_output_, {});
+  output_ += bytes;
+}
+
+void Pipeline::append_borrowed_output(std::string_view bytes) {
+  if (borrowed_output_.empty() && output_.empty()) {
+    borrowed_output_ = bytes;
+  } else if (borrowed_output_.data() + borrowed_output_.size() == bytes.data()) {
+    borrowed_output_ = {borrowed_output_.data(), borrowed_output_.size() + bytes.size()};
+  } else {
+    append_output(bytes);
+  }
+}
+
+size_t Pipeline::flush_output(Stream& stream) {
+  const std::string_view bytes = output_.empty() ? std::exchange(borrowed_output_, {}) : output_;
+  if (bytes.empty()) return 0;
+  stream.send_bytes(bytes);
+  clear_buffer(output_);
+  return bytes.size();
+}
+
+}  // namespace fstore::router

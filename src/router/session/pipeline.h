@@ -1,0 +1,49 @@
+#pragma once
+
+#include "router/nodes/containers.h"
+#include "router/nodes/stream.h"
+#include "router/session/routed_request.h"
+
+namespace fstore::router {
+
+// The requests of one client whose replies it has not got yet, in order, and the replies on their way to its stream.
+class Pipeline {
+ public:
+  explicit Pipeline(RequestPool& pool) : pool_(pool) {}
+
+  [[nodiscard]] bool is_empty() const { return requests_.empty(); }
+  [[nodiscard]] size_t get_request_count() const { return requests_.size(); }
+  [[nodiscard]] uint64_t get_first_sequence() const { return first_sequence_; }
+  [[nodiscard]] uint64_t get_end_sequence() const { return first_sequence_ + requests_.size(); }
+  [[nodiscard]] const auto& get_requests() const { return requests_; }
+  // Null if its reply has been delivered. `sequence` is below get_end_sequence().
+  [[nodiscard]] RoutedRequest* find_request(uint64_t sequence) const {
+    return sequence < first_sequence_ ? nullptr : requests_[sequence - first_sequence_].get();
+  }
+  [[nodiscard]] size_t get_memory_bytes() const { return request_bytes_ + output_.size() + borrowed_output_.size(); }
+
+  // The caller then fills RoutedRequest::bytes, and calls update_memory().
+  RoutedRequest& add_request(RequestType type, TimePoint arrival_time);
+  void update_memory(RoutedRequest& request);
+  // Keeps a copy until the earlier replies have been delivered.
+  void hold_reply(RoutedRequest& request, std::string_view reply);
+  void add_local_reply(std::string_view reply);
+  void remove_first_request();
+
+  void append_output(std::string_view bytes);
+  // Avoids the copy if it can. `bytes` stays valid until flush_output().
+  void append_borrowed_output(std::string_view bytes);
+  // Returns the number of bytes.
+  size_t flush_output(Stream& stream);
+
+ private:
+  RequestPool& pool_;
+  boost::circular_buffer<std::unique_ptr<RoutedRequest>> requests_;
+  uint64_t first_sequence_ = 0;
+  size_t request_bytes_ = 0;
+  // At most one of these two has bytes.
+  std::string output_;
+  std::string_view borrowed_output_;
+};
+
+}  // namespace fstore::router

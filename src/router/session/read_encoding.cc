@@ -1,0 +1,66 @@
+#include "router/session/read_encoding.h"
+
+#include "router/nodes/balancer.h"
+#include "runtime/client/resp.h"
+#include "server/session/commands.h"
+
+namespace fstore::router {
+namespace {
+
+LatencyClass get_latency_class(const ReadRequest& read) {
+  if (read.type == ReadRequest::Type::kGet) return LatencyClass::kGet;
+  const bool is_small = read.type == ReadRequest::Type::kMultiGet ? read.rows.size() / 2 <= kDefaultRowLimit
+                        : read.type == ReadRequest::Type::kScan   ? read.limit <= kDefaultRowLimit
+                                                                  : false;
+  return is_small ? LatencyClass::kSmall : LatencyClass::kLarge;
+}
+
+// The index of the first option or clause.
+size_t find_options(Arguments arguments, const ReadRequest& read) {
+  if (!read.rows.empty()) return static_cast<size_t>(read.rows.data() - arguments.data()) + read.rows.size();
+  return read.table.empty() ? 1 : 2;
+}
+
+bool is_any_keyword(std::string_view text, std::initializer_list<std::string_view> keywords) {
+  return std::ranges::any_of(keywords, [&](std::string_view keyword) { return is_keyword(text, keyword); });
+}
+
+}  // namespace
+
+void store_read(Arguments arguments, const ReadRequest& read, RoutedRequest& request) {
+  request.options = read.options;
+  request.options.wait_timeout = std::min(read.options.wait_timeout, kMaxWaitTimeout);
+  request.latency_class = get_latency_class(read);
+  const std::string_view table = read.rows.empty() ? read.table : read.rows.front();
+  // Any node is as good as another for a read without a table.
+  request.table_hash =
+      table.empty() ? static_cast<uint64_t>(request.arrival_time.time_since_epoch().count()) : hash_name(table);
+  const auto copy_argument = [&](size_t index) {
+    client::append_argument(request.bytes, arguments[index]);
+    ++request.argument_count;
+  };
+  const size_t options_index = find_options(arguments, read);
+  for (size_t index = 0; index < options_index; ++index) copy_argument(index);
+  for (size_t index = options_index; index < arguments.size(); ++index) {
+    if (is_any_keyword(arguments[index], {"AFTER", "MAXSTALE", "WAIT"})) {
+      ++index;
+    } else if (!is_keyword(arguments[index], "BARRIER")) {
+      copy_argument(index);
+      if (is_any_keyword(arguments[index], {"FROM", "TO", "PREFIX", "LIMIT"})) copy_argument(++index);
+    }
+  }
+}
+
+void append_read(const RoutedRequest& request, const ReadOptions& options, std::string& output) {
+  const bool has_wait = options.wait_timeout != kDefaultWaitTimeout;
+  client::append_array_header(output, request.argument_count + 2 + (options.max_staleness ? 2 : 0) +
+                                          (has_wait ? 2 : 0) + (options.has_barrier ? 1 : 0));
+  client::append_argument(output.append(request.bytes).append("$5\r\nAFTER\r\n"), *options.after);
+  if (options.max_staleness) {
+    client::append_argument(output.append("$8\r\nMAXSTALE\r\n"), to_milliseconds(*options.max_staleness));
+  }
+  if (has_wait) client::append_argument(output.append("$4\r\nWAIT\r\n"), to_milliseconds(options.wait_timeout));
+  if (options.has_barrier) output.append("$7\r\nBARRIER\r\n");
+}
+
+}  // namespace fstore::router

@@ -1,0 +1,333 @@
+#include "router/session/read_forwarder.h"
+
+#include <bit>
+
+#include "router/session/read_encoding.h"
+#include "runtime/base/coverage.h"
+
+namespace fstore::router {
+namespace {
+
+// The reads of a deeper pipeline all go to one node.
+constexpr size_t kMaxSpreadRequestCount = 32;
+constexpr size_t kMaxHedgedPipelineDepth = 16;
+constexpr uint8_t kMaxAttemptCount = 3;
+// A request that makes nodes fail must not reach all of them.
+constexpr uint8_t kMaxLossCount = 4;
+// A node's newest proof can be this much older than it has reported, without any failure.
+constexpr Duration kStalenessVariation = 200ms;
+
+bool is_read(const RoutedRequest& request) {
+  return request.type == RequestType::kRead || request.type == RequestType::kSnapshotBegin;
+}
+
+// By how much the node is expected to beat MAXSTALE. Negative if the read may have to wait for a proof.
+Duration get_staleness_slack(const RoutedRequest& request, const Backend& node) {
+  return *request.options.max_staleness - node.report.staleness - kStalenessVariation;
+}
+
+}  // namespace
+
+void ReadForwarder::forward_request(RoutedRequest& request) {
+  request.wait_deadline = context_.get_time() + request.options.wait_timeout;
+  if (is_read(request)) {
+    context_.counters.reads.increment();
+    context_.repeat_budget.record_request();
+  }
+  Backend* node = should_stay_on_last_node(request) ? &last_upstream_->get_node()
+                                                    : context_.balancer.choose_node(request.table_hash);
+  if (node != nullptr) return send_request(request, *node);
+  has_unsent_request_ = true;
+}
+
+// Replies from different nodes can have to be repeated, which is likely if one of them takes long. Those of one
+// connection never are.
+bool ReadForwarder::should_stay_on_last_node(const RoutedRequest& request) const {
+  if (last_upstream_ == nullptr || !context_.balancer.is_active(last_upstream_->get_node())) return false;
+  return session_.pipeline.get_request_count() > kMaxSpreadRequestCount ||
+         !context_.repeat_budget.has_tokens(RequestBudget::kCapacity / 4) ||
+         waiting_end_sequence_ > session_.pipeline.get_first_sequence() ||
+         get_latency_class(request, last_upstream_->get_node()) >= LatencyClass::kProof;
+}
+
+void ReadForwarder::forward_unsent_requests() {
+  if (!std::exchange(has_unsent_request_, false)) return;
+  const Balancer& balancer = context_.balancer;
+  Backend* node = nullptr;  // The same for all, so that their replies are in order.
+  for (const auto& request : session_.pipeline.get_requests()) {
+    if (request->state != RequestState::kUnsent) continue;
+    if (node == nullptr) node = balancer.find_alternative(request->table_hash, request->tried_nodes);
+    if (node == nullptr || node->is_ejected) node = balancer.find_alternative(request->table_hash, 0);
+    if (node != nullptr) {
+      send_request(*request, *node);
+    } else if (context_.get_time() >= request->wait_deadline) {
+      session_.pipeline.hold_reply(*request, "-UNAVAILABLE the router reaches no node that serves reads\r\n");
+    } else {
+      has_unsent_request_ = true;
+    }
+  }
+  if (has_unsent_request_) session_.wait_for_node();
+}
+
+bool ReadForwarder::requires_barrier(const RoutedRequest& request) const {
+  return request.options.has_barrier || (!has_delivered_read_ && !request.options.after);
+}
+
+LatencyClass ReadForwarder::get_latency_class(const RoutedRequest& request, const Backend& node) const {
+  const ReadOptions& options = request.options;
+  if (options.after > node.position && options.after > context_.directory.get_highest_position()) {
+    return LatencyClass::kUnbounded;
+  }
+  const bool needs_proof = options.is_latest || requires_barrier(request) ||
+                           (options.max_staleness && get_staleness_slack(request, node) < 0s);
+  return needs_proof ? LatencyClass::kProof : request.latency_class;
+}
+
+void ReadForwarder::send_request(RoutedRequest& request, Backend& node) {
+  last_upstream_ = &find_or_acquire_upstream(request, node);
+  request.state = RequestState::kSent;
+  request.tried_nodes |= node.get_mask();
+  ++request.attempt_count;
+  Attempt attempt{.sequence = request.sequence, .reply_count = request.reply_count};
+  if (!is_read(request)) {
+    last_upstream_->add_attempt(attempt) += request.bytes;
+    return;
+  }
+  ReadOptions options = request.options;
+  options.after = std::max(options.after.value_or(0), session_.position);
+  options.has_barrier = requires_barrier(request);
+  options.wait_timeout =
+      std::min(options.wait_timeout, std::max(request.wait_deadline - context_.get_time(), kDefaultWaitTimeout));
+  // The first request's reply is delivered on arrival. Any other can age behind a slower one.
+  if (options.max_staleness && request.sequence != session_.pipeline.get_first_sequence()) {
+    attempt.staleness_margin = std::clamp<Duration>(get_staleness_slack(request, node), 0s, *options.max_staleness / 4);
+    *options.max_staleness -= attempt.staleness_margin;
+  }
+  attempt.wait_timeout = options.wait_timeout;
+  attempt.latency_class = get_latency_class(request, node);
+  if (attempt.latency_class >= LatencyClass::kProof) waiting_end_sequence_ = request.sequence + 1;
+  if (request.type == RequestType::kSnapshotBegin) last_upstream_->set_reusable(false);
+  append_read(request, options, last_upstream_->add_attempt(attempt));
+  context_.counters.read_attempts.increment();
+}
+
+// The attempts of a connection are in the session's order, so the next reply never waits behind a later one.
+Upstream& ReadForwarder::find_or_acquire_upstream(const RoutedRequest& request, Backend& node) {
+  const auto can_append = [&](const Upstream* upstream) {
+    return &upstream->get_node() == &node && has_needed_attempt(*upstream) &&
+           upstream->get_attempts().back().sequence < request.sequence;
+  };
+  if (last_upstream_ != nullptr && can_append(last_upstream_)) return *last_upstream_;
+  if (auto* entry = std::ranges::find_if(upstreams_, can_append); entry != upstreams_.end()) return **entry;
+  const auto& account = request.type == RequestType::kLogin ? context_.upstreams.get_login_account() : session_.account;
+  return *upstreams_.emplace_back(&context_.upstreams.acquire_upstream(account, node, *this));
+}
+
+bool ReadForwarder::needs_reply(const Attempt& attempt) const {
+  const RoutedRequest* request = session_.pipeline.find_request(attempt.sequence);
+  return request != nullptr && request->state != RequestState::kAnswered;
+}
+
+bool ReadForwarder::has_needed_attempt(const Upstream& upstream) const {
+  const auto& attempts = upstream.get_attempts();
+  return std::any_of(attempts.rbegin(), attempts.rend(),
+                     [this](const Attempt& attempt) { return needs_reply(attempt); });
+}
+
+void ReadForwarder::receive_reply(Upstream& upstream, const Attempt& attempt, std::string_view reply) {
+  RoutedRequest* request = session_.pipeline.find_request(attempt.sequence);
+  if (request == nullptr) return;
+  --request->attempt_count;
+  if (request->state == RequestState::kAnswered) return;
+  // An empty reply was skipped before the request had to be repeated.
+  if (reply.empty() || (is_error(reply) && try_suppress_error(*request, upstream, reply))) {
+    if (request->attempt_count > 0) return;
+    request->state = RequestState::kUnsent;
+    has_unsent_request_ = true;
+    return;
+  }
+  if (!is_read(*request)) return session_.pipeline.hold_reply(*request, reply);
+
+  request->summary = summarize_reply(reply);
+  if (request->summary.position) {
+    upstream.get_node().position = std::max(upstream.get_node().position, *request->summary.position);
+    if (request->type == RequestType::kSnapshotBegin) pinned_upstream_ = &upstream;
+  }
+  if (request->options.max_staleness) {
+    request->reply_deadline = upstream.was_held_back() ? kDistantPast : context_.get_time() + attempt.staleness_margin;
+  }
+  if (request->sequence == session_.pipeline.get_first_sequence() && request->type == RequestType::kRead &&
+      !is_error(reply) && is_deliverable(*request)) {
+    return deliver_reply(*request, reply, true);
+  }
+  session_.pipeline.hold_reply(*request, reply);
+}
+
+bool ReadForwarder::try_suppress_error(RoutedRequest& request, Upstream& upstream, std::string_view reply) {
+  if (is_error(reply, "NOAUTH")) return session_.is_rejection_outdated(upstream);
+  const bool is_behind = is_error(reply, "BEHIND");
+  const bool has_waited = is_behind || is_error(reply, "STALE") || is_error(reply, "LOADING");
+  // Another node would give a tenant more than its limit.
+  const bool is_overloaded = is_error(reply, "UNAVAILABLE") && !is_error(reply, "UNAVAILABLE tenant ");
+  if (!is_read(request) || (!has_waited && !is_overloaded)) return false;
+  Backend& node = upstream.get_node();
+  if (is_overloaded) Balancer::penalize_node(node);
+  if (request.attempt_count > 0) return true;
+
+  const Position position = is_behind ? std::max(request.options.after.value_or(0), session_.position) : 0;
+  Backend* alternative = context_.balancer.find_alternative(request.table_hash, request.tried_nodes, position);
+  if (alternative == nullptr || !alternative->is_healthy()) return false;
+  // The router's own AFTER, or its choice of a node that has failed since, must not fail a read.
+  const bool is_required = is_behind || !node.is_healthy();
+  if (!is_required && (!std::has_single_bit(request.tried_nodes) || !can_afford_repeat(request))) return false;
+  if (has_waited && node.is_healthy()) request.options.wait_timeout = 0s;
+  record_rare_branch("router repeated a refused read");
+  context_.counters.refusal_repeats.increment();
+  context_.repeat_budget.spend_token();
+  send_request(request, *alternative);
+  return true;
+}
+
+// A reply from another node can have a higher position, and all later reads must then be repeated too.
+bool ReadForwarder::can_afford_repeat(const RoutedRequest& request) const {
+  const auto count = static_cast<double>(session_.pipeline.get_end_sequence() - request.sequence);
+  if (context_.repeat_budget.has_tokens(std::min(count, RequestBudget::kCapacity / 2))) return true;
+  context_.counters.budget_denials.increment();
+  return false;
+}
+
+void ReadForwarder::handle_late_reply(Upstream& upstream) {
+  if (!context_.options.routing.is_hedging_enabled || upstream.get_attempts().size() > kMaxHedgedPipelineDepth) return;
+  Backend* node = nullptr;
+  for (const Attempt& attempt : upstream.get_attempts()) {
+    if (!needs_reply(attempt)) continue;
+    RoutedRequest& request = *session_.pipeline.find_request(attempt.sequence);
+    if (request.type != RequestType::kRead) return;
+    if (node == nullptr) node = context_.balancer.find_alternative(request.table_hash, request.tried_nodes);
+    if (node == nullptr || !node->is_healthy() || !can_afford_repeat(request)) return;
+    if (request.attempt_count >= kMaxAttemptCount || (request.tried_nodes & node->get_mask()) != 0) continue;
+    record_rare_branch("router hedged a read");
+    context_.counters.hedges.increment();
+    context_.repeat_budget.spend_token();
+    send_request(request, *node);
+    session_.schedule_advance();
+  }
+}
+
+void ReadForwarder::handle_failure(Upstream& upstream, Failure failure) {
+  if (failure == Failure::kSuperseded) return;
+  if (failure == Failure::kEjected && context_.balancer.find_alternative(0, 0)->is_ejected) return;
+  if (failure == Failure::kLost) Balancer::penalize_node(upstream.get_node());
+  for (const Attempt& attempt : upstream.get_attempts()) {
+    if (!needs_reply(attempt)) continue;
+    RoutedRequest& request = *session_.pipeline.find_request(attempt.sequence);
+    if (request.attempt_count > 1) continue;
+    if (failure == Failure::kLoginRefused) {
+      session_.pipeline.hold_reply(request, kNoAuthReply);
+    } else if (failure != Failure::kEjected && ++request.loss_count >= kMaxLossCount) {
+      session_.pipeline.hold_reply(request, "-UNAVAILABLE the router lost several connections to nodes\r\n");
+    } else {
+      record_rare_branch("router repeated a read after a failure");
+      context_.counters.failure_repeats.increment();
+    }
+  }
+  abandon_upstream(upstream);
+  session_.schedule_advance();
+}
+
+bool ReadForwarder::is_deliverable(const RoutedRequest& request) const {
+  if (!request.summary.position) return true;
+  return *request.summary.position >= session_.position && context_.get_time() <= request.reply_deadline;
+}
+
+bool ReadForwarder::try_deliver_held_reply(RoutedRequest& request) {
+  if (is_deliverable(request)) {
+    deliver_reply(request, request.reply, false);
+    return true;
+  }
+  Backend* node = context_.balancer.find_alternative(request.table_hash, 0, session_.position);
+  for (const auto& held : session_.pipeline.get_requests()) {
+    if (held->state != RequestState::kAnswered || is_deliverable(*held)) continue;
+    record_rare_branch(*held->summary.position < session_.position ? "router repeated a read that went backward"
+                                                                   : "router repeated a read that became stale");
+    context_.counters.order_repeats.increment();
+    context_.repeat_budget.spend_token();
+    held->summary = {};
+    clear_buffer(held->reply);
+    session_.pipeline.update_memory(*held);
+    held->state = RequestState::kUnsent;
+    if (node != nullptr && node->is_healthy()) {
+      send_request(*held, *node);
+    } else {
+      has_unsent_request_ = true;
+    }
+  }
+  forward_unsent_requests();
+  return request.state == RequestState::kAnswered && try_deliver_held_reply(request);
+}
+
+void ReadForwarder::deliver_reply(RoutedRequest& request, std::string_view reply, bool is_borrowed) {
+  const auto [position, checkpoint_id, result_offset] = request.summary;
+  Pipeline& pipeline = session_.pipeline;
+  if (position) {
+    session_.position = *position;
+    has_delivered_read_ = true;
+  } else if (!is_error(reply, "ERR") && !is_error(reply, "NOPERM") && !is_error(reply, "NOAUTH")) {
+    context_.counters.failed_reads.increment();
+  }
+  // Nodes adopt a checkpoint at different times. One that an earlier reply named is not beyond this position, so this
+  // state builds on it just as well, and the client sees no id decrease.
+  if (result_offset != 0 && checkpoint_id < checkpoint_id_) {
+    pipeline.append_output(fmt::format("*3\r\n:{}\r\n:{}\r\n", *position, checkpoint_id_));
+    reply.remove_prefix(result_offset);
+  }
+  checkpoint_id_ = std::max(checkpoint_id_, checkpoint_id);
+  is_borrowed ? pipeline.append_borrowed_output(reply) : pipeline.append_output(reply);
+  context_.counters.read_durations.record_duration(context_.get_time() - request.arrival_time);
+  pipeline.remove_first_request();
+}
+
+void ReadForwarder::release_upstreams() {
+  for (size_t index = upstreams_.size(); index-- > 0;) {
+    if (!has_needed_attempt(*upstreams_[index])) abandon_upstream(*upstreams_[index]);
+  }
+}
+
+void ReadForwarder::abandon_upstream(Upstream& upstream) {
+  for (const Attempt& attempt : upstream.get_attempts()) {
+    RoutedRequest* request = session_.pipeline.find_request(attempt.sequence);
+    if (request == nullptr || --request->attempt_count > 0 || request->state == RequestState::kAnswered) continue;
+    request->state = RequestState::kUnsent;
+    has_unsent_request_ = true;
+  }
+  upstreams_.erase(std::ranges::find(upstreams_, &upstream));
+  if (last_upstream_ == &upstream) last_upstream_ = nullptr;
+  if (pinned_upstream_ == &upstream) pinned_upstream_ = nullptr;
+  upstream.release();
+}
+
+Upstream* ReadForwarder::take_pinned_upstream() {
+  if (pinned_upstream_ != nullptr) upstreams_.erase(std::ranges::find(upstreams_, pinned_upstream_));
+  last_upstream_ = nullptr;
+  return std::exchange(pinned_upstream_, nullptr);
+}
+
+void ReadForwarder::shorten_waits() {
+  bool has_long_wait = false;
+  for (const auto& request : session_.pipeline.get_requests()) {
+    if (request->options.wait_timeout <= kDefaultWaitTimeout) continue;
+    request->options.wait_timeout = kDefaultWaitTimeout;
+    request->wait_deadline = context_.get_time() + kDefaultWaitTimeout;
+    has_long_wait = true;
+  }
+  if (has_long_wait) close_upstreams();
+}
+
+void ReadForwarder::close_upstreams() {
+  while (!upstreams_.empty()) {
+    upstreams_.back()->set_reusable(false);
+    abandon_upstream(*upstreams_.back());
+  }
+}
+
+}  // namespace fstore::router

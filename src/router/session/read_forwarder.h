@@ -1,0 +1,66 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include "router/session/router_context.h"
+
+namespace fstore::router {
+
+// Forwards the requests of one session that any node can answer any number of times, and hedges and repeats them.
+//
+// Invariant: a read's reply is delivered only if, at that moment, its position is not below that of any earlier reply
+// of the session, and its MAXSTALE still holds. Until a read has been delivered, each one without the client's own
+// AFTER passes the first-read barrier.
+class ReadForwarder final : private Upstream::Owner {
+ public:
+  explicit ReadForwarder(SessionState& session) : session_(session), context_(session.context) {}
+
+  // `request` is new, and the last of the pipeline.
+  void forward_request(RoutedRequest& request);
+  // Sends the requests that have no attempt, and refuses those that have waited too long for a node.
+  void forward_unsent_requests();
+  // `request` is the first of the pipeline, and a read with a held reply. Returns false if it is repeated instead.
+  bool try_deliver_held_reply(RoutedRequest& request);
+  // Releases the connections from which no reply is needed any more.
+  void release_upstreams();
+  // The connection that has served SNAPSHOT.BEGIN, or null. The caller becomes its owner.
+  Upstream* take_pinned_upstream();
+  // The client may be gone, so no read waits for longer than the default of WAIT from now on.
+  void shorten_waits();
+  void close_upstreams();
+
+  [[nodiscard]] std::span<Upstream* const> get_upstreams() const { return {upstreams_.data(), upstreams_.size()}; }
+
+ private:
+  [[nodiscard]] bool needs_reply(const Attempt& attempt) const override;
+  void receive_reply(Upstream& upstream, const Attempt& attempt, std::string_view reply) override;
+  void resume_session() override { session_.advance(); }
+  void handle_late_reply(Upstream& upstream) override;
+  void handle_failure(Upstream& upstream, Failure failure) override;
+
+  [[nodiscard]] bool requires_barrier(const RoutedRequest& request) const;
+  [[nodiscard]] LatencyClass get_latency_class(const RoutedRequest& request, const Backend& node) const;
+  [[nodiscard]] bool should_stay_on_last_node(const RoutedRequest& request) const;
+  [[nodiscard]] bool can_afford_repeat(const RoutedRequest& request) const;
+  [[nodiscard]] bool is_deliverable(const RoutedRequest& request) const;
+  [[nodiscard]] bool has_needed_attempt(const Upstream& upstream) const;
+
+  void send_request(RoutedRequest& request, Backend& node);
+  Upstream& find_or_acquire_upstream(const RoutedRequest& request, Backend& node);
+  // Returns true if the client does not get the error `reply`, because another attempt may succeed.
+  bool try_suppress_error(RoutedRequest& request, Upstream& upstream, std::string_view reply);
+  void deliver_reply(RoutedRequest& request, std::string_view reply, bool is_borrowed);
+  void abandon_upstream(Upstream& upstream);
+
+  SessionState& session_;
+  RouterContext& context_;
+  absl::InlinedVector<Upstream*, 4> upstreams_;
+  Upstream* last_upstream_ = nullptr;  // Has the most recent attempt.
+  Upstream* pinned_upstream_ = nullptr;
+  uint64_t waiting_end_sequence_ = 0;  // Follows the last read that waits for a proof or a future position.
+  uint64_t checkpoint_id_ = 0;         // The highest in any delivered reply.
+  bool has_delivered_read_ = false;
+  bool has_unsent_request_ = false;
+};
+
+}  // namespace fstore::router

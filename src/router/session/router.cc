@@ -1,0 +1,86 @@
+#include "router/session/router.h"
+
+namespace fstore::router {
+namespace {
+
+constexpr Duration kPeriod = 100ms;
+constexpr Duration kWaitingPeriod = 10ms;
+// Lets a router with few reads hedge them all.
+constexpr double kRepeatTokensPerSecond = 20;
+
+}  // namespace
+
+Router::Router(RouterOptions options, ProcessState& process, StreamTransport& transport)
+    : context_(std::move(options), process, transport, [this] { schedule_waiting_sessions(); }) {
+  tasks_.spawn(advance_scheduled_sessions());
+  tasks_.spawn(retry_waiting_sessions());
+  tasks_.spawn(run_periodic_work());
+}
+
+void Router::add_client(std::unique_ptr<Stream> stream) {
+  ClientSession& session =
+      sessions_.emplace_back(context_, static_cast<ClientSession::Owner&>(*this), std::move(stream));
+  session.entry = std::prev(sessions_.end());
+  if (is_draining_) session.close_input();
+}
+
+void Router::drain_clients() {
+  is_draining_ = true;
+  context_.upstreams.update_time();
+  for (auto entry = sessions_.begin(); entry != sessions_.end();) (entry++)->close_input();
+}
+
+void Router::schedule_session(ClientSession& session) {
+  if (scheduled_sessions_.empty()) work_added_.notify_all();
+  if (!session.scheduled_hook.is_linked()) scheduled_sessions_.push_back(session);
+}
+
+void Router::wait_for_node(ClientSession& session) {
+  if (waiting_sessions_.empty()) waiter_added_.notify_all();
+  if (!session.waiting_hook.is_linked()) waiting_sessions_.push_back(session);
+}
+
+void Router::remove_session(ClientSession& session) {
+  --context_.process.client_count;
+  closed_sessions_.splice(closed_sessions_.end(), sessions_, session.entry);
+  work_added_.notify_all();
+}
+
+void Router::schedule_waiting_sessions() {
+  waiting_sessions_.clear_and_dispose([this](ClientSession* session) { schedule_session(*session); });
+}
+
+Task<> Router::advance_scheduled_sessions() {
+  while (true) {
+    co_await (scheduled_sessions_.empty() ? work_added_.wait() : yield_to_executor());
+    // A session that is scheduled again waits for the next round, so that sockets are polled in between.
+    auto sessions = std::move(scheduled_sessions_);
+    while (!sessions.empty()) {
+      ClientSession& session = sessions.front();
+      sessions.pop_front();
+      context_.upstreams.update_time();
+      session.advance();
+    }
+    closed_sessions_.clear();
+  }
+}
+
+Task<> Router::retry_waiting_sessions() {
+  while (true) {
+    while (waiting_sessions_.empty()) co_await waiter_added_.wait();
+    context_.directory.request_reports();
+    co_await sleep_for(kWaitingPeriod);
+    schedule_waiting_sessions();
+  }
+}
+
+Task<> Router::run_periodic_work() {
+  while (true) {
+    co_await sleep_for(kPeriod);
+    context_.repeat_budget.add_tokens(kRepeatTokensPerSecond * kPeriod / 1s);
+    context_.buffers.reclaim_memory(context_.upstreams.update_time());
+    context_.counters.buffer_bytes = context_.buffers.get_byte_count();
+  }
+}
+
+}  // namespace fstore::router

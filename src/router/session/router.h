@@ -1,0 +1,41 @@
+#pragma once
+
+#include "router/session/client_session.h"
+
+namespace fstore::router {
+
+// One thread of `fstore router`: its clients, its connections to the nodes and its own view of them. It starts no
+// thread and opens no socket. It is constructed while its executor is current, and used only there.
+class Router final : private ClientSession::Owner {
+ public:
+  Router(RouterOptions options, ProcessState& process, StreamTransport& transport);
+
+  // The caller has counted it in ProcessState::client_count.
+  void add_client(std::unique_ptr<Stream> stream);
+  // Each session, present or added later, answers the requests that it has received and closes.
+  void drain_clients();
+
+  [[nodiscard]] const RouterContext& get_context() const { return context_; }
+
+ private:
+  void schedule_session(ClientSession& session) override;
+  void wait_for_node(ClientSession& session) override;
+  void remove_session(ClientSession& session) override;
+
+  void schedule_waiting_sessions();
+  Task<> advance_scheduled_sessions();
+  Task<> retry_waiting_sessions();
+  Task<> run_periodic_work();
+
+  RouterContext context_;
+  IntrusiveList<ClientSession, &ClientSession::scheduled_hook> scheduled_sessions_;
+  IntrusiveList<ClientSession, &ClientSession::waiting_hook> waiting_sessions_;
+  std::list<ClientSession> sessions_;
+  std::list<ClientSession> closed_sessions_;
+  bool is_draining_ = false;
+  Signal work_added_;
+  Signal waiter_added_;
+  TaskGroup tasks_;
+};
+
+}  // namespace fstore::router

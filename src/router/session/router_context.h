@@ -1,0 +1,82 @@
+// What the sessions of a router share: per process, and per thread.
+#pragma once
+
+#include <deque>
+
+#include "router/nodes/upstream_pool.h"
+#include "router/session/buffer_limiter.h"
+#include "router/session/pipeline.h"
+
+namespace fstore::router {
+
+struct RouterOptions {
+  RoutingOptions routing;
+  bool requires_login = false;
+  Duration auth_timeout = 10s;
+  size_t buffer_limit_bytes = 256 * kMiB;  // Of one thread.
+};
+
+// Thread-safe once all Routers are constructed. It outlives them.
+struct ProcessState {
+  std::deque<RouterCounters> counters;
+  std::atomic<size_t> client_count = 0;
+  std::atomic<uint64_t> next_client_id = 1;
+  std::atomic<uint64_t> rejected_connection_count = 0;
+  std::atomic<uint64_t> failed_handshake_count = 0;
+  std::atomic<bool> is_draining = false;
+};
+
+struct RouterContext {
+  // `on_availability` is as in NodeDirectory::Callbacks.
+  RouterContext(RouterOptions router_options, ProcessState& process_state, StreamTransport& transport,
+                std::function<void()> on_availability)
+      : options(std::move(router_options)),
+        process(process_state),
+        directory(options.routing, transport, balancer, counters,
+                  {[this](Backend& node, Failure failure) { upstreams.fail_upstreams(node, failure); },
+                   std::move(on_availability)}),
+        upstreams(options.routing, transport, directory, balancer, counters) {}
+
+  [[nodiscard]] TimePoint get_time() const { return upstreams.get_time(); }
+
+  const RouterOptions options;
+  Executor& executor = Executor::get_current();
+  ProcessState& process;
+  RouterCounters& counters = process.counters.emplace_back();
+  Balancer balancer{options.routing, counters};
+  NodeDirectory directory;
+  UpstreamPool upstreams;
+  RequestBudget repeat_budget{0.05};  // For hedges, and for the reads that are repeated although a node has answered.
+  BufferLimiter buffers{options.buffer_limit_bytes};
+  RequestPool requests;
+  std::vector<std::string_view> arguments;  // Of the request that is being parsed.
+};
+
+// What the parts of one session share.
+class SessionState : public BufferLimiter::Client {
+ public:
+  explicit SessionState(RouterContext& router_context) : context(router_context), pipeline(context.requests) {}
+
+  // Delivers the replies that are ready, starts further requests, and sends everything.
+  virtual void advance() = 0;
+  // advance() is called again when a node becomes usable, and periodically.
+  virtual void wait_for_node() = 0;
+
+  // For NOAUTH or Failure::kLoginRefused on `upstream`. Returns true if it says nothing about this session, because a
+  // node has accepted the same password since that connection's login.
+  bool is_rejection_outdated(const Upstream& upstream) {
+    if (upstream.get_login_time() >= login_time) return false;
+    UpstreamPool::close_logins_before(*account, login_time);
+    return true;
+  }
+
+  RouterContext& context;
+  Pipeline pipeline;
+  std::shared_ptr<Account> account;
+  TimePoint login_time = kDistantPast;
+  Position position = 0;  // The highest in any delivered reply.
+};
+
+inline constexpr std::string_view kNoAuthReply = "-NOAUTH Authentication required.\r\n";
+
+}  // namespace fstore::router

@@ -1,0 +1,35 @@
+#pragma once
+
+#include "router/session/router_context.h"
+
+namespace fstore::router {
+
+// Forwards the reads of a session's snapshot on the one connection that has it. They are never hedged or repeated.
+class SnapshotForwarder final : private Upstream::Owner {
+ public:
+  explicit SnapshotForwarder(SessionState& session) : session_(session) {}
+
+  // True from begin_snapshot() to end_snapshot(), even after the connection is lost.
+  [[nodiscard]] bool is_in_snapshot() const { return is_in_snapshot_; }
+  [[nodiscard]] Upstream* get_upstream() const { return upstream_; }
+
+  // `upstream` has served SNAPSHOT.BEGIN. It is null if it has been lost since.
+  void begin_snapshot(Upstream* upstream);
+  void forward_read(RoutedRequest& request);
+  // Requires that no read is in progress.
+  void end_snapshot();
+  // The reads get EXPIRED from now on.
+  void close_upstream();
+
+ private:
+  [[nodiscard]] bool needs_reply(const Attempt& /*attempt*/) const override { return true; }
+  void receive_reply(Upstream& upstream, const Attempt& attempt, std::string_view reply) override;
+  void resume_session() override { session_.advance(); }
+  void handle_failure(Upstream& upstream, Failure failure) override;
+
+  SessionState& session_;
+  Upstream* upstream_ = nullptr;
+  bool is_in_snapshot_ = false;
+};
+
+}  // namespace fstore::router

@@ -1,0 +1,144 @@
+#include "router/session/write_forwarder.h"
+
+#include "runtime/base/coverage.h"
+
+namespace fstore::router {
+namespace {
+
+// It spans a failover with the default options.
+constexpr Duration kPrimaryTimeout = 3500ms;
+
+bool is_role_refusal(std::string_view reply) {
+  return is_error(reply, "READONLY") || is_error(reply, "LOADING") || is_error(reply, "UNAVAILABLE the primary is ");
+}
+
+}  // namespace
+
+void WriteForwarder::forward_writes() {
+  if (upstream_ != nullptr && upstream_->get_attempts().empty()) {
+    indeterminate_term_ = 0;
+    std::exchange(upstream_, nullptr)->release();
+  }
+  if (refused_count_ > 0) {
+    if (sent_count_ > 0) return;
+    resolve_refusals(RequestState::kUnsent);
+  }
+  Pipeline& pipeline = session_.pipeline;
+  next_sequence_ = std::max(next_sequence_, pipeline.get_first_sequence());
+  for (; next_sequence_ < pipeline.get_end_sequence(); ++next_sequence_) {
+    RoutedRequest& request = *pipeline.find_request(next_sequence_);
+    if (request.type != RequestType::kWrite || request.state != RequestState::kUnsent || try_send_write(request))
+      continue;
+    if (context_.get_time() < request.arrival_time + kPrimaryTimeout) return session_.wait_for_node();
+    const Backend* primary = context_.directory.get_primary();
+    is_order_lost_ = is_order_lost_ || (primary != nullptr && primary->report.term <= indeterminate_term_);
+    context_.counters.unavailable_writes.increment();
+    fail_write(request, is_order_lost_
+                            ? "-UNAVAILABLE an earlier write of this connection may still commit; reconnect\r\n"
+                            : "-UNAVAILABLE the router reaches no primary\r\n");
+  }
+}
+
+bool WriteForwarder::try_send_write(RoutedRequest& request) {
+  Backend* primary = context_.directory.get_primary();
+  // A new primary accepts writes only after it has sealed the earlier terms.
+  if (primary == nullptr || primary->report.term <= indeterminate_term_) return false;
+  if (upstream_ != nullptr && upstream_term_ != primary->report.term) {
+    if (sent_count_ > 0) return false;
+    close_upstream();
+  }
+  if (upstream_ == nullptr) upstream_ = &context_.upstreams.acquire_upstream(session_.account, *primary, *this);
+  upstream_term_ = primary->report.term;
+  upstream_->add_attempt({.sequence = request.sequence, .reply_count = request.reply_count}) += request.bytes;
+  request.state = RequestState::kSent;
+  ++sent_count_;
+  return true;
+}
+
+bool WriteForwarder::needs_reply(const Attempt& attempt) const {
+  const RoutedRequest* request = session_.pipeline.find_request(attempt.sequence);
+  return request != nullptr && request->state == RequestState::kSent;
+}
+
+void WriteForwarder::receive_reply(Upstream& upstream, const Attempt& attempt, std::string_view reply) {
+  if (!needs_reply(attempt)) return;
+  RoutedRequest& request = *session_.pipeline.find_request(attempt.sequence);
+  --sent_count_;
+  session_.pipeline.hold_reply(request, skip_lines(reply, request.acknowledged_count));
+  const std::string_view result = skip_lines(reply, request.reply_count - 1);
+  request.summary = summarize_reply(result);
+  Backend& node = upstream.get_node();
+  node.position = std::max(node.position, request.summary.position.value_or(0));
+  if (is_role_refusal(result)) context_.directory.record_write_refusal(node);
+  if (is_role_refusal(result) || (is_error(result, "NOAUTH") && session_.is_rejection_outdated(upstream))) {
+    request.state = RequestState::kRefused;
+    ++refused_count_;
+  } else if (request.summary.position || is_error(result, "INDETERMINATE")) {
+    resolve_refusals(RequestState::kAnswered);
+  }
+}
+
+void WriteForwarder::resolve_refusals(RequestState state) {
+  if (std::exchange(refused_count_, 0) == 0) return;
+  for (const auto& request : session_.pipeline.get_requests()) {
+    if (request->state != RequestState::kRefused) continue;
+    if (state == RequestState::kUnsent) {
+      record_rare_branch("router repeated a refused write");
+      context_.counters.write_repeats.increment();
+      request->state = state;
+      next_sequence_ = std::min(next_sequence_, request->sequence);
+    } else {
+      context_.counters.unavailable_writes.increment();
+      fail_write(*request, "-UNAVAILABLE the primary is changing\r\n");
+    }
+  }
+}
+
+void WriteForwarder::handle_failure(Upstream& upstream, Failure failure) {
+  if (failure == Failure::kEjected && upstream.was_connected()) return;
+  if (failure == Failure::kSuperseded && upstream_term_ >= context_.directory.get_term()) return;
+  for (const Attempt& attempt : upstream.get_attempts()) {
+    if (!needs_reply(attempt)) continue;
+    RoutedRequest& request = *session_.pipeline.find_request(attempt.sequence);
+    if (upstream.was_connected()) {
+      record_rare_branch("router answered a write with INDETERMINATE");
+      context_.counters.indeterminate_writes.increment();
+      indeterminate_term_ = upstream_term_;
+      resolve_refusals(RequestState::kAnswered);
+      fail_write(request, failure == Failure::kSuperseded ? "-INDETERMINATE another node has become the primary\r\n"
+                          : failure == Failure::kTimeout
+                              ? "-INDETERMINATE the primary does not answer the router\r\n"
+                              : "-INDETERMINATE the router lost its connection to the primary\r\n");
+    } else if (failure == Failure::kLoginRefused) {
+      fail_write(request, kNoAuthReply);
+    } else {
+      request.state = RequestState::kUnsent;
+      next_sequence_ = std::min(next_sequence_, request.sequence);
+    }
+  }
+  sent_count_ = 0;
+  if (!upstream.was_connected() && failure == Failure::kLost)
+    context_.directory.record_write_refusal(upstream.get_node());
+  // After a timeout the connection stays open: if its replies do arrive, later writes can no longer overtake.
+  if (failure != Failure::kTimeout || !upstream.was_connected()) close_upstream();
+  session_.schedule_advance();
+}
+
+void WriteForwarder::fail_write(RoutedRequest& request, std::string_view error) {
+  std::string reply;
+  for (size_t count = request.acknowledged_count + 1; count < request.reply_count; ++count) reply += "+QUEUED\r\n";
+  session_.pipeline.hold_reply(request, reply.append(error));
+}
+
+void WriteForwarder::deliver_held_reply(RoutedRequest& request) {
+  session_.position = std::max(session_.position, request.summary.position.value_or(0));
+  session_.pipeline.append_output(request.reply);
+  context_.counters.write_durations.record_duration(context_.get_time() - request.arrival_time);
+  session_.pipeline.remove_first_request();
+}
+
+void WriteForwarder::close_upstream() {
+  if (upstream_ != nullptr) std::exchange(upstream_, nullptr)->close();
+}
+
+}  // namespace fstore::router

@@ -1,0 +1,48 @@
+#pragma once
+
+#include "router/session/router_context.h"
+
+namespace fstore::router {
+
+// Forwards the writes and transactions of one session to the primary.
+//
+// Invariant: a write takes effect at most once, and never after a later write of its session. So they are in flight on
+// one connection at a time, and one is repeated only if the node has refused it and applied none of the later ones.
+class WriteForwarder final : private Upstream::Owner {
+ public:
+  explicit WriteForwarder(SessionState& session) : session_(session), context_(session.context) {}
+
+  // Sends the writes of the pipeline that can be sent, and refuses those that have waited too long for a primary.
+  void forward_writes();
+  // `request` is the first of the pipeline, and a write with a held reply.
+  void deliver_held_reply(RoutedRequest& request);
+  void close_upstream();
+
+  [[nodiscard]] Upstream* get_upstream() const { return upstream_; }
+  // True once no further write can be sent in order. The session closes, as a direct connection would have.
+  [[nodiscard]] bool is_order_lost() const { return is_order_lost_; }
+
+ private:
+  [[nodiscard]] bool needs_reply(const Attempt& attempt) const override;
+  void receive_reply(Upstream& upstream, const Attempt& attempt, std::string_view reply) override;
+  void resume_session() override { session_.advance(); }
+  void handle_failure(Upstream& upstream, Failure failure) override;
+
+  [[nodiscard]] bool try_send_write(RoutedRequest& request);
+  void fail_write(RoutedRequest& request, std::string_view error);
+  // Moves the refused writes to `state`.
+  void resolve_refusals(RequestState state);
+
+  SessionState& session_;
+  RouterContext& context_;
+  Upstream* upstream_ = nullptr;
+  Term upstream_term_ = 0;
+  // A write of this term that got INDETERMINATE may not have reached its node yet, and a later one could overtake it.
+  Term indeterminate_term_ = 0;
+  uint64_t next_sequence_ = 0;  // No earlier write is unsent.
+  size_t sent_count_ = 0;
+  size_t refused_count_ = 0;
+  bool is_order_lost_ = false;
+};
+
+}  // namespace fstore::router
