@@ -1,5 +1,6 @@
 #include "runtime/base/event_loop.h"
 
+#include <poll.h>
 #include <pthread.h>
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
@@ -22,6 +23,15 @@ constexpr Duration kMinTimerBudget = 100us;
 // The same for posted callbacks, among which are the sessions whose pages have arrived.
 constexpr Duration kMinPostedBudget = 200us;
 
+constexpr size_t kMaxEventCount = 256;
+
+// The data of an event has the descriptor in its lower half, and the watched events in its upper half.
+epoll_event make_event(int descriptor, uint32_t events) {
+  return {.events = events, .data = {.u64 = uint64_t{events} << 32 | static_cast<uint32_t>(descriptor)}};
+}
+int get_descriptor(const epoll_event& event) { return static_cast<int>(event.data.u64 & UINT32_MAX); }
+bool is_edge_triggered(const epoll_event& event) { return (event.data.u64 >> 32 & EPOLLET) != 0; }
+
 std::span<const epoll_event> get_filled_events(std::span<const epoll_event> events, int wait_result) {
   return events.first(static_cast<size_t>(std::max(wait_result, 0)));
 }
@@ -33,9 +43,9 @@ EventLoop::EventLoop()
       deferred_epoll_(epoll_create1(EPOLL_CLOEXEC)),
       wakeup_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
   // Edge-triggered: each write to the eventfd produces an event, so it never has to be read.
-  epoll_event event{.events = EPOLLIN | EPOLLET, .data = {.fd = wakeup_.get()}};
+  epoll_event event = make_event(wakeup_.get(), EPOLLIN | EPOLLET);
   FSTORE_CHECK(epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, wakeup_.get(), &event) == 0);
-  event = {.events = EPOLLIN, .data = {.fd = deferred_epoll_.get()}};
+  event = make_event(deferred_epoll_.get(), EPOLLIN);
   FSTORE_CHECK(epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, deferred_epoll_.get(), &event) == 0);
 }
 
@@ -77,9 +87,9 @@ void EventLoop::watch(int descriptor, uint32_t events, Watcher& watcher, Urgency
   const auto index = static_cast<size_t>(descriptor);
   if (index >= registrations_.size()) registrations_.resize(index + 1);
   const int epoll = (urgency == Urgency::kNormal ? epoll_ : deferred_epoll_).get();
-  const bool is_registered = registrations_[index].epoll == epoll;
+  const bool is_registered = registrations_[index].epoll == epoll && registrations_[index].watcher == &watcher;
   if (!is_registered) unwatch(descriptor);
-  epoll_event event{.events = events, .data = {.fd = descriptor}};
+  epoll_event event = make_event(descriptor, events);
   FSTORE_CHECK(epoll_ctl(epoll, is_registered ? EPOLL_CTL_MOD : EPOLL_CTL_ADD, descriptor, &event) == 0);
   registrations_[index] = {&watcher, epoll};
 }
@@ -88,6 +98,37 @@ void EventLoop::unwatch(int descriptor) {
   const auto index = static_cast<size_t>(descriptor);
   if (index >= registrations_.size() || registrations_[index].watcher == nullptr) return;
   epoll_ctl(std::exchange(registrations_[index], {}).epoll, EPOLL_CTL_DEL, descriptor, nullptr);
+}
+
+void EventLoop::remove_descriptor(int descriptor) { epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, descriptor, nullptr); }
+
+void EventLoop::forget_watcher(int descriptor, const Watcher& watcher) {
+  Registration& registration = registrations_[static_cast<size_t>(descriptor)];
+  if (registration.watcher == &watcher) registration = {};
+}
+
+Duration EventLoop::measure_delay(TimePoint now, Duration min_wait_time) {
+  return activity_.measure_delay(now, min_wait_time, [&] {
+    pollfd request{.fd = epoll_.get(), .events = POLLIN};
+    return ::poll(&request, 1, 0) == 1;
+  });
+}
+
+std::span<int> EventLoop::find_ready_descriptors(std::span<int> buffer) {
+  std::array<epoll_event, kMaxEventCount> events;  // NOLINT(cppcoreguidelines-pro-type-member-init): filled below.
+  const int event_count =
+      epoll_wait(epoll_.get(), events.data(), static_cast<int>(std::min(buffer.size(), events.size())), 0);
+  size_t descriptor_count = 0;
+  for (const epoll_event& event : get_filled_events(events, event_count)) {
+    if (!is_edge_triggered(event)) {
+      buffer[descriptor_count++] = get_descriptor(event);
+      continue;
+    }
+    // The kernel reports such an event only once.
+    if (get_descriptor(event) != wakeup_.get()) post([this, event] { call_watchers({&event, 1}); });
+    wake_up();
+  }
+  return buffer.first(descriptor_count);
 }
 
 void EventLoop::run() {
@@ -129,21 +170,25 @@ PollTimes EventLoop::poll_descriptors() {
     timeout_ms = static_cast<int>(std::chrono::ceil<std::chrono::milliseconds>(delay).count());
     precise_timeout = {.tv_sec = delay / 1s, .tv_nsec = (delay % 1s).count()};
   }
-  std::array<epoll_event, 256> events;  // NOLINT(cppcoreguidelines-pro-type-member-init): filled by the kernel.
+  std::array<epoll_event, kMaxEventCount>
+      events;  // NOLINT(cppcoreguidelines-pro-type-member-init): filled by the kernel.
   int event_count = 0;
   const auto poll = [&](bool may_block) {
-    if (!may_block && call_pollers()) return 1;
+    if (!may_block && (call_pollers() || has_posted_)) return 1;
     return event_count = may_block && has_precise_timers_ && timeout_ms > 0
                              ? epoll_pwait2(epoll_.get(), events.data(), events.size(), &precise_timeout, nullptr)
                              : epoll_wait(epoll_.get(), events.data(), events.size(), may_block ? timeout_ms : 0);
   };
   if (time_slicer_ && timeout_ms != 0) time_slicer_->stop();
+  activity_.start_wait(poll_time);
   busy_poller_&& timeout_ms != 0 ? busy_poller_->wait_for_events(poll) : poll(true);
   if (time_slicer_) time_slicer_->start();
   const std::span<const epoll_event> ready = get_filled_events(events, event_count);
   const TimePoint start_time = get_time();
+  activity_.end_wait(poll_time, start_time);
   call_watchers(ready);
-  if (std::ranges::any_of(ready, [&](const epoll_event& event) { return event.data.fd == deferred_epoll_.get(); })) {
+  if (std::ranges::any_of(ready,
+                          [&](const epoll_event& event) { return get_descriptor(event) == deferred_epoll_.get(); })) {
     const auto deferred_count = static_cast<int>(1 + ready.size() / kNormalEventsPerDeferredEvent);
     call_watchers(get_filled_events(events, epoll_wait(deferred_epoll_.get(), events.data(), deferred_count, 0)));
   }
@@ -159,7 +204,8 @@ bool EventLoop::call_pollers() {
 
 void EventLoop::call_watchers(std::span<const epoll_event> events) {
   const auto find_watcher = [&](size_t event_index) -> Watcher* {
-    const size_t index = event_index < events.size() ? static_cast<size_t>(events[event_index].data.fd) : SIZE_MAX;
+    const size_t index =
+        event_index < events.size() ? static_cast<size_t>(get_descriptor(events[event_index])) : SIZE_MAX;
     return index < registrations_.size() ? registrations_[index].watcher : nullptr;
   };
   for (size_t index = 0; index < events.size(); ++index) {

@@ -13,6 +13,7 @@
 #include "runtime/base/busy_poller.h"
 #include "runtime/base/executor.h"
 #include "runtime/base/file_descriptor.h"
+#include "runtime/base/loop_activity.h"
 #include "runtime/base/mutex.h"
 #include "runtime/base/time_slicer.h"
 
@@ -70,6 +71,17 @@ class EventLoop final : public Executor {
   // The watcher gets no further call, even for events that were already collected.
   void unwatch(int descriptor);
 
+  // Thread-safe. The first half of unwatch(), which lets another loop take over `descriptor` while this one is stalled.
+  void remove_descriptor(int descriptor);
+  // The second half. The number of `descriptor` may have been watched again since.
+  void forget_watcher(int descriptor, const Watcher& watcher);
+
+  // These three are thread-safe; see LoopActivity.
+  [[nodiscard]] Duration get_wait_time(TimePoint now) const { return activity_.get_wait_time(now); }
+  Duration measure_delay(TimePoint now, Duration min_wait_time);
+  // Returns a prefix of `buffer` with level-triggered descriptors that are ready. The loop still gets their events.
+  std::span<int> find_ready_descriptors(std::span<int> buffer);
+
   // These two are called while the loop is not running.
   void add_poller(Poller& poller) { pollers_.push_back(&poller); }
   void remove_poller(Poller& poller) { std::erase(pollers_, &poller); }
@@ -118,6 +130,7 @@ class EventLoop final : public Executor {
   bool is_time_sliced_ = false;
   std::optional<TimeSlicer> time_slicer_;  // While the loop runs.
 
+  LoopActivity activity_;
   Mutex mutex_;
   std::vector<Callback> posted_ ABSL_GUARDED_BY(mutex_);
   std::atomic<bool> has_posted_ = false;

@@ -14,26 +14,48 @@ constexpr Duration kMaxStallCheckInterval = 1s;
 
 }  // namespace
 
-Connection::Connection(EventLoop& loop, SessionWorker& worker, Owner& owner, RequestRound& round, LoadMeter& load_meter,
-                       Socket socket)
-    : loop_(loop),
-      owner_(owner),
-      round_(round),
-      load_meter_(load_meter),
+Connection::Connection(const Environment& environment, Socket socket, const Connection* previous)
+    : loop_(environment.loop),
+      owner_(environment.owner),
+      round_(environment.round),
+      load_meter_(environment.load_meter),
+      migration_budget_(environment.migration_budget),
+      work_(previous != nullptr ? previous->work_ : MigrationBudget::Work()),
+      descriptor_(socket.get_descriptor()),
       socket_(std::move(socket)),
-      auth_timeout_(worker.context.options.auth_timeout),
-      session_(worker, [this] { synchronize_with_session(); }) {
-  loop_.watch(socket_->get_descriptor(), watched_events_, *this);
+      auth_timeout_(environment.worker.context.options.auth_timeout),
+      session_(
+          environment.worker, [this] { synchronize_with_session(); },
+          previous != nullptr ? &previous->session_ : nullptr) {
+  loop_.watch(descriptor_, watched_events_, *this);
   update_login_timer();
+  if (can_park()) state_.store(State::kParked, std::memory_order_release);
 }
 
 Connection::~Connection() {
   if (linger_timer_) loop_.cancel_timer(*linger_timer_);
   if (login_timer_) loop_.cancel_timer(*login_timer_);
-  if (socket_) loop_.unwatch(socket_->get_descriptor());
+  socket_ ? loop_.unwatch(descriptor_) : loop_.forget_watcher(descriptor_, *this);
+}
+
+std::optional<Socket> Connection::try_take_socket() {
+  State expected = State::kParked;
+  if (!state_.compare_exchange_strong(expected, State::kTaken, std::memory_order_acquire)) return std::nullopt;
+  return std::exchange(socket_, std::nullopt);
+}
+
+bool Connection::try_resume() {
+  State state = state_.load(std::memory_order_relaxed);
+  return state == State::kActive ||
+         (state == State::kParked && state_.compare_exchange_strong(state, State::kActive, std::memory_order_relaxed));
+}
+
+bool Connection::can_park() const {
+  return !is_in_round_ && !has_peer_shut_down_ && urgency_ == EventLoop::Urgency::kNormal && session_.is_movable();
 }
 
 void Connection::drain() {
+  if (!try_resume()) return;
   session_.close_input();
   synchronize_with_session();
 }
@@ -48,6 +70,7 @@ Duration Connection::measure_stall(TimePoint now) {
 }
 
 void Connection::handle_events(uint32_t events) {
+  if (!try_resume()) return;
   if ((events & watched_events_ & EPOLLIN) != 0) {
     if (receive_requests()) return;
   } else if ((events & (EPOLLERR | EPOLLHUP)) != 0) {
@@ -69,14 +92,21 @@ bool Connection::receive_requests() {
   } else if (transfer.byte_count > 0) {
     transferred_bytes_ += transfer.byte_count;
     load_meter_.record_transfer(load_, transfer.byte_count, 0);
+    migration_budget_.record_transfer(work_, transfer.byte_count, 0);
+    is_in_round_ = true;
     round_.add_requests(*this, session_, transfer);
     return true;
   }
   return false;
 }
 
+void Connection::send_replies() {
+  is_in_round_ = false;
+  synchronize_with_session();
+}
+
 void Connection::synchronize_with_session() {
-  if (!socket_ || linger_timer_) return;
+  if (!try_resume() || !socket_ || linger_timer_) return;
   update_login_timer();
   for (size_t sent_bytes = 0; sent_bytes < kSendSliceBytes && !session_.get_output().empty();) {
     const std::string_view bytes = session_.get_output().substr(0, kSendSliceBytes);
@@ -84,6 +114,7 @@ void Connection::synchronize_with_session() {
     if (transfer.is_failed()) return close();
     transferred_bytes_ += transfer.byte_count;
     load_meter_.record_transfer(load_, 0, transfer.byte_count);
+    migration_budget_.record_transfer(work_, 0, transfer.byte_count);
     session_.consume_output(transfer.byte_count);
     if (transfer.byte_count < bytes.size()) {
       session_.record_blocked_send();
@@ -95,6 +126,9 @@ void Connection::synchronize_with_session() {
   if (!has_output && session_.get_state() != Session::State::kOpen) return finish_session();
   const uint32_t shutdown_event = has_peer_shut_down_ ? 0 : uint32_t{EPOLLRDHUP};
   watch_events((session_.can_receive() ? uint32_t{EPOLLIN} : shutdown_event) | (has_output ? uint32_t{EPOLLOUT} : 0));
+  if (!can_park()) return;
+  state_.store(State::kParked, std::memory_order_release);
+  owner_.handle_parked_connection(descriptor_, work_);
 }
 
 void Connection::update_login_timer() {
@@ -118,12 +152,12 @@ void Connection::watch_events(uint32_t events) {
   if (events == watched_events_ && urgency == urgency_) return;
   watched_events_ = events;
   urgency_ = urgency;
-  loop_.watch(socket_->get_descriptor(), events, *this, urgency);
+  loop_.watch(descriptor_, events, *this, urgency);
 }
 
 void Connection::release_socket(bool is_subscriber) {
-  if (!socket_) return;
-  loop_.unwatch(socket_->get_descriptor());
+  if (!try_resume() || !socket_) return;
+  loop_.unwatch(descriptor_);
   owner_.release_connection(*this, *std::exchange(socket_, std::nullopt), is_subscriber);
 }
 

@@ -2,30 +2,49 @@
 
 #include <sys/epoll.h>
 
+#include <atomic>
 #include <optional>
 
 #include "runtime/base/event_loop.h"
 #include "runtime/net/socket.h"
 #include "server/connection/load_meter.h"
+#include "server/connection/migration_budget.h"
 #include "server/connection/request_round.h"
 
 namespace fstore {
 
 // Moves bytes between a socket and its Session. Level-triggered: a request normally costs one recv and one send.
+//
+// While its session has no work, a connection is *parked*: any thread may then take its socket, and continue the
+// session in a new Connection. So its own thread resumes it before each use, and does nothing if that fails.
 class Connection final : private EventLoop::Watcher, private RequestRound::Member {
  public:
   class Owner {
    public:
     virtual ~Owner() = default;
+    // The connection of `descriptor`, which has caused `work`, has just been parked.
+    virtual void handle_parked_connection(int descriptor, MigrationBudget::Work work) = 0;
     // The connection is finished. The owner destroys it, but not inside this call. If `is_subscriber`, the peer has
     // sent REPLICATE and `socket` carries replication messages from now on.
     virtual void release_connection(Connection& connection, Socket socket, bool is_subscriber) = 0;
   };
 
-  // `round` and `load_meter` are shared by the connections of `loop`.
-  Connection(EventLoop& loop, SessionWorker& worker, Owner& owner, RequestRound& round, LoadMeter& load_meter,
-             Socket socket);
+  // Shared by the connections of one loop.
+  struct Environment {
+    EventLoop& loop;
+    SessionWorker& worker;
+    Owner& owner;
+    RequestRound& round;
+    LoadMeter& load_meter;
+    MigrationBudget& migration_budget;
+  };
+
+  // `previous` is null, or the connection that `socket` was taken from.
+  Connection(const Environment& environment, Socket socket, const Connection* previous);
   ~Connection() override;
+
+  // Thread-safe. Empty unless the connection is parked.
+  std::optional<Socket> try_take_socket();
 
   // Stops receiving, and closes after the replies to the requests received so far.
   void drain();
@@ -33,17 +52,23 @@ class Connection final : private EventLoop::Watcher, private RequestRound::Membe
   void close() { release_socket(false); }
 
   [[nodiscard]] const Login& get_login() const { return session_.get_login(); }
-  [[nodiscard]] bool is_closed() const { return !socket_; }
+  // False if it is closed, or parked and so holds no memory.
+  [[nodiscard]] bool is_active() const { return state_.load(std::memory_order_relaxed) == State::kActive && socket_; }
   Session& get_session() { return session_; }
   // Called periodically while memory is short. For how long the session has been waiting for a client that transfers
   // almost nothing.
   Duration measure_stall(TimePoint now);
 
  private:
+  enum class State : uint8_t { kActive, kParked, kTaken };
+
+  // Returns false if the socket has been taken.
+  [[nodiscard]] bool try_resume();
+  [[nodiscard]] bool can_park() const;
   void handle_events(uint32_t events) override;
   // Returns true if the round will call send_replies(), or has called it.
   bool receive_requests();
-  void send_replies() override { synchronize_with_session(); }
+  void send_replies() override;
   // Sends what the session has produced, and follows its state.
   void synchronize_with_session();
   // The timer runs while the session is unauthenticated.
@@ -57,7 +82,12 @@ class Connection final : private EventLoop::Watcher, private RequestRound::Membe
   RequestRound& round_;
   LoadMeter& load_meter_;
   LoadMeter::Share load_;
+  MigrationBudget& migration_budget_;
+  MigrationBudget::Work work_;
+  const int descriptor_;
   std::optional<Socket> socket_;
+  std::atomic<State> state_ = State::kActive;
+  bool is_in_round_ = false;  // The round holds input that the session has not seen yet.
   uint32_t watched_events_ = EPOLLIN;
   EventLoop::Urgency urgency_ = EventLoop::Urgency::kNormal;
   bool has_peer_shut_down_ = false;

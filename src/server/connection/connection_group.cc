@@ -3,6 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <array>
+#include <boost/container/static_vector.hpp>
 
 #include "server/connection/socket_channel.h"
 
@@ -10,6 +12,8 @@ namespace fstore {
 namespace {
 
 constexpr Duration kStallTimeout = 5s;
+// Between two polls.
+constexpr size_t kMaxAdoptedCount = 8;
 
 struct MemoryHolder {
   Connection* connection;
@@ -19,25 +23,111 @@ struct MemoryHolder {
 
 }  // namespace
 
-ConnectionGroup::ConnectionGroup(SessionContext& context, EventLoop& loop, EventLoop& control_loop)
-    : loop_(loop), control_loop_(control_loop), worker_(context, loop), round_(loop, worker_) {
-  loop_.observe_polls([this](const PollTimes& times) { worker_.turn_quota.record_poll(times); });
-}
-
-void ConnectionGroup::add_connection(Socket socket) {
-  ++connection_count_;
-  loop_.post([this, socket = std::move(socket)]() mutable {
-    Owner& owner = *this;
-    auto connection = std::make_unique<Connection>(loop_, worker_, owner, round_, load_meter_, std::move(socket));
-    const Connection* key = connection.get();
-    connections_.emplace(key, std::move(connection));
+ConnectionGroup::ConnectionGroup(SessionContext& context, EventLoop& loop, EventLoop& control_loop,
+                                 std::atomic<size_t>& connection_count)
+    : loop_(loop),
+      control_loop_(control_loop),
+      connection_count_(connection_count),
+      worker_(context, loop),
+      round_(loop, worker_) {
+  loop_.observe_polls([this](const PollTimes& times) {
+    worker_.turn_quota.record_poll(times);
+    migration_budget_.advance_time(times.end_time);
   });
 }
 
 void ConnectionGroup::drain_connections() {
   loop_.post([this] {
+    is_draining_ = true;
     for (const auto& [key, connection] : connections_) connection->drain();
   });
+}
+
+void ConnectionGroup::shed_load(double share, ConnectionGroup& target) {
+  loop_.post([this, share, &target] {
+    migration_budget_.set_share(share);
+    migration_target_ = &target;
+  });
+}
+
+bool ConnectionGroup::steal_connections(ConnectionGroup& victim) {
+  std::array<int, kMaxAdoptedCount> buffer{};
+  const std::span<const int> descriptors = victim.loop_.find_ready_descriptors(buffer);
+  // The victim may have stalled with the lock.
+  if (!victim.mutex_.try_lock()) return false;
+  MutexLock lock(victim.mutex_, std::adopt_lock);
+  boost::container::static_vector<Handover, kMaxAdoptedCount> stolen;
+  for (const int descriptor : descriptors) {
+    if (std::optional<Handover> handover = victim.try_take_connection(descriptor))
+      stolen.push_back(std::move(*handover));
+  }
+  for (; stolen.size() < kMaxAdoptedCount && !victim.handovers_.empty(); victim.handovers_.pop_front()) {
+    stolen.push_back(std::move(victim.handovers_.front()));
+  }
+  lock.unlock();
+  for (Handover& handover : stolen) {
+    if (handover.previous != nullptr) worker_.counters.stolen_connections.increment();
+    adopt_connection(std::move(handover));
+  }
+  return !stolen.empty();
+}
+
+void ConnectionGroup::queue_handover(Handover handover) {
+  MutexLock lock(mutex_);
+  handovers_.push_back(std::move(handover));
+  if (handovers_.size() > 1) return;
+  lock.unlock();
+  loop_.post([this] { adopt_queued_connections(); });
+}
+
+// A few for each poll, so that a flood of new connections does not delay the established ones.
+void ConnectionGroup::adopt_queued_connections() {
+  for (size_t count = 0; count < kMaxAdoptedCount; ++count) {
+    MutexLock lock(mutex_);
+    if (handovers_.empty()) return;
+    Handover handover = std::move(handovers_.front());
+    handovers_.pop_front();
+    lock.unlock();
+    adopt_connection(std::move(handover));
+  }
+  loop_.post([this] { adopt_queued_connections(); });
+}
+
+void ConnectionGroup::adopt_connection(Handover handover) {
+  const int descriptor = handover.socket.get_descriptor();
+  ConnectionGroup* previous_group = handover.previous_group;
+  if (previous_group != nullptr) previous_group->loop_.remove_descriptor(descriptor);
+  auto owned_connection = std::make_unique<Connection>(environment_, std::move(handover.socket), handover.previous);
+  Connection& connection = *owned_connection;
+  connections_.emplace(&connection, std::move(owned_connection));
+  {
+    const MutexLock lock(mutex_);
+    open_connections_.emplace(descriptor, &connection);
+  }
+  if (is_draining_) connection.drain();
+  if (previous_group == nullptr) return;
+  worker_.counters.moved_connections.increment();
+  previous_group->loop_.post([previous_group, key = handover.previous] { previous_group->connections_.erase(key); });
+}
+
+std::optional<ConnectionGroup::Handover> ConnectionGroup::try_take_connection(int descriptor) {
+  const auto entry = open_connections_.find(descriptor);
+  if (entry == open_connections_.end()) return std::nullopt;
+  Connection* connection = entry->second;
+  std::optional<Socket> socket = connection->try_take_socket();
+  if (!socket) return std::nullopt;
+  open_connections_.erase(entry);
+  return Handover{std::move(*socket), connection, this};
+}
+
+void ConnectionGroup::handle_parked_connection(int descriptor, MigrationBudget::Work work) {
+  if (!migration_budget_.try_charge_connection(work)) return;
+  MutexLock lock(mutex_);
+  std::optional<Handover> handover = try_take_connection(descriptor);
+  lock.unlock();
+  if (!handover) return;
+  loop_.unwatch(descriptor);
+  migration_target_->queue_handover(std::move(*handover));
 }
 
 void ConnectionGroup::reclaim_memory() {
@@ -51,7 +141,7 @@ void ConnectionGroup::relieve_memory_pressure() {
   const TimePoint now = loop_.get_time();
   std::vector<MemoryHolder> holders;
   for (const auto& [key, connection] : connections_) {
-    const MemoryUsage usage = connection->is_closed() ? MemoryUsage() : connection->get_session().get_memory_usage();
+    const MemoryUsage usage = connection->is_active() ? connection->get_session().get_memory_usage() : MemoryUsage();
     const bool holds_scarce_memory =
         (is_queue_exceeded && usage.queue_bytes > 0) || (pool.is_under_pressure() && usage.pool_bytes > 0);
     if (!holds_scarce_memory) continue;
@@ -85,6 +175,10 @@ void ConnectionGroup::relieve_memory_pressure() {
 }
 
 void ConnectionGroup::release_connection(Connection& connection, Socket socket, bool is_subscriber) {
+  {
+    const MutexLock lock(mutex_);
+    open_connections_.erase(socket.get_descriptor());
+  }
   loop_.post([this, key = &connection] {
     key->get_session().detach_writes();
     connections_.erase(key);

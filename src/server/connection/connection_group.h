@@ -1,37 +1,74 @@
 #pragma once
 
 #include <atomic>
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <deque>
 #include <memory>
-#include <unordered_map>
 
 #include "server/connection/connection.h"
 
 namespace fstore {
 
-// The client connections of one reader loop. Destroyed after the loop has stopped.
+// The client connections of one reader loop. All groups are destroyed after all their loops have stopped.
 class ConnectionGroup final : private Connection::Owner {
  public:
-  ConnectionGroup(SessionContext& context, EventLoop& loop, EventLoop& control_loop);
+  // `connection_count` is shared by all groups.
+  ConnectionGroup(SessionContext& context, EventLoop& loop, EventLoop& control_loop,
+                  std::atomic<size_t>& connection_count);
 
-  // All methods are thread-safe: they post their work to the loop.
-  void add_connection(Socket socket);
+  // For a group whose connections never move.
+  ConnectionGroup(SessionContext& context, EventLoop& loop, EventLoop& control_loop)
+      : ConnectionGroup(context, loop, control_loop, own_connection_count_) {}
+  [[nodiscard]] size_t get_connection_count() const { return connection_count_; }
+
+  // These four are thread-safe: they post their work to the loop.
+  void add_connection(Socket socket) {
+    ++connection_count_;
+    queue_handover({std::move(socket)});
+  }
   void drain_connections();
   // While the MemoryAccount is under pressure: shortens the waits of reads that hold memory, and closes connections.
   void reclaim_memory();
-  // Includes those that are posted but not yet registered.
-  [[nodiscard]] size_t get_connection_count() const { return connection_count_; }
+  // Passes connections that cause `share` of this loop's work to `target`, each when it has finished a request.
+  void shed_load(double share, ConnectionGroup& target);
+
+  // On this group's loop. Takes some of the connections that wait for the loop of `victim`, and returns whether it did.
+  bool steal_connections(ConnectionGroup& victim);
 
  private:
+  // A connection on its way to a loop.
+  struct Handover {
+    Socket socket;
+    Connection* previous = nullptr;  // Null for a new connection.
+    ConnectionGroup* previous_group = nullptr;
+  };
+
+  void queue_handover(Handover handover);
+  void adopt_queued_connections();
+  void adopt_connection(Handover handover);
+  // Fails unless the connection of `descriptor` is parked.
+  std::optional<Handover> try_take_connection(int descriptor) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void handle_parked_connection(int descriptor, MigrationBudget::Work work) override;
   void release_connection(Connection& connection, Socket socket, bool is_subscriber) override;
   void relieve_memory_pressure();
 
   EventLoop& loop_;
   EventLoop& control_loop_;
+  std::atomic<size_t> own_connection_count_ = 0;
+  std::atomic<size_t>& connection_count_;
   SessionWorker worker_;
   RequestRound round_;
   LoadMeter load_meter_;
-  std::atomic<size_t> connection_count_ = 0;
-  std::unordered_map<const Connection*, std::unique_ptr<Connection>> connections_;
+  MigrationBudget migration_budget_;
+  ConnectionGroup* migration_target_ = nullptr;
+  bool is_draining_ = false;
+  const Connection::Environment environment_{loop_, worker_, *this, round_, load_meter_, migration_budget_};
+  // Includes those that have ended or moved, until a posted callback destroys them.
+  boost::unordered_flat_map<const Connection*, std::unique_ptr<Connection>> connections_;
+
+  alignas(64) Mutex mutex_;
+  boost::unordered_flat_map<int, Connection*> open_connections_ ABSL_GUARDED_BY(mutex_);  // By descriptor.
+  std::deque<Handover> handovers_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace fstore

@@ -1,0 +1,117 @@
+#include "server/connection/connection_balancer.h"
+
+#include <algorithm>
+
+namespace fstore {
+namespace {
+
+// A loop that has had work for this long without polling is stalled or saturated. It is several times a thread's
+// wakeup.
+constexpr Duration kMinStealingDelay = 250us;
+// Each loop examines this many others at this interval, while it has events of its own.
+constexpr Duration kInspectionInterval = 100us;
+constexpr size_t kMaxInspectedCount = 3;
+// Of the utilization of two loops. The arrivals of an interval alone cause a smaller one.
+constexpr double kMinUtilizationDifference = 0.15;
+
+}  // namespace
+
+class ConnectionBalancer::Reader final : private EventLoop::Poller {
+ public:
+  Reader(ConnectionBalancer& balancer, SessionContext& context, EventLoop& reader_loop, EventLoop& control_loop)
+      : loop(reader_loop),
+        group(context, loop, control_loop, balancer.connection_count_),
+        readers_(balancer.readers_),
+        inspected_index_(readers_.size()) {
+    loop.add_poller(*this);
+  }
+  ~Reader() override { loop.remove_poller(*this); }
+
+  // Thread-safe.
+  bool is_stalled(TimePoint now, Duration min_delay = kMinStealingDelay) {
+    return loop.measure_delay(now, kInspectionInterval) > min_delay;
+  }
+
+  // Called by balance_load().
+  double measure_utilization(TimePoint now, Duration interval) {
+    const Duration wait_time = loop.get_wait_time(now);
+    const std::chrono::duration<double> idle_time = wait_time - std::exchange(wait_time_, wait_time);
+    return std::clamp(1 - idle_time / interval, 0.0, 1.0);
+  }
+
+  EventLoop& loop;
+  ConnectionGroup group;
+
+ private:
+  bool poll() override {
+    const TimePoint now = loop.get_time();
+    if (now < inspection_time_ + kInspectionInterval) return false;
+    inspection_time_ = now;
+    // Among saturated loops, only one with much shorter iterations would serve a connection sooner.
+    const Duration min_delay = std::max(kMinStealingDelay, 2 * loop.measure_delay(now, Duration::max()));
+    for (size_t count = 0; count < std::min(kMaxInspectedCount + 1, readers_.size()); ++count) {
+      Reader& other = *readers_[++inspected_index_ % readers_.size()];
+      if (&other != this && other.is_stalled(now, min_delay) && group.steal_connections(other.group)) return true;
+    }
+    return false;
+  }
+
+  const std::vector<std::unique_ptr<Reader>>& readers_;
+  size_t inspected_index_;
+  TimePoint inspection_time_;
+  Duration wait_time_{};  // At the last measure_utilization().
+};
+
+ConnectionBalancer::ConnectionBalancer(SessionContext& context, std::span<EventLoop> reader_loops,
+                                       EventLoop& control_loop)
+    : balancing_time_(control_loop.get_time()) {
+  for (EventLoop& loop : reader_loops) readers_.push_back(std::make_unique<Reader>(*this, context, loop, control_loop));
+}
+
+ConnectionBalancer::~ConnectionBalancer() = default;
+
+void ConnectionBalancer::add_connection(Socket socket) {
+  const TimePoint now = BootClock::now();
+  Reader* reader = nullptr;
+  size_t attempt_count = 0;
+  do {
+    reader = readers_[next_reader_index_++ % readers_.size()].get();
+  } while (++attempt_count < readers_.size() && reader->is_stalled(now));
+  reader->group.add_connection(std::move(socket));
+}
+
+void ConnectionBalancer::drain_connections() {
+  for (const auto& reader : readers_) reader->group.drain_connections();
+}
+
+void ConnectionBalancer::reclaim_memory() {
+  for (const auto& reader : readers_) reader->group.reclaim_memory();
+}
+
+void ConnectionBalancer::balance_load(TimePoint now) {
+  struct Load {
+    double utilization;
+    Reader* reader;
+  };
+  const Duration interval = now - std::exchange(balancing_time_, now);
+  std::vector<Load> loads;
+  for (const auto& reader : readers_) {
+    const double utilization = reader->measure_utilization(now, interval);
+    if (!reader->is_stalled(now, kBalancingInterval / 2)) loads.push_back({utilization, reader.get()});
+  }
+  std::ranges::sort(loads, {}, &Load::utilization);
+  // A loop without events of its own would not notice the stalled ones.
+  if (loads.size() < readers_.size()) {
+    for (const Load& load : loads) load.reader->loop.post([] {});
+  }
+  for (size_t index = 0; index < loads.size() / 2; ++index) {
+    const Load& lower = loads[index];
+    const Load& higher = loads[loads.size() - 1 - index];
+    const double difference = higher.utilization - lower.utilization;
+    if (difference < kMinUtilizationDifference) break;
+    // Slightly over half of the difference, so that one of two equal connections fits.
+    higher.reader->group.shed_load(0.6 * difference / higher.utilization, lower.reader->group);
+  }
+}
+
+}  // namespace fstore

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "server/connection/connection_group.h"
+
+namespace fstore {
+
+// Decides which reader loop serves which connection. See journal/connection-migration.md.
+//
+// A connection moves between its requests, in two ways. A loop with spare time steals the ready connections of one that
+// has not polled for a while, which needs nothing of that thread and takes under a millisecond. And periodically the
+// busiest loops pass a share of their connections to the least busy ones.
+//
+// It is constructed before the loops run and destroyed after they have stopped.
+class ConnectionBalancer {
+ public:
+  ConnectionBalancer(SessionContext& context, std::span<EventLoop> reader_loops, EventLoop& control_loop);
+  ~ConnectionBalancer();
+
+  // These four are thread-safe.
+  void add_connection(Socket socket);
+  void drain_connections();
+  // While the MemoryAccount is under pressure: shortens the waits of reads that hold memory, and closes connections.
+  void reclaim_memory();
+  [[nodiscard]] size_t get_connection_count() const { return connection_count_; }
+
+  // Called by one thread, every kBalancingInterval.
+  void balance_load(TimePoint now);
+
+ private:
+  class Reader;
+
+  std::atomic<size_t> connection_count_ = 0;
+  std::atomic<size_t> next_reader_index_ = 0;
+  std::vector<std::unique_ptr<Reader>> readers_;
+  TimePoint balancing_time_;
+};
+
+}  // namespace fstore
