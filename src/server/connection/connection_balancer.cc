@@ -70,12 +70,12 @@ ConnectionBalancer::ConnectionBalancer(SessionContext& context, std::span<EventL
 
 ConnectionBalancer::~ConnectionBalancer() = default;
 
-void ConnectionBalancer::add_connection(Socket socket) {
+void ConnectionBalancer::add_connection(size_t loop_index, Socket socket) {
   const TimePoint now = BootClock::now();
   Reader* reader = nullptr;
   size_t attempt_count = 0;
   do {
-    reader = readers_[next_reader_index_++ % readers_.size()].get();
+    reader = readers_[(loop_index + attempt_count) % readers_.size()].get();
   } while (++attempt_count < readers_.size() && reader->is_stalled(now));
   reader->group.add_connection(std::move(socket));
 }

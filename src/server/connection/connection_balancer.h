@@ -21,7 +21,8 @@ class ConnectionBalancer {
   ~ConnectionBalancer();
 
   // These four are thread-safe.
-  void add_connection(Socket socket);
+  // The connection goes to the loop at `loop_index`, or to the next one that is not stalled.
+  void add_connection(size_t loop_index, Socket socket);
   void drain_connections();
   // While the MemoryAccount is under pressure: shortens the waits of reads that hold memory, and closes connections.
   void reclaim_memory();
@@ -34,7 +35,6 @@ class ConnectionBalancer {
   class Reader;
 
   std::atomic<size_t> connection_count_ = 0;
-  std::atomic<size_t> next_reader_index_ = 0;
   std::vector<std::unique_ptr<Reader>> readers_;
   TimePoint balancing_time_;
 };

@@ -16,11 +16,6 @@ class ConnectionGroup final : private Connection::Owner {
   ConnectionGroup(SessionContext& context, EventLoop& loop, EventLoop& control_loop,
                   std::atomic<size_t>& connection_count);
 
-  // For a group whose connections never move.
-  ConnectionGroup(SessionContext& context, EventLoop& loop, EventLoop& control_loop)
-      : ConnectionGroup(context, loop, control_loop, own_connection_count_) {}
-  [[nodiscard]] size_t get_connection_count() const { return connection_count_; }
-
   // These four are thread-safe: they post their work to the loop.
   void add_connection(Socket socket) {
     ++connection_count_;
@@ -54,7 +49,6 @@ class ConnectionGroup final : private Connection::Owner {
 
   EventLoop& loop_;
   EventLoop& control_loop_;
-  std::atomic<size_t> own_connection_count_ = 0;
   std::atomic<size_t>& connection_count_;
   SessionWorker worker_;
   RequestRound round_;

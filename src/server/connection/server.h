@@ -7,7 +7,7 @@
 #include "runtime/base/event_loop.h"
 #include "runtime/base/task_group.h"
 #include "server/auth/node_security.h"
-#include "server/connection/connection_group.h"
+#include "server/connection/connection_balancer.h"
 #include "server/connection/listener.h"
 
 namespace fstore {
@@ -32,11 +32,10 @@ class Server {
   SessionContext& get_context() { return context_; }
 
  private:
-  Task<> enforce_memory_limit();
-  [[nodiscard]] size_t get_connection_count() const;
+  Task<> supervise_readers();
 
   SessionContext context_;
-  std::vector<std::unique_ptr<ConnectionGroup>> groups_;
+  ConnectionBalancer balancer_;
   std::optional<Listener> listener_;
   TaskGroup tasks_;
 };

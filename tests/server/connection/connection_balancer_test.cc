@@ -58,7 +58,7 @@ class ConnectionBalancerTest : public testing::Test {
   Socket connect_client() {
     std::array<int, 2> descriptors{};
     FSTORE_CHECK(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, descriptors.data()) == 0);
-    balancer.add_connection(Socket(FileDescriptor(descriptors[0])));
+    balancer.add_connection(client_count++ % loops.size(), Socket(FileDescriptor(descriptors[0])));
     return Socket(FileDescriptor(descriptors[1]));
   }
 
@@ -90,6 +90,7 @@ class ConnectionBalancerTest : public testing::Test {
     return context.counters[0].stolen_connections.get_value() + context.counters[1].stolen_connections.get_value();
   }
 
+  size_t client_count = 0;
   EventLoop control_loop;
   std::array<EventLoop, 2> loops;
   TestDatabase database;
