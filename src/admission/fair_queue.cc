@@ -29,6 +29,7 @@ void FairQueue::push(Entry& entry, const RequestContext& request, uint64_t cost,
   entry.is_shed_ = request.is_sheddable && now + options_.target_delay < request.deadline;
   entry.refusal_time_ = entry.is_shed_ ? now + options_.target_delay : request.deadline;
   refusal_order_.insert(refusal_order_.end(), entry);
+  if (flow.entries.empty()) ++waiting_flow_count_;
   flow.entries.push_back(entry);
   flow.queued_cost += cost;
   queued_cost_ += cost;
@@ -140,6 +141,7 @@ void FairQueue::remove_entry(Entry& entry) {
   entry.queue_ = nullptr;
   refusal_order_.erase(refusal_order_.iterator_to(entry));
   flow.entries.erase(flow.entries.iterator_to(entry));
+  if (flow.entries.empty()) --waiting_flow_count_;
   flow.queued_cost -= entry.cost_;
   queued_cost_ -= entry.cost_;
   --get_class(flow.priority).entry_count;

@@ -1,5 +1,7 @@
 #include "engine/reads/pending_read.h"
 
+#include <absl/cleanup/cleanup.h>
+
 namespace fstore {
 namespace {
 
@@ -7,15 +9,17 @@ namespace {
 constexpr size_t kMaxPrefetchBytes = 256 * kKiB;
 // Bounds the work for a long scan, which reads ahead by itself at its turn.
 constexpr int kMaxPrefetchRoundCount = 8;
-constexpr Duration kMaxPrefetchWaitTime = 200ms;
+constexpr size_t kTypicalRequestBytes = 64;
+constexpr size_t kPageWorkBytes = 4 * kKiB;  // Besides its size.
 // A fetched page is in memory twice: first as the response and the page, and then as the page and the result.
 constexpr size_t kFetchedCopyCount = 2;
 
 }  // namespace
 
-PendingRead::PendingRead(ReadService& service, const ReadRequest& request, ResultBuffer& result)
+PendingRead::PendingRead(ReadService& service, const ReadRequest& request, RequestContext context, ResultBuffer& result)
     : service_(service),
       request_(request),
+      context_(std::move(context)),
       result_(result),
       memory_(std::make_shared<MemoryReservation>(service.memory)),
       loader_(service.fetcher, PageLoader::Mode::kReader) {
@@ -66,20 +70,19 @@ bool PendingRead::try_take_row(const FirstLookup& lookup) {
 }
 
 Task<> PendingRead::run_prefetch() {
+  service_.shedder.replace_backlog_bytes(0, kTypicalRequestBytes);
+  const absl::Cleanup leave_backlog = [this] { service_.shedder.replace_backlog_bytes(kTypicalRequestBytes, 0); };
   const TimePoint deadline = service_.executor.get_time() + service_.timeouts.page_fetch_timeout;
   for (int round = 0; round < kMaxPrefetchRoundCount && progress_ == Progress::kMissingPages; ++round) {
     if (loader_.get_missing_bytes() > kMaxPrefetchBytes || !try_reserve_memory(std::nullopt)) break;
     update_prefetch_share();
-    if (!co_await fetch_pages(deadline)) break;
+    const Status status = co_await fetch_pages(deadline);
+    is_shed_ = has_error_code(status, ErrorCode::kOverloaded);
+    if (!status) break;
     advance(std::nullopt);
   }
   release_snapshot();
   prefetch_finished_.notify_all();
-}
-
-Task<> PendingRead::finish_prefetch() {
-  co_await prefetch_finished_.wait_for_change(0, service_.executor.get_time() + kMaxPrefetchWaitTime);
-  prefetch_task_.cancel_all();
 }
 
 void PendingRead::update_prefetch_share() {
@@ -92,6 +95,7 @@ PendingRead::Progress PendingRead::advance(std::optional<MemoryOwner> owner) {
   const ReadSection section(service_.reader);
   progress_ = execution_->run_slice([this](auto element) { result_.add_element(element); },
                                     [&](size_t result_bytes) { return allocate_result(result_bytes, owner); });
+  work_bytes_ += execution_->get_slice_bytes();
   if (progress_ == Progress::kFinished || progress_ == Progress::kNoTable) {
     outcome_ = make_read_outcome(**pin_, *execution_, progress_);
   }
@@ -124,8 +128,13 @@ Task<bool> PendingRead::wait_for_memory(MemoryOwner owner, TimePoint deadline) {
   return memory_->wait_to_grow(required_bytes_, owner, request_.arrival_time, deadline);
 }
 
-Task<Status> PendingRead::fetch_pages(TimePoint deadline, TimePoint shedding_time) {
-  return loader_.fetch_missing_pages({Priority::kRead, deadline, request_.get_tenant(), memory_}, shedding_time, this);
+Task<Status> PendingRead::fetch_pages(TimePoint deadline) {
+  work_bytes_ += loader_.get_missing_pages().size() * kPageWorkBytes + loader_.get_missing_bytes();
+  RequestContext context = context_;
+  context.deadline = deadline;
+  context.reservation = memory_;
+  context_.is_sheddable = false;  // A later refusal would waste this fetch.
+  return loader_.fetch_missing_pages(std::move(context), kNoDeadline, this);
 }
 
 void PendingRead::observe_tier(PageTier tier) {

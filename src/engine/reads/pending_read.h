@@ -33,11 +33,12 @@ class PendingRead final : private FetchObserver {
  public:
   using Progress = ReadExecution::Progress;
 
-  // The references must outlive it.
-  PendingRead(ReadService& service, const ReadRequest& request, ResultBuffer& result);
+  // The references must outlive it. `context` says whose read it is.
+  PendingRead(ReadService& service, const ReadRequest& request, RequestContext context, ResultBuffer& result);
   ~PendingRead() override;
 
   [[nodiscard]] const ReadRequest& get_request() const { return request_; }
+  [[nodiscard]] const RequestContext& get_context() const { return context_; }
   // Null before start_execution() and after release_snapshot().
   [[nodiscard]] const Snapshot* get_snapshot() const { return pin_ ? &**pin_ : nullptr; }
   // Continues from `lookup`, which has a snapshot. It discards an earlier result, but keeps the pinned pages.
@@ -54,8 +55,7 @@ class PendingRead final : private FetchObserver {
   // Starts ahead of its turn, and fetches pages as long as they are few and memory is free. That affects only speed.
   void start_prefetch(const FirstLookup& lookup, PrefetchShare& share);
   [[nodiscard]] bool is_prefetching() const { return prefetch_task_.get_task_count() > 0; }
-  // Waits for the pages that are on their way, which is cheaper than requesting them again, but not for long.
-  Task<> finish_prefetch();
+  Signal::Awaiter finish_prefetch() { return prefetch_finished_.wait_for_change(0); }
 
   // The rest requires !is_prefetching().
   // Runs one slice, unless the execution has ended or has pages to fetch.
@@ -64,7 +64,17 @@ class PendingRead final : private FetchObserver {
   [[nodiscard]] bool try_reserve_memory(std::optional<MemoryOwner> owner);
   Task<bool> wait_for_memory(MemoryOwner owner, TimePoint deadline);
   // After kMissingPages, once the memory is reserved.
-  Task<Status> fetch_pages(TimePoint deadline, TimePoint shedding_time = kNoDeadline);
+  Task<Status> fetch_pages(TimePoint deadline);
+  // True if a resource has refused a fetch of the prefetch.
+  [[nodiscard]] bool is_shed() const { return is_shed_; }
+  // The CPU work of its slices and fetches; see kTurnBytes.
+  [[nodiscard]] size_t get_work_bytes() const { return work_bytes_; }
+  [[nodiscard]] size_t get_uncharged_bytes() const { return work_bytes_ - charged_bytes_; }
+  size_t take_uncharged_bytes() {
+    const size_t byte_count = get_uncharged_bytes();
+    charged_bytes_ = work_bytes_;
+    return byte_count;
+  }
 
   // Before kFinished and kNoTable.
   [[nodiscard]] size_t get_element_count() const { return execution_->get_element_count(); }
@@ -85,6 +95,7 @@ class PendingRead final : private FetchObserver {
 
   ReadService& service_;
   const ReadRequest& request_;
+  RequestContext context_;
   ResultBuffer& result_;
   // Shared with the fetches, which can outlive the read.
   std::shared_ptr<MemoryReservation> memory_;
@@ -95,6 +106,9 @@ class PendingRead final : private FetchObserver {
   Progress progress_ = Progress::kBudgetExhausted;
   std::optional<ReadOutcome> outcome_;  // Once the execution has ended.
   std::bitset<kPageTierCount> counted_tiers_;
+  size_t work_bytes_ = 0;
+  size_t charged_bytes_ = 0;  // To a turn.
+  bool is_shed_ = false;
   PrefetchShare* prefetch_share_ = nullptr;
   size_t prefetch_bytes_ = 0;  // Its part of the share.
   Signal prefetch_finished_;

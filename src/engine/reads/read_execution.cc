@@ -11,16 +11,21 @@ namespace {
 // Work is measured in bytes copied.
 constexpr size_t kSliceBytes = 128 * kKiB;
 constexpr size_t kLookupCostBytes = kKiB;
+constexpr size_t kSeekCostBytes = 4 * kKiB;
 constexpr size_t kNamesPerSlice = 512;
 constexpr size_t kMaxFetchBytes = 8 * kMiB;
 
 }  // namespace
 
 ReadExecution::Progress ReadExecution::run_slice(ElementVisitor visit, ResultAllocator allocate) {
-  capacity_bytes_ = 0;
-  if (request_.type == ReadRequest::Type::kScan) return scan_rows(visit, allocate);
-  if (request_.type == ReadRequest::Type::kListTables) return list_tables(visit, allocate);
-  return get_rows(visit, allocate);
+  capacity_bytes_ = slice_bytes_ = 0;
+  if (!request_.rows.empty()) return get_rows(visit, allocate);
+  const size_t start_bytes = result_bytes_;
+  const Progress progress = request_.type == ReadRequest::Type::kScan         ? scan_rows(visit, allocate)
+                            : request_.type == ReadRequest::Type::kListTables ? list_tables(visit, allocate)
+                                                                              : Progress::kFinished;
+  slice_bytes_ = progress == Progress::kBudgetExhausted ? kSliceBytes : kSeekCostBytes + result_bytes_ - start_bytes;
+  return progress;
 }
 
 void ReadExecution::skip_probing() {
@@ -35,7 +40,7 @@ ReadExecution::Progress ReadExecution::get_rows(ElementVisitor visit, ResultAllo
   size_t end_index = element_count_ < probed_row_count_ ? probed_row_count_ : row_count;
   bool is_missing_page = false;
   size_t index = element_count_;
-  for (size_t work_bytes = 0; index < end_index && work_bytes < kSliceBytes;) {
+  while (index < end_index && slice_bytes_ < kSliceBytes) {
     RowBatch batch;
     const size_t batch_end = std::min(end_index, index + batch_size_);
     for (size_t row = index; row < batch_end; ++row) batch.add_row(request_.rows[2 * row], request_.rows[2 * row + 1]);
@@ -48,13 +53,13 @@ ReadExecution::Progress ReadExecution::get_rows(ElementVisitor visit, ResultAllo
         return Progress::kBudgetExhausted;
       }
     }
-    for (size_t offset = 0; offset < batch.get_row_count() && work_bytes < kSliceBytes; ++offset, ++index) {
+    for (size_t offset = 0; offset < batch.get_row_count() && slice_bytes_ < kSliceBytes; ++offset, ++index) {
       const ValueLookup* lookup = batch.get_result(offset);
       if (lookup == nullptr) {
         missing_table_ = request_.rows[2 * index];
         return Progress::kNoTable;
       }
-      work_bytes += kLookupCostBytes;
+      slice_bytes_ += kLookupCostBytes;
       is_missing_page = is_missing_page || lookup->is_missing_page;
       if (is_missing_page) continue;
       const size_t value_bytes = lookup->value.value_or("").size();
@@ -63,7 +68,7 @@ ReadExecution::Progress ReadExecution::get_rows(ElementVisitor visit, ResultAllo
         return Progress::kResultFull;
       }
       visit(lookup->value);
-      work_bytes += value_bytes;
+      slice_bytes_ += value_bytes;
       ++element_count_;
     }
   }

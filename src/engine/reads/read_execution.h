@@ -32,6 +32,8 @@ class ReadExecution {
   void skip_probing();
 
   [[nodiscard]] size_t get_element_count() const { return element_count_; }
+  // The work of the last slice, in bytes copied.
+  [[nodiscard]] size_t get_slice_bytes() const { return slice_bytes_; }
   // After kNoTable.
   [[nodiscard]] std::string_view get_missing_table() const { return missing_table_; }
 
@@ -49,6 +51,7 @@ class ReadExecution {
   PageLoader& loader_;
   size_t element_count_ = 0;
   size_t result_bytes_ = 0;
+  size_t slice_bytes_ = 0;
   size_t capacity_bytes_ = 0;  // Of the result, in this slice.
   size_t batch_size_ = kMaxBatchSize;
   size_t probed_row_count_ = 0;    // The rows for which pages were requested; the pins are kept until they are visited.

@@ -10,10 +10,6 @@ KeyRange ReadRequest::get_key_range() const {
   return range;
 }
 
-TenantId ReadRequest::get_tenant() const {
-  return reads_rows() ? get_table_tenant(type == Type::kScan ? table : rows.front()) : kNoTenant;
-}
-
 TenantId get_table_tenant(std::string_view table) { return compute_hash(table.substr(0, table.find(':'))); }
 
 }  // namespace fstore

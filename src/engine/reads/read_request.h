@@ -45,8 +45,6 @@ struct ReadRequest {
   std::span<const std::string> visible_prefixes;
 
   [[nodiscard]] KeyRange get_key_range() const;
-  // That of the first table.
-  [[nodiscard]] TenantId get_tenant() const;
   [[nodiscard]] bool reads_rows() const { return type <= Type::kScan; }
   [[nodiscard]] bool has_array_result() const { return type != Type::kGet && type != Type::kBeginSnapshot; }
 };
@@ -58,7 +56,7 @@ TenantId get_table_tenant(std::string_view table);
 enum class Refusal : uint8_t { kBehind, kStale, kUnavailable, kLoading, kExpired };
 
 struct ReadOutcome {
-  enum class Kind : uint8_t { kServed, kNoTable, kRefused, kTooLarge };
+  enum class Kind : uint8_t { kServed, kNoTable, kRefused, kShed, kTooLarge };
 
   Kind kind = Kind::kServed;
   Refusal refusal = Refusal::kUnavailable;  // For kRefused.

@@ -2,7 +2,9 @@
 
 #include <memory>
 
+#include "admission/load_shedder.h"
 #include "admission/memory_account.h"
+#include "admission/turn_scheduler.h"
 #include "engine/core/engine.h"
 #include "engine/core/table_cache.h"
 #include "runtime/metrics/counter.h"
@@ -52,6 +54,8 @@ class ReadService : public ReadEnvironment {
   TableCache tables;
   size_t prefetching_session_count = 0;
   Reclaimer::Reader reader{reclaimer};
+  LoadShedder shedder{executor.get_time()};
+  TurnScheduler turns{executor};
 
  private:
   SharedSnapshotPin recent_pin_;

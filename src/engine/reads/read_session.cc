@@ -39,6 +39,7 @@ bool ReadSession::try_serve_result(const ReadRequest& request, const Snapshot& s
 }
 
 std::optional<ReadOutcome> ReadSession::try_complete_read(PendingRead& read, MemoryOwner owner, TimePoint now) {
+  if (read.is_shed()) return ReadOutcome{.kind = ReadOutcome::Kind::kShed};
   if (read.is_prefetching() || !try_start_execution(read, now)) return std::nullopt;
   const Progress progress = read.advance(owner);
   if ((progress != Progress::kFinished && progress != Progress::kNoTable) || is_result_too_large(read) ||
@@ -59,18 +60,18 @@ bool ReadSession::try_start_execution(PendingRead& read, TimePoint now) {
 Task<ReadOutcome> ReadSession::complete_read(PendingRead& read, MemoryOwner owner) {
   const ReadRequest& request = read.get_request();
   is_wait_shortened_ = are_all_waits_shortened_;
-  if (read.is_prefetching()) {
-    ++wait_count_;
-    co_await read.finish_prefetch();
-  }
+  TimePoint fetch_start_time = get_fetch_start_time(read);
+  if (read.is_prefetching()) co_await read.finish_prefetch();
+  if (read.is_shed()) co_return ReadOutcome{.kind = ReadOutcome::Kind::kShed};
   std::optional<TimePoint> wait_start_time;
   for (bool is_repeated = false;; is_repeated = true) {
     std::optional<ReadOutcome> failure;
     if (!try_start_execution(read, service_.executor.get_time())) {
       failure = co_await wait_for_snapshot(read, wait_start_time);
       is_wait_long_ = false;
+      fetch_start_time = get_fetch_start_time(read);
     }
-    if (!failure) failure = co_await finish_execution(read, owner);
+    if (!failure) failure = co_await finish_execution(read, owner, fetch_start_time);
     if (failure) co_return std::move(*failure);
 
     const ReadSection section(service_.reader);
@@ -79,6 +80,7 @@ Task<ReadOutcome> ReadSession::complete_read(PendingRead& read, MemoryOwner owne
     if (const std::optional<Refusal> refusal = check_snapshot(request, &snapshot, now)) {
       record_rare_branch("read failed its final check");
       if (!wait_start_time) wait_start_time = now;
+      fetch_start_time = now;
       // The first execution has pinned the pages, so one repetition is worthwhile even with WAIT 0.
       if (!is_repeated || now < *wait_start_time + get_wait_timeout(request)) continue;
       co_return make_refusal(*refusal, describe_refusal(*refusal, request, &snapshot));
@@ -120,8 +122,8 @@ Task<std::optional<ReadOutcome>> ReadSession::wait_for_snapshot(PendingRead& rea
       is_wait_long_ = now >= *start_time + kDefaultWaitTimeout;
     }
     if (is_wait_long_) on_long_wait_();
-    ++wait_count_;
     co_await publication.wait_for_change(generation, wakeup_time);
+    wait_end_time_ = service_.executor.get_time();
   }
 }
 
@@ -129,34 +131,45 @@ Duration ReadSession::get_wait_timeout(const ReadRequest& request) const {
   return std::min(request.options.wait_timeout, is_wait_shortened_ ? kDefaultWaitTimeout : kMaxWaitTimeout);
 }
 
-Task<std::optional<ReadOutcome>> ReadSession::finish_execution(PendingRead& read, MemoryOwner owner) {
+// The timeout for pages counts from the read's arrival. It leaves out what the client has asked for: the waits for
+// options, and those for its own earlier reads that were served.
+TimePoint ReadSession::get_fetch_start_time(const PendingRead& read) const {
+  return failed_waits_[static_cast<size_t>(Refusal::kUnavailable)].get_start_time(read.get_request().arrival_time,
+                                                                                  service_.executor.get_time());
+}
+
+Task<std::optional<ReadOutcome>> ReadSession::finish_execution(PendingRead& read, MemoryOwner owner,
+                                                               TimePoint start_time) {
   const TimePoint arrival_time = read.get_request().arrival_time;
   FailedWait& failed_fetch = failed_waits_[static_cast<size_t>(Refusal::kUnavailable)];
-  while (true) {
+  const CpuFlow flow{get_bulk_flow_id(read.get_context().tenant), read.get_context().weight};
+  for (size_t element_count = 0;;) {
     const Progress progress = read.advance(owner);
     if (progress == Progress::kNoTable) co_return std::nullopt;
     if (is_result_too_large(read)) co_return ReadOutcome{.kind = ReadOutcome::Kind::kTooLarge};
     if (progress == Progress::kFinished) co_return std::nullopt;
-    if (progress == Progress::kBudgetExhausted) {
-      co_await yield_to_executor();
-      continue;
+    // A long read takes turns, and has a new timeout whenever it has produced rows.
+    if (progress == Progress::kBudgetExhausted || read.get_uncharged_bytes() >= kTurnBytes) {
+      co_await service_.turns.wait_for_turn(flow);
+      service_.turns.record_work(std::max(kTurnBytes, read.take_uncharged_bytes()), flow, service_.executor.get_time());
     }
+    if (std::exchange(element_count, read.get_element_count()) < read.get_element_count()) {
+      start_time = get_fetch_start_time(read);
+    }
+    if (progress == Progress::kBudgetExhausted) continue;
 
-    ++wait_count_;
     if (!read.try_reserve_memory(owner)) {
-      const TimePoint start_time = failed_memory_wait_.get_start_time(arrival_time, service_.executor.get_time());
-      if (!co_await read.wait_for_memory(owner, start_time + kMemoryTimeout)) {
-        failed_memory_wait_ = {start_time, service_.executor.get_time()};
+      const TimePoint wait_time = failed_memory_wait_.get_start_time(arrival_time, service_.executor.get_time());
+      if (!co_await read.wait_for_memory(owner, wait_time + kMemoryTimeout)) {
+        failed_memory_wait_ = {wait_time, service_.executor.get_time()};
         co_return make_refusal(Refusal::kUnavailable, kMemoryTimeoutReason);
       }
+      start_time = get_fetch_start_time(read);
     }
     if (progress == Progress::kResultFull) continue;
 
-    const TimePoint start_time = failed_fetch.get_start_time(arrival_time, service_.executor.get_time());
-    const Duration timeout = service_.timeouts.page_fetch_timeout;
-    // Shedding a long read that has made progress would waste what it has fetched.
-    const TimePoint shedding_time = read.get_element_count() == 0 ? arrival_time + timeout * 2 / 5 : kNoDeadline;
-    const Status status = co_await read.fetch_pages(start_time + timeout, shedding_time);
+    const Status status = co_await read.fetch_pages(start_time + service_.timeouts.page_fetch_timeout);
+    if (has_error_code(status, ErrorCode::kOverloaded)) co_return ReadOutcome{.kind = ReadOutcome::Kind::kShed};
     failed_fetch = status ? FailedWait() : FailedWait{start_time, service_.executor.get_time()};
     if (!status) co_return make_refusal(Refusal::kUnavailable, "a page could not be read", status.error().message);
   }

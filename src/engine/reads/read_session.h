@@ -40,8 +40,8 @@ class ReadSession {
   }
   // True while a read has waited for a snapshot for longer than the default of WAIT.
   [[nodiscard]] bool is_wait_long() const { return is_wait_long_; }
-  // Changes whenever a read waits for a snapshot, for memory or for a page.
-  [[nodiscard]] uint32_t get_wait_count() const { return wait_count_; }
+  // When a read has last waited for a snapshot.
+  [[nodiscard]] TimePoint get_wait_end_time() const { return wait_end_time_; }
 
   // True from the beginning of a snapshot to end_snapshot(), even after the timeout.
   [[nodiscard]] bool is_in_snapshot() const { return snapshot_deadline_ != kNoDeadline; }
@@ -82,7 +82,8 @@ class ReadSession {
 
   // These two return the outcome of a read that has failed.
   Task<std::optional<ReadOutcome>> wait_for_snapshot(PendingRead& read, std::optional<TimePoint>& start_time);
-  Task<std::optional<ReadOutcome>> finish_execution(PendingRead& read, MemoryOwner owner);
+  Task<std::optional<ReadOutcome>> finish_execution(PendingRead& read, MemoryOwner owner, TimePoint start_time);
+  [[nodiscard]] TimePoint get_fetch_start_time(const PendingRead& read) const;
   void record_served_read(const ReadRequest& request, const Snapshot& snapshot);
   Task<> release_snapshot_at_deadline();
 
@@ -93,7 +94,7 @@ class ReadSession {
   bool is_wait_long_ = false;
   bool is_wait_shortened_ = false;
   bool are_all_waits_shortened_ = false;
-  uint32_t wait_count_ = 0;
+  TimePoint wait_end_time_ = kDistantPast;
   std::optional<SnapshotPin> pinned_snapshot_;
   std::array<FailedWait, 4> failed_waits_;  // Indexed by kBehind, kStale, kUnavailable and kLoading.
   FailedWait failed_memory_wait_;

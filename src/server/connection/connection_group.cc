@@ -31,7 +31,7 @@ ConnectionGroup::ConnectionGroup(SessionContext& context, EventLoop& loop, Event
       worker_(context, loop),
       round_(loop, worker_) {
   loop_.observe_polls([this](const PollTimes& times) {
-    worker_.turn_quota.record_poll(times);
+    worker_.start_round();
     migration_budget_.advance_time(times.end_time);
   });
 }

@@ -26,7 +26,7 @@ CommandExecutor::CommandExecutor(SessionWorker& worker, ReplyQueue& replies, Cal
   if (previous != nullptr) reader_.get_session().continue_session(previous->reader_.get_session());
 }
 
-Wait CommandExecutor::try_execute(Request& request, FirstLookup& lookup, TimePoint now, bool refuses_reads) {
+Wait CommandExecutor::try_execute(Request& request, FirstLookup& lookup, TimePoint now) {
   if (request.command == nullptr) {
     reject_if_failed(request.status);
     if (request.closes_connection) final_state_ = SessionState::kClosed;
@@ -45,7 +45,7 @@ Wait CommandExecutor::try_execute(Request& request, FirstLookup& lookup, TimePoi
       (command.group != CommandGroup::kConnection || request.byte_count > kMaxSmallRequestBytes)) {
     return Wait::kEarlierWrites;
   }
-  if (command.group == CommandGroup::kRead) return execute_read(request, lookup, now, refuses_reads);
+  if (command.group == CommandGroup::kRead) return execute_read(request, lookup, now);
   if (command.group == CommandGroup::kControl) return execute_control_command(request);
   if (command.id == CommandId::kAuth || command.id == CommandId::kHello) return execute_login(request);
   if (command.id == CommandId::kPing && worker_.reads.engine.get_readable_snapshot() == nullptr) {
@@ -57,26 +57,27 @@ Wait CommandExecutor::try_execute(Request& request, FirstLookup& lookup, TimePoi
   return Wait::kNone;
 }
 
-Wait CommandExecutor::try_execute(DeferredRequest& deferred, FirstLookup& lookup, TimePoint now, bool refuses_reads) {
+Wait CommandExecutor::try_execute(DeferredRequest& deferred, FirstLookup& lookup, TimePoint now) {
   pending_read_ = deferred.read ? &*deferred.read : nullptr;
-  const Wait reason = try_execute(deferred.request, lookup, now, refuses_reads);
+  const Wait reason = try_execute(deferred.request, lookup, now);
   pending_read_ = nullptr;
   return reason;
 }
 
-Task<bool> CommandExecutor::wait(Wait reason, DeferredRequest& deferred) {
+Task<std::optional<size_t>> CommandExecutor::wait(Wait reason, DeferredRequest& deferred) {
   if (reason == Wait::kOperation) {
     co_await *std::exchange(operation_, std::nullopt);
-    co_return true;
+    co_return 0;
   }
   if (reason == Wait::kWriteMemory) {
-    if (co_await writer_.wait_for_memory(get_memory_owner(), deferred.request.read.arrival_time)) co_return false;
+    if (co_await writer_.wait_for_memory(get_memory_owner(), deferred.request.read.arrival_time))
+      co_return std::nullopt;
     reject_request(kMemoryTimeoutReason, "UNAVAILABLE");
-    co_return true;
+    co_return 0;
   }
   if (reason == Wait::kEarlierWrites) {
     co_await delivery_task_.join();
-    co_return false;
+    co_return std::nullopt;
   }
   const ReadRequest& request = deferred.request.read;
   auto& [elements, pending] = *deferred.read;
@@ -84,11 +85,12 @@ Task<bool> CommandExecutor::wait(Wait reason, DeferredRequest& deferred) {
   // A read can wait for long, so it is checked and executed again if the user's rights have changed meanwhile.
   if (request.type != ReadRequest::Type::kBeginSnapshot && refresh_login()) {
     deferred.read.reset();
-    co_return false;
+    co_return std::nullopt;
   }
+  const size_t previous_bytes = replies_.get_byte_count();
   reader_.append_reply(outcome, pending, elements);
   worker_.counters.slow_read_durations.record_duration(worker_.executor.get_time() - request.arrival_time);
-  co_return true;
+  co_return replies_.get_byte_count() - previous_bytes;
 }
 
 bool CommandExecutor::authorize_request(const Request& request) {
@@ -118,12 +120,11 @@ bool CommandExecutor::refresh_login() {
   return true;
 }
 
-Wait CommandExecutor::execute_read(Request& request, FirstLookup& lookup, TimePoint now, bool refuses_reads) {
+Wait CommandExecutor::execute_read(Request& request, FirstLookup& lookup, TimePoint now) {
   ReadRequest& read = request.read;
   const bool begins_snapshot = request.command->id == CommandId::kSnapshotBegin;
-  if (refuses_reads && !begins_snapshot) {
-    reader_.refuse_read(Refusal::kUnavailable, "the node is overloaded");
-    worker_.counters.overload_refusals.increment();
+  if (request.is_refused()) {
+    reader_.refuse_unstarted_read(request);
     return Wait::kNone;
   }
   if (!request.status) {

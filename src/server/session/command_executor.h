@@ -28,10 +28,11 @@ class CommandExecutor {
 
   // These two need an open ReadSection. `now` is a clock reading from the start of the turn. After a result other than
   // kNone, the caller defers the request, passes a read and `lookup` to SessionReader::start_read(), and calls wait().
-  Wait try_execute(Request& request, FirstLookup& lookup, TimePoint now, bool refuses_reads);
-  Wait try_execute(DeferredRequest& deferred, FirstLookup& lookup, TimePoint now, bool refuses_reads);
-  // Returns true if the request has its reply, and false if it is to be executed again.
-  Task<bool> wait(Wait reason, DeferredRequest& deferred);
+  Wait try_execute(Request& request, FirstLookup& lookup, TimePoint now);
+  Wait try_execute(DeferredRequest& deferred, FirstLookup& lookup, TimePoint now);
+  // Returns nothing if the request is to be executed again. Otherwise it has its reply, and the result is the size of
+  // that if it is a read's.
+  Task<std::optional<size_t>> wait(Wait reason, DeferredRequest& deferred);
 
   // Replies with an error, and aborts an open transaction.
   void reject_request(std::string_view reason, std::string_view code = "ERR");
@@ -59,7 +60,7 @@ class CommandExecutor {
  private:
   // Returns false after it has rejected the request.
   bool authorize_request(const Request& request);
-  Wait execute_read(Request& request, FirstLookup& lookup, TimePoint now, bool refuses_reads);
+  Wait execute_read(Request& request, FirstLookup& lookup, TimePoint now);
   Wait execute_write(const Request& request);
   Wait execute_login(const Request& request);
   Wait execute_control_command(const Request& request);

@@ -27,6 +27,13 @@ Request::Request(Arguments request_arguments, TimePoint arrival_time)
 Request::Request(Error error, bool is_fatal, TimePoint arrival_time)
     : status(tl::unexpected(std::move(error))), closes_connection(is_fatal), read{.arrival_time = arrival_time} {}
 
+std::string_view Request::get_table() const {
+  if (is_valid_read()) return read.rows.empty() ? read.table : read.rows.front();
+  const bool writes_table =
+      command != nullptr && command->id >= CommandId::kRowPut && command->id <= CommandId::kTableTruncate;
+  return writes_table ? arguments[1] : std::string_view();
+}
+
 void ReplyElements::add_element(std::optional<std::string_view> element) {
   const size_t byte_count = element.value_or("").size() + ReadExecution::kElementOverheadBytes;
   if (buffer_.get_tail().size() + byte_count > kChunkBytes) {

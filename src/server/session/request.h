@@ -11,6 +11,9 @@
 
 namespace fstore {
 
+// Whether a read may start. Reads are checked only under overload, or if a tenant has a limit.
+enum class Verdict : uint8_t { kUnchecked, kAdmitted, kSheddable, kShed, kOverReadLimit, kOverByteLimit };
+
 // A parsed request. Its views point into the input, or into its DeferredRequest.
 struct Request {
   // Identifies the command and, for a read, parses its arguments.
@@ -22,11 +25,15 @@ struct Request {
     return command != nullptr && command->group == CommandGroup::kRead && status;
   }
   [[nodiscard]] bool is_valid_get() const { return command != nullptr && command->id == CommandId::kRowGet && status; }
+  [[nodiscard]] bool is_refused() const { return verdict >= Verdict::kShed; }
+  // The first table that it reads or writes, whose tenant it belongs to. Empty if there is none.
+  [[nodiscard]] std::string_view get_table() const;
 
   const Command* command = nullptr;  // Null if it is unknown or does not accept the number of arguments.
   Arguments arguments;
   Status status;  // Why `command` is null, or why the arguments of a read are invalid.
   bool closes_connection = false;
+  Verdict verdict = Verdict::kUnchecked;
   size_t byte_count = 0;  // In the input.
   ReadRequest read;       // Its arrival time is set for every request.
 };
@@ -50,8 +57,8 @@ class ReplyElements final : public ResultBuffer {
 class DeferredRequest {
  public:
   struct Read {
-    Read(ReadService& service, const ReadRequest& request, Protocol protocol)
-        : elements(protocol), pending(service, request, elements) {}
+    Read(ReadService& service, const ReadRequest& request, RequestContext context, Protocol protocol)
+        : elements(protocol), pending(service, request, std::move(context), elements) {}
 
     ReplyElements elements;
     PendingRead pending;

@@ -25,10 +25,10 @@ class RequestBatch {
     row_indexes_[requests_.size()] = kNoRow;
     return requests_.emplace_back(std::forward<Values>(values)...);
   }
-  // Includes the last request, a valid get, in the lookup.
-  void add_row() {
-    const Arguments row = requests_.back().read.rows;
-    row_indexes_[requests_.size() - 1] = static_cast<uint8_t>(rows_.get_row_count());
+  // Includes a request, which is a valid get, in the lookup.
+  void add_row(size_t index) {
+    const Arguments row = requests_[index].read.rows;
+    row_indexes_[index] = static_cast<uint8_t>(rows_.get_row_count());
     rows_.add_row(row[0], row[1]);
   }
   void clear();

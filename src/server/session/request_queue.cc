@@ -23,8 +23,7 @@ void RequestQueue::discard_requests() {
   deferred_bytes_ = 0;
 }
 
-RequestQueue::ParseStop RequestQueue::parse_requests(RequestBatch& batch, const Permissions& permissions,
-                                                     size_t max_count) {
+RequestQueue::ParseStop RequestQueue::parse_requests(RequestBatch& batch, size_t max_count) {
   while (batch.get_request_count() < max_count) {
     const std::string_view bytes = input_.get_bytes();
     if (bytes.empty() || is_malformed_) return ParseStop::kIncomplete;
@@ -50,10 +49,20 @@ RequestQueue::ParseStop RequestQueue::parse_requests(RequestBatch& batch, const 
     Request& request = batch.add_request(arguments, arrival_time);
     request.byte_count = parsed.byte_count;
     if (!request.is_valid_get()) break;
-    if (permissions.can_read(request.read.rows.front())) batch.add_row();
     if (bytes.front() != '*') break;  // The arguments of an inline request are in the parser.
   }
   return ParseStop::kBatchEnd;
+}
+
+std::optional<Request> RequestQueue::peek_request(std::vector<std::string_view>& arguments) const {
+  if (!deferred_.empty()) return deferred_.front().request;
+  const std::string_view bytes = input_.get_bytes().substr(0, kMaxSmallRequestBytes);
+  if (!bytes.starts_with('*') || is_skipping_request()) return std::nullopt;
+  const ParseResult parsed = RequestParser().parse_request(bytes, arguments, kMaxSmallArgumentCount);
+  if (parsed.outcome != Outcome::kRequest) return std::nullopt;
+  Request request(arguments, input_.get_arrival_time(parsed.byte_count));
+  request.byte_count = parsed.byte_count;
+  return request;
 }
 
 DeferredRequest& RequestQueue::defer_request(const Request& request) {

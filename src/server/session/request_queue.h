@@ -2,7 +2,6 @@
 
 #include <list>
 
-#include "server/auth/permissions.h"
 #include "server/resp/input_buffer.h"
 #include "server/session/request_batch.h"
 
@@ -35,9 +34,10 @@ class RequestQueue {
     return deferred_.empty() ? input_.get_arrival_time(1) : deferred_.front().request.read.arrival_time;
   }
 
-  // Moves consecutive gets and at most one other request from the input to `batch`. The rows that `permissions` allow
-  // are added to its lookup.
-  ParseStop parse_requests(RequestBatch& batch, const Permissions& permissions, size_t max_count = kMaxBatchSize);
+  // Moves consecutive gets and at most one other request from the input to `batch`.
+  ParseStop parse_requests(RequestBatch& batch, size_t max_count = kMaxBatchSize);
+  // The next request, which stays in the queue. Nothing if it is incomplete, large or not in the array format.
+  [[nodiscard]] std::optional<Request> peek_request(std::vector<std::string_view>& arguments) const;
 
   std::list<DeferredRequest>& get_deferred_requests() { return deferred_; }
   DeferredRequest& defer_request(const Request& request);

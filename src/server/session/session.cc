@@ -10,8 +10,8 @@ using ParseStop = RequestQueue::ParseStop;
 // Work is measured in bytes copied.
 constexpr size_t kRequestCostBytes = kKiB;
 constexpr size_t kArgumentCostBytes = 128;
-constexpr size_t kScanCostBytes = 8 * kKiB;
-constexpr size_t kRefusalsPerRead = 8;  // In the same CPU time, at least.
+constexpr size_t kDeferralCostBytes = 4 * kKiB;
+constexpr size_t kRefusalCostBytes = 256;
 
 // All that a client may send until it is authenticated.
 constexpr size_t kMaxAnonymousInputBytes = 16 * kKiB;
@@ -41,6 +41,7 @@ Session::Session(SessionWorker& worker, Callback on_change, const Session* previ
             on_change_();
           },
           previous != nullptr ? &previous->executor_ : nullptr),
+      admission_(worker, executor_.get_memory_owner().client, previous != nullptr ? &previous->admission_ : nullptr),
       requests_(worker.reads.memory),
       on_change_(std::move(on_change)) {
   ++worker_.context.session_count;
@@ -57,18 +58,26 @@ Session::Reception Session::start_receive(std::string_view bytes, TimePoint now,
   }
   requests_.append_input(bytes, now);
   if (blocker_ != Blocker::kNone) {
-    overload_.record_arrival(requests_.get_byte_count(), now);
-    if (blocker_ == Blocker::kRequest && wait_ == Wait::kRead) prefetch_reads();
+    admission_.get_detector().record_arrival(requests_.get_byte_count(), now);
+    has_received_while_queued_ = blocker_ == Blocker::kFairness;
+    if (Turn turn = admission_.start_turn(now);
+        blocker_ == Blocker::kRequest && wait_ == Wait::kRead && can_run_now(turn)) {
+      if (worker_.reads.turns.is_contended()) select_flow(turn);
+      prefetch_reads(turn);
+      admission_.finish_turn(turn);
+    }
+    admission_.update_backlog(requests_.get_input().get_bytes().size());
     requests_.retain_input();
     reserve_input();
     return {};
   }
-  Reception reception{.time = now, .input_bytes = requests_.get_byte_count()};
-  if (batch != nullptr && get_login().is_authenticated() && !overload_.is_overloading(now) && !is_at_capacity() &&
+  Reception reception{.turn = admission_.start_turn(now), .input_bytes = requests_.get_byte_count()};
+  reception.must_wait = !can_run_now(reception.turn);
+  if (batch != nullptr && !reception.must_wait && get_login().is_authenticated() && !is_at_capacity() &&
       !executor_.get_reader().get_session().is_in_snapshot()) {
     reception.batch = batch;
     reception.begin_index = batch->get_request_count();
-    requests_.parse_requests(*batch, get_login().get_permissions());
+    parse_requests(*batch, reception.turn);
     reception.end_index = batch->get_request_count();
   }
   return reception;
@@ -76,9 +85,10 @@ Session::Reception Session::start_receive(std::string_view bytes, TimePoint now,
 
 void Session::finish_receive(const Reception& reception) {
   if (reception.input_bytes == 0) return;
-  blocker_ = run_turn({reception.time, worker_.turn_quota.get_short_turn_bytes()}, &reception);
+  if (reception.must_wait) requests_.retain_input();
+  blocker_ = reception.must_wait ? Blocker::kFairness : run_turn(reception.turn, &reception);
   if (blocker_ != Blocker::kNone) {
-    overload_.start_backlog(reception.input_bytes, reception.time);
+    admission_.get_detector().start_backlog(reception.input_bytes, reception.turn.start_time);
     tasks_.spawn(continue_execution());
   }
   reserve_input();
@@ -111,6 +121,17 @@ bool Session::is_waiting_for_client() const {
          (blocker_ == Blocker::kNone && !is_growing_input_ && !executor_.has_pending_writes());
 }
 
+bool Session::can_run_now(Turn& turn) {
+  const TurnScheduler& turns = worker_.reads.turns;
+  return !turns.is_restricting() || turns.can_run_now(select_flow(turn));
+}
+
+CpuFlow Session::select_flow(Turn& turn) {
+  if (turn.flow) return *turn.flow;
+  const std::optional<Request> request = requests_.peek_request(worker_.spare_arguments);
+  return turn.flow.emplace(admission_.select_flow(request ? &*request : nullptr, requests_.get_byte_count()));
+}
+
 Session::Blocker Session::run_turn(Turn turn, const Reception* reception) {
   const ReadSection section(worker_.reads.reader);
   yield_memory();
@@ -122,7 +143,8 @@ Session::Blocker Session::run_turn(Turn turn, const Reception* reception) {
     blocker = execute_batch(*reception->batch, reception->begin_index, reception->end_index, turn);
   }
   if (blocker == Blocker::kNone) blocker = execute_requests(turn);
-  if (blocker == Blocker::kRequest && wait_ == Wait::kRead) prefetch_reads();
+  if (blocker == Blocker::kRequest && wait_ == Wait::kRead) prefetch_reads(turn);
+  admission_.finish_turn(turn);
   if (!is_open()) requests_.discard_requests();
   requests_.retain_input();
   replies_.return_spare_buffer();
@@ -133,11 +155,6 @@ Session::Blocker Session::run_turn(Turn turn, const Reception* reception) {
 Session::Blocker Session::execute_requests(Turn& turn) {
   while (!requests_.is_empty() && is_open()) {
     if (is_at_capacity()) return Blocker::kCapacity;
-    if (!turn.refuses_reads && overload_.is_overloading(turn.start_time) &&
-        worker_.turn_quota.is_exhausted(turn.work_bytes, turn.start_time - requests_.get_oldest_arrival_time())) {
-      turn.refuses_reads = true;
-      turn.max_work_bytes = turn.work_bytes + kRefusalsPerRead * kTurnBytes;
-    }
     if (turn.work_bytes >= turn.max_work_bytes) return Blocker::kFairness;
     if (!requests_.get_deferred_requests().empty()) {
       if (const Blocker blocker = execute_deferred_request(turn); blocker != Blocker::kNone) return blocker;
@@ -146,12 +163,11 @@ Session::Blocker Session::execute_requests(Turn& turn) {
     RequestBatch& batch = worker_.batch;
     batch.clear();
     const bool is_anonymous = !get_login().is_authenticated();
-    const ParseStop stop =
-        requests_.parse_requests(batch, get_login().get_permissions(), is_anonymous ? 1 : kMaxBatchSize);
+    const ParseStop stop = parse_requests(batch, turn, is_anonymous ? 1 : kMaxBatchSize);
     if (is_anonymous && !check_anonymous_input(stop)) break;
     if (batch.get_request_count() == 0)
       return stop == ParseStop::kLargeRequest ? Blocker::kLargeRequest : Blocker::kNone;
-    if (!turn.refuses_reads) batch.look_up_rows(executor_.get_reader().get_session().select_snapshot());
+    batch.look_up_rows(executor_.get_reader().get_session().select_snapshot());
     if (const Blocker blocker = execute_batch(batch, 0, batch.get_request_count(), turn); blocker != Blocker::kNone) {
       return blocker;
     }
@@ -159,23 +175,45 @@ Session::Blocker Session::execute_requests(Turn& turn) {
   return Blocker::kNone;
 }
 
+ParseStop Session::parse_requests(RequestBatch& batch, Turn& turn, size_t max_count) {
+  const size_t begin_index = batch.get_request_count();
+  const size_t input_bytes = requests_.get_byte_count();
+  const ParseStop stop = requests_.parse_requests(batch, max_count);
+  const size_t end_index = batch.get_request_count();
+  if (!turn.flow && end_index > begin_index && worker_.reads.turns.is_contended()) {
+    turn.flow = admission_.select_flow(&batch.get_request(begin_index), input_bytes);
+  }
+  const Permissions& permissions = get_login().get_permissions();
+  for (size_t index = begin_index; index < end_index; ++index) {
+    Request& request = batch.get_request(index);
+    admission_.admit_read(request, permissions, turn);
+    if (request.is_valid_get() && !request.is_refused() && permissions.can_read(request.read.rows.front())) {
+      batch.add_row(index);
+    }
+  }
+  return stop;
+}
+
 // A get whose row has been looked up costs little more to serve than to refuse or to defer, so a turn does not end
 // within a batch.
 Session::Blocker Session::execute_batch(RequestBatch& batch, size_t begin_index, size_t end_index, Turn& turn) {
   for (size_t index = begin_index; index < end_index && is_open(); ++index) {
     if (index > begin_index && is_at_capacity()) {
-      defer_requests(batch, index, end_index, false);
+      defer_requests(batch, index, end_index, false, turn);
       return Blocker::kCapacity;
     }
     Request& request = batch.get_request(index);
     FirstLookup lookup = batch.get_lookup(index);
     const size_t reply_bytes = replies_.get_byte_count();
-    wait_ = executor_.try_execute(request, lookup, turn.start_time, turn.refuses_reads);
-    record_work(request, reply_bytes, turn);
-    if (wait_ == Wait::kNone) continue;
+    wait_ = executor_.try_execute(request, lookup, turn.start_time);
+    if (wait_ == Wait::kNone) {
+      record_work(request, replies_.get_byte_count() - reply_bytes, nullptr, turn);
+      continue;
+    }
+    turn.work_bytes += kDeferralCostBytes + executor_.get_reader().take_work_bytes();
     DeferredRequest& deferred = requests_.defer_request(request);
-    if (wait_ == Wait::kRead) executor_.get_reader().start_read(deferred, lookup);
-    defer_requests(batch, index + 1, end_index, wait_ == Wait::kRead);
+    if (wait_ == Wait::kRead) executor_.get_reader().start_read(deferred, lookup, admission_.make_context(request));
+    defer_requests(batch, index + 1, end_index, wait_ == Wait::kRead, turn);
     return Blocker::kRequest;
   }
   return Blocker::kNone;
@@ -185,23 +223,30 @@ Session::Blocker Session::execute_deferred_request(Turn& turn) {
   DeferredRequest& deferred = requests_.get_deferred_requests().front();
   FirstLookup lookup;
   const size_t reply_bytes = replies_.get_byte_count();
-  wait_ = executor_.try_execute(deferred, lookup, turn.start_time, turn.refuses_reads);
-  record_work(deferred.request, reply_bytes, turn);
-  if (wait_ == Wait::kRead) executor_.get_reader().start_read(deferred, lookup);
+  wait_ = executor_.try_execute(deferred, lookup, turn.start_time);
+  if (wait_ == Wait::kRead)
+    executor_.get_reader().start_read(deferred, lookup, admission_.make_context(deferred.request));
   if (wait_ != Wait::kNone) return Blocker::kRequest;
-  finish_deferred_request();
+  finish_deferred_request(replies_.get_byte_count() - reply_bytes, turn);
   return Blocker::kNone;
 }
 
-void Session::record_work(const Request& request, size_t previous_reply_bytes, Turn& turn) {
-  turn.work_bytes += kRequestCostBytes + kArgumentCostBytes * request.arguments.size();
-  if (turn.refuses_reads) return;
-  turn.work_bytes += replies_.get_byte_count() - previous_reply_bytes +
-                     (request.read.type == ReadRequest::Type::kScan ? kScanCostBytes : 0);
+void Session::record_work(const Request& request, size_t reply_bytes, PendingRead* read, Turn& turn) {
+  if (request.is_refused()) {
+    turn.work_bytes += kRefusalCostBytes + request.byte_count;
+    return;
+  }
+  const size_t request_bytes = kRequestCostBytes + kArgumentCostBytes * request.arguments.size() +
+                               std::max(executor_.get_reader().take_work_bytes(), reply_bytes);
+  turn.work_bytes += request_bytes + (read != nullptr ? read->take_uncharged_bytes() : 0);
+  const size_t work_bytes = request_bytes + (read != nullptr ? read->get_work_bytes() : 0);
+  admission_.record_read(request, work_bytes, reply_bytes, turn);
 }
 
-void Session::finish_deferred_request() {
+void Session::finish_deferred_request(size_t reply_bytes, Turn& turn) {
   DeferredRequest& deferred = requests_.get_deferred_requests().front();
+  if (worker_.reads.turns.is_contended() || reply_bytes >= kTurnBytes) select_flow(turn);
+  record_work(deferred.request, reply_bytes, deferred.read ? &deferred.read->pending : nullptr, turn);
   // A large request has reserved the memory of its reply.
   const bool is_large = deferred.request.byte_count > kMaxSmallRequestBytes;
   if (is_large) replies_.get_memory().merge(deferred.memory);
@@ -232,77 +277,89 @@ bool Session::check_anonymous_input(ParseStop stop) {
 }
 
 Task<> Session::continue_execution() {
-  // A slow read can finish without suspending, so several turns could otherwise run without a yield.
-  constexpr int kMaxTurnsPerYield = 8;
-  const ReadSession& reads = executor_.get_reader().get_session();
+  // A slow read can finish without suspending, so several turns could otherwise run without a poll.
+  constexpr int kMaxTurnsPerRound = 4;
+  TurnScheduler& turns = worker_.reads.turns;
+  uint64_t round_index = turns.get_round_index();
   for (int turn_count = 1; blocker_ != Blocker::kNone; ++turn_count) {
-    if (blocker_ == Blocker::kFairness || turn_count % kMaxTurnsPerYield == 0) co_await yield_to_executor();
+    Turn queued_turn;
+    if (blocker_ == Blocker::kFairness) co_await turns.wait_for_turn(select_flow(queued_turn));
     while (blocker_ == Blocker::kCapacity && is_at_capacity()) co_await capacity_changed_.wait();
-    const uint32_t wait_count = reads.get_wait_count();
     if (blocker_ == Blocker::kLargeRequest) co_await requests_.defer_large_request(executor_.get_memory_owner());
-    if (blocker_ == Blocker::kRequest && co_await executor_.wait(wait_, requests_.get_deferred_requests().front())) {
-      finish_deferred_request();
+    const std::optional<size_t> reply_bytes =
+        blocker_ == Blocker::kRequest ? co_await executor_.wait(wait_, requests_.get_deferred_requests().front())
+                                      : std::nullopt;
+
+    Turn turn = start_next_turn();
+    turn.flow = queued_turn.flow;
+    turn.was_queued = blocker_ == Blocker::kFairness;
+    if (reply_bytes) finish_deferred_request(*reply_bytes, turn);
+    if (std::exchange(round_index, turns.get_round_index()) != turns.get_round_index() || turn.was_queued)
+      turn_count = 1;
+    if (!turn.was_queued && !requests_.is_empty() && (turn_count > kMaxTurnsPerRound || !can_run_now(turn))) {
+      turn.max_work_bytes = 0;
     }
-    const bool has_needed_only_cpu =
-        blocker_ == Blocker::kFairness || (blocker_ == Blocker::kCapacity && !executor_.has_pending_writes()) ||
-        (blocker_ == Blocker::kRequest && wait_ == Wait::kRead && reads.get_wait_count() == wait_count);
-    blocker_ = run_turn(start_next_turn(has_needed_only_cpu));
+    has_received_while_queued_ = false;
+    blocker_ = run_turn(turn);
+    admission_.update_backlog(blocker_ != Blocker::kNone ? requests_.get_input().get_bytes().size() : 0);
     reserve_input();
     on_change_();
   }
 }
 
-Session::Turn Session::start_next_turn(bool has_needed_only_cpu) {
+Turn Session::start_next_turn() {
   const TimePoint now = worker_.executor.get_time();
-  if (!has_needed_only_cpu) {
-    overload_.record_wait();
-  } else if (worker_.turn_quota.is_saturated()) {
-    overload_.record_turn(requests_.get_byte_count(), now - requests_.get_oldest_arrival_time(), now);
-  }
-  // A read of several slices has used up the quota.
-  const size_t work_bytes = has_needed_only_cpu && blocker_ == Blocker::kRequest ? kTurnBytes : 0;
-  const size_t turn_bytes = overload_.is_open_loop() ? worker_.turn_quota.get_short_turn_bytes() : kTurnBytes;
-  return {.start_time = now, .max_work_bytes = work_bytes + turn_bytes, .work_bytes = work_bytes};
+  const bool has_waited_for_command = blocker_ == Blocker::kRequest && wait_ != Wait::kRead;
+  const bool is_writing = blocker_ == Blocker::kCapacity && executor_.has_pending_writes();
+  admission_.exclude_wait(
+      has_waited_for_command || is_writing ? now : executor_.get_reader().get_session().get_wait_end_time());
+  admission_.check_overload(requests_.get_oldest_arrival_time(), requests_.get_byte_count(), now);
+  return admission_.start_turn(now);
 }
 
-void Session::prefetch_reads() {
+bool Session::can_prefetch(const Turn& turn) const {
+  return (turn.work_bytes < turn.max_work_bytes || !worker_.reads.turns.is_restricting()) &&
+         executor_.get_reader().can_prefetch();
+}
+
+void Session::prefetch_reads(Turn& turn) {
   std::list<DeferredRequest>& deferred = requests_.get_deferred_requests();
   if (deferred.back().is_examined && requests_.get_input().get_bytes().empty()) return;
-  if (overload_.is_overloading(worker_.executor.get_time())) return;  // These reads will probably be refused.
   const ReadSection section(worker_.reads.reader);
   auto entry = deferred.end();
   while (!std::prev(entry)->is_examined) --entry;  // The first is the read that waits, which is examined.
   for (; entry != deferred.end(); ++entry) {
-    if (!try_prefetch_read(*entry, {})) return;
+    if (!try_prefetch_read(*entry, {}, turn)) return;
   }
   SessionReader& reader = executor_.get_reader();
   RequestBatch& batch = worker_.batch;
   while (deferred.back().is_examined && !is_login(deferred.back().request) && deferred.size() <= kMaxPrefetchCount &&
          requests_.get_deferred_bytes() - deferred.front().request.byte_count < kMaxPrefetchInputBytes &&
-         reader.can_prefetch()) {
+         can_prefetch(turn)) {
     batch.clear();
-    const ParseStop stop = requests_.parse_requests(batch, get_login().get_permissions());
+    const ParseStop stop = parse_requests(batch, turn);
     batch.look_up_rows(reader.get_session().select_snapshot());
-    defer_requests(batch, 0, batch.get_request_count(), true);
+    defer_requests(batch, 0, batch.get_request_count(), true, turn);
     if (stop != ParseStop::kBatchEnd) return;
   }
 }
 
-void Session::defer_requests(RequestBatch& batch, size_t begin_index, size_t end_index, bool prefetches) {
+void Session::defer_requests(RequestBatch& batch, size_t begin_index, size_t end_index, bool prefetches, Turn& turn) {
   for (size_t index = begin_index; index < end_index; ++index) {
     DeferredRequest& deferred = requests_.defer_request(batch.get_request(index));
-    prefetches = prefetches && try_prefetch_read(deferred, batch.get_lookup(index));
+    prefetches = prefetches && try_prefetch_read(deferred, batch.get_lookup(index), turn);
   }
 }
 
 // Returns false if the request is to be examined again later.
-bool Session::try_prefetch_read(DeferredRequest& deferred, const FirstLookup& lookup) {
+bool Session::try_prefetch_read(DeferredRequest& deferred, const FirstLookup& lookup, Turn& turn) {
   const Request& request = deferred.request;
-  if (request.is_valid_read() && request.read.reads_rows() &&
+  if (request.is_valid_read() && request.read.reads_rows() && !request.is_refused() &&
       (worker_.context.options.authenticator == nullptr ||
        check_permissions(*request.command, request.arguments, get_login().get_permissions()))) {
     if (!executor_.get_reader().can_prefetch()) return false;
-    executor_.get_reader().start_prefetch(deferred, lookup);
+    executor_.get_reader().start_prefetch(deferred, lookup, admission_.make_context(request));
+    turn.work_bytes += kDeferralCostBytes + (deferred.read ? deferred.read->pending.take_uncharged_bytes() : 0);
   }
   deferred.is_examined = true;
   return true;
@@ -335,7 +392,7 @@ Task<> Session::grow_input() {
   is_growing_input_ = false;
   if (!has_grown && blocker_ == Blocker::kNone && requests_.get_input().get_stream_offset() == stream_offset) {
     requests_.refuse_incomplete_request();
-    finish_receive({.time = worker_.executor.get_time(), .input_bytes = 1});
+    finish_receive({.turn = admission_.start_turn(worker_.executor.get_time()), .input_bytes = 1});
   }
   reserve_input();
   co_await yield_to_executor();  // The owner may be the caller.

@@ -2,6 +2,7 @@
 
 #include "server/session/command_executor.h"
 #include "server/session/request_queue.h"
+#include "server/session/session_admission.h"
 
 namespace fstore {
 
@@ -16,7 +17,8 @@ class Session {
 
   // The requests that start_receive() has added to a batch.
   struct Reception {
-    TimePoint time;
+    Turn turn;
+    bool must_wait = false;  // For a turn.
     RequestBatch* batch = nullptr;
     size_t begin_index = 0;
     size_t end_index = 0;
@@ -39,14 +41,16 @@ class Session {
   // No more bytes will arrive. The complete requests are still answered.
   void close_input();
   // False while the owner should leave bytes in the socket.
-  [[nodiscard]] bool can_receive() const { return needs_input() && requests_.has_input_capacity(); }
+  [[nodiscard]] bool can_receive() const {
+    return !has_received_while_queued_ && needs_input() && requests_.has_input_capacity();
+  }
 
   // The next contiguous reply bytes; empty if there are none.
   [[nodiscard]] std::string_view get_output() const { return replies_.get_front(); }
   // `byte_count` is at most get_output().size(). The owner calls it after each send, also with 0.
   void consume_output(size_t byte_count);
   // The socket took fewer bytes than it was offered.
-  void record_blocked_send() { overload_.record_blocked_send(requests_.get_byte_count()); }
+  void record_blocked_send() { admission_.get_detector().record_blocked_send(requests_.get_byte_count()); }
 
   [[nodiscard]] State get_state() const;
   // True if the session has no work, so that what a successor copies stays unchanged until the owner's next call.
@@ -77,30 +81,31 @@ class Session {
     kLargeRequest,  // It needs memory to be parsed.
     kRequest,       // It is deferred, and waits for wait_.
   };
-  struct Turn {
-    TimePoint start_time;
-    size_t max_work_bytes = 0;
-    size_t work_bytes = 0;
-    bool refuses_reads = false;
-  };
 
+  // False if the turn has to wait in the queue of the TurnScheduler.
+  bool can_run_now(Turn& turn);
+  CpuFlow select_flow(Turn& turn);
   Blocker run_turn(Turn turn, const Reception* reception = nullptr);
   Blocker execute_requests(Turn& turn);
+  // Adds the rows of the admitted gets to the lookup of `batch`.
+  RequestQueue::ParseStop parse_requests(RequestBatch& batch, Turn& turn, size_t max_count = kMaxBatchSize);
   Blocker execute_batch(RequestBatch& batch, size_t begin_index, size_t end_index, Turn& turn);
   Blocker execute_deferred_request(Turn& turn);
-  void record_work(const Request& request, size_t previous_reply_bytes, Turn& turn);
-  void finish_deferred_request();
+  // `read` is null for a request that has executed at once.
+  void record_work(const Request& request, size_t reply_bytes, PendingRead* read, Turn& turn);
+  void finish_deferred_request(size_t reply_bytes, Turn& turn);
   void yield_memory();
   // Closes the session and returns false if it has sent too much before authenticating.
   bool check_anonymous_input(RequestQueue::ParseStop stop);
 
   Task<> continue_execution();
-  Turn start_next_turn(bool has_needed_only_cpu);
+  Turn start_next_turn();
 
   // While a read waits, those after it are parsed and fetch their pages too.
-  void prefetch_reads();
-  void defer_requests(RequestBatch& batch, size_t begin_index, size_t end_index, bool prefetches);
-  bool try_prefetch_read(DeferredRequest& deferred, const FirstLookup& lookup);
+  void prefetch_reads(Turn& turn);
+  [[nodiscard]] bool can_prefetch(const Turn& turn) const;
+  void defer_requests(RequestBatch& batch, size_t begin_index, size_t end_index, bool prefetches, Turn& turn);
+  bool try_prefetch_read(DeferredRequest& deferred, const FirstLookup& lookup, Turn& turn);
 
   [[nodiscard]] bool needs_input() const;
   void reserve_input();
@@ -120,10 +125,12 @@ class Session {
   Wait wait_ = Wait::kNone;
   bool is_input_closed_ = false;
   bool is_growing_input_ = false;
+  // Further input stays in the socket until the turn, so that one receive call gets it all.
+  bool has_received_while_queued_ = false;
   size_t bytes_sent_over_limit_ = 0;  // Since is_over_memory_limit() became true.
-  OverloadDetector overload_;
   ReplyQueue replies_;
   CommandExecutor executor_;
+  SessionAdmission admission_;
   RequestQueue requests_;
   uint64_t anonymous_offset_ = 0;  // The stream offset at which the session was last authenticated.
   Callback on_change_;

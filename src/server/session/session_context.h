@@ -6,7 +6,6 @@
 
 #include "engine/reads/read_service.h"
 #include "server/monitoring/server_state.h"
-#include "server/session/admission_control.h"
 #include "server/session/request_batch.h"
 
 namespace fstore {
@@ -34,6 +33,18 @@ struct SessionContext : ServerState {
 struct SessionWorker {
   SessionWorker(SessionContext& session_context, Executor& worker_executor);
 
+  // The turns of sheddable sessions in the current round.
+  struct SheddableRound {
+    size_t turn_count = 0;
+    size_t served_bytes = 0;
+  };
+
+  // Called once per iteration of the event loop.
+  void start_round() {
+    reads.turns.start_round();
+    sheddable_round = {};
+  }
+
   SessionContext& context;
   Executor& executor;
   WorkerCounters& counters;
@@ -41,7 +52,9 @@ struct SessionWorker {
   RequestBatch batch{reads};                                    // Of the session that is executing.
   PageLoader loader{reads.fetcher, PageLoader::Mode::kReader};  // Of a read's first slice. It pins nothing.
   std::string spare_output;
-  TurnQuota turn_quota;
+  std::vector<std::string_view> spare_arguments;
+  TenantView tenants{context.node.get_tenants()};
+  SheddableRound sheddable_round;
   TaskGroup detached_writes;
 };
 

@@ -44,6 +44,7 @@ bool SessionReader::try_execute(const ReadRequest& request, const Snapshot& snap
   ReadExecution execution(request, snapshot, worker_.reads.tables, loader);
   const Progress progress = execution.run_slice([&](auto element) { writer.write_element(element); },
                                                 [](size_t) { return kMaxUnreservedResultBytes; });
+  work_bytes_ += execution.get_slice_bytes();
   const bool is_served = (progress == Progress::kFinished || progress == Progress::kNoTable) &&
                          session_.try_serve_result(request, snapshot);
   if (!is_served || progress == Progress::kNoTable) output.resize(reply_offset);
@@ -63,17 +64,17 @@ bool SessionReader::try_read(PendingRead& read, ReplyElements& elements, MemoryO
   return outcome.has_value();
 }
 
-void SessionReader::start_read(DeferredRequest& deferred, const FirstLookup& lookup) {
+void SessionReader::start_read(DeferredRequest& deferred, const FirstLookup& lookup, RequestContext context) {
   deferred.is_examined = true;
   if (deferred.read) return;
-  deferred.read.emplace(worker_.reads, deferred.request.read, protocol_);
+  deferred.read.emplace(worker_.reads, deferred.request.read, std::move(context), protocol_);
   if (lookup.snapshot != nullptr) deferred.read->pending.start_execution(lookup);
 }
 
-void SessionReader::start_prefetch(DeferredRequest& deferred, FirstLookup lookup) {
+void SessionReader::start_prefetch(DeferredRequest& deferred, FirstLookup lookup, RequestContext context) {
   if (lookup.snapshot == nullptr) lookup.snapshot = session_.select_snapshot();
   if (lookup.snapshot == nullptr) return;
-  deferred.read.emplace(worker_.reads, deferred.request.read, protocol_)
+  deferred.read.emplace(worker_.reads, deferred.request.read, std::move(context), protocol_)
       .pending.start_prefetch(lookup, prefetch_share_);
 }
 
@@ -84,6 +85,7 @@ void SessionReader::append_reply(const ReadOutcome& outcome, PendingRead& read, 
     return refuse_read(outcome.refusal, outcome.detail,
                        is_loading ? worker_.context.node.get_status().last_store_error : outcome.store_error);
   }
+  if (outcome.kind == Kind::kShed) return shed_read(read.get_request());
   if (outcome.kind == Kind::kTooLarge)
     return writer.write_error("ERR reply exceeds the limit of 64 MiB; request fewer rows");
   if (outcome.kind == Kind::kNoTable)
@@ -93,6 +95,20 @@ void SessionReader::append_reply(const ReadOutcome& outcome, PendingRead& read, 
   replies_.append_buffer(elements.get_buffer());
   read.transfer_memory(replies_.get_memory());
   replies_.release_unused_memory();
+}
+
+void SessionReader::refuse_unstarted_read(const Request& request) {
+  if (request.verdict == Verdict::kShed) return shed_read(request.read);
+  const std::string_view tenant = worker_.tenants.get_tenant_name(request.get_table());
+  const TenantLimit limit = request.verdict == Verdict::kOverReadLimit ? TenantLimit::kReads : TenantLimit::kReadBytes;
+  refuse_read(Refusal::kUnavailable,
+              describe_exceeded_limit(tenant, limit, worker_.tenants.get_settings(get_tenant_id(tenant))));
+}
+
+void SessionReader::shed_read(const ReadRequest& request) {
+  refuse_read(Refusal::kUnavailable, "the node is overloaded");
+  worker_.counters.overload_refusals.increment();
+  worker_.reads.shedder.extend_overload(request.arrival_time);
 }
 
 void SessionReader::refuse_read(Refusal refusal, std::string_view reason, std::string_view store_error) {

@@ -29,9 +29,11 @@ class SessionReader {
   // reservation or more than one slice. This one then leaves what it has found in `lookup`.
   bool try_read(const ReadRequest& request, FirstLookup& lookup, TimePoint now);
   bool try_read(PendingRead& read, ReplyElements& elements, MemoryOwner owner, TimePoint now);
+  // The work of the first of these since the last call, except that of a get.
+  size_t take_work_bytes() { return std::exchange(work_bytes_, 0); }
   // For a read whose turn has come.
-  void start_read(DeferredRequest& deferred, const FirstLookup& lookup);
-  void start_prefetch(DeferredRequest& deferred, FirstLookup lookup);
+  void start_read(DeferredRequest& deferred, const FirstLookup& lookup, RequestContext context);
+  void start_prefetch(DeferredRequest& deferred, FirstLookup lookup, RequestContext context);
   [[nodiscard]] bool can_prefetch() const {
     return prefetch_share_.can_prefetch() && !worker_.reads.fetcher.is_congested();
   }
@@ -40,14 +42,18 @@ class SessionReader {
   void append_reply(const ReadOutcome& outcome, PendingRead& read, ReplyElements& elements);
   // Only a user with Right::kMonitor sees `store_error`, which names the endpoint, the bucket and objects.
   void refuse_read(Refusal refusal, std::string_view reason, std::string_view store_error = {});
+  // For a request that is_refused().
+  void refuse_unstarted_read(const Request& request);
 
  private:
   bool try_execute(const ReadRequest& request, const Snapshot& snapshot, FirstLookup& lookup);
+  void shed_read(const ReadRequest& request);
 
   SessionWorker& worker_;
   ReplyQueue& replies_;
   const Protocol& protocol_;
   const Login& login_;
+  size_t work_bytes_ = 0;
   ReadSession session_;
   PrefetchShare prefetch_share_;
 };

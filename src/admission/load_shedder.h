@@ -1,0 +1,56 @@
+// Decides when a reader thread refuses reads, and whose. See journal/admission.md.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "runtime/base/request_context.h"
+
+namespace fstore {
+
+// Only open-loop sessions, which send without waiting for replies, take part. Others slow down by themselves.
+//
+// The thread is overloaded once their backlog has stood for a while without shrinking, whatever it waits for. Their
+// reads are then sheddable: every FairQueue refuses them instead of keeping them. A read that has reached such a queue
+// has had much of its CPU time, so the CPU's excess is refused here, on arrival: each tenant gets the same rate of
+// work, times its weight. That rate falls whenever the CPU delays a read, and rises with time.
+class LoadShedder {
+ public:
+  explicit LoadShedder(TimePoint start_time) : start_time_(start_time) {}
+
+  // The unfinished work of the thread, as the size of its requests.
+  void replace_backlog_bytes(size_t old_bytes, size_t new_bytes) { backlog_bytes_ += new_bytes - old_bytes; }
+  // An open-loop session has had a turn. `delay` is the age of its oldest request, of which it has too many to receive
+  // more if `is_full`.
+  void record_backlog(Duration delay, bool is_full, TimePoint now);
+  [[nodiscard]] bool is_overloaded(TimePoint now) const { return now < overload_end_time_; }
+  // Overload lasts while reads are refused.
+  void extend_overload(TimePoint refusal_time);
+
+  // These are for sheddable reads.
+  [[nodiscard]] bool is_within_share(TenantId tenant, TimePoint now);
+  void record_work(TenantId tenant, float weight, size_t work_bytes);
+  // The CPU has delayed a read of `work_bytes`.
+  void record_congestion(size_t work_bytes, TimePoint now);
+
+ private:
+  // In bytes of work per second. No thread reaches the maximum.
+  static constexpr double kMaxFairRate = 2e9;
+
+  void advance_time(TimePoint now);
+
+  const TimePoint start_time_;
+  TimePoint overload_end_time_ = kDistantPast;
+  size_t backlog_bytes_ = 0;
+  size_t baseline_bytes_ = 0;
+  TimePoint baseline_time_;
+  TimePoint report_time_ = kDistantPast;  // Of the last standing backlog.
+
+  double fair_rate_ = kMaxFairRate;
+  double virtual_time_ = 0;  // The integral of fair_rate_.
+  TimePoint update_time_ = start_time_;
+  TimePoint congestion_time_ = kDistantPast;
+  // When each tenant will have earned the work that it has had, in virtual time.
+  boost::unordered_flat_map<TenantId, double> tags_;
+};
+
+}  // namespace fstore

@@ -1,0 +1,124 @@
+#include "server/session/session_admission.h"
+
+namespace fstore {
+namespace {
+
+// About a dozen gets.
+constexpr size_t kMinBulkInputBytes = 768;
+constexpr uint32_t kMixedTurnCount = 16;
+
+// A wrong mark must end, because a closed-loop client answers each refusal with a new request. One that is renewed at
+// once was right, and lasts longer.
+constexpr Duration kMinMarkDuration = 4s;
+constexpr Duration kMaxMarkDuration = 64s;
+
+// The CPU is congested if a sheddable read has waited this long for its turn, or its round has done this much for such
+// reads. A read that has not started after kMaxStartDelay is refused.
+constexpr Duration kTargetTurnDelay = 10ms;
+constexpr size_t kTargetRoundBytes = kMiB;
+constexpr Duration kMaxStartDelay = 25ms;
+// Those apply only once turns have done this much useful work, or system calls would displace all of it.
+constexpr size_t kMinServedBytesPerTurn = 3 * kTurnOverheadBytes;
+
+}  // namespace
+
+SessionAdmission::SessionAdmission(SessionWorker& worker, ClientId client, const SessionAdmission* previous)
+    : worker_(worker), client_(client) {
+  if (previous == nullptr) return;
+  mark_end_time_ = previous->mark_end_time_;
+  mark_duration_ = previous->mark_duration_;
+}
+
+CpuFlow SessionAdmission::select_flow(const Request* request, size_t input_bytes) {
+  const CpuFlow connection_flow{client_};
+  if (request == nullptr || request->get_table().empty()) return connection_flow;
+  const TenantId tenant = get_tenant(*request);
+  if (const TenantId previous = std::exchange(last_tenant_, tenant); previous != tenant && previous != kNoTenant) {
+    mixed_turn_count_ = kMixedTurnCount;
+  } else if (mixed_turn_count_ > 0) {
+    --mixed_turn_count_;
+  }
+  if (mixed_turn_count_ > 0 && input_bytes > request->byte_count) return connection_flow;
+  const bool is_bulk = input_bytes >= kMinBulkInputBytes;
+  return {is_bulk ? get_bulk_flow_id(tenant) : tenant, worker_.tenants.get_settings(tenant).weight};
+}
+
+void SessionAdmission::check_tenant(Request& request, const Permissions& permissions, Turn& turn) {
+  if (request.verdict != Verdict::kUnchecked || !request.is_valid_read() ||
+      request.read.type == ReadRequest::Type::kBeginSnapshot ||
+      (request.read.reads_rows() && !permissions.can_read(request.get_table()))) {
+    return;
+  }
+  request.verdict = Verdict::kAdmitted;
+  const TimePoint now = turn.start_time;
+  const TenantId tenant = get_tenant(request);
+  if (turn.is_sheddable) {
+    const bool is_late =
+        turn.served_bytes >= kMinServedBytesPerTurn && get_delay(request.read.arrival_time, now) > kMaxStartDelay;
+    const bool has_share = worker_.reads.shedder.is_within_share(tenant, now) || !worker_.reads.turns.is_contended();
+    request.verdict = has_share && !is_late ? Verdict::kSheddable : Verdict::kShed;
+    if (request.verdict == Verdict::kShed) return;
+    turn.served_bytes += kKiB;  // The rest is known when it has finished.
+  }
+  if (!request.read.reads_rows()) return;
+  const TenantSettings settings = worker_.tenants.get_settings(tenant);
+  TenantRegistry& registry = worker_.tenants.get_registry();
+  if (!registry.is_within_rate(tenant, TenantLimit::kReads, settings, now)) {
+    request.verdict = Verdict::kOverReadLimit;
+  } else if (!registry.is_within_rate(tenant, TenantLimit::kReadBytes, settings, now)) {
+    request.verdict = Verdict::kOverByteLimit;
+  } else {
+    registry.record_usage(tenant, TenantLimit::kReads, settings, 1, now);
+  }
+}
+
+RequestContext SessionAdmission::make_context(const Request& request) {
+  const TenantId tenant = get_tenant(request);
+  return {.priority = Priority::kRead,
+          .tenant = tenant,
+          .weight = worker_.tenants.get_settings(tenant).weight,
+          .is_sheddable = request.verdict == Verdict::kSheddable};
+}
+
+void SessionAdmission::charge_tenant(const Request& request, size_t work_bytes, size_t reply_bytes, Turn& turn) {
+  if (request.verdict != Verdict::kAdmitted && request.verdict != Verdict::kSheddable) return;
+  const TimePoint now = turn.start_time;
+  const TenantId tenant = get_tenant(request);
+  const TenantSettings settings = worker_.tenants.get_settings(tenant);
+  worker_.tenants.get_registry().record_usage(tenant, TenantLimit::kReadBytes, settings, reply_bytes, now);
+  if (request.verdict != Verdict::kSheddable) return;
+
+  LoadShedder& shedder = worker_.reads.shedder;
+  shedder.record_work(tenant, settings.weight, work_bytes);
+  SessionWorker::SheddableRound& round = worker_.sheddable_round;
+  turn.served_bytes += work_bytes;
+  round.served_bytes += work_bytes;
+  const bool is_turn_late = (turn.was_queued || work_bytes > kTurnBytes) &&
+                            turn.served_bytes >= kMinServedBytesPerTurn &&
+                            get_delay(request.read.arrival_time, now) > kTargetTurnDelay;
+  if (is_turn_late || round.served_bytes > std::max(kTargetRoundBytes, round.turn_count * kMinServedBytesPerTurn)) {
+    shedder.record_congestion(work_bytes, now);
+  }
+}
+
+void SessionAdmission::update_backlog(size_t unparsed_bytes) {
+  // Capped below what a turn takes from a full buffer, so that a backlog that extends into the socket is constant.
+  const size_t byte_count = detector_.is_open_loop() ? std::min(unparsed_bytes, kMaxBacklogBytes / 4 * 3) : 0;
+  worker_.reads.shedder.replace_backlog_bytes(std::exchange(reported_backlog_bytes_, byte_count), byte_count);
+}
+
+void SessionAdmission::check_overload(TimePoint oldest_arrival_time, size_t backlog_bytes, TimePoint now) {
+  LoadShedder& shedder = worker_.reads.shedder;
+  if (now < mark_end_time_ && shedder.is_overloaded(now)) {
+    if (backlog_bytes < kMaxBacklogBytes / 2) detector_.forget_history(backlog_bytes);
+    return;
+  }
+  if (!detector_.is_open_loop() || now - wait_end_time_ < kMaxStartDelay) return;
+  shedder.record_backlog(get_delay(oldest_arrival_time, now), backlog_bytes >= kMaxBacklogBytes, now);
+  if (!shedder.is_overloaded(now)) return;
+  const bool is_renewed = now - mark_end_time_ < kMinMarkDuration;
+  mark_duration_ = is_renewed ? std::min(4 * mark_duration_, kMaxMarkDuration) : kMinMarkDuration;
+  mark_end_time_ = now + mark_duration_;
+}
+
+}  // namespace fstore

@@ -1,0 +1,94 @@
+#pragma once
+
+#include <optional>
+
+#include "server/auth/permissions.h"
+#include "server/session/open_loop_detector.h"
+#include "server/session/request.h"
+#include "server/session/session_context.h"
+
+namespace fstore {
+
+// One uninterrupted execution of a session's requests.
+struct Turn {
+  TimePoint start_time;
+  size_t work_bytes = kTurnOverheadBytes;
+  size_t max_work_bytes = kTurnBytes;
+  size_t served_bytes = 0;  // The part for sheddable reads that were not refused.
+  bool was_queued = false;
+  bool is_sheddable = false;
+  bool checks_tenants = false;  // Whether SessionAdmission::admit_read() can refuse.
+  std::optional<CpuFlow> flow;
+};
+
+// One session's part in admission: whose CPU time its turns use, and which of its reads start.
+class SessionAdmission {
+ public:
+  // It continues `previous`, unless that is null.
+  SessionAdmission(SessionWorker& worker, ClientId client, const SessionAdmission* previous);
+  ~SessionAdmission() { update_backlog(0); }
+  SessionAdmission(const SessionAdmission&) = delete;
+  SessionAdmission& operator=(const SessionAdmission&) = delete;
+
+  Turn start_turn(TimePoint now) {
+    const bool is_sheddable = now < mark_end_time_ && worker_.reads.shedder.is_overloaded(now);
+    TenantView& tenants = worker_.tenants;
+    return {.start_time = now,
+            .is_sheddable = is_sheddable,
+            .checks_tenants = is_sheddable || tenants.limits_any_tenant(TenantLimit::kReads) ||
+                              tenants.limits_any_tenant(TenantLimit::kReadBytes)};
+  }
+  // For a turn that starts with `request`, which is null if it is incomplete or large, and has `input_bytes` in all.
+  CpuFlow select_flow(const Request* request, size_t input_bytes);
+  void finish_turn(const Turn& turn) {
+    TurnScheduler& turns = worker_.reads.turns;
+    turn.flow ? turns.record_work(turn.work_bytes, *turn.flow, turn.start_time) : turns.record_work(turn.work_bytes);
+    if (turn.is_sheddable) ++worker_.sheddable_round.turn_count;
+  }
+
+  // Called before any work is done for `request`. Sets its verdict, if it is a read that `permissions` allow.
+  void admit_read(Request& request, const Permissions& permissions, Turn& turn) {
+    if (turn.checks_tenants) [[unlikely]] {
+      check_tenant(request, permissions, turn);
+    }
+  }
+  // For the page fetches of an admitted read.
+  RequestContext make_context(const Request& request);
+  // A read has its reply, of `reply_bytes`.
+  void record_read(const Request& request, size_t work_bytes, size_t reply_bytes, Turn& turn) {
+    if (turn.checks_tenants) [[unlikely]] {
+      charge_tenant(request, work_bytes, reply_bytes, turn);
+    }
+  }
+
+  OpenLoopDetector& get_detector() { return detector_; }
+  // After a turn or an arrival that leaves or ends a backlog.
+  void update_backlog(size_t unparsed_bytes);
+  // Before a turn of a session with a backlog.
+  void check_overload(TimePoint oldest_arrival_time, size_t backlog_bytes, TimePoint now);
+  // The session has waited for a position, for a write or for its client, which is no sign of overload.
+  void exclude_wait(TimePoint end_time) { wait_end_time_ = std::max(wait_end_time_, end_time); }
+
+ private:
+  [[nodiscard]] Duration get_delay(TimePoint arrival_time, TimePoint now) const {
+    return now - std::max(arrival_time, wait_end_time_);
+  }
+  [[nodiscard]] TenantId get_tenant(const Request& request) const {
+    return get_tenant_id(worker_.tenants.get_tenant_name(request.get_table()));
+  }
+  void check_tenant(Request& request, const Permissions& permissions, Turn& turn);
+  void charge_tenant(const Request& request, size_t work_bytes, size_t reply_bytes, Turn& turn);
+
+  SessionWorker& worker_;
+  const ClientId client_;
+  // Until this time the client counts as open-loop without new evidence, which refusals would hide.
+  TimePoint mark_end_time_ = kDistantPast;
+  Duration mark_duration_{};
+  TimePoint wait_end_time_ = kDistantPast;
+  size_t reported_backlog_bytes_ = 0;  // Its part of the LoadShedder's.
+  TenantId last_tenant_ = kNoTenant;
+  uint32_t mixed_turn_count_ = 0;  // For how many more turns it counts as a connection of many tenants.
+  OpenLoopDetector detector_;
+};
+
+}  // namespace fstore
