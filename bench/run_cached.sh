@@ -28,7 +28,7 @@ bench_options=("$@")
 [[ " $* " == *" --duration"* ]] || bench_options+=(--duration 60s)
 
 # With enough cores, each thread that serves or sends reads gets its own, and everything else shares the rest.
-cluster_options=()
+cluster_options=(--router-port 0)
 generator_cpu=$((2 * follower_count))
 shared_cpu=$((generator_cpu + (11 * follower_count + 7) / 8))
 if ((core_count - shared_cpu >= 4)) && [[ ${FSTORE_PIN:-1} == 1 && $(taskset -cp $$) == *" 0-$((core_count - 1))" ]]; then

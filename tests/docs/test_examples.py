@@ -23,6 +23,7 @@ PAGES = {
     "docs/inspect.md": [START_CLUSTER],
     "docs/installation.md": [],
     "docs/monitoring.md": [START_CLUSTER],
+    "docs/router.md": [],
     "docs/security.md": [],
     "docs/tutorial.md": [],
 }

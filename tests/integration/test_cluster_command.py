@@ -12,15 +12,15 @@ from harness.process import Process, run_program
 from harness.waiting import wait_until
 
 FOLLOWER_COUNT = 2
-MEMBER_NAMES = ["page-store", "primary", "follower-0", "follower-1"]
+MEMBER_NAMES = ["page-store", "primary", "follower-0", "follower-1", "router"]
 
 
 class ClusterCommand:
     def __init__(self, cluster):
         self.cluster = cluster
         self.directory = cluster.directory / "store"
-        base_port = cluster.reserve_ports(len(MEMBER_NAMES))
-        self.ports = range(base_port, base_port + len(MEMBER_NAMES))
+        base_port = cluster.reserve_ports(len(MEMBER_NAMES)) + 1
+        self.ports = [*range(base_port, base_port + len(MEMBER_NAMES) - 1), base_port - 1]
         options = {"data_dir": self.directory, "followers": FOLLOWER_COUNT, "base_port": base_port}
         self.arguments = [cluster.binary, "cluster", *format_options(options)]
 
@@ -53,9 +53,10 @@ def test_serves_when_ready_and_keeps_data_across_restarts(command):
     assert fields == {
         "store": f"http://{addresses[0]}/fstore",
         "primary": addresses[1],
-        "followers": ",".join(addresses[2:]),
+        "followers": ",".join(addresses[2:-1]),
     }
-    with Client(command.ports[1]) as writer:
+    assert f"\nrouter={addresses[-1]}\n" in process.read_log()
+    with Client(command.ports[-1]) as writer:
         writer.write("TABLE.CREATE", "table")
     assert process.stop() == 0
     assert not any(map(is_listening, command.ports))
@@ -91,6 +92,15 @@ def test_port_in_use(command):
         result = run_program(*command.arguments)
     assert result.returncode != 0
     assert f"{format_address(command.ports[2])}: Address already in use" in result.stderr
+
+
+def test_runs_without_a_router_if_its_default_port_is_in_use(command):
+    with socket.create_server((LOOPBACK, command.ports[-1])):
+        assert (
+            "choose another --router-port" in run_program(*command.arguments, "--router-port", command.ports[-1]).stderr
+        )
+        process, _ = command.start()
+    assert "starting no router" in process.read_log()
 
 
 @pytest.mark.parametrize("options", [["--latency-profile", "tape"], ["--", "--no-such-option"]], ids=" ".join)

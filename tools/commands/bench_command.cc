@@ -58,6 +58,11 @@ void add_run_options(CLI::App& command, bench::Options& options) {
       .add_option("--followers", options.followers,
                   "HOST:PORT,... of the followers; without any, reads go to the primary")
       ->delimiter(',');
+  CLI::Option* routers = command
+                             .add_option("--routers", options.routers,
+                                         "HOST:PORT,... of routers or proxies that get the followers' sessions instead")
+                             ->delimiter(',');
+  command.add_flag("--route-writes", options.routes_writes, "Send the writes to --routers too")->needs(routers);
   add_duration_option(command, "--duration", options.duration, "Length of the measurement", 1ms);
   add_duration_option(command, "--warmup", options.warmup, "Checked but unmeasured load before the measurement");
   command.add_option("--seed", options.seed, "Seed of the data and the requests (default: random)");

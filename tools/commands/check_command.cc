@@ -62,6 +62,7 @@ void add_check_command(CLI::App& app, int& exit_code) {
   command.add_option("file", options->path, "The history file")->required();
   command.add_option("--reads", options->reader_paths,
                      "Histories of --null-target runs during that one, on any machine");
+  command.add_flag("--routed", options->checker.are_reads_routed, "The runs had --routers");
   command.add_flag("--json", options->prints_json, "Print the result as JSON");
   add_checker_options(command, options->checker);
   command.callback([options, &exit_code] { exit_code = check_history_file(*options); });

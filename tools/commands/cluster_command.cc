@@ -14,7 +14,8 @@ namespace fstore {
 
 void add_cluster_command(CLI::App& app, int& exit_code) {
   const auto options = std::make_shared<LocalClusterOptions>();
-  CLI::App& command = *app.add_subcommand("cluster", "Run a page store, a primary and followers on this machine");
+  CLI::App& command =
+      *app.add_subcommand("cluster", "Run a page store, a primary, followers and a router on this machine");
   command.option_defaults()->always_capture_default();
   command.add_option("--data-dir", options->data_directory, "Holds the database, and each process's log and pid file")
       ->required()
@@ -25,6 +26,8 @@ void add_cluster_command(CLI::App& app, int& exit_code) {
       .add_option("--base-port", options->base_port,
                   "Port of the page store; the primary and the followers use the next ones")
       ->check(CLI::Range(1, 65535));
+  command.add_option("--router-port", options->router_port, "Port of the router, or 0 for none")
+      ->default_str("--base-port minus 1");
   command.add_option("--latency-profile", options->latency_profile,
                      "Latency of the page store: none, page-server, s3-express or s3");
   command.add_option("--threads", options->thread_count, "Client threads of each node")->check(CLI::Range(1, 256));

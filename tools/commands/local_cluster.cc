@@ -29,7 +29,7 @@ constexpr Duration kStartupPollInterval = 20ms;
 constexpr Duration kStopTimeout = 15s;
 constexpr Duration kProbeTimeout = 500ms;
 
-enum class Role : uint8_t { kPageStore, kPrimary, kFollower };
+enum class Role : uint8_t { kPageStore, kPrimary, kFollower, kRouter };
 
 struct Member {
   Role role;
@@ -38,6 +38,8 @@ struct Member {
   std::vector<std::string> arguments;
   std::optional<ChildProcess> process;
 };
+
+std::string format_address(size_t port) { return fmt::format("127.0.0.1:{}", port); }
 
 bool is_listening(const std::string& address) {
   const auto socket = resolve_address(address).and_then(start_connecting);
@@ -117,6 +119,7 @@ class LocalCluster {
       }
       add_node(Role::kFollower, fmt::format("follower-{}", index), std::move(arguments));
     }
+    add_router();
 
     sigemptyset(&signals_);
     for (const int signal_number : {SIGINT, SIGTERM, SIGHUP, SIGCHLD}) sigaddset(&signals_, signal_number);
@@ -129,12 +132,12 @@ class LocalCluster {
     // Otherwise another cluster on the same ports could answer the readiness probes.
     for (const Member& member : members_) {
       if (const auto listener = listen_on_address(member.address); !listener) {
-        return make_error(ErrorCode::kUnavailable, "{}: {}; choose another --base-port", member.name,
-                          listener.error().message);
+        return make_error(ErrorCode::kUnavailable, "{}: {}; choose another {}", member.name, listener.error().message,
+                          member.role == Role::kRouter ? "--router-port" : "--base-port");
       }
     }
     const TimePoint deadline = BootClock::now() + options_.startup_timeout;
-    for (const Role role : {Role::kPageStore, Role::kPrimary, Role::kFollower}) {
+    for (const Role role : {Role::kPageStore, Role::kPrimary, Role::kFollower, Role::kRouter}) {
       FSTORE_RETURN_IF_ERROR(start_members(role, *connector, deadline));
       if (is_stop_requested_) return {};
     }
@@ -144,7 +147,7 @@ class LocalCluster {
 
   // The page store stops last, so that the primary can commit its pending writes.
   void stop() {
-    for (const Role role : {Role::kFollower, Role::kPrimary, Role::kPageStore}) {
+    for (const Role role : {Role::kRouter, Role::kFollower, Role::kPrimary, Role::kPageStore}) {
       const TimePoint deadline = BootClock::now() + kStopTimeout;
       for (const Member& member : members_) {
         if (member.role == role && member.process) member.process->request_stop();
@@ -158,8 +161,24 @@ class LocalCluster {
   }
 
  private:
-  void add_member(Role role, std::string name, std::vector<std::string> arguments) {
-    std::string address = fmt::format("127.0.0.1:{}", options_.base_port + members_.size());
+  void add_router() {
+    const size_t port = options_.router_port.value_or(options_.base_port - 1);
+    if (port == 0) return;
+    // The default is outside the ports that --base-port has always claimed.
+    if (const auto listener = listen_on_address(format_address(port)); !listener && !options_.router_port) {
+      return spdlog::warn("starting no router: {}; choose a --router-port", listener.error().message);
+    }
+    std::vector<std::string> arguments{"router", "--threads", std::to_string(options_.thread_count), "--nodes"};
+    for (const Member& node : std::span(members_).subspan(1)) arguments.push_back(node.address);
+    SecurityOptions security = options_.security;
+    security.users_path.clear();
+    append_security_arguments(security, arguments);
+    add_member(Role::kRouter, "router", std::move(arguments), port);
+  }
+
+  void add_member(Role role, std::string name, std::vector<std::string> arguments,
+                  std::optional<size_t> port = std::nullopt) {
+    std::string address = format_address(port.value_or(options_.base_port + members_.size()));
     arguments.insert(arguments.begin(), std::filesystem::read_symlink("/proc/self/exe"));
     arguments.insert(arguments.end(), {"--listen", address});
     members_.push_back({role, std::move(name), std::move(address), std::move(arguments)});
@@ -212,6 +231,7 @@ class LocalCluster {
       if (member.role == Role::kFollower) followers.emplace_back(member.address);
     }
     fmt::print("ready store={} primary={} followers={}\n", store_url_, members_[1].address, fmt::join(followers, ","));
+    if (members_.back().role == Role::kRouter) fmt::print("router={}\n", members_.back().address);
     (void)std::fflush(stdout);
   }
 
@@ -240,7 +260,7 @@ class LocalCluster {
 
   const LocalClusterOptions& options_;
   std::string store_url_;
-  std::vector<Member> members_;  // In port order: the page store, the primary, the followers.
+  std::vector<Member> members_;  // The page store, the primary, the followers, the router.
   sigset_t signals_{};
   bool is_stop_requested_ = false;
 };

@@ -17,6 +17,7 @@ struct LocalClusterOptions {
   std::filesystem::path data_directory;
   size_t follower_count = 8;
   uint16_t base_port = 7400;
+  std::optional<uint16_t> router_port;  // By default the one below `base_port`. 0 for no router.
   std::string latency_profile = "page-server";
   size_t thread_count = 2;
   CpuList reader_cpus;            // Divided among the followers.
@@ -31,9 +32,9 @@ struct LocalClusterOptions {
 // Returns each node's cache size such that the caches together take half of `machine_memory_bytes`, up to 4 GiB each.
 size_t compute_default_memory_cache(size_t machine_memory_bytes, size_t node_count);
 
-// Runs this program as a page store, a primary and followers, prints a `ready` line once all serve, and stops them on
-// SIGINT, SIGTERM or SIGHUP. Fails if a child ends during startup, or when none is left. The process must have one
-// thread.
+// Runs this program as a page store, a primary, followers and a router, prints a `ready` line once all serve, and stops
+// them on SIGINT, SIGTERM or SIGHUP. Fails if a child ends during startup, or when none is left. The process must have
+// one thread.
 Status run_local_cluster(const LocalClusterOptions& options);
 
 }  // namespace fstore

@@ -123,9 +123,11 @@ void Checker::check_session_order(const Read& read) {
   session_position = std::max(session_position, read.position);
   if (!read.connect_time) return;
   // A new connection is the only sign of a restart.
-  check_read_position(Check::kLogOrder, read,
-                      nodes_[read.node].served_or_reported.find_position_before(*read.connect_time),
-                      "which this node served or reported before the connection opened");
+  if (!options_.are_reads_routed || read.traffic == Traffic::kRoaming) {
+    check_read_position(Check::kLogOrder, read,
+                        nodes_[read.node].served_or_reported.find_position_before(*read.connect_time),
+                        "which this node served or reported before the connection opened");
+  }
   if (!read.after) {
     check_read_position(Check::kMonotonicSessions, read, served_.find_position_before(*read.connect_time),
                         "which some node served before the connection opened");

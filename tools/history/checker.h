@@ -18,6 +18,8 @@ struct CheckerOptions {
   Duration retention = 10min;
   // With more than one, answers are compared with the model in parallel batches, so violations appear later.
   uint32_t thread_count = 1;
+  // Any node may have served a read, except one of a roaming session.
+  bool are_reads_routed = false;
 };
 
 // Checks a history against the database's guarantees as it arrives. Uses no clock or I/O, and by default no thread.

@@ -223,6 +223,12 @@ Result<Report> run_benchmark(Options options, const std::atomic<bool>& is_interr
     FSTORE_RETURN_IF_ERROR(address);
     addresses.push_back(*address);
   }
+  for (const std::string& router : options.routers) {
+    const Result<SocketAddress> address = resolve_address(router);
+    FSTORE_RETURN_IF_ERROR(address);
+    addresses.push_back(*address);
+    options.checker.are_reads_routed = true;
+  }
   std::optional<history::HistoryWriter> history_writer;
   if (!options.history_path.empty()) {
     Result<history::HistoryWriter> writer = history::HistoryWriter::create_file(options.history_path);

@@ -26,8 +26,13 @@ struct Context {
         dataset(options),
         protocol(create_protocol(options, dataset)) {}
 
+  // Where the connection with `index` to `node` goes if it may be routed.
+  [[nodiscard]] const SocketAddress& get_routed_address(uint32_t node, size_t index) const {
+    return node_addresses[options.routers.empty() ? node : options.get_node_count() + index % options.routers.size()];
+  }
+
   const Options& options;
-  const std::vector<SocketAddress> node_addresses;
+  const std::vector<SocketAddress> node_addresses;  // Followed by those of the routers.
   Dataset dataset;
   const std::unique_ptr<const Protocol> protocol;
   EventQueue events;

@@ -20,6 +20,8 @@ enum class ValueFormat : uint8_t { kRandom, kJson, kPadded };
 struct Options {
   std::string primary;
   std::vector<std::string> followers;
+  std::vector<std::string> routers;
+  bool routes_writes = false;
   client::Connector connector;
   Peer peer = Peer::kNone;
 

@@ -112,8 +112,9 @@ class Session final : public Channel {
     has_answer_ = false;
     if (traffic_ == Traffic::kRoaming) {
       node_ = static_cast<uint32_t>(state_.random.draw_below(state_.context.options.get_node_count()));
+      return open_connection(state_.context.node_addresses[node_], ChannelRole::kReader, now);
     }
-    return open_connection(state_.context.node_addresses[node_], ChannelRole::kReader, now);
+    return open_connection(state_.context.get_routed_address(node_, id_), ChannelRole::kReader, now);
   }
 
   void append_read(TimePoint intended_time, TimePoint now) {

@@ -145,8 +145,10 @@ void WriteClient::maintain_channels(TimePoint now) {
   for (const auto& node_channels : channels_) {
     for (const auto& channel : node_channels) channel->check_timeout(now);
   }
-  for (const auto& channel : channels_[primary_node_]) {
-    channel->open_connection(context_.node_addresses[primary_node_], ChannelRole::kWriter, now);
+  for (size_t index = 0; const auto& channel : channels_[primary_node_]) {
+    channel->open_connection(context_.options.routes_writes ? context_.get_routed_address(primary_node_, index++)
+                                                            : context_.node_addresses[primary_node_],
+                             ChannelRole::kWriter, now);
   }
 }
 
