@@ -152,10 +152,10 @@ def run_comparison(arguments: argparse.Namespace, exit_stack: ExitStack, results
         "cpus": asdict(settings.cpus),
     }
     arguments.output.parent.mkdir(parents=True, exist_ok=True)
+    # A server is killed when the thread that started it exits.
+    pool = exit_stack.enter_context(ThreadPoolExecutor(len(arguments.systems) + len(arguments.fstore)))
     systems = create_systems(arguments, settings, exit_stack)
     print_progress("loading all systems")
-    # A server is killed when the thread that started it exits.
-    pool = exit_stack.enter_context(ThreadPoolExecutor(len(systems)))
     list(pool.map(load_system, systems, itertools.repeat(results)))
     scenarios = [scenario for scenario in SCENARIOS if scenario.name in arguments.scenarios]
     for round_index, system in itertools.product(range(arguments.rounds), systems):

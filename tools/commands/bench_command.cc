@@ -197,7 +197,6 @@ bench::Options complete_options(const CLI::App& command, bench::Options options)
   set_default("--checker-threads", options.checker.thread_count,
               options.is_closed_loop() ? std::min(options.thread_count, 8U) : (options.thread_count + 3) / 4);
   if (command.count("--burst") > 0) {
-    set_default("--merchant-tenants", options.name_formats.has_tenants, !options.skips_load);
     set_default("--burst-read-factor", options.burst_read_factor, 2.0);
     set_default("--burst-write-factor", options.burst_write_factor, 5.0);
   }
