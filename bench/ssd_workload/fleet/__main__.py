@@ -33,11 +33,12 @@ MAX_LOCAL_FOLLOWER_MACHINE_COUNT = 4
 
 def parse_phase(text: str) -> tuple[str, int]:
     name, seconds = parse_setting(text)
-    if name not in PHASE_SECONDS:
+    kind = "external" if name.startswith("external-") else name
+    if kind not in PHASE_SECONDS:
         raise argparse.ArgumentTypeError(f"expected one of {', '.join(PHASE_SECONDS)}, got {name!r}")
     if seconds and parse_positive_integer(seconds) <= RESTART_DELAY_S:
         raise argparse.ArgumentTypeError(f"a phase must be longer than {RESTART_DELAY_S} s, got {text!r}")
-    return name, int(seconds or PHASE_SECONDS[name])
+    return name, int(seconds or PHASE_SECONDS[kind])
 
 
 def add_options(parser: argparse.ArgumentParser, command: str) -> None:
@@ -69,6 +70,7 @@ def add_options(parser: argparse.ArgumentParser, command: str) -> None:
     add_option("--write-rate", 10_000, "writes per second")
     add_option("--memory-mib", 0, f"of a follower; by default 1/{MIN_DATA_TO_MEMORY_RATIO} of the data")
     add_option("--disk-mib", 0, f"of a follower; by default twice the data, or 1/{DATA_TO_DISK_RATIO} for two-copies")
+    parser.add_argument("--primary-disk", action="store_true", help="give the primary a disk cache like a follower's")
     add_option("--latency-profile", "s3", "of the page store")
     add_option("--store-mib-per-s", 200, "total bandwidth of the page store; 0 is unlimited")
     add_option("--warmup-seconds", 5, "reads before the first phase; writes start twice as early")

@@ -27,7 +27,8 @@ SAMPLE_TIMEOUT_S = 0.8
 # The generator's first second begins this long after it is started.
 GENERATOR_START_S = 0.22
 NODE_FIELDS = re.compile(
-    r"^((?:process_id|process_cpu_ms_total|ready|warm|cache_\w+_percent|reads_(?:store_miss_|disk_|peer_)?total"
+    r"^((?:process_id|process_cpu_ms_total|ready|warm|checkpoint_id|checkpoints_written_total|cache_\w+_percent"
+    r"|reads_(?:store_miss_|disk_|peer_)?total"
     r"|store_bytes_\w+|log_bytes_total|peer_\w+|fill_\w+|disk_cache_bytes)):([\d.]+)\r$",
     re.MULTILINE,
 )
@@ -133,10 +134,6 @@ class Machine:
             "listen": f"{self.arguments.listen_host}:{address.rpartition(':')[2]}",
             "advertise": address,
             "allow-anonymous": "",
-            "threads": 2,
-            "busy-poll": 0,
-            "retention": "10s",
-            "snapshot-timeout": "5s",
             **self.arguments.node_option,
         }
 

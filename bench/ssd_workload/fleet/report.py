@@ -44,6 +44,13 @@ def extend_targets_of_late_starts(records: Records) -> None:
                 target["end"] = max(target["end"], min(serving_times, default=0))
 
 
+def add_published_checkpoint_ids(samples: Sequence[Metrics]) -> None:
+    """`samples` are the primary's, whose checkpoint_id is the adopted one. It has no lag before the writes start."""
+    first_id = max((s.get("checkpoint_id", 0) - s["checkpoints_written_total"] for s in samples), default=0)
+    for sample in samples:
+        sample["published_checkpoint_id"] = first_id + sample["checkpoints_written_total"]
+
+
 def read_records(directory: Path) -> Records:
     records: Records = defaultdict(list)
     for path in sorted(directory.rglob("machine-*.jsonl")):
@@ -51,6 +58,7 @@ def read_records(directory: Path) -> Records:
             records[record["kind"]].append(record)
     if len({plan["start_time"] for plan in records["plan"]}) != 1:
         raise MeasurementError(f"{directory} must contain the files machine-N.jsonl of exactly one run")
+    add_published_checkpoint_ids(records["primary"])
     convert_counters_to_increases(records["follower"] + records["primary"], ("_total",))
     convert_counters_to_increases(records["store"], ("bytes_sent", "bytes_received"))
     extend_targets_of_late_starts(records)
@@ -94,6 +102,21 @@ def describe_sources(name: str, samples: Sequence[Metrics]) -> Metrics:
     return {f"{name}_{key}_percent": divide(100 * sum_field(samples, fields[key]), read_count) for key in fields}
 
 
+def find_max_checkpoint_lag(records: Records, samples: Iterable[Metrics]) -> int | None:
+    """Compares each of `samples` with the newest checkpoint that the primary had published in the same second."""
+    newest_ids = {sample["second"]: sample["published_checkpoint_id"] for sample in records["primary"]}
+    adopted = (sample for sample in samples if "checkpoint_id" in sample and sample["second"] in newest_ids)
+    return max((int(newest_ids[sample["second"]] - sample["checkpoint_id"]) for sample in adopted), default=None)
+
+
+def find_largest_source_percent(samples: Sequence[Metrics]) -> float | None:
+    """Returns one node's share of the bytes that all sent to their peers."""
+    sent_bytes: dict[object, float] = defaultdict(float)
+    for sample in samples:
+        sent_bytes[sample.get("follower")] += sample.get("peer_bytes_served_total", 0)
+    return divide(100 * max(sent_bytes.values(), default=0), sum(sent_bytes.values()))
+
+
 def describe_start(records: Records, start: Metrics, end: int) -> Metrics:
     """Describes the seconds from one start of a follower to `end`."""
 
@@ -134,7 +157,7 @@ def describe_starts(starts: Sequence[Metrics]) -> Metrics:
 
 
 def describe_refill(records: Records, phase: Metrics, pack_bytes: int, starts: Sequence[Metrics]) -> Metrics:
-    """The refill lasts until every disk has its share. The reported coverage is only an estimate."""
+    """The refill lasts until every disk has its share."""
     start_second = min((start["second"] for start in starts), default=phase["start"])
     filled_times = [start["filled_after_s"] for start in starts]
     is_filled = bool(filled_times) and None not in filled_times
@@ -180,11 +203,14 @@ def describe_phase(records: Records, phase: Metrics) -> Metrics:
         **describe_latency("others", other_reads),
         **describe_sources("others", other_samples),
         "others_min_coverage_percent": min((s.get("cache_coverage_percent", 0) for s in other_samples), default=None),
+        "others_max_checkpoint_lag": find_max_checkpoint_lag(records, other_samples + select_kind("primary")),
         "others_unready_seconds": sum(not sample["ready"] for sample in other_samples) if other_samples else None,
         **describe_latency("network", select_kind("network")),
         **describe_latency("writes", select_kind("writes")),
         **describe_starts(starts),
         **describe_sources("targets", list(filter(is_target, select_kind("follower")))),
+        **describe_latency("targets", list(filter(is_target, select_kind("reads")))),
+        "largest_source_percent": find_largest_source_percent(select_kind("follower") + select_kind("primary")),
         "store_sent_mib_per_s": sum_field(select_kind("store"), "bytes_sent") / MIB / (phase["end"] - phase["start"]),
         "worst_cpu_percent": max((sample["busy_percent"] for sample in select_kind("cpu")), default=None),
     }

@@ -112,9 +112,15 @@ def fetch_store_counters(machine: Machine) -> Metrics:
         return dict(json.load(response))
 
 
+def get_disk_options(machine: Machine, cache_directory: Path) -> Options:
+    return {"cache-dir": cache_directory, "disk-cache": f"{machine.arguments.disk_mib}MiB"}
+
+
 def run_primary(machine: Machine) -> None:
     machine.wait_for_listener(machine.store_address)
     options: Options = {"memory-cache": f"{max(machine.arguments.memory_mib, 1024)}MiB"}
+    if machine.arguments.primary_disk:
+        options |= get_disk_options(machine, machine.directory / "primary")
     options |= machine.get_node_options(machine.primary_address) | dict(machine.arguments.primary_option)
     with machine.run_fstore("primary", ["primary"], options) as primary:
         wait_for_end(machine, primary)
@@ -150,11 +156,8 @@ def throttle_process(machine: Machine, process: Process, end: float) -> None:
 def run_follower(machine: Machine, follower: int) -> None:
     arguments, address = machine.arguments, machine.get_follower_address(follower)
     cache_directory = machine.directory / f"follower-{follower}"
-    options: Options = {
-        "memory-cache": f"{arguments.memory_mib}MiB",
-        "cache-dir": cache_directory,
-        "disk-cache": f"{arguments.disk_mib}MiB",
-    }
+    disk_options = get_disk_options(machine, cache_directory)
+    options: Options = {"memory-cache": f"{arguments.memory_mib}MiB"}
     options |= machine.get_node_options(address) | dict(arguments.follower_option)
     machine.wait_for_listener(machine.primary_address)
     events = machine.schedule.list_events(follower)
@@ -164,9 +167,12 @@ def run_follower(machine: Machine, follower: int) -> None:
             machine.sleep_until(event.second)
             if event.action == "delete-disk":
                 shutil.rmtree(cache_directory)
+            elif event.action == "detach-disk":  # For the next start only.
+                disk_options = {}
             elif process is None:
-                start = machine.get_time()
-                process = stack.enter_context(machine.run_fstore(f"follower-{follower}-{index}", ["follower"], options))
+                start, name = machine.get_time(), f"follower-{follower}-{index}"
+                process = stack.enter_context(machine.run_fstore(name, ["follower"], disk_options | options))
+                disk_options = get_disk_options(machine, cache_directory)
                 process.wait_until(partial(is_listening, address), poll_interval_s=0.005)
                 machine.add_record("start", follower=follower, second=event.second, start=start, end=machine.get_time())
             elif process.popen.poll() is not None:

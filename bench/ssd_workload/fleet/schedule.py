@@ -4,12 +4,13 @@ from collections.abc import Sequence
 from dataclasses import dataclass, field
 from typing import Literal
 
-Action = Literal["start", "kill", "terminate", "delete-disk", "pause", "throttle", "resume"]
+Action = Literal["start", "kill", "terminate", "delete-disk", "detach-disk", "pause", "throttle", "resume"]
 
 # The length of each phase, or for rolling-restart of each follower's turn.
 PHASE_SECONDS = {
     "baseline": 15,
     "empty-restart": 20,
+    "diskless-restart": 20,
     "kill": 15,
     "pause": 15,
     "slow": 15,
@@ -99,7 +100,9 @@ def add_phase(schedule: Schedule, name: str, seconds: int, follower_count: int, 
     elif name in {"empty-restart", "disk-loss"}:
         for follower in running if name == "disk-loss" else running[-1:]:
             schedule.add_fault(follower, start, end, (0, "kill"), (0, "delete-disk"), (RESTART_DELAY_S, "start"))
-    elif name == "external":
+    elif name == "diskless-restart":
+        schedule.add_fault(running[-1], start, end, (0, "kill"), (0, "detach-disk"), (RESTART_DELAY_S, "start"))
+    elif name.startswith("external"):
         schedule.add_fault(running[0], start, end)
     else:
         fault, repair = SINGLE_FAULTS[name]
