@@ -15,7 +15,7 @@
 namespace fstore {
 
 struct DatabaseClientOptions {
-  S3Options store;
+  S3Options store{.retries_refusals = true};
   client::Connector connector;
   Duration retry_timeout = 2min;  // For one request to the store or the primary.
   StoreAccess access = StoreAccess::kWrite;
@@ -55,13 +55,15 @@ class DatabaseClient {
     return future.is_ready() ? future.take_value() : run_task(await_future(std::move(future)));
   }
 
-  // Repeats `attempt` while it fails with kUnavailable or kStoreFull, within the retry timeout.
+  // Repeats `attempt` while it fails with kUnavailable or kStoreFull, within the retry timeout, and a few times
+  // after kCorrupt, since the damage may be in transit.
   template <typename Function>
   std::invoke_result_t<Function> retry_request(Function attempt) {
     for (RetryState state;;) {
       auto result = attempt();
       const bool is_transient =
-          has_error_code(result, ErrorCode::kUnavailable) || has_error_code(result, ErrorCode::kStoreFull);
+          has_error_code(result, ErrorCode::kUnavailable) || has_error_code(result, ErrorCode::kStoreFull) ||
+          (has_error_code(result, ErrorCode::kCorrupt) && ++state.corrupt_count < kMaxCorruptCount);
       if (!is_transient) return result;
       if (Status status = wait_for_retry(state, result.error()); !status) return tl::unexpected(status.error());
     }
@@ -77,7 +79,10 @@ class DatabaseClient {
   Result<std::vector<PrimaryReply>> call_primary_once(std::string_view commands, size_t reply_count);
 
  private:
+  static constexpr int kMaxCorruptCount = 6;
+
   struct RetryState {
+    int corrupt_count = 0;
     TimePoint start_time = BootClock::now();
     Duration delay = 20ms;
   };

@@ -19,7 +19,7 @@ namespace {
 constexpr size_t kMaxListedTableCount = 10;
 
 struct InspectOptions {
-  S3Options store;
+  S3Options store{.retries_refusals = true};
   bool lists_checkpoints = false;
   bool lists_tables = false;
   bool verifies = false;

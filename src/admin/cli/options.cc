@@ -23,7 +23,9 @@ CLI::Option* add_quantity_option(CLI::App& app, const std::string& name, T& targ
 }  // namespace
 
 void add_store_option(CLI::App& app, std::string& url) {
-  app.add_option("--store", url, "The database: http(s)://HOST:PORT/BUCKET[/PREFIX]")->type_name("URL")->required();
+  app.add_option("--store", url, "The database: s3://BUCKET[/PREFIX] or http(s)://HOST:PORT/BUCKET[/PREFIX]")
+      ->type_name("URL")
+      ->required();
 }
 
 CLI::Option* add_size_option(CLI::App& app, const std::string& name, size_t& target, const std::string& description,

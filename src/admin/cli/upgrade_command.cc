@@ -15,7 +15,7 @@ namespace fstore {
 namespace {
 
 struct UpgradeOptions {
-  S3Options store;
+  S3Options store{.retries_refusals = true};
   client::ClientOptions client;
   std::vector<std::string> node_addresses;
   Duration timeout = 10s;

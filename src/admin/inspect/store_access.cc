@@ -1,11 +1,12 @@
 #include "admin/inspect/store_access.h"
 
+#include "runtime/base/backoff.h"
 #include "runtime/base/task_group.h"
 
 namespace fstore::inspect {
 namespace {
 
-constexpr int kMaxAttemptCount = 3;
+constexpr int kMaxUnavailableCount = 3;
 
 Task<> keep_first_error(Task<Status> task, Status& first_error) {
   Status status = co_await task;
@@ -27,13 +28,18 @@ Task<Result<ObjectSizes>> list_all_objects(ObjectStore& store, std::string prefi
 }
 
 Task<Status> check_object(ObjectStore& store, GetRequest request, Checker check) {
+  Backoff backoff;
   for (int attempt = 1;; ++attempt) {
     const Result<StoredObject> object = co_await store.get_object(request);
     Status status = object.and_then([&](const StoredObject& stored) { return check(stored.body); });
     if (request.range && has_error_code(object, ErrorCode::kInvalidArgument)) status.error().code = ErrorCode::kCorrupt;
+    // The client has already repeated a request that is kUnavailable.
+    const int max_attempt_count =
+        has_error_code(status, ErrorCode::kUnavailable) ? kMaxUnavailableCount : kMaxCorruptReadCount;
     const bool is_transient =
         has_error_code(status, ErrorCode::kCorrupt) || has_error_code(status, ErrorCode::kUnavailable);
-    if (!is_transient || attempt == kMaxAttemptCount) co_return status;
+    if (!is_transient || attempt >= max_attempt_count) co_return status;
+    co_await backoff.sleep();
   }
 }
 

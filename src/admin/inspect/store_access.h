@@ -11,6 +11,8 @@
 
 namespace fstore::inspect {
 
+inline constexpr int kMaxCorruptReadCount = 6;
+
 using ObjectSizes = std::map<std::string, uint64_t>;  // By key.
 using Checker = absl::AnyInvocable<Status(const SharedBytes&)>;
 

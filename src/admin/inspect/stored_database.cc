@@ -79,7 +79,8 @@ void StoredDatabase::include_attachments() {
 }
 
 Task<Result<Root>> read_root(ObjectStore& store) {
-  Result<Root> root = co_await read_object<Root>(store, {std::string(kRootKey), {}, Priority::kControl});
+  Result<Root> root =
+      co_await read_object<Root>(store, {std::string(kRootKey), {}, Priority::kControl}, nullptr, kMaxCorruptReadCount);
   if (!has_error_code(root, ErrorCode::kNotFound)) co_return root;
   const Result<ObjectListing> listing = co_await store.list_objects("", std::nullopt);
   const auto is_ours = [](const ObjectSummary& object) {

@@ -7,7 +7,6 @@
 namespace fstore::transfer {
 namespace {
 
-constexpr int kMaxCorruptReadCount = 3;
 constexpr size_t kMaxGapBytes = 256 * kKiB;
 constexpr size_t kMaxTotalGapBytes = 12 * kMiB;
 
@@ -35,15 +34,9 @@ Result<PageBatch> PageBatch::read_pages(DatabaseClient& database, const std::vec
   PageBatch batch;
   for (size_t index = 0; index < ranges.size(); ++index) {
     int attempt_count = 0;
-    int corrupt_read_count = 0;
     FSTORE_RETURN_IF_ERROR(database.retry_request([&] {
       if (++attempt_count > 1) objects[index] = start_read(ranges[index]);
-      Status status = batch.add_range(ranges[index], database.wait_for_future(objects[index]));
-      // The damage may be in transit.
-      if (has_error_code(status, ErrorCode::kCorrupt) && ++corrupt_read_count < kMaxCorruptReadCount) {
-        status.error().code = ErrorCode::kUnavailable;
-      }
-      return status;
+      return batch.add_range(ranges[index], database.wait_for_future(objects[index]));
     }));
   }
   return batch;

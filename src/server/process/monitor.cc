@@ -8,6 +8,8 @@ namespace {
 constexpr Duration kSampleInterval = 100ms;
 // The control thread never waits for I/O, so this much silence means that it is deadlocked.
 constexpr Duration kControlTimeout = 30s;
+// Several refreshes have failed to help by then, but a restart may bring other credentials.
+constexpr Duration kRejectionTimeout = 10s;
 
 }  // namespace
 
@@ -65,6 +67,9 @@ std::vector<Metric> Monitor::collect_metrics() {
 }
 
 HttpResponse Monitor::answer_health() {
+  if (context_.node.get_status().store_traffic.rejection_duration >= kRejectionTimeout) {
+    return make_text_response(503, "the store rejects the credentials");
+  }
   const Duration silence = loop_.get_time() - control_reply_time_;
   if (silence < kControlTimeout) return make_text_response(200, "ok");
   return make_text_response(503,

@@ -13,8 +13,8 @@ namespace fstore {
 
 // Reads and decodes an object. One that fails its checksum is read again, since the damage may be in transit.
 template <typename T>
-Task<Result<T>> read_object(ObjectStore& store, GetRequest request, std::string* etag = nullptr) {
-  constexpr int kMaxAttemptCount = 3;
+Task<Result<T>> read_object(ObjectStore& store, GetRequest request, std::string* etag = nullptr,
+                            int max_attempt_count = 3) {
   for (int attempt = 1;; ++attempt) {
     const Result<StoredObject> stored = co_await store.get_object(request);
     FSTORE_CO_RETURN_IF_ERROR(stored);
@@ -23,7 +23,7 @@ Task<Result<T>> read_object(ObjectStore& store, GetRequest request, std::string*
       if (etag != nullptr) *etag = stored->etag;
       co_return object;
     }
-    if (object.error().code != ErrorCode::kCorrupt || attempt == kMaxAttemptCount) {
+    if (object.error().code != ErrorCode::kCorrupt || attempt == max_attempt_count) {
       co_return make_error(object.error().code, "object '{}': {}", request.key, object.error().message);
     }
   }

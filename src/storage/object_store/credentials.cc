@@ -5,6 +5,10 @@
 
 namespace fstore {
 
+bool is_header_safe(std::string_view text) {
+  return std::ranges::all_of(text, [](unsigned char character) { return character > ' '; });
+}
+
 std::string get_environment_variable(const std::string& name) {
   const char* value = std::getenv(name.c_str());  // NOLINT(concurrency-mt-unsafe): nothing calls setenv.
   return value != nullptr ? value : "";
@@ -19,8 +23,7 @@ Result<std::optional<Credentials>> read_credentials_from_environment(const std::
                       prefix);
   }
   if (credentials.access_key_id.empty()) return std::nullopt;
-  const auto is_space_or_control = [](unsigned char character) { return character <= ' '; };
-  if (std::ranges::any_of(credentials.access_key_id + credentials.session_token, is_space_or_control)) {
+  if (!is_header_safe(credentials.access_key_id + credentials.session_token)) {
     return make_error(ErrorCode::kInvalidArgument,
                       "{0}ACCESS_KEY_ID or {0}SESSION_TOKEN contains whitespace or a control character", prefix);
   }

@@ -11,7 +11,12 @@ struct Credentials {
   std::string access_key_id;
   std::string secret_access_key;
   std::string session_token;  // Empty for long-term keys.
+
+  bool operator==(const Credentials&) const = default;
 };
+
+// False if `text` has whitespace or a control character.
+bool is_header_safe(std::string_view text);
 
 // Returns an empty string if the variable is unset.
 std::string get_environment_variable(const std::string& name);

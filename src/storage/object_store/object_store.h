@@ -57,6 +57,7 @@ struct StoreTraffic {
   // With retries, and without the requests of Priority::kBackground, which are large.
   HistogramCounts get_durations;
   HistogramCounts put_durations;
+  Duration rejection_duration{};  // For how long the store has been rejecting the credentials.
 };
 
 // Strongly consistent object storage. Keys are relative to the database's prefix. All methods are thread-safe and

@@ -10,6 +10,7 @@ namespace fstore {
 namespace {
 
 constexpr int kMaxAttemptCount = 10;
+constexpr int kMaxRefusalCount = 6;
 constexpr Duration kInitialBackoff = 10ms;
 constexpr Duration kMaxBackoff = 1s;
 constexpr int kProgressChecksPerStallTimeout = 8;
@@ -103,11 +104,6 @@ Task<> RequestRunner::drain_queue() {
 
 Task<> RequestRunner::run_call(Call& call) {
   S3Request& request = call.request;
-  if (options_.signer) {
-    request.head.headers.emplace(kPayloadHashHeader, request.body && options_.signs_payload
-                                                         ? compute_sha256(*request.body)
-                                                         : std::string(kUnsignedPayload));
-  }
   // The store sends nothing while it makes an upload durable, for a time that grows with the size.
   Duration stall_timeout = (request.waits_for_reply ? options_.request_timeout : options_.stall_timeout) +
                            get_transfer_time(get_body_size(request), 4 * kMiB);
@@ -115,15 +111,18 @@ Task<> RequestRunner::run_call(Call& call) {
 
   Duration backoff = kInitialBackoff;
   for (int attempt_count = 1;; ++attempt_count) {
-    if (options_.signer) options_.signer->sign_request(request.head, std::chrono::system_clock::now());
+    options_.authorizer.authorize_request(request.head, request.body.get());
     auto response = co_await run_attempt(call, stall_timeout);
+    const bool awaits_credentials = response && options_.authorizer.observe_response(*response, loop_.get_time());
     const Status status = response ? call.try_complete(std::move(*response)) : tl::unexpected(response.error());
     if (status) co_return;
 
     const auto& [code, cause] = status.error();
     const Duration delay(std::uniform_int_distribution(backoff.count() / 2, backoff.count())(random_));
-    if (code != ErrorCode::kUnavailable || attempt_count == kMaxAttemptCount ||
-        loop_.get_time() + delay >= call.deadline) {
+    const bool is_refused = code == ErrorCode::kPermissionDenied || code == ErrorCode::kInvalidArgument;
+    const bool is_transient = code == ErrorCode::kUnavailable || awaits_credentials ||
+                              (is_refused && options_.retries_refusals && attempt_count < kMaxRefusalCount);
+    if (!is_transient || attempt_count == kMaxAttemptCount || loop_.get_time() + delay >= call.deadline) {
       fail_call(call, code, attempt_count == 1 ? cause : fmt::format("{} (attempt {})", cause, attempt_count));
       co_return;
     }

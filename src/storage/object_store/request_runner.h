@@ -16,7 +16,7 @@
 #include "storage/object_store/download_monitor.h"
 #include "storage/object_store/hedging_policy.h"
 #include "storage/object_store/object_store.h"
-#include "storage/object_store/signature_v4.h"
+#include "storage/object_store/request_authorizer.h"
 
 namespace fstore {
 
@@ -32,8 +32,8 @@ struct RequestRunnerOptions {
   std::string thread_name;
   std::string origin;  // http(s)://HOST[:PORT], for error messages.
   HttpClientOptions http;
-  std::optional<RequestSigner> signer;
-  bool signs_payload = false;
+  RequestAuthorizer authorizer;
+  bool retries_refusals = false;  // See S3Options.
   ConcurrencyLimit::Options concurrency;
   // Only slow downloads then lower the limit. Latency and stalls do not, because a slow store needs the concurrency.
   bool is_limited_by_downloads = false;

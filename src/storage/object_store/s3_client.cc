@@ -5,8 +5,8 @@
 #include <deque>
 
 #include "storage/object_store/request_runner.h"
+#include "storage/object_store/s3_endpoint.h"
 #include "storage/object_store/s3_response.h"
-#include "storage/object_store/s3_url.h"
 
 namespace fstore {
 namespace {
@@ -48,17 +48,18 @@ constexpr std::array<PriorityLimits, 3> kPriorityLimits = {{
      .timeout_factor = 3},
 }};
 
-RequestRunnerOptions make_runner_options(const S3Options& options, const S3Url& url, const HttpClientOptions& http,
-                                         Priority priority) {
+RequestRunnerOptions make_runner_options(const S3Options& options, const S3Endpoint& endpoint,
+                                         const HttpClientOptions& http, Priority priority) {
   const PriorityLimits& limits = kPriorityLimits[static_cast<size_t>(priority)];
   const auto get_connection_count = [&](size_t divisor) {
     return std::max<size_t>(options.max_connection_count / limits.connection_divisor / limits.thread_count / divisor,
                             1);
   };
   RequestRunnerOptions result{.thread_name = limits.thread_name,
-                              .origin = url.get_origin(),
+                              .origin = endpoint.url.get_origin(),
                               .http = http,
-                              .signs_payload = !url.uses_tls,  // TLS already protects the body.
+                              .authorizer = {endpoint.credentials, endpoint.url.region, endpoint.url.is_amazon},
+                              .retries_refusals = options.retries_refusals,
                               .concurrency = {.min_count = get_connection_count(limits.congestion_divisor),
                                               .initial_count = get_connection_count(limits.initial_divisor),
                                               .max_count = get_connection_count(1),
@@ -68,18 +69,17 @@ RequestRunnerOptions make_runner_options(const S3Options& options, const S3Url& 
                               .stall_timeout = options.stall_timeout * limits.timeout_factor,
                               .request_timeout = options.request_timeout * limits.timeout_factor};
   if (priority == Priority::kRead) result.max_fifo_wait_time = options.request_timeout / 10;
-  if (options.credentials) result.signer.emplace(*options.credentials, options.region);
   return result;
 }
 
 // Each priority has its own threads and connections, so it never waits for another one.
 class S3Client final : public ObjectStore {
  public:
-  S3Client(const S3Options& options, S3Url url, const HttpClientOptions& http)
-      : url_(std::move(url)), use_hedging_(options.use_hedging) {
+  S3Client(const S3Options& options, const S3Endpoint& endpoint, const HttpClientOptions& http)
+      : url_(endpoint.url), credentials_(endpoint.credentials), use_hedging_(options.use_hedging) {
     for (size_t priority = 0; priority < runners_.size(); ++priority) {
       while (runners_[priority].size() < kPriorityLimits[priority].thread_count) {
-        runners_[priority].emplace_back(make_runner_options(options, url_, http, static_cast<Priority>(priority)));
+        runners_[priority].emplace_back(make_runner_options(options, endpoint, http, static_cast<Priority>(priority)));
       }
     }
   }
@@ -111,6 +111,7 @@ class S3Client final : public ObjectStore {
     put.body = std::move(request.body);
     put.waits_for_reply = request.waits_for_reply;
     put.head.headers["content-type"] = "application/octet-stream";
+    put.head.headers.insert(url_.put_headers.begin(), url_.put_headers.end());
     if (request.if_absent) put.head.headers["if-none-match"] = "*";
     if (request.if_match_etag) put.head.headers["if-match"] = *request.if_match_etag;
     return select_runner(request.priority)
@@ -139,7 +140,7 @@ class S3Client final : public ObjectStore {
   }
 
   [[nodiscard]] StoreTraffic get_traffic() const override {
-    StoreTraffic traffic;
+    StoreTraffic traffic{.rejection_duration = credentials_->get_rejection_duration()};
     for (const auto& runners : runners_) {
       for (const RequestRunner& runner : runners) runner.add_traffic_to(traffic);
     }
@@ -148,9 +149,7 @@ class S3Client final : public ObjectStore {
 
  private:
   [[nodiscard]] S3Request make_request(std::string method, std::string_view full_key) const {
-    return {.head = {.method = std::move(method),
-                     .path = fmt::format("/{}/{}", url_.bucket, full_key),
-                     .headers = {{"host", url_.host}}},
+    return {.head = {.method = std::move(method), .path = url_.get_path(full_key), .headers = {{"host", url_.host}}},
             .max_response_size = kMaxErrorBodySize};
   }
 
@@ -159,36 +158,23 @@ class S3Client final : public ObjectStore {
   }
 
   S3Url url_;
+  std::shared_ptr<CredentialSource> credentials_;
   bool use_hedging_;
   std::array<std::deque<RequestRunner>, kPriorityLimits.size()> runners_;
 };
 
-Status apply_environment(S3Options& options) {
-  if (!options.credentials) {
-    const auto credentials = read_credentials_from_environment("AWS_");
-    FSTORE_RETURN_IF_ERROR(credentials);
-    options.credentials = *credentials;
-  }
-  if (options.region.empty()) options.region = get_environment_variable("AWS_REGION");
-  if (options.region.empty()) options.region = get_environment_variable("AWS_DEFAULT_REGION");
-  if (options.ca_bundle_path.empty()) options.ca_bundle_path = get_environment_variable("AWS_CA_BUNDLE");
-  return {};
-}
-
 }  // namespace
 
-Result<std::unique_ptr<ObjectStore>> open_s3_store(S3Options options) {
-  auto url = parse_s3_url(options.url);
-  FSTORE_RETURN_IF_ERROR(url);
-  if (options.use_environment) FSTORE_RETURN_IF_ERROR(apply_environment(options));
-  if (options.region.empty()) options.region = "us-east-1";
-  HttpClientOptions http{.resolver = std::make_shared<HostResolver>(url->address)};
-  if (url->uses_tls) {
-    Result<TlsContext> tls = TlsContext::create_for_client(options.ca_bundle_path, "AWS_CA_BUNDLE");
+Result<std::unique_ptr<ObjectStore>> open_s3_store(const S3Options& options) {
+  const Result<S3Endpoint> endpoint = resolve_s3_endpoint(options);
+  FSTORE_RETURN_IF_ERROR(endpoint);
+  HttpClientOptions http{.resolver = std::make_shared<HostResolver>(endpoint->url.address)};
+  if (endpoint->url.uses_tls) {
+    Result<TlsContext> tls = TlsContext::create_for_client(endpoint->ca_bundle_path, "AWS_CA_BUNDLE");
     FSTORE_RETURN_IF_ERROR(tls);
     http.tls = std::move(*tls);
   }
-  return std::make_unique<S3Client>(options, std::move(*url), http);
+  return std::make_unique<S3Client>(options, *endpoint, http);
 }
 
 }  // namespace fstore

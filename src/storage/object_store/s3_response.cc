@@ -2,7 +2,11 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <array>
 #include <pugixml.hpp>
+
+#include "storage/object_store/s3_url.h"
 
 namespace fstore {
 namespace {
@@ -23,11 +27,12 @@ ErrorCode classify_error(int status, std::string_view code) {
   if (status == 507 || code == "QuotaExceeded" || code == "XMinioAdminBucketQuotaExceeded") {
     return ErrorCode::kStoreFull;
   }
-  if (status == 401 || status == 403 || code == "ExpiredToken" || code == "InvalidToken") {
+  if (status == 401 || status == 403 || code == "ExpiredToken" || code == "InvalidToken" ||
+      code == "TokenRefreshRequired") {
     return ErrorCode::kPermissionDenied;
   }
   if (status >= 500 || status == 408 || status == 409 || status == 429 || code == "RequestTimeout" ||
-      code == "IncompleteBody" || code == "XAmzContentSHA256Mismatch") {
+      code == "IncompleteBody" || code == "XAmzContentSHA256Mismatch" || code == "BadDigest") {
     return ErrorCode::kUnavailable;
   }
   return ErrorCode::kInvalidArgument;
@@ -40,8 +45,11 @@ S3Error parse_error(const HttpResponse& response) {
   const std::string code = document.child("Error").child_value("Code");
   const std::string message = document.child("Error").child_value("Message");
   const std::string detail = code.empty() ? "no S3 error code" : fmt::format("{}: {}", code, message);
-  return {code, Error{classify_error(response.status, code),
-                      fmt::format("HTTP {} {:?}", response.status, detail.substr(0, kMaxQuotedMessageSize))}};
+  std::string text = fmt::format("HTTP {} {:?}", response.status, detail.substr(0, kMaxQuotedMessageSize));
+  std::string_view region = document.child("Error").child_value("Region");
+  if (response.status / 100 == 3) region = get_field(response.headers, "x-amz-bucket-region");
+  if (is_valid_bucket_name(region)) text += fmt::format("; the bucket is in region {}", region);
+  return {code, Error{classify_error(response.status, code), std::move(text)}};
 }
 
 Result<std::string> get_etag(const HttpResponse& response) {
@@ -68,6 +76,14 @@ Status check_range(const HttpResponse& response, const ByteRange& range) {
 }
 
 }  // namespace
+
+bool rejects_credentials(const HttpResponse& response) {
+  constexpr auto kCodes =
+      std::to_array<std::string_view>({"ExpiredToken", "InvalidAccessKeyId", "InvalidToken", "InvalidTokenId",
+                                       "SignatureDoesNotMatch", "TokenRefreshRequired"});
+  return response.status == 401 || ((response.status == 400 || response.status == 403) &&
+                                    std::ranges::count(kCodes, parse_error(response).s3_code) > 0);
+}
 
 Result<StoredObject> parse_get_response(HttpResponse response, const std::optional<ByteRange>& range) {
   const bool is_success = response.status == 200 || (range && response.status == 206);

@@ -15,5 +15,7 @@ Result<std::string> parse_put_response(const HttpResponse& response, bool has_if
 // Removes `key_prefix` from the keys.
 Result<ObjectListing> parse_list_response(const HttpResponse& response, std::string_view key_prefix);
 Status parse_delete_response(const HttpResponse& response);
+// True if the credentials are unknown or expired, and false if they only lack a right.
+bool rejects_credentials(const HttpResponse& response);
 
 }  // namespace fstore

@@ -63,6 +63,7 @@ std::string compute_sha256(std::string_view bytes) {
 
 void RequestSigner::sign_request(HttpRequestHead& head, std::chrono::system_clock::time_point time) {
   head.headers.erase("authorization");
+  head.headers.erase("x-amz-security-token");
   head.headers[std::string(kDateHeader)] =
       fmt::format("{:%Y%m%dT%H%M%SZ}", fmt::gmtime(std::chrono::system_clock::to_time_t(time)));
   if (!credentials_.session_token.empty()) head.headers["x-amz-security-token"] = credentials_.session_token;

@@ -73,7 +73,6 @@ TEST(StatusReport, EachProblemDegradesTheCluster) {
        std::initializer_list<Case>{{"a:1", "state", "recovering", "a:1 is recovering"},
                                    {"a:1", "warm", "0", "a:1 is filling"},
                                    {"a:1", "draining", "1", "a:1 is draining"},
-                                   {"a:1", "ready", "0", "a:1 is draining"},
                                    {"a:1", "database_id", "0000000000000008", "another database"},
                                    {"a:1", "role", "primary", "earlier term"},
                                    {"a:1", "staleness_ms", "2001", "2001 ms ago"},

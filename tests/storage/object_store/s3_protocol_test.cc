@@ -24,9 +24,33 @@ TEST(S3UrlTest, ParsesHostBucketAndPrefix) {
   EXPECT_EQ(parse_s3_url("http://store.test/bucket").value().prefix, "");
 }
 
+TEST(S3UrlTest, AddressesAmazonAsItsDocumentationDoes) {
+  const auto describe_url = [](const std::string& text, const S3Defaults& defaults = {}) {
+    const S3Url url = parse_s3_url(text, defaults).value();
+    return fmt::format("{}{} {} {}", url.get_origin(), url.get_path(url.prefix + "root"), url.region, url.is_amazon);
+  };
+  const std::string virtual_hosted = "https://shop.s3.eu-west-1.amazonaws.com/a/root eu-west-1 true";
+  EXPECT_EQ(describe_url("s3://shop/a", {.region = "eu-west-1"}), virtual_hosted);
+  EXPECT_EQ(describe_url("s3://shop/a/?region=eu-west-1", {.region = "us-east-2"}), virtual_hosted);
+  EXPECT_EQ(describe_url("https://shop.s3.eu-west-1.amazonaws.com/a", {.region = "us-east-2"}), virtual_hosted);
+  EXPECT_EQ(describe_url("s3://shop"), "https://shop.s3.amazonaws.com/root  true");
+  EXPECT_EQ(describe_url("s3://my.shop?region=cn-north-1"),
+            "https://s3.cn-north-1.amazonaws.com.cn/my.shop/root cn-north-1 true");
+  EXPECT_EQ(describe_url("https://a.s3-fips.dualstack.us-gov-west-1.amazonaws.com"),
+            "https://a.s3-fips.dualstack.us-gov-west-1.amazonaws.com/root us-gov-west-1 true");
+  EXPECT_EQ(parse_s3_url("https://bucket.vpce-1.s3.us-east-1.vpce.amazonaws.com/shop/a")->bucket, "shop");
+  EXPECT_EQ(describe_url("s3://shop/a%20b", {.endpoint = "http://store.test:9000/"}),
+            "http://store.test:9000/shop/a%20b/root  false");
+  EXPECT_FALSE(parse_s3_url("https://s3.amazonaws.com.test/shop")->is_amazon);
+}
+
 TEST(S3UrlTest, NamesTheCauseOfARejection) {
   for (const auto& [url, cause] : std::map<std::string, std::string>{{"ftp://store.test/bucket", "scheme"},
-                                                                     {"s3://bucket/prefix", "scheme"},
+                                                                     {"s3://a--use1-az4--x-s3", "S3 Express"},
+                                                                     {"s3://a?encryption=secret", "AES256"},
+                                                                     {"s3://a?kms-key=a%0d%0asecret", "ARN"},
+                                                                     {"s3://a?region=secret/", "region"},
+                                                                     {"s3://a:1/b", "bucket name"},
                                                                      {"http://store.test", "bucket is missing"},
                                                                      {"http://store.test:99999/bucket", "Port"},
                                                                      {"http://store.test/_bucket", "bucket name"},
