@@ -19,6 +19,7 @@ from bench.peers.system import Metrics, run_command
 
 from .arguments import parse_arguments
 from .capacity import find_capacity
+from .overload import run_overload
 from .scenarios import Phases, run_comparison, run_restart, run_steady_state
 from .settings import CpuLayout, Options, Settings, divide_cpus
 from .summary import format_metrics, format_summary
@@ -104,6 +105,8 @@ def run_scenario(arguments: argparse.Namespace, system: System) -> Phases:
         options: Options = {"warmup": 0, "duration": f"{arguments.cache_warmup_seconds}s"}
         if not (report := run_generator(system, options, lambda _: False, print))["passed"]:
             raise MeasurementError(f"the warm-up failed a check; see {report['report_path']}")
+    if arguments.scenario == "overload":
+        return run_overload(system, arguments.phases)
     if arguments.scenario == "capacity":
         return find_capacity(system, arguments.first_rate, arguments.max_rate)
     if arguments.scenario == "steady":

@@ -9,6 +9,7 @@ from typing import Any
 
 from bench.peers.system import PROGRAM_DIRECTORY, PROJECT_DIRECTORY, parse_binary
 
+from .overload import OVERLOAD_PHASES
 from .scenarios import DEFAULT_PHASES, PHASES
 
 MIN_DATA_TO_MEMORY_RATIO = 12
@@ -19,6 +20,7 @@ DEFAULTS: dict[str, dict[str, object]] = {
     "compare": {"systems": SYSTEMS, "value_formats": VALUE_FORMATS, "rounds": 3, "seconds": 30},
     "capacity": {"systems": ["null", "fstore"], "value_formats": ["json"], "rounds": 3, "seconds": 10},
     "steady": {"systems": ["fstore"], "value_formats": ["json"], "rounds": 1, "seconds": 1800},
+    "overload": {"systems": ["fstore"], "value_formats": ["json"], "rounds": 1, "seconds": 30},
     "restart": {"systems": ["fstore"], "value_formats": ["json"], "rounds": 3, "seconds": 15},
 }
 
@@ -46,6 +48,8 @@ def add_options(parser: argparse.ArgumentParser, scenario: str) -> None:
         add_option("--systems", SYSTEMS, "what to measure", nargs="+", choices=SYSTEMS)
         add_option("--phases", DEFAULT_PHASES, "what to measure of each", nargs="+", choices=list(PHASES))
         add_option("--kvrocks", None, "the binary; by default from PATH or .tools/bin", type=Path)
+    elif scenario == "overload":
+        add_option("--phases", OVERLOAD_PHASES, "what is flooded", nargs="+", choices=OVERLOAD_PHASES)
     elif scenario == "capacity":
         add_option("--systems", defaults["systems"], "what to measure", nargs="+", choices=defaults["systems"])
         add_option("--first-rate", 40_000, "reads/s at which the search starts")
@@ -103,6 +107,7 @@ def parse_arguments(description: str) -> argparse.Namespace:
         "compare": "measure fstore, Kvrocks and the null server alternately",
         "capacity": "find the highest rates at which the median second's p99 is below 5 ms, alternately",
         "steady": "measure every interval of a long run",
+        "overload": "let one tenant flood each resource in turn, and measure the others",
         "restart": "restart the follower under load",
     }.items():
         add_options(scenarios.add_parser(name, help=purpose, description=purpose), name)

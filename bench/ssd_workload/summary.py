@@ -17,6 +17,8 @@ FIELDS = [
     *("disk_bytes_per_live_byte", "store_bytes_per_live_byte"),
     *("listening_after_s", "failed_reads_after_listening", "p99_under_5_ms_after_s"),
     *("p99_ms_by_second", "failed_reads_by_second"),
+    *("write_p99_ms", "flood_served_per_s", "flood_capacity_percent", "flood_answer_p99_ms", "flood_refusal_p99_ms"),
+    *("flood_outcomes", "p99_afterwards_ms"),
 ]
 # The columns of the final table, by their headings.
 COLUMNS = {
@@ -37,6 +39,12 @@ COLUMNS = {
     "listening after s": "listening_after_s",
     "failed once listening": "failed_reads_after_listening",
     "p99 < 5 ms after s": "p99_under_5_ms_after_s",
+    "write p99 ms": "write_p99_ms",
+    "flood served/s": "flood_served_per_s",
+    "% of capacity": "flood_capacity_percent",
+    "flood failed": "flood_failed",
+    "refusal p99 ms": "flood_refusal_p99_ms",
+    "p99 afterwards": "p99_afterwards_ms",
     "resident %": "resident_percent",
     "steal %": "steal_percent",
 }

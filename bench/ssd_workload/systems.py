@@ -185,8 +185,11 @@ class Fstore(System):
         self.start_follower()
         start_time = time.monotonic()
         wait_until_warm(self.server)
-        wait_until(self._is_covered, "the follower's disk holds the database", WAIT_TIMEOUT_S)
+        self.wait_until_covered()
         print_progress(f"{self.name}: the follower's disk is filled after {time.monotonic() - start_time:.1f} s")
+
+    def wait_until_covered(self) -> None:
+        wait_until(self._is_covered, "the follower's disk holds the database", WAIT_TIMEOUT_S)
 
     def _is_covered(self) -> bool:
         return float(self.server.get_info()["cache_coverage_percent"]) >= 100
