@@ -47,16 +47,8 @@ CLI::Option* add_choice_option(CLI::App& command, const std::string& name, Targe
       ->transform(CLI::IsMember(names, CLI::ignore_case));
 }
 
-template <typename Target>
-CLI::Option* add_format_option(CLI::App& command, Target& target, const std::string& description) {
-  return add_choice_option<Target, FileFormat>(
-      command, "--format", target, {{"csv", FileFormat::kCsv}, {"jsonl", FileFormat::kJsonLines}}, description);
-}
-
 void add_connection_options(CLI::App& command, ConnectionArguments& arguments) {
-  command.add_option("--store", arguments.database.store.url, "http(s)://HOST[:PORT]/BUCKET[/PREFIX] of the database")
-      ->required()
-      ->type_name("URL");
+  add_store_option(command, arguments.database.store.url);
   add_duration_option(command, "--retry-timeout", arguments.database.retry_timeout,
                       "How long to retry a request while the store or the primary is unavailable");
   add_client_options(command, arguments.client);
@@ -94,13 +86,23 @@ Status run_import(DatabaseClient& database, const ImportArguments& arguments) {
 
 void add_input_options(CLI::App& command, transfer::InputOptions& input) {
   command.add_option("files", input.paths, "CSV or JSON Lines files; - or none is standard input")->type_name("FILE");
-  add_format_option(command, input.format, "Default: by the file's extension, or else its first character");
+  add_choice_option<std::optional<FileFormat>, FileFormat>(
+      command, "--format", input.format,
+      {{"csv", FileFormat::kCsv},
+       {"jsonl", FileFormat::kJsonLines},
+       {"postgres-csv", FileFormat::kPostgresCsv},
+       {"postgres-text", FileFormat::kPostgresText}},
+      "Default: by the file's extension, or else its first character");
   command.add_option("--table", input.mapping.table, "The table of all rows, if the input has no field `table`")
       ->type_name("NAME");
   command
-      .add_option("--key-column", input.mapping.key_column,
-                  "The column or JSON member with the key; all others become one JSON value")
-      ->type_name("NAME");
+      .add_option(
+          "--key-column", input.mapping.key_columns,
+          "The column or JSON member with the key; all others become one JSON value. Repeat it for a composite key")
+      ->type_name("NAME")
+      ->allow_extra_args(false);
+  command.add_option("--key-separator", input.mapping.key_separator, "Joins the parts of a composite key")
+      ->capture_default_str();
   command.add_flag("--keep-header-case", input.mapping.keeps_header_case,
                    "Do not convert CSV column names to lower case in that JSON value");
 }
@@ -180,7 +182,10 @@ void add_export_command(CLI::App& app, int& exit_code) {
   command.add_option("--prefix", options.prefix, "Only the tables whose names start with this");
   command.add_option("--output", options.output_path, "It appears when complete. Default: standard output")
       ->type_name("FILE");
-  const CLI::Option* format = add_format_option(command, options.format, "Default: csv for FILE.csv, otherwise jsonl");
+  const CLI::Option* format =
+      add_choice_option(command, "--format", options.format,
+                        std::map<std::string, FileFormat>{{"csv", FileFormat::kCsv}, {"jsonl", FileFormat::kJsonLines}},
+                        "Default: csv for FILE.csv, otherwise jsonl");
   command.add_option("--threads", options.thread_count, "Parts of 4 MiB that are read and encoded at a time")
       ->check(CLI::Range(size_t{1}, kMaxThreadCount))
       ->capture_default_str();

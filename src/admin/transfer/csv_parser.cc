@@ -1,9 +1,11 @@
 #include <absl/strings/ascii.h>
 
 #include <algorithm>
+#include <atomic>
 #include <set>
 
 #include "admin/transfer/csv_reader.h"
+#include "admin/transfer/postgres_text_reader.h"
 #include "admin/transfer/record_parser.h"
 #include "admin/transfer/text.h"
 #include "runtime/base/bytes.h"
@@ -92,19 +94,31 @@ Result<std::vector<Column>> map_columns(const FieldMapping& mapping, Cells cells
     FSTORE_RETURN_IF_ERROR(field);
     column.field = *field;
   }
+  for (const std::string& name : mapping.key_columns) {
+    if (std::ranges::any_of(columns, [&](const Column& column) { return equals_ignoring_case(column.name, name); }))
+      continue;
+    return make_error(ErrorCode::kInvalidArgument, "the header lacks the key column {}", quote_for_message(name));
+  }
   while (columns.back().name.empty()) columns.pop_back();
   return columns;
 }
 
 class CsvParser final : public RecordParser {
  public:
-  CsvParser(const FieldMapping& mapping, Header header, std::vector<Column> columns)
-      : mapping_(mapping), header_(std::move(header)), columns_(std::move(columns)) {}
+  CsvParser(const FieldMapping& mapping, std::optional<FileFormat> format, Header header, std::vector<Column> columns)
+      : mapping_(mapping),
+        format_(format),
+        header_(std::move(header)),
+        columns_(std::move(columns)),
+        empty_forms_(columns_.size()) {
+    if (has_nulls()) header_.dialect.trims_spaces = false;
+  }
 
   [[nodiscard]] char get_line_end() const override { return header_.dialect.line_end; }
 
   // A line ends a record if an even number of quotes precede it.
   [[nodiscard]] size_t find_last_record_end(std::string_view text) const override {
+    if (format_ == FileFormat::kPostgresText) return text.rfind('\n') + 1;
     for (size_t quote_count = count_byte(text, '"'); !text.empty(); text.remove_suffix(1)) {
       if (text.back() == get_line_end() && quote_count % 2 == 0) break;
       if (text.back() == '"') --quote_count;
@@ -113,26 +127,53 @@ class CsvParser final : public RecordParser {
   }
 
   Status parse_records(std::string_view text, uint64_t& line, RecordHandler handle_record) const override {
-    RecordAssembler assembler(mapping_, FileFormat::kCsv);
-    CsvReader reader(header_.dialect, text);
+    return format_ == FileFormat::kPostgresText
+               ? parse_rows(PostgresTextReader(header_.dialect.separator, text), line, handle_record)
+               : parse_rows(CsvReader(header_.dialect, text), line, handle_record);
+  }
+
+ private:
+  [[nodiscard]] bool has_nulls() const { return format_ && format_ != FileFormat::kCsv; }
+  [[nodiscard]] bool may_be_postgres_text() const { return !format_ && header_.dialect.separator == '\t'; }
+
+  Status parse_rows(auto reader, uint64_t& line, RecordHandler handle_record) const {
+    RecordAssembler assembler(mapping_, format_.value_or(FileFormat::kCsv));
     for (const uint64_t first_line = line; !reader.get_remaining_text().empty();) {
       line = first_line + reader.get_line_count();
       const Result<Cells> cells = reader.read_row();
+      if (!cells && may_be_postgres_text()) {
+        return make_error(cells.error().code, "{}, or pass --format postgres-text", cells.error().message);
+      }
       FSTORE_RETURN_IF_ERROR(cells);
-      if (std::ranges::all_of(*cells, is_blank)) continue;
-      FSTORE_RETURN_IF_ERROR(add_cells(*cells, assembler));
+      if (has_nulls() ? cells->empty() : std::ranges::all_of(*cells, is_blank)) continue;
+      FSTORE_RETURN_IF_ERROR(add_cells(reader, *cells, assembler));
       FSTORE_RETURN_IF_ERROR(assembler.finish_record().and_then(handle_record));
     }
     return {};
   }
 
- private:
-  Status add_cells(Cells cells, RecordAssembler& assembler) const {
+  // Refuses a cell that would mean something else in a file from PostgreSQL.
+  Status check_ambiguity(size_t index, std::string_view cell, bool is_null) const {
+    if (may_be_postgres_text() && has_postgres_escape(cell)) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "the column {} has a backslash sequence; pass --format postgres-text to decode it as the "
+                        "output of COPY, or --format csv to keep it",
+                        quote_for_message(columns_[index].name));
+    }
+    const uint8_t form = is_null ? 1 : 2;
+    if (!cell.empty() || empty_forms_[index] == form || (empty_forms_[index] |= form) == form) return {};
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the column {} has empty cells with and without quotes; pass --format postgres-csv if the latter "
+                      "are NULL, or --format csv if both are empty strings",
+                      quote_for_message(columns_[index].name));
+  }
+
+  Status add_cells(const auto& reader, Cells cells, RecordAssembler& assembler) const {
     if (cells.size() < columns_.size()) {
       return make_error(ErrorCode::kInvalidArgument, "the row has {} of the header's {} columns, separated by {}",
                         cells.size(), columns_.size(), quote_for_message({&header_.dialect.separator, 1}));
     }
-    if (std::ranges::equal(cells, header_.cells)) {
+    if (!has_nulls() && std::ranges::equal(cells, header_.cells)) {
       return make_error(ErrorCode::kInvalidArgument, "the row repeats the header; pass each file as its own argument");
     }
     for (size_t index = 0; index < cells.size(); ++index) {
@@ -143,8 +184,12 @@ class CsvParser final : public RecordParser {
                           index + 1, quote_for_message(cells[index]),
                           quote_for_message({&header_.dialect.separator, 1}));
       }
-      if (const auto& [name, field] = columns_[index]; field) {
-        FSTORE_RETURN_IF_ERROR(assembler.set_field(*field, cells[index]));
+      if (!format_) FSTORE_RETURN_IF_ERROR(check_ambiguity(index, cells[index], reader.is_null(index)));
+      if (const auto& [name, field] = columns_[index]; has_nulls() && reader.is_null(index)) {
+        if (field) return make_error(ErrorCode::kInvalidArgument, "the column {} is NULL", quote_for_message(name));
+        assembler.begin_member(name) += "null";
+      } else if (field) {
+        FSTORE_RETURN_IF_ERROR(assembler.set_field(*field, name, cells[index]));
       } else {
         append_json_string(assembler.begin_member(name), cells[index]);
       }
@@ -153,14 +198,16 @@ class CsvParser final : public RecordParser {
   }
 
   const FieldMapping& mapping_;
+  std::optional<FileFormat> format_;
   Header header_;
   std::vector<Column> columns_;
+  mutable std::vector<std::atomic<uint8_t>> empty_forms_;  // By column: a bit for each form of empty cell that it had.
 };
 
 }  // namespace
 
-Result<std::unique_ptr<RecordParser>> create_csv_parser(const FieldMapping& mapping, std::string_view& text,
-                                                        uint64_t& line) {
+Result<std::unique_ptr<RecordParser>> create_csv_parser(const FieldMapping& mapping, std::optional<FileFormat> format,
+                                                        std::string_view& text, uint64_t& line) {
   std::optional<Header> header = find_header(mapping, text);
   if (!header) {
     return make_error(ErrorCode::kInvalidArgument,
@@ -174,7 +221,7 @@ Result<std::unique_ptr<RecordParser>> create_csv_parser(const FieldMapping& mapp
   FSTORE_RETURN_IF_ERROR(check_utf8(text.substr(0, header->end_offset)));
   line += header->line_count;
   text.remove_prefix(header->end_offset);
-  return std::make_unique<CsvParser>(mapping, std::move(*header), std::move(*columns));
+  return std::make_unique<CsvParser>(mapping, format, std::move(*header), std::move(*columns));
 }
 
 }  // namespace fstore::transfer

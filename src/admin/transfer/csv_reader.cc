@@ -7,12 +7,11 @@ namespace fstore::transfer {
 namespace {
 
 constexpr size_t kBufferIncrementBytes = 256 * kKiB;
-constexpr size_t kMaxColumnCount = 16384;
 
 }  // namespace
 
 CsvReader::CsvReader(const CsvDialect& dialect, std::string_view text) : line_end_(dialect.line_end), text_(text) {
-  FSTORE_CHECK(csv_init(&parser_, CSV_STRICT | CSV_STRICT_FINI | CSV_REPALL_NL) == 0);
+  FSTORE_CHECK(csv_init(&parser_, CSV_STRICT | CSV_STRICT_FINI | CSV_REPALL_NL | CSV_EMPTY_IS_NULL) == 0);
   csv_set_delim(&parser_, static_cast<unsigned char>(dialect.separator));
   csv_set_blk_size(&parser_, kBufferIncrementBytes);
   if (!dialect.trims_spaces) csv_set_space_func(&parser_, [](unsigned char /*byte*/) { return 0; });
@@ -23,6 +22,7 @@ void CsvReader::add_cell(void* bytes, size_t length, void* reader) {
   self.has_cell_after_end_ |= self.has_row_ended_;
   if (self.cell_count_ > kMaxColumnCount) return;
   if (self.cell_count_ == self.cells_.size()) self.cells_.emplace_back();
+  self.are_null_.push_back(bytes == nullptr);
   self.cells_[self.cell_count_++] = std::string_view(static_cast<const char*>(bytes), length);
 }
 
@@ -30,6 +30,7 @@ void CsvReader::end_row(int /*line_end*/, void* reader) { static_cast<CsvReader*
 
 Result<std::span<const std::string>> CsvReader::read_row() {
   cell_count_ = 0;
+  are_null_.clear();
   has_row_ended_ = false;
   while (!has_row_ended_ && !text_.empty()) {
     const std::string_view line = take_line(text_, line_end_);

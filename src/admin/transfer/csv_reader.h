@@ -29,6 +29,8 @@ class CsvReader {
   [[nodiscard]] uint64_t get_line_count() const { return line_count_; }
   // The cells are valid until the next call. An empty line has none.
   Result<std::span<const std::string>> read_row();
+  // True for an empty cell without quotes.
+  [[nodiscard]] bool is_null(size_t index) const { return are_null_[index]; }
 
  private:
   static void add_cell(void* bytes, size_t length, void* reader);
@@ -39,6 +41,7 @@ class CsvReader {
   std::string_view text_;
   uint64_t line_count_ = 0;
   std::vector<std::string> cells_;  // Keeps the buffers of earlier rows.
+  std::vector<bool> are_null_;
   size_t cell_count_ = 0;
   bool has_row_ended_ = false;
   bool has_cell_after_end_ = false;

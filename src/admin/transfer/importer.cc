@@ -227,6 +227,12 @@ Result<ImportSummary> import_files(DatabaseClient& database, const ImportOptions
   if (table && (table->empty() || table->size() > kMaxTableNameBytes)) {
     return make_error(ErrorCode::kInvalidArgument, "--table must have 1 to {} bytes", kMaxTableNameBytes);
   }
+  const FieldMapping& mapping = options.input.mapping;
+  if (mapping.key_separator.empty()) return make_error(ErrorCode::kInvalidArgument, "--key-separator is empty");
+  for (size_t index = 0; index < mapping.key_columns.size(); ++index) {
+    if (mapping.find_key_column(mapping.key_columns[index]) == index) continue;
+    return make_error(ErrorCode::kInvalidArgument, "--key-column {:?} is repeated", mapping.key_columns[index]);
+  }
   FSTORE_RETURN_IF_ERROR(measure_files(options.input));
   const auto state = options.resume_directory.empty() ? ImportState::create_temporary(options.temporary_directory)
                                                       : ImportState::open_resumable(options.resume_directory);

@@ -26,12 +26,14 @@ struct Signature {
 };
 
 constexpr std::string_view kUtf16Description = "UTF-16; save it as UTF-8, or convert it with iconv -f UTF-16 -t UTF-8";
-constexpr std::array<Signature, 5> kForeignSignatures = {{
+constexpr std::array<Signature, 7> kForeignSignatures = {{
     {"\xFF\xFE", kUtf16Description},
     {"\xFE\xFF", kUtf16Description},
     {"\x1F\x8B", "compressed with gzip; pipe it through zcat"},
     {"\x28\xB5\x2F\xFD", "compressed with zstd; pipe it through zstdcat"},
     {"PK\x03\x04", "a ZIP archive or a spreadsheet; save it as CSV"},
+    {"PGCOPY\n", "in the binary format of PostgreSQL; use COPY with (FORMAT csv, HEADER)"},
+    {"PGDMP", "an archive of pg_dump; use COPY with (FORMAT csv, HEADER)"},
 }};
 
 FileFormat choose_format(const std::string& path, std::string_view text) {
@@ -122,7 +124,7 @@ Status InputReader::create_parser(std::string_view& text) {
     return {};
   }
   uint64_t line = 1;
-  Result<std::unique_ptr<RecordParser>> parser = create_csv_parser(options_.mapping, text, line);
+  Result<std::unique_ptr<RecordParser>> parser = create_csv_parser(options_.mapping, options_.format, text, line);
   next_.origin.line = line;
   FSTORE_RETURN_IF_ERROR(parser);
   if (line > 2) spdlog::info("the rows start at {}", describe_origin(options_, next_.origin));
@@ -170,7 +172,7 @@ Status parse_chunk(const InputOptions& options, const InputChunk& chunk,
   uint64_t line = chunk.origin.line;
   const auto get_origin = [&] { return Origin{line, chunk.origin.file_index}; };
   const auto check_and_handle_record = [&](const Record& record) {
-    if (options.mapping.table && options.mapping.key_column && is_total_label(record.key)) {
+    if (options.mapping.table && !options.mapping.key_columns.empty() && is_total_label(record.key)) {
       spdlog::warn("{}: the key {} looks like a sum below the rows, but is imported",
                    describe_origin(options, get_origin()), quote_for_message(record.key));
     }

@@ -68,7 +68,8 @@ class ChunkSorter {
     const FieldMapping& mapping = options_.input.mapping;
     const uint64_t fingerprint = compute_fingerprint(
         "sort", compute_hash(chunk.text), chunk.origin.get_order(), chunk.header_hash, mapping.table.value_or(""),
-        mapping.key_column.value_or(""), mapping.keeps_header_case, options_.duplicate_policy);
+        mapping.key_columns, mapping.key_separator, options_.input.format.value_or(FileFormat::kCsv),
+        mapping.keeps_header_case, options_.duplicate_policy);
     Result<SortResult> result = state_.run_step<SortResult>(fingerprint, [&]() -> Result<SortResult> {
       std::vector<uint32_t> declared_tables;
       FSTORE_RETURN_IF_ERROR(parse_chunk(options_.input, chunk, [&](const Record& record, Origin origin) {

@@ -49,6 +49,7 @@ class MemberHandler {
     const Result<std::optional<Field>> field = mapping_.classify_field(name);
     if (!field) return keep_status(tl::unexpected(field.error()));
     field_ = *field;
+    if (field_) field_name_ = name;
     field_text_.clear();
     output_ = field_ ? &field_text_ : &assembler_.begin_member(name);
     return true;
@@ -56,7 +57,7 @@ class MemberHandler {
 
   bool on_string(json::string_view last_part, size_t /*size*/, json::error_code& /*error*/) {
     const std::string_view text = join_parts(last_part);
-    if (depth_ == 1 && field_) return keep_status(assembler_.set_field(*field_, text));
+    if (depth_ == 1 && field_) return keep_status(assembler_.set_field(*field_, field_name_, text));
     append_json_string(begin_element(), text);
     return true;
   }
@@ -95,9 +96,9 @@ class MemberHandler {
 
   bool finish_element(bool is_number) {
     if (depth_ != 1 || !field_) return true;
-    if (is_number || field_ == kValueField) return keep_status(assembler_.set_field(*field_, field_text_));
+    if (is_number || field_ == kValueField) return keep_status(assembler_.set_field(*field_, field_name_, field_text_));
     return keep_status(make_error(ErrorCode::kInvalidArgument, "the field {} is {}; expected a string or a number",
-                                  quote_for_message(mapping_.get_field_name(*field_)), quote_for_message(field_text_)));
+                                  quote_for_message(field_name_), quote_for_message(field_text_)));
   }
 
   bool add_number(std::string_view last_part) {
@@ -125,6 +126,7 @@ class MemberHandler {
   Status status_;
   size_t depth_ = 0;
   std::optional<Field> field_;  // Of the current top-level member.
+  std::string field_name_;
   std::string field_text_;
   std::string* output_ = &field_text_;  // Receives that member's JSON text.
   std::string parts_;

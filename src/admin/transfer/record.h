@@ -7,7 +7,8 @@
 
 namespace fstore::transfer {
 
-enum class FileFormat : uint8_t { kCsv, kJsonLines };
+// The last two are the output of PostgreSQL's COPY, and are only imported.
+enum class FileFormat : uint8_t { kCsv, kJsonLines, kPostgresCsv, kPostgresText };
 
 // A row or, if `has_row` is false, only the statement that the table exists.
 struct Record {

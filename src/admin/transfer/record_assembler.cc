@@ -8,11 +8,18 @@
 
 namespace fstore::transfer {
 
+std::optional<size_t> FieldMapping::find_key_column(std::string_view name) const {
+  for (size_t index = 0; index < key_columns.size(); ++index) {
+    if (equals_ignoring_case(name, key_columns[index])) return index;
+  }
+  return std::nullopt;
+}
+
 Result<std::optional<Field>> FieldMapping::classify_field(std::string_view name) const {
-  if (equals_ignoring_case(name, get_field_name(kKeyField))) return kKeyField;
+  if (find_key_column(name)) return kKeyField;
   if (!table && equals_ignoring_case(name, kFieldNames[kTableField])) return kTableField;
-  if (key_column) return std::nullopt;
-  for (const Field field : {kValueField, kEncodingField}) {
+  if (!key_columns.empty()) return std::nullopt;
+  for (const Field field : {kKeyField, kValueField, kEncodingField}) {
     if (equals_ignoring_case(name, kFieldNames.at(field))) return field;
   }
   if (equals_ignoring_case(name, kFieldNames[kTableField])) {
@@ -24,12 +31,39 @@ Result<std::optional<Field>> FieldMapping::classify_field(std::string_view name)
                     quote_for_message(name));
 }
 
-Status RecordAssembler::set_field(Field field, std::string_view text) {
-  if (std::exchange(has_field_.at(field), true)) {
-    return make_error(ErrorCode::kInvalidArgument, "the field {} is repeated",
-                      quote_for_message(mapping_.get_field_name(field)));
+Status RecordAssembler::set_field(Field field, std::string_view name, std::string_view text) {
+  bool is_repeated = false;
+  if (field == kKeyField && !key_parts_.empty()) {
+    is_repeated = std::exchange(key_parts_[*mapping_.find_key_column(name)], text).has_value();
+  } else {
+    is_repeated = std::exchange(has_field_.at(field), true);
+    fields_.at(field) = text;
   }
-  fields_.at(field) = text;
+  if (is_repeated) return make_error(ErrorCode::kInvalidArgument, "the field {} is repeated", quote_for_message(name));
+  return {};
+}
+
+// Different parts never give the same key, because only the last may contain the separator.
+Status RecordAssembler::join_key_parts() {
+  const std::string& separator = mapping_.key_separator;
+  std::string& key = fields_[kKeyField];
+  key.clear();
+  for (size_t index = 0; index < key_parts_.size(); ++index) {
+    const std::optional<std::string> part = std::exchange(key_parts_[index], std::nullopt);
+    const std::string& name = mapping_.key_columns[index];
+    if (!part) return make_error(ErrorCode::kInvalidArgument, "the key field {} is missing", quote_for_message(name));
+    const size_t offset = key.size();
+    key += *part;
+    if (index + 1 < key_parts_.size() && key.append(separator).find(separator, offset) != offset + part->size()) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "the key field {} holds {}, which contains the separator {}; pass another --key-separator",
+                        quote_for_message(name), quote_for_message(*part), quote_for_message(separator));
+    }
+  }
+  if (key.size() == (key_parts_.size() - 1) * separator.size()) {
+    return make_error(ErrorCode::kInvalidArgument, "all key fields are blank");
+  }
+  has_field_[kKeyField] = true;
   return {};
 }
 
@@ -45,7 +79,8 @@ std::string& RecordAssembler::begin_member(std::string_view name) {
 }
 
 Result<Record> RecordAssembler::finish_record() {
-  if (mapping_.key_column) {
+  if (!key_parts_.empty()) FSTORE_RETURN_IF_ERROR(join_key_parts());
+  if (!mapping_.key_columns.empty()) {
     if (!std::exchange(has_field_[kValueField], true)) fields_[kValueField] = "{";
     fields_[kValueField].push_back('}');
   }

@@ -8,9 +8,11 @@
 
 namespace fstore::transfer {
 
+inline constexpr size_t kMaxColumnCount = 16384;
+
 using RecordHandler = absl::FunctionRef<Status(const Record&)>;
 
-// The syntax of one input file. It is immutable, so threads can parse different parts of the file at once.
+// The syntax of one input file. Threads can parse different parts of the file at once.
 class RecordParser {
  public:
   virtual ~RecordParser() = default;
@@ -27,9 +29,10 @@ class RecordParser {
 // `mapping` must outlive the parsers.
 std::unique_ptr<RecordParser> create_json_lines_parser(const FieldMapping& mapping);
 // Finds the header and the separator in `text`, the start of a file, and removes the header and what precedes it.
-// `line` advances with it or, after an error, to the line at fault.
-Result<std::unique_ptr<RecordParser>> create_csv_parser(const FieldMapping& mapping, std::string_view& text,
-                                                        uint64_t& line);
+// `line` advances with it or, after an error, to the line at fault. Without a `format`, the file is CSV unless it may
+// be from PostgreSQL, which is an error.
+Result<std::unique_ptr<RecordParser>> create_csv_parser(const FieldMapping& mapping, std::optional<FileFormat> format,
+                                                        std::string_view& text, uint64_t& line);
 
 // Removes the first line from `text`, and returns it with its `line_end`.
 inline std::string_view take_line(std::string_view& text, char line_end) {
