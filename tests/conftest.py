@@ -15,7 +15,9 @@ LOG_TAIL_LINE_COUNT = 30
 
 def pytest_addoption(parser: pytest.Parser) -> None:
     parser.addoption("--fstore", default="build/release/bin/fstore", help="the binary to test, as --fstore=PATH")
-    parser.addoption("--store", choices=["page-store", "minio"], default="page-store", help="the object store")
+    parser.addoption(
+        "--store", choices=["page-store", "minio", "seaweedfs"], default="page-store", help="the object store"
+    )
     parser.addoption("--long", action="store_true", help="run the fault scenarios longer and under more load")
     parser.addoption("--seed", type=int, default=1, help="the seed of the audit's requests and faults")
 

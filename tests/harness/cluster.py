@@ -8,7 +8,7 @@ from harness.client import Client
 from harness.ports import format_address, reserve_ports
 from harness.process import SANITIZER_REPORT, Process
 from harness.proxy import Proxy
-from harness.store import MinioStore, PageStore, Store, format_store_url
+from harness.store import MinioStore, PageStore, SeaweedStore, Store, format_store_url
 from harness.waiting import wait_until
 
 ProcessType = TypeVar("ProcessType", bound=Process)
@@ -112,6 +112,9 @@ class Cluster:
     def start_store(self, latency_profile: str = "none", **options: object) -> Store:
         if self._store_kind == "minio":
             self._store = self.own_process(MinioStore(self.store_port, self.directory))
+        elif self._store_kind == "seaweedfs":
+            first_internal_port = self.reserve_ports(len(SeaweedStore.INTERNAL_PORT_OPTIONS))
+            self._store = self.own_process(SeaweedStore(self.store_port, first_internal_port, self.directory))
         else:
             options = {"data_dir": self.directory / "store", "latency_profile": latency_profile} | options
             store = PageStore(self.binary, self.store_port, self.directory, format_options(options))

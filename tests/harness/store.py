@@ -116,3 +116,31 @@ class MinioStore(Store):
         wait_until(lambda: self._send_request("GET", "/minio/health/cluster")[0] == 200, "MinIO serves")
         if not self._s3.list_buckets()["Buckets"]:
             self._s3.create_bucket(Bucket=BUCKET)
+
+
+class SeaweedStore(Store):
+    INTERNAL_PORT_OPTIONS = (
+        "master.port",
+        "master.port.grpc",
+        "volume.port",
+        "volume.port.grpc",
+        "filer.port",
+        "filer.port.grpc",
+        "s3.port.grpc",
+    )
+
+    def __init__(self, port: int, first_internal_port: int, directory: Path) -> None:
+        (directory / "store").mkdir()
+        credentials = [{"accessKey": ACCESS_KEY, "secretKey": SECRET_KEY}]
+        identity = {"name": "test", "credentials": credentials, "actions": ["Admin", "Read", "Write", "List"]}
+        (directory / "s3.json").write_text(json.dumps({"identities": [identity]}))
+        options = [f"-{name}={first_internal_port + index}" for index, name in enumerate(self.INTERNAL_PORT_OPTIONS)]
+        options += [f"-dir={directory / 'store'}", f"-ip={LOOPBACK}", f"-ip.bind={LOOPBACK}", "-master.telemetry=false"]
+        options += ["-master.volumeSizeLimitMB=256", "-volume.max=32", "-s3", f"-s3.port={port}", "-s3.port.iceberg=0"]
+        options += [f"-s3.config={directory / 's3.json'}"]
+        super().__init__(port, ["weed", "server", *options], directory / "seaweedfs.log", {})
+
+    def wait_until_serving(self) -> None:
+        wait_until(lambda: self._send_request("GET", "/status")[0] == 200, "SeaweedFS serves")
+        if not self._s3.list_buckets()["Buckets"]:
+            self._s3.create_bucket(Bucket=BUCKET)
