@@ -1,10 +1,11 @@
 # The cluster harness, which the scenario tests of nodes also use.
-add_library(fstore_cluster STATIC client_connection.cc cluster.cc network.cc simulated_node.cc)
-target_link_libraries(fstore_cluster PUBLIC fstore_client fstore_node fstore_session fstore_support)
+add_library(fstore_cluster STATIC channel_server.cc client_connection.cc cluster.cc network.cc simulated_node.cc
+            simulated_router.cc)
+target_link_libraries(fstore_cluster PUBLIC fstore_client fstore_node fstore_router_session fstore_support)
 
 add_library(fstore_simulation STATIC checkpoint_auditor.cc database_model.cc fault_injector.cc history.cc
             history_checker.cc hot_row_client.cc request_generator.cc simulation.cc store_auditor.cc store_faults.cc
-            transfer_client.cc workload.cc)
+            router_fleet.cc transfer_client.cc workload.cc)
 target_link_libraries(fstore_simulation PUBLIC fstore_cluster fstore_history)
 
 add_executable(fstore_simulator main.cc)

@@ -60,8 +60,38 @@ std::optional<std::string> Response::get_info_field(std::string_view name) const
   return field ? std::optional(std::string(*field)) : std::nullopt;
 }
 
-ClientConnection::ClientConnection(Network& network, SessionWorker* worker) : network_(network), worker_(worker) {
-  if (worker != nullptr) session_.emplace(*worker, [this] { transmit_replies(); });
+// Its buffers are unbounded.
+class ClientConnection::RouterStream final : public router::Stream {
+ public:
+  explicit RouterStream(std::shared_ptr<ClientConnection> connection) : connection_(std::move(connection)) {}
+  ~RouterStream() override {
+    connection_->router_handler_ = nullptr;
+    connection_->close();
+  }
+
+  void set_handler(Handler& handler) override { connection_->router_handler_ = &handler; }
+  void send_bytes(std::string_view bytes) override {
+    if (!connection_->is_open()) return;
+    connection_->reply_bytes_ += bytes;
+    connection_->transmit_replies();
+  }
+  [[nodiscard]] size_t get_unsent_bytes() const override { return 0; }
+  void set_receiving(bool /*is_receiving*/) override {}
+  void close_output() override { connection_->close(); }
+
+ private:
+  std::shared_ptr<ClientConnection> connection_;
+};
+
+ClientConnection::ClientConnection(Network& network, SessionWorker* worker) : network_(network) {
+  if (worker == nullptr) return;
+  executor_ = &worker->executor;
+  session_.emplace(*worker, [this] { transmit_replies(); });
+}
+
+std::unique_ptr<router::Stream> ClientConnection::open_stream(Executor& executor) {
+  executor_ = &executor;
+  return std::make_unique<RouterStream>(shared_from_this());
 }
 
 Future<Response> ClientConnection::send_command(const CommandLine& command) {
@@ -74,6 +104,12 @@ Future<Response> ClientConnection::send_command(const CommandLine& command) {
 
 void ClientConnection::close() {
   session_.reset();
+  if (Executor* executor = std::exchange(executor_, nullptr); executor != nullptr && router_handler_ != nullptr) {
+    executor->post([self = shared_from_this()] {
+      const Error error{ErrorCode::kUnavailable, "connection reset"};
+      if (self->router_handler_ != nullptr) self->router_handler_->handle_end_of_stream(&error);
+    });
+  }
   while (!unanswered_.empty()) deliver_reply(make_lost_value(), kNoDeadline);
 }
 
@@ -85,15 +121,16 @@ void ClientConnection::transmit_requests() {
     self->receive_requests(bytes, request_count);
   };
   executor.start_timer(last_request_time_, [self = shared_from_this(), receive = std::move(receive)]() mutable {
-    if (self->is_open()) self->worker_->executor.post(std::move(receive));
+    if (self->is_open()) self->executor_->post(std::move(receive));
   });
 }
 
 void ClientConnection::receive_requests(const std::string& bytes, size_t request_count) {
-  if (!session_) return;
+  if (!is_open()) return;
   for (size_t index = 0; index < request_count; ++index) {
     unanswered_[arrived_count_++].arrival_time = network_.get_executor().get_time();
   }
+  if (!session_) return router_handler_->receive_bytes(bytes);
   session_->receive_bytes(bytes);
   transmit_replies();
 }

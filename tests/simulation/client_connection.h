@@ -1,4 +1,4 @@
-// A RESP connection to a production Session, with network delays and no socket.
+// A RESP connection to a production Session or Router, with network delays and no socket.
 #pragma once
 
 #include <deque>
@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "router/nodes/stream.h"
 #include "runtime/client/resp.h"
 #include "server/session/session.h"
 #include "simulation/network.h"
@@ -47,13 +48,17 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
   // `worker` is null if the node is down. Use SimulatedNode::connect_client().
   ClientConnection(Network& network, SessionWorker* worker);
 
+  // Opens a closed connection. Returns its other end, for a router on `executor`.
+  std::unique_ptr<router::Stream> open_stream(Executor& executor);
+
   // Does not wait for earlier replies. Commands sent within one callback reach the session as one buffer.
   Future<Response> send_command(const CommandLine& command);
   // Destroys the session at once. Replies that it has produced still arrive.
   void close();
-  [[nodiscard]] bool is_open() const { return session_.has_value(); }
+  [[nodiscard]] bool is_open() const { return executor_ != nullptr; }
 
  private:
+  class RouterStream;
   struct Request {
     Promise<Response> promise;
     TimePoint arrival_time = kNoDeadline;
@@ -65,8 +70,9 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
   void deliver_reply(Value value, TimePoint reply_time);
 
   Network& network_;
-  SessionWorker* worker_;
+  Executor* executor_ = nullptr;  // The server's. Null once the connection is closed.
   std::optional<Session> session_;
+  router::Stream::Handler* router_handler_ = nullptr;
   std::string unsent_bytes_;
   size_t unsent_count_ = 0;
   std::deque<Request> unanswered_;

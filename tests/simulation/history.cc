@@ -55,7 +55,8 @@ std::string ConnectionHistory::describe_exchange(const Exchange& exchange) const
   for (const CommandLine& command : exchange.request.get_commands()) {
     commands += fmt::format("{}{}", commands.empty() ? "" : "; ", fmt::join(command, " "));
   }
-  std::string request = fmt::format("node{} got `{:.{}}`", node_index, commands, kMaxTextBytes);
+  std::string request =
+      fmt::format("{}{} got `{:.{}}`", is_routed ? "router" : "node", node_index, commands, kMaxTextBytes);
   if (!exchange.response) return request;
   const Response& response = *exchange.response;
   const bool is_info = exchange.request.type == Request::Type::kInfo;

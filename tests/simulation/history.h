@@ -53,6 +53,7 @@ struct ConnectionHistory {
   uint64_t start_count = 0;  // Of the node.
   TimePoint node_start_time;
   std::shared_ptr<ClientConnection> connection;
+  bool is_routed = false;  // `node_index` is then that of a router.
   std::deque<Exchange> exchanges;
 
   Exchange& send_request(Request request);

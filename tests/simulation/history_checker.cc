@@ -140,6 +140,7 @@ class HistoryChecker {
     require_condition(event, position <= committed_.find_position_before(event.response->reply_time + 1ns),
                       "durability");
     require_position(event, position, event.session->position, "session-order");
+    if (event.connection->is_routed) return;
     NodeState& node = nodes_[event.connection->node_index];
     if (std::exchange(node.start_count, event.connection->start_count) != node.start_count) {
       node.position_before_restart = node.position;
@@ -162,6 +163,7 @@ class HistoryChecker {
   }
 
   void check_write(const Event& event) {
+    const Position previous_position = event.session->position;
     const std::optional<Position> position = check_session_position(event);
     if (!position) return;
     const Transaction& transaction = event.exchange->request.transaction;
@@ -174,6 +176,7 @@ class HistoryChecker {
                       model_.is_record_of(transaction, *position) && acknowledged_records_.insert(*position).second,
                       "acknowledged-write");
     require_position(event, *position, committed_.find_position_before(response.arrival_time) + 1, "write-order");
+    require_position(event, *position, previous_position + 1, "session-order");
     acknowledged_.add_observation(response.reply_time, *position);
   }
 
@@ -188,8 +191,9 @@ class HistoryChecker {
 
     require_position(event, *position, request.after.value_or(0), "after");
     if (request.max_staleness) {
-      require_position(event, *position,
-                       acknowledged_.find_position_before(response.reply_time - *request.max_staleness), "maxstale");
+      // A router cannot know how long a reply was on the network.
+      const TimePoint time = event.connection->is_routed ? response.arrival_time : response.reply_time;
+      require_position(event, *position, acknowledged_.find_position_before(time - *request.max_staleness), "maxstale");
     }
     if (request.is_latest) {
       require_position(event, *position, acknowledged_.find_position_before(response.arrival_time), "latest");

@@ -122,8 +122,8 @@ Duration Network::draw_delay() {
   return options_.min_delay + Duration(random_() % (range + 1));
 }
 
-Task<Result<std::unique_ptr<Channel>>> Network::connect(std::string client, std::string server, ChannelKind kind,
-                                                        TimePoint deadline) {
+Task<Result<std::unique_ptr<Channel>>> Network::connect(std::string client, std::string server,
+                                                        std::optional<ChannelKind> kind, TimePoint deadline) {
   co_await sleep_until(std::min(deadline, get_current_time() + draw_delay() + draw_delay()));
   if (get_current_time() >= deadline || blocked_links_.contains({client, server}) ||
       blocked_links_.contains({server, client})) {
@@ -131,12 +131,14 @@ Task<Result<std::unique_ptr<Channel>>> Network::connect(std::string client, std:
     co_return make_error(ErrorCode::kUnavailable, "timeout while connecting to {}", server);
   }
   const auto listener = listeners_.find(server);
-  if (listener == listeners_.end()) co_return make_error(ErrorCode::kUnavailable, "connection refused");
+  if (listener == listeners_.end())
+    co_return make_error(kind ? ErrorCode::kUnavailable : ErrorCode::kNotFound, "connection refused");
   const std::shared_ptr<Pipe> forward = create_pipe(client, server);
   const std::shared_ptr<Pipe> backward = create_pipe(server, client);
-  forward->kind = backward->kind = kind;
+  forward->kind = backward->kind = kind.value_or(ChannelKind::kLog);
   forward->crosses_buckets = backward->crosses_buckets = buckets_[client] != buckets_[server];
-  listener->second(std::make_unique<PipeChannel>(*this, forward, backward), kind);
+  (kind ? listener->second : client_listeners_.at(server))(std::make_unique<PipeChannel>(*this, forward, backward),
+                                                           forward->kind);
   co_return std::make_unique<PipeChannel>(*this, backward, forward);
 }
 

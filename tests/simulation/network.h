@@ -29,6 +29,14 @@ class Network {
 
   std::unique_ptr<Transport> create_transport(std::string local_address);
   void start_listening(const std::string& address, AcceptCallback accept);
+  // For RESP, while the host also listens for nodes.
+  void listen_for_clients(const std::string& address, AcceptCallback accept) {
+    client_listeners_[address] = std::move(accept);
+  }
+  // Fails with kNotFound if nothing listens.
+  Task<Result<std::unique_ptr<Channel>>> connect_client(std::string client, std::string server, TimePoint deadline) {
+    return connect(std::move(client), std::move(server), std::nullopt, deadline);
+  }
   // Sending a page or a request for one between hosts of different buckets aborts.
   void set_bucket(const std::string& address, const void* bucket) { buckets_[address] = bucket; }
   // Later connections to `address` are refused.
@@ -57,8 +65,8 @@ class Network {
   class PipeChannel;
   class HostTransport;
 
-  Task<Result<std::unique_ptr<Channel>>> connect(std::string client, std::string server, ChannelKind kind,
-                                                 TimePoint deadline);
+  Task<Result<std::unique_ptr<Channel>>> connect(std::string client, std::string server,
+                                                 std::optional<ChannelKind> kind, TimePoint deadline);
   std::shared_ptr<Pipe> create_pipe(const std::string& source, const std::string& destination);
   // A null `message` closes the pipe.
   void send_message(const std::shared_ptr<Pipe>& pipe, SharedBytes message);
@@ -72,6 +80,7 @@ class Network {
   double peer_corruption_probability_ = 0;
   std::map<std::string, const void*> buckets_;
   std::map<std::string, AcceptCallback> listeners_;
+  std::map<std::string, AcceptCallback> client_listeners_;
   std::set<std::pair<std::string, std::string>> blocked_links_;
   std::list<std::weak_ptr<Pipe>> pipes_;
 };

@@ -2,6 +2,8 @@
 
 #include <array>
 
+#include "simulation/channel_server.h"
+
 namespace fstore::simulation {
 
 struct SimulatedNode::Process {
@@ -28,6 +30,7 @@ struct SimulatedNode::Process {
   Node node;
   SessionContext context;
   SessionWorker worker;
+  ChannelServer channel_server{worker};
   std::vector<std::weak_ptr<ClientConnection>> connections;
   std::optional<Error> fatal_error;
 };
@@ -54,6 +57,10 @@ void SimulatedNode::start(Duration clock_offset) {
   process_ = std::make_unique<Process>(*this, executors);
   process_->node.start();
   network_.set_bucket(get_address(), &store_.get_bucket());
+  network_.listen_for_clients(get_address(), [&process = *process_](std::unique_ptr<Channel> channel, ChannelKind) {
+    process.worker.executor.post(
+        [&process, channel = std::move(channel)]() mutable { process.channel_server.add_channel(std::move(channel)); });
+  });
   // As in production, the handshake passes through a worker.
   network_.start_listening(get_address(), [&process = *process_](std::unique_ptr<Channel> channel, ChannelKind kind) {
     Node& node = process.node;

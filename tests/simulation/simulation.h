@@ -15,6 +15,9 @@ struct SimulationResult {
   std::map<std::string, uint64_t, std::less<>> branch_counts;
 };
 
+// Every other block of this many seeds has routers, starting with the second.
+inline constexpr uint64_t kSeedBlockSize = 1000;
+
 // The result depends only on `seed`. It sets the level and the format of the default logger.
 SimulationResult run_simulation(uint64_t seed, spdlog::level::level_enum log_level = spdlog::level::off);
 

@@ -8,6 +8,17 @@ namespace fstore::simulation {
 Workload::Workload(Cluster& cluster, StoreAuditor& store, uint64_t seed)
     : cluster_(cluster), store_(store), random_(seed), generator_(store.get_model(), random_.draw_seed()) {}
 
+void Workload::start_routers() {
+  const size_t router_count = random_.draw_integer(1, 2);
+  routers_.emplace(cluster_, router_count, random_.draw_seed()).start_faults();
+  clients_.spawn(run_client(0.3));
+}
+
+void Workload::stop_clients() {
+  clients_.cancel_all();
+  if (routers_) routers_->stop_faults();
+}
+
 void Workload::start_clients() {
   for (size_t count = random_.draw_integer(2, 3); count > 0; --count) clients_.spawn(run_client(0.8));
   for (size_t count = random_.draw_integer(1, 3); count > 0; --count) clients_.spawn(run_client(0.02));
@@ -27,12 +38,19 @@ ConnectionHistory& Workload::open_connection(size_t node_index) {
   return history_.emplace_back(node_index, node.get_start_count(), node.get_start_time(), node.connect_client());
 }
 
+ConnectionHistory& Workload::open_routed_connection() {
+  const size_t index = random_.draw_integer(0, routers_->get_routers().size() - 1);
+  return history_.emplace_back(index, 0, kDistantPast, routers_->get_routers()[index].connect_client(), true);
+}
+
 Task<> Workload::run_client(double write_probability) {
   const Duration max_idle_time = random_.draw_duration(40ms, 250ms);
   const Duration reply_timeout = random_.draw_duration(50ms, 500ms);
   Position seen_position = 0;
   while (true) {
-    ConnectionHistory& connection = open_connection(choose_node(random_.draw_chance(write_probability)));
+    ConnectionHistory& connection = routers_ && random_.draw_chance(0.75)
+                                        ? open_routed_connection()
+                                        : open_connection(choose_node(random_.draw_chance(write_probability)));
     bool is_in_snapshot = false;
     for (size_t pipeline_count = random_.draw_scaled(1, 12); pipeline_count > 0; --pipeline_count) {
       send_pipeline(connection, write_probability, seen_position, is_in_snapshot);
@@ -60,7 +78,8 @@ size_t Workload::choose_node(bool prefers_primary) {
 
 void Workload::send_pipeline(ConnectionHistory& connection, double write_probability, Position seen_position,
                              bool& is_in_snapshot) {
-  for (size_t request_count = random_.draw_scaled(1, 5); request_count > 0; --request_count) {
+  for (size_t request_count = random_.draw_scaled(1, connection.is_routed ? 12 : 5); request_count > 0;
+       --request_count) {
     if (random_.draw_chance(is_in_snapshot ? 0.15 : 0.03)) {
       connection.send_request(is_in_snapshot ? Request{Request::Type::kSnapshotEnd}
                                              : generator_.generate_snapshot_begin(seen_position));

@@ -2,25 +2,29 @@
 
 #include "simulation/cluster.h"
 #include "simulation/request_generator.h"
+#include "simulation/router_fleet.h"
 #include "simulation/store_auditor.h"
 
 namespace fstore::simulation {
 
-// Concurrent clients. Each connects to any node, sends a few pipelines, and connects again; after its timeout it
-// abandons the connection, whose late replies are still recorded.
+// Concurrent clients. Each connects to any node or router, sends a few pipelines, and connects again; after its timeout
+// it abandons the connection, whose late replies are still recorded.
 class Workload {
  public:
   Workload(Cluster& cluster, StoreAuditor& store, uint64_t seed);
 
+  // Called before start_clients(). The routers have faults of their own until stop_clients().
+  void start_routers();
   void start_clients();
   void start_hot_row_client();
-  void stop_clients() { clients_.cancel_all(); }
+  void stop_clients();
   // For further requests that the checker should see.
   ConnectionHistory& open_connection(size_t node_index);
   History& get_history() { return history_; }
   size_t choose_node(bool prefers_primary);
 
  private:
+  ConnectionHistory& open_routed_connection();
   Task<> run_client(double write_probability);
   void send_pipeline(ConnectionHistory& connection, double write_probability, Position seen_position,
                      bool& is_in_snapshot);
@@ -29,6 +33,7 @@ class Workload {
   StoreAuditor& store_;
   Random random_;
   RequestGenerator generator_;
+  std::optional<RouterFleet> routers_;
   History history_;
   TaskGroup clients_;
 };
