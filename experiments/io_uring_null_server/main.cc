@@ -1,5 +1,6 @@
-// `fstore bench null-server` with io_uring instead of epoll: multishot receives into provided buffers, and one system
-// call for all sends of a loop iteration. Needs Linux 6.1. journal/io-uring.md has the results.
+// `fstore bench null-server` with io_uring instead of epoll and Linux AIO: multishot receives into provided buffers,
+// reads of a registered file into a registered buffer, and one system call for all of a loop iteration. Needs
+// Linux 6.1. journal/io-uring.md has the results.
 #include <fcntl.h>
 #include <liburing.h>
 #include <spdlog/spdlog.h>
@@ -7,12 +8,14 @@
 #include <CLI/CLI.hpp>
 #include <array>
 #include <list>
+#include <random>
 #include <thread>
 
 #include "admin/cli/options.h"
 #include "runtime/base/address.h"
 #include "runtime/base/bytes.h"
 #include "tools/load_generator/null_server.h"
+#include "tools/load_generator/random.h"
 
 namespace fstore {
 namespace {
@@ -22,9 +25,11 @@ constexpr uint16_t kBufferCount = 512;
 constexpr uint32_t kBufferSize = 4 * kKiB;
 constexpr uint16_t kBufferGroup = 0;
 constexpr size_t kMaxRequestSize = 64 * kMiB;
+// Blocks are discarded, so reads take turns in it without waiting for earlier ones.
+constexpr size_t kBlockBufferSize = kMiB;
 
 // Stored in the low bits of a completion's user data, whose other bits are the address of a Connection.
-enum class Operation : uint8_t { kAttach, kReceive, kSend };
+enum class Operation : uint8_t { kAttach, kReceive, kSend, kRead };
 constexpr uint64_t kOperationMask = 3;
 
 struct Connection {
@@ -34,13 +39,14 @@ struct Connection {
   std::string output;
   std::string sent_output;  // The kernel reads it until the send completes. Empty if none is in flight.
   bool is_receiving = true;
+  size_t pending_read_count = 0;  // `output` waits for them.
   std::list<Connection>::iterator iterator;
 };
 
 // One thread's ring and connections. It lasts until the process ends.
 class RingLoop {
  public:
-  RingLoop() {
+  explicit RingLoop(const bench::NullServerOptions& options) : options_(options) {
     check_result(io_uring_queue_init(
         kQueueSize, &ring_, IORING_SETUP_SINGLE_ISSUER | IORING_SETUP_DEFER_TASKRUN | IORING_SETUP_SUBMIT_ALL));
     io_uring_buf_reg registration{.ring_addr = reinterpret_cast<uint64_t>(buffer_entries_.data()),
@@ -48,6 +54,7 @@ class RingLoop {
                                   .bgid = kBufferGroup};
     check_result(io_uring_register_buf_ring(&ring_, &registration, 0));
     for (uint16_t index = 0; index < kBufferCount; ++index) provide_buffer(index);
+    if (!options.file_path.empty()) register_file();
   }
 
   // Takes connections from `socket_queue`, a blocking pipe that carries their descriptors.
@@ -68,6 +75,27 @@ class RingLoop {
     if (result >= 0) return;
     spdlog::error("io_uring failed: {}", describe_errno(-result));
     std::_Exit(EXIT_FAILURE);
+  }
+
+  void register_file() {
+    const FileDescriptor file(open(options_.file_path.c_str(), O_RDONLY | O_DIRECT | O_CLOEXEC));
+    const int descriptor = file.get();
+    check_result(file.is_open() ? io_uring_register_files(&ring_, &descriptor, 1) : -errno);
+    const iovec buffer{blocks_.data(), blocks_.size()};
+    check_result(io_uring_register_buffers(&ring_, &buffer, 1));
+    block_count_ = static_cast<uint64_t>(lseek(descriptor, 0, SEEK_END)) / options_.read_size;
+  }
+
+  void start_reads(Connection& connection, uint32_t lookup_count) {
+    const size_t size = options_.read_size;
+    for (uint32_t index = 0; block_count_ > 0 && index < lookup_count; ++index) {
+      if (!random_.draw_with_percent(options_.miss_percent)) continue;
+      io_uring_sqe* submission = add_submission(Operation::kRead, &connection);
+      io_uring_prep_read_fixed(submission, 0, &blocks_.at(read_count_++ % (kBlockBufferSize / size) * size),
+                               static_cast<unsigned>(size), random_.draw_below(block_count_) * size, 0);
+      submission->flags |= IOSQE_FIXED_FILE;
+      ++connection.pending_read_count;
+    }
   }
 
   char* get_buffer(uint16_t index) { return &buffers_[size_t{index} * kBufferSize]; }
@@ -102,7 +130,7 @@ class RingLoop {
   }
 
   void start_send(Connection& connection) {
-    if (connection.output.empty() || !connection.sent_output.empty()) return;
+    if (connection.output.empty() || !connection.sent_output.empty() || connection.pending_read_count > 0) return;
     connection.sent_output.swap(connection.output);
     io_uring_prep_send(add_submission(Operation::kSend, &connection), connection.socket.get(),
                        connection.sent_output.data(), connection.sent_output.size(), MSG_NOSIGNAL | MSG_WAITALL);
@@ -115,7 +143,10 @@ class RingLoop {
       const Result<size_t> size = connection.parser.parse_reply(input);
       if (!size) return false;
       if (*size == 0) break;
-      if (!replies_.append_reply(connection.parser.get_reply(), connection.output)) return false;
+      const bench::NullReply* reply = replies_.find_reply(connection.parser.get_reply(), connection.output);
+      if (reply == nullptr) return false;
+      connection.output.append(reply->text);
+      start_reads(connection, reply->lookup_count);
       input.remove_prefix(*size);
     }
     connection.input.erase(0, connection.input.size() - input.size());
@@ -153,6 +184,9 @@ class RingLoop {
     Connection& connection = *reinterpret_cast<Connection*>(completion.user_data & ~kOperationMask);
     if (operation == Operation::kReceive) {
       handle_receive(connection, completion);
+    } else if (operation == Operation::kRead) {
+      check_result(completion.res);
+      --connection.pending_read_count;
     } else {
       if (std::cmp_not_equal(completion.res, connection.sent_output.size())) {
         shutdown(connection.socket.get(), SHUT_RDWR);
@@ -160,10 +194,17 @@ class RingLoop {
       connection.sent_output.clear();
     }
     start_send(connection);
-    if (!connection.is_receiving && connection.sent_output.empty()) connections_.erase(connection.iterator);
+    if (!connection.is_receiving && connection.sent_output.empty() && connection.pending_read_count == 0) {
+      connections_.erase(connection.iterator);
+    }
   }
 
   alignas(4096) std::array<io_uring_buf, kBufferCount> buffer_entries_{};
+  alignas(4096) std::array<char, kBlockBufferSize> blocks_{};
+  const bench::NullServerOptions& options_;
+  bench::Random random_{std::random_device()(), 0};
+  uint64_t block_count_ = 0;  // 0 without a file.
+  uint64_t read_count_ = 0;
   uint16_t buffer_tail_ = 0;
   std::vector<char> buffers_ = std::vector<char>(size_t{kBufferCount} * kBufferSize);
   io_uring ring_{};
@@ -174,14 +215,15 @@ class RingLoop {
 };
 
 // Assigns connections to the loops in turn, like the epoll server.
-[[noreturn]] void run_server(const FileDescriptor& listener, uint32_t thread_count, const CpuList& cpus) {
+[[noreturn]] void run_server(const FileDescriptor& listener, const bench::NullServerOptions& options) {
+  const uint32_t thread_count = options.thread_count;
   FSTORE_CHECK(thread_count > 0);
   std::vector<std::array<int, 2>> pipes(thread_count);
   for (size_t index = 0; index < thread_count; ++index) {
     FSTORE_CHECK(pipe2(pipes[index].data(), O_CLOEXEC) == 0);
     std::thread([&, index] {
-      pin_current_thread(cpus, index);
-      std::make_unique<RingLoop>()->serve_connections(pipes[index][0]);
+      pin_current_thread(options.cpus, index);
+      std::make_unique<RingLoop>(options)->serve_connections(pipes[index][0]);
     }).detach();
   }
   FSTORE_CHECK(fcntl(listener.get(), F_SETFL, 0) == 0);  // Makes accept4() block.
@@ -197,14 +239,17 @@ class RingLoop {
 int main(int argument_count, char** arguments) try {
   CLI::App app("Answer reads with fixed replies, through io_uring");
   std::string address;
-  uint32_t thread_count = 2;
-  fstore::CpuList cpus;
+  fstore::bench::NullServerOptions options;
   app.add_option("--listen", address, "HOST:PORT to listen on")->required();
-  app.add_option("--threads", thread_count, "Event loops")->check(CLI::Range(1, 1024));
-  fstore::add_cpu_list_option(app, "--reader-cpus", cpus, "Pin each event loop to one of these");
+  app.add_option("--threads", options.thread_count, "Event loops")->check(CLI::Range(1, 1024));
+  fstore::add_cpu_list_option(app, "--reader-cpus", options.cpus, "Pin each event loop to one of these");
+  app.add_option("--file", options.file_path, "Read random blocks of this file, with O_DIRECT, before replying");
+  app.add_option("--miss-percent", options.miss_percent, "Lookups that read a block")->check(CLI::Range(0, 100));
+  app.add_option("--read-size", options.read_size, "Bytes of a block")
+      ->check(CLI::Range(size_t{1}, fstore::kBlockBufferSize));
   CLI11_PARSE(app, argument_count, arguments);
   const fstore::Result<fstore::FileDescriptor> listener = fstore::listen_on_address(address);
-  if (listener) fstore::run_server(*listener, thread_count, cpus);
+  if (listener) fstore::run_server(*listener, options);
   spdlog::error("{}", listener.error().message);
   return EXIT_FAILURE;
 } catch (const std::exception& error) {
