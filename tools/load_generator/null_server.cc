@@ -171,12 +171,6 @@ const NullReply* NullReplies::find_reply(client::Reply request, const std::strin
   return reply != replies_.end() ? &reply->second : &default_reply_;
 }
 
-bool NullReplies::append_reply(client::Reply request, std::string& output) const {
-  const NullReply* reply = find_reply(request, output);
-  if (reply != nullptr) output.append(reply->text);
-  return reply != nullptr;
-}
-
 Status run_null_server(const FileDescriptor& listener, const NullServerOptions& options,
                        const std::atomic<bool>& is_stopped) {
   std::deque<NullLoop> loops;

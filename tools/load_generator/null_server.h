@@ -25,8 +25,6 @@ class NullReplies {
 
   // Returns null if `request` is not a command or `output` is too large, so that the connection must close.
   [[nodiscard]] const NullReply* find_reply(client::Reply request, const std::string& output) const;
-  // Returns false where find_reply() returns null.
-  bool append_reply(client::Reply request, std::string& output) const;
 
  private:
   std::map<std::string_view, NullReply> replies_;
