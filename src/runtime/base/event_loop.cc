@@ -16,14 +16,13 @@ namespace fstore {
 
 namespace {
 
-constexpr size_t kNormalEventsPerDeferredEvent = 4;
 // Descriptors are polled again after this much time in timers, among which are the slices of long requests.
 // After a longer dispatch they get as long as it took, or all those requests would share the time of one connection.
 constexpr Duration kMinTimerBudget = 100us;
 // The same for posted callbacks, among which are the sessions whose pages have arrived.
 constexpr Duration kMinPostedBudget = 200us;
 
-constexpr size_t kMaxEventCount = 256;
+using EventBuffer = std::array<epoll_event, 256>;
 
 // The data of an event has the descriptor in its lower half, and the watched events in its upper half.
 epoll_event make_event(int descriptor, uint32_t events) {
@@ -38,15 +37,10 @@ std::span<const epoll_event> get_filled_events(std::span<const epoll_event> even
 
 }  // namespace
 
-EventLoop::EventLoop()
-    : epoll_(epoll_create1(EPOLL_CLOEXEC)),
-      deferred_epoll_(epoll_create1(EPOLL_CLOEXEC)),
-      wakeup_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
+EventLoop::EventLoop() : epoll_(epoll_create1(EPOLL_CLOEXEC)), wakeup_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
   // Edge-triggered: each write to the eventfd produces an event, so it never has to be read.
   epoll_event event = make_event(wakeup_.get(), EPOLLIN | EPOLLET);
   FSTORE_CHECK(epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, wakeup_.get(), &event) == 0);
-  event = make_event(deferred_epoll_.get(), EPOLLIN);
-  FSTORE_CHECK(epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, deferred_epoll_.get(), &event) == 0);
 }
 
 EventLoop::~EventLoop() {
@@ -83,28 +77,26 @@ void EventLoop::enable_precise_timers() {
   has_precise_timers_ = epoll_pwait2(-1, &event, 1, nullptr, nullptr) < 0 && errno == EBADF;
 }
 
-void EventLoop::watch(int descriptor, uint32_t events, Watcher& watcher, Urgency urgency) {
+void EventLoop::watch(int descriptor, uint32_t events, Watcher& watcher) {
   const auto index = static_cast<size_t>(descriptor);
-  if (index >= registrations_.size()) registrations_.resize(index + 1);
-  const int epoll = (urgency == Urgency::kNormal ? epoll_ : deferred_epoll_).get();
-  const bool is_registered = registrations_[index].epoll == epoll && registrations_[index].watcher == &watcher;
+  if (index >= watchers_.size()) watchers_.resize(index + 1);
+  const bool is_registered = watchers_[index] == &watcher;
   if (!is_registered) unwatch(descriptor);
   epoll_event event = make_event(descriptor, events);
-  FSTORE_CHECK(epoll_ctl(epoll, is_registered ? EPOLL_CTL_MOD : EPOLL_CTL_ADD, descriptor, &event) == 0);
-  registrations_[index] = {&watcher, epoll};
+  FSTORE_CHECK(epoll_ctl(epoll_.get(), is_registered ? EPOLL_CTL_MOD : EPOLL_CTL_ADD, descriptor, &event) == 0);
+  watchers_[index] = &watcher;
 }
 
 void EventLoop::unwatch(int descriptor) {
   const auto index = static_cast<size_t>(descriptor);
-  if (index >= registrations_.size() || registrations_[index].watcher == nullptr) return;
-  epoll_ctl(std::exchange(registrations_[index], {}).epoll, EPOLL_CTL_DEL, descriptor, nullptr);
+  if (index < watchers_.size() && std::exchange(watchers_[index], nullptr) != nullptr) remove_descriptor(descriptor);
 }
 
 void EventLoop::remove_descriptor(int descriptor) { epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, descriptor, nullptr); }
 
 void EventLoop::forget_watcher(int descriptor, const Watcher& watcher) {
-  Registration& registration = registrations_[static_cast<size_t>(descriptor)];
-  if (registration.watcher == &watcher) registration = {};
+  Watcher*& registered = watchers_[static_cast<size_t>(descriptor)];
+  if (registered == &watcher) registered = nullptr;
 }
 
 Duration EventLoop::measure_delay(TimePoint now, Duration min_wait_time) {
@@ -115,7 +107,7 @@ Duration EventLoop::measure_delay(TimePoint now, Duration min_wait_time) {
 }
 
 std::span<int> EventLoop::find_ready_descriptors(std::span<int> buffer) {
-  std::array<epoll_event, kMaxEventCount> events;  // NOLINT(cppcoreguidelines-pro-type-member-init): filled below.
+  EventBuffer events;  // NOLINT(cppcoreguidelines-pro-type-member-init): filled below.
   const int event_count =
       epoll_wait(epoll_.get(), events.data(), static_cast<int>(std::min(buffer.size(), events.size())), 0);
   size_t descriptor_count = 0;
@@ -136,10 +128,9 @@ void EventLoop::run() {
   running_thread_ = std::this_thread::get_id();
   if (is_time_sliced_) time_slicer_.emplace();
   while (!is_stopped_) {
-    const PollTimes times = poll_descriptors();
-    if (poll_observer_) poll_observer_(times);
-    run_due_timers(std::max(kMinTimerBudget, times.dispatch_duration));
-    run_posted_callbacks(std::max(kMinPostedBudget, times.dispatch_duration));
+    const Duration dispatch_duration = poll_descriptors();
+    run_due_timers(std::max(kMinTimerBudget, dispatch_duration));
+    run_posted_callbacks(std::max(kMinPostedBudget, dispatch_duration));
   }
   time_slicer_.reset();
   running_thread_ = std::thread::id();
@@ -158,42 +149,45 @@ void EventLoop::stop() {
   if (running_thread_ != std::this_thread::get_id() && thread_.joinable()) thread_.join();
 }
 
-PollTimes EventLoop::poll_descriptors() {
+Duration EventLoop::poll_descriptors() {
   call_pollers();
   const TimePoint poll_time = get_time();
-  int timeout_ms = -1;
-  timespec precise_timeout{};
+  std::optional<Duration> timeout;
   if (has_posted_ || !taken_.empty()) {
-    timeout_ms = 0;
+    timeout = 0s;
   } else if (!timers_.empty()) {
-    const Duration delay = std::clamp<Duration>(timers_.begin()->first.time - poll_time, 0s, 1h);
-    timeout_ms = static_cast<int>(std::chrono::ceil<std::chrono::milliseconds>(delay).count());
-    precise_timeout = {.tv_sec = delay / 1s, .tv_nsec = (delay % 1s).count()};
+    timeout = std::clamp<Duration>(timers_.begin()->first.time - poll_time, 0s, 1h);
   }
-  std::array<epoll_event, kMaxEventCount>
-      events;  // NOLINT(cppcoreguidelines-pro-type-member-init): filled by the kernel.
+  const bool is_idle = timeout != 0s;
+  EventBuffer events;  // NOLINT(cppcoreguidelines-pro-type-member-init): filled by the kernel.
   int event_count = 0;
-  const auto poll = [&](bool may_block) {
-    if (!may_block && (call_pollers() || has_posted_)) return 1;
-    return event_count = may_block && has_precise_timers_ && timeout_ms > 0
-                             ? epoll_pwait2(epoll_.get(), events.data(), events.size(), &precise_timeout, nullptr)
-                             : epoll_wait(epoll_.get(), events.data(), events.size(), may_block ? timeout_ms : 0);
-  };
-  if (time_slicer_ && timeout_ms != 0) time_slicer_->stop();
-  activity_.start_wait(poll_time);
-  busy_poller_&& timeout_ms != 0 ? busy_poller_->wait_for_events(poll) : poll(true);
-  if (time_slicer_) time_slicer_->start();
-  const std::span<const epoll_event> ready = get_filled_events(events, event_count);
-  const TimePoint start_time = get_time();
-  activity_.end_wait(poll_time, start_time);
-  call_watchers(ready);
-  if (std::ranges::any_of(ready,
-                          [&](const epoll_event& event) { return get_descriptor(event) == deferred_epoll_.get(); })) {
-    const auto deferred_count = static_cast<int>(1 + ready.size() / kNormalEventsPerDeferredEvent);
-    call_watchers(get_filled_events(events, epoll_wait(deferred_epoll_.get(), events.data(), deferred_count, 0)));
+  if (is_idle) activity_.start_wait(poll_time);
+  if (is_idle && time_slicer_) time_slicer_->stop();
+  if (is_idle && busy_poller_) {
+    busy_poller_->wait_for_events([&](bool may_block) {
+      if (!may_block && (call_pollers() || has_posted_)) return 1;
+      return event_count = wait_for_events(events, may_block ? timeout : 0s);
+    });
+  } else {
+    event_count = wait_for_events(events, timeout);
   }
+  if (time_slicer_) time_slicer_->start();
+  const TimePoint start_time = get_time();
+  activity_.end_wait(is_idle ? poll_time : start_time, start_time);
+  call_watchers(get_filled_events(events, event_count));
   const TimePoint end_time = get_time();
-  return {timeout_ms != 0 ? start_time - poll_time : Duration::zero(), end_time - start_time, end_time};
+  if (poll_observer_) poll_observer_(end_time);
+  return end_time - start_time;
+}
+
+int EventLoop::wait_for_events(std::span<epoll_event> events, std::optional<Duration> timeout) {
+  const auto max_count = static_cast<int>(events.size());
+  if (has_precise_timers_ && timeout && *timeout > 0s) {
+    const timespec precise_timeout{.tv_sec = *timeout / 1s, .tv_nsec = (*timeout % 1s).count()};
+    return epoll_pwait2(epoll_.get(), events.data(), max_count, &precise_timeout, nullptr);
+  }
+  const int64_t timeout_ms = timeout ? std::chrono::ceil<std::chrono::milliseconds>(*timeout).count() : -1;
+  return epoll_wait(epoll_.get(), events.data(), max_count, static_cast<int>(timeout_ms));
 }
 
 bool EventLoop::call_pollers() {
@@ -206,7 +200,7 @@ void EventLoop::call_watchers(std::span<const epoll_event> events) {
   const auto find_watcher = [&](size_t event_index) -> Watcher* {
     const size_t index =
         event_index < events.size() ? static_cast<size_t>(get_descriptor(events[event_index])) : SIZE_MAX;
-    return index < registrations_.size() ? registrations_[index].watcher : nullptr;
+    return index < watchers_.size() ? watchers_[index] : nullptr;
   };
   for (size_t index = 0; index < events.size(); ++index) {
     __builtin_prefetch(find_watcher(index + 1));

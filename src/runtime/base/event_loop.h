@@ -19,12 +19,6 @@
 
 namespace fstore {
 
-struct PollTimes {
-  Duration wait_duration;      // Until there were events.
-  Duration dispatch_duration;  // Of their watchers.
-  TimePoint end_time;
-};
-
 // The production executor: one thread around epoll.
 class EventLoop final : public Executor {
  public:
@@ -43,9 +37,6 @@ class EventLoop final : public Executor {
     // Work that arrives while the loop sleeps must wake it through a descriptor.
     virtual bool poll() = 0;
   };
-
-  // While normal descriptors are ready, deferred ones get about a fifth of the calls, round-robin.
-  enum class Urgency : uint8_t { kNormal, kDeferred };
 
   EventLoop();
   ~EventLoop() override;
@@ -66,8 +57,8 @@ class EventLoop final : public Executor {
   // Its callbacks are then interrupted by a TimeSlicer. Called while the loop is not running.
   void enable_time_slicing() { is_time_sliced_ = true; }
 
-  // Adds `descriptor`, or changes its EPOLL* mask or urgency. Called on this loop, or while it is not running.
-  void watch(int descriptor, uint32_t events, Watcher& watcher, Urgency urgency = Urgency::kNormal);
+  // Adds `descriptor`, or changes its EPOLL* mask. Called on this loop, or while it is not running.
+  void watch(int descriptor, uint32_t events, Watcher& watcher);
   // The watcher gets no further call, even for events that were already collected.
   void unwatch(int descriptor);
 
@@ -90,8 +81,8 @@ class EventLoop final : public Executor {
   // any timer or posted callback.
   void call_after_watchers(Callback callback) { after_watchers_.push_back(std::move(callback)); }
 
-  // `observer` is called after the watchers of each poll. Called while the loop is not running.
-  void observe_polls(std::function<void(const PollTimes&)> observer) { poll_observer_ = std::move(observer); }
+  // `observer` gets the time after the watchers of each poll. Called while the loop is not running.
+  void observe_polls(std::function<void(TimePoint)> observer) { poll_observer_ = std::move(observer); }
 
   // Runs on the calling thread until stop().
   void run();
@@ -101,12 +92,10 @@ class EventLoop final : public Executor {
   void stop();
 
  private:
-  struct Registration {
-    Watcher* watcher = nullptr;
-    int epoll = -1;
-  };
-
-  PollTimes poll_descriptors();
+  // Returns the time that the watchers took.
+  Duration poll_descriptors();
+  // Returns the result of epoll_wait(). An empty `timeout` never expires.
+  int wait_for_events(std::span<epoll_event> events, std::optional<Duration> timeout);
   bool call_pollers();
   void call_watchers(std::span<const epoll_event> events);
   void run_due_timers(Duration budget);
@@ -114,12 +103,11 @@ class EventLoop final : public Executor {
   void wake_up();
 
   FileDescriptor epoll_;
-  FileDescriptor deferred_epoll_;  // Nested in epoll_.
   FileDescriptor wakeup_;
-  std::vector<Registration> registrations_;  // Indexed by descriptor.
+  std::vector<Watcher*> watchers_;  // Indexed by descriptor.
   std::vector<Poller*> pollers_;
   std::vector<Callback> after_watchers_;
-  std::function<void(const PollTimes&)> poll_observer_;
+  std::function<void(TimePoint)> poll_observer_;
   std::map<TimerId, Callback> timers_;
   std::vector<Callback> taken_;  // From posted_. Those before the next index have run.
   size_t next_taken_index_ = 0;

@@ -18,7 +18,6 @@ Connection::Connection(const Environment& environment, Socket socket, const Conn
     : loop_(environment.loop),
       owner_(environment.owner),
       round_(environment.round),
-      load_meter_(environment.load_meter),
       migration_budget_(environment.migration_budget),
       work_(previous != nullptr ? previous->work_ : MigrationBudget::Work()),
       descriptor_(socket.get_descriptor()),
@@ -50,8 +49,10 @@ bool Connection::try_resume() {
          (state == State::kParked && state_.compare_exchange_strong(state, State::kActive, std::memory_order_relaxed));
 }
 
-bool Connection::can_park() const {
-  return !is_in_round_ && !has_peer_shut_down_ && urgency_ == EventLoop::Urgency::kNormal && session_.is_movable();
+bool Connection::can_park() const { return !is_in_round_ && !has_peer_shut_down_ && session_.is_movable(); }
+
+bool Connection::should_pause_input() const {
+  return migration_budget_.should_pause_connection(work_) && !linger_timer_ && !session_.is_waiting_for_client();
 }
 
 void Connection::drain() {
@@ -72,7 +73,8 @@ Duration Connection::measure_stall(TimePoint now) {
 void Connection::handle_events(uint32_t events) {
   if (!try_resume()) return;
   if ((events & watched_events_ & EPOLLIN) != 0) {
-    if (receive_requests()) return;
+    is_input_paused_ = should_pause_input();
+    if (!is_input_paused_ && receive_requests()) return;
   } else if ((events & (EPOLLERR | EPOLLHUP)) != 0) {
     close();
   } else if ((events & EPOLLRDHUP) != 0) {
@@ -91,7 +93,6 @@ bool Connection::receive_requests() {
     session_.close_input();
   } else if (transfer.byte_count > 0) {
     transferred_bytes_ += transfer.byte_count;
-    load_meter_.record_transfer(load_, transfer.byte_count, 0);
     migration_budget_.record_transfer(work_, transfer.byte_count, 0);
     is_in_round_ = true;
     round_.add_requests(*this, session_, transfer);
@@ -113,7 +114,6 @@ void Connection::synchronize_with_session() {
     const Socket::Transfer transfer = socket_->send_bytes(bytes);
     if (transfer.is_failed()) return close();
     transferred_bytes_ += transfer.byte_count;
-    load_meter_.record_transfer(load_, 0, transfer.byte_count);
     migration_budget_.record_transfer(work_, 0, transfer.byte_count);
     session_.consume_output(transfer.byte_count);
     if (transfer.byte_count < bytes.size()) {
@@ -125,7 +125,9 @@ void Connection::synchronize_with_session() {
   const bool has_output = !session_.get_output().empty();
   if (!has_output && session_.get_state() != Session::State::kOpen) return finish_session();
   const uint32_t shutdown_event = has_peer_shut_down_ ? 0 : uint32_t{EPOLLRDHUP};
-  watch_events((session_.can_receive() ? uint32_t{EPOLLIN} : shutdown_event) | (has_output ? uint32_t{EPOLLOUT} : 0));
+  is_input_paused_ = is_input_paused_ && should_pause_input();
+  const bool can_receive = session_.can_receive() && !is_input_paused_;
+  watch_events((can_receive ? uint32_t{EPOLLIN} : shutdown_event) | (has_output ? uint32_t{EPOLLOUT} : 0));
   if (!can_park()) return;
   state_.store(State::kParked, std::memory_order_release);
   owner_.handle_parked_connection(descriptor_, work_);
@@ -148,11 +150,9 @@ void Connection::finish_session() {
 }
 
 void Connection::watch_events(uint32_t events) {
-  const auto urgency = load_.is_heavy ? EventLoop::Urgency::kDeferred : EventLoop::Urgency::kNormal;
-  if (events == watched_events_ && urgency == urgency_) return;
+  if (events == watched_events_) return;
   watched_events_ = events;
-  urgency_ = urgency;
-  loop_.watch(descriptor_, events, *this, urgency);
+  loop_.watch(descriptor_, events, *this);
 }
 
 void Connection::release_socket(bool is_subscriber) {

@@ -7,7 +7,6 @@
 
 #include "runtime/base/event_loop.h"
 #include "runtime/net/socket.h"
-#include "server/connection/load_meter.h"
 #include "server/connection/migration_budget.h"
 #include "server/connection/request_round.h"
 
@@ -35,7 +34,6 @@ class Connection final : private EventLoop::Watcher, private RequestRound::Membe
     SessionWorker& worker;
     Owner& owner;
     RequestRound& round;
-    LoadMeter& load_meter;
     MigrationBudget& migration_budget;
   };
 
@@ -65,6 +63,7 @@ class Connection final : private EventLoop::Watcher, private RequestRound::Membe
   // Returns false if the socket has been taken.
   [[nodiscard]] bool try_resume();
   [[nodiscard]] bool can_park() const;
+  [[nodiscard]] bool should_pause_input() const;
   void handle_events(uint32_t events) override;
   // Returns true if the round will call send_replies(), or has called it.
   bool receive_requests();
@@ -80,16 +79,14 @@ class Connection final : private EventLoop::Watcher, private RequestRound::Membe
   EventLoop& loop_;
   Owner& owner_;
   RequestRound& round_;
-  LoadMeter& load_meter_;
-  LoadMeter::Share load_;
   MigrationBudget& migration_budget_;
   MigrationBudget::Work work_;
   const int descriptor_;
   std::optional<Socket> socket_;
   std::atomic<State> state_ = State::kActive;
-  bool is_in_round_ = false;  // The round holds input that the session has not seen yet.
+  bool is_input_paused_ = false;  // So that the connection can move.
+  bool is_in_round_ = false;      // The round holds input that the session has not seen yet.
   uint32_t watched_events_ = EPOLLIN;
-  EventLoop::Urgency urgency_ = EventLoop::Urgency::kNormal;
   bool has_peer_shut_down_ = false;
   size_t transferred_bytes_ = 0;  // Since stall_start_time_.
   TimePoint stall_start_time_;

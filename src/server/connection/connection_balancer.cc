@@ -8,11 +8,18 @@ namespace {
 // A loop that has had work for this long without polling is stalled or saturated. It is several times a thread's
 // wakeup.
 constexpr Duration kMinStealingDelay = 250us;
+// After this long, even a saturated loop would serve its connections sooner.
+constexpr Duration kMinBlockedDelay = kBalancingInterval / 2;
 // Each loop examines this many others at this interval, while it has events of its own.
 constexpr Duration kInspectionInterval = 100us;
 constexpr size_t kMaxInspectedCount = 3;
 // Of the utilization of two loops. The arrivals of an interval alone cause a smaller one.
 constexpr double kMinUtilizationDifference = 0.15;
+constexpr double kSaturatedUtilization = 0.9;
+
+double compute_utilization(std::chrono::duration<double> wait_time, Duration interval) {
+  return std::clamp(1 - wait_time / interval, 0.0, 1.0);
+}
 
 }  // namespace
 
@@ -35,8 +42,7 @@ class ConnectionBalancer::Reader final : private EventLoop::Poller {
   // Called by balance_load().
   double measure_utilization(TimePoint now, Duration interval) {
     const Duration wait_time = loop.get_wait_time(now);
-    const std::chrono::duration<double> idle_time = wait_time - std::exchange(wait_time_, wait_time);
-    return std::clamp(1 - idle_time / interval, 0.0, 1.0);
+    return compute_utilization(wait_time - std::exchange(balancing_wait_time_, wait_time), interval);
   }
 
   EventLoop& loop;
@@ -46,9 +52,11 @@ class ConnectionBalancer::Reader final : private EventLoop::Poller {
   bool poll() override {
     const TimePoint now = loop.get_time();
     if (now < inspection_time_ + kInspectionInterval) return false;
-    inspection_time_ = now;
-    // Among saturated loops, only one with much shorter iterations would serve a connection sooner.
-    const Duration min_delay = std::max(kMinStealingDelay, 2 * loop.measure_delay(now, Duration::max()));
+    const Duration interval = now - std::exchange(inspection_time_, now);
+    const Duration wait_time = loop.get_wait_time(now);
+    const bool is_saturated = compute_utilization(wait_time - std::exchange(inspection_wait_time_, wait_time),
+                                                  interval) > kSaturatedUtilization;
+    const Duration min_delay = is_saturated ? kMinBlockedDelay : kMinStealingDelay;
     for (size_t count = 0; count < std::min(kMaxInspectedCount + 1, readers_.size()); ++count) {
       Reader& other = *readers_[++inspected_index_ % readers_.size()];
       if (&other != this && other.is_stalled(now, min_delay) && group.steal_connections(other.group)) return true;
@@ -59,7 +67,8 @@ class ConnectionBalancer::Reader final : private EventLoop::Poller {
   const std::vector<std::unique_ptr<Reader>>& readers_;
   size_t inspected_index_;
   TimePoint inspection_time_;
-  Duration wait_time_{};  // At the last measure_utilization().
+  Duration inspection_wait_time_{};
+  Duration balancing_wait_time_{};  // At the last measure_utilization().
 };
 
 ConnectionBalancer::ConnectionBalancer(SessionContext& context, std::span<EventLoop> reader_loops,
@@ -97,7 +106,7 @@ void ConnectionBalancer::balance_load(TimePoint now) {
   std::vector<Load> loads;
   for (const auto& reader : readers_) {
     const double utilization = reader->measure_utilization(now, interval);
-    if (!reader->is_stalled(now, kBalancingInterval / 2)) loads.push_back({utilization, reader.get()});
+    if (!reader->is_stalled(now, kMinBlockedDelay)) loads.push_back({utilization, reader.get()});
   }
   std::ranges::sort(loads, {}, &Load::utilization);
   // A loop without events of its own would not notice the stalled ones.
@@ -110,7 +119,8 @@ void ConnectionBalancer::balance_load(TimePoint now) {
     const double difference = higher.utilization - lower.utilization;
     if (difference < kMinUtilizationDifference) break;
     // Slightly over half of the difference, so that one of two equal connections fits.
-    higher.reader->group.shed_load(0.6 * difference / higher.utilization, lower.reader->group);
+    higher.reader->group.shed_load(0.6 * difference / higher.utilization, higher.utilization > kSaturatedUtilization,
+                                   lower.reader->group);
   }
 }
 

@@ -30,9 +30,9 @@ ConnectionGroup::ConnectionGroup(SessionContext& context, EventLoop& loop, Event
       connection_count_(connection_count),
       worker_(context, loop),
       round_(loop, worker_) {
-  loop_.observe_polls([this](const PollTimes& times) {
+  loop_.observe_polls([this](TimePoint now) {
     worker_.start_round();
-    migration_budget_.advance_time(times.end_time);
+    migration_budget_.advance_time(now);
   });
 }
 
@@ -43,9 +43,9 @@ void ConnectionGroup::drain_connections() {
   });
 }
 
-void ConnectionGroup::shed_load(double share, ConnectionGroup& target) {
-  loop_.post([this, share, &target] {
-    migration_budget_.set_share(share);
+void ConnectionGroup::shed_load(double share, bool is_saturated, ConnectionGroup& target) {
+  loop_.post([this, share, is_saturated, &target] {
+    migration_budget_.set_share(share, is_saturated);
     migration_target_ = &target;
   });
 }

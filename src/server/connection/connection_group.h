@@ -25,7 +25,7 @@ class ConnectionGroup final : private Connection::Owner {
   // While the MemoryAccount is under pressure: shortens the waits of reads that hold memory, and closes connections.
   void reclaim_memory();
   // Passes connections that cause `share` of this loop's work to `target`, each when it has finished a request.
-  void shed_load(double share, ConnectionGroup& target);
+  void shed_load(double share, bool is_saturated, ConnectionGroup& target);
 
   // On this group's loop. Takes some of the connections that wait for the loop of `victim`, and returns whether it did.
   bool steal_connections(ConnectionGroup& victim);
@@ -52,11 +52,10 @@ class ConnectionGroup final : private Connection::Owner {
   std::atomic<size_t>& connection_count_;
   SessionWorker worker_;
   RequestRound round_;
-  LoadMeter load_meter_;
   MigrationBudget migration_budget_;
   ConnectionGroup* migration_target_ = nullptr;
   bool is_draining_ = false;
-  const Connection::Environment environment_{loop_, worker_, *this, round_, load_meter_, migration_budget_};
+  const Connection::Environment environment_{loop_, worker_, *this, round_, migration_budget_};
   // Includes those that have ended or moved, until a posted callback destroys them.
   boost::unordered_flat_map<const Connection*, std::unique_ptr<Connection>> connections_;
 

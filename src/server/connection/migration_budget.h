@@ -31,20 +31,22 @@ class MigrationBudget {
   }
 
   // Replaces the budget. It expires after the next interval.
-  void set_share(double share) {
+  void set_share(double share, bool is_saturated) {
+    is_saturated_ = is_saturated;
     budget_bytes_ = static_cast<size_t>(share * static_cast<double>(update_interval(total_).previous_bytes));
     last_budget_interval_index_ = interval_index_ + 1;
   }
 
   // Returns true, and reduces the budget, if the connection with `work` is to move.
   bool try_charge_connection(Work work) {
-    if (interval_index_ > last_budget_interval_index_) return false;
-    update_interval(work);
-    const size_t work_bytes = std::max(work.previous_bytes, work.current_bytes);
-    if (work_bytes == 0 || work_bytes > budget_bytes_) return false;
-    budget_bytes_ -= work_bytes;
+    if (!is_within_budget(work)) return false;
+    budget_bytes_ -= get_recent_bytes(work);
     return true;
   }
+
+  // True if the connection with `work` should receive nothing until it has finished its requests. On a saturated loop
+  // it would otherwise always have some, and could never move.
+  [[nodiscard]] bool should_pause_connection(Work work) const { return is_saturated_ && is_within_budget(work); }
 
  private:
   // A get of 64 bytes takes about as long as sending 2 KiB.
@@ -57,6 +59,15 @@ class MigrationBudget {
     return work;
   }
 
+  [[nodiscard]] size_t get_recent_bytes(Work work) const {
+    update_interval(work);
+    return std::max(work.previous_bytes, work.current_bytes);
+  }
+  [[nodiscard]] bool is_within_budget(Work work) const {
+    return interval_index_ <= last_budget_interval_index_ && get_recent_bytes(work) < budget_bytes_;
+  }
+
+  bool is_saturated_ = false;
   int64_t interval_index_ = 0;
   int64_t last_budget_interval_index_ = -1;
   size_t budget_bytes_ = 0;

@@ -23,23 +23,6 @@ struct CallbackWatcher final : EventLoop::Watcher {
   void handle_events(uint32_t /*events*/) override { callback(); }
 };
 
-TEST(EventLoop, ServesDeferredDescriptorsLessOftenAndInTurn) {
-  EventLoop loop;
-  std::array<FileDescriptor, 11> descriptors;
-  std::array<CallbackWatcher, 11> watchers;
-  std::array<int, 11> call_counts{};
-  for (size_t index = 0; index < descriptors.size(); ++index) {
-    descriptors[index] = FileDescriptor(eventfd(1, EFD_CLOEXEC));  // Always readable.
-    watchers[index].callback = [&, index] {
-      if (++call_counts[index] == 100) loop.stop();
-    };
-    loop.watch(descriptors[index].get(), EPOLLIN, watchers[index]);
-    if (index > 0) loop.watch(descriptors[index].get(), EPOLLIN, watchers[index], EventLoop::Urgency::kDeferred);
-  }
-  loop.run();
-  EXPECT_THAT(call_counts, ElementsAre(100, 10, 10, 10, 10, 10, 10, 10, 10, 10, 10));
-}
-
 TEST(EventLoop, RunsEachThreadsCallbacksInOrder) {
   static constexpr int kCallbackCount = 5000;
   EventLoop loop;

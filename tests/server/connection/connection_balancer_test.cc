@@ -34,6 +34,10 @@ class LoopBlocker {
   std::promise<void> ended_;
 };
 
+void saturate_loop(EventLoop& loop) {
+  loop.post([&loop] { saturate_loop(loop); });
+}
+
 class ConnectionBalancerTest : public testing::Test {
  public:
   ConnectionBalancerTest() {
@@ -154,6 +158,34 @@ TEST_F(ConnectionBalancerTest, SessionStaysDuringATransactionOrAnIncompleteReque
   }
 }
 
+// Each client always has a read that waits, as on a thread that is overloaded.
+TEST_F(ConnectionBalancerTest, ConnectionsThatAreNeverIdleLeaveASaturatedThread) {
+  std::vector<Socket> clients;
+  Position position = 1;
+  const auto send_reads = [&] {
+    const std::string request = fmt::format("ROW.GET t a AFTER {} WAIT 60000\n", ++position);
+    for (Socket& client : clients) client.send_bytes(request);
+    for (int poll_count = 0; poll_count < 3; ++poll_count) const LoopBlocker blocker(loops[0]);
+  };
+  {
+    const LoopBlocker blocker(loops[1]);
+    while (clients.size() < 8) execute_requests(clients.emplace_back(connect_client()), "");
+    send_reads();
+  }
+  const Counter& moved_connections = context.counters[1].moved_connections;
+  const uint64_t initial_count = moved_connections.get_value();
+  saturate_loop(loops[0]);
+  for (const TimePoint deadline = BootClock::now() + kTimeout; moved_connections.get_value() == initial_count;) {
+    ASSERT_LT(BootClock::now(), deadline);
+    send_reads();
+    database.write_row("t", "a", "1");
+    database.commit_segment();
+    database.apply_log();
+    std::array<char, 4096> replies{};
+    for (Socket& client : clients) client.receive_bytes(replies);
+  }
+}
+
 TEST_F(ConnectionBalancerTest, AnswersInOrderAndDrainsWhileThreadsStallAtRandom) {
   std::mt19937 random(1);
   std::vector<Socket> clients;
@@ -188,7 +220,7 @@ class MigrationBudgetTest : public testing::Test {
     budget.advance_time(time += 10 * kBalancingInterval);
     for (size_t index = 0; index < works.size(); ++index) budget.record_transfer(works[index], 0, byte_counts[index]);
     budget.advance_time(time += kBalancingInterval);
-    budget.set_share(share);
+    budget.set_share(share, false);
     budget.advance_time(time += delay_count * kBalancingInterval);
     std::vector<size_t> indexes;
     for (size_t index = 0; index < works.size(); ++index) {
