@@ -88,7 +88,7 @@ class RequestHandler(BaseHTTPRequestHandler):
     disable_nagle_algorithm = True
     server: AwsMock
 
-    def log_message(self, *_arguments: Any) -> None:  # type: ignore[override]
+    def log_message(self, *_arguments: Any) -> None:
         pass
 
     def handle(self) -> None:
