@@ -120,7 +120,7 @@ class Faults:
         self.cluster.page_store.set_faults(STALLED_PAGE_FETCHES)
         time.sleep(0.5)
         for client, table in zip(clients, cycle(TABLES)):
-            client.send("ROW.DEL", table, "missing")
+            client.send("ROW.DEL", table, *["missing".ljust(4096)] * 40)  # Too large for the table's reserve.
         return any(THROTTLING_REASON in str(client.receive()) for client in clients)
 
     def inspect_store(self, *arguments):

@@ -1,6 +1,7 @@
 #include "simulation/database_model.h"
 
 #include <algorithm>
+#include <set>
 #include <tuple>
 
 namespace fstore::simulation {
@@ -49,6 +50,26 @@ Transaction get_effect(const Transaction& transaction, const DatabaseModel& mode
   return effect;
 }
 
+// The schema changes in order, and then the last write to each row, by the final name of its table. Records with the
+// same normal form have the same effect.
+Transaction normalize_effect(const Transaction& effect) {
+  Transaction normal_form;
+  std::map<std::string, std::map<std::string, Mutation>> tables;
+  for (const Mutation& mutation : effect) {
+    if (mutation.type == Type::kPutRow || mutation.type == Type::kDeleteRow) {
+      tables[mutation.table][mutation.key] = mutation;
+      continue;
+    }
+    normal_form.push_back(mutation);
+    if (mutation.type == Type::kRenameTable) tables[mutation.value] = tables[mutation.table];
+    if (mutation.type == Type::kRenameTable || mutation.type == Type::kDropTable) tables.erase(mutation.table);
+  }
+  for (const auto& [name, rows] : tables) {
+    for (const auto& [key, mutation] : rows) normal_form.push_back({mutation.type, name, key, mutation.value});
+  }
+  return normal_form;
+}
+
 }  // namespace
 
 Mutation make_lease_mutation(bool is_export, std::string_view action, LeaseId lease) {
@@ -57,12 +78,17 @@ Mutation make_lease_mutation(bool is_export, std::string_view action, LeaseId le
 
 Status DatabaseModel::apply_record(const LogRecord& record) {
   Transaction& effect = effects_.emplace_back();
+  std::set<TableId> dropped_tables;
   for (const Operation& operation : record) {
     if (operation.type == OperationType::kAttachPacks) continue;  // The checkpoint auditor traces the packs.
+    // A sorted record has its rows after the drop of their table.
+    if (!operation.changes_schema() && dropped_tables.contains(operation.table)) continue;
+    if (operation.type == OperationType::kDropTable) dropped_tables.insert(operation.table);
     Result<Mutation> mutation = apply_operation(operation, get_position());
     FSTORE_RETURN_IF_ERROR(mutation);
     effect.push_back(std::move(*mutation));
   }
+  effect = normalize_effect(effect);
   return {};
 }
 
@@ -206,8 +232,8 @@ bool DatabaseModel::is_record_of(const Transaction& transaction, Position positi
     return std::tie(mutation.type, mutation.table, mutation.key, mutation.value);
   };
   return position > 0 && position <= get_position() &&
-         std::ranges::equal(get_effect(transaction, *this, position - 1), effects_[position - 1], {}, get_fields,
-                            get_fields) &&
+         std::ranges::equal(normalize_effect(get_effect(transaction, *this, position - 1)), effects_[position - 1], {},
+                            get_fields, get_fields) &&
          evaluate_transaction(transaction, position - 1).empty();
 }
 

@@ -40,7 +40,7 @@ ClusterOptions draw_cluster_options(Random& random) {
   PrimaryOptions& primary = options.node.primary;
   primary.write_timeout = random.draw_duration(300ms, 5s);
   primary.overlay_limit_bytes = random.draw_scaled(4 * kKiB, 4 * kMiB);
-  primary.import_slice_table_count = random.draw_value<size_t>({1, 1024});
+  options.node.slice_cost = random.draw_value<size_t>({3, kDefaultSliceCost});
   CheckpointOptions& checkpoint = primary.checkpoint;
   checkpoint.interval = random.draw_duration(30ms, 600ms);
   checkpoint.retention = random.draw_duration(100ms, 800ms);

@@ -38,7 +38,6 @@ constexpr std::array kExpectedBranches = {
     "empty slot below the log floor",
     "gap in the replication stream",
     "import committed in a later term",
-    "import prepared in slices",
     "import refused after its expiry",
     "lease expired",
     "log application paused for adoption",
@@ -75,10 +74,14 @@ constexpr std::array kExpectedBranches = {
     "takeover from a primary that cannot write",
     "takeover from a primary that cannot write checkpoints",
     "takeover from a primary that lost the store",
+    "checkpoint adopted while a segment is applied",
+    "segment applied in slices",
+    "transaction validated in slices",
     "write suspended for a page",
+    "write waits for a large transaction",
     "write waits for a merge",
+    "write waits for its share of the overlay",
     "writes refused because the store is full",
-    "writes wait for the store or a checkpoint",
 };
 
 TEST(SimulationTest, SeedsPassAndReachEveryRareBranch) {

@@ -1,1 +1,1 @@
-fstore_add_library(checkpoint fstore_engine fstore_metadata)
+fstore_add_library(checkpoint fstore_admission fstore_engine fstore_metadata)

@@ -29,7 +29,7 @@ constexpr int kFullStoreRetentionCount = 2;
 }  // namespace
 
 Checkpointer::Checkpointer(const CheckpointContext& context, const CheckpointOptions& options, StoredRoot root,
-                           uint64_t first_page_id, std::shared_ptr<WriteCredits> credits)
+                           uint64_t first_page_id, std::shared_ptr<CheckpointFeedback> feedback)
     : context_(context),
       options_(options),
       root_(std::move(root)),
@@ -37,7 +37,7 @@ Checkpointer::Checkpointer(const CheckpointContext& context, const CheckpointOpt
       packs_(context.store, context.errors, make_pack_id(root_.root.term, 0), options.pack_bytes),
       reader_(context.fetcher),
       backlog_(context, options_, reader_),
-      credits_(std::move(credits)) {}
+      feedback_(std::move(feedback)) {}
 
 Task<> Checkpointer::run() {
   backlog_.start();
@@ -64,8 +64,9 @@ Task<> Checkpointer::load_catalog() {
   for (Backoff backoff;; co_await backoff.sleep()) {
     catalog_ = {};
     tables_ = {};
+    feedback_->tenant_sizes.clear_tenants();
     const Status status = co_await visit_catalog_manifests(context_.store, root_.root, [&](Manifest manifest) {
-      tables_.apply_manifest(manifest, *context_.engine.get_snapshot());
+      update_tables(manifest);
       for (const CatalogEntry& entry : manifest.tables) {
         if (is_merge_overdue(entry.descriptor, options_.layout)) overdue_tables.insert(entry.id);
       }
@@ -84,9 +85,14 @@ Task<> Checkpointer::load_catalog() {
   update_backlog(overdue);
 }
 
+void Checkpointer::update_tables(const Manifest& manifest) {
+  feedback_->tenant_sizes.apply_manifest(manifest, tables_);
+  tables_.apply_manifest(manifest, *context_.engine.get_snapshot());
+}
+
 void Checkpointer::update_backlog(const Manifest& manifest) {
   backlog_.apply_manifest(manifest);
-  credits_->replace_credits(backlog_.compute_credits());
+  feedback_->credits.replace_credits(backlog_.compute_credits(), options_.layout.merge_threshold_bytes);
 }
 
 // While no writes arrive, a checkpoint is written only to finish merging and reclaiming space.
@@ -258,7 +264,7 @@ Task<CheckpointBuilder::Output> Checkpointer::build_checkpoint(Memtables memtabl
   // Before the manifest is sent: after that its name is taken, and the checkpoint cannot be abandoned.
   co_await packs_.flush_packs();
   // Background reads follow these descriptors, so their pages must be durable.
-  tables_.apply_manifest(output.manifest, *context_.engine.get_snapshot());
+  update_tables(output.manifest);
   update_backlog(output.manifest);
   co_return output;
 }

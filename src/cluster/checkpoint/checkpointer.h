@@ -6,6 +6,7 @@
 
 #include "cluster/checkpoint/catalog_tables.h"
 #include "cluster/checkpoint/checkpoint_builder.h"
+#include "cluster/checkpoint/checkpoint_feedback.h"
 #include "cluster/checkpoint/garbage_collector.h"
 #include "cluster/checkpoint/pack_selector.h"
 #include "runtime/base/pacer.h"
@@ -18,7 +19,7 @@ class Checkpointer {
  public:
   // `root` is this node's claim of its term. Page ids count up from `first_page_id`, which is random.
   Checkpointer(const CheckpointContext& context, const CheckpointOptions& options, StoredRoot root,
-               uint64_t first_page_id, std::shared_ptr<WriteCredits> credits);
+               uint64_t first_page_id, std::shared_ptr<CheckpointFeedback> feedback);
 
   // Called on the executor that runs it and, unless that is stopped, destroys it.
   void start() { tasks_.spawn(run()); }
@@ -32,6 +33,7 @@ class Checkpointer {
 
   Task<> run();
   Task<> load_catalog();
+  void update_tables(const Manifest& manifest);
   void update_backlog(const Manifest& manifest);
   Task<Memtables> wait_for_work();
   [[nodiscard]] Memtables find_new_memtables() const;
@@ -60,7 +62,7 @@ class Checkpointer {
   PackWriter packs_;
   BackgroundReader reader_;
   MergeBacklog backlog_;
-  std::shared_ptr<WriteCredits> credits_;
+  std::shared_ptr<CheckpointFeedback> feedback_;
   PacingSchedule pacing_;
   std::deque<std::pair<TimePoint, PackId>> pack_history_;  // The next pack id at recent times.
   size_t written_pack_count_ = 0;                          // By the last checkpoint.

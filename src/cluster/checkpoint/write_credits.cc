@@ -4,30 +4,50 @@
 
 namespace fstore {
 
-void WriteCredits::replace_credits(ByteCounts byte_counts) {
-  {
-    const MutexLock lock(mutex_);
-    byte_counts_.swap(byte_counts);
-    is_empty_ = byte_counts_.empty();
-  }
-  changed_.notify_all();
+// A client takes at most as much of the reserve as it leaves.
+bool WriteCredits::Credit::covers_demand(const Demand& demand) const {
+  if (byte_count > 0) return true;
+  const auto entry = used_reserve_bytes.find(demand.client);
+  const int64_t used_bytes = entry != used_reserve_bytes.end() ? entry->second : 0;
+  return used_bytes + demand.byte_count <= reserve_bytes - demand.byte_count;
 }
 
-bool WriteCredits::try_consume_credits(const LogRecord& record) {
-  if (is_empty_) return true;
-  const MutexLock lock(mutex_);
-  const auto find_credit = [&](const Operation& operation) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
-    return operation.changes_schema() ? byte_counts_.end() : byte_counts_.find(operation.table);
-  };
-  for (const Operation& operation : record) {
-    if (const auto entry = find_credit(operation); entry != byte_counts_.end() && entry->second <= 0) return false;
+void WriteCredits::replace_credits(const ByteCounts& byte_counts, size_t reserve_bytes) {
+  std::map<TableId, Credit> credits;
+  for (const auto& [table, byte_count] : byte_counts) {
+    credits.emplace(table, Credit{byte_count, static_cast<int64_t>(reserve_bytes / byte_counts.size())});
   }
+  const MutexLock lock(mutex_);
+  credits_.swap(credits);
+  is_empty_ = credits_.empty();
+}
+
+std::optional<WriteCredits::Demand> WriteCredits::consume_credits(const LogRecord& record, uint64_t client) {
+  if (is_empty_) return std::nullopt;
+  const MutexLock lock(mutex_);
+  ByteCounts byte_counts;
   for (const Operation& operation : record) {
-    if (const auto entry = find_credit(operation); entry != byte_counts_.end()) {
-      entry->second -= static_cast<int64_t>(get_stored_size(Row{operation.key, operation.value}));
+    if (operation.changes_schema() || !credits_.contains(operation.table)) continue;
+    byte_counts[operation.table] += static_cast<int64_t>(get_stored_size(Row{operation.key, operation.value}));
+  }
+  for (const auto& [table, byte_count] : byte_counts) {
+    if (const Demand demand{table, client, byte_count}; !credits_.at(table).covers_demand(demand)) return demand;
+  }
+  for (const auto& [table, byte_count] : byte_counts) {
+    if (Credit& credit = credits_.at(table); credit.byte_count > 0) {
+      credit.byte_count -= byte_count;
+    } else {
+      credit.reserve_bytes -= byte_count;
+      credit.used_reserve_bytes[client] += byte_count;
     }
   }
-  return true;
+  return std::nullopt;
+}
+
+bool WriteCredits::has_credit(const Demand& demand) const {
+  const MutexLock lock(mutex_);
+  const auto entry = credits_.find(demand.table);
+  return entry == credits_.end() || entry->second.covers_demand(demand);
 }
 
 }  // namespace fstore

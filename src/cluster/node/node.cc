@@ -86,7 +86,8 @@ Node::Node(NodeOptions options, const NodeEnvironment& environment)
                freshness_,
                client_memory_,
                shared_cache_.get_coordinator_client(),
-               options_.role == StartupRole::kCacheOnly},
+               options_.role == StartupRole::kCacheOnly,
+               options_.slice_cost},
       prewarmer_(engine_, environment.store, fetcher_, shared_cache_, get_hot_set_key(options_.advertise_address)),
       hot_set_saver_(engine_.get_key_sampler(), environment.store, prewarmer_, options_.memory_cache_bytes),
       tailer_(replica_),
@@ -235,7 +236,8 @@ Task<> Node::serve_as_primary(Leadership leadership) {
       std::min(options.checkpoint.backlog_limit_bytes, options.overlay_limit_bytes);
   // The other candidate that caused the backoff has not been reachable since, and sees activity only in the store.
   if (first_contact_timeout_ > options_.failover_timeout) options.keepalive_interval = options_.failover_timeout;
-  Primary& primary = primary_.emplace(replica_, options, leadership, *publisher_, environment_.checkpoint, random_());
+  Primary& primary = primary_.emplace(replica_, options, leadership, *publisher_, *options_.tenants,
+                                      environment_.checkpoint, random_());
   const LocalCoordinatorLink link(publisher_->get_cache_coordinator(), shared_cache_.get_coordinator_client());
   role_changed_.notify_all();
   spdlog::info("primary of term {} from position {}", term, leadership.log_end.position);

@@ -40,6 +40,7 @@ struct NodeOptions {
   Duration failover_timeout = 1500ms;
   // A lower bound of every primary's retention. A follower knows only that it exceeds its own snapshot timeout.
   Duration min_retention = 30s;
+  size_t slice_cost = kDefaultSliceCost;
   StoredFormat new_database_format = kNewestStoredFormat;
   DiskCacheOptions disk_cache;  // Unused without NodeEnvironment::disk.
   bool is_peer_hedging_enabled = true;

@@ -13,40 +13,41 @@ uint64_t compute_row_hash(TableId table, std::string_view key) { return compute_
 
 }  // namespace
 
-void RowVersions::record_commit(const Operation& operation) {
-  if (entries_.empty() || operation.changes_schema()) return;
-  const auto entry = entries_.find(compute_row_hash(operation.table, operation.key));
-  if (entry != entries_.end()) ++entry->second.version;
+void RowVersions::record_commit(const LogRecord& record) {
+  if (entries_.empty()) return;
+  for (const Operation& operation : record) {
+    const auto entry = entries_.find(compute_row_hash(operation.table, operation.key));
+    if (entry != entries_.end()) ++entry->second.version;
+  }
 }
 
 ConditionReader::~ConditionReader() {
   for (const auto& [condition, result] : known_results_) forget_result(result);
 }
 
-ConditionReader::Verdict ConditionReader::check_condition(const Snapshot& snapshot, TableId table,
-                                                          const Mutation& condition) {
+ConditionResult ConditionReader::check_condition(const Snapshot& snapshot, TableId table, const Mutation& condition) {
   if (const auto entry = known_results_.find(&condition); entry != known_results_.end()) {
-    const KnownResult& result = entry->second;
-    if (result.table == table && result.version == versions_.entries_.at(result.row_hash).version)
-      return Verdict::kHolds;
-    forget_result(result);
+    const KnownResult& known = entry->second;
+    if (known.table == table && known.version == versions_.entries_.at(known.row_hash).version) return known.result;
+    forget_result(known);
     known_results_.erase(entry);
   }
   const ValueLookup lookup = get_row_value(snapshot, table, condition.key, loader_);
   if (lookup.is_missing_page) {
     collect_missing_pages();
-    return Verdict::kMissingPages;
+    return {ConditionResult::Verdict::kMissingPages};
   }
-  if (!is_condition_met(condition, lookup.value)) return Verdict::kViolated;
-  if (remembers_results_) remember_result(table, condition);
-  return Verdict::kHolds;
+  const ConditionResult result = evaluate_condition(condition, lookup.value);
+  if (remembers_results_ && result.verdict == ConditionResult::Verdict::kHolds)
+    remember_result(table, condition, result);
+  return result;
 }
 
-void ConditionReader::remember_result(TableId table, const Mutation& condition) {
+void ConditionReader::remember_result(TableId table, const Mutation& condition, const ConditionResult& result) {
   const uint64_t row_hash = compute_row_hash(table, condition.key);
   RowVersions::Entry& entry = versions_.entries_[row_hash];
   ++entry.reader_count;
-  known_results_.emplace(&condition, KnownResult{table, row_hash, entry.version});
+  known_results_.emplace(&condition, KnownResult{table, row_hash, entry.version, result});
   has_new_results_ = true;
 }
 

@@ -4,7 +4,7 @@
 
 #include "admission/memory_reservation.h"
 #include "cache/fetch/page_loader.h"
-#include "cluster/primary/write.h"
+#include "cluster/primary/condition.h"
 #include "engine/core/snapshot.h"
 
 namespace fstore {
@@ -13,7 +13,7 @@ namespace fstore {
 // a count, which only repeats a lookup.
 class RowVersions {
  public:
-  void record_commit(const Operation& operation);
+  void record_commit(const LogRecord& record);
 
  private:
   friend class ConditionReader;
@@ -33,8 +33,6 @@ class RowVersions {
 // its row has been committed.
 class ConditionReader {
  public:
-  enum class Verdict : uint8_t { kHolds, kViolated, kMissingPages };
-
   ConditionReader(PageFetcher& fetcher, const std::shared_ptr<MemoryPool>& pool, RowVersions& versions)
       : loader_(fetcher, PageLoader::Mode::kReader), pool_(pool), versions_(versions) {}
   ~ConditionReader();
@@ -42,7 +40,7 @@ class ConditionReader {
   ConditionReader& operator=(const ConditionReader&) = delete;
 
   // Needs an open ReadSection. `snapshot` has every committed change of the row.
-  Verdict check_condition(const Snapshot& snapshot, TableId table, const Mutation& condition);
+  ConditionResult check_condition(const Snapshot& snapshot, TableId table, const Mutation& condition);
   // The validation should stop, and be repeated after a fetch.
   [[nodiscard]] bool is_round_full() const;
 
@@ -57,9 +55,10 @@ class ConditionReader {
     TableId table;
     uint64_t row_hash;
     uint64_t version;
+    ConditionResult result;
   };
 
-  void remember_result(TableId table, const Mutation& condition);
+  void remember_result(TableId table, const Mutation& condition, const ConditionResult& result);
   void forget_result(const KnownResult& result);
   void collect_missing_pages();
   // Ends the round, and returns the memory that its fetch needs.
@@ -75,10 +74,5 @@ class ConditionReader {
   bool has_new_results_ = false;  // In this round.
   boost::unordered_flat_map<const Mutation*, KnownResult> known_results_;
 };
-
-// `value` is that of the row, if it exists.
-inline bool is_condition_met(const Mutation& condition, std::optional<std::string_view> value) {
-  return condition.type == Mutation::Type::kExpectAbsent ? !value : value == condition.value;
-}
 
 }  // namespace fstore

@@ -10,8 +10,6 @@ constexpr size_t kMaxRecentSegmentCount = 4096;
 constexpr size_t kMaxUnsentBytes = 16 * kMiB;
 constexpr Duration kSubscriberTimeout = 5s;
 constexpr Duration kMinReportedUploadStall = 3s;
-// Several times the cost of the slowest operation, a schema change among a million tables.
-constexpr Duration kMaxOperationTime = 20us;
 
 uint64_t get_age_ms(TimePoint time) { return std::max<int64_t>(0, to_milliseconds(get_current_time() - time)); }
 
@@ -55,13 +53,6 @@ void LogPublisher::publish_segment(const Segment& segment) {
     recent_bytes_ -= recent_segments_.front()->size();
     recent_segments_.pop_front();
   }
-}
-
-void LogPublisher::announce_operations(size_t operation_count) {
-  const Duration busy_time = static_cast<int64_t>(operation_count) * kMaxOperationTime;
-  if (busy_time < kHeartbeatInterval) return;
-  const Heartbeat heartbeat = make_heartbeat(busy_time);
-  for (const auto& subscriber : subscribers_) subscriber->send_message(heartbeat);
 }
 
 Task<> LogPublisher::serve_subscriber(std::unique_ptr<Channel> channel) {
@@ -143,9 +134,8 @@ Task<> LogPublisher::send_roots() {
   }
 }
 
-Heartbeat LogPublisher::make_heartbeat(Duration busy_time) const {
+Heartbeat LogPublisher::make_heartbeat() const {
   Heartbeat heartbeat{term_, get_age_ms(replica_.roots.get_last_read_time())};
-  heartbeat.busy_ms = to_milliseconds(busy_time);
   if (const std::optional<PendingLogWrite> write = writer_ != nullptr ? writer_->get_oldest_write() : pending_seal_) {
     heartbeat.pending_write_ms = get_age_ms(write->start_time);
     heartbeat.pending_write_bytes = write->byte_count;

@@ -34,8 +34,6 @@ class LogPublisher {
   }
   CacheCoordinator& get_cache_coordinator() { return coordinator_; }
   void publish_segment(const Segment& segment);
-  // Called before validating or applying operations, which holds up the heartbeats if they are very many.
-  void announce_operations(size_t operation_count);
 
  private:
   struct Subscriber : std::enable_shared_from_this<Subscriber> {
@@ -70,7 +68,7 @@ class LogPublisher {
   Task<> send_heartbeats();
   void report_upload_stall();
   Task<> send_roots();
-  [[nodiscard]] Heartbeat make_heartbeat(Duration busy_time = {}) const;
+  [[nodiscard]] Heartbeat make_heartbeat() const;
   void send_updates(Subscriber& subscriber);
 
   Replica replica_;

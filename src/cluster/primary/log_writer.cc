@@ -13,12 +13,10 @@ namespace {
 // Applies while a segment is in flight; a write to an idle log starts at once. On a store whose PUTs take longer than
 // this, the log makes at most 80 PUTs a second.
 constexpr Duration kSegmentSpacing = 12500us;
-constexpr size_t kMaxUnsentBytes = 16 * kMiB;
 // A segment takes no further record at this size. While none can be sent, the size is this fraction of the backlog.
 constexpr size_t kMaxSegmentBytes = kMiB;
 constexpr size_t kBacklogDivisor = 16;
 constexpr size_t kMinBacklogSegmentBytes = 128 * kKiB;
-constexpr size_t kMaxInFlightBytes = 64 * kMiB;
 
 }  // namespace
 
@@ -34,8 +32,6 @@ LogWriter::LogWriter(ObjectStore& store, ErrorReporter& errors, uint64_t databas
       callbacks_(std::move(callbacks)) {
   tasks_.spawn(send_segments());
 }
-
-bool LogWriter::has_capacity() const { return closed_bytes_ + builder_.get_byte_count() < kMaxUnsentBytes; }
 
 Position LogWriter::append_record(const LogRecord& record) {
   const size_t max_bytes = is_window_full() || !closed_builders_.empty()
@@ -63,12 +59,9 @@ void LogWriter::request_cut() {
 }
 
 std::optional<PendingLogWrite> LogWriter::get_oldest_write() const {
-  if (in_flight_.empty()) return std::nullopt;
-  return PendingLogWrite{in_flight_.front().send_time, in_flight_.front().bytes->size()};
-}
-
-bool LogWriter::is_window_full() const {
-  return in_flight_.size() >= kMaxSegmentsInFlight || in_flight_bytes_ >= kMaxInFlightBytes;
+  const auto oldest = std::ranges::find(in_flight_, false, &InFlightSegment::is_durable);
+  if (oldest == in_flight_.end()) return std::nullopt;
+  return PendingLogWrite{oldest->send_time, oldest->bytes->size()};
 }
 
 SegmentBuilder LogWriter::take_next_builder() {
@@ -97,7 +90,6 @@ Task<> LogWriter::send_segments() {
       ++next_slot_.sequence;
       cut_count_in_flight_ += header.ends_with_cut ? 1 : 0;
       in_flight_.push_back({builder.finish_segment(header), get_current_time()});
-      in_flight_bytes_ += in_flight_.back().bytes->size();
       tasks_.spawn(write_segment(header.slot, in_flight_.back()));
     }
   }
@@ -128,20 +120,23 @@ Task<> LogWriter::write_segment(LogSlot slot, InFlightSegment& segment) {
   }
   segment.is_durable = true;
   if (callbacks_.on_durable) callbacks_.on_durable(get_current_time() - segment.send_time);
-  commit_durable_prefix();
+  if (!is_committing_) co_await commit_durable_prefix();
 }
 
-void LogWriter::commit_durable_prefix() {
+Task<> LogWriter::commit_durable_prefix() {
+  is_committing_ = true;
   while (!in_flight_.empty() && in_flight_.front().is_durable) {
-    const Result<Segment> segment = decode_segment(std::move(in_flight_.front().bytes));
-    FSTORE_CHECK(segment);
+    Result<Segment> decoded = decode_segment(in_flight_.front().bytes);
+    FSTORE_CHECK(decoded);
+    const auto segment = std::make_shared<const Segment>(std::move(*decoded));
+    if (callbacks_.prepare_commit) co_await callbacks_.prepare_commit(segment);
     in_flight_.pop_front();
-    in_flight_bytes_ -= segment->bytes->size();
     cut_count_in_flight_ -= segment->header.ends_with_cut ? 1 : 0;
     committed_position_ += segment->records.size();
     callbacks_.on_commit(*segment);
+    state_changed_.notify_all();
   }
-  state_changed_.notify_all();
+  is_committing_ = false;
 }
 
 }  // namespace fstore

@@ -25,13 +25,14 @@ class LogWriter {
     absl::AnyInvocable<void(const Segment&)> on_commit;
     Callback on_fenced;
     absl::AnyInvocable<void(Duration)> on_durable;  // With the time that a segment took. It may be null.
+    // Precedes on_commit, for the work that takes several steps. It may be null.
+    absl::AnyInvocable<Task<>(std::shared_ptr<const Segment>)> prepare_commit;
   };
 
   LogWriter(ObjectStore& store, ErrorReporter& errors, uint64_t database_id, LogSlot first_slot, Position position,
             Callbacks callbacks);
 
-  // False while the store is too far behind. Records may be appended regardless.
-  [[nodiscard]] bool has_capacity() const;
+  // The caller bounds the size of the uncommitted records.
   Position append_record(const LogRecord& record);
   // Has the segment of the last appended record, or a later one, sent even if it stays empty, and returns its sequence.
   uint64_t request_segment();
@@ -52,11 +53,11 @@ class LogWriter {
     bool is_durable = false;
   };
 
-  [[nodiscard]] bool is_window_full() const;
+  [[nodiscard]] bool is_window_full() const { return in_flight_.size() >= kMaxSegmentsInFlight; }
   SegmentBuilder take_next_builder();
   Task<> send_segments();
   Task<> write_segment(LogSlot slot, InFlightSegment& segment);
-  void commit_durable_prefix();
+  Task<> commit_durable_prefix();
 
   ObjectStore& store_;
   ErrorReporter& errors_;
@@ -73,7 +74,7 @@ class LogWriter {
   bool is_cut_requested_ = false;
   size_t cut_count_in_flight_ = 0;
   std::deque<InFlightSegment> in_flight_;
-  size_t in_flight_bytes_ = 0;
+  bool is_committing_ = false;
   Signal state_changed_;
   TaskGroup tasks_;
 };

@@ -12,7 +12,7 @@ constexpr size_t kEarlyCutDivisor = 4;
 }  // namespace
 
 Primary::Primary(const Replica& replica, const PrimaryOptions& options, const Leadership& leadership,
-                 LogPublisher& publisher, Executor& checkpoint_executor, uint64_t random_seed)
+                 LogPublisher& publisher, TenantRegistry& tenants, Executor& checkpoint_executor, uint64_t random_seed)
     : replica_(replica),
       options_(options),
       term_(leadership.root.root.term),
@@ -22,14 +22,15 @@ Primary::Primary(const Replica& replica, const PrimaryOptions& options, const Le
       writer_(replica.store, replica.errors, leadership.root.root.database_id, leadership.log_end.free_slot,
               leadership.log_end.position,
               {[this](const Segment& segment) { commit_segment(segment); }, [this] { deposed_.notify_all(); },
-               [this](Duration duration) { publisher_.get_cache_coordinator().record_log_write(duration); }}),
+               [this](Duration duration) { publisher_.get_cache_coordinator().record_log_write(duration); },
+               [this](std::shared_ptr<const Segment> segment) { return prepare_commit(std::move(segment)); }}),
       verifier_(replica, term_, writer_),
-      sequencer_(replica, writer_, publisher, *credits_,
-                 {options.write_timeout, options.overlay_limit_bytes, options.import_slice_table_count}),
+      feedback_(std::make_shared<CheckpointFeedback>(tenants.get_rule())),
+      sequencer_(replica, writer_, *feedback_, tenants, {options.write_timeout, options.overlay_limit_bytes}),
       full_store_gate_(replica, options.checkpoint),
       checkpointer_(std::make_unique<Checkpointer>(
           CheckpointContext{replica.store, replica.errors, replica.roots, replica.fetcher, replica.engine},
-          options.checkpoint, leadership.root, random_seed, credits_)) {
+          options.checkpoint, leadership.root, random_seed, feedback_)) {
   publisher_.start_term(writer_, verifier_);
   checkpoint_executor_.post([checkpointer = checkpointer_.get()] { checkpointer->start(); });
   tasks_.spawn(watch_term());
@@ -48,13 +49,14 @@ void Primary::step_down() {
   checkpoint_executor_.post([checkpointer = std::move(checkpointer_)]() mutable { checkpointer.reset(); });
 }
 
+Task<> Primary::prepare_commit(std::shared_ptr<const Segment> segment) {
+  publisher_.publish_segment(*segment);
+  co_await stage_segment(replica_, segment, sequencer_.find_segment_names(segment->header.slot.sequence));
+}
+
 void Primary::commit_segment(const Segment& segment) {
   last_commit_time_ = get_current_time();
-  size_t operation_count = 0;
-  for (const LogRecord& record : segment.records) operation_count += record.size();
-  publisher_.announce_operations(operation_count);
-  publisher_.publish_segment(segment);
-  FSTORE_CHECK(replica_.engine.apply_segment(segment, sequencer_.find_committed_names()));
+  FSTORE_CHECK(replica_.engine.apply_segment(segment));
   sequencer_.reply_to_committed_writes();
 }
 

@@ -12,10 +12,8 @@ namespace fstore {
 
 struct PrimaryOptions {
   Duration write_timeout = 10s;
-  // Writes wait while the rows not yet in an adopted checkpoint take more memory than this.
+  // The memory of the rows that are not yet in an adopted checkpoint. See OverlayShares.
   size_t overlay_limit_bytes = 256 * kMiB;
-  // An import of more tables is validated in slices of this many, which take a few milliseconds each.
-  size_t import_slice_table_count = 1024;
   CheckpointOptions checkpoint;
   // A log that is idle for this long gets a cut, unless the previous primary is subscribed. The node sets it
   // after a partition has caused a takeover.
@@ -27,7 +25,7 @@ class Primary {
  public:
   // Starts at once. `publisher` outlives it.
   Primary(const Replica& replica, const PrimaryOptions& options, const Leadership& leadership, LogPublisher& publisher,
-          Executor& checkpoint_executor, uint64_t random_seed);
+          TenantRegistry& tenants, Executor& checkpoint_executor, uint64_t random_seed);
 
   Sequencer& get_sequencer() { return sequencer_; }
   // If true, only writes that release space should reach the sequencer.
@@ -38,6 +36,7 @@ class Primary {
   void step_down();
 
  private:
+  Task<> prepare_commit(std::shared_ptr<const Segment> segment);
   void commit_segment(const Segment& segment);
   Task<> schedule_cuts();
   Task<> watch_term();
@@ -52,7 +51,7 @@ class Primary {
   Signal deposed_;
   LogWriter writer_;
   TermVerifier verifier_;
-  std::shared_ptr<WriteCredits> credits_ = std::make_shared<WriteCredits>();
+  std::shared_ptr<CheckpointFeedback> feedback_;
   Sequencer sequencer_;
   FullStoreGate full_store_gate_;
   std::unique_ptr<Checkpointer> checkpointer_;

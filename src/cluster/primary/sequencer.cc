@@ -1,6 +1,8 @@
 #include "cluster/primary/sequencer.h"
 
-#include "engine/reads/read_request.h"
+#include <absl/cleanup/cleanup.h>
+
+#include "cluster/primary/tenant_limiter.h"
 #include "runtime/base/coverage.h"
 
 namespace fstore {
@@ -8,222 +10,223 @@ namespace {
 
 using Outcome = WriteResult::Outcome;
 
-constexpr size_t kMutationOverheadBytes = 128;
-constexpr size_t kMaxUnsequencedBytes = 256 * kMiB;
-constexpr int kExpiryChecksPerTimeout = 20;
-// The primary is overloaded once this many writes are queued for a checkpoint, the oldest for this fraction of the
-// write timeout.
+// Bounds the uncommitted records, behind which every new one waits: their bytes, and the time to apply them. One
+// write takes at most half, so that others are on their way to the store beside it.
+constexpr size_t kLogCapacityBytes = 32 * kMiB;
+constexpr size_t kLogBytesPerCpuCost = 256;
+constexpr int kChecksPerTimeout = 20;
+// A tenant overloads the checkpoints once this many writes wait for its share, one for this fraction of the timeout.
 constexpr size_t kOverloadWriteCount = 1024;
 constexpr int kOverloadTimeoutDivisor = 5;
-constexpr const char* kOverloadReason = "writes arrive faster than checkpoints can store them";
-constexpr const char* kThrottlingReason = "writes to this table arrive faster than they can be merged";
-constexpr Duration kImportSliceGap = 500us;
-constexpr Duration kCapacityPollInterval = 5ms;
-// The control executor also commits segments and sends heartbeats, so a backlog is sequenced in batches.
-constexpr size_t kBatchBytes = kMiB;
 
-size_t estimate_overlay_bytes(const Transaction& transaction) {
-  size_t byte_count = kMutationOverheadBytes;
-  for (const Mutation& mutation : transaction) {
-    byte_count += kMutationOverheadBytes + 2 * mutation.key.size() + mutation.value.size();
-  }
-  return byte_count;
+size_t compute_log_cost(const TransactionSize& size) {
+  return std::min(size.overlay_bytes + kLogBytesPerCpuCost * size.cpu_cost, kLogCapacityBytes / 2 - 1);
 }
 
-bool is_condition(const Mutation& mutation) {
-  return mutation.type == Mutation::Type::kExpectValue || mutation.type == Mutation::Type::kExpectAbsent;
-}
-
-RequestContext make_read_context(const Transaction& transaction, TimePoint deadline) {
-  return {Priority::kRead, deadline, transaction.empty() ? kNoTenant : get_table_tenant(transaction.front().table)};
+tl::unexpected<Error> make_refusal(std::string_view reason) {
+  return make_error(ErrorCode::kUnavailable, "{}", reason);
 }
 
 }  // namespace
 
-Sequencer::Sequencer(const Replica& replica, LogWriter& writer, LogPublisher& publisher, WriteCredits& credits,
+Sequencer::Sequencer(const Replica& replica, LogWriter& writer, CheckpointFeedback& feedback, TenantRegistry& tenants,
                      const SequencerOptions& options)
     : replica_(replica),
       writer_(writer),
-      publisher_(publisher),
-      credits_(credits),
+      feedback_(feedback),
+      tenants_(tenants),
       write_timeout_(options.write_timeout),
-      overlay_limit_bytes_(options.overlay_limit_bytes),
-      import_slice_table_count_(options.import_slice_table_count),
       reader_(replica.reclaimer),
-      pack_checker_(replica.store) {
+      pack_checker_(replica.store),
+      overlay_shares_(options.overlay_limit_bytes),
+      log_capacity_("the log", kLogCapacityBytes) {
   const std::shared_ptr<const Snapshot> snapshot = replica_.engine.get_snapshot();
-  schema_ = {snapshot->names, snapshot->point.next_table_id, replica_.engine.get_leases()};
-  tasks_.spawn(run_queue());
-  tasks_.spawn(expire_writes());
+  schema_ = {snapshot->names, snapshot->point.next_table_id, snapshot->leases};
+  if (snapshot->point.position > snapshot->checkpoint.point.position) {
+    uncheckpointed_.emplace_back(snapshot->point.position,
+                                 overlay_shares_.reserve_unowned(snapshot->get_overlay_bytes()));
+  }
+  tasks_.spawn(release_checkpointed_overlay());
+  tasks_.spawn(watch_waiting_writes());
 }
 
 void Sequencer::submit_write(ClientId client, Transaction transaction, Promise<WriteResult> reply) {
-  is_overloaded_ = is_overloaded_ && !has_overlay_capacity();
-  if (is_overloaded_) return reply.set_value({Outcome::kUnavailable, 0, kOverloadReason});
-  if (unsequenced_bytes_ > kMaxUnsequencedBytes / 2) refuse_throttled_writes_if_many();
-  if (unsequenced_bytes_ > kMaxUnsequencedBytes) {
-    return reply.set_value({Outcome::kUnavailable, 0, "too many writes are waiting for the store"});
-  }
-  const size_t byte_count = estimate_overlay_bytes(transaction);
-  const TimePoint deadline = get_current_time() + write_timeout_ - write_timeout_ / kExpiryChecksPerTimeout;
-  unsequenced_bytes_ += byte_count;
+  const auto named =
+      std::ranges::find_if(transaction, [](const Mutation& mutation) { return !mutation.table.empty(); });
+  const TenantId tenant =
+      named != transaction.end() ? get_tenant_id(tenants_.get_tenant_name(named->table)) : kNoTenant;
+  const RequestContext request{.priority = Priority::kRead,
+                               .deadline = get_current_time() + write_timeout_ - write_timeout_ / kChecksPerTimeout,
+                               .tenant = tenant,
+                               .weight = tenants_.get_settings(tenant).weight};
+  const TransactionSize size = measure_transaction(transaction);
+  const auto [entry, is_new] = clients_.try_emplace(client, Client{client});
+  const Write& write =
+      entry->second.writes.emplace_back(Write{std::move(transaction), std::move(reply), request, size});
   ++unanswered_count_;
-  queue_.push_back({client, std::move(transaction), std::move(reply), deadline, byte_count});
-  if (queue_.size() == 1) submitted_.notify_all();
-}
-
-Task<> Sequencer::run_queue() {
-  size_t batch_bytes = 0;
-  while (true) {
-    if (queue_.empty()) {
-      co_await submitted_.wait();
-      batch_bytes = 0;
-    } else if (!has_capacity()) {
-      co_await wait_for_capacity();
-    } else if (batch_bytes > kBatchBytes) {
-      co_await yield_to_executor();
-      batch_bytes = 0;
-    } else {
-      Write write = std::move(queue_.front());
-      queue_.pop_front();
-      batch_bytes += write.byte_count;
-      const ClientId client = write.client;
-      if (const auto entry = suspended_.find(client); entry != suspended_.end()) {
-        if (std::ranges::any_of(write.transaction, is_condition)) tasks_.spawn(prefetch_conditions(write));
-        entry->second.push_back(std::move(write));
-      } else if (ConditionReader conditions = create_condition_reader();
-                 ImportPackChecker::attaches_packs(write.transaction) || is_large_import(write) ||
-                 try_sequence(write, conditions) != Attempt::kConsumed) {
-        suspended_[client].push_back(std::move(write));
-        tasks_.spawn(run_suspended_client(client));
-      }
-    }
+  if (is_new) {
+    client_tasks_.spawn(run_client(entry->second));
+  } else if (size.reads_rows && !is_large(write)) {
+    client_tasks_.spawn(prefetch_conditions(write));
   }
 }
 
-Task<> Sequencer::run_suspended_client(ClientId client) {
-  for (std::deque<Write>& writes = suspended_.at(client); !writes.empty(); writes.pop_front()) {
-    ConditionReader conditions = create_condition_reader();
-    Write& write = writes.front();
-    if (ImportPackChecker::attaches_packs(write.transaction)) co_await check_import_packs(write);
-    if (is_large_import(write)) {
-      co_await sequence_large_import(write);
+Task<> Sequencer::run_client(Client& client) {
+  for (; !client.writes.empty(); client.writes.pop_front()) {
+    const Status status = co_await sequence_first_write(client);
+    if (!status) send_reply(client.writes.front().reply, {Outcome::kUnavailable, 0, status.error().message});
+  }
+  clients_.erase(ClientId{client.id});
+}
+
+Task<Status> Sequencer::sequence_first_write(Client& client) {
+  Write& write = client.writes.front();
+  if (const auto reason =
+          charge_tenant_limits(write.transaction, tenants_, feedback_.tenant_sizes, get_current_time())) {
+    co_return make_refusal(*reason);
+  }
+  Status packs;
+  if (write.size.changes_schema && ImportPackChecker::attaches_packs(write.transaction)) {
+    packs = co_await pack_checker_.check_packs(write.transaction, write.request.deadline);
+    if (!packs && packs.error().code != ErrorCode::kNotFound) co_return packs;
+  }
+
+  for (ConditionReader conditions = create_condition_reader();;) {
+    std::optional<OverlayShares::Reservation> overlay =
+        overlay_shares_.try_reserve({write.request.tenant, client.id}, write.size.overlay_bytes);
+    if (!overlay) {
+      record_rare_branch("write waits for its share of the overlay");
+      FSTORE_CO_RETURN_IF_ERROR(
+          co_await wait_for_checkpoint(client, "writes arrive faster than checkpoints can store them"));
       continue;
     }
-    while (true) {
-      while (write.reply && !has_capacity()) co_await wait_for_capacity();
-      Signal& credits_changed = credits_.get_change_signal();
-      const uint64_t generation = credits_changed.get_generation();
-      const Attempt attempt = try_sequence(write, conditions);
-      if (attempt == Attempt::kConsumed) break;
-      if (attempt == Attempt::kMissingPages) {
-        record_rare_branch("write suspended for a page");
-        co_await fetch_condition_pages(write, conditions);
-        continue;
-      }
-      record_rare_branch("write waits for a merge");
-      throttled_clients_.insert(client);
-      co_await credits_changed.wait_for_change(generation, write.deadline);
-      throttled_clients_.erase(client);
-      if (get_current_time() >= write.deadline) refuse_write(write, kThrottlingReason);
+    Task<Result<Turn>> validation =
+        is_large(write) ? validate_in_slices(write, conditions) : validate_at_once(write, conditions);
+    Result<Turn> turn = co_await validation;
+    FSTORE_CO_RETURN_IF_ERROR(turn);
+    // Only a successor's checkpoint can move the engine past this writer.
+    if (replica_.engine.get_snapshot()->point.next_slot.sequence != writer_.get_committed_sequence()) {
+      co_return make_refusal("another node took over");
+    }
+    if (std::holds_alternative<MissingPages>(turn->validation)) {
+      overlay.reset();
+      *turn = {};
+      FSTORE_CO_RETURN_IF_ERROR(co_await fetch_condition_pages(client, conditions));
+      continue;
+    }
+    // Other failures take precedence: the packs of an import that has ended may have been deleted.
+    if (!packs && std::holds_alternative<ResolvedTransaction>(turn->validation)) {
+      turn->validation = WriteResult{Outcome::kLeaseConflict, 0, packs.error().message};
+    }
+    const auto* resolved = std::get_if<ResolvedTransaction>(&turn->validation);
+    const std::optional<WriteCredits::Demand> unmet_demand =
+        resolved != nullptr ? feedback_.credits.consume_credits(resolved->record, client.id) : std::nullopt;
+    if (!unmet_demand) {
+      append_write(std::move(write), std::move(*turn), std::move(*overlay));
+      co_return Status();
+    }
+    record_rare_branch("write waits for a merge");
+    overlay.reset();
+    *turn = {};
+    while (!feedback_.credits.has_credit(*unmet_demand)) {
+      FSTORE_CO_RETURN_IF_ERROR(
+          co_await wait_for_checkpoint(client, "writes to this table arrive faster than they can be merged"));
     }
   }
-  suspended_.erase(client);
 }
 
-Task<> Sequencer::fetch_condition_pages(Write& write, ConditionReader& conditions) {
-  if (!co_await conditions.reserve_memory({write.client}, write.deadline))
-    co_return refuse_write(write, kMemoryTimeoutReason);
-  const Status status = co_await conditions.fetch_missing_pages(make_read_context(write.transaction, write.deadline));
-  if (status) co_return;
+Task<Result<Sequencer::Turn>> Sequencer::validate_at_once(const Write& write, ConditionReader& conditions) {
+  while (true) {
+    if (get_current_time() >= write.request.deadline)
+      co_return make_refusal("timeout while waiting for earlier writes");
+    Result<FairSemaphore::Permit> permit =
+        co_await log_capacity_.acquire_permit(write.request, compute_log_cost(write.size));
+    FSTORE_CO_RETURN_IF_ERROR(permit);
+    if (preparation_ == nullptr || !preparation_->conflicts_with(write.transaction)) {
+      const ReadSection section(reader_);
+      const Snapshot& snapshot = *replica_.engine.get_readable_snapshot();
+      co_return Turn{std::move(*permit),
+                     validate_transaction(write.transaction, schema_, uncommitted_rows_, snapshot, conditions)};
+    }
+    record_rare_branch("write waits for a large transaction");
+    *permit = {};
+    co_await preparation_ended_.wait(write.request.deadline);
+  }
+}
+
+Task<Result<Sequencer::Turn>> Sequencer::validate_in_slices(const Write& write, ConditionReader& conditions) {
+  const Result<FairSemaphore::Permit> preparation_permit =
+      co_await preparation_turn_.acquire_permit(write.request, write.size.cpu_cost);
+  FSTORE_CO_RETURN_IF_ERROR(preparation_permit);
+  record_rare_branch("transaction validated in slices");
+  TransactionPreparation preparation(write.transaction, write.size, replica_.slice_cost, schema_, uncommitted_rows_,
+                                     conditions);
+  preparation_ = &preparation;
+  const absl::Cleanup end_preparation = [this] {
+    preparation_ = nullptr;
+    preparation_ended_.notify_all();
+  };
+  // The first pause lets the writes proceed that the previous preparation has held up.
+  for (bool is_prepared = false; !is_prepared;) {
+    co_await sleep_for(kSliceGap);
+    if (get_current_time() >= write.request.deadline)
+      co_return make_refusal("timeout while validating the transaction");
+    const ReadSection section(reader_);
+    is_prepared = preparation.prepare_slice(*replica_.engine.get_readable_snapshot());
+  }
+  Result<FairSemaphore::Permit> permit =
+      co_await log_capacity_.acquire_permit(write.request, compute_log_cost(write.size));
+  FSTORE_CO_RETURN_IF_ERROR(permit);
+  co_return Turn{std::move(*permit), preparation.finish_validation()};
+}
+
+Task<Status> Sequencer::fetch_condition_pages(const Client& client, ConditionReader& conditions) const {
+  record_rare_branch("write suspended for a page");
+  const RequestContext& request = client.writes.front().request;
+  if (!co_await conditions.reserve_memory({client.id}, request.deadline)) co_return make_refusal(kMemoryTimeoutReason);
+  const Status status = co_await conditions.fetch_missing_pages(request);
+  if (status) co_return status;
   replica_.errors.report_error("reading the row of a condition", status.error());
-  refuse_write(write, "the row of a condition could not be read from the store");
+  co_return make_refusal("the row of a condition could not be read from the store");
 }
 
-Task<> Sequencer::check_import_packs(Write& write) {
-  const Status status = co_await pack_checker_.check_packs(write.transaction, write.deadline);
-  if (has_error_code(status, ErrorCode::kNotFound)) {
-    write.missing_packs_error = status.error().message;
-  } else if (!status) {
-    refuse_write(write, status.error().message);
+// It may also resume earlier.
+Task<Status> Sequencer::wait_for_checkpoint(Client& client, std::string_view reason) {
+  const RequestContext& request = client.writes.front().request;
+  const TimePoint now = get_current_time();
+  if (const auto entry = overloading_tenants_.find(request.tenant); entry != overloading_tenants_.end()) {
+    entry->second = now + write_timeout_;
+    client.is_overloading = true;
   }
+  if (client.is_overloading || now >= request.deadline) co_return make_refusal(reason);
+  client.is_waiting_for_checkpoint = true;
+  co_await checkpoint_waiters_.wait(request.deadline);
+  client.is_waiting_for_checkpoint = false;
+  co_return Status();
 }
 
-bool Sequencer::is_large_import(const Write& write) const {
-  return ImportPreparation::is_large_import(write.transaction, import_slice_table_count_);
-}
-
-// An expired write has lost its transaction, which the preparation points into.
-Task<> Sequencer::sequence_large_import(Write& write) {
-  while (write.reply && import_) co_await sleep_for(kCapacityPollInterval);
-  if (!write.reply) co_return;
-  record_rare_branch("import prepared in slices");
-  ImportPreparation& import = import_.emplace(write.transaction, schema_.names);
-  while (write.reply && !import.prepare_slice(import_slice_table_count_)) co_await sleep_for(kImportSliceGap);
-  while (write.reply && !has_capacity()) co_await wait_for_capacity();
-  ConditionReader conditions = create_condition_reader();
-  const Attempt attempt = try_sequence(write, conditions, &import);
-  FSTORE_CHECK(attempt == Attempt::kConsumed);
-  import_.reset();
-}
-
-Task<> Sequencer::wait_for_capacity() {
-  record_rare_branch("writes wait for the store or a checkpoint");
-  co_await committed_.wait(get_current_time() + kCapacityPollInterval);
-}
-
-bool Sequencer::has_capacity() { return writer_.has_capacity() && has_overlay_capacity(); }
-
-bool Sequencer::has_overlay_capacity() {
-  const ReadSection section(reader_);
-  const Snapshot& snapshot = *replica_.engine.get_readable_snapshot();
-  // No checkpoint can shrink an empty overlay, so it has space whatever the limit.
-  const bool is_overlay_empty = snapshot.point.position == snapshot.checkpoint.point.position && sequenced_.empty();
-  return is_overlay_empty || snapshot.get_overlay_bytes() + sequenced_bytes_ < overlay_limit_bytes_;
-}
-
-Sequencer::Attempt Sequencer::try_sequence(Write& write, ConditionReader& conditions, ImportPreparation* import) {
-  const ReadSection section(reader_);
-  const Snapshot& snapshot = *replica_.engine.get_readable_snapshot();
-  // Only a successor's checkpoint can move the engine past this writer.
-  if (snapshot.point.next_slot.sequence != writer_.get_committed_sequence())
-    refuse_write(write, "another node took over");
-  if (!write.reply) return Attempt::kConsumed;
-
-  publisher_.announce_operations(write.transaction.size());
-  Validation validation =
-      import != nullptr ? import->finish_validation(schema_, snapshot, conditions)
-                        : validate_transaction(write.transaction, schema_, uncommitted_rows_, snapshot, conditions);
-  if (std::holds_alternative<MissingPages>(validation)) return Attempt::kMissingPages;
-  // Other failures take precedence: the packs of an import that has ended may have been deleted.
-  if (!write.missing_packs_error.empty() && std::holds_alternative<ResolvedTransaction>(validation)) {
-    validation = WriteResult{Outcome::kLeaseConflict, 0, write.missing_packs_error};
-  }
-  if (auto* resolved = std::get_if<ResolvedTransaction>(&validation)) {
-    if (!credits_.try_consume_credits(resolved->record)) {
-      const TimePoint now = get_current_time();
-      if (now >= throttled_refusal_end_time_) return Attempt::kThrottled;
-      throttled_refusal_end_time_ = now + write_timeout_;
-      refuse_write(write, kThrottlingReason);
-      return Attempt::kConsumed;
+void Sequencer::append_write(Write write, Turn turn, OverlayShares::Reservation overlay) {
+  SequencedWrite& sequenced = sequenced_.emplace_back(SequencedWrite{std::move(write), std::move(turn.log_permit)});
+  if (auto* resolved = std::get_if<ResolvedTransaction>(&turn.validation)) {
+    sequenced.result = std::move(resolved->result);
+    sequenced.record = std::move(resolved->record);
+    sequenced.buffers = std::move(resolved->buffers);
+    if (sequenced.write.size.changes_schema) {
+      schema_ = std::move(resolved->schema);
+      sequenced.names = schema_.names;
+      if (preparation_ != nullptr) preparation_->note_record(sequenced.record);
     }
-    schema_ = std::move(resolved->schema);
-    write.record = std::move(resolved->record);
-    if (std::ranges::any_of(write.record, &Operation::changes_schema)) write.names = schema_.names;
-    if (import_ && import == nullptr) import_->note_record(write.record);
-    write.buffers = std::move(resolved->buffers);
-    write.result.new_lease = resolved->new_lease;
-    writer_.append_record(write.record);
-    for (const Operation& operation : write.record) uncommitted_rows_.add_operation(operation);
+    uncommitted_rows_.add_record(sequenced.record, resolved->is_sorted);
+    uncheckpointed_.emplace_back(writer_.append_record(sequenced.record), std::move(overlay));
   } else {
-    write.result = std::get<WriteResult>(std::move(validation));
+    sequenced.result = std::get<WriteResult>(std::move(turn.validation));
   }
-  write.result.position = writer_.get_appended_position();
-  write.sequence = writer_.request_segment();
-  unsequenced_bytes_ -= write.byte_count;
-  sequenced_bytes_ += write.byte_count;
-  sequenced_.push_back(std::move(write));
-  return Attempt::kConsumed;
+  sequenced.result.position = writer_.get_appended_position();
+  sequenced.sequence = writer_.request_segment();
+}
+
+bool Sequencer::is_large(const Write& write) const {
+  return write.size.cpu_cost > replica_.slice_cost && write.transaction.size() > 1;
 }
 
 ConditionReader Sequencer::create_condition_reader() {
@@ -237,109 +240,106 @@ Task<> Sequencer::prefetch_conditions(const Write& write) {
     validate_transaction(write.transaction, schema_, uncommitted_rows_, *replica_.engine.get_readable_snapshot(),
                          conditions);
   }
-  co_await conditions.prefetch_missing_pages(make_read_context(write.transaction, write.deadline));
+  co_await conditions.prefetch_missing_pages(write.request);
 }
 
 void Sequencer::reply_to_committed_writes() {
   for (; !sequenced_.empty() && sequenced_.front().sequence < writer_.get_committed_sequence();
        sequenced_.pop_front()) {
-    Write& write = sequenced_.front();
-    for (const Operation& operation : write.record) {
-      uncommitted_rows_.remove_operation(operation);
-      row_versions_.record_commit(operation);
-    }
-    sequenced_bytes_ -= write.byte_count;
-    send_reply(write, std::move(write.result));
+    SequencedWrite& sequenced = sequenced_.front();
+    uncommitted_rows_.remove_record(sequenced.record);
+    row_versions_.record_commit(sequenced.record);
+    send_reply(sequenced.write.reply, std::move(sequenced.result));
+    // Freeing a million mutations would delay the next replies.
+    if (is_large(sequenced.write))
+      replica_.reclaimer.retire(std::make_shared<Transaction>(std::move(sequenced.write.transaction)));
   }
-  committed_.notify_all();
 }
 
-const TableNames* Sequencer::find_committed_names() const {
+const TableNames* Sequencer::find_segment_names(uint64_t sequence) const {
   const TableNames* names = nullptr;
-  for (const Write& write : sequenced_) {
-    if (write.sequence >= writer_.get_committed_sequence()) break;
-    if (write.names) names = &*write.names;
+  for (const SequencedWrite& sequenced : sequenced_) {
+    if (sequenced.sequence > sequence) break;
+    if (sequenced.names) names = &*sequenced.names;
   }
   return names;
 }
 
-Task<> Sequencer::expire_writes() {
+Task<> Sequencer::release_checkpointed_overlay() {
+  Signal& published = replica_.engine.get_publication_signal();
+  for (uint64_t checkpoint_id = 0;;) {
+    const uint64_t generation = published.get_generation();
+    const Checkpoint checkpoint = replica_.engine.get_snapshot()->checkpoint;
+    while (!uncheckpointed_.empty() && uncheckpointed_.front().first <= checkpoint.point.position)
+      uncheckpointed_.pop_front();
+    if (std::exchange(checkpoint_id, checkpoint.id) != checkpoint.id) checkpoint_waiters_.notify_all();
+    co_await published.wait_for_change(generation);
+  }
+}
+
+// A write that is not sequenced observes its deadline by itself.
+Task<> Sequencer::watch_waiting_writes() {
   while (true) {
-    co_await sleep_for(write_timeout_ / kExpiryChecksPerTimeout);
+    co_await sleep_for(write_timeout_ / kChecksPerTimeout);
     const TimePoint now = get_current_time();
-    const auto expire_unsequenced = [&](std::deque<Write>& writes) {
-      for (auto write = writes.begin(); write != writes.end() && write->deadline <= now; ++write) {
-        refuse_write(*write, "timeout while waiting for the store or a checkpoint");
-      }
-    };
-    refuse_queue_if_overloaded();
-    refuse_throttled_writes_if_many();
-    expire_unsequenced(queue_);
-    while (!queue_.empty() && !queue_.front().reply) queue_.pop_front();
-    for (auto& [client, writes] : suspended_) expire_unsequenced(writes);
-    for (Write& write : sequenced_) {
-      if (write.deadline <= now) abandon_sequenced_write(write, "timeout while waiting for the store");
+    for (SequencedWrite& sequenced : sequenced_) {
+      if (sequenced.write.request.deadline <= now)
+        abandon_sequenced_write(sequenced, "timeout while waiting for the store");
     }
+    find_overloading_tenants();
+    checkpoint_waiters_.notify_all();  // Refused writes release their reservations without a checkpoint.
   }
 }
 
-// A checkpoint that has fallen behind can take longer than the write timeout, and a queue would only delay the replies.
-void Sequencer::refuse_queue_if_overloaded() {
-  if (queue_.size() < kOverloadWriteCount || !writer_.has_capacity() || has_overlay_capacity()) return;
-  const Duration waiting_time = write_timeout_ - (queue_.front().deadline - get_current_time());
-  if (waiting_time < write_timeout_ / kOverloadTimeoutDivisor) return;
-  record_rare_branch("writes refused because checkpoints are behind");
-  is_overloaded_ = true;
-  for (Write& write : queue_) refuse_write(write, kOverloadReason);
-}
-
-// A client with few writes in flight is slowed down. Many waiting writes mean that the clients do not slow down, and
-// they would hold up the writes to other tables on the same connections, and use up the memory for everyone's.
-void Sequencer::refuse_throttled_writes_if_many() {
+// A client with few writes in flight is slowed down. Many waiting writes mean that the clients do not slow down: a
+// queue would only delay their replies, and the writes of other tenants on the same connections.
+void Sequencer::find_overloading_tenants() {
+  struct Backlog {
+    size_t write_count = 0;
+    TimePoint first_deadline = kNoDeadline;
+  };
+  std::map<TenantId, Backlog> backlogs;
+  for (const auto& [id, client] : clients_) {
+    if (!client.is_waiting_for_checkpoint) continue;
+    const RequestContext& request = client.writes.front().request;
+    Backlog& backlog = backlogs[request.tenant];
+    backlog.write_count += client.writes.size();
+    backlog.first_deadline = std::min(backlog.first_deadline, request.deadline);
+  }
   const TimePoint now = get_current_time();
-  if (throttled_clients_.empty() || now < throttled_refusal_end_time_) return;
-  size_t write_count = 0;
-  TimePoint first_deadline = kNoDeadline;
-  for (const ClientId client : throttled_clients_) {
-    const std::deque<Write>& writes = suspended_.at(client);
-    write_count += writes.size();
-    first_deadline = std::min(first_deadline, writes.front().deadline);
+  std::erase_if(overloading_tenants_, [&](const auto& entry) { return entry.second <= now; });
+  for (const auto& [tenant, backlog] : backlogs) {
+    const Duration waiting_time = write_timeout_ - (backlog.first_deadline - now);
+    if (backlog.write_count < kOverloadWriteCount || waiting_time < write_timeout_ / kOverloadTimeoutDivisor) continue;
+    record_rare_branch("writes refused because checkpoints are behind");
+    overloading_tenants_[tenant] = now + write_timeout_;
   }
-  const bool is_queue_old = write_timeout_ - (first_deadline - now) >= write_timeout_ / kOverloadTimeoutDivisor;
-  if (unsequenced_bytes_ <= kMaxUnsequencedBytes / 2 && (write_count < kOverloadWriteCount || !is_queue_old)) return;
-  record_rare_branch("writes refused because their merges are behind");
-  throttled_refusal_end_time_ = now + write_timeout_;
-  credits_.get_change_signal().notify_all();
+}
+
+void Sequencer::refuse_unsequenced_writes() {
+  client_tasks_.cancel_all();
+  for (auto& [id, client] : std::exchange(clients_, {})) {
+    for (Write& write : client.writes) send_reply(write.reply, {Outcome::kReadOnly});  // No successor is verified yet.
+  }
 }
 
 void Sequencer::abort_writes() {
   tasks_.cancel_all();
-  for (Write& write : sequenced_) abandon_sequenced_write(write, "another node took over");
-  const WriteResult read_only{Outcome::kReadOnly};  // The successor is not verified yet.
-  for (Write& write : queue_) send_reply(write, read_only);
-  for (auto& [client, writes] : suspended_) {
-    for (Write& write : writes) send_reply(write, read_only);
-  }
+  for (SequencedWrite& sequenced : sequenced_) abandon_sequenced_write(sequenced, "another node took over");
+  refuse_unsequenced_writes();
 }
 
-void Sequencer::send_reply(Write& write, WriteResult result) {
-  if (!write.reply) return;
-  write.reply->set_value(std::move(result));
-  write.reply.reset();
+void Sequencer::send_reply(Reply& reply, WriteResult result) {
+  if (!reply) return;
+  reply->set_value(std::move(result));
+  reply.reset();
   --unanswered_count_;
 }
 
-// For a write that is not sequenced.
-void Sequencer::refuse_write(Write& write, std::string reason) {
-  if (!write.reply) return;
-  unsequenced_bytes_ -= write.byte_count;
-  write.transaction = {};
-  send_reply(write, {Outcome::kUnavailable, 0, std::move(reason)});
-}
-
-void Sequencer::abandon_sequenced_write(Write& write, std::string reason) {
-  const bool is_in_log = write.result.outcome == Outcome::kCommitted;
-  send_reply(write, {is_in_log ? Outcome::kIndeterminate : Outcome::kUnavailable, 0, std::move(reason)});
+void Sequencer::abandon_sequenced_write(SequencedWrite& sequenced, std::string reason) {
+  const bool is_in_log = sequenced.result.outcome == Outcome::kCommitted;
+  send_reply(sequenced.write.reply,
+             {is_in_log ? Outcome::kIndeterminate : Outcome::kUnavailable, 0, std::move(reason)});
 }
 
 }  // namespace fstore

@@ -1,15 +1,16 @@
 #pragma once
 
 #include <deque>
+#include <list>
 #include <map>
-#include <set>
 
-#include "cluster/checkpoint/write_credits.h"
+#include "admission/fair_semaphore.h"
+#include "admission/tenant_registry.h"
+#include "cluster/checkpoint/checkpoint_feedback.h"
 #include "cluster/primary/import_pack_checker.h"
-#include "cluster/primary/import_preparation.h"
-#include "cluster/primary/log_publisher.h"
 #include "cluster/primary/log_writer.h"
-#include "cluster/primary/transaction_validator.h"
+#include "cluster/primary/overlay_shares.h"
+#include "cluster/primary/transaction_preparation.h"
 #include "cluster/replication/replica.h"
 
 namespace fstore {
@@ -17,92 +18,106 @@ namespace fstore {
 struct SequencerOptions {
   Duration write_timeout;
   size_t overlay_limit_bytes;
-  size_t import_slice_table_count;
 };
 
 // Orders writes: it validates each against everything sequenced before it, appends it to the log, and replies once
 // that is committed. A failed validation also waits for the next segment, empty if need be: it may reveal the effect
 // of uncommitted records, and only that commit proves that no successor had changed the data.
 //
-// A write whose condition needs a page from the store is suspended, along with its client's later writes. So is a
-// write to a table that has used its credit, which is then *throttled*, and an import while it is checked.
+// Each client's writes are sequenced in order by a task of its own, so whatever one waits for delays no other client:
+// its share of the overlay, its tenant's turn in the log, the pages of a condition, or a merge of its table.
 class Sequencer {
  public:
   // The engine is at the writer's committed position.
-  Sequencer(const Replica& replica, LogWriter& writer, LogPublisher& publisher, WriteCredits& credits,
+  Sequencer(const Replica& replica, LogWriter& writer, CheckpointFeedback& feedback, TenantRegistry& tenants,
             const SequencerOptions& options);
 
   void submit_write(ClientId client, Transaction transaction, Promise<WriteResult> reply);
-  // The names after the segment that is being committed, or null if it changes no schema.
-  [[nodiscard]] const TableNames* find_committed_names() const;
+  // The names after the segment `sequence`, which is the next to commit, or null if it changes no schema.
+  [[nodiscard]] const TableNames* find_segment_names(uint64_t sequence) const;
   // Called after the engine has applied a committed segment.
   void reply_to_committed_writes();
   [[nodiscard]] bool has_unanswered_writes() const { return unanswered_count_ > 0; }
+  // Replies kReadOnly to the writes that are not in the log yet.
+  void refuse_unsequenced_writes();
   // Replies to every write. The sequencer is not used afterwards.
   void abort_writes();
 
  private:
+  using Reply = std::optional<Promise<WriteResult>>;  // Empty once sent.
+
   struct Write {
-    ClientId client;
     Transaction transaction;
-    std::optional<Promise<WriteResult>> reply;  // Empty once sent.
-    TimePoint deadline;
-    size_t byte_count;  // An estimate of what it adds to the overlay.
-    LogRecord record;   // Set by sequencing, like the next four.
-    std::forward_list<std::string> buffers;
-    std::optional<TableNames> names;  // After the record, if it changes the schema.
+    Reply reply;
+    RequestContext request;
+    TransactionSize size;
+  };
+  struct Client {
+    ClientId id = 0;
+    std::list<Write> writes;  // Not sequenced yet.
+    bool is_waiting_for_checkpoint = false;
+    bool is_overloading = false;  // Its writes are refused instead of waiting for a checkpoint.
+  };
+  struct SequencedWrite {
+    Write write;
+    FairSemaphore::Permit log_permit;
     WriteResult result;
     uint64_t sequence = 0;  // Of the segment whose commit releases the reply.
-    std::string missing_packs_error;
+    LogRecord record;
+    std::forward_list<std::string> buffers;
+    std::optional<TableNames> names;  // After the record, if it changes the schema.
+  };
+  // A validation that is current until the next suspension, and the right to append its record.
+  struct Turn {
+    FairSemaphore::Permit log_permit;
+    Validation validation;
   };
 
-  enum class Attempt : uint8_t { kConsumed, kMissingPages, kThrottled };
+  Task<> run_client(Client& client);
+  // These fail with the reason for which the client's first write is refused.
+  Task<Status> sequence_first_write(Client& client);
+  Task<Result<Turn>> validate_at_once(const Write& write, ConditionReader& conditions);
+  Task<Result<Turn>> validate_in_slices(const Write& write, ConditionReader& conditions);
+  Task<Status> fetch_condition_pages(const Client& client, ConditionReader& conditions) const;
+  Task<Status> wait_for_checkpoint(Client& client, std::string_view reason);
+  void append_write(Write write, Turn turn, OverlayShares::Reservation overlay);
 
-  Task<> run_queue();
-  Task<> run_suspended_client(ClientId client);
-  Task<> fetch_condition_pages(Write& write, ConditionReader& conditions);
-  Task<> check_import_packs(Write& write);
-  Task<> sequence_large_import(Write& write);
-  Task<> expire_writes();
-  Task<> wait_for_capacity();
-  [[nodiscard]] bool has_capacity();
-  [[nodiscard]] bool has_overlay_capacity();
-  void refuse_queue_if_overloaded();
-  void refuse_throttled_writes_if_many();
-  Attempt try_sequence(Write& write, ConditionReader& conditions, ImportPreparation* import = nullptr);
-  [[nodiscard]] bool is_large_import(const Write& write) const;
+  [[nodiscard]] bool is_large(const Write& write) const;
   ConditionReader create_condition_reader();
   // For a write that waits behind another of its client. `write` need not outlive the first suspension.
   Task<> prefetch_conditions(const Write& write);
-  void send_reply(Write& write, WriteResult result);
-  void refuse_write(Write& write, std::string reason);
-  void abandon_sequenced_write(Write& write, std::string reason);
+  Task<> release_checkpointed_overlay();
+  Task<> watch_waiting_writes();
+  void find_overloading_tenants();
+  void send_reply(Reply& reply, WriteResult result);
+  void abandon_sequenced_write(SequencedWrite& sequenced, std::string reason);
 
   Replica replica_;
   LogWriter& writer_;
-  LogPublisher& publisher_;
-  WriteCredits& credits_;
+  CheckpointFeedback& feedback_;
+  TenantView tenants_;
   Duration write_timeout_;
-  size_t overlay_limit_bytes_;
-  size_t import_slice_table_count_;
   Reclaimer::Reader reader_;
   ImportPackChecker pack_checker_;
 
   Schema schema_;  // After all sequenced writes.
   RowIndex uncommitted_rows_;
   RowVersions row_versions_;
-  std::deque<Write> queue_;
-  std::map<ClientId, std::deque<Write>> suspended_;
-  std::set<ClientId> throttled_clients_;                 // Suspended until the credits change.
-  TimePoint throttled_refusal_end_time_ = kDistantPast;  // Until then throttled writes are refused instead.
-  std::deque<Write> sequenced_;                          // In position order.
-  size_t unsequenced_bytes_ = 0;
-  size_t sequenced_bytes_ = 0;
+
+  OverlayShares overlay_shares_;
+  FairSemaphore log_capacity_;
+  FairSemaphore preparation_turn_{"the validation of large transactions", 1};
+  TransactionPreparation* preparation_ = nullptr;
+  // Until these times, the tenants' writes are refused instead of waiting for a checkpoint.
+  std::map<TenantId, TimePoint> overloading_tenants_;
+
+  std::map<ClientId, Client> clients_;
+  std::deque<SequencedWrite> sequenced_;                                        // In position order.
+  std::deque<std::pair<Position, OverlayShares::Reservation>> uncheckpointed_;  // The same.
   size_t unanswered_count_ = 0;
-  bool is_overloaded_ = false;               // New writes are refused until the overlay has space.
-  std::optional<ImportPreparation> import_;  // One at a time.
-  Signal submitted_;
-  Signal committed_;
+  Signal checkpoint_waiters_;
+  Signal preparation_ended_;
+  TaskGroup client_tasks_;
   TaskGroup tasks_;
 };
 

@@ -1,37 +1,15 @@
 #pragma once
 
-#include <boost/unordered/unordered_flat_map.hpp>
-#include <boost/unordered/unordered_flat_set.hpp>
 #include <forward_list>
 #include <variant>
 
 #include "cluster/primary/condition_reader.h"
+#include "cluster/primary/lease_request.h"
+#include "cluster/primary/row_index.h"
 #include "cluster/primary/write.h"
 #include "engine/core/snapshot.h"
 
 namespace fstore {
-
-// The newest operation on each row, and the imported tables, among some log records. It points into those records.
-class RowIndex {
- public:
-  void add_operation(const Operation& operation);
-  // Does nothing if a later operation on the row has replaced `operation`.
-  void remove_operation(const Operation& operation);
-  [[nodiscard]] const Operation* find_operation(TableId table, std::string_view key) const;
-  [[nodiscard]] const Operation* find_attachment(TableId table) const;
-
- private:
-  struct RowHash {
-    size_t operator()(const Operation* operation) const { return compute_hash(operation->key) + operation->table; }
-  };
-  struct RowEqual {
-    bool operator()(const Operation* left, const Operation* right) const {
-      return left->table == right->table && left->key == right->key;
-    }
-  };
-  boost::unordered_flat_set<const Operation*, RowHash, RowEqual> operations_;
-  boost::unordered_flat_map<TableId, const Operation*> attachments_;
-};
 
 struct Schema {
   TableNames names;
@@ -44,18 +22,53 @@ struct ResolvedTransaction {
   LogRecord record;
   Schema schema;  // After the transaction.
   std::forward_list<std::string> buffers;
-  LeaseId new_lease = 0;
+  WriteResult result;
+  bool is_sorted = false;  // By a RecordSorter.
 };
 // A condition cannot be evaluated before the ConditionReader's missing pages are fetched.
 struct MissingPages {};
-// The failure's position is not set.
+// The result's position is not set.
 using Validation = std::variant<ResolvedTransaction, WriteResult, MissingPages>;
 
-// Applies an attachment to `names` and appends its operations to `record`, unless it fails.
-std::optional<WriteResult> resolve_attachment(const Mutation& mutation, TableNames& names, LogRecord& record);
+// Validates a transaction against the state after all records sequenced so far: `schema`, and `uncommitted_rows` over
+// the newest snapshot.
+class TransactionValidator {
+ public:
+  // `max_operation_count` bounds the length of the record.
+  TransactionValidator(size_t max_operation_count, const Schema& schema, const RowIndex& uncommitted_rows,
+                       ConditionReader& conditions);
 
-// Validates against the state after all records sequenced so far: `schema`, and `uncommitted_rows` over `snapshot`.
+  // Takes the transaction's next mutations. Returns false if the remaining ones cannot change the result.
+  bool apply_mutations(std::span<const Mutation> mutations, const Snapshot& snapshot);
+  // For a record that is sequenced before this transaction, and changes no name that the mutations so far have used.
+  void apply_earlier_schema_change(const Operation& operation) {
+    resolved_.schema.names.apply_schema_change(operation);
+  }
+  // Called once.
+  Validation finish_validation();
+
+ private:
+  void apply_mutation(const Mutation& mutation, const Snapshot& snapshot);
+  void apply_bulk_mutation(const Mutation& mutation);
+  void change_lease(const LeaseRequest& request);
+  void create_table(std::string_view name);
+  void change_schema(const Operation& operation);
+  void apply_condition(TableId table, const Mutation& condition, const Snapshot& snapshot);
+  ConditionResult evaluate_on_newest_row(TableId table, const Mutation& condition, const Snapshot& snapshot);
+  void set_failure(WriteResult::Outcome outcome, std::string detail) { failure_ = {outcome, 0, std::move(detail)}; }
+
+  ResolvedTransaction resolved_;
+  const RowIndex& uncommitted_rows_;
+  ConditionReader& conditions_;
+  RowIndex own_rows_;                   // Filled only when a condition needs it.
+  std::optional<TableId> named_table_;  // By the last mutation with a name.
+  size_t indexed_count_ = 0;
+  bool is_missing_page_ = false;
+  std::optional<WriteResult> failure_;
+};
+
+// In one step.
 Validation validate_transaction(const Transaction& transaction, const Schema& schema, const RowIndex& uncommitted_rows,
-                                const Snapshot& snapshot, ConditionReader& conditions, bool skips_attachments = false);
+                                const Snapshot& snapshot, ConditionReader& conditions);
 
 }  // namespace fstore

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -20,6 +21,7 @@ struct Mutation {
     kDeleteRow,
     kExpectValue,  // The condition of ROW.CAS: the row holds `value`.
     kExpectAbsent,
+    kIncrementRow,  // `value` is an Increment. It is a condition too, and is logged as a put.
     kChangeLease,   // `value` is a LeaseRequest.
     kAttachPacks,   // `value` is as in the log, like that of the next two.
     kAttachTable,   // `key` is the encoded table id.
@@ -32,10 +34,22 @@ struct Mutation {
   std::string value;
 
   [[nodiscard]] bool is_attachment() const { return type >= Type::kAttachTable; }
+  [[nodiscard]] bool changes_schema() const { return type < Type::kPutRow || type >= Type::kChangeLease; }
+  [[nodiscard]] bool reads_row() const { return type >= Type::kExpectValue && type <= Type::kIncrementRow; }
 };
 
 // Applied in order and atomically. Each mutation sees the earlier ones.
 using Transaction = std::vector<Mutation>;
+
+struct TransactionSize {
+  size_t operation_count = 0;  // Of its record, at most.
+  size_t overlay_bytes = 0;    // An estimate.
+  size_t cpu_cost = 0;         // In units of one row.
+  bool reads_rows = false;
+  bool changes_schema = false;
+};
+
+TransactionSize measure_transaction(std::span<const Mutation> mutations);
 
 // Writes with the same id are sequenced in the order of submission.
 using ClientId = uint64_t;
@@ -46,7 +60,9 @@ struct WriteResult {
     kNoTable,        // `detail` is the table's name.
     kTableExists,    // `detail` is the table's name.
     kLeaseConflict,  // `detail` is the reason.
-    kConflict,       // `detail` is the table's name.
+    kNotInteger,     // `detail` is the table's name, as for the following two.
+    kOutOfBounds,
+    kConflict,
     kReadOnly,       // `detail` is the primary's address, empty if unknown.
     kLoading,        // `detail` is the reason, as for the following two.
     kUnavailable,    // Certainly not applied.
@@ -54,9 +70,10 @@ struct WriteResult {
   };
 
   Outcome outcome = Outcome::kCommitted;
-  Position position = 0;  // For the first five outcomes. It is durable, and this node has published it.
+  Position position = 0;  // Up to kConflict. It is durable, and this node has published it.
   std::string detail;
-  LeaseId new_lease = 0;  // If the transaction began one.
+  LeaseId new_lease = 0;                    // If the transaction began one.
+  std::vector<int64_t> incremented_values;  // In the order of the increments.
 };
 
 }  // namespace fstore

@@ -79,7 +79,7 @@ Task<Status> LogSubscriber::receive_stream(Channel& channel) {
     stream.channel.send_message(encode_message(Probe{probe.send_time, probe.is_urgent && stream.is_verified}));
   }));
   while (!stream.is_foreign) {
-    FSTORE_CO_RETURN_IF_ERROR(handle_bytes(stream, *bytes));
+    FSTORE_CO_RETURN_IF_ERROR(co_await handle_bytes(stream, *bytes));
     bytes = co_await channel.receive_message(kIdleTimeout);
     FSTORE_CO_RETURN_IF_ERROR(bytes);
   }
@@ -112,18 +112,18 @@ void LogSubscriber::reject_primary(Stream& stream) {
   contact_ = {.failed_connection_count = contact_.failed_connection_count};
 }
 
-Status LogSubscriber::handle_bytes(Stream& stream, const SharedBytes& bytes) {
+Task<Status> LogSubscriber::handle_bytes(Stream& stream, SharedBytes bytes) {
   if (has_object_type(*bytes, Segment::kType)) {
-    if (!stream.is_verified) return {};
-    Status status = apply_committed_segment(replica_, bytes);
+    if (!stream.is_verified) co_return Status();
+    Status status = co_await apply_committed_segment(replica_, bytes);
     if (has_error_code(status, ErrorCode::kPreconditionFailed)) record_rare_branch("gap in the replication stream");
-    return status;
+    co_return status;
   }
   if (has_object_type(*bytes, Root::kType)) {
-    if (!stream.is_verified) return {};
-    return decode_object<Root>(*bytes).map([&](const Root& root) { replica_.roots.observe_root(root); });
+    if (!stream.is_verified) co_return Status();
+    co_return decode_object<Root>(*bytes).map([&](const Root& root) { replica_.roots.observe_root(root); });
   }
-  return PrimaryMessages::dispatch_message(*bytes, [&](const auto& message) { handle_message(stream, message); });
+  co_return PrimaryMessages::dispatch_message(*bytes, [&](const auto& message) { handle_message(stream, message); });
 }
 
 // An unverified primary's reports only decide when to take over, which is safe at any time.

@@ -51,7 +51,7 @@ class LogSubscriber {
   Task<Status> receive_stream(Channel& channel);
   Task<> verify_primary(Stream& stream);
   void reject_primary(Stream& stream);
-  Status handle_bytes(Stream& stream, const SharedBytes& bytes);
+  Task<Status> handle_bytes(Stream& stream, SharedBytes bytes);
   void handle_message(Stream& stream, const Heartbeat& heartbeat);
   void handle_message(Stream& stream, const ProbeReply& reply);
   void handle_message(Stream& stream, const StalledUpload& upload);

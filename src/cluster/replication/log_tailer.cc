@@ -99,7 +99,7 @@ Task<Result<LogTailer::EmptySlot>> LogTailer::apply_segments(LogSlot slot) {
       co_return make_error(ErrorCode::kPreconditionFailed, "the applied log may have passed sequence {}",
                            slot.sequence);
     }
-    const Status status = apply_committed_segment(replica_, object->body);
+    const Status status = co_await apply_committed_segment(replica_, object->body);
     if (has_error_code(status, ErrorCode::kCorrupt) && ++corrupt_read_count < kMaxCorruptReadCount) {
       requests.front() = start_request(0);
       continue;

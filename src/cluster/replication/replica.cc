@@ -1,15 +1,26 @@
 #include "cluster/replication/replica.h"
 
+#include "runtime/base/coverage.h"
+
 namespace fstore {
 
-Status apply_committed_segment(const Replica& replica, SharedBytes bytes) {
-  const Result<Segment> segment = decode_segment(std::move(bytes));
-  FSTORE_RETURN_IF_ERROR(segment);
-  if (segment->header.database_id != replica.roots.get_newest_root()->database_id) {
-    return make_error(ErrorCode::kCorrupt, "the segment belongs to database {:016x}", segment->header.database_id);
+Task<> stage_segment(const Replica& replica, std::shared_ptr<const Segment> segment, const TableNames* names) {
+  while (!replica.engine.stage_segment_slice(segment, names, replica.slice_cost)) {
+    record_rare_branch("segment applied in slices");
+    co_await sleep_for(kSliceGap);
   }
-  FSTORE_RETURN_IF_ERROR(replica.adopter.check_overlay_capacity());
-  return replica.engine.apply_segment(*segment);
+}
+
+Task<Status> apply_committed_segment(const Replica& replica, SharedBytes bytes) {
+  Result<Segment> decoded = decode_segment(std::move(bytes));
+  FSTORE_CO_RETURN_IF_ERROR(decoded);
+  const auto segment = std::make_shared<const Segment>(std::move(*decoded));
+  if (segment->header.database_id != replica.roots.get_newest_root()->database_id) {
+    co_return make_error(ErrorCode::kCorrupt, "the segment belongs to database {:016x}", segment->header.database_id);
+  }
+  FSTORE_CO_RETURN_IF_ERROR(replica.adopter.check_overlay_capacity());
+  co_await stage_segment(replica, segment);
+  co_return replica.engine.apply_segment(*segment);
 }
 
 }  // namespace fstore

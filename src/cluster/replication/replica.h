@@ -21,9 +21,12 @@ struct Replica {
   MemoryAccount& client_memory;
   CoordinatorClient& membership;
   bool is_cache_only = false;  // It holds packs for its peers, and needs no log.
+  size_t slice_cost = kDefaultSliceCost;
 };
 
+// Repeats Engine::stage_segment_slice() until it is complete, and lets the executor run other work in between.
+Task<> stage_segment(const Replica& replica, std::shared_ptr<const Segment> segment, const TableNames* names = nullptr);
 // Decodes and applies a segment that is known to be committed, subject to the overlay limit.
-Status apply_committed_segment(const Replica& replica, SharedBytes bytes);
+Task<Status> apply_committed_segment(const Replica& replica, SharedBytes bytes);
 
 }  // namespace fstore

@@ -28,13 +28,6 @@ void attach_reached_bounds(std::deque<PositionBound>& pending, Position position
   });
 }
 
-// The attachment overwrites the name, which takes half as long as removing it first. `operation` is in `record`.
-bool is_replaced_by_next(const Operation& operation, const LogRecord& record) {
-  if (operation.type != OperationType::kDropTable || &operation == &record.back()) return false;
-  const Operation& next = *(&operation + 1);
-  return next.type == OperationType::kAttachTable && next.key == operation.key;
-}
-
 }  // namespace
 
 std::shared_ptr<const Snapshot> Engine::get_snapshot() const {
@@ -62,6 +55,7 @@ bool Engine::restart_from_checkpoint(const Catalog& catalog) {
     if (current_->point.next_slot.sequence >= next->point.next_slot.sequence) return false;
     next->freshness = current_->freshness;
   }
+  application_.reset();
   statistics_.record_restart(next->handles.size());
   start_memtable(*next);
   std::shared_ptr<const Snapshot> previous = publish_snapshot(std::move(next));
@@ -70,7 +64,7 @@ bool Engine::restart_from_checkpoint(const Catalog& catalog) {
   return true;
 }
 
-Status Engine::apply_segment(const Segment& segment, const TableNames* names) {
+Status Engine::apply_segment(const Segment& segment) {
   const SegmentHeader& header = segment.header;
   MutexLock lock(writer_mutex_);
   if (!current_ || header.slot.sequence > current_->point.next_slot.sequence) {
@@ -82,11 +76,12 @@ Status Engine::apply_segment(const Segment& segment, const TableNames* names) {
                       header.previous_position, current_->point.position);
   }
 
-  auto next = std::make_shared<Snapshot>(*current_);
-  active_memtable_->retain_segment(segment.bytes);
-  for (const LogRecord& record : segment.records) apply_record(record, names == nullptr, *next);
-  if (names != nullptr) next->names = *names;
-  next->point.next_slot = {header.slot.term, header.slot.sequence + 1};
+  // The application ends within this call, so it need not own the segment.
+  if (!application_)
+    application_.emplace(std::shared_ptr<const Segment>(std::shared_ptr<void>(), &segment), *current_, nullptr);
+  application_->apply_slice(*current_, *active_memtable_, SIZE_MAX);
+  std::shared_ptr<Snapshot> next = application_->finish_snapshot(*current_);
+  application_.reset();
   if (header.ends_with_cut) {
     active_memtable_->freeze(next->point);
     start_memtable(*next);
@@ -98,22 +93,15 @@ Status Engine::apply_segment(const Segment& segment, const TableNames* names) {
   return {};
 }
 
-void Engine::apply_record(const LogRecord& record, bool updates_names, Snapshot& snapshot) {
-  LogPoint& point = snapshot.point;
-  ++point.position;
-  if (std::ranges::any_of(record, &Operation::changes_schema)) ++point.schema_epoch;
-  for (const Operation& operation : record) {
-    if (!operation.changes_schema()) {
-      active_memtable_->add_row(operation, point.position);
-      continue;
-    }
-    active_memtable_->add_schema_change(operation, point.schema_epoch);
-    if (updates_names && !is_replaced_by_next(operation, record)) snapshot.names.apply_schema_change(operation);
-    snapshot.apply_schema_change(operation);
-    if (operation.type == OperationType::kSetLease) {
-      snapshot.leases = copy_with_lease(*snapshot.leases, decode_valid_value<Lease>(operation.value));
-    }
+bool Engine::stage_segment_slice(const std::shared_ptr<const Segment>& segment, const TableNames* names,
+                                 size_t max_cost) {
+  const MutexLock lock(writer_mutex_);
+  if (!current_ || segment->header.slot.sequence != current_->point.next_slot.sequence ||
+      segment->header.previous_position != current_->point.position) {
+    return true;
   }
+  if (!application_) application_.emplace(segment, *current_, names);
+  return application_->apply_slice(*current_, *active_memtable_, max_cost);
 }
 
 void Engine::certify_freshness(const Freshness& freshness) {

@@ -7,6 +7,7 @@
 #include "engine/core/adoption_plan.h"
 #include "engine/core/adoption_statistics.h"
 #include "engine/core/key_sampler.h"
+#include "engine/core/segment_application.h"
 #include "engine/core/snapshot.h"
 #include "runtime/base/mutex.h"
 #include "runtime/base/signal.h"
@@ -37,8 +38,10 @@ class Engine {
 
   // Applies a committed segment if it is the next one, and ignores one that is applied already.
   // Fails with kPreconditionFailed if earlier segments are missing.
-  // A primary passes the `names` after the segment, which it has from validating the records.
-  Status apply_segment(const Segment& segment, const TableNames* names = nullptr);
+  Status apply_segment(const Segment& segment);
+  // Does a slice of the work of apply_segment() in advance, and returns true once none is left. The progress is kept
+  // for any caller. A primary passes the `names` after the segment, which it has from validating the records.
+  bool stage_segment_slice(const std::shared_ptr<const Segment>& segment, const TableNames* names, size_t max_cost);
 
   // Each bound is attached to snapshots once its position is applied.
   void certify_freshness(const Freshness& freshness);
@@ -55,8 +58,6 @@ class Engine {
 
  private:
   static Status validate_plan(const AdoptionPlan& plan, const Snapshot& snapshot);
-  void apply_record(const LogRecord& record, bool updates_names, Snapshot& snapshot)
-      ABSL_EXCLUSIVE_LOCKS_REQUIRED(writer_mutex_);
   void start_memtable(Snapshot& snapshot) ABSL_EXCLUSIVE_LOCKS_REQUIRED(writer_mutex_);
   // Returns the previous snapshot, which the caller passes to finish_publication() once it has released the lock.
   [[nodiscard]] std::shared_ptr<const Snapshot> publish_snapshot(std::shared_ptr<Snapshot> snapshot)
@@ -72,6 +73,7 @@ class Engine {
   alignas(64) Mutex writer_mutex_;
   std::shared_ptr<const Snapshot> current_ ABSL_GUARDED_BY(writer_mutex_);
   std::shared_ptr<Memtable> active_memtable_ ABSL_GUARDED_BY(writer_mutex_);       // The first memtable of current_.
+  std::optional<SegmentApplication> application_ ABSL_GUARDED_BY(writer_mutex_);   // Of the next segment.
   std::deque<PositionBound> pending_acknowledged_ ABSL_GUARDED_BY(writer_mutex_);  // Bounds above the applied position.
   std::deque<PositionBound> pending_servable_ ABSL_GUARDED_BY(writer_mutex_);
 

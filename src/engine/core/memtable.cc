@@ -9,7 +9,6 @@
 namespace fstore {
 namespace {
 
-constexpr size_t kMaxHeight = 10;
 constexpr unsigned kBranchingFactor = 4;
 
 struct Version {
@@ -95,8 +94,11 @@ void Memtable::add_row(const Operation& operation, Position position) {
 
 // A new node has no version, so readers skip it.
 Memtable::Node* Memtable::find_or_create_node(TableId table, std::string_view key) {
-  std::array<const Node*, kMaxHeight> path{};
-  Node* node = find_or_create_head(table)->find_gap(key, path).after;
+  std::array<const Node*, kMaxHeight>& path = insertion_path_;
+  const bool follows_path = path[0] != nullptr && path[0]->table == table && path[0]->get_key() < key;
+  Node* node = follows_path ? path[0]->get_next() : nullptr;
+  if (!follows_path || (node != nullptr && node->get_key() < key))
+    node = find_or_create_head(table)->find_gap(key, path).after;
   if (node != nullptr && node->get_key() == key) return node;
   size_t height = 1;
   while (height < kMaxHeight && height_random_() % kBranchingFactor == 0) ++height;
@@ -106,6 +108,7 @@ Memtable::Node* Memtable::find_or_create_node(TableId table, std::string_view ke
   for (size_t level = 0; level < height; ++level) {
     node->get_links()[level].store(path[level]->get_next(level), std::memory_order_relaxed);
     path[level]->get_links()[level].store(node, std::memory_order_release);
+    path[level] = node;
   }
   if (next != nullptr) next->previous.store(node, std::memory_order_release);
   return node;

@@ -63,6 +63,7 @@ class Memtable {
   [[nodiscard]] std::vector<Row> collect_rows(TableId table) const;
 
  private:
+  static constexpr size_t kMaxHeight = 10;
   static constexpr size_t kBucketCount = 8192;
   static constexpr size_t kFilterWordCount = 8192;
   static constexpr size_t kShortcutCount = 8192;
@@ -81,6 +82,8 @@ class Memtable {
   std::array<std::atomic<Node*>, kShortcutCount> shortcuts_{};
   std::atomic<const SchemaChange*> newest_schema_change_ = nullptr;
   std::atomic<size_t> byte_count_ = sizeof(Memtable);
+  // On each level, the last node up to the one inserted last. Rows that arrive in order need no search.
+  std::array<const Node*, kMaxHeight> insertion_path_{};
   std::pmr::monotonic_buffer_resource arena_;
   std::minstd_rand height_random_{1};  // NOLINT(cert-msc51-cpp): heights need no unpredictability.
   std::vector<SharedBytes> segments_;

@@ -34,19 +34,6 @@ TEST_F(FailureDetectionTest, SlowOrFailingStoreCausesNoTakeover) {
   EXPECT_EQ(read_stored_root().term, 1);
 }
 
-TEST_F(FailureDetectionTest, MissingHeartbeatsDuringLargeTransactionCauseTakeoverOnlyAfterAnnouncedTime) {
-  CommandLine command{"ROW.DEL", "t"};
-  for (size_t index = 0; index < 200'000; ++index) command.push_back(make_key(index));  // Announced as 4 s.
-  wait_for_checkpoint();
-  const auto& segment_keys = record_requests(0, StoreOperation::kPut, "log/");
-  send_command(0, command);
-  ASSERT_TRUE(run_until([&] { return !segment_keys.empty(); }));
-  get_node(0).pause();
-  run_for(4s);
-  EXPECT_EQ(read_stored_root().term, 1);
-  EXPECT_TRUE(run_until([&] { return get_node(1).is_primary(); }, 3s));
-}
-
 TEST_F(FailureDetectionTest, PausedFollowerDoesNotTakeOverWhenItResumes) {
   get_node(1).pause();
   run_for(30s);

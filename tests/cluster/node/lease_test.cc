@@ -49,7 +49,7 @@ TEST_F(LeaseTest, WritesAreSequencedWhileLargeImportIsPrepared) {
   CommandLine commit = make_commit(import);
   commit.emplace_back("REPLACE");
   const Future<Response> reply = send_command(0, commit);
-  ASSERT_TRUE(run_until([&] { return get_branch_count("import prepared in slices") > 0; }));
+  ASSERT_TRUE(run_until([&] { return get_branch_count("transaction validated in slices") > 0; }));
   const Future<Response> rename = send_command(0, {"TABLE.RENAME", "t", "old"});
   EXPECT_LT(wait_for_reply(rename).get_position(), wait_for_reply(reply).get_position());
   for (const size_t index : {0, 2}) {

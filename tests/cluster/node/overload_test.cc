@@ -3,7 +3,7 @@
 namespace fstore::simulation {
 namespace {
 
-// The overlay is full, and the checkpoint that would empty it does not finish.
+// A tenant has used most of its share of the overlay, and the checkpoint that would empty it does not finish.
 class OverloadTest : public ClusterFixture {
  protected:
   OverloadTest() {
@@ -20,10 +20,12 @@ class OverloadTest : public ClusterFixture {
     std::vector<Future<Response>> replies;
     replies.reserve(write_count);
     for (size_t index = 0; index < write_count; ++index) {
-      replies.push_back(send_command(0, {"ROW.PUT", "t", make_key(index), "value"}));
+      replies.push_back(send_command(0, {"ROW.PUT", "t", make_key(index), bulk_value_}));
     }
     return replies;
   }
+
+  const std::string bulk_value_ = std::string(256 * kKiB, 'v');  // Larger than the rest of the share.
 };
 
 TEST_F(OverloadTest, ManyWaitingWritesAreRefusedEarlyAndLaterOnesAtOnce) {
@@ -33,7 +35,7 @@ TEST_F(OverloadTest, ManyWaitingWritesAreRefusedEarlyAndLaterOnesAtOnce) {
   EXPECT_LT(get_time() - start_time, 2500ms);
 
   const TimePoint refusal_time = get_time();
-  EXPECT_EQ(run_command(0, {"ROW.PUT", "t", "refused", "value"}).get_error_code(), "UNAVAILABLE");
+  EXPECT_EQ(run_command(0, {"ROW.PUT", "t", "refused", bulk_value_}).get_error_code(), "UNAVAILABLE");
   EXPECT_LT(get_time() - refusal_time, 10ms);
   EXPECT_EQ(scan_table(1, "t").size(), 2);
 
@@ -48,6 +50,27 @@ TEST_F(OverloadTest, FewWritesWaitForTheCheckpoint) {
   run_for(8s);
   remove_faults(0);
   for (const Future<Response>& reply : replies) EXPECT_EQ(wait_for_reply(reply).get_error_code(), "");
+}
+
+TEST_F(OverloadTest, SmallWritesCommitWhileSeveralClientsFloodTheSameTable) {
+  std::vector<std::shared_ptr<ClientConnection>> connections;
+  std::vector<Future<Response>> replies;
+  for (size_t client = 0; client < 20; ++client) {
+    ClientConnection& connection = *connections.emplace_back(get_node(0).connect_client());
+    for (size_t index = 0; index < 200; ++index) {
+      replies.push_back(connection.send_command({"ROW.PUT", "t", make_key(index), std::string(200, 'f')}));
+    }
+  }
+  commit_write({"TABLE.CREATE", "other"});
+  for (int round = 0; round < 8; ++round) {
+    run_for(500ms);
+    const TimePoint start_time = get_time();
+    put_row("small", "1");
+    commit_write({"ROW.PUT", "other", "k", std::string(500, 'v')});
+    EXPECT_LT(get_time() - start_time, 100ms);
+  }
+  EXPECT_THAT(wait_for_reply(replies.back()).value.text, testing::HasSubstr("faster than checkpoints"));
+  EXPECT_LT(get_snapshot(0)->get_overlay_bytes(), 3 * kMiB);
 }
 
 // The table "t" has used its credit, and the merge that would renew it does not proceed.
@@ -68,10 +91,27 @@ class MergeBacklogTest : public ClusterFixture {
     fill_table("t", kRowCount / 2, 'b', 2);
     wait_for_checkpoint();
   }
+
+  const std::string bulk_value_ = std::string(160 * kKiB, 'v');  // Too large for the table's reserve.
 };
 
+TEST_F(MergeBacklogTest, SmallWritesToTheTableCommitWhileABurstWaits) {
+  const std::shared_ptr<ClientConnection> connection = get_node(0).connect_client();
+  for (size_t index = 0; index < 1000; ++index) {
+    connection->send_command({"ROW.PUT", "t", make_key(index), std::string(4 * kKiB, 'f')});
+  }
+  const Future<Response> last_reply = connection->send_command({"ROW.PUT", "t", "last", "1"});
+  for (int round = 0; round < 10; ++round) {
+    run_for(500ms);
+    const TimePoint start_time = get_time();
+    put_row("k", std::to_string(round));
+    EXPECT_LT(get_time() - start_time, 100ms);
+  }
+  EXPECT_FALSE(last_reply.is_ready());
+}
+
 TEST_F(MergeBacklogTest, OnlyWritesToTheTableWaitAndTheyCommitAfterTheMerge) {
-  const Future<Response> reply = send_command(0, {"ROW.PUT", "t", "k", "1"});
+  const Future<Response> reply = send_command(0, {"ROW.PUT", "t", "k", "1", "l", bulk_value_});
   for (int round = 0; round < 5; ++round) {
     commit_write({"ROW.PUT", "other", "k", std::to_string(round)});
     wait_for_checkpoint();
@@ -83,10 +123,10 @@ TEST_F(MergeBacklogTest, OnlyWritesToTheTableWaitAndTheyCommitAfterTheMerge) {
 }
 
 TEST_F(MergeBacklogTest, WaitingWriteIsRefusedAtItsTimeout) {
-  const Response response = run_command(0, {"ROW.PUT", "t", "k", "1"});
+  const Response response = run_command(0, {"ROW.PUT", "t", "k", bulk_value_});
   EXPECT_EQ(response.get_error_code(), "UNAVAILABLE");
   commit_write({"TABLE.TRUNCATE", "t"});
-  put_row("k", "2");
+  put_row("k", bulk_value_);
 }
 
 TEST_F(MergeBacklogTest, ManyWaitingWritesAreRefusedAndOthersOnTheirConnectionCommit) {
@@ -95,9 +135,9 @@ TEST_F(MergeBacklogTest, ManyWaitingWritesAreRefusedAndOthersOnTheirConnectionCo
   std::vector<Future<Response>> replies;
   replies.reserve(1101);
   for (size_t index = 0; index < 1100; ++index) {
-    replies.push_back(send_command(0, {"ROW.PUT", "t", make_key(index), "refused"}));
+    replies.push_back(send_command(0, {"ROW.PUT", "t", make_key(index), bulk_value_}));
   }
-  replies.push_back(connection->send_command({"ROW.PUT", "t", "k", "refused"}));
+  replies.push_back(connection->send_command({"ROW.PUT", "t", "k", bulk_value_}));
   EXPECT_EQ(wait_for_reply(connection->send_command({"ROW.PUT", "other", "k", "1"})).get_error_code(), "");
   for (const Future<Response>& reply : replies) {
     EXPECT_THAT(wait_for_reply(reply).value.text, testing::HasSubstr("faster than they can be merged"));
@@ -105,7 +145,7 @@ TEST_F(MergeBacklogTest, ManyWaitingWritesAreRefusedAndOthersOnTheirConnectionCo
   EXPECT_LT(get_time() - start_time, 2600ms);
 
   const TimePoint refusal_time = get_time();
-  EXPECT_EQ(run_command(0, {"ROW.PUT", "t", "k", "refused"}).get_error_code(), "UNAVAILABLE");
+  EXPECT_EQ(run_command(0, {"ROW.PUT", "t", "k", bulk_value_}).get_error_code(), "UNAVAILABLE");
   EXPECT_LT(get_time() - refusal_time, 10ms);
   remove_faults(0);
   wait_for_merges();

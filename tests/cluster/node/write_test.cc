@@ -131,6 +131,31 @@ TEST_F(WriteTest, RememberedConditionSeesWriteThatOvertookIt) {
   EXPECT_THAT(wait_for_error_codes(send_pipeline(commands)), testing::Each(""));
 }
 
+TEST_F(WriteTest, LargeTransactionDelaysNeitherOtherWritesNorHeartbeatsAndAppearsAtOnce) {
+  constexpr size_t kRowCount = 40'000;
+  options_.node.slice_cost = 1;  // Validation then takes 6 s, and application 2 s.
+  start_cluster();
+  CommandLine command{"ROW.PUT", "t"};
+  for (size_t index = kRowCount; index-- > 0;) command.insert(command.end(), {make_key(index), "v"});
+  const Future<Response> reply = send_command(0, command);
+  run_for(1s);
+  const TimePoint start_time = get_time();
+  commit_write({"TABLE.CREATE", "other"});
+  const Position earlier_position = put_row("small", "1");
+  EXPECT_LT(get_time() - start_time, 100ms);
+
+  for (; !reply.is_ready(); run_for(100ms)) {
+    for (const size_t index : {0, 1}) {
+      EXPECT_THAT(run_read(index, {"ROW.MGET", "2", "t", make_key(0), "t", make_key(kRowCount - 1), "AFTER", "0"}),
+                  testing::AnyOf("[nil, nil]", R"(["v", "v"])"));
+    }
+  }
+  EXPECT_EQ(wait_for_reply(reply).get_position(), earlier_position + 1);
+  run_for(1s);
+  EXPECT_EQ(scan_table(1, "t").size(), 2 * (kRowCount + 1));
+  EXPECT_EQ(read_stored_root().term, 1);
+}
+
 TEST_F(WriteTest, LostRepliesToSegmentAndRootPutsChangeNothing) {
   start_cluster();
   inject_fault(0, kPut, "log/", kFailResponse, 1);

@@ -108,9 +108,6 @@ TEST_F(LogWriterTest, BoundsSegmentsInFlightWhileStoreIsStalled) {
   store_.add_fault_rule({.fault = StoreFault::kHoldRequest});
   for (int index = 0; index < 100; ++index) append_segment();
   EXPECT_EQ(store_.get_held_request_count(), 32);
-  const std::string large_value(16 * kMiB, 'v');
-  writer_.append_record({{OperationType::kPutRow, 1, "key", large_value}});
-  EXPECT_FALSE(writer_.has_capacity());
 }
 
 }  // namespace

@@ -1,0 +1,36 @@
+#include "cluster/checkpoint/tenant_sizes.h"
+
+#include "engine/table/table_update.h"
+
+namespace fstore {
+
+uint64_t TenantSizes::get_byte_count(TenantId tenant) const {
+  const MutexLock lock(mutex_);
+  const auto entry = byte_counts_.find(tenant);
+  return entry != byte_counts_.end() ? entry->second : 0;
+}
+
+void TenantSizes::apply_manifest(const Manifest& manifest, const CatalogTables& old_tables) {
+  const auto remove_table = [&](TableId table) {
+    if (const std::optional<CatalogEntry> entry = old_tables.find_entry(table)) add_table(*entry, -1);
+  };
+  for (const CatalogEntry& entry : manifest.tables) {
+    remove_table(entry.id);  // First, so that no write is refused for a size that never existed.
+    add_table(entry, 1);
+  }
+  std::ranges::for_each(manifest.dropped_tables, remove_table);
+}
+
+void TenantSizes::clear_tenants() {
+  const MutexLock lock(mutex_);
+  byte_counts_.clear();
+}
+
+void TenantSizes::add_table(const CatalogEntry& table, int64_t sign) {
+  const auto byte_count = static_cast<int64_t>(table.descriptor.base.byte_count + count_run_bytes(table.descriptor));
+  const TenantId tenant = get_tenant_id(rule_.get_tenant_name(table.name));
+  const MutexLock lock(mutex_);
+  if ((byte_counts_[tenant] += sign * byte_count) == 0) byte_counts_.erase(tenant);
+}
+
+}  // namespace fstore

@@ -1,0 +1,28 @@
+#include "cluster/primary/condition.h"
+
+#include <charconv>
+
+#include "storage/format/coding.h"
+
+namespace fstore {
+
+std::optional<int64_t> parse_decimal_integer(std::string_view text) {
+  int64_t value = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
+  return error == std::errc() && end == text.end() ? std::optional(value) : std::nullopt;
+}
+
+ConditionResult evaluate_condition(const Mutation& condition, std::optional<std::string_view> value) {
+  using enum ConditionResult::Verdict;
+  if (condition.type == Mutation::Type::kExpectAbsent) return {value ? kViolated : kHolds};
+  if (condition.type == Mutation::Type::kExpectValue) return {value == condition.value ? kHolds : kViolated};
+  const std::optional<int64_t> old_value = parse_decimal_integer(value.value_or("0"));
+  if (!old_value) return {kNotInteger};
+  const auto increment = load_fixed<Increment>(condition.value.data());
+  int64_t new_value = 0;
+  const bool overflows = __builtin_add_overflow(*old_value, increment.delta, &new_value);
+  return {overflows || new_value < increment.min_value || new_value > increment.max_value ? kViolated : kHolds,
+          new_value};
+}
+
+}  // namespace fstore

@@ -1,0 +1,70 @@
+#include "cluster/primary/tenant_limiter.h"
+
+#include <algorithm>
+#include <map>
+
+namespace fstore {
+namespace {
+
+using enum TenantLimit;
+
+constexpr std::array kLimits = {kWrites, kWriteBytes, kSchemaChanges, kStoredBytes};
+
+struct Usage {
+  uint64_t& get_amount(TenantLimit limit) { return amounts[static_cast<size_t>(limit)]; }
+
+  std::array<uint64_t, kTenantLimitNames.size()> amounts{};  // For kStoredBytes, only whether it is 0 matters.
+};
+
+// By the tenant's name.
+std::map<std::string_view, Usage> collect_usages(const Transaction& transaction, const TenantView& tenants) {
+  using enum Mutation::Type;
+  std::map<std::string_view, Usage> usages;
+  Usage* usage = nullptr;
+  for (const Mutation& mutation : transaction) {
+    if (!mutation.table.empty()) usage = &usages[tenants.get_tenant_name(mutation.table)];
+    if (usage == nullptr || mutation.type == kChangeLease || mutation.type == kAttachPacks) continue;
+    if (mutation.changes_schema()) {
+      ++usage->get_amount(kSchemaChanges);
+    } else if (mutation.type != kExpectValue && mutation.type != kExpectAbsent) {
+      ++usage->get_amount(kWrites);
+      usage->get_amount(kWriteBytes) += mutation.key.size() + mutation.value.size();
+    }
+    if (mutation.type == kPutRow || mutation.type == kIncrementRow || mutation.is_attachment()) {
+      ++usage->get_amount(kStoredBytes);
+    } else if (mutation.type == kRenameTable) {
+      Usage& target = usages[tenants.get_tenant_name(mutation.value)];
+      if (&target != usage) ++target.get_amount(kStoredBytes);
+    }
+  }
+  return usages;
+}
+
+}  // namespace
+
+std::optional<std::string> charge_tenant_limits(const Transaction& transaction, TenantView& tenants,
+                                                const TenantSizes& sizes, TimePoint now) {
+  if (std::ranges::none_of(kLimits, [&](TenantLimit limit) { return tenants.limits_any_tenant(limit); }))
+    return std::nullopt;
+  std::map<std::string_view, Usage> usages = collect_usages(transaction, tenants);
+  TenantRegistry& registry = tenants.get_registry();
+  for (auto& [name, usage] : usages) {
+    const TenantId tenant = get_tenant_id(name);
+    const TenantSettings settings = tenants.get_settings(tenant);
+    for (const TenantLimit limit : kLimits) {
+      if (usage.get_amount(limit) == 0) continue;
+      const bool is_within_limit = limit == kStoredBytes ? sizes.get_byte_count(tenant) < settings.get_limit(limit)
+                                                         : registry.is_within_rate(tenant, limit, settings, now);
+      if (!is_within_limit) return describe_exceeded_limit(name, limit, settings);
+    }
+  }
+  for (auto& [name, usage] : usages) {
+    const TenantId tenant = get_tenant_id(name);
+    for (const TenantLimit limit : {kWrites, kWriteBytes, kSchemaChanges}) {
+      registry.record_usage(tenant, limit, tenants.get_settings(tenant), usage.get_amount(limit), now);
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace fstore

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <memory>
+
+#include "engine/core/snapshot.h"
+
+namespace fstore {
+
+// Large records are validated and applied in slices. Their unit of cost is one row, and a slice takes a few
+// milliseconds.
+inline constexpr size_t kSchemaChangeCost = 16;
+inline constexpr size_t kDefaultSliceCost = 16384;
+inline constexpr Duration kSliceGap = 50us;
+
+// The progress of applying one committed segment. Nothing is visible before the engine publishes the result, because
+// readers of the memtable ignore what is newer than their snapshot.
+class SegmentApplication {
+ public:
+  // `segment` follows `current`. `names` are those after the segment, if they are known.
+  SegmentApplication(std::shared_ptr<const Segment> segment, const Snapshot& current, const TableNames* names);
+
+  // Returns true if the segment is complete. Between calls, `current` may adopt checkpoints.
+  bool apply_slice(const Snapshot& current, Memtable& memtable, size_t max_cost);
+  // Called once, right after apply_slice() returned true.
+  std::shared_ptr<Snapshot> finish_snapshot(const Snapshot& current);
+
+ private:
+  struct Cursor {
+    size_t record_index = 0;
+    size_t operation_index = 0;
+  };
+
+  // Returns true at the end of the segment.
+  bool visit_operations(Cursor& cursor, size_t& remaining_cost, auto visit);
+  void add_operation(const Operation& operation, Position position, Memtable& memtable);
+
+  std::shared_ptr<const Segment> segment_;
+  std::shared_ptr<Snapshot> next_;
+  bool updates_names_;
+  bool is_segment_retained_ = false;
+  Position schema_change_position_ = 0;  // Of the last record that has one.
+  Cursor memtable_cursor_;
+  Cursor handle_cursor_;  // An adoption replaces the handles, so this pass then starts again.
+};
+
+}  // namespace fstore
