@@ -25,3 +25,6 @@ if(liburing_FOUND)
   fstore_add_microbenchmark(disk_queues --file-mib 4 --reads 200 --rounds 1)
   target_link_libraries(disk_queues PRIVATE PkgConfig::liburing)
 endif()
+
+fstore_add_microbenchmark(device_reads --merchants 20 --data-mib 16 --cache-mib 1 --aging-seconds 2 --seconds 2)
+target_link_libraries(device_reads PRIVATE fstore_support CLI11::CLI11)

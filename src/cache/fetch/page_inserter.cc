@@ -28,12 +28,12 @@ Task<> PageInserter::insert_collected_pages() {
     pages.swap(collected_pages_);
   }
   for (PagePointer& page : pages) {
-    insert_without_blocking(CachedPage::make_cacheable(std::move(page)), PageCache::Admission::kProbation, nullptr);
+    insert_without_blocking(std::move(page), PageCache::Admission::kEncoded, nullptr);
   }
 }
 
 void PageInserter::insert_without_blocking(PagePointer page, PageCache::Admission admission, Callback on_finished) {
-  observer_(page->get_view());
+  if (page->get_kind() == EntryKind::kIndex && !page->is_encoded()) observer_(page->get_view());
   insertions_.emplace_back(std::move(page), admission, std::move(on_finished));
   if (insertions_.size() == 1) tasks_.spawn(run_insertions());
 }

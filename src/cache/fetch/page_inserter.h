@@ -13,7 +13,7 @@ namespace fstore {
 // take milliseconds, and nothing that a reader waits for blocks on the cache's mutex.
 class PageInserter {
  public:
-  // `observer` is called on `executor` with each page before its insertion.
+  // `observer` is called on `executor` with each interior page before its insertion.
   PageInserter(Executor& executor, PageCache& cache, absl::AnyInvocable<void(PageView)> observer)
       : executor_(executor), cache_(cache), observer_(std::move(observer)) {}
 

@@ -6,13 +6,12 @@
 
 namespace fstore {
 
-PageView PageLoader::peek_page_slowly(const PageReference& reference) {
-  if (const auto entry = pinned_.find(reference.key); entry != pinned_.end()) return entry->second->get_view();
-  if (mode_ == Mode::kReader) return cache_.find_page(reference.key);
-  const PagePointer page = cache_.pin_page(reference.key);
-  if (!page) return {};
-  pin_page(page);
-  return page->get_view();
+const CachedPage* PageLoader::find_pinned_or_cached_entry(const PageKey& key) {
+  if (const auto entry = pinned_.find(key); entry != pinned_.end()) return entry->second.get();
+  if (mode_ == Mode::kReader) return cache_.find_entry(key);
+  const PagePointer page = cache_.pin_page(key);
+  if (page) pin_page(page);
+  return page.get();
 }
 
 size_t PageLoader::get_missing_bytes() const {
@@ -37,20 +36,10 @@ Task<Status> PageLoader::fetch_missing_pages(RequestContext request, TimePoint s
   co_return Status();
 }
 
-void PageLoader::offer_fetched_row(TableId table, const HashedKey& key, const Row& row, uint64_t checkpoint_id) {
-  const auto holds_row = [&](const auto& entry) {
-    const std::string_view bytes = entry.second->get_bytes();
-    return entry.second->get_lifetime() == CachedPage::Lifetime::kTransient &&
-           std::less()(bytes.data(), row.key.data()) && std::less_equal()(row.key.data(), std::to_address(bytes.end()));
-  };
-  if (!CachedRow::can_hold(row) || cache_.get_free_bytes() > 0 || std::ranges::none_of(pinned_, holds_row)) return;
-  if (!fetcher_.get_cache().should_admit_row(table, key)) return;
-  fetcher_.offer_row(CachedRow::create(table, key, row.value, checkpoint_id, CachedPage::Lifetime::kTransient));
-}
-
 void PageLoader::pin_page(PagePointer page) {
   const PageKey key = page->get_key();
-  pinned_.try_emplace(key, std::move(page));
+  const auto [entry, is_new] = pinned_.try_emplace(key, std::move(page));
+  if (is_new && mode_ == Mode::kReader) cache_.get_counters().count_miss(*entry->second);
 }
 
 void PageLoader::release_pages() { pinned_.clear(); }

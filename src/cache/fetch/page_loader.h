@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "cache/fetch/page_fetcher.h"
+#include "cache/memory/page_encoding.h"
 
 namespace fstore {
 
@@ -20,10 +21,15 @@ class PageLoader {
 
   PageLoader(PageFetcher& fetcher, Mode mode) : fetcher_(fetcher), cache_(fetcher.get_cache()), mode_(mode) {}
 
-  // Returns an empty view if the page is not in memory.
+  // Returns null if the page is not in memory. In Mode::kReader it may be encoded.
+  const CachedPage* peek_entry(const PageKey& key) {
+    return is_first_pass() ? count_hit(cache_.find_entry(key)) : find_pinned_or_cached_entry(key);
+  }
+  // Returns the plain page, or an empty view if it is not in memory.
   PageView peek_page(const PageReference& reference) {
-    const bool uses_only_cache = mode_ == Mode::kReader && pinned_.empty();
-    return uses_only_cache ? cache_.find_page(reference.key) : peek_page_slowly(reference);
+    const CachedPage* entry = peek_entry(reference.key);
+    if (entry == nullptr) return {};
+    return entry->is_encoded() ? decode_to_section_buffer(*entry) : entry->get_view();
   }
   // The same, but it notes the page as missing.
   PageView find_page(const PageReference& reference) {
@@ -53,22 +59,35 @@ class PageLoader {
     return fetch_missing_pages({get_priority(), deadline}, shedding_time);
   }
 
-  // True if the caller may use PageCache::find_row().
+  // True if the caller may use find_row().
   [[nodiscard]] bool can_find_rows() const { return mode_ == Mode::kReader && cache_.has_rows(); }
+  // The cached value that the row has in the trees of checkpoint `checkpoint_id`. Nothing means a miss.
+  std::optional<std::string_view> find_row(TableId table, const HashedKey& key, uint64_t checkpoint_id) {
+    CachedPage* entry = cache_.find_row_entry(table, key, checkpoint_id);
+    if (entry == nullptr) return std::nullopt;
+    if (is_first_pass()) count_hit(entry);
+    return CachedRow(*entry).get_value();
+  }
   // For an operation that looks up single rows: the cache then prefers them to their pages.
   void prefer_rows() { admission_ = PageCache::Admission::kRowsFirst; }
-  // Caches a row of checkpoint `checkpoint_id` if it is in a page that was read from a cache source for this operation.
-  void offer_row(TableId table, const HashedKey& key, const Row& row, uint64_t checkpoint_id) {
-    if (!pinned_.empty() && admission_ == PageCache::Admission::kRowsFirst)
-      offer_fetched_row(table, key, row, checkpoint_id);
+  // Offers the cache a row of checkpoint `checkpoint_id`, if `leaf` was read from a cache source for this operation.
+  void offer_row(TableId table, const HashedKey& key, const Row& row, const CachedPage& leaf, uint64_t checkpoint_id) {
+    constexpr auto kTransient = CachedPage::Lifetime::kTransient;
+    if (leaf.get_lifetime() != kTransient || !fetcher_.get_cache().should_admit_row(table, key, row)) return;
+    fetcher_.offer_row(CachedRow::create(table, key, row.value, checkpoint_id, kTransient));
   }
 
   void pin_page(PagePointer page);
   void release_pages();
 
  private:
-  PageView peek_page_slowly(const PageReference& reference);
-  void offer_fetched_row(TableId table, const HashedKey& key, const Row& row, uint64_t checkpoint_id);
+  // False once an operation repeats its lookups after a fetch. Only the first pass of a reader counts hits.
+  [[nodiscard]] bool is_first_pass() const { return mode_ == Mode::kReader && pinned_.empty(); }
+  CachedPage* count_hit(CachedPage* entry) {
+    if (entry != nullptr && cache_.count_hit(*entry)) fetcher_.offer_row(entry);
+    return entry;
+  }
+  const CachedPage* find_pinned_or_cached_entry(const PageKey& key);
   [[nodiscard]] Priority get_priority() const {
     return mode_ == Mode::kReader ? Priority::kRead : Priority::kBackground;
   }

@@ -4,6 +4,7 @@
 #include <cstring>
 #include <new>
 
+#include "cache/memory/cached_row.h"
 #include "cache/memory/jemalloc_api.h"
 #include "storage/format/page_compression.h"
 
@@ -12,6 +13,10 @@ namespace {
 
 void* allocate_in_page_arena(size_t byte_count) {
   return mallocx(byte_count, get_uncached_arena_flags(get_page_arena_index()));
+}
+
+const RowDictionary* find_dictionary(const CachedPage& entry) {
+  return entry.get_kind() == EntryKind::kRow && entry.is_encoded() ? &CachedRow(entry).get_dictionary() : nullptr;
 }
 
 }  // namespace
@@ -26,21 +31,28 @@ unsigned get_page_arena_index() {
   return kIndex;
 }
 
-PagePointer CachedPage::create(const PageKey& key, std::string_view bytes, Lifetime lifetime) {
-  return create(key, bytes.size(), lifetime, [&](std::span<char> output) {
+PagePointer CachedPage::create(const PageKey& key, std::string_view bytes, Lifetime lifetime, Form form) {
+  const auto copy_bytes = [&](std::span<char> output) {
     std::memcpy(output.data(), bytes.data(), bytes.size());
     return true;
-  });
+  };
+  return create(key, bytes.size(), lifetime, copy_bytes, form);
 }
 
 PagePointer CachedPage::create(const PageKey& key, size_t length, Lifetime lifetime,
-                               absl::FunctionRef<bool(std::span<char>)> fill_bytes) {
+                               absl::FunctionRef<bool(std::span<char>)> fill_bytes, Form form) {
   const size_t byte_count = sizeof(CachedPage) + length;
   void* memory =
       lifetime == Lifetime::kCached && has_jemalloc() ? allocate_in_page_arena(byte_count) : std::malloc(byte_count);
   FSTORE_CHECK(memory != nullptr);
-  PagePointer page(new (memory) CachedPage(key, static_cast<uint32_t>(length), lifetime));
-  return fill_bytes({static_cast<char*>(memory) + sizeof(CachedPage), length}) ? std::move(page) : nullptr;
+  char* bytes = static_cast<char*>(memory) + sizeof(CachedPage);
+  if (!fill_bytes({bytes, length})) {
+    std::free(memory);
+    return nullptr;
+  }
+  const auto get_page_kind = [&] { return PageView(bytes).is_leaf() ? EntryKind::kLeaf : EntryKind::kIndex; };
+  return new (memory) CachedPage(key, static_cast<uint32_t>(length), lifetime,
+                                 form.is_row ? EntryKind::kRow : get_page_kind(), form.is_encoded);
 }
 
 Result<PagePointer> CachedPage::decode(const PageReference& reference, std::string_view stored_bytes,
@@ -55,11 +67,17 @@ Result<PagePointer> CachedPage::decode(const PageReference& reference, std::stri
 }
 
 PagePointer CachedPage::make_cacheable(PagePointer page) {
-  return page->lifetime_ == Lifetime::kTransient ? create(page->key_, page->get_bytes()) : std::move(page);
+  return page->lifetime_ == Lifetime::kTransient ? page->create_copy() : std::move(page);
+}
+
+PagePointer CachedPage::create_copy() const {
+  if (const RowDictionary* dictionary = find_dictionary(*this)) intrusive_ptr_add_ref(dictionary);
+  return create(key_, get_bytes(), Lifetime::kCached, {.is_row = kind_ == EntryKind::kRow, .is_encoded = is_encoded_});
 }
 
 void intrusive_ptr_release(CachedPage* page) {
   if (page->reference_count_.fetch_sub(1, std::memory_order_acq_rel) != 1) return;
+  if (const RowDictionary* dictionary = find_dictionary(*page)) intrusive_ptr_release(dictionary);
   page->~CachedPage();
   std::free(page);
 }

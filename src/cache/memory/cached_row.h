@@ -1,12 +1,21 @@
 #pragma once
 
-#include <algorithm>
+#include <string>
 
 #include "cache/memory/cached_page.h"
+#include "runtime/base/reference_counted.h"
 
 namespace fstore {
 
-// A view of an entry of the memory cache that holds one row of a table's checkpointed trees.
+// The bytes that the values of encoded rows refer to. Immutable.
+struct RowDictionary : ReferenceCounted {
+  explicit RowDictionary(std::string dictionary_bytes) : bytes(std::move(dictionary_bytes)) {}
+  const std::string bytes;
+};
+
+// A view of an entry of the memory cache that holds one row of a table's checkpointed trees. The entry has a Header,
+// the key and the value. If it is encoded, the value is an LZ4 block, followed by a counted reference to its
+// dictionary.
 class CachedRow {
  public:
   // A larger row gains little over its page.
@@ -15,36 +24,39 @@ class CachedRow {
   static bool can_hold(const Row& row) { return !row.is_deleted && row.key.size() + row.value.size() <= kMaxBytes; }
   // Page ids are random, so no page has this key.
   static PageKey get_entry_key(TableId table, const HashedKey& key) { return {table, ~key.hash}; }
-  static bool is_row(const CachedPage& entry) { return entry.get_bytes().front() == 0; }
 
   // `value` is the row's value in checkpoint `checkpoint_id`.
   static PagePointer create(TableId table, const HashedKey& key, std::string_view value, uint64_t checkpoint_id,
-                            CachedPage::Lifetime lifetime) {
-    const Header header{.key_length = static_cast<uint32_t>(key.bytes.size()), .checkpoint_id = checkpoint_id};
-    return CachedPage::create(get_entry_key(table, key), sizeof header + key.bytes.size() + value.size(), lifetime,
-                              [&](std::span<char> output) {
-                                std::memcpy(output.data(), &header, sizeof header);
-                                std::ranges::copy(value, std::ranges::copy(key.bytes, &output[sizeof header]).out);
-                                return true;
-                              });
-  }
+                            CachedPage::Lifetime lifetime);
 
-  explicit CachedRow(const CachedPage& entry) : bytes_(entry.get_bytes()) {}
+  explicit CachedRow(const CachedPage& entry) : entry_(entry) {}
 
   [[nodiscard]] uint64_t get_checkpoint_id() const { return get_header().checkpoint_id; }
-  [[nodiscard]] std::string_view get_key() const { return bytes_.substr(sizeof(Header), get_header().key_length); }
-  [[nodiscard]] std::string_view get_value() const { return bytes_.substr(sizeof(Header) + get_header().key_length); }
+  [[nodiscard]] std::string_view get_key() const {
+    return {entry_.get_bytes().data() + sizeof(Header), get_header().key_length};
+  }
+  // The value of an encoded row is in the SectionBuffer.
+  [[nodiscard]] std::string_view get_value() const { return entry_.is_encoded() ? decompress_value() : get_payload(); }
+
+  // For a plain row. `block` is its value, compressed with `dictionary`.
+  [[nodiscard]] PagePointer create_encoded_copy(std::string_view block, const RowDictionary& dictionary) const;
+  [[nodiscard]] PagePointer create_plain_copy() const;
+  // For an encoded row.
+  [[nodiscard]] const RowDictionary& get_dictionary() const;
 
  private:
-  struct Header {
-    uint32_t zero = 0;  // Where a page has its version, which is never 0, and its level.
-    uint32_t key_length = 0;
-    uint64_t checkpoint_id = 0;
+  struct [[gnu::packed]] Header {
+    uint64_t checkpoint_id;
+    uint16_t key_length;
+    uint16_t value_length;  // Before compression.
   };
 
-  [[nodiscard]] Header get_header() const { return load_fixed<Header>(bytes_.data()); }
+  [[nodiscard]] Header get_header() const { return load_fixed<Header>(entry_.get_bytes().data()); }
+  // The bytes after the key.
+  [[nodiscard]] std::string_view get_payload() const { return {get_key().end(), entry_.get_bytes().end()}; }
+  [[nodiscard]] std::string_view decompress_value() const;
 
-  std::string_view bytes_;
+  const CachedPage& entry_;
 };
 
 }  // namespace fstore

@@ -22,10 +22,9 @@ constexpr size_t kUntrackedAllowanceBytes = 64 * kMiB;
 // Misses reuse this much free memory within a measurement interval. Purging it would cost a TLB shootdown for each
 // evicted page, and page faults for each fetched one.
 constexpr size_t kReusedBytes = 32 * kMiB;
-// Each thread's arena stays at its own peak, and would fault purged memory back in within seconds. So the free memory
-// of these arenas counts as occupied, up to this fraction of the limit.
-constexpr size_t kRetainedDivisor = 8;
-constexpr size_t kMaxRetainedBytes = 256 * kMiB;
+// The same for the threads' arenas together. Each stays at its own peak, and faults purged memory back in within
+// seconds.
+constexpr size_t kMinRetainedBytes = 64 * kMiB;
 
 size_t read_statistic(const char* name) {
   size_t value = 0;
@@ -91,12 +90,17 @@ class JemallocHeap final : public Heap {
     const size_t used_bytes = read_statistic("stats.active") + read_statistic("stats.metadata");
     const size_t free_page_bytes = get_free_bytes(get_page_arena_index());
     const size_t retained_bytes = get_free_bytes(kAllArenas) - free_page_bytes;
-    const size_t max_retained_bytes = std::min(max_resident_bytes / kRetainedDivisor, kMaxRetainedBytes);
     if (tracked_bytes + excess_bytes > max_resident_bytes) {
-      if (retained_bytes > max_retained_bytes) purge_thread_arenas(retained_bytes - max_retained_bytes);
-      if (free_page_bytes > kReusedBytes) purge_arena(get_page_arena_index());
+      size_t surplus_bytes = tracked_bytes + excess_bytes - max_resident_bytes;
+      if (free_page_bytes > kReusedBytes) {
+        purge_arena(get_page_arena_index());
+        surplus_bytes -= std::min(surplus_bytes, free_page_bytes);
+      }
+      if (surplus_bytes > 0 && retained_bytes > kMinRetainedBytes) {
+        purge_thread_arenas(std::min(surplus_bytes, retained_bytes - kMinRetainedBytes));
+      }
     }
-    return used_bytes + excess_bytes + std::min(retained_bytes, max_retained_bytes);
+    return used_bytes + excess_bytes;
   }
 
  private:

@@ -5,26 +5,39 @@
 namespace fstore {
 namespace {
 
+// The cache's hash tables and the allocator's overhead grow with the cache. The catalog and the overlay do not.
+constexpr size_t kOverheadPercent = 8;
+constexpr size_t kFixedReserveBytes = 64 * kMiB;
+// Up to this limit, the heap allowance is the only reserve.
+constexpr size_t kMaxUnreservedLimitBytes = 128 * kMiB;
 // A cache that regrew after every adoption would only evict again a second later.
 constexpr size_t kDecayDivisor = 128;
 // Below this share, misses would pin more memory than the cache had released.
 constexpr size_t kMinCapacityDivisor = 8;
-// Free memory that may stay resident for reuse.
-constexpr size_t kFreeAllowanceBytes = 32 * kMiB;
-// Part of the limit stays unallocated and absorbs the heap's fluctuation. Trimming that instead interrupts the readers.
-constexpr size_t kHeadroomDivisor = 8;
-constexpr size_t kMaxHeadroomBytes = 64 * kMiB;
+// Free memory that may stay resident for reuse. Returning it interrupts the readers.
+constexpr size_t kFreeAllowanceBytes = 80 * kMiB;
+
+size_t subtract_saturating(size_t minuend, size_t subtrahend) { return minuend - std::min(minuend, subtrahend); }
 
 }  // namespace
 
-void MemoryLimiter::adjust_capacity() {
-  const size_t heap_bytes = heap_.measure_and_trim(limit_bytes_ + kHeapAllowanceBytes + kFreeAllowanceBytes);
-  const size_t max_heap_bytes =
-      limit_bytes_ + kHeapAllowanceBytes - std::min(limit_bytes_ / kHeadroomDivisor / kMiB * kMiB, kMaxHeadroomBytes);
-  const size_t other_bytes = heap_bytes - std::min(heap_bytes, cache_.get_used_bytes());
-  reserved_bytes_ = std::max(other_bytes, reserved_bytes_ - reserved_bytes_ / kDecayDivisor);
-  cache_.set_capacity_bytes(
-      std::max(max_heap_bytes - std::min(max_heap_bytes, reserved_bytes_), limit_bytes_ / kMinCapacityDivisor));
+size_t MemoryLimiter::get_cache_budget_bytes(size_t limit_bytes) {
+  return std::max(subtract_saturating(limit_bytes, limit_bytes / 100 * kOverheadPercent + kFixedReserveBytes),
+                  std::min(limit_bytes, kMaxUnreservedLimitBytes));
+}
+
+MemoryLimiter::MemoryLimiter(PageCache& cache, Heap& heap, size_t limit_bytes)
+    : cache_(cache), heap_(heap), limit_bytes_(limit_bytes) {
+  cache_.set_capacity_bytes(get_cache_budget_bytes(limit_bytes));
+}
+
+void MemoryLimiter::adjust_capacity(size_t client_bytes) {
+  const size_t max_live_bytes = limit_bytes_ + kHeapAllowanceBytes;
+  const size_t live_bytes = heap_.measure_and_trim(max_live_bytes + std::max(kFreeAllowanceBytes, client_bytes));
+  other_bytes_ = std::max(subtract_saturating(live_bytes, cache_.get_used_bytes() + client_bytes),
+                          other_bytes_ - other_bytes_ / kDecayDivisor);
+  cache_.set_capacity_bytes(std::clamp(subtract_saturating(max_live_bytes, other_bytes_),
+                                       limit_bytes_ / kMinCapacityDivisor, get_cache_budget_bytes(limit_bytes_)));
 }
 
 }  // namespace fstore

@@ -14,24 +14,27 @@ class Heap {
   virtual size_t measure_and_trim(size_t max_resident_bytes) = 0;
 };
 
-// Gives the page cache whatever the rest of the process leaves of the memory limit. The rest is measured instead of
-// accounted for, so it includes the overlay, pinned snapshots and pages, fetches, client buffers and all indexes.
+// Divides the memory limit. The page cache has a fixed budget, and clients have their own account, so no read load
+// changes the cache's size. The rest of the limit is for the overlay, the catalog, fills, checkpoints and all indexes.
+// Log application must not stop, so what exceeds that rest is borrowed from the cache, down to a minimum.
 class MemoryLimiter {
  public:
-  // The heap may exceed the limit by this much, so that a small limit still leaves room for pages.
-  static constexpr size_t kHeapAllowanceBytes = 32 * kMiB;
+  // Live allocations may exceed the limit by this much, so that a small limit still leaves room for pages.
+  static constexpr size_t kHeapAllowanceBytes = 64 * kMiB;
 
-  MemoryLimiter(PageCache& cache, Heap& heap, size_t limit_bytes)
-      : cache_(cache), heap_(heap), limit_bytes_(limit_bytes) {}
+  static size_t get_cache_budget_bytes(size_t limit_bytes);
 
-  // Called periodically, when the pages that the previous call evicted have been freed.
-  void adjust_capacity();
+  MemoryLimiter(PageCache& cache, Heap& heap, size_t limit_bytes);
+
+  // Called periodically, when the pages that the previous call evicted have been freed. `client_bytes` are in the
+  // clients' account.
+  void adjust_capacity(size_t client_bytes = 0);
 
  private:
   PageCache& cache_;
   Heap& heap_;
   const size_t limit_bytes_;
-  size_t reserved_bytes_ = 0;  // The decaying maximum of the heap outside the cache.
+  size_t other_bytes_ = 0;  // The decaying maximum of the heap outside the cache and the clients' account.
 };
 
 }  // namespace fstore

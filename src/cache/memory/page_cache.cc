@@ -1,102 +1,93 @@
 #include "cache/memory/page_cache.h"
 
 #include <algorithm>
-#include <bit>
 #include <utility>
+
+#include "cache/memory/page_encoding.h"
+#include "runtime/base/coverage.h"
 
 namespace fstore {
 namespace {
 
-// The table holds an entry for each such part of the capacity, with a third of its slots empty.
-constexpr size_t kBytesPerEntry = kKiB;
-constexpr size_t kBytesPerGhost = 8 * kKiB;
-constexpr size_t kBytesPerRowGhost = 4 * kKiB;
-// The low bits of a ghost count its page's misses, downward from all ones.
-constexpr uint32_t kMissCountMask = 0xF;
-// A cheap page enters a full cache at this miss, so that it is worth more than the rows that it displaces. Reads that
-// cache their rows instead need one more for each kBytesPerMiss of the page. journal/row-cache.md has the measurements.
-constexpr size_t kMinMissCount = 3;
-constexpr size_t kBytesPerMiss = 2 * kKiB;
-constexpr size_t kMaxMissCount = 6;
-// Most rows are read only once, and inserting one costs a third of a disk read. See journal/row-eviction.md.
+// The table holds an entry for each such part of the capacity.
+constexpr size_t kBytesPerEntry = 384;
+constexpr size_t kMinEntryCount = 8;
+constexpr size_t kBytesPerRememberedMiss = 256;
+// The misses within about one period that admit an entry from a disk. A get's page needs the most, because the misses
+// of its rows count too. journal/memory-tiers.md has the measurements.
 constexpr size_t kMinRowMissCount = 2;
-// One in this many rows is admitted at its first miss, because rows that are read in a cycle overwrite their ghosts.
-constexpr size_t kRowSamplingPeriod = 32;
-constexpr size_t kProbationDivisor = 10;
-constexpr size_t kInteriorDivisor = 4;
-constexpr size_t kUpperDivisor = 8;
-// Bounds the time for which the mutex is held.
-constexpr size_t kShrinkStepBytes = 256 * kKiB;
-// Obsolete pages serve only pinned snapshots, so they get a small share even while memory is free.
-constexpr size_t kObsoleteDivisor = 32;
-
-uint32_t get_fingerprint(const PageKey& key) { return static_cast<uint32_t>(hash_value(key) >> 32) | kMissCountMask; }
-
-// Returns the number of recent misses of the entry, with this one.
-size_t count_miss(std::span<std::atomic<uint32_t>> ghosts, const PageKey& key) {
-  const uint32_t fingerprint = get_fingerprint(key);
-  std::atomic<uint32_t>& ghost = ghosts[hash_value(key) % ghosts.size()];
-  const uint32_t old_value = ghost.load(std::memory_order_relaxed);
-  const size_t earlier_count = (old_value | kMissCountMask) == fingerprint ? 1 + fingerprint - old_value : 0;
-  ghost.store(fingerprint - static_cast<uint32_t>(std::min(earlier_count, kMaxMissCount)), std::memory_order_relaxed);
-  return earlier_count + 1;
-}
-
-// Enough for the read-ahead of a few scans, unless the cache is tiny.
-size_t get_entry_queue_bytes(size_t capacity_bytes) {
-  return std::max(capacity_bytes / 32, std::min(capacity_bytes / 8, 4 * kMiB));
-}
+constexpr size_t kMinScannedPageMissCount = 3;
+constexpr size_t kMinRowPageMissCount = 5;
+constexpr uint32_t kPeriodsPerRowWindow = 2;
+constexpr size_t kMaxDictionaryBytes = 32 * kKiB;
+constexpr size_t kDictionaryDivisor = 64;
+// Interior pages take about 1% of a tree. If they take this fraction of the cache, their leaves cannot fit.
+constexpr size_t kPlainIndexDivisor = 32;
+// A cache with less than this fraction free is full.
+constexpr size_t kFullDivisor = 64;
+// These bound the time for which the mutex is held, however large the cache is.
+constexpr size_t kMaxInsertionStepCount = 4096;
+constexpr size_t kShrinkStepCount = 64;
 
 }  // namespace
 
 PageCache::PageCache(size_t max_capacity_bytes, Reclaimer& reclaimer)
     : max_capacity_bytes_(max_capacity_bytes),
       reclaimer_(reclaimer),
-      slots_(std::bit_ceil(max_capacity_bytes / kBytesPerEntry * 3 / 2 + 4)),
-      slot_mask_(slots_.size() - 1),
-      capacity_bytes_(max_capacity_bytes),
-      ghosts_(max_capacity_bytes / kBytesPerGhost + 1),
-      row_ghosts_(max_capacity_bytes / kBytesPerRowGhost + 1) {}
+      misses_(max_capacity_bytes / kBytesPerRememberedMiss),
+      table_(max_capacity_bytes / kBytesPerEntry + kMinEntryCount),
+      policy_(max_capacity_bytes),
+      row_compressor_(std::min(max_capacity_bytes / kDictionaryDivisor, kMaxDictionaryBytes)) {}
 
-PageCache::~PageCache() {
-  for (Queue& queue : queues_) queue.pages.clear_and_dispose([](CachedPage* page) { intrusive_ptr_release(page); });
+CachedPage* PageCache::find_row_entry(TableId table, const HashedKey& key, uint64_t checkpoint_id) const {
+  if (checkpoint_id > max_row_checkpoint_id_) return nullptr;
+  CachedPage* entry = table_.find_entry(CachedRow::get_entry_key(table, key));
+  if (entry == nullptr) return nullptr;
+  const CachedRow row(*entry);
+  const bool is_valid = row.get_checkpoint_id() >= min_row_checkpoint_id_ && row.get_checkpoint_id() <= checkpoint_id;
+  return is_valid && row.get_key() == key.bytes ? entry : nullptr;
+}
+
+PagePointer PageCache::pin_page(const PageKey& key, const ReadSection& /*section*/) const {
+  return make_plain_page(table_.find_entry(key), CachedPage::Lifetime::kTransient);
 }
 
 PagePointer PageCache::pin_page(const PageKey& key) const {
-  const MutexLock lock(mutex_);
-  return probe_slots(key).page;
+  MutexLock lock(mutex_);
+  PagePointer page = table_.find_entry(key);
+  lock.unlock();
+  return make_plain_page(std::move(page), CachedPage::Lifetime::kTransient);
 }
 
 PageCache::PageUse PageCache::get_page_use(const PageKey& key) const {
   const MutexLock lock(mutex_);
-  const CachedPage* page = probe_slots(key).page;
-  return page != nullptr ? get_page_use(*page) : PageUse::kAbsent;
+  const CachedPage* page = table_.find_entry(key);
+  if (page == nullptr) return PageUse::kAbsent;
+  if (EvictionPolicy::was_hit(*page)) return PageUse::kHot;
+  return EvictionPolicy::is_protected(*page) ? PageUse::kProtected : PageUse::kCold;
 }
 
-PageCache::PageUse PageCache::get_page_use(const CachedPage& page) {
-  if (page.frequency_ > 0 || page.was_hit_) return PageUse::kHot;
-  return page.queue_index_ == kProtectedQueue ? PageUse::kProtected : PageUse::kCold;
+bool PageCache::should_admit_page(const CachedPage& page, size_t stored_length, Admission admission) {
+  if (page.get_kind() == EntryKind::kIndex || get_free_bytes() > 0) return true;
+  const size_t miss_count =
+      misses_.record_miss(page.get_key(), policy_.get_time(), EvictionPolicy::get_period(stored_length));
+  return miss_count >= (admission == Admission::kRowsFirst ? kMinRowPageMissCount : kMinScannedPageMissCount);
 }
 
-void PageCache::insert_page(const PagePointer& page, Admission admission) {
-  const MutexLock lock(mutex_);
-  insert_page_locked(page, admission);
-}
-
-bool PageCache::should_admit_cheap_page(const CachedPage& page, Admission admission) {
-  if (!page.get_view().is_leaf() || get_free_bytes() > 0) return true;
-  const size_t size_count = admission == Admission::kRowsFirst ? page.length_ / kBytesPerMiss : 0;
-  return count_miss(ghosts_, page.key_) >= std::min(kMinMissCount + size_count, kMaxMissCount);
-}
-
-bool PageCache::should_admit_row(TableId table, const HashedKey& key) {
-  return count_miss(row_ghosts_, CachedRow::get_entry_key(table, key)) >= kMinRowMissCount ||
-         first_row_miss_count_.fetch_add(1, std::memory_order_relaxed) % kRowSamplingPeriod == kRowSamplingPeriod - 1;
+bool PageCache::should_admit_row(TableId table, const HashedKey& key, const Row& row) {
+  if (!CachedRow::can_hold(row) || get_free_bytes() > 0) return false;
+  const uint32_t window = kPeriodsPerRowWindow * EvictionPolicy::get_period(get_stored_size(row));
+  return misses_.record_miss(CachedRow::get_entry_key(table, key), policy_.get_time(), window) >= kMinRowMissCount;
 }
 
 size_t PageCache::get_free_bytes() const {
   const size_t limit_bytes = get_capacity_bytes() / 8 * 7;
   return limit_bytes - std::min(limit_bytes, get_used_bytes());
+}
+
+void PageCache::insert_page(const PagePointer& page, Admission admission) {
+  const MutexLock lock(mutex_);
+  insert_page_locked(page, admission);
 }
 
 bool PageCache::try_insert_page(const PagePointer& page, Admission admission) {
@@ -107,54 +98,56 @@ bool PageCache::try_insert_page(const PagePointer& page, Admission admission) {
 }
 
 void PageCache::insert_page_locked(const PagePointer& page, Admission admission) {
-  const size_t charge = get_charge(*page);
-  const PageKey& key = page->key_;
-  const bool is_row = CachedRow::is_row(*page);
-  if (is_row) {
-    if (CachedRow(*page).get_checkpoint_id() != updated_checkpoint_id_) return;
-    CachedPage* old_row = probe_slots(key).page;
-    if (old_row != nullptr && CachedRow(*old_row).get_checkpoint_id() < min_row_checkpoint_id_) evict_page(*old_row);
-    if (!has_rows()) has_rows_ = true;
-  }
-  if (admission == Admission::kNone || charge > capacity_bytes_ / 2 || probe_slots(key).page != nullptr) return;
-  const bool is_protected =
-      admission == Admission::kProtected || (get_ghost(key) | kMissCountMask) == get_fingerprint(key);
-  const QueueIndex page_queue_index = is_protected ? kProtectedQueue : kEntryQueue;
-  const QueueIndex leaf_queue_index = is_row ? kRowQueue : page_queue_index;
-  while (get_used_bytes() + charge > capacity_bytes_ || entry_count_ >= slots_.size() / 3 * 2) run_eviction_step();
+  if (page->is_encoded()) return decode_entry(page);
+  if (page->get_kind() == EntryKind::kRow && !prepare_row_insertion(*page)) return;
+  if (admission == Admission::kNone || table_.find_entry(page->get_key()) != nullptr) return;
+  // While memory is free, should_admit_page() accepts a page without evidence of its reuse.
+  const bool is_protected = page->get_kind() != EntryKind::kLeaf || admission == Admission::kProtected ||
+                            (admission == Admission::kEncoded && get_free_bytes() == 0) ||
+                            misses_.has_recent_miss(page->get_key(), policy_.get_time());
+  PagePointer entry = should_encode_at_insertion(*page, admission) ? encode_entry(*page) : nullptr;
+  if (!free_space((entry ? entry : page)->get_bytes().size())) return;
+  if (!entry) entry = CachedPage::make_cacheable(page);
+  is_protected ? policy_.add_protected_entry(*entry) : policy_.add_probationary_entry(*entry);
+  table_.store_entry(*entry.detach());
+}
 
-  const auto address = reinterpret_cast<uint64_t>(page.get());
-  FSTORE_CHECK(address <= kAddressMask);
-  intrusive_ptr_add_ref(page.get());
-  ++entry_count_;
-  const uint8_t level = page->get_view().get_level();
-  const QueueIndex interior_queue_index = level == 1 ? kParentQueue : kUpperQueue;
-  enqueue_page(*page, level == 0 ? leaf_queue_index : interior_queue_index);
-  slots_[probe_slots(key).slot_index] = address | (hash_value(key) & ~kAddressMask);
-  while (queues_[kEntryQueue].byte_count > get_entry_queue_bytes(capacity_bytes_)) {
-    CachedPage& oldest = queues_[kEntryQueue].pages.front();
-    oldest.frequency_.store(0, std::memory_order_relaxed);
-    move_page(oldest, kProbationQueue);
+bool PageCache::prepare_row_insertion(const CachedPage& row) {
+  if (CachedRow(row).get_checkpoint_id() != updated_checkpoint_id_) return false;
+  CachedPage* old_row = table_.find_entry(row.get_key());
+  if (old_row != nullptr && CachedRow(*old_row).get_checkpoint_id() < min_row_checkpoint_id_) evict_entry(*old_row);
+  if (!has_rows()) has_rows_ = true;
+  return true;
+}
+
+bool PageCache::should_encode_at_insertion(const CachedPage& page, Admission admission) const {
+  const size_t capacity_bytes = get_capacity_bytes();
+  if (page.get_kind() == EntryKind::kIndex && get_free_bytes() > 0) {
+    return get_used_bytes(EntryKind::kIndex) > capacity_bytes / kPlainIndexDivisor;
   }
+  return admission == Admission::kEncoded && get_used_bytes() + EvictionPolicy::get_charge(page.get_bytes().size()) >
+                                                 capacity_bytes - capacity_bytes / kFullDivisor;
+}
+
+PagePointer PageCache::encode_entry(const CachedPage& entry) {
+  return entry.get_kind() == EntryKind::kRow ? row_compressor_.encode_row(entry) : encode_cached_page(entry);
+}
+
+void PageCache::decode_entry(const PagePointer& entry) {
+  const auto is_cached = [&] { return table_.find_entry(entry->get_key()) == entry.get(); };
+  if (!is_cached()) return;
+  record_rare_branch("hot entry decoded");
+  PagePointer plain = entry->get_kind() == EntryKind::kRow ? CachedRow(*entry).create_plain_copy()
+                                                           : make_plain_page(entry, CachedPage::Lifetime::kCached);
+  if (free_space(plain->get_bytes().size()) && is_cached()) replace_entry(*entry, std::move(plain));
 }
 
 void PageCache::mark_obsolete(const PageKey& key) {
   const MutexLock lock(mutex_);
-  CachedPage* page = probe_slots(key).page;
+  CachedPage* page = table_.find_entry(key);
   if (page == nullptr) return;
-  move_page(*page, kObsoleteQueue);
-  while (queues_[kObsoleteQueue].byte_count > capacity_bytes_ / kObsoleteDivisor) run_eviction_step();
-}
-
-std::optional<std::string_view> PageCache::find_row(TableId table, const HashedKey& key, uint64_t checkpoint_id) const {
-  if (checkpoint_id > max_row_checkpoint_id_) return std::nullopt;
-  CachedPage* entry = probe_slots(CachedRow::get_entry_key(table, key)).page;
-  if (entry == nullptr) return std::nullopt;
-  const CachedRow row(*entry);
-  const bool is_valid = row.get_checkpoint_id() >= min_row_checkpoint_id_ && row.get_checkpoint_id() <= checkpoint_id;
-  if (!is_valid || row.get_key() != key.bytes) return std::nullopt;
-  count_hit(*entry);
-  return row.get_value();
+  policy_.mark_obsolete(*page);
+  while (policy_.has_excess_obsolete_entries()) run_eviction_step();
 }
 
 bool PageCache::start_row_update(std::optional<uint64_t> old_checkpoint_id, uint64_t new_checkpoint_id) {
@@ -169,12 +162,13 @@ bool PageCache::start_row_update(std::optional<uint64_t> old_checkpoint_id, uint
 void PageCache::update_row(TableId table, const Row& row) {
   const HashedKey key(row.key);
   const MutexLock lock(mutex_);
-  CachedPage* old_entry = probe_slots(CachedRow::get_entry_key(table, key)).page;
+  CachedPage* old_entry = table_.find_entry(CachedRow::get_entry_key(table, key));
   if (old_entry == nullptr) return;
-  evict_page(*old_entry);
+  const Admission admission = old_entry->is_encoded() ? Admission::kEncoded : Admission::kProtected;
+  evict_entry(*old_entry);
   if (!CachedRow::can_hold(row)) return;
-  insert_page_locked(CachedRow::create(table, key, row.value, updated_checkpoint_id_, CachedPage::Lifetime::kCached),
-                     Admission::kProtected);
+  insert_page_locked(CachedRow::create(table, key, row.value, updated_checkpoint_id_, CachedPage::Lifetime::kTransient),
+                     admission);
 }
 
 void PageCache::finish_row_update() {
@@ -184,87 +178,54 @@ void PageCache::finish_row_update() {
 
 void PageCache::set_capacity_bytes(size_t capacity_bytes) {
   capacity_bytes = std::min(capacity_bytes, max_capacity_bytes_);
-  while (capacity_bytes_ != capacity_bytes) {
+  while (get_capacity_bytes() != capacity_bytes) {
     const MutexLock lock(mutex_);
-    capacity_bytes_ = std::max(capacity_bytes, std::max(get_used_bytes(), kShrinkStepBytes) - kShrinkStepBytes);
-    while (get_used_bytes() > capacity_bytes_) run_eviction_step();
+    for (size_t count = 0; count < kShrinkStepCount && get_used_bytes() > capacity_bytes; ++count) run_eviction_step();
+    policy_.set_capacity_bytes(std::max(capacity_bytes, get_used_bytes()));
   }
 }
 
-size_t PageCache::get_charge(const CachedPage& page) { return sizeof(CachedPage) + page.length_; }
-
-std::atomic<uint32_t>& PageCache::get_ghost(const PageKey& key) { return ghosts_[hash_value(key) % ghosts_.size()]; }
-
-void PageCache::enqueue_page(CachedPage& page, QueueIndex queue_index) {
-  page.queue_index_ = queue_index;
-  queues_[queue_index].pages.push_back(page);
-  queues_[queue_index].byte_count += get_charge(page);
-  used_bytes_.store(get_used_bytes() + get_charge(page), std::memory_order_relaxed);
-}
-
-void PageCache::dequeue_page(CachedPage& page) {
-  Queue& queue = queues_[page.queue_index_];
-  queue.pages.erase(queue.pages.iterator_to(page));
-  queue.byte_count -= get_charge(page);
-  used_bytes_.store(get_used_bytes() - get_charge(page), std::memory_order_relaxed);
-}
-
-void PageCache::move_page(CachedPage& page, QueueIndex queue_index) {
-  dequeue_page(page);
-  enqueue_page(page, queue_index);
-}
-
-PageCache::QueueIndex PageCache::choose_eviction_queue() {
-  if (!queues_[kObsoleteQueue].pages.empty()) return kObsoleteQueue;
-  const size_t upper_bytes = queues_[kUpperQueue].byte_count;
-  const size_t interior_bytes = queues_[kParentQueue].byte_count + upper_bytes;
-  // Beyond their share, interior pages get every other step. Those in use survive that: each serves a hundred leaves.
-  is_interior_step_ = !is_interior_step_ || interior_bytes > capacity_bytes_ - capacity_bytes_ / kInteriorDivisor;
-  if (interior_bytes > capacity_bytes_ / kInteriorDivisor && is_interior_step_) {
-    return upper_bytes > capacity_bytes_ / kUpperDivisor ? kUpperQueue : kParentQueue;
+bool PageCache::free_space(size_t length) {
+  const size_t charge = EvictionPolicy::get_charge(length);
+  if (charge > get_capacity_bytes() / 2) return false;
+  for (size_t step_count = 0; get_used_bytes() + charge > get_capacity_bytes() || table_.is_full(); ++step_count) {
+    if (step_count == kMaxInsertionStepCount + charge / sizeof(CachedPage)) return false;
+    run_eviction_step();
   }
-  if (queues_[kProbationQueue].byte_count > capacity_bytes_ / kProbationDivisor) return kProbationQueue;
-  // The two queues get steps in proportion to their bytes, so entries with equal hits per byte are equally safe.
-  if (!queues_[kRowQueue].pages.empty()) {
-    if (row_step_credit_ >= 0 || queues_[kProtectedQueue].pages.empty()) {
-      row_step_credit_ -= static_cast<int64_t>(queues_[kProtectedQueue].byte_count);
-      return kRowQueue;
-    }
-    row_step_credit_ += static_cast<int64_t>(queues_[kRowQueue].byte_count);
-  }
-  for (const QueueIndex queue_index : {kProtectedQueue, kProbationQueue, kEntryQueue, kParentQueue}) {
-    if (!queues_[queue_index].pages.empty()) return queue_index;
-  }
-  return kUpperQueue;
+  return true;
 }
 
 void PageCache::run_eviction_step() {
-  const QueueIndex queue_index = choose_eviction_queue();
-  CachedPage& page = queues_[queue_index].pages.front();
-  if (queue_index == kObsoleteQueue) return evict_page(page);
-  if (const uint8_t frequency = page.frequency_; frequency > 0) {
-    page.frequency_.store(frequency - 1, std::memory_order_relaxed);
-    page.was_hit_ = true;
-    return move_page(page, queue_index < kProtectedQueue ? kProtectedQueue : queue_index);
+  using Action = EvictionPolicy::Action;
+  const auto [entry, action] = policy_.visit_next_entry();
+  switch (action) {
+    case Action::kKeep:
+      return;
+    case Action::kRelocate:
+      return replace_entry(entry, entry.create_copy());
+    case Action::kEncode:
+      if (PagePointer encoded = encode_entry(entry)) replace_entry(entry, std::move(encoded));
+      return;
+    case Action::kEvictFromProbation:
+      // For less than a period, so that a repeated scan stops being protected as soon as it displaces anything.
+      misses_.record_miss(entry.get_key(), policy_.get_time(),
+                          EvictionPolicy::get_period(entry.get_bytes().size()) / 2);
+      [[fallthrough]];
+    case Action::kEvict:
+      return evict_entry(entry);
   }
-  if (queue_index == kProbationQueue) get_ghost(page.key_).store(get_fingerprint(page.key_), std::memory_order_relaxed);
-  evict_page(page);
 }
 
-void PageCache::evict_page(CachedPage& page) {
-  dequeue_page(page);
-  // Backward-shift deletion: move up each later entry of the cluster whose probe sequence passes the vacated slot.
-  size_t vacant_index = probe_slots(page.key_).slot_index;
-  for (size_t index = (vacant_index + 1) & slot_mask_; slots_[index] != 0; index = (index + 1) & slot_mask_) {
-    const size_t displacement = (index - hash_value(get_slot_page(slots_[index])->key_)) & slot_mask_;
-    if (displacement >= ((index - vacant_index) & slot_mask_)) {
-      slots_[vacant_index] = slots_[index].load();
-      vacant_index = index;
-    }
-  }
-  slots_[vacant_index] = 0;
-  --entry_count_;
-  reclaimer_.retire(PagePointer(&page, /*add_ref=*/false));
+void PageCache::replace_entry(CachedPage& entry, PagePointer replacement) {
+  policy_.replace_entry(entry, *replacement);
+  table_.store_entry(*replacement.detach());
+  reclaimer_.retire(PagePointer(&entry, /*add_ref=*/false));
+}
+
+void PageCache::evict_entry(CachedPage& entry) {
+  policy_.remove_entry(entry);
+  table_.remove_entry(entry);
+  reclaimer_.retire(PagePointer(&entry, /*add_ref=*/false));
 }
 
 }  // namespace fstore

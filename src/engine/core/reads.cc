@@ -4,6 +4,7 @@
 #include <boost/container/small_vector.hpp>
 
 #include "engine/table/tree_cursor.h"
+#include "runtime/base/section_buffer.h"
 
 namespace fstore {
 namespace {
@@ -84,7 +85,7 @@ void get_row_values(const Snapshot& snapshot, std::span<RowQuery> queries, PageL
     const std::optional<Row> row = find_overlay_row(snapshot, query);
     query.result = to_value_lookup({.row = row});
     if (row) continue;
-    if (can_find_rows) query.result.value = cache.find_row(query.table.id, query.key, snapshot.checkpoint.id);
+    if (can_find_rows) query.result.value = loader.find_row(query.table.id, query.key, snapshot.checkpoint.id);
     if (query.result.value) continue;
     table_queries.push_back({query.table.trees, query.key});
     row_queries.push_back(&query);
@@ -94,8 +95,9 @@ void get_row_values(const Snapshot& snapshot, std::span<RowQuery> queries, PageL
     const RowLookup& lookup = table_queries[index].result;
     RowQuery& query = *row_queries[index];
     query.result = to_value_lookup(lookup);
-    if (lookup.row && !lookup.is_missing_page)
-      loader.offer_row(query.table.id, query.key, *lookup.row, snapshot.checkpoint.id);
+    if (lookup.row && !lookup.is_missing_page) {
+      loader.offer_row(query.table.id, query.key, *lookup.row, *lookup.leaf, snapshot.checkpoint.id);
+    }
   }
 }
 
@@ -103,6 +105,7 @@ TableScan::Progress TableScan::run_slice(const Snapshot& snapshot, PageLoader& l
                                          RowVisitor visit) {
   if (remaining_row_count_ == 0 || (range_.upper && *range_.upper <= range_.lower)) return Progress::kFinished;
 
+  const SectionBuffer::Scope decoded_pages;
   const TableTrees trees = get_handle_trees(snapshot.handles.find(table_));
   prefetch_roots(trees, loader.get_cache());
   boost::container::small_vector<Memtable::Cursor, 4> memtable_cursors;

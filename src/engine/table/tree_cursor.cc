@@ -179,7 +179,8 @@ void TreeCursor::request_leaves(EndKey end_key) const {
        index < parent->page.get_entry_count() && !is_child_past_end(parent->page, index, end_key); index += step_) {
     const Subtree child = get_child_subtree(parent->page, index);
     // Otherwise the page that another tree is missing may hide the row.
-    if (state_ == State::kMissingPage || !child.is_large_leaf()) loader_.find_page(child.page);
+    const bool is_needed = state_ == State::kMissingPage || !child.is_large_leaf();
+    if (is_needed && loader_.peek_entry(child.page.key) == nullptr) loader_.note_missing_page(child.page);
   }
 }
 

@@ -3,12 +3,16 @@
 #include <algorithm>
 #include <boost/container/small_vector.hpp>
 
+#include "cache/memory/compact_index.h"
+#include "cache/memory/compressed_leaf.h"
+
 namespace fstore {
 namespace {
 
 constexpr size_t kMaxIndexPrefetchBytes = 768;
 // Covers a child's entry, or a row's key, unless the key is long.
 constexpr size_t kMaxEntryPrefetchBytes = 64;
+constexpr size_t kMaxEncodedPrefetchBytes = kKiB;
 
 // Estimates the bytes before the entries of a page without a filter, and an interior page's first key.
 size_t estimate_index_bytes(const Subtree& subtree, size_t mean_row_bytes) {
@@ -51,29 +55,53 @@ struct Descent {  // NOLINT(cppcoreguidelines-pro-type-member-init): search_page
   // Searches the page of `subtree`, and prefetches what the search leads to. Returns true if the descent continues.
   bool search_page(PageLoader& loader, size_t row_prefetch_bytes) {
     if (state == State::kAbsent) return false;
-    if (state != State::kPastFilter) page = loader.peek_page(subtree.page);
-    if (!page) {
+    if (state != State::kPastFilter) entry = loader.peek_entry(subtree.page.key);
+    if (entry == nullptr) {
       state = State::kMissingPage;
-    } else if (page.is_leaf()) {
+      return false;
+    }
+    // An encoded page keeps its header, its filter and, if it is a leaf, its tags.
+    const PageView page = entry->get_view();
+    const bool is_plain = !entry->is_encoded();
+    if (page.is_leaf()) {
       const std::optional<size_t> index = page.find_candidate_index(query->key);
       state = index ? State::kAtCandidate : State::kAbsent;
       entry_index = index.value_or(0);
-      if (index) page.prefetch_entries(entry_index, entry_index + 1, row_prefetch_bytes);
+      if (index && is_plain) page.prefetch_entries(entry_index, entry_index + 1, row_prefetch_bytes);
     } else if (state != State::kAtFilter) {
       state = State::kAtChild;
-      entry_index = page.find_child_index(query->key.bytes);
-      page.prefetch_entries(entry_index, entry_index + 1, kMaxEntryPrefetchBytes);
+      if (is_plain) {
+        entry_index = page.find_child_index(query->key.bytes);
+        page.prefetch_entries(entry_index, entry_index + 1, kMaxEntryPrefetchBytes);
+      }
     } else {
       state = page.may_contain(query->key) ? State::kPastFilter : State::kAbsent;
-      if (state == State::kPastFilter) page.prefetch_interior_index(kMaxIndexPrefetchBytes);
+      if (state == State::kPastFilter && is_plain) page.prefetch_interior_index(kMaxIndexPrefetchBytes);
+    }
+    if (!is_plain && state != State::kAbsent) {
+      prefetch_bytes(entry->get_bytes().data(), std::min(entry->get_bytes().size(), kMaxEncodedPrefetchBytes));
     }
     return state == State::kAtChild || state == State::kPastFilter;
   }
 
   void enter_child() {
     if (state != State::kAtChild) return;
+    if (entry->is_encoded()) return enter_compact_index_child();
+    const PageView page = entry->get_view();
     subtree = get_child_subtree(page, entry_index);
     state = subtree.is_large_leaf() && page.get_key(entry_index) != query->key.bytes ? State::kAbsent : State::kAtPage;
+  }
+
+  void enter_compact_index_child() {
+    const IndexMatch match = search_compact_index(entry->get_bytes(), query->key.bytes);
+    subtree = {match.child, static_cast<uint8_t>(entry->get_view().get_level() - 1)};
+    state = subtree.is_large_leaf() && !match.is_first_key ? State::kAbsent : State::kAtPage;
+  }
+
+  // At State::kAtCandidate.
+  [[nodiscard]] std::optional<Row> find_row() const {
+    return entry->is_encoded() ? search_compressed_leaf(entry->get_bytes(), query->key)
+                               : entry->get_view().find_row(query->key, entry_index);
   }
 
   // True if the key has passed the filter of a run, which then almost certainly has the row.
@@ -84,7 +112,7 @@ struct Descent {  // NOLINT(cppcoreguidelines-pro-type-member-init): search_page
   Subtree subtree;
   State state;
   const char* address = nullptr;
-  PageView page;
+  const CachedPage* entry = nullptr;
   size_t entry_index;
 };
 
@@ -124,7 +152,8 @@ void find_table_rows(std::span<TableQuery> queries, PageLoader& loader) {
     RowLookup& result = descent.query->result;
     if (descent.state == Descent::State::kAbsent || result.row) continue;
     if (descent.state == Descent::State::kAtCandidate) {
-      result.row = descent.page.find_row(descent.query->key, descent.entry_index);
+      result.row = descent.find_row();
+      result.leaf = descent.entry;
       continue;
     }
     const Subtree& missing = descent.subtree;

@@ -14,7 +14,8 @@ inline constexpr size_t kMaxValuePrefetchBytes = kKiB;
 struct RowLookup {
   bool is_missing_page = false;  // If true, `row` is meaningless.
   uint16_t missing_page_count = 0;
-  std::optional<Row> row;  // May be a deletion.
+  std::optional<Row> row;            // May be a deletion.
+  const CachedPage* leaf = nullptr;  // Of the row.
 };
 
 // A view of a TableDescriptor, or of a copy of its trees.

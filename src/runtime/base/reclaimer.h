@@ -8,6 +8,7 @@
 
 #include "runtime/base/executor.h"
 #include "runtime/base/mutex.h"
+#include "runtime/base/section_buffer.h"
 
 namespace fstore {
 
@@ -64,8 +65,10 @@ class ReadSection {
   explicit ReadSection(Reclaimer::Reader& reader) : reader_(reader) {
     // Sequentially consistent: either collect() sees this store, or this thread sees everything unlinked before it.
     if (reader_.depth_++ == 0) reader_.epoch_ = reader_.reclaimer_.epoch_.load();
+    SectionBuffer::open_section();
   }
   ~ReadSection() {
+    SectionBuffer::close_section();
     if (--reader_.depth_ == 0) reader_.epoch_.store(0, std::memory_order_release);
   }
   ReadSection(const ReadSection&) = delete;

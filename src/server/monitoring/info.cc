@@ -261,6 +261,26 @@ InfoSection describe_store(const NodeStatus& status, const Engine& engine) {
   return section.take_section();
 }
 
+void add_cache_entries(const PageCache& cache, SectionBuilder& section) {
+  using enum EntryKind;
+  const CacheCounters& counters = cache.get_counters();
+  section.add_number("cache_row_bytes", cache.get_used_bytes(kRow),
+                     "The part of the page cache that holds single rows.");
+  section.add_number("cache_index_bytes", cache.get_used_bytes(kIndex),
+                     "The part of the page cache that holds interior pages.");
+  section.add_number("cache_compressed_bytes", cache.get_encoded_bytes(),
+                     "The part of the page cache that holds compressed entries.");
+  section.add_number("cache_row_hits_total", counters.get_hit_count(kRow), "Rows found in memory without their leaf.");
+  section.add_number("cache_page_hits_total", counters.get_hit_count(kLeaf), "Leaves that reads found in memory.");
+  section.add_number("cache_page_misses_total", counters.get_miss_count(kLeaf), "Leaves that reads fetched.");
+  section.add_number("cache_index_hits_total", counters.get_hit_count(kIndex),
+                     "Interior pages that reads found in memory.");
+  section.add_number("cache_index_misses_total", counters.get_miss_count(kIndex), "Interior pages that reads fetched.");
+  uint64_t encoded_hit_count = 0;
+  for (const EntryKind kind : {kLeaf, kIndex, kRow}) encoded_hit_count += counters.get_encoded_hit_count(kind);
+  section.add_number("cache_compressed_hits_total", encoded_hit_count, "Hits of any kind on compressed entries.");
+}
+
 InfoSection describe_memory(const ServerState& context, const PageCache& cache, const NodeCondition& condition) {
   SectionBuilder section("Memory");
   section.add_number("process_rss_bytes", get_resident_bytes(), "Resident set size.");
@@ -268,7 +288,8 @@ InfoSection describe_memory(const ServerState& context, const PageCache& cache, 
   section.add_number("memory_limit_bytes", context.info.memory_limit_bytes, "The value of --memory-cache.");
   section.add_number("cache_bytes", cache.get_used_bytes(), "Bytes in the page cache.");
   section.add_number("cache_capacity_bytes", cache.get_capacity_bytes(),
-                     "What the memory limit leaves for the page cache.");
+                     "The budget of the page cache, less what the overlay has borrowed.");
+  add_cache_entries(cache, section);
   section.add_number("overlay_bytes", condition.overlay_bytes, "Memory of the rows logged after the checkpoint.");
   // Rounded down, so that the INFO request itself does not count.
   constexpr size_t kUnitBytes = 32 * kKiB;

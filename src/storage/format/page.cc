@@ -11,13 +11,6 @@ namespace {
 
 using Header = PageView::Header;
 
-// Order-preserving: a smaller tag implies a smaller key, among keys that share the prefix.
-uint32_t get_interior_tag(std::string_view key, size_t prefix_length) {
-  std::array<char, sizeof(uint32_t)> bytes{};
-  key.copy(bytes.data(), bytes.size(), std::min(prefix_length, key.size()));
-  return __builtin_bswap32(load_fixed<uint32_t>(bytes.data()));
-}
-
 // Returns the first index in [begin, end) at which `is_before` is false.
 size_t find_partition_point(size_t begin, size_t end, auto is_before) {
   size_t length = end - begin;
@@ -120,7 +113,7 @@ void build_interior_page(uint8_t level, std::span<const ChildEntry> children, st
   entries.reserve(children.size());
   std::vector<std::array<char, kStoredReferenceBytes>> references(children.size());
   for (const ChildEntry& child : children) {
-    append_fixed(output, get_interior_tag(child.first_key, prefix_length));
+    append_fixed(output, PageView::get_interior_tag(child.first_key, prefix_length));
     char* reference = references[entries.size()].data();
     store_reference(reference, child.page);
     entries.push_back({child.first_key, {reference, kStoredReferenceBytes}});

@@ -41,6 +41,15 @@ class PageView {
   [[nodiscard]] uint8_t get_level() const { return get_header().level; }
   [[nodiscard]] bool is_leaf() const { return get_level() == 0; }
   [[nodiscard]] size_t get_entry_count() const { return get_header().entry_count; }
+  // The end of the header and the filter.
+  [[nodiscard]] size_t get_tags_offset() const {
+    return sizeof(Header) + size_t{get_header().filter_word_count} * sizeof(uint64_t);
+  }
+  // `index` may be the entry count.
+  [[nodiscard]] size_t get_entry_offset(size_t index) const {
+    return load_fixed<uint32_t>(get_offsets() + index * sizeof(uint32_t));
+  }
+  [[nodiscard]] size_t get_length() const { return get_entry_offset(get_entry_count()); }
 
   [[nodiscard]] Row get_row(size_t index) const {
     const char* begin = bytes_ + get_entry_offset(index);
@@ -101,6 +110,14 @@ class PageView {
   // A leaf's tag is one byte of the key's hash; an interior page's is the four key bytes after the shared prefix.
   static size_t get_tag_bytes(uint8_t level) { return level == 0 ? sizeof(uint8_t) : sizeof(uint32_t); }
   static char get_leaf_tag(uint64_t hash) { return static_cast<char>(hash >> 32); }
+  // Order-preserving: a smaller tag implies a smaller key, among keys that share the prefix.
+  static uint32_t get_interior_tag(std::string_view key, size_t prefix_length) {
+    uint32_t tag = 0;
+    for (size_t index = prefix_length; index < prefix_length + sizeof tag; ++index) {
+      tag = tag << 8 | (index < key.size() ? static_cast<uint8_t>(key[index]) : 0U);
+    }
+    return tag;
+  }
   // The header, tags and offsets.
   static size_t get_leaf_index_bytes(size_t row_count) {
     return sizeof(Header) + row_count * get_tag_bytes(0) + (row_count + 1) * sizeof(uint32_t);
@@ -111,13 +128,8 @@ class PageView {
 
  private:
   [[nodiscard]] Header get_header() const { return load_fixed<Header>(bytes_); }
-  [[nodiscard]] const char* get_tags() const {
-    return bytes_ + sizeof(Header) + size_t{get_header().filter_word_count} * sizeof(uint64_t);
-  }
+  [[nodiscard]] const char* get_tags() const { return bytes_ + get_tags_offset(); }
   [[nodiscard]] const char* get_offsets() const { return get_tags() + get_entry_count() * get_tag_bytes(get_level()); }
-  [[nodiscard]] size_t get_entry_offset(size_t index) const {
-    return load_fixed<uint32_t>(get_offsets() + index * sizeof(uint32_t));
-  }
 
   const char* bytes_ = nullptr;
 };

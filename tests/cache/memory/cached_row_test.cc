@@ -17,14 +17,23 @@ class CachedRowTest : public testing::Test {
     cache_.insert_page(CachedRow::create(kTable, HashedKey(key), value, checkpoint_id, CachedPage::Lifetime::kCached),
                        PageCache::Admission::kProbation);
   }
-  std::optional<std::string_view> find_row(std::string_view key, uint64_t checkpoint_id) {
-    return cache_.find_row(kTable, HashedKey(key), checkpoint_id);
+  std::optional<std::string> find_row(std::string_view key, uint64_t checkpoint_id) {
+    const SectionBuffer::Scope scope;
+    CachedPage* entry = cache_.find_row_entry(kTable, HashedKey(key), checkpoint_id);
+    if (entry == nullptr) return std::nullopt;
+    if (cache_.count_hit(*entry)) cache_.insert_page(entry, PageCache::Admission::kEncoded);
+    return std::string(CachedRow(*entry).get_value());
+  }
+  bool should_admit_row(TableId table, std::string_view key) {
+    while (cache_.get_free_bytes() > 0) cache_.insert_page(make_page(++page_count_), PageCache::Admission::kProbation);
+    return cache_.should_admit_row(table, HashedKey(key), {key, "value"});
   }
   void restart(uint64_t checkpoint_id) {
     cache_.start_row_update(std::nullopt, checkpoint_id);
     cache_.finish_row_update();
   }
 
+  uint64_t page_count_ = 0;
   Reclaimer reclaimer_;
   PageCache cache_{kMiB, reclaimer_};
 };
@@ -45,20 +54,20 @@ TEST_F(CachedRowTest, RowServesLaterCheckpointsUntilItIsWritten) {
   EXPECT_FALSE(find_row("written", 1));
   EXPECT_FALSE(find_row("deleted", 2));
   EXPECT_FALSE(find_row("uncached", 2));
-  EXPECT_FALSE(cache_.find_row(kTable + 1, HashedKey("kept"), 2));
+  EXPECT_FALSE(cache_.find_row_entry(kTable + 1, HashedKey("kept"), 2));
 }
 
 TEST_F(CachedRowTest, AdmitsRowAtItsSecondMiss) {
-  EXPECT_FALSE(cache_.should_admit_row(kTable, HashedKey("key")));
-  EXPECT_FALSE(cache_.should_admit_row(kTable + 1, HashedKey("key")));
-  EXPECT_TRUE(cache_.should_admit_row(kTable, HashedKey("key")));
+  EXPECT_FALSE(should_admit_row(kTable, "key"));
+  EXPECT_FALSE(should_admit_row(kTable + 1, "key"));
+  EXPECT_TRUE(should_admit_row(kTable, "key"));
 }
 
 TEST_F(CachedRowTest, AdmitsRowsOfACycleThatIsLongerThanTheMissHistory) {
   std::vector<std::string> missing_keys(1200);
   for (size_t index = 0; index < missing_keys.size(); ++index) missing_keys[index] = std::to_string(index);
   for (int cycle = 0; cycle < 100; ++cycle) {
-    std::erase_if(missing_keys, [&](const auto& key) { return cache_.should_admit_row(kTable, HashedKey(key)); });
+    std::erase_if(missing_keys, [&](const auto& key) { return should_admit_row(kTable, key); });
   }
   EXPECT_LT(missing_keys.size(), 60);
 }
@@ -95,7 +104,7 @@ TEST_F(CachedRowTest, NeverDiffersFromTheCheckpoint) {
       const uint64_t id = adopted_ids[adopted_ids.size() - 1 - random() % std::min<size_t>(adopted_ids.size(), 3)];
       const std::string key = draw_key();
       const auto row = checkpoints[id].find(key);
-      if (const std::optional<std::string_view> value = find_row(key, id)) {
+      if (const std::optional<std::string> value = find_row(key, id)) {
         ++hit_count;
         ASSERT_TRUE(row != checkpoints[id].end() && row->second == *value) << key << " in checkpoint " << id;
       } else if (row != checkpoints[id].end()) {

@@ -12,6 +12,14 @@ namespace {
 
 constexpr auto kProbation = PageCache::Admission::kProbation;
 
+// Like a reader, which leaves hot entries encoded.
+PageView hit_page(const PageCache& cache, const PageKey& key) {
+  CachedPage* entry = cache.find_entry(key);
+  if (entry == nullptr) return {};
+  std::ignore = cache.count_hit(*entry);
+  return entry->is_encoded() ? decode_to_section_buffer(*entry) : entry->get_view();
+}
+
 TEST(ReclaimerTest, DestroysObjectOnlyAfterEarlierSectionsClose) {
   Reclaimer reclaimer;
   Reclaimer::Reader early_reader(reclaimer);
@@ -39,9 +47,9 @@ TEST(PageCacheTest, StaysBoundedAndKeepsHotPagesDuringScan) {
   for (uint64_t id = 50; id < 3000; ++id) {
     // The scan hits each of its pages repeatedly, and the hot pages are hit only at its start.
     pages.cache.insert_page(make_page(id), kProbation);
-    for (int count = 0; count < 5; ++count) ASSERT_TRUE(pages.cache.find_page(make_page(id - 2)->get_key()));
+    for (int count = 0; count < 5; ++count) ASSERT_TRUE(hit_page(pages.cache, make_page(id - 2)->get_key()));
     for (uint64_t hot_id = 0; id < 70 && hot_id < 50; ++hot_id) {
-      ASSERT_TRUE(pages.cache.find_page(make_page(hot_id)->get_key()));
+      ASSERT_TRUE(hit_page(pages.cache, make_page(hot_id)->get_key()));
     }
     ASSERT_LE(pages.cache.get_used_bytes(), pages.cache.get_capacity_bytes());
   }
@@ -82,7 +90,7 @@ TEST(PageCacheTest, ConcurrentHitsReturnRequestedPageDuringEviction) {
     for (size_t index = 0; !stop.stop_requested(); ++index) {
       const ReadSection section(reader);
       const PageKey& key = keys[index % keys.size()];
-      if (const PageView page = pages.cache.find_page(key)) {
+      if (const PageView page = hit_page(pages.cache, key)) {
         ASSERT_EQ(page.get_key(0), std::to_string(key.id));
         hit_count.fetch_add(1, std::memory_order_relaxed);
       }
@@ -101,9 +109,12 @@ TEST(PageCacheTest, InteriorPagesExceedTheirShareOnlyWhileTheyAreUsed) {
   Reclaimer reclaimer;
   PageCache cache(kMiB, reclaimer);
   std::vector<PagePointer> parents;
+  std::string incompressible_key(2000, '\0');
+  for (size_t index = 0; index < incompressible_key.size(); ++index)
+    incompressible_key[index] = static_cast<char>(index);
   while (cache.get_used_bytes() < kMiB / 2) {
     std::string bytes;
-    build_interior_page(1, std::vector<ChildEntry>{{std::string(2000, 'k') + std::to_string(parents.size()), {}}}, {},
+    build_interior_page(1, std::vector<ChildEntry>{{incompressible_key + std::to_string(parents.size()), {}}}, {},
                         bytes);
     parents.push_back(CachedPage::create({1'000'000 + parents.size(), compute_hash(bytes)}, bytes));
     cache.insert_page(parents.back(), PageCache::Admission::kProbation);
@@ -114,7 +125,7 @@ TEST(PageCacheTest, InteriorPagesExceedTheirShareOnlyWhileTheyAreUsed) {
   };
   for (uint64_t id = 0; id < 5000; ++id) {
     for (uint64_t read = 0; read < 4; ++read)
-      std::ignore = cache.find_page(parents[(4 * id + read) % parents.size()]->get_key());
+      std::ignore = hit_page(cache, parents[(4 * id + read) % parents.size()]->get_key());
     cache.insert_page(make_page(id), PageCache::Admission::kProtected);
   }
   EXPECT_EQ(count_parents(), parents.size());

@@ -207,13 +207,18 @@ TEST_F(PrewarmTest, MissInAnOpenTableTakesAtMostTwoRequests) {
 TEST_F(PrewarmTest, MergeOfMostlyColdTableKeepsWarmRowsAndFetchesLittle) {
   options_.node.primary.checkpoint.layout.merge_threshold_bytes = 0;
   start_with_rows(2 * kMiB);
-  commit_write({"TABLE.CREATE", "u"});
+  commit_write({"TABLE.CREATE", "u", "cold"});
+  fill_table("cold", kRowCount, 'a');
+  wait_for_checkpoint();
   fill_table("u", kRowCount, 'a');
   for (const size_t stride : {30, 100}) {  // The first touches consecutive leaves, and the second separate ones.
     wait_for_checkpoint();
     scan_table(kFollower, "u");
     read_hot_rows();
-    run_read(kFollower, {"ROW.SCAN", "u", "LIMIT", "1500"});  // Moves the hot pages out of the entry queue.
+    // Cold pages move the hot ones out of the entry queue.
+    const auto& cold_reads = record_requests(kFollower, kGet, "packs/");
+    run_read(kFollower, {"ROW.SCAN", "cold", "FROM", make_key(100 * stride), "LIMIT", "1500"});
+    ASSERT_THAT(cold_reads, Not(IsEmpty()));
     read_hot_rows();
     const uint64_t bytes_read = get_store(kFollower).get_traffic().bytes_read;
     const size_t merge_count = get_branch_count("merge warmed leaf by leaf");

@@ -1,0 +1,58 @@
+#include "cache/memory/compressed_leaf.h"
+
+#include <lz4.h>
+
+#include <array>
+
+#include "runtime/base/coverage.h"
+#include "runtime/base/section_buffer.h"
+#include "storage/format/page_compression.h"
+
+namespace fstore {
+namespace {
+
+size_t get_index_bytes(std::string_view bytes) {
+  return PageView::get_leaf_index_bytes(PageView(bytes.data()).get_entry_count());
+}
+
+// Restores as much of the leaf as `output` takes, which is more than its index.
+void decompress_prefix(std::string_view encoded_bytes, std::span<char> output) {
+  const size_t index_bytes = encoded_bytes.copy(output.data(), get_index_bytes(encoded_bytes));
+  const auto length = static_cast<int>(output.size() - index_bytes);
+  FSTORE_CHECK(LZ4_decompress_safe_partial(&encoded_bytes[index_bytes], &output[index_bytes],
+                                           static_cast<int>(encoded_bytes.size() - index_bytes), length,
+                                           length) == length);
+}
+
+}  // namespace
+
+bool compress_leaf(std::string_view page_bytes, std::string& output) {
+  FSTORE_CHECK(page_bytes.size() <= kMaxSharedLeafBytes);
+  const size_t index_bytes = get_index_bytes(page_bytes);
+  std::string buffer;
+  const StoredPage entries = encode_page(page_bytes.substr(index_bytes), StoredFormat::k2, buffer);
+  if (entries.saved_bytes == 0) return false;
+  output.assign(page_bytes.substr(0, index_bytes)).append(entries.bytes);
+  return true;
+}
+
+void decompress_leaf(std::string_view encoded_bytes, std::span<char> output) {
+  FSTORE_CHECK(output.size() == PageView(encoded_bytes.data()).get_length());
+  decompress_prefix(encoded_bytes, output);
+}
+
+std::optional<Row> search_compressed_leaf(std::string_view encoded_bytes, const HashedKey& key) {
+  record_rare_branch("compressed leaf searched");
+  const PageView index(encoded_bytes.data());
+  std::array<char, kMaxSharedLeafBytes> page_bytes;  // NOLINT(cppcoreguidelines-pro-type-member-init)
+  for (auto candidate = index.find_candidate_index(key); candidate;
+       candidate = index.find_candidate_index(key, *candidate + 1)) {
+    decompress_prefix(encoded_bytes, std::span(page_bytes).first(index.get_entry_offset(*candidate + 1)));
+    const Row row = PageView(page_bytes.data()).get_row(*candidate);
+    if (row.key != key.bytes) continue;
+    return Row{SectionBuffer::copy_bytes(row.key), SectionBuffer::copy_bytes(row.value), row.is_deleted};
+  }
+  return std::nullopt;
+}
+
+}  // namespace fstore

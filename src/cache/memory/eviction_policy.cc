@@ -1,0 +1,180 @@
+#include "cache/memory/eviction_policy.h"
+
+#include <algorithm>
+#include <bit>
+
+namespace fstore {
+namespace {
+
+constexpr size_t kMinCharge = 64;
+// jemalloc has four size classes for each doubling.
+constexpr int kSizeClassBits = 2;
+constexpr size_t kMaxSlabEntryBytes = 14 * kKiB;
+// The period of an entry, times its charge.
+constexpr size_t kPeriodBytes = size_t{1} << 26;
+// Bounds the time for which a former hot set stays.
+constexpr uint8_t kMaxPaidPeriodCount = 4;
+constexpr size_t kRelocationPeriod = 4;
+constexpr size_t kProbationDivisor = 16;
+constexpr size_t kIndexDivisor = 4;
+constexpr size_t kUpperIndexDivisor = 8;
+// Obsolete pages serve only pinned snapshots, so they get a small share even while memory is free.
+constexpr size_t kObsoleteDivisor = 32;
+
+size_t get_entry_charge(const CachedPage& entry) { return EvictionPolicy::get_charge(entry.get_bytes().size()); }
+
+int get_size_class_shift(size_t byte_count) {
+  return static_cast<int>(std::bit_width(byte_count)) - kSizeClassBits - 1;
+}
+
+// Numbers the size classes consecutively.
+size_t get_size_class(size_t charge) {
+  const int shift = get_size_class_shift(charge);
+  return (static_cast<size_t>(shift) << kSizeClassBits) + (charge >> shift);
+}
+
+// Enough for the read-ahead of a few scans, unless the cache is tiny.
+size_t get_entry_queue_bytes(size_t capacity_bytes) {
+  return std::max(capacity_bytes / 128, std::min(capacity_bytes / 8, 4 * kMiB));
+}
+
+void add_to_counter(std::atomic<size_t>& counter, size_t value) {
+  counter.store(counter.load(std::memory_order_relaxed) + value, std::memory_order_relaxed);
+}
+
+}  // namespace
+
+size_t EvictionPolicy::get_charge(size_t length) {
+  const size_t byte_count = std::max(sizeof(CachedPage) + length, kMinCharge);
+  const int shift = get_size_class_shift(byte_count);
+  return (((byte_count - 1) >> shift) + 1) << shift;
+}
+
+uint32_t EvictionPolicy::get_period(size_t length) { return static_cast<uint32_t>(kPeriodBytes / get_charge(length)); }
+
+uint8_t EvictionPolicy::get_protected_queue(const CachedPage& entry) {
+  const size_t index = get_size_class(get_entry_charge(entry)) - get_size_class(kMinCharge);
+  return static_cast<uint8_t>(std::min<size_t>(index, kProbationQueue - 1));
+}
+
+EvictionPolicy::~EvictionPolicy() {
+  for (Queue& queue : queues_) queue.entries.clear_and_dispose([](CachedPage* entry) { intrusive_ptr_release(entry); });
+}
+
+void EvictionPolicy::add_protected_entry(CachedPage& entry) {
+  add_used_bytes(entry, get_entry_charge(entry));
+  enqueue_entry(entry, get_protected_queue(entry));
+}
+
+void EvictionPolicy::add_probationary_entry(CachedPage& entry) {
+  add_used_bytes(entry, get_entry_charge(entry));
+  enqueue_entry(entry, kEntryQueue);
+  trim_entry_queue();
+}
+
+void EvictionPolicy::replace_entry(CachedPage& entry, CachedPage& replacement) {
+  const bool is_obsolete = entry.queue_index_ == kObsoleteQueue;
+  remove_entry(entry);
+  replacement.was_hit_ = entry.was_hit_;
+  replacement.is_incompressible_ = entry.is_incompressible_ && !replacement.is_encoded();
+  replacement.hit_count_.store(entry.hit_count_.load(std::memory_order_relaxed), std::memory_order_relaxed);
+  add_protected_entry(replacement);
+  if (is_obsolete) mark_obsolete(replacement);
+}
+
+void EvictionPolicy::remove_entry(CachedPage& entry) {
+  dequeue_entry(entry);
+  add_used_bytes(entry, 0 - get_entry_charge(entry));
+}
+
+void EvictionPolicy::mark_obsolete(CachedPage& entry) { move_entry(entry, kObsoleteQueue); }
+
+bool EvictionPolicy::has_excess_obsolete_entries() const {
+  return queues_[kObsoleteQueue].byte_count > get_capacity_bytes() / kObsoleteDivisor;
+}
+
+EvictionPolicy::Decision EvictionPolicy::visit_next_entry() {
+  const uint8_t queue_index = choose_queue();
+  CachedPage& entry = queues_[queue_index].entries.front();
+  if (queue_index == kObsoleteQueue) return {entry, Action::kEvict};
+  const uint8_t hit_count = entry.hit_count_.load(std::memory_order_relaxed);
+  if (hit_count > 0) {
+    entry.hit_count_.store(std::min(hit_count, kMaxPaidPeriodCount) - 1, std::memory_order_relaxed);
+    entry.was_hit_ = true;
+  } else if (!is_reserved(entry)) {
+    return {entry, queue_index == kProbationQueue ? Action::kEvictFromProbation : Action::kEvict};
+  }
+  move_entry(entry, get_protected_queue(entry));
+  if (hit_count < kMinPlainHitCount && !entry.is_encoded() && !entry.is_incompressible_) {
+    entry.is_incompressible_ = true;  // Otherwise it is replaced.
+    return {entry, Action::kEncode};
+  }
+  const bool is_in_slab = get_entry_charge(entry) <= kMaxSlabEntryBytes;
+  return {entry, is_in_slab && ++kept_entry_count_ % kRelocationPeriod == 0 ? Action::kRelocate : Action::kKeep};
+}
+
+void EvictionPolicy::set_capacity_bytes(size_t capacity_bytes) {
+  capacity_bytes_.store(capacity_bytes, std::memory_order_relaxed);
+  trim_entry_queue();
+}
+
+void EvictionPolicy::enqueue_entry(CachedPage& entry, uint8_t queue_index) {
+  entry.queue_index_ = queue_index;
+  entry.due_time_ = get_time() + get_period(entry.get_bytes().size());
+  queues_[queue_index].entries.push_back(entry);
+  queues_[queue_index].byte_count += get_entry_charge(entry);
+  nonempty_queue_mask_ |= uint64_t{1} << queue_index;
+}
+
+void EvictionPolicy::dequeue_entry(CachedPage& entry) {
+  Queue& queue = queues_[entry.queue_index_];
+  queue.entries.erase(queue.entries.iterator_to(entry));
+  queue.byte_count -= get_entry_charge(entry);
+  if (queue.byte_count == 0) nonempty_queue_mask_ &= ~(uint64_t{1} << entry.queue_index_);
+}
+
+void EvictionPolicy::move_entry(CachedPage& entry, uint8_t queue_index) {
+  dequeue_entry(entry);
+  enqueue_entry(entry, queue_index);
+}
+
+void EvictionPolicy::add_used_bytes(const CachedPage& entry, size_t byte_count) {
+  add_to_counter(used_bytes_, byte_count);
+  add_to_counter(kind_bytes_[static_cast<size_t>(entry.get_kind())], byte_count);
+  if (entry.is_encoded()) add_to_counter(encoded_bytes_, byte_count);
+  if (entry.get_kind() == EntryKind::kIndex && entry.get_view().get_level() > 1) upper_index_bytes_ += byte_count;
+}
+
+void EvictionPolicy::trim_entry_queue() {
+  while (queues_[kEntryQueue].byte_count > get_entry_queue_bytes(get_capacity_bytes())) {
+    CachedPage& oldest = queues_[kEntryQueue].entries.front();
+    oldest.hit_count_.store(0, std::memory_order_relaxed);
+    move_entry(oldest, kProbationQueue);
+  }
+}
+
+uint8_t EvictionPolicy::choose_queue() {
+  if (queues_[kObsoleteQueue].byte_count > 0) return kObsoleteQueue;
+  if (queues_[kProbationQueue].byte_count > get_capacity_bytes() / kProbationDivisor) return kProbationQueue;
+  const uint32_t time = get_time();
+  uint8_t chosen_index = kEntryQueue;
+  int32_t min_delay = INT32_MAX;
+  for (uint64_t mask = nonempty_queue_mask_ & ~(uint64_t{1} << kEntryQueue); mask != 0; mask &= mask - 1) {
+    const auto index = static_cast<uint8_t>(std::countr_zero(mask));
+    const auto delay = static_cast<int32_t>(queues_[index].entries.front().due_time_ - time);
+    chosen_index = delay < min_delay ? index : chosen_index;
+    min_delay = std::min(delay, min_delay);
+  }
+  if (chosen_index != kEntryQueue && min_delay > 0) {
+    time_.store(time + static_cast<uint32_t>(min_delay), std::memory_order_relaxed);
+  }
+  return chosen_index;
+}
+
+bool EvictionPolicy::is_reserved(const CachedPage& entry) const {
+  if (entry.get_kind() != EntryKind::kIndex) return false;
+  return get_used_bytes(EntryKind::kIndex) < get_used_bytes() / kIndexDivisor ||
+         (entry.get_view().get_level() > 1 && upper_index_bytes_ < get_used_bytes() / kUpperIndexDivisor);
+}
+
+}  // namespace fstore
