@@ -6,6 +6,7 @@ import time
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass
+from operator import itemgetter
 
 from bench.cluster import wait_until_warm
 from bench.peers.system import Metrics
@@ -38,7 +39,7 @@ FLOODS = {
     "ssd-scans": Flood("large", SCANS | UNIFORM, capacity_depth=1),
     "large-values": Flood("values", GETS | UNIFORM | {"pipeline": 1, "sessions": 16}),
     "scattered-writes": Flood("large", {"read-rate": 0, "write-rate": 50_000, "write-pattern": "scattered"}),
-    "schema-changes": Flood("schema", {"read-rate": 0, "schema-change-rate": 1000}),
+    "schema-changes": Flood("schema", {"read-rate": 0}),
     "store-misses": Flood("large", GETS | UNIFORM, capacity_depth=16),
 }
 # The store's is last, because it replaces the follower.
@@ -50,14 +51,17 @@ def get_dataset(system: System, tenant: str) -> Options:
         "small": {"data-size": "8MiB"},
         "large": {"data-size": f"{system.settings.data_mib // 2}MiB"},
         "values": {
-            "data-size": "128MiB",
+            "data-size": "512MiB",
             "min-value-size": "16MiB",
             "max-value-size": "16MiB",
             "value-format": "random",
         },
-        "schema": {"data-size": "1MiB", "merchants": 200},
+        "schema": {"data-size": "1MiB", "merchants": 200, "schema-change-rate": 1000},
     }
-    return {"table-prefix": f"{tenant}-", "merchants": 1} | sizes[tenant] if tenant != "shop" else {}
+    if tenant == "shop":
+        return {}
+    options: Options = {"table-prefix": f"{tenant}:", "merchant-tenants": None, "merchants": 4, "schema-change-rate": 0}
+    return options | sizes[tenant]
 
 
 def load_floods(fstore: Fstore) -> None:
@@ -131,7 +135,7 @@ def measure_flood(fstore: Fstore, name: str, others: Options) -> Phases:
     def measure_phase(options: Options, capacity: float | None = None) -> Metrics:
         with run_flood(fstore, flood, options) as report:
             metrics = describe_others(run_others(fstore, others))
-        requests = max((report[kind] for kind in ("reads", "writes", "schema_changes")), key=lambda item: item["count"])
+        requests = max((report[kind] for kind in ("reads", "writes", "schema_changes")), key=itemgetter("count"))
         return metrics | describe_flood(requests, capacity) | {"passed": metrics["passed"] and report["passed"]}
 
     if not flood.capacity_depth:

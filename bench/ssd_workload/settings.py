@@ -9,12 +9,12 @@ P99_LIMIT_MS = 5
 FOLLOWER_CPU_COUNT = 4
 MAX_READER_CPU_COUNT = 8
 
-# Option names without dashes. An empty value is a flag.
+# Option names without dashes. An empty value is a flag, and None omits the option.
 Options = dict[str, object]
 
 
 def format_options(options: Options) -> list[str]:
-    return [word for name, value in options.items() for word in (f"--{name}", str(value)) if word]
+    return [word for name, value in options.items() for word in (f"--{name}", str(value)) if word and value is not None]
 
 
 @dataclass(frozen=True)

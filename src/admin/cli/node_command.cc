@@ -215,6 +215,8 @@ void add_node_options(CLI::App& command, NodeArguments& arguments) {
                       "Time that a read waits for a page before UNAVAILABLE", 1ms);
   command.add_flag("!--no-peer-hedging", options.node.is_peer_hedging_enabled,
                    "Never ask a second peer for a page before the first has timed out; for measurements");
+  add_duration_option(command, "--slowlog-threshold", options.server.session.slow_log_threshold,
+                      "A slower read enters the SLOWLOG");
   add_duration_option(command, "--failover-timeout", options.node.failover_timeout,
                       "Time without a heartbeat before a takeover", 100ms);
   add_duration_option(command, "--auth-timeout", options.server.session.auth_timeout,

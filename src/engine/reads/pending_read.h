@@ -83,6 +83,10 @@ class PendingRead final : private FetchObserver {
   [[nodiscard]] const ReadOutcome& get_outcome() const { return *outcome_; }
   // Releases the pages of a read that was served, and passes the memory of its result to `destination`.
   void transfer_memory(MemoryReservation& destination);
+  ReadWaits& get_waits() { return waits_; }
+  [[nodiscard]] const ReadWaits& get_waits() const { return waits_; }
+  [[nodiscard]] bool has_used_tier(PageTier tier) const { return counted_tiers_[static_cast<size_t>(tier)]; }
+  [[nodiscard]] bool has_used_any_tier() const { return counted_tiers_.any(); }
   [[nodiscard]] const MemoryUsage& get_memory_usage() const { return memory_->get_usage(); }
 
  private:
@@ -106,6 +110,7 @@ class PendingRead final : private FetchObserver {
   Progress progress_ = Progress::kBudgetExhausted;
   std::optional<ReadOutcome> outcome_;  // Once the execution has ended.
   std::bitset<kPageTierCount> counted_tiers_;
+  ReadWaits waits_;
   size_t work_bytes_ = 0;
   size_t charged_bytes_ = 0;  // To a turn.
   bool is_shed_ = false;

@@ -52,6 +52,13 @@ struct ReadRequest {
 // A table belongs to the tenant that its name has before the first colon.
 TenantId get_table_tenant(std::string_view table);
 
+// What a read has waited for since its turn in its session.
+struct ReadWaits {
+  Duration freshness{};  // Or a position.
+  Duration memory{};
+  Duration pages{};
+};
+
 // Why a read was not served.
 enum class Refusal : uint8_t { kBehind, kStale, kUnavailable, kLoading, kExpired };
 

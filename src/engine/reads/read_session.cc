@@ -13,6 +13,20 @@ constexpr size_t kReplyHeaderBytes = 64;
 // A read that has waited longer than the default notices shorten_wait() within this time.
 constexpr Duration kWaitCheckInterval = 250ms;
 
+// Adds its own lifetime to a duration.
+class WaitTimer {
+ public:
+  WaitTimer(const Executor& clock, Duration& total) : clock_(clock), total_(total) {}
+  ~WaitTimer() { total_ += clock_.get_time() - start_time_; }
+  WaitTimer(const WaitTimer&) = delete;
+  WaitTimer& operator=(const WaitTimer&) = delete;
+
+ private:
+  const Executor& clock_;
+  Duration& total_;
+  const TimePoint start_time_ = clock_.get_time();
+};
+
 ReadOutcome make_refusal(Refusal refusal, std::string reason, std::string store_error = {}) {
   return {.kind = ReadOutcome::Kind::kRefused,
           .refusal = refusal,
@@ -61,12 +75,16 @@ Task<ReadOutcome> ReadSession::complete_read(PendingRead& read, MemoryOwner owne
   const ReadRequest& request = read.get_request();
   is_wait_shortened_ = are_all_waits_shortened_;
   TimePoint fetch_start_time = get_fetch_start_time(read);
-  if (read.is_prefetching()) co_await read.finish_prefetch();
+  if (read.is_prefetching()) {
+    const WaitTimer timer(service_.executor, read.get_waits().pages);
+    co_await read.finish_prefetch();
+  }
   if (read.is_shed()) co_return ReadOutcome{.kind = ReadOutcome::Kind::kShed};
   std::optional<TimePoint> wait_start_time;
   for (bool is_repeated = false;; is_repeated = true) {
     std::optional<ReadOutcome> failure;
     if (!try_start_execution(read, service_.executor.get_time())) {
+      const WaitTimer timer(service_.executor, read.get_waits().freshness);
       failure = co_await wait_for_snapshot(read, wait_start_time);
       is_wait_long_ = false;
       fetch_start_time = get_fetch_start_time(read);
@@ -159,6 +177,7 @@ Task<std::optional<ReadOutcome>> ReadSession::finish_execution(PendingRead& read
     if (progress == Progress::kBudgetExhausted) continue;
 
     if (!read.try_reserve_memory(owner)) {
+      const WaitTimer timer(service_.executor, read.get_waits().memory);
       const TimePoint wait_time = failed_memory_wait_.get_start_time(arrival_time, service_.executor.get_time());
       if (!co_await read.wait_for_memory(owner, wait_time + kMemoryTimeout)) {
         failed_memory_wait_ = {wait_time, service_.executor.get_time()};
@@ -168,6 +187,7 @@ Task<std::optional<ReadOutcome>> ReadSession::finish_execution(PendingRead& read
     }
     if (progress == Progress::kResultFull) continue;
 
+    const WaitTimer timer(service_.executor, read.get_waits().pages);
     const Status status = co_await read.fetch_pages(start_time + service_.timeouts.page_fetch_timeout);
     if (has_error_code(status, ErrorCode::kOverloaded)) co_return ReadOutcome{.kind = ReadOutcome::Kind::kShed};
     failed_fetch = status ? FailedWait() : FailedWait{start_time, service_.executor.get_time()};

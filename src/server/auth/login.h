@@ -15,6 +15,10 @@ class Login {
   [[nodiscard]] bool is_authenticated() const { return permissions_ != &kNoPermissions; }
   // Empty unless is_authenticated(). Valid until the next non-const call.
   [[nodiscard]] const Permissions& get_permissions() const { return *permissions_; }
+  [[nodiscard]] std::string_view get_user_name() const {
+    if (user_) return user_->name;
+    return is_authenticated() ? "default" : "";
+  }
 
   // Null ends the authentication.
   void set_user(UserPointer user) {

@@ -26,12 +26,14 @@ Connection::Connection(const Environment& environment, Socket socket, const Conn
       session_(
           environment.worker, [this] { synchronize_with_session(); },
           previous != nullptr ? &previous->session_ : nullptr) {
+  if (previous == nullptr) session_.get_client_entry().set_descriptor(descriptor_);
   loop_.watch(descriptor_, watched_events_, *this);
   update_login_timer();
   if (can_park()) state_.store(State::kParked, std::memory_order_release);
 }
 
 Connection::~Connection() {
+  if (socket_) session_.get_client_entry().set_descriptor(-1);
   if (linger_timer_) loop_.cancel_timer(*linger_timer_);
   if (login_timer_) loop_.cancel_timer(*login_timer_);
   socket_ ? loop_.unwatch(descriptor_) : loop_.forget_watcher(descriptor_, *this);
@@ -158,6 +160,7 @@ void Connection::watch_events(uint32_t events) {
 void Connection::release_socket(bool is_subscriber) {
   if (!try_resume() || !socket_) return;
   loop_.unwatch(descriptor_);
+  session_.get_client_entry().set_descriptor(-1);
   owner_.release_connection(*this, *std::exchange(socket_, std::nullopt), is_subscriber);
 }
 

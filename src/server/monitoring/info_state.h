@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "admission/tenant_usage.h"
 #include "runtime/base/reclaimer.h"
 #include "storage/format/stored_format.h"
 #include "storage/metadata/store_challenge.h"
@@ -45,6 +46,7 @@ struct InfoState {
   Duration checkpoint_lag{};            // For how long the oldest applied write has been in no adopted checkpoint.
   bool are_checkpoints_behind = false;  // On the primary, the lag is far above the checkpoint interval.
   std::map<std::string, Follower> followers;  // By advertised address. Only the primary has any.
+  UsageHistory tenants;
   std::vector<ReaderThread> reader_threads;
   Duration reader_work_time{};  // The highest value reported.
 };

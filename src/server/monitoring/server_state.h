@@ -44,6 +44,7 @@ struct ServerState {
   std::atomic<uint64_t> rejected_connection_count = 0;
   std::atomic<uint64_t> failed_handshake_count = 0;
   std::deque<WorkerCounters> counters;  // One per worker.
+  std::vector<const TurnScheduler*> turn_schedulers;
   InfoState info{node.get_control_executor(), node.get_reclaimer()};
 };
 

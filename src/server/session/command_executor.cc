@@ -20,9 +20,12 @@ CommandExecutor::CommandExecutor(SessionWorker& worker, ReplyQueue& replies, Cal
       replies_(replies),
       login_(previous != nullptr ? previous->login_ : Login(worker.context.options.authenticator)),
       client_(previous != nullptr ? previous->client_ : ClientState{.id = worker.context.next_client_id++}),
+      client_entry_(previous != nullptr ? previous->client_entry_
+                                        : worker.context.clients.add_client(client_.id, worker.executor.get_time())),
       reader_(worker, replies, client_.protocol, login_, [this] { on_change_(); }),
       writer_(worker, client_.id),
       on_change_(std::move(on_change)) {
+  if (previous == nullptr) publish_names();
   if (previous != nullptr) reader_.get_session().continue_session(previous->reader_.get_session());
 }
 
@@ -46,6 +49,11 @@ Wait CommandExecutor::try_execute(Request& request, FirstLookup& lookup, TimePoi
     return Wait::kEarlierWrites;
   }
   if (command.group == CommandGroup::kRead) return execute_read(request, lookup, now);
+  if (is_diagnostic_command(command, request.arguments)) {
+    if (has_pending_writes()) return Wait::kEarlierWrites;
+    return start_operation(complete_diagnostic_command(
+        start_diagnostic_command(worker_.context, command, request.arguments, client_, login_)));
+  }
   if (command.group == CommandGroup::kControl) return execute_control_command(request);
   if (command.id == CommandId::kAuth || command.id == CommandId::kHello) return execute_login(request);
   if (command.id == CommandId::kPing && worker_.reads.engine.get_readable_snapshot() == nullptr) {
@@ -53,6 +61,7 @@ Wait CommandExecutor::try_execute(Request& request, FirstLookup& lookup, TimePoi
     return Wait::kNone;
   }
   reject_if_failed(execute_connection_command(command, request.arguments, client_, get_reply_buffer()));
+  if (command.id == CommandId::kClient) publish_names();
   writer_.update_memory();
   return Wait::kNone;
 }
@@ -179,6 +188,7 @@ Wait CommandExecutor::execute_login(const Request& request) {
     reject_request("invalid username-password pair or user is disabled; this node has no --users-file.", "WRONGPASS");
   } else {
     accept_login_request(*login, worker_.context.node.get_status().is_primary, client_, get_reply_buffer());
+    publish_names();
   }
   return Wait::kNone;
 }
@@ -253,10 +263,17 @@ Task<> CommandExecutor::complete_login(LoginRequest request) {
   Result<UserPointer> user = co_await worker_.context.options.authenticator->authenticate_user(name, *request.password);
   if (user) {
     login_.set_user(std::move(*user));
-    co_return accept_login_request(request, worker_.context.node.get_status().is_primary, client_, get_reply_buffer());
+    accept_login_request(request, worker_.context.node.get_status().is_primary, client_, get_reply_buffer());
+    co_return publish_names();
   }
   worker_.counters.failed_logins.increment();
   reject_request(user.error().message, user.error().code == ErrorCode::kUnavailable ? "UNAVAILABLE" : "WRONGPASS");
+}
+
+Task<> CommandExecutor::complete_diagnostic_command(Future<DiagnosticReply> future) {
+  const DiagnosticReply reply = co_await future;
+  get_reply_buffer().append(reply.bytes);
+  if (reply.closes_connection) final_state_ = SessionState::kClosed;
 }
 
 Task<> CommandExecutor::complete_promotion() {

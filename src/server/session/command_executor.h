@@ -4,6 +4,7 @@
 
 #include "server/auth/login.h"
 #include "server/session/connection_commands.h"
+#include "server/session/diagnostic_commands.h"
 #include "server/session/session_reader.h"
 #include "server/session/session_writer.h"
 
@@ -45,6 +46,7 @@ class CommandExecutor {
   [[nodiscard]] SessionState get_final_state() const { return final_state_; }
   [[nodiscard]] ChannelKind get_channel_kind() const { return channel_kind_; }
   [[nodiscard]] const Login& get_login() const { return login_; }
+  ClientEntry& get_client_entry() { return *client_entry_; }
   SessionReader& get_reader() { return reader_; }
   [[nodiscard]] const SessionReader& get_reader() const { return reader_; }
   SessionWriter& get_writer() { return writer_; }
@@ -67,9 +69,11 @@ class CommandExecutor {
   Wait execute_replicate(Arguments arguments);
   Wait execute_identify(Arguments arguments);
   Wait start_operation(Task<> operation);
+  void publish_names() { client_entry_->set_names(client_.name, login_.get_user_name()); }
   void reject_if_failed(const Status& status);
 
   Task<> complete_login(LoginRequest request);
+  Task<> complete_diagnostic_command(Future<DiagnosticReply> future);
   Task<> complete_promotion();
   Task<> complete_challenge(Challenge challenge);
   Task<> complete_info(Task<std::string> info);
@@ -88,6 +92,7 @@ class CommandExecutor {
   ChannelKind channel_kind_ = ChannelKind::kLog;
   Login login_;
   ClientState client_;
+  std::shared_ptr<ClientEntry> client_entry_;
   SessionReader reader_;
   SessionWriter writer_;
   DeferredRequest::Read* pending_read_ = nullptr;  // Of the request that is being executed, if it has one.

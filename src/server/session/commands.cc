@@ -48,6 +48,7 @@ constexpr auto kCommands = std::to_array<Command>({
     {"CONFIG", kConfig, kConnection, -2, "Returns the parameters that Redis tools query."},
     {"QUIT", kQuit, kControl, -1, "Closes the connection after its earlier replies."},
     {"INFO", kInfo, kControl, -1, "Returns the node's state and counters."},
+    {"SLOWLOG", kSlowLog, kControl, -2, "Returns the newest slow reads, and what each has waited for."},
     {"PROMOTE", kPromote, kControl, 1, "Makes this node the primary."},
     {"REPLICATE", kReplicate, kControl, -1,
      "Turns the connection into a stream of the log or of pages; used between nodes."},

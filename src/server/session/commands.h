@@ -42,6 +42,7 @@ enum class CommandId : uint8_t {
   kConfig,
   kQuit,
   kInfo,
+  kSlowLog,
   kPromote,
   kReplicate,
   kIdentify,

@@ -1,6 +1,7 @@
 #include "server/session/session.h"
 
 #include "server/session/authorization.h"
+#include "server/session/request_statistics.h"
 
 namespace fstore {
 namespace {
@@ -136,6 +137,7 @@ Session::Blocker Session::run_turn(Turn turn, const Reception* reception) {
   const ReadSection section(worker_.reads.reader);
   yield_memory();
   replies_.borrow_spare_buffer();
+  get_client_entry().record_activity(turn.start_time);
   if (get_login().is_authenticated()) anonymous_offset_ = requests_.get_input().get_stream_offset();
   executor_.refresh_login();
   Blocker blocker = Blocker::kNone;
@@ -232,15 +234,24 @@ Session::Blocker Session::execute_deferred_request(Turn& turn) {
 }
 
 void Session::record_work(const Request& request, size_t reply_bytes, PendingRead* read, Turn& turn) {
-  if (request.is_refused()) {
-    turn.work_bytes += kRefusalCostBytes + request.byte_count;
-    return;
-  }
-  const size_t request_bytes = kRequestCostBytes + kArgumentCostBytes * request.arguments.size() +
-                               std::max(executor_.get_reader().take_work_bytes(), reply_bytes);
+  SessionReader& reader = executor_.get_reader();
+  const size_t request_bytes = request.is_refused()
+                                   ? kRefusalCostBytes + request.byte_count
+                                   : kRequestCostBytes + kArgumentCostBytes * request.arguments.size() +
+                                         request.byte_count + std::max(reader.take_work_bytes(), reply_bytes);
   turn.work_bytes += request_bytes + (read != nullptr ? read->take_uncharged_bytes() : 0);
   const size_t work_bytes = request_bytes + (read != nullptr ? read->get_work_bytes() : 0);
   admission_.record_read(request, work_bytes, reply_bytes, turn);
+
+  const bool is_refused = reader.take_refusal();
+  if (worker_.usage.should_sample(work_bytes)) [[unlikely]] {
+    sample_usage(worker_, {request, read, reply_bytes, is_refused}, get_login().get_permissions(), work_bytes);
+  }
+  const TimePoint now = turn.start_time;
+  if (now - request.read.arrival_time >= worker_.context.options.slow_log_threshold) [[unlikely]] {
+    log_slow_read(worker_, {request, read}, get_client_entry(), request_end_time_, now);
+  }
+  request_end_time_ = now;
 }
 
 void Session::finish_deferred_request(size_t reply_bytes, Turn& turn) {

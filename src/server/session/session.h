@@ -61,6 +61,7 @@ class Session {
   // In State::kReplicating.
   [[nodiscard]] ChannelKind get_channel_kind() const { return executor_.get_channel_kind(); }
   [[nodiscard]] const Login& get_login() const { return executor_.get_login(); }
+  ClientEntry& get_client_entry() { return executor_.get_client_entry(); }
 
   [[nodiscard]] MemoryUsage get_memory_usage() const;
   // True if the session releases its memory only once the client has sent or received more.
@@ -127,7 +128,8 @@ class Session {
   bool is_growing_input_ = false;
   // Further input stays in the socket until the turn, so that one receive call gets it all.
   bool has_received_while_queued_ = false;
-  size_t bytes_sent_over_limit_ = 0;  // Since is_over_memory_limit() became true.
+  size_t bytes_sent_over_limit_ = 0;           // Since is_over_memory_limit() became true.
+  TimePoint request_end_time_ = kDistantPast;  // Of the last one.
   ReplyQueue replies_;
   CommandExecutor executor_;
   SessionAdmission admission_;

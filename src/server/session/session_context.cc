@@ -13,6 +13,12 @@ SessionWorker::SessionWorker(SessionContext& session_context, Executor& worker_e
              .memory = context.node.get_client_memory().create_reader_pool(),
              .counters = counters,
              .timeouts = {context.options.snapshot_timeout, context.options.page_fetch_timeout},
-             .request_freshness = [&node = context.node](TimePoint time) { node.request_freshness(time); }}) {}
+             .request_freshness = [&node = context.node](TimePoint time) { node.request_freshness(time); }}),
+      usage(executor, [&info = context.info](std::vector<TenantUsage> samples) {
+        info.executor->post(
+            [&info, samples = std::move(samples)] { info.tenants.add_samples(samples, get_current_time()); });
+      }) {
+  context.turn_schedulers.push_back(&reads.turns);
+}
 
 }  // namespace fstore

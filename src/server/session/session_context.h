@@ -4,9 +4,11 @@
 #include <atomic>
 #include <string>
 
+#include "admission/tenant_usage.h"
 #include "engine/reads/read_service.h"
 #include "server/monitoring/server_state.h"
 #include "server/session/request_batch.h"
+#include "server/session/slow_log.h"
 
 namespace fstore {
 
@@ -15,6 +17,7 @@ class Authenticator;
 struct SessionOptions {
   Duration snapshot_timeout = 30s;
   Duration page_fetch_timeout = 5s;
+  Duration slow_log_threshold = 5ms;
   Authenticator* authenticator = nullptr;  // Null lets every client do everything.
   Duration auth_timeout = 10s;             // For the TLS handshake, and again for AUTH.
 };
@@ -26,6 +29,8 @@ struct SessionContext : ServerState {
 
   const SessionOptions options;
   std::atomic<ClientId> next_client_id = 1;
+  ClientRegistry clients;
+  SlowLog slow_log;
 };
 
 // Shared by the sessions of one executor. All workers of a context are constructed before its first session, and a
@@ -55,6 +60,8 @@ struct SessionWorker {
   std::vector<std::string_view> spare_arguments;
   TenantView tenants{context.node.get_tenants()};
   SheddableRound sheddable_round;
+  UsageSampler usage;
+  TimePoint slow_log_time = kDistantPast;  // Before which this thread adds no entry.
   TaskGroup detached_writes;
 };
 

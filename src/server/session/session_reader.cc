@@ -114,6 +114,7 @@ void SessionReader::shed_read(const ReadRequest& request) {
 void SessionReader::refuse_read(Refusal refusal, std::string_view reason, std::string_view store_error) {
   const auto index = static_cast<size_t>(refusal);
   worker_.counters.refusals[index].increment();
+  has_refused_ = true;
   std::string& output = replies_.get_tail().append("-").append(kRefusalCodes[index]).append(" ").append(reason);
   if (!store_error.empty() && login_.get_permissions().has_right(Right::kMonitor)) {
     output.append(": ").append(to_single_line(store_error));

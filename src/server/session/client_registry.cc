@@ -1,0 +1,79 @@
+#include "server/session/client_registry.h"
+
+#include <fmt/core.h>
+#include <netdb.h>
+#include <sys/socket.h>
+
+#include <array>
+
+namespace fstore {
+namespace {
+
+// Readers take the registry's lock for each new connection, so a listing releases it after this many entries.
+constexpr size_t kEntriesPerLock = 256;
+
+std::string get_peer_address(int descriptor) {
+  sockaddr_storage storage{};
+  auto* address = reinterpret_cast<sockaddr*>(&storage);
+  socklen_t length = sizeof(storage);
+  std::array<char, NI_MAXHOST> host{};
+  std::array<char, NI_MAXSERV> port{};
+  if (getpeername(descriptor, address, &length) != 0 ||
+      getnameinfo(address, length, host.data(), host.size(), port.data(), port.size(),
+                  NI_NUMERICHOST | NI_NUMERICSERV) != 0) {
+    return {};
+  }
+  return storage.ss_family == AF_INET6 ? fmt::format("[{}]:{}", host.data(), port.data())
+                                       : fmt::format("{}:{}", host.data(), port.data());
+}
+
+}  // namespace
+
+ClientEntry::~ClientEntry() {
+  const MutexLock lock(registry_.mutex_);
+  registry_.entries_.erase(id_);
+}
+
+void ClientEntry::set_descriptor(int descriptor) {
+  const MutexLock lock(mutex_);
+  descriptor_ = descriptor;
+}
+
+void ClientEntry::set_names(std::string_view name, std::string_view user) {
+  const MutexLock lock(mutex_);
+  identity_.name = name;
+  identity_.user = user;
+}
+
+ClientIdentity ClientEntry::get_identity() {
+  const MutexLock lock(mutex_);
+  if (identity_.address.empty() && descriptor_ >= 0) identity_.address = get_peer_address(descriptor_);
+  return identity_;
+}
+
+void ClientEntry::disconnect() {
+  const MutexLock lock(mutex_);
+  if (descriptor_ >= 0) shutdown(descriptor_, SHUT_RDWR);
+}
+
+std::shared_ptr<ClientEntry> ClientRegistry::add_client(ClientId id, TimePoint now) {
+  auto entry = std::make_shared<ClientEntry>(*this, id, now);
+  const MutexLock lock(mutex_);
+  entries_.emplace_hint(entries_.end(), id, entry);
+  return entry;
+}
+
+std::vector<std::shared_ptr<ClientEntry>> ClientRegistry::list_clients() const {
+  std::vector<std::shared_ptr<ClientEntry>> clients;
+  for (ClientId next_id = 0;;) {
+    const MutexLock lock(mutex_);
+    auto entry = entries_.lower_bound(next_id);
+    for (size_t count = 0; count < kEntriesPerLock && entry != entries_.end(); ++count, ++entry) {
+      if (auto client = entry->second.lock()) clients.push_back(std::move(client));
+    }
+    if (entry == entries_.end()) return clients;
+    next_id = entry->first;
+  }
+}
+
+}  // namespace fstore

@@ -1,0 +1,70 @@
+// The clients of a node, for CLIENT LIST and CLIENT KILL.
+#pragma once
+
+#include <atomic>
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "cluster/primary/write.h"
+#include "runtime/base/executor.h"
+#include "runtime/base/mutex.h"
+
+namespace fstore {
+
+class ClientRegistry;
+
+struct ClientIdentity {
+  std::string address;  // Empty without a socket.
+  std::string name;
+  std::string user;  // Empty until the client is authenticated.
+};
+
+// One connection, whichever thread serves it. Thread-safe.
+class ClientEntry {
+ public:
+  ClientEntry(ClientRegistry& registry, ClientId id, TimePoint now)
+      : activity_time_(now), registry_(registry), id_(id), connection_time_(now) {}
+  ~ClientEntry();
+  ClientEntry(const ClientEntry&) = delete;
+  ClientEntry& operator=(const ClientEntry&) = delete;
+
+  // The owner of the socket passes -1 before it closes the socket.
+  void set_descriptor(int descriptor);
+  void set_names(std::string_view name, std::string_view user);
+  void record_activity(TimePoint now) { activity_time_.store(now, std::memory_order_relaxed); }
+
+  [[nodiscard]] ClientId get_id() const { return id_; }
+  [[nodiscard]] TimePoint get_connection_time() const { return connection_time_; }
+  [[nodiscard]] TimePoint get_activity_time() const { return activity_time_.load(std::memory_order_relaxed); }
+  [[nodiscard]] ClientIdentity get_identity();
+  // Shuts the socket down, after which its thread closes it.
+  void disconnect();
+
+ private:
+  std::atomic<TimePoint> activity_time_;
+  ClientRegistry& registry_;
+  const ClientId id_;
+  const TimePoint connection_time_;
+  Mutex mutex_;
+  int descriptor_ ABSL_GUARDED_BY(mutex_) = -1;
+  ClientIdentity identity_ ABSL_GUARDED_BY(mutex_);
+};
+
+// Thread-safe. It outlives its entries.
+class ClientRegistry {
+ public:
+  // The client is listed for as long as the entry exists.
+  std::shared_ptr<ClientEntry> add_client(ClientId id, TimePoint now);
+  // In the order of their ids.
+  [[nodiscard]] std::vector<std::shared_ptr<ClientEntry>> list_clients() const;
+
+ private:
+  friend class ClientEntry;
+
+  mutable Mutex mutex_;
+  std::map<ClientId, std::weak_ptr<ClientEntry>> entries_ ABSL_GUARDED_BY(mutex_);
+};
+
+}  // namespace fstore
