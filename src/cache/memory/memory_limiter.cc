@@ -15,7 +15,7 @@ constexpr size_t kDecayDivisor = 128;
 // Below this share, misses would pin more memory than the cache had released.
 constexpr size_t kMinCapacityDivisor = 8;
 // Free memory that may stay resident for reuse. Returning it interrupts the readers.
-constexpr size_t kFreeAllowanceBytes = 80 * kMiB;
+constexpr size_t kFreeAllowanceBytes = 64 * kMiB;
 
 size_t subtract_saturating(size_t minuend, size_t subtrahend) { return minuend - std::min(minuend, subtrahend); }
 
