@@ -77,6 +77,26 @@ def test_paused_follower_delays_reads_but_fails_none(cluster):
         assert all(session.get("table", "key") == b"value" for _ in range(200))
 
 
+def test_node_with_an_overdue_reply_gets_no_further_reads(cluster):
+    cluster.start_primary().connect().write("TABLE.CREATE", "table")
+    first, second = cluster.start_follower(), cluster.start_follower()
+    second.wait_for_info(ready=1)
+    proxy = cluster.start_proxy(first.port)
+    addresses = [format_address(proxy.port), second.address]
+    with create_client(*addresses, wait=TIMEOUT_S, read_timeout=TIMEOUT_S) as client, ThreadPoolExecutor(2) as executor:
+        session = client.create_session()
+        proxy.block()
+        # This thread reads until it is blocked.
+        is_done = threading.Event()
+        executor.submit(lambda: [session.get("table", "key") for _ in iter(is_done.is_set, True)])
+        try:
+            wait_until(lambda: client._router._read_nodes[0].read_pool.count_overdue_replies(0.1), "a reply is overdue")
+            executor.submit(lambda: [session.get("table", "key") for _ in range(100)]).result(TIMEOUT_S / 3)
+        finally:
+            is_done.set()
+            proxy.heal()
+
+
 def test_writes_follow_a_promotion_to_a_node_that_is_not_in_the_list(cluster):
     old_primary, new_primary = cluster.start_primary(), cluster.start_follower(promotable=True)
     with create_client(old_primary.address) as client:

@@ -94,7 +94,8 @@ class ContextFormatter final : public spdlog::custom_flag_formatter {
 class Simulation final : private BranchObserver {
  public:
   explicit Simulation(uint64_t seed)
-      : random_(seed),
+      : has_routers_(seed / kSeedBlockSize % 2 == 1),
+        random_(seed),
         options_(draw_cluster_options(random_)),
         cluster_(options_),
         scope_(cluster_.get_executor()),
@@ -165,6 +166,7 @@ class Simulation final : private BranchObserver {
 
   Task<Status> run_phases() {
     faults_.start_faults();
+    if (has_routers_) workload_.start_routers();
     workload_.start_clients();
     if (has_hot_rows(options_)) workload_.start_hot_row_client();
     TaskGroup upgrade;
@@ -357,6 +359,7 @@ class Simulation final : private BranchObserver {
 
   void check_write_timeouts() {
     for (ConnectionHistory& connection : workload_.get_history()) {
+      if (connection.is_routed) continue;
       TimePoint start_time = kDistantPast;  // A write does not start before the reads ahead of it have replies.
       for (Exchange& exchange : connection.exchanges) {
         const Response* response = exchange.poll_response();
@@ -431,6 +434,7 @@ class Simulation final : private BranchObserver {
     return digest;
   }
 
+  bool has_routers_;
   Random random_;
   ClusterOptions options_;
   Verdict verdict_;

@@ -99,6 +99,27 @@ TEST(SimulationTest, SeedsPassAndReachEveryRareBranch) {
   for (const char* branch : kExpectedBranches) EXPECT_TRUE(reached_branches.contains(branch)) << branch;
 }
 
+TEST(SimulationTest, SeedsWithRoutersPassAndReachTheirRareBranches) {
+  std::set<std::string> reached_branches;
+  for (uint64_t seed = kSeedBlockSize; seed < kSeedBlockSize + kSeedCount / 5; ++seed) {
+    std::cout << "seed " << seed << ' ' << std::flush;
+    const SimulationResult result = run_simulation(seed);
+    ASSERT_FALSE(result.violation) << result.violation->check << ": " << result.violation->message;
+    if (seed < kSeedBlockSize + 3) {
+      EXPECT_EQ(run_simulation(seed).digest, result.digest);
+    }
+    for (const auto& [branch, count] : result.branch_counts) reached_branches.insert(branch);
+  }
+  if (FSTORE_IS_SANITIZED) return;
+  for (const std::string branch :
+       {"answered a write with INDETERMINATE", "ejected a node", "hedged a read", "lost a snapshot",
+        "reached another process than it had verified", "refused an unverified seed", "repeated a read after a failure",
+        "repeated a read that became stale", "repeated a read that went backward", "repeated a refused read",
+        "repeated a refused write"}) {
+    EXPECT_TRUE(reached_branches.contains("router " + branch)) << branch;
+  }
+}
+
 TEST(SimulationTest, SeedReplaysExactly) {
   std::vector<SimulationResult> results;
   std::set<uint64_t> digests;

@@ -1,6 +1,7 @@
 """The connections to one node, and its last observed state."""
 
 import os
+import threading
 import time
 from collections import deque
 from collections.abc import Callable, Sequence
@@ -13,6 +14,9 @@ from fstore.errors import AuthenticationError, DisconnectedError, Error, Refusal
 
 CHECK_INTERVAL_S = 1.0
 MAX_CHECK_INTERVAL_S = 30.0
+OVERDUE_READ_S = 0.01
+OVERDUE_WRITE_S = 0.25
+FAILED_NODE_RANK = 1 << 20
 # A failure that took time t defers the next check by this multiple of t.
 FAILURE_BACKOFF_FACTOR = 10
 
@@ -104,6 +108,16 @@ class Pool:
         self._create_connection = create_connection
         self._verify_node = verify_node
         self._idle: deque[Connection] = deque()
+        self._start_times: dict[int, float] = {}  # Of the requests in progress, by thread.
+        self._process_id = os.getpid()
+
+    def count_overdue_replies(self, timeout_s: float) -> int:
+        if not self._start_times:
+            return 0
+        if self._process_id != os.getpid():  # The threads of the parent do not exist after a fork.
+            self._start_times, self._process_id = {}, os.getpid()
+        latest_start_time = time.monotonic() - timeout_s
+        return sum(start_time < latest_start_time for start_time in self._start_times.copy().values())
 
     def acquire(self, detects_closure: bool = False) -> Connection:
         """With `detects_closure`, spends a system call to skip connections that the node has closed."""
@@ -133,11 +147,16 @@ class Pool:
             self._idle.append(connection)
 
     def execute(self, commands: Sequence[Command], detects_closure: bool = False) -> Any:
-        connection = self.acquire(detects_closure)
+        thread_id = threading.get_ident()
+        self._start_times[thread_id] = time.monotonic()
+        connection = None
         try:
+            connection = self.acquire(detects_closure)
             return connection.execute(commands)
         finally:
-            self.release(connection)
+            self._start_times.pop(thread_id, None)
+            if connection:
+                self.release(connection)
 
     def close_idle_connections(self) -> None:
         try:
@@ -167,6 +186,7 @@ class Node:
         self.is_healthy = True
         self.is_ready = True
         self.is_primary = False
+        self.accepts_writes = False
         self.primary_address = ""
         self.next_check_time = 0.0
 
@@ -191,6 +211,7 @@ class Node:
         self.is_healthy = True
         self.is_ready = fields.get("ready") == "1"
         self.is_primary = fields.get("role") == "primary"
+        self.accepts_writes = fields.get("role") in ("primary", "router")
         self.primary_address = fields.get("primary_address", "")
         self.primary_id = fields.get("primary_id", "")
         self.next_check_time = time.monotonic() + CHECK_INTERVAL_S
@@ -201,8 +222,12 @@ class Node:
         self.next_check_time = time.monotonic() + interval_s
 
     def get_read_rank(self) -> int:
-        """Reads go to the nodes of the lowest rank: ready followers, other followers, the primary, failed nodes."""
-        return 4 * (not self.is_healthy) + 2 * self.is_primary + (not self.is_ready)
+        """Reads go to the nodes of the lowest rank: ready followers, other followers, the primary, failed nodes.
+
+        Each overdue reply adds one, so that a paused or slow node blocks only a few threads.
+        """
+        overdue_count = self.read_pool.count_overdue_replies(OVERDUE_READ_S)
+        return FAILED_NODE_RANK * (not self.is_healthy) + 2 * self.is_primary + (not self.is_ready) + overdue_count
 
     def close_idle_connections(self) -> None:
         self.read_pool.close_idle_connections()

@@ -16,7 +16,7 @@ from fstore.errors import (
     RefusalError,
     UnavailableError,
 )
-from fstore.node import NODE_ERRORS, Node
+from fstore.node import NODE_ERRORS, OVERDUE_WRITE_S, Node
 
 T = TypeVar("T")
 
@@ -113,9 +113,15 @@ class Router:
     def _find_primary(self, retry: Retry) -> Node | None:
         """Asks with INFO instead of with the write, which a node that does not answer would make indeterminate."""
         primary = self._primary
-        if primary and primary.is_healthy and primary.is_primary and time.monotonic() < primary.next_check_time:
+        if (
+            primary
+            and primary.is_healthy
+            and primary.accepts_writes
+            and time.monotonic() < primary.next_check_time
+            and not primary.write_pool.count_overdue_replies(OVERDUE_WRITE_S)
+        ):
             return primary
-        candidates = sorted(self._nodes.copy().values(), key=lambda node: (node.is_healthy, node.is_primary))
+        candidates = sorted(self._nodes.copy().values(), key=lambda node: (node.is_healthy, node.accepts_writes))
         checked_nodes = set()
         while candidates:
             node = candidates.pop()
@@ -124,7 +130,7 @@ class Router:
             checked_nodes.add(node)
             if not self._check_node(node, retry):
                 continue
-            if node.is_primary:
+            if node.accepts_writes:
                 self._primary = node
                 return node
             retry.record_error(node.address, RefusalError(f"the primary is {node.primary_address or 'unknown'}"))

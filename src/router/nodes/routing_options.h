@@ -14,6 +14,7 @@ struct RoutingOptions {
   std::string zone;  // Empty makes every node local.
   size_t max_upstream_count = 32768;
   uint64_t random_seed = 0;
+  bool logs_node_events = true;  // One thread does so for the process.
   // For measurements; see journal/router.md.
   bool is_hedging_enabled = true;
   bool is_ejection_enabled = true;

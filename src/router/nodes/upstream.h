@@ -51,7 +51,7 @@ class Upstream final : private Stream::Handler {
   // True if a reply may have aged in the socket behind another connection's.
   [[nodiscard]] bool was_held_back() const { return was_held_back_; }
   [[nodiscard]] size_t get_buffered_bytes() const {
-    return output_.size() + incomplete_reply_.capacity() + (stream_ ? stream_->get_unsent_bytes() : 0);
+    return output_.size() + incomplete_reply_.size() + (stream_ ? stream_->get_unsent_bytes() : 0);
   }
 
   // The caller appends the encoded request to the result, and later calls flush_output().

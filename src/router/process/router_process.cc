@@ -30,6 +30,7 @@ RouterProcess::RouterProcess(const RouterProcessOptions& options, const NodeSecu
     });
     const Executor::Scope scope(loop);
     ++thread_options.routing.random_seed;
+    thread_options.routing.logs_node_events = routers_.empty();
     routers_.emplace_back(thread_options, state_, connector_);
   }
   listener_.emplace(std::move(listener), control_loop_,

@@ -1,7 +1,5 @@
 #include "router/session/client_session.h"
 
-#include <spdlog/spdlog.h>
-
 namespace fstore::router {
 namespace {
 
@@ -151,8 +149,10 @@ void ClientSession::update_flow_control() {
                          has_finished_request, context.get_time());
 
   // The reply that the client gets next is admitted whatever the later ones hold, since only it can release them.
-  const bool admits_next_reply = buffers.can_grow(*this) && unsent_bytes_ < kMaxUnsentBytes;
-  const bool admits_later_replies = admits_next_reply && pipeline_bytes < kMaxReadBytes;
+  // That of a write is smaller than the request that it releases.
+  const bool has_writes = dispatcher_.has_writes();
+  const bool admits_next_reply = (has_writes || buffers.can_grow(*this)) && unsent_bytes_ < kMaxUnsentBytes;
+  const bool admits_later_replies = admits_next_reply && (has_writes || pipeline_bytes < kMaxReadBytes);
   dispatcher_.visit_upstreams([&](Upstream& upstream) {
     const bool is_next = upstream.get_attempts().empty() || upstream.get_attempts().front().sequence <= first_sequence;
     upstream.set_receiving(is_next ? admits_next_reply : admits_later_replies, is_next);
@@ -165,7 +165,6 @@ bool ClientSession::is_waiting_for_client() const {
 }
 
 void ClientSession::evict_client() {
-  spdlog::warn("closing a client connection, because --client-buffer-limit is reached");
   context.counters.evicted_clients.increment();
   close();
 }

@@ -1,5 +1,7 @@
 #include "router/session/router.h"
 
+#include <spdlog/spdlog.h>
+
 namespace fstore::router {
 namespace {
 
@@ -78,7 +80,11 @@ Task<> Router::run_periodic_work() {
   while (true) {
     co_await sleep_for(kPeriod);
     context_.repeat_budget.add_tokens(kRepeatTokensPerSecond * kPeriod / 1s);
+    const uint64_t previous_count = context_.counters.evicted_clients.get_value();
     context_.buffers.reclaim_memory(context_.upstreams.update_time());
+    if (const uint64_t count = context_.counters.evicted_clients.get_value() - previous_count; count > 0) {
+      spdlog::warn("closed {} client connections, because --client-buffer-limit is reached", count);
+    }
     context_.counters.buffer_bytes = context_.buffers.get_byte_count();
   }
 }

@@ -125,16 +125,16 @@ std::string format_router_info(const RouterContext& context, Arguments selection
     return true;
   };
   if (start_section("Server")) {
-    text += fmt::format("fstore_version:{}\r\nrole:router\r\nstate:{}\r\ndatabase_id:{}\r\n", FSTORE_VERSION,
-                        context.balancer.has_usable_node() ? "serving" : "recovering",
-                        to_single_line(context.directory.get_database_id()));
+    text += fmt::format("fstore_version:{}\r\nrole:router\r\nstate:{}\r\nready:{:d}\r\ndatabase_id:{}\r\n",
+                        FSTORE_VERSION, context.balancer.has_usable_node() ? "serving" : "recovering",
+                        is_router_ready(context), to_single_line(context.directory.get_database_id()));
   }
   // The router does not know which users have the right to monitor.
   if (context.options.requires_login) return text;
   if (start_section("Router")) {
     for (const Metric& metric : describe_router(context)) {
       const double* value = std::get_if<double>(&metric.value);
-      if (value == nullptr || !metric.labels.empty()) continue;
+      if (value == nullptr || !metric.labels.empty() || metric.name.ends_with("_ready")) continue;
       text += fmt::format("{}:{:.0f}\r\n", metric.name.substr(kMetricPrefix.size()), *value);
     }
   }

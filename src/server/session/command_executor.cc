@@ -297,7 +297,8 @@ Task<> CommandExecutor::complete_info(Task<std::string> info) {
 
 Task<> CommandExecutor::complete_topology(CommandId command) {
   Topology topology = co_await collect_topology(worker_);
-  if (!login_.get_permissions().has_right(Right::kMonitor)) topology.followers.clear();
+  const Permissions& permissions = login_.get_permissions();
+  if (!permissions.has_right(Right::kMonitor) && !permissions.has_right(Right::kReplicate)) topology.followers.clear();
   (command == CommandId::kRole ? write_role_reply : write_topology_reply)(topology, get_reply_writer());
 }
 

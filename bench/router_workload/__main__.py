@@ -1,0 +1,187 @@
+"""Compares the router with direct connections and HAProxy on the SSD workload. See docs/benchmarking.md."""
+
+import argparse
+import itertools
+import json
+import os
+import shutil
+import signal
+import sys
+import tempfile
+import time
+from collections import defaultdict
+from collections.abc import Callable
+from functools import partial
+from pathlib import Path
+
+from bench.peers.system import PROGRAM_DIRECTORY, PROJECT_DIRECTORY, Metrics
+from bench.ssd_workload.arguments import MIN_DATA_TO_MEMORY_RATIO, parse_setting
+from bench.ssd_workload.settings import Settings
+
+from .faults import FOLLOWER_FAULTS, enter_network_namespace
+from .scenarios import Phases, measure_cost, measure_failover, measure_faults, measure_overload, measure_steady_state
+from .system import PATHS, ClientPath, Fleet, divide_fleet_cpus
+
+# The purpose, the default options and the summary's columns of each scenario.
+SCENARIOS: dict[str, tuple[str, dict[str, object], list[str]]] = {
+    "faults": (
+        "one follower fails in each way, for --seconds each",
+        {"seconds": 4},
+        ["failed_reads", "worst_second_p99_ms", "median_second_p99_ms"],
+    ),
+    "failover": (
+        "the primary is killed or paused, and then takes its role back",
+        {"seconds": 5, "paths": ["direct", "router"]},
+        ["slowest_write_ms", "failed_writes", "failed_reads", "worst_second_p99_ms"],
+    ),
+    "overload": (
+        "three times the capacity for --seconds",
+        {"seconds": 10, "paths": ["direct", "router"]},
+        ["capacity_per_s", "served_percent", "added_percent", "normal_after_s", "send_delay_p99_ms"],
+    ),
+    "cost": (
+        "reads per core and added latency, on one CPU and cached data",
+        {"proxy_cpus": 1, "data_mib": 512, "memory_mib": 2048, "read_rate": 10_000},
+        ["reads_per_core_s", "p50_ms", "p99_ms"],
+    ),
+    "steady": (
+        "device reads and latency without a failure",
+        {"warmup_seconds": 60, "paths": ["direct", "router", "no-affinity", "no-hedging"]},
+        ["device_reads_per_read", "max_load_ratio", "p99_ms", "p999_ms", "steal_percent"],
+    ),
+}
+
+
+def add_options(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("--paths", nargs="+", choices=PATHS, default=PATHS[:4], help="how clients reach the followers")
+    parser.add_argument("--faults", nargs="+", choices=FOLLOWER_FAULTS, default=list(FOLLOWER_FAULTS), help="in order")
+    for name, default, description in [
+        ("rounds", 3, "measurements of each path"),
+        ("seconds", 30, "length of a measurement"),
+        ("warmup-seconds", 10, "load before each measurement"),
+        ("followers", 4, "followers, which share half of the CPUs and one device"),
+        ("read-rate", 40_000, "reads per second and follower"),
+        ("data-mib", 12 * 1024, "total size of the initial values"),
+        ("memory-mib", 0, f"each follower's memory; 0 is 1/{MIN_DATA_TO_MEMORY_RATIO} of the data"),
+        ("merchants", 2000, "merchants, with 8 tables each"),
+        ("proxy-cpus", 0, "CPUs of the router or HAProxy; 0 is an eighth of all"),
+        ("base-port", 7700, "first of 3 consecutive ports, and 2 more per follower"),
+        ("latency-profile", "s3", "of the page store"),
+        ("fstore", PROGRAM_DIRECTORY / "fstore", "the binary"),
+        ("haproxy", "haproxy", "the binary"),
+        ("directory", Path(tempfile.gettempdir()), "a directory on the device under test"),
+        ("store-directory", Path(tempfile.gettempdir()), "for the page store's files, such as a tmpfs"),
+        (
+            "output-directory",
+            PROJECT_DIRECTORY / time.strftime("data/router-%Y%m%d-%H%M%S"),
+            "for logs and results.json",
+        ),
+    ]:
+        parser.add_argument(f"--{name}", default=default, type=type(default), help=description)
+    parser.add_argument("--keep-data", action="store_true", help="keep the loaded data, and reuse what was kept")
+    for name in ["bench", "follower", "router"]:
+        parser.add_argument(
+            f"--{name}-option",
+            default=[],
+            type=parse_setting,
+            nargs="+",
+            metavar="NAME=VALUE",
+            help=f"of fstore {name}",
+        )
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser("bench/router.py", description=__doc__)
+    scenarios = parser.add_subparsers(dest="scenario", required=True)
+    for name, (purpose, defaults, _) in SCENARIOS.items():
+        scenario = scenarios.add_parser(name, help=purpose, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+        add_options(scenario)
+        scenario.set_defaults(**defaults)
+    arguments = parser.parse_args()
+    if "haproxy" in arguments.paths and not shutil.which(arguments.haproxy):
+        parser.error(f"{arguments.haproxy} not found; pass --haproxy, or set --paths")
+    return arguments
+
+
+def create_fleet(arguments: argparse.Namespace) -> Fleet:
+    layout = divide_fleet_cpus(arguments.followers, arguments.proxy_cpus)
+    name = f"fstore-router-{arguments.data_mib}MiB-{arguments.merchants}-{arguments.base_port}"
+    settings = Settings(
+        generator=arguments.fstore.resolve(),
+        cpus=layout,
+        base_port=arguments.base_port,
+        value_format="json",
+        data_mib=arguments.data_mib,
+        merchant_count=arguments.merchants,
+        memory_mib=arguments.memory_mib or arguments.data_mib // MIN_DATA_TO_MEMORY_RATIO,
+        disk_mib=2 * arguments.data_mib + 1024,
+        thread_count=0,
+        pins_threads=False,
+        latency_profile=arguments.latency_profile,
+        warmup_seconds=arguments.warmup_seconds,
+        seconds=arguments.seconds,
+        data_directory=arguments.directory.resolve() / name,
+        store_directory=arguments.store_directory.resolve() / name,
+        log_directory=arguments.output_directory,
+        bench_options={"read-rate": arguments.read_rate} | dict(arguments.bench_option),
+        primary_options={},
+        follower_options=dict(arguments.follower_option),
+        follower_environment={},
+        kvrocks_options={},
+        null_options={},
+    )
+    return Fleet(settings.generator, settings, layout, arguments.haproxy, dict(arguments.router_option))
+
+
+def format_summary(runs: list[Metrics], columns: list[str]) -> str:
+    """One line for each phase and path, with the value of every round."""
+
+    def format_value(value: float | None) -> str:
+        return "-" if value is None else f"{value:.0f}" if value >= 100 else f"{value:.3g}"
+
+    groups = defaultdict(list)
+    for run in runs:
+        groups[run["phase"], run["path"]].append(run)
+    lines = [" | ".join(["phase path", *columns])]
+    for names, group in sorted(groups.items()):
+        cells = (" ".join(format_value(run.get(column)) for run in group) for column in columns)
+        lines.append(" | ".join([" ".join(names), *cells]))
+    return "\n".join(lines)
+
+
+def main() -> int:
+    arguments = parse_arguments()
+    if arguments.scenario == "faults" and "cut-off" in arguments.faults:
+        enter_network_namespace(sys.orig_argv)
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    arguments.output_directory.mkdir(parents=True, exist_ok=True)
+    measurements: dict[str, Callable[[Fleet, ClientPath], Phases]] = {
+        "faults": partial(measure_faults, names=arguments.faults),
+        "failover": measure_failover,
+        "overload": measure_overload,
+        "cost": measure_cost,
+        "steady": measure_steady_state,
+    }
+    fleet = create_fleet(arguments)
+    os.sched_setaffinity(0, fleet.layout.others)
+    runs: list[Metrics] = []
+    try:
+        with fleet.run_servers():
+            for round_number, name in itertools.product(range(1, arguments.rounds + 1), arguments.paths):
+                with fleet.open_path(name) as path:
+                    for phase, metrics in measurements[arguments.scenario](fleet, path):
+                        runs.append({"path": name, "round": round_number, "phase": phase} | metrics)
+                        print(json.dumps(runs[-1]), flush=True)
+    finally:
+        if not arguments.keep_data:
+            fleet.delete_data()
+        results = {"arguments": vars(arguments), "cpus": vars(fleet.layout), "runs": runs}
+        (arguments.output_directory / "results.json").write_text(json.dumps(results, default=str, indent=1) + "\n")
+        print(format_summary(runs, SCENARIOS[arguments.scenario][2]))
+    if not all(run["passed"] for run in runs):
+        sys.exit(f"a run failed a check; see the reports in {arguments.output_directory}")
+    return 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,64 @@
+"""The router under a checked workload, while nodes fail."""
+
+import pytest
+
+from harness.client import get_error_code
+from harness.router import start_router
+from harness.waiting import wait_until
+from harness.workload import Workload
+
+# On a loaded machine, a proof of freshness can take longer than a read waits.
+WORKLOAD_OPTIONS = {"route_writes": True, "read_timeout": "60s", "write_timeout": "60s", "maxstale_ms": 30_000}
+ANSWERS = {"ok", "NOTABLE", "STALE"}
+
+
+@pytest.mark.sanitizer
+def test_no_read_fails_while_one_follower_does(cluster, pytestconfig):
+    cluster.start_primary()
+    follower = cluster.start_follower(use_proxies=True)
+    cluster.start_follower()
+    router = start_router(cluster, threads=2)
+    is_long = pytestconfig.getoption("--long")
+    workload = Workload(cluster, cluster.nodes, is_long, routers=router.address, **WORKLOAD_OPTIONS)
+    workload.wait_for_progress()
+    for start_fault, end_fault in [
+        (follower.pause, follower.resume),
+        (follower.peer_proxy.block, follower.peer_proxy.heal),
+        (follower.kill, follower.restart),
+        (follower.stop, follower.restart),
+    ]:
+        start_fault()
+        router.wait_for_info(healthy_nodes=2)
+        read_count = router.get_info()["reads_total"]
+        wait_until(lambda count=read_count: router.get_info()["reads_total"] > count + 200, "reads continue")
+        end_fault()
+        router.wait_for_info(healthy_nodes=3)
+    assert set(workload.finish()["reads"]["outcomes"]) <= ANSWERS
+    assert router.get_info()["ejections_total"] > 0
+    assert router.stop() == 0
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+def test_writes_follow_a_failover(cluster, pytestconfig, fault):
+    primary = cluster.start_primary()
+    cluster.start_follower(promotable=True)
+    cluster.start_follower()
+    router = start_router(cluster)
+    client = router.connect()
+    position = client.write("TABLE.CREATE", "table")
+    is_long = pytestconfig.getoption("--long")
+    workload = Workload(cluster, cluster.nodes, is_long, routers=router.address, **WORKLOAD_OPTIONS)
+    workload.wait_for_progress()
+    getattr(primary, fault)()
+
+    def is_committed():
+        reply = client.call("ROW.PUT", "table", "key", "value")
+        assert get_error_code(reply) in (None, "INDETERMINATE", "UNAVAILABLE")
+        return isinstance(reply, int) and reply > position and router.get_info()["term"] > 1
+
+    wait_until(is_committed, "the same connection commits in the next term")
+    assert client.read("ROW.GET", "table", "key", "AFTER", 0).result == b"value"
+    primary.resume()
+    report = workload.finish()
+    assert set(report["reads"]["outcomes"]) <= ANSWERS
+    assert not {"READONLY", "timeout", "disconnected"} & set(report["writes"]["outcomes"])

@@ -1,0 +1,1 @@
+fstore_add_test(router fstore_router_session fstore_support)

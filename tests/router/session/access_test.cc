@@ -1,0 +1,166 @@
+#include "router/session/router_fixture.h"
+
+namespace fstore::router {
+namespace {
+
+using testing::IsEmpty;
+using testing::StartsWith;
+
+class RouterLoginTest : public RouterTest {
+ protected:
+  RouterLoginTest() {
+    passwords_ = {{"acme", "one"}, {"globex", "two"}};
+    options_.requires_login = true;
+    start_router();
+  }
+
+  // Returns the user of the connection that the read has used.
+  std::string read_row(Peer& client) {
+    send_commands("ROW.GET t k", &client);
+    const Forwarded read = take_request();
+    send_reply(read, make_row_reply(10));
+    return read.connection->user;
+  }
+};
+
+TEST_F(RouterLoginTest, RequestsRunAsTheirOwnUser) {
+  const std::shared_ptr<Peer> other_client = connect_client();
+  send_commands("AUTH acme one");
+  send_commands("AUTH globex two", other_client.get());
+  for (int count = 0; count < 20; ++count) {
+    EXPECT_EQ(read_row(*client_), "acme");
+    EXPECT_EQ(read_row(*other_client), "globex");
+  }
+  send_commands("AUTH globex wrong");
+  EXPECT_EQ(read_row(*client_), "acme");
+  send_commands("AUTH globex two");
+  EXPECT_EQ(read_row(*client_), "globex");
+}
+
+TEST_F(RouterLoginTest, NodeVerifiesEveryLogin) {
+  send_commands("AUTH acme one");
+  read_row(*client_);
+  passwords_["acme"] = "changed";
+  client_ = connect_client();
+  send_commands("AUTH acme one\nROW.GET t k");
+  EXPECT_EQ(take_replies(), fmt::format("-WRONGPASS\r\n{}", kNoAuthReply));
+  EXPECT_THAT(take_requests(), IsEmpty());
+}
+
+TEST_F(RouterLoginTest, ChangedPasswordEndsTheLogin) {
+  send_commands("AUTH acme one");
+  passwords_["acme"] = "changed";
+  send_commands("ROW.PUT t k v");
+  const size_t login_count = nodes_[0].login_count;
+  send_commands("ROW.PUT t k v\nPING");
+  EXPECT_EQ(take_replies(), fmt::format("+OK\r\n{0}{0}{0}", kNoAuthReply));
+  EXPECT_EQ(nodes_[0].login_count, login_count);
+}
+
+TEST_F(RouterLoginTest, PooledConnectionThatWasLoggedOutDoesNotFailANewLogin) {
+  for (const bool is_logged_out : {false, true}) {
+    client_ = connect_client();
+    send_commands("AUTH acme one\nROW.PUT t k v");
+    if (is_logged_out) send_reply(take_request(), kNoAuthReply);
+    send_reply(take_request(), ":11\r\n");
+    EXPECT_EQ(take_replies(), "+OK\r\n:11\r\n");
+    run_for(1s);
+  }
+}
+
+TEST_F(RouterLoginTest, AnonymousClientIsLimitedInTimeAndInput) {
+  const std::shared_ptr<Peer> idle_client = connect_client();
+  send_commands("AUTH acme " + std::string(20'000, 'x'));
+  EXPECT_THAT(take_replies(), StartsWith("-NOAUTH"));
+  EXPECT_FALSE(client_->is_open());
+  run_for(options_.auth_timeout);
+  EXPECT_FALSE(idle_client->is_open());
+}
+
+class RouterIdentityTest : public RouterTest {
+ protected:
+  // A promoted copy of the database takes the address of `node`.
+  static void replace_with_copy(FakeNode& node) {
+    node.report.node_id = node.report.primary_id = 999;
+    node.report.is_primary = true;
+    node.report.term = 7;
+    node.report.members.clear();
+    node.primary_address = node.address;
+    node.is_listening = true;
+  }
+};
+
+TEST_F(RouterIdentityTest, FindsAllNodesThroughOneFollower) {
+  options_.routing.seed_addresses = {nodes_[2].address};
+  start_router();
+  EXPECT_EQ(std::ranges::count_if(get_context().directory.get_backends(), &Backend::is_healthy), 3);
+}
+
+TEST_F(RouterIdentityTest, AcceptsASuccessorOnlyFromAVerifiedNode) {
+  start_router();
+  kill_node(nodes_[0]);
+  replace_with_copy(nodes_[0]);
+  send_commands("ROW.PUT t k v");
+  run_for(2s);
+  EXPECT_THAT(take_requests(), IsEmpty());
+  const NodeReport copy_report = nodes_[0].report;
+  nodes_[0].report.node_id = 0;
+  set_primary(1, 2);
+  nodes_[0].report = copy_report;
+  run_for(30ms);
+  EXPECT_EQ(take_request().node, &nodes_[1]);
+}
+
+TEST_F(RouterIdentityTest, ChecksTheNodeIdOnEveryConnection) {
+  start_router();
+  replace_with_copy(nodes_[0]);  // Before the next probe.
+  send_commands("ROW.PUT t k v");
+  run_for(4s);
+  EXPECT_THAT(take_requests(), IsEmpty());
+  EXPECT_THAT(take_replies(), StartsWith("-UNAVAILABLE"));
+}
+
+TEST_F(RouterIdentityTest, SilentVerifiedNodeDelaysTrustInASeed) {
+  start_router();
+  kill_node(nodes_[0]);
+  kill_node(nodes_[1]);
+  nodes_[2].is_paused = true;
+  replace_with_copy(nodes_[0]);
+  run_for(29s);
+  EXPECT_EQ(get_context().directory.get_primary(), nullptr);
+  run_for(2s);
+  EXPECT_NE(get_context().directory.get_primary(), nullptr);
+  // It never uses both databases.
+  resume_node(nodes_[2]);
+  run_for(5s);
+  EXPECT_EQ(std::ranges::count_if(get_context().directory.get_backends(), &Backend::is_usable), 1);
+}
+
+TEST_F(RouterIdentityTest, FollowsARestartOfAllNodesButNotAnotherDatabase) {
+  start_router();
+  for (const std::string database_id : {"other", "shop"}) {
+    for (FakeNode& node : nodes_) {
+      kill_node(node);
+      node.report.node_id += 100;
+      node.report.database_id = database_id;
+      node.is_listening = true;
+    }
+    set_primary(0, 2);
+    run_for(1s);
+    EXPECT_EQ(std::ranges::count_if(get_context().directory.get_backends(), &Backend::is_usable),
+              database_id == "shop" ? 3 : 0);
+  }
+}
+
+TEST_F(RouterIdentityTest, ForgetsAnAddressThatNoNodeNames) {
+  options_.routing.seed_addresses = {nodes_[0].address};
+  start_router();
+  kill_node(nodes_[2]);
+  nodes_[0].report.members.pop_back();
+  run_for(3min);
+  EXPECT_EQ(get_context().directory.get_backends().size(), 2);
+  read_first_row();
+}
+
+}  // namespace
+}  // namespace fstore::router

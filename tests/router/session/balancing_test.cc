@@ -1,0 +1,217 @@
+#include <set>
+
+#include "router/session/router_fixture.h"
+
+namespace fstore::router {
+namespace {
+
+constexpr size_t kFollowerCount = 8;
+constexpr size_t kTableCount = 400;
+constexpr Duration kReadInterval = 50us;
+constexpr Duration kUsualLatency = 200us;
+
+// Open-loop reads of eight followers, whose latencies the test sets.
+class RouterBalancingTest : public RouterTest {
+ protected:
+  struct Outcome {
+    std::vector<Duration> latencies;  // Sorted.
+    size_t failure_count = 0;
+    size_t attempt_count = 0;
+    std::map<const FakeNode*, size_t> attempt_counts;
+    std::map<std::string, std::map<const FakeNode*, size_t>> attempt_counts_by_table;
+
+    [[nodiscard]] Duration get_p99() const { return latencies[latencies.size() * 99 / 100]; }
+    [[nodiscard]] double get_added_share() const {
+      return static_cast<double>(attempt_count) / static_cast<double>(latencies.size()) - 1;
+    }
+  };
+
+  RouterBalancingTest() {
+    while (nodes_.size() <= kFollowerCount) add_follower();
+    on_request_ = [this](const Forwarded& read) {
+      ++outcome_.attempt_count;
+      ++outcome_.attempt_counts[read.node];
+      ++outcome_.attempt_counts_by_table[read.text.substr(0, read.text.find(" k"))][read.node];
+      TimePoint& time = reply_times_[read.connection];
+      time = std::max(time, executor_.get_time() + get_latency_(*read.node));
+      executor_.start_timer(time, [this, read] {
+        if (!read.node->is_paused) read.connection->peer->send_bytes(get_reply_(*read.node));
+      });
+    };
+  }
+
+  void start_clients() {
+    start_router();
+    clients_.resize(200);
+    for (Client& client : clients_) {
+      client.peer = connect_client();
+      client.peer->on_input = [this, &client] { record_replies(client); };
+    }
+    run_reads(500ms);
+  }
+
+  Outcome run_reads(Duration duration, const std::function<void()>& inject_fault = [] {}) {
+    const auto read_count = static_cast<size_t>(duration / kReadInterval);
+    for (size_t index = 0; index < read_count; ++index) {
+      Client& client = clients_[index % clients_.size()];
+      client.send_times.push_back(executor_.get_time());
+      client.peer->send_bytes(fmt::format("ROW.GET t{} k AFTER 0\n", draw_table_()));
+      run_for(kReadInterval);
+      if (index == 100) inject_fault();
+    }
+    EXPECT_TRUE(scheduler_.run_until([&] { return outcome_.latencies.size() == read_count; }));
+    std::ranges::sort(outcome_.latencies);
+    return std::exchange(outcome_, {});
+  }
+
+  std::mt19937_64 random_{1};
+  FakeNode& victim_ = nodes_[1];
+  std::function<size_t()> draw_table_ = [this] { return random_() % kTableCount; };
+  std::function<Duration(const FakeNode&)> get_latency_ = [](const FakeNode&) { return kUsualLatency; };
+  // The position advances as often as a primary commits.
+  std::function<std::string(const FakeNode&)> get_reply_ = [this](const FakeNode&) {
+    return make_row_reply(static_cast<Position>(executor_.get_time().time_since_epoch() / 12ms));
+  };
+
+ private:
+  struct Client {
+    std::shared_ptr<Peer> peer;
+    std::deque<TimePoint> send_times;
+  };
+
+  void record_replies(Client& client) {
+    for (const char type : std::exchange(client.peer->input, {})) {
+      if (type != '*' && type != '-') continue;
+      if (type == '-') ++outcome_.failure_count;
+      outcome_.latencies.push_back(executor_.get_time() - client.send_times.front());
+      client.send_times.pop_front();
+    }
+  }
+
+  std::vector<Client> clients_;
+  std::map<const FakeNode::Connection*, TimePoint> reply_times_;
+  Outcome outcome_;
+};
+
+TEST_F(RouterBalancingTest, EachTableIsReadOnTwoFollowers) {
+  start_clients();
+  Outcome outcome = run_reads(1s);
+  EXPECT_EQ(outcome.get_added_share(), 0);
+  for (const auto& [table, counts] : outcome.attempt_counts_by_table) EXPECT_EQ(counts.size(), 2) << table;
+  EXPECT_EQ(outcome.attempt_counts.size(), kFollowerCount);
+  for (const auto& [node, count] : outcome.attempt_counts) EXPECT_NEAR(count, 2500, 500);
+
+  // The other follower of each pair takes over.
+  kill_node(victim_);
+  for (const auto& [table, counts] : run_reads(200ms).attempt_counts_by_table) {
+    for (const auto& [node, count] : counts) EXPECT_TRUE(outcome.attempt_counts_by_table[table].contains(node));
+  }
+}
+
+TEST_F(RouterBalancingTest, OverflowOfAHotTableIsCapped) {
+  options_.routing.is_hedging_enabled = false;
+  get_latency_ = [](const FakeNode&) { return 5ms; };
+  start_clients();
+  draw_table_ = [] { return 0; };
+  const Outcome outcome = run_reads(1s);
+  EXPECT_EQ(outcome.attempt_counts.size(), 3);
+  const size_t overflow_count =
+      std::ranges::min_element(outcome.attempt_counts, {}, [](const auto& entry) { return entry.second; })->second;
+  EXPECT_NEAR(overflow_count, 2000, 400);
+}
+
+TEST_F(RouterBalancingTest, PrefersItsZoneAndAvoidsUnreadyAndLaggingNodes) {
+  options_.routing.zone = "east";
+  for (const size_t index : {1, 2, 3}) nodes_[index].report.zone = "east";
+  nodes_[2].report.is_ready = false;
+  nodes_[3].report.staleness = 2s;
+  start_clients();
+  EXPECT_THAT(run_reads(100ms).attempt_counts, testing::ElementsAre(testing::Key(&victim_)));
+  kill_node(victim_);
+  const Outcome outcome = run_reads(100ms);
+  EXPECT_EQ(outcome.attempt_counts.size(), 5);
+  for (const size_t index : {0, 2, 3}) EXPECT_FALSE(outcome.attempt_counts.contains(&nodes_[index]));
+}
+
+TEST_F(RouterBalancingTest, KilledFollowerFailsNoRead) {
+  start_clients();
+  const Outcome outcome = run_reads(200ms, [&] { kill_node(victim_); });
+  EXPECT_EQ(outcome.failure_count, 0);
+  EXPECT_LE(outcome.latencies.back(), 2 * kUsualLatency);
+}
+
+TEST_F(RouterBalancingTest, EjectionAloneHidesAPausedFollowerWhichProbesReadmit) {
+  options_.routing.is_hedging_enabled = false;
+  start_clients();
+  const Outcome outcome = run_reads(500ms, [&] { victim_.is_paused = true; });
+  EXPECT_EQ(outcome.failure_count, 0);
+  EXPECT_LT(outcome.latencies.back(), 4ms);
+  resume_node(victim_);
+  EXPECT_GT(run_reads(500ms).attempt_counts[&victim_], 1000);
+}
+
+TEST_F(RouterBalancingTest, EjectionsAreCapped) {
+  start_clients();
+  size_t ejection_count = 0;
+  run_reads(50ms, [&] {
+    for (FakeNode& node : nodes_) node.is_paused = &node != &nodes_.back();
+    executor_.start_timer(executor_.get_time() + 100ms,
+                          [&] { ejection_count = get_context().counters.ejections.get_value(); });
+  });
+  EXPECT_EQ(ejection_count, 3);
+}
+
+TEST_F(RouterBalancingTest, SlowFollowerIsHedgedAndThenAvoided) {
+  start_clients();
+  get_latency_ = [&](const FakeNode& node) { return &node == &victim_ ? 500ms : kUsualLatency; };
+  Outcome outcome = run_reads(1s);
+  EXPECT_LT(outcome.latencies.back(), 2ms);
+  EXPECT_LT(outcome.attempt_counts[&victim_], 100);
+  EXPECT_EQ(get_context().counters.ejections.get_value(), 0);
+}
+
+TEST_F(RouterBalancingTest, OverloadIsNotMultiplied) {
+  start_clients();
+  const auto get_row_reply = get_reply_;
+  get_reply_ = [&](const FakeNode& node) {
+    return random_() % 3 == 0 ? get_row_reply(node) : "-UNAVAILABLE overloaded\r\n";
+  };
+  get_latency_ = [&](const FakeNode&) { return 5ms + random_() % 40 * 1ms; };
+  EXPECT_LT(run_reads(1s).get_added_share(), 0.1);
+  get_reply_ = get_row_reply;
+  get_latency_ = [](const FakeNode&) { return kUsualLatency; };
+  const Outcome outcome = run_reads(200ms);
+  EXPECT_EQ(outcome.failure_count, 0);
+  EXPECT_EQ(outcome.get_p99(), kUsualLatency);
+}
+
+TEST_F(RouterTest, WaitForAFuturePositionIsNeitherLatencyNorSilence) {
+  start_router();
+  send_commands("ROW.GET t k AFTER 99 WAIT 60000");
+  run_for(30s);
+  send_reply(take_request(), make_row_reply(99));
+  EXPECT_EQ(take_replies(), make_row_reply(99));
+  EXPECT_EQ(get_context().counters.ejections.get_value(), 0);
+  for (const auto& node : get_context().directory.get_backends()) {
+    EXPECT_EQ(node->weight, 1);
+    EXPECT_EQ(node->latencies, kInitialLatencies);
+  }
+}
+
+TEST(ReplyScannerTest, FindsTheEndOfAReplyHoweverItIsSplit) {
+  for (const std::string reply : {"+OK\r\n", "-ERR $5 *3\r\n", ":-1\r\n", "$-1\r\n", "_\r\n", "*0\r\n", "$0\r\n\r\n",
+                                  "*3\r\n:7\r\n:2\r\n*2\r\n$4\r\n*9\r\n\r\n_\r\n", "%1\r\n+a\r\n=5\r\ntxt:b\r\n"}) {
+    const std::string bytes = reply + "+NEXT\r\n";
+    for (size_t offset = 0; offset < reply.size(); ++offset) {
+      ReplyScanner scanner;
+      scanner.start_reply(1);
+      EXPECT_EQ(scanner.scan_bytes(bytes.substr(0, offset)), offset);
+      EXPECT_FALSE(scanner.is_complete());
+      EXPECT_EQ(scanner.scan_bytes(bytes.substr(offset)), reply.size() - offset) << reply;
+      EXPECT_TRUE(scanner.is_complete());
+    }
+  }
+}
+
+}  // namespace
+}  // namespace fstore::router

@@ -1,0 +1,97 @@
+#include "router/session/router_fixture.h"
+
+namespace fstore::router {
+namespace {
+
+class RouterMemoryTest : public RouterTest {
+ protected:
+  RouterMemoryTest() {
+    options_.buffer_limit_bytes = 16 * kMiB;
+    options_.routing.is_hedging_enabled = false;
+    start_router();
+    read_first_row();
+  }
+
+  [[nodiscard]] size_t get_buffer_bytes() const { return get_context().buffers.get_byte_count(); }
+
+  const std::string large_reply_ = make_row_reply(10, std::string(6 * kMiB, 'v'));
+};
+
+TEST_F(RouterMemoryTest, LaterRepliesWaitInTheSocketAndTheNextOneIsAdmitted) {
+  const std::vector<Forwarded> reads = spread_reads("ROW.GET t k");
+  send_reply(reads.back(), large_reply_);
+  EXPECT_GT(reads.back().connection->peer->get_unsent_bytes(), 3 * kMiB);
+  for (size_t index = 0; index + 1 < reads.size(); ++index) send_reply(reads[index], large_reply_);
+  EXPECT_EQ(take_replies().size(), reads.size() * large_reply_.size());
+  EXPECT_LT(get_buffer_bytes(), kKiB);
+}
+
+TEST_F(RouterMemoryTest, ReplyThatWaitedInTheSocketCountsAsStale) {
+  const std::vector<Forwarded> reads = spread_reads("ROW.GET t k MAXSTALE 1000");
+  send_reply(reads.back(), large_reply_);
+  run_for(2s);
+  for (size_t index = 0; index + 1 < reads.size(); ++index) send_reply(reads[index], make_row_reply(10));
+  EXPECT_LT(take_replies().size(), kKiB);
+  EXPECT_EQ(take_request().text, reads.front().text);
+}
+
+TEST_F(RouterMemoryTest, ClientThatDoesNotReadHoldsOneReply) {
+  client_->set_reading(false);
+  on_request_ = [&](const Forwarded& read) { read.connection->peer->send_bytes(large_reply_); };
+  send_commands("ROW.GET t a LATEST\nROW.GET t b LATEST\nROW.GET t c LATEST");
+  EXPECT_LT(get_buffer_bytes(), 7 * kMiB);
+  client_->set_reading(true);
+  run_for(0s);
+  EXPECT_EQ(take_replies().size(), 3 * large_reply_.size());
+}
+
+TEST_F(RouterMemoryTest, ManyLargeRepliesFinishWithinTheTotalLimit) {
+  std::vector<std::shared_ptr<Peer>> clients;
+  while (clients.size() < 16) send_commands("ROW.GET t k", clients.emplace_back(connect_client()).get());
+  for (const Forwarded& read : take_requests()) read.connection->peer->send_bytes(large_reply_);
+  size_t peak_bytes = 0;
+  EXPECT_TRUE(scheduler_.run_until(
+      [&] {
+        peak_bytes = std::max(peak_bytes, get_buffer_bytes());
+        return std::ranges::all_of(clients,
+                                   [&](const auto& client) { return client->input.size() == large_reply_.size(); });
+      },
+      0s));
+  EXPECT_LT(peak_bytes, 2 * options_.buffer_limit_bytes);
+}
+
+TEST_F(RouterMemoryTest, StalledClientsAreEvictedWhileSmallReadsContinue) {
+  std::vector<std::shared_ptr<Peer>> stalled_clients;
+  while (stalled_clients.size() < 4) {
+    stalled_clients.emplace_back(connect_client())
+        ->send_bytes("*2\r\n$4\r\nECHO\r\n$60000000\r\n" + std::string(20 * kMiB, 'x'));
+  }
+  run_for(0s);
+  EXPECT_TRUE(get_context().buffers.is_exceeded());
+  read_first_row();
+  send_commands("ROW.GET t k");
+  send_reply(take_request(), large_reply_);
+  EXPECT_EQ(take_replies(), "");
+  run_for(25s);
+  EXPECT_EQ(take_replies().size(), large_reply_.size());
+  EXPECT_TRUE(std::ranges::none_of(stalled_clients, &Peer::is_open));
+}
+
+TEST_F(RouterMemoryTest, ManySmallBuffersAreBounded) {
+  std::vector<std::shared_ptr<Peer>> clients;
+  while (clients.size() < 1000) clients.emplace_back(connect_client())->send_bytes(std::string(60 * kKiB, 'x'));
+  run_for(100ms);
+  EXPECT_LE(get_buffer_bytes(), 2 * options_.buffer_limit_bytes);
+  read_first_row();
+}
+
+TEST_F(RouterMemoryTest, PipelineIsLimitedAndItsBacklogStaysInTheSocket) {
+  std::string commands;
+  for (int count = 0; count < 100'000; ++count) commands += "ROW.GET t k\n";
+  send_commands(commands);
+  EXPECT_EQ(take_requests().size(), 1024);
+  EXPECT_GT(client_->get_unsent_bytes(), commands.size() / 2);
+}
+
+}  // namespace
+}  // namespace fstore::router

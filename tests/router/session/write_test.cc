@@ -1,0 +1,162 @@
+#include "router/session/router_fixture.h"
+#include "runtime/client/resp.h"
+
+namespace fstore::router {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::MatchesRegex;
+using testing::StartsWith;
+
+constexpr const char* kRefusal = "-READONLY primary=node1:7400 this node is not the primary\r\n";
+
+class RouterWriteTest : public RouterTest {
+ protected:
+  RouterWriteTest() { start_router(); }
+};
+
+TEST_F(RouterWriteTest, RepeatsRefusedWritesInOrderOnceAllAreRefused) {
+  send_commands("ROW.PUT t k 1\nROW.PUT t k 2");
+  const std::vector<Forwarded> writes = take_requests();
+  set_primary(1, 2);
+  send_reply(writes[0], kRefusal);
+  send_commands("ROW.PUT t k 3");
+  run_for(100ms);
+  EXPECT_THAT(take_requests(), IsEmpty());
+  send_reply(writes[1], kRefusal);
+  const std::vector<Forwarded> repeats = take_requests();
+  ASSERT_EQ(repeats.size(), 3);
+  for (size_t index = 0; index < repeats.size(); ++index) {
+    EXPECT_EQ(repeats[index].text, fmt::format("ROW.PUT t k {}", index + 1));
+    EXPECT_EQ(repeats[index].node, &nodes_[1]);
+    EXPECT_EQ(repeats[index].connection, repeats[0].connection);
+  }
+  EXPECT_EQ(take_replies(), "");
+}
+
+TEST_F(RouterWriteTest, RefusedWriteIsNotRepeatedAfterALaterOneMayHaveCommitted) {
+  for (const std::string later_reply : {":11\r\n", "-CONFLICT position=11\r\n", "-INDETERMINATE\r\n", "lost"}) {
+    send_commands("ROW.PUT t k 1\nROW.PUT t k 2");
+    const std::vector<Forwarded> writes = take_requests();
+    send_reply(writes[0], kRefusal);
+    later_reply == "lost" ? writes[1].connection->peer->close_output() : send_reply(writes[1], later_reply);
+    run_for(1s);
+    ASSERT_THAT(take_requests(), IsEmpty());
+    EXPECT_THAT(take_replies(), StartsWith("-UNAVAILABLE the primary is changing\r\n" +
+                                           (later_reply == "lost" ? "-INDETERMINATE" : later_reply)));
+  }
+}
+
+TEST_F(RouterWriteTest, RepeatsAPipelineOfLargeWrites) {
+  std::string command;
+  client::append_command(command, {"ROW.PUT", "t", "k", std::string(2 * kMiB, 'v')});
+  send_commands(command + command);
+  set_primary(1, 2);
+  for (const Forwarded& write : take_requests()) send_reply(write, kRefusal);
+  run_for(100ms);
+  EXPECT_EQ(take_requests().size(), 2);
+}
+
+TEST_F(RouterWriteTest, SendsATransactionWhole) {
+  send_commands("MULTI\nROW.PUT t a 1");
+  const std::vector<Forwarded> validation = take_requests();
+  ASSERT_EQ(validation.size(), 3);
+  EXPECT_EQ(validation[2].text, "DISCARD");
+  send_reply(validation[0], "+OK\r\n+QUEUED\r\n+OK\r\n");
+  EXPECT_EQ(take_replies(), "+OK\r\n+QUEUED\r\n");
+
+  send_commands("ROW.PUT t b 2\nEXEC");
+  set_primary(1, 2);
+  send_reply(take_requests().at(0), std::string("+OK\r\n+QUEUED\r\n+QUEUED\r\n") + kRefusal);
+  run_for(100ms);
+  EXPECT_THAT(take_request_texts(), ElementsAre("MULTI", "ROW.PUT t a 1", "ROW.PUT t b 2", "EXEC"));
+  kill_node(nodes_[1]);
+  EXPECT_THAT(take_replies(), MatchesRegex("\\+QUEUED\r\n-INDETERMINATE [^-+]*"));
+}
+
+TEST_F(RouterWriteTest, TransactionWithAnUnvalidatedCommandIsAborted) {
+  for (FakeNode& node : nodes_) kill_node(node);
+  send_commands("MULTI\nROW.PUT t a 1\nROW.PUT t b 2");
+  run_for(2s);
+  send_commands("EXEC");
+  EXPECT_THAT(take_replies(), MatchesRegex("\\+OK\r\n(-UNAVAILABLE [^-]*){2}-EXECABORT [^-]*"));
+}
+
+TEST_F(RouterWriteTest, LostConnectionMakesAWriteIndeterminate) {
+  send_commands("ROW.PUT t k 1");
+  kill_node(*take_request().node);
+  EXPECT_THAT(take_replies(), StartsWith("-INDETERMINATE"));
+  send_commands("ROW.PUT t k 2");
+  run_for(2s);
+  set_primary(1, 2);
+  run_for(30ms);
+  EXPECT_THAT(take_request_texts(), ElementsAre("ROW.PUT t k 2"));
+}
+
+TEST_F(RouterWriteTest, HigherTermMakesAWriteIndeterminate) {
+  send_commands("ROW.PUT t k 1\nROW.PUT t k 2");
+  const std::vector<Forwarded> writes = take_requests();
+  set_primary(1, 2);
+  run_for(200ms);
+  send_reply(writes[0], ":11\r\n");
+  run_for(200ms);
+  EXPECT_THAT(take_replies(), StartsWith(":11\r\n-INDETERMINATE"));
+  EXPECT_THAT(take_requests(), IsEmpty());
+}
+
+TEST_F(RouterWriteTest, EveryWriteIsAnsweredWithinFourSecondsOfAPause) {
+  send_commands("ROW.PUT t k 0");
+  send_reply(take_request(), ":10\r\n");
+  take_replies();
+  nodes_[0].is_paused = true;
+  send_commands("ROW.PUT t k 1");
+  run_for(300ms);
+  send_commands("ROW.PUT t k 2");
+  run_for(3700ms);
+  EXPECT_THAT(take_replies(), MatchesRegex("-INDETERMINATE [^-]*-UNAVAILABLE [^-]*"));
+
+  // The next write follows only once the first can no longer be overtaken.
+  resume_node(nodes_[0]);
+  send_commands("ROW.PUT t k 3");
+  run_for(1s);
+  send_reply(take_request(), ":11\r\n");
+  const Forwarded write = take_request();
+  EXPECT_EQ(write.text, "ROW.PUT t k 3");
+  send_reply(write, ":12\r\n");
+  EXPECT_EQ(take_replies(), ":12\r\n");
+}
+
+TEST_F(RouterWriteTest, WriteNeverOvertakesAnIndeterminateOneInTheSameTerm) {
+  send_commands("ROW.PUT t k 1");
+  take_request().connection->peer->close_output();
+  run_for(0s);
+  send_commands("ROW.PUT t k 2");
+  run_for(4s);
+  EXPECT_THAT(take_requests(), IsEmpty());
+  EXPECT_THAT(take_replies(), MatchesRegex("-INDETERMINATE [^-]*-UNAVAILABLE [^-]*reconnect\r\n"));
+  EXPECT_FALSE(client_->is_open());
+}
+
+TEST_F(RouterWriteTest, DrainingPrimaryGetsNoWrites) {
+  nodes_[0].report.is_draining = true;
+  run_for(100ms);
+  send_commands("ROW.PUT t k 1");
+  EXPECT_THAT(take_requests(), IsEmpty());
+  set_primary(2, 2);
+  run_for(30ms);
+  EXPECT_EQ(take_request().node, &nodes_[2]);
+}
+
+TEST_F(RouterWriteTest, DrainingAnswersTheReceivedRequestsAndCloses) {
+  send_commands("ROW.PUT t k 1\nROW.GET t k");
+  router_->drain_clients();
+  send_reply(take_request(), ":11\r\n");
+  EXPECT_TRUE(client_->is_open());
+  send_reply(take_request(), make_row_reply(11));
+  EXPECT_EQ(take_replies(), ":11\r\n" + make_row_reply(11));
+  EXPECT_FALSE(client_->is_open());
+}
+
+}  // namespace
+}  // namespace fstore::router
