@@ -17,7 +17,6 @@ from pathlib import Path
 from typing import Any
 
 from bench.measure_scale import DEFAULT_BINARY, MIB, Metrics, open_cluster
-
 from harness.client import WAIT, Argument
 from harness.cluster import Cluster, Node
 

@@ -16,7 +16,6 @@ from typing import NamedTuple
 
 from bench.measure_scale import DEFAULT_BINARY, MIB, NODE_OPTIONS, Metrics, open_cluster, run_bench
 from bench.soak import sample_page_store
-
 from harness.cluster import format_options
 from harness.ports import format_address
 from harness.store import format_store_url

@@ -13,7 +13,6 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from bench.measure_scale import DEFAULT_BINARY, NODE_OPTIONS, Metrics, open_cluster
-
 from harness.client import LATEST, Argument, Client, get_error_code
 from harness.cluster import Cluster, Node
 from harness.transfer import format_command

@@ -32,8 +32,9 @@ def format_verdict(runs: Sequence[Metrics], errors: Sequence[str], cpu_count: in
     """Judges the worst run. The result is empty if fstore did not run the shop workload."""
 
     def find_worst_run(system: str) -> Metrics | None:
-        shop_runs = (run for run in runs if (run["system"], run["phase"]) == (system, "shop"))
-        return next(iter(sorted(shop_runs, key=itemgetter("p99_ms"), reverse=True)), None)
+        shop_runs = [run for run in runs if (run["system"], run["phase"]) == (system, "shop")]
+        shop_runs.sort(key=itemgetter("p99_ms"))
+        return shop_runs[-1] if shop_runs else None
 
     worst_run = find_worst_run("fstore")
     if worst_run is None:

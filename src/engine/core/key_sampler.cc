@@ -46,8 +46,8 @@ void KeySampler::add_sample(TableId table, std::string_view key, size_t row_coun
 }
 
 void KeySampler::age_slot(SampledKey& slot) {
-  if (slot.read_count == 0 || --slot.read_count > 0) return;
-  key_bytes_ -= std::exchange(slot, {}).key.size();
+  if (slot.read_count == 0) return;
+  if (--slot.read_count == 0) key_bytes_ -= std::exchange(slot, {}).key.size();
 }
 
 std::vector<SampledKey> KeySampler::copy_keys(size_t first_index, size_t slot_count) const {

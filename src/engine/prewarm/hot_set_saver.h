@@ -18,7 +18,7 @@ class HotSetSaver {
   Task<> run();
 
  private:
-  Task<SharedBytes> encode_hot_set() const;
+  [[nodiscard]] Task<SharedBytes> encode_hot_set() const;
 
   const KeySampler& sampler_;
   ObjectStore& store_;
