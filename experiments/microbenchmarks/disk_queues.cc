@@ -12,6 +12,7 @@
 #include "measurement.h"
 #include "runtime/base/task_group.h"
 #include "storage/format/coding.h"
+#include "tests/support/awaited_disk_read.h"
 
 namespace fstore::experiment {
 namespace {
@@ -38,7 +39,7 @@ class UringQueue final : private EventLoop::Watcher {
   // The caller keeps `read` until it has finished.
   void start_read(DiskRead& read) {
     io_uring_sqe* entry = io_uring_get_sqe(&ring_);
-    io_uring_prep_read(entry, descriptor_, read.buffer.get(), static_cast<unsigned>(read.length), read.offset);
+    io_uring_prep_read(entry, descriptor_, read.buffer.data(), static_cast<unsigned>(read.buffer.size()), read.offset);
     io_uring_sqe_set_data(entry, &read);
     if (io_uring_sq_ready(&ring_) == 1) loop_.post([this] { FSTORE_CHECK(io_uring_submit(&ring_) > 0); });
   }
@@ -46,7 +47,7 @@ class UringQueue final : private EventLoop::Watcher {
  private:
   void handle_events(uint32_t /*events*/) override {
     for (io_uring_cqe* completion = nullptr; io_uring_peek_cqe(&ring_, &completion) == 0;) {
-      static_cast<DiskRead*>(io_uring_cqe_get_data(completion))->finish(completion->res);
+      static_cast<DiskRead*>(io_uring_cqe_get_data(completion))->finish_read(completion->res);
       io_uring_cqe_seen(&ring_, completion);
     }
   }
@@ -64,7 +65,7 @@ struct Options {
   size_t round_count = 3;
 };
 
-using ReadStarter = absl::FunctionRef<void(const std::shared_ptr<DiskRead>&)>;
+using ReadStarter = absl::FunctionRef<void(DiskRead&)>;
 
 // Each 8-byte word holds its own offset.
 void write_data_file(const std::filesystem::path& path, size_t file_mib) {
@@ -89,13 +90,12 @@ Task<> run_reads(ReadStarter start_read, const Options& options, uint64_t seed, 
   std::mt19937_64 random(seed);
   const uint64_t block_count = (options.file_mib * kMiB - kReadBytes) / DiskDevice::kMaxAlignment;
   while (latencies.size() < options.read_count) {
-    const auto read = std::make_shared<DiskRead>(random() % block_count * DiskDevice::kMaxAlignment, kReadBytes,
-                                                 DiskDevice::kMaxAlignment);
+    AwaitedDiskRead read(random() % block_count * DiskDevice::kMaxAlignment, kReadBytes);
     const TimePoint start_time = get_current_time();
     start_read(read);
-    co_await read->finished.wait_for_change(0);
+    co_await read.finished.wait_for_change(0);
     latencies.push_back(get_current_time() - start_time);
-    FSTORE_CHECK(std::cmp_equal(read->result, kReadBytes) && load_fixed<uint64_t>(read->buffer.get()) == read->offset);
+    FSTORE_CHECK(std::cmp_equal(read.result, kReadBytes) && load_fixed<uint64_t>(read.buffer.data()) == read.offset);
   }
 }
 
@@ -121,9 +121,9 @@ Task<> compare_queues(const Options& options, FileDevice& aio_device, FileDevice
     const Result<DiskDevice::Contents> contents = co_await device->open_files(options.file_mib * kMiB, 0);
     FSTORE_CHECK(contents.has_value());
   }
-  const auto read_with_aio = [&](const std::shared_ptr<DiskRead>& read) { aio_device.start_read(read); };
-  const auto read_with_threads = [&](const std::shared_ptr<DiskRead>& read) { thread_device.start_read(read); };
-  const auto read_with_ring = [&](const std::shared_ptr<DiskRead>& read) { ring.start_read(*read); };
+  const auto read_with_aio = [&](DiskRead& read) { aio_device.start_read(read); };
+  const auto read_with_threads = [&](DiskRead& read) { thread_device.start_read(read); };
+  const auto read_with_ring = [&](DiskRead& read) { ring.start_read(read); };
   for (const size_t concurrency : {4U, 32U}) {
     for (size_t round = 0; round < options.round_count; ++round) {
       co_await measure_reads("aio", read_with_aio, options, concurrency);

@@ -33,7 +33,8 @@ class RecordingDevice final : public DiskDevice {
     index.write_bytes(offset, bytes);
     return make_ready_future(Status());
   }
-  void start_read(std::shared_ptr<DiskRead> read) override { read->finish(0); }
+  [[nodiscard]] size_t get_max_read_depth() const override { return 0; }
+  void start_read(DiskRead& /*read*/) override {}
 
   uint64_t data_bytes = 0;
   SparseFile index;

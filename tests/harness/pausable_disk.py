@@ -48,8 +48,8 @@ def mount_pausable_disk(parent_directory: Path) -> Iterator[PausableDisk]:
         server = Process(command, parent_directory / "fuse.log")
         resources.callback(server.wait_for_exit)
         wait_until((fuse_directory / "image").exists, "the FUSE file system is mounted")
-        resources.callback(subprocess.run, ["umount", "--lazy", fuse_directory], check=True)
+        resources.callback(subprocess.check_call, ["umount", "--lazy", fuse_directory])
         # Unmounting also detaches the loop device.
         subprocess.run(["mount", "-o", "loop", fuse_directory / "image", directory], check=True)
-        resources.callback(subprocess.run, ["umount", directory], check=True)
+        resources.callback(subprocess.check_call, ["umount", directory])
         yield PausableDisk(directory, server)

@@ -139,25 +139,24 @@ void MemoryDisk::record_change(SparseFile DiskFiles::* file, uint64_t offset, st
   }
 }
 
-void MemoryDisk::start_read(std::shared_ptr<DiskRead> read) {
+void MemoryDisk::start_read(DiskRead& read) {
   const size_t alignment = behavior_.read_alignment;
-  FSTORE_CHECK(is_open_ && read->length > 0 && read->offset % alignment == 0 && read->length % alignment == 0);
-  queued_reads_.push_back(std::move(read));
+  FSTORE_CHECK(is_open_ && !read.buffer.empty() && read.offset % alignment == 0 && read.buffer.size() % alignment == 0);
+  queued_reads_.emplace_back(&read, &Executor::get_current());
   submit_reads();
 }
 
 void MemoryDisk::submit_reads() {
   for (; !queued_reads_.empty() && submitted_read_count_ < behavior_.queue_depth; queued_reads_.pop_front()) {
-    std::shared_ptr<DiskRead>& read = queued_reads_.front();
-    if (read.use_count() == 1) continue;
-    read->is_submitted = true;
+    const auto [read, requester] = queued_reads_.front();
     ++submitted_read_count_;
     ++counters_.read_count;
-    counters_.read_bytes += read->length;
-    complete_after(behavior_.read_latency, [this, read = std::move(read)] {
-      const std::string bytes = files_.data.read_bytes(read->offset, read->length);
-      std::ranges::copy(bytes, read->buffer.get());
-      read->finish(draw_chance(behavior_.read_error_probability) ? -EIO : std::ssize(bytes));
+    counters_.read_bytes += read->buffer.size();
+    complete_after(behavior_.read_latency, [this, read, requester] {
+      const std::string bytes = files_.data.read_bytes(read->offset, read->buffer.size());
+      std::ranges::copy(bytes, read->buffer.begin());
+      const int64_t result = draw_chance(behavior_.read_error_probability) ? -EIO : std::ssize(bytes);
+      requester->post([read, result] { read->finish_read(result); });
       --submitted_read_count_;
       submit_reads();
     });

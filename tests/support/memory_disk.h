@@ -58,7 +58,8 @@ class MemoryDisk final : public DiskDevice {
   Future<Status> grow_data(uint64_t old_byte_count, uint64_t new_byte_count) override;
   Future<Status> write_data(uint64_t offset, std::string_view bytes, SharedBytes owner) override;
   Future<Status> write_index(uint64_t offset, std::string bytes) override;
-  void start_read(std::shared_ptr<DiskRead> read) override;
+  [[nodiscard]] size_t get_max_read_depth() const override { return 64; }
+  void start_read(DiskRead& read) override;
 
   // Changes affect the operations that start afterwards.
   DiskBehavior& get_behavior() { return behavior_; }
@@ -109,7 +110,7 @@ class MemoryDisk final : public DiskDevice {
   bool is_hung_ = false;
   std::vector<Callback> held_completions_;
   std::deque<Callback> writes_;  // The first one is running.
-  std::deque<std::shared_ptr<DiskRead>> queued_reads_;
+  std::deque<std::pair<DiskRead*, Executor*>> queued_reads_;
   size_t submitted_read_count_ = 0;
 };
 

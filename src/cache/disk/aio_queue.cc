@@ -3,19 +3,33 @@
 #include <sys/eventfd.h>
 #include <sys/uio.h>
 
-#include <cerrno>
-
 namespace fstore {
+namespace {
+
+// `struct aio_ring` of the kernel's fs/aio.c, to which an io_context_t points. The events follow it.
+struct AioRing {
+  static constexpr uint32_t kMagic = 0xa10a10a1;
+
+  uint32_t id;
+  uint32_t event_count;
+  std::atomic<uint32_t> head;
+  std::atomic<uint32_t> tail;
+  uint32_t magic;
+  uint32_t compatible_features;
+  uint32_t incompatible_features;
+  uint32_t header_bytes;
+};
+
+}  // namespace
 
 AioQueue::AioQueue(EventLoop& loop, size_t depth, Fallback fallback)
     : loop_(loop),
       fallback_(std::move(fallback)),
       completions_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
-      slots_(depth),
       events_(depth) {
-  for (Slot& slot : slots_) free_slots_.push_back(&slot);
   // Edge-triggered: each completion produces an event, so the eventfd never has to be read.
   loop_.watch(completions_.get(), EPOLLIN | EPOLLET, *this);
+  loop_.add_poller(*this);
 }
 
 Result<std::unique_ptr<AioQueue>> AioQueue::create(EventLoop& loop, size_t depth, Fallback fallback) {
@@ -27,67 +41,70 @@ Result<std::unique_ptr<AioQueue>> AioQueue::create(EventLoop& loop, size_t depth
 }
 
 AioQueue::~AioQueue() {
+  loop_.remove_poller(*this);
   loop_.unwatch(completions_.get());
-  if (free_slots_.size() < slots_.size()) {
-    const auto pending_count = static_cast<long>(slots_.size() - free_slots_.size());
-    io_getevents(context_, pending_count, pending_count, events_.data(), nullptr);
-  }
+  if (const auto count = static_cast<long>(submitted_count_))
+    io_getevents(context_, count, count, events_.data(), nullptr);
   if (context_ != nullptr) io_destroy(context_);
 }
 
-void AioQueue::start_read(int descriptor, size_t depth, std::shared_ptr<DiskRead> read) {
-  descriptor_ = descriptor;
-  depth_ = std::min(depth, slots_.size());
-  queued_reads_.push_back(std::move(read));
-  if (std::exchange(is_submission_posted_, true)) return;
-  loop_.post([this] {
-    is_submission_posted_ = false;
-    submit_reads();
-  });
+void AioQueue::start_read(int descriptor, DiskRead& read) {
+  iocb& control = batch_.emplace_back();
+  io_prep_pread(&control, descriptor, read.buffer.data(), read.buffer.size(), static_cast<long long>(read.offset));
+  io_set_eventfd(&control, completions_.get());
+  control.aio_rw_flags = RWF_NOWAIT;
+  control.data = &read;
+}
+
+bool AioQueue::poll() {
+  const bool has_finished_reads = finish_reads();
+  if (!batch_.empty()) submit_reads();
+  return has_finished_reads;
 }
 
 void AioQueue::submit_reads() {
-  for (; !queued_reads_.empty(); queued_reads_.pop_front()) {
-    std::shared_ptr<DiskRead>& read = queued_reads_.front();
-    if (read.use_count() == 1) continue;
-    if (slots_.size() - free_slots_.size() >= depth_) break;
-    Slot& slot = *free_slots_.back();
-    free_slots_.pop_back();
-    io_prep_pread(&slot.control, descriptor_, read->buffer.get(), read->length, static_cast<long long>(read->offset));
-    io_set_eventfd(&slot.control, completions_.get());
-    slot.control.aio_rw_flags = RWF_NOWAIT;
-    slot.control.data = &slot;
-    read->is_submitted.store(true, std::memory_order_relaxed);
-    slot.read = std::move(read);
-    batch_.push_back(&slot.control);
-  }
+  batch_pointers_.clear();
+  for (iocb& control : batch_) batch_pointers_.push_back(&control);
   for (size_t index = 0; index < batch_.size();) {
-    const int submitted_count = io_submit(context_, static_cast<long>(batch_.size() - index), &batch_[index]);
-    if (submitted_count > 0) {
-      index += static_cast<size_t>(submitted_count);
+    const int count = io_submit(context_, static_cast<long>(batch_.size() - index), &batch_pointers_[index]);
+    if (count > 0) {
+      index += static_cast<size_t>(count);
+      submitted_count_ += static_cast<size_t>(count);
     } else {
-      fallback_(release_slot(*batch_[index++]));
+      fallback_(*static_cast<DiskRead*>(batch_[index++].data));
     }
   }
   batch_.clear();
-  // Without a read in the kernel, no completion would submit the rest.
-  if (!queued_reads_.empty() && free_slots_.size() == slots_.size()) loop_.post([this] { submit_reads(); });
 }
 
-void AioQueue::handle_events(uint32_t /*events*/) {
-  timespec timeout{};
-  const int event_count = io_getevents(context_, 0, static_cast<long>(events_.size()), events_.data(), &timeout);
-  for (const io_event& event : std::span(events_).first(static_cast<size_t>(std::max(event_count, 0)))) {
-    std::shared_ptr<DiskRead> read = release_slot(*event.obj);
+bool AioQueue::finish_reads() {
+  if (submitted_count_ == 0) return false;
+  const std::span<const io_event> events = take_events();
+  submitted_count_ -= events.size();
+  for (const io_event& event : events) {
+    DiskRead& read = *static_cast<DiskRead*>(event.data);
     const auto result = static_cast<int64_t>(event.res);
     // RWF_NOWAIT can also cut a read short. The blocking read tells that from an error or the end of the file.
-    std::cmp_equal(result, read->length) ? read->finish(result) : fallback_(std::move(read));
+    std::cmp_equal(result, read.buffer.size()) ? read.finish_read(result) : fallback_(read);
   }
-  if (!is_submission_posted_) submit_reads();
+  return !events.empty();
 }
 
-std::shared_ptr<DiskRead> AioQueue::release_slot(const iocb& control) {
-  return std::move(free_slots_.emplace_back(static_cast<Slot*>(control.data))->read);
+std::span<const io_event> AioQueue::take_events() {
+  auto* ring = reinterpret_cast<AioRing*>(context_);
+  if (ring->magic != AioRing::kMagic || ring->incompatible_features != 0) {  // As in a sandbox that emulates Linux.
+    timespec timeout{};
+    const int count = io_getevents(context_, 0, static_cast<long>(events_.size()), events_.data(), &timeout);
+    return {events_.data(), static_cast<size_t>(std::max(count, 0))};
+  }
+  const uint32_t tail = ring->tail.load(std::memory_order_acquire);
+  size_t count = 0;
+  for (uint32_t index = ring->head.load(std::memory_order_relaxed); index != tail;
+       index = (index + 1) % ring->event_count) {
+    events_.at(count++) = reinterpret_cast<const io_event*>(ring + 1)[index];
+  }
+  if (count > 0) ring->head.store(tail, std::memory_order_release);
+  return {events_.data(), count};
 }
 
 }  // namespace fstore

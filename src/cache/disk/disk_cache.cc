@@ -16,7 +16,6 @@ void DiskCache::start(uint64_t database_id) {
 
 Task<> DiskCache::run(uint64_t database_id) {
   co_await file_.open_files(database_id, open_attempted_);
-  tasks_.spawn(source_.run_probes());
   co_await filler_.run();
 }
 
@@ -60,17 +59,21 @@ DiskCacheStatistics DiskCache::get_statistics() const {
   const uint64_t live_bytes = totals.live_bytes;
   const uint64_t owned_bytes = totals.owned_bytes;
   const uint64_t uncovered_bytes = is_open && !health_.is_suspended ? totals.uncovered_owned_bytes.load() : owned_bytes;
-  return {.capacity_bytes = is_open && filler_.has_catalog() ? file_.get_data_capacity_bytes() : 0,
-          .used_bytes = totals.stored_bytes,
-          .live_bytes = live_bytes,
-          .covered_bytes = is_open && !health_.is_suspended ? std::min<uint64_t>(totals.covered_bytes, live_bytes) : 0,
-          .hit_count = source_.get_hit_count(),
-          .written_bytes = file_.get_written_bytes(),
-          .error_count = health_.get_error_count(),
-          .database_bytes = totals.database_bytes,
-          .owned_bytes = owned_bytes,
-          .covered_owned_bytes = owned_bytes - std::min(owned_bytes, uncovered_bytes),
-          .unfilled_bytes = totals.unfilled_bytes};
+  DiskCacheStatistics statistics{
+      .capacity_bytes = is_open && filler_.has_catalog() ? file_.get_data_capacity_bytes() : 0,
+      .used_bytes = totals.stored_bytes,
+      .live_bytes = live_bytes,
+      .covered_bytes = is_open && !health_.is_suspended ? std::min<uint64_t>(totals.covered_bytes, live_bytes) : 0,
+      .written_bytes = file_.get_written_bytes(),
+      .error_count = health_.get_error_count(),
+      .database_bytes = totals.database_bytes,
+      .owned_bytes = owned_bytes,
+      .covered_owned_bytes = owned_bytes - std::min(owned_bytes, uncovered_bytes),
+      .unfilled_bytes = totals.unfilled_bytes,
+      .is_suspended = health_.is_suspended,
+      .last_error = health_.get_last_error()};
+  source_.add_statistics(statistics);
+  return statistics;
 }
 
 std::vector<PackUsage> list_packs(const Catalog& catalog) {

@@ -1,9 +1,9 @@
 // The storage under the disk cache: files in production, memory in the simulator.
 #pragma once
 
-#include <atomic>
 #include <cstdlib>
 #include <memory>
+#include <span>
 #include <string>
 
 #include "runtime/base/bytes.h"
@@ -23,26 +23,16 @@ inline AlignedBuffer allocate_aligned_buffer(size_t alignment, size_t byte_count
   return buffer;
 }
 
-// One read of the data file, shared by the requester and the device. The device may skip it once the requester has
-// dropped its pointer.
-struct DiskRead {
-  // `file_offset` and `byte_count` are multiples of `alignment`.
-  DiskRead(uint64_t file_offset, size_t byte_count, size_t alignment)
-      : offset(file_offset), length(byte_count), buffer(allocate_aligned_buffer(alignment, byte_count)) {}
+// One read of the data file. It cannot be cancelled: it outlives its completion, or the device's use by this process.
+class DiskRead {
+ public:
+  virtual ~DiskRead() = default;
+  // Called on the executor that started the read. `result` is the byte count, or a negated errno value.
+  virtual void finish_read(int64_t result) = 0;
 
-  [[nodiscard]] bool is_finished() const { return finished.get_generation() != 0; }
-  void finish(int64_t byte_count_or_error) {
-    result = byte_count_or_error;
-    finished.notify_all();
-  }
-
-  const uint64_t offset;
-  const size_t length;
-  std::shared_ptr<const void> reservation;  // See RequestContext.
-  const AlignedBuffer buffer;
-  std::atomic<bool> is_submitted = false;  // It has left this process's queues.
-  int64_t result = 0;                      // The byte count, or a negated errno value.
-  Signal finished;
+  // The offset, and the buffer's address and size, are multiples of the read alignment.
+  uint64_t offset = 0;
+  std::span<char> buffer;
 };
 
 // A data file and an index file. No method blocks, and on a hung device no operation completes. Writes run in order,
@@ -65,8 +55,9 @@ class DiskDevice {
   // `bytes` is part of `owner`. `offset` is a multiple of kMaxAlignment, and the write is padded to one.
   virtual Future<Status> write_data(uint64_t offset, std::string_view bytes, SharedBytes owner) = 0;
   virtual Future<Status> write_index(uint64_t offset, std::string bytes) = 0;
-  // Called on any executor.
-  virtual void start_read(std::shared_ptr<DiskRead> read) = 0;
+  // Both are called on any executor, which may have this many reads pending.
+  [[nodiscard]] virtual size_t get_max_read_depth() const = 0;
+  virtual void start_read(DiskRead& read) = 0;
 };
 
 }  // namespace fstore

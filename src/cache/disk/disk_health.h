@@ -4,7 +4,9 @@
 
 #include <atomic>
 
+#include "runtime/base/coverage.h"
 #include "runtime/base/executor.h"
+#include "runtime/base/mutex.h"
 #include "runtime/base/result.h"
 
 namespace fstore {
@@ -15,19 +17,45 @@ class DiskHealth {
   // Counts the error, and logs at most one a minute.
   void report_error(const Error& error) {
     ++error_count_;
+    {
+      const MutexLock lock(mutex_);
+      last_error_ = error.message;
+    }
     const TimePoint now = get_current_time();
     if (now - last_warning_time_.load() < 1min) return;
     last_warning_time_ = now;
-    spdlog::warn("disk cache: {}; the store is used instead", error.message);
+    spdlog::warn("disk cache: {}; peers or the store are used instead", error.message);
   }
   [[nodiscard]] uint64_t get_error_count() const { return error_count_; }
+  [[nodiscard]] std::string get_last_error() const {
+    const MutexLock lock(mutex_);
+    return last_error_;
+  }
+
+  void record_finished_read(Duration latency, TimePoint now) {
+    // Rarely written, because all threads share it.
+    if (now - last_read_time_.load(std::memory_order_relaxed) >= 1ms) last_read_time_ = now;
+    if (is_suspended && latency <= kMaxProbeLatency) is_suspended = false;
+  }
+  [[nodiscard]] TimePoint get_last_read_time() const { return last_read_time_; }
+  void suspend_disk(Duration stall_duration) {
+    if (is_suspended.exchange(true)) return;
+    record_rare_branch("disk suspended");
+    report_error(
+        {ErrorCode::kUnavailable, fmt::format("no read has completed for {} ms", to_milliseconds(stall_duration))});
+  }
 
   // 0 until the files are open.
   std::atomic<size_t> read_alignment = 0;
-  // While the device is slower than the store, nothing but probes is sent to it.
+  // The device has stopped completing reads. It gets only probes, until one is faster than the store.
   std::atomic<bool> is_suspended = false;
 
  private:
+  static constexpr Duration kMaxProbeLatency = 25ms;
+
+  mutable Mutex mutex_;
+  std::string last_error_ ABSL_GUARDED_BY(mutex_);
+  std::atomic<TimePoint> last_read_time_ = kDistantPast;
   std::atomic<uint64_t> error_count_ = 0;
   std::atomic<TimePoint> last_warning_time_ = kDistantPast;
 };

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cstdint>
 
+#include "admission/queue_statistics.h"
+
 namespace fstore {
 
 struct DiskCacheStatistics {
@@ -33,6 +35,10 @@ struct DiskCacheStatistics {
   uint64_t owned_bytes = 0;     // The live bytes in the packs that this node owns.
   uint64_t covered_owned_bytes = 0;
   uint64_t unfilled_bytes = 0;  // Of the packs that this node owns and lacks.
+  bool is_suspended = false;    // The device completes no read.
+  std::string last_error;
+  HistogramCounts read_latency;  // Of each device read, without its wait in the queue.
+  QueueStatistics read_queue;
 
   // SharedCache sets these, also without a disk.
   double reachable_fraction = 0;  // Of the live bytes: those on this disk or on a reachable peer's.

@@ -100,9 +100,9 @@ FileDevice::~FileDevice() {
 
 void FileDevice::attach_loop(EventLoop& loop, size_t depth) {
   Result<std::unique_ptr<AioQueue>> queue =
-      AioQueue::create(loop, depth, [this](std::shared_ptr<DiskRead> read) { start_blocking_read(std::move(read)); });
+      AioQueue::create(loop, depth, [this](DiskRead& read) { start_blocking_read(read); });
   if (!queue) return spdlog::warn("the disk cache reads through threads, which is slower: {}", queue.error().message);
-  queues_.push_back(std::move(*queue));
+  queues_.emplace(&loop, std::move(*queue));
 }
 
 template <typename Operation>
@@ -181,25 +181,29 @@ Future<Status> FileDevice::write_index(uint64_t offset, std::string bytes) {
   return run_on_write_thread([=, this, bytes = std::move(bytes)] { return write_bytes(index_file_, offset, bytes); });
 }
 
-void FileDevice::start_read(std::shared_ptr<DiskRead> read) {
-  if (!has_recent_read_.load(std::memory_order_relaxed)) has_recent_read_.store(true, std::memory_order_relaxed);
-  if (is_direct_ && read->length <= std::min(kMaxAsynchronousReadBytes, limits_.max_request_bytes)) {
-    // A quarter of the kernel's queue is left to this device's threads, which have one request each, and to others.
-    const size_t depth = std::max<size_t>(limits_.request_count * 3 / 4 / std::max<size_t>(queues_.size(), 1), 1);
-    for (const std::unique_ptr<AioQueue>& queue : queues_) {
-      if (&queue->get_executor() == &Executor::get_current())
-        return queue->start_read(data_file_.get(), depth, std::move(read));
-    }
-  }
-  start_blocking_read(std::move(read));
+AioQueue* FileDevice::find_queue() const {
+  const auto queue = queues_.find(&Executor::get_current());
+  return queue != queues_.end() ? queue->second.get() : nullptr;
 }
 
-void FileDevice::start_blocking_read(std::shared_ptr<DiskRead> read) {
-  read->is_submitted.store(false, std::memory_order_relaxed);
-  read_threads_[blocking_read_count_++ % read_threads_.size()].post([this, read = std::move(read)] {
-    if (read.use_count() == 1) return;
-    read->is_submitted.store(true, std::memory_order_relaxed);
-    read->finish(read_bytes(data_file_, read->offset, {read->buffer.get(), read->length}, limits_.max_request_bytes));
+size_t FileDevice::get_max_read_depth() const {
+  const AioQueue* queue = find_queue();
+  if (queue == nullptr) return read_threads_.size();
+  // A quarter of the kernel's queue is left to this device's threads, which have one request each, and to others.
+  return std::clamp<size_t>(limits_.request_count * 3 / 4 / queues_.size(), 1, queue->get_depth());
+}
+
+void FileDevice::start_read(DiskRead& read) {
+  if (!has_recent_read_.load(std::memory_order_relaxed)) has_recent_read_.store(true, std::memory_order_relaxed);
+  const bool is_one_request = read.buffer.size() <= std::min(kMaxAsynchronousReadBytes, limits_.max_request_bytes);
+  AioQueue* queue = is_direct_ && is_one_request ? find_queue() : nullptr;
+  queue != nullptr ? queue->start_read(data_file_.get(), read) : start_blocking_read(read);
+}
+
+void FileDevice::start_blocking_read(DiskRead& read) {
+  read_threads_[blocking_read_count_++ % read_threads_.size()].post([this, &read, &executor = Executor::get_current()] {
+    const int64_t result = read_bytes(data_file_, read.offset, read.buffer, limits_.max_request_bytes);
+    executor.post([&read, result] { read.finish_read(result); });
   });
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <filesystem>
 
 #include "cache/disk/aio_queue.h"
@@ -27,21 +28,24 @@ class FileDevice final : public DiskDevice {
   Future<Status> grow_data(uint64_t old_byte_count, uint64_t new_byte_count) override;
   Future<Status> write_data(uint64_t offset, std::string_view bytes, SharedBytes owner) override;
   Future<Status> write_index(uint64_t offset, std::string bytes) override;
-  void start_read(std::shared_ptr<DiskRead> read) override;
+  [[nodiscard]] size_t get_max_read_depth() const override;
+  void start_read(DiskRead& read) override;
 
  private:
   template <typename Operation>
   auto run_on_write_thread(Operation operation);
   Result<Contents> open_files_blocking(uint64_t max_data_bytes, uint64_t max_index_bytes);
   Status write_data_blocking(uint64_t offset, std::string_view bytes);
-  void start_blocking_read(std::shared_ptr<DiskRead> read);
+  // Of the calling executor, or null.
+  [[nodiscard]] AioQueue* find_queue() const;
+  void start_blocking_read(DiskRead& read);
 
   const std::filesystem::path directory_;
   FileDescriptor data_file_;
   FileDescriptor index_file_;
   bool is_direct_ = false;
   BlockQueueLimits limits_;
-  std::vector<std::unique_ptr<AioQueue>> queues_;
+  boost::unordered_flat_map<const Executor*, std::unique_ptr<AioQueue>> queues_;
   std::atomic<bool> has_recent_read_ = false;  // Since the last write started.
   std::atomic<size_t> blocking_read_count_ = 0;
   std::array<EventLoop, 8> read_threads_;

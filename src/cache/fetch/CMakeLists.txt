@@ -1,1 +1,1 @@
-fstore_add_library(fetch fstore_memory_cache)
+fstore_add_library(fetch fstore_admission fstore_memory_cache fstore_object_store)

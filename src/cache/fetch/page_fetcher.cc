@@ -1,44 +1,78 @@
 #include "cache/fetch/page_fetcher.h"
 
+#include <absl/container/fixed_array.h>
+
 #include <algorithm>
+
+#include "cache/fetch/hedged_read.h"
 
 namespace fstore {
 namespace {
 
 // The children of such a page are about 1/20,000 of their subtrees. With them cached, a miss reads at most two levels.
 constexpr uint8_t kMinPrefetchLevel = 3;
-
-size_t count_missing_pages(std::span<const PageRead> reads) {
-  return static_cast<size_t>(std::ranges::count_if(reads, [](const PageRead& read) { return !read.page; }));
-}
+// Of one call.
+constexpr size_t kMaxPendingRunCount = 64;
 
 }  // namespace
 
 PageFetcher::PageFetcher(Executor& read_executor, Executor& background_executor, ObjectStore& store, PageCache& cache,
-                         std::vector<PageSource*> cache_sources)
+                         std::vector<CacheSource*> cache_sources, bool is_hedging_enabled)
     : background_executor_(background_executor),
       cache_(cache),
       cache_sources_(std::move(cache_sources)),
+      is_hedging_enabled_(is_hedging_enabled),
       inserter_(read_executor, cache, [this](PageView page) { prefetch_children(page); }),
       store_source_(read_executor, background_executor, store, cache, inserter_) {}
 
 Task<Status> PageFetcher::read_pages(std::span<PageRead> reads, const FetchOptions& options, FetchObserver* observer) {
-  size_t missing_count = reads.size();
-  for (auto source = cache_sources_.begin(); source != cache_sources_.end() && missing_count > 0; ++source) {
-    // The store is asked for whatever the other sources fail to deliver, so only its error matters.
-    static_cast<void>(co_await (*source)->read_pages(reads, options));
-    const size_t earlier_count = std::exchange(missing_count, count_missing_pages(reads));
-    if (observer != nullptr && missing_count < earlier_count) observer->observe_tier((*source)->get_tier());
+  const PageRuns runs(reads);
+  for (std::span<const PageRun> rest = runs.get_runs(); !rest.empty() && !cache_sources_.empty();) {
+    const size_t run_count = std::min(rest.size(), kMaxPendingRunCount);
+    FSTORE_CO_RETURN_IF_ERROR(co_await read_runs(rest.first(run_count), options.request, observer));
+    rest = rest.subspan(run_count);
   }
   for (PageRead& read : reads) {
     if (read.page) admit_page(read.page, options);
   }
-  if (missing_count == 0) co_return Status();
-  if (!cache_sources_.empty() && get_current_time() >= options.request.deadline) {
-    co_return make_error(ErrorCode::kUnavailable, "timeout while reading pages from the caches");
-  }
+  if (std::ranges::all_of(reads, [](const PageRead& read) { return read.page != nullptr; })) co_return Status();
   if (observer != nullptr) observer->observe_tier(PageTier::kStore);
   co_return co_await store_source_.read_pages(reads, options);
+}
+
+Task<Status> PageFetcher::read_runs(std::span<const PageRun> runs, const RequestContext& request,
+                                    FetchObserver* observer) {
+  ExecutorLocal<CopySelector>& selectors =
+      request.priority == Priority::kBackground ? background_selectors_ : client_selectors_;
+  HedgedRead::Group group{selectors.get_value(cache_sources_, request.priority, is_hedging_enabled_), request};
+  absl::FixedArray<HedgedRead, 2> reads(runs.size());
+  for (size_t index = 0; index < runs.size(); ++index) reads[index].initialize(group, runs[index]);
+  while (group.pending_count > 0) {
+    const TimePoint now = get_current_time();
+    if (now >= request.deadline)
+      co_return make_error(ErrorCode::kUnavailable, "timeout while reading pages from the caches");
+    TimePoint wakeup_time = request.deadline;
+    for (HedgedRead& read : reads) {
+      wakeup_time = std::min(wakeup_time, read.advance(now));
+      if (read.get_state() == HedgedRead::State::kOverloaded) {
+        co_return make_error(ErrorCode::kOverloaded, "the disk cache is overloaded");
+      }
+    }
+    if (group.pending_count > 0) co_await group.changed.wait(wakeup_time);
+  }
+  for (const HedgedRead& read : reads) {
+    if (observer != nullptr && read.get_state() == HedgedRead::State::kDelivered)
+      observer->observe_tier(read.get_tier());
+  }
+  co_return Status();
+}
+
+uint64_t PageFetcher::get_hedge_count() const {
+  uint64_t hedge_count = 0;
+  for (const ExecutorLocal<CopySelector>* selectors : {&client_selectors_, &background_selectors_}) {
+    selectors->visit_values([&](const CopySelector& selector) { hedge_count += selector.get_hedge_count(); });
+  }
+  return hedge_count;
 }
 
 void PageFetcher::admit_page(PagePointer& page, const FetchOptions& options) {
@@ -78,12 +112,10 @@ Task<> PageFetcher::serve_fetch(std::vector<PageReference> references, FetchOpti
 }
 
 bool PageFetcher::needs_store(const PageReference& reference) const {
-  return std::ranges::none_of(cache_sources_, [&](const PageSource* source) { return source->has_page(reference); });
+  return std::ranges::none_of(cache_sources_, [&](const CacheSource* source) { return source->has_page(reference); });
 }
 
-bool PageFetcher::is_congested() const {
-  return store_source_.is_congested() || std::ranges::any_of(cache_sources_, &PageSource::is_congested);
-}
+bool PageFetcher::is_congested() const { return store_source_.is_congested(); }
 
 void PageFetcher::prefetch_children(PageView page) {
   if (page.get_level() < kMinPrefetchLevel) return;

@@ -3,7 +3,9 @@
 #include <atomic>
 #include <vector>
 
+#include "cache/fetch/copy_selector.h"
 #include "cache/fetch/store_source.h"
+#include "runtime/base/executor_local.h"
 
 namespace fstore {
 
@@ -15,14 +17,14 @@ class FetchObserver {
   virtual void observe_tier(PageTier tier) = 0;
 };
 
-// Brings pages into memory from an ordered list of sources, which ends with the store.
+// Brings pages into memory from the disks that have them, and otherwise from the store.
 class PageFetcher {
  public:
   using Pages = Result<std::vector<PagePointer>>;
 
-  // `cache_sources` are asked before the store, in their order, and outlive the fetcher.
+  // `cache_sources` outlive the fetcher. The local disk is the first.
   PageFetcher(Executor& read_executor, Executor& background_executor, ObjectStore& store, PageCache& cache,
-              std::vector<PageSource*> cache_sources = {});
+              std::vector<CacheSource*> cache_sources = {}, bool is_hedging_enabled = true);
   PageFetcher(Executor& executor, ObjectStore& store, PageCache& cache)
       : PageFetcher(executor, executor, store, cache) {}
 
@@ -37,6 +39,7 @@ class PageFetcher {
 
   // Thread-safe, like the rest. True if no source before the store has the page.
   [[nodiscard]] bool needs_store(const PageReference& reference) const;
+  [[nodiscard]] uint64_t get_hedge_count() const;
   [[nodiscard]] bool is_congested() const;
   void limit_read_requests(const StoreSource::RequestLimit& limit) { store_source_.limit_read_requests(limit); }
   void throttle_read_requests(size_t max_count) { store_source_.throttle_read_requests(max_count); }
@@ -47,13 +50,18 @@ class PageFetcher {
   [[nodiscard]] PageCache& get_cache() const { return cache_; }
 
  private:
+  // Sets the pages that a disk delivers. Fails if the others must not be requested from the store.
+  Task<Status> read_runs(std::span<const PageRun> runs, const RequestContext& request, FetchObserver* observer);
   Task<> serve_fetch(std::vector<PageReference> references, FetchOptions options, Promise<Pages> promise);
   void admit_page(PagePointer& page, const FetchOptions& options);
   void prefetch_children(PageView page);
 
   Executor& background_executor_;
   PageCache& cache_;
-  const std::vector<PageSource*> cache_sources_;
+  const std::vector<CacheSource*> cache_sources_;
+  const bool is_hedging_enabled_;
+  ExecutorLocal<CopySelector> client_selectors_;
+  ExecutorLocal<CopySelector> background_selectors_;
   PageInserter inserter_;
   StoreSource store_source_;
   TaskGroup background_tasks_;

@@ -32,25 +32,35 @@ ByteRange PageRun::get_range() const {
   return {offset, get_end_offset(pages.back()) - offset};
 }
 
-Status PageRun::decode_pages(std::string_view bytes, uint64_t offset, Priority priority) const {
+std::optional<PageKey> PageRun::get_only_page_key() const {
+  const PageReference& first = pages.front()->reference;
+  return first == pages.back()->reference ? std::optional(first.key) : std::nullopt;
+}
+
+std::optional<PageReference> PageRun::decode_pages(std::string_view bytes, bool is_plain, Priority priority) const {
   using Lifetime = CachedPage::Lifetime;
   const Lifetime lifetime = priority == Priority::kBackground ? Lifetime::kCached : Lifetime::kTransient;
-  Status status;
+  const uint64_t offset = pages.front()->reference.offset;
+  std::optional<PageReference> damaged_page;
   const PageRead* previous = nullptr;
   for (PageRead* read : pages) {
     const PageReference& reference = read->reference;
     if (previous != nullptr && previous->reference == reference) read->page = previous->page;
     previous = read;
     if (read->page) continue;
-    Result<PagePointer> page = CachedPage::decode(
-        reference, bytes.substr(std::min(reference.offset - offset, bytes.size()), reference.length), lifetime);
+    Result<PagePointer> page =
+        is_plain ? CachedPage::decode({reference.key, reference.pack, reference.offset, reference.get_plain_length()},
+                                      bytes, lifetime)
+                 : CachedPage::decode(reference,
+                                      bytes.substr(std::min(reference.offset - offset, bytes.size()), reference.length),
+                                      lifetime);
     if (page) {
       read->page = std::move(*page);
     } else {
-      status = tl::unexpected(page.error());
+      damaged_page = reference;
     }
   }
-  return status;
+  return damaged_page;
 }
 
 PageRuns::PageRuns(std::span<PageRead> reads) {

@@ -12,8 +12,12 @@ namespace fstore {
 struct PageRun {
   [[nodiscard]] PackId get_pack() const { return pages.front()->reference.pack; }
   [[nodiscard]] ByteRange get_range() const;
-  // `bytes` start at `offset` in the pack. Verifies and sets the pages; the error is that of one that remains null.
-  [[nodiscard]] Status decode_pages(std::string_view bytes, uint64_t offset, Priority priority) const;
+  // Absent unless all its reads are of one page.
+  [[nodiscard]] std::optional<PageKey> get_only_page_key() const;
+  // `bytes` are those of get_range(), or the only page if `is_plain`. Verifies and sets the null pages, and returns one
+  // that remains null, if any.
+  [[nodiscard]] std::optional<PageReference> decode_pages(std::string_view bytes, bool is_plain,
+                                                          Priority priority) const;
 
   std::span<PageRead* const> pages;
 };

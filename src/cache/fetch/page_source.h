@@ -27,19 +27,4 @@ struct PageRead {
 enum class PageTier : uint8_t { kDisk, kPeer, kStore };
 inline constexpr size_t kPageTierCount = 3;
 
-// Supplies pages that are not in memory. Pages are immutable and verified, so a source affects only speed.
-class PageSource {
- public:
-  virtual ~PageSource() = default;
-
-  [[nodiscard]] virtual PageTier get_tier() const = 0;
-  // Thread-safe. True if read_pages() would probably deliver the page.
-  [[nodiscard]] virtual bool has_page(const PageReference& reference) const = 0;
-  // Thread-safe. True if speculative reads would only queue in front of the pages that clients are blocked on.
-  [[nodiscard]] virtual bool is_congested() const { return false; }
-  // Runs on the caller's executor, until the request's deadline at most. Delivers, together, those of the null pages
-  // that it has; an error says why one of them remains null.
-  virtual Task<Status> read_pages(std::span<PageRead> reads, const FetchOptions& options) = 0;
-};
-
 }  // namespace fstore

@@ -17,7 +17,7 @@ namespace fstore {
 // share one GET, and a page is cached even if its request has timed out.
 //
 // Background requests have their own executor and share no fetch with readers, so a reader never waits behind them.
-class StoreSource final : public PageSource {
+class StoreSource {
  public:
   struct RequestLimit {
     // Further GETs are queued, and are dropped if their pages get cached in the meantime.
@@ -37,11 +37,10 @@ class StoreSource final : public PageSource {
         read_queue_{read_executor},
         background_queue_{background_executor} {}
 
-  [[nodiscard]] PageTier get_tier() const override { return PageTier::kStore; }
-  [[nodiscard]] bool has_page(const PageReference& /*reference*/) const override { return true; }
-  Task<Status> read_pages(std::span<PageRead> reads, const FetchOptions& options) override;
+  // Runs on the caller's executor, until the request's deadline at most. Sets the null pages, or fails.
+  Task<Status> read_pages(std::span<PageRead> reads, const FetchOptions& options);
 
-  [[nodiscard]] bool is_congested() const override {
+  [[nodiscard]] bool is_congested() const {
     return read_queue_.pending_call_count >= kCongestedCallCount ||
            read_queue_.executor.get_time() > read_queue_.congestion_time.load();
   }

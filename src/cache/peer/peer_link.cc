@@ -8,187 +8,267 @@
 namespace fstore {
 namespace {
 
-constexpr Duration kHandshakeTimeout = 5s;
-// A node that has just started usually verifies the primary within this time, which makes a challenge unnecessary.
-constexpr Duration kChallengeDelay = 1s;
 // A connection is replaced after this much silence, because its peer's machine may have been restarted.
 constexpr Duration kSilenceTimeout = 5s;
-constexpr Duration kSilenceCheckInterval = 1s;
-constexpr Duration kProbeInterval = 10ms;
-// Two samples of ten times the usual latency make the average five times as high.
-constexpr int kAverageWeight = 4;
-// After a long pause, the average returns to normal within about 30 probes.
-constexpr Duration kMaxLatencySample = 2s;
-// The sample for a refusal or a corrupt reply.
+// Background requests are long, and the thread that serves them has other work.
+constexpr Duration kBackgroundCheckInterval = 5 * kStallCheckInterval;
+// The sample for a reply without usable data, which may be fast because it has not waited for the peer's disk.
 constexpr Duration kFailurePenalty = 20ms;
+// Of one long range.
+constexpr size_t kMaxPendingChunkCount = 4;
+
+// One part of a long range.
+struct ChunkRead final : RangeRead {
+  struct Progress {
+    uint64_t offset = 0;  // Of `bytes` in the pack.
+    std::string bytes;
+    size_t received_count = 0;
+    std::optional<RangeOutcome> failure;
+    Signal changed;
+  };
+
+  std::optional<PageReference> finish_read(RangeOutcome outcome, std::string_view bytes, TimePoint /*now*/) override {
+    outcome == RangeOutcome::kStoredBytes ? void(++progress->received_count) : void(progress->failure = outcome);
+    bytes.copy(&progress->bytes[range.offset - progress->offset], bytes.size());
+    progress->changed.notify_all();
+    return std::nullopt;
+  }
+
+  Progress* progress = nullptr;
+};
+
+RangeOutcome to_range_outcome(PeerOutcome outcome) {
+  constexpr std::array kOutcomes = {RangeOutcome::kStoredBytes, RangeOutcome::kAbsent, RangeOutcome::kFailed,
+                                    RangeOutcome::kOverloaded, RangeOutcome::kPlainPage};
+  return kOutcomes[fmt::underlying(outcome)];
+}
+
+PeerRequest make_request(PackId pack, ByteRange range) {
+  return {.pack = pack, .offset = static_cast<uint32_t>(range.offset), .length = static_cast<uint32_t>(range.length)};
+}
+
+PeerRequest make_request(const RangeRead& read) {
+  const RequestContext& context = *read.request;
+  PeerRequest request = make_request(read.pack, read.range);
+  request.page_key = read.page_key.value_or(PageKey());
+  request.tenant = context.tenant;
+  if (context.deadline != kNoDeadline) {
+    const int64_t timeout_ms = to_milliseconds(context.deadline - read.start_time) + 1;
+    request.timeout_ms = static_cast<uint32_t>(std::clamp<int64_t>(timeout_ms, 1, UINT32_MAX));
+  }
+  request.weight_percent = static_cast<uint16_t>(std::min<float>(100 * context.weight, UINT16_MAX));
+  request.is_sheddable = context.is_sheddable ? 1 : 0;
+  return request;
+}
 
 }  // namespace
 
-PeerLink::PeerLink(PeerEnvironment environment, ChannelKind kind, const Member& member, PeerCounters& counters)
-    : environment_(std::move(environment)),
-      kind_(kind),
-      member_id_(member.id),
+PeerLink::PeerLink(const PeerEnvironment& environment, ChannelKind kind, const Member& member, PeerCounters& counters)
+    : connector_(environment, kind, member.address),
       address_(member.address),
+      check_interval_(kind == ChannelKind::kClientReads ? kStallCheckInterval : kBackgroundCheckInterval),
+      member_id_(member.id),
       counters_(counters) {
   // After a failover, the primary has no address for a member until that has connected.
-  address_.empty() ? attempt_ended_.notify_all() : tasks_.spawn(maintain_connection());
+  member.address.empty() ? attempt_ended_.notify_all() : tasks_.spawn(maintain_connection());
 }
 
-Duration PeerLink::estimate_latency(TimePoint now) const {
-  return pending_.empty() ? average_latency_ : std::max(average_latency_, now - pending_.front().send_time);
+bool PeerLink::is_connecting(TimePoint now) const {
+  return attempt_ended_.get_generation() == 0 && now < creation_time_ + check_interval_;
+}
+
+std::optional<Duration> PeerLink::estimate_latency(TimePoint now) const {
+  if (!channel_) return is_connecting(now) ? std::optional(kFailurePenalty) : std::nullopt;
+  const Duration latency =
+      std::max(latency_.get_average(now), pending_.empty() ? Duration::zero() : now - pending_.front().send_time);
+  return !is_silent_ && latency <= kStallCheckCount * check_interval_ ? std::optional(latency) : std::nullopt;
 }
 
 Duration PeerLink::get_silence(TimePoint now) const {
   return pending_.empty() ? Duration::zero() : now - std::max(last_reply_time_, pending_.front().send_time);
 }
 
-void PeerLink::send_request(PackId pack, ByteRange range, std::weak_ptr<PeerReplies> replies, uint64_t tag,
-                            TimePoint now) {
-  const PeerRequest request{first_pending_id_ + pending_.size(), pack, static_cast<uint32_t>(range.offset),
-                            static_cast<uint32_t>(range.length)};
-  pending_.push_back({now, std::move(replies), tag, request.length});
-  last_send_time_ = now;
+void PeerLink::start_read(RangeRead& read) {
+  if (!channel_ || read.range.length > kMaxPeerRangeBytes) return tasks_.spawn(forward_chunks(read));
+  send_request(make_request(read), read.start_time).reads.push_back(read);
+}
+
+void PeerLink::start_probe(PackId pack, ByteRange range, TimePoint now) {
+  if (channel_ && pending_.empty() && latency_.is_probe_due(now)) send_request(make_request(pack, range), now);
+}
+
+PeerLink::PendingRequest& PeerLink::send_request(PeerRequest request, TimePoint now) {
+  request.id = first_pending_id_ + pending_.size();
   ++counters_.request_count;
   channel_->send_record(request);
+  if (!std::exchange(is_monitoring_, true)) monitoring_needed_.notify_all();
+  return pending_.emplace_back(now, request.length, request.page_key != PageKey());
 }
 
-void PeerLink::send_probe(PackId pack, ByteRange range, TimePoint now) {
-  if (pending_.empty() && now - last_send_time_ >= kProbeInterval) send_request(pack, range, {}, 0, now);
+Task<> PeerLink::forward_chunks(RangeRead& read) {
+  const auto reads = chunked_reads_.emplace(chunked_reads_.end());
+  reads->push_back(read);
+  const Result<SharedBytes> bytes = co_await read_chunks(read.pack, read.range, *read.request);
+  if (!bytes) {
+    co_await yield_to_executor();  // start_read() may not have returned yet.
+    fail_reads(*reads, get_current_time());
+  }
+  if (!reads->empty()) finish_read(take_first_read(*reads), RangeOutcome::kStoredBytes, **bytes, get_current_time());
+  chunked_reads_.erase(reads);
 }
 
-void PeerLink::report_damage(const PageReference& page) {
-  record_rare_branch("corrupt reply from a peer");
-  ++counters_.error_count;
-  record_latency(std::max(average_latency_, kFailurePenalty));
-  if (channel_) channel_->get_channel().send_message(encode_peer_message(PeerDamageReport{page}));
+Task<Result<SharedBytes>> PeerLink::read_chunks(PackId pack, ByteRange range, RequestContext request) {
+  request.is_sheddable = false;  // The refusal of one chunk would waste the others.
+  co_await attempt_ended_.wait_for_change(0, std::min(request.deadline, get_current_time() + check_interval_));
+  ChunkRead::Progress progress{range.offset, std::string(channel_ ? range.length : 0, '\0')};
+  std::array<ChunkRead, kMaxPendingChunkCount> chunks;
+  // An empty range asks whether the peer has the pack.
+  const size_t chunk_count = std::max<size_t>((range.length + kMaxPeerRangeBytes - 1) / kMaxPeerRangeBytes, 1);
+  for (size_t sent_count = 0; progress.received_count < chunk_count;) {
+    const TimePoint now = get_current_time();
+    if (progress.failure || !channel_ || is_silent_ || now >= request.deadline) {
+      co_return make_error(progress.failure == RangeOutcome::kAbsent ? ErrorCode::kNotFound : ErrorCode::kUnavailable,
+                           "the peer at {} did not deliver pack {:x}", get_address(), pack);
+    }
+    for (ChunkRead& chunk : chunks) {
+      if (chunk.is_pending() || sent_count == chunk_count) continue;
+      const uint64_t requested_bytes = sent_count++ * kMaxPeerRangeBytes;
+      chunk.progress = &progress;
+      chunk.pack = pack;
+      chunk.range = {range.offset + requested_bytes, std::min(range.length - requested_bytes, kMaxPeerRangeBytes)};
+      chunk.request = &request;
+      chunk.start_time = now;
+      send_request(make_request(chunk), now).reads.push_back(chunk);
+    }
+    co_await progress.changed.wait(request.deadline);
+  }
+  co_return share_bytes(std::move(progress.bytes));
 }
 
 void PeerLink::close() {
   tasks_.cancel_all();
+  attempt_ended_.notify_all();
   disconnect();
-  environment_.reachable->set_reachable(member_id_, false);
+  for (RangeReadList& reads : chunked_reads_) fail_reads(reads, get_current_time());
+  counters_.reachable.set_reachable(member_id_, false);
 }
 
 Task<> PeerLink::maintain_connection() {
   TimePoint disconnection_time = get_current_time();
   bool has_warned = false;
   for (Backoff backoff;; co_await backoff.sleep()) {
-    Result<std::unique_ptr<Channel>> channel =
-        co_await open_channel(get_current_time() - disconnection_time >= kChallengeDelay);
+    Result<std::unique_ptr<Channel>> channel = co_await connector_.open_channel();
     attempt_ended_.notify_all();
-    environment_.reachable->set_reachable(member_id_, channel.has_value());
+    counters_.reachable.set_reachable(member_id_, channel.has_value());
     if (!channel) {
       if (channel.error().code == ErrorCode::kPermissionDenied && !std::exchange(has_warned, true)) {
-        spdlog::warn("not reading from the peer at {}: {}", address_, channel.error().message);
+        spdlog::warn("not reading from the peer at {}: {}", get_address(), channel.error().message);
       }
       continue;
     }
-    channel_ = std::make_shared<BatchingChannel>(std::move(*channel), PeerMessageType::kRequests);
+    channel_ = std::make_shared<BatchingChannel>(std::move(*channel), connector_.get_peer_version() > 0
+                                                                          ? PeerMessageType::kRequests
+                                                                          : PeerMessageType::kShortRequests);
     ++counters_.connection_count;
-    average_latency_ = {};
-    is_delivering_ = false;
+    latency_ = {};
+    is_silent_ = false;
     TaskGroup receiver;
     Future<Status> end = receiver.spawn(receive_replies());
-    while (!end.is_ready() && get_silence(get_current_time()) < kSilenceTimeout) {
-      co_await end.wait_until_ready(get_current_time() + kSilenceCheckInterval);
-    }
-    spdlog::debug("lost the peer at {}: {}", address_, end.is_ready() ? end.take_value().error().message : "timeout");
+    co_await monitor_replies(end);
+    spdlog::debug("lost the peer at {}: {}", get_address(),
+                  end.is_ready() ? end.take_value().error().message : "timeout");
     receiver.cancel_all();
     disconnect();
-    if (get_current_time() - disconnection_time >= kChallengeDelay) backoff.reset();
+    if (get_current_time() - disconnection_time >= PeerConnector::kChallengeDelay) backoff.reset();
     disconnection_time = get_current_time();
     has_warned = false;
   }
 }
 
-Task<Result<std::unique_ptr<Channel>>> PeerLink::open_channel(bool may_challenge) {
-  Result<std::unique_ptr<Channel>> channel =
-      co_await environment_.transport.connect(address_, kind_, get_current_time() + kHandshakeTimeout);
-  FSTORE_CO_RETURN_IF_ERROR(channel);
-  Result<PeerHelloReply> reply = co_await exchange_hello(**channel, false);
-  if (reply && reply->common_id == 0 && may_challenge && reply->node_id != foreign_id_) {
-    record_rare_branch("peer challenged");
-    reply = co_await exchange_hello(**channel, true);
-    if (reply && reply->common_id == 0) {
-      const Result<bool> is_same_store = co_await check_challenge_response(environment_.store, reply->challenge);
-      if (!is_same_store) co_return make_error(ErrorCode::kUnavailable, "{}", is_same_store.error().message);
-      (*is_same_store ? verified_id_ : foreign_id_) = reply->node_id;
-      reply = co_await exchange_hello(**channel, false);
-    }
+Task<> PeerLink::monitor_replies(const Future<Status>& end) {
+  for (int stall_count = 0; !end.is_ready() && get_silence(get_current_time()) < kSilenceTimeout;) {
+    is_monitoring_ = !pending_.empty();
+    co_await monitoring_needed_.wait(is_monitoring_ ? get_current_time() + check_interval_ : kNoDeadline);
+    const TimePoint now = get_current_time();
+    stall_count = get_silence(now) >= check_interval_ ? stall_count + 1 : 0;
+    if (stall_count < kStallCheckCount || std::exchange(is_silent_, true)) continue;
+    record_rare_branch("peers timed out");
+    ++counters_.error_count;
+    for (PendingRequest& request : pending_) fail_reads(request.reads, now);
   }
-  FSTORE_CO_RETURN_IF_ERROR(reply);
-  if (reply->node_id == environment_.identity.list_verified_ids().front()) {
-    co_return make_error(ErrorCode::kUnavailable, "this node has taken over the member's address");
-  }
-  if (reply->common_id != 0) co_return channel;
-  if (reply->node_id == foreign_id_) co_return make_error(ErrorCode::kPermissionDenied, "it uses another store");
-  co_return make_error(ErrorCode::kUnavailable, "it has not verified the same primary");
-}
-
-Task<Result<PeerHelloReply>> PeerLink::exchange_hello(Channel& channel, bool requests_challenge) {
-  PeerHello hello{environment_.identity.list_verified_ids(), requests_challenge};
-  if (verified_id_ != 0) hello.verified_ids.push_back(verified_id_);
-  channel.send_message(encode_peer_message(hello));
-  const Result<SharedBytes> message = co_await channel.receive_message(kHandshakeTimeout);
-  FSTORE_CO_RETURN_IF_ERROR(message);
-  Result<PeerHelloReply> reply = decode_peer_message<PeerHelloReply>(**message);
-  if (reply && std::ranges::count(hello.verified_ids, reply->common_id) == 0) reply->common_id = 0;
-  co_return reply;
 }
 
 Task<Status> PeerLink::receive_replies() {
-  while (true) {
+  Status status;
+  while (status) {
     const Result<SharedBytes> message = co_await channel_->get_channel().receive_message(Duration::max());
-    FSTORE_CO_RETURN_IF_ERROR(message);
-    if (!has_peer_message_type(**message, PeerMessageType::kReplies)) continue;
-    FSTORE_CO_RETURN_IF_ERROR(deliver_replies(*message));
+    if (!message) {
+      status = tl::unexpected(message.error());
+    } else if (has_peer_message_type(**message, PeerMessageType::kReplies)) {
+      status = deliver_replies(std::string_view(**message).substr(1));
+    }
   }
+  monitoring_needed_.notify_all();
+  co_return status;
 }
 
-Status PeerLink::deliver_replies(const SharedBytes& message) {
+Status PeerLink::deliver_replies(std::string_view records) {
   const TimePoint now = last_reply_time_ = get_current_time();
-  for (std::string_view records = std::string_view(*message).substr(1); !records.empty();) {
+  is_silent_ = false;
+  while (!records.empty()) {
     const auto reply = take_peer_reply(records);
     FSTORE_RETURN_IF_ERROR(reply);
     const auto& [header, bytes] = *reply;
     const uint64_t index = header.id - first_pending_id_;
-    if (index >= pending_.size() || pending_[index].is_answered ||
-        (header.outcome == PeerOutcome::kData && header.length != pending_[index].length)) {
+    if (index >= pending_.size() || !pending_[index].accepts_reply(header)) {
       return make_error(ErrorCode::kCorrupt, "no request has the id {} and the length {}", header.id, header.length);
     }
-    finish_request(pending_[index], {.outcome = header.outcome, .bytes = bytes, .owner = message}, now);
+    finish_request(pending_[index], header.outcome, bytes, now);
     for (; !pending_.empty() && pending_.front().is_answered; ++first_pending_id_) pending_.pop_front();
   }
   return {};
 }
 
-void PeerLink::finish_request(PendingRequest& request, PeerReplies::Reply reply, TimePoint now) {
-  request.is_answered = true;
-  reply.tag = request.tag;
-  reply.latency = now - request.send_time;
-  const bool has_failed = reply.outcome == PeerOutcome::kUnavailable;
-  record_latency(has_failed ? std::max({reply.latency, average_latency_, kFailurePenalty}) : reply.latency);
-  is_delivering_ = reply.outcome == PeerOutcome::kData;
-  if (is_delivering_) {
-    counters_.read_bytes += reply.bytes.size();
-  } else {
-    ++(has_failed ? counters_.error_count : counters_.absent_count);
-  }
-  if (const std::shared_ptr<PeerReplies> replies = request.replies.lock()) {
-    replies->replies.push_back(std::move(reply));
-    replies->arrived.notify_all();
-  }
+bool PeerLink::PendingRequest::accepts_reply(const PeerReplyHeader& header) const {
+  if (is_answered) return false;
+  if (header.outcome == PeerOutcome::kPlainPage) return has_page_key;
+  return header.length == (header.outcome == PeerOutcome::kData ? length : 0);
 }
 
-void PeerLink::record_latency(Duration latency) {
-  average_latency_ += (std::min(latency, kMaxLatencySample) - average_latency_) / kAverageWeight;
+void PeerLink::finish_request(PendingRequest& request, PeerOutcome outcome, std::string_view bytes, TimePoint now) {
+  request.is_answered = true;
+  const Duration latency = now - request.send_time;
+  latencies_.record_duration(latency);
+  counters_.read_bytes += bytes.size();
+  if (outcome == PeerOutcome::kData || outcome == PeerOutcome::kPlainPage) {
+    // A page from memory can show that the link is slow, but not that the disk is fast.
+    if (outcome == PeerOutcome::kData || latency > latency_.get_average(now)) latency_.record_latency(latency, now);
+  } else {
+    ++(outcome == PeerOutcome::kAbsent ? counters_.absent_count : counters_.error_count);
+    record_failure(now);
+  }
+  if (!request.reads.empty()) finish_read(take_first_read(request.reads), to_range_outcome(outcome), bytes, now);
+}
+
+void PeerLink::finish_read(RangeRead& read, RangeOutcome outcome, std::string_view bytes, TimePoint now) {
+  const std::optional<PageReference> damaged_page = read.finish_read(outcome, bytes, now);
+  if (!damaged_page) return;
+  record_rare_branch("corrupt reply from a peer");
+  ++counters_.error_count;
+  record_failure(now);
+  if (channel_) channel_->get_channel().send_message(encode_peer_message(PeerDamageReport{*damaged_page}));
+}
+
+// The link counts as slow until probes have been answered.
+void PeerLink::record_failure(TimePoint now) {
+  latency_.record_latency(std::max(latency_.get_average(now), kFailurePenalty), now);
 }
 
 void PeerLink::disconnect() {
   if (!std::exchange(channel_, nullptr)) return;
   --counters_.connection_count;
   for (PendingRequest& request : pending_) {
-    if (!request.is_answered) finish_request(request, {}, get_current_time());
+    if (!request.is_answered) finish_request(request, PeerOutcome::kUnavailable, {}, get_current_time());
   }
   pending_.clear();
 }

@@ -1,13 +1,13 @@
 #pragma once
 
 #include <atomic>
-#include <boost/container/small_vector.hpp>
 #include <deque>
 #include <set>
 
+#include "cache/fetch/latency_estimator.h"
+#include "cache/fetch/range_reader.h"
 #include "cache/peer/member.h"
-#include "cache/peer/peer_identity.h"
-#include "cache/peer/peer_protocol.h"
+#include "cache/peer/peer_connector.h"
 
 namespace fstore {
 
@@ -28,100 +28,83 @@ class ReachableMembers {
   std::set<MemberId> ids_ ABSL_GUARDED_BY(mutex_);
 };
 
-struct PeerEnvironment {
-  Transport& transport;
-  ObjectStore& store;
-  const PeerIdentity& identity;
-  std::shared_ptr<ReachableMembers> reachable = std::make_shared<ReachableMembers>();
-};
-
 // Written by one executor. See PeerStatistics.
 struct alignas(64) PeerCounters {
   std::atomic<uint64_t> connection_count = 0;
   std::atomic<uint64_t> request_count = 0;
   std::atomic<uint64_t> read_bytes = 0;
-  std::atomic<uint64_t> hedge_count = 0;
   std::atomic<uint64_t> absent_count = 0;
   std::atomic<uint64_t> error_count = 0;
-};
-
-// Collects the replies to the requests of one read. Those that arrive after its destruction are discarded.
-struct PeerReplies {
-  struct Reply {
-    uint64_t tag = 0;
-    PeerOutcome outcome = PeerOutcome::kUnavailable;
-    Duration latency{};
-    std::string_view bytes;  // Of the requested length, if the outcome is kData.
-    SharedBytes owner;
-  };
-
-  boost::container::small_vector<Reply, 2> replies;
-  Signal arrived;
+  ReachableMembers reachable;
 };
 
 // One executor's persistent connection to one peer. It reconnects by itself.
-class PeerLink {
+class PeerLink final : public RangeReader {
  public:
   // Called on the executor.
-  PeerLink(PeerEnvironment environment, ChannelKind kind, const Member& member, PeerCounters& counters);
+  PeerLink(const PeerEnvironment& environment, ChannelKind kind, const Member& member, PeerCounters& counters);
 
+  // Thread-safe, like the next one.
   [[nodiscard]] const std::string& get_address() const { return address_; }
-  // The peer has accepted this node, and uses its store.
-  [[nodiscard]] bool is_connected() const { return channel_ != nullptr; }
-  // Resumes once the first attempt to connect has ended, or at `deadline`.
-  Signal::Awaiter wait_for_first_attempt(TimePoint deadline) { return attempt_ended_.wait_for_change(0, deadline); }
+  [[nodiscard]] HistogramCounts get_latencies() const { return latencies_.get_counts(); }
+
+  [[nodiscard]] PageTier get_tier() const override { return PageTier::kPeer; }
   // The recent latency, or the age of the oldest pending request if that is higher.
-  [[nodiscard]] Duration estimate_latency(TimePoint now) const;
-  // The latest reply had data. Otherwise the latency may not include the peer's disk.
-  [[nodiscard]] bool is_delivering() const { return is_delivering_; }
-  // For how long requests have been pending without any reply.
-  [[nodiscard]] Duration get_silence(TimePoint now) const;
+  [[nodiscard]] std::optional<Duration> estimate_latency(TimePoint now) const override;
+  void start_read(RangeRead& read) override;
+  void start_probe(PackId pack, ByteRange range, TimePoint now) override;
 
-  // These require is_connected(). The reply is kUnavailable if the connection is lost.
-  void send_request(PackId pack, ByteRange range, std::weak_ptr<PeerReplies> replies, uint64_t tag, TimePoint now);
-  // Sends the request only to measure the latency, unless a request is pending or recent.
-  void send_probe(PackId pack, ByteRange range, TimePoint now);
+  // See PeerClient.
+  Task<Result<SharedBytes>> read_chunks(PackId pack, ByteRange range, RequestContext request);
 
-  // A reply failed verification. The link counts as slow until probes have been answered.
-  void report_damage(const PageReference& page);
-  // Fails the pending requests, and never connects again.
+  // Fails the pending reads, and never connects again.
   void close();
 
  private:
   struct PendingRequest {
+    [[nodiscard]] bool accepts_reply(const PeerReplyHeader& header) const;
+
     TimePoint send_time;
-    std::weak_ptr<PeerReplies> replies;
-    uint64_t tag = 0;
     uint32_t length = 0;
+    bool has_page_key = false;
     bool is_answered = false;
+    RangeReadList reads;  // Empty for a probe, and once the read is cancelled.
   };
 
+  // The first attempt to connect has begun recently, so a read may wait for it.
+  [[nodiscard]] bool is_connecting(TimePoint now) const;
+  // For how long requests have been pending without any reply.
+  [[nodiscard]] Duration get_silence(TimePoint now) const;
+  PendingRequest& send_request(PeerRequest request, TimePoint now);
+  Task<> forward_chunks(RangeRead& read);
   Task<> maintain_connection();
-  Task<Result<std::unique_ptr<Channel>>> open_channel(bool may_challenge);
-  Task<Result<PeerHelloReply>> exchange_hello(Channel& channel, bool requests_challenge);
+  // Returns once the connection should be replaced.
+  Task<> monitor_replies(const Future<Status>& end);
   Task<Status> receive_replies();
-  Status deliver_replies(const SharedBytes& message);
-  void finish_request(PendingRequest& request, PeerReplies::Reply reply, TimePoint now);
-  void record_latency(Duration latency);
+  Status deliver_replies(std::string_view records);
+  void finish_request(PendingRequest& request, PeerOutcome outcome, std::string_view bytes, TimePoint now);
+  void finish_read(RangeRead& read, RangeOutcome outcome, std::string_view bytes, TimePoint now);
+  void record_failure(TimePoint now);
   void disconnect();
 
-  const PeerEnvironment environment_;
-  const ChannelKind kind_;
-  const MemberId member_id_;
+  PeerConnector connector_;
   const std::string address_;
+  const Duration check_interval_;
+  const MemberId member_id_;
   PeerCounters& counters_;
-  // The last processes at `address_` that have passed and failed a challenge.
-  NodeId verified_id_ = 0;
-  NodeId foreign_id_ = 0;
+  const TimePoint creation_time_ = get_current_time();
   Signal attempt_ended_;
 
-  std::shared_ptr<BatchingChannel> channel_;
-  std::deque<PendingRequest> pending_;  // By id. The first is not answered.
+  std::shared_ptr<BatchingChannel> channel_;  // Set while the peer has accepted this node, and uses its store.
+  std::deque<PendingRequest> pending_;        // By id. The first is not answered.
   uint64_t first_pending_id_ = 0;
-  Duration average_latency_{};
-  bool is_delivering_ = false;
-  TimePoint last_send_time_ = kDistantPast;
+  LatencyEstimator latency_;
+  DurationHistogram latencies_;
   TimePoint last_reply_time_ = kDistantPast;
+  bool is_silent_ = false;  // Its reads have failed for lack of replies.
+  bool is_monitoring_ = false;
+  Signal monitoring_needed_;
+  std::list<RangeReadList> chunked_reads_;  // One for each call of forward_chunks().
   TaskGroup tasks_;
 };
 

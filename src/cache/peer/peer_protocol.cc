@@ -10,27 +10,31 @@ static_assert(std::has_unique_object_representations_v<PeerRequest> &&
               std::has_unique_object_representations_v<PeerReplyHeader>);
 
 template <typename Record>
-Result<Record> take_record(std::string_view& records) {
-  if (records.size() < sizeof(Record)) {
+Result<Record> take_record(std::string_view& records, size_t record_bytes = sizeof(Record)) {
+  if (records.size() < record_bytes) {
     return make_error(ErrorCode::kCorrupt, "a batch ends with {} bytes of a record", records.size());
   }
-  const auto record = load_fixed<Record>(records.data());
+  Record record;
+  records.copy(reinterpret_cast<char*>(&record), record_bytes);
   if (record.length > kMaxPeerRangeBytes) {
     return make_error(ErrorCode::kCorrupt, "a range of {} bytes exceeds the limit of {} bytes", record.length,
                       kMaxPeerRangeBytes);
   }
-  records.remove_prefix(sizeof(Record));
+  records.remove_prefix(record_bytes);
   return record;
 }
 
 }  // namespace
 
-Result<PeerRequest> take_peer_request(std::string_view& records) { return take_record<PeerRequest>(records); }
+Result<PeerRequest> take_peer_request(std::string_view& records, PeerMessageType type) {
+  return take_record<PeerRequest>(
+      records, type == PeerMessageType::kShortRequests ? kShortPeerRequestBytes : sizeof(PeerRequest));
+}
 
 Result<std::pair<PeerReplyHeader, std::string_view>> take_peer_reply(std::string_view& records) {
   const Result<PeerReplyHeader> header = take_record<PeerReplyHeader>(records);
   FSTORE_RETURN_IF_ERROR(header);
-  if (header->length > records.size() || header->outcome > PeerOutcome::kUnavailable) {
+  if (header->length > records.size() || header->outcome > PeerOutcome::kPlainPage) {
     return make_error(ErrorCode::kCorrupt, "malformed reply with outcome {} and {} of {} bytes",
                       fmt::underlying(header->outcome), records.size(), header->length);
   }

@@ -9,13 +9,24 @@
 
 #include <vector>
 
+#include "runtime/base/request_context.h"
 #include "runtime/net/transport.h"
 #include "storage/format/page_reference.h"
 #include "storage/metadata/store_challenge.h"
 
 namespace fstore {
 
-enum class PeerMessageType : uint8_t { kHello = 1, kHelloReply = 2, kRequests = 3, kReplies = 4, kDamageReport = 5 };
+enum class PeerMessageType : uint8_t {
+  kHello = 1,
+  kHelloReply = 2,
+  kShortRequests = 3,  // Of protocol version 0: each record has the first kShortPeerRequestBytes of a PeerRequest.
+  kReplies = 4,
+  kDamageReport = 5,
+  kRequests = 6,
+  kHoldingsSubscription = 16,  // The rest of the connection carries the server's holdings, as types 17 to 31.
+};
+
+inline constexpr uint32_t kPeerProtocolVersion = 1;
 
 // Of one request.
 inline constexpr size_t kMaxPeerRangeBytes = 256 * kKiB;
@@ -33,8 +44,15 @@ struct PeerHelloReply {
   NodeId node_id = 0;
   NodeId common_id = 0;  // One of `verified_ids` that also uses the server's store. If 0, only a PeerHello may follow.
   ChallengeResponse challenge;
+  uint32_t version = 0;  // Absent in version 0.
 
-  static void visit_fields(auto& self, auto& archive) { archive(self.node_id, self.common_id, self.challenge); }
+  static void visit_fields(auto& self, auto& archive) {
+    archive(self.node_id, self.common_id, self.challenge);
+    if constexpr (requires { archive.is_at_end(); }) {
+      if (archive.is_at_end()) return;
+    }
+    archive(self.version);
+  }
 };
 
 // The server's copy of `page` failed verification. The server checks that itself.
@@ -50,12 +68,21 @@ struct PeerRequest {
   PackId pack = 0;
   uint32_t offset = 0;
   uint32_t length = 0;
+
+  PageKey page_key;  // If the range is one page, which the server may then send from its memory. Otherwise zero.
+  TenantId tenant = kNoTenant;
+  uint32_t timeout_ms = 0;  // The time that the requester has left. 0 means unlimited.
+  uint16_t weight_percent = 100;
+  uint16_t is_sheddable = 0;
 };
+inline constexpr size_t kShortPeerRequestBytes = offsetof(PeerRequest, page_key);
 
 enum class PeerOutcome : uint32_t {  // NOLINT(performance-enum-size): a record has no padding.
   kData = 0,
   kAbsent = 1,
-  kUnavailable = 2,  // Overloaded, or its disk has failed.
+  kUnavailable = 2,  // In version 0, also for overload.
+  kOverloaded = 3,   // Only for a sheddable request.
+  kPlainPage = 4,    // Only for a request with a page key.
 };
 
 // `length` bytes follow.
@@ -86,7 +113,7 @@ Result<Message> decode_peer_message(std::string_view bytes) {
 }
 
 // Both consume the first record of `records`, which is a batch without its type.
-Result<PeerRequest> take_peer_request(std::string_view& records);
+Result<PeerRequest> take_peer_request(std::string_view& records, PeerMessageType type = PeerMessageType::kRequests);
 Result<std::pair<PeerReplyHeader, std::string_view>> take_peer_reply(std::string_view& records);
 
 // A channel that sends the records of one turn of the executor as one message.
@@ -96,7 +123,8 @@ class BatchingChannel : public std::enable_shared_from_this<BatchingChannel> {
       : channel_(std::move(channel)), batch_type_(batch_type) {}
 
   void send_record(const auto& record, std::string_view payload = {}) {
-    append_record({reinterpret_cast<const char*>(&record), sizeof record}, payload);
+    const size_t byte_count = batch_type_ == PeerMessageType::kShortRequests ? kShortPeerRequestBytes : sizeof record;
+    append_record({reinterpret_cast<const char*>(&record), byte_count}, payload);
   }
   [[nodiscard]] size_t get_unsent_bytes() const { return batch_.size() + channel_->get_unsent_bytes(); }
   [[nodiscard]] Channel& get_channel() const { return *channel_; }

@@ -8,7 +8,7 @@ namespace fstore {
 
 // Reads from the disks of other members. Each executor has its own connections, so no other thread takes part in a
 // read, and fills have theirs, so no page waits behind a pack.
-class PeerSource final : public PageSource, public PeerClient {
+class PeerSource final : public CacheSource, public PeerClient {
  public:
   struct Executors {
     std::vector<Executor*> readers;     // They connect in advance.
@@ -16,25 +16,29 @@ class PeerSource final : public PageSource, public PeerClient {
     Executor& fill;
   };
 
+  PeerSource(const PeerEnvironment& environment, const PlacementHolder& placement, const Executors& executors);
   PeerSource(const PeerEnvironment& environment, const PlacementHolder& placement, const Executors& executors,
-             bool is_hedging_enabled);
+             bool /*is_hedging_enabled*/)
+      : PeerSource(environment, placement, executors) {}
 
   // Thread-safe, like the next one.
   void start();
-  // Sets the requester's fields.
+  // Sets the requester's fields, except for the count of hedges.
   [[nodiscard]] PeerStatistics get_statistics() const;
 
-  [[nodiscard]] PageTier get_tier() const override { return PageTier::kPeer; }
   [[nodiscard]] bool has_page(const PageReference& reference) const override;
-  // Delivers nothing on an executor that the constructor was not given.
-  Task<Status> read_pages(std::span<PageRead> reads, const FetchOptions& options) override;
-  [[nodiscard]] bool is_reachable(MemberId id) const override { return reachable_->contains(id); }
+  // Adds none on an executor that the constructor was not given.
+  void add_readers(PackId pack, Priority priority, RangeReaders& readers) override;
+  [[nodiscard]] bool is_reachable(MemberId id) const override;
   Task<Result<SharedBytes>> read_pack_range(Member member, PackId pack, ByteRange range,
                                             RequestContext request) override;
+  [[nodiscard]] PeerConnector create_connector(std::string address) const override {
+    return {environment_, ChannelKind::kBackgroundReads, std::move(address)};
+  }
 
  private:
   const PlacementHolder& placement_;
-  const std::shared_ptr<const ReachableMembers> reachable_;
+  const PeerEnvironment environment_;
   const size_t reader_count_;
   std::vector<std::unique_ptr<PeerPool>> pools_;  // The readers' are first, and that of fills is last.
 };

@@ -8,7 +8,7 @@ namespace fstore {
 // One thread increments, without a locked instruction; any thread reads.
 class Counter {
  public:
-  void increment() { value_.store(get_value() + 1, std::memory_order_relaxed); }
+  void increment(uint64_t count = 1) { value_.store(get_value() + count, std::memory_order_relaxed); }
   [[nodiscard]] uint64_t get_value() const { return value_.load(std::memory_order_relaxed); }
 
  private:

@@ -33,22 +33,33 @@ TEST_F(DiskSourceTest, PeerCannotReadPastTheEndOfAPack) {
     return scheduler_.run_task(environment_executor_, get_cache().get_source().read_stored_bytes(
                                                           1, {offset, length}, request, [](std::string_view) {}));
   };
+  EXPECT_TRUE(read_range(0, 0));
   EXPECT_TRUE(read_range(0, catalog_[0].total_bytes));
   EXPECT_TRUE(has_error_code(read_range(0, kDiskBlockBytes), ErrorCode::kNotFound));
   EXPECT_TRUE(has_error_code(read_range(kDiskBlockBytes - 1, 1), ErrorCode::kNotFound));
 }
 
 TEST_F(DiskSourceTest, BacklogDoesNotSpillToTheStore) {
-  add_packs(1);
+  add_packs(200);
   start_and_fill();
   disk_.get_behavior() = {.read_latency = 1ms, .queue_depth = 2};
   std::vector<Future<bool>> reads(1600, make_ready_future(false));
-  for (Future<bool>& read : reads) read = start_read({pages_[1][0]});
-  EXPECT_TRUE(get_fetcher().is_congested());
+  for (size_t index = 0; index < reads.size(); ++index)
+    reads[index] = start_read({pages_[1 + index % 200][index / 200]});
   for (const Future<bool>& read : reads) EXPECT_TRUE(scheduler_.wait_for_future(read));
-  EXPECT_FALSE(get_fetcher().is_congested());
+  EXPECT_EQ(disk_.get_counters().read_count, reads.size());
   EXPECT_EQ(get_store_read_count(), 0);
   EXPECT_EQ(get_statistics().error_count, 0);
+}
+
+TEST_F(DiskSourceTest, ConcurrentMissesOfAPageShareARead) {
+  add_packs(1);
+  start_and_fill();
+  std::vector<Future<bool>> reads(100, make_ready_future(false));
+  for (Future<bool>& read : reads) read = start_read({pages_[1][0]});
+  for (const Future<bool>& read : reads) EXPECT_TRUE(scheduler_.wait_for_future(read));
+  EXPECT_EQ(disk_.get_counters().read_count, 1);
+  EXPECT_EQ(get_store_read_count(), 0);
 }
 
 TEST_F(DiskSourceTest, FetchThatTimesOutOnTheDiskDoesNotGoToTheStore) {
@@ -61,7 +72,7 @@ TEST_F(DiskSourceTest, FetchThatTimesOutOnTheDiskDoesNotGoToTheStore) {
   EXPECT_EQ(get_store_read_count(), 0);
 }
 
-TEST_F(DiskSourceTest, HungDiskDelaysOneReadAndGetsOneProbe) {
+TEST_F(DiskSourceTest, HungDiskDelaysOneReadAndGetsNoOther) {
   add_packs(2);
   start_and_fill();
   disk_.hang();
@@ -72,7 +83,7 @@ TEST_F(DiskSourceTest, HungDiskDelaysOneReadAndGetsOneProbe) {
   }
   scheduler_.run_for(1min);
   EXPECT_EQ(get_statistics().get_coverage_percent(), 0);
-  EXPECT_EQ(disk_.get_counters().read_count, 2);
+  EXPECT_EQ(disk_.get_counters().read_count, 1);
   disk_.resume();
   ASSERT_TRUE(wait_for_coverage(100ms));
   EXPECT_EQ(read_catalog_packs(), 0);
@@ -88,6 +99,14 @@ TEST_F(DiskSourceTest, SlowDiskStaysSuspendedUntilAProbeIsFast) {
   EXPECT_FALSE(wait_for_coverage(10s));
   disk_.get_behavior() = {};
   EXPECT_TRUE(wait_for_coverage(100ms));
+}
+
+TEST_F(DiskSourceTest, SlowDiskThatCompletesReadsIsNotSuspended) {
+  add_packs(1);
+  start_and_fill();
+  disk_.get_behavior().read_latency = 150ms;
+  for (int count = 0; count < 20; ++count) EXPECT_EQ(read_pack(1), 0);
+  EXPECT_EQ(get_statistics().error_count, 0);
 }
 
 TEST_F(DiskSourceTest, ReadErrorCostsAStoreRequestAndARefill) {

@@ -3,9 +3,12 @@
 #include <gtest/gtest.h>
 #include <sys/stat.h>
 
+#include <deque>
 #include <future>
 #include <random>
 
+#include "runtime/base/task_group.h"
+#include "support/awaited_disk_read.h"
 #include "support/temporary_directory.h"
 
 namespace {
@@ -68,33 +71,35 @@ class FileDeviceTest : public testing::TestWithParam<Kernel> {
     return future.take_value();
   }
 
-  // Starts the reads in one callback of the loop, and waits for them.
-  void run_reads(const std::vector<std::shared_ptr<DiskRead>>& reads) {
-    loop_.post([this, reads] {
-      for (const std::shared_ptr<DiskRead>& read : reads) device_.start_read(read);
-    });
-    for (const std::shared_ptr<DiskRead>& read : reads) {
-      while (!read->is_finished()) std::this_thread::yield();
+  // Starts up to kDepth reads in one callback of the loop.
+  Task<> run_reads(Promise<bool> finished) {
+    for (size_t begin = 0; begin < reads_.size(); begin += kDepth) {
+      const size_t end = std::min(begin + kDepth, reads_.size());
+      for (size_t index = begin; index < end; ++index) device_.start_read(reads_[index]);
+      for (size_t index = begin; index < end; ++index) co_await reads_[index].finished.wait_for_change(0);
     }
+    finished.set_value(true);
   }
 
   void expect_reads(size_t read_count, size_t length = kReadBytes) {
-    std::vector<std::shared_ptr<DiskRead>> reads(read_count);
-    for (size_t index = 0; index < read_count; ++index) {
-      reads[index] = std::make_shared<DiskRead>(index * kReadBytes, length, kReadBytes);
-    }
-    run_reads(reads);
-    for (const std::shared_ptr<DiskRead>& read : reads) {
-      const std::string expected = bytes_->substr(read->offset, length);
-      ASSERT_EQ(read->result, expected.size());
-      EXPECT_TRUE(std::string_view(read->buffer.get(), expected.size()) == expected) << read->offset;
+    reads_.clear();
+    for (size_t index = 0; index < read_count; ++index) reads_.emplace_back(index * kReadBytes, length);
+    const Promise<bool> finished;
+    loop_.post([this, finished] { tasks_.spawn(run_reads(finished)); });
+    wait_for_future(finished.get_future());
+    for (const AwaitedDiskRead& read : reads_) {
+      const std::string expected = bytes_->substr(read.offset, length);
+      ASSERT_EQ(read.result, expected.size());
+      EXPECT_TRUE(std::string_view(read.buffer.data(), expected.size()) == expected) << read.offset;
     }
   }
 
+  std::deque<AwaitedDiskRead> reads_;
   TemporaryDirectory directory_;
   SharedBytes bytes_;
   EventLoop loop_;
   FileDevice device_{directory_.get_path()};
+  TaskGroup tasks_;
 };
 
 TEST_P(FileDeviceTest, BatchTakesOneSubmission) {
@@ -102,7 +107,9 @@ TEST_P(FileDeviceTest, BatchTakesOneSubmission) {
   if (GetParam() != Kernel::kRefusesSubmissions) EXPECT_EQ(submit_call_count, GetParam() == Kernel::kNormal ? 1 : 0);
 }
 
-TEST_P(FileDeviceTest, ReadsBeyondTheQueueDepthWait) { expect_reads(7 * kDepth); }
+TEST_P(FileDeviceTest, CompletionRingWrapsAround) {
+  for (int round = 0; round < 10; ++round) expect_reads(7 * kDepth);
+}
 
 TEST_P(FileDeviceTest, LongReadsAndReadsAtTheEndOfTheFile) {
   expect_reads(2, kMiB);
@@ -112,9 +119,8 @@ TEST_P(FileDeviceTest, LongReadsAndReadsAtTheEndOfTheFile) {
 TEST_P(FileDeviceTest, StopsWithAbandonedReadsInFlight) {
   std::promise<void> started;
   loop_.post([&] {
-    std::vector<std::shared_ptr<DiskRead>> reads(4 * kDepth);
-    for (auto& read : reads) device_.start_read(read = std::make_shared<DiskRead>(0, 128 * kKiB, kReadBytes));
-    loop_.post([&, reads] {
+    while (reads_.size() < kDepth) device_.start_read(reads_.emplace_back(0, 64 * kKiB));
+    loop_.start_timer(loop_.get_time(), [&] {
       loop_.stop();
       started.set_value();
     });

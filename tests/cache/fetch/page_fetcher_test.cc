@@ -8,6 +8,7 @@
 #include "cache/fetch/page_loader.h"
 #include "cache/memory/memory_limiter.h"
 #include "storage/format/object_keys.h"
+#include "support/fake_disk_source.h"
 #include "support/memory_object_store.h"
 #include "support/scheduler.h"
 #include "support/test_pages.h"
@@ -22,29 +23,10 @@ namespace {
 
 constexpr auto kProbation = PageCache::Admission::kProbation;
 
-class MapSource final : public PageSource {
- public:
-  [[nodiscard]] PageTier get_tier() const override { return PageTier::kDisk; }
-  [[nodiscard]] bool has_page(const PageReference& reference) const override { return pages.contains(reference.key); }
-  Task<Status> read_pages(std::span<PageRead> reads, const FetchOptions& /*options*/) override {
-    ++call_count;
-    if (is_failing) co_return make_error(ErrorCode::kCorrupt, "injected failure");
-    for (PageRead& read : reads) {
-      if (read.page || !has_page(read.reference)) continue;
-      read.page =
-          CachedPage::create(read.reference.key, pages.at(read.reference.key), CachedPage::Lifetime::kTransient);
-    }
-    co_return Status();
-  }
-  PageReference add_page(const PagePointer& page) {
-    pages[page->get_key()] = page->get_bytes();
-    return make_reference(*page, page->get_key().id);
-  }
-
-  std::map<PageKey, std::string> pages;
-  size_t call_count = 0;
-  bool is_failing = false;
-};
+PageReference add_page(FakeDiskSource& source, const PagePointer& page) {
+  source.packs[page->get_key().id] = page->get_bytes();
+  return make_reference(*page, page->get_key().id);
+}
 
 class PageSourceTest : public testing::Test {
  protected:
@@ -81,8 +63,8 @@ class PageSourceTest : public testing::Test {
   MemoryBucket bucket_{executor_};
   MemoryObjectStore store_{bucket_};
   Reclaimer reclaimer_;
-  MapSource first_source_;
-  MapSource second_source_;
+  FakeDiskSource first_source_;
+  FakeDiskSource second_source_;
   PageCache cache_{kCapacityBytes, reclaimer_};
   PageFetcher fetcher_{executor_, background_executor_, store_, cache_, {&first_source_, &second_source_}};
   VirtualExecutor& reader_executor_ = scheduler_.create_executor();
@@ -90,7 +72,7 @@ class PageSourceTest : public testing::Test {
 };
 
 TEST_F(PageSourceTest, SourcesAreAskedInOrderForWhatIsStillMissing) {
-  const std::vector references{first_source_.add_page(make_page(1)), second_source_.add_page(make_page(2)),
+  const std::vector references{add_page(first_source_, make_page(1)), add_page(second_source_, make_page(2)),
                                store_page(make_page(3))};
   EXPECT_TRUE(read_page(references[0]));
   EXPECT_EQ(second_source_.call_count, 0);
@@ -102,7 +84,7 @@ TEST_F(PageSourceTest, SourcesAreAskedInOrderForWhatIsStillMissing) {
 }
 
 TEST_F(PageSourceTest, StoreServesWhatAFailingSourceDoesNot) {
-  first_source_.add_page(make_page(1));
+  add_page(first_source_, make_page(1));
   first_source_.is_failing = true;
   EXPECT_TRUE(read_page(store_page(make_page(1))));
   EXPECT_EQ(store_.get_traffic().request_count, 1);
@@ -162,7 +144,7 @@ TEST_F(PageSourceTest, StandingQueueRefusesNewReadsAtOnce) {
 TEST_F(PageSourceTest, ReaderGetsACachedPageWithoutAnotherExecutor) {
   executor_.pause();
   background_executor_.pause();
-  const PageReference reference = first_source_.add_page(make_page(1));
+  const PageReference reference = add_page(first_source_, make_page(1));
   EXPECT_TRUE(read_page(reference));
   executor_.resume();
   scheduler_.run_for(1s);
@@ -172,7 +154,7 @@ TEST_F(PageSourceTest, ReaderGetsACachedPageWithoutAnotherExecutor) {
 TEST_F(PageSourceTest, FullCacheAdmitsACheapPageAtItsThirdRead) {
   for (uint64_t id = 1; cache_.get_free_bytes() > 0; ++id) cache_.insert_page(make_page(id), kProbation);
   const PagePointer page = make_page(0);
-  first_source_.add_page(page);
+  add_page(first_source_, page);
   for (const bool is_admitted : {false, false, true}) {
     EXPECT_TRUE(read_page(make_reference(*page)));
     scheduler_.run_for(1s);
@@ -195,7 +177,7 @@ TEST_F(PageSourceTest, CongestedFetcherShedsOnlyLateCallsThatNeedANewStoreReques
   const PageReference cold = store_page(make_page(101));
   EXPECT_TRUE(has_error_code(scheduler_.wait_for_future(fetch_late(cold)), ErrorCode::kUnavailable));
   EXPECT_TRUE(read_page(cold));
-  first_source_.add_page(make_page(102));
+  add_page(first_source_, make_page(102));
   EXPECT_TRUE(scheduler_.wait_for_future(fetch_late(make_reference(*make_page(102), 102))));
   const auto joined = fetch_late(make_reference(*make_page(0), make_page(0)->get_key().id));
   scheduler_.run_for(1s);

@@ -2,8 +2,10 @@
 
 #include <gtest/gtest.h>
 
+#include "cache/fetch/page_fetcher.h"
 #include "cache/peer/peer_server.h"
 #include "simulation/network.h"
+#include "support/fake_disk_source.h"
 #include "support/memory_object_store.h"
 #include "support/test_pages.h"
 
@@ -16,35 +18,6 @@ constexpr NodeId kPrimaryId = 999;
 constexpr size_t kPackCount = 64;
 constexpr Duration kDiskLatency = 200us;
 
-// Every pack has the same bytes.
-class FakeDisk final : public PackReader {
- public:
-  [[nodiscard]] PageTier get_tier() const override { return PageTier::kDisk; }
-  [[nodiscard]] bool has_page(const PageReference& /*reference*/) const override { return !bytes.empty(); }
-  Task<Status> read_pages(std::span<PageRead> reads, const FetchOptions& /*options*/) override {
-    verified_pages.push_back(reads.front().reference);
-    co_return Status();
-  }
-  Task<Status> read_stored_bytes(PackId /*pack*/, ByteRange range, const RequestContext& /*request*/,
-                                 absl::FunctionRef<void(std::string_view)> consume) override {
-    if (bytes.empty() || range.offset + range.length > bytes.size())
-      co_return make_error(ErrorCode::kNotFound, "absent");
-    max_pending_count = std::max(max_pending_count, ++pending_count);
-    co_await sleep_for(latency);
-    --pending_count;
-    ++read_count;
-    consume(std::string_view(bytes).substr(range.offset, range.length));
-    co_return Status();
-  }
-
-  std::string bytes;
-  Duration latency = kDiskLatency;
-  size_t read_count = 0;
-  size_t pending_count = 0;
-  size_t max_pending_count = 0;
-  std::vector<PageReference> verified_pages;
-};
-
 struct Peer {
   Peer(Scheduler& scheduler, Network& network, MemoryBucket& bucket, MemberId id)
       : member{.id = id,
@@ -55,7 +28,8 @@ struct Peer {
         executor(scheduler.create_executor()),
         store(bucket),
         responder(store, id),
-        server(&disk, identity, [this] { return tasks.spawn(responder.answer_challenge({})); }, {}, executor) {
+        server(&disk, memory, identity, [this] { return tasks.spawn(responder.answer_challenge({})); }) {
+    disk.latency = kDiskLatency;
     identity.set_own_id(responder.get_node_id());
     network.start_listening(member.address, [this](std::unique_ptr<Channel> channel, ChannelKind kind) {
       executor.post(
@@ -68,7 +42,9 @@ struct Peer {
   MemoryObjectStore store;
   ChallengeResponder responder;
   TaskGroup tasks;
-  FakeDisk disk;
+  FakeDiskSource disk;
+  Reclaimer reclaimer;
+  PageCache memory{kMiB, reclaimer};
   PeerIdentity identity;
   PeerServer server;
 };
@@ -104,7 +80,9 @@ class PeerSourceTest : public testing::Test {
     for (const auto& peer : peers_) members.push_back(peer->member);
     placement_.set_placement(Placement(members, copy_count, 0));
     source_.emplace(PeerEnvironment{*transport_, store_, identity_}, placement_,
-                    PeerSource::Executors{{&executor_}, {}, executor_}, is_hedging_enabled);
+                    PeerSource::Executors{{&executor_}, {}, executor_});
+    fetcher_.emplace(executor_, executor_, page_store_, memory_, std::vector<CacheSource*>{&*source_},
+                     is_hedging_enabled);
     source_->start();
     scheduler_.run_for(10ms);
   }
@@ -112,8 +90,8 @@ class PeerSourceTest : public testing::Test {
   Task<> read_page(PackId pack, LoadResult& result) {
     const TimePoint start_time = get_current_time();
     PageRead read{make_reference(*page_, pack)};
-    const FetchOptions options{{Priority::kRead, start_time + 5s}};
-    EXPECT_TRUE(co_await source_->read_pages({&read, 1}, options));
+    const FetchOptions options{{Priority::kRead, start_time + 5s}, PageCache::Admission::kNone};
+    std::ignore = co_await fetcher_->read_pages({&read, 1}, options);
     result.latencies.push_back(get_current_time() - start_time);
     result.miss_count += read.page ? 0 : 1;
     EXPECT_TRUE(!read.page || read.page->get_bytes() == page_->get_bytes());
@@ -154,6 +132,10 @@ class PeerSourceTest : public testing::Test {
   PeerIdentity identity_;
   PlacementHolder placement_;
   std::optional<PeerSource> source_;
+  MemoryObjectStore page_store_{bucket_, 0s};  // It has no page.
+  Reclaimer reclaimer_;
+  PageCache memory_{kKiB, reclaimer_};
+  std::optional<PageFetcher> fetcher_;
 };
 
 TEST_F(PeerSourceTest, SpreadsReadsOverAllCopiesWithoutTheStore) {
@@ -230,9 +212,9 @@ TEST_F(PeerSourceTest, AsksTheNextOwnerForAnAbsentOrCorruptPage) {
   EXPECT_EQ(run_load(300).miss_count, 0);
   EXPECT_GT(source_->get_statistics().absent_count, 0);
   EXPECT_GT(source_->get_statistics().error_count, 0);
-  ASSERT_FALSE(peers_[1]->disk.verified_pages.empty());
-  EXPECT_EQ(peers_[1]->disk.verified_pages[0].key, page_->get_key());
-  EXPECT_TRUE(peers_[2]->disk.verified_pages.empty());
+  ASSERT_FALSE(peers_[1]->disk.damaged_pages.empty());
+  EXPECT_EQ(peers_[1]->disk.damaged_pages[0].key, page_->get_key());
+  EXPECT_TRUE(peers_[2]->disk.damaged_pages.empty());
 }
 
 TEST_F(PeerSourceTest, NeverDeliversAPageThatTheNetworkCorrupted) {
@@ -249,16 +231,14 @@ TEST_F(PeerSourceTest, NeverDeliversAPageThatTheNetworkCorrupted) {
 TEST_F(PeerSourceTest, ABurstWaitsForAFastDisk) {
   start_source(1, 1);
   EXPECT_EQ(run_load(5000, 0s).miss_count, 0);
-  EXPECT_EQ(peers_[0]->disk.max_pending_count, 256);
+  EXPECT_LE(peers_[0]->disk.max_pending_count * page_->get_bytes().size(), 4 * kMiB);
 }
 
-TEST_F(PeerSourceTest, AnOverloadedPeerRefusesAtOnce) {
+TEST_F(PeerSourceTest, PeerAnswersFromItsMemory) {
   start_source(1, 1);
-  peers_[0]->disk.latency = 50ms;
-  LoadResult result = run_load(4000);
-  EXPECT_EQ(peers_[0]->disk.max_pending_count, 256);
-  EXPECT_GT(result.miss_count, 2500);
-  EXPECT_LT(result.get_percentile(60), 1ms);
+  peers_[0]->memory.insert_page(page_, PageCache::Admission::kProtected);
+  EXPECT_EQ(run_load(100).miss_count, 0);
+  EXPECT_EQ(peers_[0]->disk.read_count, 0);
 }
 
 TEST_F(PeerSourceTest, ReadsPacksAndLargePagesInChunks) {
@@ -267,6 +247,7 @@ TEST_F(PeerSourceTest, ReadsPacksAndLargePagesInChunks) {
   peers_[1]->disk.bytes.clear();
   EXPECT_EQ(*read_pack(*peers_[0], {7, 3 * kMiB}).value(), page_->get_bytes().substr(7, 3 * kMiB));
   EXPECT_EQ(*read_pack(*peers_[0], {0, 0}).value(), "");
+  EXPECT_TRUE(has_error_code(read_pack(*peers_[1], {0, 0}), ErrorCode::kNotFound));
   EXPECT_TRUE(has_error_code(read_pack(*peers_[1], {0, kMiB}), ErrorCode::kNotFound));
   EXPECT_EQ(run_load(4, 10ms).miss_count, 0);
 }
@@ -287,7 +268,7 @@ TEST_F(PeerSourceTest, OneNodesFillsDoNotStarveAnother) {
   start_source(1, 1);
   peers_[0]->disk.latency = 50ms;
   const Executor::Scope scope(executor_);
-  PeerSource other({*transport_, store_, identity_}, placement_, {{}, {}, executor_}, true);
+  PeerSource other({*transport_, store_, identity_}, placement_, {{}, {}, executor_});
   TaskGroup tasks;
   for (int count = 0; count < 100; ++count) tasks.spawn(other.read_pack_range(peers_[0]->member, 1, {0, kMiB}, {}));
   scheduler_.run_for(10ms);

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include "cache/fetch/page_runs.h"
+#include "cache/fetch/range_reader.h"
+#include "storage/object_store/hedging_policy.h"
+
+namespace fstore {
+
+// Chooses among the copies of a pack by measured latency, and keeps the one budget for second requests. The local disk
+// is preferred unless it is much slower, because a peer's copy costs the CPU time of two nodes. It belongs to one
+// executor and one class of requests.
+class CopySelector {
+ public:
+  // The local disk, if any, is the first of `sources`.
+  CopySelector(std::span<CacheSource* const> sources, Priority priority, bool is_hedging_enabled);
+
+  // Returns null if every copy has been asked, or is unusable. Probes those that it avoids.
+  RangeReader* select_reader(const PageRun& run, absl::FunctionRef<bool(const RangeReader*)> was_asked, TimePoint now);
+
+  void record_latency(Duration latency) { hedging_.record_latency(latency); }
+  [[nodiscard]] Duration get_hedge_delay() const;
+  // After this time, another copy is asked whatever the budget.
+  [[nodiscard]] Duration get_attempt_timeout() const { return attempt_timeout_; }
+  bool try_acquire_hedge(bool has_timed_out = false);
+  // Thread-safe.
+  [[nodiscard]] uint64_t get_hedge_count() const { return hedge_count_.get_value(); }
+
+ private:
+  const std::span<CacheSource* const> sources_;
+  const Priority priority_;
+  const bool is_hedging_enabled_;
+  const Duration min_hedge_delay_;
+  const Duration attempt_timeout_;
+  HedgingPolicy hedging_{min_hedge_delay_};
+  size_t next_reader_index_ = 0;
+  Counter hedge_count_;
+};
+
+}  // namespace fstore
