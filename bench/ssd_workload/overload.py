@@ -2,14 +2,19 @@
 
 import json
 import signal
+import socket
+import struct
 import time
 from collections.abc import Iterator, Sequence
-from contextlib import contextmanager
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 from operator import itemgetter
+from threading import Event
 
 from bench.cluster import wait_until_warm
 from bench.peers.system import Metrics
+from harness.client import Client
 from harness.cpus import use_cpus
 
 from .scenarios import GETS, NO_WRITES, Phases, require_fstore
@@ -19,6 +24,7 @@ from .workload import describe_checks, describe_seconds, run_generator
 
 OVERLOAD_FACTOR = 3
 RECOVERY_SECONDS = 2
+CONNECTION_BATCH_SIZE = 500
 DISK_OPTIONS = {"cache-dir", "disk-cache"}
 SCANS: Options = GETS | {"scan-percent": 100, "scan-rows": 100}
 UNIFORM: Options = {"zipf": 0, "recent-read-percent": 0}
@@ -163,16 +169,28 @@ def measure_all_tenants(fstore: Fstore) -> Metrics:
 
 
 def measure_connections(fstore: Fstore) -> Metrics:
-    def get_client_id() -> int:
-        return int(fstore.server.connect().call("CLIENT", "ID"))
+    finished = Event()
 
-    settings = fstore.settings
-    first_id = get_client_id()
-    arguments = ["redis-benchmark", "-p", fstore.server.port, "-k", 0, "-n", 1 << 30, "-q", "PING"]
-    process = fstore.start_process("flood", arguments, settings.cpus.others)
-    metrics = describe_others(run_others(fstore, {}))
-    process.stop(signal.SIGKILL)
-    return metrics | {"flood_served_per_s": (get_client_id() - first_id) / (settings.warmup_seconds + settings.seconds)}
+    def open_connections() -> int:
+        connection_count = 0
+        while not finished.is_set():
+            with ExitStack() as stack:
+                clients = [stack.enter_context(Client(fstore.server.port)) for _ in range(CONNECTION_BATCH_SIZE)]
+                for client in clients:
+                    # A reset leaves no port in TIME_WAIT.
+                    client.socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+                    client.send("PING")
+                connection_count += sum(client.receive() == "PONG" for client in clients)
+        return connection_count
+
+    start_time = time.monotonic()
+    with ThreadPoolExecutor() as pool:
+        connection_count = pool.submit(open_connections)
+        try:
+            metrics = describe_others(run_others(fstore, {}))
+        finally:
+            finished.set()
+    return metrics | {"flood_served_per_s": connection_count.result() / (time.monotonic() - start_time)}
 
 
 def remove_disk_cache(fstore: Fstore) -> None:

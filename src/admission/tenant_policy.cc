@@ -19,6 +19,16 @@ std::string_view TenantRule::get_tenant_name(std::string_view table) const {
 
 TenantId get_tenant_id(std::string_view tenant_name) { return compute_hash(tenant_name); }
 
+std::string encode_tenant_name(std::string_view tenant_name) {
+  constexpr std::string_view kReservedCharacters = "%*,=#";
+  std::string text;
+  for (const char byte : tenant_name) {
+    const bool is_plain = byte > ' ' && byte <= '~' && kReservedCharacters.find(byte) == std::string_view::npos;
+    text += is_plain ? std::string(1, byte) : fmt::format("%{:02X}", static_cast<uint8_t>(byte));
+  }
+  return text;
+}
+
 std::string describe_exceeded_limit(std::string_view tenant_name, TenantLimit limit, const TenantSettings& settings) {
   return fmt::format("tenant {:?} has reached its limit {}={}{}", tenant_name,
                      kTenantLimitNames[static_cast<size_t>(limit)], settings.get_limit(limit),

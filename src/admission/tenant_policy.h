@@ -20,6 +20,8 @@ struct TenantRule {
 };
 
 TenantId get_tenant_id(std::string_view tenant_name);
+// Printable ASCII with %XX escapes, as the tenants file takes it.
+std::string encode_tenant_name(std::string_view tenant_name);
 
 // All but kStoredBytes are rates per second.
 enum class TenantLimit : uint8_t { kReads, kReadBytes, kWrites, kWriteBytes, kSchemaChanges, kStoredBytes };

@@ -63,7 +63,7 @@ Result<TenantPolicy> parse_tenants(std::string_view text, const TenantRule& rule
     if (words[0] == kDefaultName) return {};
     const Result<std::string> name = decode_table_prefix(words[0]);
     FSTORE_RETURN_IF_ERROR(name);
-    if (rule.get_tenant_name(*name) != *name) {
+    if (rule.get_tenant_name(*name + rule.separator).size() < name->size()) {
       return make_error(ErrorCode::kInvalidArgument, "{:?} is not a tenant; tables that start with it belong to {:?}",
                         *name, rule.get_tenant_name(*name));
     }

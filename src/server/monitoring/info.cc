@@ -74,6 +74,17 @@ class SectionBuilder {
     add_text(fmt::format("{}_total", name), total_count);
   }
 
+  void add_queue(std::string_view resource, const QueueStatistics& queue) {
+    const std::string prefix = fmt::format("{}_queue_", resource);
+    add_number(prefix + "length", queue.queued_count, "Requests that wait for the resource.");
+    add_number(prefix + "admitted_total", queue.admitted_count, "Requests that the queue has let through.");
+    add_number(prefix + "shed_total", queue.shed_count, "Requests refused for overload.");
+    add_number(prefix + "expired_total", queue.expired_count, "Requests whose deadline passed in the queue.");
+    add_number(prefix + "cancelled_total", queue.cancelled_count, "Requests withdrawn from the queue.");
+    add_histogram(prefix + "wait_duration", queue.wait_durations,
+                  "Waits of the requests that were queued and admitted.");
+  }
+
   InfoSection take_section() { return std::move(section_); }
 
  private:
@@ -209,6 +220,35 @@ InfoSection describe_clients(const ServerState& context) {
                      "Writes and transactions submitted.");
   section.add_error_counts("writes_failed", kWriteErrorCodes, sum_by_code(&WorkerCounters::write_errors),
                            "Writes and transactions that got an error reply, by error code.");
+  return section.take_section();
+}
+
+InfoSection describe_queues(const ServerState& context) {
+  QueueStatistics turns;
+  for (const TurnScheduler* scheduler : context.turn_schedulers) turns += scheduler->get_statistics();
+  SectionBuilder section("Queues");
+  section.add_queue("cpu", turns);
+  return section.take_section();
+}
+
+InfoSection describe_tenants(InfoState& state) {
+  SectionBuilder section("Tenants");
+  const std::vector<TenantUsage>& tenants = state.tenants.get_busiest_tenants(state.executor->get_time());
+  for (size_t rank = 0; rank < tenants.size(); ++rank) {
+    std::string text = "name=" + encode_tenant_name(tenants[rank].name);
+    for (size_t index = 0; index < kUsageNames.size(); ++index) {
+      text += fmt::format(",{}={:.1f}", kUsageNames[index], tenants[rank].amounts[index]);
+    }
+    section.add_text(fmt::format("tenant_{}", rank), text);
+  }
+  for (size_t index = 0; index < kUsageNames.size(); ++index) {
+    for (const TenantUsage& tenant : tenants) {
+      section.add_metric({fmt::format("tenant_{}_per_second", kUsageNames[index]),
+                          "Of the busiest tenants, over the last ten seconds.",
+                          tenant.amounts[index],
+                          {{"tenant", encode_tenant_name(tenant.name)}}});
+    }
+  }
   return section.take_section();
 }
 
@@ -423,6 +463,8 @@ std::vector<InfoSection> collect_info(ServerState& context) {
       describe_clients(context),
       describe_security(context),
       describe_latency(context),
+      describe_queues(context),
+      describe_tenants(context.info),
       describe_store(condition.status, engine),
       describe_memory(context, cache, condition),
       describe_cpu(context.info),
