@@ -22,6 +22,10 @@ namespace fstore {
 struct NodeStatus {
   // True if the node can serve its full load, can gain nothing by waiting, or is no worse than most other nodes.
   [[nodiscard]] bool is_usable() const { return is_warm || disk.is_covered() || disk.is_fleet_cold; }
+  // For the reply LOADING.
+  [[nodiscard]] const char* get_loading_reason() const {
+    return is_cache_only ? "the node runs with --cache-only, and serves no clients" : "the node is recovering";
+  }
 
   bool is_primary = false;
   bool is_warm = false;
@@ -38,7 +42,8 @@ struct NodeStatus {
   bool is_cache_only = false;
   PeerStatistics peers;
   NodeId node_id = 0;
-  NodeId primary_id = 0;  // Of the node at `primary_address`, or 0.
+  NodeId primary_id = 0;      // Of the node at `primary_address`, or 0.
+  std::string primary_error;  // Why `primary_address` is empty.
 };
 
 // What client sessions use of a node. Thread-safe, except where noted.

@@ -8,6 +8,7 @@
 #include "engine/core/engine.h"
 #include "engine/core/table_cache.h"
 #include "runtime/metrics/counter.h"
+#include "runtime/metrics/duration_histogram.h"
 
 namespace fstore {
 
@@ -21,6 +22,7 @@ struct ReadCounters {
   Counter disk_reads;
   Counter peer_reads;
   Counter store_misses;
+  DurationHistogram deferred_read_durations;  // Without the reads that waited for a position or for freshness.
 };
 
 // Shared by reads of one thread only, so its reference count is in that thread's CPU cache.

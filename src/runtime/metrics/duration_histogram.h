@@ -37,6 +37,12 @@ struct HistogramCounts {
   bool operator==(const HistogramCounts&) const = default;
 
   [[nodiscard]] uint64_t get_count() const;
+  // Everything, if the histogram has started again since `earlier`.
+  [[nodiscard]] HistogramCounts get_increase_since(const HistogramCounts& earlier) const {
+    HistogramCounts increase = *this;
+    return std::ranges::equal(bucket_counts, earlier.bucket_counts, std::greater_equal()) ? increase -= earlier
+                                                                                          : increase;
+  }
   // The upper bound of the bucket that holds the percentile, Duration::max() for the last bucket, or nothing if the
   // histogram is empty.
   [[nodiscard]] std::optional<Duration> get_percentile_bound(double percent) const;

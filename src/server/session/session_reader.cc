@@ -81,9 +81,9 @@ void SessionReader::start_prefetch(DeferredRequest& deferred, FirstLookup lookup
 void SessionReader::append_reply(const ReadOutcome& outcome, PendingRead& read, ReplyElements& elements) {
   ReplyWriter writer(replies_.get_tail(), protocol_);
   if (outcome.kind == Kind::kRefused) {
-    const bool is_loading = outcome.refusal == Refusal::kLoading;
-    return refuse_read(outcome.refusal, outcome.detail,
-                       is_loading ? worker_.context.node.get_status().last_store_error : outcome.store_error);
+    if (outcome.refusal != Refusal::kLoading) return refuse_read(outcome.refusal, outcome.detail, outcome.store_error);
+    const NodeStatus status = worker_.context.node.get_status();
+    return refuse_read(outcome.refusal, status.get_loading_reason(), status.last_store_error);
   }
   if (outcome.kind == Kind::kShed) return shed_read(read.get_request());
   if (outcome.kind == Kind::kTooLarge)
