@@ -32,6 +32,7 @@ ConditionResult ConditionReader::check_condition(const Snapshot& snapshot, Table
     forget_result(known);
     known_results_.erase(entry);
   }
+  const SectionBuffer::Scope decoded_row;
   const ValueLookup lookup = get_row_value(snapshot, table, condition.key, loader_);
   if (lookup.is_missing_page) {
     collect_missing_pages();
