@@ -57,7 +57,7 @@ void TransactionPreparation::note_record(const LogRecord& record) {
   for (const Operation& operation : record) {
     if (!operation.changes_schema()) continue;
     if (!validation_) validator_.apply_earlier_schema_change(operation);
-    if (resolved != nullptr) resolved->schema.names.apply_schema_change(operation);
+    if (resolved != nullptr) resolved->schema.apply_change(operation);
   }
 }
 
@@ -68,7 +68,6 @@ Validation TransactionPreparation::finish_validation() {
     resolved.record = sorter_->take_record();
     resolved.is_sorted = true;
     resolved.schema.next_table_id = schema_.next_table_id;
-    if (!locks_leases_) resolved.schema.leases = schema_.leases;
   }
   return std::move(*validation_);
 }

@@ -5,6 +5,12 @@ namespace fstore {
 using Outcome = WriteResult::Outcome;
 using Type = Mutation::Type;
 
+void Schema::apply_change(const Operation& operation) {
+  names.apply_schema_change(operation);
+  if (operation.type == OperationType::kSetLease)
+    leases = copy_with_lease(*leases, decode_valid_value<Lease>(operation.value));
+}
+
 TransactionValidator::TransactionValidator(size_t max_operation_count, const Schema& schema,
                                            const RowIndex& uncommitted_rows, ConditionReader& conditions)
     : resolved_{{}, schema}, uncommitted_rows_(uncommitted_rows), conditions_(conditions) {
@@ -75,7 +81,6 @@ void TransactionValidator::change_lease(const LeaseRequest& request) {
   const Result<Lease> lease = resolve_lease_request(request, *schema.leases, schema.next_table_id);
   if (!lease) return set_failure(Outcome::kLeaseConflict, lease.error().message);
   if (request.action == LeaseRequest::Action::kBegin) resolved_.result.new_lease = lease->id;
-  schema.leases = copy_with_lease(*schema.leases, *lease);
   change_schema({.type = OperationType::kSetLease,
                  .table = get_first_import_table(lease->id) + kImportTableCount - 1,
                  .value = resolved_.buffers.emplace_front(encode_value(*lease))});
@@ -86,7 +91,7 @@ void TransactionValidator::create_table(std::string_view name) {
 }
 
 void TransactionValidator::change_schema(const Operation& operation) {
-  resolved_.schema.names.apply_schema_change(operation);
+  resolved_.schema.apply_change(operation);
   resolved_.record.push_back(operation);
 }
 

@@ -12,6 +12,9 @@
 namespace fstore {
 
 struct Schema {
+  // Leaves `next_table_id` to the caller.
+  void apply_change(const Operation& operation);
+
   TableNames names;
   TableId next_table_id = 0;
   std::shared_ptr<const Leases> leases;
@@ -40,10 +43,8 @@ class TransactionValidator {
 
   // Takes the transaction's next mutations. Returns false if the remaining ones cannot change the result.
   bool apply_mutations(std::span<const Mutation> mutations, const Snapshot& snapshot);
-  // For a record that is sequenced before this transaction, and changes no name that the mutations so far have used.
-  void apply_earlier_schema_change(const Operation& operation) {
-    resolved_.schema.names.apply_schema_change(operation);
-  }
+  // For a record that is sequenced before this transaction, and changes nothing that the mutations so far have used.
+  void apply_earlier_schema_change(const Operation& operation) { resolved_.schema.apply_change(operation); }
   // Called once.
   Validation finish_validation();
 

@@ -161,5 +161,29 @@ TEST(TransactionPreparationTest, MatchesValidationInOneStepWhateverIsSequencedMe
   EXPECT_LT(commit_count, 8800);
 }
 
+TEST(TransactionPreparationTest, SeesALeaseThatEndsBeforeItIsLocked) {
+  PageEnvironment pages;
+  const MemoryAccount memory(kGiB);
+  RowVersions versions;
+  ConditionReader conditions(pages.fetcher, memory.get_condition_pool(), versions);
+  RandomLog log(0, conditions);
+  const Lease lease{.id = 1, .state = Lease::State::kImporting};
+  log.schema.leases = copy_with_lease({}, lease);
+  const auto make_change = [&](LeaseRequest::Action action) {
+    return Transaction{{.type = Type::kChangeLease, .value = encode_value(LeaseRequest{action, lease})}};
+  };
+  const Transaction commit = make_change(LeaseRequest::Action::kCommit);
+  const Transaction abort = make_change(LeaseRequest::Action::kEnd);
+  TransactionPreparation preparation(commit, measure_transaction(commit), 1, log.schema, log.uncommitted_rows,
+                                     conditions);
+  ASSERT_FALSE(preparation.conflicts_with(abort));
+  log.append_record(std::get<ResolvedTransaction>(log.validate_at_once(abort)));
+  preparation.note_record(log.records.back().record);
+
+  ASSERT_TRUE(preparation.prepare_slice(log.snapshot));
+  EXPECT_TRUE(preparation.conflicts_with(abort));
+  EXPECT_EQ(std::get<WriteResult>(preparation.finish_validation()).outcome, WriteResult::Outcome::kLeaseConflict);
+}
+
 }  // namespace
 }  // namespace fstore
