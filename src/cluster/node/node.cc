@@ -18,6 +18,8 @@ namespace {
 constexpr Duration kReclaimInterval = 20ms;
 constexpr int kReclaimsPerCapacityAdjustment = 5;
 constexpr Duration kDrainPollInterval = 5ms;
+// A former primary that has refused no write for this long assumes that its clients have moved.
+constexpr Duration kRedirectionQuietPeriod = 100ms;
 constexpr Duration kPromotionTimeout = 30s;
 constexpr Duration kSuccessorTimeout = 1s;
 constexpr int kMaxFirstContactFactor = 32;
@@ -198,6 +200,10 @@ Task<> Node::wait_for_takeover_reason(const Follower& follower) {
     }
     const PrimaryContact& contact = follower.get_primary_contact();
     if (contact.is_connected) first_contact_timeout_ = options_.failover_timeout;
+    if (is_primary_stopping(contact, roots_.get_newest_root()->term)) {
+      is_switchover_due_ = contact.is_connected;  // The request tells the primary that a successor is coming.
+      co_return;
+    }
     if (detector.has_primary_failed(contact)) co_return;
   }
 }
@@ -213,6 +219,8 @@ Task<Result<Leadership>> Node::acquire_leadership() {
   collection.spawn(collect_garbage_when_store_is_full({environment_.store, errors_, roots_, fetcher_, engine_},
                                                       options_.primary.checkpoint.retention));
   FSTORE_CO_RETURN_IF_ERROR(co_await store_checker_.wait_for_result());
+  if (std::exchange(is_switchover_due_, false) && follower_)
+    co_await suspend_primary_writes(follower_->get_subscriber());
   spdlog::info("taking over from term {}", current->root.term);
   publisher_.emplace(replica_, responder_, current->root.term + 1, options_.membership);
   Result<Leadership> leadership = co_await take_over(replica_, tailer_, *current, options_.advertise_address, random_(),
@@ -289,7 +297,9 @@ Future<WriteResult> Node::submit_write(ClientId client, Transaction transaction)
   Future<WriteResult> future = promise.get_future();
   environment_.control.post(
       [this, client, transaction = std::move(transaction), promise = std::move(promise)]() mutable {
-        if (!primary_ || is_draining_) return control_tasks_.spawn(refuse_write(std::move(promise)));
+        if (!primary_ || is_draining_ || primary_->get_write_suspension().is_active()) {
+          return control_tasks_.spawn(refuse_write(std::move(promise)));
+        }
         if (primary_->is_store_full() && !std::ranges::all_of(transaction, is_allowed_when_full)) {
           return promise.set_value({WriteResult::Outcome::kUnavailable, 0, "the store is full"});
         }
@@ -303,11 +313,12 @@ Task<> Node::refuse_write(Promise<WriteResult> promise) {
   while (is_primary_about_to_be_known() && get_current_time() < deadline) {
     co_await primary_verifier_.get_change_signal().wait(deadline);
   }
+  last_write_refusal_time_ = get_current_time();
   promise.set_value(get_write_refusal());
 }
 
 bool Node::is_primary_about_to_be_known() const {
-  if (!follower_) return false;
+  if (!follower_) return primary_ && primary_->get_write_suspension().is_switchover_pending();
   const std::shared_ptr<const Root> root = roots_.get_newest_root();
   // A primary that met its successor's seal learns that node's address only from the next read of the root.
   if (root->primary_address == options_.advertise_address) return lost_term_count_ > 0;
@@ -317,7 +328,7 @@ bool Node::is_primary_about_to_be_known() const {
 WriteResult Node::get_write_refusal() const {
   using Outcome = WriteResult::Outcome;
   const NodeStatus status = get_status();
-  if (primary_ && is_draining_) return {Outcome::kUnavailable, 0, "the primary is shutting down"};
+  if (primary_) return {Outcome::kReadOnly};  // Its writes are suspended, and no successor is known.
   if (status.term > 0 && status.recorded_primary_address != options_.advertise_address && follower_) {
     return {Outcome::kReadOnly, 0, status.primary_address};
   }
@@ -338,6 +349,7 @@ Future<Status> Node::promote() {
 Task<> Node::wait_for_promotion(Promise<Status> promise) {
   const TimePoint deadline = get_current_time() + kPromotionTimeout;
   ++promotion_request_count_;
+  is_switchover_due_ = !primary_;
   const auto has_lost = [this, earlier_count = lost_term_count_] { return lost_term_count_ != earlier_count; };
   const std::optional<Error>& violation = store_checker_.get_violation();
   while (!primary_ && !has_lost() && !violation && get_current_time() < deadline) co_await role_changed_.wait(deadline);
@@ -366,13 +378,21 @@ Task<> Node::run_challenge(Challenge challenge, Promise<ChallengeResponse> promi
 
 Future<Status> Node::drain() {
   const Promise<Status> promise;
-  environment_.control.post([this, promise] { control_tasks_.spawn(wait_for_write_replies(promise)); });
+  environment_.control.post([this, promise] { control_tasks_.spawn(finish_writes(promise)); });
   return promise.get_future();
 }
 
-Task<> Node::wait_for_write_replies(Promise<Status> promise) {
+Task<> Node::finish_writes(Promise<Status> promise) {
   is_draining_ = true;
-  while (primary_ && primary_->get_sequencer().has_unanswered_writes()) co_await sleep_for(kDrainPollInterval);
+  if (!primary_) co_return promise.set_value({});
+  primary_->get_write_suspension().begin_shutdown();
+  while (primary_ && primary_->get_write_suspension().is_switchover_pending()) co_await sleep_for(kDrainPollInterval);
+  // A write that meets a closing connection is indeterminate for its client, so the clients are redirected first.
+  const TimePoint deadline = get_current_time() + (primary_ ? 0s : kSuccessorTimeout);
+  while (get_current_time() < deadline &&
+         (is_primary_about_to_be_known() || get_current_time() - last_write_refusal_time_ < kRedirectionQuietPeriod)) {
+    co_await sleep_for(kDrainPollInterval);
+  }
   promise.set_value({});
 }
 

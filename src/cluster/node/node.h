@@ -73,7 +73,8 @@ class Node final : public NodeApi {
   void start();
   // Completes if the node cannot go on, such as on a prefix that holds something else. It has one consumer.
   [[nodiscard]] Future<Error> get_fatal_error() const { return errors_.get_fatal_error(); }
-  // Refuses further writes and takeovers. Completes, within the write timeout, when all earlier writes have replies.
+  // Refuses further writes and takeovers. Completes when all earlier writes have replies and, if a follower is willing,
+  // it has taken over.
   Future<Status> drain();
 
   Engine& get_engine() override { return engine_; }
@@ -103,7 +104,7 @@ class Node final : public NodeApi {
   // Called when another node has taken the term that this one held or tried to claim.
   void yield_to_successor();
   Task<> wait_for_promotion(Promise<Status> promise);
-  Task<> wait_for_write_replies(Promise<Status> promise);
+  Task<> finish_writes(Promise<Status> promise);
   Task<> run_challenge(Challenge challenge, Promise<ChallengeResponse> promise);
   Task<> record_verified_primaries();
   Task<> reclaim_memory();
@@ -143,6 +144,8 @@ class Node final : public NodeApi {
   std::optional<LogPublisher> publisher_;
   std::optional<Primary> primary_;
   size_t promotion_request_count_ = 0;
+  bool is_switchover_due_ = false;  // Once per promotion, so that failing attempts do not keep writes suspended.
+  TimePoint last_write_refusal_time_ = kDistantPast;
   Term initial_term_ = 0;
   uint64_t lost_term_count_ = 0;
   bool is_draining_ = false;

@@ -106,6 +106,16 @@ void LogPublisher::handle_message(Subscriber& subscriber, const Probe& probe) {
   });
 }
 
+void LogPublisher::handle_message(Subscriber& subscriber, const SwitchoverRequest& /*request*/) {
+  if (!subscriber.is_streaming()) return;
+  switchover_request_time_ = get_current_time();
+  switchover_requested_.notify_all();
+}
+
+void LogPublisher::announce_suspended_writes(bool is_stopping) {
+  for (const auto& subscriber : subscribers_) subscriber->send_message(WritesSuspended{term_, is_stopping});
+}
+
 Task<> LogPublisher::send_heartbeats() {
   while (true) {
     co_await sleep_for(kHeartbeatInterval);

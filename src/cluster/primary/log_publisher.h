@@ -34,6 +34,10 @@ class LogPublisher {
   }
   CacheCoordinator& get_cache_coordinator() { return coordinator_; }
   void publish_segment(const Segment& segment);
+  // These three are for WriteSuspension.
+  [[nodiscard]] TimePoint get_switchover_request_time() const { return switchover_request_time_; }
+  Signal& get_switchover_signal() { return switchover_requested_; }
+  void announce_suspended_writes(bool is_stopping);
 
  private:
   struct Subscriber : std::enable_shared_from_this<Subscriber> {
@@ -60,6 +64,7 @@ class LogPublisher {
   void handle_message(Subscriber& subscriber, const ChallengeRequest& request);
   void handle_message(Subscriber& subscriber, const StartStream& start);
   void handle_message(Subscriber& subscriber, const Probe& probe);
+  void handle_message(Subscriber& subscriber, const SwitchoverRequest& request);
   template <typename CacheMessage>
   static void handle_message(Subscriber& subscriber, const CacheMessage& message) {
     if (subscriber.cache_session) subscriber.cache_session->handle_message(message);
@@ -80,6 +85,8 @@ class LogPublisher {
   std::deque<SharedBytes> recent_segments_;
   uint64_t end_sequence_ = 0;  // Follows the last of recent_segments_.
   size_t recent_bytes_ = 0;
+  TimePoint switchover_request_time_ = kDistantPast;
+  Signal switchover_requested_;
   CacheCoordinator coordinator_;
   std::list<std::shared_ptr<Subscriber>> subscribers_;
   TaskGroup tasks_;

@@ -6,6 +6,7 @@
 #include "cluster/primary/full_store_recovery.h"
 #include "cluster/primary/log_publisher.h"
 #include "cluster/primary/sequencer.h"
+#include "cluster/primary/switchover.h"
 #include "cluster/primary/takeover.h"
 
 namespace fstore {
@@ -28,6 +29,8 @@ class Primary {
           TenantRegistry& tenants, Executor& checkpoint_executor, uint64_t random_seed);
 
   Sequencer& get_sequencer() { return sequencer_; }
+  WriteSuspension& get_write_suspension() { return write_suspension_; }
+  [[nodiscard]] const WriteSuspension& get_write_suspension() const { return write_suspension_; }
   // If true, only writes that release space should reach the sequencer.
   [[nodiscard]] bool is_store_full() const { return full_store_gate_.is_closed(); }
   // Resumes when another node has taken over.
@@ -53,6 +56,7 @@ class Primary {
   TermVerifier verifier_;
   std::shared_ptr<CheckpointFeedback> feedback_;
   Sequencer sequencer_;
+  WriteSuspension write_suspension_{sequencer_, publisher_};
   FullStoreGate full_store_gate_;
   std::unique_ptr<Checkpointer> checkpointer_;
   TaskGroup tasks_;

@@ -15,6 +15,7 @@ class Follower {
            SubscriberInfo self);
 
   [[nodiscard]] const PrimaryContact& get_primary_contact() const { return subscriber_.get_contact(); }
+  LogSubscriber& get_subscriber() { return subscriber_; }
 
  private:
   Task<> fall_back_to_store();

@@ -69,6 +69,7 @@ Task<Status> LogSubscriber::receive_stream(Channel& channel) {
   FSTORE_CO_RETURN_IF_ERROR(hello);
 
   Stream stream{channel, *hello};
+  contact_.supports_switchover = hello->accepts_message(SwitchoverRequest::kType);
   verifier_.record_connection(hello->node_id);
   replica_.membership.observe_primary(/*is_coordinator=*/true);
   channel.send_message(encode_message(Hello{self_.node_id, self_.newest_stored_format, PrimaryMessages::list_types()}));
@@ -80,6 +81,7 @@ Task<Status> LogSubscriber::receive_stream(Channel& channel) {
   }));
   while (!stream.is_foreign) {
     FSTORE_CO_RETURN_IF_ERROR(co_await handle_bytes(stream, *bytes));
+    if (is_switchover_requested_ && stream.is_verified) channel.send_message(encode_message(SwitchoverRequest()));
     bytes = co_await channel.receive_message(kIdleTimeout);
     FSTORE_CO_RETURN_IF_ERROR(bytes);
   }
@@ -138,6 +140,12 @@ void LogSubscriber::handle_message(Stream& /*stream*/, const Heartbeat& heartbea
 void LogSubscriber::handle_message(Stream& /*stream*/, const StalledUpload& upload) {
   contact_.stalled_upload_time = get_current_time();
   contact_.stalled_upload = upload;
+}
+
+void LogSubscriber::handle_message(Stream& stream, const WritesSuspended& suspension) {
+  if (!stream.is_verified) return;
+  contact_.suspension_time = get_current_time();
+  contact_.suspension = suspension;
 }
 
 void LogSubscriber::handle_message(Stream& stream, const ProbeReply& reply) {

@@ -18,6 +18,9 @@ struct PrimaryContact {
   TimePoint stalled_upload_time = kDistantPast;
   StalledUpload stalled_upload;
   TimePoint refusal_time = kDistantPast;  // When the current primary answered, but credentials or TLS failed.
+  bool supports_switchover = false;
+  TimePoint suspension_time = kDistantPast;
+  WritesSuspended suspension;
 };
 
 // The follower's end of the replication stream. It stays connected to whichever primary the root names. Once that is
@@ -30,6 +33,8 @@ class LogSubscriber {
   // Requires that a root has been seen.
   Task<> run();
   [[nodiscard]] const PrimaryContact& get_contact() const { return contact_; }
+  // While it is set, each message of a verified primary is answered with a SwitchoverRequest.
+  void set_switchover_requested(bool is_requested) { is_switchover_requested_ = is_requested; }
 
  private:
   struct DetachCoordinator {
@@ -55,6 +60,7 @@ class LogSubscriber {
   void handle_message(Stream& stream, const Heartbeat& heartbeat);
   void handle_message(Stream& stream, const ProbeReply& reply);
   void handle_message(Stream& stream, const StalledUpload& upload);
+  void handle_message(Stream& stream, const WritesSuspended& suspension);
   static void handle_message(Stream& stream, const ChallengeReply& reply);
   static void handle_message(Stream& stream, const MemberList& list);
   static void handle_message(Stream& stream, const DownloadReply& reply);
@@ -64,6 +70,7 @@ class LogSubscriber {
   PrimaryVerifier& verifier_;
   SubscriberInfo self_;
   PrimaryContact contact_;
+  bool is_switchover_requested_ = false;
 };
 
 // True if a node of this database or of a copy, at the address that `root` names, sends a heartbeat within `timeout`.

@@ -14,6 +14,8 @@ enum class MessageType : uint8_t {
   kChallengeRequest = 22,
   kChallengeReply = 23,
   kStartStream = 24,
+  kSwitchoverRequest = 25,
+  kWritesSuspended = 26,
   kAnnouncement = 40,
   kMemberList = 41,
   kDownloadRequest = 42,

@@ -77,7 +77,7 @@ struct Heartbeat {
   uint64_t root_read_age_ms = 0;  // Since the sender last read the root.
   uint64_t pending_write_ms = 0;  // The age of the oldest log object that the sender has not been able to write yet.
   uint64_t pending_write_bytes = 0;
-  uint64_t busy_ms = 0;  // The primary starts a step that may keep it silent for this long.
+  uint64_t busy_ms = 0;  // A primary of version 0.2.0 may stay silent for this long.
 
   static void visit_fields(auto& self, auto& archive) {
     archive(self.term, self.root_read_age_ms, self.pending_write_ms, self.pending_write_bytes, self.busy_ms);
@@ -117,9 +117,25 @@ struct ProbeReply {
   }
 };
 
+// A candidate asks the primary to suspend its writes. It is repeated until that has happened.
+struct SwitchoverRequest {
+  static constexpr MessageType kType = MessageType::kSwitchoverRequest;
+  static void visit_fields(auto& /*self*/, auto& /*archive*/) {}
+};
+
+// Repeated while the primary refuses new writes, and has answered all others.
+struct WritesSuspended {
+  static constexpr MessageType kType = MessageType::kWritesSuspended;
+  Term term = 0;
+  bool is_stopping = false;  // Any promotable follower should take over.
+
+  static void visit_fields(auto& self, auto& archive) { archive(self.term, self.is_stopping); }
+};
+
 // By sender.
-using FollowerMessages =
-    MessageSet<Probe, Hello, ChallengeRequest, StartStream, Announcement, DownloadRequest, DownloadReport>;
-using PrimaryMessages = MessageSet<Heartbeat, ProbeReply, StalledUpload, ChallengeReply, MemberList, DownloadReply>;
+using FollowerMessages = MessageSet<Probe, Hello, ChallengeRequest, StartStream, SwitchoverRequest, Announcement,
+                                    DownloadRequest, DownloadReport>;
+using PrimaryMessages =
+    MessageSet<Heartbeat, ProbeReply, StalledUpload, ChallengeReply, WritesSuspended, MemberList, DownloadReply>;
 
 }  // namespace fstore

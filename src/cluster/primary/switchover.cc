@@ -1,0 +1,70 @@
+#include "cluster/primary/switchover.h"
+
+#include <spdlog/spdlog.h>
+
+#include "runtime/base/coverage.h"
+
+namespace fstore {
+namespace {
+
+constexpr Duration kPollInterval = 5ms;
+// For a step that needs the store: committing the writes in flight, or claiming the next term.
+constexpr Duration kStoreStepTimeout = 3s;
+// For a step that needs only the other node.
+constexpr Duration kReplyTimeout = 4 * kHeartbeatInterval;
+
+}  // namespace
+
+WriteSuspension::WriteSuspension(Sequencer& sequencer, LogPublisher& publisher)
+    : sequencer_(sequencer), publisher_(publisher) {
+  tasks_.spawn(run());
+}
+
+void WriteSuspension::begin_shutdown() {
+  if (!std::exchange(is_stopping_, true)) publisher_.get_switchover_signal().notify_all();
+}
+
+bool WriteSuspension::is_requested() const {
+  return get_current_time() - publisher_.get_switchover_request_time() < kStoreStepTimeout;
+}
+
+bool WriteSuspension::is_switchover_pending() const {
+  return is_requested() || (is_stopping_ && get_current_time() < offer_end_time_);
+}
+
+Task<> WriteSuspension::run() {
+  while (true) {
+    while (!is_active()) co_await publisher_.get_switchover_signal().wait();
+    spdlog::info("suspending writes: {}", is_stopping_ ? "this node is stopping" : "a follower is being promoted");
+    sequencer_.refuse_unsequenced_writes();
+    for (; is_active(); co_await sleep_for(kPollInterval)) {
+      if (sequencer_.has_unanswered_writes()) continue;
+      publisher_.announce_suspended_writes(is_stopping_);
+      if (!is_stopping_ || offer_end_time_ != kNoDeadline) continue;
+      offer_end_time_ = get_current_time() + (publisher_.list_subscribers().empty() ? 0s : kReplyTimeout);
+    }
+    record_rare_branch("writes resumed without a switchover");
+    spdlog::warn("resuming writes: no follower has taken over");
+  }
+}
+
+Task<> suspend_primary_writes(LogSubscriber& subscriber) {
+  const PrimaryContact& contact = subscriber.get_contact();
+  const TimePoint start_time = get_current_time();
+  const auto can_primary_answer = [&] {
+    const TimePoint now = get_current_time();
+    return (!contact.is_connected || contact.supports_switchover) && now - start_time < kStoreStepTimeout &&
+           now - std::max(start_time, contact.heartbeat_time) < kReplyTimeout;
+  };
+  subscriber.set_switchover_requested(true);
+  while (contact.suspension_time <= start_time && can_primary_answer()) co_await sleep_for(kPollInterval);
+  subscriber.set_switchover_requested(false);
+  if (contact.suspension_time > start_time) co_return record_rare_branch("primary suspended its writes");
+  spdlog::warn("the primary has not suspended its writes, so those in flight may be indeterminate");
+}
+
+bool is_primary_stopping(const PrimaryContact& contact, Term term) {
+  return contact.suspension.is_stopping && contact.suspension.term == term;
+}
+
+}  // namespace fstore

@@ -1,0 +1,40 @@
+// A planned change of the primary, in which the old one first commits the writes in flight, so that none is
+// indeterminate. The takeover itself is the same as after a failure, so safety depends on nothing here.
+#pragma once
+
+#include "cluster/primary/log_publisher.h"
+#include "cluster/primary/sequencer.h"
+#include "cluster/replication/log_subscriber.h"
+
+namespace fstore {
+
+// The primary's part. It suspends writes when a candidate asks, and resumes them if no takeover follows.
+class WriteSuspension {
+ public:
+  WriteSuspension(Sequencer& sequencer, LogPublisher& publisher);
+
+  // Suspends writes for good, and asks the promotable followers to take over.
+  void begin_shutdown();
+  // If true, no write may be submitted.
+  [[nodiscard]] bool is_active() const { return is_stopping_ || is_requested(); }
+  // True while writes are in flight, or a takeover is expected.
+  [[nodiscard]] bool is_switchover_pending() const;
+
+ private:
+  [[nodiscard]] bool is_requested() const;
+  Task<> run();
+
+  Sequencer& sequencer_;
+  LogPublisher& publisher_;
+  bool is_stopping_ = false;
+  TimePoint offer_end_time_ = kNoDeadline;  // Set once a stopping primary has answered its last write.
+  TaskGroup tasks_;
+};
+
+// The candidate's part. Resumes when the primary has answered its last write. It gives up on a primary that is silent,
+// cannot commit its writes, or is of a version without switchovers.
+Task<> suspend_primary_writes(LogSubscriber& subscriber);
+// True if the primary of `term` is waiting for a follower to take over.
+bool is_primary_stopping(const PrimaryContact& contact, Term term);
+
+}  // namespace fstore
