@@ -2,10 +2,10 @@
 // warming are the product's; the disk is a map in memory. journal/memory-tiers.md has the results.
 //
 // The defaults are an eighth of the SSD workload: the same tables, reads and writes per merchant.
+#include <absl/container/btree_map.h>
 #include <fmt/core.h>
 
 #include <CLI/CLI.hpp>
-#include <boost/unordered/unordered_flat_map.hpp>
 
 #include "admin/bulk_load/tree_builder.h"
 #include "engine/adoption/checkpoint_warmer.h"
@@ -37,7 +37,7 @@ struct Settings {
 };
 
 // Holds the live pages, and counts the reads that a disk cache would issue for them.
-class CountingDisk final : public PageSource, public PageSink {
+class CountingDisk final : public CacheSource, public RangeReader, public PageSink {
  public:
   PageReference write_page(std::string_view bytes, PageLifetime lifetime) override {
     const StoredPage stored = encode_page(bytes, kLayout.format, buffer_);
@@ -45,40 +45,55 @@ class CountingDisk final : public PageSource, public PageSink {
     auto& [pack, offset] = pack_ends_.at(static_cast<size_t>(lifetime));
     if (offset == 0 || offset + length > kMaxPackBytes) std::tie(pack, offset) = std::pair(++pack_count_, 0);
     const PageKey key{next_page_id_++, compute_hash(bytes)};
-    pages_.emplace(key.id, stored.bytes);
+    pages_.emplace(Location(pack, offset), stored.bytes);
     changes_.updated.push_back({key, pack, std::exchange(offset, offset + length), length, stored.saved_bytes});
     return changes_.updated.back();
   }
-  void release_page(const PageReference& reference) override { changes_.obsolete.push_back(reference.key); }
+  void release_page(const PageReference& reference) override {
+    changes_.obsolete.push_back(reference.key);
+    released_pages_.emplace_back(reference.pack, reference.offset);
+  }
   TablePages take_changes(TableId table) {
     changes_.table = table;
     return std::exchange(changes_, {});
   }
-  void finish_checkpoint(const PageList& pages) {
+  void finish_checkpoint() {
     pack_ends_ = {};
-    for (const TablePages& table : pages.tables) {
-      for (const PageKey& key : table.obsolete) pages_.erase(key.id);
-    }
+    for (const Location& location : std::exchange(released_pages_, {})) pages_.erase(location);
   }
 
   [[nodiscard]] PagePointer load_page(const PageReference& reference) const {
-    return CachedPage::decode(reference, pages_.at(reference.key.id), CachedPage::Lifetime::kTransient).value();
+    return CachedPage::decode(reference, pages_.at(Location(reference.pack, reference.offset)),
+                              CachedPage::Lifetime::kTransient)
+        .value();
   }
   [[nodiscard]] PageTier get_tier() const override { return PageTier::kDisk; }
   [[nodiscard]] bool has_page(const PageReference& /*reference*/) const override { return true; }
-  Task<Status> read_pages(std::span<PageRead> reads, const FetchOptions& options) override {
-    std::vector<PageReference> references;
-    for (PageRead& read : reads) read.page = load_page(references.emplace_back(read.reference));
-    const bool is_background = options.request.priority == Priority::kBackground;
-    (is_background ? warming_read_count : client_read_count) += coalesce_pages(std::move(references), 8 * kKiB).size();
-    co_return Status();
+  void add_readers(PackId /*pack*/, Priority /*priority*/, RangeReaders& readers) override { readers.push_back(this); }
+  [[nodiscard]] std::optional<Duration> estimate_latency(TimePoint /*now*/) const override { return 100us; }
+  // No read is cancelled, because all finish before virtual time advances.
+  void start_read(RangeRead& read) override {
+    ++(read.request->priority == Priority::kBackground ? warming_read_count : client_read_count);
+    Executor::get_current().post([this, &read] {
+      const auto [offset, length] = read.range;
+      range_bytes_.resize(std::max<size_t>(range_bytes_.size(), length));
+      for (auto page = pages_.find(Location(read.pack, offset));
+           page != pages_.end() && page->first < Location(read.pack, offset + length); ++page) {
+        std::ranges::copy(page->second, &range_bytes_[page->first.second - offset]);
+      }
+      FSTORE_CHECK(!read.finish_read(RangeOutcome::kStoredBytes, {range_bytes_.data(), length}, get_current_time()));
+    });
   }
 
   size_t client_read_count = 0;
   size_t warming_read_count = 0;
 
  private:
-  boost::unordered_flat_map<uint64_t, std::string> pages_;
+  using Location = std::pair<PackId, uint64_t>;  // With the offset.
+
+  absl::btree_map<Location, std::string> pages_;
+  std::vector<Location> released_pages_;
+  std::string range_bytes_;
   std::array<std::pair<PackId, uint32_t>, 2> pack_ends_{};  // By PageLifetime.
   PackId pack_count_ = 0;
   uint64_t next_page_id_ = uint64_t{1} << 60;
@@ -168,7 +183,7 @@ class FollowerModel {
     }
     snapshot_.checkpoint = manifest.checkpoint;
     snapshot_.memtables.pop_back();
-    disk_.finish_checkpoint(pages);
+    disk_.finish_checkpoint();
   }
 
   TableDescriptor update_table(TableId table) {
