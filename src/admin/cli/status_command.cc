@@ -34,27 +34,48 @@ std::string format_status(const boost::json::object& report) {
   std::string text =
       fmt::format("database {}, format {}, term {}, checkpoint {}: {}\n", get_text("database_id"),
                   get_text("stored_format"), get_text("term"), get_text("checkpoint_id"), get_text("health"));
-  if (const boost::json::array& nodes = report.at("nodes").get_array(); !nodes.empty()) {
-    text += "\n" + format_report_table(nodes, {{"NODE", "address"},
-                                               {"ROLE", "role"},
-                                               {"STATE", "state"},
-                                               {"POSITION", "position"},
-                                               {"LAG", "lag_positions"},
-                                               {"STALE", "staleness_ms"},
-                                               {"CHECKPOINT", "checkpoint_id"},
-                                               {"READS/S", "reads_per_second"},
-                                               {"P99", "read_p99_us"},
-                                               {"HITS", "hit_percent"},
-                                               {"COVERAGE", "coverage_percent"},
-                                               {"PEERS/S", "peer_bytes_per_second"},
-                                               {"FILL", "fill_percent"},
-                                               {"ETA", "fill_remaining_ms"},
-                                               {"REFUSED/S", "refusals_per_second"},
-                                               {"WRITES/S", "writes_per_second"},
-                                               {"CLIENTS", "client_count"},
-                                               {"CPU", "reader_cpu_percent"},
-                                               {"MEMORY", "resident_bytes"}});
-  }
+  const auto add_table = [&](std::string_view key, std::initializer_list<ReportColumn> columns) {
+    const boost::json::array& rows = report.at(key).get_array();
+    if (!rows.empty()) text += "\n" + format_report_table(rows, columns);
+  };
+  add_table("nodes", {{"NODE", "address"},
+                      {"ROLE", "role"},
+                      {"STATE", "state"},
+                      {"POSITION", "position"},
+                      {"LAG", "lag_positions"},
+                      {"STALE", "staleness_ms"},
+                      {"CHECKPOINT", "checkpoint_id"},
+                      {"READS/S", "reads_per_second"},
+                      {"P99", "read_p99_us"},
+                      {"HITS", "hit_percent"},
+                      {"REFUSED/S", "refusals_per_second"},
+                      {"WRITES/S", "writes_per_second"},
+                      {"CLIENTS", "client_count"},
+                      {"CPU", "reader_cpu_percent"},
+                      {"MEMORY", "resident_bytes"}});
+  add_table("nodes", {{"NODE", "address"},
+                      {"ZONE", "zone"},
+                      {"VERSION", "version"},
+                      {"COVERAGE", "coverage_percent"},
+                      {"FILL", "fill_percent"},
+                      {"ETA", "fill_remaining_ms"},
+                      {"PEERS/S", "peer_bytes_per_second"},
+                      {"DISK", "disk_p99_us"},
+                      {"AS-PEER", "as_peer_p99_us"},
+                      {"STORE-GET", "store_get_p99_us"},
+                      {"STORE-PUT", "store_put_p99_us"}});
+  add_table("zones", {{"ZONE", "zone"},
+                      {"DISKS", "disk_count"},
+                      {"CONNECTED", "connected_disk_count"},
+                      {"COPIES", "copy_count"},
+                      {"CAPACITY", "capacity_bytes"},
+                      {"NEEDED", "needed_bytes"}});
+  add_table("tenants", {{"TENANT", "name"},
+                        {"READS/S", "reads_per_second"},
+                        {"WRITES/S", "writes_per_second"},
+                        {"BYTES/S", "bytes_per_second"},
+                        {"MISSES/S", "misses_per_second"},
+                        {"REFUSED/S", "refusals_per_second"}});
   const boost::json::array& problems = report.at("problems").get_array();
   if (!problems.empty()) text += "\n";
   for (const boost::json::value& problem : problems) text += fmt::format("problem: {}\n", problem.get_string().c_str());
@@ -78,6 +99,7 @@ Result<int> show_status(StatusOptions options) {
   monitoring::ClusterProber prober(runner, **store, std::move(*connector), options.node_addresses, options.timeout);
 
   TimePoint start_time = BootClock::now();
+  bool may_repeat = !options.is_watching;
   for (monitoring::ClusterSample previous = prober.take_sample();;) {
     const bool has_rates =
         std::ranges::any_of(previous.nodes, [](const auto& entry) { return entry.second.info.has_value(); });
@@ -86,6 +108,12 @@ Result<int> show_status(StatusOptions options) {
       std::this_thread::sleep_for(start_time + options.interval - BootClock::now());
       start_time = BootClock::now();
       current = prober.take_sample();
+    }
+    // A node that has just joined would have no rates.
+    const auto is_new = [&](const auto& entry) { return !previous.nodes.contains(entry.first); };
+    if (std::ranges::any_of(current.nodes, is_new) && std::exchange(may_repeat, false)) {
+      previous = std::move(current);
+      continue;
     }
     const boost::json::object report = monitoring::report_status(previous, current);
     std::string text = options.prints_json ? serialize(report) + "\n" : format_status(report);

@@ -61,6 +61,15 @@ std::optional<int64_t> NodeSample::get_number(std::string_view name) const {
   return absl::SimpleAtoi(get_text(name).value_or(""), &number) ? std::optional(number) : std::nullopt;
 }
 
+std::map<std::string, std::string> NodeSample::get_fields_with_prefix(std::string_view prefix) const {
+  std::map<std::string, std::string> fields;
+  if (!info) return fields;
+  for (const auto& [name, value] : *info) {
+    if (name.starts_with(prefix)) fields.emplace(name.substr(prefix.size()), value);
+  }
+  return fields;
+}
+
 std::map<std::string, FollowerSample> NodeSample::get_followers() const {
   constexpr std::string_view kAddressLabel = ",address=";
   constexpr std::string_view kFormatLabel = ",format=";

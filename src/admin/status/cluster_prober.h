@@ -24,6 +24,8 @@ struct NodeSample {
   // Both return nothing if the node did not answer, or lacks the field.
   [[nodiscard]] std::optional<std::string> get_text(std::string_view name) const;
   [[nodiscard]] std::optional<int64_t> get_number(std::string_view name) const;
+  // By the rest of their names.
+  [[nodiscard]] std::map<std::string, std::string> get_fields_with_prefix(std::string_view prefix) const;
   // The followers that this node lists, by address.
   [[nodiscard]] std::map<std::string, FollowerSample> get_followers() const;
 };

@@ -2,6 +2,7 @@
 
 #include <boost/json/array.hpp>
 
+#include "admin/status/tenant_report.h"
 #include "runtime/metrics/duration_histogram.h"
 #include "runtime/metrics/logging.h"
 #include "runtime/metrics/thresholds.h"
@@ -18,6 +19,25 @@ json::value to_json(const std::optional<T>& value) {
   } else {
     return value ? json::value(*value) : nullptr;
   }
+}
+
+HistogramCounts subtract_histograms(std::string_view current_text, std::string_view previous_text) {
+  const HistogramCounts previous = parse_histogram(previous_text).value_or(HistogramCounts());
+  return parse_histogram(current_text).value_or(HistogramCounts()).get_increase_since(previous);
+}
+
+std::string find_peer_histogram(const NodeSample& node, std::string_view address) {
+  const std::string suffix = fmt::format(",address={}", address);
+  for (size_t index = 0; const std::optional<std::string> field = node.get_text(fmt::format("peer{}", index));
+       ++index) {
+    if (field->ends_with(suffix)) return field->substr(0, field->size() - suffix.size());
+  }
+  return {};
+}
+
+json::value get_p99_us(const HistogramCounts& counts) {
+  const std::optional<Duration> bound = counts.get_percentile_bound(99);
+  return bound ? json::value(std::min(*bound, kBucketBounds.back()) / 1us) : nullptr;
 }
 
 // What a node did between two samples. Nothing is known of it if it missed one of them or has restarted.
@@ -50,15 +70,15 @@ class Interval {
     return *ms_per_second / 10 / static_cast<double>(thread_count);
   }
 
-  [[nodiscard]] std::optional<int64_t> get_read_p99_us() const {
-    if (previous_ == nullptr) return std::nullopt;
-    HistogramCounts counts;
-    for (const char* name : {"read_fast_duration", "read_slow_duration"}) {
-      counts += parse_histogram(current_.get_text(name).value_or("")).value_or(HistogramCounts());
-      counts -= parse_histogram(previous_->get_text(name).value_or("")).value_or(HistogramCounts());
-    }
-    const std::optional<Duration> bound = counts.get_percentile_bound(99);
-    return bound ? std::optional(std::min(*bound, kBucketBounds.back()) / 1us) : std::nullopt;
+  [[nodiscard]] HistogramCounts get_durations(std::string_view name) const {
+    if (previous_ == nullptr) return {};
+    return subtract_histograms(current_.get_text(name).value_or(""), previous_->get_text(name).value_or(""));
+  }
+
+  // Of this node's requests to the peer at `address`.
+  [[nodiscard]] HistogramCounts get_peer_durations(std::string_view address) const {
+    if (previous_ == nullptr) return {};
+    return subtract_histograms(find_peer_histogram(current_, address), find_peer_histogram(*previous_, address));
   }
 
  private:
@@ -86,6 +106,17 @@ std::string get_state(const NodeSample& node) {
 std::optional<int64_t> get_cache_number(const NodeSample& node, std::string_view name) {
   const bool has_disks = node.get_number("cache_members") > 0 || node.get_number("disk_cache_capacity_bytes") > 0;
   return has_disks ? node.get_number(name) : std::nullopt;
+}
+
+// The messages of the node's failing health checks, by name.
+std::map<std::string, std::string> list_problems(const NodeSample& node) {
+  return node.get_fields_with_prefix("problem_");
+}
+
+json::array list_problem_names(const NodeSample& node) {
+  json::array names;
+  for (const auto& [name, message] : list_problems(node)) names.emplace_back(escape_unprintable(name));
+  return names;
 }
 
 class StatusBuilder {
@@ -117,12 +148,17 @@ class StatusBuilder {
       add_problem("there is no primary{}",
                   sample_.nodes.size() > 1 ? "" : ", and only it lists the followers; name them with --node");
     }
-    json::array nodes;
     for (const auto& [address, node] : sample_.nodes) {
       const auto earlier = previous.nodes.find(address);
-      const Interval interval(earlier != previous.nodes.end() ? &earlier->second : nullptr, node);
+      intervals_.try_emplace(address, earlier != previous.nodes.end() ? &earlier->second : nullptr, node);
+    }
+    json::array nodes;
+    std::vector<const NodeSample*> members;
+    for (const auto& [address, node] : sample_.nodes) {
+      const Interval& interval = intervals_.at(address);
       nodes.insert(address == primary_address_ ? nodes.begin() : nodes.end(), describe_node(address, node, interval));
       find_problems(address, node, interval);
+      if (!is_foreign(node)) members.push_back(&node);
     }
     const char* health = problems_.empty() ? "healthy" : "degraded";
     if (!has_primary_) health = "no_primary";
@@ -134,6 +170,8 @@ class StatusBuilder {
             {"primary_address", escape_unprintable(primary_address_)},
             {"checkpoint_id", sample_.root ? json::value(sample_.root->checkpoint.id) : nullptr},
             {"nodes", std::move(nodes)},
+            {"zones", describe_zones()},
+            {"tenants", list_busiest_tenants(members)},
             {"problems", std::move(problems_)}};
   }
 
@@ -159,12 +197,19 @@ class StatusBuilder {
             {"role", to_json(node.get_text("role"))},
             {"state", get_state(node)},
             {"version", to_json(node.get_text("fstore_version"))},
+            {"zone", to_json(node.get_text("zone"))},
+            {"problems", list_problem_names(node)},
             {"position", to_json(position)},
             {"lag_positions", to_json(lag)},
             {"staleness_ms", to_json(node.get_number("staleness_ms"))},
             {"checkpoint_id", to_json(node.get_number("checkpoint_id"))},
             {"reads_per_second", to_json(interval.get_rate("reads_total"))},
-            {"read_p99_us", to_json(interval.get_read_p99_us())},
+            {"read_p99_us",
+             get_p99_us(interval.get_durations("read_fast_duration") += interval.get_durations("read_slow_duration"))},
+            {"disk_p99_us", get_p99_us(interval.get_durations("disk_read_duration"))},
+            {"as_peer_p99_us", get_p99_us(sum_peer_durations(address))},
+            {"store_get_p99_us", get_p99_us(interval.get_durations("store_get_duration"))},
+            {"store_put_p99_us", get_p99_us(interval.get_durations("store_put_duration"))},
             {"hit_percent", to_json(interval.get_hit_percent())},
             {"coverage_percent", to_json(get_cache_number(node, "cache_coverage_percent"))},
             {"peer_bytes_per_second", to_json(interval.get_rate("peer_bytes_read_total"))},
@@ -175,6 +220,35 @@ class StatusBuilder {
             {"client_count", to_json(count_other_clients(node))},
             {"reader_cpu_percent", to_json(interval.get_reader_cpu_percent())},
             {"resident_bytes", to_json(node.get_number("process_rss_bytes"))}};
+  }
+
+  [[nodiscard]] HistogramCounts sum_peer_durations(std::string_view peer_address) const {
+    HistogramCounts counts;
+    for (const auto& [address, interval] : intervals_) counts += interval.get_peer_durations(peer_address);
+    return counts;
+  }
+
+  // The nodes of a zone agree, except for those that are starting or cut off, and report less.
+  [[nodiscard]] json::array describe_zones() const {
+    std::map<std::string, const NodeSample*> reporters;
+    for (const auto& [address, node] : sample_.nodes) {
+      const std::optional<std::string> zone = node.get_text("zone");
+      if (!zone || is_foreign(node) || node.get_number("cache_members") < 1) continue;
+      const NodeSample*& reporter = reporters.try_emplace(*zone, &node).first->second;
+      if (node.get_number("cache_needed_bytes") > reporter->get_number("cache_needed_bytes")) reporter = &node;
+    }
+    json::array zones;
+    for (const auto& [zone, node] : reporters) {
+      const int64_t copy_count = std::max({int64_t{1}, node->get_number("cache_copies").value_or(0),
+                                           node->get_number("cache_copies_requested").value_or(0)});
+      zones.push_back(json::object{{"zone", escape_unprintable(zone)},
+                                   {"disk_count", to_json(node->get_number("cache_members"))},
+                                   {"connected_disk_count", to_json(node->get_number("cache_members_connected"))},
+                                   {"copy_count", to_json(node->get_number("cache_copies"))},
+                                   {"capacity_bytes", to_json(node->get_number("cache_zone_capacity_bytes"))},
+                                   {"needed_bytes", copy_count * node->get_number("cache_needed_bytes").value_or(0)}});
+    }
+    return zones;
   }
 
   static std::optional<int64_t> count_other_clients(const NodeSample& node) {
@@ -198,6 +272,12 @@ class StatusBuilder {
         (follower == followers_.end() || !follower->second.is_connected)) {
       add_problem("{} does not receive the log from the primary", address);
     }
+    if (!node.get_number("problems")) return derive_problems(address, node, interval);
+    for (const auto& [name, message] : list_problems(node)) add_problem("{}: {}", address, message);
+  }
+
+  // Version 0.2.0 does not check its own health.
+  void derive_problems(const std::string& address, const NodeSample& node, const Interval& interval) {
     if (node.get_number("staleness_ms") > to_milliseconds(kMaxHealthyStaleness)) {
       add_problem("{} was last proven current {} ms ago", address, *node.get_number("staleness_ms"));
     }
@@ -226,6 +306,7 @@ class StatusBuilder {
   const NodeSample* recorded_primary_ = nullptr;
   bool has_primary_ = false;
   std::map<std::string, FollowerSample> followers_;
+  std::map<std::string, Interval> intervals_;
   json::array problems_;
 };
 

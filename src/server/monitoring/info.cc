@@ -7,8 +7,10 @@
 #include <unistd.h>
 
 #include "cache/memory/jemalloc_heap.h"
+#include "engine/reads/read_request.h"
 #include "runtime/metrics/logging.h"
 #include "server/auth/node_security.h"
+#include "server/monitoring/health.h"
 #include "server/resp/reply_writer.h"
 
 namespace fstore {
@@ -118,14 +120,16 @@ InfoSection describe_server(const NodeCondition& condition, const InfoState& sta
   section.add_text("process_id", getpid());
   section.add_text("role", status.is_primary ? "primary" : "follower");
   section.add_metric({"primary", "1 on the primary, 0 on a follower.", status.is_primary ? 1.0 : 0.0});
-  section.add_text("state", condition.is_serving ? "serving" : "recovering");
-  section.add_metric({"serving", "0 while the node is recovering.", condition.is_serving ? 1.0 : 0.0});
+  section.add_text("state", condition.is_serving ? "serving" : status.is_cache_only ? "caching" : "recovering");
+  section.add_metric(
+      {"serving", "0 while the node is recovering, and with --cache-only.", condition.is_serving ? 1.0 : 0.0});
   section.add_number("warm", status.is_warm ? 1 : 0, "1 once the node's caches have all that they can get.");
   section.add_number("ready", condition.is_ready() ? 1 : 0, "1 while /readyz succeeds.");
   section.add_number("draining", condition.is_draining ? 1 : 0, "1 after SIGTERM.");
   section.add_number("cache_only", status.is_cache_only ? 1 : 0, "1 if the node only holds packs for its peers.");
   section.add_number("term", status.term, "The term of the newest root that the node has seen.");
   section.add_text("advertised_address", state.advertised_address);
+  section.add_text("zone", state.zone);
   section.add_text("primary_address", status.primary_address);
   section.add_text("primary_id", status.primary_id != 0 ? fmt::format("{:016x}", status.primary_id) : "");
   section.add_text("database_id", fmt::format("{:016x}", status.database_id));
@@ -135,6 +139,20 @@ InfoSection describe_server(const NodeCondition& condition, const InfoState& sta
   section.add_duration("uptime_ms", state.executor->get_time() - state.start_time, "Time since the node started.");
   section.add_number("log_records_dropped_total", get_dropped_log_record_count(),
                      "Log records dropped because stderr was too slow.");
+  return section.take_section();
+}
+
+InfoSection describe_health(const InfoState& state) {
+  SectionBuilder section("Health");
+  section.add_number("problems", state.problems.size(), "Health checks that fail.");
+  for (const HealthCheck& check : list_health_checks()) {
+    const auto problem = state.problems.find(check.name);
+    if (problem != state.problems.end()) section.add_text(fmt::format("problem_{}", check.name), problem->second);
+    section.add_metric({"problem",
+                        "1 while the named health check fails. INFO and the log have the cause.",
+                        problem != state.problems.end() ? 1.0 : 0.0,
+                        {{"name", std::string(check.name)}}});
+  }
   return section.take_section();
 }
 
@@ -180,7 +198,7 @@ InfoSection describe_checkpoints(const DurationSummary& summary, const InfoState
   SectionBuilder section("Checkpoints");
   section.add_duration("checkpoint_lag_ms", state.checkpoint_lag,
                        "Time since the node applied the oldest write that is in no adopted checkpoint.");
-  section.add_number("checkpoints_behind", state.are_checkpoints_behind ? 1 : 0,
+  section.add_number("checkpoints_behind", state.problems.count("checkpoints_behind"),
                      "1 on a primary whose checkpoint lag exceeds 10 s and ten checkpoint intervals.");
   section.add_number("checkpoints_written_total", summary.count, "Checkpoints that this node published.");
   section.add_statistics("checkpoint_write", summary, "Time from a frozen memtable to the published checkpoint.");
@@ -223,11 +241,12 @@ InfoSection describe_clients(const ServerState& context) {
   return section.take_section();
 }
 
-InfoSection describe_queues(const ServerState& context) {
+InfoSection describe_queues(const ServerState& context, const NodeStatus& status) {
   QueueStatistics turns;
   for (const TurnScheduler* scheduler : context.turn_schedulers) turns += scheduler->get_statistics();
   SectionBuilder section("Queues");
   section.add_queue("cpu", turns);
+  section.add_queue("disk", status.disk.read_queue);
   return section.take_section();
 }
 
@@ -294,6 +313,10 @@ InfoSection describe_store(const NodeStatus& status, const Engine& engine) {
   section.add_number("store_puts_total", traffic.put_count, "PUT requests sent to the store.");
   section.add_number("store_bytes_read_total", traffic.bytes_read, "Bytes read from the store.");
   section.add_number("store_bytes_written_total", traffic.bytes_written, "Bytes written to the store.");
+  section.add_histogram("store_get_duration", traffic.get_durations,
+                        "Time of a GET for a client or the log, with retries.");
+  section.add_histogram("store_put_duration", traffic.put_durations,
+                        "Time of a PUT of the log or the root, with retries.");
   section.add_number("log_bytes_total", engine.get_applied_log_bytes(), "Bytes of log applied.");
   section.add_number("store_failing", status.last_store_error.empty() ? 0 : 1,
                      "1 if background work failed on the store, after retries, in the last 30 s.");
@@ -338,7 +361,7 @@ InfoSection describe_memory(const ServerState& context, const PageCache& cache, 
   return section.take_section();
 }
 
-InfoSection describe_cpu(InfoState& state) {
+void measure_reader_time(InfoState& state) {
   Duration reader_time{};
   Duration polled_time{};
   for (const InfoState::ReaderThread& thread : state.reader_threads) {
@@ -347,13 +370,24 @@ InfoSection describe_cpu(InfoState& state) {
   }
   // The two clocks are not read at one instant, and a counter must not decrease.
   state.reader_work_time = std::max(state.reader_work_time, reader_time - polled_time);
+  state.reader_poll_time = polled_time;
+}
+
+InfoSection describe_cpu(const InfoState& state) {
   SectionBuilder section("CPU");
   section.add_duration("process_cpu_ms_total", read_cpu_clock(CLOCK_PROCESS_CPUTIME_ID), "CPU time of all threads.");
   section.add_duration("reader_cpu_ms_total", state.reader_work_time,
                        "CPU time of the threads that serve clients, without busy polling.");
-  section.add_duration("reader_poll_ms_total", polled_time, "CPU time of their busy polling.");
+  section.add_duration("reader_poll_ms_total", state.reader_poll_time, "CPU time of their busy polling.");
   section.add_number("reader_threads", state.reader_threads.size(), "Threads that serve clients.");
   return section.take_section();
+}
+
+// A new member can have the address of one that has left.
+std::map<std::string, HistogramCounts> sum_latencies_by_address(const PeerStatistics& statistics) {
+  std::map<std::string, HistogramCounts> latencies;
+  for (const auto& [id, peer] : statistics.peers) latencies[peer.address] += peer.latency;
+  return latencies;
 }
 
 InfoSection describe_peers(const PeerStatistics& statistics) {
@@ -361,6 +395,13 @@ InfoSection describe_peers(const PeerStatistics& statistics) {
   section.add_number("peer_connections", statistics.connection_count, "This node's connections to peers.");
   section.add_number("peer_requests_total", statistics.request_count, "Ranges requested from peers.");
   section.add_number("peer_bytes_read_total", statistics.read_bytes, "Bytes of pages and packs read from peers.");
+  for (size_t index = 0; const auto& [address, latency] : sum_latencies_by_address(statistics)) {
+    section.add_text(fmt::format("peer{}", index++), fmt::format("{},address={}", format_histogram(latency), address));
+    section.add_metric({"peer_read_duration_seconds",
+                        "Time of a page request to a peer.",
+                        latency,
+                        {{"peer", escape_unprintable(address)}}});
+  }
   section.add_number("peer_hedges_total", statistics.hedge_count,
                      "Requests repeated to a second peer because the first was slow.");
   section.add_number("peer_absent_total", statistics.absent_count, "Requests for a pack that the peer did not have.");
@@ -383,6 +424,10 @@ InfoSection describe_coverage(const DiskCacheStatistics& statistics, const Place
                      "Those that are connected to the primary.");
   section.add_number("cache_copies", std::min(placement.get_copy_count(), members.size()),
                      "Copies of each pack that the zone aims for.");
+  section.add_number("cache_zone_capacity_bytes", get_zone_capacity_bytes(placement),
+                     "The size of all its disk caches.");
+  section.add_number("cache_needed_bytes", get_needed_disk_bytes(statistics),
+                     "The disk space that each copy of the database needs.");
   section.add_number("fill_percent", static_cast<uint64_t>(100 * statistics.get_filled_fraction()),
                      "How much of its own share of the database this node's disk has, rounded down.");
   section.add_number("fill_remaining_bytes", statistics.remaining_fill_bytes, "What the disk is still going to fetch.");
@@ -408,10 +453,28 @@ InfoSection describe_disk_cache(const DiskCacheStatistics& statistics) {
   section.add_number("disk_cache_bytes", statistics.used_bytes, "Bytes in the disk cache.");
   section.add_number("disk_cache_capacity_bytes", statistics.capacity_bytes, "0 without a usable disk cache.");
   section.add_number("disk_cache_hits_total", statistics.hit_count, "Pages read from the disk cache.");
+  section.add_histogram("disk_read_duration", statistics.read_latency, "Time of a device read, without its queueing.");
   section.add_number("disk_cache_bytes_written_total", statistics.written_bytes, "Bytes written to the disk cache.");
   section.add_number("disk_cache_errors_total", statistics.error_count,
                      "Failed system calls and corrupt pages of the disk cache.");
   return section.take_section();
+}
+
+ClientActivity measure_activity(ServerState& context) {
+  measure_reader_time(context.info);
+  ClientActivity activity{.reader_cpu_time = context.info.reader_work_time};
+  for (const WorkerCounters& counters : context.counters) {
+    activity.read_count += counters.reads.get_value();
+    activity.store_read_count += counters.store_misses.get_value();
+    activity.refused_read_count += counters.refusals[static_cast<size_t>(Refusal::kUnavailable)].get_value();
+    for (const std::string_view code : {"UNAVAILABLE", "INDETERMINATE"}) {
+      const auto index = static_cast<size_t>(std::ranges::find(kWriteErrorCodes, code) - kWriteErrorCodes.begin());
+      activity.failed_write_count += counters.write_errors[index].get_value();
+    }
+    activity.read_durations += counters.fast_read_durations.get_counts();
+    activity.read_durations += counters.deferred_read_durations.get_counts();
+  }
+  return activity;
 }
 
 // Every acknowledged write is servable, so either bound proves freshness.
@@ -437,7 +500,10 @@ InfoSection describe_snapshot(const Snapshot& snapshot, TimePoint now) {
 }
 
 NodeCondition get_node_condition(ServerState& context) {
-  NodeCondition condition{.status = context.node.get_status(), .is_draining = context.info.is_draining};
+  NodeCondition condition{.status = context.node.get_status(),
+                          .is_draining = context.info.is_draining,
+                          .time = context.info.executor->get_time(),
+                          .activity = measure_activity(context)};
   const ReadSection section(context.info.reader);
   const Snapshot* snapshot = context.node.get_engine().get_readable_snapshot();
   if (snapshot == nullptr) return condition;
@@ -457,13 +523,14 @@ std::vector<InfoSection> collect_info(ServerState& context) {
   const PageCache& cache = context.node.get_page_fetcher().get_cache();
   std::vector<InfoSection> sections = {
       describe_server(condition, context.info),
+      describe_health(context.info),
       describe_replication(context.info),
       describe_adoption(engine, condition),
       describe_checkpoints(engine.get_background_times().checkpoint.get_summary(), context.info),
       describe_clients(context),
       describe_security(context),
       describe_latency(context),
-      describe_queues(context),
+      describe_queues(context, condition.status),
       describe_tenants(context.info),
       describe_store(condition.status, engine),
       describe_memory(context, cache, condition),

@@ -21,12 +21,24 @@ struct InfoSection {
   std::vector<Metric> metrics;  // They hold no table name, address of a client or error message.
 };
 
-// The part of a node's state that decides its readiness and its log events.
+// Sums since the start of the node.
+struct ClientActivity {
+  uint64_t read_count = 0;
+  uint64_t store_read_count = 0;
+  uint64_t refused_read_count = 0;  // As UNAVAILABLE.
+  uint64_t failed_write_count = 0;  // As UNAVAILABLE or INDETERMINATE.
+  HistogramCounts read_durations;   // Of the served reads that did not wait for a position or for freshness.
+  Duration reader_cpu_time{};
+};
+
+// The part of a node's state that decides its readiness, its health and its log events.
 struct NodeCondition {
   NodeStatus status;
   bool is_serving = false;
   bool is_draining = false;
   bool has_been_usable = false;  // See InfoState.
+  TimePoint time;
+  ClientActivity activity;
   // The rest is zero while the node is recovering.
   Checkpoint checkpoint;
   Position position = 0;

@@ -43,11 +43,12 @@ struct InfoState {
   // NodeStatus::is_usable() has held once. What lowers the coverage later, such as a store outage, the loss of peers or
   // a large import, affects all followers together, and a load balancer would remove them all.
   bool has_been_usable = false;
-  Duration checkpoint_lag{};            // For how long the oldest applied write has been in no adopted checkpoint.
-  bool are_checkpoints_behind = false;  // On the primary, the lag is far above the checkpoint interval.
-  std::map<std::string, Follower> followers;  // By advertised address. Only the primary has any.
+  Duration checkpoint_lag{};  // For how long the oldest applied write has been in no adopted checkpoint.
+  std::map<std::string_view, std::string> problems;  // The messages of the failing health checks, by name.
+  std::map<std::string, Follower> followers;         // By advertised address. Only the primary has any.
   UsageHistory tenants;
   std::vector<ReaderThread> reader_threads;
+  Duration reader_poll_time{};
   Duration reader_work_time{};  // The highest value reported.
 };
 

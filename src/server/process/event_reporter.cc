@@ -1,7 +1,7 @@
 #include "server/process/event_reporter.h"
 
 #include "runtime/metrics/logging.h"
-#include "runtime/metrics/thresholds.h"
+#include "server/monitoring/health.h"
 
 namespace fstore {
 namespace {
@@ -9,21 +9,15 @@ namespace {
 constexpr size_t kMaxAddressBytes = 261;  // The longest host name, a colon and a port.
 constexpr size_t kMaxFollowerCount = 4096;
 constexpr size_t kMaxPositionSampleCount = 65536;
+constexpr Duration kHistoryInterval = 1s;
 
 constexpr spdlog::level::level_enum kInfo = spdlog::level::info;
 constexpr spdlog::level::level_enum kWarning = spdlog::level::warn;
 
-// Raises `is_raised` above `limit` and clears it below half of that, so that a value near the limit does not flood the
-// log. Returns true if it changed.
-template <typename T>
-bool update_alarm(bool& is_raised, T value, T limit) {
-  const bool was_raised = std::exchange(is_raised, value > (is_raised ? limit / 2 : limit));
-  return is_raised != was_raised;
-}
-
 }  // namespace
 
-void EventReporter::observe_condition(const NodeCondition& condition, TimePoint now) {
+void EventReporter::observe_condition(const NodeCondition& condition) {
+  const TimePoint now = condition.time;
   const NodeStatus& status = condition.status;
   update_checkpoint_lag(condition, now);
   if (!status.is_primary) state_.followers.clear();
@@ -41,32 +35,27 @@ void EventReporter::observe_condition(const NodeCondition& condition, TimePoint 
               condition.is_ready() ? "the node is ready for its load" : "the node is recovering or draining",
               {{"position", condition.position}, {"uptime_ms", to_milliseconds(now - state_.start_time)}});
   }
-  if (const bool is_failing = !status.last_store_error.empty();
-      is_failing == previous_.status.last_store_error.empty()) {
-    is_failing ? log_event(kWarning, "store_failing", "background work fails on the store",
-                           {{"error", status.last_store_error}})
-               : log_event(kInfo, "store_recovered", "no background work has failed on the store for 30 s");
-  }
-  if (update_alarm(is_stale_, condition.staleness, kMaxHealthyStaleness)) {
-    log_event(is_stale_ ? kWarning : kInfo, is_stale_ ? "stale" : "fresh",
-              is_stale_ ? "the node cannot prove that it is current" : "the node is current again",
-              {{"staleness_ms", to_milliseconds(condition.staleness)}, {"position", condition.position}});
-  }
-  if (update_alarm(is_adoption_behind_, condition.get_adoption_backlog(), kMaxHealthyAdoptionBacklog)) {
-    log_event(is_adoption_behind_ ? kWarning : kInfo, is_adoption_behind_ ? "adoption_behind" : "adoption_caught_up",
-              is_adoption_behind_ ? "published checkpoints are not being adopted" : "adoption has caught up",
-              {{"checkpoint_id", condition.checkpoint.id}, {"newest_checkpoint_id", status.newest_checkpoint_id}});
-  }
-  // Only the primary knows the checkpoint interval.
-  if (update_alarm(state_.are_checkpoints_behind, status.is_primary ? state_.checkpoint_lag : 0s,
-                   max_checkpoint_lag_)) {
-    log_event(
-        state_.are_checkpoints_behind ? kWarning : kInfo,
-        state_.are_checkpoints_behind ? "checkpoints_behind" : "checkpoints_caught_up",
-        state_.are_checkpoints_behind ? "committed writes are not reaching a checkpoint" : "checkpoints have caught up",
-        {{"checkpoint_lag_ms", to_milliseconds(state_.checkpoint_lag)}, {"overlay_bytes", condition.overlay_bytes}});
-  }
+  update_problems(condition);
   previous_ = condition;
+}
+
+void EventReporter::update_problems(const NodeCondition& condition) {
+  const TimePoint now = condition.time;
+  if (history_.empty() || now - history_.back().time >= kHistoryInterval) history_.push_back(condition);
+  while (history_.size() > 1 && now - history_[1].time >= kHealthWindow) history_.pop_front();
+  for (const HealthCheck& check : list_health_checks()) {
+    const bool is_reported = state_.problems.contains(check.name);
+    Diagnosis diagnosis = check.diagnose({condition, history_.front(), state_, max_checkpoint_lag_, is_reported});
+    if (!diagnosis.is_problem) {
+      problem_start_times_.erase(check.name);
+      state_.problems.erase(check.name);
+      if (is_reported)
+        log_event(kInfo, check.recovery_event, fmt::format("{} has ended", check.name), diagnosis.fields);
+    } else if (now - problem_start_times_.try_emplace(check.name, now).first->second >= check.delay) {
+      if (!is_reported) log_event(kWarning, check.name, diagnosis.message, diagnosis.fields);
+      state_.problems[check.name] = std::move(diagnosis.message);
+    }
+  }
 }
 
 void EventReporter::update_checkpoint_lag(const NodeCondition& condition, TimePoint now) {

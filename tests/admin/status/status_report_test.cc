@@ -60,6 +60,33 @@ TEST(StatusReport, ShowsTheProgressOfAFill) {
   EXPECT_EQ(follower.at("peer_bytes_per_second"), 2000.0);
 }
 
+TEST(StatusReport, ShowsEachNodesLatencyAsItsPeersSeeIt) {
+  ClusterSample previous = make_healthy_sample(1000);
+  ClusterSample current = make_healthy_sample(3000);
+  previous.nodes.at("p:1").info->emplace("peer0", "count=9,sum_us=9,le_1000000=9,address=a:1");
+  current.nodes.at("p:1").info->insert({{"peer0", "count=1,sum_us=1,le_5000000=1,address=aa:1"},
+                                        {"peer1", "count=12,sum_us=12,le_25000=3,le_1000000=9,address=a:1"},
+                                        {"disk_read_duration", "count=1,sum_us=1,le_250=1"}});
+  const boost::json::object report = report_status(previous, current);
+  EXPECT_TRUE(report.at("nodes").at(0).at("as_peer_p99_us").is_null());
+  EXPECT_EQ(report.at("nodes").at(0).at("disk_p99_us"), 250);
+  EXPECT_EQ(report.at("nodes").at(1).at("as_peer_p99_us"), 25000);
+}
+
+TEST(StatusReport, SumsTheBusiestTenantsOverTheNodes) {
+  ClusterSample sample = make_healthy_sample(1000);
+  sample.nodes.at("p:1").info->insert({{"tenant_0", "name=a,reads=5.0"}, {"tenant_1", "name=b,reads=4.0"}});
+  sample.nodes.at("a:1").info->insert({{"tenant_0", "name=c,reads=3.0"},
+                                       {"tenant_1", "name=b,reads=2.5"},
+                                       {"tenant_2", "name=d,reads=2.0"},
+                                       {"tenant_3", "name=,reads=0.0,refusals=1.0"}});
+  const boost::json::object report = report_status(sample, sample);
+  std::vector<std::string> names;
+  for (const auto& tenant : report.at("tenants").as_array()) names.emplace_back(tenant.at("name").as_string());
+  EXPECT_THAT(names, testing::ElementsAre("b", "a", "c", ""));
+  EXPECT_EQ(report.at("tenants").at(0).at("reads_per_second"), 6.5);
+}
+
 TEST(StatusReport, RestartedNodeHasNoRates) {
   const boost::json::object report = report_status(make_healthy_sample(3000), make_healthy_sample(1000));
   EXPECT_TRUE(report.at("nodes").at(1).at("reads_per_second").is_null());

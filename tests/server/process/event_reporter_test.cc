@@ -15,9 +15,9 @@ class EventReporterTest : public testing::Test {
   void observe_positions(Duration time, Position applied_position, Position checkpoint_position) {
     reporter_.observe_condition({.status = {.is_primary = true},
                                  .is_serving = true,
+                                 .time = TimePoint(time),
                                  .checkpoint = {.point = {checkpoint_position}},
-                                 .position = applied_position},
-                                TimePoint(time));
+                                 .position = applied_position});
   }
 
   EventLoop loop_;
@@ -34,10 +34,10 @@ TEST_F(EventReporterTest, CheckpointLagIsTheAgeOfTheOldestUncheckpointedWrite) {
   observe_positions(221s, 20, 5);
   EXPECT_EQ(state_.checkpoint_lag, 15s);
   observe_positions(221s, 20, 12);
-  EXPECT_TRUE(state_.are_checkpoints_behind) << "8 s is below the limit, but not below half of it";
+  EXPECT_TRUE(state_.problems.contains("checkpoints_behind")) << "8 s is below the limit, but not below half of it";
   observe_positions(300s, 20, 20);
   EXPECT_EQ(state_.checkpoint_lag, 0s);
-  EXPECT_FALSE(state_.are_checkpoints_behind);
+  EXPECT_FALSE(state_.problems.contains("checkpoints_behind"));
 }
 
 TEST_F(EventReporterTest, DisconnectedFollowerStaysListedForALimitedTime) {
