@@ -45,8 +45,9 @@ std::string_view Response::get_error_code() const {
 }
 
 std::optional<Position> Response::get_position() const {
-  const Value& first = value.elements.empty() ? value : value.elements.front();
-  if (first.type == ReplyType::kInteger) return first.integer;
+  const Value* first = &value;
+  while (!first->elements.empty()) first = &first->elements.front();
+  if (first->type == ReplyType::kInteger) return first->integer;
   Position position = 0;
   if (value.type != ReplyType::kError ||
       !absl::SimpleAtoi(std::string(find_field(value.text, " position=", ' ').value_or("")), &position)) {

@@ -1,5 +1,7 @@
 #include "simulation/database_model.h"
 
+#include <absl/strings/numbers.h>
+
 #include <algorithm>
 #include <set>
 #include <tuple>
@@ -34,8 +36,10 @@ std::vector<std::pair<std::string_view, Output>> list_entries(const auto& entrie
 }
 
 // A replacement drops a table only if there is one at `position`.
-Transaction get_effect(const Transaction& transaction, const DatabaseModel& model, Position position) {
+Transaction get_effect(const Transaction& transaction, const DatabaseModel& model, Position position,
+                       const std::vector<int64_t>& incremented_values) {
   Transaction effect;
+  auto next_value = incremented_values.begin();
   for (const Mutation& mutation : transaction) {
     if (mutation.type == Type::kTruncateTable) {
       effect.push_back({Type::kDropTable, mutation.table});
@@ -43,6 +47,8 @@ Transaction get_effect(const Transaction& transaction, const DatabaseModel& mode
     } else if (mutation.type == Type::kReplaceTable) {
       if (model.find_table(mutation.table, position)) effect.push_back({Type::kDropTable, mutation.table});
       effect.push_back({Type::kAttachTable, mutation.table, mutation.key});
+    } else if (mutation.type == Type::kIncrementRow) {
+      effect.push_back({Type::kPutRow, mutation.table, mutation.key, std::to_string(*next_value++)});
     } else if (mutation.type != Type::kExpectValue && mutation.type != Type::kExpectAbsent) {
       effect.push_back(mutation);
     }
@@ -68,6 +74,23 @@ Transaction normalize_effect(const Transaction& effect) {
     for (const auto& [key, mutation] : rows) normal_form.push_back({mutation.type, name, key, mutation.value});
   }
   return normal_form;
+}
+
+// Returns the error code, or "".
+std::string_view update_row(const Mutation& mutation, std::optional<std::string>& value,
+                            std::vector<int64_t>* incremented_values) {
+  if (mutation.type == Type::kExpectAbsent && value) return "CONFLICT";
+  if (mutation.type == Type::kExpectValue && value != mutation.value) return "CONFLICT";
+  if (mutation.type == Type::kPutRow) value = mutation.value;
+  if (mutation.type == Type::kDeleteRow) value.reset();
+  if (mutation.type != Type::kIncrementRow) return "";
+  int64_t number = 0;
+  if (value && !absl::SimpleAtoi(*value, &number)) return "ERR";
+  number += std::stoll(mutation.value);
+  if (std::abs(number) > kIncrementBound) return "CONFLICT";
+  value = std::to_string(number);
+  if (incremented_values != nullptr) incremented_values->push_back(number);
+  return "";
 }
 
 }  // namespace
@@ -192,10 +215,11 @@ bool DatabaseModel::is_table_written(TableId table, Position after, Position thr
   return first != positions.end() && *first <= through;
 }
 
-std::string_view DatabaseModel::evaluate_transaction(const Transaction& transaction, Position position) const {
+std::string_view DatabaseModel::evaluate_transaction(const Transaction& transaction, Position position,
+                                                     std::vector<int64_t>* incremented_values) const {
   // The transaction's own changes. Its new tables get ids that the log never uses.
   std::map<std::string_view, std::optional<TableId>> names;
-  std::map<std::pair<TableId, std::string_view>, std::optional<std::string_view>> rows;
+  std::map<std::pair<TableId, std::string_view>, std::optional<std::string>> rows;
   TableId next_table_id = UINT64_MAX;
   const auto edit_name = [&](std::string_view name) -> std::optional<TableId>& {
     return names.try_emplace(name, find_table(name, position)).first->second;
@@ -211,12 +235,9 @@ std::string_view DatabaseModel::evaluate_transaction(const Transaction& transact
       continue;
     }
     if (!table) return "NOTABLE";
-    std::optional<std::string_view>& value =
+    std::optional<std::string>& value =
         rows.try_emplace({*table, mutation.key}, find_value(*table, mutation.key, position)).first->second;
-    if (mutation.type == Type::kExpectAbsent && value) return "CONFLICT";
-    if (mutation.type == Type::kExpectValue && value != mutation.value) return "CONFLICT";
-    if (mutation.type == Type::kPutRow) value = mutation.value;
-    if (mutation.type == Type::kDeleteRow) value.reset();
+    if (const std::string_view code = update_row(mutation, value, incremented_values); !code.empty()) return code;
     if (mutation.type == Type::kDropTable) table.reset();
     if (mutation.type == Type::kTruncateTable) table = next_table_id--;
     if (mutation.type == Type::kRenameTable) {
@@ -231,10 +252,11 @@ bool DatabaseModel::is_record_of(const Transaction& transaction, Position positi
   const auto get_fields = [](const Mutation& mutation) {
     return std::tie(mutation.type, mutation.table, mutation.key, mutation.value);
   };
+  std::vector<int64_t> values;
   return position > 0 && position <= get_position() &&
-         std::ranges::equal(normalize_effect(get_effect(transaction, *this, position - 1)), effects_[position - 1], {},
-                            get_fields, get_fields) &&
-         evaluate_transaction(transaction, position - 1).empty();
+         evaluate_transaction(transaction, position - 1, &values).empty() &&
+         std::ranges::equal(normalize_effect(get_effect(transaction, *this, position - 1, values)),
+                            effects_[position - 1], {}, get_fields, get_fields);
 }
 
 }  // namespace fstore::simulation

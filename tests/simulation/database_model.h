@@ -17,7 +17,10 @@ namespace fstore::simulation {
 // "END".
 Mutation make_lease_mutation(bool is_export, std::string_view action, LeaseId lease);
 
-// In its transactions, the `key` of an imported table is its id in decimal.
+// The magnitude of MIN and MAX in every increment.
+inline constexpr int64_t kIncrementBound = 4;
+
+// In its transactions, the `key` of an imported table is its id, and the `value` of an increment its delta, in decimal.
 class DatabaseModel {
  public:
   using Rows = std::vector<std::pair<std::string_view, std::string_view>>;
@@ -47,8 +50,10 @@ class DatabaseModel {
   // The lease that the record at `position` ends, as it was until then. Null if the record does something else.
   [[nodiscard]] const LeaseVersion* find_ended_lease(Position position) const;
 
-  // The error code with which `transaction` fails on the state at `position`, or "".
-  [[nodiscard]] std::string_view evaluate_transaction(const Transaction& transaction, Position position) const;
+  // The error code with which `transaction` fails on the state at `position`, or "". The results of its increments are
+  // appended to `incremented_values`.
+  std::string_view evaluate_transaction(const Transaction& transaction, Position position,
+                                        std::vector<int64_t>* incremented_values = nullptr) const;
   // True if `transaction` is valid just before `position`, and the record there is exactly its effect.
   [[nodiscard]] bool is_record_of(const Transaction& transaction, Position position) const;
 

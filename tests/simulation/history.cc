@@ -16,7 +16,7 @@ std::vector<CommandLine> Request::get_commands() const {
   }
   static constexpr std::array kNames = {
       "", "ROW.GET", "ROW.MGET", "ROW.SCAN", "TABLE.LIST", "SNAPSHOT.BEGIN", "SNAPSHOT.END", "INFO", "PROMOTE"};
-  CommandLine command{kNames[static_cast<size_t>(type)]};
+  CommandLine command{is_count ? "ROW.COUNT" : kNames[static_cast<size_t>(type)]};
   if (type == Type::kMultiGet) command.push_back(std::to_string(rows.size()));
   for (const RowName& row : rows) {
     command.push_back(row.table);
@@ -31,6 +31,7 @@ std::vector<CommandLine> Request::get_commands() const {
   if (prefix) add_option("PREFIX", *prefix);
   if (limit > 0) add_option("LIMIT", limit);
   if (is_reversed) command.emplace_back("REV");
+  if (is_keys_only) command.emplace_back("KEYSONLY");
   if (after) add_option("AFTER", *after);
   if (max_staleness) add_option("MAXSTALE", to_milliseconds(*max_staleness));
   if (is_latest) command.emplace_back("LATEST");

@@ -37,9 +37,11 @@ std::optional<Elements> evaluate_read(const Request& request, const DatabaseMode
     }
     DatabaseModel::Rows rows = model.list_rows(*table, position);
     if (request.is_reversed) std::ranges::reverse(rows);
+    std::erase_if(rows, [&](const auto& entry) { return !is_in_range(request, entry.first); });
+    if (!request.is_count) rows.resize(std::min(rows.size(), request.limit));
     for (const auto& [key, value] : rows) {
-      if (is_in_range(request, key) && elements.size() < 2 * request.limit)
-        elements.insert(elements.end(), {key, value});
+      elements.emplace_back(key);
+      if (!request.is_keys_only && !request.is_count) elements.emplace_back(value);
     }
   }
   return elements;
@@ -52,6 +54,22 @@ Elements flatten_result(const Value& result) {
     elements.push_back(value.type == client::ReplyType::kNil ? Elements::value_type() : value.text);
   }
   return elements;
+}
+
+bool is_expected_result(const Request& request, const Value& result, const Elements& expected) {
+  if (!request.is_count) return flatten_result(result) == expected;
+  return result.type == client::ReplyType::kInteger && result.integer == std::ssize(expected);
+}
+
+std::vector<int64_t> list_incremented_values(const Request& request, const Value& reply) {
+  std::vector<int64_t> values;
+  const auto replies = request.write_commands.size() > 1 ? std::span(reply.elements) : std::span(&reply, 1);
+  for (size_t index = 0; index < std::min(replies.size(), request.write_commands.size()); ++index) {
+    const std::vector<Value>& fields = replies[index].elements;
+    if (request.write_commands[index].front() == "ROW.INCRBY" && fields.size() == 2)
+      values.push_back(fields[1].integer);
+  }
+  return values;
 }
 
 class HistoryChecker {
@@ -175,6 +193,10 @@ class HistoryChecker {
     require_condition(event,
                       model_.is_record_of(transaction, *position) && acknowledged_records_.insert(*position).second,
                       "acknowledged-write");
+    std::vector<int64_t> values;
+    model_.evaluate_transaction(transaction, *position - 1, &values);
+    require_condition(event, list_incremented_values(event.exchange->request, response.value) == values,
+                      "acknowledged-write");
     require_position(event, *position, committed_.find_position_before(response.arrival_time) + 1, "write-order");
     require_position(event, *position, previous_position + 1, "session-order");
     acknowledged_.add_observation(response.reply_time, *position);
@@ -205,7 +227,7 @@ class HistoryChecker {
     const std::optional<Elements> expected = evaluate_read(request, model_, *position);
     if (!expected) return require_condition(event, response.get_error_code() == "NOTABLE", "read-result");
     const std::vector<Value>& fields = response.value.elements;
-    require_condition(event, fields.size() == 3 && flatten_result(fields[2]) == *expected, "read-result");
+    require_condition(event, fields.size() == 3 && is_expected_result(request, fields[2], *expected), "read-result");
     if (fields.size() != 3) return;
     const auto checkpoint_id = static_cast<uint64_t>(fields[1].integer);
     require_condition(event,

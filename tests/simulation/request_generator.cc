@@ -29,7 +29,7 @@ Request RequestGenerator::generate_write() {
     if (random_.draw_chance(lacks_tables ? 0.5 : schema_change_probability_)) {
       add_schema_command(request);
     } else if (random_.draw_chance(0.25)) {
-      add_comparison_command(request);
+      random_.draw_chance(0.6) ? add_comparison_command(request) : add_increment_command(request);
     } else {
       add_row_command(request);
     }
@@ -65,6 +65,15 @@ void RequestGenerator::add_comparison_command(Request& request) {
                            : add_mutation(Type::kDeleteRow, "DEL", std::nullopt);
 }
 
+void RequestGenerator::add_increment_command(Request& request) {
+  const std::string table = draw_table();
+  const std::string key = random_.draw_chance(0.2) ? draw_key() : fmt::format("n{}", random_.draw_integer(1, 2));
+  const std::string delta = std::to_string(static_cast<int64_t>(random_.draw_integer(0, 6)) - 3);
+  request.transaction.emplace_back(Type::kIncrementRow, table, key, delta);
+  request.write_commands.push_back({"ROW.INCRBY", table, key, delta, "MIN", std::to_string(-kIncrementBound), "MAX",
+                                    std::to_string(kIncrementBound)});
+}
+
 void RequestGenerator::add_schema_command(Request& request) {
   const Type type = random_.draw_value(
       {Type::kCreateTable, Type::kCreateTable, Type::kDropTable, Type::kTruncateTable, Type::kRenameTable});
@@ -94,8 +103,10 @@ Request RequestGenerator::generate_read(Position seen_position) {
     if (random_.draw_chance(0.3)) request.from = draw_bound();
     if (random_.draw_chance(0.2)) request.prefix = draw_bound().substr(0, 2);
     if (!is_list && random_.draw_chance(0.3)) request.to = draw_bound();
-    request.is_reversed = !is_list && random_.draw_chance(0.3);
-    request.limit = random_.draw_chance(0.3) ? kFullLimit : random_.draw_integer(1, 8);
+    request.is_count = !is_list && random_.draw_chance(0.15);
+    request.is_keys_only = !is_list && !request.is_count && random_.draw_chance(0.15);
+    request.is_reversed = !is_list && !request.is_count && random_.draw_chance(0.3);
+    if (!request.is_count) request.limit = random_.draw_chance(0.3) ? kFullLimit : random_.draw_integer(1, 8);
   }
   add_read_options(request, seen_position);
   return request;

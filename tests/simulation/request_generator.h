@@ -23,6 +23,7 @@ class RequestGenerator {
  private:
   void add_row_command(Request& request);
   void add_comparison_command(Request& request);
+  void add_increment_command(Request& request);
   void add_schema_command(Request& request);
   void add_read_options(Request& request, Position seen_position);
 

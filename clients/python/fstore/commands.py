@@ -21,6 +21,16 @@ class Row(NamedTuple):
     value: bytes
 
 
+def format_range(start: Data, end: Data | None, prefix: Data) -> Command:
+    clauses: Command = ("FROM", start) if start else ()
+    clauses += ("TO", end) if end is not None else ()
+    return clauses + (("PREFIX", prefix) if prefix else ())
+
+
+def format_scan(table: Data, limit: int, reverse: bool) -> Command:
+    return ("ROW.SCAN", table, "LIMIT", limit, *(("REV",) if reverse else ()))
+
+
 class Reader(ABC):
     """With `latest`, a read contains every write that any client had acknowledged before the call."""
 
@@ -52,13 +62,31 @@ class Reader(ABC):
         latest: bool = False,
     ) -> list[Row]:
         """Returns up to `limit` rows with `start` <= key < `end`, all at one position."""
-        command: Command = ("ROW.SCAN", table, "LIMIT", limit)
-        command += ("FROM", start) if start else ()
-        command += ("TO", end) if end is not None else ()
-        command += ("PREFIX", prefix) if prefix else ()
-        command += ("REV",) if reverse else ()
-        items = self._read(command, latest)
+        items = self._read(format_scan(table, limit, reverse) + format_range(start, end, prefix), latest)
         return list(map(Row, items[::2], items[1::2]))
+
+    def scan_keys(
+        self,
+        table: Data,
+        *,
+        limit: int,
+        start: Data = b"",
+        end: Data | None = None,
+        prefix: Data = b"",
+        reverse: bool = False,
+        latest: bool = False,
+    ) -> list[bytes]:
+        """As scan(), but returns only the keys."""
+        command = (*format_scan(table, limit, reverse), *format_range(start, end, prefix), "KEYSONLY")
+        keys: list[bytes] = self._read(command, latest)
+        return keys
+
+    def count_rows(
+        self, table: Data, *, start: Data = b"", end: Data | None = None, prefix: Data = b"", latest: bool = False
+    ) -> int:
+        """Returns the exact number of rows with `start` <= key < `end`. The node visits each of them."""
+        row_count: int = self._read(("ROW.COUNT", table, *format_range(start, end, prefix)), latest)
+        return row_count
 
     def iterate_rows(
         self,
@@ -107,6 +135,9 @@ class Writer(ABC, Generic[WriteResult]):
     @abstractmethod
     def _write(self, command: Command) -> WriteResult: ...
 
+    @abstractmethod
+    def _write_increment(self, command: Command) -> WriteResult: ...
+
     def create_tables(self, *names: Data) -> WriteResult:
         return self._write(("TABLE.CREATE", *names))
 
@@ -136,3 +167,12 @@ class Writer(ABC, Generic[WriteResult]):
         condition = ("ABSENT",) if expected is None else ("EXPECT", expected)
         action = ("DEL",) if value is None else ("PUT", value)
         return self._write(("ROW.CAS", table, key, *condition, *action))
+
+    def increment(
+        self, table: Data, key: Data, delta: int = 1, *, minimum: int | None = None, maximum: int | None = None
+    ) -> WriteResult:
+        """Adds to a decimal row, or to 0. A session returns the new value. Raises ConflictError if out of bounds."""
+        command: Command = ("ROW.INCRBY", table, key, delta)
+        command += ("MIN", minimum) if minimum is not None else ()
+        command += ("MAX", maximum) if maximum is not None else ()
+        return self._write_increment(command)

@@ -16,11 +16,16 @@ class Transaction(Writer[None]):
 
     def __init__(self) -> None:
         self._commands: list[Command] | None = []
+        self.incremented_values: list[int] = []
+        """After the commit, the new value of each increment()."""
 
     def _write(self, command: Command) -> None:
         if self._commands is None:
             raise RuntimeError("the transaction's `with` block has ended")
         self._commands.append(command)
+
+    def _write_increment(self, command: Command) -> None:
+        self._write(command)
 
     def _take_commands(self) -> list[Command]:
         commands, self._commands = self._commands, None
@@ -94,7 +99,9 @@ class Session(Reader, Writer[int]):
         finally:
             commands = transaction._take_commands()
         if commands:
-            self._advance_position(self._send_write([("MULTI",), *commands, ("EXEC",)])[0])
+            replies = self._send_write([("MULTI",), *commands, ("EXEC",)])
+            self._advance_position(replies[0][0] if isinstance(replies[0], list) else replies[0])
+            transaction.incremented_values = [reply[1] for reply in replies if isinstance(reply, list)]
 
     @contextmanager
     def open_snapshot(self, *, latest: bool = False) -> Iterator[Snapshot]:
@@ -134,6 +141,11 @@ class Session(Reader, Writer[int]):
         position: int = self._send_write([command])
         self._advance_position(position)
         return position
+
+    def _write_increment(self, command: Command) -> int:
+        reply: list[int] = self._send_write([command])
+        self._advance_position(reply[0])
+        return reply[1]
 
     def _send_write(self, commands: Sequence[Command]) -> Any:
         try:

@@ -18,7 +18,7 @@ ConditionResult evaluate_condition(const Mutation& condition, std::optional<std:
   if (condition.type == Mutation::Type::kExpectValue) return {value == condition.value ? kHolds : kViolated};
   const std::optional<int64_t> old_value = parse_decimal_integer(value.value_or("0"));
   if (!old_value) return {kNotInteger};
-  const auto increment = load_fixed<Increment>(condition.value.data());
+  const auto increment = decode_valid_value<Increment>(condition.value);
   int64_t new_value = 0;
   const bool overflows = __builtin_add_overflow(*old_value, increment.delta, &new_value);
   return {overflows || new_value < increment.min_value || new_value > increment.max_value ? kViolated : kHolds,

@@ -13,6 +13,7 @@ struct Increment {
   int64_t delta = 0;
   int64_t min_value = INT64_MIN;  // Of the result, like the next one.
   int64_t max_value = INT64_MAX;
+  uint64_t command_index = 0;  // In its transaction, for the reply.
 };
 
 struct ConditionResult {

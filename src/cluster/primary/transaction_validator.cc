@@ -103,7 +103,8 @@ void TransactionValidator::apply_condition(TableId table, const Mutation& condit
   if (verdict == kViolated) set_failure(is_increment ? Outcome::kOutOfBounds : Outcome::kConflict, condition.table);
   if (verdict == kNotInteger) set_failure(Outcome::kNotInteger, condition.table);
   if (verdict != kHolds || !is_increment) return;
-  resolved_.result.incremented_values.push_back(new_value);
+  resolved_.result.incremented_values.push_back(
+      {decode_valid_value<Increment>(condition.value).command_index, new_value});
   resolved_.record.push_back(
       {OperationType::kPutRow, table, condition.key, resolved_.buffers.emplace_front(std::to_string(new_value))});
 }

@@ -54,6 +54,13 @@ TransactionSize measure_transaction(std::span<const Mutation> mutations);
 // Writes with the same id are sequenced in the order of submission.
 using ClientId = uint64_t;
 
+struct IncrementResult {
+  size_t command_index = 0;
+  int64_t value = 0;
+
+  bool operator==(const IncrementResult&) const = default;
+};
+
 struct WriteResult {
   enum class Outcome : uint8_t {
     kCommitted,
@@ -72,8 +79,8 @@ struct WriteResult {
   Outcome outcome = Outcome::kCommitted;
   Position position = 0;  // Up to kConflict. It is durable, and this node has published it.
   std::string detail;
-  LeaseId new_lease = 0;                    // If the transaction began one.
-  std::vector<int64_t> incremented_values;  // In the order of the increments.
+  LeaseId new_lease = 0;                            // If the transaction began one.
+  std::vector<IncrementResult> incremented_values;  // In the order of the increments.
 };
 
 }  // namespace fstore

@@ -122,9 +122,9 @@ TableScan::Progress TableScan::run_slice(const Snapshot& snapshot, PageLoader& l
   std::optional<std::string_view> last_key;
   const Progress progress = merge_cursors({cursors.data(), cursors.size()}, budget_bytes, visit, last_key);
   if (progress == Progress::kMissingPages) {
-    TreeCursor::request_pages(
-        {tree_cursors.data(), tree_cursors.size()},
-        {remaining_row_count_, visited_bytes_ / std::max<size_t>(visited_row_count_, 1), skipped_bytes_});
+    TreeCursor::request_pages({tree_cursors.data(), tree_cursors.size()},
+                              {remaining_row_count_, visited_bytes_ / std::max<size_t>(visited_row_count_, 1),
+                               skipped_bytes_, needs_values_});
   }
   if (progress == Progress::kFinished || !last_key) return progress;
   if (direction_ == Direction::kForward) {
@@ -150,7 +150,7 @@ TableScan::Progress TableScan::merge_cursors(std::span<RowCursor*> cursors, size
     const Row& row = next.front()->get_row();
     if (is_past_range(row.key)) return Progress::kFinished;
     if (last_key && scanned_bytes_ - start_bytes >= budget_bytes) return Progress::kBudgetExhausted;
-    if (next.front()->get_state() == RowCursor::State::kAtKey && !next.front()->load_row())
+    if (next.front()->get_state() == RowCursor::State::kAtKey && !next.front()->load_row(needs_values_))
       return Progress::kMissingPages;
 
     if (row.is_deleted) {

@@ -46,8 +46,13 @@ class TableScan {
   enum class Progress : uint8_t { kFinished, kMissingPages, kBudgetExhausted };
   using RowVisitor = absl::FunctionRef<void(std::string_view key, std::string_view value)>;
 
-  TableScan(TableId table, KeyRange range, Direction direction, size_t limit)
-      : table_(table), range_(std::move(range)), direction_(direction), remaining_row_count_(limit) {}
+  // Unless it `needs_values`, it visits a large row with an empty value, and does not fetch its leaf.
+  TableScan(TableId table, KeyRange range, Direction direction, size_t limit, bool needs_values = true)
+      : table_(table),
+        range_(std::move(range)),
+        direction_(direction),
+        needs_values_(needs_values),
+        remaining_row_count_(limit) {}
 
   // Visits the next rows, doing about `budget_bytes` of work; deleted rows count too. Every slice of a scan takes the
   // same snapshot. It releases the loader's pins once it has moved past many.
@@ -63,6 +68,7 @@ class TableScan {
   TableId table_;
   KeyRange range_;
   Direction direction_;
+  bool needs_values_;
   size_t remaining_row_count_;
   size_t scanned_bytes_ = 0;
   size_t released_bytes_ = 0;  // scanned_bytes_ at the last release of the pins.

@@ -87,24 +87,27 @@ void ReadExecution::release_visited_pages() {
 }
 
 ReadExecution::Progress ReadExecution::scan_rows(ElementVisitor visit, ResultAllocator allocate) {
+  const bool needs_values = request_.scan_result == ReadRequest::ScanResult::kRows;
+  const size_t elements_per_row = needs_values ? 2 : 1;
   if (!scan_) {
     scanned_table_ = snapshot_.names.find_table(request_.table).value_or(kNoTable);
     if (scanned_table_ == kNoTable) {
       missing_table_ = request_.table;
       return Progress::kNoTable;
     }
-    scan_.emplace(scanned_table_, request_.get_key_range(), request_.direction, request_.limit);
+    scan_.emplace(scanned_table_, request_.get_key_range(), request_.direction, request_.limit, needs_values);
   }
   std::optional<std::string> refused_key;
   const auto progress = scan_->run_slice(snapshot_, loader_, kSliceBytes, [&](auto key, auto value) {
     if (refused_key) return;
-    if (!try_extend_result(key.size() + value.size() + 2 * kElementOverheadBytes, allocate)) {
+    const size_t byte_count = key.size() + (needs_values ? value.size() : 0) + elements_per_row * kElementOverheadBytes;
+    if (!request_.is_count() && !try_extend_result(byte_count, allocate)) {
       refused_key = key;
       return;
     }
-    visit(key);
-    visit(value);
-    element_count_ += 2;
+    if (!request_.is_count()) visit(key);
+    if (needs_values) visit(value);
+    element_count_ += elements_per_row;
   });
   if (refused_key) {
     KeyRange range = request_.get_key_range();
@@ -113,7 +116,8 @@ ReadExecution::Progress ReadExecution::scan_rows(ElementVisitor visit, ResultAll
     } else {
       range.upper = *refused_key + '\0';
     }
-    scan_.emplace(scanned_table_, std::move(range), request_.direction, request_.limit - element_count_ / 2);
+    scan_.emplace(scanned_table_, std::move(range), request_.direction,
+                  request_.limit - element_count_ / elements_per_row, needs_values);
     loader_.forget_missing_pages();
     return Progress::kResultFull;
   }

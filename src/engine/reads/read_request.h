@@ -29,9 +29,11 @@ struct ReadOptions {
 // A validated read. Its creator owns what the views point to.
 struct ReadRequest {
   enum class Type : uint8_t { kGet, kMultiGet, kScan, kListTables, kBeginSnapshot };
+  enum class ScanResult : uint8_t { kRows, kKeys, kCount };  // A count has one element per row, and omits them all.
 
   Type type = Type::kGet;
   Direction direction = Direction::kForward;
+  ScanResult scan_result = ScanResult::kRows;
   TimePoint arrival_time;  // Read from the clock after the request was received.
   ReadOptions options;
   std::span<const std::string_view> rows;  // kGet and kMultiGet: table, key, table, key, ...
@@ -46,7 +48,10 @@ struct ReadRequest {
 
   [[nodiscard]] KeyRange get_key_range() const;
   [[nodiscard]] bool reads_rows() const { return type <= Type::kScan; }
-  [[nodiscard]] bool has_array_result() const { return type != Type::kGet && type != Type::kBeginSnapshot; }
+  [[nodiscard]] bool has_array_result() const {
+    return type != Type::kGet && type != Type::kBeginSnapshot && !is_count();
+  }
+  [[nodiscard]] bool is_count() const { return scan_result == ScanResult::kCount; }
 };
 
 // A table belongs to the tenant that its name has before the first colon.

@@ -29,8 +29,9 @@ class RowCursor {
   // These two require State::kAtRow or State::kAtKey.
   [[nodiscard]] const Row& get_row() const { return row_; }
   virtual void advance() = 0;
-  // Moves from State::kAtKey to State::kAtRow, or returns false and moves to State::kMissingPage.
-  virtual bool load_row() { return true; }
+  // Moves from State::kAtKey to State::kAtRow, or returns false and moves to State::kMissingPage. Unless the caller
+  // `needs_value`, it stays at a key that is known not to be a deletion.
+  virtual bool load_row(bool /*needs_value*/) { return true; }
 
  protected:
   State state_ = State::kAtEnd;

@@ -32,14 +32,15 @@ TreeCursor::TreeCursor(const Tree& tree, const KeyRange& range, Direction direct
 
 void TreeCursor::advance() {
   // The row after that of a large leaf is in the next leaf.
-  if (state_ == State::kAtKey && !get_current_child().is_large_leaf() && !load_row()) return;
+  if (state_ == State::kAtKey && !load_row(/*needs_value=*/false)) return;
   Frame& frame = path_.back();
   frame.index += step_;
   if (state_ == State::kAtKey || frame.index >= frame.page.get_entry_count()) return move_to_valid_row();
   row_ = frame.page.get_row(frame.index);
 }
 
-bool TreeCursor::load_row() {
+bool TreeCursor::load_row(bool needs_value) {
+  if (!needs_value && get_current_child().is_large_leaf()) return true;
   if (!push_page(get_current_child().page)) return false;
   move_to_valid_row();
   return true;
@@ -142,7 +143,7 @@ void TreeCursor::request_pages(std::span<const TreeCursor> cursors, const ScanSt
     const EndKey key = cursor.estimate_scan_end(scan);
     if (key && (!end_key || (*key < *end_key) == is_forward)) end_key = key;
   }
-  for (const TreeCursor& cursor : cursors) cursor.request_leaves(end_key);
+  for (const TreeCursor& cursor : cursors) cursor.request_leaves(end_key, scan.needs_values);
 }
 
 TreeCursor::EndKey TreeCursor::estimate_scan_end(const ScanStatistics& scan) const {
@@ -172,14 +173,14 @@ TreeCursor::EndKey TreeCursor::estimate_scan_end(const ScanStatistics& scan) con
   return std::nullopt;
 }
 
-void TreeCursor::request_leaves(EndKey end_key) const {
+void TreeCursor::request_leaves(EndKey end_key, bool needs_values) const {
   const Frame* parent = find_leaf_parent();
   if (parent == nullptr) return;
   for (size_t index = parent->index + (state_ == State::kAtKey ? 0 : step_);
        index < parent->page.get_entry_count() && !is_child_past_end(parent->page, index, end_key); index += step_) {
     const Subtree child = get_child_subtree(parent->page, index);
     // Otherwise the page that another tree is missing may hide the row.
-    const bool is_needed = state_ == State::kMissingPage || !child.is_large_leaf();
+    const bool is_needed = (state_ == State::kMissingPage && needs_values) || !child.is_large_leaf();
     if (is_needed && loader_.peek_entry(child.page.key) == nullptr) loader_.note_missing_page(child.page);
   }
 }

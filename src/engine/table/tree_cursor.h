@@ -15,6 +15,7 @@ struct ScanStatistics {
   size_t remaining_row_count = 0;  // Not 0.
   size_t mean_row_bytes = 0;       // Of the rows that it has returned.
   size_t skipped_bytes = 0;        // Of deletions and the rows that they hide.
+  bool needs_values = true;
 };
 
 // Walks the pages of a tree that are in memory. A parent has the first key of each leaf, so the cursor can be at that
@@ -26,7 +27,7 @@ class TreeCursor final : public RowCursor {
   TreeCursor(const Tree& tree, const KeyRange& range, Direction direction, PageLoader& loader);
 
   void advance() override;
-  bool load_row() override;
+  bool load_row(bool needs_value) override;
 
   // Notes in the loader the pages that the cursors of one scan are missing, and the leaves that the scan is likely to
   // reach, so that one round of fetches finishes it. That is at most about 1 MiB of further leaves for each tree.
@@ -55,7 +56,7 @@ class TreeCursor final : public RowCursor {
   [[nodiscard]] bool is_before_whole_leaf() const;
   // The end of the leaves with which this tree alone would finish the scan, if that is within their parent.
   [[nodiscard]] EndKey estimate_scan_end(const ScanStatistics& scan) const;
-  void request_leaves(EndKey end_key) const;
+  void request_leaves(EndKey end_key, bool needs_values) const;
 
   const Tree& tree_;
   const KeyRange& range_;

@@ -49,6 +49,7 @@ Status check_permissions(const Command& command, Arguments arguments, const Perm
   switch (command.id) {
     case kRowGet:
     case kRowScan:
+    case kRowCount:
       return check_readable(arguments.subspan(1, 1), permissions);
     case kRowMultiGet: {
       // parse_read_request() rejects a count that is no number or too large.
@@ -58,6 +59,7 @@ Status check_permissions(const Command& command, Arguments arguments, const Perm
     case kRowPut:
     case kRowDelete:
     case kRowCompareAndSet:
+    case kRowIncrement:
       return check_writable(arguments.subspan(1, 1), permissions);
     case kTableCreate:
     case kTableDrop:

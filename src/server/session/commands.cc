@@ -21,6 +21,8 @@ constexpr auto kCommands = std::to_array<Command>({
     {"ROW.PUT", kRowPut, kWrite, -4, "Inserts or replaces rows."},
     {"ROW.DEL", kRowDelete, kWrite, -3, "Deletes rows."},
     {"ROW.CAS", kRowCompareAndSet, kWrite, -5, "Writes or deletes a row if a condition holds."},
+    {"ROW.INCRBY", kRowIncrement, kWrite, -4, "Adds to the integer in a row, within optional bounds."},
+    {"ROW.COUNT", kRowCount, kRead, -2, "Returns the number of rows in a key range."},
     {"MULTI", kMulti, kTransaction, 1, "Starts a transaction."},
     {"EXEC", kExec, kTransaction, 1, "Commits the queued writes atomically."},
     {"DISCARD", kDiscard, kTransaction, 1, "Discards the queued writes."},

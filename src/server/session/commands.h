@@ -14,6 +14,7 @@ namespace fstore {
 enum class CommandId : uint8_t {
   kRowGet,
   kRowScan,
+  kRowCount,
   kRowMultiGet,
   kTableList,
   kSnapshotBegin,
@@ -21,6 +22,7 @@ enum class CommandId : uint8_t {
   kRowPut,
   kRowDelete,
   kRowCompareAndSet,
+  kRowIncrement,
   kTableCreate,
   kTableDrop,
   kTableRename,

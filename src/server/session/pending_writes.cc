@@ -24,6 +24,12 @@ std::string describe_failure(const WriteResult& result) {
     case Outcome::kConflict:
       return fmt::format("CONFLICT position={} the condition on a row of table {} does not hold", result.position,
                          quote_text(result.detail));
+    case Outcome::kOutOfBounds:
+      return fmt::format("CONFLICT position={} the incremented value of a row of table {} is out of bounds",
+                         result.position, quote_text(result.detail));
+    case Outcome::kNotInteger:
+      return fmt::format("ERR position={} the value of a row of table {} is not an integer or out of range",
+                         result.position, quote_text(result.detail));
     case Outcome::kReadOnly:
       return fmt::format("READONLY primary={} this node is not the primary",
                          result.detail.empty() ? "unknown" : result.detail);
@@ -33,6 +39,16 @@ std::string describe_failure(const WriteResult& result) {
       return "UNAVAILABLE " + result.detail;
     default:
       return "INDETERMINATE " + result.detail;
+  }
+}
+
+void write_command_results(const WriteResult& result, size_t command_count, ReplyWriter writer) {
+  auto increment = result.incremented_values.begin();
+  for (size_t index = 0; index < command_count; ++index) {
+    const bool is_increment = increment != result.incremented_values.end() && increment->command_index == index;
+    if (is_increment) writer.write_array_header(2);
+    writer.write_integer(result.position);
+    if (is_increment) writer.write_signed_integer(increment++->value);
   }
 }
 
@@ -62,7 +78,7 @@ Position PendingWrites::move_oldest_reply(std::string& output, WorkerCounters& c
     writer.write_integer(result.new_lease);
   } else if (result.outcome == Outcome::kCommitted) {
     if (write.command_count) writer.write_array_header(*write.command_count);
-    for (size_t index = 0; index < write.command_count.value_or(1); ++index) writer.write_integer(result.position);
+    write_command_results(result, write.command_count.value_or(1), writer);
   } else {
     const std::string error = describe_failure(result);
     writer.write_error(error);

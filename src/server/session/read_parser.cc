@@ -21,14 +21,16 @@ enum Option : uint8_t {
   kLatest,
   kReverse,
   kBarrier,
+  kKeysOnly,
   kOptionCount
 };
-constexpr std::array<std::string_view, kOptionCount> kOptionNames = {"MAXSTALE", "AFTER", "LIMIT",  "FROM", "TO",
-                                                                     "PREFIX",   "WAIT",  "LATEST", "REV",  "BARRIER"};
+constexpr std::array<std::string_view, kOptionCount> kOptionNames = {
+    "MAXSTALE", "AFTER", "LIMIT", "FROM", "TO", "PREFIX", "WAIT", "LATEST", "REV", "BARRIER", "KEYSONLY"};
 
 constexpr unsigned kCommonOptions = 1U << kMaxStale | 1U << kAfter | 1U << kWait | 1U << kLatest | 1U << kBarrier;
 constexpr unsigned kListOptions = kCommonOptions | 1U << kLimit | 1U << kFrom | 1U << kPrefix;
-constexpr unsigned kScanOptions = kListOptions | 1U << kTo | 1U << kReverse;
+constexpr unsigned kScanOptions = kListOptions | 1U << kTo | 1U << kReverse | 1U << kKeysOnly;
+constexpr unsigned kCountOptions = kCommonOptions | 1U << kFrom | 1U << kTo | 1U << kPrefix;
 
 Status apply_bound(Option option, std::string_view bound, ReadRequest& request) {
   const size_t key_limit = request.type == ReadRequest::Type::kListTables ? kMaxTableNameBytes : kMaxKeyBytes;
@@ -49,7 +51,7 @@ Status apply_number(Option option, std::string_view text, ReadRequest& request) 
   if (option == kWait) request.options.wait_timeout = duration;
   if (option == kAfter) request.options.after = *number;
   if (option == kLimit) request.limit = *number;
-  if (request.limit > kMaxRowLimit) {
+  if (option == kLimit && request.limit > kMaxRowLimit) {
     return make_error(ErrorCode::kInvalidArgument, "LIMIT {} exceeds the limit of {}", request.limit, kMaxRowLimit);
   }
   return {};
@@ -73,6 +75,8 @@ Status parse_options(Arguments arguments, unsigned allowed_options, ReadRequest&
       request.options.is_latest = true;
     } else if (option == kBarrier) {
       request.options.has_barrier = true;
+    } else if (option == kKeysOnly) {
+      request.scan_result = ReadRequest::ScanResult::kKeys;
     } else if (option == kReverse) {
       request.direction = Direction::kReverse;
     } else if (++index == arguments.size()) {
@@ -117,6 +121,13 @@ Status parse_read_request(CommandId command, Arguments arguments, ReadRequest& r
       request.table = arguments[1];
       FSTORE_RETURN_IF_ERROR(validate_table_name(request.table));
       return parse_options(arguments.subspan(2), kScanOptions, request);
+    case CommandId::kRowCount:
+      request.type = Type::kScan;
+      request.scan_result = ReadRequest::ScanResult::kCount;
+      request.table = arguments[1];
+      request.limit = SIZE_MAX;
+      FSTORE_RETURN_IF_ERROR(validate_table_name(request.table));
+      return parse_options(arguments.subspan(2), kCountOptions, request);
     case CommandId::kTableList:
       request.type = Type::kListTables;
       return parse_options(arguments.subspan(1), kListOptions, request);

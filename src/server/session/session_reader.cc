@@ -54,6 +54,8 @@ bool SessionReader::try_execute(const ReadRequest& request, const Snapshot& snap
     writer.write_error(format_missing_table_error(snapshot.point.position, execution.get_missing_table()));
   } else if (request.has_array_result()) {
     writer.insert_array_header(result_offset, execution.get_element_count());
+  } else if (request.is_count()) {
+    writer.write_integer(execution.get_element_count());
   }
   return is_served;
 }
@@ -92,6 +94,7 @@ void SessionReader::append_reply(const ReadOutcome& outcome, PendingRead& read, 
     return writer.write_error(format_missing_table_error(outcome.position, outcome.detail));
   write_reply_prefix(read.get_request(), outcome.position, outcome.checkpoint_id, writer);
   if (read.get_request().has_array_result()) writer.write_array_header(outcome.element_count);
+  if (read.get_request().is_count()) writer.write_integer(outcome.element_count);
   replies_.append_buffer(elements.get_buffer());
   read.transfer_memory(replies_.get_memory());
   replies_.release_unused_memory();

@@ -1,6 +1,9 @@
 #include "server/session/transaction_builder.h"
 
+#include "cluster/primary/condition.h"
+#include "server/resp/reply_writer.h"
 #include "server/session/lease_commands.h"
+#include "storage/format/coding.h"
 
 namespace fstore {
 namespace {
@@ -12,6 +15,12 @@ constexpr size_t kImportExpansionFactor = 8;
 
 tl::unexpected<Error> make_mutation_count_error() {
   return make_error(ErrorCode::kInvalidArgument, "transaction exceeds the limit of {} operations", kMaxMutationCount);
+}
+
+Result<int64_t> parse_signed_integer(std::string_view subject, std::string_view text) {
+  if (const std::optional<int64_t> value = parse_decimal_integer(text)) return *value;
+  return make_error(ErrorCode::kInvalidArgument, "{} is {}, expected a decimal 64-bit integer", subject,
+                    quote_text(text));
 }
 
 // At least.
@@ -58,6 +67,8 @@ Status TransactionBuilder::add_command(const Command& command, Arguments argumen
       return add_rows(kDeleteRow, arguments);
     case CommandId::kRowCompareAndSet:
       return add_compare_and_set(arguments);
+    case CommandId::kRowIncrement:
+      return add_increment(arguments);
     case CommandId::kTableRename:
       FSTORE_RETURN_IF_ERROR(validate_table_name(arguments[2]));
       return add_mutation(kRenameTable, table, {}, arguments[2]);
@@ -103,6 +114,29 @@ Status TransactionBuilder::add_compare_and_set(Arguments arguments) {
   FSTORE_RETURN_IF_ERROR(expects_value ? add_mutation(kExpectValue, table, key, arguments[4])
                                        : add_mutation(kExpectAbsent, table, key));
   return is_put ? add_mutation(kPutRow, table, key, action[1]) : add_mutation(kDeleteRow, table, key);
+}
+
+Status TransactionBuilder::add_increment(Arguments arguments) {
+  const Result<int64_t> delta = parse_signed_integer("delta", arguments[3]);
+  FSTORE_RETURN_IF_ERROR(delta);
+  std::optional<int64_t> min_value;
+  std::optional<int64_t> max_value;
+  for (Arguments options = arguments.subspan(4); !options.empty(); options = options.subspan(2)) {
+    const bool is_min = is_keyword(options[0], "MIN");
+    std::optional<int64_t>& bound = is_min ? min_value : max_value;
+    if (options.size() < 2 || bound || (!is_min && !is_keyword(options[0], "MAX"))) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "syntax error: expected ROW.INCRBY table key delta [MIN n] [MAX n]");
+    }
+    const Result<int64_t> value = parse_signed_integer(is_min ? "MIN" : "MAX", options[1]);
+    FSTORE_RETURN_IF_ERROR(value);
+    bound = *value;
+  }
+  const Increment increment{*delta, min_value.value_or(INT64_MIN), max_value.value_or(INT64_MAX), command_count_ - 1};
+  if (increment.min_value > increment.max_value) {
+    return make_error(ErrorCode::kInvalidArgument, "MIN {} exceeds MAX {}", increment.min_value, increment.max_value);
+  }
+  return add_mutation(Mutation::Type::kIncrementRow, arguments[1], arguments[2], encode_value(increment));
 }
 
 Status TransactionBuilder::add_mutation(Mutation::Type type, std::optional<std::string_view> table,

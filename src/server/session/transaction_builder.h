@@ -27,6 +27,7 @@ class TransactionBuilder {
   Status add_lease_command(const Command& command, Arguments arguments);
   Status add_rows(Mutation::Type type, Arguments arguments);
   Status add_compare_and_set(Arguments arguments);
+  Status add_increment(Arguments arguments);
   // Without a `table`, it is that of the previous mutation.
   Status add_mutation(Mutation::Type type, std::optional<std::string_view> table, std::string_view key = {},
                       std::string_view value = {});
