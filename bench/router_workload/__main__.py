@@ -16,11 +16,11 @@ from pathlib import Path
 
 from bench.peers.system import PROGRAM_DIRECTORY, PROJECT_DIRECTORY, Metrics
 from bench.ssd_workload.arguments import MIN_DATA_TO_MEMORY_RATIO, parse_setting
-from bench.ssd_workload.settings import Settings
+from bench.ssd_workload.settings import FOLLOWER_CPU_COUNT, Settings
 
 from .faults import FOLLOWER_FAULTS, enter_network_namespace
 from .scenarios import Phases, measure_cost, measure_failover, measure_faults, measure_overload, measure_steady_state
-from .system import PATHS, ClientPath, Fleet, divide_fleet_cpus
+from .system import PATHS, ROUTER_PATHS, ClientPath, Fleet, divide_fleet_cpus
 
 # The purpose, the default options and the summary's columns of each scenario.
 SCENARIOS: dict[str, tuple[str, dict[str, object], list[str]]] = {
@@ -35,8 +35,8 @@ SCENARIOS: dict[str, tuple[str, dict[str, object], list[str]]] = {
         ["slowest_write_ms", "failed_writes", "failed_reads", "worst_second_p99_ms"],
     ),
     "overload": (
-        "three times the capacity for --seconds",
-        {"seconds": 10, "paths": ["direct", "router"]},
+        "three times the capacity of a fleet that is small enough for the generator to offer that",
+        {"seconds": 10, "followers": 2, "follower_cpus": 1, "paths": ["direct", "router"]},
         ["capacity_per_s", "served_percent", "added_percent", "normal_after_s", "send_delay_p99_ms"],
     ),
     "cost": (
@@ -60,11 +60,12 @@ def add_options(parser: argparse.ArgumentParser) -> None:
         ("seconds", 30, "length of a measurement"),
         ("warmup-seconds", 10, "load before each measurement"),
         ("followers", 4, "followers, which share half of the CPUs and one device"),
+        ("follower-cpus", FOLLOWER_CPU_COUNT, "CPUs of each follower, at most"),
         ("read-rate", 40_000, "reads per second and follower"),
         ("data-mib", 12 * 1024, "total size of the initial values"),
         ("memory-mib", 0, f"each follower's memory; 0 is 1/{MIN_DATA_TO_MEMORY_RATIO} of the data"),
         ("merchants", 2000, "merchants, with 8 tables each"),
-        ("proxy-cpus", 0, "CPUs of the router or HAProxy; 0 is an eighth of all"),
+        ("proxy-cpus", 0, "CPUs of the router or HAProxy; 0 is a quarter of those that the followers leave"),
         ("base-port", 7700, "first of 3 consecutive ports, and 2 more per follower"),
         ("latency-profile", "s3", "of the page store"),
         ("fstore", PROGRAM_DIRECTORY / "fstore", "the binary"),
@@ -104,7 +105,7 @@ def parse_arguments() -> argparse.Namespace:
 
 
 def create_fleet(arguments: argparse.Namespace) -> Fleet:
-    layout = divide_fleet_cpus(arguments.followers, arguments.proxy_cpus)
+    layout = divide_fleet_cpus(arguments.followers, arguments.follower_cpus, arguments.proxy_cpus)
     name = f"fstore-router-{arguments.data_mib}MiB-{arguments.merchants}-{arguments.base_port}"
     settings = Settings(
         generator=arguments.fstore.resolve(),
@@ -172,6 +173,8 @@ def main() -> int:
                     for phase, metrics in measurements[arguments.scenario](fleet, path):
                         runs.append({"path": name, "round": round_number, "phase": phase} | metrics)
                         print(json.dumps(runs[-1]), flush=True)
+                    if name in ROUTER_PATHS:
+                        print(json.dumps({"router_info": fleet.get_router_info()}), flush=True)
     finally:
         if not arguments.keep_data:
             fleet.delete_data()

@@ -43,7 +43,7 @@ def describe_points(report: Metrics, points: Sequence[Metrics]) -> Metrics:
         "median_second_p99_ms": statistics.median(p99_ms),
         "worst_second_p99_ms": max(p99_ms),
         "slow_seconds": sum(value >= P99_LIMIT_MS for value in p99_ms),
-        "seconds": len(points),
+        "p99_ms_by_second": p99_ms,
         "passed": report["passed"],
     }
 

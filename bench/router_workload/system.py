@@ -11,7 +11,7 @@ from typing import Any
 
 from bench.cluster import wait_until_warm
 from bench.peers.machine import WAIT_TIMEOUT_S, Process
-from bench.ssd_workload.settings import FOLLOWER_CPU_COUNT, CpuLayout, Options, Settings
+from bench.ssd_workload.settings import CpuLayout, Options, Settings
 from bench.ssd_workload.systems import Fstore
 from harness.client import Client
 from harness.cluster import Node
@@ -51,10 +51,10 @@ class FleetLayout(CpuLayout):
         return sorted({*super().all_cpus, *self.proxy})
 
 
-def divide_fleet_cpus(follower_count: int, proxy_cpu_count: int) -> FleetLayout:
-    """The followers get half of the CPUs. Without enough CPUs, all processes share them."""
+def divide_fleet_cpus(follower_count: int, follower_cpu_count: int, proxy_cpu_count: int) -> FleetLayout:
+    """The followers get at most half of the CPUs. Without enough CPUs, all processes share them."""
     cpus = sorted(os.sched_getaffinity(0))
-    share = min(FOLLOWER_CPU_COUNT, len(cpus) // 2 // follower_count)
+    share = min(follower_cpu_count, len(cpus) // 2 // follower_count)
     server, rest = cpus[: share * follower_count], cpus[share * follower_count :]
     if share == 0 or len(rest) < 4:
         return FleetLayout(cpus, [], cpus, [cpus] * follower_count, cpus[: proxy_cpu_count or None])

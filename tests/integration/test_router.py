@@ -115,7 +115,7 @@ def test_logs_why_it_cannot_use_a_node(secure):
 
 @pytest.mark.parametrize(
     ("options", "message"),
-    [(["--nodes", "node1"], "--nodes"), (["--nodes", f"{LOOPBACK}:1", "--listen", "0.0.0.0:1"], "--allow-anonymous")],
+    [(["--nodes", "host"], "--nodes"), (["--nodes", f"{LOOPBACK}:1", "--listen", "0.0.0.0:1"], "--allow-anonymous")],
 )
 def test_invalid_options(binary, options, message):
     result = run_program(binary, "router", *options)

@@ -20,7 +20,7 @@ constexpr double kMinWeight = 1.0 / 256;
 constexpr double kInitialWeight = 1.0 / 16;
 constexpr double kSlowWeightRatio = 1.0 / 32;
 
-// A node is overloaded with more than twice the mean number of outstanding reads, plus this.
+// A node is overloaded with more than twice the others' mean number of outstanding reads, plus this.
 constexpr size_t kLoadTolerance = 8;
 
 uint64_t get_rendezvous_score(const Backend& node, uint64_t table_hash) {
@@ -135,7 +135,7 @@ bool Balancer::is_overloaded(const Backend& node) const {
   size_t total_count = 0;
   size_t node_count = 0;
   for (const Backend* other : usable_) {
-    if (other->rank != best_rank_) continue;
+    if (other == &node || other->rank != best_rank_) continue;
     total_count += other->outstanding_count;
     ++node_count;
   }

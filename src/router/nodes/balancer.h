@@ -32,6 +32,8 @@ class Balancer {
   [[nodiscard]] Backend* find_alternative(uint64_t table_hash, BackendMask excluded, Position position = 0) const;
   // False if new reads should avoid `node`.
   [[nodiscard]] bool is_active(const Backend& node) const { return node.rank == best_rank_ && !is_slow(node); }
+  // True if `node` has far more outstanding reads than the others.
+  [[nodiscard]] bool is_overloaded(const Backend& node) const;
 
   [[nodiscard]] Duration get_hedge_delay(LatencyClass type) const { return hedge_delays_[static_cast<size_t>(type)]; }
   void record_latency(Backend& node, LatencyClass type, Duration latency) const;
@@ -45,7 +47,6 @@ class Balancer {
   [[nodiscard]] std::array<Backend*, 2> find_preferred_nodes(uint64_t table_hash) const;
   Backend* choose_between(Backend* first, Backend* second);
   [[nodiscard]] bool is_slow(const Backend& node) const { return node.weight < slow_weight_; }
-  [[nodiscard]] bool is_overloaded(const Backend& node) const;
 
   const RoutingOptions& options_;
   RouterCounters& counters_;

@@ -81,8 +81,8 @@ void ClientSession::advance() {
 bool ClientSession::start_requests() {
   const uint64_t end_sequence = pipeline.get_end_sequence();
   if (pipeline.is_empty()) is_next_request_held_ = false;
-  while (!is_input_incomplete_ && !is_next_request_held_ && !dispatcher_.is_exclusive() && !dispatcher_.is_closing() &&
-         has_capacity() && start_next_request()) {
+  while (!is_input_incomplete_ && !is_next_request_held_ && dispatcher_.can_start_request() &&
+         !dispatcher_.is_closing() && has_capacity() && start_next_request()) {
   }
   if (dispatcher_.is_in_transaction() && (input_.get_bytes().empty() || is_input_closed_) && is_input_incomplete_) {
     dispatcher_.answer_queued_commands();
@@ -105,7 +105,8 @@ bool ClientSession::start_next_request() {
   if (is_input_incomplete_) return false;
   const TimePoint arrival_time = input_.get_arrival_time(parsed.byte_count);
   if (parsed.outcome == Outcome::kRequest) {
-    is_next_request_held_ = !dispatcher_.try_start_request(Request(context.arguments, arrival_time));
+    const size_t following_count = bytes.size() / parsed.byte_count - 1;
+    is_next_request_held_ = !dispatcher_.try_start_request(Request(context.arguments, arrival_time), following_count);
     parser_.release_memory();
     if (context.arguments.capacity() > kMaxRetainedArgumentCount) context.arguments = std::vector<std::string_view>();
     if (is_next_request_held_) return false;

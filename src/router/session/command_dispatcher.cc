@@ -15,7 +15,7 @@ CommandDispatcher::CommandDispatcher(SessionState& session)
   session.account = session.context.upstreams.get_account({}, client_.protocol);
 }
 
-bool CommandDispatcher::try_start_request(const Request& request) {
+bool CommandDispatcher::try_start_request(const Request& request, size_t following_count) {
   if (transaction_) return try_continue_transaction(request);
   if (request.command == nullptr) return try_execute_locally(request);
   const Command& command = *request.command;
@@ -23,7 +23,7 @@ bool CommandDispatcher::try_start_request(const Request& request) {
     pipeline_.add_local_reply(kNoAuthReply);
     return true;
   }
-  if (request.is_valid_read()) return try_start_read(request);
+  if (request.is_valid_read()) return try_start_read(request, following_count);
   if (command.group == CommandGroup::kWrite && !snapshot_.is_in_snapshot()) return try_start_write(request);
   if (command.id == CommandId::kAuth || command.id == CommandId::kHello) return try_start_login(request);
   return try_execute_locally(request);
@@ -41,7 +41,7 @@ RoutedRequest* CommandDispatcher::try_add_request(RequestType type, TimePoint ar
   return &pipeline_.add_request(type, arrival_time);
 }
 
-bool CommandDispatcher::try_start_read(const Request& request) {
+bool CommandDispatcher::try_start_read(const Request& request, size_t following_count) {
   const RequestType type = snapshot_.is_in_snapshot()                         ? RequestType::kPinnedRead
                            : request.command->id == CommandId::kSnapshotBegin ? RequestType::kSnapshotBegin
                                                                               : RequestType::kRead;
@@ -53,7 +53,7 @@ bool CommandDispatcher::try_start_read(const Request& request) {
   } else {
     store_read(request.arguments, request.read, *read);
     if (are_waits_shortened_) read->options.wait_timeout = std::min(read->options.wait_timeout, kDefaultWaitTimeout);
-    reads_.forward_request(*read);
+    reads_.forward_request(*read, following_count);
   }
   pipeline_.update_memory(*read);
   return true;

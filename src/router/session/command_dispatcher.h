@@ -17,8 +17,9 @@ class CommandDispatcher {
  public:
   explicit CommandDispatcher(SessionState& session);
 
-  // Returns false if `request` is to be passed again once the pipeline is empty.
-  [[nodiscard]] bool try_start_request(const Request& request);
+  // Returns false if `request` is to be passed again once the pipeline is empty. About `following_count` more requests
+  // have arrived.
+  [[nodiscard]] bool try_start_request(const Request& request, size_t following_count = 0);
   // For input that is no request. `reason` is a literal.
   void reject_input(std::string_view reason, bool closes_connection);
   // The client has sent nothing further, so it may be waiting for the replies to the commands of a transaction.
@@ -26,9 +27,11 @@ class CommandDispatcher {
   // Forwards what can be forwarded, and delivers what is next in order.
   void advance_requests();
 
-  // True while a request is in progress that changes how the next one is executed.
-  [[nodiscard]] bool is_exclusive() const {
-    return held_rejection_ || (!pipeline_.is_empty() && type_ >= RequestType::kSnapshotBegin);
+  // False while the requests in progress determine how or where the next one is executed.
+  [[nodiscard]] bool can_start_request() const {
+    if (held_rejection_) return false;
+    return pipeline_.is_empty() ||
+           (type_ == RequestType::kRead ? reads_.can_start_read() : type_ < RequestType::kSnapshotBegin);
   }
   [[nodiscard]] bool has_writes() const { return !pipeline_.is_empty() && type_ == RequestType::kWrite; }
   [[nodiscard]] bool is_authenticated() const { return is_authenticated_; }
@@ -52,7 +55,7 @@ class CommandDispatcher {
  private:
   // Null if requests of another type are in progress.
   RoutedRequest* try_add_request(RequestType type, TimePoint arrival_time);
-  bool try_start_read(const Request& request);
+  bool try_start_read(const Request& request, size_t following_count);
   bool try_start_write(const Request& request);
   bool try_start_login(const Request& request);
   bool try_continue_transaction(const Request& request);

@@ -1,6 +1,7 @@
 #include "router/session/read_forwarder.h"
 
 #include <bit>
+#include <ranges>
 
 #include "router/session/read_encoding.h"
 #include "runtime/base/coverage.h"
@@ -8,8 +9,9 @@
 namespace fstore::router {
 namespace {
 
-// The reads of a deeper pipeline all go to one node.
+// The reads of a deeper or older pipeline all go to one node.
 constexpr size_t kMaxSpreadRequestCount = 32;
+constexpr Duration kMaxSpreadAge = 10ms;
 constexpr size_t kMaxHedgedPipelineDepth = 16;
 constexpr uint8_t kMaxAttemptCount = 3;
 // A request that makes nodes fail must not reach all of them.
@@ -28,39 +30,54 @@ Duration get_staleness_slack(const RoutedRequest& request, const Backend& node) 
 
 }  // namespace
 
-void ReadForwarder::forward_request(RoutedRequest& request) {
-  request.wait_deadline = context_.get_time() + request.options.wait_timeout;
-  if (is_read(request)) {
-    context_.counters.reads.increment();
-    context_.repeat_budget.record_request();
-  }
-  Backend* node = should_stay_on_last_node(request) ? &last_upstream_->get_node()
-                                                    : context_.balancer.choose_node(request.table_hash);
-  if (node != nullptr) return send_request(request, *node);
-  has_unsent_request_ = true;
+bool ReadForwarder::can_start_read() const {
+  if (upstreams_.empty() || can_spread_reads(session_.pipeline.get_request_count() + 1)) return true;
+  // Sending it to another node now would save one round trip, and probably cost a repetition of the whole pipeline.
+  const Upstream& upstream = *upstreams_.front();
+  if (upstreams_.size() > 1 || upstream.get_attempts().size() < session_.pipeline.get_request_count()) return false;
+  // The pipeline of a client that keeps sending has to drain in order to leave a node that falls behind.
+  const Backend& node = upstream.get_node();
+  return context_.balancer.is_active(node) && (is_pipeline_recent() || !context_.balancer.is_overloaded(node));
 }
 
 // Replies from different nodes can have to be repeated, which is likely if one of them takes long. Those of one
 // connection never are.
-bool ReadForwarder::should_stay_on_last_node(const RoutedRequest& request) const {
-  if (last_upstream_ == nullptr || !context_.balancer.is_active(last_upstream_->get_node())) return false;
-  return session_.pipeline.get_request_count() > kMaxSpreadRequestCount ||
-         !context_.repeat_budget.has_tokens(RequestBudget::kCapacity / 4) ||
-         waiting_end_sequence_ > session_.pipeline.get_first_sequence() ||
-         get_latency_class(request, last_upstream_->get_node()) >= LatencyClass::kProof;
+bool ReadForwarder::can_spread_reads(size_t request_count) const {
+  return request_count <= kMaxSpreadRequestCount && is_pipeline_recent() &&
+         unspread_end_sequence_ <= session_.pipeline.get_first_sequence() &&
+         context_.repeat_budget.has_tokens(RequestBudget::kCapacity / 4);
 }
 
-void ReadForwarder::forward_unsent_requests() {
+bool ReadForwarder::is_pipeline_recent() const {
+  return context_.get_time() - session_.pipeline.get_requests().front()->start_time <= kMaxSpreadAge;
+}
+
+void ReadForwarder::forward_request(RoutedRequest& request, size_t following_count) {
+  request.start_time = context_.get_time();
+  if (is_read(request)) {
+    context_.counters.reads.increment();
+    context_.repeat_budget.record_request();
+  }
+  if (following_count >= kMaxSpreadRequestCount) unspread_end_sequence_ = request.sequence + 1;
+  Backend* node = upstreams_.empty() ? nullptr : &upstreams_.back()->get_node();
+  if (node == nullptr || can_spread_reads(session_.pipeline.get_request_count())) {
+    node = context_.balancer.choose_node(request.table_hash);
+  }
+  if (node != nullptr) return send_request(request, *node);
+  has_unsent_request_ = true;
+}
+
+// They all go to one node, so that their replies are in order.
+void ReadForwarder::forward_unsent_requests(Backend* node) {
   if (!std::exchange(has_unsent_request_, false)) return;
   const Balancer& balancer = context_.balancer;
-  Backend* node = nullptr;  // The same for all, so that their replies are in order.
   for (const auto& request : session_.pipeline.get_requests()) {
     if (request->state != RequestState::kUnsent) continue;
     if (node == nullptr) node = balancer.find_alternative(request->table_hash, request->tried_nodes);
     if (node == nullptr || node->is_ejected) node = balancer.find_alternative(request->table_hash, 0);
     if (node != nullptr) {
       send_request(*request, *node);
-    } else if (context_.get_time() >= request->wait_deadline) {
+    } else if (context_.get_time() >= request->arrival_time + request->options.wait_timeout) {
       session_.pipeline.hold_reply(*request, "-UNAVAILABLE the router reaches no node that serves reads\r\n");
     } else {
       has_unsent_request_ = true;
@@ -84,20 +101,20 @@ LatencyClass ReadForwarder::get_latency_class(const RoutedRequest& request, cons
 }
 
 void ReadForwarder::send_request(RoutedRequest& request, Backend& node) {
-  last_upstream_ = &find_or_acquire_upstream(request, node);
+  Upstream& upstream = find_or_acquire_upstream(request, node);
   request.state = RequestState::kSent;
   request.tried_nodes |= node.get_mask();
   ++request.attempt_count;
   Attempt attempt{.sequence = request.sequence, .reply_count = request.reply_count};
   if (!is_read(request)) {
-    last_upstream_->add_attempt(attempt) += request.bytes;
+    upstream.add_attempt(attempt) += request.bytes;
     return;
   }
   ReadOptions options = request.options;
   options.after = std::max(options.after.value_or(0), session_.position);
   options.has_barrier = requires_barrier(request);
-  options.wait_timeout =
-      std::min(options.wait_timeout, std::max(request.wait_deadline - context_.get_time(), kDefaultWaitTimeout));
+  const Duration remaining_wait = options.wait_timeout - (context_.get_time() - request.start_time);
+  options.wait_timeout = std::min(options.wait_timeout, std::max(remaining_wait, kDefaultWaitTimeout));
   // The first request's reply is delivered on arrival. Any other can age behind a slower one.
   if (options.max_staleness && request.sequence != session_.pipeline.get_first_sequence()) {
     attempt.staleness_margin = std::clamp<Duration>(get_staleness_slack(request, node), 0s, *options.max_staleness / 4);
@@ -105,9 +122,9 @@ void ReadForwarder::send_request(RoutedRequest& request, Backend& node) {
   }
   attempt.wait_timeout = options.wait_timeout;
   attempt.latency_class = get_latency_class(request, node);
-  if (attempt.latency_class >= LatencyClass::kProof) waiting_end_sequence_ = request.sequence + 1;
-  if (request.type == RequestType::kSnapshotBegin) last_upstream_->set_reusable(false);
-  append_read(request, options, last_upstream_->add_attempt(attempt));
+  if (attempt.latency_class >= LatencyClass::kProof) unspread_end_sequence_ = request.sequence + 1;
+  if (request.type == RequestType::kSnapshotBegin) upstream.set_reusable(false);
+  append_read(request, options, upstream.add_attempt(attempt));
   context_.counters.read_attempts.increment();
 }
 
@@ -117,7 +134,6 @@ Upstream& ReadForwarder::find_or_acquire_upstream(const RoutedRequest& request, 
     return &upstream->get_node() == &node && has_needed_attempt(*upstream) &&
            upstream->get_attempts().back().sequence < request.sequence;
   };
-  if (last_upstream_ != nullptr && can_append(last_upstream_)) return *last_upstream_;
   if (auto* entry = std::ranges::find_if(upstreams_, can_append); entry != upstreams_.end()) return **entry;
   const auto& account = request.type == RequestType::kLogin ? context_.upstreams.get_login_account() : session_.account;
   return *upstreams_.emplace_back(&context_.upstreams.acquire_upstream(account, node, *this));
@@ -129,9 +145,8 @@ bool ReadForwarder::needs_reply(const Attempt& attempt) const {
 }
 
 bool ReadForwarder::has_needed_attempt(const Upstream& upstream) const {
-  const auto& attempts = upstream.get_attempts();
-  return std::any_of(attempts.rbegin(), attempts.rend(),
-                     [this](const Attempt& attempt) { return needs_reply(attempt); });
+  return std::ranges::any_of(std::views::reverse(upstream.get_attempts()),
+                             [this](const Attempt& attempt) { return needs_reply(attempt); });
 }
 
 void ReadForwarder::receive_reply(Upstream& upstream, const Attempt& attempt, std::string_view reply) {
@@ -191,7 +206,7 @@ bool ReadForwarder::try_suppress_error(RoutedRequest& request, Upstream& upstrea
 // A reply from another node can have a higher position, and all later reads must then be repeated too.
 bool ReadForwarder::can_afford_repeat(const RoutedRequest& request) const {
   const auto count = static_cast<double>(session_.pipeline.get_end_sequence() - request.sequence);
-  if (context_.repeat_budget.has_tokens(std::min(count, RequestBudget::kCapacity / 2))) return true;
+  if (context_.repeat_budget.has_tokens(count)) return true;
   context_.counters.budget_denials.increment();
   return false;
 }
@@ -245,24 +260,23 @@ bool ReadForwarder::try_deliver_held_reply(RoutedRequest& request) {
     deliver_reply(request, request.reply, false);
     return true;
   }
-  Backend* node = context_.balancer.find_alternative(request.table_hash, 0, session_.position);
-  for (const auto& held : session_.pipeline.get_requests()) {
-    if (held->state != RequestState::kAnswered || is_deliverable(*held)) continue;
-    record_rare_branch(*held->summary.position < session_.position ? "router repeated a read that went backward"
+  record_rare_branch(*request.summary.position < session_.position ? "router repeated a read that went backward"
                                                                    : "router repeated a read that became stale");
+  // The new reply can have a higher position than the later ones. So they are repeated with it, on one connection, or
+  // each repetition could cause another.
+  while (!upstreams_.empty()) abandon_upstream(*upstreams_.back());
+  for (const auto& read : session_.pipeline.get_requests()) {
+    if (read->state == RequestState::kAnswered && !read->summary.position) continue;
     context_.counters.order_repeats.increment();
     context_.repeat_budget.spend_token();
-    held->summary = {};
-    clear_buffer(held->reply);
-    session_.pipeline.update_memory(*held);
-    held->state = RequestState::kUnsent;
-    if (node != nullptr && node->is_healthy()) {
-      send_request(*held, *node);
-    } else {
-      has_unsent_request_ = true;
-    }
+    read->summary = {};
+    read->state = RequestState::kUnsent;
+    clear_buffer(read->reply);
+    session_.pipeline.update_memory(*read);
   }
-  forward_unsent_requests();
+  has_unsent_request_ = true;
+  Backend* node = context_.balancer.find_alternative(request.table_hash, 0, session_.position);
+  forward_unsent_requests(node != nullptr && context_.balancer.is_active(*node) ? node : nullptr);
   return request.state == RequestState::kAnswered && try_deliver_held_reply(request);
 }
 
@@ -301,14 +315,12 @@ void ReadForwarder::abandon_upstream(Upstream& upstream) {
     has_unsent_request_ = true;
   }
   upstreams_.erase(std::ranges::find(upstreams_, &upstream));
-  if (last_upstream_ == &upstream) last_upstream_ = nullptr;
   if (pinned_upstream_ == &upstream) pinned_upstream_ = nullptr;
   upstream.release();
 }
 
 Upstream* ReadForwarder::take_pinned_upstream() {
   if (pinned_upstream_ != nullptr) upstreams_.erase(std::ranges::find(upstreams_, pinned_upstream_));
-  last_upstream_ = nullptr;
   return std::exchange(pinned_upstream_, nullptr);
 }
 
@@ -317,7 +329,6 @@ void ReadForwarder::shorten_waits() {
   for (const auto& request : session_.pipeline.get_requests()) {
     if (request->options.wait_timeout <= kDefaultWaitTimeout) continue;
     request->options.wait_timeout = kDefaultWaitTimeout;
-    request->wait_deadline = context_.get_time() + kDefaultWaitTimeout;
     has_long_wait = true;
   }
   if (has_long_wait) close_upstreams();

@@ -15,10 +15,13 @@ class ReadForwarder final : private Upstream::Owner {
  public:
   explicit ReadForwarder(SessionState& session) : session_(session), context_(session.context) {}
 
-  // `request` is new, and the last of the pipeline.
-  void forward_request(RoutedRequest& request);
-  // Sends the requests that have no attempt, and refuses those that have waited too long for a node.
-  void forward_unsent_requests();
+  // For a pipeline that has reads. False while a further one has to wait for them.
+  [[nodiscard]] bool can_start_read() const;
+  // `request` is new, and the last of the pipeline. About `following_count` more have arrived.
+  void forward_request(RoutedRequest& request, size_t following_count = 0);
+  // Sends the requests that have no attempt, by default to the best node, and refuses those that have waited too long
+  // for one.
+  void forward_unsent_requests(Backend* node = nullptr);
   // `request` is the first of the pipeline, and a read with a held reply. Returns false if it is repeated instead.
   bool try_deliver_held_reply(RoutedRequest& request);
   // Releases the connections from which no reply is needed any more.
@@ -40,7 +43,8 @@ class ReadForwarder final : private Upstream::Owner {
 
   [[nodiscard]] bool requires_barrier(const RoutedRequest& request) const;
   [[nodiscard]] LatencyClass get_latency_class(const RoutedRequest& request, const Backend& node) const;
-  [[nodiscard]] bool should_stay_on_last_node(const RoutedRequest& request) const;
+  [[nodiscard]] bool can_spread_reads(size_t request_count) const;
+  [[nodiscard]] bool is_pipeline_recent() const;
   [[nodiscard]] bool can_afford_repeat(const RoutedRequest& request) const;
   [[nodiscard]] bool is_deliverable(const RoutedRequest& request) const;
   [[nodiscard]] bool has_needed_attempt(const Upstream& upstream) const;
@@ -55,10 +59,9 @@ class ReadForwarder final : private Upstream::Owner {
   SessionState& session_;
   RouterContext& context_;
   absl::InlinedVector<Upstream*, 4> upstreams_;
-  Upstream* last_upstream_ = nullptr;  // Has the most recent attempt.
   Upstream* pinned_upstream_ = nullptr;
-  uint64_t waiting_end_sequence_ = 0;  // Follows the last read that waits for a proof or a future position.
-  uint64_t checkpoint_id_ = 0;         // The highest in any delivered reply.
+  uint64_t unspread_end_sequence_ = 0;  // While an earlier read is outstanding, new ones go to its node.
+  uint64_t checkpoint_id_ = 0;          // The highest in any delivered reply.
   bool has_delivered_read_ = false;
   bool has_unsent_request_ = false;
 };

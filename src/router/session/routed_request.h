@@ -40,7 +40,7 @@ struct RequestFields {
   uint64_t table_hash = 0;
   BackendMask tried_nodes = 0;
   ReadOptions options;
-  TimePoint wait_deadline;
+  TimePoint start_time;                    // When it entered the pipeline.
   TimePoint reply_deadline = kNoDeadline;  // After it, `reply` no longer satisfies MAXSTALE.
   ReplySummary summary;
 };

@@ -185,6 +185,18 @@ TEST_F(RouterBalancingTest, OverloadIsNotMultiplied) {
   EXPECT_EQ(outcome.get_p99(), kUsualLatency);
 }
 
+TEST_F(RouterBalancingTest, BacklogIsNotMultiplied) {
+  start_clients();
+  // Each follower serves a third of its share, so the pipelines grow deep.
+  std::map<const FakeNode*, TimePoint> idle_times;
+  get_latency_ = [&](const FakeNode& node) {
+    TimePoint& time = idle_times[&node];
+    time = std::max(time, executor_.get_time()) + 3 * int{kFollowerCount} * kReadInterval;
+    return time - executor_.get_time();
+  };
+  EXPECT_LT(run_reads(2s).get_added_share(), 0.1);
+}
+
 TEST_F(RouterTest, WaitForAFuturePositionIsNeitherLatencyNorSilence) {
   start_router();
   send_commands("ROW.GET t k AFTER 99 WAIT 60000");

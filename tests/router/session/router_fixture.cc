@@ -88,7 +88,7 @@ RouterTest::RouterTest() {
 }
 
 FakeNode& RouterTest::add_follower() {
-  FakeNode& node = nodes_.emplace_back(fmt::format("node{}:7400", nodes_.size()));
+  FakeNode& node = nodes_.emplace_back(fmt::format("host{}:7400", nodes_.size()));
   node.report = {
       .node_id = 100 + nodes_.size(), .database_id = "shop", .is_serving = true, .is_ready = true, .position = 10};
   set_primary(0, 1);

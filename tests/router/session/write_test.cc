@@ -9,7 +9,7 @@ using testing::IsEmpty;
 using testing::MatchesRegex;
 using testing::StartsWith;
 
-constexpr const char* kRefusal = "-READONLY primary=node1:7400 this node is not the primary\r\n";
+constexpr const char* kRefusal = "-READONLY primary=host1:7400 this node is not the primary\r\n";
 
 class RouterWriteTest : public RouterTest {
  protected:
