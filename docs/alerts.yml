@@ -30,6 +30,15 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is recovering or filling its caches. fstore status has its progress."
 
+      # The excluded problems have their own rules below.
+      - alert: FstoreNodeProblem
+        expr: >
+          fstore_problem{name!~"stale|store_failing|writes_failing|reads_.*|.*_behind|file_invalid"} == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} reports {{ $labels.name }}. fstore status has the cause."
+
       - alert: FstoreNodeStale
         expr: fstore_staleness_seconds > 2
         for: 1m

@@ -57,7 +57,7 @@ Wait CommandExecutor::try_execute(Request& request, FirstLookup& lookup, TimePoi
   if (command.group == CommandGroup::kControl) return execute_control_command(request);
   if (command.id == CommandId::kAuth || command.id == CommandId::kHello) return execute_login(request);
   if (command.id == CommandId::kPing && worker_.reads.engine.get_readable_snapshot() == nullptr) {
-    reject_request("the node is recovering", "LOADING");
+    reject_request(worker_.context.node.get_status().get_loading_reason(), "LOADING");
     return Wait::kNone;
   }
   reject_if_failed(execute_connection_command(command, request.arguments, client_, get_reply_buffer()));
