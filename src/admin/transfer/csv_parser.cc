@@ -161,7 +161,7 @@ class CsvParser final : public RecordParser {
                         quote_for_message(columns_[index].name));
     }
     const uint8_t form = is_null ? 1 : 2;
-    if (!cell.empty() || empty_forms_[index] == form || (empty_forms_[index] |= form) == form) return {};
+    if (!cell.empty() || empty_forms_[index] == form || (empty_forms_[index].fetch_or(form) | form) == form) return {};
     return make_error(ErrorCode::kInvalidArgument,
                       "the column {} has empty cells with and without quotes; pass --format postgres-csv if the latter "
                       "are NULL, or --format csv if both are empty strings",

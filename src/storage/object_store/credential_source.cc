@@ -22,19 +22,19 @@ CredentialSource::CredentialSource(std::optional<ExpiringCredentials> initial, P
 }
 
 std::optional<Credentials> CredentialSource::get_credentials() const {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   return current_ ? std::optional(current_->credentials) : std::nullopt;
 }
 
 void CredentialSource::record_rejection(TimePoint now) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   if (rejection_start_time_.load() == kNoDeadline) rejection_start_time_ = now;
   last_rejection_time_ = now;
   if (!std::exchange(needs_refresh_, true)) refresh_requested_.notify_one();
 }
 
 Duration CredentialSource::get_rejection_duration() const {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   const TimePoint start_time = rejection_start_time_;
   return start_time < last_rejection_time_ ? last_rejection_time_ - start_time : 0s;
 }
@@ -48,10 +48,11 @@ Duration CredentialSource::get_refresh_delay() const {
 
 void CredentialSource::refresh_repeatedly(const std::stop_token& stop_token) {
   pthread_setname_np(pthread_self(), "credentials");
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   for (Duration pause = kMinPause;;) {
     refresh_requested_.wait_for(lock, stop_token, pause, [] { return false; });
-    refresh_requested_.wait_for(lock, stop_token, get_refresh_delay(), [this] { return needs_refresh_; });
+    refresh_requested_.wait_for(lock, stop_token, get_refresh_delay(),
+                                [this]() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) { return needs_refresh_; });
     if (stop_token.stop_requested()) return;
     const bool is_rejected = needs_refresh_;
     lock.unlock();

@@ -3,10 +3,10 @@
 #include <atomic>
 #include <condition_variable>
 #include <functional>
-#include <mutex>
 #include <thread>
 
 #include "runtime/base/executor.h"
+#include "runtime/base/mutex.h"
 #include "storage/object_store/credential_chain.h"
 
 namespace fstore {
@@ -35,15 +35,15 @@ class CredentialSource {
 
  private:
   void refresh_repeatedly(const std::stop_token& stop_token);
-  [[nodiscard]] Duration get_refresh_delay() const;
+  [[nodiscard]] Duration get_refresh_delay() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   const Provider provider_;
   std::atomic<uint64_t> version_ = 1;
   std::atomic<TimePoint> rejection_start_time_ = kNoDeadline;
-  mutable std::mutex mutex_;  // Guards the next three.
-  std::optional<ExpiringCredentials> current_;
-  TimePoint last_rejection_time_ = kDistantPast;
-  bool needs_refresh_ = false;
+  mutable Mutex mutex_;
+  std::optional<ExpiringCredentials> current_ ABSL_GUARDED_BY(mutex_);
+  TimePoint last_rejection_time_ ABSL_GUARDED_BY(mutex_) = kDistantPast;
+  bool needs_refresh_ ABSL_GUARDED_BY(mutex_) = false;
   std::condition_variable_any refresh_requested_;
   std::jthread thread_;
 };

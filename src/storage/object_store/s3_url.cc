@@ -65,7 +65,9 @@ Result<std::string> expand_s3_url(std::string_view path, std::string_view endpoi
 }
 
 void parse_amazon_host(const std::string& host, S3Url& result) {
-  result.is_amazon = host.ends_with(".amazonaws.com") || host.ends_with(".amazonaws.com.cn");
+  // Other hosts below amazonaws.com, such as load balancers, belong to Amazon's customers.
+  result.is_amazon = std::regex_search(
+      host, std::regex(R"((^|\.)s3[\w-]*(\.dualstack)?(\.[a-z]+(-[a-z]+)+-\d+)?(\.vpce)?\.amazonaws\.com(\.cn)?$)"));
   const std::regex pattern(
       R"((?:(.+)\.)?s3(?:-fips)?(?:\.dualstack)?(?:[.-]([a-z]+(?:-[a-z]+)+-\d+))?\.amazonaws\.com(?:\.cn)?)");
   std::smatch match;

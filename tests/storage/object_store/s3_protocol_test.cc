@@ -41,6 +41,8 @@ TEST(S3UrlTest, AddressesAmazonAsItsDocumentationDoes) {
   EXPECT_EQ(parse_s3_url("https://bucket.vpce-1.s3.us-east-1.vpce.amazonaws.com/shop/a")->bucket, "shop");
   EXPECT_EQ(describe_url("s3://shop/a%20b", {.endpoint = "http://store.test:9000/"}),
             "http://store.test:9000/shop/a%20b/root  false");
+  EXPECT_TRUE(parse_s3_url("https://bucket.vpce-1.s3.us-east-1.vpce.amazonaws.com/shop")->is_amazon);
+  EXPECT_FALSE(parse_s3_url("https://s3-1.us-east-1.elb.amazonaws.com/shop")->is_amazon);
   EXPECT_FALSE(parse_s3_url("https://s3.amazonaws.com.test/shop")->is_amazon);
 }
 
