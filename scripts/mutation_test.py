@@ -1,7 +1,9 @@
 #!/usr/bin/python3
-"""Removes one protocol step at a time from a scratch copy, and requires the simulation to find a safety violation."""
+"""Removes one protocol step at a time from a scratch copy, and requires a test to find a safety violation."""
 
+import re
 import shutil
+import subprocess
 import sys
 import tempfile
 from collections import Counter
@@ -111,6 +113,92 @@ MUTATIONS: dict[str, list[Edit]] = {
     "lease-renewal": [Edit("cluster/primary/lease_request.cc", "++lease.renewal_count;", "")],
 }
 
+READS = "router/session/read_forwarder.cc"
+WRITES = "router/session/write_forwarder.cc"
+DISPATCHER = "router/session/command_dispatcher.cc"
+SESSION = "router/session/client_session.cc"
+DIRECTORY = "router/nodes/node_directory.cc"
+POOL = "router/nodes/upstream_pool.cc"
+# Each must fail a test of router_test.
+ROUTER_MUTATIONS: dict[str, list[Edit]] = {
+    "router-after": [
+        Edit(READS, "std::max(options.after.value_or(0), session_.position)", "options.after.value_or(0)")
+    ],
+    "router-error-position": [Edit("router/nodes/reply_scanner.cc", "return {take_number(text, '=')};", "return {};")],
+    "router-reply-order": [Edit(READS, "*request.summary.position >= session_.position &&", "")],
+    "router-barrier": [Edit(READS, "options.has_barrier = requires_barrier(request);", "")],
+    "router-barrier-until-delivery": [
+        Edit(READS, "  attempt.wait_timeout =", "has_delivered_read_ = true; attempt.wait_timeout =")
+    ],
+    "router-write-waits": [Edit(DISPATCHER, "type != type_", "type != type_ && type != RequestType::kWrite")],
+    "router-read-waits": [Edit(DISPATCHER, "type != type_", "type != type_ && type != RequestType::kRead")],
+    "router-later-writes-answered": [Edit(WRITES, "if (sent_count_ > 0) return;", "")],
+    "router-later-writes-refused": [Edit(WRITES, "request.summary.position || is_error(", "is_error(")],
+    "router-whole-transaction": [
+        Edit(
+            "router/session/open_transaction.cc",
+            "request.bytes.swap(bytes_);",
+            "request.bytes = bytes_.substr(answered_bytes_);",
+        )
+    ],
+    "router-indeterminate-loss": [
+        Edit(
+            WRITES,
+            "    if (upstream.was_connected()) {",
+            "if (upstream.was_connected() && failure != Failure::kLost) {",
+        )
+    ],
+    "router-indeterminate-timeout": [
+        Edit(
+            WRITES,
+            "    if (upstream.was_connected()) {",
+            "if (upstream.was_connected() && failure != Failure::kTimeout) {",
+        )
+    ],
+    "router-indeterminate-term": [Edit(WRITES, " && upstream_term_ >= context_.directory.get_term()", "")],
+    "router-no-overtaking": [Edit(WRITES, "indeterminate_term_ = upstream_term_;", "")],
+    "router-staleness-margin": [Edit(READS, "*options.max_staleness -= attempt.staleness_margin;", "")],
+    "router-staleness-deadline": [Edit(READS, " && context_.get_time() <= request.reply_deadline", "")],
+    "router-staleness-in-socket": [
+        Edit("router/nodes/upstream.cc", "was_held_back_ = true;", "was_held_back_ = false;")
+    ],
+    "router-snapshot-hedging": [Edit(READS, "request.type != RequestType::kRead ||", "!is_read(request) ||")],
+    "router-snapshot-connection": [
+        Edit(READS, "kSnapshotBegin) upstream.set_reusable(false);", "kSnapshotBegin) upstream.set_reusable(true);")
+    ],
+    "router-snapshot-loss": [
+        Edit(
+            "router/session/snapshot_forwarder.cc",
+            'record_rare_branch("router lost a snapshot");',
+            "is_in_snapshot_ = false;",
+        )
+    ],
+    "router-pool-per-user": [
+        Edit(POOL, "accounts_[{login_command, protocol}]", "accounts_[{login_command.substr(0, 1), protocol}]")
+    ],
+    # A password is accepted while another session or a pooled connection uses it.
+    "router-login-verification": [
+        Edit(
+            DISPATCHER,
+            "  if (is_error(request.reply)) {",
+            "if (is_error(request.reply) &&\n"
+            "    session_.context.upstreams.get_account(request.bytes, client_.protocol).use_count() == 1) {",
+        )
+    ],
+    "router-noauth": [Edit(READS, "return session_.is_rejection_outdated(upstream);", "return true;")],
+    "router-noperm": [Edit(READS, 'is_behind || is_error(reply, "STALE")', 'is_behind || is_error(reply, "NOPERM")')],
+    "router-tenant-limit": [Edit(READS, '"UNAVAILABLE tenant "', '"NONE"')],
+    "router-node-id": [Edit(POOL, "report->node_id != node.verified_id", "report->node_id == 0")],
+    "router-verified-successor": [Edit(DIRECTORY, "if (has_known_primary_ &&", "if (report.term <= term_ &&")],
+    "router-database-id": [Edit(DIRECTORY, "report.database_id != database_id_", "report.database_id.empty()")],
+    "router-client-buffer": [Edit(SESSION, "pipeline_bytes < kMaxReadBytes", "pipeline_bytes < SIZE_MAX")],
+    "router-total-buffer": [Edit(SESSION, "(has_writes || buffers.can_grow(*this)) &&", "")],
+    "router-oldest-reply": [
+        Edit(SESSION, "is_next ? admits_next_reply : admits_later_replies", "admits_later_replies")
+    ],
+    "router-budget": [Edit(READS, "repeat_budget.has_tokens(count)", "repeat_budget.has_tokens(count - 1e9)")],
+}
+
 
 @contextmanager
 def apply_edits(source_directory: Path, edits: list[Edit]) -> Iterator[None]:
@@ -126,26 +214,56 @@ def apply_edits(source_directory: Path, edits: list[Edit]) -> Iterator[None]:
         path.write_text(text)
 
 
+def find_survivors_of_simulation(copy: Path, names: list[str], seeds: range, job_count: int) -> Iterator[str]:
+    if names and (failures := run_seeds(build_simulator(copy, copy / "build", job_count), seeds, job_count).failures):
+        sys.exit(f"seed {failures[0].seed} fails without a mutation")
+    for name in names:
+        with apply_edits(copy, MUTATIONS[name]):
+            report = run_seeds(build_simulator(copy, copy / "build", job_count), seeds, job_count)
+        checks = Counter(failure.check for failure in report.failures)
+        summary = ", ".join(f"{check} {count}" for check, count in checks.most_common())
+        print(f"{name}: {len(report.failures)} of {len(seeds)} seeds fail ({summary})", flush=True)
+        if all(check.startswith(("liveness", "crash")) for check in checks):
+            yield name
+
+
+def list_failing_router_tests(copy: Path, job_count: int) -> list[str]:
+    """A crash counts only through the assertions that have failed before it."""
+    program = build_simulator(copy, copy / "build", job_count, "router_test")
+    output = subprocess.run([program], capture_output=True, text=True, errors="replace", check=False).stdout
+    return re.findall(r"^\[  FAILED  \] \w+\.(\w+) \(", output, re.MULTILINE)
+
+
+def find_survivors_of_router_tests(copy: Path, names: list[str], job_count: int) -> Iterator[str]:
+    if names and (tests := list_failing_router_tests(copy, job_count)):
+        sys.exit(f"{tests[0]} fails without a mutation")
+    for name in names:
+        with apply_edits(copy, ROUTER_MUTATIONS[name]):
+            tests = list_failing_router_tests(copy, job_count)
+        print(f"{name}: {len(tests)} tests fail ({', '.join(tests[:3])})", flush=True)
+        if not tests:
+            yield name
+
+
 def main() -> int:
     parser = create_argument_parser(__doc__, 3000)
-    parser.add_argument("--mutation", action="append", choices=list(MUTATIONS), help="repeatable; None means all")
+    all_names = [*MUTATIONS, *ROUTER_MUTATIONS]
+    parser.add_argument("--mutation", action="append", choices=all_names, help="repeatable; None means all")
+    parser.add_argument("--router", action="store_true", help="only the mutations of the router")
     options = parser.parse_args()
+    names = options.mutation or (ROUTER_MUTATIONS if options.router else all_names)
     seeds = range(options.first_seed, options.first_seed + options.seed_count)
-    surviving_mutations = []
     with tempfile.TemporaryDirectory(prefix="fstore-mutation-") as scratch_directory:
         copy = Path(scratch_directory) / "fstore"
         shutil.copytree(REPOSITORY, copy, ignore=shutil.ignore_patterns("build", ".git"))
-        baseline = run_seeds(build_simulator(copy, copy / "build", options.job_count), seeds, options.job_count)
-        if baseline.failures:
-            sys.exit(f"seed {baseline.failures[0].seed} fails without a mutation")
-        for name in options.mutation or MUTATIONS:
-            with apply_edits(copy, MUTATIONS[name]):
-                report = run_seeds(build_simulator(copy, copy / "build", options.job_count), seeds, options.job_count)
-            checks = Counter(failure.check for failure in report.failures)
-            summary = ", ".join(f"{check} {count}" for check, count in checks.most_common())
-            print(f"{name}: {len(report.failures)} of {len(seeds)} seeds fail ({summary})", flush=True)
-            if all(check.startswith(("liveness", "crash")) for check in checks):
-                surviving_mutations.append(name)
+        surviving_mutations = [
+            *find_survivors_of_simulation(
+                copy, [name for name in names if name in MUTATIONS], seeds, options.job_count
+            ),
+            *find_survivors_of_router_tests(
+                copy, [name for name in names if name in ROUTER_MUTATIONS], options.job_count
+            ),
+        ]
     if surviving_mutations:
         print(f"no safety violation without: {', '.join(surviving_mutations)}")
     return 1 if surviving_mutations else 0

@@ -29,18 +29,18 @@ class Report:
     branch_seed_counts: Counter[str] = field(default_factory=Counter)
 
 
-def build_simulator(source_directory: Path, build_directory: Path, job_count: int) -> Path:
+def build_simulator(
+    source_directory: Path, build_directory: Path, job_count: int, target: str = "fstore_simulator"
+) -> Path:
     """Returns the path of the program. An existing build_directory keeps its configuration."""
-    commands = [
-        ["cmake", "--build", str(build_directory), "--parallel", str(job_count), "--target", "fstore_simulator"]
-    ]
+    commands = [["cmake", "--build", str(build_directory), "--parallel", str(job_count), "--target", target]]
     if not (build_directory / "build.ninja").exists():
         commands.insert(0, ["cmake", "--preset", "release", "-B", str(build_directory)])
     for command in commands:
         process = subprocess.run(command, cwd=source_directory, capture_output=True, text=True, check=False)
         if process.returncode != 0:
             sys.exit(f"{' '.join(command)} failed:\n{process.stdout}{process.stderr}")
-    return build_directory / "bin" / "fstore_simulator"
+    return build_directory / "bin" / target
 
 
 def run_batch(simulator: Path, seeds: range) -> Report:

@@ -79,6 +79,11 @@ def add_options(parser: argparse.ArgumentParser) -> None:
         ),
     ]:
         parser.add_argument(f"--{name}", default=default, type=type(default), help=description)
+    parser.add_argument(
+        "--separate-device",
+        action="store_true",
+        help="keep the failing follower's cache in --store-directory, so that its fills do not load the others' device",
+    )
     parser.add_argument("--keep-data", action="store_true", help="keep the loaded data, and reuse what was kept")
     for name in ["bench", "follower", "router"]:
         parser.add_argument(
@@ -131,7 +136,10 @@ def create_fleet(arguments: argparse.Namespace) -> Fleet:
         kvrocks_options={},
         null_options={},
     )
-    return Fleet(settings.generator, settings, layout, arguments.haproxy, dict(arguments.router_option))
+    fleet = Fleet(settings.generator, settings, layout, arguments.haproxy, dict(arguments.router_option))
+    if arguments.separate_device:
+        fleet.first_cache_directory = settings.store_directory / "first-cache"
+    return fleet
 
 
 def format_summary(runs: list[Metrics], columns: list[str]) -> str:
@@ -177,7 +185,8 @@ def main() -> int:
                         print(json.dumps({"router_info": fleet.get_router_info()}), flush=True)
     finally:
         if not arguments.keep_data:
-            fleet.delete_data()
+            for directory in [fleet.settings.data_directory, fleet.settings.store_directory]:
+                shutil.rmtree(directory, ignore_errors=True)
         results = {"arguments": vars(arguments), "cpus": vars(fleet.layout), "runs": runs}
         (arguments.output_directory / "results.json").write_text(json.dumps(results, default=str, indent=1) + "\n")
         print(format_summary(runs, SCENARIOS[arguments.scenario][2]))

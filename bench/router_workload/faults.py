@@ -43,7 +43,8 @@ def kill_follower(fleet: Fleet, duration_s: float) -> None:
 
 def empty_follower(fleet: Fleet, duration_s: float) -> None:
     fleet.server.kill()
-    fleet.get_cache_directory(0).rename(fleet.directory / "old-files")  # Deleting gigabytes would load the device.
+    directory = fleet.first_cache_directory
+    directory.rename(directory.with_suffix(".old"))  # Deleting gigabytes would load the device.
     restart_until_ready(fleet, fleet.server)
     time.sleep(duration_s)
 

@@ -81,6 +81,7 @@ class Fleet(Fstore):
     def __init__(self, binary: Path, settings: Settings, layout: FleetLayout, haproxy: str, router_options: Options):
         super().__init__("fleet", binary, settings)
         self.layout = layout
+        self.first_cache_directory = self.files_directory / "0"
         self.followers: list[Node] = []
         self._haproxy = haproxy
         self._router_options = router_options
@@ -91,14 +92,11 @@ class Fleet(Fstore):
     def primary(self) -> Node:
         return self._primary
 
-    def get_cache_directory(self, index: int) -> Path:
-        return self.files_directory / str(index)
-
     def start_follower(self) -> None:
         self.followers = []
         for index, cpus in enumerate(self.layout.followers):
             options: dict[str, Any] = self.get_server_options() | {
-                "cache-dir": self.get_cache_directory(index),
+                "cache-dir": self.files_directory / str(index) if index else self.first_cache_directory,
                 "metrics-listen": format_address(self._first_metrics_port + index),
                 "drain-period": "1s",
                 "promotable": index == 0,
@@ -119,7 +117,7 @@ class Fleet(Fstore):
             "every disk has its share",
             WAIT_TIMEOUT_S,
         )
-        shutil.rmtree(self.directory / "old-files", ignore_errors=True)
+        shutil.rmtree(self.first_cache_directory.with_suffix(".old"), ignore_errors=True)
 
     def restart_node(self, node: Node) -> None:
         is_follower = node in self.followers

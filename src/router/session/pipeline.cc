@@ -35,6 +35,7 @@ void Pipeline::remove_first_request() {
 }
 
 void Pipeline::append_output(std::string_view bytes) {
+  if (output_.empty()) output_.swap(pool_.spare_output);
   if (!borrowed_output_.empty()) output_ = std::exchange(borrowed_output_, {});
   output_ += bytes;
 }
@@ -53,7 +54,10 @@ size_t Pipeline::flush_output(Stream& stream) {
   const std::string_view bytes = output_.empty() ? std::exchange(borrowed_output_, {}) : output_;
   if (bytes.empty()) return 0;
   stream.send_bytes(bytes);
-  clear_buffer(output_);
+  if (!output_.empty()) {
+    clear_buffer(output_, 256 * kKiB);
+    output_.swap(pool_.spare_output);
+  }
   return bytes.size();
 }
 

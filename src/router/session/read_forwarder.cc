@@ -217,7 +217,8 @@ void ReadForwarder::handle_late_reply(Upstream& upstream) {
   for (const Attempt& attempt : upstream.get_attempts()) {
     if (!needs_reply(attempt)) continue;
     RoutedRequest& request = *session_.pipeline.find_request(attempt.sequence);
-    if (request.type != RequestType::kRead) return;
+    // Two late nodes usually have a common cause, which a third attempt would only add to.
+    if (request.type != RequestType::kRead || (request.attempt_count > 1 && is_pipeline_recent())) return;
     if (node == nullptr) node = context_.balancer.find_alternative(request.table_hash, request.tried_nodes);
     if (node == nullptr || !node->is_healthy() || !can_afford_repeat(request)) return;
     if (request.attempt_count >= kMaxAttemptCount || (request.tried_nodes & node->get_mask()) != 0) continue;

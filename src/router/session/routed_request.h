@@ -56,6 +56,8 @@ class RequestPool {
   std::unique_ptr<RoutedRequest> take_request();
   void return_request(std::unique_ptr<RoutedRequest> request);
 
+  std::string spare_output;  // Empty. A session takes its allocation while it collects replies.
+
  private:
   std::vector<std::unique_ptr<RoutedRequest>> requests_;
 };

@@ -3,6 +3,7 @@
 #include <absl/strings/escaping.h>
 #include <fmt/format.h>
 
+#include <array>
 #include <charconv>
 
 namespace fstore::client {
@@ -12,8 +13,11 @@ constexpr size_t kMaxLineSize = size_t{64} << 10;
 constexpr int64_t kMaxLength = int64_t{128} << 20;
 
 void append_header(std::string& output, char type, size_t length) {
-  const fmt::format_int digits(length);
-  output.append(1, type).append(digits.data(), digits.size()).append("\r\n");
+  std::array<char, 24> line{type};
+  char* end = std::to_chars(&line[1], &line[line.size() - 2], length).ptr;
+  *end++ = '\r';
+  *end++ = '\n';
+  output.append(line.data(), static_cast<size_t>(end - line.data()));
 }
 
 tl::unexpected<Error> make_syntax_error(std::string_view cause, std::string_view input) {
