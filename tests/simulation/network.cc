@@ -112,6 +112,27 @@ void Network::silence_connections(const std::string& address) {
   visit_pipes([&](Pipe& pipe) { pipe.is_silenced |= pipe.source == address || pipe.destination == address; });
 }
 
+void Network::limit_bandwidth(const std::string& address, uint64_t sent_bytes_per_second,
+                              uint64_t received_bytes_per_second) {
+  uplinks_[address] = {sent_bytes_per_second};
+  downlinks_[address] = {received_bytes_per_second};
+}
+
+Duration Network::queue_download(const std::string& address, size_t byte_count) {
+  return queue_bytes(downlinks_, address, byte_count);
+}
+
+Duration Network::queue_bytes(Bottlenecks& bottlenecks, const std::string& address, size_t byte_count) {
+  constexpr size_t kMaxShortMessageBytes = 1500;
+  const auto entry = bottlenecks.find(address);
+  if (entry == bottlenecks.end() || entry->second.bytes_per_second == 0 || byte_count <= kMaxShortMessageBytes)
+    return {};
+  auto& [bytes_per_second, idle_time] = entry->second;
+  const TimePoint now = executor_.get_time();
+  idle_time = std::max(idle_time, now) + Duration(1s) * byte_count / bytes_per_second;
+  return idle_time - now;
+}
+
 void Network::set_delay_range(Duration min_delay, Duration max_delay) {
   options_.min_delay = min_delay;
   options_.max_delay = max_delay;
@@ -164,6 +185,10 @@ void Network::send_message(const std::shared_ptr<Pipe>& pipe, SharedBytes messag
     message = share_bytes(std::move(bytes));
   }
   TimePoint arrival_time = executor_.get_time() + draw_delay();
+  if (message) {
+    arrival_time += std::max(queue_bytes(uplinks_, pipe->source, message->size()),
+                             queue_bytes(downlinks_, pipe->destination, message->size()));
+  }
   if (!pipe->unread.empty()) arrival_time = std::max(arrival_time, pipe->unread.back().arrival_time);
   if (message) pipe->unread_bytes += message->size();
   pipe->unread.push_back({std::move(message), arrival_time});

@@ -51,6 +51,12 @@ class Network {
   // The present connections of `address` deliver nothing more, not even their closing, as after a power loss.
   void silence_connections(const std::string& address);
 
+  // Limits what `address` sends, and separately what it receives; 0 removes a limit. Short messages pass the queue, as
+  // they do when TCP connections share a link.
+  void limit_bandwidth(const std::string& address, uint64_t sent_bytes_per_second, uint64_t received_bytes_per_second);
+  // Queues a reply of the store for `address`, and returns the time that this adds.
+  Duration queue_download(const std::string& address, size_t byte_count);
+
   // Flips one bit in this share of the messages on the connections between peers. The log has its own checksums.
   void set_peer_corruption_probability(double probability) { peer_corruption_probability_ = probability; }
 
@@ -62,6 +68,11 @@ class Network {
 
  private:
   struct Pipe;
+  struct Bottleneck {
+    uint64_t bytes_per_second = 0;
+    TimePoint idle_time = kDistantPast;
+  };
+  using Bottlenecks = std::map<std::string, Bottleneck>;
   class PipeChannel;
   class HostTransport;
 
@@ -70,6 +81,7 @@ class Network {
   std::shared_ptr<Pipe> create_pipe(const std::string& source, const std::string& destination);
   // A null `message` closes the pipe.
   void send_message(const std::shared_ptr<Pipe>& pipe, SharedBytes message);
+  Duration queue_bytes(Bottlenecks& bottlenecks, const std::string& address, size_t byte_count);
   void deliver_messages(Pipe& pipe);
   void visit_pipes(absl::FunctionRef<void(Pipe&)> visit);
 
@@ -82,6 +94,8 @@ class Network {
   std::map<std::string, AcceptCallback> listeners_;
   std::map<std::string, AcceptCallback> client_listeners_;
   std::set<std::pair<std::string, std::string>> blocked_links_;
+  Bottlenecks uplinks_;
+  Bottlenecks downlinks_;
   std::list<std::weak_ptr<Pipe>> pipes_;
 };
 

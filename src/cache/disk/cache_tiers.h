@@ -11,16 +11,23 @@ class CacheTiers {
 
   // Null if the node has none.
   [[nodiscard]] virtual DiskCache* get_disk() const = 0;
-  // False while the node waits to learn its peers.
+  // False while the node waits to learn the packs of its tables, or what its peers hold.
   [[nodiscard]] virtual bool is_placed() const = 0;
   [[nodiscard]] virtual bool has_peers() const = 0;
   // True while this disk or a peer's is fetching missing packs.
   [[nodiscard]] virtual bool is_filling() const = 0;
   // True if the disks that this node can reach have nearly all pages.
   [[nodiscard]] virtual bool is_covered() const = 0;
-  // Completes once an owner has each of the `packs` that this node does not own, or none that responds is about to
-  // get it, and shortly after `deadline` at the latest. It does not fail.
-  virtual Future<Status> wait_for_peers(std::vector<PackId> packs, TimePoint deadline) = 0;
+
+  // `packs` is complete, and sorted by id.
+  virtual void replace_catalog(std::vector<PackUsage> packs) = 0;
+  // `changes` lead from checkpoint `base_checkpoint_id` to a newer one, and may be repeated with more. Completes when
+  // this node or a peer can serve each new pack, except for those that no healthy disk is about to get. Peers get until
+  // `peer_deadline`. Fails if the store does not deliver a pack to this node.
+  virtual Future<Status> add_checkpoints(uint64_t base_checkpoint_id, std::vector<PackUsage> changes,
+                                         TimePoint peer_deadline) = 0;
+  // `packs` are all that the log has attached since the adopted checkpoint. They are as live as the catalog's.
+  virtual void set_attached_packs(std::vector<PackUsage> packs) = 0;
 };
 
 }  // namespace fstore

@@ -1,14 +1,22 @@
 #include "cache/disk/disk_cache.h"
 
 namespace fstore {
+namespace {
+
+constexpr size_t kRolesPerSlice = 1024;
+
+}  // namespace
 
 DiskCache::DiskCache(const DiskCacheOptions& options, Executor& executor, DiskDevice& device, ObjectStore& store,
                      ErrorReporter& errors, PackSupplier* supplier)
     : executor_(executor),
+      index_([this](PackId pack, bool is_held) { supplier_.observe_holding(pack, is_held); }),
       file_(device, index_, health_, options.capacity_bytes),
       source_(device, index_, health_),
       store_supplier_(store),
-      filler_(options.fill, supplier != nullptr ? *supplier : store_supplier_, errors, index_, file_, health_) {}
+      supplier_(supplier != nullptr ? *supplier : store_supplier_),
+      filler_(options.fill, supplier_, errors, index_, tracker_, file_, health_),
+      scrubber_(index_, source_, health_, store) {}
 
 void DiskCache::start(uint64_t database_id) {
   if (!is_started_.exchange(true)) executor_.post([this, database_id] { tasks_.spawn(run(database_id)); });
@@ -16,32 +24,64 @@ void DiskCache::start(uint64_t database_id) {
 
 Task<> DiskCache::run(uint64_t database_id) {
   co_await file_.open_files(database_id, open_attempted_);
+  tasks_.spawn(scrubber_.run());
   co_await filler_.run();
 }
 
-void DiskCache::replace_catalog(std::vector<PackUsage> packs) {
-  executor_.post([this, packs = std::move(packs)] { filler_.replace_catalog(packs); });
+void DiskCache::replace_catalog(std::span<const PackUsage> packs) {
+  tracker_.replace_catalog(packs);
+  filler_.observe_change(/*restarts_fill=*/true);
 }
 
-Future<Status> DiskCache::add_checkpoints(uint64_t base_checkpoint_id, std::vector<PackUsage> changes) {
-  const Promise<Status> promise;
-  executor_.post([this, base_checkpoint_id, promise, changes = std::move(changes)]() mutable {
-    tasks_.spawn(forward_checkpoints(base_checkpoint_id, std::move(changes), promise));
-  });
-  return promise.get_future();
+Task<Status> DiskCache::add_checkpoints(uint64_t base_checkpoint_id, std::vector<PackUsage> changes) {
+  if (std::exchange(base_checkpoint_id_, base_checkpoint_id) != base_checkpoint_id) {
+    for (const PackId pack : tracker_.list_new_packs()) tracker_.finish_new_pack(pack);
+  }
+  tracker_.apply_changes(changes);
+  filler_.observe_change(/*restarts_fill=*/false);
+  co_return co_await filler_.wait_for_new_packs();
 }
 
-Task<> DiskCache::forward_checkpoints(uint64_t base_checkpoint_id, std::vector<PackUsage> changes,
-                                      Promise<Status> promise) {
-  promise.set_value(co_await filler_.add_checkpoints(base_checkpoint_id, std::move(changes)));
+void DiskCache::apply_changes(std::span<const PackUsage> changes) {
+  tracker_.apply_changes(changes);
+  filler_.observe_change(/*restarts_fill=*/true);
+}
+
+void DiskCache::update_roles(std::span<const PackId> packs) {
+  for (const PackId pack : packs) tracker_.update_role(pack);
+  filler_.observe_change(/*restarts_fill=*/false);
+}
+
+Task<> DiskCache::update_all_roles() {
+  std::vector<PackId> packs;
+  for (size_t shard_index = 0; shard_index < PackIndex::kShardCount; ++shard_index) {
+    index_.visit_shard(shard_index, [&](PackId pack, const PackState& /*state*/) { packs.push_back(pack); });
+    if (packs.size() < kRolesPerSlice) continue;
+    update_roles(std::exchange(packs, {}));
+    co_await yield_to_executor();
+  }
+  update_roles(packs);
+  filler_.observe_change(/*restarts_fill=*/true);
+}
+
+DiskState DiskCache::get_state() const {
+  if (health_.read_alignment == 0 || health_.is_suspended) return DiskState::kUnreadable;
+  return filler_.is_refusing() ? DiskState::kRefusing : DiskState::kAccepting;
 }
 
 void DiskCache::stage_packs(std::vector<PackUsage> packs) {
-  executor_.post([this, packs = std::move(packs)] { filler_.stage_packs(packs); });
+  executor_.post([this, packs = std::move(packs)] {
+    tracker_.stage_packs(packs);
+    filler_.observe_change(/*restarts_fill=*/false);
+  });
 }
 
 void DiskCache::release_staged_packs(LeaseId import) {
-  executor_.post([this, import] { filler_.release_staged_packs(import); });
+  executor_.post([this, import] {
+    tracker_.release_packs([&](PackId pack, const PackState& state) {
+      return state.use == PackState::Use::kStaged && get_pack_import(pack) == import;
+    });
+  });
 }
 
 void DiskCache::set_member_id(uint64_t id) {
@@ -60,7 +100,7 @@ DiskCacheStatistics DiskCache::get_statistics() const {
   const uint64_t owned_bytes = totals.owned_bytes;
   const uint64_t uncovered_bytes = is_open && !health_.is_suspended ? totals.uncovered_owned_bytes.load() : owned_bytes;
   DiskCacheStatistics statistics{
-      .capacity_bytes = is_open && filler_.has_catalog() ? file_.get_data_capacity_bytes() : 0,
+      .capacity_bytes = is_open && tracker_.has_catalog() ? file_.get_usable_bytes() : 0,
       .used_bytes = totals.stored_bytes,
       .live_bytes = live_bytes,
       .covered_bytes = is_open && !health_.is_suspended ? std::min<uint64_t>(totals.covered_bytes, live_bytes) : 0,
@@ -70,6 +110,7 @@ DiskCacheStatistics DiskCache::get_statistics() const {
       .owned_bytes = owned_bytes,
       .covered_owned_bytes = owned_bytes - std::min(owned_bytes, uncovered_bytes),
       .unfilled_bytes = totals.unfilled_bytes,
+      .is_file_system_full = file_.is_file_system_full(),
       .is_suspended = health_.is_suspended,
       .last_error = health_.get_last_error()};
   source_.add_statistics(statistics);

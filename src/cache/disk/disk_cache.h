@@ -3,6 +3,7 @@
 #include "cache/disk/disk_source.h"
 #include "cache/disk/disk_statistics.h"
 #include "cache/disk/pack_filler.h"
+#include "cache/disk/pack_scrubber.h"
 #include "storage/format/catalog.h"
 
 namespace fstore {
@@ -15,8 +16,8 @@ struct DiskCacheOptions {
 };
 
 // Copies of the database's packs on a local disk. A page's reference names its pack and offset, so neither memory nor
-// start time depends on the page count. The disk is not trusted: every page is verified when it is read. All methods
-// are thread-safe.
+// start time depends on the page count. The disk is not trusted: every page is verified when it is read. Thread-safe,
+// except where noted.
 class DiskCache {
  public:
   // Fills run on `executor`. Without `supplier`, the disk downloads every pack from `store`.
@@ -28,9 +29,19 @@ class DiskCache {
   // Resumes once the files are open, have failed to open, or `deadline` has passed.
   Signal::Awaiter wait_until_opened(TimePoint deadline) { return open_attempted_.wait_for_change(0, deadline); }
 
-  // See PackFiller.
-  void replace_catalog(std::vector<PackUsage> packs);
-  Future<Status> add_checkpoints(uint64_t base_checkpoint_id, std::vector<PackUsage> changes);
+  // These are called on the executor. See CacheTiers.
+  void replace_catalog(std::span<const PackUsage> packs);
+  Task<Status> add_checkpoints(uint64_t base_checkpoint_id, std::vector<PackUsage> changes);
+  // Changes that no checkpoint has yet.
+  void apply_changes(std::span<const PackUsage> changes);
+  // The supplier's roles have changed, of some packs or of all.
+  void update_roles(std::span<const PackId> packs);
+  Task<> update_all_roles();
+  // A peer has received a damaged copy of `pack`.
+  void verify_pack(PackId pack) { scrubber_.add_suspect(pack); }
+  [[nodiscard]] DiskState get_state() const;
+
+  // The packs that an import has uploaded so far, and the end of its lease.
   void stage_packs(std::vector<PackUsage> packs);
   void release_staged_packs(LeaseId import);
 
@@ -45,7 +56,6 @@ class DiskCache {
 
  private:
   Task<> run(uint64_t database_id);
-  Task<> forward_checkpoints(uint64_t base_checkpoint_id, std::vector<PackUsage> changes, Promise<Status> promise);
 
   Executor& executor_;
   DiskHealth health_;
@@ -53,7 +63,11 @@ class DiskCache {
   PackFile file_;
   DiskSource source_;
   PackSupplier store_supplier_;
+  PackSupplier& supplier_;
+  PackTracker tracker_{supplier_, index_, file_};
   PackFiller filler_;
+  PackScrubber scrubber_;
+  uint64_t base_checkpoint_id_ = 0;
   std::atomic<bool> is_started_ = false;
   Signal open_attempted_;
   TaskGroup tasks_;

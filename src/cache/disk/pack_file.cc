@@ -58,6 +58,10 @@ PackFile::PackFile(DiskDevice& device, PackIndex& index, DiskHealth& health, uin
   FSTORE_CHECK(capacity_bytes > sizeof(Record));
 }
 
+uint64_t PackFile::compute_capacity(uint64_t data_bytes) {
+  return data_bytes + (data_bytes / kDiskBlockBytes + 1) * sizeof(Record);
+}
+
 Task<> PackFile::open_files(uint64_t database_id, Signal& attempted) {
   database_id_ = database_id;
   for (;; co_await sleep_for(kRetryInterval)) {
@@ -163,12 +167,14 @@ Task<bool> PackFile::grow_file(uint64_t min_byte_count) {
   for (const uint64_t step_bytes : {std::clamp(old_bytes / kGrowthDivisor, kMinGrowthBytes, kMaxGrowthBytes), 0UL}) {
     const uint64_t new_bytes = std::min(old_bytes + round_up(std::max(step_bytes, min_byte_count), kDiskBlockBytes),
                                         get_data_capacity_bytes());
+    if (new_bytes == old_bytes) break;
     const Status status = co_await device_.grow_data(old_bytes, new_bytes);
     if (status) {
       const uint32_t old_count = std::exchange(block_count_, static_cast<uint32_t>(new_bytes / kDiskBlockBytes));
       allocator_.add_free_blocks(old_count, block_count_ - old_count);
-      co_return true;
     }
+    usable_block_count_ = status && step_bytes > 0 ? max_block_count_ : std::max(block_count_, 1U);
+    if (status) co_return true;
     health_.report_error(status.error());
   }
   next_growth_time_ = get_current_time() + kRetryInterval;

@@ -19,12 +19,16 @@ class PackFile {
 
   // `capacity_bytes` limits both files together.
   PackFile(DiskDevice& device, PackIndex& index, DiskHealth& health, uint64_t capacity_bytes);
+  // The capacity that allows a data file of `data_bytes`.
+  static uint64_t compute_capacity(uint64_t data_bytes);
 
   // Retries until the files open, and adds the packs of this database to the index.
   Task<> open_files(uint64_t database_id, Signal& attempted);
 
   // Extends the data file if the pack does not fit otherwise. One call at a time.
   Task<std::optional<Allocation>> allocate_pack(uint64_t byte_count);
+  // Finds out whether a full file system has space again. Not concurrent with allocate_pack().
+  Task<> retry_growth() { co_await grow_file(0); }
   void release_allocation(const Allocation& allocation);
   // After a success, the caller adds the allocation to the index.
   Task<Status> write_pack(PackId pack, Allocation allocation, SharedBytes bytes);
@@ -34,9 +38,12 @@ class PackFile {
   // Keeps the id in a record without extents.
   void set_member_id(uint64_t id);
 
-  // Thread-safe, like the next two. 0 if the files hold none.
+  // Thread-safe, like the next four. 0 if the files hold none.
   [[nodiscard]] uint64_t get_member_id() const { return member_id_; }
   [[nodiscard]] uint64_t get_data_capacity_bytes() const { return max_block_count_ * kDiskBlockBytes; }
+  [[nodiscard]] bool is_file_system_full() const { return usable_block_count_ < max_block_count_; }
+  // Less than the data capacity while the file system is full.
+  [[nodiscard]] uint64_t get_usable_bytes() const { return usable_block_count_ * kDiskBlockBytes; }
   [[nodiscard]] uint64_t get_written_bytes() const { return written_bytes_; }
 
  private:
@@ -50,6 +57,7 @@ class PackFile {
   DiskHealth& health_;
   const uint32_t max_block_count_;
   const uint32_t max_record_count_;
+  std::atomic<uint32_t> usable_block_count_ = max_block_count_;
   uint64_t database_id_ = 0;
   uint32_t block_count_ = 0;
   uint32_t record_count_ = 0;

@@ -1,10 +1,9 @@
 #include "cache/disk/pack_filler.h"
 
 #include <algorithm>
-#include <tuple>
 
+#include "cache/disk/pack_trailer.h"
 #include "runtime/base/coverage.h"
-#include "storage/format/import.h"
 
 namespace fstore {
 namespace {
@@ -12,252 +11,128 @@ namespace {
 using Use = PackState::Use;
 
 constexpr Duration kPollInterval = 250ms;
-// An adoption stops waiting for a disk that has written nothing for this long.
-constexpr Duration kWriteStallTime = 1s;
-constexpr Duration kRankingInterval = 1s;
-constexpr size_t kMaxRankedPackCount = 1024;
+// A new pack is late after this time. An adoption also stops waiting for a disk that has written nothing for so long.
+constexpr Duration kNewPackTimeout = 1s;
+// A disk that was late or full keeps its DiskState for this long.
+constexpr Duration kStateHoldTime = 5s;
+// Backfills yield for this long after a read has missed the disk.
+constexpr Duration kMissHoldTime = 500ms;
+// The first applies after a change.
+constexpr Duration kMinRankingInterval = 50ms;
+constexpr Duration kMaxRankingInterval = 1s;
 // Read counts halve at this interval.
 constexpr Duration kDecayInterval = 20s;
-// To displace a live pack, another needs this multiple of its reads per byte, even if both counts are off by the
-// margin. Without the margin, the noise of uniform reads would displace packs forever.
-constexpr double kReadCountMargin = 16;
-constexpr double kMinDisplacingRatio = 2;
-// Downloads that take longer mean that the store is saturated, and lower the concurrency of backfills.
-constexpr ConcurrencyLimit::Options kBackfillLimit{1, 8, 32, 1s};
 constexpr size_t kMaxFillCount = 64;
+constexpr size_t kMaxBackfillCount = 16;
 constexpr Duration kMinRetryDelay = 500ms;
 constexpr Duration kMinBackfillPause = 10ms;
 constexpr Duration kMaxRetryDelay = 30s;
-
-// Keeps the last kMaxRankedPackCount elements in the order of `get_rank`.
-void keep_highest(auto& elements, auto get_rank) {
-  if (elements.size() <= kMaxRankedPackCount) return;
-  std::ranges::nth_element(elements, elements.end() - kMaxRankedPackCount, {}, get_rank);
-  elements.erase(elements.begin(), elements.end() - kMaxRankedPackCount);
-}
+// If the store withholds more than one pack and than this fraction of the disk's packs, that is an outage.
+constexpr uint64_t kOutageDivisor = 8;
 
 }  // namespace
 
 PackFiller::PackFiller(const FillOptions& options, PackSupplier& supplier, ErrorReporter& errors, PackIndex& index,
-                       PackFile& file, DiskHealth& health)
+                       PackTracker& tracker, PackFile& file, DiskHealth& health)
     : options_(options),
       supplier_(supplier),
       errors_(errors),
       index_(index),
+      tracker_(tracker),
       file_(file),
       health_(health),
-      backfill_limit_(kBackfillLimit),
       write_budget_bytes_(static_cast<double>(file.get_data_capacity_bytes())) {}
 
 Task<> PackFiller::run() {
-  while (!has_catalog_) co_await changed_.wait();
-  release_packs([](PackId, const PackState& state) { return state.use == Use::kUnknown; });
-  fills_.spawn(follow_roles());
+  while (!tracker_.has_catalog()) co_await changed_.wait();
+  tracker_.release_packs([](PackId, const PackState& state) { return state.use == Use::kUnknown; });
+  while (!supplier_.has_roles()) co_await changed_.wait();
   while (true) {
     const uint64_t generation = changed_.get_generation();
-    while (remove_released_pack(get_current_time() - options_.release_delay)) {
+    while (tracker_.remove_released_pack(get_current_time() - options_.release_delay)) {
     }
-    if (!supplier_.has_roles()) {
-      co_await changed_.wait_for_change(generation, get_current_time() + kPollInterval);
-      continue;
-    }
+    if (index_.take_miss_flag()) miss_time_ = get_current_time();
+    if (file_.is_file_system_full()) co_await file_.retry_growth();
     if (get_current_time() >= next_ranking_time_) rank_packs();
     co_await start_fills();
     const bool is_blocked = backfill_retry_.delay >= kMinRetryDelay;
     const bool has_work = (has_candidates() && !is_blocked) || backfill_count_ > 0;
-    if (!is_idle_ && !has_work && get_current_time() < next_ranking_time_) is_idle_ = !awaits_store();
+    const bool is_ranking_current = next_ranking_time_ == ranking_time_ + kMaxRankingInterval;
+    if (!is_idle_ && !has_work && is_ranking_current) is_idle_ = !awaits_store();
     const Duration delay = backfill_retry_.delay > 0s ? std::min(backfill_retry_.delay, kPollInterval) : kPollInterval;
     co_await changed_.wait_for_change(generation, std::min(next_ranking_time_, get_current_time() + delay));
   }
 }
 
-Task<> PackFiller::follow_roles() {
-  for (;; co_await supplier_.get_role_signal().wait()) {
-    index_.visit_packs([&](PackId pack, PackState& state) { state.role = supplier_.get_role(pack); });
-    for (const PackId pack : std::vector(new_packs_.begin(), new_packs_.end())) {
-      if (supplier_.get_role(pack) == PackRole::kNone) finish_new_pack(pack);
-    }
-    if (index_.get_totals().unfilled_bytes > 0) is_idle_ = false;
-    next_ranking_time_ = kDistantPast;
-    changed_.notify_all();
-  }
-}
-
-void PackFiller::replace_catalog(std::span<const PackUsage> packs) {
-  for (const PackUsage& usage : packs) set_pack_use(usage, Use::kLive);
-  if (has_catalog_.exchange(true)) {
-    release_packs([&](PackId pack, const PackState& state) {
-      return (state.use == Use::kLive || state.use == Use::kNew) &&
-             !std::ranges::binary_search(packs, pack, {}, &PackUsage::pack);
+void PackFiller::observe_change(bool restarts_fill) {
+  if (index_.get_totals().unfilled_bytes > 0) {
+    if (restarts_fill) is_idle_ = false;
+    const bool has_empty_group = std::ranges::any_of(backfills_, [&](const Backfills& backfills) {
+      return backfills.candidates.empty() &&
+             index_.list_packs(backfills.group, 0, backfills.running_count + 1).size() > backfills.running_count;
     });
+    if (restarts_fill || has_empty_group) {
+      next_ranking_time_ = std::min(next_ranking_time_, ranking_time_ + kMinRankingInterval);
+    }
   }
-  new_packs_.clear();
-  is_idle_ = false;
-  next_ranking_time_ = kDistantPast;
   changed_.notify_all();
 }
 
-Task<Status> PackFiller::add_checkpoints(uint64_t base_checkpoint_id, std::vector<PackUsage> changes) {
-  if (std::exchange(base_checkpoint_id_, base_checkpoint_id) != base_checkpoint_id) {
-    while (!new_packs_.empty()) finish_new_pack(*new_packs_.begin());
-  }
-  for (const PackUsage& usage : changes) {
-    if (usage.live_bytes == 0) {
-      release_pack(usage.pack);
-      continue;
-    }
-    // The tables of an import are visible already, so nothing is gained by waiting for its packs.
-    const bool is_owned = supplier_.has_roles() && supplier_.get_role(usage.pack) != PackRole::kNone;
-    if (is_owned && !is_import_pack(usage.pack) && !index_.find_pack(usage.pack)) new_packs_.insert(usage.pack);
-    set_pack_use(usage, new_packs_.contains(usage.pack) ? Use::kNew : Use::kLive);
-  }
+Task<Status> PackFiller::wait_for_new_packs() {
   new_pack_error_.reset();
-  changed_.notify_all();
-
-  TimePoint progress_time = get_current_time();
-  for (uint64_t written_bytes = file_.get_written_bytes(); !new_packs_.empty();) {
+  const TimePoint start_time = checkpoint_time_ = get_current_time();
+  TimePoint progress_time = start_time;
+  co_await yield_to_executor();  // The fills that can start do so.
+  for (uint64_t written_bytes = file_.get_written_bytes();;
+       co_await changed_.wait(get_current_time() + kPollInterval)) {
+    const TimePoint now = get_current_time();
+    const bool are_all_fetching = fetch_count_ > 0 && fetch_count_ == filling_packs_.size();
+    if (std::exchange(written_bytes, file_.get_written_bytes()) != file_.get_written_bytes() || are_all_fetching) {
+      progress_time = now;
+    }
+    const bool is_stalled =
+        health_.read_alignment == 0 || health_.is_suspended || now - progress_time >= kNewPackTimeout;
+    const bool is_late = now - start_time >= kNewPackTimeout;
+    bool is_waiting = false;
+    for (const PackId pack : tracker_.list_new_packs()) {
+      const PackState state = index_.find_pack(pack).value_or(PackState());
+      if (state.is_held()) continue;
+      const bool awaits_disk = !filling_packs_.contains(pack) && is_due(pack) && !are_all_fetching;
+      if (awaits_disk && is_late) refusal_time_ = now;
+      const bool has_peer_copy = state.role != PackRole::kFirstCopy;
+      if (awaits_disk && (is_stalled || (has_peer_copy && is_refusing()))) {
+        record_rare_branch("adoption does not wait for the disk");
+        refusal_time_ = now;
+        tracker_.finish_new_pack(pack);
+      } else {
+        is_waiting = true;
+      }
+    }
+    if (!is_waiting) co_return Status();
     if (new_pack_error_) co_return tl::unexpected(*new_pack_error_);
-    // Downloads that are all in flight wait for the store, not for the disk.
-    if (std::exchange(written_bytes, file_.get_written_bytes()) != file_.get_written_bytes() ||
-        (download_count_ > 0 && download_count_ == filling_packs_.size())) {
-      progress_time = get_current_time();
-    }
-    if (health_.read_alignment == 0 || health_.is_suspended || get_current_time() - progress_time >= kWriteStallTime) {
-      record_rare_branch("adoption does not wait for the disk");
-      while (!new_packs_.empty()) finish_new_pack(*new_packs_.begin());
-      break;
-    }
-    co_await changed_.wait(get_current_time() + kPollInterval);
   }
-  co_return Status();
 }
 
-void PackFiller::stage_packs(std::span<const PackUsage> packs) {
-  for (const PackUsage& usage : packs) {
-    const std::optional<PackState> state = index_.find_pack(usage.pack);
-    if (!state || state->use == Use::kUnknown || state->use == Use::kReleased) set_pack_use(usage, Use::kStaged);
-  }
-  next_ranking_time_ = kDistantPast;
-  changed_.notify_all();
-}
+bool PackFiller::is_refusing() const { return get_current_time() - refusal_time_ < kStateHoldTime; }
 
-void PackFiller::release_staged_packs(LeaseId import) {
-  release_packs([&](PackId pack, const PackState& state) {
-    return state.use == Use::kStaged && get_pack_import(pack) == import;
-  });
-}
-
-void PackFiller::set_pack_use(const PackUsage& usage, Use use) {
-  const PackRole role = supplier_.get_role(usage.pack);
-  bool is_too_short = false;
-  index_.edit_pack(usage.pack, [&](PackState& state) {
-    is_too_short = state.is_stored() && state.total_bytes < usage.total_bytes;
-    if (state.use == Use::kReleased) release_times_.erase(usage.pack);
-    state.use = use;
-    state.role = role;
-    state.total_bytes = usage.total_bytes;
-    state.live_bytes = usage.live_bytes;
-  });
-  // A copy of this database has used the same name.
-  if (is_too_short) file_.remove_pack(usage.pack);
-}
-
-void PackFiller::release_pack(PackId pack) {
-  new_packs_.erase(pack);
-  retries_.erase(pack);
-  index_.edit_pack(pack, [&](PackState& state) {
-    if (std::exchange(state.use, Use::kReleased) == Use::kReleased || !state.is_stored()) return;
-    release_queue_.emplace_back(pack, release_times_[pack] = get_current_time());
-  });
-}
-
-void PackFiller::release_packs(absl::FunctionRef<bool(PackId, const PackState&)> predicate) {
-  std::vector<PackId> packs;
-  index_.visit_packs([&](PackId pack, const PackState& state) {
-    if (predicate(pack, state)) packs.push_back(pack);
-  });
-  std::ranges::sort(packs);
-  for (const PackId pack : packs) release_pack(pack);
-}
-
-// Removes the pack that was released first, unless that was after `max_release_time`.
-bool PackFiller::remove_released_pack(TimePoint max_release_time) {
-  while (!release_queue_.empty() && release_queue_.front().second <= max_release_time) {
-    const auto [pack, time] = release_queue_.front();
-    release_queue_.pop_front();
-    const auto entry = release_times_.find(pack);
-    if (entry == release_times_.end() || entry->second != time) continue;
-    release_times_.erase(entry);
-    file_.remove_pack(pack);
-    return true;
-  }
-  return false;
-}
-
-// No adoption waits for the pack any longer.
-void PackFiller::finish_new_pack(PackId pack) {
-  if (new_packs_.erase(pack) == 0) return;
-  index_.edit_pack(pack, [](PackState& state) { state.use = Use::kLive; });
-  changed_.notify_all();
+bool PackFiller::is_due(PackId pack) const {
+  const auto retry = retries_.find(pack);
+  return retry == retries_.end() || retry->second.time <= get_current_time();
 }
 
 void PackFiller::rank_packs() {
-  const TimePoint now = get_current_time();
-  next_ranking_time_ = now + kRankingInterval;
-  for (Backfills& backfills : backfills_) backfills.candidates.clear();
-  // On a full disk, a checkpoint's new packs take the space of packs that are no longer owned.
-  const PackIndex::Totals& totals = index_.get_totals();
-  if (totals.surplus_bytes == 0) victims_.clear();
-  if (totals.unfilled_bytes == 0 && (totals.surplus_bytes == 0 || !victims_.empty())) return;
-  victims_.clear();
-  const bool halves_counts = now >= next_decay_time_;
-  if (halves_counts) next_decay_time_ = now + kDecayInterval;
-  // Newer packs hold the tables that are written, and most runs and interior pages.
-  const auto get_urgency = [](const Candidate& pack) {
-    return std::tuple(pack.is_live(), pack.get_read_density(), !is_import_pack(pack.pack), pack.pack);
-  };
-  const auto get_coldness = [](const Candidate& pack) {
-    return std::tuple(!pack.state.is_owned(), !pack.is_live(), -pack.get_read_density(kReadCountMargin),
-                      is_import_pack(pack.pack), ~pack.pack);
-  };
-  index_.visit_packs([&](PackId pack, PackState& state) {
-    std::vector<Candidate>& candidates = get_backfills(state.role).candidates;
-    if (state.needs_fill()) {
-      const auto retry = retries_.find(pack);
-      if (retry == retries_.end() || retry->second.time <= now) candidates.push_back({pack, state});
-    } else if (state.is_stored() && (state.use == Use::kLive || state.use == Use::kStaged)) {
-      victims_.push_back({pack, state});
-    }
-    if (halves_counts) state.read_count /= 2;
-    if (candidates.size() == 2 * kMaxRankedPackCount) keep_highest(candidates, get_urgency);
-    if (victims_.size() == 2 * kMaxRankedPackCount) keep_highest(victims_, get_coldness);
-  });
+  ranking_time_ = get_current_time();
+  next_ranking_time_ = ranking_time_ + kMaxRankingInterval;
+  if (ranking_time_ >= next_decay_time_) {
+    next_decay_time_ = ranking_time_ + kDecayInterval;
+    index_.halve_read_counts();
+    std::erase_if(retries_, [&](const auto& entry) { return !index_.find_pack(entry.first); });
+  }
   for (Backfills& backfills : backfills_) {
-    keep_highest(backfills.candidates, get_urgency);
-    std::ranges::sort(backfills.candidates, {}, get_urgency);
-  }
-  keep_highest(victims_, get_coldness);
-  std::ranges::sort(victims_, {}, get_coldness);
-}
-
-Task<> PackFiller::start_fills() {
-  for (const PackId pack : std::vector(new_packs_.begin(), new_packs_.end())) {
-    const auto retry = retries_.find(pack);
-    if (filling_packs_.contains(pack) || (retry != retries_.end() && retry->second.time > get_current_time())) continue;
-    if (!can_start_fill(nullptr)) co_return;
-    if (const std::optional<PackState> state = index_.find_pack(pack); state && !co_await start_fill({pack, *state})) {
-      finish_new_pack(pack);
-    }
-  }
-  while (Backfills* backfills = select_backfills()) {
-    std::vector<Candidate>& candidates = backfills->candidates;
-    Candidate candidate = candidates.back();
-    candidates.pop_back();
-    const std::optional<PackState> state = index_.find_pack(candidate.pack);
-    if (!state || !state->needs_fill() || filling_packs_.contains(candidate.pack)) continue;
-    candidate.state = *state;
-    // There may be more than one ranking holds.
-    if (co_await start_fill(candidate) && candidates.empty()) next_ranking_time_ = kDistantPast;
+    backfills.candidates = ranking_.rank_missing_packs(backfills.group);
+    std::erase_if(backfills.candidates, [&](const RankedPack& candidate) {
+      return filling_packs_.contains(candidate.pack) || !is_due(candidate.pack);
+    });
   }
 }
 
@@ -265,157 +140,185 @@ bool PackFiller::has_candidates() const {
   return std::ranges::any_of(backfills_, [](const Backfills& backfills) { return !backfills.candidates.empty(); });
 }
 
+// The end of an outage is worth waiting for. A few packs that have failed three times, while others arrived, are not.
+bool PackFiller::awaits_store() const {
+  const PackIndex::Totals& totals = index_.get_totals();
+  return std::ranges::any_of(retries_, [&](const auto& entry) {
+    const auto& [pack, retry] = entry;
+    const PackState state = index_.find_pack(pack).value_or(PackState());
+    const bool is_outage =
+        totals.unfilled_bytes > std::max<uint64_t>(state.total_bytes, totals.stored_bytes / kOutageDivisor);
+    return retry.awaits_store && state.needs_fill() &&
+           (is_outage || totals.stored_bytes == 0 || retry.delay < 4 * kMinRetryDelay);
+  });
+}
+
+Task<> PackFiller::start_fills() {
+  std::vector<PackId> new_packs = tracker_.list_new_packs();
+  std::ranges::sort(new_packs, std::greater(), [&](PackId pack) { return supplier_.get_fill_order(pack); });
+  for (const PackId pack : new_packs) {
+    const std::optional<PackState> state = index_.find_pack(pack);
+    if (!state || state->use != Use::kNew || filling_packs_.contains(pack) || !is_due(pack)) continue;
+    if (!can_start_fill(state->total_bytes, nullptr)) co_return;
+    if (co_await start_fill({pack, *state}, nullptr)) continue;
+    tracker_.finish_new_pack(pack);
+    changed_.notify_all();
+  }
+  while (Backfills* backfills = select_backfills()) {
+    const RankedPack ranked = backfills->candidates.back();
+    backfills->candidates.pop_back();
+    const std::optional<PackState> state = index_.find_pack(ranked.pack);
+    const bool is_outdated =
+        !state || !state->needs_fill() || state->role != ranked.state.role || filling_packs_.contains(ranked.pack);
+    const bool has_space = is_outdated || co_await start_fill({ranked.pack, *state}, backfills);
+    // There may be more than one sample holds.
+    if (has_space && backfills->candidates.empty()) next_ranking_time_ = ranking_time_ + kMinRankingInterval;
+  }
+}
+
 // Returns null if no backfill can start.
 PackFiller::Backfills* PackFiller::select_backfills() {
   Backfills& next = *std::ranges::min_element(backfills_, {}, [](const Backfills& backfills) {
     return std::pair(backfills.candidates.empty(), backfills.running_count);
   });
-  return !next.candidates.empty() && can_start_fill(&next) ? &next : nullptr;
+  return !next.candidates.empty() && can_start_fill(next.candidates.back().state.total_bytes, &next) ? &next : nullptr;
 }
 
 // `backfills` is null for a new pack. Backfills leave half of the buffer to new packs.
-bool PackFiller::can_start_fill(const Backfills* backfills) {
+bool PackFiller::can_start_fill(uint32_t byte_count, const Backfills* backfills) {
   const TimePoint now = get_current_time();
   const std::chrono::duration<double> elapsed = now - std::exchange(write_budget_time_, now).value_or(now);
   write_budget_bytes_ =
       std::min(write_budget_bytes_ + elapsed.count() * static_cast<double>(options_.write_bytes_per_second),
                static_cast<double>(file_.get_data_capacity_bytes()));
   if (health_.is_suspended || write_budget_bytes_ <= 0 || filling_packs_.size() >= kMaxFillCount) return false;
-  if (backfills == nullptr) return filling_bytes_ < options_.buffer_bytes || filling_packs_.size() == backfill_count_;
+  const bool has_new_fills = filling_packs_.size() > backfill_count_;
+  if (backfills == nullptr) return filling_bytes_ + byte_count <= options_.buffer_bytes || !has_new_fills;
   if (backfill_retry_.delay > 0s) return now >= backfill_retry_.time && backfill_count_ == 0;
-  return (backfills->running_count == 0 && filling_packs_.size() == backfill_count_) ||
-         (filling_bytes_ < options_.buffer_bytes / 2 && backfill_count_ < backfill_limit_.get_count());
+  return (backfills->running_count == 0 && !has_new_fills) ||
+         (filling_bytes_ + byte_count <= options_.buffer_bytes / 2 && backfill_count_ < kMaxBackfillCount);
 }
 
 // Returns false if there is no space for the pack.
-Task<bool> PackFiller::start_fill(Candidate candidate) {
-  const uint32_t byte_count = candidate.state.total_bytes;
-  if (byte_count > file_.get_data_capacity_bytes()) co_return false;
+Task<bool> PackFiller::start_fill(RankedPack candidate, Backfills* backfills) {
+  PackFetch fetch{candidate.pack, candidate.state.total_bytes, backfills == nullptr};
   if (candidate.state.is_damaged) {
     // The store's copy may be damaged too.
-    postpone_pack(candidate.pack);
-    retries_[candidate.pack].needs_store = true;
+    retries_[fetch.pack].postpone(kMinRetryDelay);
+    ++retries_[fetch.pack].damage_count;
     if (!candidate.state.is_owned()) {
-      file_.remove_pack(candidate.pack);
+      file_.remove_pack(fetch.pack);
       co_return true;
     }
   }
-  std::optional<PackFile::Allocation> allocation;
-  while (!(allocation = co_await file_.allocate_pack(byte_count))) {
-    if (remove_released_pack(kNoDeadline)) continue;
-    // If there is space for both, a damaged copy serves its other pages until the new one is stored.
-    if (std::exchange(candidate.state.is_damaged, false)) {
-      file_.remove_pack(candidate.pack);
-    } else if (!evict_colder_pack(candidate)) {
-      co_return false;
-    }
+  const std::optional<PackFile::Allocation> allocation = co_await allocate_space(candidate);
+  if (!allocation) {
+    if (!candidate.is_staged()) refusal_time_ = get_current_time();
+    co_return false;
   }
-  write_budget_bytes_ -= byte_count;
-  fills_.spawn(fill_pack(candidate, *allocation));
+  const auto retry = retries_.find(fetch.pack);
+  fetch.needs_store = retry != retries_.end() && retry->second.damage_count > 1;
+  fetch.yields_to_reads = !fetch.is_urgent && get_current_time() - miss_time_ < kMissHoldTime;
+  fetch.checkpoint_time = checkpoint_time_;
+  write_budget_bytes_ -= fetch.byte_count;
+  fills_.spawn(fill_pack(fetch, *allocation, backfills));
   co_return true;
 }
 
-bool PackFiller::evict_colder_pack(const Candidate& candidate) {
-  if (victims_.empty()) return false;
-  Candidate victim = victims_.back();
-  if (const std::optional<PackState> state = index_.find_pack(victim.pack)) victim.state.use = state->use;
-  const bool is_hotter =
-      candidate.get_read_density(-kReadCountMargin) > kMinDisplacingRatio * victim.get_read_density(kReadCountMargin);
-  const bool is_needed = candidate.state.use == Use::kStaged || (victim.is_live() && !is_hotter);
-  if (victim.state.is_owned() && is_needed) return false;
-  record_rare_branch("pack displaced from the disk");
-  victims_.pop_back();
-  release_times_.erase(victim.pack);
-  file_.remove_pack(victim.pack);
-  return true;
+Task<std::optional<PackFile::Allocation>> PackFiller::allocate_space(RankedPack candidate) {
+  const uint64_t byte_count = uint64_t{candidate.state.total_bytes} + kPackTrailerBytes;
+  if (byte_count > file_.get_data_capacity_bytes()) co_return std::nullopt;
+  while (true) {
+    if (const std::optional<PackFile::Allocation> allocation = co_await file_.allocate_pack(byte_count))
+      co_return allocation;
+    if (tracker_.remove_released_pack(kNoDeadline)) continue;
+    // If there is space for both, a damaged copy serves its other pages until the new one is stored.
+    const std::optional<PackId> victim =
+        std::exchange(candidate.state.is_damaged, false) ? candidate.pack : ranking_.select_victim(candidate);
+    if (!victim) co_return std::nullopt;
+    record_rare_branch("pack displaced from the disk");
+    file_.remove_pack(*victim);
+  }
 }
 
-Task<> PackFiller::fill_pack(Candidate candidate, PackFile::Allocation allocation) {
-  const PackId pack = candidate.pack;
-  const uint32_t byte_count = candidate.state.total_bytes;
-  const bool is_new = candidate.state.use == Use::kNew;
-  size_t& running_count = get_backfills(candidate.state.role).running_count;
-  running_count += is_new ? 0 : 1;
-  filling_packs_.insert(pack);
-  filling_bytes_ += byte_count;
-  backfill_count_ += is_new ? 0 : 1;
-  const Status status = co_await copy_pack(pack, byte_count, allocation, is_new);
-  bool is_kept = false;
+Task<> PackFiller::fill_pack(PackFetch fetch, PackFile::Allocation allocation, Backfills* backfills) {
+  filling_packs_.insert(fetch.pack);
+  filling_bytes_ += fetch.byte_count;
+  if (backfills != nullptr) {
+    ++backfills->running_count;
+    ++backfill_count_;
+  }
+  const Status status = co_await copy_pack(fetch, allocation);
   if (status) {
     backfill_retry_ = {};
-    PackFile::Allocation damaged_copy;
-    index_.edit_pack(pack, [&](PackState& state) {
-      is_kept = state.total_bytes != 0 && state.total_bytes <= byte_count && (!state.is_stored() || state.is_damaged);
-      if (!is_kept) return;
-      damaged_copy = {std::exchange(state.extents, allocation.extents),
-                      std::exchange(state.record_index, allocation.record_index)};
-      state.stored_bytes = byte_count;
-      state.is_damaged = false;
-    });
-    if (!damaged_copy.extents.is_empty()) file_.release_allocation(damaged_copy);
-    finish_new_pack(pack);
-  } else if (index_.find_pack(pack)) {
-    postpone_pack(pack);
+    install_pack(fetch, allocation);
+    tracker_.finish_new_pack(fetch.pack);
   } else {
-    retries_.erase(pack);
+    file_.release_allocation(allocation);
+    retries_[fetch.pack].postpone(kMinRetryDelay);
   }
+  index_.set_buffer(fetch.pack, nullptr);
   // While the store or the disk fails every copy, trying each missing pack in turn would only load the store.
   if (has_error_code(status, ErrorCode::kUnavailable) && get_current_time() >= backfill_retry_.time) {
     backfill_retry_.postpone(kMinBackfillPause);
   }
-  index_.set_buffer(pack, nullptr);
-  if (!is_kept) file_.release_allocation(allocation);
-  supplier_.finish_fetch(pack, is_kept);
-  running_count -= is_new ? 0 : 1;
-  filling_packs_.erase(pack);
-  filling_bytes_ -= byte_count;
-  backfill_count_ -= is_new ? 0 : 1;
+  filling_packs_.erase(fetch.pack);
+  filling_bytes_ -= fetch.byte_count;
+  if (backfills != nullptr) {
+    --backfills->running_count;
+    --backfill_count_;
+  }
   changed_.notify_all();
 }
 
-Task<Status> PackFiller::copy_pack(PackId pack, uint32_t byte_count, PackFile::Allocation allocation, bool is_new) {
-  const TimePoint start_time = get_current_time();
-  const auto retry = retries_.find(pack);
-  const PackFetch fetch{pack, byte_count, is_new, retry != retries_.end() && retry->second.needs_store};
-  ++download_count_;
+Task<Status> PackFiller::copy_pack(PackFetch fetch, PackFile::Allocation allocation) {
+  ++fetch_count_;
   Result<SharedBytes> bytes = co_await supplier_.fetch_pack(fetch);
-  --download_count_;
-  if (!is_new) backfill_limit_.record_response(get_current_time() - start_time, backfill_count_);
-  // No checkpoint would release it: the garbage of a committed import is collected long before its lease ends.
-  if (has_error_code(bytes, ErrorCode::kNotFound) && index_.find_pack(pack).value_or(PackState()).use == Use::kStaged) {
-    release_pack(pack);
-    co_return tl::unexpected(bytes.error());
-  }
+  --fetch_count_;
   if (!bytes) {
-    // A pack that is not found was usually collected, and the next checkpoint releases it.
-    if (bytes.error().code != ErrorCode::kNotFound || retries_.contains(pack)) {
-      errors_.report_error("copying a pack to the disk cache", bytes.error());
-    }
-    retries_[pack].awaits_store = bytes.error().code == ErrorCode::kUnavailable;
-    if (bytes.error().code != ErrorCode::kUnavailable) {
-      finish_new_pack(pack);
-    } else if (new_packs_.contains(pack)) {
-      new_pack_error_ = bytes.error();
-    }
+    handle_fetch_error(fetch.pack, bytes.error());
     co_return tl::unexpected(bytes.error());
   }
-  if (const auto entry = retries_.find(pack); entry != retries_.end()) entry->second.awaits_store = false;
-  index_.set_buffer(pack, *bytes);
-  const Status status = co_await file_.write_pack(pack, allocation, std::move(*bytes));
+  if (const auto entry = retries_.find(fetch.pack); entry != retries_.end()) entry->second.awaits_store = false;
+  index_.set_buffer(fetch.pack, *bytes);
+  changed_.notify_all();
+  const Status status = co_await file_.write_pack(fetch.pack, allocation, std::move(*bytes));
   if (!status) {
     health_.report_error(status.error());
-    finish_new_pack(pack);
+    refusal_time_ = get_current_time();
+    tracker_.finish_new_pack(fetch.pack);
   }
   co_return status;
 }
 
-bool PackFiller::awaits_store() const {
-  return std::ranges::any_of(retries_, [&](const auto& entry) {
-    return entry.second.awaits_store && index_.find_pack(entry.first).value_or(PackState()).needs_fill();
-  });
+void PackFiller::handle_fetch_error(PackId pack, const Error& error) {
+  const Use use = index_.find_pack(pack).value_or(PackState()).use;
+  // No checkpoint would release it: the garbage of a committed import is collected long before its lease ends.
+  if (error.code == ErrorCode::kNotFound && use == Use::kStaged) return tracker_.release_pack(pack);
+  // A pack that is not found was usually collected, and the next checkpoint releases it.
+  if (error.code != ErrorCode::kNotFound || retries_.contains(pack)) {
+    errors_.report_error("copying a pack to the disk cache", error);
+  }
+  retries_[pack].awaits_store = error.code == ErrorCode::kUnavailable;
+  if (error.code != ErrorCode::kUnavailable) {
+    tracker_.finish_new_pack(pack);
+  } else if (use == Use::kNew) {
+    new_pack_error_ = error;
+  }
 }
 
-void PackFiller::postpone_pack(PackId pack) { retries_[pack].postpone(kMinRetryDelay); }
+void PackFiller::install_pack(const PackFetch& fetch, PackFile::Allocation allocation) {
+  index_.edit_pack(fetch.pack, [&](PackState& state) {
+    if (state.total_bytes == 0 || state.total_bytes > fetch.byte_count || (state.is_stored() && !state.is_damaged))
+      return;
+    std::swap(state.extents, allocation.extents);
+    std::swap(state.record_index, allocation.record_index);
+    state.stored_bytes = fetch.byte_count + kPackTrailerBytes;
+    state.is_damaged = false;
+  });
+  // The damaged copy, or the new one if the pack was released meanwhile.
+  if (!allocation.extents.is_empty()) file_.release_allocation(allocation);
+}
 
 void PackFiller::Retry::postpone(Duration min_delay) {
   delay = std::clamp(2 * delay, min_delay, kMaxRetryDelay);

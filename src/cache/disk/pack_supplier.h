@@ -1,6 +1,5 @@
 #pragma once
 
-#include "runtime/base/signal.h"
 #include "runtime/base/task.h"
 #include "storage/format/types.h"
 #include "storage/object_store/object_store.h"
@@ -9,16 +8,18 @@ namespace fstore {
 
 // What one disk does about a pack.
 enum class PackRole : uint8_t {
-  kFirstOwner,  // Stores it, and usually is the one that downloads it.
-  kOwner,       // Stores it, and usually copies it from a peer.
-  kNone,        // Keeps a copy from earlier only until it needs the space.
+  kFirstCopy,  // Stores it, because the zone has no copy. It usually comes from the store.
+  kOwner,      // Stores it, and copies it from a peer.
+  kNone,       // Keeps a copy from earlier until it needs the space and a peer has one.
 };
 
 struct PackFetch {
   PackId pack = 0;
-  uint32_t byte_count = 0;
-  bool is_urgent = false;    // An adoption waits for it.
-  bool needs_store = false;  // An earlier copy was damaged, and may have come from a peer.
+  uint32_t byte_count = 0;       // Without the trailer.
+  bool is_urgent = false;        // An adoption waits for it.
+  bool needs_store = false;      // A copy with a correct trailer had a damaged page.
+  bool yields_to_reads = false;  // Clients are waiting for pages on the same link.
+  TimePoint checkpoint_time;     // When the newest checkpoint reached this disk.
 };
 
 // Tells a disk which packs to store, and delivers them. This base class is for a disk that is alone: it owns every
@@ -28,19 +29,21 @@ class PackSupplier {
   explicit PackSupplier(ObjectStore& store) : store_(store) {}
   virtual ~PackSupplier() = default;
 
-  // False while the node waits to learn its share.
+  // False while the node waits to learn its share. The disk is told when this or a role changes.
   [[nodiscard]] virtual bool has_roles() const { return true; }
-  [[nodiscard]] virtual PackRole get_role(PackId /*pack*/) const { return PackRole::kFirstOwner; }
-  // Notified when either of the two above changes.
-  Signal& get_role_signal() { return roles_changed_; }
+  [[nodiscard]] virtual PackRole get_role(PackId /*pack*/) const { return PackRole::kFirstCopy; }
+  // True if this disk may drop its copy, because a peer keeps one.
+  [[nodiscard]] virtual bool is_redundant(PackId /*pack*/) const { return false; }
+  // Of packs that are read equally often, the one with the highest value is filled first.
+  [[nodiscard]] virtual uint64_t get_fill_order(PackId pack) const { return pack; }
 
-  // Returns exactly `byte_count` unverified bytes. Each call is followed by one of finish_fetch().
+  // Returns the pack with its trailer.
   virtual Task<Result<SharedBytes>> fetch_pack(PackFetch fetch);
-  virtual void finish_fetch(PackId /*pack*/, bool /*is_stored*/) {}
+  // Thread-safe. The node has become able, or unable, to serve the pack.
+  virtual void observe_holding(PackId /*pack*/, bool /*is_held*/) {}
 
  private:
   ObjectStore& store_;
-  Signal roles_changed_;
 };
 
 }  // namespace fstore

@@ -82,6 +82,5 @@ class CacheSource {
   // Appends the calling executor's readers of the disks that have `pack`.
   virtual void add_readers(PackId pack, Priority priority, RangeReaders& readers) = 0;
 };
-using PageSource = CacheSource;
 
 }  // namespace fstore

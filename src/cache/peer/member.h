@@ -20,8 +20,6 @@ struct Member {
   uint64_t capacity_bytes = 0;
   // The database fits its disk, and the zone's copy count is automatic. The others own what they would without this.
   bool owns_all_packs = false;
-  // It has joined since all members last had their shares. Those that are not new still have the packs that it took.
-  bool is_new = false;
 
   // The other fields are recent reports, and do not affect ownership.
   bool is_connected = false;   // To the primary.
@@ -32,7 +30,8 @@ struct Member {
 
   bool operator==(const Member&) const = default;
   static void visit_fields(auto& self, auto& archive) {
-    archive(self.id, self.address, self.zone, self.capacity_bytes, self.owns_all_packs, self.is_new, self.is_connected,
+    bool is_new = false;  // Only version 0.2.0 uses it.
+    archive(self.id, self.address, self.zone, self.capacity_bytes, self.owns_all_packs, is_new, self.is_connected,
             self.is_filled, self.is_filling, self.covered_bytes, self.fill_ppm);
   }
 };

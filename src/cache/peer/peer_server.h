@@ -19,10 +19,6 @@ class PeerServer {
   // `disk` may be null.
   PeerServer(CacheSource* disk, PageCache& memory, const PeerIdentity& identity, ChallengeHandler answer_challenge,
              HoldingsHandler serve_holdings = nullptr);
-  // Answers only from the disk.
-  PeerServer(CacheSource* disk, const PeerIdentity& identity, ChallengeHandler answer_challenge,
-             std::span<Executor* const> /*readers*/, Executor& /*background*/)
-      : disk_(disk), memory_(empty_memory_), identity_(identity), answer_challenge_(std::move(answer_challenge)) {}
 
   // Called on the executor to which `channel` belongs.
   void accept_peer(std::unique_ptr<Channel> channel, ChannelKind kind);
@@ -40,8 +36,6 @@ class PeerServer {
   Task<> serve_connection(PeerSession::Context& context, std::unique_ptr<Channel> channel, ChannelKind kind);
   Task<Status> verify_requester(Channel& channel);
 
-  Reclaimer empty_reclaimer_;
-  PageCache empty_memory_{kKiB, empty_reclaimer_};
   CacheSource* disk_;
   PageCache& memory_;
   const PeerIdentity& identity_;

@@ -17,9 +17,6 @@ class PeerSource final : public CacheSource, public PeerClient {
   };
 
   PeerSource(const PeerEnvironment& environment, const PlacementHolder& placement, const Executors& executors);
-  PeerSource(const PeerEnvironment& environment, const PlacementHolder& placement, const Executors& executors,
-             bool /*is_hedging_enabled*/)
-      : PeerSource(environment, placement, executors) {}
 
   // Thread-safe, like the next one.
   void start();

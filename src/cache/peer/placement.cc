@@ -1,16 +1,12 @@
 #include "cache/peer/placement.h"
 
 #include <algorithm>
-#include <array>
 #include <cmath>
 #include <tuple>
 #include <utility>
 
 namespace fstore {
 namespace {
-
-// Enough to notice the packs that two of 32 members share.
-constexpr PackId kSamplePackCount = 2048;
 
 // The finalizer of SplitMix64. All versions must compute the same value, or an upgrade would move every pack.
 uint64_t mix_bits(uint64_t value) {
@@ -29,6 +25,7 @@ double compute_distance(const Member& member, uint64_t pack_hash) {
 
 Placement::Placement(std::vector<Member> members, size_t copy_count, MemberId own_id)
     : members_(std::move(members)),
+      views_(members_.size()),
       copy_count_(std::clamp<size_t>(copy_count, 1, std::max<size_t>(members_.size(), 1))),
       own_id_(own_id) {
   std::ranges::sort(members_, {}, &Member::id);
@@ -50,84 +47,48 @@ Placement::Members Placement::rank_members(PackId pack) const {
   return ranking;
 }
 
-size_t Placement::get_own_rank(PackId pack) const {
-  if (!own_member_index_) return members_.empty() ? 0 : SIZE_MAX;
+bool Placement::is_owner(const Member& member, PackId pack) const {
+  if (member.owns_all_packs || copy_count_ == members_.size()) return true;
   const uint64_t pack_hash = mix_bits(pack);
-  const double own_distance = compute_distance(members_[*own_member_index_], pack_hash);
-  const auto is_closer = [&](const Member& member) { return compute_distance(member, pack_hash) < own_distance; };
-  return static_cast<size_t>(std::ranges::count_if(members_, is_closer));
+  const double distance = compute_distance(member, pack_hash);
+  const auto is_closer = [&](const Member& other) { return compute_distance(other, pack_hash) < distance; };
+  return std::cmp_less(std::ranges::count_if(members_, is_closer), copy_count_);
 }
 
 bool Placement::owns_pack(PackId pack) const {
-  return (own_member_index_ && members_[*own_member_index_].owns_all_packs) || get_own_rank(pack) < copy_count_;
+  return own_member_index_ ? is_owner(members_[*own_member_index_], pack) : members_.empty();
 }
 
-// The peers that have the pack if they are filled. Previous owners count only while a new owner is not filled.
-Placement::Members Placement::list_holders(const Members& ranking) const {
+uint64_t Placement::get_own_affinity(PackId pack) const { return mix_bits(own_id_ ^ mix_bits(pack)); }
+
+Placement::Members Placement::select_holders(PackId pack, bool is_readable, size_t max_count) const {
   Members holders;
-  size_t old_member_count = 0;
-  bool is_moving = false;
-  for (size_t rank = 0; rank < ranking.size(); ++rank) {
-    const Member* member = ranking[rank];
-    const bool is_owner = rank < copy_count_ || member->owns_all_packs;
-    const bool is_previous_owner = !member->is_new && old_member_count++ < copy_count_;
-    is_moving = is_moving || (is_owner && member->is_new && !member->is_filled);
-    if (member->id != own_id_ && (is_owner || (is_previous_owner && is_moving))) holders.push_back(member);
+  if (!has_peers()) return holders;
+  const HolderMask mask = holders_ ? holders_->find_pack(pack).holders : 0;
+  // Each node starts elsewhere, so that a hot pack loads all its copies.
+  size_t index = mix_bits(pack ^ own_id_) % members_.size();
+  for (size_t count = 0; count < members_.size() && holders.size() < max_count; ++count) {
+    if (++index == members_.size()) index = 0;
+    const Member& member = members_[index];
+    const PeerView& view = views_[index];
+    if (member.id == own_id_ || view.is_readable != is_readable) continue;
+    if (view.holder_bit != 0 ? (mask & view.holder_bit) != 0 : member.is_filled && is_owner(member, pack)) {
+      holders.push_back(&member);
+    }
   }
   return holders;
 }
 
 Placement::Members Placement::list_sources(PackId pack) const {
-  const Members ranking = rank_members(pack);
-  Members holders = list_holders(ranking);
-  // A member can have the pack from a placement that was never filled, or from before a takeover.
-  if (std::ranges::none_of(holders, &Member::is_filled)) {
-    for (const Member* member : ranking) {
-      if (holders.size() >= kMaxSourceCount) break;
-      if (member->id != own_id_ && std::ranges::count(holders, member) == 0) holders.push_back(member);
-      if (member->is_filled) break;
-    }
-  }
-  Members sources;
-  for (const int delay_class : {0, 1, 2}) {
-    for (const Member* member : holders) {
-      if ((member->is_connected ? (member->is_filled ? 0 : 1) : 2) != delay_class) continue;
-      sources.push_back(member);
-      if (sources.size() == kMaxSourceCount) return sources;
-    }
-  }
+  Members sources = select_holders(pack, true, kMaxSourceCount);
+  if (sources.empty()) sources = select_holders(pack, false, kMaxSourceCount);
+  std::ranges::sort(sources);
   return sources;
-}
-
-bool Placement::has_filled_source(PackId pack) const {
-  return std::ranges::any_of(list_holders(rank_members(pack)),
-                             [](const Member* member) { return member->is_connected && member->is_filled; });
-}
-
-Placement::Coverage Placement::estimate_peer_coverage(std::span<const uint32_t> fills_ppm) const {
-  const uint32_t max_fill_ppm = fills_ppm.empty() ? 0 : std::ranges::max(fills_ppm);
-  if (max_fill_ppm == 0 || copy_count_ == members_.size()) {
-    const double share = static_cast<double>(max_fill_ppm) / kMillion;
-    return {share, share};
-  }
-  if (std::cmp_greater(std::ranges::count(fills_ppm, kMillion) + copy_count_, members_.size())) return {1, 1};
-  std::array<double, 2> sums{};  // Of the owned packs, and of the others.
-  std::array<double, 2> counts{};
-  for (PackId pack = 0; pack < kSamplePackCount; ++pack) {
-    uint32_t fill_ppm = 0;
-    for (const Member* holder : list_holders(rank_members(pack))) {
-      fill_ppm = std::max(fill_ppm, fills_ppm[holder - members_.data()]);
-    }
-    const size_t index = owns_pack(pack) ? 0 : 1;
-    sums[index] += fill_ppm;
-    counts[index] += kMillion;
-  }
-  return {sums[0] / std::max(counts[0], 1.0), sums[1] / std::max(counts[1], 1.0)};
 }
 
 bool Placement::has_same_ownership(const Placement& other) const {
   const auto get_weight = [](const Member& member) {
-    return std::tuple(member.id, member.capacity_bytes, member.owns_all_packs, member.is_new);
+    return std::tuple(member.id, member.capacity_bytes, member.owns_all_packs);
   };
   return own_id_ == other.own_id_ && copy_count_ == other.copy_count_ &&
          std::ranges::equal(members_, other.members_, {}, get_weight, get_weight);
@@ -139,12 +100,30 @@ std::shared_ptr<const Placement> PlacementHolder::get_placement() const {
 }
 
 void PlacementHolder::set_placement(Placement placement) {
-  auto pointer = std::make_shared<const Placement>(std::move(placement));
   {
     const MutexLock lock(mutex_);
-    placement_.swap(pointer);
+    publish_placement(std::move(placement));
   }
   changed_.notify_all();
+}
+
+void PlacementHolder::set_peer_views(std::map<MemberId, PeerView> views) {
+  {
+    const MutexLock lock(mutex_);
+    if (views == views_) return;
+    views_ = std::move(views);
+    publish_placement(*placement_);
+  }
+  changed_.notify_all();
+}
+
+void PlacementHolder::publish_placement(Placement placement) {
+  placement.holders_ = holders_;
+  for (size_t index = 0; index < placement.members_.size(); ++index) {
+    const auto view = views_.find(placement.members_[index].id);
+    placement.views_[index] = view != views_.end() ? view->second : PeerView();
+  }
+  placement_ = std::make_shared<const Placement>(std::move(placement));
 }
 
 const std::shared_ptr<const Placement>& CachedPlacement::get_placement() {

@@ -1,29 +1,33 @@
-// Which members of a zone store a pack. Nodes may disagree about that, which costs time and never an answer.
+// Which members of a zone should store a pack, and which do. Nodes may disagree about both, which costs time and never
+// an answer.
 #pragma once
 
 #include <boost/container/small_vector.hpp>
+#include <map>
 #include <memory>
 #include <span>
 #include <vector>
 
+#include "cache/peer/holder_index.h"
 #include "cache/peer/member.h"
 #include "runtime/base/signal.h"
-#include "storage/format/types.h"
 
 namespace fstore {
 
+// What a node has learned about a peer from the peer itself.
+struct PeerView {
+  HolderMask holder_bit = 0;  // 0 if it has not published its packs.
+  bool is_readable = false;   // It answers, and its disk works.
+
+  bool operator==(const PeerView&) const = default;
+};
+
 // One zone as one node sees it. Packs are assigned by weighted rendezvous hashing, so a member that joins or leaves
-// moves only its own share. Immutable; pointers to members are valid as long as the placement.
+// moves only its own share. Only the holders change; pointers to members are valid as long as the placement.
 class Placement {
  public:
   using Members = boost::container::small_vector<const Member*, 32>;
   static constexpr size_t kMaxSourceCount = 4;
-
-  // Shares from 0 to 1.
-  struct Coverage {
-    double of_owned_packs = 0;
-    double of_other_packs = 0;
-  };
 
   // No peers: this node owns every pack.
   Placement() = default;
@@ -40,25 +44,29 @@ class Placement {
 
   // All members. The first get_copy_count() own the pack, as do those with Member::owns_all_packs.
   [[nodiscard]] Members rank_members(PackId pack) const;
-  // This node's index in rank_members(), or SIZE_MAX.
-  [[nodiscard]] size_t get_own_rank(PackId pack) const;
+  [[nodiscard]] bool is_owner(const Member& member, PackId pack) const;
   [[nodiscard]] bool owns_pack(PackId pack) const;
-  // At most kMaxSourceCount peers, in the order in which to ask them: the owners and the previous ones and, if none of
-  // those is filled, the next in rank. Filled members precede the others, and disconnected members are last.
-  [[nodiscard]] Members list_sources(PackId pack) const;
-  // True if a peer that is connected and filled owns the pack, or did before the new members joined.
-  [[nodiscard]] bool has_filled_source(PackId pack) const;
-  // The share of packs that peers can serve. `fills_ppm` has each member's Member::fill_ppm, or 0 for one that this
-  // node cannot reach.
-  [[nodiscard]] Coverage estimate_peer_coverage(std::span<const uint32_t> fills_ppm) const;
+  // Pseudorandom. The higher it is, the earlier this node tends to rank.
+  [[nodiscard]] uint64_t get_own_affinity(PackId pack) const;
 
-  // True if both give every pack the same owners and previous owners.
+  // The readable peers that hold the pack. One that has not published its packs, as version 0.2.0 does not, is assumed
+  // to hold those that it owns.
+  [[nodiscard]] Members list_holders(PackId pack) const { return select_holders(pack, true, SIZE_MAX); }
+  [[nodiscard]] bool has_filled_source(PackId pack) const { return !select_holders(pack, true, 1).empty(); }
+  // The peers that a read may ask: at most kMaxSourceCount of those or, if there is none, of the other holders.
+  [[nodiscard]] Members list_sources(PackId pack) const;
+
+  // True if both give every pack the same owners.
   [[nodiscard]] bool has_same_ownership(const Placement& other) const;
 
  private:
-  [[nodiscard]] Members list_holders(const Members& ranking) const;
+  friend class PlacementHolder;
+
+  [[nodiscard]] Members select_holders(PackId pack, bool is_readable, size_t max_count) const;
 
   std::vector<Member> members_;
+  std::vector<PeerView> views_;  // Parallel to `members_`.
+  std::shared_ptr<const HolderIndex> holders_;
   size_t copy_count_ = 1;
   MemberId own_id_ = 0;
   std::optional<size_t> own_member_index_;
@@ -70,12 +78,18 @@ class PlacementHolder {
   // Never null.
   [[nodiscard]] std::shared_ptr<const Placement> get_placement() const;
   void set_placement(Placement placement);
-  // Notified by set_placement(), up to several times a second.
+  void set_peer_views(std::map<MemberId, PeerView> views);
+  // Notified by these two, up to several times a second.
   [[nodiscard]] Signal& get_change_signal() const { return changed_; }
+  HolderIndex& get_holder_index() { return *holders_; }
 
  private:
+  void publish_placement(Placement placement) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+
+  const std::shared_ptr<HolderIndex> holders_ = std::make_shared<HolderIndex>();
   mutable Mutex mutex_;
   std::shared_ptr<const Placement> placement_ ABSL_GUARDED_BY(mutex_) = std::make_shared<const Placement>();
+  std::map<MemberId, PeerView> views_ ABSL_GUARDED_BY(mutex_);
   mutable Signal changed_;
 };
 

@@ -1,5 +1,6 @@
 #include "cluster/membership/catalog_follower.h"
 
+#include "engine/adoption/import_stager.h"
 #include "runtime/base/backoff.h"
 #include "storage/metadata/stored_objects.h"
 
@@ -9,32 +10,41 @@ namespace {
 // The disk goes on with a checkpoint's packs after this time, but no longer before the next one's.
 constexpr Duration kFillTimeout = 2s;
 
-Task<Status> advance_catalog(ObjectStore& store, DiskCache& disk, std::optional<uint64_t> checkpoint_id,
-                             const Root& root) {
+Task<Status> advance_catalog(ObjectStore& store, CacheTiers& tiers, Leases& leases,
+                             std::optional<uint64_t> checkpoint_id, const Root& root) {
   if (checkpoint_id && root.retains_checkpoint(*checkpoint_id + 1)) {
     const Result<std::vector<Manifest>> manifests = co_await read_manifests(store, root, *checkpoint_id);
     FSTORE_CO_RETURN_IF_ERROR(manifests);
-    Future<Status> filled = disk.add_checkpoints(*checkpoint_id, collect_pack_changes(*manifests));
+    for (const Manifest& manifest : *manifests) {
+      for (const Lease& lease : manifest.leases) apply_lease(lease, leases);
+    }
+    Future<Status> filled = tiers.add_checkpoints(*checkpoint_id, collect_pack_changes(*manifests), kDistantPast);
     co_await filled.wait_until_ready(get_current_time() + kFillTimeout);
     co_return Status();
   }
-  disk.start(root.database_id);
+  tiers.get_disk()->start(root.database_id);
   const Result<Catalog> catalog = co_await read_catalog(store, root);
   FSTORE_CO_RETURN_IF_ERROR(catalog);
-  disk.replace_catalog(list_packs(*catalog));
+  leases = catalog->leases;
+  tiers.replace_catalog(list_packs(*catalog));
+  tiers.set_attached_packs({});
   co_return Status();
 }
 
 }  // namespace
 
-Task<> follow_catalog(ObjectStore& store, RootTracker& roots, ErrorReporter& errors, DiskCache& disk) {
+Task<> follow_catalog(ObjectStore& store, RootTracker& roots, ErrorReporter& errors, CacheTiers& tiers) {
+  Leases leases;
+  TaskGroup stager;
+  stager.spawn(stage_imported_packs([&leases] { return std::make_shared<const Leases>(leases); }, store, errors,
+                                    *tiers.get_disk()));
   Backoff backoff;
   for (std::optional<uint64_t> checkpoint_id;;) {
     const uint64_t generation = roots.get_change_signal().get_generation();
     const std::shared_ptr<const Root> root = roots.get_newest_root();
     if (!root || (checkpoint_id && *checkpoint_id >= root->checkpoint.id)) {
       co_await roots.get_change_signal().wait_for_change(generation);
-    } else if (const Status status = co_await advance_catalog(store, disk, checkpoint_id, *root); status) {
+    } else if (const Status status = co_await advance_catalog(store, tiers, leases, checkpoint_id, *root); status) {
       checkpoint_id = root->checkpoint.id;
       errors.mark_started();
       backoff.reset();

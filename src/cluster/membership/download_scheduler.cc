@@ -8,17 +8,20 @@ namespace fstore {
 namespace {
 
 constexpr size_t kMaxSourceCount = 65536;
-// A pack goes to the next member once its downloader has taken this multiple of the typical time, and the minimum.
-constexpr int kTimeoutFactor = 4;
-constexpr Duration kMinUrgentTimeout = 1s;
+constexpr Duration kMinUrgentTimeout = 500ms;
 constexpr Duration kMinBackfillTimeout = 5s;
-constexpr int kSmoothingDivisor = 8;
+// A late download adds the first to a member's score, and a timely one subtracts 1. A store's ordinary tail stays below
+// the second.
+constexpr int kLatenessIncrement = 3;
+constexpr int kMinSlowScore = 4;
+constexpr int kMaxLatenessScore = 12;
 
 }  // namespace
 
 void DownloadScheduler::add_request(const std::string& zone, MemberId member, const DownloadRequest& request,
                                     TimePoint now) {
   const Key key{zone, request.pack};
+  lateness_scores_.try_emplace(member);
   if (const auto source = sources_.find(key); source != sources_.end() && !request.needs_store &&
                                               source->second != member && source->second != request.failed_source) {
     return send_reply_(member, {request.pack, source->second});
@@ -34,22 +37,26 @@ void DownloadScheduler::add_request(const std::string& zone, MemberId member, co
 void DownloadScheduler::record_report(const std::string& zone, MemberId member, const DownloadReport& report,
                                       TimePoint now) {
   const Key key{zone, report.pack};
-  const bool is_stored = report.progress == DownloadReport::Progress::kStored;
-  if (is_stored) record_source(key, member);
+  const bool is_downloaded = report.progress == DownloadReport::Progress::kDownloaded;
+  const bool is_readable = report.progress == DownloadReport::Progress::kReadable;
+  if (is_downloaded && probe_deadlines_.erase({member, report.pack}) > 0) record_lateness(member, false);
   const auto entry = transfers_.find(key);
+  const bool is_downloader = entry != transfers_.end() && entry->second.downloader == member;
+  if (!is_downloader && is_slow(member)) return;
+  if (is_readable) record_source(key, member);
   if (entry == transfers_.end()) return;
   Transfer& transfer = entry->second;
-  if (transfer.downloader == member) {
-    const bool is_downloaded = report.progress == DownloadReport::Progress::kDownloaded;
+  if (is_downloader) {
     if (is_downloaded && transfer.is_downloading) {
-      typical_download_time_ += (now - transfer.grant_time - typical_download_time_) / kSmoothingDivisor;
+      timer_.record_transfer(transfer.byte_count, now - transfer.grant_time);
+      record_lateness(member, false);
       if (!transfer.is_urgent) budget_.record_download(now - transfer.grant_time);
     }
     end_download(transfer);
     if (!is_downloaded) transfer.downloader = 0;
   }
   std::erase_if(transfer.waiters, [&](const Waiter& waiter) {
-    if (!is_stored || waiter.request.needs_store) return false;
+    if (!is_readable || waiter.request.needs_store) return false;
     send_reply_(waiter.member, {report.pack, member});
     return true;
   });
@@ -58,6 +65,8 @@ void DownloadScheduler::record_report(const std::string& zone, MemberId member, 
 }
 
 void DownloadScheduler::remove_member(MemberId member, TimePoint now) {
+  lateness_scores_.erase(member);
+  std::erase_if(probe_deadlines_, [&](const auto& probe) { return probe.first.first == member; });
   for (auto entry = transfers_.begin(); entry != transfers_.end();) {
     Transfer& transfer = entry->second;
     std::erase_if(transfer.waiters, [&](const Waiter& waiter) { return waiter.member == member; });
@@ -71,21 +80,47 @@ void DownloadScheduler::remove_member(MemberId member, TimePoint now) {
 }
 
 void DownloadScheduler::advance_time(TimePoint now) {
+  std::erase_if(probe_deadlines_, [&](const auto& probe) {
+    if (now > probe.second) record_lateness(probe.first.first, true);
+    return now > probe.second;
+  });
   for (auto entry = transfers_.begin(); entry != transfers_.end();) {
     Transfer& transfer = entry->second;
-    const Duration timeout =
-        std::max(kTimeoutFactor * typical_download_time_, transfer.is_urgent ? kMinUrgentTimeout : kMinBackfillTimeout);
-    if (transfer.downloader != 0 && now - transfer.grant_time > timeout) {
-      record_rare_branch("slow download reassigned");
-      // If the store is what is slow, the next downloader gets more time.
-      typical_download_time_ += timeout / kSmoothingDivisor;
-      if (transfer.is_downloading && !transfer.is_urgent) budget_.record_download(now - transfer.grant_time);
-      end_download(transfer);
-      transfer.downloader = 0;
-    }
+    if (transfer.downloader != 0 && now - transfer.grant_time > get_timeout(transfer)) abandon_download(transfer, now);
     schedule_transfer(entry++, now);
   }
   start_queued_downloads(now);
+}
+
+// If the second downloader of a pack is late too, the store is probably what is slow.
+Duration DownloadScheduler::get_timeout(const Transfer& transfer) const {
+  return timer_.get_timeout(transfer.byte_count, transfer.is_urgent ? kMinUrgentTimeout : kMinBackfillTimeout) *
+         (1 + 3 * transfer.timeout_count);
+}
+
+// The member goes on, and is still named as a source if it finishes first.
+void DownloadScheduler::abandon_download(Transfer& transfer, TimePoint now) {
+  record_rare_branch("slow download reassigned");
+  ++transfer.timeout_count;
+  record_lateness(std::exchange(transfer.downloader, 0), true);
+  if (transfer.is_downloading) {
+    timer_.record_transfer(transfer.byte_count, now - transfer.grant_time);
+    if (!transfer.is_urgent) budget_.record_download(now - transfer.grant_time);
+  }
+  end_download(transfer);
+}
+
+void DownloadScheduler::record_lateness(MemberId member, bool is_late) {
+  int& score = lateness_scores_[member];
+  score = std::clamp(score + (is_late ? kLatenessIncrement : -1), 0, kMaxLatenessScore);
+}
+
+// If more than one member and than an eighth of them are late, the store is slow, and they must go on sharing.
+bool DownloadScheduler::is_slow(MemberId member) const {
+  const auto is_late = [](const auto& entry) { return entry.second >= kMinSlowScore; };
+  const auto entry = lateness_scores_.find(member);
+  return entry != lateness_scores_.end() && is_late(*entry) &&
+         std::ranges::count_if(lateness_scores_, is_late) <= std::max<ptrdiff_t>(std::ssize(lateness_scores_) / 8, 1);
 }
 
 // Erases a transfer that has ended.
@@ -96,7 +131,7 @@ void DownloadScheduler::schedule_transfer(Transfers::iterator entry, TimePoint n
     transfers_.erase(entry);
   } else if (std::ranges::any_of(transfer.waiters, [](const Waiter& waiter) { return waiter.request.is_urgent; })) {
     transfer.is_urgent = true;
-    grant_download(transfer, now);
+    grant_download(entry, now);
   } else if (!std::exchange(transfer.is_queued, true)) {
     transfer.is_urgent = false;
     queue_.push_back(entry->first);
@@ -107,20 +142,34 @@ void DownloadScheduler::start_queued_downloads(TimePoint now) {
   budget_.update_limit(backfill_count_, !queue_.empty() && backfill_count_ >= budget_.get_download_limit(), now);
   for (; !queue_.empty() && backfill_count_ < budget_.get_download_limit(); queue_.pop_front()) {
     const auto entry = transfers_.find(queue_.front());
-    if (entry != transfers_.end() && entry->second.is_queued) grant_download(entry->second, now);
+    if (entry != transfers_.end() && entry->second.is_queued) grant_download(entry, now);
   }
   budget_.update_limit(backfill_count_, !queue_.empty(), now);
 }
 
-void DownloadScheduler::grant_download(Transfer& transfer, TimePoint now) {
-  const Waiter waiter = transfer.waiters.front();
-  transfer.waiters.pop_front();
-  transfer.downloader = waiter.member;
+// Erases the transfer if only slow members wait.
+void DownloadScheduler::grant_download(Transfers::iterator entry, TimePoint now) {
+  Transfer& transfer = entry->second;
+  transfer.byte_count = transfer.waiters.front().request.byte_count;
+  const PackId pack = entry->first.second;
+  const auto waiter =
+      std::ranges::find_if(transfer.waiters, [&](const Waiter& other) { return !is_slow(other.member); });
+  if (waiter == transfer.waiters.end()) {
+    for (const Waiter& slow_waiter : transfer.waiters) {
+      record_rare_branch("slow member downloads for itself");
+      probe_deadlines_[{slow_waiter.member, pack}] = now + get_timeout(transfer);
+      send_reply_(slow_waiter.member, {pack, 0});
+    }
+    transfers_.erase(entry);
+    return;
+  }
+  transfer.downloader = waiter->member;
+  transfer.waiters.erase(waiter);
   transfer.grant_time = now;
   transfer.is_downloading = true;
   transfer.is_queued = false;
   if (!transfer.is_urgent) ++backfill_count_;
-  send_reply_(waiter.member, {waiter.request.pack, 0});
+  send_reply_(transfer.downloader, {pack, 0});
 }
 
 void DownloadScheduler::end_download(Transfer& transfer) {

@@ -4,12 +4,14 @@
 #include <map>
 
 #include "cluster/membership/fill_budget.h"
+#include "cluster/membership/transfer_timer.h"
 #include "cluster/replication/cache_messages.h"
 
 namespace fstore {
 
 // Lets one member of a zone download a pack, within the fleet's budget, and sends the others to that member once it
-// has stored the pack. Urgent downloads start at once, and the others in the order of their requests. It does no I/O.
+// has the pack. Urgent downloads start at once, and the others in the order of their requests. A download that is later
+// than usual is granted to a second member, and nobody waits for a member that is often late. It does no I/O.
 class DownloadScheduler {
  public:
   using ReplySender = absl::AnyInvocable<void(MemberId, const DownloadReply&)>;
@@ -38,6 +40,8 @@ class DownloadScheduler {
     std::deque<Waiter> waiters;
     MemberId downloader = 0;
     TimePoint grant_time;
+    uint32_t byte_count = 0;
+    int timeout_count = 0;
     bool is_urgent = false;
     bool is_downloading = false;  // It is not yet writing its disk.
     bool is_queued = false;
@@ -46,7 +50,11 @@ class DownloadScheduler {
 
   void schedule_transfer(Transfers::iterator entry, TimePoint now);
   void start_queued_downloads(TimePoint now);
-  void grant_download(Transfer& transfer, TimePoint now);
+  void grant_download(Transfers::iterator entry, TimePoint now);
+  [[nodiscard]] Duration get_timeout(const Transfer& transfer) const;
+  void abandon_download(Transfer& transfer, TimePoint now);
+  void record_lateness(MemberId member, bool is_late);
+  [[nodiscard]] bool is_slow(MemberId member) const;
   void end_download(Transfer& transfer);
   void record_source(const Key& key, MemberId member);
 
@@ -55,7 +63,10 @@ class DownloadScheduler {
   Transfers transfers_;
   std::deque<Key> queue_;      // An element counts if its transfer is_queued.
   size_t backfill_count_ = 0;  // Of the downloads that are not urgent.
-  Duration typical_download_time_{};
+  TransferTimer timer_;
+  std::map<MemberId, int> lateness_scores_;  // Of every member that has made a request.
+  // The deadlines of slow members' downloads for themselves, which show whether they have recovered.
+  std::map<std::pair<MemberId, PackId>, TimePoint> probe_deadlines_;
   std::map<Key, MemberId> sources_;  // Of the most recent downloads.
   std::deque<Key> source_order_;
 };

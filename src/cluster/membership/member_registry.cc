@@ -10,10 +10,14 @@ namespace fstore {
 namespace {
 
 constexpr Duration kReturnTimeout = 1s;
-// The automatic copy count falls when the disks lack the first multiple of the database, and rises only when they
-// have the second, so that it does not alternate.
-constexpr double kMinHeadroom = 1.1;
-constexpr double kRaisingHeadroom = 1.25;
+// A copy count falls when the disks lack the first multiple of the database for it, and rises only when they have the
+// second, so that it does not alternate.
+struct Headroom {
+  double keeping;
+  double raising;
+};
+constexpr Headroom kAutomaticHeadroom{1.1, 1.25};
+constexpr Headroom kRequestedHeadroom{1.0, 1.05};
 
 }  // namespace
 
@@ -28,7 +32,6 @@ bool MemberRegistry::record_announcement(const Announcement& announcement, TimeP
     restore_members();
   }
   member.owns_all_packs = member.capacity_bytes >= announcement.database_bytes;
-  member.is_new = !entries_.contains(member.id) || entries_[member.id].member.is_new;
   Entry& entry = entries_[member.id];
   if (entry.member.is_connected && entry.member.address != member.address) return false;
   if (entry.member.address != member.address) {
@@ -43,20 +46,7 @@ bool MemberRegistry::record_announcement(const Announcement& announcement, TimeP
     peak_time_ = now;
   }
   update_copy_counts();
-  settle_new_members(announcement.member.zone);
   return true;
-}
-
-// All at once: a new member that is filled has only its share, and not the packs of new members that rank before it.
-void MemberRegistry::settle_new_members(const std::string& zone) {
-  for (const auto& [id, entry] : entries_) {
-    const Member& member = entry.member;
-    const bool has_finished = member.is_filled || (member.is_connected && !member.is_filling);
-    if (member.zone == zone && member.is_new && !has_finished) return;
-  }
-  for (auto& [id, entry] : entries_) {
-    if (entry.member.zone == zone && std::exchange(entry.member.is_new, false)) ++version_;
-  }
 }
 
 void MemberRegistry::restore_members() {
@@ -94,17 +84,24 @@ void MemberRegistry::advance_time(TimePoint now) {
 
 void MemberRegistry::update_copy_counts() {
   std::map<std::string, uint64_t> counts;
-  for (const auto& [id, entry] : entries_) {
-    uint64_t& count = counts[entry.member.zone];
-    count = std::max({count, entry.requested_copy_count, options_.copy_count});
-  }
+  for (const auto& [id, entry] : entries_) counts.try_emplace(entry.member.zone);
   for (auto& [zone, count] : counts) {
-    if (count != 0) continue;
+    const uint64_t requested_count = get_requested_copy_count(zone);
+    const Headroom headroom = requested_count != 0 ? kRequestedHeadroom : kAutomaticHeadroom;
     const auto previous = copy_counts_.find(zone);
     count = std::clamp(previous != copy_counts_.end() ? previous->second : 0,
-                       count_fitting_copies(zone, kRaisingHeadroom), count_fitting_copies(zone, kMinHeadroom));
+                       count_fitting_copies(zone, headroom.raising), count_fitting_copies(zone, headroom.keeping));
+    if (requested_count != 0) count = std::min(count, requested_count);
   }
   if (std::exchange(copy_counts_, counts) != counts) ++version_;
+}
+
+uint64_t MemberRegistry::get_requested_copy_count(const std::string& zone) const {
+  uint64_t count = options_.copy_count;
+  for (const auto& [id, entry] : entries_) {
+    if (entry.member.zone == zone) count = std::max(count, entry.requested_copy_count);
+  }
+  return count;
 }
 
 // A disk holds at most one copy, however large it is.
@@ -127,19 +124,17 @@ bool MemberRegistry::is_connected(MemberId id) const {
 }
 
 MemberList MemberRegistry::make_list(const std::string& zone) const {
-  MemberList list{.version = version_};
+  MemberList list{.version = version_, .requested_copy_count = get_requested_copy_count(zone)};
   size_t connected_count = 0;
   size_t cold_count = 0;
-  bool is_count_automatic = options_.copy_count == 0;
   for (const auto& [id, entry] : entries_) {
     const Member& member = entry.member;
     if (member.zone == zone) list.members.push_back(member);
-    if (member.zone == zone && entry.requested_copy_count != 0) is_count_automatic = false;
     connected_count += member.is_connected ? 1 : 0;
     cold_count += member.is_connected && member.is_filling && !member.is_filled ? 1 : 0;
   }
-  for (Member& member : list.members) member.owns_all_packs = member.owns_all_packs && is_count_automatic;
-  // A single member says nothing about the nodes without a disk, or of version 0.1.0, which may be warm.
+  for (Member& member : list.members) member.owns_all_packs = member.owns_all_packs && list.requested_copy_count == 0;
+  // A single member says nothing about the nodes without a disk, which may be warm.
   list.is_fleet_cold = cold_count >= 2 && 2 * cold_count > connected_count;
   if (!list.members.empty()) list.copy_count = copy_counts_.at(zone);
   return list;

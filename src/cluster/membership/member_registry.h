@@ -31,7 +31,8 @@ struct StoredMembers {
 
 struct MembershipOptions {
   std::string zone;
-  // Per zone. 0 means as many as the members' disks hold. The highest of a zone's members and the primary counts.
+  // Per zone. 0 means as many as the members' disks hold. The highest of a zone's members and the primary counts,
+  // as far as it fits.
   size_t copy_count = 0;
   // The primary reassigns a member's packs once it has been disconnected for this long.
   Duration absence_timeout = 5min;
@@ -68,7 +69,7 @@ class MemberRegistry {
   };
 
   void restore_members();
-  void settle_new_members(const std::string& zone);
+  [[nodiscard]] uint64_t get_requested_copy_count(const std::string& zone) const;
   void update_copy_counts();
   [[nodiscard]] uint64_t count_fitting_copies(const std::string& zone, double headroom) const;
 

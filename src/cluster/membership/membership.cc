@@ -27,12 +27,10 @@ Task<> Membership::run(DiskCache* disk) {
   while (true) {
     if (disk != nullptr) choose_member_id(*disk);
     if (send_message_) send_announcement(disk);
-    if (!is_placed_ && (!is_primary_coordinator_ || get_current_time() >= placement_deadline_)) {
-      place_without_coordinator();
+    if (!is_placed_ && get_current_time() >= placement_deadline_) {
+      placement_.set_placement({});
+      mark_placed();
     }
-    // A coordinator repeats no list that this node has.
-    if (send_message_ && list_version_ != 0) report_expiry_time_ = get_current_time() + kReconnectTimeout;
-    if (get_current_time() >= report_expiry_time_) expire_reports();
     send_pending_requests();
     co_await attached_.wait(get_current_time() + (is_placed_ ? kAnnouncementInterval : kStartInterval));
   }
@@ -46,7 +44,7 @@ void Membership::choose_member_id(DiskCache& disk) {
     member_id_ = disk.get_member_id() != 0 ? disk.get_member_id() ^ zone_mask : compute_hash(address_) | 1;
   } else if (conflict_time_ < get_current_time() - kConflictTimeout) {
     record_rare_branch("cache member id replaced");
-    spdlog::warn("another node has the cache member id {:016x}; choosing a new one", member_id_);
+    spdlog::warn("another node has the cache member id {:016x}; choosing a new one", get_member_id());
     member_id_ = random_() | 1;
     conflict_time_ = kNoDeadline;
     list_version_ = 0;
@@ -73,25 +71,15 @@ void Membership::send_announcement(DiskCache* disk) {
   send_message_(encode_message(announcement));
 }
 
-void Membership::place_without_coordinator() {
-  is_placed_ = true;
-  placement_.set_placement({});
-}
-
-// Without a coordinator, this node cannot learn that a peer's fills have ended, so it must not wait for them.
-void Membership::expire_reports() {
-  report_expiry_time_ = kNoDeadline;
-  const std::shared_ptr<const Placement> placement = placement_.get_placement();
-  std::vector<Member> members(placement->get_members().begin(), placement->get_members().end());
-  for (Member& member : members) member.is_filling = false;
-  placement_.set_placement({std::move(members), placement->get_copy_count(), placement->get_own_id()});
+void Membership::mark_placed() {
+  if (!is_placed_.exchange(true)) placement_.get_change_signal().notify_all();
 }
 
 void Membership::attach_coordinator(MessageSender send_message) {
   send_message_ = std::move(send_message);
   attachment_time_ = get_current_time();
   list_version_ = 0;
-  observe_primary(/*is_coordinator=*/true);
+  observe_primary();
   attached_.notify_all();
 }
 
@@ -102,12 +90,11 @@ void Membership::detach_coordinator() {
   conflict_time_ = kNoDeadline;
 }
 
-void Membership::observe_primary(bool is_coordinator) {
-  if (is_coordinator && !std::exchange(has_seen_coordinator_, true)) {
+void Membership::observe_primary() {
+  if (!std::exchange(has_seen_coordinator_, true)) {
     placement_deadline_ = get_current_time() + kListTimeout;
     listed_time_ = get_current_time();
   }
-  if (std::exchange(is_primary_coordinator_, is_coordinator) && !is_coordinator) place_without_coordinator();
 }
 
 void Membership::observe_connection_failure() {
@@ -117,8 +104,8 @@ void Membership::observe_connection_failure() {
 void Membership::handle_message(const MemberList& list) {
   list_version_ = list.version;
   is_fleet_cold_ = list.is_fleet_cold;
+  requested_copy_count_ = std::max<uint64_t>(list.requested_copy_count, options_.copy_count);
   const TimePoint now = get_current_time();
-  report_expiry_time_ = now + kReconnectTimeout;
   const std::shared_ptr<const Placement> previous = placement_.get_placement();
   std::vector<Member> members = list.members;
   bool has_conflict = false;
@@ -135,8 +122,8 @@ void Membership::handle_message(const MemberList& list) {
   if (is_listed_ && !was_listed) {
     for (auto& [pack, pending] : requests_) pending.send_time = kDistantPast;
   }
-  if (is_listed_ || !has_disk_) is_placed_ = true;
-  placement_.set_placement({std::move(members), list.copy_count, has_conflict ? 0 : member_id_});
+  placement_.set_placement({std::move(members), list.copy_count, has_conflict ? 0 : get_member_id()});
+  if (is_listed_ || !has_disk_) mark_placed();
 }
 
 Future<std::optional<MemberId>> Membership::request_download(DownloadRequest request) {

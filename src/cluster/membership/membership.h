@@ -25,18 +25,22 @@ class Membership final : public CoordinatorClient {
   // `disk` may be null.
   Task<> run(DiskCache* disk);
 
-  // Thread-safe, like the next two. False until the node knows its share, or has stopped waiting for a coordinator.
+  // Thread-safe. False until the node knows its share, or has stopped waiting for a coordinator.
   // The placement's signal is notified when it changes.
   [[nodiscard]] bool is_placed() const { return is_placed_; }
   // Thread-safe. See MemberList.
   [[nodiscard]] bool is_fleet_cold() const { return is_fleet_cold_; }
-  // Completes with DownloadReply::source, or with nothing if no coordinator answers. One request per pack at a time.
+  [[nodiscard]] uint64_t get_requested_copy_count() const { return requested_copy_count_; }
+  // Thread-safe. 0 until the disk is open.
+  [[nodiscard]] MemberId get_member_id() const { return member_id_; }
+  // Thread-safe. Completes with DownloadReply::source, or with nothing if no coordinator answers. One request per pack
+  // at a time.
   Future<std::optional<MemberId>> request_download(DownloadRequest request);
   void report_download(DownloadReport report);
 
   void attach_coordinator(MessageSender send_message) override;
   void detach_coordinator() override;
-  void observe_primary(bool is_coordinator) override;
+  void observe_primary() override;
   void observe_connection_failure() override;
   void handle_message(const MemberList& list) override;
   void handle_message(const DownloadReply& reply) override;
@@ -51,8 +55,7 @@ class Membership final : public CoordinatorClient {
   void send_announcement(DiskCache* disk);
   void choose_member_id(DiskCache& disk);
   void send_pending_requests();
-  void place_without_coordinator();
-  void expire_reports();
+  void mark_placed();
 
   const MembershipOptions options_;
   const std::string address_;
@@ -60,17 +63,16 @@ class Membership final : public CoordinatorClient {
   PlacementHolder& placement_;
   std::mt19937_64 random_;
   MessageSender send_message_;  // Null while detached.
-  MemberId member_id_ = 0;
+  std::atomic<MemberId> member_id_ = 0;
   uint64_t list_version_ = 0;
   bool has_disk_ = false;
   bool is_listed_ = false;  // As connected, by the attached coordinator.
-  bool is_primary_coordinator_ = true;
   bool has_seen_coordinator_ = false;
   TimePoint placement_deadline_ = kNoDeadline;
   TimePoint attachment_time_ = kDistantPast;
   TimePoint listed_time_ = kDistantPast;   // When is_listed_ was last true, or the first coordinator answered.
   TimePoint conflict_time_ = kNoDeadline;  // Since when another node has had member_id_.
-  TimePoint report_expiry_time_ = kNoDeadline;
+  std::atomic<uint64_t> requested_copy_count_ = options_.copy_count;
   std::atomic<bool> is_placed_ = false;
   std::atomic<bool> is_fleet_cold_ = false;
   std::map<PackId, PendingRequest> requests_;

@@ -1,5 +1,7 @@
 #include "cluster/membership/shared_cache.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <cmath>
 
@@ -8,12 +10,14 @@
 namespace fstore {
 namespace {
 
-constexpr Duration kMeasurementInterval = 100ms;
+constexpr Duration kUpdateInterval = 100ms;
+constexpr Duration kStartUpdateInterval = 10ms;
 constexpr Duration kRateTimeConstant = 5s;
-constexpr Duration kPollInterval = 25ms;
-constexpr Duration kPollTimeout = 250ms;
+constexpr Duration kHandoverStallTime = 3s;
 
 double convert_to_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
+
+Task<> forward_result(Task<Status> task, Promise<Status> promise) { promise.set_value(co_await task); }
 
 }  // namespace
 
@@ -21,124 +25,135 @@ SharedCache::SharedCache(const MembershipOptions& options, const DiskCacheOption
                          const Environment& environment, uint64_t random_seed)
     : control_(environment.control),
       warm_(environment.warm),
-      peers_(environment.peers),
       placement_(environment.placement),
       membership_(options, std::move(address), control_, placement_, random_seed),
-      supplier_(environment.store, peers_, membership_, placement_) {
-  if (environment.disk == nullptr) return;
-  disk_ = std::make_unique<DiskCache>(disk_options, warm_, *environment.disk, environment.store, environment.errors,
-                                      &supplier_);
-}
+      publisher_(copies_,
+                 [this](PackId pack) {
+                   if (disk_) disk_->verify_pack(pack);
+                 }),
+      watcher_(placement_, environment.peers, copies_),
+      copier_(environment.peers, watcher_, placement_, environment.store),
+      supplier_(environment.store, membership_, copies_, watcher_, publisher_, copier_),
+      disk_(environment.disk != nullptr ? std::make_unique<DiskCache>(disk_options, warm_, *environment.disk,
+                                                                      environment.store, environment.errors, &supplier_)
+                                        : nullptr) {}
 
 void SharedCache::start() {
   control_.post([this] { control_tasks_.spawn(membership_.run(disk_.get())); });
   warm_.post([this] {
-    warm_tasks_.spawn(supplier_.run());
-    warm_tasks_.spawn(measure_progress());
+    warm_tasks_.spawn(publisher_.run());
+    warm_tasks_.spawn(follow_placement());
+    warm_tasks_.spawn(follow_copies());
+    warm_tasks_.spawn(measure_fill_rate());
   });
 }
 
-bool SharedCache::is_filling() const {
-  const std::shared_ptr<const Placement> placement = placement_.get_placement();
-  return (disk_ && !disk_->is_filled()) || std::ranges::any_of(placement->get_members(), [&](const Member& member) {
-           return member.id != placement->get_own_id() && member.is_connected && member.is_filling;
-         });
+Task<> SharedCache::follow_placement() {
+  std::shared_ptr<const Placement> role_placement;
+  for (Signal& changed = placement_.get_change_signal();;) {
+    const uint64_t generation = changed.get_generation();
+    const bool has_members = membership_.is_placed();
+    update_state();
+    if (role_placement ? !role_placement->has_same_ownership(*watcher_.get_placement())
+                       : has_members && watcher_.is_settled()) {
+      role_placement = watcher_.get_placement();
+      if (disk_) co_await disk_->update_all_roles();
+      supplier_.enable_roles();
+    }
+    const bool awaits_peers = has_members && !role_placement;
+    co_await changed.wait_for_change(generation,
+                                     get_current_time() + (awaits_peers ? kStartUpdateInterval : kUpdateInterval));
+  }
 }
 
-Task<> SharedCache::measure_progress() {
+Task<> SharedCache::follow_copies() {
+  for (;; co_await copies_.get_change_signal().wait()) {
+    const std::vector<PackId> packs = copies_.take_changed_packs();
+    if (disk_ && !packs.empty()) disk_->update_roles(packs);
+  }
+}
+
+void SharedCache::update_state() {
+  const DiskState state = std::max(disk_ ? disk_->get_state() : DiskState::kUnreadable,
+                                   is_stopping_ ? DiskState::kStopping : DiskState::kAccepting);
+  watcher_.update_members(state);
+  publisher_.set_state(membership_.get_member_id(), state, disk_ && !disk_->is_filled());
+  is_any_peer_filling_ = watcher_.is_any_peer_filling();
+  unreachable_peer_count_ = watcher_.count_unreachable_peers();
+  const Placement& placement = *watcher_.get_placement();
+  is_address_unreachable_ = placement.find_member(placement.get_own_id()) != nullptr &&
+                            watcher_.count_publishing_peers() > 0 && !publisher_.has_subscribers();
+}
+
+Task<> SharedCache::measure_fill_rate() {
   double rate = 0;
-  uint64_t filled_bytes = 0;
-  std::shared_ptr<const Placement> measured_placement;
-  std::vector<uint32_t> measured_fills;
-  while (true) {
+  for (uint64_t filled_bytes = 0;;) {
     const TimePoint start_time = get_current_time();
-    co_await sleep_for(kMeasurementInterval);
+    co_await sleep_for(kUpdateInterval);
     const double seconds = convert_to_seconds(get_current_time() - start_time);
-    const uint64_t old_bytes = std::exchange(filled_bytes, supplier_.get_store_bytes() + supplier_.get_peer_bytes());
+    const uint64_t old_bytes = std::exchange(filled_bytes, supplier_.get_store_bytes() + copier_.get_copied_bytes());
     rate = std::lerp(static_cast<double>(filled_bytes - old_bytes) / seconds, rate,
                      std::exp(-seconds / convert_to_seconds(kRateTimeConstant)));
     fill_bytes_per_second_ = static_cast<uint64_t>(rate);
-
-    const std::shared_ptr<const Placement> placement = placement_.get_placement();
-    const auto get_fill_ppm = [&](const Member& member) {
-      const bool is_peer = member.id != placement->get_own_id() && member.is_connected;
-      return is_peer && peers_.is_reachable(member.id) ? member.fill_ppm : 0;
-    };
-    std::vector<uint32_t> fills;
-    std::ranges::transform(placement->get_members(), std::back_inserter(fills), get_fill_ppm);
-    if (measured_placement && measured_placement->has_same_ownership(*placement) && fills == measured_fills) continue;
-    const Placement::Coverage coverage = placement->estimate_peer_coverage(fills);
-    owned_peer_coverage_ = coverage.of_owned_packs;
-    unowned_peer_coverage_ = coverage.of_other_packs;
-    measured_placement = placement;
-    measured_fills = std::move(fills);
   }
 }
 
 DiskCacheStatistics SharedCache::get_statistics() const {
+  const bool is_complete = live_packs_.is_complete();
   DiskCacheStatistics statistics = disk_ ? disk_->get_statistics() : DiskCacheStatistics();
+  statistics.reachable_fraction = is_complete ? copies_.get_readable_fraction() : 0;
   statistics.fill_bytes_per_second = fill_bytes_per_second_;
   statistics.store_fill_bytes = supplier_.get_store_bytes();
-  statistics.peer_fill_bytes = supplier_.get_peer_bytes();
+  statistics.peer_fill_bytes = copier_.get_copied_bytes();
+  statistics.requested_copy_count = membership_.get_requested_copy_count();
+  statistics.unreachable_peer_count = unreachable_peer_count_;
+  statistics.is_address_unreachable = is_address_unreachable_;
   statistics.is_fleet_cold = membership_.is_fleet_cold();
   if (disk_ && !disk_->is_filled()) {
     const uint64_t free_bytes = statistics.capacity_bytes - std::min(statistics.capacity_bytes, statistics.used_bytes);
     statistics.remaining_fill_bytes = std::min(statistics.unfilled_bytes, free_bytes);
   }
-  if (statistics.capacity_bytes == 0) {
-    statistics.reachable_fraction = unowned_peer_coverage_;
-  } else if (statistics.live_bytes > 0) {
-    const uint64_t missing_bytes = statistics.live_bytes - statistics.covered_bytes;
-    const uint64_t owned_bytes = std::min(missing_bytes, statistics.owned_bytes - statistics.covered_owned_bytes);
-    const double unreachable_bytes = static_cast<double>(owned_bytes) * (1 - owned_peer_coverage_) +
-                                     static_cast<double>(missing_bytes - owned_bytes) * (1 - unowned_peer_coverage_);
-    statistics.reachable_fraction = 1 - unreachable_bytes / static_cast<double>(statistics.live_bytes);
-  }
   return statistics;
 }
 
-Future<Status> SharedCache::wait_for_peers(std::vector<PackId> packs, TimePoint deadline) {
-  const std::shared_ptr<const Placement> placement = placement_.get_placement();
-  std::erase_if(packs, [&](PackId pack) { return placement->owns_pack(pack); });
-  if (packs.empty()) return make_ready_future(Status());
+void SharedCache::replace_catalog(std::vector<PackUsage> packs) {
+  warm_.post([this, packs = std::move(packs)]() mutable { live_packs_.replace_catalog(std::move(packs)); });
+}
+
+Future<Status> SharedCache::add_checkpoints(uint64_t base_checkpoint_id, std::vector<PackUsage> changes,
+                                            TimePoint peer_deadline) {
+  return start_warm_task(live_packs_.add_checkpoints(base_checkpoint_id, std::move(changes), peer_deadline));
+}
+
+void SharedCache::set_attached_packs(std::vector<PackUsage> packs) {
+  warm_.post([this, packs = std::move(packs)]() mutable { live_packs_.set_attached_packs(std::move(packs)); });
+}
+
+Future<Status> SharedCache::hand_over_packs() { return start_warm_task(wait_for_handover()); }
+
+Task<Status> SharedCache::wait_for_handover() {
+  is_stopping_ = true;
+  update_state();
+  uint64_t remaining_bytes = copies_.get_sole_copy_bytes();
+  if (remaining_bytes == 0 || !watcher_.is_any_peer_accepting()) co_return Status();
+  record_rare_branch("packs handed over");
+  spdlog::info("handing over {} MiB that no peer holds", remaining_bytes / kMiB);
+  for (TimePoint deadline = get_current_time() + kHandoverStallTime;
+       remaining_bytes > 0 && get_current_time() < deadline && watcher_.is_any_peer_accepting();) {
+    co_await copies_.get_change_signal().wait(deadline);
+    if (copies_.get_sole_copy_bytes() >= remaining_bytes) continue;
+    remaining_bytes = copies_.get_sole_copy_bytes();
+    deadline = get_current_time() + kHandoverStallTime;
+  }
+  co_return Status();
+}
+
+Future<Status> SharedCache::start_warm_task(Task<Status> task) {
   const Promise<Status> promise;
-  warm_.post([this, deadline, promise, packs = std::move(packs)]() mutable {
-    warm_tasks_.spawn(poll_packs(std::move(packs), deadline, promise));
+  warm_.post([this, promise, task = std::move(task)]() mutable {
+    warm_tasks_.spawn(forward_result(std::move(task), promise));
   });
   return promise.get_future();
-}
-
-Task<> SharedCache::poll_packs(std::vector<PackId> packs, TimePoint deadline, Promise<Status> promise) {
-  std::set<MemberId> skipped_members;
-  for (const PackId pack : packs) {
-    while (get_current_time() < deadline && co_await is_pack_pending(pack, skipped_members)) {
-      record_rare_branch("adoption waits for a peer");
-      co_await sleep_for(kPollInterval);
-    }
-  }
-  promise.set_value({});
-}
-
-// True if no owner has the pack, and one that responds is about to get it.
-Task<bool> SharedCache::is_pack_pending(PackId pack, std::set<MemberId>& skipped_members) {
-  const std::shared_ptr<const Placement> placement = placement_.get_placement();
-  Placement::Members owners = placement->rank_members(pack);
-  owners.resize(std::min({owners.size(), placement->get_copy_count(), Placement::kMaxSourceCount}));
-  bool is_pending = false;
-  for (const Member* owner : owners) {
-    // A disk that is neither filled nor filling is full or broken.
-    const bool takes_packs = owner->is_connected && (owner->is_filled || owner->is_filling);
-    if (!takes_packs || owner->id == placement->get_own_id() || skipped_members.contains(owner->id)) continue;
-    const Result<SharedBytes> reply =
-        co_await peers_.read_pack_range(*owner, pack, {}, {Priority::kBackground, get_current_time() + kPollTimeout});
-    if (reply) co_return false;
-    if (reply.error().code == ErrorCode::kNotFound) {
-      is_pending = true;
-    } else {
-      skipped_members.insert(owner->id);
-    }
-  }
-  co_return is_pending;
 }
 
 }  // namespace fstore

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cache/disk/cache_tiers.h"
+#include "cluster/membership/live_packs.h"
 #include "cluster/membership/shared_pack_supplier.h"
 
 namespace fstore {
@@ -25,11 +26,23 @@ class SharedCache final : public CacheTiers {
   void start();
 
   [[nodiscard]] DiskCache* get_disk() const override { return disk_.get(); }
-  [[nodiscard]] bool is_placed() const override { return membership_.is_placed(); }
+  [[nodiscard]] bool is_placed() const override { return supplier_.has_roles() && live_packs_.is_complete(); }
   [[nodiscard]] bool has_peers() const override { return placement_.get_placement()->has_peers(); }
-  [[nodiscard]] bool is_filling() const override;
+  [[nodiscard]] bool is_filling() const override { return (disk_ && !disk_->is_filled()) || is_any_peer_filling_; }
   [[nodiscard]] bool is_covered() const override { return get_statistics().is_covered(); }
-  Future<Status> wait_for_peers(std::vector<PackId> packs, TimePoint deadline) override;
+  void replace_catalog(std::vector<PackUsage> packs) override;
+  Future<Status> add_checkpoints(uint64_t base_checkpoint_id, std::vector<PackUsage> changes,
+                                 TimePoint peer_deadline) override;
+  void set_attached_packs(std::vector<PackUsage> packs) override;
+
+  // Tells the peers that this node is stopping. Completes once they have the packs of which it holds the only copy, or
+  // make no progress with them.
+  Future<Status> hand_over_packs();
+  // Called on the warm executor, for a peer that subscribes.
+  Task<Status> serve_holdings(Channel& channel) {
+    update_state();
+    return publisher_.serve_subscriber(channel);
+  }
 
   CoordinatorClient& get_coordinator_client() { return membership_; }
   [[nodiscard]] DiskCacheStatistics get_statistics() const;
@@ -37,20 +50,29 @@ class SharedCache final : public CacheTiers {
   [[nodiscard]] Duration get_download_wait_time() const { return supplier_.get_download_wait_time(); }
 
  private:
-  Task<> measure_progress();
-  Task<> poll_packs(std::vector<PackId> packs, TimePoint deadline, Promise<Status> promise);
-  Task<bool> is_pack_pending(PackId pack, std::set<MemberId>& skipped_members);
+  Task<> follow_placement();
+  Task<> follow_copies();
+  void update_state();
+  Task<> measure_fill_rate();
+  Task<Status> wait_for_handover();
+  // Starts `task` on the warm executor.
+  Future<Status> start_warm_task(Task<Status> task);
 
   Executor& control_;
   Executor& warm_;
-  PeerClient& peers_;
   PlacementHolder& placement_;
   Membership membership_;
+  CopyTracker copies_{placement_.get_holder_index()};
+  HoldingsPublisher publisher_;
+  PeerWatcher watcher_;
+  PeerCopier copier_;
   SharedPackSupplier supplier_;
   std::unique_ptr<DiskCache> disk_;
-  // The share of the packs that this node owns, and of the others, that its peers can serve.
-  std::atomic<double> owned_peer_coverage_ = 0;
-  std::atomic<double> unowned_peer_coverage_ = 0;
+  LivePacks live_packs_{disk_.get(), copies_, watcher_};
+  bool is_stopping_ = false;
+  std::atomic<bool> is_any_peer_filling_ = false;
+  std::atomic<bool> is_address_unreachable_ = false;
+  std::atomic<uint64_t> unreachable_peer_count_ = 0;
   std::atomic<uint64_t> fill_bytes_per_second_ = 0;
   TaskGroup control_tasks_;
   TaskGroup warm_tasks_;

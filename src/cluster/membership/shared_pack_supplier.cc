@@ -13,40 +13,38 @@ using Progress = DownloadReport::Progress;
 constexpr Duration kFirstOwnerLead = 50ms;
 // Without a coordinator, they wait this long for the first.
 constexpr Duration kUncoordinatedLead = 1s;
-// A peer gets the first time, and the second for each MiB.
-constexpr Duration kPeerTimeout = 1s;
-constexpr Duration kPeerTimeoutPerMiB = 500ms;
 constexpr int kMaxReferralCount = 3;
+
+bool is_first_owner(const Placement& placement, PackId pack) {
+  return !placement.has_peers() || placement.rank_members(pack).front()->id == placement.get_own_id();
+}
 
 }  // namespace
 
-Task<> SharedPackSupplier::run() {
-  for (Signal& changed = placement_.get_change_signal();;) {
-    const uint64_t generation = changed.get_generation();
-    if (membership_.is_placed()) {
-      const std::shared_ptr<const Placement> placement = placement_.get_placement();
-      if (!role_placement_ || !role_placement_->has_same_ownership(*placement)) {
-        role_placement_ = placement;
-        get_role_signal().notify_all();
-      }
-    }
-    co_await changed.wait_for_change(generation);
-  }
+PackRole SharedPackSupplier::get_role(PackId pack) const {
+  const bool is_owned = watcher_.get_placement()->owns_pack(pack);
+  if (copies_.has_retained_copy(pack)) return is_owned ? PackRole::kOwner : PackRole::kNone;
+  return is_owned || watcher_.is_substitute(pack) ? PackRole::kFirstCopy : PackRole::kNone;
 }
 
-PackRole SharedPackSupplier::get_role(PackId pack) const {
-  if (!role_placement_) return PackRole::kFirstOwner;
-  if (!role_placement_->owns_pack(pack)) return PackRole::kNone;
-  return role_placement_->get_own_rank(pack) == 0 ? PackRole::kFirstOwner : PackRole::kOwner;
+// Members that fill together use different orders, and so get most packs from each other.
+uint64_t SharedPackSupplier::get_fill_order(PackId pack) const {
+  const Placement& placement = *watcher_.get_placement();
+  return placement.has_peers() ? placement.get_own_affinity(pack) : pack;
 }
 
 Task<Result<SharedBytes>> SharedPackSupplier::fetch_pack(PackFetch fetch) {
-  if (!fetch.is_urgent) {
-    if (SharedBytes bytes = co_await copy_from_sources(fetch)) co_return bytes;
-    wait_start_times_[fetch.pack] = get_current_time();
+  if (fetch.is_urgent && !is_first_owner(*watcher_.get_placement(), fetch.pack)) {
+    co_await sleep_until(fetch.checkpoint_time + kFirstOwnerLead);
   }
-  Result<SharedBytes> bytes = co_await fetch_through_coordinator(fetch);
+  if (SharedBytes copy = co_await copier_.copy_from_holders(fetch)) co_return copy;
+  if (!fetch.is_urgent) wait_start_times_[fetch.pack] = get_current_time();
+  Result<SharedBytes> bytes = co_await copy_from_downloader(fetch);
+  if (*bytes == nullptr) bytes = co_await download_pack(fetch);
   wait_start_times_.erase(fetch.pack);
+  if (has_error_code(bytes, ErrorCode::kUnavailable) && !fetch.is_urgent && !fetch.needs_store) {
+    if (SharedBytes copy = co_await copier_.copy_from_slow_holders(fetch)) co_return copy;
+  }
   co_return bytes;
 }
 
@@ -56,68 +54,37 @@ Duration SharedPackSupplier::get_download_wait_time() const {
   return wait_time;
 }
 
-Task<Result<SharedBytes>> SharedPackSupplier::fetch_through_coordinator(PackFetch fetch) {
-  const bool is_first_owner = get_role(fetch.pack) == PackRole::kFirstOwner;
-  if (fetch.is_urgent && !is_first_owner) co_await sleep_for(kFirstOwnerLead);
-  DownloadRequest request{fetch.pack, fetch.is_urgent, fetch.needs_store};
+Task<SharedBytes> SharedPackSupplier::copy_from_downloader(PackFetch fetch) {
+  DownloadRequest request{.pack = fetch.pack, .is_urgent = fetch.is_urgent, .byte_count = fetch.byte_count};
   for (int referral_count = 0; referral_count <= kMaxReferralCount; ++referral_count) {
     request.needs_store = fetch.needs_store || referral_count == kMaxReferralCount;
     const std::optional<MemberId> source = co_await membership_.request_download(request);
     if (!source) {
-      if (!is_first_owner) co_await sleep_for(kUncoordinatedLead);
-      if (SharedBytes bytes = co_await copy_from_sources(fetch)) co_return bytes;
+      if (!is_first_owner(*watcher_.get_placement(), fetch.pack)) co_await sleep_for(kUncoordinatedLead);
+      co_return co_await copier_.copy_from_holders(fetch);
     }
-    if (!source || *source == 0) break;
-    if (SharedBytes bytes = co_await copy_from_member(fetch, *source)) co_return bytes;
+    if (*source == 0) break;
+    // A member that has just joined may be missing from this node's list.
+    if (watcher_.get_placement()->find_member(*source) == nullptr) co_await sleep_for(2 * kAnnouncementInterval);
+    if (SharedBytes copy = co_await copier_.copy_from_member(fetch, *source)) co_return copy;
     record_rare_branch("downloader did not pass a pack on");
+    if (SharedBytes copy = co_await copier_.copy_from_holders(fetch)) co_return copy;
     request.failed_source = *source;
-  }
-  co_return co_await download_pack(fetch);
-}
-
-Task<SharedBytes> SharedPackSupplier::copy_from_sources(PackFetch fetch) {
-  const std::shared_ptr<const Placement> placement = placement_.get_placement();
-  for (const Member* source : placement->list_sources(fetch.pack)) {
-    if (!source->is_connected || source->covered_bytes == 0) continue;
-    if (SharedBytes bytes = co_await copy_from_member(fetch, source->id)) co_return bytes;
   }
   co_return nullptr;
 }
 
-Task<SharedBytes> SharedPackSupplier::copy_from_member(PackFetch fetch, MemberId id) {
-  if (fetch.needs_store) co_return nullptr;
-  const TimePoint deadline = get_current_time() + kPeerTimeout + kPeerTimeoutPerMiB * fetch.byte_count / kMiB;
-  // A member that has just joined may be missing from this node's list.
-  const auto is_known = [&] { return placement_.get_placement()->find_member(id) != nullptr; };
-  if (!is_known()) co_await sleep_for(2 * kAnnouncementInterval);
-  const std::shared_ptr<const Placement> placement = placement_.get_placement();
-  const Member* member = placement->find_member(id);
-  if (member == nullptr || member->address.empty()) co_return nullptr;
-  Result<SharedBytes> bytes =
-      co_await peers_.read_pack_range(*member, fetch.pack, {0, fetch.byte_count}, {Priority::kBackground, deadline});
-  if (!bytes) {
-    spdlog::debug("copying pack {:x}: {}", fetch.pack, bytes.error().message);
-    co_return nullptr;
-  }
-  record_rare_branch("pack copied from a peer");
-  peer_bytes_ += fetch.byte_count;
-  co_return std::move(*bytes);
-}
-
 Task<Result<SharedBytes>> SharedPackSupplier::download_pack(PackFetch fetch) {
   spdlog::debug("downloading pack {:x} of {} bytes", fetch.pack, fetch.byte_count);
+  const TimePoint start_time = get_current_time();
   Result<SharedBytes> bytes = co_await PackSupplier::fetch_pack(fetch);
   membership_.report_download({fetch.pack, bytes ? Progress::kDownloaded : Progress::kFailed});
-  if (bytes) {
-    store_bytes_ += fetch.byte_count;
-    downloaded_packs_.insert(fetch.pack);
-  }
+  if (!bytes) co_return bytes;
+  // The caller makes the bytes readable before this executor serves a peer's request.
+  membership_.report_download({fetch.pack, Progress::kReadable});
+  copier_.get_timer().record_transfer(fetch.byte_count, get_current_time() - start_time);
+  store_bytes_ += fetch.byte_count;
   co_return bytes;
-}
-
-void SharedPackSupplier::finish_fetch(PackId pack, bool is_stored) {
-  if (downloaded_packs_.erase(pack) == 0) return;
-  membership_.report_download({pack, is_stored ? Progress::kStored : Progress::kFailed});
 }
 
 }  // namespace fstore

@@ -26,7 +26,7 @@ constexpr int kMaxFirstContactFactor = 32;
 // A batch of sparse packs takes at most this fraction of the memory.
 constexpr size_t kRewriteMemoryDivisor = 8;
 // The same for the packs on their way to the disk.
-constexpr size_t kFillMemoryDivisor = 8;
+constexpr size_t kFillMemoryDivisor = 16;
 
 // These release space or, like renewing a lease, must not be lost for lack of it.
 bool is_allowed_when_full(const Mutation& mutation) {
@@ -43,7 +43,7 @@ DiskCacheOptions make_disk_options(const NodeOptions& options) {
   return disk_options;
 }
 
-std::vector<PageSource*> list_cache_sources(DiskCache* disk, PeerSource& peers) {
+std::vector<CacheSource*> list_cache_sources(DiskCache* disk, PeerSource& peers) {
   if (disk == nullptr) return {&peers};
   return {&disk->get_source(), &peers};
 }
@@ -65,16 +65,17 @@ Node::Node(NodeOptions options, const NodeEnvironment& environment)
       roots_(environment.store, errors_),
       cache_(options_.memory_cache_bytes, reclaimer_),
       peer_source_({environment.transport, environment.store, peer_identity_}, placement_,
-                   list_peer_executors(options_, environment), options_.is_peer_hedging_enabled),
+                   list_peer_executors(options_, environment)),
       shared_cache_(options_.membership, make_disk_options(options_), options_.advertise_address,
                     {environment.control, environment.warm, environment.store, errors_, environment.disk, peer_source_,
                      placement_},
                     options_.random_seed + 2),
       peer_server_(
-          disk_cache_ ? &disk_cache_->get_source() : nullptr, peer_identity_, [this] { return answer_challenge({}); },
-          environment.readers, environment.warm),
+          disk_cache_ ? &disk_cache_->get_source() : nullptr, cache_, peer_identity_,
+          [this] { return answer_challenge({}); },
+          [this](Channel& channel) { return shared_cache_.serve_holdings(channel); }),
       fetcher_(environment.fetch, environment.warm, environment.store, cache_,
-               list_cache_sources(disk_cache_, peer_source_)),
+               list_cache_sources(disk_cache_, peer_source_), options_.is_peer_hedging_enabled),
       engine_(reclaimer_, environment.adoption),
       adopter_(engine_, environment.store, fetcher_, shared_cache_, roots_, errors_,
                options_.primary.overlay_limit_bytes, options_.min_retention),
@@ -112,7 +113,7 @@ void Node::start() {
   if (replica_.is_cache_only) {
     FSTORE_CHECK(disk_cache_ != nullptr);
     return environment_.warm.post(
-        [this] { warm_tasks_.spawn(follow_catalog(environment_.store, roots_, errors_, *disk_cache_)); });
+        [this] { warm_tasks_.spawn(follow_catalog(environment_.store, roots_, errors_, shared_cache_)); });
   }
   environment_.adoption.post([this] { adoption_tasks_.spawn(adopter_.run()); });
   environment_.warm.post([this] {
@@ -122,7 +123,7 @@ void Node::start() {
     warm_tasks_.spawn(hot_set_saver_.run());
     warm_tasks_.spawn(delete_abandoned_hot_sets(environment_.store, is_primary_));
     if (disk_cache_) warm_tasks_.spawn(throttle_misses(shared_cache_, placement_, environment_.store, fetcher_));
-    if (disk_cache_) warm_tasks_.spawn(stage_imported_packs(engine_, environment_.store, errors_, *disk_cache_));
+    warm_tasks_.spawn(follow_imports(engine_, environment_.store, errors_, shared_cache_));
   });
 }
 
@@ -274,6 +275,7 @@ NodeStatus Node::get_status() const {
                     .store_traffic = environment_.store.get_traffic(),
                     .node_id = responder_.get_node_id()};
   status.peers = peer_source_.get_statistics();
+  status.peers.hedge_count = fetcher_.get_hedge_count();
   peer_server_.add_statistics(status.peers);
   status.disk = shared_cache_.get_statistics();
   status.placement = placement_.get_placement();

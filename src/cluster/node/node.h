@@ -76,6 +76,8 @@ class Node final : public NodeApi {
   // Refuses further writes and takeovers. Completes when all earlier writes have replies and, if a follower is willing,
   // it has taken over.
   Future<Status> drain();
+  // Thread-safe. See SharedCache.
+  Future<Status> hand_over_packs() { return shared_cache_.hand_over_packs(); }
 
   Engine& get_engine() override { return engine_; }
   Reclaimer& get_reclaimer() override { return reclaimer_; }

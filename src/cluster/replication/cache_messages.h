@@ -9,7 +9,7 @@
 #include "cache/peer/member.h"
 #include "cluster/replication/message_types.h"
 #include "runtime/base/executor.h"
-#include "storage/format/types.h"
+#include "storage/format/page_reference.h"
 
 namespace fstore {
 
@@ -36,9 +36,10 @@ struct MemberList {
   uint64_t copy_count = 0;
   // In all zones together, at least two members and most of the connected ones are filling and not filled yet.
   bool is_fleet_cold = false;
+  uint64_t requested_copy_count = 0;  // `copy_count` is lower if the disks are too small or too few.
 
   static void visit_fields(auto& self, auto& archive) {
-    archive(self.version, self.members, self.copy_count, self.is_fleet_cold);
+    archive(self.version, self.members, self.copy_count, self.is_fleet_cold, self.requested_copy_count);
   }
 };
 
@@ -46,26 +47,28 @@ struct MemberList {
 struct DownloadRequest {
   static constexpr MessageType kType = MessageType::kDownloadRequest;
   PackId pack = 0;
-  bool is_urgent = false;      // An adoption waits for it.
-  bool needs_store = false;    // No peer's copy will do.
-  MemberId failed_source = 0;  // It was named in an earlier reply, and did not deliver.
+  bool is_urgent = false;               // An adoption waits for it.
+  bool needs_store = false;             // No peer's copy will do.
+  MemberId failed_source = 0;           // It was named in an earlier reply, and did not deliver.
+  uint32_t byte_count = kMaxPackBytes;  // Version 0.2.0 omits it.
 
   static void visit_fields(auto& self, auto& archive) {
-    archive(self.pack, self.is_urgent, self.needs_store, self.failed_source);
+    archive(self.pack, self.is_urgent, self.needs_store, self.failed_source, self.byte_count);
   }
 };
 
 struct DownloadReply {
   static constexpr MessageType kType = MessageType::kDownloadReply;
   PackId pack = 0;
-  MemberId source = 0;  // A member that has stored the pack, or 0 to grant a download from the store.
+  MemberId source = 0;  // A member that holds the pack, or 0 to grant a download from the store.
 
   static void visit_fields(auto& self, auto& archive) { archive(self.pack, self.source); }
 };
 
 struct DownloadReport {
   static constexpr MessageType kType = MessageType::kDownloadReport;
-  enum class Progress : uint8_t { kFailed, kDownloaded, kStored };
+  // Only version 0.2.0 writes its disk between the last two.
+  enum class Progress : uint8_t { kFailed, kDownloaded, kReadable };
   PackId pack = 0;
   Progress progress = Progress::kFailed;
 
@@ -83,8 +86,8 @@ class CoordinatorClient {
   // `send_message` is valid until detach_coordinator().
   virtual void attach_coordinator(MessageSender send_message) = 0;
   virtual void detach_coordinator() = 0;
-  // A primary answers, and may be verified soon. One of version 0.1.0 is no coordinator.
-  virtual void observe_primary(bool is_coordinator) = 0;
+  // A primary answers, and may be verified soon.
+  virtual void observe_primary() = 0;
   // An attempt to reach the primary has failed, or a stream has ended.
   virtual void observe_connection_failure() = 0;
   virtual void handle_message(const MemberList& list) = 0;

@@ -71,7 +71,7 @@ Task<Status> LogSubscriber::receive_stream(Channel& channel) {
   Stream stream{channel, *hello};
   contact_.supports_switchover = hello->accepts_message(SwitchoverRequest::kType);
   verifier_.record_connection(hello->node_id);
-  replica_.membership.observe_primary(/*is_coordinator=*/true);
+  replica_.membership.observe_primary();
   channel.send_message(encode_message(Hello{self_.node_id, self_.newest_stored_format, PrimaryMessages::list_types()}));
   stream.verification.spawn(verify_primary(stream));
   // Before the verification, probes only keep the stream open.

@@ -21,6 +21,8 @@ enum class MessageType : uint8_t {
   kDownloadRequest = 42,
   kDownloadReply = 43,
   kDownloadReport = 44,
+  kHoldingsUpdate = 45,
+  kDamagedPackReport = 46,
 };
 
 }  // namespace fstore

@@ -25,19 +25,6 @@ constexpr int kRowUpdatePeriodDivisor = 8;
 constexpr Duration kLogPollInterval = 20ms;
 constexpr Duration kDiskOpenTimeout = 2s;
 
-// A pack is entirely live in the checkpoint that adds it. An import's tables are visible before that checkpoint.
-std::vector<PackId> list_new_packs(std::span<const Manifest> manifests, std::span<const PackUsage> changes) {
-  std::vector<PackId> packs;
-  for (const Manifest& manifest : manifests) {
-    for (const PackUsage& usage : manifest.packs) {
-      if (usage.live_bytes != usage.total_bytes || is_import_pack(usage.pack)) continue;
-      if (std::ranges::lower_bound(changes, usage.pack, {}, &PackUsage::pack)->live_bytes > 0)
-        packs.push_back(usage.pack);
-    }
-  }
-  return packs;
-}
-
 }  // namespace
 
 Adopter::Adopter(Engine& engine, ObjectStore& store, PageFetcher& fetcher, CacheTiers& tiers, RootTracker& roots,
@@ -128,9 +115,9 @@ Task<Result<Catalog>> Adopter::read_full_catalog(const Root& root) {
   if (disk_ != nullptr) disk_->start(root.database_id);
   const TimePoint open_deadline = get_current_time() + kDiskOpenTimeout;
   Result<Catalog> catalog = co_await read_catalog(store_, root);
-  if (!catalog || disk_ == nullptr) co_return catalog;
-  disk_->replace_catalog(list_packs(*catalog));
-  if (!engine_.get_snapshot()) co_await disk_->wait_until_opened(open_deadline);
+  if (!catalog) co_return catalog;
+  tiers_.replace_catalog(list_packs(*catalog));
+  if (disk_ != nullptr && !engine_.get_snapshot()) co_await disk_->wait_until_opened(open_deadline);
   co_return catalog;
 }
 
@@ -195,12 +182,9 @@ Task<Result<Catalog>> Adopter::read_changes_and_warm(const Root& root, const Sna
 
 Task<Status> Adopter::warm_checkpoints(std::span<Manifest>& manifests, std::vector<Future<Result<PageList>>> page_lists,
                                        Catalog& changes, CheckpointWarmer& warmer, TimePoint deadline) const {
-  std::vector<PackUsage> pack_changes = collect_pack_changes(manifests);
   // The second half of the time remains for fetching the pages elsewhere.
-  Future<Status> shared = tiers_.wait_for_peers(list_new_packs(manifests, pack_changes),
-                                                get_current_time() + (deadline - get_current_time()) / 2);
-  Future<Status> filled = disk_ != nullptr ? disk_->add_checkpoints(changes.checkpoint.id, std::move(pack_changes))
-                                           : make_ready_future(Status());
+  Future<Status> filled = tiers_.add_checkpoints(changes.checkpoint.id, collect_pack_changes(manifests),
+                                                 get_current_time() + (deadline - get_current_time()) / 2);
   for (Future<Result<PageList>>& page_list : page_lists) {
     const Result<PageList> pages = co_await page_list;
     if (has_error_code(pages, ErrorCode::kUnavailable)) co_return tl::unexpected(pages.error());
@@ -209,7 +193,6 @@ Task<Status> Adopter::warm_checkpoints(std::span<Manifest>& manifests, std::vect
     manifests = manifests.subspan(1);
   }
   FSTORE_CO_RETURN_IF_ERROR(co_await filled);
-  FSTORE_CO_RETURN_IF_ERROR(co_await shared);
   co_return co_await warmer.fetch_remaining_pages(changes, deadline);
 }
 

@@ -28,15 +28,40 @@ Task<Status> stage_import(LeaseId import, ObjectStore& store, DiskCache& disk) {
   co_return Status();
 }
 
+// Newest first.
+std::vector<const Memtable::SchemaChange*> list_attachments(const Snapshot& snapshot) {
+  std::vector<const Memtable::SchemaChange*> attachments;
+  snapshot.visit_schema_changes(0, [&](const Memtable::SchemaChange& change) {
+    if (change.operation.type == OperationType::kAttachPacks) attachments.push_back(&change);
+    return true;
+  });
+  return attachments;
+}
+
+// `reported_epochs` identify the attachments that `tiers` knows.
+void report_attached_packs(const Snapshot& snapshot, std::optional<std::vector<uint64_t>>& reported_epochs,
+                           CacheTiers& tiers) {
+  const std::vector<const Memtable::SchemaChange*> attachments = list_attachments(snapshot);
+  std::vector<uint64_t> epochs;
+  std::ranges::transform(attachments, std::back_inserter(epochs), &Memtable::SchemaChange::schema_epoch);
+  if (std::exchange(reported_epochs, epochs) == epochs) return;
+  std::vector<PackUsage> packs;
+  for (const Memtable::SchemaChange* attachment : attachments) {
+    std::ranges::copy(decode_valid_value<std::vector<PackUsage>>(attachment->operation.value),
+                      std::back_inserter(packs));
+  }
+  tiers.set_attached_packs(std::move(packs));
+}
+
 }  // namespace
 
-Task<> stage_imported_packs(Engine& engine, ObjectStore& store, ErrorReporter& errors, DiskCache& disk) {
+Task<> stage_imported_packs(LeaseGetter get_leases, ObjectStore& store, ErrorReporter& errors, DiskCache& disk) {
   std::map<LeaseId, Lease::State> listed_states;
   for (TimePoint start_time = get_current_time();;) {
     co_await sleep_for(kPollInterval + kPauseFactor * (get_current_time() - start_time));
     start_time = get_current_time();
-    if (engine.get_readable_snapshot() == nullptr || disk.get_statistics().capacity_bytes == 0) continue;
-    const std::shared_ptr<const Leases> leases = engine.get_leases();
+    if (disk.get_statistics().capacity_bytes == 0) continue;
+    const std::shared_ptr<const Leases> leases = get_leases();
     std::erase_if(listed_states, [&](const auto& entry) {
       if (leases->contains(entry.first)) return false;
       disk.release_staged_packs(entry.first);
@@ -48,6 +73,21 @@ Task<> stage_imported_packs(Engine& engine, ObjectStore& store, ErrorReporter& e
       const Status status = co_await stage_import(import, store, disk);
       status ? void(listed_states[import] = lease.state) : errors.report_error("listing an import", status.error());
     }
+  }
+}
+
+Task<> follow_imports(Engine& engine, ObjectStore& store, ErrorReporter& errors, CacheTiers& tiers) {
+  for (Signal& published = engine.get_publication_signal();;) {
+    const uint64_t generation = published.get_generation();
+    if (engine.get_readable_snapshot() != nullptr) break;
+    co_await published.wait_for_change(generation);
+  }
+  TaskGroup stager;
+  if (DiskCache* disk = tiers.get_disk()) {
+    stager.spawn(stage_imported_packs([&engine] { return engine.get_leases(); }, store, errors, *disk));
+  }
+  for (std::optional<std::vector<uint64_t>> reported_epochs;; co_await sleep_for(kPollInterval)) {
+    report_attached_packs(*engine.get_snapshot(), reported_epochs, tiers);
   }
 }
 

@@ -66,6 +66,11 @@ class DiskFixture : public testing::Test {
     stop_process();
     process_ = std::make_unique<Process>(*this);
     get_cache().start(database_id);
+    replace_catalog();
+  }
+
+  void replace_catalog() {
+    const Executor::Scope scope(process_->executor);
     get_cache().replace_catalog(catalog_);
   }
 
@@ -82,8 +87,13 @@ class DiskFixture : public testing::Test {
     disk_.close_files();
   }
 
+  Future<Status> start_checkpoint(uint64_t base_checkpoint_id, std::vector<PackUsage> changes) {
+    const Executor::Scope scope(process_->executor);
+    return process_->reads.spawn(get_cache().add_checkpoints(base_checkpoint_id, std::move(changes)));
+  }
+
   Status add_checkpoint(std::vector<PackUsage> changes) {
-    return scheduler_.wait_for_future(get_cache().add_checkpoints(checkpoint_id_++, std::move(changes)));
+    return scheduler_.wait_for_future(start_checkpoint(checkpoint_id_++, std::move(changes)));
   }
 
   // The result is true if every page arrived, and is the one that its reference names.

@@ -20,6 +20,7 @@ TEST_F(DiskSourceTest, ReadsAPageThatSpansExtents) {
   add_packs(5);
   start_and_fill();
   ASSERT_TRUE(add_checkpoint({{1}, {3}, {5}, upload_pack(6, 3)}));
+  scheduler_.run_for(10ms);  // The pack leaves its buffer.
   for (const PageReference& page : pages_[6]) EXPECT_EQ(read_pages({page}), 0);
   EXPECT_EQ(disk_.get_counters().read_count, pages_[6].size() + 2);
   EXPECT_EQ(read_pack(6) + read_pack(2) + read_pack(4), 0);

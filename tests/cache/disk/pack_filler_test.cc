@@ -44,7 +44,7 @@ TEST_F(PackFillerTest, CoversEveryCheckpointWhileMergesReplaceTheDatabase) {
   for (PackId pack = 100; pack < 300; ++pack) {
     PackUsage& replaced = catalog_[random_() % catalog_.size()];
     const PackId old_pack = std::exchange(replaced, upload_pack(pack, 1 + random_() % 4)).pack;
-    const Future<Status> added = get_cache().add_checkpoints(pack, {{old_pack}, replaced});
+    const Future<Status> added = start_checkpoint(pack, {{old_pack}, replaced});
     ASSERT_TRUE(scheduler_.run_until([&] {
       EXPECT_EQ(get_statistics().get_coverage_percent(), 100);
       return added.is_ready();
@@ -82,7 +82,7 @@ TEST_F(PackFillerTest, FullCatalogReleasesThePacksThatItLacks) {
   add_packs(3);
   start_and_fill();
   catalog_ = {catalog_[1], upload_pack(4)};
-  get_cache().replace_catalog(catalog_);
+  replace_catalog();
   scheduler_.run_for(options_.fill.release_delay + 1s);
   EXPECT_EQ(get_statistics().used_bytes, 2 * kDiskBlockBytes);
   EXPECT_EQ(read_catalog_packs(), 0);
@@ -142,9 +142,8 @@ TEST_F(PackFillerTest, CheckpointFailsWhileTheStoreWithholdsItsPack) {
   start_and_fill();
   const std::vector changes{upload_pack(1)};
   fill_store_.add_fault_rule({.request_count = 1});
-  EXPECT_TRUE(
-      has_error_code(scheduler_.wait_for_future(get_cache().add_checkpoints(0, changes)), ErrorCode::kUnavailable));
-  EXPECT_TRUE(scheduler_.wait_for_future(get_cache().add_checkpoints(0, changes)));
+  EXPECT_TRUE(has_error_code(scheduler_.wait_for_future(start_checkpoint(0, changes)), ErrorCode::kUnavailable));
+  EXPECT_TRUE(scheduler_.wait_for_future(start_checkpoint(0, changes)));
   EXPECT_EQ(read_pack(1), 0);
 }
 

@@ -67,19 +67,19 @@ TEST_F(MemberRegistryTest, DiskThatFitsTheDatabaseOwnsAllPacksUnlessACopyCountIs
   EXPECT_FALSE(owns_all_packs());
 }
 
-TEST_F(MemberRegistryTest, MembersAreNewUntilAllThatJoinedHaveFinishedFilling) {
-  const auto count_new_members = [&](MemberId id, bool is_filling) {
-    Announcement announcement = make_announcement(id);
-    announcement.member.is_filling = is_filling;
-    registry_.record_announcement(announcement, now_);
-    return std::ranges::count_if(registry_.make_list("").members, &Member::is_new);
+TEST_F(MemberRegistryTest, RequestedCopyCountFallsToWhatFits) {
+  MemberRegistry registry({.copy_count = 2}, {}, now_);
+  const auto count_copies = [&](uint64_t database_bytes) {
+    now_ += 10min;
+    for (MemberId id = 1; id <= 4; ++id) registry.record_announcement(make_announcement(id, database_bytes), now_);
+    EXPECT_EQ(registry.make_list("").requested_copy_count, 2);
+    return registry.make_list("").copy_count;
   };
-  EXPECT_EQ(count_new_members(1, false), 0);
-  EXPECT_EQ(count_new_members(2, true), 1);
-  EXPECT_EQ(count_new_members(3, true), 2);
-  EXPECT_EQ(count_new_members(2, false), 2);
-  EXPECT_EQ(count_new_members(3, false), 0);
-  EXPECT_EQ(count_new_members(3, true), 0);
+  EXPECT_EQ(count_copies(50 * kGiB), 2);
+  EXPECT_EQ(count_copies(198 * kGiB), 2);
+  EXPECT_EQ(count_copies(250 * kGiB), 1);
+  EXPECT_EQ(count_copies(198 * kGiB), 1);
+  EXPECT_EQ(count_copies(180 * kGiB), 2);
 }
 
 TEST_F(MemberRegistryTest, RequestedCopyCountAppliesToItsZone) {
@@ -87,10 +87,13 @@ TEST_F(MemberRegistryTest, RequestedCopyCountAppliesToItsZone) {
   Announcement announcement = make_announcement(9);
   announcement.member.zone = "b";
   announcement.requested_copy_count = 2;
-  registry_.record_announcement(announcement, now_);
+  for (const MemberId id : {7, 8, 9}) {
+    announcement.member.id = id;
+    registry_.record_announcement(announcement, now_);
+  }
   EXPECT_EQ(get_copy_count(), 4);
   EXPECT_EQ(registry_.make_list("b").copy_count, 2);
-  EXPECT_EQ(registry_.make_list("b").members.size(), 1);
+  EXPECT_EQ(registry_.make_list("b").members.size(), 3);
 }
 
 TEST_F(MemberRegistryTest, AbsentMemberKeepsItsPlaceUntilTheTimeout) {

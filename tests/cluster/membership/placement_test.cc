@@ -61,39 +61,26 @@ TEST(PlacementTest, NewMemberTakesPacksAndNoOtherDoes) {
   EXPECT_NEAR(static_cast<double>(lost_count) / kPackCount, 2.0 / 8 - 2.0 / 9, 0.005);
 }
 
-TEST(PlacementTest, PreviousOwnerPrecedesAnEmptyOneAndDisconnectedOnesAreLast) {
-  std::vector<Member> members = make_members(6);
-  const std::vector<MemberId> ranking = list_ids(Placement(members, 2, 0).rank_members(7));
-  members[ranking[0] - 1].is_filled = false;
-  members[ranking[0] - 1].is_new = true;
-  members[ranking[1] - 1].is_connected = false;
-  EXPECT_THAT(list_ids(Placement(members, 2, 0).list_sources(7)), ElementsAre(ranking[2], ranking[0], ranking[1]));
-  EXPECT_THAT(list_ids(Placement(members, 2, ranking[0]).list_sources(7)), ElementsAre(ranking[2], ranking[1]));
-}
+TEST(PlacementTest, SourcesAreTheMembersThatHoldThePack) {
+  constexpr PackId kPack = 7;
+  PlacementHolder holder;
+  holder.set_placement({make_members(6), 2, 0});
+  const std::vector<MemberId> ranking = list_ids(holder.get_placement()->rank_members(kPack));
+  const auto list_sources = [&] { return list_ids(holder.get_placement()->list_sources(kPack)); };
+  std::map<MemberId, PeerView> views;
+  for (const MemberId id : ranking) views[id] = {HolderMask{1} << id, true};
+  holder.set_peer_views(views);
+  EXPECT_THAT(list_sources(), testing::IsEmpty());
 
-TEST(PlacementTest, FilledMembersOfAColdZoneCoverOnlyTheirOwnShares) {
-  std::vector<Member> members = make_members(8);
-  for (Member& member : members) {
-    member.is_new = true;
-    member.is_filled = member.id <= 2;
-  }
-  const Placement placement(members, 2, 0);
-  const std::vector<uint32_t> fills_ppm{kMillion, kMillion, 0, 0, 0, 0, 0, 0};
-  EXPECT_NEAR(placement.estimate_peer_coverage(fills_ppm).of_other_packs, 13.0 / 28, 0.03);
-  for (PackId pack = 0; pack < 500; ++pack) {
-    const std::vector<MemberId> ranking = list_ids(placement.rank_members(pack));
-    ASSERT_EQ(placement.has_filled_source(pack), std::min(ranking[0], ranking[1]) <= 2);
-  }
-
-  members[0].is_new = members[1].is_new = false;
-  EXPECT_EQ(Placement(members, 2, 0).estimate_peer_coverage(fills_ppm).of_other_packs, 1);
-}
-
-TEST(PlacementTest, MemberThatLostItsDiskHasNoPreviousOwners) {
-  std::vector<Member> members = make_members(4);
-  members[0].is_filled = false;
-  const std::vector<uint32_t> fills_ppm{0, kMillion, kMillion, kMillion};
-  EXPECT_NEAR(Placement(members, 1, 0).estimate_peer_coverage(fills_ppm).of_other_packs, 0.75, 0.03);
+  holder.get_holder_index().set_pack(kPack, {views[ranking[4]].holder_bit | views[ranking[5]].holder_bit});
+  EXPECT_THAT(list_sources(), testing::UnorderedElementsAre(ranking[4], ranking[5]));
+  views[ranking[4]].is_readable = false;
+  holder.set_peer_views(views);
+  EXPECT_THAT(list_sources(), ElementsAre(ranking[5]));
+  views[ranking[5]].is_readable = false;
+  holder.set_peer_views(views);
+  EXPECT_EQ(list_sources().size(), 2);
+  EXPECT_FALSE(holder.get_placement()->has_filled_source(kPack));
 }
 
 TEST(PlacementTest, MemberThatOwnsAllPacksIsASourceOfEachAndMovesNone) {
@@ -104,12 +91,6 @@ TEST(PlacementTest, MemberThatOwnsAllPacksIsASourceOfEachAndMovesNone) {
     ASSERT_THAT(list_ids(Placement(members, 1, 2).list_sources(pack)), testing::Contains(1));
     ASSERT_EQ(Placement(members, 1, 2).owns_pack(pack), Placement(make_members(4), 1, 2).owns_pack(pack));
   }
-}
-
-TEST(PlacementTest, CoverageOmitsThePacksOfUnreachableOwners) {
-  const Placement placement(make_members(4), 2, 0);
-  EXPECT_EQ(placement.estimate_peer_coverage(std::vector{0U, kMillion, kMillion, kMillion}).of_other_packs, 1);
-  EXPECT_NEAR(placement.estimate_peer_coverage(std::vector{0U, 0U, kMillion, kMillion}).of_other_packs, 5.0 / 6, 0.03);
 }
 
 }  // namespace

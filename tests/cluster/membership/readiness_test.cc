@@ -40,7 +40,8 @@ class ReadinessTest : public ClusterFixture {
 
 TEST_F(ReadinessTest, OnlyMemberIsUsableOnceItsDiskIsFilledHoweverLongThatTakes) {
   create_database();
-  inject_fault(1, kGet, list_keys("packs/").front(), StoreFault::kFailRequest);
+  const std::vector<std::string> keys = list_keys("packs/");
+  for (size_t index = 0; index < keys.size(); index += 2) inject_fault(1, kGet, keys[index], StoreFault::kFailRequest);
   start_follower(1);
   EXPECT_FALSE(wait_until_usable(1, 10min));
   EXPECT_GT(get_status(1).disk.remaining_fill_bytes, 0);
@@ -48,6 +49,21 @@ TEST_F(ReadinessTest, OnlyMemberIsUsableOnceItsDiskIsFilledHoweverLongThatTakes)
   EXPECT_TRUE(wait_until_warm(1));
   EXPECT_EQ(get_status(1).disk.get_coverage_percent(), 100);
   EXPECT_EQ(get_status(1).disk.remaining_fill_bytes, 0);
+}
+
+TEST_F(ReadinessTest, OnePackThatTheStoreWithholdsDoesNotKeepAFollowerUnready) {
+  create_database();
+  // The memory of the second holds the database, so its prewarming needs the pack too.
+  get_node(2).get_options().memory_cache_bytes = 16 * kMiB;
+  for (const size_t index : {1}) {
+    get_node(index).get_options().membership.zone = std::to_string(index);
+    inject_fault(index, kGet, list_keys("packs/").front(), StoreFault::kFailRequest);
+    start_follower(index);
+    EXPECT_TRUE(wait_until_usable(index, 15s));
+    EXPECT_LT(get_status(index).disk.get_coverage_percent(), 100);
+    remove_faults(index);
+    EXPECT_TRUE(run_until([&] { return get_status(index).disk.get_coverage_percent() == 100; }));
+  }
 }
 
 TEST_F(ReadinessTest, EmptyFollowerIsUsableThroughItsPeer) {

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <set>
+#include <span>
+
+#include "cache/disk/pack_file.h"
+#include "storage/format/manifest.h"
+
+namespace fstore {
+
+// Keeps the use and the role of each pack in the index equal to those in the catalog and the placement. Used on one
+// executor.
+class PackTracker {
+ public:
+  PackTracker(const PackSupplier& supplier, PackIndex& index, PackFile& file)
+      : supplier_(supplier), index_(index), file_(file) {}
+
+  // `packs` is complete, and sorted by id.
+  void replace_catalog(std::span<const PackUsage> packs);
+  // Packs that this disk owns and did not know become new, unless they are imported.
+  void apply_changes(std::span<const PackUsage> changes);
+  void stage_packs(std::span<const PackUsage> packs);
+  void update_role(PackId pack);
+
+  void release_pack(PackId pack);
+  // Visits all packs.
+  void release_packs(absl::FunctionRef<bool(PackId, const PackState&)> predicate);
+  // Removes the pack that was released first, unless that was after `max_release_time`.
+  bool remove_released_pack(TimePoint max_release_time);
+
+  // Those in PackState::Use::kNew.
+  [[nodiscard]] std::vector<PackId> list_new_packs() const { return {new_packs_.begin(), new_packs_.end()}; }
+  // Makes a new pack live, so that no adoption waits for it any longer.
+  void finish_new_pack(PackId pack);
+
+  // Thread-safe.
+  [[nodiscard]] bool has_catalog() const { return has_catalog_; }
+
+ private:
+  void set_pack_use(const PackUsage& usage, PackState::Use use);
+
+  const PackSupplier& supplier_;
+  PackIndex& index_;
+  PackFile& file_;
+  std::atomic<bool> has_catalog_ = false;
+  std::set<PackId> new_packs_;
+  std::map<PackId, TimePoint> release_times_;
+  std::deque<std::pair<PackId, TimePoint>> release_queue_;  // An element counts if release_times_ has it too.
+};
+
+}  // namespace fstore

@@ -1,0 +1,60 @@
+// The messages by which a member tells each peer which packs it holds. They have a connection of their own, so a node
+// counts on a copy exactly while it can reach the holder, and needs no primary for that.
+//
+//   subscriber: PeerMessageType::kHoldingsSubscription                        DamagedPackReport ...
+//   member:                                             HoldingsUpdate ...
+#pragma once
+
+#include <numeric>
+
+#include "cache/disk/disk_statistics.h"
+#include "cache/peer/member.h"
+#include "cluster/replication/message_types.h"
+#include "runtime/base/executor.h"
+#include "storage/format/types.h"
+
+namespace fstore {
+
+// An update is sent at least this often.
+inline constexpr Duration kHoldingsInterval = 400ms;
+
+// Sorted ids as differences, which are encoded in a byte or two.
+struct PackIdList {
+  static PackIdList from_sorted(std::vector<PackId> packs) {
+    std::adjacent_difference(packs.begin(), packs.end(), packs.begin());
+    return {std::move(packs)};
+  }
+  [[nodiscard]] std::vector<PackId> list_packs() const {
+    std::vector<PackId> packs(differences.size());
+    std::partial_sum(differences.begin(), differences.end(), packs.begin());
+    return packs;
+  }
+
+  std::vector<uint64_t> differences;
+
+  static void visit_fields(auto& self, auto& archive) { archive(self.differences); }
+};
+
+// The first one on a connection adds all that the member holds.
+struct HoldingsUpdate {
+  static constexpr MessageType kType = MessageType::kHoldingsUpdate;
+  MemberId member_id = 0;
+  DiskState state = DiskState::kUnreadable;
+  bool is_filling = false;  // As in Member.
+  PackIdList added;
+  PackIdList removed;
+
+  static void visit_fields(auto& self, auto& archive) {
+    archive(self.member_id, self.state, self.is_filling, self.added, self.removed);
+  }
+};
+
+// The member's copy failed verification. The member checks that itself.
+struct DamagedPackReport {
+  static constexpr MessageType kType = MessageType::kDamagedPackReport;
+  PackId pack = 0;
+
+  static void visit_fields(auto& self, auto& archive) { archive(self.pack); }
+};
+
+}  // namespace fstore

@@ -1,0 +1,81 @@
+#include "cluster/membership/holdings_publisher.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "runtime/base/task_group.h"
+
+namespace fstore {
+namespace {
+
+// Changes within this time share an update.
+constexpr Duration kMinUpdateInterval = 20ms;
+
+}  // namespace
+
+void HoldingsPublisher::record_holding(PackId pack, bool is_held) {
+  const MutexLock lock(mutex_);
+  recorded_.emplace_back(pack, is_held);
+  if (recorded_.size() == 1) holding_recorded_.notify_all();
+}
+
+Task<> HoldingsPublisher::run() {
+  while (true) {
+    const uint64_t generation = holding_recorded_.get_generation();
+    std::vector<std::pair<PackId, bool>> changes;
+    {
+      const MutexLock lock(mutex_);
+      changes.swap(recorded_);
+    }
+    for (const auto& [pack, is_held] : std::exchange(changes, {})) {
+      copies_.set_holder(pack, CopyTracker::kOwnBit, is_held);
+      // A pack's changes alternate, so two of them cancel.
+      for (Changes& unsent : subscribers_) {
+        if (const auto [entry, is_first] = unsent.emplace(pack, is_held); !is_first) unsent.erase(entry);
+      }
+    }
+    changed_.notify_all();
+    co_await holding_recorded_.wait_for_change(generation);
+  }
+}
+
+void HoldingsPublisher::set_state(MemberId member_id, DiskState state, bool is_filling) {
+  member_id_ = member_id;
+  if (state == state_ && is_filling == is_filling_) return;
+  state_ = state;
+  is_filling_ = is_filling;
+  changed_.notify_all();
+}
+
+Task<Status> HoldingsPublisher::serve_subscriber(Channel& channel) {
+  TaskGroup sender;
+  sender.spawn(send_updates(channel));
+  while (true) {
+    const Result<SharedBytes> message = co_await channel.receive_message(Duration::max());
+    FSTORE_CO_RETURN_IF_ERROR(message);
+    FSTORE_CO_RETURN_IF_ERROR(MessageSet<DamagedPackReport>::dispatch_message(
+        **message, [&](const DamagedPackReport& report) { handle_damage_(report.pack); }));
+  }
+}
+
+Task<> HoldingsPublisher::send_updates(Channel& channel) {
+  const auto unsent = subscribers_.emplace(subscribers_.end());
+  const absl::Cleanup unsubscribe = [&] { subscribers_.erase(unsent); };
+  std::vector<PackId> added =
+      copies_.list_packs([](const PackCopies& copies) { return (copies.holders & CopyTracker::kOwnBit) != 0; });
+  while (true) {
+    const uint64_t generation = changed_.get_generation();
+    const TimePoint next_update_time = get_current_time() + kHoldingsInterval;
+    if (channel.get_unsent_bytes() == 0) {
+      std::vector<PackId> removed;
+      for (const auto& [pack, is_held] : std::exchange(*unsent, {})) (is_held ? added : removed).push_back(pack);
+      std::ranges::sort(added);
+      channel.send_message(encode_message(HoldingsUpdate{member_id_, state_, is_filling_,
+                                                         PackIdList::from_sorted(std::exchange(added, {})),
+                                                         PackIdList::from_sorted(std::move(removed))}));
+    }
+    co_await sleep_for(kMinUpdateInterval);
+    co_await changed_.wait_for_change(generation, next_update_time);
+  }
+}
+
+}  // namespace fstore
