@@ -10,6 +10,7 @@ from pathlib import Path
 from typing import Any
 
 from bench.cluster import wait_until_warm
+from bench.haproxy import format_configuration
 from bench.peers.machine import WAIT_TIMEOUT_S, Process
 from bench.ssd_workload.settings import CpuLayout, Options, Settings
 from bench.ssd_workload.systems import Fstore
@@ -21,24 +22,6 @@ from harness.waiting import wait_until
 
 ROUTER_PATHS = ["router", "no-hedging", "no-ejection", "no-affinity", "no-hedging+no-ejection"]
 PATHS = ["null", "direct", "haproxy", *ROUTER_PATHS]
-# Health checks every 100 ms, far more often than by default, and sessions on a failed server are closed at once.
-HAPROXY_CONFIGURATION = """\
-global
-  nbthread {thread_count}
-  maxconn 8000
-defaults
-  mode tcp
-  timeout connect 100ms
-  timeout check 100ms
-  timeout client 1m
-  timeout server 1m
-  option redispatch 1
-listen followers
-  bind {address}
-  balance leastconn
-  option httpchk GET /readyz
-  default-server check inter 100ms fall 2 rise 2 on-marked-down shutdown-sessions
-"""
 
 
 @dataclass(frozen=True)
@@ -152,14 +135,11 @@ class Fleet(Fstore):
 
     def _start_haproxy(self) -> Process:
         path = self.create_log_path("haproxy").with_suffix(".cfg")
-        header = HAPROXY_CONFIGURATION.format(
-            thread_count=len(self.layout.proxy), address=format_address(self._proxy_port)
-        )
-        servers = (
-            f"  server follower{index} {node.address} port {self._first_metrics_port + index}\n"
-            for index, node in enumerate(self.followers)
-        )
-        path.write_text(header + "".join(servers))
+        servers = [
+            f"{node.address} port {self._first_metrics_port + index}" for index, node in enumerate(self.followers)
+        ]
+        address, thread_count = format_address(self._proxy_port), len(self.layout.proxy)
+        path.write_text(format_configuration(address, servers, thread_count, "httpchk GET /readyz", 100))
         return self.start_process("haproxy", [self._haproxy, "-db", "-f", path], self.layout.proxy)
 
     def _start_router(self, name: str) -> Process:

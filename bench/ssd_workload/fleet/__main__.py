@@ -66,6 +66,12 @@ def add_options(parser: argparse.ArgumentParser, command: str) -> None:
     add_option("--followers", 0, "by default 8, or 32 for cold-start")
     add_option("--added-followers", 4, "in the phase add")
     add_option("--read-rate", 40_000, "reads per second and follower")
+    add_option(
+        "--path",
+        "direct",
+        "of the reads; a proxy needs one more port per follower",
+        choices=["direct", "router", "haproxy"],
+    )
     add_option("--sessions", 250, "connections per follower")
     add_option("--write-rate", 10_000, "writes per second")
     add_option("--memory-mib", 0, f"of a follower; by default 1/{MIN_DATA_TO_MEMORY_RATIO} of the data")

@@ -200,6 +200,7 @@ def describe_phase(records: Records, phase: Metrics) -> Metrics:
     starts = [describe_start(records, start, ends[start["follower"]]) for start in select_kind("start")]
     metrics = {
         "reads_per_s": divide(sum_field(other_reads, "count"), len(other_reads)),
+        **describe_latency("all", select_kind("reads")),
         **describe_latency("others", other_reads),
         **describe_sources("others", other_samples),
         "others_min_coverage_percent": min((s.get("cache_coverage_percent", 0) for s in other_samples), default=None),

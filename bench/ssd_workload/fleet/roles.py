@@ -33,6 +33,7 @@ from .machine import (
     is_listening,
     run_process,
 )
+from .proxy import run_proxy
 from .schedule import Schedule
 
 CHECKED_READ_RATE = 200
@@ -201,9 +202,10 @@ def run_readers(machine: Machine, follower: int) -> None:
         "sessions": arguments.sessions,
         "history": os.devnull,  # With a history, it parses the replies and so follows the newest rows.
     }
-    machine.sleep_until(max(events[0].second, -arguments.warmup_seconds) - GENERATOR_START_S)
     end = events[-1].second if events[-1].action == "terminate" else machine.schedule.end
-    machine.run_generator("reads", options, "reads", end, follower=follower)
+    with run_proxy(machine, follower) as proxy_options:
+        machine.sleep_until(max(events[0].second, -arguments.warmup_seconds) - GENERATOR_START_S)
+        machine.run_generator("reads", options | proxy_options, "reads", end, follower=follower)
 
 
 def run_null_server(machine: Machine) -> None:
