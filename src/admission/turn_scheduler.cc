@@ -42,9 +42,10 @@ void TurnScheduler::record_work(size_t work_bytes, CpuFlow flow, TimePoint now) 
   uint64_t& tag = tags_[flow.id % tags_.size()];
   tag = std::max(tag, virtual_time_) + static_cast<uint64_t>(static_cast<float>(work_bytes) / flow.weight);
   max_tag_ = std::max(max_tag_, tag);
-  if (!queue_.is_empty() && queue_.is_over_share(Priority::kRead, flow.id)) {
-    queue_.charge_cost(make_context(flow), work_bytes);
-  }
+  if (queue_.is_empty() || !queue_.is_over_share(Priority::kRead, flow.id)) return;
+  queue_.charge_cost(make_context(flow), work_bytes);
+  // A read whose pages have arrived finishes without a turn. Its flow then starts fewer others.
+  if (!is_dispatching_) dispatch_debt_bytes_ += work_bytes;
 }
 
 void TurnScheduler::schedule_dispatch() {
@@ -58,9 +59,11 @@ void TurnScheduler::dispatch_turns() {
   const size_t start_bytes = round_work_bytes_;
   const auto get_used_bytes = [&] { return dispatch_debt_bytes_ + round_work_bytes_ - start_bytes; };
   const TimePoint now = executor_.get_time();
+  is_dispatching_ = true;
   for (size_t count = queue_.get_entry_count(); count > 0 && get_used_bytes() < budget_bytes; --count) {
     if (FairQueue::Entry* entry = queue_.pop(now)) static_cast<Awaiter*>(entry)->coroutine_.resume();
   }
+  is_dispatching_ = false;
   queued_work_bytes_ += round_work_bytes_ - start_bytes;
   dispatch_debt_bytes_ = get_used_bytes() - std::min(get_used_bytes(), budget_bytes);
   timer_.reset();

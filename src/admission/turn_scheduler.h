@@ -85,6 +85,7 @@ class TurnScheduler {
   size_t queued_work_bytes_ = 0;           // The part of round_work_bytes_ that was done by dispatch_turns().
   size_t previous_inline_work_bytes_ = 0;  // The rest, in the previous round.
   size_t dispatch_debt_bytes_ = 0;         // By how much earlier rounds have exceeded the queue's budget.
+  bool is_dispatching_ = false;
   std::optional<TimerId> timer_;
 };
 

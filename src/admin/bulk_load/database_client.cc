@@ -13,7 +13,6 @@
 namespace fstore {
 namespace {
 
-constexpr Duration kMaxRetryDelay = 500ms;
 constexpr Duration kWarningInterval = 5s;
 constexpr Duration kReplyTimeout = 15s;  // Above the default --write-timeout of a node.
 constexpr std::array<std::string_view, 6> kTransientErrorCodes = {"READONLY",      "LOADING", "UNAVAILABLE",
@@ -78,7 +77,7 @@ Status DatabaseClient::wait_for_retry(RetryState& state, const Error& error) {
     warning_time_ = now;
     spdlog::warn("{}; retrying", error.message);
   }
-  std::this_thread::sleep_for(std::exchange(state.delay, std::min(2 * state.delay, kMaxRetryDelay)));
+  std::this_thread::sleep_for(state.backoff.take_delay(now));
   return {};
 }
 

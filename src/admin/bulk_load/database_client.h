@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "admin/client/node_verifier.h"
+#include "runtime/base/backoff.h"
 #include "runtime/client/connector.h"
 #include "storage/format/root.h"
 #include "storage/object_store/s3_client.h"
@@ -84,7 +85,7 @@ class DatabaseClient {
   struct RetryState {
     int corrupt_count = 0;
     TimePoint start_time = BootClock::now();
-    Duration delay = 20ms;
+    Backoff backoff;
   };
 
   DatabaseClient(DatabaseClientOptions options, const std::atomic<bool>& is_interrupted)

@@ -41,8 +41,9 @@ class PageFetcher {
   [[nodiscard]] bool needs_store(const PageReference& reference) const;
   [[nodiscard]] uint64_t get_hedge_count() const;
   [[nodiscard]] bool is_congested() const;
-  void limit_read_requests(const StoreSource::RequestLimit& limit) { store_source_.limit_read_requests(limit); }
-  void throttle_read_requests(size_t max_count) { store_source_.throttle_read_requests(max_count); }
+  void limit_read_requests(size_t max_count) { store_source_.limit_read_requests(max_count); }
+  void reduce_read_requests(double factor) { store_source_.reduce_read_requests(factor); }
+  [[nodiscard]] const StoreLimiter& get_store_limiter() const { return store_source_.get_limiter(); }
 
   // `row` is a transient CachedRow.
   void offer_row(PagePointer row) { inserter_.insert_later(std::move(row)); }

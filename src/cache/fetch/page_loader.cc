@@ -26,11 +26,11 @@ size_t PageLoader::get_pinned_bytes() const {
   return byte_count;
 }
 
-Task<Status> PageLoader::fetch_missing_pages(RequestContext request, TimePoint shedding_time, FetchObserver* observer) {
+Task<Status> PageLoader::fetch_missing_pages(RequestContext request, FetchObserver* observer) {
   boost::container::small_vector<PageRead, 4> reads;
   for (const PageReference& reference : missing_) reads.push_back({reference});
   missing_.clear();
-  const FetchOptions options{.request = std::move(request), .admission = admission_, .shedding_time = shedding_time};
+  const FetchOptions options{.request = std::move(request), .admission = admission_};
   FSTORE_CO_RETURN_IF_ERROR(co_await fetcher_.read_pages({reads.data(), reads.size()}, options, observer));
   for (PageRead& read : reads) pin_page(std::move(read.page));
   co_return Status();

@@ -50,13 +50,11 @@ class PageLoader {
   [[nodiscard]] std::span<const PageReference> get_missing_pages() const { return missing_; }
   [[nodiscard]] size_t get_missing_bytes() const;
   [[nodiscard]] size_t get_pinned_bytes() const;
-  // Fetches and pins the missing pages, together. Fails with kUnavailable at the request's deadline. After
-  // `shedding_time` it also fails instead of adding a store request to a busy fetcher.
-  Task<Status> fetch_missing_pages(RequestContext request, TimePoint shedding_time = kNoDeadline,
-                                   FetchObserver* observer = nullptr);
+  // Fetches and pins the missing pages, together. Fails with kUnavailable at the request's deadline.
+  Task<Status> fetch_missing_pages(RequestContext request, FetchObserver* observer = nullptr);
   // The same, in the class that corresponds to the loader's mode.
-  Task<Status> fetch_missing_pages(TimePoint deadline = kNoDeadline, TimePoint shedding_time = kNoDeadline) {
-    return fetch_missing_pages({get_priority(), deadline}, shedding_time);
+  Task<Status> fetch_missing_pages(TimePoint deadline = kNoDeadline) {
+    return fetch_missing_pages({get_priority(), deadline});
   }
 
   // True if the caller may use find_row().

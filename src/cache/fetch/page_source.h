@@ -15,8 +15,6 @@ struct FetchOptions {
   RequestContext request;
   PageCache::Admission admission = PageCache::Admission::kProbation;
   size_t max_gap_bytes = kDefaultMaxGapBytes;
-  // After this time, a fetch that needs a new store request fails with kUnavailable if many are in flight.
-  TimePoint shedding_time = kNoDeadline;
 };
 
 struct PageRead {

@@ -11,30 +11,20 @@ namespace fstore {
 namespace {
 
 constexpr int kMaxAttemptCount = 3;
-// The path to the store is congested if this many requests have been in flight for this long.
-constexpr size_t kOverdueRequestCount = 32;
-constexpr Duration kOverdueTime = 1s;
-// It is also congested once the limit on requests has kept one queued for this long.
-constexpr Duration kStandingQueueTime = 250ms;
-// With fewer requests in flight, a late call is late because of its own session, and displaces nobody.
-constexpr size_t kBusyRequestCount = 256;
-
-tl::unexpected<Error> make_overload_error() {
-  return make_error(ErrorCode::kUnavailable, "more pages are missing than the store can deliver in time");
-}
 
 }  // namespace
 
 Task<Status> StoreSource::read_pages(std::span<PageRead> reads, const FetchOptions& options) {
-  std::vector<PageReference> references;
+  const auto caller = std::make_shared<bool>();
+  Call call{{}, options, caller};
   for (const PageRead& read : reads) {
-    if (!read.page) references.push_back(read.reference);
+    if (!read.page) call.references.push_back(read.reference);
   }
   const Promise<Pages> promise;
-  RequestQueue& queue = get_queue(options);
-  ++queue.pending_call_count;
-  queue.executor.post([this, options, promise, references = std::move(references)]() mutable {
-    get_queue(options).tasks.spawn(serve_request(std::move(references), options, promise));
+  FetchGroup& group = get_group(options);
+  ++group.pending_call_count;
+  group.executor.post([this, &group, promise, call = std::move(call)]() mutable {
+    group.tasks.spawn(serve_call(std::move(call), promise));
   });
   Future<Pages> future = promise.get_future();
   co_await future.wait_until_ready(options.request.deadline);
@@ -48,84 +38,72 @@ Task<Status> StoreSource::read_pages(std::span<PageRead> reads, const FetchOptio
   co_return Status();
 }
 
-void StoreSource::limit_read_requests(const RequestLimit& limit) {
-  read_queue_.executor.post([this, limit] {
-    read_queue_.limit = limit;
-    start_queued_ranges(read_queue_);
-  });
+void StoreSource::limit_read_requests(size_t max_count) {
+  readers_.executor.post([this, max_count] { limiter_.set_max_count(max_count); });
 }
 
-void StoreSource::throttle_read_requests(size_t max_count) {
-  read_queue_.executor.post([this, max_count] {
-    read_queue_.throttled_count = max_count;
-    start_queued_ranges(read_queue_);
-  });
+void StoreSource::reduce_read_requests(double factor) {
+  readers_.executor.post([this, factor] { limiter_.reduce_limit(factor); });
 }
 
-Task<> StoreSource::serve_request(std::vector<PageReference> references, FetchOptions options, Promise<Pages> promise) {
-  promise.set_value(co_await collect_pages(references, options));
-  --get_queue(options).pending_call_count;
+Task<> StoreSource::serve_call(Call call, Promise<Pages> promise) {
+  std::vector<PagePointer> pages(call.references.size());
+  Status status;
+  while (status && std::ranges::any_of(pages, std::logical_not())) status = co_await collect_pages(call, pages);
+  promise.set_value(status ? Pages(std::move(pages)) : tl::unexpected(status.error()));
+  --get_group(call.options).pending_call_count;
 }
 
-Task<StoreSource::Pages> StoreSource::collect_pages(std::span<const PageReference> references,
-                                                    const FetchOptions& options) {
-  if (should_shed(references, options)) co_return make_overload_error();
-  RequestQueue& queue = get_queue(options);
-  std::vector<PagePointer> pages(references.size());
-  std::vector<std::shared_ptr<Fetch>> awaited(references.size());
+Task<Status> StoreSource::collect_pages(const Call& call, std::span<PagePointer> pages) {
+  struct Wait {
+    size_t index;
+    std::shared_ptr<Fetch> fetch;
+    bool has_started_fetch;
+  };
+  FetchGroup& group = get_group(call.options);
+  std::vector<Wait> waits;
   std::vector<PageReference> new_references;
-  for (size_t index = 0; index < references.size(); ++index) {
-    const PageReference& reference = references[index];
-    pages[index] = pin_page(reference.key, options);
+  for (size_t index = 0; index < pages.size(); ++index) {
+    const PageReference& reference = call.references[index];
+    if (!pages[index]) pages[index] = pin_page(reference.key, call.options);
     if (pages[index]) continue;
-    std::shared_ptr<Fetch>& fetch = queue.in_flight[{reference.pack, reference.offset}];
-    if (!fetch) {
+    std::shared_ptr<Fetch>& fetch = group.in_flight[{reference.pack, reference.offset}];
+    const bool is_new = fetch == nullptr;
+    if (is_new) {
       fetch = std::make_shared<Fetch>();
       new_references.push_back(reference);
     }
-    awaited[index] = fetch;
+    waits.push_back({index, fetch, is_new});
   }
-  for (PackRange& range : coalesce_pages(std::move(new_references), options.max_gap_bytes)) {
-    queue.ranges.emplace_back(std::move(range), options, get_current_time());
+  for (PackRange& range : coalesce_pages(std::move(new_references), call.options.max_gap_bytes)) {
+    group.tasks.spawn(read_queued_range(std::move(range), call.options, call.caller));
   }
-  start_queued_ranges(queue);
 
-  for (size_t index = 0; index < references.size(); ++index) {
-    if (!awaited[index]) continue;
-    co_await awaited[index]->finished.wait_for_change(0);
-    if (!awaited[index]->page) co_return tl::unexpected(awaited[index]->page.error());
-    pages[index] = *awaited[index]->page;
+  for (const auto& [index, fetch, has_started_fetch] : waits) {
+    co_await fetch->finished.wait_for_change(0);
+    if (fetch->is_dropped && !has_started_fetch) continue;
+    FSTORE_CO_RETURN_IF_ERROR(fetch->page);
+    pages[index] = *fetch->page;
   }
-  co_return pages;
+  co_return Status();
 }
 
-void StoreSource::start_queued_ranges(RequestQueue& queue) {
-  while (queue.can_start_request()) {
-    queue.tasks.spawn(read_queued_ranges(queue));
-  }
-  queue.update_congestion_time();
-}
-
-Task<> StoreSource::read_queued_ranges(RequestQueue& queue) {
-  while (queue.can_start_request()) {
-    auto [range, options, queue_time] = std::move(queue.ranges.front());
-    queue.ranges.pop_front();
-    std::erase_if(range.pages, [&](const PageReference& reference) {
-      const PagePointer page = pin_page(reference.key, options);
-      if (page) finish_fetch(reference, page, options);
-      return page != nullptr;
-    });
-    if (range.pages.empty()) continue;
-    if (queue.is_sheddable() && get_current_time() - queue_time > kOverdueTime) {
-      for (const PageReference& reference : range.pages) finish_fetch(reference, make_overload_error(), options);
-      continue;
-    }
-    const auto entry = queue.request_start_times.insert(queue.request_start_times.end(), get_current_time());
-    queue.update_congestion_time();
-    co_await read_range(std::move(range), options);
-    queue.request_start_times.erase(entry);
-  }
-  queue.update_congestion_time();
+Task<> StoreSource::read_queued_range(PackRange range, FetchOptions options, std::weak_ptr<void> caller) {
+  if (&get_group(options) == &background_) co_return co_await read_range(std::move(range), options);
+  const uint64_t byte_count = range.bytes.length;
+  auto permit = co_await limiter_.acquire_permit(options.request, byte_count);
+  if (caller.expired()) permit = make_error(ErrorCode::kUnavailable, "the read was cancelled");
+  std::erase_if(range.pages, [&](const PageReference& reference) {
+    const PagePointer page = pin_page(reference.key, options);
+    if (!page && permit) return false;
+    page ? finish_fetch(reference, page, options)
+         : finish_fetch(reference, tl::unexpected(permit.error()), options, true);
+    return true;
+  });
+  if (range.pages.empty()) co_return;
+  const TimePoint start_time = get_current_time();
+  co_await read_range(std::move(range), options);
+  limiter_.record_response(start_time, byte_count, store_.get_throttled_count());
 }
 
 Task<> StoreSource::read_range(PackRange range, const FetchOptions& options) {
@@ -155,47 +133,24 @@ Task<> StoreSource::read_range(PackRange range, const FetchOptions& options) {
 }
 
 void StoreSource::finish_fetch(const PageReference& reference, const Result<PagePointer>& page,
-                               const FetchOptions& options) {
-  RequestQueue& queue = get_queue(options);
+                               const FetchOptions& options, bool is_dropped) {
+  FetchGroup& group = get_group(options);
   const FetchId fetch_id{reference.pack, reference.offset};
-  const std::shared_ptr<Fetch> fetch = queue.in_flight.at(fetch_id);
-  if (page && &queue == &read_queue_) {
+  const std::shared_ptr<Fetch> fetch = group.in_flight.at(fetch_id);
+  if (page && &group == &readers_) {
     inserter_.insert_without_blocking(*page, options.admission,
-                                      [&queue, fetch_id] { queue.in_flight.erase(fetch_id); });
+                                      [&group, fetch_id] { group.in_flight.erase(fetch_id); });
   } else {
     if (page) cache_.insert_page(*page, options.admission);
-    queue.in_flight.erase(fetch_id);
+    group.in_flight.erase(fetch_id);
   }
   fetch->page = page;
+  fetch->is_dropped = is_dropped;
   fetch->finished.notify_all();
 }
 
 PagePointer StoreSource::pin_page(const PageKey& key, const FetchOptions& options) {
-  return &get_queue(options) == &read_queue_ ? cache_.pin_page(key, ReadSection(reader_)) : cache_.pin_page(key);
-}
-
-bool StoreSource::should_shed(std::span<const PageReference> references, const FetchOptions& options) {
-  const RequestQueue& queue = get_queue(options);
-  if (options.shedding_time == kNoDeadline || !(queue.limit.allows_shedding || queue.is_sheddable())) return false;
-  const TimePoint now = get_current_time();
-  const bool is_busy =
-      queue.request_start_times.size() >= std::min(kBusyRequestCount, queue.limit.max_count) || is_congested();
-  // A refusal lets the session go on to its cached rows.
-  if (!(is_busy && now >= options.shedding_time) && now < queue.get_standing_queue_time()) return false;
-  return std::ranges::any_of(references, [&](const PageReference& reference) {
-    return !queue.in_flight.contains({reference.pack, reference.offset}) && !pin_page(reference.key, options);
-  });
-}
-
-TimePoint StoreSource::RequestQueue::get_standing_queue_time() const {
-  return is_sheddable() && !ranges.empty() ? ranges.front().queue_time + kStandingQueueTime : kNoDeadline;
-}
-
-void StoreSource::RequestQueue::update_congestion_time() {
-  const TimePoint overdue_time = request_start_times.size() < kOverdueRequestCount
-                                     ? kNoDeadline
-                                     : *std::next(request_start_times.begin(), kOverdueRequestCount - 1) + kOverdueTime;
-  congestion_time = std::min(overdue_time, get_standing_queue_time());
+  return &get_group(options) == &readers_ ? cache_.pin_page(key, ReadSection(reader_)) : cache_.pin_page(key);
 }
 
 }  // namespace fstore

@@ -1,6 +1,6 @@
 #include "cluster/membership/miss_throttle.h"
 
-#include <algorithm>
+#include <utility>
 
 #include "runtime/base/coverage.h"
 
@@ -11,8 +11,6 @@ constexpr Duration kInterval = 250ms;
 // The limit starts when a fill has waited for the first time, and ends when none has for the second.
 constexpr Duration kCongestedWaitTime = 1s;
 constexpr Duration kHoldTime = 5s;
-constexpr size_t kInitialRequestCount = 8;
-constexpr size_t kMaxRequestCount = 1024;
 constexpr uint64_t kFillBytesPerMissByte = 4;
 
 }  // namespace
@@ -20,7 +18,6 @@ constexpr uint64_t kFillBytesPerMissByte = 4;
 Task<> throttle_misses(const SharedCache& cache, const PlacementHolder& placement, const ObjectStore& store,
                        PageFetcher& fetcher) {
   TimePoint end_time = kDistantPast;
-  size_t limit = SIZE_MAX;
   for (uint64_t other_bytes = 0;;) {
     co_await sleep_for(kInterval);
     const DiskCacheStatistics disk = cache.get_statistics();
@@ -33,20 +30,12 @@ Task<> throttle_misses(const SharedCache& cache, const PlacementHolder& placemen
     } else if (cache.get_download_wait_time() > kCongestedWaitTime) {
       end_time = get_current_time() + kHoldTime;
     }
-    const size_t old_limit = limit;
     // Each download is copied to the other owners.
     const uint64_t allowed_rate = disk.fill_bytes_per_second / members->get_copy_count() / kFillBytesPerMissByte;
-    if (get_current_time() >= end_time) {
-      limit = SIZE_MAX;
-    } else if (limit == SIZE_MAX) {
-      record_rare_branch("misses throttled for fills");
-      limit = kInitialRequestCount;
-    } else if (other_bytes > old_bytes + allowed_rate * kInterval / 1s) {
-      limit = std::max<size_t>(limit / 2, 1);
-    } else {
-      limit = std::min(limit + limit / 4 + 1, kMaxRequestCount);
-    }
-    if (limit != old_limit) fetcher.throttle_read_requests(limit);
+    const uint64_t allowed_bytes = allowed_rate * kInterval / 1s;
+    if (get_current_time() >= end_time || other_bytes <= old_bytes) continue;
+    record_rare_branch("misses throttled for fills");
+    fetcher.reduce_read_requests(static_cast<double>(allowed_bytes) / static_cast<double>(other_bytes - old_bytes));
   }
 }
 

@@ -19,8 +19,6 @@ constexpr size_t kLimitedReadRequestCount = 128;
 // readers' small requests would otherwise displace the prewarming that is to end them.
 constexpr Duration kReadLimitTime = 60s;
 constexpr Duration kReadLimitExtension = 5s;
-// Prewarming usually ends before a read's timeout, so until then no read is refused.
-constexpr Duration kSheddingDelay = 5s;
 // The store client has 128 background connections, and adoption needs some of them.
 constexpr size_t kMaxRequestCount = 104;
 // Slower requests mean that the store is saturated, as when many nodes start at once, and lower the concurrency.
@@ -102,7 +100,7 @@ Task<> Prewarmer::run() {
     co_await fill_memory_cache();
     is_memory_filled_ = true;
     limiter.cancel_all();
-    fetcher_.limit_read_requests({});
+    fetcher_.limit_read_requests(SIZE_MAX);
     while (get_restart_count() == restart_count && awaits_disks()) co_await sleep_for(kDiskPollInterval);
     if (get_restart_count() != restart_count) continue;
     warm_restart_count_ = restart_count;
@@ -114,10 +112,9 @@ Task<> Prewarmer::run() {
 
 Task<> Prewarmer::limit_read_requests() {
   read_limit_end_time_ = get_current_time() + kReadLimitTime;
-  fetcher_.limit_read_requests({.max_count = kLimitedReadRequestCount, .allows_shedding = false});
-  for (co_await sleep_for(kSheddingDelay);; co_await sleep_for(kRestartPollInterval)) {
+  for (;; co_await sleep_for(kRestartPollInterval)) {
     const bool is_limited = get_current_time() < read_limit_end_time_;
-    fetcher_.limit_read_requests({.max_count = is_limited ? kLimitedReadRequestCount : SIZE_MAX});
+    fetcher_.limit_read_requests(is_limited ? kLimitedReadRequestCount : SIZE_MAX);
   }
 }
 

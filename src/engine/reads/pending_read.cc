@@ -134,7 +134,7 @@ Task<Status> PendingRead::fetch_pages(TimePoint deadline) {
   context.deadline = deadline;
   context.reservation = memory_;
   context_.is_sheddable = false;  // A later refusal would waste this fetch.
-  return loader_.fetch_missing_pages(std::move(context), kNoDeadline, this);
+  return loader_.fetch_missing_pages(std::move(context), this);
 }
 
 void PendingRead::observe_tier(PageTier tier) {

@@ -26,8 +26,11 @@ class ConcurrencyLimit {
   // In a round of requests, the limit at most doubles.
   void record_response(Duration latency, size_t running_count) {
     const size_t max_count = std::clamp(2 * running_count, options_.initial_count, options_.max_count);
-    count_ = std::clamp(latency <= options_.target_latency ? count_ + 1 : count_ - 1, options_.min_count, max_count);
+    count_ = std::clamp(latency <= options_.target_latency ? count_ + 1 : count_ - 1, get_min_count(), max_count);
   }
+
+  // For a sign of overload that a slow store does not give, so it ignores the minimum.
+  void reduce_to(size_t count) { count_ = std::clamp<size_t>(count, 1, count_); }
 
   void increase_by_half() { count_ = std::min(count_ + count_ / 2 + 1, options_.max_count); }
 
@@ -35,10 +38,12 @@ class ConcurrencyLimit {
   void record_stall(TimePoint start_time, TimePoint now, size_t running_count) {
     if (start_time < decrease_time_) return;
     decrease_time_ = now;
-    count_ = std::max(std::min(count_, running_count) / 2, options_.min_count);
+    count_ = std::max(std::min(count_, running_count) / 2, get_min_count());
   }
 
  private:
+  [[nodiscard]] size_t get_min_count() const { return std::min(options_.min_count, count_); }
+
   Options options_;
   size_t count_;
   TimePoint decrease_time_ = kDistantPast;

@@ -80,6 +80,8 @@ class ObjectStore {
   virtual Future<Status> delete_object(std::string key) = 0;
 
   [[nodiscard]] virtual StoreTraffic get_traffic() const = 0;
+  // The replies by which the store has asked for fewer requests, even if a retry succeeded. It is cheap to call.
+  [[nodiscard]] virtual uint64_t get_throttled_count() const { return 0; }
 };
 
 }  // namespace fstore

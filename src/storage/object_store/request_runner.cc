@@ -6,6 +6,8 @@
 #include <algorithm>
 #include <vector>
 
+#include "runtime/base/backoff.h"
+
 namespace fstore {
 namespace {
 
@@ -64,31 +66,13 @@ void RequestRunner::fail_call(Call& call, ErrorCode code, std::string_view cause
                                head.query.empty() ? "" : "?prefix=", encode_path(prefix), cause)});
 }
 
-// Under overload, first in, first out would make every call wait longer than its caller does. While the queue is old,
-// the newest call goes first. If that lasts, as it does not after an outage, the oldest calls fail.
-std::unique_ptr<RequestRunner::Call> RequestRunner::take_next_call() {
-  const TimePoint now = loop_.get_time();
-  const auto get_longest_wait_time = [&] { return now - (queue_.front()->deadline - options_.request_timeout); };
-  const bool is_queue_old = get_longest_wait_time() > options_.max_fifo_wait_time;
-  overload_start_time_ = is_queue_old ? std::min(overload_start_time_, now) : kNoDeadline;
-  while (is_queue_old && now - overload_start_time_ > options_.max_fifo_wait_time && queue_.size() > 1 &&
-         get_longest_wait_time() / 2 > options_.max_fifo_wait_time) {
-    fail_call(*queue_.front(), ErrorCode::kUnavailable, "more requests are queued than the store can serve in time");
-    queue_.pop_front();
-    --queue_length_;
-  }
-  std::unique_ptr<Call> call = std::move(is_queue_old ? queue_.back() : queue_.front());
-  is_queue_old ? queue_.pop_back() : queue_.pop_front();
-  --queue_length_;
-  if (queue_.empty()) overload_start_time_ = kNoDeadline;
-  return call;
-}
-
 Task<> RequestRunner::drain_queue() {
   // An attempt that is abandoned at once would only add to the store's load.
   const Duration min_attempt_time = std::min(options_.stall_timeout, options_.request_timeout / 2);
   while (!queue_.empty() && workers_.get_task_count() <= concurrency_.get_count()) {
-    const std::unique_ptr<Call> call = take_next_call();
+    const std::unique_ptr<Call> call = std::move(queue_.front());
+    queue_.pop_front();
+    --queue_length_;
     if (loop_.get_time() + min_attempt_time < call->deadline) {
       ++running_count_;
       const TimePoint start_time = loop_.get_time();
@@ -109,7 +93,7 @@ Task<> RequestRunner::run_call(Call& call) {
                            get_transfer_time(get_body_size(request), 4 * kMiB);
   call.deadline += get_transfer_time(get_body_size(request), kMiB);
 
-  Duration backoff = kInitialBackoff;
+  Backoff backoff(kInitialBackoff, kMaxBackoff);
   for (int attempt_count = 1;; ++attempt_count) {
     options_.authorizer.authorize_request(request.head, request.body.get());
     auto response = co_await run_attempt(call, stall_timeout);
@@ -118,7 +102,7 @@ Task<> RequestRunner::run_call(Call& call) {
     if (status) co_return;
 
     const auto& [code, cause] = status.error();
-    const Duration delay(std::uniform_int_distribution(backoff.count() / 2, backoff.count())(random_));
+    const Duration delay = backoff.take_delay(loop_.get_time());
     const bool is_refused = code == ErrorCode::kPermissionDenied || code == ErrorCode::kInvalidArgument;
     const bool is_transient = code == ErrorCode::kUnavailable || awaits_credentials ||
                               (is_refused && options_.retries_refusals && attempt_count < kMaxRefusalCount);
@@ -128,7 +112,6 @@ Task<> RequestRunner::run_call(Call& call) {
     }
     spdlog::debug("retrying {} {:?}: {}", request.head.method, request.head.path, cause);
     co_await sleep_for(delay);
-    backoff = std::min(2 * backoff, kMaxBackoff);
   }
 }
 
@@ -161,7 +144,6 @@ Task<Result<HttpResponse>> RequestRunner::run_attempt(const Call& call, Duration
       stall_timeout *= 2;
       // A NAT or load balancer that loses its state drops all connections silently, and each retry would take the next.
       client_.expire_idle_connections(progress_time);
-      if (!options_.is_limited_by_downloads) concurrency_.record_stall(start_time, now, running_count_);
       co_return make_error(ErrorCode::kUnavailable, "timed out after {} ms and {} body bytes",
                            to_milliseconds(now - start_time), transferred_size);
     }
@@ -198,10 +180,9 @@ Result<HttpResponse> RequestRunner::finish_transfer(const S3Request& request, Ht
   if (!response) return response;
   bytes_read_ += response->body.size();
   bytes_written_ += get_body_size(request);
+  if (response->status == 503 || response->status == 429) ++throttled_count_;
   if (response->status >= 500) return response;
   const Duration latency = loop_.get_time() - start_time;
-  if (!options_.is_limited_by_downloads)
-    concurrency_.record_response(latency - get_transfer_time(response->body.size(), 4 * kMiB), running_count_);
   if (request.is_hedgeable) hedging_.record_latency(latency);
   return response;
 }

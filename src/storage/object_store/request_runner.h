@@ -6,7 +6,6 @@
 #include <deque>
 #include <memory>
 #include <optional>
-#include <random>
 #include <string>
 
 #include "runtime/base/event_loop.h"
@@ -35,12 +34,11 @@ struct RequestRunnerOptions {
   RequestAuthorizer authorizer;
   bool retries_refusals = false;  // See S3Options.
   ConcurrencyLimit::Options concurrency;
-  // Only slow downloads then lower the limit. Latency and stalls do not, because a slow store needs the concurrency.
+  // Otherwise the limit is fixed. Latency and stalls never lower it, because a slow store needs the concurrency.
   bool is_limited_by_downloads = false;
   size_t max_queue_length = 0;
   Duration stall_timeout{};
   Duration request_timeout{};
-  Duration max_fifo_wait_time = Duration::max();  // While a call has been queued for longer, the newest starts first.
 };
 
 // Runs requests on its own thread and connections: queueing, signing, timeouts, retries and
@@ -65,6 +63,7 @@ class RequestRunner {
 
   // The number of unfinished requests.
   [[nodiscard]] size_t get_load() const { return queue_length_ + running_count_; }
+  [[nodiscard]] uint64_t get_throttled_count() const { return throttled_count_; }
   void add_traffic_to(StoreTraffic& traffic) const;
 
  private:
@@ -99,7 +98,6 @@ class RequestRunner {
   void enqueue_call(std::unique_ptr<Call> call);
   void fail_call(Call& call, ErrorCode code, std::string_view cause) const;
   void start_worker();
-  std::unique_ptr<Call> take_next_call();
   Task<> drain_queue();
   Task<> run_call(Call& call);
   // `stall_timeout` is doubled if the attempt exceeds it.
@@ -112,6 +110,7 @@ class RequestRunner {
   std::atomic<size_t> queue_length_ = 0;  // Includes calls that are posted to the loop.
   std::atomic<size_t> running_count_ = 0;
   std::atomic<uint64_t> request_count_ = 0;
+  std::atomic<uint64_t> throttled_count_ = 0;
   std::atomic<uint64_t> put_count_ = 0;
   std::atomic<uint64_t> bytes_read_ = 0;
   std::atomic<uint64_t> bytes_written_ = 0;
@@ -124,9 +123,7 @@ class RequestRunner {
   ConcurrencyLimit concurrency_;
   DownloadMonitor downloads_;
   TimePoint next_increase_time_ = kDistantPast;  // With is_limited_by_downloads.
-  std::minstd_rand random_{std::random_device()()};
   std::deque<std::unique_ptr<Call>> queue_;
-  TimePoint overload_start_time_ = kNoDeadline;
   TaskGroup workers_;
 };
 

@@ -20,9 +20,8 @@ struct PriorityLimits {
   const char* thread_name;
   size_t thread_count;
   size_t connection_divisor;
-  // These divide the connections further: at most while the store is congested, and until they are all in use.
+  // Divides the connections further while downloads are slow. Readers are limited by their StoreLimiter.
   size_t congestion_divisor;
-  size_t initial_divisor;
   int timeout_factor;
 };
 
@@ -32,19 +31,16 @@ constexpr std::array<PriorityLimits, 3> kPriorityLimits = {{
      .thread_count = 1,
      .connection_divisor = 8,
      .congestion_divisor = 1,
-     .initial_divisor = 1,
      .timeout_factor = 1},
     {.thread_name = "s3-read",
      .thread_count = 4,
      .connection_divisor = 1,
-     .congestion_divisor = 32,
-     .initial_divisor = 4,
+     .congestion_divisor = 1,
      .timeout_factor = 1},
     {.thread_name = "s3-background",
      .thread_count = 2,
      .connection_divisor = 16,
      .congestion_divisor = 32,
-     .initial_divisor = 1,
      .timeout_factor = 3},
 }};
 
@@ -61,14 +57,12 @@ RequestRunnerOptions make_runner_options(const S3Options& options, const S3Endpo
                               .authorizer = {endpoint.credentials, endpoint.url.region, endpoint.url.is_amazon},
                               .retries_refusals = options.retries_refusals,
                               .concurrency = {.min_count = get_connection_count(limits.congestion_divisor),
-                                              .initial_count = get_connection_count(limits.initial_divisor),
-                                              .max_count = get_connection_count(1),
-                                              .target_latency = options.stall_timeout / 6},
+                                              .initial_count = get_connection_count(1),
+                                              .max_count = get_connection_count(1)},
                               .is_limited_by_downloads = priority == Priority::kBackground,
                               .max_queue_length = std::max<size_t>(options.max_queue_length / limits.thread_count, 1),
                               .stall_timeout = options.stall_timeout * limits.timeout_factor,
                               .request_timeout = options.request_timeout * limits.timeout_factor};
-  if (priority == Priority::kRead) result.max_fifo_wait_time = options.request_timeout / 10;
   return result;
 }
 
@@ -145,6 +139,14 @@ class S3Client final : public ObjectStore {
       for (const RequestRunner& runner : runners) runner.add_traffic_to(traffic);
     }
     return traffic;
+  }
+
+  [[nodiscard]] uint64_t get_throttled_count() const override {
+    uint64_t count = 0;
+    for (const auto& runners : runners_) {
+      for (const RequestRunner& runner : runners) count += runner.get_throttled_count();
+    }
+    return count;
   }
 
  private:

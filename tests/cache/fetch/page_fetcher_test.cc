@@ -38,14 +38,15 @@ class PageSourceTest : public testing::Test {
     return make_reference(*page, pack);
   }
   // As a reader does after a miss.
-  Future<Status> start_read(const PageReference& reference, TimePoint shedding_time = kNoDeadline) {
+  Future<Status> start_read(const PageReference& reference, RequestContext request = {}) {
     const Executor::Scope scope(reader_executor_);
-    return reads_.spawn(run_read(reference, shedding_time));
+    return reads_.spawn(run_read(reference, std::move(request)));
   }
-  Task<Status> run_read(PageReference reference, TimePoint shedding_time) {
+  Task<Status> run_read(PageReference reference, RequestContext request) {
+    request.priority = Priority::kRead;
     PageLoader loader(fetcher_, PageLoader::Mode::kReader);
     loader.note_missing_page(reference);
-    co_return co_await loader.fetch_missing_pages(kNoDeadline, shedding_time);
+    co_return co_await loader.fetch_missing_pages(request);
   }
   bool read_page(const PageReference& reference) {
     return scheduler_.wait_for_future(start_read(reference)).has_value();
@@ -104,41 +105,51 @@ TEST_F(PageSourceTest, ReaderDoesNotWaitForBackgroundFetchOfTheSamePage) {
 }
 
 TEST_F(PageSourceTest, QueuedReadsReportCongestionAndAreDroppedOnceTheirPagesAreCached) {
-  fetcher_.limit_read_requests({.max_count = 0});
+  fetcher_.limit_read_requests(0);
   std::vector<Future<Status>> reads;
   while (!fetcher_.is_congested()) reads.push_back(start_read(make_reference(*make_page(0))));
   scheduler_.run_for(1s);
   cache_.insert_page(make_page(0), kProbation);
-  fetcher_.limit_read_requests({.max_count = 1});
+  fetcher_.limit_read_requests(1);
   for (const auto& read : reads) EXPECT_TRUE(scheduler_.wait_for_future(read));
   EXPECT_FALSE(fetcher_.is_congested());
   EXPECT_EQ(store_.get_traffic().request_count, 0);
 }
 
-TEST_F(PageSourceTest, ReadThatIsQueuedForLongFailsOnlyIfSheddingIsAllowed) {
-  for (const bool allows_shedding : {false, true}) {
-    fetcher_.limit_read_requests({.max_count = 0});
-    auto future = start_read(store_page(make_page(allows_shedding ? 1 : 2)));
-    scheduler_.run_for(2s);
-    fetcher_.limit_read_requests({.max_count = 1, .allows_shedding = allows_shedding});
-    EXPECT_EQ(scheduler_.wait_for_future(future).has_value(), !allows_shedding);
-  }
+TEST_F(PageSourceTest, OnlyASheddableReadIsRefusedEvenIfAnotherSharesItsFetch) {
+  fetcher_.limit_read_requests(0);
+  const PageReference reference = store_page(make_page(1));
+  auto sheddable = start_read(reference, {.is_sheddable = true});
+  scheduler_.run_for(1ms);
+  const auto other = start_read(reference);
+  scheduler_.run_for(20ms);
+  ASSERT_TRUE(sheddable.is_ready());
+  EXPECT_TRUE(has_error_code(sheddable.take_value(), ErrorCode::kOverloaded));
+  scheduler_.run_for(2s);
+  fetcher_.limit_read_requests(1);
+  EXPECT_TRUE(scheduler_.wait_for_future(other));
 }
 
-TEST_F(PageSourceTest, StandingQueueRefusesNewReadsAtOnce) {
-  fetcher_.limit_read_requests({.max_count = 0});
-  const auto is_refused = [&](uint64_t id) {
-    auto future = start_read(store_page(make_page(id)), executor_.get_time() + 1h);
-    scheduler_.run_for(200ms);
-    return future.is_ready() && !future.take_value();
-  };
-  EXPECT_FALSE(is_refused(1));
-  EXPECT_FALSE(is_refused(2));
-  EXPECT_TRUE(is_refused(3));
-  EXPECT_TRUE(fetcher_.is_congested());
-  fetcher_.limit_read_requests({});
-  EXPECT_FALSE(is_refused(4));
-  EXPECT_FALSE(fetcher_.is_congested());
+TEST_F(PageSourceTest, QueuedReadsThatAreCancelledOrLateSendNoRequest) {
+  fetcher_.limit_read_requests(0);
+  start_read(store_page(make_page(1)));
+  const auto late = start_read(store_page(make_page(2)), {.deadline = executor_.get_time() + 1s});
+  EXPECT_TRUE(has_error_code(scheduler_.wait_for_future(late), ErrorCode::kUnavailable));
+  scheduler_.run_for(1ms);
+  reads_.cancel_all();
+  fetcher_.limit_read_requests(SIZE_MAX);
+  scheduler_.run_for(1s);
+  EXPECT_EQ(store_.get_traffic().request_count, 0);
+}
+
+TEST_F(PageSourceTest, ATenantDoesNotWaitForTheBacklogOfAnother) {
+  fetcher_.limit_read_requests(1);
+  store_.set_latency(25ms);
+  for (uint64_t id = 1; id <= 100; ++id) start_read(store_page(make_page(id)), {.tenant = 7});
+  scheduler_.run_for(60ms);
+  const uint64_t request_count = store_.get_traffic().request_count;
+  EXPECT_TRUE(scheduler_.wait_for_future(start_read(store_page(make_page(0)), {.tenant = 8})));
+  EXPECT_LE(store_.get_traffic().request_count, request_count + 2);
 }
 
 TEST_F(PageSourceTest, ReaderGetsACachedPageWithoutAnotherExecutor) {
@@ -160,31 +171,6 @@ TEST_F(PageSourceTest, FullCacheAdmitsACheapPageAtItsThirdRead) {
     scheduler_.run_for(1s);
     EXPECT_EQ(cache_.pin_page(page->get_key()) != nullptr, is_admitted);
   }
-}
-
-TEST_F(PageSourceTest, CongestedFetcherShedsOnlyLateCallsThatNeedANewStoreRequest) {
-  const auto fetch_late = [&](const PageReference& reference) { return start_read(reference, kDistantPast); };
-  EXPECT_TRUE(scheduler_.wait_for_future(fetch_late(store_page(make_page(100)))));
-
-  constexpr uint64_t kHeldCount = 32;
-  store_.add_fault_rule({.fault = StoreFault::kHoldRequest, .request_count = kHeldCount});
-  for (uint64_t id = 0; id < kHeldCount; ++id) start_read(store_page(make_page(id)));
-  scheduler_.run_for(500ms);
-  EXPECT_FALSE(fetcher_.is_congested());
-  scheduler_.run_for(1s);
-  EXPECT_TRUE(fetcher_.is_congested());
-
-  const PageReference cold = store_page(make_page(101));
-  EXPECT_TRUE(has_error_code(scheduler_.wait_for_future(fetch_late(cold)), ErrorCode::kUnavailable));
-  EXPECT_TRUE(read_page(cold));
-  add_page(first_source_, make_page(102));
-  EXPECT_TRUE(scheduler_.wait_for_future(fetch_late(make_reference(*make_page(102), 102))));
-  const auto joined = fetch_late(make_reference(*make_page(0), make_page(0)->get_key().id));
-  scheduler_.run_for(1s);
-  store_.release_held_requests();
-  EXPECT_TRUE(scheduler_.wait_for_future(joined));
-  scheduler_.run_for(1s);
-  EXPECT_FALSE(fetcher_.is_congested());
 }
 
 // The thread stands in for a low-priority one that is preempted.

@@ -105,35 +105,11 @@ TEST(DownloadMonitorTest, OnlyAPathThatWasFasterIsCongested) {
   EXPECT_FALSE(monitor.is_slow(16 * kMiB, 2s));
 }
 
-TEST_F(S3ClientFaultTest, StallsKeepFurtherReadsInTheQueue) {
+TEST_F(S3ClientFaultTest, CountsThrottledAttempts) {
   ASSERT_TRUE(put_object("key", "body"));
-  client_options_.stall_timeout = 100ms;
-  client_options_.request_timeout = 1s;
-  reopen_client();
-  const auto count_errors = [&](std::string_view message_part) {
-    std::vector<Future<Result<StoredObject>>> futures;
-    while (futures.size() < 200) futures.push_back(client_->get_object({"key", {}, Priority::kRead}));
-    return std::ranges::count_if(futures, [&](const auto& future) {
-      return static_cast<bool>(has_error(wait_for_value(future), ErrorCode::kUnavailable, message_part));
-    });
-  };
-  set_fault_rule(R"({"fault":"stall"})");
-  wait_until([&] { return count_errors("waiting for a connection") > 100; });
-  send_request("DELETE /_faults");
-  wait_until([&] { return count_errors("") == 0; });
-}
-
-// Each of four connections completes ten requests a second, so 400 take far longer than a read may be queued.
-TEST_F(S3ClientFaultTest, SustainedOverloadFailsTheOldestReadsAndServesTheNewest) {
-  ASSERT_TRUE(put_object("key", "body"));
-  client_options_.max_connection_count = 4;
-  client_options_.request_timeout = 10s;
-  reopen_client();
-  set_fault_rule(R"({"fault":"stall","delay_ms":100})");
-  std::vector<Future<Result<StoredObject>>> futures;
-  while (futures.size() < 400) futures.push_back(client_->get_object({"key", {}, Priority::kRead}));
-  EXPECT_TRUE(wait_for_value(futures.back()));
-  EXPECT_TRUE(has_error(wait_for_value(futures[200]), ErrorCode::kUnavailable, "more requests are queued"));
+  set_fault_rule(R"({"fault":"status_503","count":2})");
+  EXPECT_EQ(get_body("key"), "body");
+  EXPECT_EQ(client_->get_throttled_count(), 2);
 }
 
 TEST_F(S3ClientFaultTest, HedgesASlowRead) {
