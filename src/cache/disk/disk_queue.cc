@@ -155,10 +155,10 @@ void DiskQueue::finish_extent(Transfer& transfer, int64_t result) {
     read_latency_.record_latency(std::min(now - transfer.request_time, kStallCheckInterval), now);
     min_device_latency_ = std::min(min_device_latency_, latency);
   }
-  if (result < 0) report_damage(transfer, "cannot read: " + describe_errno(static_cast<int>(-result)));
-  // Another pack may have overwritten this one.
-  if (result < 0 || index_.locate_pack(transfer.pack, false).extents != transfer.extents)
+  if (result < 0) {
+    report_damage(transfer, "cannot read: " + describe_errno(static_cast<int>(-result)));
     fail_reads(transfer.reads, now);
+  }
   deliver_bytes(transfer, now);
 
   transfer.large_buffer = nullptr;
@@ -179,6 +179,8 @@ void DiskQueue::deliver_bytes(Transfer& transfer, TimePoint now) {
     if (offset + read.range.length > transfer.received_bytes) {
       report_damage(transfer, fmt::format("the data file ends within {}", get_pack_key(transfer.pack)));
       read.finish_read(RangeOutcome::kFailed, {}, now);
+    } else if (page_count == 0 && index_.locate_pack(transfer.pack, false).extents != transfer.extents) {
+      read.finish_read(RangeOutcome::kAbsent, {}, now);  // Another pack may have overwritten the unverified bytes.
     } else if (const std::optional<PageReference> page = read.finish_read(
                    RangeOutcome::kStoredBytes, {transfer.get_bytes() + offset, read.range.length}, now)) {
       report_damage(transfer, fmt::format("the page at offset {} of {} failed verification", page->offset,

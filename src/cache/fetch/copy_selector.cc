@@ -8,6 +8,7 @@ namespace {
 // A copy is avoided while its latency exceeds this multiple of the best one's, plus a margin.
 constexpr int kSlowFactor = 2;
 constexpr Duration kPeerMargin = 200us;
+constexpr double kHedgeShare = 0.1;
 constexpr uint64_t kMaxProbeBytes = 8 * kKiB;
 
 }  // namespace
@@ -17,7 +18,8 @@ CopySelector::CopySelector(std::span<CacheSource* const> sources, Priority prior
       priority_(priority),
       is_hedging_enabled_(is_hedging_enabled),
       min_hedge_delay_(priority == Priority::kBackground ? 20ms : 500us),
-      attempt_timeout_(priority == Priority::kBackground ? 500ms : 100ms) {}
+      attempt_timeout_(priority == Priority::kBackground ? 500ms : 100ms),
+      hedge_budget_(kHedgeShare) {}
 
 RangeReader* CopySelector::select_reader(const PageRun& run, absl::FunctionRef<bool(const RangeReader*)> was_asked,
                                          TimePoint now) {
@@ -52,13 +54,14 @@ RangeReader* CopySelector::select_reader(const PageRun& run, absl::FunctionRef<b
   return fast_readers.empty() ? nullptr : fast_readers[next_reader_index_++ % fast_readers.size()];
 }
 
-Duration CopySelector::get_hedge_delay() const {
-  return is_hedging_enabled_ ? std::min(hedging_.get_delay().value_or(attempt_timeout_), attempt_timeout_)
-                             : attempt_timeout_;
+Duration CopySelector::get_hedge_delay(Duration other_latency) const {
+  if (!is_hedging_enabled_) return attempt_timeout_;
+  return std::clamp(kSlowFactor * other_latency, min_hedge_delay_, attempt_timeout_);
 }
 
 bool CopySelector::try_acquire_hedge(bool has_timed_out) {
-  if (!has_timed_out && !hedging_.try_acquire_hedge()) return false;
+  if (!has_timed_out && !hedge_budget_.has_tokens(1)) return false;
+  hedge_budget_.spend_token();
   hedge_count_.increment();
   return true;
 }

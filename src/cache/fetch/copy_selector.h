@@ -4,7 +4,7 @@
 
 #include "cache/fetch/page_runs.h"
 #include "cache/fetch/range_reader.h"
-#include "storage/object_store/hedging_policy.h"
+#include "runtime/base/request_budget.h"
 
 namespace fstore {
 
@@ -19,8 +19,9 @@ class CopySelector {
   // Returns null if every copy has been asked, or is unusable. Probes those that it avoids.
   RangeReader* select_reader(const PageRun& run, absl::FunctionRef<bool(const RangeReader*)> was_asked, TimePoint now);
 
-  void record_latency(Duration latency) { hedging_.record_latency(latency); }
-  [[nodiscard]] Duration get_hedge_delay() const;
+  void record_delivery() { hedge_budget_.record_request(); }
+  // A read also asks another copy once it has taken much longer than that is expected to.
+  [[nodiscard]] Duration get_hedge_delay(Duration other_latency) const;
   // After this time, another copy is asked whatever the budget.
   [[nodiscard]] Duration get_attempt_timeout() const { return attempt_timeout_; }
   bool try_acquire_hedge(bool has_timed_out = false);
@@ -33,7 +34,7 @@ class CopySelector {
   const bool is_hedging_enabled_;
   const Duration min_hedge_delay_;
   const Duration attempt_timeout_;
-  HedgingPolicy hedging_{min_hedge_delay_};
+  RequestBudget hedge_budget_;
   size_t next_reader_index_ = 0;
   Counter hedge_count_;
 };

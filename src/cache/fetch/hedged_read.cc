@@ -48,7 +48,7 @@ void HedgedRead::start_attempt(RangeReader& reader, TimePoint now) {
   attempt.page_key = run_.get_only_page_key();
   attempt.request = &group_->request;
   attempt.start_time = now;
-  hedge_time_ = attempt.range.length <= kMaxHedgedBytes ? now + group_->selector.get_hedge_delay() : kNoDeadline;
+  hedge_time_ = attempt.range.length <= kMaxHedgedBytes ? now + group_->selector.get_hedge_delay(0s) : kNoDeadline;
   reader.start_read(attempt);
 }
 
@@ -60,12 +60,16 @@ void HedgedRead::start_hedge(TimePoint now) {
   // The intervals double while no other copy is asked.
   hedge_time_ = now < timeout_time ? std::min(now + elapsed, timeout_time) : now + selector.get_attempt_timeout();
   RangeReader* reader = select_unasked_reader(now);
-  if (reader == nullptr || reader->estimate_latency(now) >= elapsed) return;
+  if (reader == nullptr) return;
+  if (const Duration delay = selector.get_hedge_delay(reader->estimate_latency(now).value_or(0s)); elapsed < delay) {
+    hedge_time_ = last_attempt.start_time + delay;
+    return;
+  }
   if (selector.try_acquire_hedge(now >= timeout_time)) start_attempt(*reader, now);
 }
 
 std::optional<PageReference> HedgedRead::finish_attempt(const Attempt& attempt, RangeOutcome outcome,
-                                                        std::string_view bytes, TimePoint now) {
+                                                        std::string_view bytes) {
   const Priority priority = group_->request.priority;
   const bool has_bytes = outcome == RangeOutcome::kStoredBytes || outcome == RangeOutcome::kPlainPage;
   std::optional<PageReference> damaged_page;
@@ -77,7 +81,7 @@ std::optional<PageReference> HedgedRead::finish_attempt(const Attempt& attempt, 
   }
   tier_ = attempt.reader->get_tier();
   if (tier_ == PageTier::kPeer) record_rare_branch("page read from a peer");
-  group_->selector.record_latency(now - attempt.start_time);
+  group_->selector.record_delivery();
   first_attempt_.cancel_read();
   for (Attempt& other : later_attempts_) other.cancel_read();
   set_final_state(State::kDelivered);

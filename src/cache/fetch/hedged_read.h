@@ -30,8 +30,8 @@ class HedgedRead {
 
  private:
   struct Attempt final : RangeRead {
-    std::optional<PageReference> finish_read(RangeOutcome outcome, std::string_view bytes, TimePoint now) override {
-      return owner->finish_attempt(*this, outcome, bytes, now);
+    std::optional<PageReference> finish_read(RangeOutcome outcome, std::string_view bytes, TimePoint /*now*/) override {
+      return owner->finish_attempt(*this, outcome, bytes);
     }
 
     HedgedRead* owner = nullptr;
@@ -45,8 +45,7 @@ class HedgedRead {
   RangeReader* select_unasked_reader(TimePoint now);
   void start_attempt(RangeReader& reader, TimePoint now);
   void start_hedge(TimePoint now);
-  std::optional<PageReference> finish_attempt(const Attempt& attempt, RangeOutcome outcome, std::string_view bytes,
-                                              TimePoint now);
+  std::optional<PageReference> finish_attempt(const Attempt& attempt, RangeOutcome outcome, std::string_view bytes);
   void set_final_state(State state);
 
   Group* group_ = nullptr;

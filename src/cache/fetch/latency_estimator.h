@@ -21,12 +21,15 @@ class LatencyEstimator {
   // Zero without a recent sample, so that the next read provides one.
   [[nodiscard]] Duration get_average(TimePoint now) const { return is_current(now) ? average_ : Duration::zero(); }
   [[nodiscard]] TimePoint get_sample_time() const { return sample_time_; }
-  [[nodiscard]] bool is_probe_due(TimePoint now) const { return now - sample_time_ >= kProbeInterval; }
+  // A disk that stalls for long, as one with an exhausted quota of operations does, is thus avoided for long.
+  [[nodiscard]] bool is_probe_due(TimePoint now) const {
+    return now - sample_time_ >= std::max(kMinProbeInterval, average_);
+  }
 
  private:
   // Two samples of ten times the usual latency make the average five times as high.
   static constexpr int kAverageWeight = 4;
-  static constexpr Duration kProbeInterval = 10ms;
+  static constexpr Duration kMinProbeInterval = 10ms;
   static constexpr Duration kSampleLifetime = 1s;
 
   [[nodiscard]] bool is_current(TimePoint now) const { return now - sample_time_ < kSampleLifetime; }

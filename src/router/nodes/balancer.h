@@ -3,8 +3,8 @@
 #include <random>
 
 #include "router/nodes/backend.h"
-#include "router/nodes/request_budget.h"
 #include "router/nodes/routing_options.h"
+#include "runtime/base/request_budget.h"
 
 namespace fstore::router {
 

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace fstore::router {
+namespace fstore {
 
 // Limits additional requests to a share of the clients' requests, plus a burst.
 class RequestBudget {
@@ -22,4 +22,4 @@ class RequestBudget {
   double balance_ = kCapacity;
 };
 
-}  // namespace fstore::router
+}  // namespace fstore
