@@ -10,6 +10,8 @@ endfunction()
 fstore_add_microbenchmark(adoption_cost --adoptions 5 --max-tables 1000 --eviction-mib 1)
 fstore_add_microbenchmark(table_layout smoke)
 target_link_libraries(table_layout PRIVATE fstore_support)
+fstore_add_microbenchmark(write_amplification --divisor 500 --minutes 1)
+target_link_libraries(write_amplification PRIVATE fstore_cluster)
 
 pkg_check_modules(zstd IMPORTED_TARGET libzstd)
 if(zstd_FOUND)
