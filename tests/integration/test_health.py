@@ -2,7 +2,6 @@
 
 import json
 import random
-import resource
 from contextlib import closing
 from http.client import HTTPConnection
 
@@ -10,6 +9,7 @@ import pytest
 
 from harness.client import LATEST
 from harness.ports import LOOPBACK, format_address
+from harness.terminal import can_create_namespaces
 from harness.transfer import run_command, write_tables
 from harness.waiting import wait_until
 
@@ -102,10 +102,40 @@ def test_unusable_cache_directory(cluster, tmp_path):
     wait_for_problem(cluster, follower, "disk_failing", "Not a directory")
 
 
-def test_disk_without_space(cluster):
-    primary = cluster.start_primary()
-    follower = start_follower(cluster, disk_cache="64MiB")
+def test_full_file_system(cluster, tmp_path):
+    if not can_create_namespaces():
+        pytest.skip("needs unprivileged user namespaces")
+    start_database(cluster, 8)
+    follower = start_follower(cluster, disk_cache="64MiB", cache_dir=tmp_path / "cache")
     follower.wait_for_info(warm=1)
-    resource.prlimit(follower.get_info()["process_id"], resource.RLIMIT_FSIZE, (MIB, resource.RLIM_INFINITY))
-    write_tables(primary.connect(), {b"table": {b"key": random.Random(0).randbytes(4 * MIB)}})
-    wait_for_problem(cluster, follower, "disk_failing", "File too large")
+    script = 'mount -t tmpfs -o size=8m none "$0" && exec "$@"'
+    follower.arguments[:0] = ["unshare", "--map-root-user", "--mount", "sh", "-c", script, str(tmp_path / "cache")]
+    follower.restart()
+    wait_for_problem(cluster, follower, "disk_full", "the file system of --cache-dir is full")
+
+
+def test_missing_copies_and_an_address_that_peers_cannot_reach(cluster):
+    start_database(cluster, 1)
+    first = start_follower(cluster, disk_cache="64MiB", cache_copies=3)
+    second = start_follower(
+        cluster, disk_cache="64MiB", cache_copies=3, advertise=format_address(cluster.reserve_ports())
+    )
+    wait_for_problem(cluster, second, "address_unreachable", "check --advertise")
+    wait_for_problem(cluster, first, "peers_unreachable", "do not answer this node")
+    wait_for_problem(
+        cluster, first, "copies_missing", "--cache-copies is 3, but the zone keeps 2: it has too few nodes"
+    )
+
+
+def test_primary_whose_advertised_address_does_not_work(cluster):
+    cluster.start_primary(advertise=format_address(cluster.reserve_ports()))
+    wait_for_problem(cluster, start_follower(cluster), "primary_unreachable", "Connection refused")
+
+
+def test_cache_only_node_does_not_claim_to_recover(cluster):
+    cluster.start_primary()
+    node = cluster.spawn_node("follower", cache_only=True, cache_dir=cluster.directory / "cache", disk_cache="64MiB")
+    node.wait_for_info(warm=1)
+    assert node.has_info(state="caching", problems=0)
+    for command in [["PING"], ["ROW.GET", "table", "key", "WAIT", 0]]:
+        assert "--cache-only" in node.connect().expect_error("LOADING", *command).text

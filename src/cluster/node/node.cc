@@ -286,6 +286,8 @@ NodeStatus Node::get_status() const {
     if (const std::optional<NodeId> primary_id = primary_verifier_.find_confirmed_primary(root->term)) {
       status.primary_address = root->primary_address;
       status.primary_id = *primary_id;
+    } else {
+      status.primary_error = primary_verifier_.get_last_error();
     }
     status.stored_format = root->stored_format;
     status.database_id = root->database_id;
@@ -334,7 +336,7 @@ WriteResult Node::get_write_refusal() const {
   if (status.term > 0 && status.recorded_primary_address != options_.advertise_address && follower_) {
     return {Outcome::kReadOnly, 0, status.primary_address};
   }
-  if (engine_.get_readable_snapshot() == nullptr) return {Outcome::kLoading, 0, "the node is recovering"};
+  if (engine_.get_readable_snapshot() == nullptr) return {Outcome::kLoading, 0, status.get_loading_reason()};
   return {Outcome::kUnavailable, 0, "the primary is changing"};
 }
 

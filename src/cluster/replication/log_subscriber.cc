@@ -45,7 +45,7 @@ Task<> LogSubscriber::follow_primary(std::string address) {
     // These recur at every attempt, until the store has supplied the missing segments or a checkpoint is adopted.
     const bool is_lagging = contact_.is_connected && (status.error().code == ErrorCode::kPreconditionFailed ||
                                                       !replica_.adopter.check_overlay_capacity());
-    if (!is_lagging) verifier_.record_disconnection();
+    if (!is_lagging) verifier_.record_disconnection(status.error());
     const bool is_foreign = verifier_.get_identity() == PrimaryIdentity::kForeign;
     delay = is_foreign ? std::min(2 * delay, kMaxForeignReconnectDelay) : kReconnectDelay;
     if (std::exchange(contact_.is_connected, false)) {

@@ -38,8 +38,17 @@ void PrimaryVerifier::record_connection(NodeId primary_id) {
   if (identity_ != kForeign) set_identity(kPending);
 }
 
-void PrimaryVerifier::record_disconnection() {
+void PrimaryVerifier::record_disconnection(const Error& error) { record_error(error.message); }
+
+void PrimaryVerifier::record_error(std::string message) {
   if (identity_ != kForeign) set_identity(kUnverified);
+  const MutexLock lock(mutex_);
+  last_error_ = std::move(message);
+}
+
+std::string PrimaryVerifier::get_last_error() const {
+  const MutexLock lock(mutex_);
+  return last_error_;
 }
 
 Task<bool> PrimaryVerifier::challenge_primary(NodeId primary_id, ChallengeSender send_challenge) {
@@ -52,7 +61,7 @@ Task<bool> PrimaryVerifier::challenge_primary(NodeId primary_id, ChallengeSender
       co_return false;
     }
     record_rare_branch("primary could not be verified");
-    if (identity_ != kForeign) set_identity(kUnverified);
+    record_error(is_same_store.error().message);
     if (failure_count % kChallengesPerWarning == 0) {
       spdlog::warn("reading the log from the store until the primary is verified: {}", is_same_store.error().message);
     }

@@ -46,13 +46,16 @@ class PrimaryVerifier {
   // This node is the primary.
   void begin_own_term(Term term);
   void record_connection(NodeId primary_id);
-  void record_disconnection();
+  void record_disconnection(const Error& error);
+  // Thread-safe. Why the primary is not confirmed, or empty before the first failure.
+  [[nodiscard]] std::string get_last_error() const;
 
   // Returns false if the primary is foreign. Retries until the store answers.
   Task<bool> challenge_primary(NodeId primary_id, ChallengeSender send_challenge);
 
  private:
   Task<Result<bool>> run_challenge(ChallengeSender& send_challenge);
+  void record_error(std::string message);
   void set_identity(PrimaryIdentity identity);
 
   Replica replica_;
@@ -67,6 +70,7 @@ class PrimaryVerifier {
   Signal changed_;
 
   mutable Mutex mutex_;
+  std::string last_error_ ABSL_GUARDED_BY(mutex_);
   std::optional<std::pair<Term, NodeId>> confirmed_primary_ ABSL_GUARDED_BY(mutex_);
 };
 

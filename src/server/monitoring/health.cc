@@ -158,9 +158,12 @@ Diagnosis check_coverage(const HealthInput& input) {
   std::string cause = describe_disconnected_members(*status.placement);
   if (status.disk.database_bytes > get_zone_capacity_bytes(*status.placement)) {
     cause = describe_zone_space(status, 1);
+  } else if (cause.empty() && status.disk.unreachable_peer_count > 0) {
+    cause = fmt::format("{} of the peers do not answer", status.disk.unreachable_peer_count);
   } else if (cause.empty()) {
     const bool is_filling = std::ranges::any_of(status.placement->get_members(), &Member::is_filling);
-    cause = is_filling ? "they are still filling" : "they are too small, failing or unreachable";
+    cause =
+        is_filling ? "they are still filling" : "they are too small or failing, or the store does not deliver a pack";
   }
   const uint64_t percent = status.disk.get_coverage_percent();
   return {true,
@@ -178,6 +181,45 @@ Diagnosis check_zone_capacity(const HealthInput& input) {
                       status.disk.database_bytes > capacity_bytes ? "has outgrown" : "is about to outgrow",
                       describe_zone_space(status, 1)),
           {{"capacity_bytes", capacity_bytes}, {"needed_bytes", needed_bytes}}};
+}
+
+Diagnosis check_copies(const HealthInput& input) {
+  const NodeStatus& status = input.current.status;
+  const uint64_t requested_count = status.disk.requested_copy_count;
+  const size_t member_count = status.placement->get_members().size();
+  const size_t copy_count = std::min(status.placement->get_copy_count(), member_count);
+  if (member_count == 0 || copy_count >= requested_count) return {};
+  return {true,
+          fmt::format("--cache-copies is {}, but the zone keeps {}: {}", requested_count, copy_count,
+                      member_count < requested_count ? "it has too few nodes with a disk cache"
+                                                     : describe_zone_space(status, requested_count)),
+          {{"copy_count", copy_count}, {"requested_copy_count", requested_count}}};
+}
+
+Diagnosis check_peers(const HealthInput& input) {
+  const uint64_t count = input.current.status.disk.unreachable_peer_count;
+  if (count == 0) return {};
+  return {true,
+          fmt::format("{} of the peers reach the primary, but do not answer this node; check their --advertise "
+                      "addresses, firewalls and the right 'replicate'",
+                      count),
+          {{"peer_count", count}}};
+}
+
+Diagnosis check_own_address(const HealthInput& input) {
+  if (!input.current.status.disk.is_address_unreachable) return {};
+  return {true,
+          fmt::format("no peer connects to the advertised address {}, so none can use this disk; check --advertise",
+                      input.state.advertised_address)};
+}
+
+Diagnosis check_disk_space(const HealthInput& input) {
+  const DiskCacheStatistics& disk = input.current.status.disk;
+  if (!disk.is_file_system_full) return {};
+  return {true,
+          fmt::format("the file system of --cache-dir is full, so the disk cache has only {}",
+                      describe_bytes(disk.capacity_bytes)),
+          {{"capacity_bytes", disk.capacity_bytes}}};
 }
 
 Diagnosis check_disk_errors(const HealthInput& input) {
@@ -205,6 +247,10 @@ constexpr auto kHealthChecks = std::to_array<HealthCheck>({
     {"reads_slow", "reads_fast", 0s, check_read_latency},
     {"coverage_low", "coverage_restored", kSettlingTime, check_coverage},
     {"disks_too_small", "disks_sufficient", kSettlingTime, check_zone_capacity},
+    {"copies_missing", "copies_restored", kSettlingTime, check_copies},
+    {"peers_unreachable", "peers_reachable", kSettlingTime, check_peers},
+    {"address_unreachable", "address_reachable", kSettlingTime, check_own_address},
+    {"disk_full", "disk_space_restored", 0s, check_disk_space},
     {"disk_failing", "disk_recovered", 0s, check_disk_errors},
     {"file_invalid", "file_valid", 0s, check_security_files},
 });

@@ -424,6 +424,7 @@ InfoSection describe_coverage(const DiskCacheStatistics& statistics, const Place
                      "Those that are connected to the primary.");
   section.add_number("cache_copies", std::min(placement.get_copy_count(), members.size()),
                      "Copies of each pack that the zone aims for.");
+  section.add_number("cache_copies_requested", statistics.requested_copy_count, "Its --cache-copies, or 0 for auto.");
   section.add_number("cache_zone_capacity_bytes", get_zone_capacity_bytes(placement),
                      "The size of all its disk caches.");
   section.add_number("cache_needed_bytes", get_needed_disk_bytes(statistics),
