@@ -55,7 +55,7 @@ def load_table(node: Node, seed: str) -> None:
 
 def fill_disk_cache(node: Node) -> None:
     node.wait_for_info(cache_coverage_percent=100)
-    assert node.get_info()["disk_cache_bytes"] > 3.5 * MIB
+    wait_for_counter(node, "disk_cache_bytes", 7 * MIB // 2)
 
 
 @pytest.mark.sanitizer

@@ -3,6 +3,7 @@ import enum
 import socket
 import ssl
 import threading
+import time
 from contextlib import suppress
 
 from harness.ports import LOOPBACK
@@ -28,6 +29,8 @@ class Proxy:
         self._target_port = target_port
         self._blocked = Direction(0)
         self._rejected_prefix: bytes | None = None
+        self._reply_bytes_per_second = 0
+        self._link_idle_time = 0.0
         self._generation = 0
         self._is_closed = threading.Event()
         self._healed = asyncio.Event()
@@ -41,6 +44,10 @@ class Proxy:
     def reject_requests(self, method: str, path_prefix: str = "/") -> None:
         """Closes each connection on which an HTTP request with `method` and `path_prefix` arrives."""
         self._rejected_prefix = f"{method} {path_prefix}".encode()
+
+    def limit_replies(self, bytes_per_second: int) -> None:
+        """The limit is shared by all connections."""
+        self._reply_bytes_per_second = bytes_per_second
 
     def heal(self) -> None:
         self._rejected_prefix = None
@@ -84,6 +91,9 @@ class Proxy:
                     await self._wait_until_open(direction)
                     if (prefix := self._rejected_prefix) and data.startswith(prefix):
                         break
+                    if direction == Direction.REPLIES and (rate := self._reply_bytes_per_second):
+                        self._link_idle_time = max(self._link_idle_time, time.monotonic()) + len(data) / rate
+                        await asyncio.sleep(self._link_idle_time - time.monotonic())
                     if generation == self._generation:
                         writer.write(data)
                         await writer.drain()

@@ -1,55 +1,22 @@
 """Followers divide the packs among their disks, and fill them without harming the writes."""
 
-import random
 import statistics
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from typing import Any
 
 import pytest
 
 from harness.client import Client
-from harness.cluster import Cluster, Node
+from harness.cluster import Node
+from harness.members import count_store_misses, load_tables, spawn_member
 from harness.process import run_program
 from harness.waiting import wait_until
-
-MIB = 1 << 20
-VALUE_BYTES = 4096
-ROWS_PER_TABLE = 1024
-
-
-def make_value(table_index: int, row_index: int) -> bytes:
-    return random.Random(table_index * ROWS_PER_TABLE + row_index).randbytes(VALUE_BYTES)
-
-
-def load_tables(primary: Node, table_count: int) -> None:
-    """Each table has 4 MiB."""
-    client = primary.connect()
-    for table_index in range(table_count):
-        client.write("TABLE.CREATE", table_index)
-        rows = (part for index in range(ROWS_PER_TABLE) for part in (index, make_value(table_index, index)))
-        primary.wait_for_checkpoint(client.write("ROW.PUT", table_index, *rows))
-
-
-def spawn_member(cluster: Cluster, **options: Any) -> Node:
-    directory = cluster.directory / f"cache-{len(cluster.nodes)}"
-    return cluster.spawn_node("follower", **{"cache_dir": directory, "disk_cache": "1GiB", "threads": 1} | options)
 
 
 def is_filled(node: Node) -> bool:
     info = node.get_info()
     return bool(info["disk_cache_bytes"] >= info["disk_cache_live_bytes"] > 0)
-
-
-def count_store_misses(node: Node, table_count: int) -> int:
-    """Reads and checks a sample of every table."""
-    client = node.connect()
-    miss_count = client.get_info()["reads_store_miss_total"]
-    for table_index in range(table_count):
-        for index in range(0, ROWS_PER_TABLE, 16):
-            assert client.read("ROW.GET", table_index, index).result == make_value(table_index, index)
-    return int(client.get_info()["reads_store_miss_total"] - miss_count)
 
 
 def measure_writes(client: Client, is_finished: Callable[[], bool]) -> list[float]:

@@ -13,6 +13,7 @@
 #include "admin/cli/server_options.h"
 #include "admin/cli/tenants_file.h"
 #include "admin/cli/termination.h"
+#include "cache/disk/default_capacity.h"
 #include "runtime/base/address.h"
 #include "runtime/metrics/logging.h"
 #include "server/process/node_process.h"
@@ -35,6 +36,7 @@ struct NodeArguments {
   bool allow_anonymous = false;
   bool is_promotable = false;
   bool is_cache_only = false;
+  bool has_disk_capacity = false;
   bool has_drain_period = false;
   Duration drain_period{};
 };
@@ -109,6 +111,9 @@ Status run_node(const NodeArguments& arguments) {
   // A follower's overlay can reach twice this limit, which is then half of its memory.
   size_t& overlay_limit_bytes = options.node.primary.overlay_limit_bytes;
   overlay_limit_bytes = std::clamp(options.node.memory_cache_bytes / 4, kMinOverlayLimitBytes, overlay_limit_bytes);
+  if (!options.cache_directory.empty() && !arguments.has_disk_capacity) {
+    options.node.disk_cache.capacity_bytes = compute_default_capacity(options.cache_directory);
+  }
   std::random_device entropy;
   options.node.random_seed = std::uniform_int_distribution<uint64_t>()(entropy);
 
@@ -190,6 +195,7 @@ void add_node_options(CLI::App& command, NodeArguments& arguments) {
           ->type_name("DIR");
   add_size_option(command, "--disk-cache", options.node.disk_cache.capacity_bytes, "Size of the disk cache",
                   DiskCacheOptions::kMinCapacityBytes)
+      ->default_str(fmt::format("{}% of the free space", kDefaultCapacityPercent))
       ->needs(cache_directory);
   add_size_option(command, "--disk-cache-write-rate", options.node.disk_cache.fill.write_bytes_per_second,
                   "Sustained bytes per second that the disk cache may write", kKiB)
@@ -265,6 +271,7 @@ void add_node_command(CLI::App& command, StartupRole role, int& exit_code) {
   }
   command.callback([&exit_code, &command, arguments] {
     arguments->options.node.min_retention = arguments->options.server.session.snapshot_timeout;
+    arguments->has_disk_capacity = command.count("--disk-cache") > 0;
     arguments->has_drain_period = command.count("--drain-period") > 0;
     if (command.count("--client-buffer-limit") == 0) {
       size_t& limit_bytes = arguments->options.node.client_memory_bytes;

@@ -36,7 +36,9 @@ constexpr size_t kMinDenseRowCount = 4;
 // Checkpoints replace pages during a pass, so passes repeat until one fetches less than this share of the budget.
 constexpr size_t kConvergenceDivisor = 64;
 constexpr int kMaxPassCount = 3;
-constexpr int kMaxFailedPassCount = 30;
+// The store is unavailable as a whole if it withholds more than this fraction of what it has delivered.
+constexpr size_t kOutageDivisor = 8;
+constexpr int kMaxFailedPassCount = 4;
 constexpr Duration kRetryDelayIncrement = 1s;
 // The first node of a fleet that starts together has no peers for about this long.
 constexpr Duration kPeerArrivalTime = 2s;
@@ -152,8 +154,10 @@ Task<> Prewarmer::fill_memory_cache() {
     }
     const bool has_converged = !is_small || pass.fetched_bytes < budget_bytes / kConvergenceDivisor;
     if (!has_failed_request_ && (has_converged || pass_index + 1 >= kMaxPassCount)) break;
-    // A damaged page must not keep the node unready, but the end of an outage is worth waiting for.
-    if (pass_index + 1 >= kMaxFailedPassCount && !is_store_unavailable_) break;
+    // A damaged page or a withheld pack must not keep the node unready, but the end of an outage is worth waiting for.
+    const bool is_outage = is_store_unavailable_ && !(disk_ != nullptr && disk_->is_filled()) &&
+                           pass.fetched_bytes > cache_.get_used_bytes() / kOutageDivisor;
+    if (pass_index + 1 >= kMaxFailedPassCount && !is_outage) break;
     if (has_failed_request_) co_await sleep_for(std::min(pass_index, kMaxFailedPassCount) * kRetryDelayIncrement);
   }
 }

@@ -8,6 +8,8 @@ namespace fstore {
 namespace {
 
 constexpr Duration kReplyFlushTimeout = 2s;
+// Below the 30 s after which systemd and Kubernetes kill the process.
+constexpr Duration kHandoverTimeout = 20s;
 constexpr Duration kRolePollInterval = 10ms;
 // The reads that one thread may have in the device. A reader waits behind those of the background threads.
 constexpr size_t kReaderDiskDepth = 64;
@@ -61,18 +63,23 @@ NodeProcess::~NodeProcess() {
 Future<Status> NodeProcess::drain(std::optional<Duration> period) {
   monitor_->mark_draining();
   const Promise<Status> finished;
-  control_loop_.post([this, finished, period = period.value_or(monitor_->is_watched() ? kDefaultDrainPeriod : 0s)] {
-    control_tasks_.spawn(drain_node_and_server(period, finished));
-  });
+  control_loop_.post([this, finished, period] { control_tasks_.spawn(drain_node_and_server(period, finished)); });
   return finished.get_future();
 }
 
-Task<> NodeProcess::drain_node_and_server(Duration period, Promise<Status> finished) {
+Task<> NodeProcess::drain_node_and_server(std::optional<Duration> requested_period, Promise<Status> finished) {
+  const Duration period = requested_period.value_or(monitor_->is_watched() ? kDefaultDrainPeriod : 0s);
+  const TimePoint handover_deadline = get_current_time() + kHandoverTimeout;
+  const Future<Status> handover = requested_period == 0s ? make_ready_future(Status()) : node_->hand_over_packs();
   const TimePoint end_time = get_current_time() + period;
   std::ignore = co_await node_->drain();
   // No successor takes over while a primary runs. A takeover that was in flight may still make this node one.
-  const auto keeps_serving = [&] { return get_current_time() < end_time && !node_->get_status().is_primary; };
-  if (keeps_serving()) spdlog::info("serving reads for the drain period of {} ms", to_milliseconds(period));
+  const auto keeps_serving = [&] {
+    const bool is_handing_over = !handover.is_ready() && get_current_time() < handover_deadline;
+    return (get_current_time() < end_time || is_handing_over) && !node_->get_status().is_primary;
+  };
+  if (period > 0s && keeps_serving())
+    spdlog::info("serving reads for the drain period of {} ms", to_milliseconds(period));
   while (keeps_serving()) co_await sleep_for(kRolePollInterval);
   co_await server_->drain(get_current_time() + kReplyFlushTimeout);
   finished.set_value({});

@@ -42,7 +42,7 @@ class NodeProcess {
   Future<Status> drain(std::optional<Duration> period);
 
  private:
-  Task<> drain_node_and_server(Duration period, Promise<Status> finished);
+  Task<> drain_node_and_server(std::optional<Duration> requested_period, Promise<Status> finished);
 
   // Declared first, because everything below posts to them or has timers on them.
   EventLoop control_loop_;

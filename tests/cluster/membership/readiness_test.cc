@@ -55,7 +55,7 @@ TEST_F(ReadinessTest, OnePackThatTheStoreWithholdsDoesNotKeepAFollowerUnready) {
   create_database();
   // The memory of the second holds the database, so its prewarming needs the pack too.
   get_node(2).get_options().memory_cache_bytes = 16 * kMiB;
-  for (const size_t index : {1}) {
+  for (const size_t index : {1, 2}) {
     get_node(index).get_options().membership.zone = std::to_string(index);
     inject_fault(index, kGet, list_keys("packs/").front(), StoreFault::kFailRequest);
     start_follower(index);
