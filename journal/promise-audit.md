@@ -326,7 +326,7 @@ earlier one.
 | 6bec8e4 | Caches: long 97 | Passed |
 | 6bec8e4 | Faults: long 92 | **Missed the recovery limit**, so its history was not checked |
 
-**That last failure is open.** It followed the flood of 70 MiB of writes while uploads of packs stall, when the primary was a node with
+**That last failure was [fixed later](write-isolation.md#a-table-without-credit).** It followed the flood of 70 MiB of writes while uploads of packs stall, when the primary was a node with
 1 MiB of memory. No process ended. Warming timed out on every node, the primary could not fetch the row of a condition, and its
 checkpoints were over 10 s behind for a while. The same fault had taken up to 15.6 s in earlier runs. The Python proxies
 now also carry the peers' reads and fills, and may have been saturated, but that was not measured. The run was not repeated.

@@ -89,9 +89,10 @@ MUTATIONS: dict[str, list[Edit]] = {
     "failed-write-waits-for-commit": [
         Edit(
             "cluster/primary/sequencer.cc",
-            "  sequenced_.push_back(std::move(write));",
-            "  if (sequenced_.empty() && write.record.empty()) send_reply(write, write.result);\n"
-            "  sequenced_.push_back(std::move(write));",
+            "  sequenced.sequence = writer_.request_segment();",
+            "  if (sequenced_.size() == 1 && sequenced.record.empty())\n"
+            "    send_reply(sequenced.write.reply, sequenced.result);\n"
+            "  sequenced.sequence = writer_.request_segment();",
         )
     ],
     "final-read-check": [
