@@ -66,7 +66,48 @@ gain there is still unexplained.
 A follower that was edge-triggered whenever a receive had drained its socket served 346, 365 and 305 thousand pipelined
 gets/s on one core against 361, 336 and 354, and 46, 44 and 45 thousand unpipelined against 48, 50 and 54. Reverted.
 
+## With a disk
+
+On the SSD workload a reader spends 17 to 20% of its time in `send`, 14 to 15% in `io_submit`, 8 to 9% in `epoll_wait` and 3 to 6% in `recvmsg`.
+The io_uring null server therefore got `--file`: reads of a registered file into a registered buffer, on the ring that has the sockets. Both
+null servers read 4 KiB for half of their lookups, with four pinned threads that do not poll, on an idle 32-core machine with Linux 6.18. Two
+alternating rounds of 3 s:
+
+| | epoll and Linux AIO | One io_uring |
+| --- | --- | --- |
+| Cores at 40,000 shop reads/s | 1.48, 1.48 | 1.36, 1.46 |
+| Cores at 80,000 | 2.19, 2.28 | 2.05, 2.00 |
+| p99 at 80,000, ms | 0.33, 0.34 | 0.40, 0.29 |
+| Thousand gets/s, closed loop | 296, 299 | 290, 298 |
+
+On a noisy 8-core machine with Linux 7.3, 40,000 reads/s took 1.65, 1.46 and 1.65 cores against 1.54, 1.17 and 1.58.
+
+**Roofline.** At 80,000 reads/s the kernel alone takes 28 µs per read, and io_uring saves 2.6 µs of that; a follower takes about 40 µs. Entering
+and leaving system calls is about 1% of a reader's time. The rest is inside them, and the same with both interfaces: TCP for both ends of the
+loopback connection, the file system's mapping, and three exits from the virtual machine, to notify the device, to wake the client and to sleep.
+Coroutine frames, signals, timers and posted callbacks together take about 2%, so they were left as they are.
+
+## Sending replies back to back
+
+To test the explanation above, a follower held its replies until 128 KiB or 1 MiB had accumulated or the poll's connections were done, and
+optionally sorted them. Thousand cached gets/s on the same idle machine with 12 generator threads; medians of three steps of 1 s in one run:
+
+| Replies | Pipeline 16, 1 core | Pipeline 16, 4 cores | Unpipelined, 4 cores |
+| --- | --- | --- | --- |
+| Sent at once (kept) | 435 | 1,709 | 203 |
+| Held up to 128 KiB | 506 | 1,682 | 213 |
+| Held up to 1 MiB | 478 | 1,718 | 210 |
+| The same, sorted by descriptor | 455 | 1,667 | 205 |
+| By arrival time | 433 | 1,776 | 222 |
+| By the client's CPU (`SO_INCOMING_CPU`) | 456 | 1,707 | 223 |
+| Null server, epoll; io_uring | 701; 1,292 | 4,306; 4,852 | 360; 359 |
+
+The null server's doubling on one core repeats, but no order or batching of replies brings it to a follower, so clustered replies are not its
+cause. Waking the client is still 19 to 25% of a reader's time.
+
 ## Decision
 
 The product keeps level-triggered epoll. Latency is equal, the gain of io_uring on 4 cores is about 5%, and the large
-gain appeared only with one saturated core on one machine. It would also need a second I/O path for TLS.
+gain appeared only with one saturated core on one machine. With a disk it saves at most 6% of a follower's
+CPU time and adds no capacity. It would need a second I/O path for TLS and for Docker. And a multishot receive belongs to one thread's ring, so
+no other thread could [take the connection](connection-migration.md) while that one is stalled, which gains far more.

@@ -1,0 +1,71 @@
+# Every CPU serves, and connections move
+
+**Problem.** With half of the CPUs, reader threads were 70 to 90% busy on the SSD workload. With all of them, nothing is left for
+the other threads, and a connection that never leaves its thread waits for every preemption of it.
+
+## What delays a reader
+
+`sched_switch` traces and `schedstat` of a follower with four readers on four CPUs: 12 GiB of JSON rows behind 1 GiB, 40,000 reads/s, an
+8-core virtual machine with Linux 7.3.
+
+- All background threads together take only 0.2 to 0.4 cores, but several dozen of their runs per second last 0.5 to 8 ms.
+- Readers waited on a run queue for 0.42 to 0.53 s per second. **The largest cause was another reader**, which the kernel had woken on the
+  same CPU. With one reader pinned to each CPU, the wait was 0.15 to 0.19 s.
+- A kernel thread (`kdamond`) kept a CPU for up to 43 ms, and the host withheld 1 to 18% of a CPU. No scheduling class helps against those.
+
+So the guess that background threads are the main cause was wrong, and the remedy has to work whatever holds the CPU.
+
+## Design
+
+| Option | Judgement |
+| --- | --- |
+| Background work in slices inside the reader loops | Covers a minority of the delay, and every long step of adoption, compression and reclamation would have to be divisible. Not built. |
+| One epoll set for all threads | The ideal queue, but each request needs `EPOLLONESHOT` and another system call, and a session would change threads between any two requests. Not built. |
+| More loops than threads, which any thread may run | A stalled thread still holds all connections of its loop, and each loop has a table cache, a disk queue and links to all peers. Not built. |
+| A busy thread hands connections over | Cannot help while that thread does not run. Kept for uneven load. |
+| **An idle thread steals ready connections** | Costs one uncontended compare-and-swap per request, and needs no privilege or recent kernel |
+
+A connection whose session has no work is *parked*. A reader with spare time checks three others every 100 µs. If one has had work for 250 µs
+without polling, it calls `epoll_wait` on that thread's set, and takes the parked connections among the ready ones. It builds a new session
+from the old one's login, client entry and last position, because everything else in a session refers to its thread. A thread that was woken
+but has no CPU looks asleep, so the check also calls `poll` on the epoll descriptor of a thread that has slept for 100 µs.
+
+Every 20 ms, the control thread compares the readers' utilization. Where two differ by 15 points, the busier one hands over connections that
+make up 0.6 of the difference. This also returns connections to a thread that has lost them. Checks and moves take 3.4% of the readers' CPU time at
+3,700 moves per second, and the checks run only in otherwise idle time.
+
+The requests that a thread has already received stay with it, as do sessions inside `MULTI` or a snapshot, and links to peers.
+
+### The first version collapsed
+
+In 16 of 21 runs one thread ended up with nearly all connections, and reads took seconds while three CPUs were idle. A thread was allowed to steal
+if its own iterations were short, but an overloaded one has short iterations too, since callbacks have a time budget. And each of its
+connections always had a read in flight, so none could leave. Now a thread steals only if it has been idle for a tenth of the time since its last
+check, unless the other one has been silent for 10 ms. A saturated thread that is to hand connections over stops receiving from them until they are idle.
+
+## Measurements
+
+Settings were switched every 2 s in random order under one load, since whole runs differed tenfold on these machines. Each cell has the
+quartiles of the per-second p99 in ms, from the later second of each step.
+
+| Readers | 80,000 reads/s, idle 32-core machine, Linux 6.18, 6 steps | 40,000 reads/s, noisy 8-core machine, Linux 7.3, 8 steps |
+| --- | --- | --- |
+| Four threads | 3.0, **5.5**, 11.6 | 2.0, **9.5**, 50 |
+| Pinned | 1.7, **1.9**, 5.1 | 1.4, **5.1**, 27 |
+| Connections move | 0.89, **1.26**, 1.37 | 1.3, **2.9**, 4.4 |
+| **Both (kept)** | 1.02, **1.09**, 1.15 | 0.84, **1.12**, 1.51 |
+| Both, never polling | | 1.3, **1.8**, 3.3 |
+| Both, always polling | 1.01, **1.11**, 1.20 | 1.0, **1.25**, 2.6 |
+| The same without `sched_yield` | 1.04, **1.39**, 1.51 | 0.81, **1.3**, 2.6 |
+| Always polling; a timer makes background threads yield every 150 µs | 0.86, **1.17**, 1.45 | 0.88, **1.4**, 5.5 |
+| Always polling; background threads have slices of 100 µs | | 0.88, **1.2**, 2.5 |
+| Always polling; stealing after 120 µs | | 0.82, **1.2**, 2.0 |
+| Never polling; fetch, warm and disk threads at nice 10 | | 1.1, **1.6**, 2.2 |
+| Never polling; those and adoption with `SCHED_IDLE` | 40, **118**, 1,645 | 0.88, **1.5**, 3.7 |
+
+Once connections move, no class or slice of the background threads gains anything measurable, so they stay as they were. `SCHED_IDLE` is harmless
+at half the capacity and disastrous near it. Conditional polling stays: it is as good as always polling.
+
+**Pinning on a shared machine** had been [the worst setting](reader-scheduling.md). With the generator, the primary and a follower with eight readers
+on the same eight overloaded CPUs, the median p99 was now 148 ms with neither change, 78 ms with moving connections and 29 ms with both. Readers are pinned
+only when each usable CPU has exactly one, so that several nodes on one machine cannot all choose the same subset.
