@@ -22,6 +22,8 @@ class FakeDiskSource final : public CacheSource, private RangeReader {
   PageTier tier = PageTier::kDisk;
   Duration latency{};
   bool is_failing = false;
+  bool is_overloaded = false;  // It then refuses sheddable reads.
+  RequestContext last_request;
   size_t call_count = 0;
   size_t read_count = 0;
   size_t max_pending_count = 0;
@@ -33,6 +35,7 @@ class FakeDiskSource final : public CacheSource, private RangeReader {
   [[nodiscard]] std::optional<Duration> estimate_latency(TimePoint /*now*/) const override { return latency; }
   void start_read(RangeRead& read) override {
     max_pending_count = std::max(max_pending_count, ++pending_count_);
+    last_request = *read.request;
     RangeReadList reads;
     reads.push_back(read);
     Executor::get_current().start_timer(read.start_time + latency, [this, reads = std::move(reads)]() mutable {
@@ -44,7 +47,9 @@ class FakeDiskSource final : public CacheSource, private RangeReader {
   }
   void deliver_bytes(RangeRead& read) {
     const std::string_view pack = get_pack(read.pack);
-    if (read.range.offset + read.range.length > pack.size()) {
+    if (is_overloaded && read.request->is_sheddable) {
+      read.finish_read(RangeOutcome::kOverloaded, {}, get_current_time());
+    } else if (read.range.offset + read.range.length > pack.size()) {
       read.finish_read(RangeOutcome::kAbsent, {}, get_current_time());
     } else if (const auto page = read.finish_read(
                    RangeOutcome::kStoredBytes, pack.substr(read.range.offset, read.range.length), get_current_time())) {

@@ -15,8 +15,6 @@ class PeerClient {
  public:
   virtual ~PeerClient() = default;
 
-  // Thread-safe. True if the latest attempt to connect has succeeded, so false before the first one has ended.
-  [[nodiscard]] virtual bool is_reachable(MemberId id) const = 0;
   // Called on the warm executor. Returns exactly `range`, of any length, which the caller verifies. Fails with
   // kNotFound if `member` does not have the pack, and with kUnavailable if it is unreachable, overloaded or silent.
   virtual Task<Result<SharedBytes>> read_pack_range(Member member, PackId pack, ByteRange range,

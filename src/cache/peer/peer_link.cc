@@ -67,7 +67,6 @@ PeerLink::PeerLink(const PeerEnvironment& environment, ChannelKind kind, const M
     : connector_(environment, kind, member.address),
       address_(member.address),
       check_interval_(kind == ChannelKind::kClientReads ? kStallCheckInterval : kBackgroundCheckInterval),
-      member_id_(member.id),
       counters_(counters) {
   // After a failover, the primary has no address for a member until that has connected.
   member.address.empty() ? attempt_ended_.notify_all() : tasks_.spawn(maintain_connection());
@@ -150,7 +149,6 @@ void PeerLink::close() {
   attempt_ended_.notify_all();
   disconnect();
   for (RangeReadList& reads : chunked_reads_) fail_reads(reads, get_current_time());
-  counters_.reachable.set_reachable(member_id_, false);
 }
 
 Task<> PeerLink::maintain_connection() {
@@ -159,7 +157,6 @@ Task<> PeerLink::maintain_connection() {
   for (Backoff backoff;; co_await backoff.sleep()) {
     Result<std::unique_ptr<Channel>> channel = co_await connector_.open_channel();
     attempt_ended_.notify_all();
-    counters_.reachable.set_reachable(member_id_, channel.has_value());
     if (!channel) {
       if (channel.error().code == ErrorCode::kPermissionDenied && !std::exchange(has_warned, true)) {
         spdlog::warn("not reading from the peer at {}: {}", get_address(), channel.error().message);

@@ -2,7 +2,7 @@
 
 #include <atomic>
 #include <deque>
-#include <set>
+#include <list>
 
 #include "cache/fetch/latency_estimator.h"
 #include "cache/fetch/range_reader.h"
@@ -11,23 +11,6 @@
 
 namespace fstore {
 
-// The members to which the latest attempt to connect has succeeded. Thread-safe.
-class ReachableMembers {
- public:
-  void set_reachable(MemberId id, bool is_reachable) {
-    const MutexLock lock(mutex_);
-    is_reachable ? void(ids_.insert(id)) : void(ids_.erase(id));
-  }
-  [[nodiscard]] bool contains(MemberId id) const {
-    const MutexLock lock(mutex_);
-    return ids_.contains(id);
-  }
-
- private:
-  mutable Mutex mutex_;
-  std::set<MemberId> ids_ ABSL_GUARDED_BY(mutex_);
-};
-
 // Written by one executor. See PeerStatistics.
 struct alignas(64) PeerCounters {
   std::atomic<uint64_t> connection_count = 0;
@@ -35,7 +18,6 @@ struct alignas(64) PeerCounters {
   std::atomic<uint64_t> read_bytes = 0;
   std::atomic<uint64_t> absent_count = 0;
   std::atomic<uint64_t> error_count = 0;
-  ReachableMembers reachable;
 };
 
 // One executor's persistent connection to one peer. It reconnects by itself.
@@ -90,7 +72,6 @@ class PeerLink final : public RangeReader {
   PeerConnector connector_;
   const std::string address_;
   const Duration check_interval_;
-  const MemberId member_id_;
   PeerCounters& counters_;
   const TimePoint creation_time_ = get_current_time();
   Signal attempt_ended_;

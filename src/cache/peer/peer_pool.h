@@ -13,10 +13,9 @@ class PeerPool {
  public:
   PeerPool(PeerEnvironment environment, const PlacementHolder& placement, Executor& executor, ChannelKind kind);
 
-  // Thread-safe, like the next three. Unless `connects_in_advance`, a link is created when a read needs it.
+  // Thread-safe, like the next two. Unless `connects_in_advance`, a link is created when a read needs it.
   void start(bool connects_in_advance);
   [[nodiscard]] const Executor& get_executor() const { return executor_; }
-  [[nodiscard]] bool is_reachable(MemberId id) const { return counters_.reachable.contains(id); }
   void add_statistics(PeerStatistics& statistics) const;
 
   void add_readers(PackId pack, RangeReaders& readers);

@@ -43,8 +43,4 @@ Task<Result<SharedBytes>> PeerSource::read_pack_range(Member member, PackId pack
   co_return co_await (*link)->read_chunks(pack, range, std::move(request));
 }
 
-bool PeerSource::is_reachable(MemberId id) const {
-  return std::ranges::any_of(pools_, [&](const std::unique_ptr<PeerPool>& pool) { return pool->is_reachable(id); });
-}
-
 }  // namespace fstore

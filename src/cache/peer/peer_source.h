@@ -26,7 +26,6 @@ class PeerSource final : public CacheSource, public PeerClient {
   [[nodiscard]] bool has_page(const PageReference& reference) const override;
   // Adds none on an executor that the constructor was not given.
   void add_readers(PackId pack, Priority priority, RangeReaders& readers) override;
-  [[nodiscard]] bool is_reachable(MemberId id) const override;
   Task<Result<SharedBytes>> read_pack_range(Member member, PackId pack, ByteRange range,
                                             RequestContext request) override;
   [[nodiscard]] PeerConnector create_connector(std::string address) const override {

@@ -90,7 +90,8 @@ class PeerSourceTest : public testing::Test {
   Task<> read_page(PackId pack, LoadResult& result) {
     const TimePoint start_time = get_current_time();
     PageRead read{make_reference(*page_, pack)};
-    const FetchOptions options{{Priority::kRead, start_time + 5s}, PageCache::Admission::kNone};
+    FetchOptions options{request_, PageCache::Admission::kNone};
+    options.request.deadline = start_time + 5s;
     std::ignore = co_await fetcher_->read_pages({&read, 1}, options);
     result.latencies.push_back(get_current_time() - start_time);
     result.miss_count += read.page ? 0 : 1;
@@ -126,6 +127,7 @@ class PeerSourceTest : public testing::Test {
   MemoryBucket bucket_{network_.get_executor()};
   MemoryBucket copy_bucket_{network_.get_executor()};
   MemoryObjectStore store_{bucket_};
+  RequestContext request_{Priority::kRead};
   PagePointer page_ = make_page(1);
   std::vector<std::unique_ptr<Peer>> peers_;
   std::unique_ptr<Transport> transport_ = network_.create_transport("reader");
@@ -179,6 +181,29 @@ TEST_F(PeerSourceTest, AvoidsAPeerThatIsTenTimesSlower) {
   EXPECT_LE(peers_[0]->disk.read_count - earlier_count, 40);
 }
 
+TEST_F(PeerSourceTest, PeerWithASlowLinkDoesNotRaiseTheTail) {
+  const Duration usual_p99 = measure_usual_p99();
+  network_.limit_bandwidth("peer-1", 5'000'000, 0);
+  LoadResult result = run_load(20'000);
+  EXPECT_EQ(result.miss_count, 0);
+  EXPECT_LE(result.get_percentile(99), usual_p99 * 3 / 2);
+}
+
+TEST_F(PeerSourceTest, RefusalIsRetriedWithinTheBudgetAndNeverReachesTheStore) {
+  start_source(2, 2);
+  for (const auto& peer : peers_) peer->disk.is_overloaded = true;
+  request_ = {.priority = Priority::kRead, .tenant = 77, .weight = 2, .is_sheddable = true};
+  LoadResult result = run_load(4000);
+  EXPECT_EQ(result.miss_count, 4000);
+  EXPECT_LT(result.get_percentile(100), 2ms);
+  EXPECT_LE(source_->get_statistics().request_count, 4400);
+  EXPECT_EQ(page_store_.get_traffic().request_count, 0);
+
+  const RequestContext& received = peers_[0]->disk.last_request;
+  EXPECT_EQ(std::tuple(received.priority, received.tenant, received.weight), std::tuple(Priority::kPeerRead, 77U, 2));
+  EXPECT_NEAR(static_cast<double>(to_milliseconds(received.deadline - scheduler_.get_time())), 5000, 5);
+}
+
 TEST_F(PeerSourceTest, RetriesAtOnceWhenAPeerDies) {
   const Duration usual_p99 = measure_usual_p99();
   network_.get_executor().start_timer(scheduler_.get_time() + 20ms, [this] {
@@ -188,8 +213,7 @@ TEST_F(PeerSourceTest, RetriesAtOnceWhenAPeerDies) {
   LoadResult result = run_load(4000);
   EXPECT_EQ(result.miss_count, 0);
   EXPECT_LE(result.get_percentile(100), 3 * usual_p99);
-  EXPECT_FALSE(source_->is_reachable(1));
-  EXPECT_TRUE(source_->is_reachable(2));
+  EXPECT_EQ(source_->get_statistics().connection_count, 3);
   EXPECT_TRUE(has_error_code(read_pack(*peers_[0], {0, 1}), ErrorCode::kUnavailable));
 }
 
@@ -280,7 +304,7 @@ TEST_F(PeerSourceTest, OneNodesFillsDoNotStarveAnother) {
 TEST_F(PeerSourceTest, DoesNotAskItselfAtTheAddressOfAnEarlierMember) {
   identity_.set_own_id(add_peer(bucket_, kPrimaryId).responder.get_node_id());
   start_source(1, 1);
-  EXPECT_FALSE(source_->is_reachable(1));
+  EXPECT_EQ(source_->get_statistics().connection_count, 0);
 }
 
 TEST_F(PeerSourceTest, ChallengesAPeerThatHasVerifiedNoCommonPrimary) {
