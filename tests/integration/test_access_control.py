@@ -20,6 +20,7 @@ READS = [
     ["ROW.GET", TABLE, "key"],
     ["row.get", TABLE, "key", "AFTER", 0],
     ["ROW.SCAN", TABLE],
+    ["ROW.COUNT", TABLE],
     ["ROW.SCAN", TABLE, "LIMIT", 0],
     ["ROW.MGET", 1, TABLE, "key"],
     ["ROW.MGET", 2, OWN, "key", TABLE, "key"],
@@ -29,6 +30,7 @@ READS = [
 WRITES = [
     ["ROW.PUT", TABLE, "key", "changed"],
     ["ROW.DEL", TABLE, "key"],
+    ["ROW.INCRBY", TABLE, "count", 1],
     ["ROW.CAS", TABLE, "key", "EXPECT", "value", "PUT", "changed"],
     ["ROW.CAS", TABLE, "key", "ABSENT", "DEL"],
     ["TABLE.CREATE", TABLE],

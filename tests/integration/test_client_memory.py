@@ -228,6 +228,8 @@ def build_hostile_requests(large_row_count):
         ["ROW.CAS", "large", large_keys[0], "EXPECT", value, "PUT", value],
         ["TABLE.CREATE", name, *(f"{name[:250]}{index}" for index in range(2000))],
         ["TABLE.DROP", *(f"{name[:250]}{index}" for index in range(2000))],
+        ["ROW.INCRBY", "large", large_keys[0], 1],
+        ["ROW.COUNT", "large"],
         ["TABLE.RENAME", name, "renamed"],
         ["TABLE.TRUNCATE", "scratch"],
         ["IMPORT.COMMIT", 1, value * 3],

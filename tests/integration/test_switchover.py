@@ -46,6 +46,8 @@ def test_switchover_commits_or_refuses_every_write(cluster, trigger):
             primary.send_signal(signal.SIGTERM)
         results = [writer.result() for writer in writers]
 
+    if trigger == "sigterm":
+        assert primary.wait_for_exit() == 0
     assert {error.code for _, error in results} == {"READONLY"}
     candidate.wait_until_primary()
     stored_keys = candidate.connect().read_latest("ROW.SCAN", "orders", "LIMIT", 100_000)[::2]
