@@ -39,6 +39,39 @@ def test_stock_client(router, name):
         client.execute_command("PROMOTE")
 
 
+def test_lists_and_kills_the_clients_of_all_threads(router, name):
+    clients = [router.connect() for _ in range(3)]
+    for client in clients[1:]:
+        assert client.call("CLIENT", "SETNAME", name) == "OK"
+    assert clients[0].call("CLIENT", "LIST").count(f" name={name} ".encode()) == 2
+    for client in clients[1:]:
+        assert clients[0].call_pipelined([["CLIENT", "KILL", "ID", client.call("CLIENT", "ID")], ["PING"]]) == [
+            1,
+            "PONG",
+        ]
+        assert client.stream.read() == b""
+
+
+def test_planned_switchovers_fail_no_write(cluster):
+    cluster.start_store("s3")
+    nodes = [cluster.start_primary(), cluster.start_follower(promotable=True)]
+    client = start_router(cluster).connect()
+    client.write("TABLE.CREATE", "table")
+    with ThreadPoolExecutor(1) as executor:
+        values = []
+        for node in reversed(nodes):
+            node.wait_for_info(
+                role="follower", primary_address=next(other for other in nodes if other is not node).address
+            )
+            promotion = executor.submit(node.connect().call, "PROMOTE")
+            while not promotion.done():
+                replies = client.call_pipelined([["ROW.INCRBY", "table", "counter", 1]] * 10)
+                assert not any(map(get_error_code, replies)), replies
+                values += [value for _, value in replies]
+            assert promotion.result() == "OK"
+    assert values == list(range(1, len(values) + 1))
+
+
 def test_python_client(router, name):
     with fstore.Client(router.address) as client:
         session = client.create_session()
@@ -91,6 +124,8 @@ def test_users_and_tls_on_both_sides(secure):
 
     other_client = secure.connect(router.port, "shop2")
     other_client.expect_error("NOPERM", "ROW.GET", "shop1:orders", "key")
+    assert b"shop1" not in other_client.call("CLIENT", "LIST")
+    assert other_client.call("CLIENT", "KILL", "USER", "shop1") == 0
     assert other_client.read_latest("TABLE.LIST") == []
     assert [other_client.call("MULTI"), other_client.call("TABLE.CREATE", "shop2:orders")] == ["OK", "QUEUED"]
     other_client.expect_error("NOPERM", "TABLE.DROP", "shop1:orders")

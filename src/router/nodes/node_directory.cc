@@ -10,8 +10,10 @@ namespace {
 
 // A node that is silent for this long is ejected however many others are.
 constexpr Duration kUncappedEjectionDelay = 250ms;
-// In a planned switchover, the replies to the old primary's last writes arrive within this time of the new term.
-constexpr Duration kSupersessionDelay = 250ms;
+// Writes on the old primary become indeterminate this long after the term has risen.
+constexpr Duration kSilentSupersessionDelay = 100ms;
+// The same if it still answers. In a planned switchover, it holds writes for up to 1 s before it refuses them.
+constexpr Duration kSupersessionDelay = 1500ms;
 // A verified process that neither answers nor is known to have ended counts as gone after this time.
 constexpr Duration kVerificationLifetime = 30s;
 
@@ -200,7 +202,13 @@ void NodeDirectory::log_problem(const Backend& node, const std::string& problem)
 
 Task<> NodeDirectory::announce_term() {
   request_reports();
-  co_await sleep_for(kSupersessionDelay);
+  const Term term = term_;
+  co_await sleep_for(kSilentSupersessionDelay);
+  for (const auto& node : backends_) {
+    if (get_current_time() - node->receive_time > 1s) callbacks_.on_failure(*node, Failure::kSuperseded);
+  }
+  co_await sleep_for(kSupersessionDelay - kSilentSupersessionDelay);
+  if (term != term_) co_return;  // The writes of `term` get the same time.
   for (const auto& node : backends_) callbacks_.on_failure(*node, Failure::kSuperseded);
 }
 

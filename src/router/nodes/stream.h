@@ -37,6 +37,8 @@ class Stream {
   virtual void set_receiving(bool is_receiving) = 0;
   // Sends the end of the stream. Requires that no bytes are unsent.
   virtual void close_output() = 0;
+  // -1 without a socket.
+  [[nodiscard]] virtual int get_descriptor() const { return -1; }
 };
 
 class StreamTransport {

@@ -10,12 +10,26 @@ namespace {
 // Above the default of --write-timeout.
 constexpr Duration kReplyFlushTimeout = 12s;
 constexpr Duration kDrainCheckInterval = 2ms;
+constexpr Duration kLoadInterval = 50ms;
+
+// A thread is saturated if it has been idle for under a twentieth of an interval.
+void report_saturation(EventLoop& loop, Router& router) {
+  loop.observe_polls(
+      [&loop, &router, start_time = loop.get_time(), start_wait_time = Duration()](TimePoint now) mutable {
+        if (now - start_time < kLoadInterval) return;
+        const Duration wait_time = loop.get_wait_time(now);
+        router.set_saturated(20 * (wait_time - start_wait_time) < now - start_time);
+        start_time = now;
+        start_wait_time = wait_time;
+      });
+}
 
 }  // namespace
 
 RouterProcess::RouterProcess(const RouterProcessOptions& options, const NodeSecurity& security, FileDescriptor listener,
                              MetricsListener metrics_listener)
     : loops_(options.thread_count), connector_(security) {
+  state_.diagnostic_executor = &control_loop_;
   const size_t descriptor_count = count_available_descriptors();
   const size_t max_client_count = std::min(options.max_client_count, descriptor_count * 2 / 3);
   RouterOptions thread_options = options.router;
@@ -31,7 +45,7 @@ RouterProcess::RouterProcess(const RouterProcessOptions& options, const NodeSecu
     const Executor::Scope scope(loop);
     ++thread_options.routing.random_seed;
     thread_options.routing.logs_node_events = routers_.empty();
-    routers_.emplace_back(thread_options, state_, connector_);
+    report_saturation(loop, routers_.emplace_back(thread_options, state_, connector_));
   }
   listener_.emplace(std::move(listener), control_loop_,
                     Listener::Options{options.thread_count, max_client_count, &security, options.router.auth_timeout,

@@ -21,10 +21,14 @@ constexpr std::string_view kTlsHandshakePrefix = "\x16\x03";
 ClientSession::ClientSession(RouterContext& router_context, Owner& owner, std::unique_ptr<Stream> stream)
     : SessionState(router_context), owner_(owner), stream_(std::move(stream)) {
   stream_->set_handler(*this);
+  client_entry->set_descriptor(stream_->get_descriptor());
   if (!dispatcher_.is_authenticated()) set_close_timer(context.options.auth_timeout);
 }
 
-ClientSession::~ClientSession() { set_close_timer(std::nullopt); }
+ClientSession::~ClientSession() {
+  client_entry->set_descriptor(-1);
+  set_close_timer(std::nullopt);
+}
 
 void ClientSession::receive_bytes(std::string_view bytes) {
   if (is_lingering_) return;
@@ -36,6 +40,7 @@ void ClientSession::receive_bytes(std::string_view bytes) {
     input_.reallocate(size + size / 2 + bytes.size());
   }
   input_.append_bytes(bytes, context.upstreams.update_time());
+  client_entry->record_activity(context.get_time());
   is_input_incomplete_ = false;
   advance();
 }
@@ -186,6 +191,7 @@ void ClientSession::finish_session() {
 }
 
 void ClientSession::close() {
+  client_entry->set_descriptor(-1);
   stream_.reset();
   set_close_timer(std::nullopt);
   dispatcher_.close_upstreams();

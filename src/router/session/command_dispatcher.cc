@@ -11,7 +11,9 @@ CommandDispatcher::CommandDispatcher(SessionState& session)
     : session_(session),
       pipeline_(session.pipeline),
       is_authenticated_(!session.context.options.requires_login),
-      client_{.id = session.context.process.next_client_id++} {
+      client_{.id = session.client_entry->get_id()},
+      user_(is_authenticated_ ? "default" : "") {
+  publish_names();
   session.account = session.context.upstreams.get_account({}, client_.protocol);
 }
 
@@ -26,6 +28,9 @@ bool CommandDispatcher::try_start_request(const Request& request, size_t followi
   if (request.is_valid_read()) return try_start_read(request, following_count);
   if (command.group == CommandGroup::kWrite && !snapshot_.is_in_snapshot()) return try_start_write(request);
   if (command.id == CommandId::kAuth || command.id == CommandId::kHello) return try_start_login(request);
+  if (command.id == CommandId::kClient && is_diagnostic_command(command, request.arguments)) {
+    return try_start_diagnostic_command(request);
+  }
   return try_execute_locally(request);
 }
 
@@ -95,6 +100,30 @@ bool CommandDispatcher::try_start_login(const Request& request) {
   return true;
 }
 
+bool CommandDispatcher::try_start_diagnostic_command(const Request& request) {
+  RoutedRequest* diagnostic = try_add_request(RequestType::kDiagnostic, request.read.arrival_time);
+  if (diagnostic == nullptr) return false;
+  diagnostic->state = RequestState::kSent;
+  RouterContext& context = session_.context;
+  Executor* executor = context.process.diagnostic_executor;
+  // The router does not know a user's rights, so it sees only its own connections.
+  DiagnosticCaller caller{client_, user_,
+                          context.options.requires_login ? Permissions() : Permissions::get_unrestricted()};
+  const Future<DiagnosticReply> reply =
+      start_diagnostic_command({context.process.clients, nullptr, executor != nullptr ? *executor : context.executor},
+                               *request.command, request.arguments, std::move(caller));
+  diagnostic_task_ = std::make_unique<TaskGroup>();
+  diagnostic_task_->spawn(complete_diagnostic_command(*diagnostic, reply));
+  return true;
+}
+
+Task<> CommandDispatcher::complete_diagnostic_command(RoutedRequest& request, Future<DiagnosticReply> future) {
+  const DiagnosticReply reply = co_await future;
+  pipeline_.hold_reply(request, reply.bytes);
+  is_closing_ = is_closing_ || reply.closes_connection;
+  session_.schedule_advance();
+}
+
 bool CommandDispatcher::try_continue_transaction(const Request& request) {
   const Command* command = request.command;
   const bool is_write = command != nullptr && command->group == CommandGroup::kWrite;
@@ -150,6 +179,7 @@ bool CommandDispatcher::try_execute_locally(const Request& request) {
   } else if (command.group == CommandGroup::kConnection) {
     const Status status = execute_connection_command(command, request.arguments, client_, reply);
     if (!status) reject_request(status.error().message);
+    if (command.id == CommandId::kClient) publish_names();
   } else if (command.group == CommandGroup::kWrite) {
     reject_request(fmt::format("{} is not allowed inside a snapshot; send SNAPSHOT.END first", command.name));
   } else if (command.id == CommandId::kMulti) {
@@ -223,6 +253,7 @@ bool CommandDispatcher::try_deliver_reply(RoutedRequest& request) {
     case RequestType::kValidation:
       pipeline_.append_output(transaction_->finish_validation(request));
       break;
+    case RequestType::kDiagnostic:
     case RequestType::kLocal:
       pipeline_.append_output(request.reply);
   }
@@ -247,6 +278,8 @@ std::string CommandDispatcher::accept_login(const LoginRequest& login, const std
   session_.account = std::move(account);
   std::string reply;
   accept_login_request(login, true, client_, reply);
+  if (login.password) user_ = login.user.value_or("default");
+  publish_names();
   return reply;
 }
 

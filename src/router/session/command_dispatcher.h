@@ -58,6 +58,9 @@ class CommandDispatcher {
   bool try_start_read(const Request& request, size_t following_count);
   bool try_start_write(const Request& request);
   bool try_start_login(const Request& request);
+  bool try_start_diagnostic_command(const Request& request);
+  Task<> complete_diagnostic_command(RoutedRequest& request, Future<DiagnosticReply> future);
+  void publish_names() { session_.client_entry->set_names(client_.name, user_); }
   bool try_continue_transaction(const Request& request);
   bool try_execute_locally(const Request& request);
   void reject_request(std::string_view reason, std::string_view code = "ERR");
@@ -80,6 +83,8 @@ class CommandDispatcher {
   std::unique_ptr<LoginRequest> pending_login_;
   std::unique_ptr<Request> held_rejection_;  // It follows commands of a transaction that have no reply yet.
   ClientState client_;
+  std::string user_;
+  std::unique_ptr<TaskGroup> diagnostic_task_;
 };
 
 }  // namespace fstore::router

@@ -43,7 +43,7 @@ bool ReadForwarder::can_start_read() const {
 // Replies from different nodes can have to be repeated, which is likely if one of them takes long. Those of one
 // connection never are.
 bool ReadForwarder::can_spread_reads(size_t request_count) const {
-  return request_count <= kMaxSpreadRequestCount && is_pipeline_recent() &&
+  return request_count <= kMaxSpreadRequestCount && !context_.is_saturated && is_pipeline_recent() &&
          unspread_end_sequence_ <= session_.pipeline.get_first_sequence() &&
          context_.repeat_budget.has_tokens(RequestBudget::kCapacity / 4);
 }

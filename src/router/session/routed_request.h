@@ -18,6 +18,7 @@ enum class RequestType : uint8_t {
   // Nothing else of the session is in progress during one of the following.
   kSnapshotBegin,
   kLogin,
+  kDiagnostic,
   kValidation,  // Queues commands of an open transaction on a node and discards them, to get their replies.
 };
 

@@ -6,6 +6,7 @@
 #include "router/nodes/upstream_pool.h"
 #include "router/session/buffer_limiter.h"
 #include "router/session/pipeline.h"
+#include "server/session/diagnostic_commands.h"
 
 namespace fstore::router {
 
@@ -18,6 +19,8 @@ struct RouterOptions {
 
 // Thread-safe once all Routers are constructed. It outlives them.
 struct ProcessState {
+  Executor* diagnostic_executor = nullptr;  // For CLIENT LIST and CLIENT KILL. Null selects that of the caller.
+  ClientRegistry clients;
   std::deque<RouterCounters> counters;
   std::atomic<size_t> client_count = 0;
   std::atomic<uint64_t> next_client_id = 1;
@@ -49,6 +52,7 @@ struct RouterContext {
   RequestBudget repeat_budget{0.05};  // For hedges, and for the reads that are repeated although a node has answered.
   BufferLimiter buffers{options.buffer_limit_bytes};
   RequestPool requests;
+  bool is_saturated = false;                // The thread has hardly been idle lately.
   std::vector<std::string_view> arguments;  // Of the request that is being parsed.
 };
 
@@ -73,6 +77,8 @@ class SessionState : public BufferLimiter::Client {
   RouterContext& context;
   Pipeline pipeline;
   std::shared_ptr<Account> account;
+  std::shared_ptr<ClientEntry> client_entry =
+      context.process.clients.add_client(context.process.next_client_id++, context.executor.get_time());
   TimePoint login_time = kDistantPast;
   Position position = 0;  // The highest in any delivered reply.
 };

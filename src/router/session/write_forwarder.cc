@@ -7,6 +7,8 @@ namespace {
 
 // It spans a failover with the default options.
 constexpr Duration kPrimaryTimeout = 3500ms;
+// Twice the interval at which a busy primary commits.
+constexpr Duration kSuspiciousSilence = 25ms;
 
 bool is_role_refusal(std::string_view reply) {
   return is_error(reply, "READONLY") || is_error(reply, "LOADING") || is_error(reply, "UNAVAILABLE the primary is ");
@@ -49,6 +51,10 @@ bool WriteForwarder::try_send_write(RoutedRequest& request) {
   }
   if (upstream_ == nullptr) upstream_ = &context_.upstreams.acquire_upstream(session_.account, *primary, *this);
   upstream_term_ = primary->report.term;
+  // Every write that is sent to a paused primary becomes indeterminate.
+  if (context_.get_time() - primary->receive_time > kSuspiciousSilence) {
+    context_.directory.suspect_silence(*primary, context_.get_time());
+  }
   upstream_->add_attempt({.sequence = request.sequence, .reply_count = request.reply_count}) += request.bytes;
   request.state = RequestState::kSent;
   ++sent_count_;

@@ -51,8 +51,9 @@ Wait CommandExecutor::try_execute(Request& request, FirstLookup& lookup, TimePoi
   if (command.group == CommandGroup::kRead) return execute_read(request, lookup, now);
   if (is_diagnostic_command(command, request.arguments)) {
     if (has_pending_writes()) return Wait::kEarlierWrites;
-    return start_operation(complete_diagnostic_command(
-        start_diagnostic_command(worker_.context, command, request.arguments, client_, login_)));
+    return start_operation(complete_diagnostic_command(start_diagnostic_command(
+        {worker_.context.clients, &worker_.context.slow_log, *worker_.context.info.executor}, command,
+        request.arguments, {client_, std::string(login_.get_user_name()), login_.get_permissions()})));
   }
   if (command.group == CommandGroup::kControl) return execute_control_command(request);
   if (command.id == CommandId::kAuth || command.id == CommandId::kHello) return execute_login(request);

@@ -21,9 +21,8 @@ struct ClientFilter {
 
 class DiagnosticCommand {
  public:
-  DiagnosticCommand(SessionContext& context, const Command& command, Arguments arguments, ClientState client,
-                    Login login)
-      : context_(context), command_(command), client_(std::move(client)), login_(std::move(login)) {
+  DiagnosticCommand(DiagnosticContext context, const Command& command, Arguments arguments, DiagnosticCaller caller)
+      : context_(context), command_(command), caller_(std::move(caller)) {
     for (const std::string_view argument : arguments.first(std::min(arguments.size(), kMaxArgumentCount + 1))) {
       arguments_.emplace_back(argument.substr(0, kMaxArgumentBytes));
     }
@@ -37,8 +36,8 @@ class DiagnosticCommand {
  private:
   using Match = std::pair<std::shared_ptr<ClientEntry>, ClientIdentity>;
 
-  ReplyWriter get_writer() { return {reply_.bytes, client_.protocol}; }
-  [[nodiscard]] bool has_right(Right right) const { return login_.get_permissions().has_right(right); }
+  ReplyWriter get_writer() { return {reply_.bytes, caller_.client.protocol}; }
+  [[nodiscard]] bool has_right(Right right) const { return caller_.permissions.has_right(right); }
 
   Status dispatch_subcommand() {
     if (arguments_.size() > kMaxArgumentCount) return make_arity_error(command_.name);
@@ -51,9 +50,10 @@ class DiagnosticCommand {
     std::vector<Match> matches;
     for (std::shared_ptr<ClientEntry>& entry : context_.clients.list_clients()) {
       const ClientId id = entry->get_id();
-      if ((!filter.ids.empty() && !filter.ids.contains(id)) || (filter.skips_caller && id == client_.id)) continue;
+      if ((!filter.ids.empty() && !filter.ids.contains(id)) || (filter.skips_caller && id == caller_.client.id))
+        continue;
       ClientIdentity identity = entry->get_identity();
-      if ((has_right(right) || identity.user == login_.get_user_name()) &&
+      if ((has_right(right) || identity.user == caller_.user) &&
           filter.address.value_or(identity.address) == identity.address &&
           filter.user.value_or(identity.user) == identity.user) {
         matches.emplace_back(std::move(entry), std::move(identity));
@@ -115,7 +115,7 @@ class DiagnosticCommand {
     FSTORE_RETURN_IF_ERROR(filter);
     const std::vector<Match> matches = find_clients(*filter, Right::kPromote);
     for (const auto& [entry, identity] : matches) {
-      if (entry->get_id() == client_.id) {
+      if (entry->get_id() == caller_.client.id) {
         reply_.closes_connection = true;
       } else {
         entry->disconnect();
@@ -128,17 +128,17 @@ class DiagnosticCommand {
   }
 
   [[nodiscard]] bool is_visible(const SlowRead& read) const {
-    return has_right(Right::kMonitor) || (read.client.user == login_.get_user_name() &&
-                                          (read.table.empty() || login_.get_permissions().can_read(read.table)));
+    return has_right(Right::kMonitor) ||
+           (read.client.user == caller_.user && (read.table.empty() || caller_.permissions.can_read(read.table)));
   }
 
   Status execute_slow_log() {
-    auto reads = context_.slow_log.list_entries();
+    auto reads = context_.slow_log->list_entries();
     std::erase_if(reads, [&](const auto& read) { return !is_visible(*read); });
     if (arguments_.size() == 2 && is_keyword(arguments_[1], "LEN")) {
       get_writer().write_integer(reads.size());
     } else if (arguments_.size() == 2 && is_keyword(arguments_[1], "RESET")) {
-      context_.slow_log.remove_entries([&](const SlowRead& read) { return is_visible(read); });
+      context_.slow_log->remove_entries([&](const SlowRead& read) { return is_visible(read); });
       get_writer().write_status("OK");
     } else if (arguments_.size() <= 3 && is_keyword(arguments_[1], "GET")) {
       const Result<uint64_t> count = arguments_.size() == 2  ? kDefaultSlowLogCount
@@ -158,7 +158,7 @@ class DiagnosticCommand {
   void write_slow_read(const SlowRead& read) {
     std::vector<std::string> words{std::string(read.command)};
     if (!read.table.empty()) words.push_back(read.table);
-    if (read.key && login_.get_permissions().can_read(read.table)) words.push_back(*read.key);
+    if (read.key && caller_.permissions.can_read(read.table)) words.push_back(*read.key);
     words.push_back(describe_causes(read));
     const auto end_time = std::chrono::system_clock::now() - (get_current_time() - read.end_time);
     ReplyWriter writer = get_writer();
@@ -188,11 +188,10 @@ class DiagnosticCommand {
     return fmt::format("({})", fmt::join(parts, " "));
   }
 
-  SessionContext& context_;
+  DiagnosticContext context_;
   const Command& command_;
   std::vector<std::string> arguments_;
-  ClientState client_;
-  Login login_;
+  DiagnosticCaller caller_;
   DiagnosticReply reply_;
 };
 
@@ -203,13 +202,12 @@ bool is_diagnostic_command(const Command& command, Arguments arguments) {
          (command.id == CommandId::kClient && (is_keyword(arguments[1], "LIST") || is_keyword(arguments[1], "KILL")));
 }
 
-Future<DiagnosticReply> start_diagnostic_command(SessionContext& context, const Command& command, Arguments arguments,
-                                                 const ClientState& client, const Login& login) {
+Future<DiagnosticReply> start_diagnostic_command(DiagnosticContext context, const Command& command, Arguments arguments,
+                                                 DiagnosticCaller caller) {
   Promise<DiagnosticReply> promise;
-  context.info.executor->post(
-      [promise, call = DiagnosticCommand(context, command, arguments, client, login)]() mutable {
-        promise.set_value(call.execute());
-      });
+  context.executor.post([promise, call = DiagnosticCommand(context, command, arguments, std::move(caller))]() mutable {
+    promise.set_value(call.execute());
+  });
   return promise.get_future();
 }
 

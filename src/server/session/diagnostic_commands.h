@@ -12,9 +12,22 @@ struct DiagnosticReply {
   bool closes_connection = false;  // The caller has killed itself.
 };
 
+// What the commands report on, and the executor that runs them.
+struct DiagnosticContext {
+  ClientRegistry& clients;
+  SlowLog* slow_log;  // Null if the command is not SLOWLOG.
+  Executor& executor;
+};
+
+struct DiagnosticCaller {
+  ClientState client;
+  std::string user;
+  Permissions permissions;
+};
+
 bool is_diagnostic_command(const Command& command, Arguments arguments);
-// Copies its parameters. The work grows with the number of clients, so it is done on the executor of INFO.
-Future<DiagnosticReply> start_diagnostic_command(SessionContext& context, const Command& command, Arguments arguments,
-                                                 const ClientState& client, const Login& login);
+// Copies its parameters. The work grows with the number of clients, so it is not done on a thread that serves them.
+Future<DiagnosticReply> start_diagnostic_command(DiagnosticContext context, const Command& command, Arguments arguments,
+                                                 DiagnosticCaller caller);
 
 }  // namespace fstore

@@ -49,6 +49,14 @@ TEST_F(RouterReadTest, RepeatsAPipelinedReplyThatWouldGoBackward) {
   EXPECT_EQ(take_replies(), make_row_reply(12, "new"));
 }
 
+TEST_F(RouterReadTest, SaturatedThreadKeepsAPipelineOnOneConnection) {
+  read_first_row();
+  router_->set_saturated(true);
+  for (int count = 0; count < 16; ++count) send_commands("ROW.GET t k");
+  const std::vector<Forwarded> reads = take_requests();
+  EXPECT_EQ(std::ranges::count(reads, reads.front().connection, &Forwarded::connection), 16);
+}
+
 TEST_F(RouterReadTest, AsksForTheBarrierUntilAReadIsDelivered) {
   send_commands("ROW.PUT t k v");
   send_reply(take_request(), ":11\r\n");

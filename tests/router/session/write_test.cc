@@ -98,9 +98,9 @@ TEST_F(RouterWriteTest, HigherTermMakesAWriteIndeterminate) {
   send_commands("ROW.PUT t k 1\nROW.PUT t k 2");
   const std::vector<Forwarded> writes = take_requests();
   set_primary(1, 2);
-  run_for(200ms);
+  run_for(1200ms);
   send_reply(writes[0], ":11\r\n");
-  run_for(200ms);
+  run_for(500ms);
   EXPECT_THAT(take_replies(), StartsWith(":11\r\n-INDETERMINATE"));
   EXPECT_THAT(take_requests(), IsEmpty());
 }
