@@ -120,7 +120,8 @@ class FollowerModel {
 
   void run_reads() {
     cache_.emplace(settings_.cache_mib * kMiB, primary_.reclaimer);
-    fetcher_.emplace(primary_.executor, primary_.executor, primary_.store, *cache_, std::vector<PageSource*>{&disk_});
+    cache_->set_database_bytes(workload_.data_size);
+    fetcher_.emplace(primary_.executor, primary_.executor, primary_.store, *cache_, std::vector<CacheSource*>{&disk_});
     fmt::print("| Second | Device reads per read | Of scans | Of warming | CPU, µs per read | Of adoption |\n");
     for (size_t second = 1; second <= settings_.measured_seconds; ++second) {
       for (int step = 0; step < kStepsPerSecond; ++step) {

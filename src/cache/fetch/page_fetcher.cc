@@ -33,7 +33,7 @@ Task<Status> PageFetcher::read_pages(std::span<PageRead> reads, const FetchOptio
     rest = rest.subspan(run_count);
   }
   for (PageRead& read : reads) {
-    if (read.page) admit_page(read.page, options);
+    if (read.page) admit_page(read, options);
   }
   if (std::ranges::all_of(reads, [](const PageRead& read) { return read.page != nullptr; })) co_return Status();
   if (observer != nullptr) observer->observe_tier(PageTier::kStore);
@@ -75,11 +75,12 @@ uint64_t PageFetcher::get_hedge_count() const {
   return hedge_count;
 }
 
-void PageFetcher::admit_page(PagePointer& page, const FetchOptions& options) {
+void PageFetcher::admit_page(PageRead& read, const FetchOptions& options) {
+  PagePointer& page = read.page;
   if (options.request.priority == Priority::kBackground) {
     page = CachedPage::make_cacheable(std::move(page));
     cache_.insert_page(page, options.admission);
-  } else if (cache_.should_admit_cheap_page(*page, options.admission)) {
+  } else if (cache_.should_admit_page(*page, read.reference.length, options.admission)) {
     inserter_.insert_later(page);
   }
 }

@@ -45,8 +45,8 @@ class PageFetcher {
   void reduce_read_requests(double factor) { store_source_.reduce_read_requests(factor); }
   [[nodiscard]] const StoreLimiter& get_store_limiter() const { return store_source_.get_limiter(); }
 
-  // `row` is a transient CachedRow.
-  void offer_row(PagePointer row) { inserter_.insert_later(std::move(row)); }
+  // `entry` is a transient CachedRow, or an encoded entry of the memory cache that has become hot.
+  void insert_later(PagePointer entry) { inserter_.insert_later(std::move(entry)); }
 
   [[nodiscard]] PageCache& get_cache() const { return cache_; }
 
@@ -54,7 +54,7 @@ class PageFetcher {
   // Sets the pages that a disk delivers. Fails if the others must not be requested from the store.
   Task<Status> read_runs(std::span<const PageRun> runs, const RequestContext& request, FetchObserver* observer);
   Task<> serve_fetch(std::vector<PageReference> references, FetchOptions options, Promise<Pages> promise);
-  void admit_page(PagePointer& page, const FetchOptions& options);
+  void admit_page(PageRead& read, const FetchOptions& options);
   void prefetch_children(PageView page);
 
   Executor& background_executor_;

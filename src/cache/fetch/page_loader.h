@@ -72,7 +72,7 @@ class PageLoader {
   void offer_row(TableId table, const HashedKey& key, const Row& row, const CachedPage& leaf, uint64_t checkpoint_id) {
     constexpr auto kTransient = CachedPage::Lifetime::kTransient;
     if (leaf.get_lifetime() != kTransient || !fetcher_.get_cache().should_admit_row(table, key, row)) return;
-    fetcher_.offer_row(CachedRow::create(table, key, row.value, checkpoint_id, kTransient));
+    fetcher_.insert_later(CachedRow::create(table, key, row.value, checkpoint_id, kTransient));
   }
 
   void pin_page(PagePointer page);
@@ -82,7 +82,7 @@ class PageLoader {
   // False once an operation repeats its lookups after a fetch. Only the first pass of a reader counts hits.
   [[nodiscard]] bool is_first_pass() const { return mode_ == Mode::kReader && pinned_.empty(); }
   CachedPage* count_hit(CachedPage* entry) {
-    if (entry != nullptr && cache_.count_hit(*entry)) fetcher_.offer_row(entry);
+    if (entry != nullptr && cache_.count_hit(*entry)) fetcher_.insert_later(entry);
     return entry;
   }
   const CachedPage* find_pinned_or_cached_entry(const PageKey& key);

@@ -14,7 +14,7 @@ constexpr size_t kMaxSlabEntryBytes = 14 * kKiB;
 constexpr size_t kPeriodBytes = size_t{1} << 26;
 // Bounds the time for which a former hot set stays.
 constexpr uint8_t kMaxPaidPeriodCount = 4;
-constexpr size_t kRelocationPeriod = 4;
+constexpr size_t kRelocationPeriod = 2;
 constexpr size_t kProbationDivisor = 16;
 constexpr size_t kIndexDivisor = 4;
 constexpr size_t kUpperIndexDivisor = 8;

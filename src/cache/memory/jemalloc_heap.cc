@@ -21,10 +21,10 @@ constexpr unsigned kAllArenas = 4096;  // MALLCTL_ARENAS_ALL
 constexpr size_t kUntrackedAllowanceBytes = 64 * kMiB;
 // Misses reuse this much free memory within a measurement interval. Purging it would cost a TLB shootdown for each
 // evicted page, and page faults for each fetched one.
-constexpr size_t kReusedBytes = 32 * kMiB;
+constexpr size_t kReusedBytes = 24 * kMiB;
 // The same for the threads' arenas together. Each stays at its own peak, and faults purged memory back in within
 // seconds.
-constexpr size_t kMinRetainedBytes = 64 * kMiB;
+constexpr size_t kMinRetainedBytes = 32 * kMiB;
 
 size_t read_statistic(const char* name) {
   size_t value = 0;
@@ -91,13 +91,12 @@ class JemallocHeap final : public Heap {
     const size_t free_page_bytes = get_free_bytes(get_page_arena_index());
     const size_t retained_bytes = get_free_bytes(kAllArenas) - free_page_bytes;
     if (tracked_bytes + excess_bytes > max_resident_bytes) {
-      size_t surplus_bytes = tracked_bytes + excess_bytes - max_resident_bytes;
-      if (free_page_bytes > kReusedBytes) {
+      const size_t surplus_bytes = tracked_bytes + excess_bytes - max_resident_bytes;
+      const size_t purgeable_bytes = retained_bytes - std::min(retained_bytes, kMinRetainedBytes);
+      if (purgeable_bytes > 0) purge_thread_arenas(std::min(surplus_bytes, purgeable_bytes));
+      // This is the last resort, because it splits nearly every huge page of the cache.
+      if (std::min(free_page_bytes, surplus_bytes - std::min(surplus_bytes, purgeable_bytes)) > kReusedBytes) {
         purge_arena(get_page_arena_index());
-        surplus_bytes -= std::min(surplus_bytes, free_page_bytes);
-      }
-      if (surplus_bytes > 0 && retained_bytes > kMinRetainedBytes) {
-        purge_thread_arenas(std::min(surplus_bytes, retained_bytes - kMinRetainedBytes));
       }
     }
     return used_bytes + excess_bytes;

@@ -1,6 +1,9 @@
 #pragma once
 
-#include "cache/memory/zeroed_array.h"
+#include <array>
+#include <atomic>
+#include <memory>
+
 #include "storage/format/page_reference.h"
 
 namespace fstore {
@@ -11,7 +14,11 @@ namespace fstore {
 // Lock-free. A race loses a miss, and keys with equal fingerprints share a count. Times are EvictionPolicy's.
 class MissHistory {
  public:
-  explicit MissHistory(size_t key_count) : slots_((key_count / kWayCount + 1) * kWayCount) {}
+  explicit MissHistory(size_t max_key_count);
+
+  // Grows the history, up to its maximum. It touches the new memory, so that no reader takes those page faults. The
+  // caller serializes these calls.
+  void reserve_keys(size_t key_count);
 
   // Returns the number of misses in the key's bucket, with this one.
   size_t record_miss(const PageKey& key, uint32_t time, uint32_t window);
@@ -20,9 +27,16 @@ class MissHistory {
  private:
   static constexpr size_t kWayCount = 4;
 
-  [[nodiscard]] size_t get_first_index(const PageKey& key) const;
+  using Set = std::array<std::atomic<uint32_t>, kWayCount>;
+  struct Deleter {
+    void operator()(Set* sets) const { operator delete(sets); }
+  };
 
-  ZeroedArray<uint32_t> slots_;
+  [[nodiscard]] Set& get_set(const PageKey& key) const;
+
+  const size_t max_set_count_;
+  const std::unique_ptr<Set, Deleter> sets_;  // Only the first set_count_ are constructed.
+  std::atomic<size_t> set_count_ = 1;
 };
 
 }  // namespace fstore

@@ -9,10 +9,9 @@
 namespace fstore {
 namespace {
 
-// The table holds an entry for each such part of the capacity.
-constexpr size_t kBytesPerEntry = 384;
-constexpr size_t kMinEntryCount = 8;
+constexpr size_t kBytesPerTableShard = 8 * kMiB;
 constexpr size_t kBytesPerRememberedMiss = 256;
+constexpr size_t kMinRememberedMissCount = 200'000;
 // The misses within about one period that admit an entry from a disk. A get's page needs the most, because the misses
 // of its rows count too. journal/memory-tiers.md has the measurements.
 constexpr size_t kMinRowMissCount = 2;
@@ -21,8 +20,8 @@ constexpr size_t kMinRowPageMissCount = 5;
 constexpr uint32_t kPeriodsPerRowWindow = 2;
 constexpr size_t kMaxDictionaryBytes = 32 * kKiB;
 constexpr size_t kDictionaryDivisor = 64;
-// Interior pages take about 1% of a tree. If they take this fraction of the cache, their leaves cannot fit.
-constexpr size_t kPlainIndexDivisor = 32;
+// A database of up to this many times the capacity may fit when it is compressed.
+constexpr size_t kLargeDatabaseFactor = 2;
 // A cache with less than this fraction free is full.
 constexpr size_t kFullDivisor = 64;
 // These bound the time for which the mutex is held, however large the cache is.
@@ -35,9 +34,11 @@ PageCache::PageCache(size_t max_capacity_bytes, Reclaimer& reclaimer)
     : max_capacity_bytes_(max_capacity_bytes),
       reclaimer_(reclaimer),
       misses_(max_capacity_bytes / kBytesPerRememberedMiss),
-      table_(max_capacity_bytes / kBytesPerEntry + kMinEntryCount),
+      table_(max_capacity_bytes / kBytesPerTableShard + 1, reclaimer),
       policy_(max_capacity_bytes),
-      row_compressor_(std::min(max_capacity_bytes / kDictionaryDivisor, kMaxDictionaryBytes)) {}
+      row_compressor_(std::min(max_capacity_bytes / kDictionaryDivisor, kMaxDictionaryBytes)) {
+  misses_.reserve_keys(kMinRememberedMissCount);
+}
 
 CachedPage* PageCache::find_row_entry(TableId table, const HashedKey& key, uint64_t checkpoint_id) const {
   if (checkpoint_id > max_row_checkpoint_id_) return nullptr;
@@ -76,40 +77,79 @@ bool PageCache::should_admit_page(const CachedPage& page, size_t stored_length, 
 
 bool PageCache::should_admit_row(TableId table, const HashedKey& key, const Row& row) {
   if (!CachedRow::can_hold(row) || get_free_bytes() > 0) return false;
+  if (!is_full()) return true;
   const uint32_t window = kPeriodsPerRowWindow * EvictionPolicy::get_period(get_stored_size(row));
   return misses_.record_miss(CachedRow::get_entry_key(table, key), policy_.get_time(), window) >= kMinRowMissCount;
 }
 
 size_t PageCache::get_free_bytes() const {
-  const size_t limit_bytes = get_capacity_bytes() / 8 * 7;
+  const size_t limit_bytes = is_database_large_ ? 0 : get_capacity_bytes() / 8 * 7;
   return limit_bytes - std::min(limit_bytes, get_used_bytes());
 }
 
+bool PageCache::is_full() const {
+  const size_t capacity_bytes = get_capacity_bytes();
+  return get_used_bytes() + std::max(capacity_bytes / kFullDivisor, kMaxPageBytes) > capacity_bytes;
+}
+
+void PageCache::set_database_bytes(uint64_t database_bytes) {
+  is_database_large_ = database_bytes / kLargeDatabaseFactor > max_capacity_bytes_;
+}
+
 void PageCache::insert_page(const PagePointer& page, Admission admission) {
+  if (admission == Admission::kNone) return;
+  PagePointer entry = prepare_entry(page, admission);
   const MutexLock lock(mutex_);
-  insert_page_locked(page, admission);
+  insert_entry(*page, std::move(entry), admission);
 }
 
 bool PageCache::try_insert_page(const PagePointer& page, Admission admission) {
+  if (admission == Admission::kNone) return true;
+  PagePointer entry = prepare_entry(page, admission);
   if (!mutex_.try_lock()) return false;
   const MutexLock lock(mutex_, std::adopt_lock);
-  insert_page_locked(page, admission);
+  insert_entry(*page, std::move(entry), admission);
   return true;
 }
 
-void PageCache::insert_page_locked(const PagePointer& page, Admission admission) {
-  if (page->is_encoded()) return decode_entry(page);
-  if (page->get_kind() == EntryKind::kRow && !prepare_row_insertion(*page)) return;
-  if (admission == Admission::kNone || table_.find_entry(page->get_key()) != nullptr) return;
-  // While memory is free, should_admit_page() accepts a page without evidence of its reuse.
-  const bool is_protected = page->get_kind() != EntryKind::kLeaf || admission == Admission::kProtected ||
-                            (admission == Admission::kEncoded && get_free_bytes() == 0) ||
-                            misses_.has_recent_miss(page->get_key(), policy_.get_time());
-  PagePointer entry = should_encode_at_insertion(*page, admission) ? encode_entry(*page) : nullptr;
-  if (!free_space((entry ? entry : page)->get_bytes().size())) return;
-  if (!entry) entry = CachedPage::make_cacheable(page);
+PagePointer PageCache::prepare_entry(const PagePointer& page, Admission admission) const {
+  const bool is_row = page->get_kind() == EntryKind::kRow;
+  if (page->is_encoded()) {
+    return is_row ? CachedRow(*page).create_plain_copy() : make_plain_page(page, CachedPage::Lifetime::kCached);
+  }
+  if (should_encode(*page, admission)) {
+    if (is_row) return page;  // The mutex guards the compressor.
+    if (PagePointer encoded = encode_cached_page(*page)) return encoded;
+  }
+  return CachedPage::make_cacheable(page);
+}
+
+void PageCache::insert_entry(const CachedPage& page, PagePointer entry, Admission admission) {
+  if (page.is_encoded()) {
+    // An entry that has left the cache must not return: it may be an outdated row.
+    const auto is_cached = [&] { return table_.find_entry(page.get_key()) == &page; };
+    if (!is_cached() || !free_space(entry->get_bytes().size()) || !is_cached()) return;
+    record_rare_branch("hot entry decoded");
+    return replace_entry(*table_.find_entry(page.get_key()), std::move(entry));
+  }
+  const bool is_row = page.get_kind() == EntryKind::kRow;
+  if ((is_row && !prepare_row_insertion(page)) || table_.find_entry(page.get_key()) != nullptr) return;
+  if (is_row) {
+    PagePointer encoded = should_encode(page, admission) ? row_compressor_.encode_row(page) : nullptr;
+    entry = encoded ? std::move(encoded) : CachedPage::make_cacheable(std::move(entry));
+  }
+  const bool is_protected = should_protect(page, admission);
+  if (!free_space(entry->get_bytes().size())) return;
   is_protected ? policy_.add_protected_entry(*entry) : policy_.add_probationary_entry(*entry);
   table_.store_entry(*entry.detach());
+  misses_.reserve_keys(kMinRememberedMissCount + get_used_bytes() / kBytesPerRememberedMiss);
+}
+
+bool PageCache::should_protect(const CachedPage& entry, Admission admission) const {
+  // Free memory also admits entries at their first miss, which is not recorded.
+  return entry.get_kind() == EntryKind::kIndex || admission == Admission::kProtected ||
+         (admission == Admission::kEncoded && is_full()) ||
+         misses_.has_recent_miss(entry.get_key(), policy_.get_time());
 }
 
 bool PageCache::prepare_row_insertion(const CachedPage& row) {
@@ -120,26 +160,13 @@ bool PageCache::prepare_row_insertion(const CachedPage& row) {
   return true;
 }
 
-bool PageCache::should_encode_at_insertion(const CachedPage& page, Admission admission) const {
-  const size_t capacity_bytes = get_capacity_bytes();
-  if (page.get_kind() == EntryKind::kIndex && get_free_bytes() > 0) {
-    return get_used_bytes(EntryKind::kIndex) > capacity_bytes / kPlainIndexDivisor;
-  }
-  return admission == Admission::kEncoded && get_used_bytes() + EvictionPolicy::get_charge(page.get_bytes().size()) >
-                                                 capacity_bytes - capacity_bytes / kFullDivisor;
+bool PageCache::should_encode(const CachedPage& page, Admission admission) const {
+  if (is_full()) return admission == Admission::kEncoded;
+  return page.get_kind() == EntryKind::kIndex && is_database_large_;
 }
 
 PagePointer PageCache::encode_entry(const CachedPage& entry) {
   return entry.get_kind() == EntryKind::kRow ? row_compressor_.encode_row(entry) : encode_cached_page(entry);
-}
-
-void PageCache::decode_entry(const PagePointer& entry) {
-  const auto is_cached = [&] { return table_.find_entry(entry->get_key()) == entry.get(); };
-  if (!is_cached()) return;
-  record_rare_branch("hot entry decoded");
-  PagePointer plain = entry->get_kind() == EntryKind::kRow ? CachedRow(*entry).create_plain_copy()
-                                                           : make_plain_page(entry, CachedPage::Lifetime::kCached);
-  if (free_space(plain->get_bytes().size()) && is_cached()) replace_entry(*entry, std::move(plain));
 }
 
 void PageCache::mark_obsolete(const PageKey& key) {
@@ -167,8 +194,9 @@ void PageCache::update_row(TableId table, const Row& row) {
   const Admission admission = old_entry->is_encoded() ? Admission::kEncoded : Admission::kProtected;
   evict_entry(*old_entry);
   if (!CachedRow::can_hold(row)) return;
-  insert_page_locked(CachedRow::create(table, key, row.value, updated_checkpoint_id_, CachedPage::Lifetime::kTransient),
-                     admission);
+  const PagePointer entry =
+      CachedRow::create(table, key, row.value, updated_checkpoint_id_, CachedPage::Lifetime::kTransient);
+  insert_entry(*entry, entry, admission);
 }
 
 void PageCache::finish_row_update() {
@@ -188,7 +216,7 @@ void PageCache::set_capacity_bytes(size_t capacity_bytes) {
 bool PageCache::free_space(size_t length) {
   const size_t charge = EvictionPolicy::get_charge(length);
   if (charge > get_capacity_bytes() / 2) return false;
-  for (size_t step_count = 0; get_used_bytes() + charge > get_capacity_bytes() || table_.is_full(); ++step_count) {
+  for (size_t step_count = 0; get_used_bytes() + charge > get_capacity_bytes(); ++step_count) {
     if (step_count == kMaxInsertionStepCount + charge / sizeof(CachedPage)) return false;
     run_eviction_step();
   }

@@ -60,14 +60,11 @@ class PageCache {
 
   // Lock-free, and does not count as a hit. The result is plain: a transient copy if the cached page is encoded.
   [[nodiscard]] PagePointer pin_page(const PageKey& key, const ReadSection& section) const;
-  // Lock-free. For a page that a reader got from a disk, where it has `stored_length` bytes: true if it displaces
-  // nothing, is an interior page, or has been missed often enough recently.
+  // Lock-free. For a page that a reader got from a disk, where it has `stored_length` bytes: true if there is
+  // spare memory, or it is an interior page, or has been missed often enough recently.
   [[nodiscard]] bool should_admit_page(const CachedPage& page, size_t stored_length, Admission admission);
-  [[nodiscard]] bool should_admit_cheap_page(const CachedPage& page, Admission admission) {
-    return should_admit_page(page, page.get_bytes().size(), admission);
-  }
-  // Lock-free. For a row that was read from such a page: true if the cache is full, and the row was missed recently
-  // too.
+  // Lock-free. For a row that was read from such a page: true if there is no spare memory for the page, and the row
+  // displaces nothing or was missed recently too.
   [[nodiscard]] bool should_admit_row(TableId table, const HashedKey& key, const Row& row);
   // Like insert_page(), but returns false instead of waiting for the mutex.
   [[nodiscard]] bool try_insert_page(const PagePointer& page, Admission admission);
@@ -89,11 +86,14 @@ class PageCache {
   void finish_row_update();
   // Evicts down to the new capacity, which is at most the maximum.
   void set_capacity_bytes(size_t capacity_bytes);
+  // Of its plain pages. Lock-free.
+  void set_database_bytes(uint64_t database_bytes);
 
   [[nodiscard]] Reclaimer& get_reclaimer() const { return reclaimer_; }
   // The sizes are lock-free, because INFO reads them on a reader thread, and a low-priority thread may hold the mutex.
   [[nodiscard]] size_t get_capacity_bytes() const { return policy_.get_capacity_bytes(); }
-  // A full cache is always slightly below its capacity, so the last eighth does not count.
+  // The spare memory, which may hold pages that nobody has asked for twice. A full cache is always slightly below its
+  // capacity, so the last eighth does not count. With a database far beyond the capacity there is none.
   [[nodiscard]] size_t get_free_bytes() const;
   [[nodiscard]] size_t get_used_bytes() const { return policy_.get_used_bytes(); }
   [[nodiscard]] size_t get_used_bytes(EntryKind kind) const { return policy_.get_used_bytes(kind); }
@@ -102,13 +102,18 @@ class PageCache {
  private:
   friend struct PageCacheTestPeer;
 
-  void insert_page_locked(const PagePointer& page, Admission admission) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  [[nodiscard]] bool is_full() const;
+  // Does the part of an insertion that needs no mutex. Allocating can take page faults of milliseconds.
+  [[nodiscard]] PagePointer prepare_entry(const PagePointer& page, Admission admission) const;
+  // `entry` is the result of prepare_entry().
+  void insert_entry(const CachedPage& page, PagePointer entry, Admission admission)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  [[nodiscard]] bool should_protect(const CachedPage& entry, Admission admission) const;
   // Returns false if the row is of another checkpoint than the newest.
   bool prepare_row_insertion(const CachedPage& row) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  [[nodiscard]] bool should_encode_at_insertion(const CachedPage& page, Admission admission) const;
+  [[nodiscard]] bool should_encode(const CachedPage& page, Admission admission) const;
   // Returns null if the entry does not compress.
   PagePointer encode_entry(const CachedPage& entry) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  void decode_entry(const PagePointer& entry) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // Returns true once another entry of `length` bytes fits.
   bool free_space(size_t length) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void run_eviction_step() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
@@ -121,6 +126,7 @@ class PageCache {
   std::atomic<uint64_t> min_row_checkpoint_id_ = 0;
   std::atomic<uint64_t> max_row_checkpoint_id_ = 0;
   std::atomic<bool> has_rows_ = false;  // Stays set.
+  std::atomic<bool> is_database_large_ = false;
   mutable CacheCounters counters_;
   MissHistory misses_;
   EntryTable table_;       // Changed under the mutex, like the policy.

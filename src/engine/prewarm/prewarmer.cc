@@ -127,6 +127,7 @@ bool Prewarmer::awaits_disks() const {
 Task<> Prewarmer::fill_memory_cache() {
   uint64_t database_bytes = 0;
   co_await visit_trees(engine_, [&](const Tree& tree, bool /*is_run*/) { database_bytes += tree.byte_count; });
+  cache_.set_database_bytes(database_bytes);
   if (database_bytes == 0) co_return;
   const size_t budget_bytes = get_budget_bytes();
   HotSet hot_set;

@@ -6,7 +6,6 @@
 #include <thread>
 
 #include "cache/fetch/page_loader.h"
-#include "cache/memory/memory_limiter.h"
 #include "storage/format/object_keys.h"
 #include "support/fake_disk_source.h"
 #include "support/memory_object_store.h"
@@ -201,29 +200,6 @@ TEST_F(PageSourceTest, UpperLevelsArePrefetchedAndOutliveProtectedLeaves) {
   for (uint64_t id = 1; id < 1000; ++id) cache_.insert_page(make_page(id), PageCache::Admission::kProtected);
   EXPECT_TRUE(cache_.pin_page(level_2.key));
   EXPECT_FALSE(cache_.pin_page(level_1.key));
-}
-
-TEST_F(PageSourceTest, LimiterShrinksTheCacheAtOnceAndRegrowsItSlowly) {
-  struct FakeHeap final : Heap {
-    explicit FakeHeap(const PageCache& page_cache) : cache(page_cache) {}
-    size_t measure_and_trim(size_t /*max_resident_bytes*/) override { return cache.get_used_bytes() + other_bytes; }
-    const PageCache& cache;
-    size_t other_bytes = 0;
-  } heap(cache_);
-  MemoryLimiter limiter(cache_, heap, kCapacityBytes);
-  for (uint64_t id = 0; id < 500; ++id) cache_.insert_page(make_page(id), kProbation);
-
-  heap.other_bytes = MemoryLimiter::kHeapAllowanceBytes + kCapacityBytes / 2;
-  limiter.adjust_capacity();
-  EXPECT_EQ(cache_.get_capacity_bytes(), kCapacityBytes / 2);
-  EXPECT_LE(cache_.get_used_bytes(), kCapacityBytes / 2);
-  heap.other_bytes *= 2;
-  limiter.adjust_capacity();
-  heap.other_bytes = 0;
-  limiter.adjust_capacity();
-  EXPECT_EQ(cache_.get_capacity_bytes(), kCapacityBytes / 8);
-  for (int count = 0; count < 200; ++count) limiter.adjust_capacity();
-  EXPECT_EQ(cache_.get_capacity_bytes(), kCapacityBytes);
 }
 
 }  // namespace

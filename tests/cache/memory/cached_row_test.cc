@@ -15,7 +15,7 @@ class CachedRowTest : public testing::Test {
  protected:
   void insert_row(std::string_view key, std::string_view value, uint64_t checkpoint_id) {
     cache_.insert_page(CachedRow::create(kTable, HashedKey(key), value, checkpoint_id, CachedPage::Lifetime::kCached),
-                       PageCache::Admission::kProbation);
+                       PageCache::Admission::kProtected);
   }
   std::optional<std::string> find_row(std::string_view key, uint64_t checkpoint_id) {
     const SectionBuffer::Scope scope;
@@ -24,8 +24,9 @@ class CachedRowTest : public testing::Test {
     if (cache_.count_hit(*entry)) cache_.insert_page(entry, PageCache::Admission::kEncoded);
     return std::string(CachedRow(*entry).get_value());
   }
+  // In a full cache.
   bool should_admit_row(TableId table, std::string_view key) {
-    while (cache_.get_free_bytes() > 0) cache_.insert_page(make_page(++page_count_), PageCache::Admission::kProbation);
+    while (page_count_ < 500) cache_.insert_page(make_page(++page_count_), PageCache::Admission::kProbation);
     return cache_.should_admit_row(table, HashedKey(key), {key, "value"});
   }
   void restart(uint64_t checkpoint_id) {

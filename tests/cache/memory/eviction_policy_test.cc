@@ -76,6 +76,16 @@ TEST_F(EvictionPolicyTest, NothingIsEncodedWhileEverythingFits) {
   EXPECT_EQ(cache_.get_encoded_bytes(), 0);
 }
 
+TEST_F(EvictionPolicyTest, EmptyCacheOfALargeDatabaseTakesRowsButNoColdLeaves) {
+  cache_.set_database_bytes(10 * cache_.get_capacity_bytes());
+  EXPECT_TRUE(cache_.should_admit_row(1, HashedKey("key"), {"key", "value"}));
+  const auto leaves = make_leaves(kPlainCapacity / 2, kValueBytes / 4);
+  for (const PagePointer& leaf : leaves) read_leaf(leaf);
+  EXPECT_EQ(cache_.get_used_bytes(), 0);
+  count_misses(leaves, 20);
+  EXPECT_EQ(count_encoded_hits(leaves), 0);
+}
+
 TEST_F(EvictionPolicyTest, CompressibleLeavesOfTwiceTheCapacityFit) {
   const auto leaves = make_leaves(2 * kPlainCapacity, kValueBytes / 4);
   count_misses(leaves, 50);
@@ -142,6 +152,7 @@ TEST(MissHistoryTest, ForgetsOneMissInEachWindowAlsoWhenTimeWrapsAround) {
     const PageKey key{1, 2};
     for (const size_t expected_count : {1, 2, 3})
       EXPECT_EQ(history.record_miss(key, start_time, kWindow), expected_count);
+    history.reserve_keys(100);
     EXPECT_FALSE(history.has_recent_miss({2, 2}, start_time));
     EXPECT_EQ(history.record_miss(key, start_time + kWindow * 5 / 2, kWindow), 2);
     EXPECT_TRUE(history.has_recent_miss(key, start_time + kWindow * 7 / 2));
