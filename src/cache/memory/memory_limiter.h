@@ -28,7 +28,7 @@ class MemoryLimiter {
 
   // Called periodically, when the pages that the previous call evicted have been freed. `client_bytes` are in the
   // clients' account.
-  void adjust_capacity(size_t client_bytes = 0);
+  void adjust_capacity(size_t client_bytes);
 
  private:
   PageCache& cache_;

@@ -143,7 +143,7 @@ Task<> Node::reclaim_memory() {
       co_await sleep_for(kReclaimInterval);
       reclaimer_.collect();
     }
-    if (limiter) limiter->adjust_capacity();
+    if (limiter) limiter->adjust_capacity(client_memory_.get_used_bytes());
   }
 }
 
