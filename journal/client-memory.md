@@ -86,7 +86,8 @@ Fairness is then the session's job. While it exceeds the limit:
 
 Input ranks behind complete requests by 5 s, so another client's large read does not wait for a burst of writes.
 `session_progress_test.cc` runs random pipelines in virtual time that stands still, so that no timeout can hide a deadlock.
-The 900 writes now take 2.4 s on a busy machine, including the start of the cluster.
+In three runs on a busy machine with profile `s3`, the 900 writes took 3.4 to 3.6 s, none was refused, and the slowest
+concurrent get of 400 KB took 80 to 99 ms.
 
 ## What remains
 

@@ -94,4 +94,7 @@ Such a trial proves nothing, and on a store that is always this slow almost none
 abandoned PUTs also recreated objects after their deletion, which only the last round of trials had guarded against.
 
 After a slow trial, the PUTs of the check now wait for their replies, and a refusal deletes the objects of all slow trials again.
-Waiting from the start would make one lost packet delay a primary's start by 10 s. The tests are unchanged.
+A follower waits from the start; a starting primary does not, or one lost packet would delay it by 10 s. The tests are unchanged.
+
+**On SeaweedFS a follower never passed the check.** Contended conditional PUTs take seconds there, so a trial outlasted the fault
+scenarios' retention of 3 s, and the primary collected its object. Those objects are now kept for at least 30 s.

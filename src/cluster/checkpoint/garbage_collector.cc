@@ -1,5 +1,7 @@
 #include "cluster/checkpoint/garbage_collector.h"
 
+#include <algorithm>
+
 #include "runtime/base/coverage.h"
 
 namespace fstore {
@@ -12,6 +14,8 @@ constexpr int kSweepsPerRetention = 4;
 constexpr int kSweepsPerPackListing = 40;
 constexpr size_t kMaxPackPagesPerSweep = 4;
 constexpr size_t kMaxConcurrentDeletionCount = 32;
+// A trial of the store check is inconclusive if its object is collected, and takes seconds on some stores.
+constexpr Duration kMinStoreCheckRetention = 30s;
 
 }  // namespace
 
@@ -88,7 +92,12 @@ bool GarbageCollector::is_garbage(const ObjectSummary& object) const {
 }
 
 void GarbageCollector::schedule_deletion(std::string key) {
-  if (scheduled_keys_.insert(key).second) deletions_.push_back({std::move(key), get_current_time() + retention_});
+  if (!scheduled_keys_.insert(key).second) return;
+  const std::optional<CheckpointName> name = parse_checkpoint_key(key);
+  const TimePoint due_time =
+      get_current_time() + (name && name->term == 0 ? std::max(retention_, kMinStoreCheckRetention) : retention_);
+  const auto get_due_time = [](const auto& deletion) { return deletion.due_time; };
+  deletions_.insert(std::ranges::upper_bound(deletions_, due_time, {}, get_due_time), {std::move(key), due_time});
 }
 
 Task<> GarbageCollector::find_garbage() {
@@ -141,7 +150,8 @@ Task<> GarbageCollector::run_deletions() {
     co_await requests_.wait_for_task_count(kMaxConcurrentDeletionCount - 1);
     const TimePoint now = get_current_time();
     if (deletions_.empty() || deletions_.front().due_time > now) {
-      co_await sleep_until(deletions_.empty() ? now + retention_ : deletions_.front().due_time);
+      co_await sleep_until(deletions_.empty() ? now + retention_
+                                              : std::min(now + retention_, deletions_.front().due_time));
       continue;
     }
     std::string key = std::move(deletions_.front().key);

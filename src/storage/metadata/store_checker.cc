@@ -157,9 +157,10 @@ Task<> StoreChecker::run(bool is_required) {
     is_failing = passed_trial_count_ == earlier_count;
     if (is_failing) co_await backoff.sleep();
   }
+  co_await delete_late_objects();
 }
 
-// No primary will collect an object that an abandoned PUT has created again after its deletion.
+// An abandoned PUT may have created its object again after the deletion, and there may be no primary to collect it.
 Task<> StoreChecker::delete_late_objects() {
   if (slow_trial_keys_.empty()) co_return;
   co_await sleep_for(kLateWriteTime);
@@ -178,8 +179,9 @@ Task<Status> StoreChecker::wait_for_result() {
 Task<> StoreChecker::run_trial(bool is_required, bool is_failing) {
   const TimePoint start_time = get_current_time();
   const std::string key = get_manifest_key({.term = 0, .id = random_() >> 16});
-  // The first trials repeat a stalled PUT, which is quicker after a lost packet. On a slow store, every winner would.
-  Trial trial(store_, key, /*waits_for_replies=*/!slow_trial_keys_.empty());
+  // A starting primary first repeats a stalled PUT, which is quicker after a lost packet. On a slow store, every winner
+  // would then lose to its own first attempt.
+  Trial trial(store_, key, /*waits_for_replies=*/!is_required || !slow_trial_keys_.empty());
   const Result<EtagForm> form = co_await trial.run();
   const Duration duration = get_current_time() - start_time;
   if (form) {

@@ -32,7 +32,7 @@ TEST_F(StoreCheckTest, ObjectsOfInterruptedCheckAreCollected) {
   get_node(1).restart();
   ASSERT_TRUE(run_until([&] { return !list_keys(kCheckPrefix).empty(); }));
   get_node(1).crash();
-  run_for(1s);
+  run_for(30s - kRetention + 1s);  // A slow trial may still be running.
   ASSERT_THAT(list_keys(kCheckPrefix), Not(IsEmpty()));
   run_for(2 * kRetention);
   EXPECT_THAT(list_keys(kCheckPrefix), IsEmpty());
