@@ -97,15 +97,17 @@ void ConnectionBalancer::reclaim_memory() {
   for (const auto& reader : readers_) reader->group.reclaim_memory();
 }
 
-void ConnectionBalancer::balance_load(TimePoint now) {
+double ConnectionBalancer::balance_load(TimePoint now) {
   struct Load {
     double utilization;
     Reader* reader;
   };
   const Duration interval = now - std::exchange(balancing_time_, now);
   std::vector<Load> loads;
+  double idle_cpu_count = 0;
   for (const auto& reader : readers_) {
     const double utilization = reader->measure_utilization(now, interval);
+    idle_cpu_count += 1 - utilization;
     if (!reader->is_stalled(now, kMinBlockedDelay)) loads.push_back({utilization, reader.get()});
   }
   std::ranges::sort(loads, {}, &Load::utilization);
@@ -122,6 +124,7 @@ void ConnectionBalancer::balance_load(TimePoint now) {
     higher.reader->group.shed_load(0.6 * difference / higher.utilization, higher.utilization > kSaturatedUtilization,
                                    lower.reader->group);
   }
+  return idle_cpu_count;
 }
 
 }  // namespace fstore

@@ -28,8 +28,9 @@ class ConnectionBalancer {
   void reclaim_memory();
   [[nodiscard]] size_t get_connection_count() const { return connection_count_; }
 
-  // Called by one thread, every kBalancingInterval.
-  void balance_load(TimePoint now);
+  // Called by one thread, every kBalancingInterval. Returns the sum of the shares of that time for which the loops were
+  // idle.
+  double balance_load(TimePoint now);
 
  private:
   class Reader;

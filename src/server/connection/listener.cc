@@ -12,6 +12,8 @@ namespace fstore {
 namespace {
 
 constexpr int kMaxAcceptsPerEvent = 64;
+// The pool of one client.
+constexpr int kMaxBurstCount = 256;
 constexpr Duration kAcceptRetryDelay = 50ms;
 constexpr Duration kWarningInterval = 10s;
 
@@ -53,8 +55,12 @@ Listener::Listener(FileDescriptor socket, EventLoop& loop, Options options)
 Listener::~Listener() { loop_.unwatch(socket_.get()); }
 
 void Listener::handle_events(uint32_t /*events*/) {
+  const TimePoint now = loop_.get_time();
+  next_accept_time_ = std::max(next_accept_time_, now - kMaxBurstCount * accept_interval_);
   for (int count = 0; count < kMaxAcceptsPerEvent; ++count) {
+    if (next_accept_time_ > now) return tasks_.spawn(pause_accepting(next_accept_time_ - now));
     if (!accept_connection()) return;
+    next_accept_time_ += accept_interval_;
   }
 }
 
@@ -69,7 +75,7 @@ bool Listener::accept_connection() {
       last_warning_time_ = now;
       spdlog::warn("cannot accept connections: {}", describe_errno(error_number));
     }
-    tasks_.spawn(pause_accepting());
+    tasks_.spawn(pause_accepting(kAcceptRetryDelay));
     return false;
   }
   if (get_connection_count() >= options_.max_connection_count) {
@@ -93,10 +99,10 @@ void Listener::reject_connection(Socket socket) {
   if (tls_acceptors_.empty()) socket.send_bytes("-ERR max number of clients reached\r\n");
 }
 
-// The socket stays readable while accept() fails, so the loop would spin.
-Task<> Listener::pause_accepting() {
+// The socket stays readable meanwhile, so the loop would spin.
+Task<> Listener::pause_accepting(Duration duration) {
   loop_.unwatch(socket_.get());
-  co_await sleep_for(kAcceptRetryDelay);
+  co_await sleep_for(duration);
   loop_.watch(socket_.get(), EPOLLIN, *this);
 }
 

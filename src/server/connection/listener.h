@@ -37,13 +37,16 @@ class Listener final : private EventLoop::Watcher {
   Listener(const Listener&) = delete;
   Listener& operator=(const Listener&) = delete;
 
+  // On the loop. After a first burst, it then accepts one connection per `interval`, and the others wait in the kernel.
+  void set_accept_interval(Duration interval) { accept_interval_ = interval; }
+
  private:
   void handle_events(uint32_t events) override;
   // Returns false if no further connection can be accepted now.
   bool accept_connection();
   void assign_connection(Socket socket);
   void reject_connection(Socket socket);
-  Task<> pause_accepting();
+  Task<> pause_accepting(Duration duration);
   [[nodiscard]] size_t get_connection_count() const;
 
   FileDescriptor socket_;
@@ -51,6 +54,8 @@ class Listener final : private EventLoop::Watcher {
   Options options_;
   std::vector<std::unique_ptr<TlsAcceptor>> tls_acceptors_;  // One per thread, or none.
   size_t next_thread_index_ = 0;
+  Duration accept_interval_{};
+  TimePoint next_accept_time_ = kDistantPast;
   TimePoint last_warning_time_ = kDistantPast;
   TaskGroup tasks_;
 };

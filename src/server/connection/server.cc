@@ -4,6 +4,11 @@ namespace fstore {
 namespace {
 
 constexpr Duration kDrainCheckInterval = 2ms;
+// Opening and closing a connection takes about half of this, so a flood of them gets a third of the readers' spare
+// time.
+constexpr Duration kIdleTimePerAccept = 100us;
+// A saturated node still accepts 2,500 connections per second.
+constexpr double kMinIdleCpuCount = 0.25;
 
 SessionOptions get_session_options(const ServerOptions& options) {
   SessionOptions session = options.session;
@@ -44,7 +49,9 @@ Task<> Server::drain(TimePoint deadline) {
 Task<> Server::supervise_readers() {
   while (true) {
     co_await sleep_for(kBalancingInterval);
-    balancer_.balance_load(get_current_time());
+    const double idle_cpu_count = balancer_.balance_load(get_current_time());
+    listener_->set_accept_interval(
+        std::chrono::duration_cast<Duration>(kIdleTimePerAccept / std::max(idle_cpu_count, kMinIdleCpuCount)));
     if (context_.node.get_client_memory().is_under_pressure()) balancer_.reclaim_memory();
   }
 }
