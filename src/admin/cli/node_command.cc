@@ -278,8 +278,8 @@ void add_node_command(CLI::App& command, StartupRole role, int& exit_code) {
       limit_bytes = std::clamp(arguments->options.node.memory_cache_bytes / 4, kMinDefaultBufferBytes, limit_bytes);
     }
     // Polling would use up the quota, and the kernel would then stop all threads until the end of its period.
-    if (command.count("--busy-poll") == 0 &&
-        get_cpu_quota() < 2.0 * static_cast<double>(arguments->options.thread_count)) {
+    const size_t max_cpu_count = std::min(2 * arguments->options.thread_count, count_usable_cpus());
+    if (command.count("--busy-poll") == 0 && get_cpu_quota() < static_cast<double>(max_cpu_count)) {
       arguments->options.server.busy_poll_time = Duration::zero();
     }
     const BackgroundLogging logging;

@@ -173,7 +173,7 @@ Duration EventLoop::poll_descriptors() {
   }
   if (time_slicer_) time_slicer_->start();
   const TimePoint start_time = get_time();
-  activity_.end_wait(is_idle ? poll_time : start_time, start_time);
+  activity_.end_wait(start_time, is_idle ? start_time - poll_time : 0s);
   call_watchers(get_filled_events(events, event_count));
   const TimePoint end_time = get_time();
   if (poll_observer_) poll_observer_(end_time);

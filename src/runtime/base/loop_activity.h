@@ -11,11 +11,11 @@ namespace fstore {
 // have waited for it. It occupies its own cache line.
 class alignas(64) LoopActivity {
  public:
-  // These two are called by the loop, around each poll.
+  // The loop calls the first before a poll that may block, and the second after every poll.
   void start_wait(TimePoint now) { state_.store(-now.time_since_epoch(), std::memory_order_relaxed); }
-  void end_wait(TimePoint start_time, TimePoint now) {
+  void end_wait(TimePoint now, Duration duration) {
     state_.store(now.time_since_epoch(), std::memory_order_relaxed);
-    wait_time_.store(wait_time_.load(std::memory_order_relaxed) + (now - start_time), std::memory_order_relaxed);
+    wait_time_.store(wait_time_.load(std::memory_order_relaxed) + duration, std::memory_order_relaxed);
   }
 
   // The total, with the current wait. A call that overlaps the end of a wait may omit that one.

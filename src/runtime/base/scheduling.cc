@@ -46,6 +46,16 @@ size_t count_usable_cpus() {
   return sched_getaffinity(0, sizeof cpus, &cpus) == 0 ? static_cast<size_t>(CPU_COUNT(&cpus)) : CPU_SETSIZE;
 }
 
+CpuList select_thread_cpus(size_t thread_count) {
+  cpu_set_t usable;
+  if (sched_getaffinity(0, sizeof usable, &usable) != 0) return {};
+  CpuList cpus;
+  for (size_t cpu = 0; cpu < CPU_SETSIZE; ++cpu) {
+    if (CPU_ISSET(cpu, &usable)) cpus.push_back(cpu);
+  }
+  return cpus.size() == thread_count ? cpus : CpuList();
+}
+
 Status check_cpu_is_usable(size_t cpu) { return std::async(std::launch::async, set_thread_cpu, cpu).get(); }
 
 void pin_current_thread(const CpuList& cpus, size_t thread_index) {
@@ -70,10 +80,14 @@ void set_current_thread_slice(Duration duration) {
   syscall(SYS_sched_setattr, 0, &attributes, 0);
 }
 
-void lower_current_thread_priority() {
-  // On Linux both calls affect one thread. A SCHED_BATCH thread does not preempt another when it wakes up.
+// On Linux this call and the next affect one thread.
+void disable_wakeup_preemption() {
   const sched_param parameters{};
   sched_setscheduler(0, SCHED_BATCH, &parameters);
+}
+
+void lower_current_thread_priority() {
+  disable_wakeup_preemption();
   setpriority(PRIO_PROCESS, gettid(), getpriority(PRIO_PROCESS, gettid()) + kBackgroundNiceIncrement);
 }
 

@@ -37,6 +37,8 @@ NodeProcess::NodeProcess(const NodeProcessOptions& options, FileDescriptor liste
   server_.emplace(*node_, std::move(listener), control_loop_, reader_loops_, options.server);
   server_->get_context().info.security = options.server.security;
   monitor_.emplace(server_->get_context(), reader_loops_, options.node, std::move(metrics_listener));
+  fetch_loop_.post(disable_wakeup_preemption);
+  warm_loop_.post(disable_wakeup_preemption);
   adoption_loop_.post(lower_current_thread_priority);
   checkpoint_loop_.post(lower_current_thread_priority);
   node_->start();
@@ -45,8 +47,9 @@ NodeProcess::NodeProcess(const NodeProcessOptions& options, FileDescriptor liste
   adoption_loop_.start_thread("adoption");
   checkpoint_loop_.start_thread("checkpoint");
   warm_loop_.start_thread("warm");
+  const CpuList cpus = options.reader_cpus.empty() ? select_thread_cpus(reader_loops_.size()) : options.reader_cpus;
   for (size_t index = 0; index < reader_loops_.size(); ++index) {
-    reader_loops_[index].post([cpus = options.reader_cpus, index] { pin_current_thread(cpus, index); });
+    reader_loops_[index].post([cpus, index] { pin_current_thread(cpus, index); });
     reader_loops_[index].start_thread(fmt::format("reader-{}", index));
   }
 }
