@@ -63,7 +63,9 @@ quartiles of the per-second p99 in ms, from the later second of each step.
 | Never polling; fetch, warm and disk threads at nice 10 | | 1.1, **1.6**, 2.2 |
 | Never polling; those and adoption with `SCHED_IDLE` | 40, **118**, 1,645 | 0.88, **1.5**, 3.7 |
 
-Once connections move, no class or slice of the background threads gains anything measurable, so they stay as they were. `SCHED_IDLE` is harmless
+Once connections move, the class and slice of the background threads matter little. `SCHED_BATCH`, with which a thread preempts nothing when it wakes
+up, lowered the median p99 from 2.4 to 1.8 ms and from 2.2 to 1.7 ms in two later runs on the noisy machine, and to 1.5 ms with the control thread exempt.
+The fetch and warm threads, which do most of that work, got it. `SCHED_IDLE` is harmless
 at half the capacity and disastrous near it. Conditional polling stays: it is as good as always polling.
 
 **Pinning on a shared machine** had been [the worst setting](reader-scheduling.md). With the generator, the primary and a follower with eight readers
