@@ -13,12 +13,25 @@ namespace {
 constexpr uint8_t kMinPrefetchLevel = 3;
 // Of one call.
 constexpr size_t kMaxPendingRunCount = 64;
+// Decompressing and verifying a larger page, and the page faults of its memory, would delay a reader's other clients.
+constexpr size_t kMaxReaderPageBytes = 256 * kKiB;
 
 }  // namespace
 
+// A call of read_pages() that runs on the read executor. It continues if its caller is cancelled.
+struct PageFetcher::OffloadedCall final : FetchObserver {
+  void observe_tier(PageTier tier) override { tiers.push_back(tier); }
+
+  FetchOptions options;  // Its reservation outlives the pages.
+  std::vector<PageRead> reads;
+  std::vector<PageTier> tiers;
+  Promise<Status> status;
+};
+
 PageFetcher::PageFetcher(Executor& read_executor, Executor& background_executor, ObjectStore& store, PageCache& cache,
                          std::vector<CacheSource*> cache_sources, bool is_hedging_enabled)
-    : background_executor_(background_executor),
+    : read_executor_(read_executor),
+      background_executor_(background_executor),
       cache_(cache),
       cache_sources_(std::move(cache_sources)),
       is_hedging_enabled_(is_hedging_enabled),
@@ -26,6 +39,34 @@ PageFetcher::PageFetcher(Executor& read_executor, Executor& background_executor,
       store_source_(read_executor, background_executor, store, cache, inserter_) {}
 
 Task<Status> PageFetcher::read_pages(std::span<PageRead> reads, const FetchOptions& options, FetchObserver* observer) {
+  const auto is_large = [](const PageRead& read) { return read.reference.get_plain_length() > kMaxReaderPageBytes; };
+  return options.request.priority != Priority::kBackground && std::ranges::any_of(reads, is_large)
+             ? offload_pages(reads, options, observer)
+             : read_pages_on_caller(reads, options, observer);
+}
+
+Task<Status> PageFetcher::offload_pages(std::span<PageRead> reads, const FetchOptions& options,
+                                        FetchObserver* observer) {
+  const auto call = std::make_shared<OffloadedCall>();
+  call->options = options;
+  call->reads.assign(reads.begin(), reads.end());
+  read_executor_.post([this, call] { offloaded_tasks_.spawn(serve_offloaded_call(call)); });
+  Future<Status> status = call->status.get_future();
+  co_await status.wait_until_ready(options.request.deadline);
+  if (!status.is_ready()) co_return make_error(ErrorCode::kUnavailable, "timeout while reading a large page");
+  std::ranges::move(call->reads, reads.begin());
+  for (const PageTier tier : call->tiers) {
+    if (observer != nullptr) observer->observe_tier(tier);
+  }
+  co_return status.take_value();
+}
+
+Task<> PageFetcher::serve_offloaded_call(std::shared_ptr<OffloadedCall> call) {
+  call->status.set_value(co_await read_pages_on_caller(call->reads, call->options, call.get()));
+}
+
+Task<Status> PageFetcher::read_pages_on_caller(std::span<PageRead> reads, const FetchOptions& options,
+                                               FetchObserver* observer) {
   const PageRuns runs(reads);
   for (std::span<const PageRun> rest = runs.get_runs(); !rest.empty() && !cache_sources_.empty();) {
     const size_t run_count = std::min(rest.size(), kMaxPendingRunCount);

@@ -51,12 +51,18 @@ class PageFetcher {
   [[nodiscard]] PageCache& get_cache() const { return cache_; }
 
  private:
+  struct OffloadedCall;
+
+  Task<Status> read_pages_on_caller(std::span<PageRead> reads, const FetchOptions& options, FetchObserver* observer);
+  Task<Status> offload_pages(std::span<PageRead> reads, const FetchOptions& options, FetchObserver* observer);
+  Task<> serve_offloaded_call(std::shared_ptr<OffloadedCall> call);
   // Sets the pages that a disk delivers. Fails if the others must not be requested from the store.
   Task<Status> read_runs(std::span<const PageRun> runs, const RequestContext& request, FetchObserver* observer);
   Task<> serve_fetch(std::vector<PageReference> references, FetchOptions options, Promise<Pages> promise);
   void admit_page(PageRead& read, const FetchOptions& options);
   void prefetch_children(PageView page);
 
+  Executor& read_executor_;
   Executor& background_executor_;
   PageCache& cache_;
   const std::vector<CacheSource*> cache_sources_;
@@ -65,6 +71,7 @@ class PageFetcher {
   ExecutorLocal<CopySelector> background_selectors_;
   PageInserter inserter_;
   StoreSource store_source_;
+  TaskGroup offloaded_tasks_;
   TaskGroup background_tasks_;
 };
 

@@ -50,7 +50,9 @@ std::vector<CacheSource*> list_cache_sources(DiskCache* disk, PeerSource& peers)
 
 PeerSource::Executors list_peer_executors(const NodeOptions& options, const NodeEnvironment& environment) {
   PeerSource::Executors executors{
-      environment.readers, {&environment.adoption, &environment.checkpoint, &environment.warm}, environment.warm};
+      environment.readers,
+      {&environment.fetch, &environment.adoption, &environment.checkpoint, &environment.warm},
+      environment.warm};
   // A primary reads the conditions of writes there.
   if (options.is_promotable()) executors.readers.push_back(&environment.control);
   return executors;

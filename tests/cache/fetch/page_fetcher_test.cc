@@ -151,6 +151,16 @@ TEST_F(PageSourceTest, ATenantDoesNotWaitForTheBacklogOfAnother) {
   EXPECT_LE(store_.get_traffic().request_count, request_count + 2);
 }
 
+TEST_F(PageSourceTest, LargePageIsNotDecodedOnTheReadersExecutor) {
+  executor_.pause();
+  const Future<Status> read = start_read(add_page(first_source_, make_page(1, kMiB)));
+  scheduler_.run_for(1s);
+  EXPECT_EQ(first_source_.call_count, 0);
+  executor_.resume();
+  EXPECT_TRUE(scheduler_.wait_for_future(read));
+  EXPECT_EQ(store_.get_traffic().request_count, 0);
+}
+
 TEST_F(PageSourceTest, ReaderGetsACachedPageWithoutAnotherExecutor) {
   executor_.pause();
   background_executor_.pause();
