@@ -13,8 +13,8 @@ namespace {
 constexpr Duration kStandingDelay = 50ms;
 constexpr Duration kOverloadInterval = 400ms;
 // A node that has just started has less capacity while its memory cache fills, and then catches up.
-constexpr Duration kStartupTime = 5s;
-constexpr int kStartupIntervalFactor = 5;
+constexpr Duration kStartupTime = 30s;
+constexpr Duration kStartupOverloadDelay = 2500ms;
 constexpr Duration kOverloadHoldTime = 1s;
 
 // The fair rate is divided by e for this much delayed work, and multiplied by e in this time. So it settles where about
@@ -39,9 +39,9 @@ void LoadShedder::record_backlog(Duration delay, bool is_full, TimePoint now) {
     baseline_bytes_ = 0;
   }
   if (now - baseline_time_ < kStandingDelay) baseline_bytes_ = std::max(baseline_bytes_, backlog_bytes_);
-  const Duration interval = kOverloadInterval * (now - start_time_ < kStartupTime ? kStartupIntervalFactor : 1);
-  if (now - baseline_time_ < interval) return;
-  if (backlog_bytes_ >= baseline_bytes_ && (delay >= interval / 2 || is_full)) {
+  if (now - baseline_time_ < kOverloadInterval) return;
+  const Duration overload_delay = now - start_time_ < kStartupTime ? kStartupOverloadDelay : kOverloadInterval / 2;
+  if (backlog_bytes_ >= baseline_bytes_ && (delay >= overload_delay || is_full)) {
     overload_end_time_ = now + kOverloadHoldTime;
   }
   baseline_time_ = now - kStandingDelay;

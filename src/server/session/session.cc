@@ -240,6 +240,7 @@ void Session::record_work(const Request& request, size_t reply_bytes, PendingRea
                                    : kRequestCostBytes + kArgumentCostBytes * request.arguments.size() +
                                          request.byte_count + std::max(reader.take_work_bytes(), reply_bytes);
   turn.work_bytes += request_bytes + (read != nullptr ? read->take_uncharged_bytes() : 0);
+  if (request.is_refused()) turn.overhead_bytes += request_bytes;
   const size_t work_bytes = request_bytes + (read != nullptr ? read->get_work_bytes() : 0);
   admission_.record_read(request, work_bytes, reply_bytes, turn);
 
@@ -324,8 +325,11 @@ Turn Session::start_next_turn() {
   const bool is_writing = blocker_ == Blocker::kCapacity && executor_.has_pending_writes();
   admission_.exclude_wait(
       has_waited_for_command || is_writing ? now : executor_.get_reader().get_session().get_wait_end_time());
-  admission_.check_overload(requests_.get_oldest_arrival_time(), requests_.get_byte_count(), now);
-  return admission_.start_turn(now);
+  const TimePoint arrival_time = requests_.get_oldest_arrival_time();
+  admission_.check_overload(arrival_time, requests_.get_byte_count(), now);
+  Turn turn = admission_.start_turn(now);
+  turn.oldest_arrival_time = arrival_time;
+  return turn;
 }
 
 bool Session::can_prefetch(const Turn& turn) const {

@@ -9,8 +9,8 @@ constexpr uint32_t kMixedTurnCount = 16;
 
 // A wrong mark must end, because a closed-loop client answers each refusal with a new request. One that is renewed at
 // once was right, and lasts longer.
-constexpr Duration kMinMarkDuration = 4s;
-constexpr Duration kMaxMarkDuration = 64s;
+constexpr Duration kFirstMarkDuration = 2s;
+constexpr Duration kRenewedMarkDuration = 60s;
 
 // The CPU is congested if a sheddable read has waited this long for its turn, or its round has done this much for such
 // reads. A read that has not started after kMaxStartDelay is refused.
@@ -18,15 +18,13 @@ constexpr Duration kTargetTurnDelay = 10ms;
 constexpr size_t kTargetRoundBytes = kMiB;
 constexpr Duration kMaxStartDelay = 25ms;
 // Those apply only once turns have done this much useful work, or system calls would displace all of it.
-constexpr size_t kMinServedBytesPerTurn = 3 * kTurnOverheadBytes;
+constexpr size_t kMinServedBytesPerTurn = kTurnOverheadBytes * 3 / 2;
 
 }  // namespace
 
 SessionAdmission::SessionAdmission(SessionWorker& worker, ClientId client, const SessionAdmission* previous)
     : worker_(worker), client_(client) {
-  if (previous == nullptr) return;
-  mark_end_time_ = previous->mark_end_time_;
-  mark_duration_ = previous->mark_duration_;
+  if (previous != nullptr) mark_end_time_ = previous->mark_end_time_;
 }
 
 CpuFlow SessionAdmission::select_flow(const Request* request, size_t input_bytes) {
@@ -53,12 +51,11 @@ void SessionAdmission::check_tenant(Request& request, const Permissions& permiss
   const TimePoint now = turn.start_time;
   const TenantId tenant = get_tenant(request);
   if (turn.is_sheddable) {
-    const bool is_late =
-        turn.served_bytes >= kMinServedBytesPerTurn && get_delay(request.read.arrival_time, now) > kMaxStartDelay;
+    const bool is_late = (!turn.was_queued || turn.get_served_bytes() >= kMinServedBytesPerTurn) &&
+                         get_delay(request.read.arrival_time, now) > kMaxStartDelay;
     const bool has_share = worker_.reads.shedder.is_within_share(tenant, now) || !worker_.reads.turns.is_contended();
     request.verdict = has_share && !is_late ? Verdict::kSheddable : Verdict::kShed;
     if (request.verdict == Verdict::kShed) return;
-    turn.served_bytes += kKiB;  // The rest is known when it has finished.
   }
   if (!request.read.reads_rows()) return;
   const TenantSettings settings = worker_.tenants.get_settings(tenant);
@@ -80,7 +77,7 @@ RequestContext SessionAdmission::make_context(const Request& request) {
           .is_sheddable = request.verdict == Verdict::kSheddable};
 }
 
-void SessionAdmission::charge_tenant(const Request& request, size_t work_bytes, size_t reply_bytes, Turn& turn) {
+void SessionAdmission::charge_tenant(const Request& request, size_t work_bytes, size_t reply_bytes, const Turn& turn) {
   if (request.verdict != Verdict::kAdmitted && request.verdict != Verdict::kSheddable) return;
   const TimePoint now = turn.start_time;
   const TenantId tenant = get_tenant(request);
@@ -90,14 +87,22 @@ void SessionAdmission::charge_tenant(const Request& request, size_t work_bytes, 
 
   LoadShedder& shedder = worker_.reads.shedder;
   shedder.record_work(tenant, settings.weight, work_bytes);
-  SessionWorker::SheddableRound& round = worker_.sheddable_round;
-  turn.served_bytes += work_bytes;
-  round.served_bytes += work_bytes;
-  const bool is_turn_late = (turn.was_queued || work_bytes > kTurnBytes) &&
-                            turn.served_bytes >= kMinServedBytesPerTurn &&
-                            get_delay(request.read.arrival_time, now) > kTargetTurnDelay;
-  if (is_turn_late || round.served_bytes > std::max(kTargetRoundBytes, round.turn_count * kMinServedBytesPerTurn)) {
+  // A long read has had turns of its own.
+  if (work_bytes > kTurnBytes && worker_.reads.turns.is_restricting() &&
+      get_delay(request.read.arrival_time, now) > kTargetTurnDelay) {
     shedder.record_congestion(work_bytes, now);
+  }
+}
+
+void SessionAdmission::check_congestion(const Turn& turn) {
+  SessionWorker::SheddableRound& round = worker_.sheddable_round;
+  const size_t served_bytes = turn.get_served_bytes();
+  round.served_bytes += served_bytes;
+  if (turn.oldest_arrival_time == turn.start_time) ++round.receive_count;
+  const bool is_turn_late = turn.was_queued && served_bytes >= kMinServedBytesPerTurn &&
+                            get_delay(turn.oldest_arrival_time, turn.start_time) > kTargetTurnDelay;
+  if (is_turn_late || round.served_bytes > std::max(kTargetRoundBytes, round.receive_count * kMinServedBytesPerTurn)) {
+    worker_.reads.shedder.record_congestion(served_bytes, turn.start_time);
   }
 }
 
@@ -116,9 +121,7 @@ void SessionAdmission::check_overload(TimePoint oldest_arrival_time, size_t back
   if (!detector_.is_open_loop() || now - wait_end_time_ < kMaxStartDelay) return;
   shedder.record_backlog(get_delay(oldest_arrival_time, now), backlog_bytes >= kMaxBacklogBytes, now);
   if (!shedder.is_overloaded(now)) return;
-  const bool is_renewed = now - mark_end_time_ < kMinMarkDuration;
-  mark_duration_ = is_renewed ? std::min(4 * mark_duration_, kMaxMarkDuration) : kMinMarkDuration;
-  mark_end_time_ = now + mark_duration_;
+  mark_end_time_ = now + (now - mark_end_time_ < kFirstMarkDuration ? kRenewedMarkDuration : kFirstMarkDuration);
 }
 
 }  // namespace fstore

@@ -11,10 +11,13 @@ namespace fstore {
 
 // One uninterrupted execution of a session's requests.
 struct Turn {
+  [[nodiscard]] size_t get_served_bytes() const { return work_bytes - overhead_bytes; }
+
   TimePoint start_time;
   size_t work_bytes = kTurnOverheadBytes;
   size_t max_work_bytes = kTurnBytes;
-  size_t served_bytes = 0;  // The part for sheddable reads that were not refused.
+  size_t overhead_bytes = kTurnOverheadBytes;  // The part of `work_bytes` for system calls and refusals.
+  TimePoint oldest_arrival_time = start_time;
   bool was_queued = false;
   bool is_sheddable = false;
   bool checks_tenants = false;  // Whether SessionAdmission::admit_read() can refuse.
@@ -43,7 +46,7 @@ class SessionAdmission {
   void finish_turn(const Turn& turn) {
     TurnScheduler& turns = worker_.reads.turns;
     turn.flow ? turns.record_work(turn.work_bytes, *turn.flow, turn.start_time) : turns.record_work(turn.work_bytes);
-    if (turn.is_sheddable) ++worker_.sheddable_round.turn_count;
+    if (turn.is_sheddable) check_congestion(turn);
   }
 
   // Called before any work is done for `request`. Sets its verdict, if it is a read that `permissions` allow.
@@ -55,7 +58,7 @@ class SessionAdmission {
   // For the page fetches of an admitted read.
   RequestContext make_context(const Request& request);
   // A read has its reply, of `reply_bytes`.
-  void record_read(const Request& request, size_t work_bytes, size_t reply_bytes, Turn& turn) {
+  void record_read(const Request& request, size_t work_bytes, size_t reply_bytes, const Turn& turn) {
     if (turn.checks_tenants) [[unlikely]] {
       charge_tenant(request, work_bytes, reply_bytes, turn);
     }
@@ -77,13 +80,13 @@ class SessionAdmission {
     return get_tenant_id(worker_.tenants.get_tenant_name(request.get_table()));
   }
   void check_tenant(Request& request, const Permissions& permissions, Turn& turn);
-  void charge_tenant(const Request& request, size_t work_bytes, size_t reply_bytes, Turn& turn);
+  void check_congestion(const Turn& turn);
+  void charge_tenant(const Request& request, size_t work_bytes, size_t reply_bytes, const Turn& turn);
 
   SessionWorker& worker_;
   const ClientId client_;
   // Until this time the client counts as open-loop without new evidence, which refusals would hide.
   TimePoint mark_end_time_ = kDistantPast;
-  Duration mark_duration_{};
   TimePoint wait_end_time_ = kDistantPast;
   size_t reported_backlog_bytes_ = 0;  // Its part of the LoadShedder's.
   TenantId last_tenant_ = kNoTenant;

@@ -40,7 +40,7 @@ struct SessionWorker {
 
   // The turns of sheddable sessions in the current round.
   struct SheddableRound {
-    size_t turn_count = 0;
+    size_t receive_count = 0;
     size_t served_bytes = 0;
   };
 
