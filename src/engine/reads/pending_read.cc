@@ -93,8 +93,11 @@ void PendingRead::update_prefetch_share() {
 PendingRead::Progress PendingRead::advance(std::optional<MemoryOwner> owner) {
   if (outcome_ || loader_.has_missing_pages()) return progress_;
   const ReadSection section(service_.reader);
-  progress_ = execution_->run_slice([this](auto element) { result_.add_element(element); },
-                                    [&](size_t result_bytes) { return allocate_result(result_bytes, owner); });
+  const auto add_part = [this](auto... part) { result_.add_element_part(part...); };
+  const ReadExecution::PartVisitor visit_part(add_part);
+  progress_ =
+      execution_->run_slice([this](auto element) { result_.add_element(element); },
+                            [&](size_t result_bytes) { return allocate_result(result_bytes, owner); }, &visit_part);
   work_bytes_ += execution_->get_slice_bytes();
   if (progress_ == Progress::kFinished || progress_ == Progress::kNoTable) {
     outcome_ = make_read_outcome(**pin_, *execution_, progress_);

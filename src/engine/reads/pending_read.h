@@ -16,6 +16,8 @@ class ResultBuffer {
   virtual ~ResultBuffer() = default;
 
   virtual void add_element(std::optional<std::string_view> element) = 0;
+  // See ReadExecution::PartVisitor.
+  virtual void add_element_part(std::string_view element, size_t offset, size_t byte_count) = 0;
   [[nodiscard]] virtual size_t get_byte_count() const = 0;
   virtual void clear() = 0;
 };

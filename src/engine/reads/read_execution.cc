@@ -17,9 +17,10 @@ constexpr size_t kMaxFetchBytes = 8 * kMiB;
 
 }  // namespace
 
-ReadExecution::Progress ReadExecution::run_slice(ElementVisitor visit, ResultAllocator allocate) {
+ReadExecution::Progress ReadExecution::run_slice(ElementVisitor visit, ResultAllocator allocate,
+                                                 const PartVisitor* visit_part) {
   capacity_bytes_ = slice_bytes_ = 0;
-  if (!request_.rows.empty()) return get_rows(visit, allocate);
+  if (!request_.rows.empty()) return get_rows(visit, allocate, visit_part);
   const size_t start_bytes = result_bytes_;
   const Progress progress = request_.type == ReadRequest::Type::kScan         ? scan_rows(visit, allocate)
                             : request_.type == ReadRequest::Type::kListTables ? list_tables(visit, allocate)
@@ -32,7 +33,8 @@ void ReadExecution::skip_probing() {
   probed_row_count_ = std::min(request_.rows.size() / 2, kSliceBytes / kLookupCostBytes);
 }
 
-ReadExecution::Progress ReadExecution::get_rows(ElementVisitor visit, ResultAllocator allocate) {
+ReadExecution::Progress ReadExecution::get_rows(ElementVisitor visit, ResultAllocator allocate,
+                                                const PartVisitor* visit_part) {
   const size_t row_count = request_.rows.size() / 2;
   if (element_count_ >= probed_row_count_) release_visited_pages();
   // After a miss the remaining rows of the slice are only probed, so that all their pages are fetched together.
@@ -63,12 +65,17 @@ ReadExecution::Progress ReadExecution::get_rows(ElementVisitor visit, ResultAllo
       is_missing_page = is_missing_page || lookup->is_missing_page;
       if (is_missing_page) continue;
       const size_t value_bytes = lookup->value.value_or("").size();
-      if (!try_extend_result(value_bytes + kElementOverheadBytes, allocate)) {
+      if (part_offset_ == 0 && !try_extend_result(value_bytes + kElementOverheadBytes, allocate)) {
         loader_.forget_missing_pages();
         return Progress::kResultFull;
       }
-      visit(lookup->value);
-      slice_bytes_ += value_bytes;
+      if (value_bytes <= kMaxWholeValueBytes || visit_part == nullptr) {
+        visit(lookup->value);
+        slice_bytes_ += value_bytes;
+      } else if (!visit_next_part(lookup->value.value_or(""), *visit_part)) {
+        loader_.forget_missing_pages();
+        return Progress::kBudgetExhausted;
+      }
       ++element_count_;
     }
   }
@@ -84,6 +91,14 @@ ReadExecution::Progress ReadExecution::get_rows(ElementVisitor visit, ResultAllo
 // Only after progress, so that a row that needs several rounds of fetches keeps its pages.
 void ReadExecution::release_visited_pages() {
   if (std::exchange(released_row_count_, element_count_) < element_count_) loader_.release_pages();
+}
+
+bool ReadExecution::visit_next_part(std::string_view value, PartVisitor visit_part) {
+  const size_t byte_count = std::min(kSliceBytes - 2 * kElementOverheadBytes, value.size() - part_offset_);
+  visit_part(value, part_offset_, byte_count);
+  slice_bytes_ += byte_count;
+  part_offset_ = (part_offset_ + byte_count) % value.size();
+  return part_offset_ == 0;
 }
 
 ReadExecution::Progress ReadExecution::scan_rows(ElementVisitor visit, ResultAllocator allocate) {

@@ -16,6 +16,9 @@ class ReadExecution {
   enum class Progress : uint8_t { kFinished, kNoTable, kMissingPages, kBudgetExhausted, kResultFull };
   // Receives the strings and nils of the result, each once and in order.
   using ElementVisitor = absl::FunctionRef<void(std::optional<std::string_view> element)>;
+  // Receives a value of a get that is larger than kMaxWholeValueBytes, in consecutive parts.
+  using PartVisitor = absl::FunctionRef<void(std::string_view element, size_t offset, size_t byte_count)>;
+  static constexpr size_t kMaxWholeValueBytes = 256 * kKiB;
   // Called before the result outgrows its capacity, with the size that it needs. Returns the new capacity.
   using ResultAllocator = absl::FunctionRef<size_t(size_t required_bytes)>;
   // No encoding of an element adds more.
@@ -27,7 +30,7 @@ class ReadExecution {
 
   // Needs an open ReadSection. After kMissingPages, the caller has the loader fetch them before the next slice. After
   // kResultFull, `allocate` has refused the next element, which the next slice starts with.
-  Progress run_slice(ElementVisitor visit, ResultAllocator allocate);
+  Progress run_slice(ElementVisitor visit, ResultAllocator allocate, const PartVisitor* visit_part = nullptr);
   // The loader has the missing pages that a first slice has found, so they stay pinned until their rows are visited.
   void skip_probing();
 
@@ -38,7 +41,9 @@ class ReadExecution {
   [[nodiscard]] std::string_view get_missing_table() const { return missing_table_; }
 
  private:
-  Progress get_rows(ElementVisitor visit, ResultAllocator allocate);
+  Progress get_rows(ElementVisitor visit, ResultAllocator allocate, const PartVisitor* visit_part);
+  // Returns true if the part was the last.
+  bool visit_next_part(std::string_view value, PartVisitor visit_part);
   Progress scan_rows(ElementVisitor visit, ResultAllocator allocate);
   Progress list_tables(ElementVisitor visit, ResultAllocator allocate);
   void release_visited_pages();
@@ -52,6 +57,7 @@ class ReadExecution {
   size_t element_count_ = 0;
   size_t result_bytes_ = 0;
   size_t slice_bytes_ = 0;
+  size_t part_offset_ = 0;     // In the next element.
   size_t capacity_bytes_ = 0;  // Of the result, in this slice.
   size_t batch_size_ = kMaxBatchSize;
   size_t probed_row_count_ = 0;    // The rows for which pages were requested; the pins are kept until they are visited.

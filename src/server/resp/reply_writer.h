@@ -33,6 +33,12 @@ class ReplyWriter {
   void write_string(std::string_view value) {
     output_.append(Line('$', value.size()).get_text()).append(value).append("\r\n");
   }
+  // Writes the part of write_string(`value`) that has the `byte_count` bytes from `offset` on.
+  void write_string_part(std::string_view value, size_t offset, size_t byte_count) {
+    if (offset == 0) output_.append(Line('$', value.size()).get_text());
+    output_.append(value.substr(offset, byte_count));
+    if (offset + byte_count == value.size()) output_.append("\r\n");
+  }
   void write_nil() { output_.append(protocol_ == Protocol::kResp3 ? std::string_view("_\r\n") : "$-1\r\n"); }
   void write_element(std::optional<std::string_view> element) { element ? write_string(*element) : write_nil(); }
   void write_array_header(size_t element_count) { output_.append(Line('*', element_count).get_text()); }

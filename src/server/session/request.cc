@@ -45,6 +45,12 @@ void ReplyElements::add_element(std::optional<std::string_view> element) {
   ReplyWriter(buffer_.get_tail(), protocol_).write_element(element);
 }
 
+void ReplyElements::add_element_part(std::string_view element, size_t offset, size_t byte_count) {
+  buffer_.seal_tail();
+  buffer_.get_tail().reserve(byte_count + ReadExecution::kElementOverheadBytes);
+  ReplyWriter(buffer_.get_tail(), protocol_).write_string_part(element, offset, byte_count);
+}
+
 DeferredRequest::DeferredRequest(const Request& original, std::shared_ptr<MemoryPool> pool)
     : request(original), memory(std::move(pool)) {
   size_t byte_count = 0;

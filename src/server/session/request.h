@@ -44,6 +44,7 @@ class ReplyElements final : public ResultBuffer {
   explicit ReplyElements(Protocol protocol) : protocol_(protocol) {}
 
   void add_element(std::optional<std::string_view> element) override;
+  void add_element_part(std::string_view element, size_t offset, size_t byte_count) override;
   [[nodiscard]] size_t get_byte_count() const override { return buffer_.get_size(); }
   void clear() override { buffer_ = {}; }
   OutputBuffer& get_buffer() { return buffer_; }

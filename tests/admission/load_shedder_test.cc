@@ -1,0 +1,84 @@
+#include "admission/load_shedder.h"
+
+#include <gtest/gtest.h>
+
+#include <utility>
+
+namespace fstore {
+namespace {
+
+class LoadShedderTest : public testing::Test {
+ protected:
+  // Each millisecond changes the delay by `growth`. Returns whether the thread was overloaded at any time.
+  bool run_turns(Duration duration, Duration growth) {
+    bool was_overloaded = false;
+    for (const TimePoint end_time = now_ + duration; now_ < end_time; now_ += 1ms) {
+      delay_ = std::max(delay_ + growth, Duration::zero());
+      const auto byte_count = static_cast<size_t>(delay_ / 1us);
+      shedder_.replace_backlog_bytes(std::exchange(backlog_bytes_, byte_count), byte_count);
+      shedder_.record_backlog(delay_, false, now_);
+      was_overloaded = was_overloaded || shedder_.is_overloaded(now_);
+    }
+    return was_overloaded;
+  }
+  void stall_thread(Duration duration) {
+    now_ += duration;
+    delay_ += duration;
+  }
+
+  TimePoint now_{1h};
+  LoadShedder shedder_{now_};
+  Duration delay_{};
+  size_t backlog_bytes_ = 0;
+};
+
+TEST_F(LoadShedderTest, AGrowingBacklogIsOverloadWhileReadsAreRefused) {
+  now_ += 1min;
+  EXPECT_FALSE(run_turns(450ms, 666us));
+  EXPECT_TRUE(run_turns(50ms, 666us));
+  shedder_.extend_overload(now_ + 900ms);
+  EXPECT_TRUE(shedder_.is_overloaded(now_ + 1800ms));
+  EXPECT_FALSE(shedder_.is_overloaded(now_ + 2s));
+}
+
+TEST_F(LoadShedderTest, StallsAndBurstsThatDrainAreNoOverload) {
+  now_ += 1min;
+  EXPECT_FALSE(run_turns(200ms, 666us));
+  EXPECT_FALSE(run_turns(3s, -100us));
+  for (const Duration duration : {300ms, 1000ms, 3000ms}) {
+    stall_thread(duration);
+    EXPECT_FALSE(run_turns(2s, -50us));
+  }
+}
+
+TEST_F(LoadShedderTest, AStartingNodeMayFallBehindForLonger) {
+  stall_thread(350ms);
+  EXPECT_FALSE(run_turns(8s, 200us));
+  EXPECT_TRUE(run_turns(5s, 200us));
+}
+
+// The CPU does 100 reads of 10 KB per millisecond. One tenant offers 250, and 50 others one each.
+TEST_F(LoadShedderTest, TheFairRateFillsTheCpuAndRefusesOnlyTheFlood) {
+  constexpr size_t kReadBytes = 10'000;
+  const auto run_millisecond = [&](TenantId flood_count) {
+    now_ += 1ms;
+    int served_count = 0;
+    for (TenantId index = 0; index < flood_count + 50; ++index) {
+      const TenantId tenant = index < flood_count ? 7 : 100 + index - flood_count;
+      if (!shedder_.is_within_share(tenant, now_)) {
+        EXPECT_EQ(tenant, 7);
+        continue;
+      }
+      shedder_.record_work(tenant, 1, kReadBytes);
+      if (++served_count > 100) shedder_.record_congestion(kReadBytes, now_);
+    }
+    return served_count;
+  };
+  for (int step = 0; step < 1000; ++step) run_millisecond(250);
+  for (int step = 0; step < 1000; ++step) ASSERT_NEAR(run_millisecond(250), 110, 5);
+  for (int step = 0; step < 200; ++step) run_millisecond(10);
+  EXPECT_EQ(run_millisecond(100), 150);
+}
+
+}  // namespace
+}  // namespace fstore
