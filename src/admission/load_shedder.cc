@@ -19,10 +19,11 @@ constexpr Duration kOverloadHoldTime = 1s;
 
 // The fair rate is divided by e for this much delayed work, and multiplied by e in this time. So it settles where about
 // a tenth of the work is delayed.
-constexpr double kDecreaseBytes = 48 * kMiB;
-constexpr Duration kIncreaseTime = 500ms;
-constexpr double kMinFairRate = 64 * kKiB;
-// A tenant may be ahead of the fair rate by this much.
+constexpr double kDecreaseBytes = 24 * kMiB;
+constexpr Duration kIncreaseTime = 250ms;
+constexpr double kMinFairRate = 4 * kKiB;
+// A tenant may be ahead of the fair rate by the smaller of these.
+constexpr double kBurstSeconds = 0.5;
 constexpr double kBurstBytes = kMiB;
 
 double divide_durations(Duration dividend, Duration divisor) {
@@ -55,7 +56,7 @@ void LoadShedder::extend_overload(TimePoint refusal_time) {
 bool LoadShedder::is_within_share(TenantId tenant, TimePoint now) {
   advance_time(now);
   const auto tag = tags_.find(tenant);
-  return tag == tags_.end() || tag->second < virtual_time_ + kBurstBytes;
+  return tag == tags_.end() || tag->second < virtual_time_ + std::min(kBurstBytes, kBurstSeconds * fair_rate_);
 }
 
 void LoadShedder::record_work(TenantId tenant, float weight, size_t work_bytes) {

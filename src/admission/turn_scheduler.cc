@@ -45,7 +45,7 @@ void TurnScheduler::record_work(size_t work_bytes, CpuFlow flow, TimePoint now) 
   if (queue_.is_empty() || !queue_.is_over_share(Priority::kRead, flow.id)) return;
   queue_.charge_cost(make_context(flow), work_bytes);
   // A read whose pages have arrived finishes without a turn. Its flow then starts fewer others.
-  if (!is_dispatching_) dispatch_debt_bytes_ += work_bytes;
+  if (!is_dispatching_ && queue_.get_queued_cost(Priority::kRead, flow.id) > 0) dispatch_debt_bytes_ += work_bytes;
 }
 
 void TurnScheduler::schedule_dispatch() {

@@ -10,6 +10,7 @@ constexpr size_t kMaxPrefetchBytes = 256 * kKiB;
 // Bounds the work for a long scan, which reads ahead by itself at its turn.
 constexpr int kMaxPrefetchRoundCount = 8;
 constexpr size_t kTypicalRequestBytes = 64;
+constexpr size_t kFetchWorkBytes = 16 * kKiB;
 constexpr size_t kPageWorkBytes = 4 * kKiB;  // Besides its size.
 // A fetched page is in memory twice: first as the response and the page, and then as the page and the result.
 constexpr size_t kFetchedCopyCount = 2;
@@ -132,7 +133,7 @@ Task<bool> PendingRead::wait_for_memory(MemoryOwner owner, TimePoint deadline) {
 }
 
 Task<Status> PendingRead::fetch_pages(TimePoint deadline) {
-  work_bytes_ += loader_.get_missing_pages().size() * kPageWorkBytes + loader_.get_missing_bytes();
+  work_bytes_ += kFetchWorkBytes + loader_.get_missing_pages().size() * kPageWorkBytes + loader_.get_missing_bytes();
   RequestContext context = context_;
   context.deadline = deadline;
   context.reservation = memory_;

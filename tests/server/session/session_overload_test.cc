@@ -81,7 +81,7 @@ class SessionOverload : public SessionTest {
 };
 
 TEST_F(SessionOverload, AFloodIsRefusedQuicklyWhileTheStoreStaysBusy) {
-  run_open_loop(4s, 333us);
+  run_open_loop(5s, 333us);
   EXPECT_EQ(counts["other"].refused_count, 0);
   const uint64_t request_count = database.pages.store.get_traffic().request_count;
   run_open_loop(3s, 333us);
