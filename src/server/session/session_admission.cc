@@ -12,13 +12,13 @@ constexpr uint32_t kMixedTurnCount = 16;
 constexpr Duration kFirstMarkDuration = 2s;
 constexpr Duration kRenewedMarkDuration = 60s;
 
-// The CPU is congested if a sheddable read has waited this long for its turn, or its round has done this much for such
-// reads. A read that has not started after kMaxStartDelay is refused.
-constexpr Duration kTargetTurnDelay = 10ms;
-constexpr size_t kTargetRoundBytes = kMiB;
+// The CPU is congested if a sheddable read has waited this long for its turn. That counts only while such turns average
+// this much useful work, or system calls would displace it.
+constexpr Duration kTargetTurnDelay = 2ms;
+constexpr int64_t kMinServedBytesPerTurn = 4 * kTurnOverheadBytes;
+constexpr int64_t kMaxSurplusBytes = 32 * kMinServedBytesPerTurn;
+// A read that has not started after this time is refused.
 constexpr Duration kMaxStartDelay = 25ms;
-// Those apply only once turns have done this much useful work, or system calls would displace all of it.
-constexpr size_t kMinServedBytesPerTurn = kTurnOverheadBytes * 3 / 2;
 
 }  // namespace
 
@@ -27,7 +27,7 @@ SessionAdmission::SessionAdmission(SessionWorker& worker, ClientId client, const
   if (previous != nullptr) mark_end_time_ = previous->mark_end_time_;
 }
 
-CpuFlow SessionAdmission::select_flow(const Request* request, size_t input_bytes) {
+CpuFlow SessionAdmission::select_flow(const Request* request, size_t input_bytes, const Turn& turn) {
   const CpuFlow connection_flow{client_};
   if (request == nullptr || request->get_table().empty()) return connection_flow;
   const TenantId tenant = get_tenant(*request);
@@ -36,7 +36,8 @@ CpuFlow SessionAdmission::select_flow(const Request* request, size_t input_bytes
   } else if (mixed_turn_count_ > 0) {
     --mixed_turn_count_;
   }
-  if (mixed_turn_count_ > 0 && input_bytes > request->byte_count) return connection_flow;
+  // In one queue, overloading connections collect several requests for each system call, and keep the rounds short.
+  if (mixed_turn_count_ > 0) return turn.is_sheddable ? CpuFlow{kNoTenant} : connection_flow;
   const bool is_bulk = input_bytes >= kMinBulkInputBytes;
   return {is_bulk ? get_bulk_flow_id(tenant) : tenant, worker_.tenants.get_settings(tenant).weight};
 }
@@ -51,7 +52,7 @@ void SessionAdmission::check_tenant(Request& request, const Permissions& permiss
   const TimePoint now = turn.start_time;
   const TenantId tenant = get_tenant(request);
   if (turn.is_sheddable) {
-    const bool is_late = (!turn.was_queued || turn.get_served_bytes() >= kMinServedBytesPerTurn) &&
+    const bool is_late = (!turn.was_queued || turn.get_served_bytes() >= kTurnOverheadBytes) &&
                          get_delay(request.read.arrival_time, now) > kMaxStartDelay;
     const bool has_share = worker_.reads.shedder.is_within_share(tenant, now) || !worker_.reads.turns.is_contended();
     request.verdict = has_share && !is_late ? Verdict::kSheddable : Verdict::kShed;
@@ -89,19 +90,18 @@ void SessionAdmission::charge_tenant(const Request& request, size_t work_bytes, 
   shedder.record_work(tenant, settings.weight, work_bytes);
   // A long read has had turns of its own.
   if (work_bytes > kTurnBytes && worker_.reads.turns.is_restricting() &&
-      get_delay(request.read.arrival_time, now) > kTargetTurnDelay) {
+      get_delay(request.read.arrival_time, now) > kMaxStartDelay) {
     shedder.record_congestion(work_bytes, now);
   }
 }
 
 void SessionAdmission::check_congestion(const Turn& turn) {
-  SessionWorker::SheddableRound& round = worker_.sheddable_round;
   const size_t served_bytes = turn.get_served_bytes();
-  round.served_bytes += served_bytes;
-  if (turn.oldest_arrival_time == turn.start_time) ++round.receive_count;
-  const bool is_turn_late = turn.was_queued && served_bytes >= kMinServedBytesPerTurn &&
-                            get_delay(turn.oldest_arrival_time, turn.start_time) > kTargetTurnDelay;
-  if (is_turn_late || round.served_bytes > std::max(kTargetRoundBytes, round.receive_count * kMinServedBytesPerTurn)) {
+  const bool has_new_input = turn.was_queued || turn.oldest_arrival_time == turn.start_time;
+  int64_t& surplus_bytes = worker_.served_surplus_bytes;
+  surplus_bytes += static_cast<int64_t>(served_bytes) - (has_new_input ? kMinServedBytesPerTurn : 0);
+  surplus_bytes = std::clamp(surplus_bytes, -kMaxSurplusBytes, kMaxSurplusBytes);
+  if (turn.was_queued && surplus_bytes > 0 && get_delay(turn.oldest_arrival_time, turn.start_time) > kTargetTurnDelay) {
     worker_.reads.shedder.record_congestion(served_bytes, turn.start_time);
   }
 }

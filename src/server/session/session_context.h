@@ -38,17 +38,8 @@ struct SessionContext : ServerState {
 struct SessionWorker {
   SessionWorker(SessionContext& session_context, Executor& worker_executor);
 
-  // The turns of sheddable sessions in the current round.
-  struct SheddableRound {
-    size_t receive_count = 0;
-    size_t served_bytes = 0;
-  };
-
   // Called once per iteration of the event loop.
-  void start_round() {
-    reads.turns.start_round();
-    sheddable_round = {};
-  }
+  void start_round() { reads.turns.start_round(); }
 
   SessionContext& context;
   Executor& executor;
@@ -59,7 +50,7 @@ struct SessionWorker {
   std::string spare_output;
   std::vector<std::string_view> spare_arguments;
   TenantView tenants{context.node.get_tenants()};
-  SheddableRound sheddable_round;
+  int64_t served_surplus_bytes = 0;  // By how much the useful work of recent sheddable turns exceeds its minimum.
   UsageSampler usage;
   TimePoint slow_log_time = kDistantPast;  // Before which this thread adds no entry.
   TaskGroup detached_writes;
