@@ -42,6 +42,7 @@ class PageLoader {
   // For a caller that fetches and pins them itself.
   std::vector<PageReference> take_missing_pages() { return std::exchange(missing_, {}); }
   [[nodiscard]] const PageCache& get_cache() const { return cache_; }
+  [[nodiscard]] bool needs_store(const PageReference& reference) const { return fetcher_.needs_store(reference); }
   [[nodiscard]] bool is_page_pinned(const PageKey& key) const { return pinned_.contains(key); }
   // For Mode::kBackground, after find_page() returned the page.
   [[nodiscard]] const PagePointer& get_pinned_page(const PageKey& key) const { return pinned_.at(key); }

@@ -138,21 +138,28 @@ void TreeCursor::request_pages(std::span<const TreeCursor> cursors, const ScanSt
   if (is_missing_interior_page) return;
   // No tree is needed beyond the key at which another one has enough rows.
   const bool is_forward = cursors.front().is_forward_;
-  EndKey end_key = cursors.front().get_range_end();
-  for (const TreeCursor& cursor : cursors) {
-    const EndKey key = cursor.estimate_scan_end(scan);
-    if (key && (!end_key || (*key < *end_key) == is_forward)) end_key = key;
-  }
-  for (const TreeCursor& cursor : cursors) cursor.request_leaves(end_key, scan.needs_values);
+  const auto estimate_end = [&](Estimate estimate) {
+    EndKey end_key = cursors.front().get_range_end();
+    for (const TreeCursor& cursor : cursors) {
+      const EndKey key = cursor.estimate_scan_end(scan, estimate);
+      if (key && (!end_key || (*key < *end_key) == is_forward)) end_key = key;
+    }
+    return end_key;
+  };
+  const EndKey nearest_end = estimate_end(Estimate::kNearest);
+  const EndKey furthest_end = estimate_end(Estimate::kFurthest);
+  for (const TreeCursor& cursor : cursors) cursor.request_leaves(nearest_end, furthest_end, scan.needs_values);
 }
 
-TreeCursor::EndKey TreeCursor::estimate_scan_end(const ScanStatistics& scan) const {
+TreeCursor::EndKey TreeCursor::estimate_scan_end(const ScanStatistics& scan, Estimate estimate) const {
   const Frame* parent = find_leaf_parent();
   if (parent == nullptr) return std::nullopt;
   size_t row_count = std::min(scan.remaining_row_count - 1, kMaxReadAheadBytes);  // Keeps the product in range.
   size_t byte_count = 0;
   if (const Frame& leaf = path_.back(); state_ == State::kAtRow) {
     row_count -= std::min(row_count, is_forward_ ? leaf.page.get_entry_count() - leaf.index - 1 : leaf.index);
+  } else if (estimate == Estimate::kNearest) {
+    byte_count = get_current_child().page.get_plain_length();
   } else if (is_before_whole_leaf()) {
     // Otherwise the scan may start at the leaf's last row.
     byte_count = get_current_child().page.get_plain_length();
@@ -173,15 +180,24 @@ TreeCursor::EndKey TreeCursor::estimate_scan_end(const ScanStatistics& scan) con
   return std::nullopt;
 }
 
-void TreeCursor::request_leaves(EndKey end_key, bool needs_values) const {
+void TreeCursor::request_leaves(EndKey nearest_end, EndKey furthest_end, bool needs_values) const {
   const Frame* parent = find_leaf_parent();
   if (parent == nullptr) return;
+  PageReference last_missing = state_ == State::kMissingPage ? get_current_child().page : PageReference();
   for (size_t index = parent->index + (state_ == State::kAtKey ? 0 : step_);
-       index < parent->page.get_entry_count() && !is_child_past_end(parent->page, index, end_key); index += step_) {
+       index < parent->page.get_entry_count() && !is_child_past_end(parent->page, index, furthest_end);
+       index += step_) {
     const Subtree child = get_child_subtree(parent->page, index);
     // Otherwise the page that another tree is missing may hide the row.
-    const bool is_needed = (state_ == State::kMissingPage && needs_values) || !child.is_large_leaf();
-    if (is_needed && loader_.peek_entry(child.page.key) == nullptr) loader_.note_missing_page(child.page);
+    if (child.is_large_leaf() && (state_ != State::kMissingPage || !needs_values)) continue;
+    // Most scans end before such a leaf. It is worth a request of its own only if another round would be slow.
+    const bool is_adjacent =
+        child.page.pack == last_missing.pack && child.page.offset == last_missing.offset + last_missing.length;
+    if (!is_adjacent && is_child_past_end(parent->page, index, nearest_end) && !loader_.needs_store(child.page))
+      continue;
+    if (loader_.peek_entry(child.page.key) != nullptr) continue;
+    loader_.note_missing_page(child.page);
+    last_missing = child.page;
   }
 }
 

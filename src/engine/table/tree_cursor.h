@@ -40,6 +40,8 @@ class TreeCursor final : public RowCursor {
   };
   // The far end of a key range in the cursor's direction: an exclusive upper key, or an inclusive lower one.
   using EndKey = std::optional<std::string_view>;
+  // Where a scan starts within a missing leaf is unknown, and so is where it ends.
+  enum class Estimate : uint8_t { kNearest, kFurthest };
 
   [[nodiscard]] Subtree get_current_child() const { return get_child_subtree(path_.back().page, path_.back().index); }
   bool push_page(const PageReference& reference);
@@ -55,8 +57,8 @@ class TreeCursor final : public RowCursor {
   // True if the range starts before the leaf that the cursor has not entered.
   [[nodiscard]] bool is_before_whole_leaf() const;
   // The end of the leaves with which this tree alone would finish the scan, if that is within their parent.
-  [[nodiscard]] EndKey estimate_scan_end(const ScanStatistics& scan) const;
-  void request_leaves(EndKey end_key, bool needs_values) const;
+  [[nodiscard]] EndKey estimate_scan_end(const ScanStatistics& scan, Estimate estimate) const;
+  void request_leaves(EndKey nearest_end, EndKey furthest_end, bool needs_values) const;
 
   const Tree& tree_;
   const KeyRange& range_;
