@@ -8,6 +8,7 @@
 #include "runtime/base/coverage.h"
 #include "simulation/fault_injector.h"
 #include "simulation/history_checker.h"
+#include "simulation/slow_member_check.h"
 #include "storage/metadata/format_upgrade.h"
 
 namespace fstore::simulation {
@@ -178,7 +179,18 @@ class Simulation final : private BranchObserver {
     if (random_.draw_chance(0.05)) FSTORE_CO_RETURN_IF_ERROR(co_await commit_while_degraded());
     if (random_.draw_chance(0.05)) FSTORE_CO_RETURN_IF_ERROR(co_await checkpoint_despite_refused_uploads());
     if (random_.draw_chance(0.1)) co_await faults_.write_after_late_seal();
+    FSTORE_CO_RETURN_IF_ERROR(co_await wait_for_recovery());
+    if (!random_.draw_chance(0.15)) co_return Status();
+    // The simulated retention is shorter than the time that it takes to detect a slow member. A real one is not.
+    faults_.get_store_faults().add_window(
+        {.end_time = kNoDeadline, .operation = StoreOperation::kDelete, .key_prefix = "packs/"});
+    SlowMemberCheck check(cluster_, workload_, store_, random_.draw_seed());
+    FSTORE_CO_RETURN_IF_ERROR(co_await check.run());
+    faults_.get_store_faults().clear_windows();
+    co_return co_await wait_for_recovery();
+  }
 
+  Task<Status> wait_for_recovery() {
     const size_t max_term = store_.get_root().term + kMaxTakeoversPerNode * options_.roles.size();
     co_await sleep_until(faults_.get_store_faults().get_completion_time());
     const TimePoint deadline = get_current_time() + kRecoveryTimeout;

@@ -34,9 +34,7 @@ void DiskCache::replace_catalog(std::span<const PackUsage> packs) {
 }
 
 Task<Status> DiskCache::add_checkpoints(uint64_t base_checkpoint_id, std::vector<PackUsage> changes) {
-  if (std::exchange(base_checkpoint_id_, base_checkpoint_id) != base_checkpoint_id) {
-    for (const PackId pack : tracker_.list_new_packs()) tracker_.finish_new_pack(pack);
-  }
+  if (std::exchange(base_checkpoint_id_, base_checkpoint_id) != base_checkpoint_id) tracker_.finish_new_packs();
   tracker_.apply_changes(changes);
   filler_.observe_change(/*restarts_fill=*/false);
   co_return co_await filler_.wait_for_new_packs();

@@ -192,11 +192,12 @@ bool PackFiller::can_start_fill(uint32_t byte_count, const Backfills* backfills)
       std::min(write_budget_bytes_ + elapsed.count() * static_cast<double>(options_.write_bytes_per_second),
                static_cast<double>(file_.get_data_capacity_bytes()));
   if (health_.is_suspended || write_budget_bytes_ <= 0 || filling_packs_.size() >= kMaxFillCount) return false;
+  const size_t buffer_bytes = std::max(options_.buffer_bytes, kMaxPackBytes);
   const bool has_new_fills = filling_packs_.size() > backfill_count_;
-  if (backfills == nullptr) return filling_bytes_ + byte_count <= options_.buffer_bytes || !has_new_fills;
+  if (backfills == nullptr) return filling_bytes_ + byte_count <= buffer_bytes || !has_new_fills;
   if (backfill_retry_.delay > 0s) return now >= backfill_retry_.time && backfill_count_ == 0;
   return (backfills->running_count == 0 && !has_new_fills) ||
-         (filling_bytes_ + byte_count <= options_.buffer_bytes / 2 && backfill_count_ < kMaxBackfillCount);
+         (filling_bytes_ + byte_count <= buffer_bytes / 2 && backfill_count_ < kMaxBackfillCount);
 }
 
 // Returns false if there is no space for the pack.

@@ -24,9 +24,8 @@ void PackTracker::apply_changes(std::span<const PackUsage> changes) {
       continue;
     }
     // The tables of an import are visible already, so nothing is gained by waiting for its packs.
-    if (!is_import_pack(usage.pack) && !index_.find_pack(usage.pack) && supplier_.has_roles() &&
-        supplier_.get_role(usage.pack) != PackRole::kNone) {
-      new_packs_.insert(usage.pack);
+    if (!is_import_pack(usage.pack) && !index_.find_pack(usage.pack) && supplier_.has_roles()) {
+      (supplier_.get_role(usage.pack) != PackRole::kNone ? new_packs_ : unowned_new_packs_).insert(usage.pack);
     }
     set_pack_use(usage, new_packs_.contains(usage.pack) ? Use::kNew : Use::kLive);
   }
@@ -41,7 +40,12 @@ void PackTracker::stage_packs(std::span<const PackUsage> packs) {
 
 void PackTracker::update_role(PackId pack) {
   const PackRole role = supplier_.get_role(pack);
-  index_.edit_pack(pack, [&](PackState& state) { state.role = role; });
+  index_.edit_pack(pack, [&](PackState& state) {
+    state.role = role;
+    if (!state.needs_fill() || unowned_new_packs_.erase(pack) == 0) return;
+    state.use = Use::kNew;
+    new_packs_.insert(pack);
+  });
   if (role == PackRole::kNone) finish_new_pack(pack);
 }
 
@@ -94,6 +98,11 @@ bool PackTracker::remove_released_pack(TimePoint max_release_time) {
 
 void PackTracker::finish_new_pack(PackId pack) {
   if (new_packs_.erase(pack) > 0) index_.edit_pack(pack, [](PackState& state) { state.use = Use::kLive; });
+}
+
+void PackTracker::finish_new_packs() {
+  while (!new_packs_.empty()) finish_new_pack(*new_packs_.begin());
+  unowned_new_packs_.clear();
 }
 
 }  // namespace fstore

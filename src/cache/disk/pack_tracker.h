@@ -19,7 +19,8 @@ class PackTracker {
 
   // `packs` is complete, and sorted by id.
   void replace_catalog(std::span<const PackUsage> packs);
-  // Packs that this disk owns and did not know become new, unless they are imported.
+  // Packs that this disk owns and did not know become new, unless they are imported. So do the other unknown ones if
+  // their role changes before finish_new_packs().
   void apply_changes(std::span<const PackUsage> changes);
   void stage_packs(std::span<const PackUsage> packs);
   void update_role(PackId pack);
@@ -34,6 +35,7 @@ class PackTracker {
   [[nodiscard]] std::vector<PackId> list_new_packs() const { return {new_packs_.begin(), new_packs_.end()}; }
   // Makes a new pack live, so that no adoption waits for it any longer.
   void finish_new_pack(PackId pack);
+  void finish_new_packs();
 
   // Thread-safe.
   [[nodiscard]] bool has_catalog() const { return has_catalog_; }
@@ -46,6 +48,7 @@ class PackTracker {
   PackFile& file_;
   std::atomic<bool> has_catalog_ = false;
   std::set<PackId> new_packs_;
+  std::set<PackId> unowned_new_packs_;
   std::map<PackId, TimePoint> release_times_;
   std::deque<std::pair<PackId, TimePoint>> release_queue_;  // An element counts if release_times_ has it too.
 };

@@ -35,17 +35,24 @@ struct PackIdList {
   static void visit_fields(auto& self, auto& archive) { archive(self.differences); }
 };
 
-// The first one on a connection adds all that the member holds.
-struct HoldingsUpdate {
-  static constexpr MessageType kType = MessageType::kHoldingsUpdate;
+struct MemberProgress {
   MemberId member_id = 0;
   DiskState state = DiskState::kUnreadable;
   bool is_filling = false;  // As in Member.
+  PackId finished_pack =
+      0;  // The member has fetched those of the checkpoints' packs up to this one that it is going to.
+
+  bool operator==(const MemberProgress&) const = default;
+};
+
+// The first one on a connection adds all that the member holds.
+struct HoldingsUpdate : MemberProgress {
+  static constexpr MessageType kType = MessageType::kHoldingsUpdate;
   PackIdList added;
   PackIdList removed;
 
   static void visit_fields(auto& self, auto& archive) {
-    archive(self.member_id, self.state, self.is_filling, self.added, self.removed);
+    archive(self.member_id, self.state, self.is_filling, self.added, self.removed, self.finished_pack);
   }
 };
 

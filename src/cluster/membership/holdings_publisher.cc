@@ -38,12 +38,8 @@ Task<> HoldingsPublisher::run() {
   }
 }
 
-void HoldingsPublisher::set_state(MemberId member_id, DiskState state, bool is_filling) {
-  member_id_ = member_id;
-  if (state == state_ && is_filling == is_filling_) return;
-  state_ = state;
-  is_filling_ = is_filling;
-  changed_.notify_all();
+void HoldingsPublisher::set_progress(const MemberProgress& progress) {
+  if (std::exchange(progress_, progress) != progress) changed_.notify_all();
 }
 
 Task<Status> HoldingsPublisher::serve_subscriber(Channel& channel) {
@@ -69,8 +65,7 @@ Task<> HoldingsPublisher::send_updates(Channel& channel) {
       std::vector<PackId> removed;
       for (const auto& [pack, is_held] : std::exchange(*unsent, {})) (is_held ? added : removed).push_back(pack);
       std::ranges::sort(added);
-      channel.send_message(encode_message(HoldingsUpdate{member_id_, state_, is_filling_,
-                                                         PackIdList::from_sorted(std::exchange(added, {})),
+      channel.send_message(encode_message(HoldingsUpdate{progress_, PackIdList::from_sorted(std::exchange(added, {})),
                                                          PackIdList::from_sorted(std::move(removed))}));
     }
     co_await sleep_for(kMinUpdateInterval);

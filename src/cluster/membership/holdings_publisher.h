@@ -26,7 +26,7 @@ class HoldingsPublisher {
 
   // Thread-safe.
   void record_holding(PackId pack, bool is_held);
-  void set_state(MemberId member_id, DiskState state, bool is_filling);
+  void set_progress(const MemberProgress& progress);
 
  private:
   // The changes that a subscriber has not been sent. A slow one thus costs at most one entry per pack.
@@ -36,9 +36,7 @@ class HoldingsPublisher {
 
   CopyTracker& copies_;
   DamageHandler handle_damage_;
-  MemberId member_id_ = 0;
-  DiskState state_ = DiskState::kUnreadable;
-  bool is_filling_ = false;
+  MemberProgress progress_;
   std::list<Changes> subscribers_;
   Signal changed_;
 

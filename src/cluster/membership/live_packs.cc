@@ -50,6 +50,7 @@ Task<Status> LivePacks::add_checkpoints(uint64_t base_checkpoint_id, std::vector
   if (disk_ != nullptr) status = co_await disk_->add_checkpoints(base_checkpoint_id, std::move(changes));
   if (status) co_await wait_for_copies(packs, peer_deadline);
   for (const PackId pack : packs) copies_.set_live_bytes(pack, copies_.find_pack(pack).live_bytes, /*is_new=*/false);
+  if (status && !packs.empty()) finished_pack_ = packs.back();
   co_return status;
 }
 

@@ -14,7 +14,7 @@ constexpr Duration kMinBackfillTimeout = 1s;
 constexpr Duration kSlowHolderTimeout = 30s;
 constexpr Duration kAvoidanceTime = 5s;
 // More would only queue at the source, and make every copy late.
-constexpr uint64_t kMaxPendingBytesPerSource = 2 * kMaxPackBytes;
+constexpr size_t kMaxBackfillsPerSource = 2;
 // Source::recent_bytes halve whenever this much has been requested.
 constexpr uint64_t kDecayBytes = 32 * kMaxPackBytes;
 
@@ -30,10 +30,7 @@ Task<SharedBytes> PeerCopier::copy_from_holders(PackFetch fetch) {
       if (!tried_ids.contains(holder->id) && !is_avoided(holder->id)) ids.push_back(holder->id);
     }
     if (ids.empty()) break;
-    const auto is_busy = [&](MemberId id) {
-      const uint64_t pending_bytes = sources_[id].pending_bytes;
-      return pending_bytes > 0 && pending_bytes + fetch.byte_count > kMaxPendingBytesPerSource;
-    };
+    const auto is_busy = [&](MemberId id) { return sources_[id].pending_count >= kMaxBackfillsPerSource; };
     const MemberId id = std::ranges::min(
         ids, {}, [&](MemberId holder) { return std::pair(is_busy(holder), sources_[holder].recent_bytes); });
     // One copy has at most 1 MiB in flight, which is then all that a page can queue behind.
@@ -60,14 +57,14 @@ Task<SharedBytes> PeerCopier::copy_from_slow_holders(PackFetch fetch) {
 }
 
 void PeerCopier::record_request(MemberId id, uint64_t byte_count) {
-  sources_[id].pending_bytes += byte_count;
+  ++sources_[id].pending_count;
   sources_[id].recent_bytes += byte_count;
   bytes_since_decay_ += byte_count;
   if (bytes_since_decay_ < kDecayBytes) return;
   bytes_since_decay_ = 0;
   for (auto& [source_id, source] : sources_) source.recent_bytes /= 2;
   std::erase_if(sources_, [placement = placement_.get_placement()](const auto& entry) {
-    return entry.second.pending_bytes == 0 && placement->find_member(entry.first) == nullptr;
+    return entry.second.pending_count == 0 && placement->find_member(entry.first) == nullptr;
   });
 }
 
@@ -81,7 +78,7 @@ Task<SharedBytes> PeerCopier::copy_pack(PackFetch fetch, MemberId id, Duration m
   backfill_count_ += fetch.is_urgent ? 0 : 1;
   Result<SharedBytes> bytes = co_await read_pack(fetch, *member, deadline);
   backfill_count_ -= fetch.is_urgent ? 0 : 1;
-  sources_[id].pending_bytes -= fetch.byte_count;
+  --sources_[id].pending_count;
   copy_ended_.notify_all();
   const bool has_timed_out = !bytes && get_current_time() >= deadline;
   if (bytes || has_timed_out) timer_.record_transfer(fetch.byte_count, get_current_time() - start_time);

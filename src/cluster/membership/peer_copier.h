@@ -29,8 +29,8 @@ class PeerCopier {
 
  private:
   struct Source {
-    uint64_t pending_bytes = 0;
-    uint64_t recent_bytes = 0;  // They include the pending ones, and decay.
+    size_t pending_count = 0;
+    uint64_t recent_bytes = 0;  // They include those of pending copies, and decay.
     TimePoint timeout_time = kDistantPast;
   };
 

@@ -87,6 +87,7 @@ Task<Status> PeerWatcher::receive_updates(Peer& peer, MemberId id, PeerConnector
       for (const PackId pack : update->added.list_packs()) copies_.set_holder(pack, peer.holder_bit, true);
     }
     for (const PackId pack : update->removed.list_packs()) copies_.set_holder(pack, peer.holder_bit, false);
+    peer.finished_pack = update->finished_pack;
     peer.is_filling = update->is_filling;
     if (std::exchange(peer.state, update->state) != update->state || is_first) record_contact(peer, true);
   }
@@ -196,9 +197,9 @@ Placement::Members PeerWatcher::list_expected_holders(PackId pack) const {
   for (size_t rank = 0; const Member* member : placement_->rank_members(pack)) {
     const bool is_owner = rank++ < placement_->get_copy_count() || member->owns_all_packs;
     const Peer* peer = find_peer(*member);
-    const bool is_accepting = peer != nullptr
-                                  ? peer->is_reachable && peer->holder_bit != 0 && peer->state == DiskState::kAccepting
-                                  : own_state_ == DiskState::kAccepting;
+    const bool is_accepting = peer != nullptr ? peer->is_reachable && peer->holder_bit != 0 &&
+                                                    pack > peer->finished_pack && peer->state == DiskState::kAccepting
+                                              : own_state_ == DiskState::kAccepting;
     const bool takes_packs = peer != nullptr ? peer->takes_packs : is_accepting;
     if (is_accepting && (is_owner ? takes_packs || is_store_slow : takes_packs && !has_substitute))
       holders.push_back(member);

@@ -59,6 +59,7 @@ class PeerWatcher {
     bool is_filling = false;
     bool takes_packs = false;
     DiskState state = DiskState::kAccepting;
+    PackId finished_pack = 0;
     HolderMask holder_bit = 0;
     std::unique_ptr<Channel> channel;
     TaskGroup subscription;

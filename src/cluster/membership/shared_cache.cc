@@ -77,7 +77,8 @@ void SharedCache::update_state() {
   const DiskState state = std::max(disk_ ? disk_->get_state() : DiskState::kUnreadable,
                                    is_stopping_ ? DiskState::kStopping : DiskState::kAccepting);
   watcher_.update_members(state);
-  publisher_.set_state(membership_.get_member_id(), state, disk_ && !disk_->is_filled());
+  publisher_.set_progress(
+      {membership_.get_member_id(), state, disk_ && !disk_->is_filled(), live_packs_.get_finished_pack()});
   is_any_peer_filling_ = watcher_.is_any_peer_filling();
   unreachable_peer_count_ = watcher_.count_unreachable_peers();
   const Placement& placement = *watcher_.get_placement();

@@ -12,7 +12,7 @@ using Progress = DownloadReport::Progress;
 // The other owners ask for a new pack this much later than the first, which spreads the work of passing packs on.
 constexpr Duration kFirstOwnerLead = 50ms;
 // Without a coordinator, they wait this long for the first.
-constexpr Duration kUncoordinatedLead = 1s;
+constexpr Duration kUncoordinatedLead = 500ms;
 constexpr int kMaxReferralCount = 3;
 
 bool is_first_owner(const Placement& placement, PackId pack) {
@@ -60,7 +60,8 @@ Task<SharedBytes> SharedPackSupplier::copy_from_downloader(PackFetch fetch) {
     request.needs_store = fetch.needs_store || referral_count == kMaxReferralCount;
     const std::optional<MemberId> source = co_await membership_.request_download(request);
     if (!source) {
-      if (!is_first_owner(*watcher_.get_placement(), fetch.pack)) co_await sleep_for(kUncoordinatedLead);
+      const TimePoint start_time = fetch.is_urgent ? fetch.checkpoint_time : get_current_time();
+      if (!is_first_owner(*watcher_.get_placement(), fetch.pack)) co_await sleep_until(start_time + kUncoordinatedLead);
       co_return co_await copier_.copy_from_holders(fetch);
     }
     if (*source == 0) break;
