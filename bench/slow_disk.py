@@ -105,7 +105,8 @@ def run_phase(arguments: argparse.Namespace, primary: Node, followers: Sequence[
         time.sleep(WARMUP_SECONDS + arguments.limit_second)
         if iops:
             stack.enter_context(limit_read_rate(followers[0], arguments.directory, iops))
-        return [describe_report(json.loads(generator.communicate()[0])) for generator in generators]
+        reports = [json.loads(generator.communicate()[0]) for generator in generators]
+    return [describe_report(report) for report in reports]
 
 
 def wait_until_filled(follower: Node) -> None:

@@ -3,7 +3,7 @@
 namespace fstore {
 
 PeerPool::PeerPool(PeerEnvironment environment, const PlacementHolder& placement, Executor& executor, ChannelKind kind)
-    : environment_(std::move(environment)), placement_holder_(placement), executor_(executor), kind_(kind) {}
+    : environment_(environment), placement_holder_(placement), executor_(executor), kind_(kind) {}
 
 void PeerPool::start(bool connects_in_advance) {
   executor_.post([this, connects_in_advance] { tasks_.spawn(follow_placement(connects_in_advance)); });
