@@ -22,6 +22,8 @@ constexpr size_t kMaxMergePackCount = 4;
 constexpr size_t kMergeBudgetPackCount = 8;
 // Reading this multiple of the merged bytes is in proportion, since runs merge at a quarter of a small base.
 constexpr size_t kProportionalInputFactor = 4;
+// Of each table, for PackGroup::kOldRuns.
+constexpr size_t kOldRunCount = 2;
 
 }  // namespace
 
@@ -30,6 +32,7 @@ class CheckpointBuilder::TableSink final : public RelocationSink {
   TableSink(CheckpointBuilder& builder, TableId table, PageLoader& loader)
       : builder_(builder), loader_(loader), pages_{table} {}
 
+  void set_writes_old_run(bool writes_old_run) { writes_old_run_ = writes_old_run; }
   void begin_relocation() { written_ = &pages_.relocated; }
   TablePages finish_table() { return std::move(pages_); }
 
@@ -41,7 +44,8 @@ class CheckpointBuilder::TableSink final : public RelocationSink {
         page, lifetime == PageLifetime::kShort ? PageCache::Admission::kProtected : PageCache::Admission::kProbation);
     const StoredPage stored = builder_.packs_.encode_page(bytes);
     if (stored.saved_bytes > 0) record_rare_branch("page compressed");
-    return written_->emplace_back(append_page(page->get_key(), stored, lifetime));
+    const PackGroup group = lifetime == PageLifetime::kLong ? PackGroup::kLongLived : PackGroup::kShortLived;
+    return written_->emplace_back(append_page(page->get_key(), stored, writes_old_run_ ? PackGroup::kOldRuns : group));
   }
 
   void release_page(const PageReference& reference) override {
@@ -54,12 +58,12 @@ class CheckpointBuilder::TableSink final : public RelocationSink {
     if (!page) return reference;
     record_rare_branch("page relocated");
     builder_.release_pack_bytes(reference);
-    return append_page(reference.key, *page, PageLifetime::kLong);
+    return append_page(reference.key, *page, PackGroup::kLongLived);
   }
 
  private:
-  PageReference append_page(const PageKey& key, const StoredPage& page, PageLifetime lifetime) {
-    const PageReference reference = builder_.packs_.append_page(pages_.table, key, page, lifetime);
+  PageReference append_page(const PageKey& key, const StoredPage& page, PackGroup group) {
+    const PageReference reference = builder_.packs_.append_page(pages_.table, key, page, group);
     PackUsage& usage = builder_.edit_pack_usage(reference.pack);
     usage.total_bytes += reference.length;
     usage.live_bytes += reference.length;
@@ -70,6 +74,7 @@ class CheckpointBuilder::TableSink final : public RelocationSink {
   PageLoader& loader_;
   TablePages pages_;
   std::vector<PageReference>* written_ = &pages_.updated;
+  bool writes_old_run_ = false;
 };
 
 // Writes the pages of one table.
@@ -98,7 +103,9 @@ class CheckpointBuilder::TableWriter {
         continue;
       }
       co_await builder_.packs_.wait_for_capacity();
+      sink_.set_writes_old_run(update.get_kept_run_count() < kOldRunCount);
       std::vector<Tree> runs = update.write_pages(sink_).runs;
+      sink_.set_writes_old_run(false);
       runs.insert(runs.end(), end, descriptor.runs.end());
       descriptor.runs = std::move(runs);
       co_return;

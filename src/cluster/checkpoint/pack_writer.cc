@@ -9,9 +9,8 @@ namespace {
 constexpr size_t kMaxUploadCount = 16;
 }  // namespace
 
-PageReference PackWriter::append_page(TableId table, const PageKey& key, const StoredPage& page,
-                                      PageLifetime lifetime) {
-  PackBuilder& pack = open_packs_[static_cast<size_t>(lifetime)];
+PageReference PackWriter::append_page(TableId table, const PageKey& key, const StoredPage& page, PackGroup group) {
+  PackBuilder& pack = open_packs_[static_cast<size_t>(group)];
   if (pack.get_byte_count() + page.bytes.size() > pack_bytes_) upload_pack(pack);
   if (pack.get_byte_count() == 0) {
     pack = PackBuilder(next_pack_++);

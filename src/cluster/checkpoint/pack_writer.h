@@ -2,7 +2,6 @@
 
 #include <array>
 
-#include "engine/table/page_sink.h"
 #include "runtime/base/task_group.h"
 #include "storage/format/pack_builder.h"
 #include "storage/metadata/error_reporter.h"
@@ -10,7 +9,14 @@
 
 namespace fstore {
 
-// Appends pages to packs, one open pack per lifetime, and uploads each pack when it is full.
+// Pages that tend to become garbage together. See journal/write-amplification.md.
+enum class PackGroup : uint8_t {
+  kShortLived,  // Newer runs and interior pages, which last for seconds.
+  kOldRuns,
+  kLongLived,  // The leaves of bases, and relocated pages.
+};
+
+// Appends pages to packs, one open pack per group, and uploads each pack when it is full.
 class PackWriter {
  public:
   PackWriter(ObjectStore& store, ErrorReporter& errors, PackId first_pack, size_t pack_bytes)
@@ -24,7 +30,7 @@ class PackWriter {
   StoredPage encode_page(std::string_view plain_bytes) {
     return fstore::encode_page(plain_bytes, page_format_, compression_buffer_);
   }
-  PageReference append_page(TableId table, const PageKey& key, const StoredPage& page, PageLifetime lifetime);
+  PageReference append_page(TableId table, const PageKey& key, const StoredPage& page, PackGroup group);
   // Bounds the memory held by uploads.
   Task<> wait_for_capacity();
   // Resumes when every appended page is durable.
@@ -43,7 +49,7 @@ class PackWriter {
   size_t pack_bytes_;
   StoredFormat page_format_ = StoredFormat::k1;
   std::string compression_buffer_;
-  std::array<PackBuilder, 2> open_packs_;  // Indexed by lifetime.
+  std::array<PackBuilder, 3> open_packs_;  // Indexed by group.
   TaskGroup uploads_;
 };
 

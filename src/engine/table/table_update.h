@@ -25,6 +25,7 @@ class TableUpdate {
               Scope scope = Scope::kRunsAndBase);
 
   [[nodiscard]] bool merges_into_base() const { return merges_into_base_; }
+  [[nodiscard]] size_t get_kept_run_count() const { return table_.runs.size() - absorbed_run_count_; }
   [[nodiscard]] uint64_t get_new_row_bytes() const { return new_row_bytes_; }
   // Returns false while pages are missing from the loader, or if over about `max_base_bytes` of the base are needed.
   bool load_inputs(size_t max_base_bytes = SIZE_MAX);
