@@ -39,6 +39,7 @@ struct TenantSettings {
 
 // The reason of an UNAVAILABLE reply. It starts with "tenant ", by which a router knows not to repeat the request.
 std::string describe_exceeded_limit(std::string_view tenant_name, TenantLimit limit, const TenantSettings& settings);
+inline bool is_exceeded_limit(std::string_view reason) { return reason.starts_with("tenant "); }
 
 // The content of one version of the tenants file.
 struct TenantPolicy {

@@ -67,7 +67,7 @@ TEST_F(MemoryReservationTest, OnlyOneOwnerExceedsTheLimit) {
 TEST_F(MemoryReservationTest, RandomOperationsKeepTheAccountExactAndBounded) {
   std::mt19937_64 random(1);
   std::vector<MemoryReservation> reservations;
-  for (int count = 0; count < 8; ++count) reservations.emplace_back(pool);
+  while (reservations.size() < 8) reservations.emplace_back(pool);
   for (int step = 0; step < 100'000; ++step) {
     const size_t index = random() % reservations.size();
     MemoryReservation& memory = reservations[index];

@@ -8,6 +8,7 @@ import threading
 import time
 from contextlib import closing, suppress
 from dataclasses import dataclass
+from fnmatch import fnmatchcase
 from http.client import HTTPConnection
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
@@ -33,6 +34,15 @@ class IssuedCredentials:
     secret: str
     token: str
     expiry_time: float
+    policy: dict[str, Any] | None = None  # None allows everything.
+
+    def allows_request(self, method: str, path: str) -> bool:
+        action = "s3:ListBucket" if "list-type=" in path else f"s3:{method.title()}Object"
+        resource = "arn:aws:s3:::" + path.partition("?")[0].strip("/")
+        return not self.policy or any(
+            action in statement["Action"] and fnmatchcase(resource, statement["Resource"])
+            for statement in self.policy["Statement"]
+        )
 
 
 def make_s3_error(status: int, code: str, elements: str = "") -> Response:
@@ -54,6 +64,7 @@ class AwsMock(ThreadingHTTPServer):
         self.issued: dict[str, IssuedCredentials] = {}
         self.accepted_key_ids: set[str] = set()
         self.expired_request_count = 0
+        self.denied_requests: list[str] = []
         self.put_headers: list[dict[str, str]] = []
         threading.Thread(target=self.serve_forever, args=[0.05], daemon=True).start()
 
@@ -157,6 +168,9 @@ class RequestHandler(BaseHTTPRequestHandler):
             return make_s3_error(403, "SignatureDoesNotMatch")
         if body and self.headers["x-amz-content-sha256"] != hashlib.sha256(body).hexdigest():
             return make_s3_error(400, "XAmzContentSHA256Mismatch")
+        if not issued.allows_request(self.command, self.path):
+            self.server.denied_requests.append(self.requestline)
+            return make_s3_error(403, "AccessDenied")
         self.server.accepted_key_ids.add(key_id)
         return None
 

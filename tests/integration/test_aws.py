@@ -8,6 +8,7 @@ import pytest
 
 from harness import process
 from harness.aws import IDENTITY_TOKEN, REGION, AwsMock
+from harness.markdown import list_code_blocks
 from harness.ports import LOOPBACK, format_address
 from harness.store import BUCKET, PREFIX
 from harness.transfer import run_command
@@ -130,3 +131,24 @@ def test_every_put_asks_for_encryption(cluster, aws, environment, tmp_path):
     assert {(headers[name], headers[name + "-aws-kms-key-id"]) for headers in aws.put_headers} == {
         ("aws:kms", "alias/shop")
     }
+
+
+def test_documented_policies_suffice(cluster, aws, environment, tmp_path, pytestconfig):
+    def use_policy(block):
+        environment.update(configure_provider("profile", aws, tmp_path))
+        list(aws.issued.values())[-1].policy = json.loads(
+            block.text.replace(":shop", f":{BUCKET}").replace("/db/", f"/{PREFIX}/")
+        )
+
+    writer_policy, reader_policy = list_code_blocks(pytestconfig.rootpath / "docs/stores.md")
+    use_policy(writer_policy)
+    cluster.start_primary(store=URL)
+    assert run_command(cluster, "import", store=URL, table="table", standard_input="key,value\na,b\n").returncode == 0
+    use_policy(reader_policy)
+    follower = cluster.start_follower(store=URL, cache_dir=tmp_path / "cache", disk_cache="64MiB")
+    follower.wait_for_info(warm=1)
+    assert follower.connect().read_latest("ROW.GET", "table", "a") == b"b"
+    for command in [("export",), ("inspect", "--verify")]:
+        assert run_command(cluster, *command, store=URL).returncode == 0
+    assert follower.address in run_command(cluster, "status", store=URL).stdout
+    assert (follower.stop(), aws.denied_requests) == (0, [])

@@ -139,3 +139,16 @@ def test_cache_only_node_does_not_claim_to_recover(cluster):
     assert node.has_info(state="caching", problems=0)
     for command in [["PING"], ["ROW.GET", "table", "key", "WAIT", 0]]:
         assert "--cache-only" in node.connect().expect_error("LOADING", *command).text
+
+
+def test_failed_writes_count_but_a_tenant_at_its_limit_does_not(cluster, tmp_path):
+    (tmp_path / "tenants").write_text("trial reads=1 writes=1\n")
+    primary = cluster.start_primary(tenants_file=tmp_path / "tenants", write_timeout="2s")
+    client = primary.connect()
+    client.write("TABLE.CREATE", "trial:orders")
+    replies = client.call_pipelined([["ROW.GET", "trial:orders", "key"]] * 20)
+    assert "has reached its limit" in replies[-1].text
+    cluster.store.pause()
+    client.call("TABLE.CREATE", "other:orders")
+    wait_until(lambda: "problem_writes_failing" in primary.get_info(), "the failed write is reported")
+    assert "problem_reads_refused" not in primary.get_info()

@@ -7,7 +7,6 @@
 #include <unistd.h>
 
 #include "cache/memory/jemalloc_heap.h"
-#include "engine/reads/read_request.h"
 #include "runtime/metrics/logging.h"
 #include "server/auth/node_security.h"
 #include "server/monitoring/health.h"
@@ -467,11 +466,8 @@ ClientActivity measure_activity(ServerState& context) {
   for (const WorkerCounters& counters : context.counters) {
     activity.read_count += counters.reads.get_value();
     activity.store_read_count += counters.store_misses.get_value();
-    activity.refused_read_count += counters.refusals[static_cast<size_t>(Refusal::kUnavailable)].get_value();
-    for (const std::string_view code : {"UNAVAILABLE", "INDETERMINATE"}) {
-      const auto index = static_cast<size_t>(std::ranges::find(kWriteErrorCodes, code) - kWriteErrorCodes.begin());
-      activity.failed_write_count += counters.write_errors[index].get_value();
-    }
+    activity.refused_read_count += counters.failed_reads.get_value();
+    activity.failed_write_count += counters.failed_writes.get_value();
     activity.read_durations += counters.fast_read_durations.get_counts();
     activity.read_durations += counters.deferred_read_durations.get_counts();
   }

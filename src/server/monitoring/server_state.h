@@ -23,6 +23,9 @@ inline constexpr std::array<std::string_view, 7> kWriteErrorCodes = {
 struct alignas(64) WorkerCounters : ReadCounters {
   SampledHistogram fast_read_durations;
   Counter overload_refusals;  // Also counted as UNAVAILABLE.
+  // UNAVAILABLE or INDETERMINATE, except for a tenant's limit.
+  Counter failed_reads;
+  Counter failed_writes;
   Counter writes;
   Counter evicted_clients;
   Counter moved_connections;   // To this thread.

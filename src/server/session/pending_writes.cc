@@ -1,5 +1,6 @@
 #include "server/session/pending_writes.h"
 
+#include "admission/tenant_policy.h"
 #include "server/resp/reply_writer.h"
 #include "server/session/commands.h"
 
@@ -82,6 +83,8 @@ Position PendingWrites::move_oldest_reply(std::string& output, WorkerCounters& c
   } else {
     const std::string error = describe_failure(result);
     writer.write_error(error);
+    if (result.outcome >= Outcome::kUnavailable && !is_exceeded_limit(result.detail))
+      counters.failed_writes.increment();
     for (size_t index = 0; index < kWriteErrorCodes.size(); ++index) {
       if (error.starts_with(kWriteErrorCodes[index])) counters.write_errors[index].increment();
     }
