@@ -45,6 +45,7 @@ class ConnectionBalancerTest : public testing::Test {
     database.write_row("t", "a", "1");
     database.commit_segment();
     database.apply_log();
+    context.info.executor = &control_loop;
     for (EventLoop& loop : loops) loop.start_thread("reader");
     control_loop.post([this] { balance_periodically(); });
     control_loop.start_thread("control");
