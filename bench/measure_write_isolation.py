@@ -131,7 +131,7 @@ def measure_flood(options: argparse.Namespace, cluster: Cluster, scenario: Scena
         ProcessPoolExecutor(connection_count, context) as processes,
         ThreadPoolExecutor(len(probes)) as threads,
     ):
-        start = manager.Barrier(connection_count + 1)
+        start = manager.Barrier(connection_count + 1)  # type: ignore[attr-defined]
         floods = [
             processes.submit(send_flood, primary.port, table, scenario, seed, options.duration, start)
             for seed in range(connection_count)

@@ -89,12 +89,7 @@ class ShopWriter {
   Duration elapsed_{};
 };
 
-}  // namespace
-}  // namespace fstore::experiment
-
-int main(int argc, char** argv) {
-  using namespace fstore;
-  using namespace fstore::experiment;
+int run_program(int argc, char** argv) {
   bench::Options options{.value_format = bench::ValueFormat::kJson, .schema_change_rate = 0};
   size_t divisor = 16;
   size_t minute_count = 30;
@@ -116,4 +111,10 @@ int main(int argc, char** argv) {
   ShopWriter writer(options, cluster_options);
   for (size_t report = 0; report < kReportCount; ++report)
     writer.report_period(minute_count * 60 / kReportCount, kFullWriteRate / divisor);
+  return 0;
 }
+
+}  // namespace
+}  // namespace fstore::experiment
+
+int main(int argc, char** argv) { return fstore::experiment::run_program(argc, argv); }

@@ -173,6 +173,7 @@ class Writer(ABC, Generic[WriteResult]):
     ) -> WriteResult:
         """Adds to a decimal row, or to 0. A session returns the new value. Raises ConflictError if out of bounds."""
         command: Command = ("ROW.INCRBY", table, key, delta)
-        command += ("MIN", minimum) if minimum is not None else ()
-        command += ("MAX", maximum) if maximum is not None else ()
+        for keyword, bound in (("MIN", minimum), ("MAX", maximum)):
+            if bound is not None:
+                command += (keyword, bound)
         return self._write_increment(command)

@@ -30,7 +30,8 @@ void TenantSizes::add_table(const CatalogEntry& table, int64_t sign) {
   const auto byte_count = static_cast<int64_t>(table.descriptor.base.byte_count + count_run_bytes(table.descriptor));
   const TenantId tenant = get_tenant_id(rule_.get_tenant_name(table.name));
   const MutexLock lock(mutex_);
-  if ((byte_counts_[tenant] += sign * byte_count) == 0) byte_counts_.erase(tenant);
+  const int64_t total_bytes = byte_counts_[tenant] += sign * byte_count;
+  if (total_bytes == 0) byte_counts_.erase(tenant);
 }
 
 }  // namespace fstore

@@ -22,7 +22,8 @@ int64_t get_byte_count(const auto& byte_counts, const auto& key) {
 }
 
 void add_byte_count(auto& byte_counts, const auto& key, int64_t byte_count) {
-  if ((byte_counts[key] += byte_count) == 0) byte_counts.erase(key);
+  const int64_t total_bytes = byte_counts[key] += byte_count;
+  if (total_bytes == 0) byte_counts.erase(key);
 }
 
 }  // namespace

@@ -9,6 +9,8 @@ namespace {
 constexpr Duration kCutPollInterval = 10ms;
 // A cut comes early when the active memtable takes this fraction of the overlay limit.
 constexpr size_t kEarlyCutDivisor = 4;
+// The same for the estimate that the shares of the overlay count, which can be far higher.
+constexpr size_t kEstimatedEarlyCutDivisor = 2;
 }  // namespace
 
 Primary::Primary(const Replica& replica, const PrimaryOptions& options, const Leadership& leadership,
@@ -64,7 +66,7 @@ void Primary::commit_segment(const Segment& segment) {
 Task<> Primary::schedule_cuts() {
   const Duration interval = options_.checkpoint.interval;
   TimePoint due_time = get_current_time() + interval;
-  for (;; co_await sleep_for(std::min(kCutPollInterval, interval))) {
+  for (uint64_t cut_bytes = 0;; co_await sleep_for(std::min(kCutPollInterval, interval))) {
     full_store_gate_.update_state();
     const std::shared_ptr<const Snapshot> snapshot = replica_.engine.get_snapshot();
     const LogPoint& last_cut =
@@ -83,8 +85,10 @@ Task<> Primary::schedule_cuts() {
     const bool has_new_lease =
         snapshot->point.next_table_id / kImportTableCount > last_cut.next_table_id / kImportTableCount;
     if (now >= due_time || is_keepalive_due || has_new_lease ||
+        sequencer_.get_sequenced_bytes() - cut_bytes >= options_.overlay_limit_bytes / kEstimatedEarlyCutDivisor ||
         snapshot->memtables.front()->get_byte_count() >= options_.overlay_limit_bytes / kEarlyCutDivisor) {
       writer_.request_cut();
+      cut_bytes = sequencer_.get_sequenced_bytes();
       const bool is_on_schedule = now >= due_time && now < due_time + interval / 2;
       due_time = (is_on_schedule ? due_time : now) + interval;
     }

@@ -7,7 +7,8 @@ namespace fstore {
 namespace {
 
 std::strong_ordering compare_operations(const Operation& left, const Operation& right) {
-  if (left.changes_schema() || right.changes_schema()) return right.changes_schema() <=> left.changes_schema();
+  if (left.changes_schema() || right.changes_schema())
+    return static_cast<int>(right.changes_schema()) <=> static_cast<int>(left.changes_schema());
   return std::tie(left.table, left.key) <=> std::tie(right.table, right.key);
 }
 

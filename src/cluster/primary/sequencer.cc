@@ -76,7 +76,7 @@ Task<> Sequencer::run_client(Client& client) {
     const Status status = co_await sequence_first_write(client);
     if (!status) send_reply(client.writes.front().reply, {Outcome::kUnavailable, 0, status.error().message});
   }
-  clients_.erase(ClientId{client.id});
+  clients_.erase(clients_.find(client.id));
 }
 
 Task<Status> Sequencer::sequence_first_write(Client& client) {
@@ -217,6 +217,7 @@ void Sequencer::append_write(Write write, Turn turn, OverlayShares::Reservation 
       if (preparation_ != nullptr) preparation_->note_record(sequenced.record);
     }
     uncommitted_rows_.add_record(sequenced.record, resolved->is_sorted);
+    sequenced_bytes_ += sequenced.write.size.overlay_bytes;
     uncheckpointed_.emplace_back(writer_.append_record(sequenced.record), std::move(overlay));
   } else {
     sequenced.result = std::get<WriteResult>(std::move(turn.validation));

@@ -38,6 +38,8 @@ class Sequencer {
   // Called after the engine has applied a committed segment.
   void reply_to_committed_writes();
   [[nodiscard]] bool has_unanswered_writes() const { return unanswered_count_ > 0; }
+  // The sum of TransactionSize::overlay_bytes over all records of the term.
+  [[nodiscard]] uint64_t get_sequenced_bytes() const { return sequenced_bytes_; }
   // Replies kReadOnly to the writes that are not in the log yet.
   void refuse_unsequenced_writes();
   // Replies to every write. The sequencer is not used afterwards.
@@ -114,6 +116,7 @@ class Sequencer {
   std::map<ClientId, Client> clients_;
   std::deque<SequencedWrite> sequenced_;                                        // In position order.
   std::deque<std::pair<Position, OverlayShares::Reservation>> uncheckpointed_;  // The same.
+  uint64_t sequenced_bytes_ = 0;
   size_t unanswered_count_ = 0;
   Signal checkpoint_waiters_;
   Signal preparation_ended_;

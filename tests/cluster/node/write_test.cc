@@ -199,6 +199,15 @@ TEST_F(WriteTest, StalledCheckpointsBoundOverlayAndRefusedWritesLeaveNoTrace) {
   EXPECT_EQ(std::ssize(scan_table(1, "t")), 2 * (committed_count + 1));
 }
 
+TEST_F(WriteTest, UsedShareOfTheOverlayCausesACheckpointEvenIfTheMemtableIsSmall) {
+  options_.node.primary.overlay_limit_bytes = 4 * kMiB;
+  options_.node.primary.checkpoint.interval = 1h;
+  start_cluster();
+  CommandLine command{"ROW.DEL", "t"};
+  command.insert(command.end(), 20'000, "same key");
+  for (int round = 0; round < 5; ++round) commit_write(command);
+}
+
 TEST_F(WriteTest, BurstLargerThanOverlayLimitCommitsCompletely) {
   options_.node.primary.overlay_limit_bytes = 256 * kKiB;
   start_cluster();
