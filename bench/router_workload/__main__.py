@@ -41,7 +41,7 @@ SCENARIOS: dict[str, tuple[str, dict[str, object], list[str]]] = {
     ),
     "cost": (
         "reads per core and added latency, on one CPU and cached data",
-        {"proxy_cpus": 1, "data_mib": 512, "memory_mib": 2048, "read_rate": 10_000},
+        {"proxy_cpus": 1, "data_mib": 512, "memory_mib": 2048, "read_rate": 5000},
         ["reads_per_core_s", "p50_ms", "p99_ms"],
     ),
     "steady": (
@@ -61,7 +61,7 @@ def add_options(parser: argparse.ArgumentParser) -> None:
         ("warmup-seconds", 10, "load before each measurement"),
         ("followers", 4, "followers, which share half of the CPUs and one device"),
         ("follower-cpus", FOLLOWER_CPU_COUNT, "CPUs of each follower, at most"),
-        ("read-rate", 40_000, "reads per second and follower"),
+        ("read-rate", 20_000, "reads per second and follower; the device must carry them all"),
         ("data-mib", 12 * 1024, "total size of the initial values"),
         ("memory-mib", 0, f"each follower's memory; 0 is 1/{MIN_DATA_TO_MEMORY_RATIO} of the data"),
         ("merchants", 2000, "merchants, with 8 tables each"),
@@ -190,8 +190,8 @@ def main() -> int:
         results = {"arguments": vars(arguments), "cpus": vars(fleet.layout), "runs": runs}
         (arguments.output_directory / "results.json").write_text(json.dumps(results, default=str, indent=1) + "\n")
         print(format_summary(runs, SCENARIOS[arguments.scenario][2]))
-    if not all(run["passed"] for run in runs):
-        sys.exit(f"a run failed a check; see the reports in {arguments.output_directory}")
+    if failed_runs := [run for run in runs if not run["passed"]]:
+        sys.exit(f"a check failed: {failed_runs[0]['errors']}; see the reports in {arguments.output_directory}")
     return 0
 
 

@@ -17,6 +17,7 @@ from .system import ROUTER_PATHS, ClientPath, Fleet
 
 RECOVERY_S = 2
 OVERLOAD_FACTOR = 3
+BASELINE_S = 3
 
 Phases = Iterator[tuple[str, Metrics]]
 
@@ -36,6 +37,12 @@ def select_seconds(report: Metrics, start_time_s: float, end_time_s: float) -> l
     return [point for point in report["series"] if first <= point["second"] <= last]
 
 
+def describe_checks(report: Metrics) -> Metrics:
+    checks = report.get("verdict", {}).get("checks", {})
+    messages = [message for check in checks.values() for message in check.get("messages", [])[:2]]
+    return {"passed": report["passed"], "errors": [*filter(None, [report.get("error")]), *messages]}
+
+
 def describe_points(report: Metrics, points: Sequence[Metrics]) -> Metrics:
     p99_ms = [point["read_p99_ms"] for point in points]
     return {
@@ -44,7 +51,7 @@ def describe_points(report: Metrics, points: Sequence[Metrics]) -> Metrics:
         "worst_second_p99_ms": max(p99_ms),
         "slow_seconds": sum(value >= P99_LIMIT_MS for value in p99_ms),
         "p99_ms_by_second": p99_ms,
-        "passed": report["passed"],
+        **describe_checks(report),
     }
 
 
@@ -64,11 +71,14 @@ def run_with_faults(
         return intervals
 
     injections: list[Future[dict[str, tuple[float, float]]]] = []
+    final_seconds: list[int] = []
 
     def is_finished(second: int) -> bool:
         if second == 0:
             injections.append(fault_thread.submit(inject_faults))
-        return second > 0 and injections[0].done()
+        elif second > 0 and injections[0].done():
+            final_seconds.append(second)
+        return final_seconds == [second]  # A second signal would end the generator without its report.
 
     report = run_generator(fleet, options | {"duration": "1d"}, is_finished, print)
     return report, {name: select_seconds(report, *interval) for name, interval in injections[0].result().items()}
@@ -117,7 +127,7 @@ def measure_load(fleet: Fleet, path: ClientPath, options: Options) -> Metrics:
         "device_reads_per_read": divide(usage["device_reads_per_s"], reads["answered_per_second"]),
         "max_load_ratio": divide(max(read_counts, default=0) * len(read_counts), sum(read_counts)),
         "steal_percent": usage["steal_percent"],
-        "passed": report["passed"],
+        **describe_checks(report),
     }
 
 
@@ -132,7 +142,7 @@ def measure_cost(fleet: Fleet, path: ClientPath) -> Phases:
 
 
 def measure_overload(fleet: Fleet, path: ClientPath) -> Phases:
-    """A second generator raises the load from half of the capacity to three times it."""
+    """A second generator raises the load from a quarter of the capacity to three times it."""
     capacity = measure_load(fleet, path, {"pipeline": 1})["reads_per_s"]
     follower_capacity = capacity / len(fleet.followers)
     first_info = fleet.get_router_info() if path.name in ROUTER_PATHS else {}
@@ -140,22 +150,28 @@ def measure_overload(fleet: Fleet, path: ClientPath) -> Phases:
         "null-target": "",
         "warmup": 0,
         "spin": 0,
-        "read-rate": round(follower_capacity * (OVERLOAD_FACTOR - 0.5)),
+        "read-rate": round(follower_capacity * (OVERLOAD_FACTOR - 1 / 4)),
     }
     excess_runs: list[Future[Metrics]] = []
 
     def start_excess(second: int) -> None:
-        if second == 0:
+        if second == BASELINE_S:
             excess_runs.append(fault_thread.submit(run_generator, fleet, excess_options, lambda _: False, print))
 
     duration_s = fleet.settings.seconds
-    options: Options = {"read-rate": round(follower_capacity / 2), "spin": 0, "duration": f"{duration_s + 8}s"}
+    options: Options = {
+        "read-rate": round(follower_capacity / 4),
+        "spin": 0,
+        "duration": f"{BASELINE_S + duration_s + 6}s",
+    }
     report = run_generator(fleet, path.generator_options | options, start_excess, print)
     excess = excess_runs[0].result()
     start_time_s = excess["measurement_start_boot_ms"] / 1000
     during = select_seconds(report, start_time_s + 1, start_time_s + duration_s - 1)
     after = select_seconds(report, start_time_s + duration_s, get_boot_time_s())
-    slow = [point["second"] for point in after if point["read_p99_ms"] >= P99_LIMIT_MS]
+    before = select_seconds(report, start_time_s - BASELINE_S, start_time_s - 1)
+    limit_ms = max(P99_LIMIT_MS, 2 * statistics.median(point["read_p99_ms"] for point in before))
+    slow = [point["second"] for point in after if point["read_p99_ms"] >= limit_ms]
     end_second = start_time_s + duration_s - report["measurement_start_boot_ms"] / 1000
     served_per_s = sum(
         statistics.mean(point["reads"] - point["failed_reads"] for point in points)
@@ -165,8 +181,9 @@ def measure_overload(fleet: Fleet, path: ClientPath) -> Phases:
         "capacity_per_s": capacity,
         "served_percent": 100 * served_per_s / capacity,
         "normal_after_s": max(slow, default=end_second) - end_second,
+        "p99_ms_by_second": [point["read_p99_ms"] for point in report["series"]],
         "send_delay_p99_ms": excess["send_delay"]["p99_ms"],
-        "passed": report["passed"],
+        **describe_checks(report),
     }
     if first_info:
         info = fleet.get_router_info()

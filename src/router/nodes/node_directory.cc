@@ -10,6 +10,8 @@ namespace {
 
 // A node that is silent for this long is ejected however many others are.
 constexpr Duration kUncappedEjectionDelay = 250ms;
+// Its outstanding reads are then repeated. An overloaded node has thousands, and pauses between its rounds over them.
+constexpr Duration kEjectionDelayPerRead = 50us;
 // Writes on the old primary become indeterminate this long after the term has risen.
 constexpr Duration kSilentSupersessionDelay = 100ms;
 // The same if it still answers. In a planned switchover, it holds writes for up to 1 s before it refuses them.
@@ -149,8 +151,9 @@ void NodeDirectory::handle_silence(Backend& node, Duration duration) {
       std::ranges::count_if(backends_, [](const auto& other) { return other->rank != Rank::kUnusable; });
   const bool is_below_cap =
       std::ranges::count(backends_, Rank::kEjected, &Backend::rank) < std::max<ptrdiff_t>(1, usable_count / 3);
+  const bool is_worth_repeating = duration >= static_cast<int64_t>(node.outstanding_count) * kEjectionDelayPerRead;
   const bool ejects = options_.is_ejection_enabled && node.rank < Rank::kEjected &&
-                      (is_below_cap || duration >= kUncappedEjectionDelay);
+                      ((is_below_cap && is_worth_repeating) || duration >= kUncappedEjectionDelay);
   if (std::exchange(node.is_silent, true) && !ejects) return;
   node.is_ejected = node.is_ejected || ejects;
   update_ranks();
