@@ -189,6 +189,7 @@ class StatusBuilder {
   [[nodiscard]] json::object describe_node(const std::string& address, const NodeSample& node,
                                            const Interval& interval) const {
     const std::optional<int64_t> position = node.get_number("applied_position");
+    const bool has_disk = node.get_number("disk_cache_capacity_bytes") != 0;
     std::optional<int64_t> lag;
     if (has_primary_ && position && !is_foreign(node)) {
       lag = std::max<int64_t>(0, recorded_primary_->get_number("applied_position").value_or(0) - *position);
@@ -213,8 +214,8 @@ class StatusBuilder {
             {"hit_percent", to_json(interval.get_hit_percent())},
             {"coverage_percent", to_json(get_cache_number(node, "cache_coverage_percent"))},
             {"peer_bytes_per_second", to_json(interval.get_rate("peer_bytes_read_total"))},
-            {"fill_percent", to_json(get_cache_number(node, "fill_percent"))},
-            {"fill_remaining_ms", to_json(node.get_number("fill_remaining_ms"))},
+            {"fill_percent", has_disk ? to_json(node.get_number("fill_percent")) : nullptr},
+            {"fill_remaining_ms", has_disk ? to_json(node.get_number("fill_remaining_ms")) : nullptr},
             {"refusals_per_second", to_json(interval.get_rate("reads_refused_total"))},
             {"writes_per_second", to_json(interval.get_rate("writes_total"))},
             {"client_count", to_json(count_other_clients(node))},

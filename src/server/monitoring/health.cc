@@ -146,7 +146,9 @@ Diagnosis check_read_latency(const HealthInput& input) {
   const uint64_t slow_count = count_slow_events(reads);
   if (!exceeds_limit(input, slow_count, std::max(kMinSlowReadCount, reads.get_count() / 100))) return {};
   return {true,
-          fmt::format("reads have {}: {}", describe_p99(reads), list_bottlenecks(input)),
+          fmt::format("{:.1f}% of the reads take over {} ms, with {}: {}",
+                      100 * static_cast<double>(slow_count) / static_cast<double>(reads.get_count()),
+                      to_milliseconds(kMaxReadP99), describe_p99(reads), list_bottlenecks(input)),
           {{"read_count", reads.get_count()}, {"slow_read_count", slow_count}}};
 }
 
