@@ -20,7 +20,7 @@ class Heap {
 class MemoryLimiter {
  public:
   // Live allocations may exceed the limit by this much, so that a small limit still leaves room for pages.
-  static constexpr size_t kHeapAllowanceBytes = 64 * kMiB;
+  static constexpr size_t kHeapAllowanceBytes = 48 * kMiB;
 
   static size_t get_cache_budget_bytes(size_t limit_bytes);
 
