@@ -2,9 +2,20 @@
 
 #include <sys/socket.h>
 
+#include <cerrno>
+
 #include "runtime/net/tls_stream.h"
 
 namespace fstore {
+namespace {
+
+// A non-blocking call never sleeps, and so never fails with EINTR.
+Transfer to_transfer(ssize_t result) {
+  if (result >= 0) return {.byte_count = static_cast<size_t>(result)};
+  return {.error_number = errno == EAGAIN ? 0 : errno};
+}
+
+}  // namespace
 
 Socket::Socket(FileDescriptor descriptor) : descriptor_(std::move(descriptor)) {}
 Socket::Socket(Socket&& other) noexcept = default;
@@ -31,7 +42,9 @@ Result<bool> Socket::advance_handshake() {
 bool Socket::is_handshake_waiting_for_input() const { return tls_ && tls_->is_handshake_waiting_for_input(); }
 
 Transfer Socket::receive_bytes(std::span<char> buffer) {
-  return tls_ ? tls_->receive_bytes(buffer) : receive_from_descriptor(descriptor_.get(), buffer);
+  if (tls_) return tls_->receive_bytes(buffer);
+  const ssize_t result = recv(descriptor_.get(), buffer.data(), buffer.size(), 0);
+  return result == 0 ? Transfer{.is_end_of_stream = true} : to_transfer(result);
 }
 
 Transfer Socket::send_bytes(std::string_view bytes) {

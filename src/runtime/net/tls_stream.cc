@@ -6,7 +6,6 @@
 
 #include <array>
 #include <cerrno>
-#include <utility>
 
 namespace fstore {
 namespace {
@@ -77,7 +76,7 @@ Transfer TlsStream::receive_bytes(std::span<char> buffer) {
     total_count += byte_count;
     if (was_read_short_ || buffer.size() - total_count < kMaxReadAheadBytes) allowed_read_count_ = 0;
   } while (total_count < buffer.size() && (allowed_read_count_ > 0 || SSL_has_pending(handle_.get()) == 1));
-  return {.byte_count = total_count, .socket_delay = socket_delay_};
+  return {.byte_count = total_count};
 }
 
 Transfer TlsStream::send_bytes(std::string_view bytes) {
@@ -155,22 +154,15 @@ int TlsStream::read_socket(BIO* bio, char* buffer, int size) {
     return -1;
   }
   --stream.allowed_read_count_;
-  const Transfer transfer = receive_from_descriptor(stream.descriptor_, {buffer, static_cast<size_t>(size)});
-  stream.was_read_short_ = std::cmp_less(transfer.byte_count, size);
-  if (transfer.byte_count > 0) {
-    stream.socket_delay_ = transfer.socket_delay;
-    return static_cast<int>(transfer.byte_count);
-  }
-  if (transfer.is_end_of_stream) {
-    BIO_set_flags(bio, BIO_FLAGS_IN_EOF);
-    return 0;
-  }
-  if (transfer.is_failed()) {
-    stream.socket_error_number_ = transfer.error_number;
-  } else {
+  const ssize_t result = recv(stream.descriptor_, buffer, static_cast<size_t>(size), 0);
+  if (result == 0) BIO_set_flags(bio, BIO_FLAGS_IN_EOF);
+  if (result < 0 && errno == EAGAIN) {
     BIO_set_retry_read(bio);
+  } else if (result < 0) {
+    stream.socket_error_number_ = errno;
   }
-  return -1;
+  stream.was_read_short_ = result < size;
+  return static_cast<int>(result);
 }
 
 int TlsStream::write_socket(BIO* bio, const char* bytes, int size) {

@@ -45,7 +45,6 @@ class TlsStream {
   bool is_established_ = false;
   int allowed_read_count_ = 0;  // At 0, OpenSSL sees an empty socket without a system call.
   bool was_read_short_ = false;
-  Duration socket_delay_{};  // Of the last read that returned bytes.
   bool is_input_ended_ = false;
   std::optional<Error> failure_;
 };

@@ -97,7 +97,7 @@ bool Connection::receive_requests() {
     transferred_bytes_ += transfer.byte_count;
     migration_budget_.record_transfer(work_, transfer.byte_count, 0);
     is_in_round_ = true;
-    round_.add_requests(*this, session_, transfer);
+    round_.add_requests(*this, session_, transfer.byte_count);
     return true;
   }
   return false;

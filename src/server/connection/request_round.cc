@@ -13,10 +13,10 @@ RequestRound::RequestRound(EventLoop& loop, SessionWorker& worker)
 
 std::span<char> RequestRound::get_receive_buffer() { return std::span(buffer_).subspan(used_bytes_, kReceiveBytes); }
 
-void RequestRound::add_requests(Member& member, Session& session, const Transfer& transfer) {
+void RequestRound::add_requests(Member& member, Session& session, size_t byte_count) {
   if (inputs_.empty()) loop_.call_after_watchers([this] { execute_requests(); });
-  inputs_.push_back({&member, &session, {&buffer_[used_bytes_], transfer.byte_count}, transfer.socket_delay});
-  used_bytes_ += transfer.byte_count;
+  inputs_.push_back({&member, &session, {&buffer_[used_bytes_], byte_count}});
+  used_bytes_ += byte_count;
   if (inputs_.size() == kMaxBatchSize || used_bytes_ > kMaxHeldBytes) execute_requests();
 }
 

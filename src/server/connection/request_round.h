@@ -5,7 +5,6 @@
 #include <vector>
 
 #include "runtime/base/event_loop.h"
-#include "runtime/net/transfer.h"
 #include "server/session/session.h"
 
 namespace fstore {
@@ -25,15 +24,14 @@ class RequestRound {
 
   // Unused space for one receive call. Also available while the requests execute.
   std::span<char> get_receive_buffer();
-  // Called from a watcher of the loop, after `transfer` has received bytes for `session` into get_receive_buffer().
-  void add_requests(Member& member, Session& session, const Transfer& transfer);
+  // Called from a watcher of the loop, after `byte_count` bytes for `session` were received into get_receive_buffer().
+  void add_requests(Member& member, Session& session, size_t byte_count);
 
  private:
   struct Input {
     Member* member;
     Session* session;
     std::string_view bytes;
-    Duration socket_delay;
     Session::Reception reception;
   };
 

@@ -27,7 +27,6 @@ Server::Server(NodeApi& node, FileDescriptor listener, EventLoop& control_loop, 
       if (poll_time > Duration::zero()) loop.enable_busy_polling(poll_time);
     });
   }
-  enable_arrival_times(listener.get());
   listener_.emplace(
       std::move(listener), control_loop,
       Listener::Options{reader_loops.size(), options.max_connection_count, options.security,
