@@ -26,6 +26,8 @@ constexpr size_t kMinOverlayLimitBytes = 64 * kMiB;
 constexpr size_t kMinCacheBytes = kMiB;
 constexpr size_t kMinDefaultBufferBytes = 4 * kMaxRequestBytes;
 constexpr size_t kMaxDefaultThreadCount = 64;
+// Each reader has a fixed share of --client-buffer-limit, and closes connections that exceed it.
+constexpr size_t kMinDefaultThreadBufferBytes = 32 * kMiB;
 
 struct NodeArguments {
   NodeProcessOptions options;
@@ -276,6 +278,10 @@ void add_node_command(CLI::App& command, StartupRole role, int& exit_code) {
     if (command.count("--client-buffer-limit") == 0) {
       size_t& limit_bytes = arguments->options.node.client_memory_bytes;
       limit_bytes = std::clamp(arguments->options.node.memory_cache_bytes / 4, kMinDefaultBufferBytes, limit_bytes);
+    }
+    if (command.count("--threads") == 0) {
+      size_t& thread_count = arguments->options.thread_count;
+      thread_count = std::min(thread_count, arguments->options.node.client_memory_bytes / kMinDefaultThreadBufferBytes);
     }
     // Polling would use up the quota, and the kernel would then stop all threads until the end of its period.
     const size_t max_cpu_count = std::min(2 * arguments->options.thread_count, count_usable_cpus());
