@@ -18,6 +18,8 @@ constexpr uint8_t kMaxAttemptCount = 3;
 constexpr uint8_t kMaxLossCount = 4;
 // A node's newest proof can be this much older than it has reported, without any failure.
 constexpr Duration kStalenessVariation = 200ms;
+// A node counts as overloaded for this long after a refusal.
+constexpr Duration kOverloadDuration = 2s;
 
 bool is_read(const RoutedRequest& request) {
   return request.type == RequestType::kRead || request.type == RequestType::kSnapshotBegin;
@@ -186,14 +188,20 @@ bool ReadForwarder::try_suppress_error(RoutedRequest& request, Upstream& upstrea
   const bool is_overloaded = is_error(reply, "UNAVAILABLE") && !is_error(reply, "UNAVAILABLE tenant ");
   if (!is_read(request) || (!has_waited && !is_overloaded)) return false;
   Backend& node = upstream.get_node();
-  if (is_overloaded) Balancer::penalize_node(node);
+  if (is_overloaded) {
+    Balancer::penalize_node(node);
+    node.refusal_time = context_.get_time();
+  }
   if (request.attempt_count > 0) return true;
 
   const Position position = is_behind ? std::max(request.options.after.value_or(0), session_.position) : 0;
   Backend* alternative = context_.balancer.find_alternative(request.table_hash, request.tried_nodes, position);
   if (alternative == nullptr || !alternative->is_healthy()) return false;
-  // The router's own AFTER, or its choice of a node that has failed since, must not fail a read.
-  const bool is_required = is_behind || !node.is_healthy();
+  // The router's own AFTER must not fail a read. Nor must its choice of a node that it avoids by now, unless the
+  // others are overloaded too.
+  const bool is_required =
+      is_behind || (!context_.balancer.is_active(node) && context_.balancer.is_active(*alternative) &&
+                    context_.get_time() - alternative->refusal_time > kOverloadDuration);
   if (!is_required && (!std::has_single_bit(request.tried_nodes) || !can_afford_repeat(request))) return false;
   if (has_waited && node.is_healthy()) request.options.wait_timeout = 0s;
   record_rare_branch("router repeated a refused read");

@@ -170,6 +170,15 @@ TEST_F(RouterBalancingTest, SlowFollowerIsHedgedAndThenAvoided) {
   EXPECT_EQ(get_context().counters.ejections.get_value(), 0);
 }
 
+TEST_F(RouterBalancingTest, RefusalsOfOneFollowerFailNoRead) {
+  start_clients();
+  const auto get_row_reply = get_reply_;
+  get_reply_ = [&](const FakeNode& node) {
+    return &node == &victim_ ? "-UNAVAILABLE overloaded\r\n" : get_row_reply(node);
+  };
+  EXPECT_EQ(run_reads(1s).failure_count, 0);
+}
+
 TEST_F(RouterBalancingTest, OverloadIsNotMultiplied) {
   start_clients();
   const auto get_row_reply = get_reply_;
