@@ -3,37 +3,56 @@
 namespace fstore {
 namespace {
 
-// Insertions are batched over this time, and retried after it while another thread holds the cache's mutex.
+// Insertions are batched over this time.
 constexpr Duration kInsertionInterval = 2ms;
+// While another thread holds the cache's mutex.
+constexpr Duration kRetryInterval = 200us;
 constexpr size_t kMaxPendingInsertionCount = 4096;
+// Behind a longer backlog, readers would fetch an interior page again and again before it is inserted.
+constexpr size_t kMaxPendingLeafAndRowCount = 512;
+// Readers wait for the store's pages on the same executor.
+constexpr size_t kInsertionsPerYield = 16;
 
 }  // namespace
 
 void PageInserter::insert_later(PagePointer page) {
-  bool is_first = false;
+  const size_t max_count =
+      page->get_kind() == EntryKind::kIndex ? kMaxPendingInsertionCount : kMaxPendingLeafAndRowCount;
   {
     const MutexLock lock(mutex_);
-    if (collected_pages_.size() == kMaxPendingInsertionCount) return;
-    is_first = collected_pages_.empty();
+    if (collected_pages_.size() >= max_count) return;
     collected_pages_.push_back(std::move(page));
+    if (std::exchange(is_collecting_, true)) return;
   }
-  if (is_first) executor_.post([this] { tasks_.spawn(insert_collected_pages()); });
+  executor_.post([this] { tasks_.spawn(insert_collected_pages()); });
 }
 
+bool PageInserter::take_collected_pages(std::vector<PagePointer>& pages) {
+  pages.clear();
+  const MutexLock lock(mutex_);
+  pages.swap(collected_pages_);
+  is_collecting_ = !pages.empty();
+  return is_collecting_;
+}
+
+// It continues while pages arrive, so that no reader has to wake the executor.
 Task<> PageInserter::insert_collected_pages() {
-  co_await sleep_for(kInsertionInterval);
   std::vector<PagePointer> pages;
-  {
-    const MutexLock lock(mutex_);
-    pages.swap(collected_pages_);
+  for (co_await sleep_for(kInsertionInterval); take_collected_pages(pages); co_await sleep_for(kInsertionInterval)) {
+    for (size_t count = 0; const PagePointer& page : pages) {
+      observe_page(*page);
+      while (!cache_.try_insert_page(page, PageCache::Admission::kEncoded)) co_await sleep_for(kRetryInterval);
+      if (++count % kInsertionsPerYield == 0) co_await yield_to_executor();
+    }
   }
-  for (PagePointer& page : pages) {
-    insert_without_blocking(std::move(page), PageCache::Admission::kEncoded, nullptr);
-  }
+}
+
+void PageInserter::observe_page(const CachedPage& page) {
+  if (page.get_kind() == EntryKind::kIndex && !page.is_encoded()) observer_(page.get_view());
 }
 
 void PageInserter::insert_without_blocking(PagePointer page, PageCache::Admission admission, Callback on_finished) {
-  if (page->get_kind() == EntryKind::kIndex && !page->is_encoded()) observer_(page->get_view());
+  observe_page(*page);
   insertions_.emplace_back(std::move(page), admission, std::move(on_finished));
   if (insertions_.size() == 1) tasks_.spawn(run_insertions());
 }
@@ -43,7 +62,7 @@ Task<> PageInserter::run_insertions() {
     Insertion& insertion = insertions_.front();
     while (!cache_.try_insert_page(insertion.page, insertion.admission) &&
            insertions_.size() <= kMaxPendingInsertionCount) {
-      co_await sleep_for(kInsertionInterval);
+      co_await sleep_for(kRetryInterval);
     }
     if (insertion.on_finished) insertion.on_finished();
   }

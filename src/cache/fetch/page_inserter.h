@@ -29,7 +29,10 @@ class PageInserter {
     Callback on_finished;
   };
 
+  // Replaces the content of `pages`. Returns false if there are none.
+  bool take_collected_pages(std::vector<PagePointer>& pages);
   Task<> insert_collected_pages();
+  void observe_page(const CachedPage& page);
   Task<> run_insertions();
 
   Executor& executor_;
@@ -37,6 +40,7 @@ class PageInserter {
   absl::AnyInvocable<void(PageView)> observer_;
   Mutex mutex_;
   std::vector<PagePointer> collected_pages_ ABSL_GUARDED_BY(mutex_);
+  bool is_collecting_ ABSL_GUARDED_BY(mutex_) = false;  // While insert_collected_pages() runs.
   std::deque<Insertion> insertions_;
   TaskGroup tasks_;
 };

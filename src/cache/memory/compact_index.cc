@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <numeric>
 #include <utility>
+#include <vector>
 
 #include "runtime/base/coverage.h"
 
@@ -38,22 +40,31 @@ uint64_t get_low_bits(uint64_t value, size_t bit_count) { return value & ((uint6
 uint64_t encode_zigzag(uint64_t difference) { return difference << 1 ^ (0 - (difference >> 63)); }
 uint64_t decode_zigzag(uint64_t value) { return value >> 1 ^ (0 - (value & 1)); }
 
-// Appends integers of up to 56 bits.
+// Appends one column of integers of up to 56 bits.
 class BitWriter {
  public:
-  explicit BitWriter(std::string& output) : output_(output) {}
+  BitWriter(std::string& output, size_t bit_count) : output_(output) {
+    const size_t offset = output.size();
+    output.resize(offset + (bit_count + kByteBits - 1) / kByteBits + sizeof pending_bits_);
+    position_ = &output[offset];
+  }
+  ~BitWriter() { output_.resize(output_.size() - sizeof pending_bits_); }
+  BitWriter(const BitWriter&) = delete;
+  BitWriter& operator=(const BitWriter&) = delete;
 
   void write_value(uint64_t value, size_t bit_count) {
-    pending_bits_ |= value << pending_count_;
-    for (pending_count_ += bit_count; pending_count_ >= kByteBits; pending_count_ -= kByteBits) {
-      output_.push_back(static_cast<char>(std::exchange(pending_bits_, pending_bits_ >> kByteBits)));
-    }
+    const uint64_t bits = pending_bits_ | value << pending_count_;
+    std::memcpy(position_, &bits, sizeof bits);
+    const size_t byte_count = (pending_count_ + bit_count) / kByteBits;
+    position_ += byte_count;
+    pending_bits_ = bits >> byte_count * kByteBits;
+    pending_count_ = (pending_count_ + bit_count) % kByteBits;
   }
-  void finish_column() { write_value(0, (kByteBits - pending_count_) % kByteBits); }
 
  private:
   std::string& output_;
-  uint64_t pending_bits_ = 0;
+  char* position_ = nullptr;
+  uint64_t pending_bits_ = 0;  // Of the byte at position_.
   size_t pending_count_ = 0;
 };
 
@@ -84,17 +95,34 @@ Location predict_next_location(const PageReference& child) {
   return {child.key.id + 1, child.pack, uint64_t{child.offset} + child.length};
 }
 
+struct IndexEntry {
+  std::string_view key;
+  size_t shared_length;  // With the previous key.
+  PageReference child;
+};
+
+std::vector<IndexEntry> parse_entries(PageView page) {
+  std::vector<IndexEntry> entries;
+  entries.reserve(page.get_entry_count());
+  for (std::string_view previous_key; entries.size() < page.get_entry_count();) {
+    const std::string_view key = page.get_key(entries.size());
+    const auto shared_end = std::ranges::mismatch(key, std::exchange(previous_key, key)).in1;
+    entries.push_back({key, static_cast<size_t>(shared_end - key.begin()), page.get_child(entries.size())});
+  }
+  return entries;
+}
+
 // A segment starts relative to the end of the previous one, or of the one before. The latter is near if a merge has
 // replaced a few children.
-void write_segments(PageView page, std::string& output) {
+void write_segments(std::span<const IndexEntry> entries, std::string& output) {
   Encoder encoder(output);
   Location last_end;
   Location earlier_end;
-  for (size_t begin = 0, end = 0; begin < page.get_entry_count(); begin = end) {
-    const Location start = get_location(page.get_child(begin));
+  for (size_t begin = 0, end = 0; begin < entries.size(); begin = end) {
+    const Location start = get_location(entries[begin].child);
     Location next = start;
-    while (end < page.get_entry_count() && get_location(page.get_child(end)) == next) {
-      next = predict_next_location(page.get_child(end++));
+    while (end < entries.size() && get_location(entries[end].child) == next) {
+      next = predict_next_location(entries[end++].child);
     }
     const bool uses_earlier = encode_zigzag(start.id - earlier_end.id) < encode_zigzag(start.id - last_end.id);
     const Location base = uses_earlier ? earlier_end : last_end;
@@ -180,27 +208,17 @@ class IndexView {
   Location earlier_end_;
 };
 
-size_t count_shared_bytes(PageView page, size_t index) {
-  if (index == 0) return 0;
-  const std::string_view key = page.get_key(index);
-  return static_cast<size_t>(std::ranges::mismatch(key, page.get_key(index - 1)).in1 - key.begin());
-}
-
 // Sets `alphabet` too.
-Layout choose_layout(std::string_view page_bytes, std::string& alphabet) {
-  const PageView page(page_bytes.data());
-  Layout layout{.page_length = static_cast<uint16_t>(page_bytes.size())};
+Layout choose_layout(std::span<const IndexEntry> entries, size_t page_length, std::string& alphabet) {
+  Layout layout{.page_length = static_cast<uint16_t>(page_length)};
   std::array<bool, kByteValueCount> is_used{};
   size_t max_key_length = 0;
-  for (size_t index = 0; index < page.get_entry_count(); ++index) {
-    const std::string_view key = page.get_key(index);
-    const size_t shared_length = count_shared_bytes(page, index);
+  for (const auto& [key, shared_length, child] : entries) {
     for (const char byte : key.substr(shared_length)) is_used[static_cast<uint8_t>(byte)] = true;
     layout.symbol_count += static_cast<uint16_t>(key.size() - shared_length);
     layout.min_key_length = std::min(layout.min_key_length, static_cast<uint16_t>(key.size()));
     max_key_length = std::max(max_key_length, key.size());
     layout.shared_length_bits = std::max(layout.shared_length_bits, count_bits(shared_length));
-    const PageReference child = page.get_child(index);
     layout.stored_length_bits = std::max(layout.stored_length_bits, count_bits(child.length));
     layout.saved_length_bits = std::max(layout.saved_length_bits, count_bits(child.saved_bytes));
   }
@@ -214,40 +232,58 @@ Layout choose_layout(std::string_view page_bytes, std::string& alphabet) {
   return layout;
 }
 
+void write_shapes(std::span<const IndexEntry> entries, Layout layout, std::string& output) {
+  const size_t bit_count = layout.shared_length_bits + layout.key_length_bits;
+  BitWriter writer(output, entries.size() * bit_count);
+  for (const auto& [key, shared_length, child] : entries) {
+    writer.write_value(shared_length | (key.size() - layout.min_key_length) << layout.shared_length_bits, bit_count);
+  }
+}
+
+void write_symbols(std::span<const IndexEntry> entries, Layout layout, std::string_view alphabet, std::string& output) {
+  std::array<uint8_t, kByteValueCount> symbols{};
+  std::iota(symbols.begin(), symbols.end(), 0);
+  for (uint8_t symbol = 0; const char byte : alphabet) symbols[static_cast<uint8_t>(byte)] = symbol++;
+  BitWriter writer(output, size_t{layout.symbol_count} * layout.symbol_bits);
+  for (const IndexEntry& entry : entries) {
+    for (const char byte : entry.key.substr(entry.shared_length)) {
+      writer.write_value(symbols[static_cast<uint8_t>(byte)], layout.symbol_bits);
+    }
+  }
+}
+
+void write_lengths(std::span<const IndexEntry> entries, Layout layout, std::string& output) {
+  const size_t bit_count = layout.stored_length_bits + layout.saved_length_bits;
+  BitWriter writer(output, entries.size() * bit_count);
+  for (const IndexEntry& entry : entries) {
+    writer.write_value(entry.child.length | uint64_t{entry.child.saved_bytes} << layout.stored_length_bits, bit_count);
+  }
+}
+
+void write_checksums(std::span<const IndexEntry> entries, std::string& output) {
+  size_t offset = output.size();
+  output.resize(offset + entries.size() * sizeof(uint64_t));
+  for (const IndexEntry& entry : entries) {
+    std::memcpy(&output[std::exchange(offset, offset + sizeof(uint64_t))], &entry.child.key.checksum, sizeof(uint64_t));
+  }
+}
+
 }  // namespace
 
 bool encode_compact_index(std::string_view page_bytes, std::string& output) {
   FSTORE_CHECK(page_bytes.size() <= UINT16_MAX);
   const PageView page(page_bytes.data());
-  const size_t entry_count = page.get_entry_count();
+  const std::vector<IndexEntry> entries = parse_entries(page);
   std::string alphabet;
-  const Layout layout = choose_layout(page_bytes, alphabet);
+  const Layout layout = choose_layout(entries, page_bytes.size(), alphabet);
   output.assign(page_bytes.substr(0, page.get_tags_offset()));
   append_fixed(output, layout);
   output.append(alphabet);
-
-  BitWriter writer(output);
-  for (size_t index = 0; index < entry_count; ++index) {
-    writer.write_value(count_shared_bytes(page, index), layout.shared_length_bits);
-    writer.write_value(page.get_key(index).size() - layout.min_key_length, layout.key_length_bits);
-  }
-  writer.finish_column();
-  std::array<uint8_t, kByteValueCount> symbols{};
-  for (uint8_t symbol = 0; const char byte : alphabet) symbols[static_cast<uint8_t>(byte)] = symbol++;
-  for (size_t index = 0; index < entry_count; ++index) {
-    for (const char character : page.get_key(index).substr(count_shared_bytes(page, index))) {
-      const auto byte = static_cast<uint8_t>(character);
-      writer.write_value(alphabet.empty() ? byte : symbols[byte], layout.symbol_bits);
-    }
-  }
-  writer.finish_column();
-  for (size_t index = 0; index < entry_count; ++index) {
-    writer.write_value(page.get_child(index).length, layout.stored_length_bits);
-    writer.write_value(page.get_child(index).saved_bytes, layout.saved_length_bits);
-  }
-  writer.finish_column();
-  write_segments(page, output);
-  for (size_t index = 0; index < entry_count; ++index) append_fixed(output, page.get_child(index).key.checksum);
+  write_shapes(entries, layout, output);
+  write_symbols(entries, layout, alphabet, output);
+  write_lengths(entries, layout, output);
+  write_segments(entries, output);
+  write_checksums(entries, output);
 
   // verify_page() accepts tags and flags that no writer produces, and that the encoding does not keep.
   std::string decoded_bytes(page_bytes.size(), '\0');

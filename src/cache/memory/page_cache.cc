@@ -105,6 +105,11 @@ void PageCache::insert_page(const PagePointer& page, Admission admission) {
 
 bool PageCache::try_insert_page(const PagePointer& page, Admission admission) {
   if (admission == Admission::kNone) return true;
+  // Several readers may have offered the same page, and preparing it costs far more than a lookup.
+  if (const CountedReadSection section(reclaimer_);
+      page->get_kind() != EntryKind::kRow && !page->is_encoded() && table_.find_entry(page->get_key()) != nullptr) {
+    return true;
+  }
   PagePointer entry = prepare_entry(page, admission);
   if (!mutex_.try_lock()) return false;
   const MutexLock lock(mutex_, std::adopt_lock);
