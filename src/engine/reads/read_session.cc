@@ -1,5 +1,7 @@
 #include "engine/reads/read_session.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "engine/reads/read_sampling.h"
 #include "runtime/base/coverage.h"
 
@@ -26,6 +28,12 @@ class WaitTimer {
   Duration& total_;
   const TimePoint start_time_ = clock_.get_time();
 };
+
+// Until the result is destroyed.
+auto set_flag(bool& flag) {
+  flag = true;
+  return absl::Cleanup([&flag] { flag = false; });
+}
 
 ReadOutcome make_refusal(Refusal refusal, std::string reason, std::string store_error = {}) {
   return {.kind = ReadOutcome::Kind::kRefused,
@@ -77,6 +85,7 @@ Task<ReadOutcome> ReadSession::complete_read(PendingRead& read, MemoryOwner owne
   TimePoint fetch_start_time = get_fetch_start_time(read);
   if (read.is_prefetching()) {
     const WaitTimer timer(service_.executor, read.get_waits().pages);
+    const auto flag_reset = set_flag(is_waiting_for_pages_);
     co_await read.finish_prefetch();
   }
   if (read.is_shed()) co_return ReadOutcome{.kind = ReadOutcome::Kind::kShed};
@@ -189,6 +198,7 @@ Task<std::optional<ReadOutcome>> ReadSession::finish_execution(PendingRead& read
     if (progress == Progress::kResultFull) continue;
 
     const WaitTimer timer(service_.executor, read.get_waits().pages);
+    const auto flag_reset = set_flag(is_waiting_for_pages_);
     const Status status = co_await read.fetch_pages(start_time + service_.timeouts.page_fetch_timeout);
     if (has_error_code(status, ErrorCode::kOverloaded)) co_return ReadOutcome{.kind = ReadOutcome::Kind::kShed};
     failed_fetch = status ? FailedWait() : FailedWait{start_time, service_.executor.get_time()};

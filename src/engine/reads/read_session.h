@@ -40,6 +40,7 @@ class ReadSession {
   }
   // True while a read has waited for a snapshot for longer than the default of WAIT.
   [[nodiscard]] bool is_wait_long() const { return is_wait_long_; }
+  [[nodiscard]] bool is_waiting_for_pages() const { return is_waiting_for_pages_; }
   // When a read has last waited for a snapshot.
   [[nodiscard]] TimePoint get_wait_end_time() const { return wait_end_time_; }
 
@@ -91,6 +92,7 @@ class ReadSession {
   Position last_position_ = 0;
   TimePoint snapshot_deadline_ = kNoDeadline;
   bool has_served_read_ = false;
+  bool is_waiting_for_pages_ = false;
   bool is_wait_long_ = false;
   bool is_wait_shortened_ = false;
   bool are_all_waits_shortened_ = false;

@@ -60,6 +60,8 @@ Session::Reception Session::start_receive(std::string_view bytes, TimePoint now,
   requests_.append_input(bytes, now);
   if (blocker_ != Blocker::kNone) {
     admission_.get_detector().record_arrival(requests_.get_byte_count(), now);
+    if (executor_.get_reader().get_session().is_waiting_for_pages() && admission_.try_mark_session(now))
+      shed_earlier_reads();
     has_received_while_queued_ = blocker_ == Blocker::kFairness;
     if (Turn turn = admission_.start_turn(now);
         blocker_ == Blocker::kRequest && wait_ == Wait::kRead && can_run_now(turn)) {
@@ -86,11 +88,14 @@ Session::Reception Session::start_receive(std::string_view bytes, TimePoint now,
 
 void Session::finish_receive(const Reception& reception) {
   if (reception.input_bytes == 0) return;
-  if (reception.must_wait) requests_.retain_input();
+  if (reception.must_wait) {
+    requests_.retain_input();
+    has_received_while_queued_ = reception.turn.is_sheddable;
+  }
   blocker_ = reception.must_wait ? Blocker::kFairness : run_turn(reception.turn, &reception);
   if (blocker_ != Blocker::kNone) {
     admission_.get_detector().start_backlog(reception.input_bytes, reception.turn.start_time);
-    tasks_.spawn(continue_execution());
+    execution_task_.spawn(continue_execution());
   }
   reserve_input();
 }
@@ -326,10 +331,29 @@ Turn Session::start_next_turn() {
   admission_.exclude_wait(
       has_waited_for_command || is_writing ? now : executor_.get_reader().get_session().get_wait_end_time());
   const TimePoint arrival_time = requests_.get_oldest_arrival_time();
-  admission_.check_overload(arrival_time, requests_.get_byte_count(), now);
+  admission_.report_backlog(arrival_time, requests_.get_byte_count(), now);
+  if (admission_.try_mark_session(now)) shed_earlier_reads();
   Turn turn = admission_.start_turn(now);
   turn.oldest_arrival_time = arrival_time;
   return turn;
+}
+
+void Session::shed_earlier_reads() {
+  std::list<DeferredRequest>& requests = requests_.get_deferred_requests();
+  const auto shed_read = [](DeferredRequest& deferred) {
+    deferred.read.reset();
+    deferred.request.verdict = Verdict::kShed;
+  };
+  // The execution is suspended then, and is not the caller.
+  if (executor_.get_reader().get_session().is_waiting_for_pages()) {
+    execution_task_.cancel_all();
+    shed_read(requests.front());
+    blocker_ = Blocker::kFairness;
+    execution_task_.spawn(continue_execution());
+  }
+  for (DeferredRequest& deferred : requests) {
+    if (deferred.read && deferred.read->pending.is_prefetching()) shed_read(deferred);
+  }
 }
 
 bool Session::can_prefetch(const Turn& turn) const {
@@ -397,7 +421,7 @@ void Session::reserve_input() {
   // A backlog near the limit would be copied again for every few requests that have executed.
   if (blocker_ != Blocker::kNone && requests_.get_input().get_bytes().size() > kMaxRequestBytes / 8 * 7)
     return shorten_wait();
-  if (needs_input()) tasks_.spawn(grow_input());
+  if (needs_input()) input_tasks_.spawn(grow_input());
 }
 
 Task<> Session::grow_input() {

@@ -101,6 +101,8 @@ class Session {
 
   Task<> continue_execution();
   Turn start_next_turn();
+  // Once the session's reads have become sheddable, refuses those that still wait for pages without being so.
+  void shed_earlier_reads();
 
   // While a read waits, those after it are parsed and fetch their pages too.
   void prefetch_reads(Turn& turn);
@@ -137,7 +139,8 @@ class Session {
   uint64_t anonymous_offset_ = 0;  // The stream offset at which the session was last authenticated.
   Callback on_change_;
   Signal capacity_changed_;
-  TaskGroup tasks_;
+  TaskGroup execution_task_;
+  TaskGroup input_tasks_;
 };
 
 }  // namespace fstore

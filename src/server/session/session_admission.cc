@@ -14,8 +14,8 @@ constexpr Duration kRenewedMarkDuration = 60s;
 
 // The CPU is congested if a sheddable read has waited this long for its turn. That counts only while such turns average
 // this much useful work, or system calls would displace it.
-constexpr Duration kTargetTurnDelay = 2ms;
-constexpr int64_t kMinServedBytesPerTurn = 4 * kTurnOverheadBytes;
+constexpr Duration kTargetTurnDelay = 8ms;
+constexpr int64_t kMinServedBytesPerTurn = 8 * kTurnOverheadBytes;
 constexpr int64_t kMaxSurplusBytes = 32 * kMinServedBytesPerTurn;
 // A read that has not started after this time is refused.
 constexpr Duration kMaxStartDelay = 25ms;
@@ -112,16 +112,19 @@ void SessionAdmission::update_backlog(size_t unparsed_bytes) {
   worker_.reads.shedder.replace_backlog_bytes(std::exchange(reported_backlog_bytes_, byte_count), byte_count);
 }
 
-void SessionAdmission::check_overload(TimePoint oldest_arrival_time, size_t backlog_bytes, TimePoint now) {
-  LoadShedder& shedder = worker_.reads.shedder;
-  if (now < mark_end_time_ && shedder.is_overloaded(now)) {
+void SessionAdmission::report_backlog(TimePoint oldest_arrival_time, size_t backlog_bytes, TimePoint now) {
+  if (is_marked(now)) {
+    // A backlog near the limit could not grow again.
     if (backlog_bytes < kMaxBacklogBytes / 2) detector_.forget_history(backlog_bytes);
-    return;
+  } else if (detector_.is_open_loop() && now - wait_end_time_ >= kMaxStartDelay) {
+    worker_.reads.shedder.record_backlog(get_delay(oldest_arrival_time, now), backlog_bytes >= kMaxBacklogBytes, now);
   }
-  if (!detector_.is_open_loop() || now - wait_end_time_ < kMaxStartDelay) return;
-  shedder.record_backlog(get_delay(oldest_arrival_time, now), backlog_bytes >= kMaxBacklogBytes, now);
-  if (!shedder.is_overloaded(now)) return;
+}
+
+bool SessionAdmission::try_mark_session(TimePoint now) {
+  if (!worker_.reads.shedder.is_overloaded(now) || now < mark_end_time_ || !detector_.is_open_loop()) return false;
   mark_end_time_ = now + (now - mark_end_time_ < kFirstMarkDuration ? kRenewedMarkDuration : kFirstMarkDuration);
+  return true;
 }
 
 }  // namespace fstore

@@ -34,7 +34,7 @@ class SessionAdmission {
   SessionAdmission& operator=(const SessionAdmission&) = delete;
 
   Turn start_turn(TimePoint now) {
-    const bool is_sheddable = now < mark_end_time_ && worker_.reads.shedder.is_overloaded(now);
+    const bool is_sheddable = is_marked(now);
     TenantView& tenants = worker_.tenants;
     return {.start_time = now,
             .is_sheddable = is_sheddable,
@@ -68,11 +68,16 @@ class SessionAdmission {
   // After a turn or an arrival that leaves or ends a backlog.
   void update_backlog(size_t unparsed_bytes);
   // Before a turn of a session with a backlog.
-  void check_overload(TimePoint oldest_arrival_time, size_t backlog_bytes, TimePoint now);
+  void report_backlog(TimePoint oldest_arrival_time, size_t backlog_bytes, TimePoint now);
+  // Returns true if the session's reads become sheddable now.
+  bool try_mark_session(TimePoint now);
   // The session has waited for a position, for a write or for its client, which is no sign of overload.
   void exclude_wait(TimePoint end_time) { wait_end_time_ = std::max(wait_end_time_, end_time); }
 
  private:
+  [[nodiscard]] bool is_marked(TimePoint now) const {
+    return now < mark_end_time_ && worker_.reads.shedder.is_overloaded(now);
+  }
   [[nodiscard]] Duration get_delay(TimePoint arrival_time, TimePoint now) const {
     return now - std::max(arrival_time, wait_end_time_);
   }
