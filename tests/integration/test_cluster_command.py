@@ -19,10 +19,10 @@ class ClusterCommand:
     def __init__(self, cluster):
         self.cluster = cluster
         self.directory = cluster.directory / "store"
-        base_port = cluster.reserve_ports(len(MEMBER_NAMES)) + 1
-        self.ports = [*range(base_port, base_port + len(MEMBER_NAMES) - 1), base_port - 1]
+        base_port = cluster.reserve_ports(len(MEMBER_NAMES))
+        self.ports = range(base_port, base_port + len(MEMBER_NAMES))
         options = {"data_dir": self.directory, "followers": FOLLOWER_COUNT, "base_port": base_port}
-        self.arguments = [cluster.binary, "cluster", *format_options(options)]
+        self.arguments = [cluster.binary, "cluster", *format_options(options), "--router-port", self.ports[-1]]
 
     def start(self):
         """Returns the process and the fields of its `ready` line."""
@@ -94,13 +94,13 @@ def test_port_in_use(command):
     assert f"{format_address(command.ports[2])}: Address already in use" in result.stderr
 
 
-def test_runs_without_a_router_if_its_default_port_is_in_use(command):
-    with socket.create_server((LOOPBACK, command.ports[-1])):
-        assert (
-            "choose another --router-port" in run_program(*command.arguments, "--router-port", command.ports[-1]).stderr
-        )
-        process, _ = command.start()
-    assert "starting no router" in process.read_log()
+def test_router_takes_no_port_beside_a_chosen_base_port(command):
+    del command.arguments[-2:]
+    process, _ = command.start()
+    port = int(re.search(r"^router=.*:(\d+)$", process.read_log(), re.MULTILINE)[1])
+    assert abs(port - command.ports[0]) > 1000
+    with Client(port) as client:
+        client.write("TABLE.CREATE", "table")
 
 
 @pytest.mark.parametrize("options", [["--latency-profile", "tape"], ["--", "--no-such-option"]], ids=" ".join)

@@ -27,7 +27,7 @@ void add_cluster_command(CLI::App& app, int& exit_code) {
                   "Port of the page store; the primary and the followers use the next ones")
       ->check(CLI::Range(1, 65535));
   command.add_option("--router-port", options->router_port, "Port of the router, or 0 for none")
-      ->default_str("--base-port minus 1");
+      ->default_str("7399, or a free port with another --base-port");
   command.add_option("--latency-profile", options->latency_profile,
                      "Latency of the page store: none, page-server, s3-express or s3");
   command.add_option("--threads", options->thread_count, "Client threads of each node")->check(CLI::Range(1, 256));

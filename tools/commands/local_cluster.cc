@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <netinet/in.h>
 #include <poll.h>
 #include <spdlog/spdlog.h>
 #include <sys/file.h>
@@ -40,6 +41,19 @@ struct Member {
 };
 
 std::string format_address(size_t port) { return fmt::format("127.0.0.1:{}", port); }
+
+// Scripts that choose a --base-port may use the ports beside its range, so the kernel then picks one.
+uint16_t choose_router_port(uint16_t base_port) {
+  constexpr uint16_t kDefaultPort = 7399;
+  if (base_port == LocalClusterOptions().base_port && listen_on_address(format_address(kDefaultPort)))
+    return kDefaultPort;
+  const FileDescriptor probe(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
+  auto* generic_address = reinterpret_cast<sockaddr*>(&address);
+  socklen_t size = sizeof address;
+  FSTORE_CHECK(bind(probe.get(), generic_address, size) == 0 && getsockname(probe.get(), generic_address, &size) == 0);
+  return ntohs(address.sin_port);
+}
 
 bool is_listening(const std::string& address) {
   const auto socket = resolve_address(address).and_then(start_connecting);
@@ -162,12 +176,8 @@ class LocalCluster {
 
  private:
   void add_router() {
-    const size_t port = options_.router_port.value_or(options_.base_port - 1);
+    const size_t port = options_.router_port ? *options_.router_port : choose_router_port(options_.base_port);
     if (port == 0) return;
-    // The default is outside the ports that --base-port has always claimed.
-    if (const auto listener = listen_on_address(format_address(port)); !listener && !options_.router_port) {
-      return spdlog::warn("starting no router: {}; choose a --router-port", listener.error().message);
-    }
     std::vector<std::string> arguments{"router", "--threads", std::to_string(options_.thread_count), "--nodes"};
     for (const Member& node : std::span(members_).subspan(1)) arguments.push_back(node.address);
     SecurityOptions security = options_.security;

@@ -17,7 +17,7 @@ struct LocalClusterOptions {
   std::filesystem::path data_directory;
   size_t follower_count = 8;
   uint16_t base_port = 7400;
-  std::optional<uint16_t> router_port;  // By default the one below `base_port`. 0 for no router.
+  std::optional<uint16_t> router_port;  // 0 for no router.
   std::string latency_profile = "page-server";
   size_t thread_count = 2;
   CpuList reader_cpus;            // Divided among the followers.

@@ -20,6 +20,10 @@ std::string describe_read(const Read& read) {
                      read.checkpoint_id, to_milliseconds(read.receive_time.time_since_epoch()));
 }
 
+bool is_node_known(const Read& read, const CheckerOptions& options) {
+  return !options.are_reads_routed || read.traffic == Traffic::kRoaming;
+}
+
 }  // namespace
 
 template <typename Function>
@@ -108,7 +112,9 @@ void Checker::handle_event(Read&& read) {
   check_session_order(read);
   highest_position_ = std::max(highest_position_, read.position);
   served_.add_observation(read.receive_time, read.position);
-  nodes_[read.node].served_or_reported.add_observation(read.receive_time, read.position);
+  if (is_node_known(read, options_)) {
+    nodes_[read.node].served_or_reported.add_observation(read.receive_time, read.position);
+  }
   if (pending_writes_.empty()) {
     check_answer(std::move(read));
   } else {
@@ -123,7 +129,7 @@ void Checker::check_session_order(const Read& read) {
   session_position = std::max(session_position, read.position);
   if (!read.connect_time) return;
   // A new connection is the only sign of a restart.
-  if (!options_.are_reads_routed || read.traffic == Traffic::kRoaming) {
+  if (is_node_known(read, options_)) {
     check_read_position(Check::kLogOrder, read,
                         nodes_[read.node].served_or_reported.find_position_before(*read.connect_time),
                         "which this node served or reported before the connection opened");

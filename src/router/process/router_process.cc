@@ -36,9 +36,12 @@ RouterProcess::RouterProcess(const RouterProcessOptions& options, const NodeSecu
   thread_options.buffer_limit_bytes /= options.thread_count;
   size_t& upstream_count = thread_options.routing.max_upstream_count;
   upstream_count = std::min(upstream_count, descriptor_count - max_client_count) / options.thread_count;
+  // Only a router that polls is known to have its CPUs to itself.
+  const CpuList cpus = options.busy_poll_time > 0s ? select_thread_cpus(options.thread_count) : CpuList();
   for (EventLoop& loop : loops_) {
     loop.enable_precise_timers();
-    loop.post([&loop, poll_time = options.busy_poll_time] {
+    loop.post([&loop, cpus, index = routers_.size(), poll_time = options.busy_poll_time] {
+      pin_current_thread(cpus, index);
       set_current_thread_slice(kReaderSliceDuration);
       if (poll_time > 0s) loop.enable_busy_polling(poll_time);
     });

@@ -203,6 +203,22 @@ TEST_F(CheckerTest, DetectsANodeThatLosesAReportedPosition) {
   expect_violation(Check::kLogOrder, read);
 }
 
+TEST_F(CheckerTest, AttributesNoRoutedReadToANode) {
+  checker = Checker({.are_reads_routed = true});
+  commit_write(10, {make_schema_change(OperationKind::kCreate), make_put(1, 11)});
+  expect_valid(make_get(20, 1, 11));
+  Read read = make_get(10, 1, 11);
+  read.traffic = Traffic::kRoaming;
+  read.after = 0;
+  read.connect_time = advance_time();
+  expect_valid(read);
+  add_report(NodeState::kServing, 20);
+  read.connect_time = advance_time();
+  expect_violation(Check::kLogOrder, read);
+  read.traffic = Traffic::kShop;
+  expect_valid(read);
+}
+
 TEST_F(CheckerTest, DetectsReusedAndReorderedWritePositions) {
   commit_write(15, {make_put(5, 1)});
   EXPECT_THAT(take_violations(), ElementsAre(Check::kLogOrder));
