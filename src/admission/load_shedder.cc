@@ -13,6 +13,7 @@ namespace {
 constexpr Duration kStandingDelay = 50ms;
 constexpr Duration kOverloadInterval = 400ms;
 // A node that has just started has less capacity while its memory cache fills, and then catches up.
+constexpr Duration kStartupExemptTime = 5s;
 constexpr Duration kStartupTime = 30s;
 constexpr Duration kStartupOverloadDelay = 2500ms;
 constexpr Duration kOverloadHoldTime = 1s;
@@ -33,7 +34,7 @@ double divide_durations(Duration dividend, Duration divisor) {
 }  // namespace
 
 void LoadShedder::record_backlog(Duration delay, bool is_full, TimePoint now) {
-  if (delay < kStandingDelay && !is_full) return;
+  if ((delay < kStandingDelay && !is_full) || now - start_time_ < kStartupExemptTime) return;
   // Time without turns is a stall. Its backlog is measured once the sockets have delivered it, and then has to shrink.
   if (now - std::exchange(report_time_, now) > kOverloadInterval / 2) {
     baseline_time_ = now;

@@ -246,6 +246,9 @@ InfoSection describe_queues(const ServerState& context, const NodeStatus& status
   SectionBuilder section("Queues");
   section.add_queue("cpu", turns);
   section.add_queue("disk", status.disk.read_queue);
+  const StoreLimiter& store = context.node.get_page_fetcher().get_store_limiter();
+  section.add_queue("store", store.get_statistics());
+  section.add_number("store_request_limit", store.get_limit(), "Store requests that clients may have in flight.");
   return section.take_section();
 }
 
