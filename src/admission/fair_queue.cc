@@ -46,7 +46,10 @@ FairQueue::Entry* FairQueue::pop(TimePoint now) {
   Flow& flow = *request_class.turn_order.begin();
   Entry& entry = flow.entries.front();
   virtual_time_ = request_class.start_tag;
-  request_class.virtual_time = flow.start_tag;
+  // It also advances while only new tenants are served, which would otherwise starve every tenant that has had a turn.
+  const double elapsed_time =
+      static_cast<double>(entry.cost_) / flow.weight / static_cast<double>(request_class.entry_count);
+  request_class.virtual_time = std::max(flow.start_tag, request_class.virtual_time + (flow.is_new ? elapsed_time : 0));
   charge_flow(flow, entry.cost_);
   remove_entry(entry);
   admitted_count_.increment();

@@ -57,6 +57,16 @@ TEST_F(FairQueueTest, DividesTurnsByWeightAndCost) {
   EXPECT_NEAR(counts[12], 25, 1);
 }
 
+TEST_F(FairQueueTest, StreamOfNewTenantsDoesNotStarveOneThatHasHadATurn) {
+  const TestEntry& second_entry = push_entries(make_read(10), 2);
+  for (TenantId tenant = 100; tenant < 104; ++tenant) push_entries(make_read(tenant));
+  for (TenantId tenant = 200; tenant < 220; ++tenant) {
+    push_entries(make_read(tenant));
+    pop_entry();
+  }
+  EXPECT_FALSE(second_entry.is_queued());
+}
+
 TEST_F(FairQueueTest, GivesEachClassItsShareWhateverTheTenantCount) {
   for (TenantId tenant = 100; tenant < 200; ++tenant) push_entries(make_read(tenant), 20);
   push_entries({.priority = Priority::kControl, .tenant = 2}, 1000);
