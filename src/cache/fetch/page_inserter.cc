@@ -41,7 +41,9 @@ Task<> PageInserter::insert_collected_pages() {
   for (co_await sleep_for(kInsertionInterval); take_collected_pages(pages); co_await sleep_for(kInsertionInterval)) {
     for (size_t count = 0; const PagePointer& page : pages) {
       observe_page(*page);
-      while (!cache_.try_insert_page(page, PageCache::Admission::kEncoded)) co_await sleep_for(kRetryInterval);
+      // Free memory also admits entries without evidence of their reuse.
+      const auto admission = cache_.is_full() ? PageCache::Admission::kEncoded : PageCache::Admission::kProbation;
+      while (!cache_.try_insert_page(page, admission)) co_await sleep_for(kRetryInterval);
       if (++count % kInsertionsPerYield == 0) co_await yield_to_executor();
     }
   }

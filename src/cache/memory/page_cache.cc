@@ -68,6 +68,15 @@ PageCache::PageUse PageCache::get_page_use(const PageKey& key) const {
   return EvictionPolicy::is_protected(*page) ? PageUse::kProtected : PageUse::kCold;
 }
 
+PageCache::Admission PageCache::choose_successor_admission(std::span<const PageKey> replaced_pages) const {
+  const auto is_encoded = [&](const PageKey& key) {
+    const MutexLock lock(mutex_);
+    const CachedPage* page = table_.find_entry(key);
+    return page != nullptr && page->is_encoded();
+  };
+  return is_full() && std::ranges::any_of(replaced_pages, is_encoded) ? Admission::kEncoded : Admission::kProtected;
+}
+
 bool PageCache::should_admit_page(const CachedPage& page, size_t stored_length, Admission admission) {
   if (page.get_kind() == EntryKind::kIndex || get_free_bytes() > 0) return true;
   const size_t miss_count =
@@ -151,10 +160,8 @@ void PageCache::insert_entry(const CachedPage& page, PagePointer entry, Admissio
 }
 
 bool PageCache::should_protect(const CachedPage& entry, Admission admission) const {
-  // Free memory also admits entries at their first miss, which is not recorded.
   return entry.get_kind() == EntryKind::kIndex || admission == Admission::kProtected ||
-         (admission == Admission::kEncoded && is_full()) ||
-         misses_.has_recent_miss(entry.get_key(), policy_.get_time());
+         admission == Admission::kEncoded || misses_.has_recent_miss(entry.get_key(), policy_.get_time());
 }
 
 bool PageCache::prepare_row_insertion(const CachedPage& row) {

@@ -33,7 +33,7 @@ class PageCache {
     kProtected,
     kNone,
     kRowsFirst,  // Like kProbation, for the pages of a read that will offer its rows.
-    kEncoded,    // For what should_admit_page() and should_admit_row() accept: protected, and encoded in a full cache.
+    kEncoded,    // Like kProtected, and encoded if the cache is full.
   };
   enum class PageUse : uint8_t {
     kAbsent,
@@ -73,6 +73,8 @@ class PageCache {
   [[nodiscard]] PagePointer pin_page(const PageKey& key) const;
   [[nodiscard]] PageUse get_page_use(const PageKey& key) const;
   [[nodiscard]] bool contains_page(const PageKey& key) const { return get_page_use(key) != PageUse::kAbsent; }
+  // Returns kEncoded if one of the pages is encoded, and otherwise kProtected.
+  [[nodiscard]] Admission choose_successor_admission(std::span<const PageKey> replaced_pages) const;
   // Does nothing if the key is cached already, if the page is too large for the cache, or if a bounded number of
   // eviction steps finds only entries in use. If `page` is an encoded entry of this cache, its plain form replaces it.
   void insert_page(const PagePointer& page, Admission admission);
@@ -95,6 +97,7 @@ class PageCache {
   // The spare memory, which may hold pages that nobody has asked for twice. A full cache is always slightly below its
   // capacity, so the last eighth does not count. With a database far beyond the capacity there is none.
   [[nodiscard]] size_t get_free_bytes() const;
+  [[nodiscard]] bool is_full() const;
   [[nodiscard]] size_t get_used_bytes() const { return policy_.get_used_bytes(); }
   [[nodiscard]] size_t get_used_bytes(EntryKind kind) const { return policy_.get_used_bytes(kind); }
   [[nodiscard]] size_t get_encoded_bytes() const { return policy_.get_encoded_bytes(); }
@@ -102,7 +105,6 @@ class PageCache {
  private:
   friend struct PageCacheTestPeer;
 
-  [[nodiscard]] bool is_full() const;
   // Does the part of an insertion that needs no mutex. Allocating can take page faults of milliseconds.
   [[nodiscard]] PagePointer prepare_entry(const PagePointer& page, Admission admission) const;
   // `entry` is the result of prepare_entry().

@@ -29,7 +29,7 @@ class RebuildSink final : public PageSink {
       // The next checkpoints read short-lived pages again to merge them.
       const bool is_protected = lifetime == PageLifetime::kShort || has_hot_row(PageView(bytes.data()));
       cache_.insert_page(CachedPage::create(reference.key, bytes),
-                         is_protected ? Admission::kProtected : Admission::kProbation);
+                         is_protected ? protected_admission_ : Admission::kProbation);
     }
     return reference;
   }
@@ -44,6 +44,7 @@ class RebuildSink final : public PageSink {
   std::span<const PageReference> expected_pages_;
   std::span<const PageKey> replaced_pages_;
   PageCache& cache_;
+  const Admission protected_admission_ = cache_.choose_successor_admission(replaced_pages_);
   std::optional<HotKeys> hot_keys_;
 };
 
@@ -116,7 +117,7 @@ Task<Status> CheckpointWarmer::fetch_remaining_pages(const Catalog& changes, Tim
   std::erase_if(remaining_pages_, [&](const PageReference& page) { return obsolete_page_set_.contains(page.key); });
   TaskGroup tasks;
   Future<Status> fetched =
-      tasks.spawn(fetch_new_pages(fetcher_, std::move(remaining_pages_), Admission::kProtected, deadline));
+      tasks.spawn(fetch_new_pages(fetcher_, std::move(remaining_pages_), Admission::kEncoded, deadline));
   const Status merges_warmed = co_await warm_merged_tables(changes, deadline);
   FSTORE_CO_RETURN_IF_ERROR(co_await fetched);
   co_return merges_warmed;

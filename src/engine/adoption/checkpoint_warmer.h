@@ -15,7 +15,8 @@ namespace fstore {
 // The node already has the rows that the primary wrote, and usually the pages that it merged them with. It therefore
 // repeats the primary's table updates and keeps each page whose checksum equals the primary's. Where an input is not
 // in memory it fetches the new pages: all of them while memory is free, and otherwise the runs and what MergeWarmer
-// selects. A failure here costs cache misses, never a wrong answer.
+// selects. In a full cache, a page is encoded at once if one that it replaces was encoded or evicted. A failure here
+// costs cache misses, never a wrong answer.
 class CheckpointWarmer {
  public:
   // `snapshot` has applied the log up to the newest of the checkpoints, and outlives the warmer.

@@ -57,7 +57,7 @@ Task<Status> MergeWarmer::warm_tables(std::vector<MergedTable> tables, size_t re
     warm_leaves_.push_back(leaf);
   }
   TaskGroup tasks;
-  Future<Status> hot = tasks.spawn(fetch_new_pages(fetcher_, std::move(hot_leaves_), Admission::kProtected, deadline_));
+  Future<Status> hot = tasks.spawn(fetch_new_pages(fetcher_, std::move(hot_leaves_), Admission::kEncoded, deadline_));
   FSTORE_CO_RETURN_IF_ERROR(
       co_await fetch_new_pages(fetcher_, std::move(warm_leaves_), Admission::kProbation, deadline_));
   co_return co_await hot;
@@ -113,6 +113,7 @@ void MergeWarmer::warm_leaves(const MergedTable& table, std::span<const NewSubtr
   for (const Tree& run : table.old_table.runs) recent_rows = merge_rows(recent_rows, collect_rows(run, true));
   const std::vector<Row> base_rows = collect_rows(table.old_table.base, false);
   const HotKeys hot_keys(old_leaves, cache_);
+  const Admission hot_admission = cache_.choose_successor_admission(old_leaves);
 
   std::string bytes;
   for (const NewSubtree& leaf : leaves) {
@@ -124,8 +125,7 @@ void MergeWarmer::warm_leaves(const MergedTable& table, std::span<const NewSubtr
     const bool is_hot = hot_keys.intersects_range(rows.front().key, rows.back().key);
     build_leaf_page(rows, bytes);
     if (bytes.size() == reference.get_plain_length() && compute_hash(bytes) == reference.key.checksum) {
-      cache_.insert_page(CachedPage::create(reference.key, bytes),
-                         is_hot ? Admission::kProtected : Admission::kProbation);
+      cache_.insert_page(CachedPage::create(reference.key, bytes), is_hot ? hot_admission : Admission::kProbation);
     } else if (is_hot) {
       hot_leaves_.push_back(reference);
     } else if (!node.select_rows(base_rows).empty()) {
