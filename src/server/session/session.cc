@@ -299,8 +299,11 @@ Task<> Session::continue_execution() {
   TurnScheduler& turns = worker_.reads.turns;
   uint64_t round_index = turns.get_round_index();
   for (int turn_count = 1; blocker_ != Blocker::kNone; ++turn_count) {
-    Turn queued_turn;
-    if (blocker_ == Blocker::kFairness) co_await turns.wait_for_turn(select_flow(queued_turn));
+    std::optional<CpuFlow> queued_flow;
+    if (blocker_ == Blocker::kFairness) {
+      Turn queued_turn = admission_.start_turn(worker_.executor.get_time());
+      co_await turns.wait_for_turn(queued_flow.emplace(select_flow(queued_turn)));
+    }
     while (blocker_ == Blocker::kCapacity && is_at_capacity()) co_await capacity_changed_.wait();
     if (blocker_ == Blocker::kLargeRequest) co_await requests_.defer_large_request(executor_.get_memory_owner());
     const std::optional<size_t> reply_bytes =
@@ -308,7 +311,7 @@ Task<> Session::continue_execution() {
                                       : std::nullopt;
 
     Turn turn = start_next_turn();
-    turn.flow = queued_turn.flow;
+    turn.flow = queued_flow;
     turn.was_queued = blocker_ == Blocker::kFairness;
     if (reply_bytes) finish_deferred_request(*reply_bytes, turn);
     if (std::exchange(round_index, turns.get_round_index()) != turns.get_round_index() || turn.was_queued)

@@ -33,9 +33,10 @@ CpuFlow SessionAdmission::select_flow(const Request* request, size_t input_bytes
   const TenantId tenant = get_tenant(*request);
   if (const TenantId previous = std::exchange(last_tenant_, tenant); previous != tenant && previous != kNoTenant) {
     mixed_turn_count_ = kMixedTurnCount;
-  } else if (mixed_turn_count_ > 0) {
+  } else if (mixed_turn_count_ > 0 && has_new_first_request_) {
     --mixed_turn_count_;
   }
+  has_new_first_request_ = false;
   // In one queue, overloading connections collect several requests for each system call, and keep the rounds short.
   if (mixed_turn_count_ > 0) return turn.is_sheddable ? CpuFlow{kNoTenant} : connection_flow;
   const bool is_bulk = input_bytes >= kMinBulkInputBytes;

@@ -57,8 +57,9 @@ class SessionAdmission {
   }
   // For the page fetches of an admitted read.
   RequestContext make_context(const Request& request);
-  // A read has its reply, of `reply_bytes`.
+  // A request has its reply, of `reply_bytes`.
   void record_read(const Request& request, size_t work_bytes, size_t reply_bytes, const Turn& turn) {
+    has_new_first_request_ = true;
     if (turn.checks_tenants) [[unlikely]] {
       charge_tenant(request, work_bytes, reply_bytes, turn);
     }
@@ -95,7 +96,8 @@ class SessionAdmission {
   TimePoint wait_end_time_ = kDistantPast;
   size_t reported_backlog_bytes_ = 0;  // Its part of the LoadShedder's.
   TenantId last_tenant_ = kNoTenant;
-  uint32_t mixed_turn_count_ = 0;  // For how many more turns it counts as a connection of many tenants.
+  bool has_new_first_request_ = true;  // Since select_flow().
+  uint32_t mixed_turn_count_ = 4;      // For how many more turns it counts as a connection of many tenants.
   OpenLoopDetector detector_;
 };
 

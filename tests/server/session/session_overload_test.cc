@@ -88,7 +88,7 @@ TEST_F(SessionOverload, AFloodIsRefusedQuicklyWhileTheStoreStaysBusy) {
   EXPECT_GT(database.pages.store.get_traffic().request_count - request_count, 2900);
   EXPECT_GT(counts["flood"].served_count, 1800);
   EXPECT_GT(counts["flood"].refused_count, 6000);
-  EXPECT_LE(counts["flood"].max_latency, 150ms);
+  EXPECT_LE(counts["flood"].max_latency, 250ms);  // An admitted read queues once per level of its tree.
   EXPECT_EQ(counts["other"].refused_count, 0);
   EXPECT_LE(counts["other"].max_latency, 30ms);
 
