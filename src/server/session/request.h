@@ -12,7 +12,15 @@
 namespace fstore {
 
 // Whether a read may start. Reads are checked only under overload, or if a tenant has a limit.
-enum class Verdict : uint8_t { kUnchecked, kAdmitted, kSheddable, kShed, kOverReadLimit, kOverByteLimit };
+enum class Verdict : uint8_t {
+  kUnchecked,
+  kAdmitted,
+  kSheddable,
+  kShed,
+  kShedUnlessCached,
+  kOverReadLimit,
+  kOverByteLimit
+};
 
 // A parsed request. Its views point into the input, or into its DeferredRequest.
 struct Request {

@@ -29,6 +29,14 @@ bool is_login(const Request& request) {
          (request.command->id == CommandId::kAuth || request.command->id == CommandId::kHello);
 }
 
+// A small row in memory costs no more to serve than to refuse.
+void admit_cached_get(Request& request, const FirstLookup& lookup) {
+  if (request.verdict == Verdict::kShedUnlessCached && lookup.row != nullptr &&
+      lookup.row->value.value_or("").size() <= kDeferralCostBytes) {
+    request.verdict = Verdict::kSheddable;
+  }
+}
+
 }  // namespace
 
 Session::Session(SessionWorker& worker, Callback on_change, const Session* previous)
@@ -194,7 +202,8 @@ ParseStop Session::parse_requests(RequestBatch& batch, Turn& turn, size_t max_co
   for (size_t index = begin_index; index < end_index; ++index) {
     Request& request = batch.get_request(index);
     admission_.admit_read(request, permissions, turn);
-    if (request.is_valid_get() && !request.is_refused() && permissions.can_read(request.read.rows.front())) {
+    const bool needs_row = !request.is_refused() || request.verdict == Verdict::kShedUnlessCached;
+    if (request.is_valid_get() && needs_row && permissions.can_read(request.read.rows.front())) {
       batch.add_row(index);
     }
   }
@@ -211,6 +220,7 @@ Session::Blocker Session::execute_batch(RequestBatch& batch, size_t begin_index,
     }
     Request& request = batch.get_request(index);
     FirstLookup lookup = batch.get_lookup(index);
+    admit_cached_get(request, lookup);
     const size_t reply_bytes = replies_.get_byte_count();
     wait_ = executor_.try_execute(request, lookup, turn.start_time);
     if (wait_ == Wait::kNone) {
@@ -389,7 +399,9 @@ void Session::prefetch_reads(Turn& turn) {
 void Session::defer_requests(RequestBatch& batch, size_t begin_index, size_t end_index, bool prefetches, Turn& turn) {
   for (size_t index = begin_index; index < end_index; ++index) {
     DeferredRequest& deferred = requests_.defer_request(batch.get_request(index));
-    prefetches = prefetches && try_prefetch_read(deferred, batch.get_lookup(index), turn);
+    const FirstLookup lookup = batch.get_lookup(index);
+    admit_cached_get(deferred.request, lookup);
+    prefetches = prefetches && try_prefetch_read(deferred, lookup, turn);
   }
 }
 

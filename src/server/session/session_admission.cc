@@ -6,6 +6,7 @@ namespace {
 // About a dozen gets.
 constexpr size_t kMinBulkInputBytes = 768;
 constexpr uint32_t kMixedTurnCount = 16;
+constexpr CpuFlow kMixedOverloadFlow{kNoTenant, 100};  // It stands for many connections.
 
 // A wrong mark must end, because a closed-loop client answers each refusal with a new request. One that is renewed at
 // once was right, and lasts longer.
@@ -38,7 +39,7 @@ CpuFlow SessionAdmission::select_flow(const Request* request, size_t input_bytes
   }
   has_new_first_request_ = false;
   // In one queue, overloading connections collect several requests for each system call, and keep the rounds short.
-  if (mixed_turn_count_ > 0) return turn.is_sheddable ? CpuFlow{kNoTenant} : connection_flow;
+  if (mixed_turn_count_ > 0) return turn.is_sheddable ? kMixedOverloadFlow : connection_flow;
   const bool is_bulk = input_bytes >= kMinBulkInputBytes;
   return {is_bulk ? get_bulk_flow_id(tenant) : tenant, worker_.tenants.get_settings(tenant).weight};
 }
@@ -57,6 +58,7 @@ void SessionAdmission::check_tenant(Request& request, const Permissions& permiss
                          get_delay(request.read.arrival_time, now) > kMaxStartDelay;
     const bool has_share = worker_.reads.shedder.is_within_share(tenant, now) || !worker_.reads.turns.is_contended();
     request.verdict = has_share && !is_late ? Verdict::kSheddable : Verdict::kShed;
+    if (!has_share && !is_late && request.is_valid_get()) request.verdict = Verdict::kShedUnlessCached;
     if (request.verdict == Verdict::kShed) return;
   }
   if (!request.read.reads_rows()) return;
@@ -90,7 +92,7 @@ void SessionAdmission::charge_tenant(const Request& request, size_t work_bytes, 
   LoadShedder& shedder = worker_.reads.shedder;
   shedder.record_work(tenant, settings.weight, work_bytes);
   // A long read has had turns of its own.
-  if (work_bytes > kTurnBytes && worker_.reads.turns.is_restricting() &&
+  if (work_bytes > 4 * kTurnBytes && worker_.reads.turns.is_restricting() &&
       get_delay(request.read.arrival_time, now) > kMaxStartDelay) {
     shedder.record_congestion(work_bytes, now);
   }

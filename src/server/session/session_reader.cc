@@ -101,7 +101,7 @@ void SessionReader::append_reply(const ReadOutcome& outcome, PendingRead& read, 
 }
 
 void SessionReader::refuse_unstarted_read(const Request& request) {
-  if (request.verdict == Verdict::kShed) return shed_read(request.read);
+  if (request.verdict < Verdict::kOverReadLimit) return shed_read(request.read);
   const std::string_view tenant = worker_.tenants.get_tenant_name(request.get_table());
   const TenantLimit limit = request.verdict == Verdict::kOverReadLimit ? TenantLimit::kReads : TenantLimit::kReadBytes;
   refuse_read(Refusal::kUnavailable,
