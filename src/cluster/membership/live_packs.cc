@@ -14,6 +14,12 @@ bool contains_pack(std::span<const PackUsage> sorted_packs, PackId pack) {
   return std::ranges::binary_search(sorted_packs, pack, {}, &PackUsage::pack);
 }
 
+// Returns 0 if all are imported.
+PackId find_last_checkpoint_pack(std::span<const PackUsage> sorted_packs) {
+  const auto end = std::ranges::lower_bound(sorted_packs, kFirstImportPack, {}, &PackUsage::pack);
+  return end != sorted_packs.begin() ? std::prev(end)->pack : 0;
+}
+
 }  // namespace
 
 void LivePacks::set_live_bytes(const PackUsage& usage, bool is_new) {
@@ -30,6 +36,7 @@ void LivePacks::replace_catalog(std::vector<PackUsage> packs) {
   }
   for (const PackUsage& usage : packs) set_live_bytes(usage);
   if (disk_ != nullptr) disk_->replace_catalog(packs);
+  finished_pack_ = find_last_checkpoint_pack(packs);
   has_catalog_ = true;
 }
 
@@ -46,11 +53,12 @@ Task<Status> LivePacks::add_checkpoints(uint64_t base_checkpoint_id, std::vector
     set_live_bytes(usage, new_packs_.contains(usage.pack));
   }
   const std::vector packs(new_packs_.begin(), new_packs_.end());
+  const PackId last_pack = find_last_checkpoint_pack(changes);
   Status status;
   if (disk_ != nullptr) status = co_await disk_->add_checkpoints(base_checkpoint_id, std::move(changes));
   if (status) co_await wait_for_copies(packs, peer_deadline);
   for (const PackId pack : packs) copies_.set_live_bytes(pack, copies_.find_pack(pack).live_bytes, /*is_new=*/false);
-  if (status && !packs.empty()) finished_pack_ = packs.back();
+  if (status) finished_pack_ = std::max(finished_pack_, last_pack);
   co_return status;
 }
 

@@ -156,7 +156,7 @@ Task<> Prewarmer::fill_memory_cache() {
     const bool has_converged = !is_small || pass.fetched_bytes < budget_bytes / kConvergenceDivisor;
     if (!has_failed_request_ && (has_converged || pass_index + 1 >= kMaxPassCount)) break;
     // A damaged page or a withheld pack must not keep the node unready, but the end of an outage is worth waiting for.
-    const bool is_outage = is_store_unavailable_ && !(disk_ != nullptr && disk_->is_filled()) &&
+    const bool is_outage = is_store_unavailable_ && (disk_ == nullptr || !disk_->is_filled()) &&
                            pass.fetched_bytes > cache_.get_used_bytes() / kOutageDivisor;
     if (pass_index + 1 >= kMaxFailedPassCount && !is_outage) break;
     if (has_failed_request_) co_await sleep_for(std::min(pass_index, kMaxFailedPassCount) * kRetryDelayIncrement);

@@ -9,7 +9,6 @@ using testing::IsEmpty;
 
 class HoldingsTest : public SharedCacheFixture {
  protected:
-  // Without a node that has a disk, only the peers' disks can serve it.
   void expect_full_coverage(std::initializer_list<size_t> indexes) {
     for (const size_t index : indexes) {
       SCOPED_TRACE(index);
@@ -18,14 +17,6 @@ class HoldingsTest : public SharedCacheFixture {
       EXPECT_EQ(scan_table(index, "t").size(), 2 * kRowCount);
       EXPECT_THAT(requests, IsEmpty());
     }
-  }
-  // Members learn their shares before they fill, and so get no other packs.
-  void start_together(size_t first_index, size_t last_index) {
-    for (size_t index = first_index; index <= last_index; ++index)
-      inject_fault(index, kGet, "packs/", StoreFault::kHoldRequest);
-    start_followers(first_index, last_index);
-    run_for(1s);
-    for (size_t index = first_index; index <= last_index; ++index) remove_faults(index);
   }
   void rewrite_table() {
     fill_table("t", kRowCount, 'b');

@@ -49,6 +49,14 @@ class SharedCacheFixture : public ClusterFixture {
   void start_followers(size_t first_index, size_t last_index) {
     for (size_t index = first_index; index <= last_index; ++index) get_node(index).start();
   }
+  // Members learn their shares before they fill, and so get no other packs.
+  void start_together(size_t first_index, size_t last_index) {
+    for (size_t index = first_index; index <= last_index; ++index)
+      inject_fault(index, kGet, "packs/", StoreFault::kHoldRequest);
+    start_followers(first_index, last_index);
+    run_for(1s);
+    for (size_t index = first_index; index <= last_index; ++index) remove_faults(index);
+  }
   NodeStatus get_status(size_t index) { return get_node(index).get_node().get_status(); }
   bool are_disks_filled() {
     return std::ranges::all_of(get_cluster().get_nodes(), [](SimulatedNode& node) {

@@ -148,7 +148,7 @@ TEST_F(SharedCacheTest, NodeThatLostItsDiskRefillsItsShareFromPeers) {
 TEST_F(SharedCacheTest, SingleCopiesMoveToNewMembersAndAwayFromAbsentOnes) {
   options_.node.membership.copy_count = 1;
   create_database(4);
-  start_followers(1, 2);
+  start_together(1, 2);
   wait_for_fills();
   download_counts_.clear();
   start_followers(3, 4);
