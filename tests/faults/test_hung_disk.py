@@ -8,6 +8,7 @@ import pytest
 from harness.client import Argument
 from harness.cluster import Cluster, Node
 from harness.pausable_disk import PausableDisk, can_mount_pausable_disk, mount_pausable_disk
+from harness.waiting import wait_until
 
 ROW_COUNT = 8000
 THREAD_COUNT = 4
@@ -42,6 +43,7 @@ def start_filled_follower(cluster: Cluster, cache_directory: object) -> Node:
         threads=THREAD_COUNT, memory_cache="1MiB", cache_dir=cache_directory, disk_cache="128MiB"
     )
     follower.wait_for_info(warm=1, cache_coverage_percent=100)
+    wait_until(lambda: follower.get_info()["disk_cache_bytes"] >= 2000 * ROW_COUNT, "the disk has the rows")
     return follower
 
 
@@ -69,3 +71,16 @@ def test_hung_disk_blocks_no_thread(disk, cluster):
     hit_count = follower.get_info()["disk_cache_hits_total"]
     read_rows_on_every_thread(follower, generator)
     assert follower.get_info()["disk_cache_hits_total"] > hit_count
+
+
+def test_peer_replaces_a_hung_disk(disk, cluster):
+    load_rows(cluster.start_primary())
+    peer = start_filled_follower(cluster, cluster.directory / "cache")
+    follower = start_filled_follower(cluster, disk.directory)
+    wait_until(lambda: follower.get_info()["peer_connections"] >= THREAD_COUNT, "the follower reaches its peer")
+    generator = random.Random(2)
+    with disk.pause():
+        for node in [follower, follower, peer]:
+            read_rows_on_every_thread(node, generator)
+    assert follower.get_info()["reads_peer_total"] > 0
+    assert [node.get_info()["reads_store_miss_total"] for node in [follower, peer]] == [0, 0]

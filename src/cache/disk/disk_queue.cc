@@ -12,9 +12,10 @@ namespace {
 constexpr size_t kPooledBufferBytes = 32 * kKiB;
 // The duration of a longer transfer says little about that of a page.
 constexpr size_t kMaxSampleBytes = 256 * kKiB + DiskDevice::kMaxAlignment;
-// While reads are queued, the depth converges so that the oldest transfer has this age. The device's own queue is not
+// Under overload, the depth converges so that the oldest transfer has this age. The device's own queue is not
 // fair, so this is what an overload costs the tenants that are within their share.
 constexpr Duration kTargetDeviceLatency = 2ms;
+constexpr Duration kOverloadHoldTime = 1s;
 constexpr double kMinDepth = 4;
 constexpr double kDepthStep = 0.125;  // For each finished transfer.
 // A transfer that others overtake, as at a bad sector, fails after this many checks. Long ones get more.
@@ -54,6 +55,7 @@ void DiskQueue::add_statistics(DiskCacheStatistics& statistics) const {
 void DiskQueue::start_read(RangeRead& read) {
   const bool may_start_transfer = queue_.is_empty() && (transfers_.empty() || has_capacity());
   if (try_start_read(read, may_start_transfer, read.start_time)) return queue_.record_immediate_admission();
+  if (read.request->is_sheddable) overload_time_ = read.start_time;
   const TimePoint refusal_time = queue_.get_next_refusal_time();
   queue_.push(read, *read.request, 1 + read.range.length / kPooledBufferBytes, read.start_time);
   if (queue_.get_next_refusal_time() < refusal_time) dispatch_needed_.notify_all();
@@ -153,6 +155,7 @@ void DiskQueue::finish_extent(Transfer& transfer, int64_t result) {
   device_latencies_.record_duration(latency);
   if (transfer.is_latency_sample()) {
     read_latency_.record_latency(std::min(now - transfer.request_time, kStallCheckInterval), now);
+    last_device_latency_ = latency;
     min_device_latency_ = std::min(min_device_latency_, latency);
   }
   if (result < 0) {
@@ -217,12 +220,16 @@ Task<> DiskQueue::dispatch_queued_reads() {
   }
 }
 
-// It looks at the transfers that are still in the device. The latency of finished ones would include the time for which
-// this thread was busy.
+// A device can be slow without being saturated, and a lower depth would then cause a backlog. So the depth falls only
+// under overload. Finished transfers alone would seem slow when this thread was busy, and the oldest one when it is an
+// outlier.
 void DiskQueue::adjust_depth() {
+  const TimePoint finish_time = read_latency_.get_sample_time();
   const Transfer* oldest = find_oldest_transfer();
-  const Duration target = std::max(kTargetDeviceLatency, 2 * min_device_latency_);
-  const bool is_saturated = oldest != nullptr && read_latency_.get_sample_time() - oldest->submission_time > target;
+  const Duration latency =
+      oldest != nullptr ? std::min(last_device_latency_, finish_time - oldest->submission_time) : 0s;
+  const bool is_saturated = finish_time - overload_time_ < kOverloadHoldTime &&
+                            latency > std::max(kTargetDeviceLatency, 2 * min_device_latency_);
   const double change =
       static_cast<double>(std::exchange(finished_count_, 0)) * (is_saturated ? -kDepthStep : kDepthStep);
   depth_ = std::min(std::max(depth_ + change, kMinDepth), static_cast<double>(device_.get_max_read_depth()));

@@ -12,9 +12,9 @@
 
 namespace fstore {
 
-// One executor's reads of the local disk. A device serves its requests in order, so it gets only as many as keep it
-// busy; the others wait in a FairQueue, where they hold no buffer. A read whose range is being transferred already
-// shares that transfer. A short read allocates nothing.
+// One executor's reads of the local disk. A device serves its requests in order, so under overload it gets only as many
+// as keep it busy; the others wait in a FairQueue, where they hold no buffer. A read whose range is being transferred
+// already shares that transfer. A short read allocates nothing.
 class DiskQueue final : public RangeReader {
  public:
   // Called on the executor.
@@ -88,6 +88,8 @@ class DiskQueue final : public RangeReader {
   size_t finished_count_ = 0;                   // Since the depth was adjusted, while reads were queued.
   LatencyEstimator read_latency_;               // Including the wait in the queue.
   Duration min_device_latency_ = kStallCheckInterval;
+  Duration last_device_latency_{};
+  TimePoint overload_time_ = kDistantPast;  // When a sheddable read was last queued.
   Counter hit_count_;
   DurationHistogram device_latencies_;
   Signal dispatch_needed_;

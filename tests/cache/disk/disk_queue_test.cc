@@ -111,6 +111,16 @@ TEST_F(DiskQueueTest, DeviceWithHighLatencyKeepsItsDepth) {
   EXPECT_GE(client.served.values.size(), 9500);
 }
 
+TEST_F(DiskQueueTest, PeriodOfHighLatencyCausesNoBacklog) {
+  Client client{10'000};
+  run_clients({&client}, 100ms);
+  disk_.get_behavior().read_latency = 10ms;
+  executor_.start_timer(executor_.get_time() + 20ms, [this] { disk_.get_behavior().read_latency = 3ms; });
+  client.reads_per_second = 20'000;
+  run_clients({&client});
+  EXPECT_LE(client.served.get_percentile(100), 30ms);
+}
+
 TEST_F(DiskQueueTest, HealthyDiskNeedsNoPeer) {
   add_peer();
   Client client{40'000};
