@@ -34,7 +34,7 @@ Task<Status> PeerSession::serve_message(std::string_view message) {
     const Result<PeerDamageReport> report = decode_peer_message<PeerDamageReport>(message);
     FSTORE_CO_RETURN_IF_ERROR(report);
     const PageReference& page = report->page;
-    if (!has_capacity() || page.length > kMaxPageBytes) co_return Status();
+    if (!has_capacity() || page.saved_bytes > kMaxCompressedPageBytes) co_return Status();
     if (ServedRead* read = start_disk_read({0, page.pack, page.offset, page.length})) read->reported_page = page;
   }
   for (const PeerMessageType type : {PeerMessageType::kRequests, PeerMessageType::kShortRequests}) {

@@ -241,6 +241,15 @@ TEST_F(PeerSourceTest, AsksTheNextOwnerForAnAbsentOrCorruptPage) {
   EXPECT_TRUE(peers_[2]->disk.damaged_pages.empty());
 }
 
+TEST_F(PeerSourceTest, PeerVerifiesALargePageThatIsReportedAsCorrupt) {
+  page_ = make_page(2, kMiB);
+  start_source(1, 1);
+  peers_[0]->disk.bytes[100] ^= 1;
+  EXPECT_EQ(run_load(1).miss_count, 1);
+  scheduler_.run_for(10ms);
+  EXPECT_EQ(peers_[0]->disk.damaged_pages.size(), 1);
+}
+
 TEST_F(PeerSourceTest, NeverDeliversAPageThatTheNetworkCorrupted) {
   start_source(2, 2);
   network_.set_peer_corruption_probability(0.05);
