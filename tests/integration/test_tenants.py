@@ -1,12 +1,13 @@
 """Limits per tenant, the busiest tenants, SLOWLOG, CLIENT LIST and CLIENT KILL."""
 
+import re
 import time
 from contextlib import closing
 
 import pytest
 import redis
 
-from harness.client import WAIT, get_error_code
+from harness.client import WAIT, encode_command, get_error_code
 from harness.ports import LOOPBACK
 from harness.process import run_program
 from harness.security import SecureCluster, wait_for_log
@@ -73,6 +74,25 @@ def test_a_tenant_with_separators_can_be_named(cluster, tmp_path):
     client = cluster.start_primary(tenants_file=tmp_path / "tenants").connect()
     client.write("TABLE.CREATE", "shop:a b:orders")
     assert "reads=0" in get_refusals(client, "shop:a b:orders", 1)[0]
+    assert "reads=0" in client.call("ROW.MGET", 10_000, *["shop:a b:orders", "key"] * 10_000).text
+
+
+def test_one_connection_gets_as_much_cpu_as_another_tenants_hundred(cluster):
+    node = cluster.start_primary(checkpoint_interval="1h", threads=1)
+    client = node.connect()
+    for table in ["flood:orders", "other:orders"]:
+        client.write("TABLE.CREATE", table)
+        client.write("ROW.DEL", table, *(f"deleted{index}" for index in range(20_000)))  # Each scan steps over them.
+    for _ in range(100):
+        node.connect().socket.sendall(encode_command(["ROW.SCAN", "flood:orders", "AFTER", 0]) * 500)
+
+    # One pipeline, so that the counts do not depend on this process's speed.
+    scans = [["ROW.SCAN", "other:orders", "AFTER", 0]] * 200
+    first_info, *replies, last_info = client.call_pipelined([["INFO", "clients"], *scans, ["INFO", "clients"]])
+    first_count, last_count = (int(re.findall(rb"\nreads_total:(\d+)", info)[0]) for info in (first_info, last_info))
+    assert [reply[2] for reply in replies] == [[]] * len(scans)
+    assert last_count < 100 * 500
+    assert last_count - first_count < 20 * len(scans)  # 101 times if connections had equal shares.
 
 
 def test_the_busiest_tenants_are_bounded_and_ranked(cluster):

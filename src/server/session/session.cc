@@ -143,7 +143,8 @@ bool Session::can_run_now(Turn& turn) {
 CpuFlow Session::select_flow(Turn& turn) {
   if (turn.flow) return *turn.flow;
   const std::optional<Request> request = requests_.peek_request(worker_.spare_arguments);
-  return turn.flow.emplace(admission_.select_flow(request ? &*request : nullptr, requests_.get_byte_count(), turn));
+  return turn.flow.emplace(admission_.select_flow(request ? &*request : nullptr, get_login().get_permissions(),
+                                                  requests_.get_byte_count(), turn));
 }
 
 Session::Blocker Session::run_turn(Turn turn, const Reception* reception) {
@@ -196,7 +197,8 @@ ParseStop Session::parse_requests(RequestBatch& batch, Turn& turn, size_t max_co
   const ParseStop stop = requests_.parse_requests(batch, max_count);
   const size_t end_index = batch.get_request_count();
   if (!turn.flow && end_index > begin_index && worker_.reads.turns.is_contended()) {
-    turn.flow = admission_.select_flow(&batch.get_request(begin_index), input_bytes, turn);
+    turn.flow =
+        admission_.select_flow(&batch.get_request(begin_index), get_login().get_permissions(), input_bytes, turn);
   }
   const Permissions& permissions = get_login().get_permissions();
   for (size_t index = begin_index; index < end_index; ++index) {
@@ -238,6 +240,7 @@ Session::Blocker Session::execute_batch(RequestBatch& batch, size_t begin_index,
 
 Session::Blocker Session::execute_deferred_request(Turn& turn) {
   DeferredRequest& deferred = requests_.get_deferred_requests().front();
+  if (!deferred.read) admission_.admit_read(deferred.request, get_login().get_permissions(), turn);
   FirstLookup lookup;
   const size_t reply_bytes = replies_.get_byte_count();
   wait_ = executor_.try_execute(deferred, lookup, turn.start_time);

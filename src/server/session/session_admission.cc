@@ -28,9 +28,11 @@ SessionAdmission::SessionAdmission(SessionWorker& worker, ClientId client, const
   if (previous != nullptr) mark_end_time_ = previous->mark_end_time_;
 }
 
-CpuFlow SessionAdmission::select_flow(const Request* request, size_t input_bytes, const Turn& turn) {
+CpuFlow SessionAdmission::select_flow(const Request* request, const Permissions& permissions, size_t input_bytes,
+                                      const Turn& turn) {
   const CpuFlow connection_flow{client_};
-  if (request == nullptr || request->get_table().empty()) return connection_flow;
+  const std::string_view table = request != nullptr ? request->get_table() : "";
+  if (table.empty() || !permissions.can_read(table)) return connection_flow;
   const TenantId tenant = get_tenant(*request);
   if (const TenantId previous = std::exchange(last_tenant_, tenant); previous != tenant && previous != kNoTenant) {
     mixed_turn_count_ = kMixedTurnCount;

@@ -42,7 +42,7 @@ class SessionAdmission {
                               tenants.limits_any_tenant(TenantLimit::kReadBytes)};
   }
   // For a turn that starts with `request`, which is null if it is incomplete or large, and has `input_bytes` in all.
-  CpuFlow select_flow(const Request* request, size_t input_bytes, const Turn& turn);
+  CpuFlow select_flow(const Request* request, const Permissions& permissions, size_t input_bytes, const Turn& turn);
   void finish_turn(const Turn& turn) {
     TurnScheduler& turns = worker_.reads.turns;
     turn.flow ? turns.record_work(turn.work_bytes, *turn.flow, turn.start_time) : turns.record_work(turn.work_bytes);
