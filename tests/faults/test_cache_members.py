@@ -4,6 +4,8 @@ import os
 import resource
 import shutil
 
+import pytest
+
 from harness.members import count_store_misses, load_tables, spawn_member, write_table
 from harness.transfer import IMPORTED_PACK_PREFIX, generate_tables, run_successfully, write_shuffled_file
 from harness.waiting import wait_until
@@ -45,6 +47,7 @@ def test_members_that_are_unreachable_or_full_hold_no_only_copy(cluster):
     assert count_store_misses(reader, TABLE_COUNT) == 0
 
 
+@pytest.mark.page_store
 def test_zeroed_pack_file_is_not_copied(cluster):
     load_tables(cluster.start_primary(), TABLE_COUNT)
     start_filled_member(cluster, cache_dir=cluster.directory / "zeroed")
@@ -55,6 +58,7 @@ def test_zeroed_pack_file_is_not_copied(cluster):
     assert count_store_misses(follower, TABLE_COUNT) == 0
 
 
+@pytest.mark.page_store
 def test_member_hands_over_its_only_copies_on_sigterm(cluster):
     primary = cluster.start_primary(cache_copies=1)
     leaving, remaining = (start_filled_member(cluster, disk_cache=size) for size in ["4GiB", "1GiB"])
@@ -67,6 +71,7 @@ def test_member_hands_over_its_only_copies_on_sigterm(cluster):
     assert count_store_misses(remaining, TABLE_COUNT) == 0
 
 
+@pytest.mark.page_store
 def test_follower_is_not_ready_without_the_packs_of_an_import_that_has_no_checkpoint(cluster):
     cluster.start_primary()
     no_checkpoints = {"fault": "stall", "methods": ["PUT"], "key_contains": "checkpoints/"}
@@ -81,6 +86,7 @@ def test_follower_is_not_ready_without_the_packs_of_an_import_that_has_no_checkp
     assert follower.get_info()["fill_store_bytes_total"] > 4 * MIB
 
 
+@pytest.mark.page_store
 def test_one_pack_that_the_store_refuses_does_not_keep_a_follower_unready(cluster):
     load_tables(cluster.start_primary(), TABLE_COUNT)
     sizes = cluster.store.list_objects("packs/")
