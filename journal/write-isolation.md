@@ -50,6 +50,27 @@ What remains is the PUT of the record itself, 0.7 s for 64 MiB on profile `s3`, 
 the log would need a new stored format. A follower also needs some microseconds for each schema change, so a record of a million
 *tables* still delays later ones by seconds.
 
+## Results
+
+`bench/measure_write_isolation.py --duration 6` on an idle 32-core AMD EPYC, with profile `s3` and 1 GiB of memory. Three scenarios ran at a
+time. Each figure is the range, over three alternating runs, of the slowest write of a run, in seconds.
+
+| Flood | Another tenant's small write: 0.2.0; now | Its write of 512 KiB | A small write to the flooded table |
+| --- | --- | --- | --- |
+| One put of a million rows, 36 MB | 2.5-3.0; 0.7-0.9 | 2.9-3.1; 1.8-1.9 | 2.5-2.9; 0.7-0.9 |
+| Four puts of 58 MiB, uploads stalled for 4 s | 6.0-6.1; 0.8-0.9 | 6.0-6.1; 2.3-3.2 | Timeout; 0.9 |
+| Values of 16 MiB | 0.6-0.8; 0.4-0.5 | 0.8-7.3; **6.6-6.8** | Refused or 7.7; 0.6-0.8 |
+| Scattered rows | 0.4-0.6; 0.3-0.4 | 0.5-0.6; 0.3-0.4 | Refused; 0.3-0.4 |
+| Schema changes | 0.2-0.3; 0.2-0.3 | 0.2-0.3; 0.2-0.4 | 0.2-0.3; 0.2-0.3 |
+
+During the million rows, 33 to 43 reads with `MAXSTALE 1000 WAIT 0` were refused before, and none now. The write of 512 KiB waits for client
+memory that the flood's waiting writes hold. The account cannot tell tenants apart, since it reserves before a request is parsed. A flood of
+schema changes now gets 60,000 a second instead of 170,000, which is their cost in the log's capacity.
+
+The same runs showed a mistake: with a pause of 50 µs between slices, other writes waited 0.3 to 0.6 s for an import of 100,000
+tables instead of 0.1 to 0.2 s. Slices now only yield. With 200,000 tables on a busy machine, one run each, the waits were 0.35 and 0.45 s
+in 0.2.0, 0.64 and 1.14 s with the pause, and 0.29 and 0.36 s now.
+
 ## What was removed
 
 The limits of 256 MiB of waiting writes, 16 MiB of unsent and 64 MiB of uncommitted segments; sequencing in batches of 1 MiB; polling

@@ -41,7 +41,7 @@ ClusterOptions draw_cluster_options(Random& random) {
   PrimaryOptions& primary = options.node.primary;
   primary.write_timeout = random.draw_duration(300ms, 5s);
   primary.overlay_limit_bytes = random.draw_scaled(4 * kKiB, 4 * kMiB);
-  options.node.slice_cost = random.draw_value<size_t>({3, kDefaultSliceCost});
+  options.node.slices = {random.draw_value<size_t>({3, SliceOptions().cost}), 50us};
   CheckpointOptions& checkpoint = primary.checkpoint;
   checkpoint.interval = random.draw_duration(30ms, 600ms);
   checkpoint.retention = random.draw_duration(100ms, 800ms);

@@ -92,7 +92,7 @@ Node::Node(NodeOptions options, const NodeEnvironment& environment)
                client_memory_,
                shared_cache_.get_coordinator_client(),
                options_.role == StartupRole::kCacheOnly,
-               options_.slice_cost},
+               options_.slices},
       prewarmer_(engine_, environment.store, fetcher_, shared_cache_, get_hot_set_key(options_.advertise_address)),
       hot_set_saver_(engine_.get_key_sampler(), environment.store, prewarmer_, options_.memory_cache_bytes),
       tailer_(replica_),
@@ -247,7 +247,7 @@ Task<> Node::serve_as_primary(Leadership leadership) {
       std::min(options.checkpoint.backlog_limit_bytes, options.overlay_limit_bytes);
   // The other candidate that caused the backoff has not been reachable since, and sees activity only in the store.
   if (first_contact_timeout_ > options_.failover_timeout) options.keepalive_interval = options_.failover_timeout;
-  Primary& primary = primary_.emplace(replica_, options, leadership, *publisher_, *options_.tenants,
+  Primary& primary = primary_.emplace(replica_, options, leadership, *publisher_, *options_.tenants, log_capacity_,
                                       environment_.checkpoint, random_());
   const LocalCoordinatorLink link(publisher_->get_cache_coordinator(), shared_cache_.get_coordinator_client());
   role_changed_.notify_all();
@@ -281,6 +281,7 @@ NodeStatus Node::get_status() const {
   peer_server_.add_statistics(status.peers);
   status.disk = shared_cache_.get_statistics();
   status.placement = placement_.get_placement();
+  status.log_queue = log_capacity_.get_statistics();
   status.is_cache_only = replica_.is_cache_only;
   if (const std::shared_ptr<const Root> root = roots_.get_newest_root()) {
     status.term = root->term;

@@ -40,7 +40,7 @@ struct NodeOptions {
   Duration failover_timeout = 1500ms;
   // A lower bound of every primary's retention. A follower knows only that it exceeds its own snapshot timeout.
   Duration min_retention = 30s;
-  size_t slice_cost = kDefaultSliceCost;
+  SliceOptions slices;
   StoredFormat new_database_format = kNewestStoredFormat;
   DiskCacheOptions disk_cache;  // Unused without NodeEnvironment::disk.
   bool is_peer_hedging_enabled = true;
@@ -144,6 +144,7 @@ class Node final : public NodeApi {
   PrimaryVerifier primary_verifier_;
   std::optional<Follower> follower_;
   std::optional<LogPublisher> publisher_;
+  FairSemaphore log_capacity_{"the log", kLogCapacityBytes};  // Its statistics outlast a term.
   std::optional<Primary> primary_;
   size_t promotion_request_count_ = 0;
   bool is_switchover_due_ = false;  // Once per promotion, so that failing attempts do not keep writes suspended.

@@ -41,6 +41,7 @@ struct NodeStatus {
   std::shared_ptr<const Placement> placement = std::make_shared<const Placement>();
   bool is_cache_only = false;
   PeerStatistics peers;
+  QueueStatistics log_queue;
   NodeId node_id = 0;
   NodeId primary_id = 0;      // Of the node at `primary_address`, or 0.
   std::string primary_error;  // Why `primary_address` is empty.

@@ -14,7 +14,8 @@ constexpr size_t kEstimatedEarlyCutDivisor = 2;
 }  // namespace
 
 Primary::Primary(const Replica& replica, const PrimaryOptions& options, const Leadership& leadership,
-                 LogPublisher& publisher, TenantRegistry& tenants, Executor& checkpoint_executor, uint64_t random_seed)
+                 LogPublisher& publisher, TenantRegistry& tenants, FairSemaphore& log_capacity,
+                 Executor& checkpoint_executor, uint64_t random_seed)
     : replica_(replica),
       options_(options),
       term_(leadership.root.root.term),
@@ -28,7 +29,8 @@ Primary::Primary(const Replica& replica, const PrimaryOptions& options, const Le
                [this](std::shared_ptr<const Segment> segment) { return prepare_commit(std::move(segment)); }}),
       verifier_(replica, term_, writer_),
       feedback_(std::make_shared<CheckpointFeedback>(tenants.get_rule())),
-      sequencer_(replica, writer_, *feedback_, tenants, {options.write_timeout, options.overlay_limit_bytes}),
+      sequencer_(replica, writer_, *feedback_, tenants, log_capacity,
+                 {options.write_timeout, options.overlay_limit_bytes}),
       full_store_gate_(replica, options.checkpoint),
       checkpointer_(std::make_unique<Checkpointer>(
           CheckpointContext{replica.store, replica.errors, replica.roots, replica.fetcher, replica.engine},

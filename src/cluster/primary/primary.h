@@ -26,7 +26,7 @@ class Primary {
  public:
   // Starts at once. `publisher` outlives it.
   Primary(const Replica& replica, const PrimaryOptions& options, const Leadership& leadership, LogPublisher& publisher,
-          TenantRegistry& tenants, Executor& checkpoint_executor, uint64_t random_seed);
+          TenantRegistry& tenants, FairSemaphore& log_capacity, Executor& checkpoint_executor, uint64_t random_seed);
 
   Sequencer& get_sequencer() { return sequencer_; }
   WriteSuspension& get_write_suspension() { return write_suspension_; }

@@ -10,15 +10,13 @@ namespace {
 
 using Outcome = WriteResult::Outcome;
 
-// Bounds the uncommitted records, behind which every new one waits: their bytes, and the time to apply them. One
-// write takes at most half, so that others are on their way to the store beside it.
-constexpr size_t kLogCapacityBytes = 32 * kMiB;
 constexpr size_t kLogBytesPerCpuCost = 256;
 constexpr int kChecksPerTimeout = 20;
 // A tenant overloads the checkpoints once this many writes wait for its share, one for this fraction of the timeout.
 constexpr size_t kOverloadWriteCount = 1024;
 constexpr int kOverloadTimeoutDivisor = 5;
 
+// One write takes less than half, so that others are on their way to the store beside it.
 size_t compute_log_cost(const TransactionSize& size) {
   return std::min(size.overlay_bytes + kLogBytesPerCpuCost * size.cpu_cost, kLogCapacityBytes / 2 - 1);
 }
@@ -30,7 +28,7 @@ tl::unexpected<Error> make_refusal(std::string_view reason) {
 }  // namespace
 
 Sequencer::Sequencer(const Replica& replica, LogWriter& writer, CheckpointFeedback& feedback, TenantRegistry& tenants,
-                     const SequencerOptions& options)
+                     FairSemaphore& log_capacity, const SequencerOptions& options)
     : replica_(replica),
       writer_(writer),
       feedback_(feedback),
@@ -39,7 +37,7 @@ Sequencer::Sequencer(const Replica& replica, LogWriter& writer, CheckpointFeedba
       reader_(replica.reclaimer),
       pack_checker_(replica.store),
       overlay_shares_(options.overlay_limit_bytes),
-      log_capacity_("the log", kLogCapacityBytes) {
+      log_capacity_(log_capacity) {
   const std::shared_ptr<const Snapshot> snapshot = replica_.engine.get_snapshot();
   schema_ = {snapshot->names, snapshot->point.next_table_id, snapshot->leases};
   if (snapshot->point.position > snapshot->checkpoint.point.position) {
@@ -159,7 +157,7 @@ Task<Result<Sequencer::Turn>> Sequencer::validate_in_slices(const Write& write, 
       co_await preparation_turn_.acquire_permit(write.request, write.size.cpu_cost);
   FSTORE_CO_RETURN_IF_ERROR(preparation_permit);
   record_rare_branch("transaction validated in slices");
-  TransactionPreparation preparation(write.transaction, write.size, replica_.slice_cost, schema_, uncommitted_rows_,
+  TransactionPreparation preparation(write.transaction, write.size, replica_.slices.cost, schema_, uncommitted_rows_,
                                      conditions);
   preparation_ = &preparation;
   const absl::Cleanup end_preparation = [this] {
@@ -168,7 +166,7 @@ Task<Result<Sequencer::Turn>> Sequencer::validate_in_slices(const Write& write, 
   };
   // The first pause lets the writes proceed that the previous preparation has held up.
   for (bool is_prepared = false; !is_prepared;) {
-    co_await sleep_for(kSliceGap);
+    co_await sleep_for(replica_.slices.pause);
     if (get_current_time() >= write.request.deadline)
       co_return make_refusal("timeout while validating the transaction");
     const ReadSection section(reader_);
@@ -227,7 +225,7 @@ void Sequencer::append_write(Write write, Turn turn, OverlayShares::Reservation 
 }
 
 bool Sequencer::is_large(const Write& write) const {
-  return write.size.cpu_cost > replica_.slice_cost && write.transaction.size() > 1;
+  return write.size.cpu_cost > replica_.slices.cost && write.transaction.size() > 1;
 }
 
 ConditionReader Sequencer::create_condition_reader() {

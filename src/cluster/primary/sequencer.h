@@ -15,6 +15,9 @@
 
 namespace fstore {
 
+// Bounds the uncommitted records, behind which every new one waits: their bytes, and the time to apply them.
+inline constexpr size_t kLogCapacityBytes = 32 * kMiB;
+
 struct SequencerOptions {
   Duration write_timeout;
   size_t overlay_limit_bytes;
@@ -30,7 +33,7 @@ class Sequencer {
  public:
   // The engine is at the writer's committed position.
   Sequencer(const Replica& replica, LogWriter& writer, CheckpointFeedback& feedback, TenantRegistry& tenants,
-            const SequencerOptions& options);
+            FairSemaphore& log_capacity, const SequencerOptions& options);
 
   void submit_write(ClientId client, Transaction transaction, Promise<WriteResult> reply);
   // The names after the segment `sequence`, which is the next to commit, or null if it changes no schema.
@@ -107,7 +110,7 @@ class Sequencer {
   RowVersions row_versions_;
 
   OverlayShares overlay_shares_;
-  FairSemaphore log_capacity_;
+  FairSemaphore& log_capacity_;
   FairSemaphore preparation_turn_{"the validation of large transactions", 1};
   TransactionPreparation* preparation_ = nullptr;
   // Until these times, the tenants' writes are refused instead of waiting for a checkpoint.

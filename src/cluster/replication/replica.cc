@@ -5,9 +5,9 @@
 namespace fstore {
 
 Task<> stage_segment(const Replica& replica, std::shared_ptr<const Segment> segment, const TableNames* names) {
-  while (!replica.engine.stage_segment_slice(segment, names, replica.slice_cost)) {
+  while (!replica.engine.stage_segment_slice(segment, names, replica.slices.cost)) {
     record_rare_branch("segment applied in slices");
-    co_await sleep_for(kSliceGap);
+    co_await sleep_for(replica.slices.pause);
   }
 }
 

@@ -21,7 +21,7 @@ struct Replica {
   MemoryAccount& client_memory;
   CoordinatorClient& membership;
   bool is_cache_only = false;  // It holds packs for its peers, and needs no log.
-  size_t slice_cost = kDefaultSliceCost;
+  SliceOptions slices;
 };
 
 // Repeats Engine::stage_segment_slice() until it is complete, and lets the executor run other work in between.

@@ -9,8 +9,11 @@ namespace fstore {
 // Large records are validated and applied in slices. Their unit of cost is one row, and a slice takes a few
 // milliseconds.
 inline constexpr size_t kSchemaChangeCost = 16;
-inline constexpr size_t kDefaultSliceCost = 16384;
-inline constexpr Duration kSliceGap = 50us;
+struct SliceOptions {
+  size_t cost = 16384;
+  // For virtual time, in which a slice itself takes none. Real pauses doubled the time to apply an import.
+  Duration pause{};
+};
 
 // The progress of applying one committed segment. Nothing is visible before the engine publishes the result, because
 // readers of the memtable ignore what is newer than their snapshot.

@@ -245,6 +245,7 @@ InfoSection describe_queues(const ServerState& context, const NodeStatus& status
   for (const TurnScheduler* scheduler : context.turn_schedulers) turns += scheduler->get_statistics();
   SectionBuilder section("Queues");
   section.add_queue("cpu", turns);
+  section.add_queue("log", status.log_queue);
   section.add_queue("disk", status.disk.read_queue);
   const StoreLimiter& store = context.node.get_page_fetcher().get_store_limiter();
   section.add_queue("store", store.get_statistics());

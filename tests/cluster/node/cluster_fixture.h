@@ -27,6 +27,7 @@ class ClusterFixture : public testing::Test, private BranchObserver {
     spdlog::set_level(spdlog::level::err);
     BranchObserver::current = this;
     options_.node.primary.checkpoint.retention = kRetention;
+    options_.node.slices.pause = 50us;
     // The values of fill_table() would shrink to nothing, and the scenarios with them.
     options_.node.primary.checkpoint.compresses_pages = false;
   }

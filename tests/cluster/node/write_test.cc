@@ -133,7 +133,7 @@ TEST_F(WriteTest, RememberedConditionSeesWriteThatOvertookIt) {
 
 TEST_F(WriteTest, LargeTransactionDelaysNeitherOtherWritesNorHeartbeatsAndAppearsAtOnce) {
   constexpr size_t kRowCount = 40'000;
-  options_.node.slice_cost = 1;  // Validation then takes 6 s, and application 2 s.
+  options_.node.slices = {1, 50us};  // Validation then takes 6 s, and application 2 s.
   start_cluster();
   CommandLine command{"ROW.PUT", "t"};
   for (size_t index = kRowCount; index-- > 0;) command.insert(command.end(), {make_key(index), "v"});
