@@ -106,7 +106,7 @@ std::vector<IndexEntry> parse_entries(PageView page) {
   entries.reserve(page.get_entry_count());
   for (std::string_view previous_key; entries.size() < page.get_entry_count();) {
     const std::string_view key = page.get_key(entries.size());
-    const auto shared_end = std::ranges::mismatch(key, std::exchange(previous_key, key)).in1;
+    const char* shared_end = std::ranges::mismatch(key, std::exchange(previous_key, key)).in1;
     entries.push_back({key, static_cast<size_t>(shared_end - key.begin()), page.get_child(entries.size())});
   }
   return entries;

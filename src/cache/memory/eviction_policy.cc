@@ -14,7 +14,6 @@ constexpr size_t kMaxSlabEntryBytes = 14 * kKiB;
 constexpr size_t kPeriodBytes = size_t{1} << 26;
 // Bounds the time for which a former hot set stays.
 constexpr uint8_t kMaxPaidPeriodCount = 4;
-constexpr size_t kRelocationPeriod = 2;
 constexpr size_t kProbationDivisor = 16;
 constexpr size_t kIndexDivisor = 4;
 constexpr size_t kUpperIndexDivisor = 8;
@@ -109,8 +108,7 @@ EvictionPolicy::Decision EvictionPolicy::visit_next_entry() {
     entry.is_incompressible_ = true;  // Otherwise it is replaced.
     return {entry, Action::kEncode};
   }
-  const bool is_in_slab = get_entry_charge(entry) <= kMaxSlabEntryBytes;
-  return {entry, is_in_slab && ++kept_entry_count_ % kRelocationPeriod == 0 ? Action::kRelocate : Action::kKeep};
+  return {entry, get_entry_charge(entry) <= kMaxSlabEntryBytes ? Action::kRelocate : Action::kKeep};
 }
 
 void EvictionPolicy::set_capacity_bytes(size_t capacity_bytes) {

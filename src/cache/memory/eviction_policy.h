@@ -108,7 +108,6 @@ class EvictionPolicy {
 
   std::array<Queue, kObsoleteQueue + 1> queues_;
   uint64_t nonempty_queue_mask_ = 0;
-  size_t kept_entry_count_ = 0;
   size_t upper_index_bytes_ = 0;  // Of the pages above level 1.
   std::array<std::atomic<size_t>, kEntryKindCount> kind_bytes_{};
   std::atomic<size_t> encoded_bytes_ = 0;

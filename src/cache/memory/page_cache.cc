@@ -18,6 +18,8 @@ constexpr size_t kMinRowMissCount = 2;
 constexpr size_t kMinScannedPageMissCount = 3;
 constexpr size_t kMinRowPageMissCount = 5;
 constexpr uint32_t kPeriodsPerRowWindow = 2;
+// Such a leaf is usually a whole run, which every read of its table needs.
+constexpr size_t kMaxSmallLeafBytes = 4 * kKiB;
 constexpr size_t kMaxDictionaryBytes = 32 * kKiB;
 constexpr size_t kDictionaryDivisor = 64;
 // A database of up to this many times the capacity may fit when it is compressed.
@@ -79,9 +81,11 @@ PageCache::Admission PageCache::choose_successor_admission(std::span<const PageK
 
 bool PageCache::should_admit_page(const CachedPage& page, size_t stored_length, Admission admission) {
   if (page.get_kind() == EntryKind::kIndex || get_free_bytes() > 0) return true;
+  if (!is_full() && page.get_bytes().size() <= kMaxSmallLeafBytes) return true;
   const size_t miss_count =
       misses_.record_miss(page.get_key(), policy_.get_time(), EvictionPolicy::get_period(stored_length));
-  return miss_count >= (admission == Admission::kRowsFirst ? kMinRowPageMissCount : kMinScannedPageMissCount);
+  const bool counts_repeated_rows = admission == Admission::kRowsFirst && is_full();
+  return miss_count >= (counts_repeated_rows ? kMinRowPageMissCount : kMinScannedPageMissCount);
 }
 
 bool PageCache::should_admit_row(TableId table, const HashedKey& key, const Row& row) {

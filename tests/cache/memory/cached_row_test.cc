@@ -13,9 +13,10 @@ constexpr TableId kTable = 7;
 
 class CachedRowTest : public testing::Test {
  protected:
-  void insert_row(std::string_view key, std::string_view value, uint64_t checkpoint_id) {
+  void insert_row(std::string_view key, std::string_view value, uint64_t checkpoint_id,
+                  PageCache::Admission admission = PageCache::Admission::kProtected) {
     cache_.insert_page(CachedRow::create(kTable, HashedKey(key), value, checkpoint_id, CachedPage::Lifetime::kCached),
-                       PageCache::Admission::kProtected);
+                       admission);
   }
   std::optional<std::string> find_row(std::string_view key, uint64_t checkpoint_id) {
     const SectionBuffer::Scope scope;
@@ -33,6 +34,7 @@ class CachedRowTest : public testing::Test {
     cache_.start_row_update(std::nullopt, checkpoint_id);
     cache_.finish_row_update();
   }
+  void compare_rows_with_checkpoints();
 
   uint64_t page_count_ = 0;
   Reclaimer reclaimer_;
@@ -94,7 +96,7 @@ TEST_F(CachedRowTest, RowOutlastsLargerPagesButNotForever) {
 }
 
 // Readers of any adopted checkpoint insert and look up rows between the steps of adoptions, failed ones and restarts.
-TEST_F(CachedRowTest, NeverDiffersFromTheCheckpoint) {
+void CachedRowTest::compare_rows_with_checkpoints() {
   std::mt19937_64 random(1);  // NOLINT(cert-msc51-cpp): seeded on purpose.
   const auto draw_key = [&] { return std::to_string(random() % 16); };
   std::vector<std::map<std::string, std::string>> checkpoints(2);
@@ -118,7 +120,7 @@ TEST_F(CachedRowTest, NeverDiffersFromTheCheckpoint) {
   for (int step = 0; step < 5000; ++step) {
     if (random() % 8 != 0) {
       checkpoints.push_back(checkpoints.back());
-      const auto& [key, value] = log.emplace_back(draw_key(), random() % 4 == 0 ? "" : std::to_string(step));
+      const auto& [key, value] = log.emplace_back(draw_key(), random() % 4 == 0 ? "" : fmt::format("{:.<200}", step));
       value.empty() ? void(checkpoints.back().erase(key)) : void(checkpoints.back()[key] = value);
     }
     const uint64_t id = checkpoints.size() - 1;
@@ -142,6 +144,30 @@ TEST_F(CachedRowTest, NeverDiffersFromTheCheckpoint) {
     run_readers();
   }
   EXPECT_GT(hit_count, 10'000);
+}
+
+TEST_F(CachedRowTest, NeverDiffersFromTheCheckpoint) { compare_rows_with_checkpoints(); }
+
+TEST_F(CachedRowTest, NeverDiffersFromTheCheckpointWhileRowsAreEncodedAndEvicted) {
+  cache_.set_capacity_bytes(2 * kKiB);
+  compare_rows_with_checkpoints();
+  EXPECT_GT(cache_.get_counters().get_encoded_hit_count(EntryKind::kRow), 1000);
+}
+
+TEST_F(CachedRowTest, LateDecodingOfAHotRowDoesNotUndoItsUpdate) {
+  restart(1);
+  const std::string old_value(200, 'o');
+  for (int index = 0; cache_.get_encoded_bytes() == 0; ++index) {
+    insert_row(std::to_string(index), old_value, 1, PageCache::Admission::kEncoded);
+  }
+  insert_row("key", old_value, 1, PageCache::Admission::kEncoded);
+  const PagePointer hot_row = cache_.find_row_entry(kTable, HashedKey("key"), 1);
+  ASSERT_TRUE(hot_row && hot_row->is_encoded());
+  ASSERT_TRUE(cache_.start_row_update(1, 2));
+  cache_.update_row(kTable, {"key", "new"});
+  cache_.finish_row_update();
+  cache_.insert_page(hot_row, PageCache::Admission::kEncoded);
+  EXPECT_EQ(find_row("key", 2), "new");
 }
 
 }  // namespace

@@ -15,7 +15,7 @@ using Admission = PageCache::Admission;
 // Reads leaves as a node with a disk cache does.
 class EvictionPolicyTest : public testing::Test {
  protected:
-  static constexpr size_t kValueBytes = 1900;
+  static constexpr size_t kValueBytes = 5000;
   static constexpr size_t kPlainCapacity = 500;  // In leaves.
 
   // A value has `random_bytes` that do not compress.
@@ -66,7 +66,7 @@ class EvictionPolicyTest : public testing::Test {
   std::mt19937_64 random_{1};
   Reclaimer reclaimer_;
   Reclaimer::Reader reader_{reclaimer_};
-  PageCache cache_{kPlainCapacity * 2 * kKiB, reclaimer_};
+  PageCache cache_{kPlainCapacity * 5 * kKiB, reclaimer_};
 };
 
 TEST_F(EvictionPolicyTest, NothingIsEncodedWhileEverythingFits) {
@@ -102,8 +102,12 @@ TEST_F(EvictionPolicyTest, EncodedLeavesBecomePlainWhenTheyBecomeHot) {
   count_misses(leaves, 50);
   const auto hot_leaves = std::span(leaves).first(kPlainCapacity * 3 / 4);
   EXPECT_GT(count_encoded_hits(hot_leaves), hot_leaves.size());
-  count_misses(hot_leaves, 400);
+  std::vector<PageKey> hot_keys;
+  std::ranges::transform(hot_leaves, std::back_inserter(hot_keys), &CachedPage::get_key);
+  EXPECT_EQ(cache_.choose_successor_admission(hot_keys), Admission::kEncoded);
+  count_misses(hot_leaves, 800);
   EXPECT_EQ(count_encoded_hits(hot_leaves), 0);
+  EXPECT_EQ(cache_.choose_successor_admission(hot_keys), Admission::kProtected);
 }
 
 TEST_F(EvictionPolicyTest, FollowsAMovingHotSetAmongColdReads) {
@@ -120,7 +124,7 @@ TEST_F(EvictionPolicyTest, FollowsAMovingHotSetAmongColdReads) {
 // A sweep of a large cache would hold its mutex for seconds.
 TEST_F(EvictionPolicyTest, InsertionGivesUpInsteadOfVisitingEveryEntry) {
   constexpr size_t kLeafCount = 10'000;
-  PageCache cache(kLeafCount * 2 * kKiB, reclaimer_);
+  PageCache cache(kLeafCount * 5 * kKiB, reclaimer_);
   for (const PagePointer& leaf : make_leaves(kLeafCount, 8)) {
     cache.insert_page(leaf, Admission::kProtected);
     for (int count = 0; count < 20; ++count) std::ignore = cache.count_hit(*cache.find_entry(leaf->get_key()));

@@ -3,6 +3,7 @@
 
 #include "engine/table/tree_walker.h"
 #include "stored_table.h"
+#include "support/fake_disk_source.h"
 
 namespace fstore {
 namespace {
@@ -49,7 +50,7 @@ class ReadCostTest : public testing::Test {
   ReadCost measure_read(absl::FunctionRef<bool(const Snapshot&, PageLoader&)> attempt) {
     PageEnvironment& pages = table_.pages;
     PageCache cache(16 * kMiB, pages.reclaimer);
-    PageFetcher fetcher(pages.executor, pages.store, cache);
+    PageFetcher fetcher(pages.executor, pages.executor, pages.store, cache, cache_sources_);
     PageLoader loader(fetcher, PageLoader::Mode::kReader);
     if (cached_pages_ != CachedPages::kNone) fill_cache(cache);
     Snapshot snapshot;
@@ -139,6 +140,7 @@ class ReadCostTest : public testing::Test {
 
   StoredTable table_{kLayout, 64 * kMiB};
   RowModel model_;
+  std::vector<CacheSource*> cache_sources_;
   CachedPages cached_pages_ = CachedPages::kNone;
 };
 
@@ -235,6 +237,29 @@ TEST_F(ReadCostTest, GetFetchesOnlyTheLeafOfTheTreeThatHasTheRow) {
   size_t page_count = 0;
   for (size_t number = 1; number < 5000; number += 10) page_count += measure_gets({format_key(number)}).page_count;
   EXPECT_LE(page_count, 500 + 10) << "only false positives of the filter may fetch a second leaf";
+}
+
+TEST_F(ReadCostTest, ScanFromADiskReadsAnUncertainLeafOnlyWithItsNeighbor) {
+  FakeDiskSource disk;
+  const auto measure_scans = [&](bool has_disk) {
+    for (const auto& [pack, pages] : table_.sink.pack_pages) {
+      disk.packs[pack] = *table_.pages.bucket.get_object({get_pack_key(pack)})->body;
+    }
+    cache_sources_.assign(has_disk ? 1 : 0, &disk);
+    ReadCost total;
+    for (size_t number = 0; number < 1000; number += 7) {
+      const ReadCost cost = measure_scan({{format_key(number)}, Direction::kForward, 20});
+      total.round_count += cost.round_count;
+      total.range_count += cost.range_count;
+    }
+    return total;
+  };
+  table_.layout.merge_threshold_bytes = 0;
+  cached_pages_ = CachedPages::kInterior;
+  put_rows(0, 1100, 500);
+  EXPECT_EQ(measure_scans(true).round_count, measure_scans(false).round_count);
+  put_rows(0, 1100, 499, 30);  // Every other leaf moves to another pack.
+  EXPECT_LT(measure_scans(true).range_count, measure_scans(false).range_count * 19 / 20);
 }
 
 // Half of the writes are appends, 40% update recent rows, and 10% are scattered.
