@@ -14,6 +14,7 @@ the operations that it needed failed two thirds of its reads beside idle peers, 
 | Return to an avoided copy | Probes that no client waits for | Letting the estimate decay, on paper: each return would expose a millisecond of reads. |
 | When to hedge | After twice the *other* copy's expected latency | See below. |
 | A refusal | Another copy within the budget, never the store | The store, which cannot take a disk's load. |
+| Peers that answer, but take over 200 ms | The store replaces a pack's only holder. Several slow holders mean overload, so the read waits. | The store in both cases, as before: a zone with two copies then spilled its backlog. |
 | A peer's memory | A request for one page has its key, and may get the plain page | Keeping stored bytes in memory for peers. |
 
 ## Wrong guesses
@@ -36,9 +37,11 @@ for the limited follower, which needs about 10,000 operations a second:
 
 | Its disk | Version | Failed reads | From the store | p99, ms |
 | --- | --- | --- | --- | --- |
-| Unlimited | 0.2.0; new | 0; 0 | 0; 0 | 3.2; 3.6 |
-| 2,500 a second | 0.2.0; new | 115,706; 0 | 0; 0 | Over 5,000; 4.7 |
-| 1 a second | 0.2.0; new | 0; 0 | 1,005; 0 | 175; 4.8 |
+| Unlimited | 0.2.0; new | 0; 0 | 0; 0 | 3.2; 1.4 |
+| 2,500 a second | 0.2.0; new | 115,706; 0 | 0; 0 | Over 5,000; 2.4 |
+| 1 a second | 0.2.0; new | 0; 0 | 1,005; 0 | 175; 1.6 |
+
+The other follower of the new version had 1.3, 1.2 and 1.2 ms.
 
 Three followers with two copies at 12,000 reads/s, while `tc` limited what the third sends to 5 MB/s. The p99 of the other two in three
 alternating pairs of 8 s; no read failed or reached the store:
@@ -47,8 +50,3 @@ alternating pairs of 8 s; no read failed or reached the store:
 | --- | --- | --- |
 | Unlimited | 0.94, 2.5, 2.7 | 0.83, 2.6, 2.8 |
 | 5 MB/s | 1.24, 2.4, 2.3 | 1.18, 2.4, 2.4 |
-
-## Open
-
-A peer whose estimate exceeds 200 ms counts as slower than the store. If every holder of a pack is that overloaded before shedding has
-begun, its reads do reach the store.

@@ -31,15 +31,22 @@ RangeReader* CopySelector::select_reader(const PageRun& run, absl::FunctionRef<b
     return !readers.empty() && readers[0]->get_tier() == PageTier::kDisk && get_latency(readers[0]) <= latency_limit;
   };
   RangeReaders readers;
+  size_t copy_count = 0;
   for (CacheSource* source : sources_) {
+    const size_t earlier_count = readers.size();
     source->add_readers(run.get_pack(), priority_, readers);
+    copy_count += readers.size() - earlier_count;
     readers.erase(std::ranges::remove_if(readers, was_asked).begin(), readers.end());
     if (is_local_within(readers, local_margin)) return readers[0];
   }
 
   Duration best_latency = Duration::max();
   for (const RangeReader* reader : readers) best_latency = std::min(best_latency, get_latency(reader));
-  const Duration latency_limit = best_latency == Duration::max() ? Duration::zero() : kSlowFactor * best_latency;
+  // One peer that is far slower than the store may have a fault. If several copies are, they are overloaded.
+  const bool is_store_better =
+      best_latency == Duration::max() ||
+      (copy_count == 1 && readers[0]->get_tier() == PageTier::kPeer && best_latency > kSlowFactor * attempt_timeout_);
+  const Duration latency_limit = is_store_better ? Duration::zero() : kSlowFactor * best_latency;
   const bool is_local = is_local_within(readers, latency_limit + local_margin);
   RangeReaders fast_readers;
   for (RangeReader* reader : readers) {

@@ -121,7 +121,8 @@ void PageFetcher::admit_page(PageRead& read, const FetchOptions& options) {
   if (options.request.priority == Priority::kBackground) {
     page = CachedPage::make_cacheable(std::move(page));
     cache_.insert_page(page, options.admission);
-  } else if (cache_.should_admit_page(*page, read.reference.length, options.admission)) {
+  } else if (options.admission != PageCache::Admission::kNone &&
+             cache_.should_admit_page(*page, read.reference.length, options.admission)) {
     inserter_.insert_later(page);
   }
 }

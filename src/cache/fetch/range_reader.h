@@ -61,7 +61,7 @@ class RangeReader {
   virtual ~RangeReader() = default;
 
   [[nodiscard]] virtual PageTier get_tier() const = 0;
-  // Of a read that starts now. Absent if the disk does not respond, or is slower than the store.
+  // Of a read that starts now. Absent if the disk does not respond.
   [[nodiscard]] virtual std::optional<Duration> estimate_latency(TimePoint now) const = 0;
   // The read finishes after this call has returned. It fails if the disk stops responding.
   virtual void start_read(RangeRead& read) = 0;

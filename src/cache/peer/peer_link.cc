@@ -78,9 +78,8 @@ bool PeerLink::is_connecting(TimePoint now) const {
 
 std::optional<Duration> PeerLink::estimate_latency(TimePoint now) const {
   if (!channel_) return is_connecting(now) ? std::optional(kFailurePenalty) : std::nullopt;
-  const Duration latency =
-      std::max(latency_.get_average(now), pending_.empty() ? Duration::zero() : now - pending_.front().send_time);
-  return !is_silent_ && latency <= kStallCheckCount * check_interval_ ? std::optional(latency) : std::nullopt;
+  if (is_silent_) return std::nullopt;
+  return std::max(latency_.get_average(now), pending_.empty() ? Duration::zero() : now - pending_.front().send_time);
 }
 
 Duration PeerLink::get_silence(TimePoint now) const {

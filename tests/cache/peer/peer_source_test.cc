@@ -115,6 +115,15 @@ class PeerSourceTest : public testing::Test {
     return scheduler_.run_task(executor_, source_->read_pack_range(peer.member, 1, range, {}));
   }
 
+  // The latency of every disk rises to 500 ms within a second.
+  void schedule_growing_backlog() {
+    for (Duration latency = 5ms; latency <= 500ms; latency += 5ms) {
+      executor_.start_timer(executor_.get_time() + 2 * latency, [this, latency] {
+        for (const auto& peer : peers_) peer->disk.latency = latency;
+      });
+    }
+  }
+
   // Four peers with two copies, after the source has learned their latency.
   Duration measure_usual_p99(bool is_hedging_enabled = true) {
     start_source(4, 2, is_hedging_enabled);
@@ -202,6 +211,18 @@ TEST_F(PeerSourceTest, RefusalIsRetriedWithinTheBudgetAndNeverReachesTheStore) {
   const RequestContext& received = peers_[0]->disk.last_request;
   EXPECT_EQ(std::tuple(received.priority, received.tenant, received.weight), std::tuple(Priority::kPeerRead, 77U, 2));
   EXPECT_NEAR(static_cast<double>(to_milliseconds(received.deadline - scheduler_.get_time())), 5000, 5);
+}
+
+TEST_F(PeerSourceTest, BacklogAtAllHoldersDoesNotSpillToTheStore) {
+  start_source(2, 2);
+  schedule_growing_backlog();
+  EXPECT_EQ(run_load(1000, 1ms).miss_count, 0);
+}
+
+TEST_F(PeerSourceTest, StoreReplacesTheOnlyHolderWhileThatIsFarSlower) {
+  start_source(1, 1);
+  schedule_growing_backlog();
+  EXPECT_GT(run_load(1000, 1ms).miss_count, 300);
 }
 
 TEST_F(PeerSourceTest, RetriesAtOnceWhenAPeerDies) {
