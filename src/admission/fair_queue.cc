@@ -32,7 +32,6 @@ void FairQueue::push(Entry& entry, const RequestContext& request, uint64_t cost,
   if (flow.entries.empty()) ++waiting_flow_count_;
   flow.entries.push_back(entry);
   flow.queued_cost += cost;
-  queued_cost_ += cost;
   Class& request_class = get_class(request.priority);
   if (request_class.entry_count++ == 0) request_class.start_tag = std::max(request_class.start_tag, virtual_time_);
   entry_count_.store(get_entry_count() + 1, std::memory_order_relaxed);
@@ -146,7 +145,6 @@ void FairQueue::remove_entry(Entry& entry) {
   flow.entries.erase(flow.entries.iterator_to(entry));
   if (flow.entries.empty()) --waiting_flow_count_;
   flow.queued_cost -= entry.cost_;
-  queued_cost_ -= entry.cost_;
   --get_class(flow.priority).entry_count;
   entry_count_.store(get_entry_count() - 1, std::memory_order_relaxed);
   if (!is_empty()) return;

@@ -80,13 +80,10 @@ class FairQueue {
   void charge_cost(const RequestContext& request, uint64_t cost);
   // Counts a request that the owner has started without queueing it.
   void record_immediate_admission() { admitted_count_.increment(); }
-  // Affects later calls of push().
-  void set_target_delay(Duration target_delay) { options_.target_delay = target_delay; }
 
   [[nodiscard]] bool is_empty() const { return get_entry_count() == 0; }
   [[nodiscard]] size_t get_entry_count() const { return entry_count_.load(std::memory_order_relaxed); }
   [[nodiscard]] size_t get_waiting_tenant_count() const { return waiting_flow_count_; }
-  [[nodiscard]] uint64_t get_queued_cost() const { return queued_cost_; }
   [[nodiscard]] uint64_t get_queued_cost(Priority priority, TenantId tenant) const;
   // True if the tenant has a queued entry, or has used more than the tenants that have one.
   [[nodiscard]] bool is_over_share(Priority priority, TenantId tenant) const;
@@ -139,7 +136,6 @@ class FairQueue {
   std::vector<Flow*> free_flows_;
   std::array<Class, kPriorityCount> classes_;
   double virtual_time_ = 0;  // Of the classes.
-  uint64_t queued_cost_ = 0;
   size_t waiting_flow_count_ = 0;
   boost::intrusive::multiset<Entry, MemberHook<Entry, boost::intrusive::set_member_hook<>, &Entry::refusal_hook_>,
                              boost::intrusive::compare<IsRefusedEarlier>>

@@ -70,11 +70,9 @@ class FairSemaphore {
   // is_available(), it neither suspends, allocates nor reads the clock.
   Awaiter acquire_permit(const RequestContext& request, uint64_t cost = 1) { return {*this, request, cost}; }
   void set_capacity(uint64_t capacity);
-  void set_target_delay(Duration target_delay) { queue_.set_target_delay(target_delay); }
 
   [[nodiscard]] bool is_available() const { return used_cost_ < capacity_ && queue_.is_empty(); }
   [[nodiscard]] uint64_t get_used_cost() const { return used_cost_; }
-  [[nodiscard]] const FairQueue& get_queue() const { return queue_; }
   [[nodiscard]] QueueStatistics get_statistics() const { return queue_.get_statistics(); }
 
  private:

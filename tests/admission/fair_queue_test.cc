@@ -128,7 +128,7 @@ TEST_F(FairQueueTest, CancelsADestroyedEntry) {
   entries_.pop_front();
   EXPECT_EQ(queue_.get_queued_cost(Priority::kRead, 10), 5);
   EXPECT_EQ(pop_entry(), &entries_.front());
-  EXPECT_EQ(queue_.get_queued_cost(), 0);
+  EXPECT_TRUE(queue_.is_empty());
   EXPECT_EQ(queue_.get_statistics().cancelled_count, 1);
 }
 

@@ -54,9 +54,6 @@ struct ReadRequest {
   [[nodiscard]] bool is_count() const { return scan_result == ScanResult::kCount; }
 };
 
-// A table belongs to the tenant that its name has before the first colon.
-TenantId get_table_tenant(std::string_view table);
-
 // What a read has waited for since its turn in its session.
 struct ReadWaits {
   Duration freshness{};  // Or a position.
