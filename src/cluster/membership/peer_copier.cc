@@ -15,6 +15,8 @@ constexpr Duration kSlowHolderTimeout = 30s;
 constexpr Duration kAvoidanceTime = 5s;
 // More would only queue at the source, and make every copy late.
 constexpr size_t kMaxBackfillsPerSource = 2;
+// A copy has at most 1 MiB in flight, so this bounds what a client's page can queue behind.
+constexpr size_t kMaxYieldingBackfillCount = 3;
 // Source::recent_bytes halve whenever this much has been requested.
 constexpr uint64_t kDecayBytes = 32 * kMaxPackBytes;
 
@@ -33,8 +35,7 @@ Task<SharedBytes> PeerCopier::copy_from_holders(PackFetch fetch) {
     const auto is_busy = [&](MemberId id) { return sources_[id].pending_count >= kMaxBackfillsPerSource; };
     const MemberId id = std::ranges::min(
         ids, {}, [&](MemberId holder) { return std::pair(is_busy(holder), sources_[holder].recent_bytes); });
-    // One copy has at most 1 MiB in flight, which is then all that a page can queue behind.
-    if (fetch.yields_to_reads ? backfill_count_ > 0 : is_busy(id) && !fetch.is_urgent) {
+    if ((is_busy(id) && !fetch.is_urgent) || (fetch.yields_to_reads && backfill_count_ >= kMaxYieldingBackfillCount)) {
       co_await copy_ended_.wait();
       continue;
     }

@@ -73,7 +73,11 @@ Task<Result<LogTailer::EmptySlot>> LogTailer::apply_segments(LogSlot slot) {
   int corrupt_read_count = 0;
   while (true) {
     const size_t window = std::min(kMaxWindow, std::max(window_, 2 * segment_count));
-    while (requests.size() < window) requests.push_back(start_request(requests.size()));
+    // Segments that the stream has delivered meanwhile are not downloaded.
+    const LogSlot applied_slot = replica_.engine.get_snapshot()->point.next_slot;
+    if (requests.empty() && applied_slot.sequence > slot.sequence) slot = applied_slot;
+    while (requests.size() < window && slot.sequence + requests.size() >= applied_slot.sequence)
+      requests.push_back(start_request(requests.size()));
     const Result<StoredObject> object = co_await requests.front().object;
     if (has_error_code(object, ErrorCode::kNotFound)) {
       window_ = std::max(kMinWindow, 2 * segment_count);

@@ -233,5 +233,25 @@ TEST_F(FollowerTest, SlowSubscriberHasBoundedSendQueueAndDelaysNoWrite) {
   EXPECT_LT(*unsent_bytes, 18 * kMiB);
 }
 
+TEST_F(FollowerTest, SlowStoreDoesNotMakeAStreamingFollowerDownloadTheLog) {
+  start_cluster();
+  size_t download_count = 0;
+  for (const size_t index : {0, 2}) {
+    get_store(index).set_request_hook([&](const StoreRequest& request, RequestBehavior& behavior) {
+      if (request.operation != StoreOperation::kGet) return;
+      behavior.request_latency = 100ms;
+      behavior.response_latency = 700ms;
+      if (request.key.starts_with("log/")) ++download_count;
+    });
+  }
+  constexpr size_t kWriteCount = 1000;
+  for (size_t count = 0; count < kWriteCount; ++count) {
+    put_row("key", "value");
+    run_for(20ms);
+  }
+  EXPECT_LT(download_count, kWriteCount / 5);
+  for (const size_t index : {0, 2}) get_store(index).set_request_hook({});
+}
+
 }  // namespace
 }  // namespace fstore::simulation
