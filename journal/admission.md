@@ -71,13 +71,14 @@ not stop misses from displacing them; they lower the readers' limit instead.
 
 ## Mechanisms before and after
 
-Of the read path. Memory, fills and writes have their own entries.
+Memory and fills have their own entries.
 
 | Resource | Before | After | What remains, and why |
 | --- | --- | --- | --- |
 | CPU | 7: turn quota, saturation test, short turns, overload mark, open-loop test, load meter, deferred descriptors | 5 | Turn queue, for fairness. Open-loop test, so that pipelines get backpressure. Standing-backlog test, so that stalls refuse nothing. Fair rate, because a refusal at the disk has used half of a read's CPU. Start delay, which bounds the latency. |
 | Store | 9: four limits on readers or background requests (client twice, prewarming, fills), the prewarmer's own, newest first, shedding time, queue time, congestion test | 5 | The readers' limit and queue; its cap while prewarming; no prefetch beyond 8 times the limit, which is backpressure; the limits on background requests and on prewarming, which protect other nodes' log writes |
 | Disk and peers | 12 were removed | 9 | The fair queue, device depth, choice of copy, hedging, stall detection, reconnection, reply memory, fetch windows and the write pause; see [the miss path](miss-path.md) |
+| Log | 7 were removed | 9 | Its fair queue, shares of the overlay, write credits, early refusal, the segments in flight and their spacing, the early cut, slices, the full-store gate and the checkpointer's budgets; see [write isolation](write-isolation.md) |
 | Backoff | 4, one with jitter | 2 | One with jitter, and the pack filler's, whose delay is also its state |
 
 The named constants of the first two rows did not fall: 28 before and 39 after, in `admission_control`, `load_meter`,

@@ -8,8 +8,8 @@ constexpr size_t kMinBulkInputBytes = 768;
 constexpr uint32_t kMixedTurnCount = 16;
 constexpr CpuFlow kMixedOverloadFlow{kNoTenant, 100};  // It stands for many connections.
 
-// A wrong mark must end, because a closed-loop client answers each refusal with a new request. One that is renewed at
-// once was right, and lasts longer.
+// A wrong mark must end, because a closed-loop client answers each refusal with a new request. A second one lasts
+// longer.
 constexpr Duration kFirstMarkDuration = 2s;
 constexpr Duration kRenewedMarkDuration = 60s;
 
@@ -31,7 +31,8 @@ SessionAdmission::SessionAdmission(SessionWorker& worker, ClientId client, const
 CpuFlow SessionAdmission::select_flow(const Request* request, const Permissions& permissions, size_t input_bytes,
                                       const Turn& turn) {
   const CpuFlow connection_flow{client_};
-  const std::string_view table = request != nullptr ? request->get_table() : "";
+  if (request == nullptr) return connection_flow;
+  const std::string_view table = request->get_table();
   if (table.empty() || !permissions.can_read(table)) return connection_flow;
   const TenantId tenant = get_tenant(*request);
   if (const TenantId previous = std::exchange(last_tenant_, tenant); previous != tenant && previous != kNoTenant) {
@@ -128,7 +129,7 @@ void SessionAdmission::report_backlog(TimePoint oldest_arrival_time, size_t back
 
 bool SessionAdmission::try_mark_session(TimePoint now) {
   if (!worker_.reads.shedder.is_overloaded(now) || now < mark_end_time_ || !detector_.is_open_loop()) return false;
-  mark_end_time_ = now + (now - mark_end_time_ < kFirstMarkDuration ? kRenewedMarkDuration : kFirstMarkDuration);
+  mark_end_time_ = now + (now - mark_end_time_ < kRenewedMarkDuration ? kRenewedMarkDuration : kFirstMarkDuration);
   return true;
 }
 
