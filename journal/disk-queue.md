@@ -38,7 +38,7 @@ One follower, the shop workload's reads, after the first seconds of overload. No
 | --- | --- | --- |
 | A loop device over a slow FUSE process, on a busy machine (two phases) | 24,000; 15,400 to 16,300 | 119 to 220; 501 to 1,149 |
 | The same after the fix below (three phases) | 24,000; 15,700 to 16,700 | 8 to 11; 7 to 15 |
-| A cgroup's limit of 7,000 operations a second, on an 8-core virtual machine | 40,000; 29,000 | 75; 69 |
+| A cgroup's limit of 7,000 operations a second, on an 8-core virtual machine (three phases) | 40,000; 31,000 | 69; 63 |
 
 On the loop device about 11,000 reads a second needed the disk, and it served 3,100 of them, as many as before shedding began.
 

@@ -38,4 +38,5 @@ those counts mattered, was wrong. What lowers the cost of a read is fewer misses
 ## Large pages
 
 One tenant that read values of 16 MiB gave the others a p99 of 73 ms. A fetch with a page over 256 KiB now runs on the fetch thread, so
-that a reader neither takes its page faults nor verifies it.
+that a reader neither takes its page faults nor verifies it. Together with copying the reply in slices, that left 10 and 14 ms in two runs of
+`bench/ssd.py overload --phases large-values`. The page faults of the reply's memory remain on the readers.
