@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from functools import cache
 from pathlib import Path
 
-from harness.client import Client
+from harness.client import Client, get_error_code
 from harness.process import run_program
 from harness.security import Authority, TlsClient
 
@@ -35,6 +35,9 @@ class Access:
     def connect_client(self, port: int, user: str = ADMINISTRATOR) -> Client:
         client = TlsClient(port, create_tls_context(self.authority_path)) if self.authority_path else Client(port)
         reply = client.call("AUTH", user, self.get_password(user))
+        if get_error_code(reply) == "UNAVAILABLE":  # A router reaches no node that could verify the password.
+            client.close()
+            raise ConnectionRefusedError(f"AUTH {user} replied {reply!r}")
         assert reply == "OK", f"AUTH {user} replied {reply!r}"
         return client
 

@@ -27,6 +27,7 @@ MIN_FILLED_BYTES = 4 << 20
 COUNTERS = [
     *["reads_disk_total", "reads_peer_total", "reads_store_miss_total"],
     *["fill_peer_bytes_total", "peer_errors_total", "disk_cache_errors_total"],
+    *["cache_row_hits_total", "cache_compressed_hits_total", "connections_moved_total"],
 ]
 MISS_COUNTERS = COUNTERS[:3]
 

@@ -1,5 +1,6 @@
 """Checks a recorded history against the guarantees. Each check has a name, under which the verdict counts it."""
 
+import math
 from collections import defaultdict
 from dataclasses import dataclass, field
 
@@ -29,6 +30,9 @@ class History:
 
     operations: list[Operation] = field(default_factory=list)
     pauses: list[tuple[int, float, float]] = field(default_factory=list)  # A node's port, start time and end time.
+    router_ports: set[int] = field(default_factory=set)
+    faults: list[tuple[float, float]] = field(default_factory=list)  # From the start of each to the recovery.
+    switchovers: list[tuple[float, float]] = field(default_factory=list)  # The planned ones, without any other fault.
 
 
 class Checker:
@@ -53,19 +57,29 @@ class Checker:
         for operation in self._history.operations:
             connections[operation.connection_id].append(operation)
             self._check_code(operation)
+            self._check_switchover(operation)
             self._check_lower_bounds(operation)
         for operations in connections.values():
             self._check_session(operations)
             self._check_write_timeouts(operations)
         self._check_commit_order()
         self._check_checkpoints()
-        check_results(self._history.operations, self._verdict)
+        check_results(self._history.operations, self._get_delivery_time, self._verdict)
         return self._verdict
+
+    def _is_routed(self, operation: Operation) -> bool:
+        return operation.node_port in self._history.router_ports
+
+    def _get_delivery_time(self, operation: Operation) -> float:
+        if not self._is_routed(operation):
+            return operation.reply_time
+        return min((end for _, end in self._history.faults if end > operation.reply_time), default=math.inf)
 
     def _check_code(self, operation: Operation) -> None:
         request = operation.request
-        if operation.code == CONNECTION_LOST:
-            return
+        router_codes = ["UNAVAILABLE", "INDETERMINATE"] if request.kind == "write" else ["UNAVAILABLE"]
+        if operation.code == CONNECTION_LOST or (operation.code in router_codes and self._is_routed(operation)):
+            return  # No node has checked the request.
         if request.is_forbidden:
             expected = "EXECABORT" if request.is_transaction else "NOPERM"
             self._verdict.record_check("rights", operation.code == expected, operation, expected)
@@ -74,8 +88,22 @@ class Checker:
         elif request.is_invalid:
             expected = "EXECABORT" if request.is_transaction else "ERR"
             self._verdict.record_check("limit", operation.code == expected, operation, expected)
+        elif operation.has_refused_command:
+            self._verdict.record_check("error_code", operation.code == "EXECABORT", operation, "EXECABORT")
         else:
-            self._verdict.record_check("error_code", operation.code in ALLOWED_CODES[request.kind], operation)
+            is_allowed = operation.code in ALLOWED_CODES[request.kind]
+            is_redirection = operation.code == "READONLY" and self._is_routed(operation)
+            self._verdict.record_check("error_code", is_allowed and not is_redirection, operation)
+
+    def _check_switchover(self, operation: Operation) -> None:
+        """No write is indeterminate, and a router's clients see only a delay."""
+        if operation.request.kind != "write":
+            return
+        if any(
+            start <= operation.send_time and operation.reply_time <= end for start, end in self._history.switchovers
+        ):
+            codes = ["INDETERMINATE", *(["UNAVAILABLE", "LOADING", CONNECTION_LOST] * self._is_routed(operation))]
+            self._verdict.record_check("switchover", operation.code not in codes, operation, f"none of {codes}")
 
     def _check_lower_bounds(self, operation: Operation) -> None:
         """The send time is a lower bound both of the request's arrival and of the reply's production."""
@@ -108,7 +136,8 @@ class Checker:
                 self._check_snapshot(operation, begin)
             if operation.position is None:
                 continue
-            if begin is None and request.kind != "write" and operation.node_port != ANY_NODE:
+            is_direct = operation.node_port != ANY_NODE and not self._is_routed(operation)
+            if begin is None and request.kind != "write" and is_direct:
                 self._check_node_order(operation)
                 self._verdict.require_minimum("node_order", operation.position, served_position, operation)
                 served_position = operation.position
@@ -129,6 +158,9 @@ class Checker:
     def _check_snapshot(self, operation: Operation, begin: Operation | None) -> None:
         if operation.code == "EXPIRED":
             is_due = begin is not None and operation.reply_time >= begin.send_time + SNAPSHOT_TIMEOUT_S
+            if begin and self._is_routed(operation):  # A fault can cost the router the snapshot's connection.
+                faults = self._history.faults
+                is_due |= any(start < operation.reply_time and begin.send_time < end for start, end in faults)
             self._verdict.record_check("snapshot_expiry", is_due, operation, "no expiry before the timeout")
         elif begin and operation.position is not None:
             is_pinned = operation.position == begin.position and operation.checkpoint_id in (None, begin.checkpoint_id)

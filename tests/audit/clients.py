@@ -8,7 +8,7 @@ import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from functools import partial
 from itertools import count
 from pathlib import Path
@@ -18,7 +18,15 @@ from audit.access import ADMINISTRATOR, Access
 from audit.checker import SNAPSHOT_TIMEOUT_S
 from audit.history import Connection, Operation, Recorder, Request
 from audit.library import LibraryConnection
-from audit.requests import BankRequests, ColdRequests, MixedRequests, Requests, make_multi_get, make_write
+from audit.requests import (
+    BankRequests,
+    ColdRequests,
+    CounterRequests,
+    MixedRequests,
+    Requests,
+    make_multi_get,
+    make_write,
+)
 from audit.transfers import Tools, Transfers
 from harness.ports import format_address
 
@@ -38,6 +46,7 @@ class Environment:
     access: Access
     tools: Tools
     groups: list["Group"]
+    router_ports: list[int] = field(default_factory=list)
 
     def is_running(self) -> bool:
         parent = multiprocessing.parent_process()
@@ -71,6 +80,7 @@ class Group:
 IMPORT_GROUP = Group(b"audit-import/", MixedRequests, writer_count=1)
 BANK_GROUP = Group(b"audit-bank/", BankRequests, writer_count=4)
 COLD_GROUP = Group(b"audit-cold/", ColdRequests, writer_count=2)
+COUNTER_GROUPS = [Group(b"audit-counters-%d/" % index, CounterRequests, writer_count=2) for index in range(3)]
 GROUPS = [
     Group(b"audit-0/", MixedRequests, writer_count=2),
     Group(b"audit-1/", MixedRequests, writer_count=2),
@@ -103,8 +113,9 @@ class Session:
         run_step = self._run_write_step if is_writer else self._run_read_step
         merchant = self._group.writer if is_writer else self._group.reader
         access, prefix = self._environment.access, self._group.prefix
+        ports = self._environment.ports + self._environment.router_ports
         while self._environment.is_running():
-            port, protocol = self._random.choice(self._environment.ports), self._random.choice([2, 3])
+            port, protocol = self._random.choice(ports), self._random.choice([2, 3])
             user = self._random.choice([merchant, merchant, ADMINISTRATOR])
             with suppress(OSError), closing(Connection(self._recorder, access, port, prefix, user, protocol)) as opened:
                 while run_step(opened) and self._environment.is_running():
@@ -119,7 +130,12 @@ class Session:
             return fence.is_committed and bool(connection.execute_pipeline(make_dump(self._requests)))
         requests = self._requests.make_pipeline(connection)
         if connection.user != ADMINISTRATOR and self._random.random() < 0.05:
-            requests.insert(self._random.randint(0, len(requests)), self._make_forbidden_write())
+            has_snapshot = any(request.kind == "end" for request in requests)
+            requests.insert(0 if has_snapshot else self._random.randint(0, len(requests)), self._make_forbidden_write())
+        if self._group in COUNTER_GROUPS and self._random.random() < 0.1:
+            # The same write is forbidden to the next user of the connection.
+            write = replace(next(each for each in requests if each.kind == "write"), is_forbidden=True)
+            requests += [self._make_login(self._other_group.reader), write, self._make_login(connection.user)]
         operations = connection.execute_pipeline(requests)
         self._needs_fence = any(operation.is_indeterminate for operation in operations)
         return all(operation.code != "READONLY" for operation in operations) and self._random.random() > 0.01

@@ -195,9 +195,11 @@ class Audit:
         rules = self._random.sample(STORE_FAULT_RULES, self._random.choice([0, 3]))
         log_event(f"{inject_fault.__name__} with store faults {rules}")
         self._cluster.page_store.set_faults(*(rule | {"probability": 0.03} for rule in rules), seed=self._seed)
+        start_time = time.monotonic()
         inject_fault()
         self._cluster.page_store.set_faults()
         self._wait_for_recovery()
+        self._history.faults.append((start_time, time.monotonic()))
 
     def _wait_for_recovery(self) -> None:
         """Waits until a write commits and every node serves a LATEST read."""

@@ -20,7 +20,7 @@ CONNECTION_LOST = "CONNECTION_LOST"
 ANY_NODE = 0  # The port of an operation whose client or tool selects the node itself.
 REJECTION_CODES = ("NOTABLE", "EXISTS", "CONFLICT")
 KIND_BY_COMMAND: dict[str, Kind] = {
-    **dict.fromkeys(["ROW.GET", "ROW.MGET", "ROW.SCAN", "TABLE.LIST", "SNAPSHOT.BEGIN", "EXPORT"], "read"),
+    **dict.fromkeys(["ROW.GET", "ROW.MGET", "ROW.SCAN", "ROW.COUNT", "TABLE.LIST", "SNAPSHOT.BEGIN", "EXPORT"], "read"),
     "SNAPSHOT.END": "end",
     "INFO": "info",
     "AUTH": "auth",
@@ -39,6 +39,7 @@ class Request:
     commands: list[Command]
     options: dict[str, int | None] = field(default_factory=dict)
     is_transaction: bool = False
+    is_interactive: bool = False  # If it is the first of its pipeline, the client waits for each QUEUED.
     is_invalid: bool = False  # It exceeds a limit.
     is_forbidden: bool = False  # The connection's user lacks a right that it needs.
 
@@ -55,7 +56,10 @@ class Request:
 
 @dataclass(slots=True)
 class Operation:
-    """Times are CLOCK_MONOTONIC, which all processes share. `send_time` precedes the first byte of the pipeline."""
+    """Times are CLOCK_MONOTONIC, which all processes share. `send_time` precedes the first byte of the pipeline.
+
+    The `result` of a committed write is the list of the values that its increments returned, or None without any.
+    """
 
     request: Request
     group: bytes | None  # The prefix of the tables that it uses; None if the model does not cover them.
@@ -67,6 +71,7 @@ class Operation:
     position: int | None = None
     checkpoint_id: int | None = None
     result: Any = None
+    has_refused_command: bool = False  # A command of an interactive transaction got an error instead of QUEUED.
 
     @property
     def is_committed(self) -> bool:
@@ -145,6 +150,11 @@ class Connection:
         send_time = time.monotonic()
         operations = [Operation(each, group, self._port, self._id, send_time, 0, CONNECTION_LOST) for each in requests]
         try:
+            if requests[0].is_interactive:
+                while len(encoded[0]) > 1:
+                    self._client.socket.sendall(encoded[0].pop(0))
+                    operations[0].has_refused_command |= isinstance(self._client.receive(), ErrorReply)
+                operations[0].send_time = time.monotonic()
             self._client.socket.sendall(b"".join(itertools.chain.from_iterable(encoded)))
             for operation, commands in zip(operations, encoded, strict=True):
                 replies = [self._client.receive() for _ in commands]
@@ -152,10 +162,24 @@ class Connection:
                 parse_reply(operation, replies[-1])
         except OSError:
             self.close()
+        self._record_operations(operations)
+        return operations
+
+    def _record_operations(self, operations: list[Operation]) -> None:
+        """A router that reaches no node refuses AUTH, after which `is_forbidden` refers to the wrong user."""
+        user = requested_user = self.user
         for operation in operations:
             operation.reply_time = operation.reply_time or time.monotonic()
+            if operation.request.kind == "auth":
+                requested_user = operation.request.commands[0][1]
+                user = user if operation.code == "UNAVAILABLE" else requested_user
+            elif user == self.user != requested_user:
+                operation.request = replace(operation.request, is_forbidden=False)
+            elif user != requested_user:
+                continue  # That user has no right to write, so the replay detects any effect.
             self._recorder.record_operation(operation)
-        return operations
+        if user != self.user:
+            self.close()
 
 
 class Executor(Protocol):
@@ -176,6 +200,9 @@ def parse_reply(operation: Operation, reply: Any) -> None:
             operation.position, operation.checkpoint_id = int(fields["applied_position"]), int(fields["checkpoint_id"])
             operation.result = int(fields["checkpoint_position"]) if "checkpoint_position" in fields else None
     elif request.kind == "write":
-        operation.position = reply[0] if request.is_transaction else reply
+        replies = zip(request.commands, reply if request.is_transaction else [reply], strict=True)
+        pairs = [each if command[0] == "ROW.INCRBY" else (each, None) for command, each in replies]
+        operation.position = pairs[0][0]
+        operation.result = [value for _, value in pairs if value is not None] or None
         assert isinstance(operation.position, int), f"{operation} replied {reply!r}"
-        assert not request.is_transaction or reply == [reply[0]] * len(request.commands), f"EXEC replied {reply!r}"
+        assert all(position == operation.position for position, _ in pairs), f"EXEC replied {reply!r}"

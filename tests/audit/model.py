@@ -46,8 +46,9 @@ def get_table(database: Database, name: bytes) -> Table:
     return database[name]
 
 
-def apply_write(original: Database, commands: list[Command]) -> Database:
-    database = dict(original)
+def apply_write(original: Database, commands: list[Command]) -> tuple[Database, list[int]]:
+    """Also returns the results of the increments. Those are applied only to decimal rows, and never overflow."""
+    database, values = dict(original), []
     for command in commands:
         match command:
             case ("TABLE.CREATE", *names):
@@ -77,6 +78,12 @@ def apply_write(original: Database, commands: list[Command]) -> Database:
                 if table.rows.get(key) != (parts[1] if parts[0] == "EXPECT" else None):
                     raise RejectedError("CONFLICT")
                 database[name] = table.update_rows({key: None if parts[-1] == "DEL" else parts[-1]})
+            case ("ROW.INCRBY", name, key, delta, *parts):
+                table, bounds = get_table(database, name), dict(zip(parts[::2], parts[1::2], strict=True))
+                values.append(value := int(table.rows.get(key, 0)) + delta)
+                if not bounds.get("MIN", value) <= value <= bounds.get("MAX", value):
+                    raise RejectedError("CONFLICT")
+                database[name] = table.update_rows({key: b"%d" % value})
             case ("IMPORT", is_replacing, contents):
                 for name, rows in contents:
                     if name in database and not is_replacing:
@@ -84,11 +91,11 @@ def apply_write(original: Database, commands: list[Command]) -> Database:
                     database[name] = Table().update_rows(dict(rows))
             case _:
                 raise ValueError(f"unknown write {command!r}")
-    return database
+    return database, values
 
 
 def select_keys(sorted_keys: list[bytes], parts: list[Any]) -> list[bytes]:
-    pairs = [part for part in parts if part != "REV"]
+    pairs = [part for part in parts if part not in ("REV", "KEYSONLY")]
     clauses = dict(zip(pairs[::2], pairs[1::2], strict=True))
     lower, upper, prefix = clauses.get("FROM", b""), clauses.get("TO"), clauses.get("PREFIX", b"")
     keys = [key for key in sorted_keys if key >= lower and (upper is None or key < upper) and key.startswith(prefix)]
@@ -109,6 +116,10 @@ def evaluate_read(database: Database, command: Command) -> Any:
             return get_table(database, name).rows.get(key)
         case ("ROW.MGET", _, *parts):
             return [get_table(database, name).rows.get(key) for name, key in zip(parts[::2], parts[1::2], strict=True)]
+        case ("ROW.COUNT", name, *parts):
+            return len(select_keys(get_table(database, name).sorted_keys, [*parts, "LIMIT", None]))
+        case ("ROW.SCAN", name, *parts) if "KEYSONLY" in parts:
+            return select_keys(get_table(database, name).sorted_keys, parts)
         case ("ROW.SCAN", name, *parts):
             table = get_table(database, name)
             return [part for key in select_keys(table.sorted_keys, parts) for part in (key, table.rows[key])]

@@ -5,6 +5,9 @@ write has. That position is above all those seen before it was sent, and below t
 The replay keeps every state that these rules allow, and an answer must agree with at least one. Refused writes are
 never replayed, so any effect of one is a violation.
 
+A router can reply while the write is still on its way to the primary. Such a write precedes only the later writes of
+its connection, and those sent after the network has delivered everything.
+
 An import reports only an upper bound of its position, so it is replayed like an indeterminate write. Its first table is
 a marker that nothing drops. The import precedes the first answer that lists the marker, and without one has no effect.
 """
@@ -12,7 +15,7 @@ a marker that nothing drops. The import precedes the first answer that lists the
 import bisect
 import math
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from typing import Any, NamedTuple
 
@@ -40,7 +43,8 @@ def evaluate_operation(database: Database, operation: Operation) -> tuple[bool, 
     """Returns whether `database` explains the reply, the database afterwards, and the expected reply."""
     try:
         if operation.request.kind == "write":
-            return operation.is_committed, apply_write(database, operation.request.commands), "a commit"
+            database, values = apply_write(database, operation.request.commands)
+            return operation.is_committed and values == (operation.result or []), database, f"a commit with {values}"
         result = evaluate_read(database, operation.request.commands[0])
         return operation.code == "OK" and operation.result == result, database, result
     except RejectedError as rejection:
@@ -128,7 +132,7 @@ class GroupReplay:
                 if other > index or self._writes[other].operation.connection_id != operation.connection_id
             )
             with suppress(RejectedError):
-                successors.append(State(apply_write(state.database, operation.request.commands), pending))
+                successors.append(State(apply_write(state.database, operation.request.commands)[0], pending))
         return successors
 
 
@@ -164,11 +168,18 @@ def bound_imports(
     return writes
 
 
-def check_results(operations: list[Operation], verdict: Verdict) -> None:
+def check_results(
+    operations: list[Operation], get_delivery_time: Callable[[Operation], float], verdict: Verdict
+) -> None:
+    """`get_delivery_time` returns the time after which an indeterminate write can no longer reach the primary."""
     commits = [(each.send_time, each.position) for each in operations if each.is_committed and each.position]
     committed_positions = sorted(position for _, position in commits)
     seen = RunningMaximum((each.reply_time, each.position) for each in operations)
     later_commits = RunningMaximum((-send_time, -position) for send_time, position in commits)
+    connection_commits = defaultdict(list)
+    for operation in operations:
+        if operation.is_committed:
+            connection_commits[operation.connection_id].append((operation.reply_time, operation.position or 0))
 
     answers: defaultdict[bytes, list[Operation]] = defaultdict(list)
     indeterminate_writes: defaultdict[bytes, list[IndeterminateWrite]] = defaultdict(list)
@@ -180,9 +191,9 @@ def check_results(operations: list[Operation], verdict: Verdict) -> None:
         if request.kind == "import":
             imports[operation.group].append(operation)
         elif operation.is_indeterminate:
-            negated_limit = later_commits.get_maximum(-operation.reply_time)
-            highest_position = math.inf if negated_limit is None else -negated_limit - 1
-            write = IndeterminateWrite(seen.get_position(operation.send_time) + 1, highest_position, operation)
+            limits = [each for time, each in connection_commits[operation.connection_id] if time > operation.reply_time]
+            limit = min([*limits, -(later_commits.get_maximum(-get_delivery_time(operation)) or -math.inf)])
+            write = IndeterminateWrite(seen.get_position(operation.send_time) + 1, limit - 1, operation)
             indeterminate_writes[operation.group].append(write)
         elif operation.position is not None:
             answers[operation.group].append(operation)

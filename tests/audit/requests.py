@@ -14,6 +14,7 @@ EDGE_KEYS = [
 BULK_KEY_COUNT = 1500
 LONG_KEY_COUNT = 40
 INITIAL_BALANCE = 1000
+COUNTER_KEY_COUNT = 13
 COLD_KEYS = [b"%05d" % index for index in range(16_000)]
 HOT_KEYS = COLD_KEYS[::200]  # Each is in another leaf.
 ACCOUNT_KEYS = [b"account-%d" % index for index in range(4)]
@@ -206,11 +207,14 @@ class ColdRequests:
         return Request([("ROW.GET", self.tables[0], self._choose_key())])
 
     def make_read(self) -> Request:
-        match self.random.choice(["get", "get", "mget", "mget", "scan"]):
+        match self.random.choice(["get", "get", "mget", "mget", "scan", "keys"]):
             case "get":
                 return self.make_get()
             case "mget":
                 return make_multi_get([(self.tables[0], self._choose_key()) for _ in range(10)])
+            case "keys":
+                name, *clauses = self.random.choice([("ROW.COUNT",), ("ROW.SCAN", "KEYSONLY")])
+                return Request([(name, self.tables[0], "PREFIX", self._choose_key()[:4], *clauses)])
         return Request([("ROW.SCAN", self.tables[0], "FROM", self._choose_key(), "LIMIT", 20)])
 
     def make_pipeline(self, connection: Executor) -> list[Request]:
@@ -238,8 +242,81 @@ class ColdRequests:
         return ("ROW.PUT", self.tables[0], *(part for key in keys for part in (key, self._make_value())))
 
 
+class CounterRequests:
+    """Long pipelines of increments, transactions, snapshots and reads. Each increment reveals a repeated or lost one.
+
+    The tables have different preferred followers, so a router spreads one pipeline over several nodes.
+    """
+
+    def __init__(self, group: bytes, seed: str) -> None:
+        self.group = group
+        self.random = Random(seed)
+        self.tables = [group + b"counters-%d" % index for index in range(6)]
+        self._chain_key = b"chain/" + seed.encode()
+
+    def make_setup(self) -> Request:
+        return make_write(("TABLE.CREATE", *self.tables))
+
+    def make_get(self) -> Request:
+        return Request([("ROW.GET", *self._choose_row())])
+
+    def make_read(self) -> Request:
+        table, key = self._choose_row()
+        clauses: list[Command] = [("FROM", key), ("TO", self._choose_row()[1]), ("PREFIX", key[:1])]
+        match self.random.choice(["get", "get", "mget", "count", "scan"]):
+            case "get":
+                return self.make_get()
+            case "mget":
+                return make_multi_get([self._choose_row() for _ in range(5)])
+            case "count":
+                name = "ROW.COUNT"
+            case _:
+                name, clauses = "ROW.SCAN", [*clauses, ("KEYSONLY",), ("REV",), ("LIMIT", self.random.randint(1, 9))]
+        chosen = self.random.sample(clauses, self.random.randint(0, len(clauses)))
+        return Request([(name, table, *itertools.chain(*chosen))])
+
+    def make_pipeline(self, connection: Executor) -> list[Request]:
+        """The replay's search is exponential in the number of independent indeterminate writes, so those are few."""
+        segments = [[self._make_write()] for _ in range(self.random.randint(1, 3))]
+        segments += [[self.make_read()] for _ in range(self.random.choice([0, 2, 10, 40]))]
+        if self.random.random() < 0.3:
+            segments += [[Request([("SNAPSHOT.BEGIN",)]), self.make_read(), Request([("SNAPSHOT.END",)])]]
+        if self.random.random() < 0.2:
+            segments[0] = self._make_chain()
+        self.random.shuffle(segments)
+        return list(itertools.chain(*segments))
+
+    def _choose_row(self) -> tuple[bytes, bytes]:
+        return self.random.choice(self.tables), b"%d" % self.random.randrange(COUNTER_KEY_COUNT)
+
+    def _make_command(self) -> Command:
+        table, key = self._choose_row()
+        match self.random.choices(["increment", "delete", "put", "put_large"], [16, 3, 1, 0.2])[0]:
+            case "increment":
+                bounds = self.random.choice([(), (), ("MIN", -1000), ("MAX", 1000, "MIN", -1000)])
+                return ("ROW.INCRBY", table, key, self.random.randint(-1000, 1000), *bounds)
+            case "delete":
+                return ("ROW.DEL", table, key, key + b"/large")
+            case "put":
+                return ("ROW.PUT", table, key, b"%d" % self.random.randrange(1000))
+        return ("ROW.PUT", table, key + b"/large", self.random.randbytes(70_000))
+
+    def _make_write(self) -> Request:
+        request = make_write(*(self._make_command() for _ in range(self.random.choice([1, 1, 2, 4]))))
+        request.is_interactive = request.is_transaction and self.random.random() < 0.5
+        return request
+
+    def _make_chain(self) -> list[Request]:
+        """Each write commits only directly after its predecessor."""
+        table, values = self.tables[0], [self.random.randbytes(8) for _ in range(self.random.choice([3, 12]))]
+        swaps = [
+            ("ROW.CAS", table, self._chain_key, "EXPECT", old, "PUT", new) for old, new in itertools.pairwise(values)
+        ]
+        return [make_write(command) for command in [("ROW.PUT", table, self._chain_key, values[0]), *swaps]]
+
+
 def make_multi_get(rows: list[tuple[bytes, bytes]]) -> Request:
     return Request([("ROW.MGET", len(rows), *itertools.chain(*rows))])
 
 
-Requests = MixedRequests | BankRequests | ColdRequests
+Requests = MixedRequests | BankRequests | ColdRequests | CounterRequests

@@ -11,7 +11,7 @@ GROUP = TABLE = b"t"
 
 
 def build_history():
-    """Returns named operations, one second apart. A connection's name starts with its node's port."""
+    """Returns named operations, one second apart. A connection's name starts with its port; 9 is a router's."""
     put = lambda key, value: Request([("ROW.PUT", TABLE, key, value)])  # noqa: E731
     get = lambda key, **options: Request([("ROW.GET", TABLE, key)], options)  # noqa: E731
     swap = Request([("ROW.CAS", TABLE, b"a", "EXPECT", b"1", "PUT", b"2")])
@@ -21,6 +21,7 @@ def build_history():
     export = Request([("EXPORT",)], {"AFTER": 0, "LATEST": None})
     records = [(TABLE, b"a", b"4"), (TABLE, b"b", b"3"), (TABLE, b"c", b"3"), (TABLE, b"d", b"5")]
     load = lambda marker, value: Request([("IMPORT", True, [(marker, []), (TABLE, [(b"a", value)])])])  # noqa: E731
+    increment = lambda *parts: Request([("ROW.INCRBY", TABLE, b"n", *parts)])  # noqa: E731
     rows = {
         "create": (Request([("TABLE.CREATE", TABLE)]), "1a", "OK", 1),
         "put": (put(b"a", b"1"), "1a", "OK", 2),
@@ -52,6 +53,15 @@ def build_history():
         "failed_import": (load(b"t3", b"8"), "0d", "FAILED"),
         "last_export": (export, "0e", "OK", 20, None, [(TABLE, b"a", b"7"), (b"t1",), (b"t2",)]),
         "verify": (Request([("VERIFY",)]), "0f", "OK"),
+        "increment": (increment(5), "9a", "OK", 21, None, [5]),
+        "bounded": (increment(1, "MAX", 5), "9a", "CONFLICT", 21),
+        "delayed": (increment(10), "9a", "INDETERMINATE"),
+        "overtaking": (increment(1), "9b", "OK", 22, None, [6]),
+        "routed_begin": (Request([("SNAPSHOT.BEGIN",)]), "9c", "OK", 22, 2, "OK"),
+        "lost_snapshot": (get(b"n"), "9c", "EXPIRED"),
+        "last_increment": (increment(1), "9b", "OK", 24, None, [17]),
+        "count": (Request([("ROW.COUNT", TABLE, "FROM", b"b")]), "9b", "OK", 24, 2, 1),
+        "keys": (Request([("ROW.SCAN", TABLE, "KEYSONLY")], {"AFTER": 0}), "9d", "OK", 22, 2, [b"a", b"n"]),
     }
     return {
         name: Operation(request, GROUP, int(connection_id[0]), connection_id, time, time + 0.1, *reply)
@@ -60,7 +70,10 @@ def build_history():
 
 
 def list_violated_checks(operations):
-    return set(Checker(History(list(operations.values()))).check_history().violations)
+    get_interval = lambda first, last: (operations[first].send_time, operations[last].reply_time)  # noqa: E731
+    faults, switchovers = [get_interval("delayed", "routed_begin")], [get_interval("increment", "bounded")]
+    history = History(list(operations.values()), router_ports={9}, faults=faults, switchovers=switchovers)
+    return set(Checker(history).check_history().violations)
 
 
 def test_valid_history_passes():
@@ -113,6 +126,17 @@ def test_indeterminate_write_may_have_no_effect():
         ("last_export", {"result": [(TABLE, b"a", b"7"), (b"t2",)]}, "import_outcome"),
         ("killed_import", {"code": "FAILED"}, "import_outcome"),
         ("verify", {"code": "DAMAGED"}, "error_code"),
+        ("last_increment", {"result": [27]}, "committed_write"),
+        ("overtaking", {"connection_id": "9a"}, "committed_write"),
+        ("delayed", {"node_port": 1}, "committed_write"),
+        ("increment", {"code": "CONFLICT"}, "rejected_write"),
+        ("bounded", {"code": "READONLY", "position": None}, "error_code"),
+        ("bounded", {"code": "UNAVAILABLE", "position": None}, "switchover"),
+        ("bounded", {"code": "INDETERMINATE", "position": None, "node_port": 1}, "switchover"),
+        ("lost_snapshot", {"node_port": 8}, "snapshot_expiry"),
+        ("count", {"result": 2}, "read_result"),
+        ("keys", {"result": [b"a"]}, "read_result"),
+        ("keys", {"connection_id": "9b"}, "session_order"),
     ],
 )
 def test_planted_violation_is_detected(name, changes, expected_check):

@@ -10,6 +10,7 @@ from audit.cache_faults import CacheAudit
 from audit.checker import Checker, History
 from audit.faults import Audit
 from audit.history import ANY_NODE
+from audit.router_faults import RouterAudit
 
 
 @pytest.fixture(autouse=True)
@@ -37,13 +38,13 @@ def assert_no_violations(history, output_path, seed):
     return verdict.check_counts
 
 
-def run_audit(audit, cluster, pytestconfig):
+def run_audit(audit, cluster, pytestconfig, required_checks=("rights", "import_outcome", "export_result")):
     seed = pytestconfig.getoption("--seed")
     history = audit.record_history(pytestconfig.getoption("--long"))
     audit.drop_all_tables()
     print(f"seed {seed}, longest recovery {max(audit.recovery_times_s):.1f} s")
     check_counts = assert_no_violations(history, cluster.directory / "history.pickle", seed)
-    for name in ("rights", "import_outcome", "export_result"):
+    for name in required_checks:
         assert check_counts[name] > 0, f"{name} was never checked"
     return history
 
@@ -75,3 +76,13 @@ def test_disks_peers_and_a_copy_keep_the_guarantees(cluster, pytestconfig):
     print("highest counters", audit.highest_counters)
     assert all(audit.highest_counters.values()), audit.highest_counters
     audit.wait_until_packs_are_collected()
+
+
+@pytest.mark.page_store
+def test_routers_and_switchovers_keep_the_guarantees(cluster, pytestconfig):
+    audit = RouterAudit(cluster, pytestconfig.getoption("--seed"))
+    run_audit(audit, cluster, pytestconfig, ["rights", "switchover", "snapshot_position"])
+    print("highest counters", audit.highest_counters)
+    if not pytestconfig.getoption("--long"):  # One failure of the primary may find no routed write in flight.
+        del audit.highest_counters["writes_indeterminate_total"]
+    assert all(audit.highest_counters.values()), audit.highest_counters
