@@ -90,13 +90,14 @@ class JemallocHeap final : public Heap {
     const size_t used_bytes = read_statistic("stats.active") + read_statistic("stats.metadata");
     const size_t free_page_bytes = get_free_bytes(get_page_arena_index());
     const size_t retained_bytes = get_free_bytes(kAllArenas) - free_page_bytes;
-    if (tracked_bytes + excess_bytes > max_resident_bytes) {
-      const size_t surplus_bytes = tracked_bytes + excess_bytes - max_resident_bytes;
-      const size_t purgeable_bytes = retained_bytes - std::min(retained_bytes, kMinRetainedBytes);
-      if (purgeable_bytes > 0) purge_thread_arenas(std::min(surplus_bytes, purgeable_bytes));
-      // This is the last resort, because it splits nearly every huge page of the cache.
-      if (std::min(free_page_bytes, surplus_bytes - std::min(surplus_bytes, purgeable_bytes)) > kReusedBytes) {
+    if (resident_bytes > max_resident_bytes) {
+      size_t surplus_bytes = resident_bytes - max_resident_bytes;
+      if (free_page_bytes > kReusedBytes) {
         purge_arena(get_page_arena_index());
+        surplus_bytes -= std::min(surplus_bytes, free_page_bytes);
+      }
+      if (surplus_bytes > 0 && retained_bytes > kMinRetainedBytes) {
+        purge_thread_arenas(std::min(surplus_bytes, retained_bytes - kMinRetainedBytes));
       }
     }
     return used_bytes + excess_bytes;
