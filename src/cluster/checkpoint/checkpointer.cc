@@ -191,6 +191,7 @@ Task<Status> Checkpointer::publish_checkpoint(Memtables memtables, GarbageCollec
   for (const auto& [id, pack] : sparse_packs.packs) {
     if (pack.is_complete()) rewritten_packs.push_back(id);
   }
+  const bool is_part_of_one_pack = rewritten_packs.empty() && !sparse_packs.packs.empty();
   TaskGroup builder;
   Future<CheckpointBuilder::Output> built =
       builder.spawn(build_checkpoint(std::move(memtables), std::move(sparse_packs)));
@@ -207,7 +208,7 @@ Task<Status> Checkpointer::publish_checkpoint(Memtables memtables, GarbageCollec
   if (!has_log && output.manifest.packs.empty()) {
     record_rare_branch("checkpoint omitted because it reclaims nothing");
     catalog_.checkpoint = root_.root.checkpoint;
-    is_reclaiming_ = false;
+    if (!is_part_of_one_pack) is_reclaiming_ = false;  // Otherwise its live pages are in a later batch.
     co_return Status();
   }
 

@@ -77,6 +77,47 @@ TEST_F(FullStoreTest, CheckpointThatCannotFitWaitsUntilSparsePacksAreRewritten) 
   EXPECT_EQ(scan_table(2, "t"), scan_table(0, "t"));
 }
 
+using CompressedFullStoreTest = ClusterFixture;
+
+TEST_F(CompressedFullStoreTest, RewritingContinuesAfterABatchWithoutLivePages) {
+  CheckpointOptions& checkpoint = options_.node.primary.checkpoint;
+  checkpoint.compresses_pages = true;
+  checkpoint.pack_bytes = 64 * kKiB;
+  checkpoint.min_retained_manifest_count = 1000;  // Only packs can free space.
+  checkpoint.layout.merge_threshold_bytes = 0;
+  start_cluster();
+  get_store(0).set_request_hook([](const StoreRequest& request, RequestBehavior& behavior) {
+    if (request.operation == StoreOperation::kGet && request.key.starts_with("packs/") && !request.range) {
+      behavior.fault = StoreFault::kFailRequest;
+    }
+  });
+  // Each table has one pack, which starts with more garbage than a batch holds when it is decompressed.
+  for (size_t table = 0; table < 30; ++table) {
+    commit_write({"TABLE.CREATE", make_key(table)});
+    CommandLine put{"ROW.PUT", make_key(table)};
+    CommandLine deletion{"ROW.DEL", make_key(table)};
+    for (size_t row = 0; row < 200; ++row) {
+      put.insert(put.end(), {make_key(row), std::string(20'000, 'a')});
+      if (row < 150) deletion.push_back(make_key(row));
+    }
+    for (const CommandLine& command : {put, deletion}) {
+      commit_write(command);
+      wait_for_merges();
+    }
+  }
+  wait_for_collection();
+
+  const size_t value_bytes = count_stored_bytes("packs/") / 2;
+  get_bucket().set_capacity(get_bucket().get_stored_bytes() + value_bytes * 7 / 4);
+  std::string incompressible_value(value_bytes, '\0');
+  std::ranges::generate(incompressible_value, [random = std::mt19937(options_.seed)]() mutable { return random(); });
+  const Position position = put_row("k", incompressible_value);
+  run_for(kRetention);
+  get_store(0).set_request_hook({});
+  EXPECT_TRUE(run_until([&] { return read_stored_root().checkpoint.point.position == position; }, 30 * kRetention));
+  EXPECT_EQ(get_branch_count("checkpoint abandoned because the store is full"), 1);
+}
+
 TEST_F(FullStoreTest, CandidateDeletesGarbageToFreeSpaceForItsTakeover) {
   const size_t initial_bytes = get_bucket().get_stored_bytes();
   commit_write({"TABLE.TRUNCATE", "t"});
