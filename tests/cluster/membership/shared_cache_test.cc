@@ -158,7 +158,7 @@ TEST_F(SharedCacheTest, SingleCopiesMoveToNewMembersAndAwayFromAbsentOnes) {
 
   get_node(1).crash();
   run_for(1s);
-  EXPECT_LT(get_status(4).disk.get_coverage_percent(), 90);
+  EXPECT_NEAR(get_status(4).disk.get_coverage_percent(), 75, 8);
   EXPECT_THAT(download_counts_, IsEmpty());
   wait_for_fills();
   EXPECT_THAT(download_counts_, Each(Pair(testing::_, 1)));
@@ -212,9 +212,11 @@ TEST_F(SharedCacheTest, DamagedCopyOfAPeerIsRejectedAndRepaired) {
   wait_for_fills();
   EXPECT_GT(get_status(1).disk.error_count, 0);
   wait_for_fills();
+  const std::vector<std::string> rows = scan_table(0, "t");
   for (const size_t index : {1, 2}) {
     const uint64_t error_count = get_status(index).disk.error_count;
     expect_scan_without_store(index);
+    EXPECT_EQ(scan_table(index, "t"), rows);
     EXPECT_EQ(get_status(index).disk.error_count, error_count);
     get_node(index).crash();
   }

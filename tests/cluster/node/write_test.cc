@@ -182,6 +182,22 @@ TEST_F(WriteTest, TimedOutWriteIsIndeterminateAndCanStillCommit) {
   EXPECT_EQ(read_row(1, "k"), R"("1")");
 }
 
+TEST_F(WriteTest, StalledLogBoundsTheUncommittedRecords) {
+  start_cluster();
+  inject_fault(0, kPut, "log/", kHoldRequest);
+  std::vector<Future<Response>> replies;
+  while (replies.size() < 2 * kLogCapacityBytes / kMiB) {
+    replies.push_back(send_command(0, {"ROW.PUT", "t", make_key(replies.size()), std::string(kMiB, 'v')}));
+  }
+  const std::vector<std::string> codes = wait_for_error_codes(replies);
+  for (const std::string_view code : {"INDETERMINATE", "UNAVAILABLE"}) {
+    EXPECT_EQ(std::ranges::count(codes, code), kLogCapacityBytes / kMiB) << code;
+  }
+  remove_faults(0);
+  put_row("last", "1");
+  EXPECT_EQ(run_read(1, {"ROW.COUNT", "t", "PREFIX", "key"}), std::to_string(kLogCapacityBytes / kMiB));
+}
+
 TEST_F(WriteTest, StalledCheckpointsBoundOverlayAndRefusedWritesLeaveNoTrace) {
   constexpr size_t kOverlayLimitBytes = kMiB;
   options_.node.primary.overlay_limit_bytes = kOverlayLimitBytes;
