@@ -71,3 +71,25 @@ at half the capacity and disastrous near it. Conditional polling stays: it is as
 **Pinning on a shared machine** had been [the worst setting](reader-scheduling.md). With the generator, the primary and a follower with eight readers
 on the same eight overloaded CPUs, the median p99 was now 148 ms with neither change, 78 ms with moving connections and 29 ms with both. Readers are pinned
 only when each usable CPU has exactly one, so that several nodes on one machine cannot all choose the same subset.
+
+## Starvation
+
+With a reader on every CPU, a thread at nice 10 gets a tenth of a CPU under saturation, and adoption and checkpoints each need a little more. A primary
+on two CPUs took 10,000 writes/s and closed-loop pipelined gets for 20 s, in one run each:
+
+| Adoption and checkpoints | Checkpoints adopted | Thousand gets/s |
+| --- | --- | --- |
+| Nice 10, one reader | 20 | 398 |
+| Nice 10, two readers | **9** | 692 |
+| **Nice 5 (kept)** | 21 | 588 |
+| Nice 0 | 20 | 609 |
+
+A follower's median p99 at 90,000 reads/s was 1.5, 2.0 and 1.5 ms with nice 10, 5 and 0, and at 40,000 reads/s with much steal time 1.9, 2.6 and 3.5 ms.
+The quartiles overlap in both cases.
+
+## A flood of connections
+
+A connection with one get costs the control thread 17 µs and a reader 38 µs. 10,000 of them per second left the median p99 of four CPUs at 2.3 ms against 2.2.
+18,000 saturated two CPUs that served 15,000 reads/s: it rose from 3.0 to 87 ms, and reads were refused. The listener now accepts one connection per 100 µs of
+the readers' idle time. That flood then got 5,200 per second, no read was refused, and the median p99 rose from 6.7 to 24 ms, in one run on a noisy
+machine. So the harm is smaller, but not gone. A fixed rate was rejected, because it would also limit clients that connect per request on an idle node.

@@ -102,8 +102,9 @@ optionally sorted them. Thousand cached gets/s on the same idle machine with 12 
 | By the client's CPU (`SO_INCOMING_CPU`) | 456 | 1,707 | 223 |
 | Null server, epoll; io_uring | 701; 1,292 | 4,306; 4,852 | 360; 359 |
 
-The null server's doubling on one core repeats, but no order or batching of replies brings it to a follower, so clustered replies are not its
-cause. Waking the client is still 19 to 25% of a reader's time.
+The null server's doubling on one core repeats, but no order or batching of replies brings it to a follower, although waking the client is 19 to 25%
+of a reader's time. The doubling depends on the clients' CPUs being idle: with a `SCHED_IDLE` loop on each of them, epoll and io_uring served 679 and
+680 thousand gets/s, and without it 700 and 1,089 (one run each). So it comes from wakeups over loopback, not from saved system calls.
 
 ## Decision
 

@@ -38,6 +38,11 @@ Status set_thread_cpu(size_t cpu) {
   return make_error(ErrorCode::kInvalidArgument, "cannot run on CPU {}: {}", cpu, describe_errno(errno));
 }
 
+void increase_nice_value(int increment) {
+  disable_wakeup_preemption();
+  setpriority(PRIO_PROCESS, gettid(), getpriority(PRIO_PROCESS, gettid()) + increment);
+}
+
 }  // namespace
 
 size_t count_usable_cpus() {
@@ -86,10 +91,9 @@ void disable_wakeup_preemption() {
   sched_setscheduler(0, SCHED_BATCH, &parameters);
 }
 
-void lower_current_thread_priority() {
-  disable_wakeup_preemption();
-  setpriority(PRIO_PROCESS, gettid(), getpriority(PRIO_PROCESS, gettid()) + kBackgroundNiceIncrement);
-}
+void lower_current_thread_priority() { increase_nice_value(kBackgroundNiceIncrement); }
+
+void lower_current_thread_priority_slightly() { increase_nice_value(kBackgroundNiceIncrement / 2); }
 
 RunDelayReader::RunDelayReader() : file_(open("/proc/thread-self/schedstat", O_RDONLY | O_CLOEXEC)) {}
 

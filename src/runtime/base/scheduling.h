@@ -41,6 +41,8 @@ void disable_wakeup_preemption();
 
 // Makes the calling thread yield its CPU to normal threads, while keeping about a tenth of it under contention.
 void lower_current_thread_priority();
+// The same with a quarter, for work that must keep up with the writes while readers saturate every CPU.
+void lower_current_thread_priority_slightly();
 
 // Reads how long the constructing thread has been runnable but not running.
 class RunDelayReader {

@@ -39,8 +39,8 @@ NodeProcess::NodeProcess(const NodeProcessOptions& options, FileDescriptor liste
   monitor_.emplace(server_->get_context(), reader_loops_, options.node, std::move(metrics_listener));
   fetch_loop_.post(disable_wakeup_preemption);
   warm_loop_.post(disable_wakeup_preemption);
-  adoption_loop_.post(lower_current_thread_priority);
-  checkpoint_loop_.post(lower_current_thread_priority);
+  adoption_loop_.post(lower_current_thread_priority_slightly);
+  checkpoint_loop_.post(lower_current_thread_priority_slightly);
   node_->start();
   control_loop_.start_thread("control");
   fetch_loop_.start_thread("fetch");
