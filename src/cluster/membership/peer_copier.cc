@@ -15,8 +15,9 @@ constexpr Duration kSlowHolderTimeout = 30s;
 constexpr Duration kAvoidanceTime = 5s;
 // More would only queue at the source, and make every copy late.
 constexpr size_t kMaxBackfillsPerSource = 2;
-// A copy has at most 1 MiB in flight, so this bounds what a client's page can queue behind.
-constexpr size_t kMaxYieldingBackfillCount = 3;
+// A copy has at most 1 MiB in flight, so this bounds what a client's page can queue behind. See
+// journal/slow-members.md.
+constexpr size_t kMaxYieldingBackfillCount = 1;
 // Source::recent_bytes halve whenever this much has been requested.
 constexpr uint64_t kDecayBytes = 32 * kMaxPackBytes;
 
