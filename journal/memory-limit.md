@@ -100,3 +100,25 @@ far below its limit had 1,857 instead of 2,227 MiB resident after 150 s of write
 follower had 1,610 MiB either way (one pair of runs).
 
 Peaks in a bulk load are now 581, 728 and 1,159 MiB for limits of 256, 512 and 1,024 MiB, before that last change.
+
+## Budgets
+
+On the SSD workload the cache had 650 to 700 MiB of 1 GiB, and a backlog of reads shrank it further. The rest was 128 MiB of the threads'
+free memory, about 55 of other allocations, 50 of rounding to size classes, 32 of headroom, 25 each of fragmentation and allocator metadata, and 16 of hash table.
+
+The cache now has a fixed 878 MiB, which includes the rounding; the old figure would have been 700 to 750. Free memory no longer counts against it,
+and neither does the clients' account. The measurement remains only so that the overlay and checkpoints can borrow. Half of the gain
+comes out of the margin: peak resident memory rose from 1,152 to between 1,232 and 1,254 MiB, against the bound of 1,280. An earlier version with 16 MiB
+more allowance reached 1,300 on saturated CPUs, when adoption starved and the cache had to shrink by 200 MiB.
+
+[Compressed entries](memory-tiers.md) fragment jemalloc's slabs whenever the mix of sizes shifts, as when rows displace leaves in the first minutes.
+
+| Version | Unused in slabs at the worst time | Smallest cache |
+| --- | --- | --- |
+| The former feedback loop, whose shrinking fragments further | 146 MiB | 547 MiB |
+| A budget; eviction reallocates every second entry that it keeps | 121 MiB | 827 MiB |
+| **Every entry** | 65 MiB | 878 MiB |
+| The same, with all slabs of 64 KiB | 251 MiB | 721 MiB |
+
+Purging the page arena last, to keep its huge pages, failed: they were lost anyway, as they are in the earlier version once the cache is full,
+and the threads' arenas were purged by 3 GiB in two minutes. **Open:** only an allocator of the cache's own would keep them.

@@ -67,3 +67,5 @@ machine was that busy. Only the fetch thread's saving is beyond the noise.
 **Open.** A run of one leaf has no filter outside that leaf, so every uncached get in its table needs it; 18% of the gets' device
 reads were for leaves under 6,000 bytes. And an overload sustains itself: waiting requests take memory from the cache, interior
 pages are evicted, and a read then needs 2 to 2.6 pages instead of 1.25.
+
+[memory-tiers.md](memory-tiers.md) has the policy that replaced this one.

@@ -1,0 +1,113 @@
+# Fewer device reads: eviction by hits per byte, and compressed entries
+
+**Problem.** With 12 GiB of JSON rows behind 1 GiB, a follower made 0.77 device reads per read, and 1.18 with 64 GiB. A device read
+costs 25 to 45 µs of CPU time in a virtual machine, so that count decides the capacity. The cache had 650 to 700 MiB of the limit
+([why](memory-limit.md#budgets)), and kept everything uncompressed.
+
+## Method
+
+`experiments/microbenchmarks/device_reads.cc` drives the product's trees, lookups, cache and warming in virtual time, at an eighth of the
+scale: 250 merchants, after 600 s of writes. It has no garbage collection and no merge steps. Fewer merchants are less skewed, so it is
+15 to 30% above real followers; use it for ratios. It is deterministic, and a run takes a minute. Unless stated otherwise, figures are its
+device reads per read in the last interval of `device_reads --seconds 400 --report-seconds 100`, with `--data-mib 8192` for 64 GiB.
+
+## Each lever
+
+| | 12 GiB | 64 GiB |
+| --- | --- | --- |
+| Before: S3-FIFO with a row queue | 0.90 | 1.53 |
+| The new eviction and admission, in the same memory | 0.83 | 1.22 |
+| That, and only the fixed budget (a quarter more memory) | 0.77 | 1.10 |
+| That, and only the compact index | 0.80 | 0.95 |
+| That, and only compressed leaves | 0.74 | 1.15 |
+| That, and only compressed rows | 0.75 | 1.13 |
+| All of them | 0.58 | 0.78 |
+| Then, gets' pages at the fifth miss instead of the fourth, and the changes for [restarts](#restarts) | 0.588 | |
+| Then, a scan reads its uncertain last leaf only with its neighbor | 0.584 | |
+| Then, a new page is encoded at once if its predecessor was encoded or evicted | 0.559 | 0.77 |
+
+| Other workloads | Before | After |
+| --- | --- | --- |
+| Random values | 0.90 | 0.74 |
+| UUID keys; with 64 GiB | 0.96; 1.97 | 0.60; 0.85 |
+| A hot set that moves every 100 s; with random values | 0.76; 0.76 | 0.48; 0.63 |
+
+Nothing was measured at 4 TB. There, runs and fixed overhead vanish and the index does not, which is why runs got no filters.
+
+Real followers with 4 CPUs at 40,000 reads/s and 10,000 writes/s, on an otherwise idle virtual machine with 8 cores, by the kernel's count of
+device reads. One run each:
+
+| Data; limit | Commit | Minute 3 | Minute 15 |
+| --- | --- | --- | --- |
+| 12 GiB; 1 GiB | 20042d8 | 0.71 | |
+| The same | f92e164, without the last three lines of the first table | 0.47 | 0.52 |
+| The same | 26b608e | 0.45 | 0.48 |
+| 32 GiB; 547 MiB, which gives half of the cache | 056da27 | 0.72 | |
+
+The count still rises by 0.004 a minute at the end, as the data grows and merges scatter the leaves of scans.
+
+## Eviction and admission
+
+Entries now range from 200 bytes to 8 KiB in five forms, and the old rule, steps in proportion to the bytes of two queues, did not extend to
+that. GreedyDual-Size does: an entry is due after a period inversely proportional to its size, on a clock that only eviction advances. The
+history of misses uses the same clock, so admission asks the question that eviction asks, and tunes itself: strict admission slows the clock,
+which lengthens the windows. Probation needs no size either; it stays below its cap of a sixteenth, and caps from 2% to 10% gave the same result.
+
+Every parameter is on a plateau. From 0.594, with 104 instead of 109 MiB:
+
+| Change | Result |
+| --- | --- |
+| A get's page at miss 3 or 6 instead of 4; windows halved or doubled | 0.594, 0.596; 0.599, 0.594 |
+| An entry keeps 2 hits in reserve instead of 4; an admitted entry starts with one | 0.598; 0.593 |
+| One remembered miss per 128, 512 or 2,048 bytes instead of 256 | 0.591, 0.602, 0.646 |
+| Twice the hits to stay plain | 0.589, with a quarter more hits on encoded entries |
+| An unhit new run is encoded instead of evicted | 0.587, with 75% more compressions |
+| Rows at their first miss (an earlier version, at 0.613) | 0.680 |
+| Rows are also taken from compressed leaves (at 0.602) | 0.613 |
+
+Admitting pages at their second miss follows a moving hot set better (0.455 against 0.501), for twice the compressions.
+
+**Wrong guesses.** I expected rows taken from compressed leaves to free the leaves that one hot row keeps. But scans need those leaves
+anyway. And a miss that probation records must expire within one period: with one page size the clock advances in whole periods, so a
+repeated scan could otherwise enter the protected queues for two of them.
+
+## Encodings
+
+An entry changes form in place, under one key: eviction encodes it, and the reader that makes its 64th hit in a period has it decoded.
+Keeping the bytes that came from the disk would save a compression of 13 µs per admitted leaf, one in 20 reads, but would not serve rebuilt pages,
+stored format 1, or a cache that has just become full.
+
+- **Index.** Columns of packed bits: 8 bytes of checksum, 3 of lengths, and under 2 of key. An alphabet per page shrinks a UUID's suffix from 34 to
+  21 bytes. A search compares only the keys whose shared prefix equals the part matched so far. Truncated separators would be
+  smaller for random keys, but scans and large leaves rely on exact first keys.
+- **Leaves.** Tags and offsets stay plain, so an absent key costs no decompression, and a get decompresses half a leaf on average.
+- **Rows.** LZ4 alone gives 1.3×. With 8, 32 and 64 KiB of sampled rows as the dictionary it gives 2.8×, 3.0× and 3.1×, in 1.4 µs, and decodes in
+  0.3 µs. The benchmark has three schemas; many more would gain less.
+
+| Not built | Why |
+| --- | --- |
+| The dictionary for leaves too | 3.4× instead of 2.7×, but a hit takes 3.7 instead of 2.2 µs, which cancels the saved reads |
+| Filters and key lists for runs | All reads of runs are 0.055 per read, and an estimated half of them want a row of that run |
+| Skipping the warming of recent and lukewarm leaves; of runs | No change; 0.591 instead of 0.584 |
+| Log-structured segments instead of jemalloc | An estimated 7% more entries, or 0.015 reads |
+| Resuming a lookup after its fetch | The repeated lookup finds everything in the CPU's cache. It no longer counts hits, which had doubled those of its pages. |
+
+A cache that holds everything encodes nothing. In `table_layout small`, three alternating runs on a busy machine, a get took 1,508, 1,540 and
+1,695 ns before and 1,574, 1,427 and 1,331 ns after; a scan 6.2, 6.2 and 8.0 µs against 6.7, 5.8 and 5.7.
+
+## Restarts
+
+With 1 TB behind 16 GiB, the fetch thread spent 0.9 cores on the page faults of free memory, under the cache's mutex, for leaves that were
+never read again. A node whose database cannot fit now admits rows at once and leaves at their third miss, and pages are copied outside the mutex.
+The hash table and the miss history grow with the content; with 64 GB they would otherwise have been 3 GB, touched at random in the first second.
+
+| Leaves enter free memory at | Reads per read in the first 3 s; the next 3 s | Cache after 3 s |
+| --- | --- | --- |
+| Miss 5, or 3 for scans | 2.60; 1.42 | 33 MiB |
+| Miss 3 (chosen, with the last line's exception) | 2.46; 1.31 | 37 MiB |
+| Miss 2 | 2.31; 1.24 | 49 MiB |
+| Miss 2, or 1 for leaves under 4 KiB, which are mostly runs | 2.21; 1.21 | 50 MiB |
+
+The fetch thread also inserted up to 4,096 entries without yielding, with interior pages waiting behind rows. Fixing that and encoding the
+index in one pass took it from 0.5 to 0.3 cores at 192 GiB behind 3 GiB, and the refusals in the first nine seconds from 85,000 (one run) to 27,000 and 0.
+Such a node still needs more than one device read per read for ten seconds.
