@@ -184,7 +184,7 @@ PackFiller::Backfills* PackFiller::select_backfills() {
   return !next.candidates.empty() && can_start_fill(next.candidates.back().state.total_bytes, &next) ? &next : nullptr;
 }
 
-// `backfills` is null for a new pack. Backfills leave half of the buffer to new packs.
+// `backfills` is null for a new pack.
 bool PackFiller::can_start_fill(uint32_t byte_count, const Backfills* backfills) {
   const TimePoint now = get_current_time();
   const std::chrono::duration<double> elapsed = now - std::exchange(write_budget_time_, now).value_or(now);
@@ -194,10 +194,12 @@ bool PackFiller::can_start_fill(uint32_t byte_count, const Backfills* backfills)
   if (health_.is_suspended || write_budget_bytes_ <= 0 || filling_packs_.size() >= kMaxFillCount) return false;
   const size_t buffer_bytes = std::max(options_.buffer_bytes, kMaxPackBytes);
   const bool has_new_fills = filling_packs_.size() > backfill_count_;
-  if (backfills == nullptr) return filling_bytes_ + byte_count <= buffer_bytes || !has_new_fills;
+  if (backfills == nullptr) {
+    return filling_bytes_ + byte_count <= std::max(buffer_bytes, backfill_bytes_ + buffer_bytes / 2) || !has_new_fills;
+  }
   if (backfill_retry_.delay > 0s) return now >= backfill_retry_.time && backfill_count_ == 0;
   return (backfills->running_count == 0 && !has_new_fills) ||
-         (filling_bytes_ + byte_count <= buffer_bytes / 2 && backfill_count_ < kMaxBackfillCount);
+         (filling_bytes_ + byte_count <= buffer_bytes && backfill_count_ < kMaxBackfillCount);
 }
 
 // Returns false if there is no space for the pack.
@@ -248,6 +250,7 @@ Task<> PackFiller::fill_pack(PackFetch fetch, PackFile::Allocation allocation, B
   if (backfills != nullptr) {
     ++backfills->running_count;
     ++backfill_count_;
+    backfill_bytes_ += fetch.byte_count;
   }
   const Status status = co_await copy_pack(fetch, allocation);
   if (status) {
@@ -268,6 +271,7 @@ Task<> PackFiller::fill_pack(PackFetch fetch, PackFile::Allocation allocation, B
   if (backfills != nullptr) {
     --backfills->running_count;
     --backfill_count_;
+    backfill_bytes_ -= fetch.byte_count;
   }
   changed_.notify_all();
 }

@@ -15,7 +15,8 @@ namespace fstore {
 struct FillOptions {
   // A released pack stays readable for this long, unless its space is needed.
   Duration release_delay = 60s;
-  // The memory of the packs that are being fetched or written. One new pack and one other may always run.
+  // The memory of the packs that are being fetched or written, at least one pack's. New packs do not wait for running
+  // backfills, and can then exceed it by half.
   size_t buffer_bytes = 128 * kMiB;
   // The sustained limit. The cache may write its capacity at full speed first, and saves up to that much again.
   size_t write_bytes_per_second = SIZE_MAX;
@@ -94,6 +95,7 @@ class PackFiller {
 
   std::set<PackId> filling_packs_;
   size_t filling_bytes_ = 0;
+  size_t backfill_bytes_ = 0;  // The part of them that is not new.
   size_t backfill_count_ = 0;
   size_t fetch_count_ = 0;  // The other fills wait for the disk.
   double write_budget_bytes_;
