@@ -158,6 +158,7 @@ ROUTER_MUTATIONS: dict[str, list[Edit]] = {
     ],
     "router-indeterminate-term": [Edit(WRITES, " && upstream_term_ >= context_.directory.get_term()", "")],
     "router-no-overtaking": [Edit(WRITES, "indeterminate_term_ = upstream_term_;", "")],
+    "router-write-term": [Edit(WRITES, "std::to_string(upstream_term_)", '"0"')],
     "router-staleness-margin": [Edit(READS, "*options.max_staleness -= attempt.staleness_margin;", "")],
     "router-staleness-deadline": [Edit(READS, " && context_.get_time() <= request.reply_deadline", "")],
     "router-staleness-in-socket": [

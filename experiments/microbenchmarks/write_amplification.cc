@@ -61,7 +61,8 @@ class ShopWriter {
             std::string(values_.generate_value(row.table))};
   }
   void commit_transaction(Transaction transaction) {
-    const Future<WriteResult> result = cluster_.get_node(0).get_node().submit_write(1, std::move(transaction));
+    const Future<WriteResult> result =
+        cluster_.get_node(0).get_node().submit_write(1, std::move(transaction), kAnyTerm);
     FSTORE_CHECK(cluster_.get_scheduler().wait_for_future(result).outcome == WriteResult::Outcome::kCommitted);
   }
   void print_space() {

@@ -3,7 +3,8 @@
 import pytest
 
 from harness.client import get_error_code
-from harness.router import start_router
+from harness.ports import format_address
+from harness.router import spawn_router, start_router
 from harness.waiting import wait_until
 from harness.workload import Workload
 
@@ -62,3 +63,25 @@ def test_writes_follow_a_failover(cluster, pytestconfig, fault):
     report = workload.finish()
     assert set(report["reads"]["outcomes"]) <= ANSWERS
     assert not {"READONLY", "timeout", "disconnected"} & set(report["writes"]["outcomes"])
+
+
+@pytest.mark.sanitizer
+def test_delayed_write_does_not_follow_a_later_one_when_its_node_is_the_primary_again(cluster):
+    primary, candidate = cluster.start_primary(), cluster.start_follower(promotable=True)
+    link = cluster.start_proxy(primary.port)
+    router = spawn_router(cluster, [format_address(link.port), candidate.address])
+    router.wait_for_info(has_primary=1, healthy_nodes=2)
+    client = router.connect()
+    client.write("TABLE.CREATE", "orders")
+    link.block()
+    client.expect_error("INDETERMINATE", "ROW.PUT", "orders", "key", "first")
+    assert candidate.connect().call("PROMOTE") == "OK"
+    client.write("ROW.PUT", "orders", "key", "second")
+    primary.wait_for_info(role="follower")
+    assert primary.connect().call("PROMOTE") == "OK"
+    write_count = primary.get_info()["writes_total"]
+    link.heal()
+    primary.wait_for_info(writes_total=write_count + 1)
+    client.write("ROW.PUT", "orders", "other", "")
+    assert client.read_latest("ROW.GET", "orders", "key") == b"second"
+    client.expect_error("ERR", "CLIENT", "TERM", 1)

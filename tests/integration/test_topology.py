@@ -61,3 +61,16 @@ def test_barrier_needs_a_new_proof_despite_after_and_earlier_reads(cluster):
     for node in cluster.nodes:
         node.store_proxy.heal()
     reader.read("TABLE.LIST", "BARRIER", *WAIT)
+
+
+def test_client_term_binds_writes_to_one_term(cluster):
+    client = cluster.start_primary().connect()
+    term = get_topology(client)["term"]
+    assert client.call("CLIENT", "TERM", term + 1) == "OK"
+    client.expect_error("ERR", "CLIENT", "TERM", -1)
+    client.expect_error("READONLY", "TABLE.CREATE", "refused")
+    assert client.call_transaction(["TABLE.CREATE", "refused"]).code == "READONLY"
+    for accepted_term in (term, 0):
+        assert client.call("CLIENT", "TERM", accepted_term) == "OK"
+        client.write("TABLE.CREATE", accepted_term)
+    assert client.read_latest("TABLE.LIST") == [b"0", b"%d" % term]

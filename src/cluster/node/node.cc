@@ -299,13 +299,16 @@ NodeStatus Node::get_status() const {
   return status;
 }
 
-Future<WriteResult> Node::submit_write(ClientId client, Transaction transaction) {
+Future<WriteResult> Node::submit_write(ClientId client, Transaction transaction, Term term) {
   Promise<WriteResult> promise;
   Future<WriteResult> future = promise.get_future();
   environment_.control.post(
-      [this, client, transaction = std::move(transaction), promise = std::move(promise)]() mutable {
+      [this, client, term, transaction = std::move(transaction), promise = std::move(promise)]() mutable {
         if (!primary_ || is_draining_ || primary_->get_write_suspension().is_active()) {
           return control_tasks_.spawn(refuse_write(std::move(promise)));
+        }
+        if (term != kAnyTerm && term != primary_->get_term()) {
+          return promise.set_value({WriteResult::Outcome::kReadOnly});
         }
         if (primary_->is_store_full() && !std::ranges::all_of(transaction, is_allowed_when_full)) {
           return promise.set_value({WriteResult::Outcome::kUnavailable, 0, "the store is full"});

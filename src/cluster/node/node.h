@@ -86,7 +86,7 @@ class Node final : public NodeApi {
   TenantRegistry& get_tenants() override { return *options_.tenants; }
   [[nodiscard]] NodeStatus get_status() const override;
   void request_freshness(TimePoint time) override { freshness_.request_proof(time); }
-  Future<WriteResult> submit_write(ClientId client, Transaction transaction) override;
+  Future<WriteResult> submit_write(ClientId client, Transaction transaction, Term term) override;
   Future<Status> promote() override;
   Future<ChallengeResponse> answer_challenge(Challenge challenge) override;
   Executor& get_warm_executor() override { return environment_.warm; }

@@ -19,6 +19,8 @@
 
 namespace fstore {
 
+inline constexpr Term kAnyTerm = 0;
+
 struct NodeStatus {
   // True if the node can serve its full load, can gain nothing by waiting, or is no worse than most other nodes.
   [[nodiscard]] bool is_usable() const { return is_warm || disk.is_covered() || disk.is_fleet_cold; }
@@ -63,8 +65,8 @@ class NodeApi {
   // cheap to repeat. The snapshot is published when the primary or the store has answered, and possibly never.
   virtual void request_freshness(TimePoint time) = 0;
 
-  // Completes within the write timeout.
-  virtual Future<WriteResult> submit_write(ClientId client, Transaction transaction) = 0;
+  // Completes within the write timeout. A primary refuses it unless `term` is its own or kAnyTerm.
+  virtual Future<WriteResult> submit_write(ClientId client, Transaction transaction, Term term) = 0;
   // Completes when this node is the primary, or the attempt has failed.
   virtual Future<Status> promote() = 0;
   virtual Future<ChallengeResponse> answer_challenge(Challenge challenge) = 0;

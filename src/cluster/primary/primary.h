@@ -28,6 +28,7 @@ class Primary {
   Primary(const Replica& replica, const PrimaryOptions& options, const Leadership& leadership, LogPublisher& publisher,
           TenantRegistry& tenants, FairSemaphore& log_capacity, Executor& checkpoint_executor, uint64_t random_seed);
 
+  [[nodiscard]] Term get_term() const { return term_; }
   Sequencer& get_sequencer() { return sequencer_; }
   WriteSuspension& get_write_suspension() { return write_suspension_; }
   [[nodiscard]] const WriteSuspension& get_write_suspension() const { return write_suspension_; }

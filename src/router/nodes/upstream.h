@@ -68,6 +68,9 @@ class Upstream final : private Stream::Handler {
   // Instead of release(). The node then cancels the reads.
   void close();
 
+  // The argument of the last CLIENT TERM among the attempts. Until there is one, the stream's term is unknown.
+  std::optional<Term> write_term;
+
   // For the UpstreamPool.
   ListHook state_hook;
   ListHook account_hook;

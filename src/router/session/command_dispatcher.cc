@@ -176,6 +176,8 @@ bool CommandDispatcher::try_execute_locally(const Request& request) {
   ReplyWriter writer(reply, client_.protocol);
   if (command.id == CommandId::kPing && !context.balancer.has_usable_node()) {
     reject_request("the router reaches no node that serves reads", "LOADING");
+  } else if (command.id == CommandId::kClient && is_keyword(request.arguments[1], "TERM")) {
+    reject_request("CLIENT TERM applies to one node, and this is a router");
   } else if (command.group == CommandGroup::kConnection) {
     const Status status = execute_connection_command(command, request.arguments, client_, reply);
     if (!status) reject_request(status.error().message);

@@ -1,6 +1,7 @@
 #include "router/session/write_forwarder.h"
 
 #include "runtime/base/coverage.h"
+#include "runtime/client/resp.h"
 
 namespace fstore::router {
 namespace {
@@ -55,7 +56,11 @@ bool WriteForwarder::try_send_write(RoutedRequest& request) {
   if (context_.get_time() - primary->receive_time > kSuspiciousSilence) {
     context_.directory.suspect_silence(*primary, context_.get_time());
   }
-  upstream_->add_attempt({.sequence = request.sequence, .reply_count = request.reply_count}) += request.bytes;
+  const bool sets_term = std::exchange(upstream_->write_term, upstream_term_) != upstream_term_;
+  std::string& output =
+      upstream_->add_attempt({.sequence = request.sequence, .reply_count = request.reply_count + (sets_term ? 1 : 0)});
+  if (sets_term) client::append_command(output, {"CLIENT", "TERM", std::to_string(upstream_term_)});
+  output += request.bytes;
   request.state = RequestState::kSent;
   ++sent_count_;
   return true;
@@ -70,6 +75,7 @@ void WriteForwarder::receive_reply(Upstream& upstream, const Attempt& attempt, s
   if (!needs_reply(attempt)) return;
   RoutedRequest& request = *session_.pipeline.find_request(attempt.sequence);
   --sent_count_;
+  reply = skip_lines(reply, attempt.reply_count - request.reply_count);  // That to CLIENT TERM.
   session_.pipeline.hold_reply(request, skip_lines(reply, request.acknowledged_count));
   const std::string_view result = skip_lines(reply, request.reply_count - 1);
   request.summary = summarize_reply(result);

@@ -8,6 +8,7 @@ namespace fstore::router {
 //
 // Invariant: a write takes effect at most once, and never after a later write of its session. So they are in flight on
 // one connection at a time, and one is repeated only if the node has refused it and applied none of the later ones.
+// CLIENT TERM binds each to one term, since a delayed one can reach its node when that is the primary again.
 class WriteForwarder final : private Upstream::Owner {
  public:
   explicit WriteForwarder(SessionState& session) : session_(session), context_(session.context) {}

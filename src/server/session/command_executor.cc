@@ -23,7 +23,7 @@ CommandExecutor::CommandExecutor(SessionWorker& worker, ReplyQueue& replies, Cal
       client_entry_(previous != nullptr ? previous->client_entry_
                                         : worker.context.clients.add_client(client_.id, worker.executor.get_time())),
       reader_(worker, replies, client_.protocol, login_, [this] { on_change_(); }),
-      writer_(worker, client_.id),
+      writer_(worker, client_),
       on_change_(std::move(on_change)) {
   if (previous == nullptr) publish_names();
   if (previous != nullptr) reader_.get_session().continue_session(previous->reader_.get_session());

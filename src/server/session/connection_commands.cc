@@ -84,6 +84,11 @@ Status execute_client(Arguments arguments, ClientState& client, ReplyWriter writ
     client.name.empty() ? writer.write_nil() : writer.write_string(client.name);
   } else if (is_subcommand(arguments, "ID", 2)) {
     writer.write_integer(client.id);
+  } else if (is_subcommand(arguments, "TERM", 3)) {
+    const Result<uint64_t> term = parse_unsigned_integer("term", arguments[2]);
+    FSTORE_RETURN_IF_ERROR(term);
+    client.write_term = *term;
+    writer.write_status("OK");
   } else if (is_subcommand(arguments, "SETINFO", 4)) {
     writer.write_status("OK");
   } else {

@@ -4,7 +4,7 @@
 #include <optional>
 #include <string>
 
-#include "cluster/primary/write.h"
+#include "cluster/node/node_api.h"
 #include "server/resp/reply_writer.h"
 #include "server/session/commands.h"
 
@@ -14,6 +14,7 @@ struct ClientState {
   ClientId id = 0;
   Protocol protocol = Protocol::kResp2;
   std::string name;
+  Term write_term = kAnyTerm;  // Set by CLIENT TERM.
 };
 
 // AUTH or HELLO.

@@ -65,8 +65,8 @@ void SessionWriter::abort_transaction() {
 
 void SessionWriter::submit_write(TransactionBuilder& builder, std::optional<size_t> command_count) {
   worker_.counters.writes.increment();
-  writes_.add_write(worker_.context.node.submit_write(client_, builder.take_transaction()), command_count,
-                    builder.get_memory_bytes());
+  writes_.add_write(worker_.context.node.submit_write(client_.id, builder.take_transaction(), client_.write_term),
+                    command_count, builder.get_memory_bytes());
 }
 
 size_t SessionWriter::get_memory_bytes() const {

@@ -4,6 +4,7 @@
 
 #include "admission/memory_reservation.h"
 #include "server/resp/reply_writer.h"
+#include "server/session/connection_commands.h"
 #include "server/session/pending_writes.h"
 #include "server/session/reply_queue.h"
 #include "server/session/session_context.h"
@@ -14,7 +15,7 @@ namespace fstore {
 // The open transaction of one session, its writes that await their replies, and the memory of both.
 class SessionWriter {
  public:
-  SessionWriter(SessionWorker& worker, ClientId client)
+  SessionWriter(SessionWorker& worker, const ClientState& client)
       : worker_(worker), client_(client), memory_(worker.reads.memory) {}
 
   // Precedes execute_write(). After a failure, wait_for_memory() lets the next call succeed, unless it times out.
@@ -51,7 +52,7 @@ class SessionWriter {
   void submit_write(TransactionBuilder& builder, std::optional<size_t> command_count);
 
   SessionWorker& worker_;
-  const ClientId client_;
+  const ClientState& client_;
   PendingWrites writes_;
   std::unique_ptr<Multi> multi_;
   MemoryReservation memory_;

@@ -194,6 +194,9 @@ void RouterTest::execute_commands(FakeNode& node, FakeNode::Connection& connecti
       peer.send_bytes(format_topology(node));
     } else if (arguments[0] == "PING") {
       peer.send_bytes("+PONG\r\n");
+    } else if (arguments[0] == "CLIENT") {
+      connection.write_term = arguments[2];
+      peer.send_bytes("+OK\r\n");
     } else if (arguments[0] == "AUTH") {
       ++node.login_count;
       const bool is_accepted = passwords_[std::string(arguments[1])] == arguments[2];

@@ -47,11 +47,12 @@ class Peer : public std::enable_shared_from_this<Peer> {
   bool is_end_pending_ = false;
 };
 
-// It answers TOPOLOGY, PING and AUTH itself.
+// It answers TOPOLOGY, PING, AUTH and CLIENT TERM itself.
 struct FakeNode {
   struct Connection {
     std::shared_ptr<Peer> peer;
     std::string user;
+    std::string write_term;
   };
 
   std::string address;

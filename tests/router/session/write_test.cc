@@ -16,6 +16,18 @@ class RouterWriteTest : public RouterTest {
   RouterWriteTest() { start_router(); }
 };
 
+TEST_F(RouterWriteTest, BindsEachWriteToTheTermOfThePrimary) {
+  for (const Term term : {1, 1, 3, 3}) {
+    set_primary(0, term);
+    run_for(2s);
+    send_commands("ROW.PUT t k 1");
+    const Forwarded write = take_request();
+    EXPECT_EQ(write.connection->write_term, std::to_string(term));
+    send_reply(write, ":11\r\n");
+    EXPECT_EQ(take_replies(), ":11\r\n");
+  }
+}
+
 TEST_F(RouterWriteTest, RepeatsRefusedWritesInOrderOnceAllAreRefused) {
   send_commands("ROW.PUT t k 1\nROW.PUT t k 2");
   const std::vector<Forwarded> writes = take_requests();
