@@ -15,6 +15,7 @@ BULK_KEY_COUNT = 1500
 LONG_KEY_COUNT = 40
 INITIAL_BALANCE = 1000
 COUNTER_KEY_COUNT = 13
+SLICED_INCREMENT_COUNT = 2100
 COLD_KEYS = [b"%05d" % index for index in range(16_000)]
 HOT_KEYS = COLD_KEYS[::200]  # Each is in another leaf.
 ACCOUNT_KEYS = [b"account-%d" % index for index in range(4)]
@@ -302,6 +303,8 @@ class CounterRequests:
         return ("ROW.PUT", table, key + b"/large", self.random.randbytes(70_000))
 
     def _make_write(self) -> Request:
+        if self.random.random() < 0.005:  # The primary validates it in slices, between the other writes.
+            return make_write(*(("ROW.INCRBY", *self._choose_row(), 1) for _ in range(SLICED_INCREMENT_COUNT)))
         request = make_write(*(self._make_command() for _ in range(self.random.choice([1, 1, 2, 4]))))
         request.is_interactive = request.is_transaction and self.random.random() < 0.5
         return request

@@ -71,6 +71,7 @@ class RouterAudit(Audit):
         if is_long:
             faults += [self._drain_router, self._kill_follower, self._kill_all_nodes, self._promote_candidates]
             faults += [self._isolate_primary, self._isolate_follower, self._interrupt_store]
+            faults += [self._kill_connections, self._fail_back_during_partition]
         return faults
 
     def _wait_for_recovery(self) -> None:
@@ -113,10 +114,32 @@ class RouterAudit(Audit):
                 router.links[node].block(self._choose_direction())
             self._hold_fault()
             send_probes()
-            for node in nodes:
-                router.links[node].heal()
-        for node in nodes:  # A new connection passes a proxy after the data that it has held back.
-            self._access.connect_client(router.links[node].port).close()
+            self._heal_router_links(router)
+
+    def _fail_back_during_partition(self) -> None:
+        """The router's writes arrive when their node is the primary again, after later ones have committed."""
+        router, primary = self._random.choice(self._routers), self._find_primary()
+        router.links[primary].block()
+        self._promote_follower(primary)
+        time.sleep(3)
+        with self._access.connect_client(primary.port) as client:
+            client.call("PROMOTE")
+        self._heal_router_links(router)
+
+    def _heal_router_links(self, router: Router) -> None:
+        for link in router.links.values():
+            link.heal()
+        for link in router.links.values():  # A new connection passes a proxy after the data that it has held back.
+            self._access.connect_client(link.port).close()
+
+    def _kill_connections(self) -> None:
+        """Those of one user on one node, among which are the routers' pooled ones."""
+        for _ in range(10):
+            group = self._random.choice(self.GROUPS)
+            user = self._random.choice([group.reader, group.writer])
+            with self._access.connect_client(self._random.choice(self._nodes).port) as client:
+                assert isinstance(client.call("CLIENT", "KILL", "USER", user), int)
+            time.sleep(0.1)
 
     def _promote_follower(self, primary: Node) -> None:
         candidate = self._random.choice([node for node in self._candidates if node is not primary])
