@@ -8,7 +8,7 @@ namespace fstore {
 namespace {
 
 constexpr Duration kPollInterval = 100ms;
-constexpr Duration kLateCopyTime = 1s;
+constexpr Duration kLateCopyTime = 700ms;
 
 bool contains_pack(std::span<const PackUsage> sorted_packs, PackId pack) {
   return std::ranges::binary_search(sorted_packs, pack, {}, &PackUsage::pack);
