@@ -28,6 +28,8 @@ void decompress_prefix(std::string_view encoded_bytes, std::span<char> output) {
 
 bool compress_leaf(std::string_view page_bytes, std::string& output) {
   FSTORE_CHECK(page_bytes.size() <= kMaxSharedLeafBytes);
+  // verify_page() accepts a leaf with a filter, which no writer produces.
+  if (PageView(page_bytes.data()).get_tags_offset() != sizeof(PageView::Header)) return false;
   const size_t index_bytes = get_index_bytes(page_bytes);
   std::string buffer;
   const StoredPage entries = encode_page(page_bytes.substr(index_bytes), StoredFormat::k2, buffer);

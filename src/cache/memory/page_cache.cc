@@ -30,6 +30,12 @@ constexpr size_t kFullDivisor = 64;
 constexpr size_t kMaxInsertionStepCount = 4096;
 constexpr size_t kShrinkStepCount = 64;
 
+// A peer can ask for any key, including that of a row.
+PagePointer to_pinned_page(PagePointer entry) {
+  if (entry && entry->get_kind() == EntryKind::kRow) return nullptr;
+  return make_plain_page(std::move(entry), CachedPage::Lifetime::kTransient);
+}
+
 }  // namespace
 
 PageCache::PageCache(size_t max_capacity_bytes, Reclaimer& reclaimer)
@@ -52,14 +58,14 @@ CachedPage* PageCache::find_row_entry(TableId table, const HashedKey& key, uint6
 }
 
 PagePointer PageCache::pin_page(const PageKey& key, const ReadSection& /*section*/) const {
-  return make_plain_page(table_.find_entry(key), CachedPage::Lifetime::kTransient);
+  return to_pinned_page(table_.find_entry(key));
 }
 
 PagePointer PageCache::pin_page(const PageKey& key) const {
   MutexLock lock(mutex_);
   PagePointer page = table_.find_entry(key);
   lock.unlock();
-  return make_plain_page(std::move(page), CachedPage::Lifetime::kTransient);
+  return to_pinned_page(std::move(page));
 }
 
 PageCache::PageUse PageCache::get_page_use(const PageKey& key) const {

@@ -60,6 +60,18 @@ TEST_F(CachedRowTest, RowServesLaterCheckpointsUntilItIsWritten) {
   EXPECT_FALSE(cache_.find_row_entry(kTable + 1, HashedKey("kept"), 2));
 }
 
+TEST_F(CachedRowTest, RowIsNeverPinnedAsAPage) {
+  restart(1);
+  Reclaimer::Reader reader(reclaimer_);
+  for (int index = 0; cache_.get_encoded_bytes() == 0; ++index) {
+    const std::string key = std::to_string(index);
+    insert_row(key, std::string(200, 'v'), 1, PageCache::Admission::kEncoded);
+    const PageKey entry_key = CachedRow::get_entry_key(kTable, HashedKey(key));
+    ASSERT_NE(cache_.find_entry(entry_key), nullptr);
+    ASSERT_FALSE(cache_.pin_page(entry_key) || cache_.pin_page(entry_key, ReadSection(reader)));
+  }
+}
+
 TEST_F(CachedRowTest, AdmitsRowAtItsSecondMiss) {
   EXPECT_FALSE(should_admit_row(kTable, "key"));
   EXPECT_FALSE(should_admit_row(kTable + 1, "key"));

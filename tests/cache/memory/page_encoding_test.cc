@@ -207,6 +207,20 @@ TEST_F(EncodingTest, RandomAndLargeLeavesStayPlain) {
   }
 }
 
+TEST_F(EncodingTest, LeafWithAFilterStaysPlain) {
+  constexpr uint32_t kEntryOffset = sizeof(PageView::Header) + sizeof(uint64_t) + 1 + 2 * sizeof(uint32_t);
+  constexpr uint32_t kPageLength = 2000;
+  std::string bytes;
+  append_fixed(bytes, PageView::Header{.version = 1, .entry_count = 1, .filter_word_count = 1});
+  append_fixed(bytes, UINT64_MAX);
+  bytes.push_back(PageView::get_leaf_tag(compute_hash("v")));
+  append_fixed(bytes, std::array{kEntryOffset, kPageLength});
+  append_fixed(bytes, uint16_t{1});
+  bytes.resize(kPageLength, 'v');
+  ASSERT_TRUE(verify_page(bytes, {{1, compute_hash(bytes)}}));
+  EXPECT_FALSE(encode_cached_page(*CachedPage::create({1, compute_hash(bytes)}, bytes)));
+}
+
 TEST_F(EncodingTest, CompressedRowsFollowTheDataAndOutliveTheirDictionaries) {
   std::vector<std::pair<PagePointer, PagePointer>> plain_and_encoded_rows;
   {
