@@ -246,7 +246,10 @@ Task<> Node::serve_as_primary(Leadership leadership) {
   options.checkpoint.backlog_limit_bytes =
       std::min(options.checkpoint.backlog_limit_bytes, options.overlay_limit_bytes);
   // The other candidate that caused the backoff has not been reachable since, and sees activity only in the store.
-  if (first_contact_timeout_ > options_.failover_timeout) options.keepalive_interval = options_.failover_timeout;
+  if (first_contact_timeout_ > options_.failover_timeout &&
+      leadership.predecessor_address != options_.advertise_address) {
+    options.keepalive_interval = options_.failover_timeout;
+  }
   Primary& primary = primary_.emplace(replica_, options, leadership, *publisher_, *options_.tenants, log_capacity_,
                                       environment_.checkpoint, random_());
   const LocalCoordinatorLink link(publisher_->get_cache_coordinator(), shared_cache_.get_coordinator_client());

@@ -181,6 +181,21 @@ TEST_F(FailureDetectionTest, ObjectsOfKeepaliveCutsAreCollected) {
   }
 }
 
+TEST_F(FailureDetectionTest, PrimaryThatSucceedsItsOwnClaimSendsNoKeepalives) {
+  inject_fault(1, StoreOperation::kPut, kRootKey, StoreFault::kFailAndHold);
+  get_node(0).crash();
+  run_for(5s);
+  restart_node(1);
+  run_for(5s);
+  remove_faults(1);  // The claim of its earlier process takes effect first.
+  wait_for_takeover(1);
+  ASSERT_EQ(read_stored_root().term, 3);
+  run_for(10s);
+  const uint64_t version = read_stored_root().version;
+  run_for(30s);
+  EXPECT_EQ(read_stored_root().version, version);
+}
+
 TEST_F(FailureDetectionTest, RestartedPrimaryFollowsItsSuccessor) {
   get_node(0).crash();
   wait_for_takeover(1);
