@@ -1,5 +1,7 @@
 # Placement and fills of the shared cache
 
+Previous owners, the coverage estimate, unverified copies and the timeouts were later [replaced](slow-members.md).
+
 ## Problem
 
 Each follower filled its disk from the store by itself. N followers downloaded every pack N times, 32 empty ones made
