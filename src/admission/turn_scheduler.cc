@@ -31,21 +31,27 @@ void TurnScheduler::start_round() {
 }
 
 bool TurnScheduler::can_run_now(CpuFlow flow) const {
+  if (is_sole_flow(flow)) return true;
   return tags_[flow.id % tags_.size()] < virtual_time_ + kTurnBytes &&
          queue_.get_queued_cost(Priority::kRead, flow.id) == 0;
 }
 
 void TurnScheduler::record_work(size_t work_bytes, CpuFlow flow, TimePoint now) {
   record_work(work_bytes);
-  if (std::exchange(last_flow_id_, flow.id) != flow.id) flow_change_time_ = now;
-  if (now - flow_change_time_ > kSoleFlowTime) return;
-  uint64_t& tag = tags_[flow.id % tags_.size()];
-  tag = std::max(tag, virtual_time_) + static_cast<uint64_t>(static_cast<float>(work_bytes) / flow.weight);
-  max_tag_ = std::max(max_tag_, tag);
+  if (flow.has_table) {
+    if (std::exchange(last_flow_id_, flow.id) != flow.id) flow_change_time_ = now;
+    has_sole_flow_ = now - flow_change_time_ > kSoleFlowTime;
+  }
+  if (!is_sole_flow(flow)) {
+    uint64_t& tag = tags_[flow.id % tags_.size()];
+    tag = std::max(tag, virtual_time_) + static_cast<uint64_t>(static_cast<float>(work_bytes) / flow.weight);
+    max_tag_ = std::max(max_tag_, tag);
+  }
   if (queue_.is_empty() || !queue_.is_over_share(Priority::kRead, flow.id)) return;
   queue_.charge_cost(make_context(flow), work_bytes);
   // A read whose pages have arrived finishes without a turn. Its flow then starts fewer others.
-  if (!is_dispatching_ && queue_.get_queued_cost(Priority::kRead, flow.id) > 0) dispatch_debt_bytes_ += work_bytes;
+  if (!is_dispatching_ && !is_sole_flow(flow) && queue_.get_queued_cost(Priority::kRead, flow.id) > 0)
+    dispatch_debt_bytes_ += work_bytes;
 }
 
 void TurnScheduler::schedule_dispatch() {

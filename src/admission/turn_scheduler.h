@@ -18,6 +18,8 @@ inline constexpr size_t kTurnOverheadBytes = 8 * kKiB;
 struct CpuFlow {
   TenantId id = kNoTenant;
   float weight = 1;
+  bool has_table = true;      // False for commands such as INFO and PING.
+  bool is_sheddable = false;  // It then queues even alone, which batches its system calls.
 };
 
 // A tenant's long pipelines and long reads are a flow of their own, so that its short reads do not queue behind them.
@@ -70,6 +72,10 @@ class TurnScheduler {
   [[nodiscard]] QueueStatistics get_statistics() const { return queue_.get_statistics(); }
 
  private:
+  // True if no other flow has used a table lately, so that `flow` has nobody to yield to.
+  [[nodiscard]] bool is_sole_flow(CpuFlow flow) const {
+    return has_sole_flow_ && flow.id == last_flow_id_ && !flow.is_sheddable;
+  }
   void schedule_dispatch();
   void dispatch_turns();
 
@@ -85,6 +91,7 @@ class TurnScheduler {
   size_t queued_work_bytes_ = 0;           // The part of round_work_bytes_ that was done by dispatch_turns().
   size_t previous_inline_work_bytes_ = 0;  // The rest, in the previous round.
   size_t dispatch_debt_bytes_ = 0;         // By how much earlier rounds have exceeded the queue's budget.
+  bool has_sole_flow_ = false;
   bool is_dispatching_ = false;
   std::optional<TimerId> timer_;
 };

@@ -59,6 +59,18 @@ TEST_F(TurnSchedulerTest, AFlowGetsOneTurnPerRoundWhateverItsConnections) {
   EXPECT_NEAR(count_turns(8), 100, 10);
 }
 
+TEST_F(TurnSchedulerTest, AFlowIsUnrestrictedWhileNoOtherUsesATable) {
+  add_connections(1, {7}, kTurnBytes);
+  const TimePoint now = get_current_time();
+  turns_.record_work(kTurnBytes, {7}, now);
+  turns_.record_work(kKiB, {.id = 8, .has_table = false}, now + 2s);
+  turns_.record_work(kTurnBytes, {7}, now + 2s);
+  EXPECT_TRUE(turns_.can_run_now({7}));
+  EXPECT_FALSE(turns_.can_run_now({.id = 7, .is_sheddable = true}));
+  turns_.record_work(kKiB, {8}, now + 2s);
+  EXPECT_FALSE(turns_.can_run_now({7}));
+}
+
 TEST_F(TurnSchedulerTest, DividesWorkByWeight) {
   add_connections(1000, {7}, kTurnBytes / 2);
   add_connections(2, {8, 3}, kTurnBytes / 8);

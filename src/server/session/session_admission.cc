@@ -6,7 +6,8 @@ namespace {
 // About a dozen gets.
 constexpr size_t kMinBulkInputBytes = 768;
 constexpr uint32_t kMixedTurnCount = 16;
-constexpr CpuFlow kMixedOverloadFlow{kNoTenant, 100};  // It stands for many connections.
+constexpr CpuFlow kMixedOverloadFlow{
+    .id = kNoTenant, .weight = 100, .is_sheddable = true};  // It stands for many connections.
 
 // A wrong mark must end, because a closed-loop client answers each refusal with a new request. A second one lasts
 // longer.
@@ -30,10 +31,10 @@ SessionAdmission::SessionAdmission(SessionWorker& worker, ClientId client, const
 
 CpuFlow SessionAdmission::select_flow(const Request* request, const Permissions& permissions, size_t input_bytes,
                                       const Turn& turn) {
-  const CpuFlow connection_flow{client_};
-  if (request == nullptr) return connection_flow;
+  const CpuFlow tableless_flow{.id = client_, .has_table = false};
+  if (request == nullptr) return tableless_flow;
   const std::string_view table = request->get_table();
-  if (table.empty() || !permissions.can_read(table)) return connection_flow;
+  if (table.empty() || !permissions.can_read(table)) return tableless_flow;
   const TenantId tenant = get_tenant(*request);
   if (const TenantId previous = std::exchange(last_tenant_, tenant); previous != tenant && previous != kNoTenant) {
     mixed_turn_count_ = kMixedTurnCount;
@@ -42,9 +43,11 @@ CpuFlow SessionAdmission::select_flow(const Request* request, const Permissions&
   }
   has_new_first_request_ = false;
   // In one queue, overloading connections collect several requests for each system call, and keep the rounds short.
-  if (mixed_turn_count_ > 0) return turn.is_sheddable ? kMixedOverloadFlow : connection_flow;
+  if (mixed_turn_count_ > 0) return turn.is_sheddable ? kMixedOverloadFlow : CpuFlow{client_};
   const bool is_bulk = input_bytes >= kMinBulkInputBytes;
-  return {is_bulk ? get_bulk_flow_id(tenant) : tenant, worker_.tenants.get_settings(tenant).weight};
+  return {.id = is_bulk ? get_bulk_flow_id(tenant) : tenant,
+          .weight = worker_.tenants.get_settings(tenant).weight,
+          .is_sheddable = turn.is_sheddable};
 }
 
 void SessionAdmission::check_tenant(Request& request, const Permissions& permissions, Turn& turn) {
