@@ -57,8 +57,28 @@ The hard case is the shop mix itself at three times its capacity, where every co
 **Open.** On such connections, tenants within their share wait as long as the others, 100 ms at p99 with 250 connections per
 thread, and a read that cannot start within 25 ms is refused whatever its tenant. A scan copies a large value in one piece.
 
+Queued turns wake their clients one by one. A node's only busy tenant is therefore exempt, but an `INFO` poll first counted as a
+second one: pipelined gets on one core fell to 0.76 times the rate of 20042d8. Without such commands, they reach 0.86 to 0.97 times.
+
 Under Callgrind, at saturation, the functions for turns, tenants, sampling and the slow log take about 90 of a pipelined
 get's 3,400 user-space instructions, and 250 of an unpipelined one's 5,550. That includes the earlier accounting of work.
+
+## Result
+
+Three alternating runs of 20 s, with `--threads 2 --warmup-seconds 8` and 8,000 reads/s of the others:
+
+| Flood | Others' p99, ms: 20042d8 | d755ab8 | Flood served, thousand/s: 20042d8 | d755ab8 |
+| --- | --- | --- | --- | --- |
+| `burst` | 1.5-2.0 | 0.7-2.2 | 16 | 16 |
+| Cached gets, closed loop | 11-13 | 1.4-2.1 | 667-905 | 635-733 |
+| SSD scans, closed loop | 34-52 | 2.9-3.8 | 9.4-12.2 | 9.2-11.5 |
+| SSD scans, 3× | 26-132 | 4.0-4.5 | 8.5-16.9, up to 5 s late | 8.0-9.7, or 75 to 86% |
+
+The flood's refusals had a p99 of 83 to 127 ms, which misses the goal of 50: a request waits one round of the queue in its socket, and
+one more for its turn. Receiving at the start of the turn would halve that, and was not tried.
+
+With four threads at 30,000 reads/s, pauses of the process for 0.1, 0.3 and 1 s refused nothing. Of three restarts at 40,000 reads/s,
+about that machine's capacity with cold caches, two refused nothing; one fell 3.3 s behind and then refused 50,000 reads.
 
 ## The store
 

@@ -1,5 +1,7 @@
 # Refusing reads beyond a thread's capacity
 
+[One admission mechanism](admission.md) has replaced all of this except the test for an open loop.
+
 **Problem.** Open-loop clients queued without bound. After 3 s at three times its capacity for scans, a thread answered
 after 4.1 to 4.3 s at the median and needed 6.5 to 6.8 s to recover.
 
