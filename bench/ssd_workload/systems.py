@@ -249,6 +249,10 @@ class Kvrocks(System):
 
 
 class NullServer(System):
+    def start_generator(self, options: Options, cpus: Sequence[int], **process_options: Any) -> Process:
+        """The fixed replies to scans have decimal keys."""
+        return super().start_generator(options | {"key-format": "decimal"}, cpus, **process_options)
+
     def load_data(self) -> None:
         chunk = os.urandom(min(NULL_FILE_CHUNK_MIB, self.settings.data_mib) * MIB)
         with (self.files_directory / "blocks").open("wb") as file:
