@@ -40,7 +40,7 @@ to one flow, and only in iterations of the loop that exceed 0.1 ms.
 | A fair disk queue, and work that follows a fetch counts against the queue's budget; not measured apart | 2.3 and 3.8 ms |
 | A late read is refused whenever its session did not wait for the CPU | SSD gets at 3×: refusal p99 from 263 to 65 ms, with a longer warm-up too |
 | Congestion from 2 ms of delay and 32 KiB of useful work per turn | 64% of the capacity for cached scans, 39% for SSD gets: the rest went to system calls |
-| From 8 ms and 64 KiB, and one receive per turn | 129% and 81%. Kept, although it costs the 5 ms on shared connections. |
+| From 8 ms and 64 KiB, and one receive per turn | 129% and 81%, but later runs of the scans gave 75% and 61%. Kept, although it costs the 5 ms on shared connections. |
 | Large values are copied in slices and decoded on the fetch thread | Others' p99 beside 16 MiB values: 73 ms; 54 ms with the first alone; 4.3 ms with both |
 
 The hard case is the shop mix itself at three times its capacity, where every connection carries all tenants:
