@@ -1,7 +1,7 @@
 # Fewer device reads: eviction by hits per byte, and compressed entries
 
-**Problem.** With 12 GiB of JSON rows behind 1 GiB, a follower made 0.77 device reads per read, and 1.18 with 64 GiB. A device read
-costs 25 to 45 µs of CPU time in a virtual machine, so that count decides the capacity. The cache had 650 to 700 MiB of the limit
+**Problem.** With 12 GiB of JSON rows behind 1 GiB, a follower made 0.77 device reads per read, and 1.18 with 64 GiB. The
+cache had 650 to 700 MiB of the limit
 ([why](memory-limit.md#budgets)), and kept everything uncompressed.
 
 ## Method
@@ -45,6 +45,17 @@ device reads. One run each:
 | 32 GiB; 547 MiB, which gives half of the cache | 056da27 | 0.72 | |
 
 The count still rises by 0.004 a minute at the end, as the data grows and merges scatter the leaves of scans.
+
+**CPU time per read did not fall.** Three alternating runs with `--threads 2`, seconds 80 to 120:
+
+| | Device reads per read | µs per read | Readers | Adoption | Fetch thread |
+| --- | --- | --- | --- | --- | --- |
+| 20042d8 | 0.70, 0.70, 0.69 | 48.2, 48.6, 47.5 | 41.8, 42.2, 41.6 | 2.0 | 0.8 |
+| 056da27 | 0.45, 0.44, 0.45 | 53.1, 50.1, 52.8 | 43.7, 41.4, 43.6 | 3.6 | 1.8 |
+
+The newer commit also has the fair queues and the new miss path, which were not measured apart. In one profile, LZ4 and the compact index
+took a tenth of the process's time, including the pages from the disk. I had valued a device read at 25 to 45 µs when choosing how much to compress. If it is
+much cheaper, encoding new pages at once is the first lever to undo: it saves 0.025 reads for about 1 µs of adoption and more decoding.
 
 ## Eviction and admission
 
