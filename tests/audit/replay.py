@@ -77,7 +77,8 @@ class GroupReplay:
             if is_consistent:
                 consistent_states.append(State(database, self._cancel_predecessors(state.pending, operation)))
         verdict.record_check(name_check(operation), bool(consistent_states), operation, expected)
-        self._states = consistent_states or self._states
+        # After a violation no answer eliminates a state, so their number would grow with every indeterminate write.
+        self._states = consistent_states or self._states[:1]
 
     def _cancel_predecessors(self, pending: frozenset[int], operation: Operation) -> frozenset[int]:
         """A write that was sent after an indeterminate one on its connection cannot be followed by it."""
