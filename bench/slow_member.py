@@ -53,7 +53,7 @@ def measure_fault(arguments: argparse.Namespace, fault: str) -> str:
             newest_id = primary.get_info()["checkpoints_written_total"]
             max_lag = max(max_lag, *(newest_id - node.get_info()["checkpoint_id"] for node in [primary, *followers]))
         miss_count = count_store_misses(followers[0], table_count)
-        return f"{fault}: {table_count} tables, at most {max_lag} checkpoints behind, {miss_count} reads from the store"
+    return f"{fault}: {table_count} tables, at most {max_lag} checkpoints behind, {miss_count} reads from the store"
 
 
 def main() -> None:

@@ -119,3 +119,65 @@ between two of them was 7 to 34 ms in the median second, and up to 490 ms. The f
   usual**. The store was 99% busy and had sent 1.37 bytes per pack byte after 60 s, when the disks were not yet filled.
 
 So the shared cache gives right answers and survives these faults, but misses its targets for latency and for cold starts.
+
+## With holdings
+
+Ten virtual machines with 8 cores: the store (200 MiB/s, `s3`), the primary and eight followers, each beside its generator. 12 GiB of
+JSON rows (5 GiB stored), 1 GiB of memory, 10,000 writes/s and otherwise default options. The tunnel's CPU time counts toward the machines' load.
+**One run of each line.** Disks and links were limited from outside during `external` phases. A p99 is that of the median second.
+
+```sh
+bench/fleet.py machine full-copies --data-mib 12288 --bench-option value-format=json --primary-disk --disk-mib 14000 ...
+bench/fleet.py machine two-copies  --data-mib 12288 --bench-option value-format=json --primary-disk --disk-mib 3000 ...
+```
+
+| Copies, reads/s each, commit | Phase | Others: lag | Failed | From the store | p99; worst second, ms | Network p99 | Write p99 | Failed on the faulty follower |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Full, 40,000, 8d6ea87 | Baseline | 1 | 0 | 0 | 12; 82 | 9 | 148 | |
+| | Disk at 4,000 IOPS | 2 | 0 | 0 | 12; 121 | 10 | 146 | 0 |
+| | Disk at 30 IOPS | 1 | 0 | 0 | 11; 151 | 11 | 140 | 0 |
+| | Link at 5 MB/s | 1 | 0 | 0 | 10; 154 | 12 | 149 | 180,000 |
+| | Primary's disk at 30 IOPS | 1 | 0 | 0 | 10; 253 | 10 | 150 | |
+| | Kill | 1 | 0 | 0 | 11; 185 | 10 | 152 | |
+| | Pause | 1 | 0 | 0 | 9; 123 | 11 | 144 | |
+| | Rolling restart, 5 s each | 2 | 12,675 | 0 | 23; failed | 15 | 150 | |
+| Two, 20,000, 638f5e8 | Baseline | 1 | 0 | 0 | 30; 144 | 22 | 155 | |
+| | Disk at 2,000 IOPS | 1 | 0 | 0 | 33; 302 | 17 | 153 | 0 |
+| | Disk at 30 IOPS | 1 | 0 | 0 | 28; 256 | 14 | 145 | 0 |
+| | Link at 5 MB/s | 1 | 0 | 0.0002% | 20; 109 | 20 | 153 | 285,000 |
+| | Rolling restart | 2 | 0 | 0.015% | 31; 3,322 | 21 | 146 | |
+| | Four added on the same machines | 13 | 2,456 | 0.06% | 115; failed | 53 | 158 | |
+| Two, 20,000, cfa41df | Baseline | 1 | 0 | 0 | 32; 182 | 20 | 142 | |
+| | Primary's disk at 30 IOPS | 1 | 0 | 0 | 29; 132 | 17 | 141 | |
+| | Kill | 1 | 0 | 0 | 23; 55 | 15 | 135 | |
+| | Pause | 2 | 0 | 0 | 26; 65 | 16 | 131 | |
+| | Two removed | 1 | 0 | 0 | 25; 93 | 13 | 137 | |
+
+- **Two copies at 40,000 reads/s exceed these machines** (88% busy). The baseline refused 0.1% of the reads and the faults up to 1%. The lag stayed
+  at most 2, and at most 0.006% reached the store under any one fault. A kill during the primary's disk fault sent 0.4 to 0.7% there.
+- Added followers saturated the four machines that they shared; the other four lagged by at most 4.
+- At 40,000 reads/s a restarted follower serves only 300 to 4,000 reads in its first second, and refuses up to 94,000 of the backlog. The cause was
+  not examined. At 20,000 it fails none.
+
+| p99 of a follower over the 20 to 30 s after its restart, ms | Without a disk | Filling an empty one |
+| --- | --- | --- |
+| 20,000 reads/s, 60a2c48, alternating | 12, 14, 35 | 13, 18, 38 |
+| 40,000, 8d6ea87 | 132 | 126 |
+| 40,000, cfa41df, alternating; 92% busy | 72, 219, 375 | 428, 449, 457 |
+| 40,000, 638f5e8, three copies at a time | 64, 88 | 325, 142 |
+
+| Two copies, from empty disks | Write p99, usual; median; worst second | Failed writes | Covered after | Store bytes per pack byte | Store busy |
+| --- | --- | --- | --- | --- | --- |
+| 32 followers, 1,000 reads/s each, 8d6ea87 | 134; 189; failed | 25 | Over 60 s | 1.86 | 99% |
+| The same, 638f5e8 | 129; 155; 1,044 | 0 | 48 s | 1.38 | 88% |
+| The same, 60a2c48 | 146; 186; 839 | 0 | 46 s | 1.41 | 86% |
+| 5 reads/s each, 638f5e8 | 141; 161; 810 | 0 | 38 s | 1.31 | 96% |
+| Eight lose their disks at 40,000 reads/s, 8d6ea87 | 155; 146; 398 | 0 | 40 s | 1.26 | 79% |
+| At 20,000, 60a2c48 | 134; 156; 363 | 0 | 39 s | 1.24 | 92% |
+
+- In the first line the fills got almost nothing for 24 s, while the followers read 160 MiB/s in objects of about 100 KB. That matches the log, 32 times:
+  a slow store ages the primary's proofs, so every follower fell back to reading the log, which kept the store slow. A follower now skips
+  segments that its stream has delivered, and prefers the stream after a slow proof of its own. By itself that cut the log requests of a simulated
+  follower from 500 to 116 per 1,000 segments. The second line also has the store's new adaptive limit.
+- The bytes stay above 1.2 per pack byte because every follower reads about 0.9 MiB/s besides packs, also when warm, and its clients' pages while cold.
+- After the loss of every disk the fills got about 140 of the 200 MiB/s, the writes 15 and the clients' pages most of the rest. Most reads of the first 20 s were refused.
