@@ -36,7 +36,7 @@ SCENARIOS: dict[str, tuple[str, dict[str, object], list[str]]] = {
     ),
     "overload": (
         "three times the capacity of a fleet that is small enough for the generator to offer that",
-        {"seconds": 10, "followers": 2, "follower_cpus": 1, "paths": ["direct", "router"]},
+        {"seconds": 10, "followers": 2, "follower_cpus": 2, "read_rate": 5000, "paths": ["direct", "router"]},
         ["capacity_per_s", "served_percent", "added_percent", "normal_after_s", "send_delay_p99_ms"],
     ),
     "cost": (
@@ -61,7 +61,7 @@ def add_options(parser: argparse.ArgumentParser) -> None:
         ("warmup-seconds", 10, "load before each measurement"),
         ("followers", 4, "followers, which share half of the CPUs and one device"),
         ("follower-cpus", FOLLOWER_CPU_COUNT, "CPUs of each follower, at most"),
-        ("read-rate", 20_000, "reads per second and follower; the device must carry them all"),
+        ("read-rate", 12_000, "reads per second and follower; the device must carry them all"),
         ("data-mib", 12 * 1024, "total size of the initial values"),
         ("memory-mib", 0, f"each follower's memory; 0 is 1/{MIN_DATA_TO_MEMORY_RATIO} of the data"),
         ("merchants", 2000, "merchants, with 8 tables each"),

@@ -88,8 +88,10 @@ def measure_faults(fleet: Fleet, path: ClientPath, names: Sequence[str]) -> Phas
     duration_s = fleet.settings.seconds
     if path.name == "null":
         names, duration_s = ["none"], duration_s * len(names)
-    report, points = run_with_faults(fleet, path.generator_options, names, duration_s)
-    yield from ((name, describe_points(report, points[name])) for name in names)
+    # HAProxy never moves a connection back to a follower that has failed, so each fault needs new connections.
+    for run_names in [[name] for name in names] if path.name == "haproxy" else [list(names)]:
+        report, points = run_with_faults(fleet, path.generator_options, run_names, duration_s)
+        yield from ((name, describe_points(report, points[name])) for name in run_names)
     fleet.wait_until_filled()
 
 

@@ -1,0 +1,137 @@
+# The router
+
+**Problem.** A client of one follower waits for as long as that follower is paused, and a TCP balancer cannot help: it chooses a node per
+connection, and cannot repeat a request. Every follower also cached the same hot rows. [The router](../docs/router.md) chooses a node per
+request, so it has to keep the guarantees that one connection to one node had for free.
+
+## Order within a connection
+
+| Option | Outcome |
+| --- | --- |
+| One node per connection | Ordered, but without affinity, and a pipeline cannot leave a paused node |
+| One read at a time, each `AFTER` the previous reply | A round trip per read of a pipeline |
+| **Send at once, `AFTER` the last delivered position; repeat a reply that would go backward** | Built |
+
+The first version repeated only the offending read. Its new position made the next reply go backward, and so on through the pipeline: under
+overload the router added 26% to 75% to the requests. Now all outstanding reads are repeated once, on one connection, and a pipeline that is deep
+or old stays on one node. At about twice the capacity it then added 3% to 5%.
+
+A saturated thread also keeps pipelines together, since a split one costs a system call per node. Without that rule, pipelines of 16 reached
+46% and 39% of HAProxy's reads per core.
+
+## Detecting a paused node
+
+Probes every 100 ms cannot keep a p99 of 5 ms: a quarter of the reads for 100 ms are 2.5% of a second's. So a late read causes a `PING`, which
+needs no disk, and 2 ms without a byte on any connection eject the node. Under overload that ejected healthy nodes, whose `PING` waited behind
+their backlog, and the router added 29% to the requests. The limit now grows by 50 µs per outstanding read.
+
+We planned to send `WAIT 0` and go elsewhere if a node lacks the position. But after a write every follower lacks it for a moment, so each
+refusal would cost a round trip. The read waits and is hedged instead. In exchange, such waits count as that node's latency.
+
+## Writes
+
+A write that was sent is never sent again unless it was refused. Answering `INDETERMINATE` 250 ms after another node took the term made 4 of 40
+planned switchovers visible, because the old primary was still answering. With 1.5 s none of 40 was. A silent primary does not get that time.
+
+We assumed that a new term fences a write that is still on its way to the old primary. The [promise audit](promise-audit.md) promoted that primary
+again before its partition healed, and the delayed write overwrote a later, acknowledged one. `CLIENT TERM` now binds each write to one term.
+
+## Hedging and ejection, each by itself
+
+A virtual machine with 8 CPUs, d59d12c: `bench/router.py faults --followers 2 --data-mib 3072 --read-rate 6000 --bench-option write-rate=1500
+--seconds 3 --warmup-seconds 3 --separate-device`, with `--faults` and `--paths` as below. The worst second's p99 in ms, in three alternating
+rounds. The null server's was 2.6, 0.13 and 0.20.
+
+| Path | Paused | Stopped for 20 ms in every 40 | Shares one CPU with a busy loop |
+| --- | --- | --- | --- |
+| Direct | 3423, 3053, 3171 | 512, 21, 26 | 51, 3.0, 4.3 |
+| HAProxy 2.6 | 2261, 2329, 2264 failed reads | 26, 25, 24 | 5.8, 4.0, 4.5 |
+| Router with neither | 2802, 2751, 2802 | 3.6, 12, 7.6 | 4.7, 2.0, 3.0 |
+| Ejection only | 1.6, 0.77, 0.89 | 5.8, 4.5, 4.1 | 2.5, 1.8, 2.6 |
+| Hedging only | 0.76, 0.90, 1.6 | 1.4, 1.5, 1.3 | 1.5, 1.7, 6.8 |
+| Both | 0.93, 1.0, 11 | 1.5, 1.4, 1.4 | 1.3, 1.4, 1.6 |
+
+Either one hides a pause. Hedging is better for short stalls, and ejection added nothing measurable to it here. It stays for the reads that are
+not hedged: those of deep pipelines, and those beyond the budget.
+
+## Every fault on one machine
+
+The aim was no failed read and a p99 below 5 ms in every second. **The first was met at these rates, and the second was not.** The worst second's
+p99 in ms, in each round:
+
+| Fault | 32 CPUs, 4 followers, 48,000 reads/s | 8 CPUs, 2 followers, 12,000 reads/s |
+| --- | --- | --- |
+| None | 4.9, 2.0 | 2.1, 0.82, 1.3 |
+| Paused | 67, 22 | 2.1, 1.2, 1.1 |
+| Cut off | 5.9, 23 | 1.3, 0.96, 3.6 |
+| Slow | 1.4, 3.9 | 4.4, 2.2, 4.4 |
+| Throttled | 1.4, 12 | 5.1, 4.9, 2.0 |
+| Killed | 1.5, 1.7 | 2.0, 1.8, 1.8 |
+| Rolling restart | 2.6, 6.4 | 4.2, 8.7, 10 |
+| Empty | 7.0, 797 | 12, 2.9, 4.7 |
+
+The first column is `bench/router.py faults --read-rate 12000 --seconds 3 --warmup-seconds 5 --separate-device` on an idle AMD EPYC, d59d12c. There,
+direct connections had 3,037 ms when paused, 3,020 when cut off, 9.2 when slow, and 38,686 failed reads when killed. HAProxy failed 4,781 reads in
+a pause, and the null server had 0.17 ms. A third pause through the router had 271 ms, and two with only hedging or only ejection had 0.9.
+The second column is the command of the previous section, on fa8de3d.
+
+The cause of the outliers was not found. The followers share a device and the store, and in an earlier run the latency rose on all of them at once
+while one refilled its cache, which no routing hides. The device also limits the rate: at 100,000 reads/s (03e40b3, one round) the worst second without a fault had
+24 ms, and 1,481 reads failed in the pause and 55,855 beside the empty follower.
+
+## Separate machines
+
+`bench/fleet.py machine full-copies --path PATH --data-mib 2048 --read-rate 500 --sessions 16 --write-rate 200` on eight virtual machines with 2 CPUs,
+and one for the primary and the store. Their CPUs were up to 90% busy. At 4,000 reads/s each they were saturated, and reads failed without any fault. Two rounds:
+
+| | No fault | Killed | Paused | Slow | Cut off | Empty | Rolling restart |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Failed reads, direct | 20, 29 | 2975, 2942 | 2569, 2602 | 0, 0 | 27, 25 | 550, 523 | 4161, 4213 |
+| Failed reads, HAProxy | 3, 3 | 50, 50 | 890, 1022 | 0, 0 | 750, 818 | 51, 45 | 272, 303 |
+| Failed reads, router | 0, 0 | 0, 0 | 0, 0 | 0, 0 | 0, 0 | 0, 0 | 0, 0 |
+| Worst second's p99, router, ms | 26, 29 | 86, 74 | 40, 33 | 58, 32 | 26, 22 | 86, 63 | 78, 76 |
+| The same of the bare network | 25, 26 | 94, 76 | 28, 28 | 44, 21 | 42, 19 | 75, 60 | 88, 101 |
+
+## Failover and overload
+
+| `bench/router.py failover` | Slowest write, primary killed | Paused |
+| --- | --- | --- |
+| 32 CPUs, 10,000 writes/s, 03e40b3 | 2,186 ms | 2,723 ms |
+| 8 CPUs, 1,500 writes/s, fa8de3d | 2,215, 1,997, 2,090 ms | 2,487, 2,374, 2,433 ms |
+
+In two runs of `bench/router.py overload --seconds 6` (32 CPUs, d59d12c), at three times a capacity of 104,000 and 120,000 reads/s, the router added 4.3% to
+the requests. The fleet served 73% and 57% of its capacity. The last second with a p99 above 5 ms ended 1.6 and 2.6 s after the overload, so one run missed the
+aim of 2 s. One run with direct connections had 75% and 0.6 s.
+
+## Affinity by itself
+
+`bench/router.py steady --followers 8 --data-mib 3072 --memory-mib 256 --read-rate 3000 --bench-option write-rate=750 --warmup-seconds 120`, on 8 CPUs, a2bd93e:
+
+| Path | Device reads per read | Busiest follower's load over the mean | p99, ms |
+| --- | --- | --- | --- |
+| Direct | 0.807, 0.729, 0.732 | 1.00 | 4.1, 3.9, 5.1 |
+| Router without affinity | 0.776, 0.779, 0.759 | 1.01 | 30, 38, 17 |
+| Router | 0.570, 0.564, 0.558 | 1.11 | 27, 24, 18 |
+
+By the medians, that is 27% fewer device reads than without affinity and 23% fewer than direct, **short of the aim of 30%**. The machine had fewer CPUs than
+busy processes. One follower per table should save more, but nobody would have its rows in memory when it fails.
+
+## Cost
+
+`bench/router.py cost --seconds 3 --warmup-seconds 1`: each proxy on one of 32 CPUs, d59d12c.
+
+| | HAProxy | Router | Ratio of the medians |
+| --- | --- | --- | --- |
+| 1,000 reads per CPU second, no pipelines | 35.2, 35.1, 35.3 | 30.6, 30.1, 32.0 | 87% |
+| With pipelines of 16 | 505, 583, 527 | 329, 336, 339 | **64%** |
+| p99 in ms at 20,000 reads/s; direct: 0.18 | 29, 95, 1.1 | 0.70, 3.1, 0.96 | |
+
+The aim was 70%. One round on 03e40b3 had 91% and 77%. At 20,000 reads/s both proxies use over 80% of their CPU, so the p99 mostly shows
+queueing. In a profile with pipelines on a loaded machine, three quarters of the router's time were in the kernel. It makes 0.024 allocations per get.
+
+## Mistakes
+
+- The router of `fstore cluster` first took the port below `--base-port`, which belonged to whatever ran beside it.
+- The history checker attributed a routed read to the follower that its session was configured for, and applied that node's rules.
+  Two overloaded runs failed a check before this was fixed. Their messages were not kept, so the cause is inferred.
+- The first runs offered 40,000 reads/s to each of four followers on one device, which saturates at about 80,000 reads/s. Direct connections failed too.
