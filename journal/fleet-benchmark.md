@@ -181,3 +181,8 @@ bench/fleet.py machine two-copies  --data-mib 12288 --bench-option value-format=
   follower from 500 to 116 per 1,000 segments. The second line also has the store's new adaptive limit.
 - The bytes stay above 1.2 per pack byte because every follower reads about 0.9 MiB/s besides packs, also when warm, and its clients' pages while cold.
 - After the loss of every disk the fills got about 140 of the 200 MiB/s, the writes 15 and the clients' pages most of the rest. Most reads of the first 20 s were refused.
+
+**Busy machines lag without any faulty member.** At 40,000 reads/s on cfa41df, the four followers whose machines were at least 76% busy fell 4 to 7
+checkpoints behind, and the others 2. The adoption thread's priority is not the cause. On 60a2c48, switching it between nice 5 and 0 every 30 s gave
+the slowest follower with a disk a lag of 1, 5 and 5 against 4, 4 and 3. That thread ran 14% of the time, and waited for a CPU 32% against 18%. What it waited for
+otherwise was not measured. A follower without a disk was overloaded in that run, and lagged by 7 to 11.

@@ -56,7 +56,7 @@ of 2,000 seeds, although the scenarios for every fault passed:
 
 With one copy, three detections can follow each other: the owner is late, the substitute is still waiting for the previous
 checkpoint, and it then has to notice too. The check first allowed 2 s. It allows 3.5 s, and waiting for good takes 5 s. The last
-failure took 3.8 s, so an owner is now late after 0.7 s instead of 1 s.
+failure took 3.8 s, so an owner is now late after 0.7 s instead of 1 s. One of the next 15,000 seeds still failed, with 5.5 s beside a slow processor.
 
 It also found that a peer ignored the report of a corrupt page above 32 KiB.
 
