@@ -68,6 +68,7 @@ class ReadCostTest : public testing::Test {
       }
       return false;
     });
+    pages.scheduler.run_for(1s);  // The fetcher has posted insertions.
     return cost;
   }
 
