@@ -56,3 +56,9 @@ A primary that can write packs but cannot read the runs that it must absorb is n
 A fault test failed once under AddressSanitizer: a deposed primary reported `role:follower` but refused a write with
 `UNAVAILABLE` instead of `READONLY`. It had met the seal, and its newest root still named itself. The test was right, so
 such a write now waits up to a second for the next root, and the reply names the successor.
+
+## Keepalives without end
+
+In seed 31699 of the simulation, a candidate lost the root update to the delayed claim of its own earlier process, and then took over.
+Having lost a term, it wrote keepalives until its predecessor subscribed, and that was itself. An idle database got a checkpoint every
+failover timeout. A primary that succeeds itself now writes none.

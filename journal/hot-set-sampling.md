@@ -36,3 +36,19 @@ test caught it.
 | With sampling | 235,186 | 235,090 |
 
 A loop that neither locks nor allocates would escape it. An instruction counter would not, but the virtual machines have none.
+
+## Restarts under full load are still slow
+
+With 192 GiB of padded rows behind 3 GiB on a virtual machine with 8 cores, a restarted follower served about 45,000 reads/s, so the
+backlog of its 0.35 s start lasted for seconds. Without any prewarming it was no faster, in one run each: under load, prewarming only reads
+earlier what clients would read anyway. It helps a node that gets its load after it is ready.
+
+In the first second, 60,000 device reads completed only 4,000 client reads, because each of 250 sessions reads up to 128 requests ahead.
+We tried a limit on a thread's prefetches in flight, with 12 GiB of JSON rows. The p99 in ms of the third second, in two runs each:
+
+| No limit | 128 | 32 |
+| --- | --- | --- |
+| 2,097; 2,332 | 1,426; 1,938 | 1,250; 2,005 |
+
+The gain is within the machine's noise, and the limit would also slow pipelines that read from a peer or the store, so it was not kept.
+A limit on the local disk's queue alone, or a memory cache that outlives the process, has not been tried.

@@ -89,3 +89,10 @@ While its clients' reads miss its disk, a node limits its concurrent copies. [Th
 separate one from three at 40,000 reads/s, where the machines are saturated. At 1,000 reads/s, one gave 68 MiB/s per follower. Three gave up to 120 MiB/s, but
 overloaded the only full copy, so that followers took up to 138 MiB/s from the store, and the write p99 of the worst second rose from 306 to 438 ms. One was kept.
 A copy has 1 MiB in flight, so its rate depends on the round trip, and was not measured on a fast network.
+
+## Healthy peers that mark each other late
+
+Seed 27210 of the simulation took 5.5 s to adopt beside a member with a slow processor, as did about one seed in 15,000 to 100,000. The
+healthy peers had waited for that member, so they were late too. With several late peers a node blamed the store, and waited for all of
+them again. It now does not wait for a late peer that is behind all other late ones. Dropping the rule about the store also passes that
+seed, but would let every node download every pack from a store that is already slow.

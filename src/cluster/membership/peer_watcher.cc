@@ -189,9 +189,14 @@ bool PeerWatcher::is_substitute(PackId pack) const {
 }
 
 Placement::Members PeerWatcher::list_expected_holders(PackId pack) const {
-  // If several peers are slow, the store is the likely cause, and they are still the best source.
-  const bool is_store_slow =
-      std::ranges::count_if(peers_, [](const auto& entry) { return entry.second.is_slow(); }) > 1;
+  // If several peers are slow, the store is the likely cause, and they are still the best source. But one that is
+  // behind all the other slow ones may be the cause itself: they waited for it.
+  const auto shares_slowness = [&](const Peer* peer) {
+    return peer != nullptr && peer->is_slow() && std::ranges::any_of(peers_, [&](const auto& entry) {
+             const Peer& other = entry.second;
+             return &other != peer && other.is_slow() && other.finished_pack <= peer->finished_pack;
+           });
+  };
   Placement::Members holders;
   bool has_substitute = false;
   for (size_t rank = 0; const Member* member : placement_->rank_members(pack)) {
@@ -201,7 +206,7 @@ Placement::Members PeerWatcher::list_expected_holders(PackId pack) const {
                                                     pack > peer->finished_pack && peer->state == DiskState::kAccepting
                                               : own_state_ == DiskState::kAccepting;
     const bool takes_packs = peer != nullptr ? peer->takes_packs : is_accepting;
-    if (is_accepting && (is_owner ? takes_packs || is_store_slow : takes_packs && !has_substitute))
+    if (is_accepting && (is_owner ? takes_packs || shares_slowness(peer) : takes_packs && !has_substitute))
       holders.push_back(member);
     has_substitute = has_substitute || takes_packs;
   }
