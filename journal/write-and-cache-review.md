@@ -8,9 +8,9 @@ deleted live object or use-after-free. It reproduced three defects; each has a t
 | --- | --- | --- | --- |
 | A batch may hold only the first part of a sparse pack that compresses over 16 times. If that part had no live page, a checkpointer on a full store concluded that nothing could be reclaimed. It abandoned its checkpoint again, and restarted with the same part. | Writes stayed refused: 12 abandoned checkpoints in 30 retention times, and none published | Rewriting goes on until a batch completes a pack. Going on while any remainder exists was rejected on paper: many unmovable packs could then hold up the log. | `RewritingContinuesAfterABatchWithoutLivePages` |
 | A peer's request may name any key. That of a compressed row was decoded as a compact index. | The node aborted | A row is never pinned as a page. | `RowIsNeverPinnedAsAPage` |
-| Verification accepts a leaf with a filter, which no writer produces. Its compression assumed that there is none. | The node aborted when it decoded the leaf | Such a leaf stays plain. | `EncodingTest` |
+| Verification accepts a leaf with a filter, which no writer produces. Its compression assumed that there is none. | The node aborted when it decoded the leaf | Such a leaf stays plain. | `LeafWithAFilterStaysPlain` |
 
-The simulation is unlikely to find the first: 6,000 seeds reached a partial batch 21 times and an abandoned checkpoint 29 times.
+The simulation is unlikely to find the first: of 6,000 seeds, 21 reached a partial batch and 29 an abandoned checkpoint.
 
 ## Runs without a finding
 
@@ -48,6 +48,7 @@ Restored:
 | `DamagedCopyOfAPeerIsRejectedAndRepaired` | It counted rows, and no longer compared their values. |
 | `SingleCopiesMoveToNewMembersAndAwayFromAbsentOnes` | A coverage of 75 ± 8% had become anything below 90%. |
 | `MissingHeartbeats*OnlyAfterAnnouncedTime` | It was deleted, but followers still honor the announcement of a 0.2.0 primary. |
+| The audit of routers | Two of five client groups, including the bank transfers, went so that it fits on two cores. The long form has them again. |
 
 Accepted:
 
@@ -64,3 +65,4 @@ Accepted:
 | `test_cache_directory.py` waits for the disk's byte count. | This is its setup, and the amount is the same. |
 | The simulation draws increments, counts and key scans in place of some conditions and scans. | They take the same paths. Its list of required branches only grew, apart from two that were renamed. |
 | The checkers exempt routed connections from the order per node and the simulation's write timeout, measure their `MAXSTALE` from the arrival, and let their indeterminate writes commit later. | Direct connections are checked as before. |
+| The audit does not judge a planned switchover in which nothing commits for 2 s. | This is weaker: it also excuses a stall that the switchover itself causes. `SwitchoverTest` requires the takeover within 0.7 s of virtual time, with no exemption. |

@@ -80,7 +80,7 @@ class Group:
 IMPORT_GROUP = Group(b"audit-import/", MixedRequests, writer_count=1)
 BANK_GROUP = Group(b"audit-bank/", BankRequests, writer_count=4)
 COLD_GROUP = Group(b"audit-cold/", ColdRequests, writer_count=2)
-COUNTER_GROUPS = [Group(b"audit-counters-%d/" % index, CounterRequests, writer_count=2) for index in range(2)]
+COUNTER_GROUPS = [Group(b"audit-counters-%d/" % index, CounterRequests, writer_count=2) for index in range(3)]
 GROUPS = [
     Group(b"audit-0/", MixedRequests, writer_count=2),
     Group(b"audit-1/", MixedRequests, writer_count=2),

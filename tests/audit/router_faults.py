@@ -7,7 +7,7 @@ from contextlib import closing
 from dataclasses import dataclass, replace
 from http.client import HTTPConnection
 
-from audit.clients import COUNTER_GROUPS, GROUPS
+from audit.clients import BANK_GROUP, COUNTER_GROUPS, GROUPS
 from audit.faults import RECOVERY_TIMEOUT_S, Audit
 from harness.cluster import Cluster, Node
 from harness.ports import LOOPBACK, format_address
@@ -39,7 +39,7 @@ class Router:
 class RouterAudit(Audit):
     """The nodes of `Audit`, and routers with one and two threads."""
 
-    GROUPS = [GROUPS[0], *COUNTER_GROUPS]  # noqa: RUF012
+    GROUPS = [GROUPS[0], *COUNTER_GROUPS[:2]]  # noqa: RUF012
 
     def __init__(self, cluster: Cluster, seed: int) -> None:
         super().__init__(cluster, seed)
@@ -176,3 +176,9 @@ class RouterAudit(Audit):
     def _find_streaming_primary(self) -> Node | None:
         primary = self._find_primary()
         return primary if self._get_info(primary).get("connected_followers") == len(self._nodes) - 1 else None
+
+
+class LongRouterAudit(RouterAudit):
+    """More client processes than fit on two cores beside other tests."""
+
+    GROUPS = [GROUPS[0], *COUNTER_GROUPS, BANK_GROUP]  # noqa: RUF012

@@ -10,7 +10,7 @@ from audit.cache_faults import CacheAudit
 from audit.checker import Checker, History
 from audit.faults import Audit
 from audit.history import ANY_NODE
-from audit.router_faults import RouterAudit
+from audit.router_faults import LongRouterAudit, RouterAudit
 
 
 @pytest.fixture(autouse=True)
@@ -80,7 +80,8 @@ def test_disks_peers_and_a_copy_keep_the_guarantees(cluster, pytestconfig):
 
 @pytest.mark.page_store
 def test_routers_and_switchovers_keep_the_guarantees(cluster, pytestconfig):
-    audit = RouterAudit(cluster, pytestconfig.getoption("--seed"))
+    audit_type = LongRouterAudit if pytestconfig.getoption("--long") else RouterAudit
+    audit = audit_type(cluster, pytestconfig.getoption("--seed"))
     run_audit(audit, cluster, pytestconfig, ["rights", "switchover", "snapshot_position"])
     print("highest counters", audit.highest_counters)
     if not pytestconfig.getoption("--long"):  # One failure of the primary may find no routed write in flight.
