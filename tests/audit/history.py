@@ -154,7 +154,9 @@ class Connection:
                 while len(encoded[0]) > 1:
                     self._client.socket.sendall(encoded[0].pop(0))
                     operations[0].has_refused_command |= isinstance(self._client.receive(), ErrorReply)
-                operations[0].send_time = time.monotonic()
+                # The replay orders a connection's writes by this time, and the later requests are sent with EXEC.
+                send_time = time.monotonic()
+                operations = [replace(operation, send_time=send_time) for operation in operations]
             self._client.socket.sendall(b"".join(itertools.chain.from_iterable(encoded)))
             for operation, commands in zip(operations, encoded, strict=True):
                 replies = [self._client.receive() for _ in commands]
