@@ -2,7 +2,8 @@
 """Measures restarts of several followers, data larger than all caches, and p99 against hit rate.
 
 Each scenario starts its own page store, primary and followers, runs `fstore bench`, and prints JSON lines. Full
-reports, logs and plots go to --output-directory. docs/performance.md describes the scenarios.
+reports, logs and plots go to --output-directory.
+journal/performance-0.2.0.md describes the scenarios.
 """
 
 import argparse

@@ -3,7 +3,8 @@
 
 Run scripts/build_released.sh first: the designs build against version 0.1.0, which is therefore also the product here.
 Every run has its own page store and primary. The designs run alternately. The table goes to stdout; the plot and the
-measurements go to --output-directory. docs/performance.md describes the designs and the metrics.
+measurements go to --output-directory.
+journal/performance-0.2.0.md describes the designs and the metrics.
 """
 
 import argparse

@@ -2,7 +2,8 @@
 """Measures what reads fetch from the store beside large values, deleted rows and runs, and what merges write for them.
 
 Run it as `PYTHONPATH=.:tests bench/measure_cold_reads.py`. The follower's cache is far smaller than the data, and the
-store has the `s3` latency. Every answer is checked. docs/performance.md has the results.
+store has the `s3` latency. Every answer is checked.
+journal/performance-0.2.0.md has the results.
 """
 
 import argparse

@@ -1,7 +1,8 @@
 #!/usr/bin/python3
 """Measures checkpoints and writes on tables that are far larger than the primary's memory.
 
-Run it as `PYTHONPATH=.:tests bench/measure_merges.py`. Every answer is checked. docs/performance.md has the results.
+Run it as `PYTHONPATH=.:tests bench/measure_merges.py`. Every answer is checked.
+journal/performance-0.2.0.md has the results.
 """
 
 import argparse

@@ -2,7 +2,8 @@
 """Measures the shop workload on one machine, next to its points of comparison.
 
 Run it as `PYTHONPATH=tests bench/measure_shop.py`. The phases are the workload itself, the same reads against null
-servers, one merchant's burst, and the workload with checkpoints stopped. docs/performance.md has the results.
+servers, one merchant's burst, and the workload with checkpoints stopped.
+journal/performance-0.2.0.md has the results.
 """
 
 import argparse

@@ -1,7 +1,8 @@
 #!/usr/bin/python3
 """Imports very many tables into a serving database, then replaces them, and reports how long other clients wait.
 
-Run it as `PYTHONPATH=.:tests bench/time_import_pause.py`. docs/performance.md has the results.
+Run it as `PYTHONPATH=.:tests bench/time_import_pause.py`.
+journal/performance-0.2.0.md has the results.
 """
 
 import argparse

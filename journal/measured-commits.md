@@ -1,7 +1,7 @@
 # The commits behind the figures
 
 The manual had five pages of measurements and three on testing, with the same figure in up to three of them and a commit
-hash beside most tables. It now has [one](../docs/performance.md) of [each](../docs/testing.md), and marks with † what was
+hash beside most tables. It now has [one](performance-0.2.0.md) of [each](../docs/testing.md), and marks with † what was
 not measured on the released sources. Deleting those figures instead would have removed most of the misses, and everything
 measured on several machines. Version 0.1.0 is commit `0a95955`, whose `src/` equals that of `58dc646`.
 

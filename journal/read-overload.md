@@ -38,7 +38,7 @@ prefetched page had counted as CPU time. That was fixed, and a refusal now also 
 ## Before and after
 
 `bench/measure_read_overload.py --generator-threads 16` on an idle 32-CPU machine, three alternating runs of `e6004af` and
-`fe701e0`. [Performance](../docs/performance.md#read-overload) has the latter's figures.
+`fe701e0`. [Performance](performance-0.2.0.md#read-overload) has the latter's figures.
 
 | Before | Served, thousand/s | Answer p50; p99, ms | Recovery, s |
 | --- | --- | --- | --- |

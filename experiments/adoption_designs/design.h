@@ -1,4 +1,4 @@
-// The properties in which the compared adoption designs differ from the product. See docs/performance.md.
+// The properties in which the compared adoption designs differ from the product. See journal/performance-0.2.0.md.
 #pragma once
 
 #include <atomic>
