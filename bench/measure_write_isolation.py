@@ -105,7 +105,7 @@ def run_probe(node: Node, command: list[Argument], stopped: threading.Event) -> 
 
 
 def load_large_table(options: argparse.Namespace, cluster: Cluster) -> str:
-    """Returns the name of one of 32 tables of about 512 MiB."""
+    """Returns the name of the largest of 32 tables, which has about 2.3 GB."""
     data = {"merchants": 4, "data_size": "16GiB", "value_format": "padded", "table_prefix": "flood:"}
     arguments = format_options({"store": format_store_url(cluster.store_port), "log_level": "warning", **data})
     subprocess.run([options.generator, "bench", "--load-only", *arguments], check=True, stdout=subprocess.DEVNULL)

@@ -76,3 +76,9 @@ in 0.2.0, 0.64 and 1.14 s with the pause, and 0.29 and 0.36 s now.
 The limits of 256 MiB of waiting writes, 16 MiB of unsent and 64 MiB of uncommitted segments; sequencing in batches of 1 MiB; polling
 for capacity; the two separate early refusals, for a full overlay and for throttled tables, which are now one rule for each tenant;
 and the heartbeat that announced a long silence.
+
+## A table of 4 GB
+
+The script's table has about 2.3 GB, and its bursts fall into the first million rows. With `data_size` at 28 GiB it has 7.4 million rows, or 4.1 GB. With keys
+scattered over 7 million of them, the slowest small write to that table took 0.76 s in `burst` and 0.97 s in `stalled-bursts`, and none failed (one run each,
+on a machine that also ran tests). One of the four stalled puts was itself refused.
