@@ -10,6 +10,7 @@
 #include <span>
 #include <system_error>
 
+#include "runtime/base/aio_ring.h"
 #include "runtime/base/bytes.h"
 
 namespace fstore::bench {
@@ -17,20 +18,6 @@ namespace {
 
 constexpr size_t kQueueDepth = 256;
 constexpr size_t kHugePageSize = 2 * kMiB;
-
-// An aio_context_t is the address of this header, which the events follow. It is `struct aio_ring` of Linux's fs/aio.c.
-struct CompletionRing {
-  static constexpr uint32_t kMagic = 0xa10a10a1;
-
-  uint32_t id;
-  uint32_t event_count;
-  std::atomic<uint32_t> head;
-  std::atomic<uint32_t> tail;
-  uint32_t magic;
-  uint32_t compatible_features;
-  uint32_t incompatible_features;
-  uint32_t header_size;
-};
 
 auto make_system_error(std::string_view operation, int error_number) {
   return make_error(ErrorCode::kUnavailable, "{} failed: {}", operation, std::system_category().message(error_number));
@@ -51,8 +38,8 @@ Result<std::unique_ptr<RandomReader>> RandomReader::open_file(const std::string&
   reader->completion_event_ = FileDescriptor(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC));
   if (!reader->completion_event_.is_open()) return make_system_error("eventfd", errno);
   if (syscall(SYS_io_setup, kQueueDepth, &reader->context_) != 0) return make_system_error("io_setup", errno);
-  const auto* ring = std::bit_cast<const CompletionRing*>(reader->context_);
-  if (ring->magic != CompletionRing::kMagic || ring->incompatible_features != 0) {
+  const auto* ring = std::bit_cast<const AioRing*>(reader->context_);
+  if (ring->magic != AioRing::kMagic || ring->incompatible_features != 0) {
     return make_error(ErrorCode::kUnavailable, "the kernel's AIO completion ring has an unknown layout");
   }
 
@@ -98,8 +85,8 @@ Status RandomReader::submit_reads() {
 }
 
 Status RandomReader::reap_reads(absl::FunctionRef<void(void* tag)> handle_completion) {
-  auto* ring = std::bit_cast<CompletionRing*>(context_);
-  const auto* events = std::bit_cast<const io_event*>(context_ + ring->header_size);
+  auto* ring = std::bit_cast<AioRing*>(context_);
+  const auto* events = std::bit_cast<const io_event*>(context_ + ring->header_bytes);
   for (uint32_t head = ring->head.load(std::memory_order_relaxed);
        head != ring->tail.load(std::memory_order_acquire);) {
     const io_event event = events[head];
