@@ -85,6 +85,7 @@ def port(request, shared):
 def test_every_command_has_a_refusal_test(shared, port):
     tested_names = {command[0].upper() for command in READS + WRITES + PRIVILEGED_COMMANDS}
     tested_names |= SESSION_COMMAND_NAMES | CONNECTION_COMMAND_NAMES | {"ROLE", "TOPOLOGY"}
+    tested_names |= {"SENTINEL", "SUBSCRIBE", "PSUBSCRIBE", "UNSUBSCRIBE", "PUNSUBSCRIBE"}  # In test_topology.py.
     assert {name.decode().upper() for name in shared.connect(port, "admin").call("COMMAND", "LIST")} == tested_names
 
 
@@ -172,6 +173,9 @@ def test_privileged_commands_need_their_own_rights(shared, port):
 def test_info_shows_no_counts_without_the_monitor_right(shared, port):
     client = shared.connect(port, "shop1")
     public_fields = "fstore_version role state warm primary_address applied_position checkpoint_id staleness_ms"
+    public_fields += " redis_version redis_mode loading cluster_enabled"
+    if client.get_info()["role"] == "follower":
+        public_fields += " master_host master_port master_link_status"
     assert set(client.get_info()) == {*public_fields.split(), "primary_id", "database_id"}
     assert b"table_count" not in client.call("INFO", "everything") + client.call("INFO", "snapshot")
     assert shared.connect(port, "admin").get_info()["table_count"] == len(TABLES)

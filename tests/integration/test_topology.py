@@ -48,6 +48,8 @@ def test_followers_are_listed_only_with_the_monitor_right(secure):
     wait_until(lambda: get_topology(admin)["followers"], "the primary lists the follower")
     assert get_topology(merchant)["followers"] == merchant.call("ROLE")[2] == []
     assert get_topology(merchant)["node_id"] == admin.call("IDENTIFY")
+    assert [len(client.call("SENTINEL", "REPLICAS", "fstore")) for client in (admin, merchant)] == [1, 0]
+    assert merchant.call("SENTINEL", "GET-MASTER-ADDR-BY-NAME", "fstore")[1] == b"%d" % port
 
 
 def test_barrier_needs_a_new_proof_despite_after_and_earlier_reads(cluster):

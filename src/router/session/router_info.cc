@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 
 #include "server/session/commands.h"
+#include "server/session/redis_info.h"
 
 namespace fstore::router {
 namespace {
@@ -128,7 +129,13 @@ std::string format_router_info(const RouterContext& context, Arguments selection
     text += fmt::format("fstore_version:{}\r\nrole:router\r\nstate:{}\r\nready:{:d}\r\ndatabase_id:{}\r\n",
                         FSTORE_VERSION, context.balancer.has_usable_node() ? "serving" : "recovering",
                         is_router_ready(context), to_single_line(context.directory.get_database_id()));
+    text += fmt::format("redis_version:{}\r\nredis_mode:standalone\r\n", kRedisVersion);
   }
+  if (start_section("Persistence")) text += fmt::format("loading:{:d}\r\n", !context.balancer.has_usable_node());
+  if (start_section("Replication")) {  // See add_redis_fields().
+    text += fmt::format("{}connected_slaves:0\r\n", is_selected("SERVER", selection) ? "" : "role:master\r\n");
+  }
+  if (start_section("Cluster")) text += "cluster_enabled:0\r\n";
   // The router does not know which users have the right to monitor.
   if (context.options.requires_login) return text;
   if (start_section("Router")) {

@@ -9,6 +9,7 @@
 #include "engine/reads/read_service.h"
 #include "runtime/metrics/duration_histogram.h"
 #include "server/monitoring/info_state.h"
+#include "server/monitoring/primary_watch.h"
 
 namespace fstore {
 
@@ -48,6 +49,7 @@ struct ServerState {
   std::atomic<uint64_t> failed_handshake_count = 0;
   std::deque<WorkerCounters> counters;  // One per worker.
   std::vector<const TurnScheduler*> turn_schedulers;
+  PrimaryWatch primary_watch;
   InfoState info{node.get_control_executor(), node.get_reclaimer()};
 };
 

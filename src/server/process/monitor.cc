@@ -53,6 +53,7 @@ Task<> Monitor::sample_node() {
     co_await subscribers->wait_until_ready(loop_.get_time() + kSampleInterval);
     const NodeCondition condition = get_node_condition(context_);
     events_.observe_condition(condition);
+    context_.primary_watch.observe_address(condition.status.primary_address);
     if (!subscribers->is_ready()) continue;
     control_reply_time_ = loop_.get_time();
     if (condition.status.is_primary) events_.observe_followers(subscribers->take_value(), control_reply_time_);

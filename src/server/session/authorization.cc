@@ -8,9 +8,10 @@ namespace fstore {
 namespace {
 
 // What a client library needs to choose a node. None of it depends on other users' tables more than a position does.
-constexpr auto kPublicInfoFields =
-    std::to_array<std::string_view>({"fstore_version", "role", "state", "warm", "primary_address", "primary_id",
-                                     "database_id", "applied_position", "checkpoint_id", "staleness_ms"});
+constexpr auto kPublicInfoFields = std::to_array<std::string_view>(
+    {"fstore_version", "role", "state", "warm", "primary_address", "primary_id", "database_id", "applied_position",
+     "checkpoint_id", "staleness_ms", "redis_version", "redis_mode", "loading", "cluster_enabled", "master_host",
+     "master_port", "master_link_status"});
 
 tl::unexpected<Error> make_table_denial(std::string_view action, std::string_view table) {
   return make_error(ErrorCode::kPermissionDenied, "this user has no right to {} table {}", action, quote_text(table));
@@ -81,8 +82,11 @@ Status check_permissions(const Command& command, Arguments arguments, const Perm
     case kTableList:  // Lists only ReadRequest::visible_tables.
     case kInfo:       // See remove_restricted_info().
     case kSlowLog:    // See diagnostic_commands.h, also for kClient.
-    case kRole:       // This and the next list followers only with Right::kMonitor.
+    case kRole:       // This and the next two list followers only with Right::kMonitor.
     case kTopology:
+    case kSentinel:
+    case kSubscribe:
+    case kUnsubscribe:
     case kSnapshotBegin:
     case kSnapshotEnd:
     case kMulti:

@@ -3,7 +3,6 @@
 #include "server/session/authorization.h"
 #include "server/session/info_reply.h"
 #include "server/session/request_queue.h"
-#include "server/session/topology_reply.h"
 
 namespace fstore {
 namespace {
@@ -37,6 +36,7 @@ Wait CommandExecutor::try_execute(Request& request, FirstLookup& lookup, TimePoi
   }
   if (!authorize_request(request)) return Wait::kNone;
   const Command& command = *request.command;
+  if (subscriber_ && command.id != CommandId::kQuit) return execute_subscriber_command(request);
   if (command.group == CommandGroup::kWrite || command.group == CommandGroup::kTransaction)
     return execute_write(request);
   if (writer_.is_in_transaction() && command.id != CommandId::kQuit) {
@@ -198,6 +198,9 @@ Wait CommandExecutor::execute_control_command(const Request& request) {
   const CommandId command = request.command->id;
   if (command == CommandId::kIdentify) return execute_identify(request.arguments);
   if (command == CommandId::kReplicate) return execute_replicate(request.arguments);
+  if (command == CommandId::kSentinel) return execute_sentinel(request.arguments);
+  if (command == CommandId::kSubscribe || command == CommandId::kUnsubscribe)
+    return execute_subscriber_command(request);
   if (command == CommandId::kPromote) return start_operation(complete_promotion());
   if (command == CommandId::kRole || command == CommandId::kTopology)
     return start_operation(complete_topology(command));
@@ -236,6 +239,30 @@ Wait CommandExecutor::execute_identify(Arguments arguments) {
   if (object_id) return start_operation(complete_challenge({*object_id}));
   reject_request(object_id.error().message);
   return Wait::kNone;
+}
+
+Wait CommandExecutor::execute_sentinel(Arguments arguments) {
+  const Result<SentinelQuery> query = parse_sentinel_query(arguments);
+  if (query) return start_operation(complete_sentinel_query(*query));
+  reject_request(query.error().message);
+  return Wait::kNone;
+}
+
+// No such command waits, so a message never interrupts a reply.
+Wait CommandExecutor::execute_subscriber_command(const Request& request) {
+  if (!subscriber_) {
+    subscriber_ = std::make_unique<SentinelSubscriber>(worker_.context.primary_watch, client_.protocol,
+                                                       [this](std::string_view bytes) { deliver_messages(bytes); });
+  }
+  reject_if_failed(subscriber_->execute_command(*request.command, request.arguments, get_reply_buffer()));
+  if (subscriber_->get_subscription_count() == 0) subscriber_.reset();
+  return Wait::kNone;
+}
+
+void CommandExecutor::deliver_messages(std::string_view bytes) {
+  refresh_login();
+  if (final_state_ == SessionState::kOpen && login_.is_authenticated()) get_reply_buffer().append(bytes);
+  on_change_();
 }
 
 Wait CommandExecutor::start_operation(Task<> operation) {
@@ -296,11 +323,21 @@ Task<> CommandExecutor::complete_info(Task<std::string> info) {
                                                                                     : remove_restricted_info(text));
 }
 
-Task<> CommandExecutor::complete_topology(CommandId command) {
+Task<Topology> CommandExecutor::collect_visible_topology() {
   Topology topology = co_await collect_topology(worker_);
   const Permissions& permissions = login_.get_permissions();
   if (!permissions.has_right(Right::kMonitor) && !permissions.has_right(Right::kReplicate)) topology.followers.clear();
+  co_return topology;
+}
+
+Task<> CommandExecutor::complete_topology(CommandId command) {
+  const Topology topology = co_await collect_visible_topology();
   (command == CommandId::kRole ? write_role_reply : write_topology_reply)(topology, get_reply_writer());
+}
+
+Task<> CommandExecutor::complete_sentinel_query(SentinelQuery query) {
+  const Topology topology = co_await collect_visible_topology();
+  write_sentinel_reply(query, topology, get_reply_writer());
 }
 
 Task<> CommandExecutor::deliver_write_replies() {

@@ -5,6 +5,8 @@
 #include "server/auth/login.h"
 #include "server/session/connection_commands.h"
 #include "server/session/diagnostic_commands.h"
+#include "server/session/sentinel_reply.h"
+#include "server/session/sentinel_subscriber.h"
 #include "server/session/session_reader.h"
 #include "server/session/session_writer.h"
 
@@ -53,7 +55,7 @@ class CommandExecutor {
   [[nodiscard]] const SessionWriter& get_writer() const { return writer_; }
   [[nodiscard]] bool is_movable() const {
     return final_state_ == SessionState::kOpen && login_.is_authenticated() && !writer_.is_in_transaction() &&
-           !has_pending_writes() && !reader_.get_session().is_in_snapshot();
+           !has_pending_writes() && !reader_.get_session().is_in_snapshot() && !subscriber_;
   }
   [[nodiscard]] bool has_pending_writes() const { return !writer_.get_pending_writes().is_empty(); }
 
@@ -68,6 +70,9 @@ class CommandExecutor {
   Wait execute_control_command(const Request& request);
   Wait execute_replicate(Arguments arguments);
   Wait execute_identify(Arguments arguments);
+  Wait execute_sentinel(Arguments arguments);
+  Wait execute_subscriber_command(const Request& request);
+  void deliver_messages(std::string_view bytes);
   Wait start_operation(Task<> operation);
   void publish_names() { client_entry_->set_names(client_.name, login_.get_user_name()); }
   void reject_if_failed(const Status& status);
@@ -77,7 +82,9 @@ class CommandExecutor {
   Task<> complete_promotion();
   Task<> complete_challenge(Challenge challenge);
   Task<> complete_info(Task<std::string> info);
+  Task<Topology> collect_visible_topology();
   Task<> complete_topology(CommandId command);
+  Task<> complete_sentinel_query(SentinelQuery query);
   Task<> deliver_write_replies();
 
   // Where the next reply goes.
@@ -98,6 +105,7 @@ class CommandExecutor {
   DeferredRequest::Read* pending_read_ = nullptr;  // Of the request that is being executed, if it has one.
   std::optional<Task<>> operation_;                // For Wait::kOperation.
   Callback on_change_;
+  std::unique_ptr<SentinelSubscriber> subscriber_;  // Null without subscriptions.
   TaskGroup delivery_task_;
 };
 

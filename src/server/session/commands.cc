@@ -57,6 +57,11 @@ constexpr auto kCommands = std::to_array<Command>({
     {"IDENTIFY", kIdentify, kControl, -1, "Returns the node's id, and proves which store it uses; used by tools."},
     {"ROLE", kRole, kControl, 1, "Returns the node's role, and its primary or followers."},
     {"TOPOLOGY", kTopology, kControl, 1, "Returns the node's id and readiness, and the nodes that it has verified."},
+    {"SENTINEL", kSentinel, kControl, -2, "Names the primary or the followers, as Redis Sentinel does."},
+    {"SUBSCRIBE", kSubscribe, kControl, -2, "Subscribes to Sentinel's events for a new primary."},
+    {"PSUBSCRIBE", kSubscribe, kControl, -2, "Subscribes to those events by pattern."},
+    {"UNSUBSCRIBE", kUnsubscribe, kControl, -1, "Ends subscriptions to channels."},
+    {"PUNSUBSCRIBE", kUnsubscribe, kControl, -1, "Ends subscriptions to patterns."},
 });
 
 }  // namespace

@@ -50,6 +50,9 @@ enum class CommandId : uint8_t {
   kIdentify,
   kRole,
   kTopology,
+  kSentinel,
+  kSubscribe,
+  kUnsubscribe,
 };
 
 enum class CommandGroup : uint8_t {

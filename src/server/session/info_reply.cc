@@ -4,6 +4,7 @@
 
 #include "server/monitoring/info.h"
 #include "server/session/commands.h"
+#include "server/session/redis_info.h"
 
 namespace fstore {
 namespace {
@@ -34,7 +35,9 @@ struct PartialInfo {
 
 PartialInfo format_partial_info(ServerState& context, const Selection& selection) {
   PartialInfo info;
-  for (const InfoSection& section : collect_info(context)) {
+  std::vector<InfoSection> sections = collect_info(context);
+  add_redis_fields(get_topology(context), is_selected("Server", selection), sections);
+  for (const InfoSection& section : sections) {
     if (!is_selected(section.name, selection)) continue;
     if (section.name == kSnapshotSectionName) {
       info.needs_snapshot_section = true;

@@ -3,10 +3,9 @@
 #include "server/session/commands.h"
 
 namespace fstore {
-namespace {
 
 Topology get_topology(ServerState& context) {
-  Topology topology{get_node_condition(context), context.info.zone};
+  Topology topology{get_node_condition(context), context.info.zone, context.info.advertised_address};
   if (!topology.condition.status.is_primary) return topology;
   for (const auto& [address, follower] : context.info.followers) {
     if (follower.is_connected) topology.followers.push_back({address, follower.node_id});
@@ -14,15 +13,12 @@ Topology get_topology(ServerState& context) {
   return topology;
 }
 
-// Returns the host, without brackets, and the port. Both are empty if `address` is.
 std::pair<std::string_view, std::string_view> split_address(std::string_view address) {
   const size_t separator = address.rfind(':');
   if (separator == std::string_view::npos) return {address, {}};
   const std::string_view host = address.substr(0, separator);
   return {host.starts_with('[') ? host.substr(1, host.size() - 2) : host, address.substr(separator + 1)};
 }
-
-}  // namespace
 
 Task<Topology> collect_topology(SessionWorker& worker) {
   Promise<Topology> promise;

@@ -13,9 +13,15 @@ namespace fstore {
 struct Topology {
   NodeCondition condition;
   std::string zone;
+  std::string address;                    // Advertised.
   std::vector<SubscriberInfo> followers;  // The connected ones. Only the primary has any.
 };
 
+// Returns the host, without brackets, and the port. Both are empty if `address` is.
+std::pair<std::string_view, std::string_view> split_address(std::string_view address);
+
+// Called on `context.info.executor`.
+Topology get_topology(ServerState& context);
 // Runs on the worker's executor, and suspends while the monitor collects the fields.
 Task<Topology> collect_topology(SessionWorker& worker);
 

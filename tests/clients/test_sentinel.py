@@ -1,0 +1,124 @@
+"""The replies with which Redis clients and load balancers find the primary."""
+
+import re
+
+import pytest
+
+from harness.client import Client
+from harness.ports import LOOPBACK
+from harness.router import start_router
+
+HOST = LOOPBACK.encode()
+GET_ADDRESS = ("SENTINEL", "get-master-addr-by-name", "fstore")
+
+
+def list_roles(client, *sections):
+    return re.findall(r"^role:(\w+)", client.call("INFO", *sections).decode(), re.MULTILINE)
+
+
+def receive_push(client, protocol):
+    assert client.stream.read(1) == (b">" if protocol == 3 else b"*")
+    return [client.receive() for _ in range(int(client.stream.readline()))]
+
+
+@pytest.fixture
+def nodes(cluster):
+    options = {"failover_timeout": "60s"}
+    primary, follower = cluster.start_primary(**options), cluster.start_follower(promotable=True, **options)
+    primary.wait_for_info(connected_followers=1)
+    follower.wait_for_info(ready=1, primary_address=primary.address)
+    return primary, follower
+
+
+def test_info_has_one_role_in_the_vocabulary_of_its_section(cluster, nodes):
+    primary, follower = nodes
+    expected_roles = {primary: ("primary", "master"), follower: ("follower", "slave")}
+    for server, (role, redis_role) in (expected_roles | {start_router(cluster): ("router", "master")}).items():
+        client = server.connect()
+        for sections in [(), ("server",), ("all",), ("replication", "server")]:
+            assert list_roles(client, *sections) == [role]
+        assert list_roles(client, "replication") == [redis_role]
+        assert server.has_info(redis_version="6.0.0", redis_mode="standalone", loading=0, cluster_enabled=0)
+    assert primary.has_info(connected_slaves=1, slave0=f"ip={LOOPBACK},port={follower.port},state=online")
+    assert follower.has_info(master_host=LOOPBACK, master_port=primary.port, master_link_status="up")
+    info = follower.get_info()
+    assert (info["used_memory"], info["maxmemory"]) == (info["heap_allocated_bytes"], 64 << 20)
+
+
+def test_recovering_node_is_loading_and_names_no_node(cluster):
+    cluster.start_store()
+    follower = cluster.spawn_node("follower")
+    follower.wait_for_info(loading=1, master_link_status="down")
+    client = follower.connect()
+    assert client.call(*GET_ADDRESS) is None
+    assert client.call("SENTINEL", "REPLICAS", "fstore") == []
+
+
+@pytest.mark.sanitizer
+def test_queries_name_only_a_verified_primary(nodes):
+    primary, follower = nodes
+    for node in nodes:
+        client = node.connect()
+        assert client.call(*GET_ADDRESS) == [HOST, b"%d" % primary.port]
+        client.call("HELLO", 3)
+        master = client.call("SENTINEL", "MASTER", "fstore")
+        assert master.items() >= {b"name": b"fstore", b"port": b"%d" % primary.port, b"flags": b"master"}.items()
+        assert client.call("SENTINEL", "MASTERS") == [master]
+        [replica] = client.call("SENTINEL", "SLAVES", "fstore")
+        assert replica.items() >= {b"ip": HOST, b"port": b"%d" % follower.port, b"flags": b"slave"}.items()
+        assert client.call("SENTINEL", "SENTINELS", "fstore") == []
+
+    assert "expected 'fstore'" in client.expect_error("ERR", "SENTINEL", "MASTER", "mymaster").text
+    client.expect_error("ERR", "SENTINEL", "MASTER")
+    client.expect_error("ERR", "SENTINEL", "FAILOVER", "fstore")
+
+
+def test_follower_without_a_primary_names_none(cluster):
+    primary, follower = cluster.start_primary(), cluster.start_follower()
+    follower.wait_for_info(master_link_status="up")
+    primary.kill()
+    follower.wait_for_info(master_link_status="down")
+    client = follower.connect()
+    assert client.call(*GET_ADDRESS) is None
+    assert client.call("SENTINEL", "MASTERS") == []
+    client.expect_error("UNAVAILABLE", "SENTINEL", "MASTER", "fstore")
+
+
+@pytest.mark.sanitizer
+@pytest.mark.parametrize("protocol", [2, 3])
+def test_subscribers_learn_of_a_new_primary(nodes, protocol):
+    primary, follower = nodes
+    subscribers = [node.connect() for node in nodes]
+    for subscriber in subscribers:
+        subscriber.call("HELLO", protocol)
+        subscriber.send("SUBSCRIBE", "+switch-master", "+sdown")
+        subscriber.send("PSUBSCRIBE", "[-+]sl*")
+        assert [receive_push(subscriber, protocol) for _ in range(3)] == [
+            [b"subscribe", b"+switch-master", 1],
+            [b"subscribe", b"+sdown", 2],
+            [b"psubscribe", b"[-+]sl*", 3],
+        ]
+        assert subscriber.call("PING") == ("PONG" if protocol == 3 else [b"pong", b""])
+        subscriber.expect_error("ERR", "TABLE.CREATE", "table")
+        subscriber.expect_error("ERR", "SUBSCRIBE", *range(30))
+        subscriber.expect_error("ERR", "SUBSCRIBE", "x" * 65)
+    with Client(follower.port) as closed_subscriber:
+        closed_subscriber.call("PSUBSCRIBE", "*")
+
+    assert follower.connect().call("PROMOTE") == "OK"
+    old, new = (f"{LOOPBACK} {node.port}" for node in nodes)
+    for subscriber in subscribers:
+        assert receive_push(subscriber, protocol) == [b"message", b"+switch-master", f"fstore {old} {new}".encode()]
+        payload = f"slave {primary.address} {old} @ fstore {new}".encode()
+        assert receive_push(subscriber, protocol) == [b"pmessage", b"[-+]sl*", b"+slave", payload]
+        subscriber.send("UNSUBSCRIBE")
+        subscriber.send("PUNSUBSCRIBE", "[-+]sl*")
+        assert [receive_push(subscriber, protocol)[2] for _ in range(3)] == [2, 1, 0]
+        assert subscriber.read_latest("TABLE.LIST") == []
+
+
+def test_router_is_no_sentinel(cluster):
+    cluster.start_primary()
+    client = start_router(cluster).connect()
+    assert "this is a router" in client.expect_error("ERR", *GET_ADDRESS).text
+    client.expect_error("ERR", "SUBSCRIBE", "+switch-master")
