@@ -9,14 +9,18 @@
 namespace fstore {
 namespace {
 
-// A backlog stands if it is this old. It is overload if it has not shrunk within the interval, and is half that old.
+// A backlog stands if it is this old.
 constexpr Duration kStandingDelay = 50ms;
-constexpr Duration kOverloadInterval = 400ms;
+// A standing backlog is measured at this interval. It is overload if it is this old and has not shrunk since the last
+// measurement. Overload then lasts this long, unless refusals extend it.
+constexpr Duration kOverloadInterval = 1s;
+// A backlog that has shrunk by less than 1 in this many bytes has only fluctuated.
+constexpr size_t kMinDrainDivisor = 128;
+// Stalls and bursts cause a few refusals at any load, so fewer than one per this many served reads extend no overload.
+constexpr size_t kMaxServedPerRefusal = 16;
 // A node that has just started has less capacity while its memory cache fills, and then catches up.
-constexpr Duration kStartupExemptTime = 5s;
 constexpr Duration kStartupTime = 30s;
 constexpr Duration kStartupOverloadDelay = 2500ms;
-constexpr Duration kOverloadHoldTime = 1s;
 
 // The fair rate is divided by e for this much delayed work, and multiplied by e in this time. So it settles where about
 // a tenth of the work is delayed.
@@ -34,24 +38,34 @@ double divide_durations(Duration dividend, Duration divisor) {
 }  // namespace
 
 void LoadShedder::record_backlog(Duration delay, bool is_full, TimePoint now) {
-  if ((delay < kStandingDelay && !is_full) || now - start_time_ < kStartupExemptTime) return;
-  // Time without turns is a stall. Its backlog is measured once the sockets have delivered it, and then has to shrink.
-  if (now - std::exchange(report_time_, now) > kOverloadInterval / 2) {
-    baseline_time_ = now;
-    baseline_bytes_ = 0;
+  if (delay < kStandingDelay && !is_full) return;
+  // Time without turns is a stall, whose backlog counts as a new one. The sockets deliver it in the first interval.
+  if (now - std::exchange(report_time_, now) > kOverloadInterval / 5) {
+    standing_time_ = baseline_time_ = now;
+    baseline_bytes_ = SIZE_MAX;
   }
-  if (now - baseline_time_ < kStandingDelay) baseline_bytes_ = std::max(baseline_bytes_, backlog_bytes_);
+  // The age of requests that are still in a socket is unknown.
+  max_delay_ = std::max(max_delay_, is_full ? now - standing_time_ : std::min(delay, now - standing_time_));
   if (now - baseline_time_ < kOverloadInterval) return;
-  const Duration overload_delay = now - start_time_ < kStartupTime ? kStartupOverloadDelay : kOverloadInterval / 2;
-  if (backlog_bytes_ >= baseline_bytes_ && (delay >= overload_delay || is_full)) {
-    overload_end_time_ = now + kOverloadHoldTime;
+  const Duration overload_delay = now - start_time_ < kStartupTime ? kStartupOverloadDelay : kOverloadInterval;
+  if (backlog_bytes_ >= baseline_bytes_ - baseline_bytes_ / kMinDrainDivisor && max_delay_ >= overload_delay) {
+    start_overload_interval(now);
   }
-  baseline_time_ = now - kStandingDelay;
+  baseline_time_ = now;
   baseline_bytes_ = backlog_bytes_;
+  max_delay_ = {};
 }
 
-void LoadShedder::extend_overload(TimePoint refusal_time) {
-  if (is_overloaded(refusal_time)) overload_end_time_ = std::max(overload_end_time_, refusal_time + kOverloadHoldTime);
+void LoadShedder::record_refusal(TimePoint arrival_time) {
+  if (++refusal_count_ * kMaxServedPerRefusal >= served_count_ && is_overloaded(arrival_time) &&
+      !is_overloaded(arrival_time + kOverloadInterval / 4 * 3)) {
+    start_overload_interval(arrival_time);
+  }
+}
+
+void LoadShedder::start_overload_interval(TimePoint now) {
+  overload_end_time_ = now + kOverloadInterval;
+  refusal_count_ = served_count_ = 0;
 }
 
 bool LoadShedder::is_within_share(TenantId tenant, TimePoint now) {
@@ -61,6 +75,7 @@ bool LoadShedder::is_within_share(TenantId tenant, TimePoint now) {
 }
 
 void LoadShedder::record_work(TenantId tenant, float weight, size_t work_bytes) {
+  ++served_count_;
   if (fair_rate_ >= kMaxFairRate) return;
   if (tags_.size() >= tags_.max_load()) {  // Amortized removal of the tenants that are not ahead.
     erase_if(tags_, [this](const auto& entry) { return entry.second <= virtual_time_; });

@@ -9,7 +9,7 @@ namespace fstore {
 
 // Only open-loop sessions, which send without waiting for replies, take part. Others slow down by themselves.
 //
-// The thread is overloaded once their backlog has stood for a while without shrinking, whatever it waits for. Their
+// The thread is overloaded once they have waited long and its backlog does not shrink, whatever that waits for. Their
 // reads are then sheddable: every FairQueue refuses them instead of keeping them. A read that has reached such a queue
 // has had much of its CPU time, so the CPU's excess is refused here, on arrival: each tenant gets the same rate of
 // work, times its weight. That rate falls whenever the CPU delays a read, and rises with time.
@@ -23,8 +23,8 @@ class LoadShedder {
   // more if `is_full`.
   void record_backlog(Duration delay, bool is_full, TimePoint now);
   [[nodiscard]] bool is_overloaded(TimePoint now) const { return now < overload_end_time_; }
-  // Overload lasts while reads are refused.
-  void extend_overload(TimePoint refusal_time);
+  // Overload lasts while a significant fraction of the sheddable reads is refused.
+  void record_refusal(TimePoint arrival_time);
 
   // These are for sheddable reads.
   [[nodiscard]] bool is_within_share(TenantId tenant, TimePoint now);
@@ -36,13 +36,18 @@ class LoadShedder {
   // In bytes of work per second. No thread reaches the maximum.
   static constexpr double kMaxFairRate = 2e9;
 
+  void start_overload_interval(TimePoint now);
   void advance_time(TimePoint now);
 
   const TimePoint start_time_;
   TimePoint overload_end_time_ = kDistantPast;
+  size_t refusal_count_ = 0;  // Since the overload was last extended, like the next.
+  size_t served_count_ = 0;
   size_t backlog_bytes_ = 0;
   size_t baseline_bytes_ = 0;
   TimePoint baseline_time_;
+  Duration max_delay_{};                  // Since baseline_time_.
+  TimePoint standing_time_;               // Since when the backlog has stood.
   TimePoint report_time_ = kDistantPast;  // Of the last standing backlog.
 
   double fair_rate_ = kMaxFairRate;

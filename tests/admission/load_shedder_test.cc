@@ -34,11 +34,30 @@ class LoadShedderTest : public testing::Test {
 
 TEST_F(LoadShedderTest, AGrowingBacklogIsOverloadWhileReadsAreRefused) {
   now_ += 1min;
-  EXPECT_FALSE(run_turns(450ms, 666us));
+  EXPECT_FALSE(run_turns(2050ms, 666us));
   EXPECT_TRUE(run_turns(50ms, 666us));
-  shedder_.extend_overload(now_ + 900ms);
+  shedder_.record_refusal(now_ + 900ms);
   EXPECT_TRUE(shedder_.is_overloaded(now_ + 1800ms));
   EXPECT_FALSE(shedder_.is_overloaded(now_ + 2s));
+}
+
+TEST_F(LoadShedderTest, RareRefusalsDoNotExtendOverload) {
+  now_ += 1min;
+  ASSERT_TRUE(run_turns(2100ms, 666us));
+  for (const auto& [served_per_refusal, is_overloaded] : {std::pair(10, true), std::pair(50, false)}) {
+    for (int step = 0; step < 3000; ++step) {
+      for (int index = 0; index < served_per_refusal; ++index) shedder_.record_work(7, 1, 1000);
+      shedder_.record_refusal(now_ += 1ms);
+    }
+    EXPECT_EQ(shedder_.is_overloaded(now_), is_overloaded);
+  }
+}
+
+TEST_F(LoadShedderTest, ABacklogThatGrowsForASecondAfterAStallIsNoOverload) {
+  now_ += 1min;
+  stall_thread(2s);
+  EXPECT_FALSE(run_turns(1s, 500us));
+  EXPECT_FALSE(run_turns(30s, -100us));
 }
 
 TEST_F(LoadShedderTest, StallsAndBurstsThatDrainAreNoOverload) {

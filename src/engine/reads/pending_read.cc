@@ -1,7 +1,5 @@
 #include "engine/reads/pending_read.h"
 
-#include <absl/cleanup/cleanup.h>
-
 namespace fstore {
 namespace {
 
@@ -9,7 +7,6 @@ namespace {
 constexpr size_t kMaxPrefetchBytes = 256 * kKiB;
 // Bounds the work for a long scan, which reads ahead by itself at its turn.
 constexpr int kMaxPrefetchRoundCount = 8;
-constexpr size_t kTypicalRequestBytes = 64;
 constexpr size_t kFetchWorkBytes = 16 * kKiB;
 constexpr size_t kPageWorkBytes = 4 * kKiB;  // Besides its size.
 // A fetched page is in memory twice: first as the response and the page, and then as the page and the result.
@@ -29,6 +26,7 @@ PendingRead::PendingRead(ReadService& service, const ReadRequest& request, Reque
 
 PendingRead::~PendingRead() {
   if (prefetch_share_ != nullptr) prefetch_share_->replace_bytes(prefetch_bytes_, 0);
+  if (has_prefetched_pages_) prefetch_share_->remove_fetch();
 }
 
 void PendingRead::start_execution(const FirstLookup& lookup) {
@@ -71,8 +69,8 @@ bool PendingRead::try_take_row(const FirstLookup& lookup) {
 }
 
 Task<> PendingRead::run_prefetch() {
-  service_.shedder.replace_backlog_bytes(0, kTypicalRequestBytes);
-  const absl::Cleanup leave_backlog = [this] { service_.shedder.replace_backlog_bytes(kTypicalRequestBytes, 0); };
+  prefetch_share_->add_fetch();
+  has_prefetched_pages_ = true;
   const TimePoint deadline = service_.executor.get_time() + service_.timeouts.page_fetch_timeout;
   for (int round = 0; round < kMaxPrefetchRoundCount && progress_ == Progress::kMissingPages; ++round) {
     if (loader_.get_missing_bytes() > kMaxPrefetchBytes || !try_reserve_memory(std::nullopt)) break;

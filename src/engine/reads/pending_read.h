@@ -116,6 +116,7 @@ class PendingRead final : private FetchObserver {
   size_t work_bytes_ = 0;
   size_t charged_bytes_ = 0;  // To a turn.
   bool is_shed_ = false;
+  bool has_prefetched_pages_ = false;
   PrefetchShare* prefetch_share_ = nullptr;
   size_t prefetch_bytes_ = 0;  // Its part of the share.
   Signal prefetch_finished_;

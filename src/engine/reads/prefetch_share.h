@@ -6,8 +6,8 @@
 
 namespace fstore {
 
-// The memory of one session's prefetches. They keep their pages pinned: a backlog would otherwise evict them before
-// their use, and fetching them twice would make the backlog permanent.
+// The memory and the fetches of one session's prefetches. They keep their pages pinned: a backlog would
+// otherwise evict them before their use, and fetching them twice would make the backlog permanent.
 class PrefetchShare {
  public:
   explicit PrefetchShare(ReadService& service) : service_(service) {}
@@ -17,8 +17,13 @@ class PrefetchShare {
     const MemoryPool& pool = *service_.memory;
     const size_t total_bytes =
         std::min(service_.fetcher.get_cache().get_capacity_bytes() / 8, pool.get_limit_bytes() / 2);
-    return byte_count_ * service_.prefetching_session_count < total_bytes && !pool.is_under_pressure();
+    const size_t session_count = service_.prefetching_session_count;
+    return fetch_count_ * session_count < kMaxFetchCount && byte_count_ * session_count < total_bytes &&
+           !pool.is_under_pressure();
   }
+
+  void add_fetch() { ++fetch_count_; }
+  void remove_fetch() { --fetch_count_; }
 
   // One prefetch has changed its size.
   void replace_bytes(size_t old_bytes, size_t new_bytes) {
@@ -28,7 +33,12 @@ class PrefetchShare {
   }
 
  private:
+  // Of one thread's prefetches that have fetched pages and await their replies. A resource serves them in the order of
+  // their tenants, so with many more, each session's next reply would wait for most of its later ones.
+  static constexpr size_t kMaxFetchCount = 512;
+
   ReadService& service_;
+  size_t fetch_count_ = 0;
   size_t byte_count_ = 0;
 };
 

@@ -77,7 +77,7 @@ Session::Reception Session::start_receive(std::string_view bytes, TimePoint now,
       prefetch_reads(turn);
       admission_.finish_turn(turn);
     }
-    admission_.update_backlog(requests_.get_input().get_bytes().size());
+    admission_.update_backlog(requests_.get_byte_count());
     requests_.retain_input();
     reserve_input();
     return {};
@@ -103,6 +103,7 @@ void Session::finish_receive(const Reception& reception) {
   blocker_ = reception.must_wait ? Blocker::kFairness : run_turn(reception.turn, &reception);
   if (blocker_ != Blocker::kNone) {
     admission_.get_detector().start_backlog(reception.input_bytes, reception.turn.start_time);
+    admission_.update_backlog(requests_.get_byte_count());
     execution_task_.spawn(continue_execution());
   }
   reserve_input();
@@ -334,7 +335,7 @@ Task<> Session::continue_execution() {
     }
     has_received_while_queued_ = false;
     blocker_ = run_turn(turn);
-    admission_.update_backlog(blocker_ != Blocker::kNone ? requests_.get_input().get_bytes().size() : 0);
+    admission_.update_backlog(blocker_ != Blocker::kNone ? requests_.get_byte_count() : 0);
     reserve_input();
     on_change_();
   }

@@ -115,9 +115,9 @@ void SessionAdmission::check_congestion(const Turn& turn) {
   }
 }
 
-void SessionAdmission::update_backlog(size_t unparsed_bytes) {
+void SessionAdmission::update_backlog(size_t backlog_bytes) {
   // Capped below what a turn takes from a full buffer, so that a backlog that extends into the socket is constant.
-  const size_t byte_count = detector_.is_open_loop() ? std::min(unparsed_bytes, kMaxBacklogBytes / 4 * 3) : 0;
+  const size_t byte_count = std::min(backlog_bytes, kMaxBacklogBytes / 4 * 3);
   worker_.reads.shedder.replace_backlog_bytes(std::exchange(reported_backlog_bytes_, byte_count), byte_count);
 }
 

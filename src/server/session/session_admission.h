@@ -67,7 +67,7 @@ class SessionAdmission {
 
   OpenLoopDetector& get_detector() { return detector_; }
   // After a turn or an arrival that leaves or ends a backlog.
-  void update_backlog(size_t unparsed_bytes);
+  void update_backlog(size_t backlog_bytes);
   // Before a turn of a session with a backlog.
   void report_backlog(TimePoint oldest_arrival_time, size_t backlog_bytes, TimePoint now);
   // Returns true if the session's reads become sheddable now.

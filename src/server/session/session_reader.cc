@@ -111,7 +111,7 @@ void SessionReader::refuse_unstarted_read(const Request& request) {
 void SessionReader::shed_read(const ReadRequest& request) {
   refuse_read(Refusal::kUnavailable, "the node is overloaded");
   worker_.counters.overload_refusals.increment();
-  worker_.reads.shedder.extend_overload(request.arrival_time);
+  worker_.reads.shedder.record_refusal(request.arrival_time);
 }
 
 void SessionReader::refuse_read(Refusal refusal, std::string_view reason, std::string_view store_error) {
