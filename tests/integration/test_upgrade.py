@@ -21,7 +21,7 @@ from harness.transfer import (
 from harness.waiting import wait_until
 from harness.workload import Workload
 
-NEWER_FORMAT_MESSAGE = "format version 2 needs a newer fstore"
+NEWER_FORMAT_MESSAGE = "format version 3 needs a newer fstore"
 TABLES = generate_tables("t", [5000, 2], value_bytes=500)
 
 
@@ -135,7 +135,7 @@ def test_versions_share_their_disk_caches_and_keep_them(cluster, binary, release
 
 @pytest.mark.released
 def test_tools_work_with_nodes_of_the_other_version(cluster, binary, released_binary, tmp_path):
-    primary = cluster.start_primary()
+    primary = cluster.start_primary(create_format=2)
     for node_binary, cluster.binary in [(released_binary, binary), (binary, released_binary)]:
         restart_with_binary(primary, node_binary)
         run_successfully(cluster, "import", write_shuffled_file(tmp_path / "input", {b"t": {b"k": b"v"}}), replace=True)
@@ -160,8 +160,8 @@ def test_database_of_the_first_release_opens_and_its_format_is_raised_under_load
     run_successfully(cluster, "inspect", verify=True)
 
     cluster.binary = binary
-    assert "from 1 to 2" in run_successfully(cluster, "upgrade")
-    follower.wait_for_info(stored_format=2)
+    assert "from 1 to 3" in run_successfully(cluster, "upgrade")
+    follower.wait_for_info(stored_format=3)
     workload.wait_for_progress()
     follower.wait_for_checkpoint(primary.get_info()["applied_position"])
     workload.wait_for_progress()
@@ -232,17 +232,17 @@ def test_running_programs_of_the_first_release_stop_when_the_format_is_raised(
 
 def test_upgrade_needs_a_primary_and_is_idempotent(cluster):
     primary = cluster.start_primary(create_format=1)
-    assert primary.has_info(stored_format=1, newest_stored_format=2)
+    assert primary.has_info(stored_format=1, newest_stored_format=3)
     primary.kill()
     assert_upgrade_is_refused(cluster, "only the primary knows the members")
     primary.restart()
     primary.wait_until_primary()
     term = primary.get_info()["term"]
-    assert "from 1 to 2" in run_successfully(cluster, "upgrade")
-    assert "already has stored format 2" in run_successfully(cluster, "upgrade")
+    assert "from 1 to 3" in run_successfully(cluster, "upgrade")
+    assert "already has stored format 3" in run_successfully(cluster, "upgrade")
     primary.wait_for_checkpoint(write_tables(primary.connect(), TABLES))
-    assert primary.has_info(stored_format=2, term=term)
-    assert json.loads(run_successfully(cluster, "status", json=True, interval="10ms"))["stored_format"] == 2
+    assert primary.has_info(stored_format=3, term=term)
+    assert json.loads(run_successfully(cluster, "status", json=True, interval="10ms"))["stored_format"] == 3
 
 
 @pytest.mark.page_store
@@ -254,4 +254,4 @@ def test_upgrade_reports_a_store_that_refuses_the_root(cluster):
 
 def test_new_database_has_the_newest_format(cluster):
     cluster.start_primary()
-    assert get_stored_format(cluster) == 2
+    assert get_stored_format(cluster) == 3

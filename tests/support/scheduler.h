@@ -26,6 +26,8 @@ class VirtualExecutor final : public Executor {
       : scheduler_(scheduler), clock_offset_(clock_offset) {}
 
   [[nodiscard]] TimePoint get_time() const override;
+  // The same on all executors.
+  [[nodiscard]] uint64_t get_wall_time_ms() const override;
   void post(Callback callback) override;
   TimerId start_timer(TimePoint time, Callback callback) override;
   void cancel_timer(TimerId timer) override;

@@ -153,6 +153,9 @@ Task<> Node::run_roles() {
   const bool starts_as_primary = options_.role == StartupRole::kPrimary;
   std::optional<Root> new_root;
   if (starts_as_primary) new_root = {.database_id = random_(), .stored_format = options_.new_database_format};
+  if (new_root && new_root->stored_format >= StoredFormat::k3) {
+    new_root->history_window_ms = to_milliseconds(options_.new_database_history_window);
+  }
   co_await open_database(environment_.store, roots_, errors_, std::move(new_root));
   initial_term_ = roots_.get_newest_root()->term;
   if (options_.is_promotable()) control_tasks_.spawn(store_checker_.run(starts_as_primary));

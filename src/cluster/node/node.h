@@ -42,7 +42,8 @@ struct NodeOptions {
   Duration min_retention = 30s;
   SliceOptions slices;
   StoredFormat new_database_format = kNewestStoredFormat;
-  DiskCacheOptions disk_cache;  // Unused without NodeEnvironment::disk.
+  Duration new_database_history_window{};  // Unused below stored format 3.
+  DiskCacheOptions disk_cache;             // Unused without NodeEnvironment::disk.
   bool is_peer_hedging_enabled = true;
   MembershipOptions membership;
   PrimaryOptions primary;

@@ -84,7 +84,8 @@ Task<> LogWriter::send_segments() {
       co_await state_changed_.wait(next_send_time);
     } else {
       next_send_time = get_current_time() + kSegmentSpacing;
-      const SegmentHeader header{database_id_, next_slot_, sent_position_, std::exchange(is_cut_requested_, false)};
+      const SegmentHeader header{database_id_, next_slot_, sent_position_, std::exchange(is_cut_requested_, false),
+                                 callbacks_.get_time_ms()};
       SegmentBuilder builder = take_next_builder();
       sent_position_ += builder.get_record_count();
       ++next_slot_.sequence;

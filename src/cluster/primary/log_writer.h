@@ -27,6 +27,8 @@ class LogWriter {
     absl::AnyInvocable<void(Duration)> on_durable;  // With the time that a segment took. It may be null.
     // Precedes on_commit, for the work that takes several steps. It may be null.
     absl::AnyInvocable<Task<>(std::shared_ptr<const Segment>)> prepare_commit;
+    // For the header of a segment.
+    absl::AnyInvocable<uint64_t()> get_time_ms = [] { return 0; };
   };
 
   LogWriter(ObjectStore& store, ErrorReporter& errors, uint64_t database_id, LogSlot first_slot, Position position,

@@ -16,6 +16,8 @@ TimePoint BootClock::now() {
   return TimePoint(std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec));
 }
 
+uint64_t read_system_time_ms() { return to_milliseconds(std::chrono::system_clock::now().time_since_epoch()); }
+
 Executor& Executor::get_current() {
   FSTORE_CHECK(current_executor != nullptr);
   return *current_executor;

@@ -26,6 +26,9 @@ inline constexpr TimePoint kDistantPast{Duration::min() / 4};
 
 inline int64_t to_milliseconds(Duration duration) { return duration / 1ms; }
 
+// The Unix time, for code that runs on no executor.
+uint64_t read_system_time_ms();
+
 using Callback = absl::AnyInvocable<void()>;
 
 struct TimerId {
@@ -41,6 +44,8 @@ class Executor {
 
   // Thread-safe.
   [[nodiscard]] virtual TimePoint get_time() const = 0;
+  // Thread-safe. The Unix time, which can jump. It only dates the history of a database.
+  [[nodiscard]] virtual uint64_t get_wall_time_ms() const { return read_system_time_ms(); }
   // Thread-safe. Callbacks posted by one thread run in order.
   virtual void post(Callback callback) = 0;
 
@@ -66,5 +71,6 @@ class Executor {
 };
 
 inline TimePoint get_current_time() { return Executor::get_current().get_time(); }
+inline uint64_t get_wall_time_ms() { return Executor::get_current().get_wall_time_ms(); }
 
 }  // namespace fstore

@@ -161,6 +161,7 @@ enum class ObjectType : uint8_t {
   kImportContents = 9,  // The argument of IMPORT.COMMIT.
   kMembers = 10,
   kSampledKeys = 11,
+  kHeldPackList = 12,
 };
 
 // Each object type has its own version. A type with more than one declares kNewestVersion and get_version(), which

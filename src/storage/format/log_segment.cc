@@ -45,8 +45,8 @@ void SegmentBuilder::add_record(const LogRecord& record) {
 }
 
 SharedBytes SegmentBuilder::finish_segment(const SegmentHeader& header) {
-  std::string bytes = begin_envelope(Segment::kType);
-  Encoder{bytes}(header, std::exchange(record_count_, 0));
+  std::string bytes = begin_envelope(Segment::kType, header.get_version());
+  Encoder{bytes, header.get_version()}(header, std::exchange(record_count_, 0));
   bytes.reserve(bytes.size() + records_.size() + kEnvelopeBytes);
   bytes.append(std::exchange(records_, {}));
   finish_envelope(bytes);

@@ -44,18 +44,23 @@ struct SegmentHeader {
   LogSlot slot;
   Position previous_position = 0;  // The records have the positions that follow it.
   bool ends_with_cut = false;      // A checkpoint may be taken at the end of this segment.
+  uint64_t time_ms = 0;            // The Unix time at which the primary sent it; 0 before stored format 3.
 
+  [[nodiscard]] uint8_t get_version() const { return time_ms > 0 ? 2 : 1; }
   static void visit_fields(auto& self, auto& archive) {
     archive(self.database_id, self.slot, self.previous_position, self.ends_with_cut);
+    if (archive.get_version() >= 2) archive(self.time_ms);
   }
 };
 
 struct Segment {
   static constexpr ObjectType kType = ObjectType::kSegment;
+  static constexpr uint8_t kNewestVersion = 2;
   SegmentHeader header;
   std::vector<LogRecord> records;
   SharedBytes bytes;  // The encoded segment, which the operations point into.
 
+  [[nodiscard]] uint8_t get_version() const { return header.get_version(); }
   [[nodiscard]] bool is_valid() const;
   static void visit_fields(auto& self, auto& archive) { archive(self.header, self.records); }
 };

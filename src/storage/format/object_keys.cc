@@ -51,6 +51,10 @@ std::string get_catalog_shard_key(CheckpointName checkpoint, uint32_t shard_inde
   return format_key("checkpoints/", checkpoint.term, checkpoint.id, fmt::format(".catalog-{}", shard_index));
 }
 
+std::string get_held_pack_list_key(Term term, uint64_t root_version, uint64_t serial) {
+  return format_key(kHistoryKeyPrefix, term, root_version, fmt::format(".packs-{}", serial));
+}
+
 std::string get_challenge_key(uint64_t object_id) { return fmt::format("{}{:016x}", kChallengeKeyPrefix, object_id); }
 
 std::optional<LogSlot> parse_log_key(std::string_view key) {
@@ -71,6 +75,10 @@ std::optional<CheckpointName> parse_checkpoint_key(std::string_view key) {
   const auto fields = parse_key("checkpoints/", key);
   if (!fields) return std::nullopt;
   return CheckpointName{fields->first, fields->second};
+}
+
+std::optional<std::pair<Term, uint64_t>> parse_held_pack_list_key(std::string_view key) {
+  return parse_key(kHistoryKeyPrefix, key);
 }
 
 }  // namespace fstore

@@ -3,9 +3,21 @@
 #include <string>
 #include <vector>
 
-#include "storage/format/manifest.h"
+#include "storage/format/history.h"
 
 namespace fstore {
+
+// A database from which this one was copied.
+struct CopyOrigin {
+  uint64_t database_id = 0;
+  Position source_position = 0;  // The copy began with the state at this position of that database.
+  Position first_position = 0;   // The position of the same state in the copy.
+  Term first_term = 0;           // The log of the copy starts in this term.
+
+  static void visit_fields(auto& self, auto& archive) {
+    archive(self.database_id, self.source_position, self.first_position, self.first_term);
+  }
+};
 
 // The only mutable object. It changes by compare-and-swap and never repeats a value.
 struct Root {
@@ -24,13 +36,29 @@ struct Root {
   uint32_t catalog_shard_count = 0;
   // The terms that wrote the retained checkpoints. The last is the newest checkpoint's.
   std::vector<Term> checkpoint_terms;
+
+  // These two are the settings, which tools change while a primary runs.
   StoredFormat stored_format = StoredFormat::k1;
+  uint64_t history_window_ms = 0;
+
+  DatabaseHistory history;
+  std::vector<CopyOrigin> origins;  // Oldest first.
 
   // Every program reads the root first, and again while it runs. One that lacks the stored format therefore stops here.
   [[nodiscard]] uint8_t get_version() const { return fmt::underlying(stored_format); }
 
   // Log slots with a lower sequence may have been deleted.
   [[nodiscard]] uint64_t get_log_floor() const { return checkpoint.point.next_slot.sequence; }
+  // The history keeps the log from this slot on, which is at most the floor.
+  [[nodiscard]] LogSlot get_oldest_log_slot() const { return get_oldest_checkpoint().point.next_slot; }
+  [[nodiscard]] const Checkpoint& get_oldest_checkpoint() const {
+    return history.checkpoints.empty() ? checkpoint : history.checkpoints.front().checkpoint;
+  }
+
+  // Describes the newest checkpoint.
+  [[nodiscard]] KeptCheckpoint make_kept_checkpoint(uint64_t time_ms, PackId next_pack) const;
+  // Returns a root without history whose newest checkpoint is `kept`, for reading its catalog. It is never stored.
+  [[nodiscard]] Root rewind_to(const KeptCheckpoint& kept) const;
 
   [[nodiscard]] bool retains_checkpoint(uint64_t id) const {
     return id <= checkpoint.id && checkpoint.id - id < checkpoint_terms.size();
@@ -42,6 +70,7 @@ struct Root {
 
   [[nodiscard]] bool is_valid() const {
     if (!is_known_format(stored_format) || checkpoint_terms.size() > checkpoint.id) return false;
+    if (!history.is_valid()) return false;
     if (catalog_checkpoint_id == 0) return catalog_shard_count == 0 && checkpoint_terms.size() == checkpoint.id;
     return retains_checkpoint(catalog_checkpoint_id);
   }
@@ -49,6 +78,7 @@ struct Root {
     archive(self.database_id, self.version, self.term, self.primary_address, self.primary_nonce, self.checkpoint,
             self.catalog_checkpoint_id, self.catalog_shard_count, self.checkpoint_terms);
     if (archive.get_version() >= 2) archive(self.stored_format);
+    if (archive.get_version() >= 3) archive(self.history_window_ms, self.history, self.origins);
   }
 };
 

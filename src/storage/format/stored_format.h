@@ -9,9 +9,10 @@ namespace fstore {
 enum class StoredFormat : uint8_t {
   k1 = 1,
   k2 = 2,  // Adds compressed pages, and a merge policy for large rows and deletions.
+  k3 = 3,  // Adds the history, the times of segments, and the origins of a copy.
 };
 
-inline constexpr StoredFormat kNewestStoredFormat = StoredFormat::k2;
+inline constexpr StoredFormat kNewestStoredFormat = StoredFormat::k3;
 
 constexpr bool is_known_format(StoredFormat format) {
   return format >= StoredFormat::k1 && format <= kNewestStoredFormat;

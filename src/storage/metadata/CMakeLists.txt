@@ -1,1 +1,1 @@
-fstore_add_library(metadata fstore_format)
+fstore_add_library(metadata fstore_format absl::time)

@@ -25,9 +25,10 @@ Status check_root_succession(const Root& known, const Result<Root>& current) {
                     current->version, current->database_id, known.version, known.database_id);
 }
 
-bool is_equal_apart_from_format(const Root& first, Root second) {
+bool is_equal_apart_from_settings(const Root& first, Root second) {
   second.version = first.version;
   second.stored_format = first.stored_format;
+  second.history_window_ms = first.history_window_ms;
   return encode_object(first) == encode_object(second);
 }
 
@@ -62,9 +63,11 @@ Task<Result<StoredRoot>> RootTracker::read_root() {
 Task<Result<StoredRoot>> RootTracker::replace_root(StoredRoot expected, Root root) {
   FSTORE_CHECK(root.is_valid());
   const ErrorReporter::PendingUpload upload(errors_, kRootKey, encode_object(root).size());
+  const bool sets_window = root.history_window_ms != expected.root.history_window_ms;
   for (Backoff backoff;; co_await backoff.sleep()) {
     root.version = expected.root.version + 1;
     root.stored_format = std::max(root.stored_format, expected.root.stored_format);
+    if (!sets_window) root.history_window_ms = expected.root.history_window_ms;
     const SharedBytes body = share_bytes(encode_object(root));
     Result<std::string> etag = co_await store_.put_object({.key = std::string(kRootKey),
                                                            .body = body,
@@ -89,11 +92,12 @@ Task<Result<StoredRoot>> RootTracker::replace_root(StoredRoot expected, Root roo
       expected = std::move(*actual);  // Copying an object in place can change its ETag.
       continue;
     }
-    if (is_equal_apart_from_format(actual->root, root) && actual->root.stored_format >= root.stored_format) {
+    if (is_equal_apart_from_settings(actual->root, root) && actual->root.stored_format >= root.stored_format &&
+        (!sets_window || actual->root.history_window_ms == root.history_window_ms)) {
       record_rare_branch("root update confirmed by reading it back");
       co_return actual;
     }
-    if (!is_equal_apart_from_format(actual->root, expected.root)) {
+    if (!is_equal_apart_from_settings(actual->root, expected.root)) {
       co_return make_error(ErrorCode::kPreconditionFailed, "{} updated the root first, in term {}",
                            actual->root.primary_address, actual->root.term);
     }

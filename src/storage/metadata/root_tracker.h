@@ -31,8 +31,8 @@ class RootTracker {
   // The result was the stored value at some time after the call.
   Task<Result<StoredRoot>> read_root();
   // Replaces `expected` with `root`, whose version it sets. Retries until the outcome is known, so the only error is
-  // kPreconditionFailed: another node has updated the root. A concurrent rise of the stored format is no conflict:
-  // the result has both changes.
+  // kPreconditionFailed: another node has updated the root. A concurrent change of the stored format or the
+  // history window is no conflict: the result has both changes.
   Task<Result<StoredRoot>> replace_root(StoredRoot expected, Root root);
   // For replace_root(). StoreChecker selects it.
   void set_etag_form(EtagForm form) { etag_form_ = form; }

@@ -1,0 +1,104 @@
+#include "storage/metadata/history_policy.h"
+
+#include <algorithm>
+
+#include "runtime/base/coverage.h"
+
+namespace fstore {
+namespace {
+
+// The history exceeds its window by up to one gap between kept checkpoints.
+constexpr uint64_t kMinIntervalsPerWindow = 4;
+// Thinning widens a gap up to these fractions of its age and of the window.
+constexpr uint64_t kMinGapsPerAge = 4;
+constexpr uint64_t kMinGapsPerWindow = 24;
+
+uint64_t get_distance(uint64_t first, uint64_t second) { return std::max(first, second) - std::min(first, second); }
+
+// The newest of `exports`, up to `last_reader`, that may be reading `kept`, or 0.
+LeaseId find_last_reader(const KeptCheckpoint& kept, const absl::btree_set<LeaseId>& exports, LeaseId last_reader) {
+  const auto end = exports.upper_bound(last_reader);
+  return end != exports.begin() && kept.precedes_lease(*std::prev(end)) ? *std::prev(end) : 0;
+}
+
+}  // namespace
+
+HistoryPolicy::HistoryPolicy(uint64_t window_ms, uint64_t now_ms, Duration interval)
+    : window_ms_(window_ms),
+      now_ms_(now_ms),
+      interval_ms_(std::min<uint64_t>(to_milliseconds(interval), window_ms / kMinIntervalsPerWindow)) {}
+
+uint64_t HistoryPolicy::get_age_ms(const KeptCheckpoint& kept) const {
+  return now_ms_ - std::min(now_ms_, kept.time_ms);
+}
+
+uint64_t HistoryPolicy::get_max_gap_ms(uint64_t age_ms) const {
+  return std::max(interval_ms_, std::min(age_ms / kMinGapsPerAge, window_ms_ / kMinGapsPerWindow));
+}
+
+bool HistoryPolicy::is_checkpoint_due(const Root& root) const {
+  if (window_ms_ == 0) return false;
+  if (root.history.find_oldest_readable() == nullptr) return true;
+  const KeptCheckpoint& newest = root.history.checkpoints.back();
+  return newest.checkpoint.id < root.checkpoint.id && get_distance(now_ms_, newest.time_ms) >= interval_ms_;
+}
+
+std::vector<KeptCheckpoint*> HistoryPolicy::list_unneeded_checkpoints(DatabaseHistory& history) const {
+  std::vector<KeptCheckpoint*> readable;
+  for (KeptCheckpoint& kept : history.checkpoints) {
+    if (!kept.is_retired()) readable.push_back(&kept);
+  }
+  if (window_ms_ == 0) return readable;
+
+  // The window starts in the log after this one. If an earlier primary's clock was wrong, a time in the past does not
+  // remove the younger checkpoints before it, and one in the future goes with the checkpoints after it.
+  size_t needed_index = 0;
+  for (size_t index = 0; index < readable.size(); ++index) {
+    if (readable[index]->time_ms > now_ms_) continue;
+    if (get_age_ms(*readable[index]) < window_ms_) break;
+    needed_index = index;
+  }
+  std::vector<KeptCheckpoint*> unneeded(readable.begin(), readable.begin() + static_cast<ptrdiff_t>(needed_index));
+  for (size_t index = needed_index + 1; index + 1 < readable.size(); ++index) {
+    const KeptCheckpoint& next = *readable[index + 1];
+    if (get_distance(next.time_ms, readable[needed_index]->time_ms) > get_max_gap_ms(get_age_ms(next))) {
+      needed_index = index;
+    } else {
+      record_rare_branch("history thinned");
+      unneeded.push_back(readable[index]);
+    }
+  }
+  return unneeded;
+}
+
+void HistoryPolicy::remove_checkpoints(DatabaseHistory& history, const absl::btree_set<LeaseId>& exports) const {
+  std::vector<KeptCheckpoint>& checkpoints = history.checkpoints;
+  if (checkpoints.empty()) return;
+  for (KeptCheckpoint* kept : list_unneeded_checkpoints(history)) kept->last_reader = kMaxLeaseId;
+  std::vector<KeptCheckpoint> remaining;
+  for (KeptCheckpoint& kept : checkpoints) {
+    if (kept.is_retired()) {
+      kept.last_reader = find_last_reader(kept, exports, kept.last_reader);
+      // The held pack list ends at the newest checkpoint, so that is the last to go.
+      if (kept.last_reader == 0 && &kept == &checkpoints.back() && !remaining.empty()) {
+        kept.last_reader = remaining.back().last_reader;
+      }
+      if (kept.last_reader == 0) continue;
+      record_rare_branch("checkpoint held for an export");
+    }
+    remaining.push_back(std::move(kept));
+  }
+  checkpoints = std::move(remaining);
+  if (checkpoints.empty()) history.held_pack_list_key.clear();
+}
+
+uint64_t HistoryPolicy::get_expiry_time_ms(const DatabaseHistory& history, uint64_t checkpoint_id) const {
+  const auto first_later = std::ranges::partition_point(
+      history.checkpoints, [&](const KeptCheckpoint& kept) { return kept.checkpoint.id < checkpoint_id; });
+  if (window_ms_ == 0 || first_later == history.checkpoints.begin()) return now_ms_;
+  const uint64_t next_time_ms = first_later != history.checkpoints.end() ? first_later->time_ms : now_ms_;
+  const uint64_t gap_end_ms = std::max(next_time_ms, std::prev(first_later)->time_ms + get_max_gap_ms(window_ms_));
+  return std::max(now_ms_, gap_end_ms + window_ms_);
+}
+
+}  // namespace fstore

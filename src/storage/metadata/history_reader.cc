@@ -1,0 +1,146 @@
+#include "storage/metadata/history_reader.h"
+
+#include <absl/time/time.h>
+
+#include <algorithm>
+#include <deque>
+
+#include "runtime/base/backoff.h"
+#include "runtime/base/coverage.h"
+#include "storage/metadata/stored_objects.h"
+
+namespace fstore {
+namespace {
+
+// A busy log has 80 segments a second, so replay is bound by the store's latency unless many are in flight.
+constexpr size_t kMinReadAheadCount = 4;
+constexpr size_t kMaxReadAheadCount = 512;
+constexpr size_t kReadAheadBytes = 128 * kMiB;
+constexpr int kMaxAttemptCount = 8;
+
+// Reads the slots of the log in order.
+class LogCursor {
+ public:
+  LogCursor(ObjectStore& store, LogSlot slot) : store_(store), slot_(slot) {}
+
+  [[nodiscard]] LogSlot get_slot() const { return slot_; }
+
+  // Reads the object in the current slot and moves to the next. A seal is returned as a segment without bytes.
+  Task<Result<Segment>> read_next() {
+    while (reads_.size() < read_ahead_count_) reads_.push_back(start_read(reads_.size()));
+    Backoff backoff;
+    for (int attempt = 1;; ++attempt) {
+      Result<Segment> segment = (co_await reads_.front()).and_then(decode_slot);
+      if (segment) {
+        advance(*segment);
+        co_return segment;
+      }
+      const Error& error = segment.error();
+      if ((error.code != ErrorCode::kUnavailable && error.code != ErrorCode::kCorrupt) || attempt == kMaxAttemptCount) {
+        co_return make_error(error.code, "object '{}': {}", get_log_key(slot_), error.message);
+      }
+      co_await backoff.sleep();
+      reads_.front() = start_read(0);
+    }
+  }
+
+ private:
+  static Result<Segment> decode_slot(const StoredObject& object) {
+    if (object.body->size() != kEnvelopeBytes) return decode_segment(object.body);
+    return decode_object<Seal>(*object.body).map([](Seal) { return Segment(); });
+  }
+
+  Future<Result<StoredObject>> start_read(uint64_t offset) {
+    return store_.get_object({get_log_key({slot_.term, slot_.sequence + offset})});
+  }
+
+  void advance(const Segment& segment) {
+    if (!segment.bytes) {
+      ++slot_.term;
+      reads_.clear();  // Segments behind a seal were never committed.
+      read_ahead_count_ = kMinReadAheadCount;
+      return;
+    }
+    ++slot_.sequence;
+    reads_.pop_front();
+    read_ahead_count_ = std::clamp(std::min(read_ahead_count_ + 2, kReadAheadBytes / segment.bytes->size()),
+                                   kMinReadAheadCount, kMaxReadAheadCount);
+  }
+
+  ObjectStore& store_;
+  LogSlot slot_;
+  size_t read_ahead_count_ = kMinReadAheadCount;
+  std::deque<Future<Result<StoredObject>>> reads_;  // Of `slot_` and the slots after it.
+};
+
+tl::unexpected<Error> make_collected_error(LogSlot slot) {
+  return make_error(ErrorCode::kNotFound, "the store no longer has the segment '{}'", get_log_key(slot));
+}
+
+// An empty or sealed slot counts only if a later root shows that it has not been collected.
+Task<Status> confirm_slot(ObjectStore& store, LogSlot slot) {
+  const Result<Root> root = co_await read_object<Root>(store, {std::string(kRootKey), {}, Priority::kControl});
+  FSTORE_CO_RETURN_IF_ERROR(root);
+  if (slot < root->get_oldest_log_slot()) co_return make_collected_error(slot);
+  co_return Status();
+}
+
+}  // namespace
+
+std::string format_wall_time(uint64_t time_ms) {
+  return absl::FormatTime("%Y-%m-%dT%H:%M:%E3SZ", absl::FromUnixMillis(static_cast<int64_t>(time_ms)),
+                          absl::UTCTimeZone());
+}
+
+Result<KeptCheckpoint> find_kept_checkpoint(const Root& root, const HistoryTarget& target) {
+  const KeptCheckpoint* oldest = root.history.find_oldest_readable();
+  if (oldest == nullptr) {
+    return make_error(ErrorCode::kInvalidArgument, "the database has no history; see fstore history");
+  }
+  const KeptCheckpoint* newest = nullptr;
+  for (const KeptCheckpoint& kept : root.history.checkpoints) {
+    if (kept.is_retired()) continue;
+    if (target.position ? kept.checkpoint.point.position > *target.position : kept.time_ms > target.time_ms) break;
+    newest = &kept;
+  }
+  if (newest != nullptr) return *newest;
+  return make_error(
+      ErrorCode::kInvalidArgument, "{} is before the history, which starts at position {} and {}",
+      target.position ? fmt::format("position {}", *target.position) : format_wall_time(target.time_ms.value_or(0)),
+      oldest->checkpoint.point.position, format_wall_time(oldest->time_ms));
+}
+
+Task<Result<Position>> replay_log(ObjectStore& store, const Root& root, LogPoint start, HistoryTarget target,
+                                  SegmentVisitor visit) {
+  LogCursor cursor(store, start.next_slot);
+  Position position = start.position;
+  for (LogSlot end_slot = start.next_slot; position != target.position;) {
+    const LogSlot slot = cursor.get_slot();
+    Result<Segment> segment = co_await cursor.read_next();
+    if (has_error_code(segment, ErrorCode::kNotFound)) {
+      if (slot.sequence < root.get_log_floor()) co_return make_collected_error(slot);
+      FSTORE_CO_RETURN_IF_ERROR(co_await confirm_slot(store, end_slot));
+      if (!target.position) break;
+      co_return make_error(ErrorCode::kInvalidArgument, "position {} is after the end of the log, position {}",
+                           *target.position, position);
+    }
+    FSTORE_CO_RETURN_IF_ERROR(segment);
+    if (!segment->bytes) {
+      record_rare_branch("history replayed across a seal");
+      continue;
+    }
+    const SegmentHeader& header = segment->header;
+    if (header.database_id != root.database_id || header.slot != slot || header.previous_position != position) {
+      co_return make_error(ErrorCode::kCorrupt, "object '{}' does not follow position {} of database {:016x}",
+                           get_log_key(slot), position, root.database_id);
+    }
+    if (target.time_ms && header.time_ms > *target.time_ms) break;
+    if (target.position) segment->records.resize(std::min(segment->records.size(), *target.position - position));
+    FSTORE_CO_RETURN_IF_ERROR(visit(*segment));
+    position += segment->records.size();
+    end_slot = cursor.get_slot();
+  }
+  co_return position;
+}
+
+}  // namespace fstore
