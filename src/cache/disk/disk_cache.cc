@@ -45,8 +45,11 @@ void DiskCache::apply_changes(std::span<const PackUsage> changes) {
   filler_.observe_change(/*restarts_fill=*/true);
 }
 
-void DiskCache::update_roles(std::span<const PackId> packs) {
-  for (const PackId pack : packs) tracker_.update_role(pack);
+Task<> DiskCache::update_roles(std::vector<PackId> packs) {
+  for (size_t count = 0; const PackId pack : packs) {
+    tracker_.update_role(pack);
+    if (++count % kRolesPerSlice == 0) co_await yield_to_executor();
+  }
   filler_.observe_change(/*restarts_fill=*/false);
 }
 
@@ -54,11 +57,8 @@ Task<> DiskCache::update_all_roles() {
   std::vector<PackId> packs;
   for (size_t shard_index = 0; shard_index < PackIndex::kShardCount; ++shard_index) {
     index_.visit_shard(shard_index, [&](PackId pack, const PackState& /*state*/) { packs.push_back(pack); });
-    if (packs.size() < kRolesPerSlice) continue;
-    update_roles(std::exchange(packs, {}));
-    co_await yield_to_executor();
   }
-  update_roles(packs);
+  co_await update_roles(std::move(packs));
   filler_.observe_change(/*restarts_fill=*/true);
 }
 

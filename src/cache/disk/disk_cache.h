@@ -35,7 +35,7 @@ class DiskCache {
   // Changes that no checkpoint has yet.
   void apply_changes(std::span<const PackUsage> changes);
   // The supplier's roles have changed, of some packs or of all.
-  void update_roles(std::span<const PackId> packs);
+  Task<> update_roles(std::vector<PackId> packs);
   Task<> update_all_roles();
   // A peer has received a damaged copy of `pack`.
   void verify_pack(PackId pack) { scrubber_.add_suspect(pack); }

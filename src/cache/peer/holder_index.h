@@ -3,23 +3,27 @@
 #include <absl/functional/function_ref.h>
 
 #include <array>
+#include <bitset>
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <limits>
 
 #include "runtime/base/mutex.h"
 #include "storage/format/types.h"
 
 namespace fstore {
 
-// A set of members. Each node assigns the bits by itself.
-using HolderMask = uint64_t;
+// A member's index in a HolderMask. Each node assigns the slots by itself.
+using HolderSlot = uint8_t;
+// A set of members.
+using HolderMask = std::bitset<std::numeric_limits<HolderSlot>::max() + 1>;
 
 struct PackCopies {
-  HolderMask holders = 0;
+  HolderMask holders;
   uint32_t live_bytes = 0;  // 0 unless this node's tables use the pack.
   bool is_new = false;      // Its checkpoint is not adopted yet.
 };
 
-// Which members of the zone hold each pack: 24 bytes per pack, whatever the number of copies. Thread-safe.
+// Which members of the zone hold each pack: 48 bytes per pack, whatever the number of copies. Thread-safe.
 class HolderIndex {
  public:
   [[nodiscard]] PackCopies find_pack(PackId pack) const;

@@ -48,11 +48,17 @@ Placement::Members Placement::rank_members(PackId pack) const {
 }
 
 bool Placement::is_owner(const Member& member, PackId pack) const {
-  if (member.owns_all_packs || copy_count_ == members_.size()) return true;
+  return member.owns_all_packs || copy_count_ == members_.size() ||
+         is_among_first(member, pack, copy_count_, [](const Member& /*other*/) { return true; });
+}
+
+bool Placement::is_among_first(const Member& member, PackId pack, size_t count,
+                               absl::FunctionRef<bool(const Member&)> is_counted) const {
   const uint64_t pack_hash = mix_bits(pack);
   const double distance = compute_distance(member, pack_hash);
-  const auto is_closer = [&](const Member& other) { return compute_distance(other, pack_hash) < distance; };
-  return std::cmp_less(std::ranges::count_if(members_, is_closer), copy_count_);
+  return std::ranges::none_of(members_, [&](const Member& other) {
+    return compute_distance(other, pack_hash) < distance && is_counted(other) && --count == 0;
+  });
 }
 
 bool Placement::owns_pack(PackId pack) const {
@@ -64,15 +70,15 @@ uint64_t Placement::get_own_affinity(PackId pack) const { return mix_bits(own_id
 Placement::Members Placement::select_holders(PackId pack, bool is_readable, size_t max_count) const {
   Members holders;
   if (!has_peers()) return holders;
-  const HolderMask mask = holders_ ? holders_->find_pack(pack).holders : 0;
+  const HolderMask mask = holders_ ? holders_->find_pack(pack).holders : HolderMask();
   // Each node starts elsewhere, so that a hot pack loads all its copies.
   size_t index = mix_bits(pack ^ own_id_) % members_.size();
   for (size_t count = 0; count < members_.size() && holders.size() < max_count; ++count) {
     if (++index == members_.size()) index = 0;
     const Member& member = members_[index];
     const PeerView& view = views_[index];
-    if (member.id == own_id_ || view.is_readable != is_readable) continue;
-    if (view.holder_bit != 0 ? (mask & view.holder_bit) != 0 : member.is_filled && is_owner(member, pack)) {
+    if (index == own_member_index_ || view.is_readable != is_readable) continue;
+    if (view.holder_slot != 0 ? mask[view.holder_slot] : member.is_filled && is_owner(member, pack)) {
       holders.push_back(&member);
     }
   }

@@ -16,8 +16,8 @@ namespace fstore {
 
 // What a node has learned about a peer from the peer itself.
 struct PeerView {
-  HolderMask holder_bit = 0;  // 0 if it has not published its packs.
-  bool is_readable = false;   // It answers, and its disk works.
+  HolderSlot holder_slot = 0;  // 0 if it has not published its packs.
+  bool is_readable = false;    // It answers, and its disk works.
 
   bool operator==(const PeerView&) const = default;
 };
@@ -46,6 +46,10 @@ class Placement {
   [[nodiscard]] Members rank_members(PackId pack) const;
   [[nodiscard]] bool is_owner(const Member& member, PackId pack) const;
   [[nodiscard]] bool owns_pack(PackId pack) const;
+  // True if fewer than `count` of the members for which `is_counted` holds rank before `member`. For most packs it
+  // returns after a few members.
+  [[nodiscard]] bool is_among_first(const Member& member, PackId pack, size_t count,
+                                    absl::FunctionRef<bool(const Member&)> is_counted) const;
   // Pseudorandom. The higher it is, the earlier this node tends to rank.
   [[nodiscard]] uint64_t get_own_affinity(PackId pack) const;
 

@@ -8,16 +8,15 @@ void CopyTracker::set_live_bytes(PackId pack, uint32_t live_bytes, bool is_new) 
   edit_pack(pack, [&](PackCopies& copies) { copies = {copies.holders, live_bytes, is_new}; });
 }
 
-void CopyTracker::set_holder(PackId pack, HolderMask bit, bool is_held) {
-  edit_pack(pack, [&](PackCopies& copies) { copies.holders = is_held ? copies.holders | bit : copies.holders & ~bit; });
+void CopyTracker::set_holder(PackId pack, HolderSlot slot, bool is_held) {
+  edit_pack(pack, [&](PackCopies& copies) { copies.holders[slot] = is_held; });
 }
 
-void CopyTracker::replace_holdings(HolderMask bit, std::span<const PackId> packs) {
-  const std::vector<PackId> old_packs =
-      list_packs([&](const PackCopies& copies) { return (copies.holders & bit) != 0; });
+void CopyTracker::replace_holdings(HolderSlot slot, std::span<const PackId> packs) {
+  const std::vector<PackId> old_packs = list_packs([&](const PackCopies& copies) { return copies.holders[slot]; });
   std::vector<PackId> changed_packs;
   std::ranges::set_symmetric_difference(old_packs, packs, std::back_inserter(changed_packs));
-  for (const PackId pack : changed_packs) edit_pack(pack, [&](PackCopies& copies) { copies.holders ^= bit; });
+  for (const PackId pack : changed_packs) edit_pack(pack, [&](PackCopies& copies) { copies.holders.flip(slot); });
 }
 
 std::vector<PackId> CopyTracker::list_packs(absl::FunctionRef<bool(const PackCopies&)> predicate) const {
@@ -30,14 +29,20 @@ std::vector<PackId> CopyTracker::list_packs(absl::FunctionRef<bool(const PackCop
 }
 
 void CopyTracker::set_masks(Masks masks) {
-  const Masks old_masks = std::exchange(masks_, masks);
+  always_retained_ = always_retained_.value_or(masks_.retained) & masks.retained;
+  masks_ = masks;
   totals_ = {};
-  index_.visit_packs([&](PackId pack, const PackCopies& copies) {
-    add_to_totals(copies, 1);
-    const bool keeps_copy = (copies.holders & old_masks.retained) != 0 && (copies.holders & masks.retained) != 0;
-    if (copies.live_bytes > 0 && !keeps_copy) changed_packs_.push_back(pack);
-  });
+  index_.visit_packs([&](PackId /*pack*/, const PackCopies& copies) { add_to_totals(copies, 1); });
   publish_change();
+}
+
+std::vector<PackId> CopyTracker::take_changed_packs() {
+  if (const std::optional<HolderMask> retained = std::exchange(always_retained_, std::nullopt)) {
+    index_.visit_packs([&](PackId pack, const PackCopies& copies) {
+      if (copies.live_bytes > 0 && (copies.holders & *retained).none()) changed_packs_.push_back(pack);
+    });
+  }
+  return std::exchange(changed_packs_, {});
 }
 
 void CopyTracker::edit_pack(PackId pack, absl::FunctionRef<void(PackCopies&)> edit) {
@@ -47,7 +52,7 @@ void CopyTracker::edit_pack(PackId pack, absl::FunctionRef<void(PackCopies&)> ed
   index_.set_pack(pack, copies);
   add_to_totals(old_copies, -1);
   add_to_totals(copies, 1);
-  if (((old_copies.holders & masks_.retained) != 0) != ((copies.holders & masks_.retained) != 0)) {
+  if ((old_copies.holders & masks_.retained).any() != (copies.holders & masks_.retained).any()) {
     changed_packs_.push_back(pack);
   }
   publish_change();
@@ -57,15 +62,15 @@ void CopyTracker::edit_pack(PackId pack, absl::FunctionRef<void(PackCopies&)> ed
 void CopyTracker::add_to_totals(const PackCopies& copies, int64_t sign) {
   const auto live_bytes = static_cast<uint64_t>(copies.is_new ? 0 : sign * copies.live_bytes);
   totals_.live_bytes += live_bytes;
-  if ((copies.holders & masks_.readable) != 0) totals_.readable_bytes += live_bytes;
-  if ((copies.holders & masks_.retained) == kOwnBit) totals_.sole_copy_bytes += live_bytes;
+  if ((copies.holders & masks_.readable).any()) totals_.readable_bytes += live_bytes;
+  if ((copies.holders & masks_.retained) == kOwnMask) totals_.sole_copy_bytes += live_bytes;
 }
 
 void CopyTracker::publish_change() {
   const double fraction = totals_.live_bytes == 0
                               ? 1
                               : static_cast<double>(totals_.readable_bytes) / static_cast<double>(totals_.live_bytes);
-  readable_fraction_.store(masks_.readable != 0 ? fraction : 0, std::memory_order_release);
+  readable_fraction_.store(masks_.readable.any() ? fraction : 0, std::memory_order_release);
   changed_.notify_all();
 }
 

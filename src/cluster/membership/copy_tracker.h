@@ -13,14 +13,15 @@ namespace fstore {
 // or gain their first. Used on one executor.
 class CopyTracker {
  public:
-  static constexpr HolderMask kOwnBit = 1;
+  static constexpr HolderSlot kOwnSlot = 0;
+  static constexpr HolderMask kOwnMask{1U << kOwnSlot};
   // For all peers that do not publish their packs.
-  static constexpr HolderMask kAssumedBit = 2;
+  static constexpr HolderSlot kAssumedSlot = 1;
 
   struct Masks {
-    HolderMask readable = 0;
+    HolderMask readable;
     // The members whose copies need no replacement. They include one that has become unreachable only just now.
-    HolderMask retained = kOwnBit;
+    HolderMask retained = kOwnMask;
 
     bool operator==(const Masks&) const = default;
   };
@@ -28,18 +29,18 @@ class CopyTracker {
   explicit CopyTracker(HolderIndex& index) : index_(index) {}
 
   void set_live_bytes(PackId pack, uint32_t live_bytes, bool is_new);
-  void set_holder(PackId pack, HolderMask bit, bool is_held);
+  void set_holder(PackId pack, HolderSlot slot, bool is_held);
   // These three visit all packs. Lists are sorted.
-  void replace_holdings(HolderMask bit, std::span<const PackId> packs);
+  void replace_holdings(HolderSlot slot, std::span<const PackId> packs);
   [[nodiscard]] std::vector<PackId> list_packs(absl::FunctionRef<bool(const PackCopies&)> predicate) const;
-  // Also reports every live pack that has no copy, because another member may now have to fetch it.
+  // Every live pack that has no copy then counts as changed, because another member may have to fetch it.
   void set_masks(Masks masks);
 
   [[nodiscard]] PackCopies find_pack(PackId pack) const { return index_.find_pack(pack); }
   [[nodiscard]] const Masks& get_masks() const { return masks_; }
-  [[nodiscard]] bool has_retained_copy(PackId pack) const { return (find_pack(pack).holders & masks_.retained) != 0; }
-  // Those for which has_retained_copy() may have changed since the last call.
-  std::vector<PackId> take_changed_packs() { return std::exchange(changed_packs_, {}); }
+  [[nodiscard]] bool has_retained_copy(PackId pack) const { return (find_pack(pack).holders & masks_.retained).any(); }
+  // Those for which has_retained_copy() may have changed since the last call. After set_masks() it visits all packs.
+  std::vector<PackId> take_changed_packs();
   // Notified by every change.
   Signal& get_change_signal() { return changed_; }
   // The live bytes of which this node has the only retained copy.
@@ -64,6 +65,8 @@ class CopyTracker {
   Totals totals_;
   std::atomic<double> readable_fraction_ = 0;
   std::vector<PackId> changed_packs_;
+  // After set_masks(), the members that have been retained ever since the last call of take_changed_packs().
+  std::optional<HolderMask> always_retained_;
   Signal changed_;
 };
 

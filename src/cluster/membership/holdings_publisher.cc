@@ -27,7 +27,7 @@ Task<> HoldingsPublisher::run() {
       changes.swap(recorded_);
     }
     for (const auto& [pack, is_held] : std::exchange(changes, {})) {
-      copies_.set_holder(pack, CopyTracker::kOwnBit, is_held);
+      copies_.set_holder(pack, CopyTracker::kOwnSlot, is_held);
       // A pack's changes alternate, so two of them cancel.
       for (Changes& unsent : subscribers_) {
         if (const auto [entry, is_first] = unsent.emplace(pack, is_held); !is_first) unsent.erase(entry);
@@ -57,7 +57,7 @@ Task<> HoldingsPublisher::send_updates(Channel& channel) {
   const auto unsent = subscribers_.emplace(subscribers_.end());
   const absl::Cleanup unsubscribe = [&] { subscribers_.erase(unsent); };
   std::vector<PackId> added =
-      copies_.list_packs([](const PackCopies& copies) { return (copies.holders & CopyTracker::kOwnBit) != 0; });
+      copies_.list_packs([](const PackCopies& copies) { return copies.holders[CopyTracker::kOwnSlot]; });
   while (true) {
     const uint64_t generation = changed_.get_generation();
     const TimePoint next_update_time = get_current_time() + kHoldingsInterval;

@@ -65,7 +65,7 @@ Task<Status> LivePacks::add_checkpoints(uint64_t base_checkpoint_id, std::vector
 Task<> LivePacks::wait_for_copies(std::vector<PackId> packs, TimePoint deadline) {
   const auto is_finished = [&](PackId pack) {
     const HolderMask holders = copies_.find_pack(pack).holders;
-    return (holders & (copies_.get_masks().readable | CopyTracker::kOwnBit)) != 0 || !watcher_.is_copy_expected(pack);
+    return (holders & (copies_.get_masks().readable | CopyTracker::kOwnMask)).any() || !watcher_.is_copy_expected(pack);
   };
   for (TimePoint late_time = get_current_time() + kLateCopyTime; get_current_time() < deadline;) {
     while (!packs.empty() && is_finished(packs.back())) packs.pop_back();

@@ -10,6 +10,8 @@ namespace fstore {
 namespace {
 
 constexpr Duration kReturnTimeout = 1s;
+// Byte counts change with every checkpoint, and each new version sends the whole list to every node.
+constexpr Duration kProgressIntervalPerMember = 50ms;
 // A copy count falls when the disks lack the first multiple of the database for it, and rises only when they have the
 // second, so that it does not alternate.
 struct Headroom {
@@ -39,6 +41,9 @@ bool MemberRegistry::record_announcement(const Announcement& announcement, TimeP
       return other.second.member.address == member.address && !other.second.member.is_connected;
     });
   }
+  has_unpublished_progress_ = has_unpublished_progress_ || entry.member != member;
+  entry.member.covered_bytes = member.covered_bytes;
+  entry.member.fill_ppm = member.fill_ppm;
   if (entry.member != member) ++version_;
   entry = {std::move(member), announcement.requested_copy_count, now};
   if (announcement.database_bytes >= peak_database_bytes_ || now - peak_time_ > options_.absence_timeout) {
@@ -65,6 +70,10 @@ void MemberRegistry::record_disconnection(MemberId id) {
 }
 
 void MemberRegistry::advance_time(TimePoint now) {
+  if (now >= next_progress_time_ && std::exchange(has_unpublished_progress_, false)) {
+    ++version_;
+    next_progress_time_ = now + kProgressIntervalPerMember * std::ssize(entries_);
+  }
   if (now - start_time_ > options_.absence_timeout) unconfirmed_ = {};
   for (const auto& [id, entry] : entries_) {
     if (now - entry.announcement_time > kSilenceTimeout) record_disconnection(id);

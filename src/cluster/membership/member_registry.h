@@ -81,6 +81,8 @@ class MemberRegistry {
   uint64_t peak_database_bytes_ = 0;  // Within about the absence timeout.
   TimePoint peak_time_ = kDistantPast;
   uint64_t version_ = 1;
+  bool has_unpublished_progress_ = false;  // In Member::covered_bytes or Member::fill_ppm.
+  TimePoint next_progress_time_ = kDistantPast;
 };
 
 }  // namespace fstore

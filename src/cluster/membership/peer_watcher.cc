@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <bit>
 
 #include "runtime/base/backoff.h"
 
@@ -26,7 +25,7 @@ void PeerWatcher::update_members(DiskState own_state) {
   const std::shared_ptr<const Placement> previous = std::exchange(placement_, placement_holder_.get_placement());
   std::erase_if(peers_, [&](const auto& entry) {
     if (placement_->find_member(entry.first) != nullptr && entry.first != placement_->get_own_id()) return false;
-    release_holder_bit(peers_.at(entry.first));
+    release_holder_slot(peers_.at(entry.first));
     return true;
   });
   std::vector<const Member*> moved_members;
@@ -53,7 +52,7 @@ Task<> PeerWatcher::maintain_subscription(Peer& peer, Member member) {
     const bool is_assumed = has_error_code(status, ErrorCode::kUnsupported);
     if (is_assumed) {
       peer.state = DiskState::kAccepting;
-      release_holder_bit(peer);
+      release_holder_slot(peer);
     } else if (peer.is_reachable) {
       spdlog::debug("lost the holdings of the peer at {}: {}", member.address, status.error().message);
       backoff.reset();
@@ -66,8 +65,8 @@ Task<> PeerWatcher::maintain_subscription(Peer& peer, Member member) {
 Task<Status> PeerWatcher::receive_updates(Peer& peer, MemberId id, PeerConnector& connector) {
   Result<std::unique_ptr<Channel>> channel = co_await connector.open_channel();
   FSTORE_CO_RETURN_IF_ERROR(channel);
-  const auto lacks_holder_bit = [&] { return peer.holder_bit == 0 && ~used_bits_ == 0; };
-  if (connector.get_peer_version() == 0 || lacks_holder_bit()) {
+  const auto lacks_holder_slot = [&] { return peer.holder_slot == 0 && used_slots_.all(); };
+  if (connector.get_peer_version() == 0 || lacks_holder_slot()) {
     co_return make_error(ErrorCode::kUnsupported, "it is of version 0.2.0, or the zone has too many members");
   }
   peer.channel = std::move(*channel);
@@ -77,16 +76,16 @@ Task<Status> PeerWatcher::receive_updates(Peer& peer, MemberId id, PeerConnector
     FSTORE_CO_RETURN_IF_ERROR(message);
     const Result<HoldingsUpdate> update = decode_message<HoldingsUpdate>(**message);
     FSTORE_CO_RETURN_IF_ERROR(update);
-    if (update->member_id != id || lacks_holder_bit()) {
+    if (update->member_id != id || lacks_holder_slot()) {
       co_return make_error(ErrorCode::kUnavailable, "cannot follow member {:016x}", update->member_id);
     }
-    if (peer.holder_bit == 0) used_bits_ |= peer.holder_bit = HolderMask{1} << std::countr_one(used_bits_);
+    if (peer.holder_slot == 0) peer.holder_slot = allocate_holder_slot();
     if (is_first) {
-      copies_.replace_holdings(peer.holder_bit, update->added.list_packs());
+      copies_.replace_holdings(peer.holder_slot, update->added.list_packs());
     } else {
-      for (const PackId pack : update->added.list_packs()) copies_.set_holder(pack, peer.holder_bit, true);
+      for (const PackId pack : update->added.list_packs()) copies_.set_holder(pack, peer.holder_slot, true);
     }
-    for (const PackId pack : update->removed.list_packs()) copies_.set_holder(pack, peer.holder_bit, false);
+    for (const PackId pack : update->removed.list_packs()) copies_.set_holder(pack, peer.holder_slot, false);
     peer.finished_pack = update->finished_pack;
     peer.is_filling = update->is_filling;
     if (std::exchange(peer.state, update->state) != update->state || is_first) record_contact(peer, true);
@@ -99,28 +98,35 @@ void PeerWatcher::record_contact(Peer& peer, bool is_reachable) {
   publish_states();
 }
 
-void PeerWatcher::release_holder_bit(Peer& peer) {
-  if (peer.holder_bit == 0) return;
-  copies_.replace_holdings(peer.holder_bit, {});
-  used_bits_ &= ~std::exchange(peer.holder_bit, 0);
+HolderSlot PeerWatcher::allocate_holder_slot() {
+  HolderSlot slot = 0;
+  while (used_slots_[slot]) ++slot;
+  used_slots_.set(slot);
+  return slot;
+}
+
+void PeerWatcher::release_holder_slot(Peer& peer) {
+  if (peer.holder_slot == 0) return;
+  copies_.replace_holdings(peer.holder_slot, {});
+  used_slots_.reset(std::exchange(peer.holder_slot, 0));
 }
 
 // Visits all packs only if a member has changed.
 void PeerWatcher::publish_states(bool has_placement_changed) {
   const TimePoint now = get_current_time();
-  CopyTracker::Masks masks{.readable = own_state_ < DiskState::kUnreadable ? CopyTracker::kOwnBit : 0};
+  CopyTracker::Masks masks{.readable = own_state_ < DiskState::kUnreadable ? CopyTracker::kOwnMask : HolderMask()};
   std::map<MemberId, PeerView> views;
   std::vector<MemberId> taking_ids;
   std::vector<MemberId> assumed_ids;
   if (own_state_ == DiskState::kAccepting) taking_ids.push_back(placement_->get_own_id());
   for (auto& [id, peer] : peers_) {
-    views[id] = {peer.holder_bit, peer.is_readable()};
+    views[id] = {peer.holder_slot, peer.is_readable()};
     if (peer.is_readable()) peer.readable_time = now;
-    const bool is_assumed = peer.is_reachable && peer.holder_bit == 0;
-    const HolderMask bit = is_assumed ? CopyTracker::kAssumedBit : peer.holder_bit;
+    const bool is_assumed = peer.is_reachable && peer.holder_slot == 0;
+    const HolderSlot slot = is_assumed ? CopyTracker::kAssumedSlot : peer.holder_slot;
     const bool is_retained = peer.state != DiskState::kStopping && now - peer.readable_time < kReplacementDelay;
-    masks.readable |= peer.is_readable() ? bit : 0;
-    masks.retained |= is_retained ? bit : 0;
+    if (slot != 0 && peer.is_readable()) masks.readable.set(slot);
+    if (slot != 0 && is_retained) masks.retained.set(slot);
     // A disk is unreadable for a moment when its node starts.
     peer.takes_packs = is_retained && !is_assumed && !peer.is_slow() &&
                        (peer.state == DiskState::kAccepting || peer.state == DiskState::kUnreadable);
@@ -130,14 +136,14 @@ void PeerWatcher::publish_states(bool has_placement_changed) {
   placement_holder_.set_peer_views(std::move(views));
   if (std::exchange(assumed_ids_, assumed_ids) != assumed_ids || (has_placement_changed && !assumed_ids.empty())) {
     for (const PackId pack : copies_.list_packs([](const PackCopies& copies) { return copies.live_bytes > 0; })) {
-      copies_.set_holder(pack, CopyTracker::kAssumedBit, is_assumed_held(pack));
+      copies_.set_holder(pack, CopyTracker::kAssumedSlot, is_assumed_held(pack));
     }
   }
   if (std::exchange(taking_ids_, taking_ids) != taking_ids || masks != copies_.get_masks()) copies_.set_masks(masks);
 }
 
 void PeerWatcher::update_assumed_holder(PackId pack, bool is_live) {
-  if (!assumed_ids_.empty()) copies_.set_holder(pack, CopyTracker::kAssumedBit, is_live && is_assumed_held(pack));
+  if (!assumed_ids_.empty()) copies_.set_holder(pack, CopyTracker::kAssumedSlot, is_live && is_assumed_held(pack));
 }
 
 bool PeerWatcher::is_assumed_held(PackId pack) const {
@@ -171,7 +177,7 @@ size_t PeerWatcher::count_unreachable_peers() const {
 size_t PeerWatcher::count_publishing_peers() const {
   return std::ranges::count_if(peers_, [](const auto& entry) {
     const Peer& peer = entry.second;
-    return peer.is_reachable && peer.holder_bit != 0 && get_current_time() - peer.transition_time >= kReplacementDelay;
+    return peer.is_reachable && peer.holder_slot != 0 && get_current_time() - peer.transition_time >= kReplacementDelay;
   });
 }
 
@@ -180,12 +186,10 @@ const PeerWatcher::Peer* PeerWatcher::find_peer(const Member& member) const {
 }
 
 bool PeerWatcher::is_substitute(PackId pack) const {
-  if (own_state_ != DiskState::kAccepting) return false;
-  for (const Member* member : placement_->rank_members(pack)) {
-    const Peer* peer = find_peer(*member);
-    if (peer == nullptr || peer->takes_packs) return peer == nullptr;
-  }
-  return false;
+  const Member* self = placement_->find_member(placement_->get_own_id());
+  return own_state_ == DiskState::kAccepting && self != nullptr &&
+         placement_->is_among_first(*self, pack, 1,
+                                    [&](const Member& member) { return find_peer(member)->takes_packs; });
 }
 
 Placement::Members PeerWatcher::list_expected_holders(PackId pack) const {
@@ -202,7 +206,7 @@ Placement::Members PeerWatcher::list_expected_holders(PackId pack) const {
   for (size_t rank = 0; const Member* member : placement_->rank_members(pack)) {
     const bool is_owner = rank++ < placement_->get_copy_count() || member->owns_all_packs;
     const Peer* peer = find_peer(*member);
-    const bool is_accepting = peer != nullptr ? peer->is_reachable && peer->holder_bit != 0 &&
+    const bool is_accepting = peer != nullptr ? peer->is_reachable && peer->holder_slot != 0 &&
                                                     pack > peer->finished_pack && peer->state == DiskState::kAccepting
                                               : own_state_ == DiskState::kAccepting;
     const bool takes_packs = peer != nullptr ? peer->takes_packs : is_accepting;
@@ -224,17 +228,17 @@ void PeerWatcher::record_late_copies(std::span<const PackId> packs) {
 
 bool PeerWatcher::is_redundant(PackId pack) const {
   const CopyTracker::Masks& masks = copies_.get_masks();
-  const HolderMask holders = copies_.find_pack(pack).holders & masks.readable & masks.retained & ~CopyTracker::kOwnBit;
-  if (holders == 0) return false;
-  if ((holders & CopyTracker::kAssumedBit) != 0 && !placement_->owns_pack(pack)) return true;
+  const HolderMask holders = copies_.find_pack(pack).holders & masks.readable & masks.retained & ~CopyTracker::kOwnMask;
+  if (holders.none()) return false;
+  if (holders[CopyTracker::kAssumedSlot] && !placement_->owns_pack(pack)) return true;
   for (const Member* member : placement_->rank_members(pack)) {
     const Peer* peer = find_peer(*member);
     if (peer == nullptr) break;
-    if ((holders & peer->holder_bit) != 0) return true;
+    if (holders[peer->holder_slot]) return true;
   }
   // A disk that fits the database drops nothing, whatever its rank.
   return !placement_->owns_pack(pack) && std::ranges::any_of(peers_, [&](const auto& entry) {
-    return (holders & entry.second.holder_bit) != 0 && placement_->find_member(entry.first)->owns_all_packs;
+    return holders[entry.second.holder_slot] && placement_->find_member(entry.first)->owns_all_packs;
   });
 }
 

@@ -60,7 +60,7 @@ class PeerWatcher {
     bool takes_packs = false;
     DiskState state = DiskState::kAccepting;
     PackId finished_pack = 0;
-    HolderMask holder_bit = 0;
+    HolderSlot holder_slot = 0;  // As in PeerView.
     std::unique_ptr<Channel> channel;
     TaskGroup subscription;
   };
@@ -68,7 +68,8 @@ class PeerWatcher {
   Task<> maintain_subscription(Peer& peer, Member member);
   Task<Status> receive_updates(Peer& peer, MemberId id, PeerConnector& connector);
   void record_contact(Peer& peer, bool is_reachable);
-  void release_holder_bit(Peer& peer);
+  HolderSlot allocate_holder_slot();
+  void release_holder_slot(Peer& peer);
   void publish_states(bool has_placement_changed = false);
   [[nodiscard]] bool is_assumed_held(PackId pack) const;
   [[nodiscard]] Placement::Members list_expected_holders(PackId pack) const;
@@ -80,9 +81,9 @@ class PeerWatcher {
   CopyTracker& copies_;
   std::shared_ptr<const Placement> placement_ = placement_holder_.get_placement();
   DiskState own_state_ = DiskState::kUnreadable;
-  HolderMask used_bits_ = CopyTracker::kOwnBit | CopyTracker::kAssumedBit;
+  HolderMask used_slots_ = HolderMask(CopyTracker::kOwnMask).set(CopyTracker::kAssumedSlot);
   std::vector<MemberId> taking_ids_;   // Of the members that take packs.
-  std::vector<MemberId> assumed_ids_;  // Of those that CopyTracker::kAssumedBit stands for.
+  std::vector<MemberId> assumed_ids_;  // Of those that CopyTracker::kAssumedSlot stands for.
   std::map<MemberId, Peer> peers_;
 };
 

@@ -67,9 +67,11 @@ Task<> SharedCache::follow_placement() {
 }
 
 Task<> SharedCache::follow_copies() {
-  for (;; co_await copies_.get_change_signal().wait()) {
-    const std::vector<PackId> packs = copies_.take_changed_packs();
-    if (disk_ && !packs.empty()) disk_->update_roles(packs);
+  for (Signal& changed = copies_.get_change_signal();;) {
+    const uint64_t generation = changed.get_generation();
+    std::vector<PackId> packs = copies_.take_changed_packs();
+    if (disk_ && !packs.empty()) co_await disk_->update_roles(std::move(packs));
+    co_await changed.wait_for_change(generation);
   }
 }
 

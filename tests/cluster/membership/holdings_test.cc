@@ -63,6 +63,23 @@ TEST_F(HoldingsTest, FollowersAreReplacedInTurnByEmptyOnesAtNewAddresses) {
   expect_full_coverage({0, 5, 8});
 }
 
+TEST_F(HoldingsTest, LargeZoneReplacesTheOnlyCopiesOfLostMembers) {
+  constexpr size_t kMemberCount = 80;
+  options_.node.membership = {.copy_count = 1, .absence_timeout = 1h};
+  create_database(kMemberCount);
+  start_together(1, kMemberCount);
+  wait_for_fills();
+  for (size_t index = kMemberCount - 7; index <= kMemberCount; ++index) get_node(index).crash();
+  run_for(2s);
+  const int coverage_percent = get_status(0).disk.get_coverage_percent();
+  EXPECT_LT(coverage_percent, 100);
+  for (size_t index = 1; index <= kMemberCount - 8; ++index) {
+    EXPECT_EQ(get_status(index).disk.get_coverage_percent(), coverage_percent) << index;
+  }
+  run_for(3s);
+  expect_full_coverage({0, 1, kMemberCount - 8});
+}
+
 TEST_F(HoldingsTest, MemberOnAFullFileSystemAnnouncesItsRealCapacity) {
   options_.node.membership.copy_count = 1;
   create_database(4);

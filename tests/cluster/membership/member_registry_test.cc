@@ -40,6 +40,22 @@ TEST_F(MemberRegistryTest, AutomaticCopyCountDoesNotAlternateAtAThreshold) {
   EXPECT_EQ(get_copy_count(), 3);
 }
 
+TEST_F(MemberRegistryTest, ByteCountsOfManyMembersRarelyChangeTheVersion) {
+  constexpr MemberId kMemberCount = 150;
+  announce_members(kMemberCount, 4000 * kGiB);
+  const uint64_t first_version = registry_.get_version();
+  for (uint64_t round = 1; round <= 240; ++round) {
+    now_ += kAnnouncementInterval;
+    for (MemberId id = 1; id <= kMemberCount; ++id) {
+      Announcement announcement = make_announcement(id, 4000 * kGiB);
+      announcement.member.covered_bytes = round;
+      registry_.record_announcement(announcement, now_);
+    }
+    registry_.advance_time(now_);
+  }
+  EXPECT_THAT(registry_.get_version() - first_version, testing::AllOf(testing::Ge(1), testing::Le(10)));
+}
+
 TEST_F(MemberRegistryTest, FleetIsColdWhileMostMembersOfAllZonesAreFilling) {
   const auto add_cold_member = [&](MemberId id) {
     Announcement announcement = make_announcement(id);

@@ -68,11 +68,12 @@ TEST(PlacementTest, SourcesAreTheMembersThatHoldThePack) {
   const std::vector<MemberId> ranking = list_ids(holder.get_placement()->rank_members(kPack));
   const auto list_sources = [&] { return list_ids(holder.get_placement()->list_sources(kPack)); };
   std::map<MemberId, PeerView> views;
-  for (const MemberId id : ranking) views[id] = {HolderMask{1} << id, true};
+  for (const MemberId id : ranking) views[id] = {static_cast<HolderSlot>(40 * id), true};
   holder.set_peer_views(views);
   EXPECT_THAT(list_sources(), testing::IsEmpty());
 
-  holder.get_holder_index().set_pack(kPack, {views[ranking[4]].holder_bit | views[ranking[5]].holder_bit});
+  holder.get_holder_index().set_pack(
+      kPack, {HolderMask().set(views[ranking[4]].holder_slot).set(views[ranking[5]].holder_slot)});
   EXPECT_THAT(list_sources(), testing::UnorderedElementsAre(ranking[4], ranking[5]));
   views[ranking[4]].is_readable = false;
   holder.set_peer_views(views);
