@@ -117,6 +117,7 @@ class Cluster:
             self._store = self.own_process(SeaweedStore(self.store_port, first_internal_port, self.directory))
         else:
             options = {"data_dir": self.directory / "store", "latency_profile": latency_profile} | options
+            options.setdefault("listen", format_address(self.store_port))
             store = PageStore(self.binary, self.store_port, self.directory, format_options(options))
             self._store = self.own_process(store)
         self._store.wait_until_serving()

@@ -79,7 +79,7 @@ class Store(Process):
 
 class PageStore(Store):
     def __init__(self, binary: Path, port: int, directory: Path, options: list[str]) -> None:
-        arguments = [binary, "page-store", "--listen", format_address(port), *options]
+        arguments = [binary, "page-store", *options]
         super().__init__(port, arguments, directory / "page-store.log", {})
 
     def wait_until_serving(self) -> None:

@@ -11,7 +11,7 @@ def run_scenario(cluster, pytestconfig, scenario, *options):
     result = run_program(
         *(pytestconfig.rootpath / "bench/fleet.py", "local", scenario, "--fstore", cluster.binary),
         *("--directory", data_directory, "--output-directory", output_directory),
-        *("--base-port", cluster.reserve_ports(9), "--latency-profile", "none", "--followers", 3),
+        *("--base-port", cluster.reserve_ports(14), "--latency-profile", "none", "--followers", 3),
         *("--data-mib", 16, "--memory-mib", 64, "--disk-mib", 128, "--added-followers", 1),
         # The writer counts a schema change as failed while every churning merchant, one in 20, has one in flight.
         *("--merchants", 2000),
@@ -37,6 +37,20 @@ def test_faults_fail_no_read_on_the_other_followers(cluster, pytestconfig):
     path.write_text("".join(path.read_text().splitlines(keepends=True)[:-1]))
     result = run_program(pytestconfig.rootpath / "bench/fleet.py", "summarize", path.parent)
     assert (result.returncode, "the records of machine 2 are incomplete" in result.stdout) == (1, True)
+
+
+def test_every_answer_is_checked_through_faults_of_cache_nodes_and_the_primary(cluster, pytestconfig):
+    names = ["baseline", "cache-kill", "restart", "primary-restart"]
+    options = ["--cache-nodes", 2, "--check-answers", "--phases", *(f"{name}=2" for name in names)]
+    phases = run_scenario(cluster, pytestconfig, "two-copies", *options)
+    assert phases["cache-kill"]["others_failed"] == 0
+    assert phases["baseline"]["cache_max_resident_mib"] > 0
+    paths = (cluster.directory / "output").glob("machine-*.jsonl")
+    records = [json.loads(line) for path in paths for line in path.read_text().splitlines()]
+    checked_names = sorted(
+        record["generator"] for record in records if record.get("generator", "").endswith(".history")
+    )
+    assert checked_names == [f"reads-{follower}.history" for follower in range(3)]
 
 
 def test_follower_is_a_target_until_its_late_restart_serves(cluster, pytestconfig):

@@ -16,8 +16,9 @@ from bench.peers.system import HOST, PROGRAM_DIRECTORY, PROJECT_DIRECTORY
 from ..arguments import MIN_DATA_TO_MEMORY_RATIO, parse_positive_integer, parse_setting
 from .machine import FIRST_FOLLOWER_MACHINE, get_loaded_directory
 from .report import summarize_run
-from .roles import load_store, run_machine
+from .roles import run_machine
 from .schedule import PHASE_SECONDS, RESTART_DELAY_S, Schedule, create_schedule
+from .servers import load_store
 
 FAULT_PHASES = ["baseline", "empty-restart", "kill", "pause", "slow", "rolling-restart", "add", "remove", "disk-loss"]
 # The default phases and follower count.
@@ -52,7 +53,7 @@ def add_options(parser: argparse.ArgumentParser, command: str) -> None:
         add_option(name, [], description, type=parse_setting, action="extend", nargs="+", metavar="NAME=VALUE")
 
     add_option("--fstore", PROGRAM_DIRECTORY / "fstore", "the binary")
-    add_option("--data-mib", 6 * 1024, "total size of the initial values, which do not compress")
+    add_option("--data-mib", 6 * 1024, "total size of the initial values")
     add_option("--merchants", 2000, "merchants, with 8 tables each")
     add_option("--directory", Path(tempfile.gettempdir()), "a directory on the device under test")
     add_option("--store-directory", None, "for the page store's files; by default --directory", type=Path)
@@ -65,6 +66,9 @@ def add_options(parser: argparse.ArgumentParser, command: str) -> None:
     add_option("--phases", None, f"in order; of {lengths}", type=parse_phase, nargs="+", metavar="NAME[=SECONDS]")
     add_option("--followers", 0, "by default 8, or 32 for cold-start")
     add_option("--added-followers", 4, "in the phase add")
+    add_option("--cache-nodes", 0, "nodes with --cache-only, each on a machine of its own")
+    add_option("--store", "", "the URL of an existing store that has the data; the disk caches are then kept")
+    parser.add_argument("--check-answers", action="store_true", help="record every read, and check it after the run")
     add_option("--read-rate", 40_000, "reads per second and follower")
     add_option(
         "--path",
@@ -81,14 +85,15 @@ def add_options(parser: argparse.ArgumentParser, command: str) -> None:
     add_option("--store-mib-per-s", 200, "total bandwidth of the page store; 0 is unlimited")
     add_option("--warmup-seconds", 5, "reads before the first phase; writes start twice as early")
     add_option("--output-directory", PROJECT_DIRECTORY / time.strftime("data/fleet-%Y%m%d-%H%M%S"), "for the records")
-    add_settings("--node-option", "an option of the primary and the followers")
+    add_settings("--node-option", "an option of every node")
     add_settings("--primary-option", "an option of the primary")
     add_settings("--follower-option", "an option of the followers")
+    add_settings("--cache-option", "an option of the nodes with --cache-only")
     if command == "local":
         add_option("--setup-seconds", 60, "time in which the followers fill their disks")
         parser.add_argument("--keep-data", action="store_true", help="keep the loaded data")
         return
-    parser.add_argument("--hosts", required=True, nargs="+", help="of the store, the primary and then the followers")
+    parser.add_argument("--hosts", required=True, nargs="+", help="of the store, primary, followers and cache nodes")
     parser.add_argument("--machine", required=True, type=int, help="the index of this machine in --hosts")
     parser.add_argument("--start-time", required=True, type=int, help="Unix time of the first phase")
     add_option("--listen-host", HOST, "the address on which servers listen, without credentials")
@@ -106,13 +111,15 @@ def complete_arguments(arguments: argparse.Namespace) -> Schedule:
     if has_two_copies:
         arguments.node_option.setdefault("cache-copies", "2")
     phases = arguments.phases or list(map(parse_phase, phase_names))
-    return create_schedule(phases, arguments.followers, arguments.added_followers)
+    return create_schedule(phases, arguments.followers, arguments.added_followers, arguments.cache_nodes)
 
 
 def run_locally(arguments: argparse.Namespace, schedule: Schedule) -> bool:
     """Runs each machine as a process."""
-    load_store(arguments)
+    if not arguments.store:
+        load_store(arguments)
     machine_count = FIRST_FOLLOWER_MACHINE + min(arguments.followers, MAX_LOCAL_FOLLOWER_MACHINE_COUNT)
+    machine_count += arguments.cache_nodes
     arguments.hosts, arguments.listen_host = [HOST] * machine_count, HOST
     arguments.start_time = int(time.time()) + 1 + arguments.setup_seconds
     print_progress(f"running for {arguments.setup_seconds + schedule.end} s; logs go to {arguments.output_directory}")
@@ -124,7 +131,7 @@ def run_locally(arguments: argparse.Namespace, schedule: Schedule) -> bool:
         for process in processes:
             process.join()
     finally:
-        if not arguments.keep_data:
+        if not arguments.keep_data and not arguments.store:
             shutil.rmtree(get_loaded_directory(arguments))
     return summarize_run(arguments.output_directory)
 
@@ -156,8 +163,9 @@ def main() -> bool:
     print_progress(", ".join(f"{phase.name} at {phase.start} s" for phase in schedule.phases))
     if arguments.command == "local":
         return run_locally(arguments, schedule)
-    if len(arguments.hosts) <= FIRST_FOLLOWER_MACHINE or arguments.machine not in range(len(arguments.hosts)):
-        parser.error("--hosts needs at least three names, and --machine must be the index of one")
+    min_host_count = FIRST_FOLLOWER_MACHINE + 1 + arguments.cache_nodes
+    if len(arguments.hosts) < min_host_count or arguments.machine not in range(len(arguments.hosts)):
+        parser.error(f"--hosts needs at least {min_host_count} names, and --machine must be the index of one")
     return run_machine(arguments, schedule)
 
 

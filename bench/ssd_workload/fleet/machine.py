@@ -7,27 +7,32 @@ import random
 import re
 import signal
 import socket
+import subprocess
 import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager, suppress
+from contextlib import closing, contextmanager, suppress
 from http.client import HTTPException
+from itertools import repeat
 from pathlib import Path
-from typing import Any
 
-from bench.peers.machine import MeasurementError, Process
+from bench.cluster import MeasuredCluster
+from bench.peers.machine import MeasurementError
+from bench.peers.machine import Process as Tool
 from bench.peers.system import Metrics
+from harness.process import Process, build_environment
+from harness.store import BUCKET, PREFIX
 
 from ..restart import get_boot_time_s
 from ..settings import Options, format_options
-from .schedule import Schedule
+from .schedule import PRIMARY, NodeName, Schedule
 
 STORE_MACHINE, PRIMARY_MACHINE, FIRST_FOLLOWER_MACHINE = 0, 1, 2
 SAMPLE_TIMEOUT_S = 0.8
 # The generator's first second begins this long after it is started.
 GENERATOR_START_S = 0.22
 NODE_FIELDS = re.compile(
-    r"^((?:process_id|process_cpu_ms_total|ready|warm|checkpoint_id|checkpoints_written_total|cache_\w+_percent"
+    r"^((?:process_id|process_cpu_ms_total|process_rss_bytes|ready|warm|checkpoint_id|checkpoints_written_total|cache_\w+_percent"
     r"|reads_(?:store_miss_|disk_|peer_)?total"
     r"|store_bytes_\w+|log_bytes_total|peer_\w+|fill_\w+|disk_cache_bytes)):([\d.]+)\r$",
     re.MULTILINE,
@@ -35,9 +40,16 @@ NODE_FIELDS = re.compile(
 REQUEST_FIELDS = ["count", "failed", "p50_ms", "p99_ms", "p999_ms", "outcomes"]
 
 
-def fetch_counters(address: str) -> Metrics:
+def split_address(address: str) -> tuple[str, int]:
     host, _, port = address.rpartition(":")
-    with socket.create_connection((host, int(port)), SAMPLE_TIMEOUT_S) as connection, connection.makefile("rb") as file:
+    return host, int(port)
+
+
+def fetch_counters(address: str) -> Metrics:
+    with (
+        socket.create_connection(split_address(address), SAMPLE_TIMEOUT_S) as connection,
+        connection.makefile("rb") as file,
+    ):
         connection.sendall(b"INFO\r\n")
         if not (header := file.readline()).startswith(b"$"):
             raise ConnectionError(f"{address} answered INFO with {header!r}")
@@ -45,8 +57,7 @@ def fetch_counters(address: str) -> Metrics:
 
 
 def is_listening(address: str) -> bool:
-    host, _, port = address.rpartition(":")
-    with suppress(OSError), socket.create_connection((host, int(port)), SAMPLE_TIMEOUT_S):
+    with suppress(OSError), socket.create_connection(split_address(address), SAMPLE_TIMEOUT_S):
         return True
     return False
 
@@ -61,17 +72,6 @@ def get_loaded_directory(arguments: argparse.Namespace) -> Path:
     return parent / f"fstore-fleet-{arguments.data_mib}MiB-{arguments.merchants}"
 
 
-@contextmanager
-def run_process(arguments: Sequence[object], log_path: Path, **options: Any) -> Iterator[Process]:
-    """The process also ends with the calling thread."""
-    command = ["setpriv", "--pdeathsig", "KILL", *arguments]
-    process = Process(command, sorted(os.sched_getaffinity(0)), log_path, **options)
-    try:
-        yield process
-    finally:
-        process.stop(signal.SIGKILL)
-
-
 class Machine:
     """Times are in seconds from --start-time. Its methods are thread-safe."""
 
@@ -82,7 +82,14 @@ class Machine:
         self.directory = directory
         self.store_address = self.get_address(STORE_MACHINE, 0)
         self.primary_address = self.get_address(PRIMARY_MACHINE, 1)
-        self.store_url = f"http://{self.store_address}/fstore"
+        self.store_url: str = arguments.store or f"http://{self.store_address}/{BUCKET}/{PREFIX}"
+        self.follower_machines = range(FIRST_FOLLOWER_MACHINE, len(arguments.hosts) - arguments.cache_nodes)
+        # It follows the ports of the followers and their proxies.
+        self.history_address = self.get_address(
+            PRIMARY_MACHINE, len(arguments.hosts) + 2 * len(schedule.list_followers())
+        )
+        # An existing store needs the caller's credentials instead of the harness's.
+        self._environment = build_environment() | (dict(os.environ) if arguments.store else {})
         self.is_cancelled = threading.Event()
         self._records_path: Path = arguments.output_directory / f"machine-{self.index}.jsonl"
         self._records_path.write_text("")
@@ -96,13 +103,19 @@ class Machine:
 
     def get_follower_machine(self, follower: int) -> int:
         """Added followers share the machines that the initial ones leave free, if there are any."""
-        machines = range(FIRST_FOLLOWER_MACHINE, len(self.arguments.hosts))
+        machines = self.follower_machines
         if follower >= (initial_count := self.schedule.initial_follower_count):
             machines, follower = machines[initial_count:] or machines, follower - initial_count
         return machines[follower % len(machines)]
 
     def get_follower_address(self, follower: int) -> str:
         return self.get_address(self.get_follower_machine(follower), len(self.arguments.hosts) + follower)
+
+    def get_node_address(self, node: NodeName) -> str:
+        if node.role == "follower":
+            return self.get_follower_address(node.number)
+        machine = PRIMARY_MACHINE if node == PRIMARY else self.follower_machines.stop + node.number
+        return self.get_address(machine, machine)
 
     def get_time(self) -> float:
         return time.time() - float(self.arguments.start_time)
@@ -128,32 +141,47 @@ class Machine:
             with suppress(OSError, HTTPException):
                 self.add_record(kind, second=second, **fields, **fetch())
 
-    def get_node_options(self, address: str) -> Options:
-        return {
-            "store": self.store_url,
-            "listen": f"{self.arguments.listen_host}:{address.rpartition(':')[2]}",
-            "advertise": address,
-            "allow-anonymous": "",
-            **self.arguments.node_option,
-        }
+    def get_listen_options(self, address: str) -> Options:
+        return {"listen": f"{self.arguments.listen_host}:{split_address(address)[1]}", "allow-anonymous": True}
 
     @contextmanager
-    def run_fstore(self, name: str, command: Sequence[str], options: Options) -> Iterator[Process]:
-        arguments = [self.arguments.fstore, *command, *format_options(options)]
-        with run_process(arguments, self.arguments.output_directory / f"{name}.log") as process:
-            yield process
+    def open_cluster(self, name: str, address: str) -> Iterator[MeasuredCluster]:
+        """Yields the owner of the successive processes at `address`. They also end with the calling thread."""
+        directory = self.arguments.output_directory / name
+        with closing(MeasuredCluster(self.arguments.fstore, directory, repeat(split_address(address)[1]))) as cluster:
+            cluster.node_environment = self._environment
+            yield cluster
+
+    def run_server(self, name: str, command: Sequence[object]) -> closing[Process]:
+        """For servers other than the store and the nodes."""
+        return closing(Process(command, self.arguments.output_directory / f"{name}.log", self._environment))
+
+    def run_fstore(self, name: str, command: Sequence[str], options: Options) -> closing[Process]:
+        return self.run_server(name, [self.arguments.fstore, *command, *format_options(options)])
+
+    def run_tool(self, *words: str | Path) -> Metrics:
+        """Returns the JSON result of an fstore subcommand, and as `passed` whether its exit code was 0."""
+        command = [self.arguments.fstore, *words, "--json"]
+        result = subprocess.run(command, env=self._environment, capture_output=True, text=True)
+        if not result.stdout:
+            raise MeasurementError(f"fstore {words[0]} exited with {result.returncode}: {result.stderr[-800:]}")
+        return dict(json.loads(result.stdout), passed=result.returncode == 0)
 
     def run_generator(self, name: str, options: Options, requests: str, end: float, **fields: object) -> None:
         """Runs until second `end`. Then it adds a record of kind `name` for each second of `requests`."""
         defaults: Options = {"json": "", "no-progress": "", "report-interval": 1, "warmup": "0s", "duration": "1d"}
         options = defaults | {"seed": random.randrange(1 << 32)} | options
         log_path = self.directory / f"{'-'.join(map(str, [name, *fields.values()]))}.log"
-        command = [self.arguments.fstore, "bench", *format_options(options)]
+        command = ["setpriv", "--pdeathsig", "KILL", self.arguments.fstore, "bench", *format_options(options)]
         boot_second = self.get_time() - get_boot_time_s()
-        with log_path.with_suffix(".json").open("w+") as output, run_process(command, log_path, stdout=output) as tool:
-            while self.get_time() < end + 0.5 and tool.popen.poll() is None:
-                self.sleep_until(self.get_time() + 0.1)
-            tool.stop(signal.SIGINT)
+        with log_path.with_suffix(".json").open("w+") as output:
+            tool = Tool(command, sorted(os.sched_getaffinity(0)), log_path, stdout=output, env=self._environment)
+            try:
+                while self.get_time() < end + 0.5 and tool.popen.poll() is None:
+                    self.sleep_until(self.get_time() + 0.1)
+                tool.stop(signal.SIGINT)
+            finally:
+                tool.stop(signal.SIGKILL)
             output.seek(0)
             if not (text := output.read()):
                 raise tool.create_error(f"exited with {tool.popen.returncode}")

@@ -8,7 +8,7 @@ from bench.haproxy import format_configuration
 from bench.peers.system import HOST
 
 from ..settings import Options
-from .machine import Machine, run_process
+from .machine import Machine
 
 
 @contextmanager
@@ -25,6 +25,6 @@ def run_proxy(machine: Machine, follower: int) -> Iterator[Options]:
     else:
         path = machine.directory / f"{name}.cfg"
         path.write_text(format_configuration(address, followers, len(os.sched_getaffinity(0)), "redis-check", 500))
-        proxy = run_process(["haproxy", "-db", "-f", path], arguments.output_directory / f"{name}.log")
+        proxy = machine.run_server(name, ["haproxy", "-db", "-f", path])
     with proxy:
         yield {"routers": address}

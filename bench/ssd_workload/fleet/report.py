@@ -16,15 +16,21 @@ from ..workload import divide
 
 MIN_FILLED_PERCENT = 99  # The newest packs are always on their way.
 STARTUP_OUTCOMES = CONNECTION_OUTCOMES | {"LOADING"}
+NODE_ROLES = ("primary", "follower", "cache")
 
 Records = dict[str, list[Metrics]]  # By kind.
+
+
+def get_node_key(sample: Metrics) -> tuple[str, int | None]:
+    """Returns the role and the number of the sampled node."""
+    return sample["kind"], sample.get(sample["kind"])
 
 
 def convert_counters_to_increases(samples: Sequence[Metrics], counter_suffixes: tuple[str, ...]) -> None:
     """`samples` are in the order of time for each process, whose counters start at 0."""
     previous: dict[object, Metrics] = defaultdict(dict)
     for sample in samples:
-        totals = previous[sample.get("follower"), sample.get("process_id")]
+        totals = previous[get_node_key(sample), sample.get("process_id")]
         for name in (name for name in sample if name.endswith(counter_suffixes)):
             sample[name], totals[name] = sample[name] - totals.get(name, 0), sample[name]
 
@@ -59,7 +65,7 @@ def read_records(directory: Path) -> Records:
     if len({plan["start_time"] for plan in records["plan"]}) != 1:
         raise MeasurementError(f"{directory} must contain the files machine-N.jsonl of exactly one run")
     add_published_checkpoint_ids(records["primary"])
-    convert_counters_to_increases(records["follower"] + records["primary"], ("_total",))
+    convert_counters_to_increases(records["follower"] + records["primary"] + records["cache"], ("_total",))
     convert_counters_to_increases(records["store"], ("bytes_sent", "bytes_received"))
     extend_targets_of_late_starts(records)
     return records
@@ -113,8 +119,12 @@ def find_largest_source_percent(samples: Sequence[Metrics]) -> float | None:
     """Returns one node's share of the bytes that all sent to their peers."""
     sent_bytes: dict[object, float] = defaultdict(float)
     for sample in samples:
-        sent_bytes[sample.get("follower")] += sample.get("peer_bytes_served_total", 0)
+        sent_bytes[get_node_key(sample)] += sample.get("peer_bytes_served_total", 0)
     return divide(100 * max(sent_bytes.values(), default=0), sum(sent_bytes.values()))
+
+
+def find_max_resident_mib(samples: Iterable[Metrics]) -> float | None:
+    return max((sample["process_rss_bytes"] / MIB for sample in samples), default=None)
 
 
 def describe_start(records: Records, start: Metrics, end: int) -> Metrics:
@@ -196,6 +206,7 @@ def describe_phase(records: Records, phase: Metrics) -> Metrics:
 
     other_reads = [record for record in select_kind("reads") if not is_target(record)]
     other_samples = [record for record in select_kind("follower") if not is_target(record)]
+    node_samples = [sample for role in NODE_ROLES for sample in select_kind(role)]
     ends = {target["follower"]: target["end"] for target in phase["targets"]}
     starts = [describe_start(records, start, ends[start["follower"]]) for start in select_kind("start")]
     metrics = {
@@ -211,7 +222,11 @@ def describe_phase(records: Records, phase: Metrics) -> Metrics:
         **describe_starts(starts),
         **describe_sources("targets", list(filter(is_target, select_kind("follower")))),
         **describe_latency("targets", list(filter(is_target, select_kind("reads")))),
-        "largest_source_percent": find_largest_source_percent(select_kind("follower") + select_kind("primary")),
+        "largest_source_percent": find_largest_source_percent(node_samples),
+        **{f"{role}_max_resident_mib": find_max_resident_mib(select_kind(role)) for role in NODE_ROLES},
+        "others_cpu_us_per_read": divide(
+            1000 * sum_field(other_samples, "process_cpu_ms_total"), sum_field(other_samples, "reads_total")
+        ),
         "store_sent_mib_per_s": sum_field(select_kind("store"), "bytes_sent") / MIB / (phase["end"] - phase["start"]),
         "worst_cpu_percent": max((sample["busy_percent"] for sample in select_kind("cpu")), default=None),
     }

@@ -2,19 +2,23 @@
 
 from collections.abc import Sequence
 from dataclasses import dataclass, field
-from typing import Literal
+from typing import Literal, NamedTuple
 
-Action = Literal["start", "kill", "terminate", "delete-disk", "detach-disk", "pause", "throttle", "resume"]
+Action = Literal["start", "start-diskless", "kill", "terminate", "delete-disk", "pause", "throttle", "resume"]
 
 # The length of each phase, or for rolling-restart of each follower's turn.
 PHASE_SECONDS = {
     "baseline": 15,
+    "restart": 20,
     "empty-restart": 20,
     "diskless-restart": 20,
     "kill": 15,
     "pause": 15,
     "slow": 15,
     "external": 20,
+    "primary-restart": 20,
+    "cache-kill": 15,
+    "cache-pause": 15,
     "rolling-restart": 5,
     "add": 20,
     "remove": 30,
@@ -31,10 +35,21 @@ REMOVED_FOLLOWER_COUNT = 2
 SETUP_SECOND = -(10**6)  # As early as possible.
 
 
+class NodeName(NamedTuple):
+    role: Literal["primary", "follower", "cache"]
+    number: int
+
+    def __str__(self) -> str:
+        return f"{self.role}-{self.number}"
+
+
+PRIMARY = NodeName("primary", 0)
+
+
 @dataclass(frozen=True)
 class Event:
     second: int
-    follower: int
+    node: NodeName
     action: Action
 
 
@@ -65,19 +80,23 @@ class Schedule:
     def end(self) -> int:
         return self.phases[-1].end if self.phases else 0
 
-    def list_events(self, follower: int) -> list[Event]:
-        return [event for event in self.events if event.follower == follower]
+    def list_events(self, node: NodeName) -> list[Event]:
+        return [event for event in self.events if event.node == node]
+
+    def add_steps(self, node: NodeName, start: int, *steps: tuple[int, Action]) -> None:
+        """Each step has its delay from `start`."""
+        self.events += [Event(start + delay, node, action) for delay, action in steps]
 
     def add_fault(self, follower: int, start: int, end: int, *steps: tuple[int, Action]) -> None:
-        """Each step has its delay from `start`."""
         self.phases[-1].targets.append(Target(follower, start, end))
-        self.events += [Event(start + delay, follower, action) for delay, action in steps]
+        self.add_steps(NodeName("follower", follower), start, *steps)
 
     def list_followers(self) -> list[int]:
-        return sorted({event.follower for event in self.events})
+        return sorted({event.node.number for event in self.events if event.node.role == "follower"})
 
     def list_running_followers(self) -> list[int]:
-        return [index for index in self.list_followers() if self.list_events(index)[-1].action != "terminate"]
+        last_events = (self.list_events(NodeName("follower", follower))[-1] for follower in self.list_followers())
+        return [event.node.number for event in last_events if event.action != "terminate"]
 
 
 def add_phase(schedule: Schedule, name: str, seconds: int, follower_count: int, added_count: int) -> None:
@@ -101,7 +120,14 @@ def add_phase(schedule: Schedule, name: str, seconds: int, follower_count: int, 
         for follower in running if name == "disk-loss" else running[-1:]:
             schedule.add_fault(follower, start, end, (0, "kill"), (0, "delete-disk"), (RESTART_DELAY_S, "start"))
     elif name == "diskless-restart":
-        schedule.add_fault(running[-1], start, end, (0, "kill"), (0, "detach-disk"), (RESTART_DELAY_S, "start"))
+        schedule.add_fault(running[-1], start, end, (0, "kill"), (RESTART_DELAY_S, "start-diskless"))
+    elif name == "restart":
+        schedule.add_fault(running[0], start, end, (0, "kill"), (RESTART_DELAY_S, "start"))
+    elif name == "primary-restart":
+        schedule.add_steps(PRIMARY, start, (0, "kill"), (RESTART_DELAY_S, "start"))
+    elif name.startswith("cache-"):
+        fault, repair = SINGLE_FAULTS[name.removeprefix("cache-")]
+        schedule.add_steps(NodeName("cache", 0), start, (0, fault), (seconds * 2 // 3, repair))
     elif name.startswith("external"):
         schedule.add_fault(running[0], start, end)
     else:
@@ -110,11 +136,17 @@ def add_phase(schedule: Schedule, name: str, seconds: int, follower_count: int, 
         schedule.add_fault(follower, start, end, (0, fault), (seconds * 2 // 3, repair))
 
 
-def create_schedule(phases: Sequence[tuple[str, int]], follower_count: int, added_count: int) -> Schedule:
+def create_schedule(
+    phases: Sequence[tuple[str, int]], follower_count: int, added_count: int, cache_count: int
+) -> Schedule:
     """Second 0 is the start of the first phase. The followers start before it, unless a phase is cold-start."""
     schedule = Schedule(0 if any(name == "cold-start" for name, _ in phases) else follower_count)
-    schedule.events = [Event(SETUP_SECOND, index, "start") for index in range(schedule.initial_follower_count)]
+    nodes = [PRIMARY, *(NodeName("follower", index) for index in range(schedule.initial_follower_count))]
+    nodes += [NodeName("cache", index) for index in range(cache_count)]
+    schedule.events = [Event(SETUP_SECOND, node, "start") for node in nodes]
     for name, seconds in phases:
+        if name.startswith("cache-") and cache_count == 0:
+            raise ValueError(f"the phase {name} needs --cache-nodes")
         if name not in {"baseline", "add", "cold-start"} and not schedule.list_running_followers():
             raise ValueError(f"no follower runs in the phase {name}")
         add_phase(schedule, name, seconds, follower_count, added_count)
