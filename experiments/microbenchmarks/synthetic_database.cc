@@ -33,6 +33,7 @@ class RecordingDevice final : public DiskDevice {
     index.write_bytes(offset, bytes);
     return make_ready_future(Status());
   }
+  Future<Status> sync_data() override { return make_ready_future(Status()); }
   [[nodiscard]] size_t get_max_read_depth() const override { return 0; }
   void start_read(DiskRead& /*read*/) override {}
 

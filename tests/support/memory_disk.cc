@@ -120,6 +120,14 @@ Future<Status> MemoryDisk::write_index(uint64_t offset, std::string bytes) {
   return enqueue_write([=, this, bytes = std::move(bytes)] { return write_file(&DiskFiles::index, offset, bytes); });
 }
 
+Future<Status> MemoryDisk::sync_data() {
+  return enqueue_write([this] {
+    durable_files_.data = files_.data;
+    std::erase_if(unsynchronized_changes_, [](const Change& change) { return change.file == &DiskFiles::data; });
+    return Status();
+  });
+}
+
 Status MemoryDisk::write_file(SparseFile DiskFiles::* file, uint64_t offset, std::string_view bytes) {
   const bool has_failed = draw_chance(behavior_.write_error_probability);
   if (has_failed) bytes.remove_suffix(bytes.size() / 2);

@@ -58,6 +58,7 @@ class MemoryDisk final : public DiskDevice {
   Future<Status> grow_data(uint64_t old_byte_count, uint64_t new_byte_count) override;
   Future<Status> write_data(uint64_t offset, std::string_view bytes, SharedBytes owner) override;
   Future<Status> write_index(uint64_t offset, std::string bytes) override;
+  Future<Status> sync_data() override;
   [[nodiscard]] size_t get_max_read_depth() const override { return 64; }
   void start_read(DiskRead& read) override;
 

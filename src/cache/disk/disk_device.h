@@ -55,6 +55,8 @@ class DiskDevice {
   // `bytes` is part of `owner`. `offset` is a multiple of kMaxAlignment, and the write is padded to one.
   virtual Future<Status> write_data(uint64_t offset, std::string_view bytes, SharedBytes owner) = 0;
   virtual Future<Status> write_index(uint64_t offset, std::string bytes) = 0;
+  // Makes the earlier writes of the data file durable.
+  virtual Future<Status> sync_data() = 0;
   // Both are called on any executor, which may have this many reads pending.
   [[nodiscard]] virtual size_t get_max_read_depth() const = 0;
   virtual void start_read(DiskRead& read) = 0;

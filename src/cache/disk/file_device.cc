@@ -181,6 +181,13 @@ Future<Status> FileDevice::write_index(uint64_t offset, std::string bytes) {
   return run_on_write_thread([=, this, bytes = std::move(bytes)] { return write_bytes(index_file_, offset, bytes); });
 }
 
+Future<Status> FileDevice::sync_data() {
+  return run_on_write_thread([this]() -> Status {
+    if (fdatasync(data_file_.get()) == 0) return {};
+    return make_file_error(fmt::format("synchronize {}", kDataFileName), errno);
+  });
+}
+
 AioQueue* FileDevice::find_queue() const {
   const auto queue = queues_.find(&Executor::get_current());
   return queue != queues_.end() ? queue->second.get() : nullptr;

@@ -37,6 +37,10 @@ std::string encode_record(Record record) {
   return bytes;
 }
 
+boost::icl::discrete_interval<uint64_t> make_interval(uint64_t offset, uint64_t length) {
+  return boost::icl::interval<uint64_t>::right_open(offset, offset + length);
+}
+
 struct UsedExtent {
   uint32_t first_block;
   uint32_t block_count;
@@ -128,11 +132,13 @@ void PackFile::load_records(std::string_view bytes) {
     }
     record.checksum != 0 ? erase_record(index) : free_records_.push_back(index);
   }
+  stale_ranges_.add(make_interval(0, block_count_ * kDiskBlockBytes));
   uint32_t next_block = 0;
   for (const UsedExtent& extent : extents) {
     if (!is_valid[extent.record_index]) continue;
     allocator_.add_free_blocks(next_block, extent.first_block - next_block);
     next_block = extent.first_block + extent.block_count;
+    stale_ranges_.subtract(make_interval(extent.first_block * kDiskBlockBytes, extent.block_count * kDiskBlockBytes));
   }
   allocator_.add_free_blocks(next_block, block_count_ - next_block);
 }
@@ -184,6 +190,8 @@ Task<bool> PackFile::grow_file(uint64_t min_byte_count) {
 void PackFile::release_allocation(const Allocation& allocation) {
   erase_record(allocation.record_index);
   allocator_.release_extents(allocation.extents);
+  allocation.extents.visit_range(
+      0, UINT64_MAX, [&](uint64_t offset, uint64_t length) { stale_ranges_.add(make_interval(offset, length)); });
 }
 
 // The result is not awaited: the device orders it before any write that reuses the blocks.
@@ -193,6 +201,7 @@ void PackFile::erase_record(uint32_t record_index) {
 }
 
 Task<Status> PackFile::write_pack(PackId pack, Allocation allocation, SharedBytes bytes) {
+  Future<Status> padding = make_ready_future(Status());
   for (uint64_t offset = 0; offset < bytes->size();) {
     std::optional<ByteRange> part;
     allocation.extents.visit_range(offset, std::min(kWriteBytes, bytes->size() - offset),
@@ -200,11 +209,14 @@ Task<Status> PackFile::write_pack(PackId pack, Allocation allocation, SharedByte
                                      if (!part) part = ByteRange{file_offset, length};
                                    });
     FSTORE_CHECK(part);
+    stale_ranges_.subtract(make_interval(part->offset, round_up(part->length, kDiskBlockBytes)));
+    if (offset + part->length == bytes->size()) padding = erase_padding(allocation.extents, bytes->size());
     FSTORE_CO_RETURN_IF_ERROR(
         co_await device_.write_data(part->offset, std::string_view(*bytes).substr(offset, part->length), bytes));
     offset += part->length;
     written_bytes_ += round_up(part->length, DiskDevice::kMaxAlignment);
   }
+  FSTORE_CO_RETURN_IF_ERROR(co_await padding);
   const Record record{pack, database_id_, static_cast<uint32_t>(bytes->size()), allocation.extents};
   co_return co_await device_.write_index(allocation.record_index * sizeof(Record), encode_record(record));
 }
@@ -217,6 +229,43 @@ void PackFile::remove_pack(PackId pack) {
     state.is_damaged = false;
   });
   if (!allocation.extents.is_empty()) release_allocation(allocation);
+}
+
+// Nothing is reserved: the device orders each write before that of a pack that gets the same blocks afterwards.
+Task<Status> PackFile::erase_removed_packs() {
+  for (uint64_t offset = 0;;) {
+    const auto range = stale_ranges_.lower_bound(make_interval(offset, 1));
+    if (range == stale_ranges_.end()) break;
+    offset = std::max(offset, boost::icl::first(*range));
+    const uint64_t length = std::min(kWriteBytes, boost::icl::last_next(*range) - offset);
+    stale_ranges_.subtract(make_interval(offset, length));
+    if (const Status status = co_await write_zeros(offset, length); !status) erasure_status_ = status;
+    FSTORE_CO_RETURN_IF_ERROR(erasure_status_);
+    offset += length;
+  }
+  for (size_t shard_index = 0; has_stale_padding_ && shard_index < PackIndex::kShardCount; ++shard_index) {
+    std::vector<PackId> packs;
+    index_.visit_shard(shard_index, [&](PackId pack, const PackState& /*state*/) { packs.push_back(pack); });
+    for (const PackId pack : packs) {
+      const PackState state = index_.find_pack(pack).value_or(PackState());
+      FSTORE_CO_RETURN_IF_ERROR(co_await erase_padding(state.extents, state.stored_bytes));
+    }
+  }
+  has_stale_padding_ = false;
+  FSTORE_CO_RETURN_IF_ERROR(erasure_status_);
+  co_return co_await device_.sync_data();
+}
+
+Future<Status> PackFile::write_zeros(uint64_t offset, uint64_t length) {
+  static const SharedBytes kZeros = share_bytes(std::string(kWriteBytes, '\0'));
+  return device_.write_data(offset, std::string_view(*kZeros).substr(0, length), kZeros);
+}
+
+Future<Status> PackFile::erase_padding(const Extents& extents, uint64_t byte_count) {
+  Future<Status> write = make_ready_future(Status());
+  extents.visit_range(round_up(byte_count, DiskDevice::kMaxAlignment), kDiskBlockBytes,
+                      [&](uint64_t offset, uint64_t length) { write = write_zeros(offset, length); });
+  return write;
 }
 
 }  // namespace fstore

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/icl/interval_set.hpp>
 #include <vector>
 
 #include "cache/disk/disk_device.h"
@@ -34,6 +35,8 @@ class PackFile {
   Task<Status> write_pack(PackId pack, Allocation allocation, SharedBytes bytes);
   // Does nothing unless the pack is stored.
   void remove_pack(PackId pack);
+  // Durably overwrites what is left of the packs that were removed before the call, by this process or an earlier one.
+  Task<Status> erase_removed_packs();
 
   // Keeps the id in a record without extents.
   void set_member_id(uint64_t id);
@@ -51,6 +54,9 @@ class PackFile {
   std::optional<uint32_t> allocate_record();
   void erase_record(uint32_t record_index);
   Task<bool> grow_file(uint64_t min_byte_count);
+  Future<Status> write_zeros(uint64_t offset, uint64_t length);
+  // Overwrites the rest of the last block of a pack of `byte_count` bytes.
+  Future<Status> erase_padding(const Extents& extents, uint64_t byte_count);
 
   DiskDevice& device_;
   PackIndex& index_;
@@ -63,6 +69,9 @@ class PackFile {
   uint32_t record_count_ = 0;
   std::vector<uint32_t> free_records_;
   ExtentAllocator allocator_;
+  boost::icl::interval_set<uint64_t> stale_ranges_;  // Of the data file. They may hold the bytes of removed packs.
+  Status erasure_status_;          // An error lasts until a restart, which makes all free blocks stale again.
+  bool has_stale_padding_ = true;  // Earlier versions did not overwrite it.
   TimePoint next_growth_time_ = kDistantPast;
   std::optional<uint32_t> member_record_index_;
   std::atomic<uint64_t> member_id_ = 0;

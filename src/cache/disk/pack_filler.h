@@ -43,6 +43,11 @@ class PackFiller {
   // Thread-safe. True if the disk has all that it can get for now.
   [[nodiscard]] bool is_idle() const { return is_idle_; }
 
+  // They may have been released since.
+  [[nodiscard]] std::vector<PackId> list_filling_packs() const {
+    return {filling_packs_.begin(), filling_packs_.end()};
+  }
+
  private:
   struct Retry {
     void postpone(Duration min_delay);

@@ -122,7 +122,7 @@ class CheckpointBuilder::TableWriter {
     co_await builder_.packs_.wait_for_capacity();
     step->merge.write_pages(descriptor, step_sink_);
     const MergeProgress& progress = step->merge.get_progress();
-    if (progress.row_count == 0) co_return backlog.remove_table(table_);
+    if (progress.row_count == 0) co_return backlog.finish_oldest_run(table_);
     record_rare_branch("merge in several steps");
     backlog.set_progress(table_, progress);
   }

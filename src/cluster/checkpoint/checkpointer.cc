@@ -39,6 +39,11 @@ Checkpointer::Checkpointer(const CheckpointContext& context, const CheckpointOpt
       backlog_(context, options_, reader_),
       feedback_(std::move(feedback)) {}
 
+void Checkpointer::submit_purge_request(PurgeRequest request, Promise<PurgeReply> reply) {
+  purge_.add_request(std::move(request), std::move(reply));
+  context_.engine.get_publication_signal().notify_all();  // For wait_for_work().
+}
+
 Task<> Checkpointer::run() {
   backlog_.start();
   co_await load_catalog();
@@ -49,7 +54,7 @@ Task<> Checkpointer::run() {
       if (sparse_packs_) co_await sparse_packs_->wait_until_ready(kNoDeadline);
     }
     Memtables memtables;
-    if (!is_reclaiming_) memtables = co_await wait_for_work();
+    if (!is_reclaiming_) memtables = co_await wait_for_work(collector);
     const Status status = co_await publish_checkpoint(std::move(memtables), collector);
     if (status) continue;
     record_rare_branch("deposed primary failed to publish a checkpoint");
@@ -59,6 +64,7 @@ Task<> Checkpointer::run() {
 
 Task<> Checkpointer::load_catalog() {
   backlog_.clear_tables();
+  purge_.restart_merges();
   options_.layout.format = context_.roots.get_newest_root()->stored_format;  // It decides which merges are overdue.
   std::set<TableId> overdue_tables;                                          // In any of the manifests.
   for (Backoff backoff;; co_await backoff.sleep()) {
@@ -96,21 +102,24 @@ void Checkpointer::update_backlog(const Manifest& manifest) {
 }
 
 // While no writes arrive, a checkpoint is written only to finish merging and reclaiming space.
-Task<Checkpointer::Memtables> Checkpointer::wait_for_work() {
+Task<Checkpointer::Memtables> Checkpointer::wait_for_work(GarbageCollector& collector) {
   Signal& published = context_.engine.get_publication_signal();
   while (true) {
     tables_.share_handles(*context_.engine.get_snapshot());
     start_reading_sparse_packs();
     const Duration idle_period = 2 * std::min(options_.interval, options_.retention);
-    const TimePoint idle_time =
-        get_current_time() + (backlog_.is_empty() ? idle_period : std::min(idle_period, kMaxMergeStepDelay));
+    const auto get_idle_time = [&, start_time = get_current_time()] {
+      const bool is_idle = backlog_.is_empty() && purge_.is_idle();
+      return start_time + (is_idle ? idle_period : std::min(idle_period, kMaxMergeStepDelay));
+    };
     do {
       const uint64_t generation = published.get_generation();
+      if (purge_.answer_requests(collector)) start_reading_sparse_packs();
       if (Memtables memtables = find_new_memtables(); !memtables.empty()) co_return memtables;
-      co_await published.wait_for_change(generation, idle_time);
-    } while (get_current_time() < idle_time);
+      co_await published.wait_for_change(generation, get_idle_time());
+    } while (get_current_time() < get_idle_time());
     if ((sparse_packs_ && sparse_packs_->is_ready()) || !catalog_.unreleased_subtrees.empty() ||
-        !backlog_.list_loaded_tables().empty()) {
+        !backlog_.list_loaded_tables().empty() || purge_.needs_checkpoint()) {
       co_return find_new_memtables();
     }
     update_backlog({});  // A table that has turned out to be unreadable loses its limit.
@@ -138,8 +147,10 @@ void Checkpointer::start_reading_sparse_packs(const SparsePacks& current_batch) 
   std::vector<SparsePack> packs = current_batch.remainder;
   std::erase_if(packs, [&](const SparsePack& pack) { return !catalog_.packs.contains(pack.usage.pack); });
   for (const SparsePack& pack : packs) excluded_packs.insert(pack.usage.pack);
-  const std::vector<PackUsage> chosen =
+  std::vector<PackUsage> chosen =
       pack_selector_->choose_packs(pack_history_.front().second, excluded_packs, written_pack_count_);
+  // A full store has no space for the pages of dense packs.
+  if (!is_reclaiming_) purge_.add_packs(chosen, excluded_packs, kMinRewrittenPackCount * options_.pack_bytes);
   // The remainder counts towards the number of packs that a batch holds.
   for (auto usage = chosen.begin(); packs.size() < chosen.size(); ++usage) packs.push_back({*usage});
   if (!packs.empty()) sparse_packs_ = tasks_.spawn(load_sparse_packs(std::move(packs)));
@@ -205,7 +216,7 @@ Task<Status> Checkpointer::publish_checkpoint(Memtables memtables, GarbageCollec
   for (const PackId pack : rewritten_packs) {
     if (catalog_.packs.contains(pack)) unreadable_packs_.insert(pack);
   }
-  if (!has_log && output.manifest.packs.empty()) {
+  if (!has_log && output.manifest.packs.empty() && (is_reclaiming_ || !purge_.needs_checkpoint())) {
     record_rare_branch("checkpoint omitted because it reclaims nothing");
     catalog_.checkpoint = root_.root.checkpoint;
     if (!is_part_of_one_pack) is_reclaiming_ = false;  // Otherwise its live pages are in a later batch.
@@ -227,7 +238,8 @@ Task<Status> Checkpointer::publish_checkpoint(Memtables memtables, GarbageCollec
     root.catalog_shard_count = full_catalog.shard_count;
   }
   const size_t retained_count =
-      std::max<size_t>(options_.min_retained_manifest_count, root.checkpoint.id - root.catalog_checkpoint_id + 1);
+      std::max(std::min(options_.min_retained_manifest_count, root.checkpoint.id - purge_.get_min_retained_id() + 1),
+               root.checkpoint.id - root.catalog_checkpoint_id + 1);
   if (std::vector<Term>& terms = root.checkpoint_terms; terms.size() > retained_count) {
     terms.erase(terms.begin(), terms.end() - static_cast<ptrdiff_t>(retained_count));
   }
@@ -296,7 +308,8 @@ Task<> Checkpointer::abandon_checkpoint(PackId first_pack, GarbageCollector& col
 bool Checkpointer::is_full_catalog_due() const {
   const uint64_t chain_length = root_.root.checkpoint.id - root_.root.catalog_checkpoint_id;
   const size_t entry_count = tables_.get_table_count() + catalog_.packs.size();
-  return chain_length >= std::max(kMaxManifestChainLength, entry_count / kCatalogEntriesPerManifest) ||
+  return root_.root.catalog_checkpoint_id < purge_.get_min_retained_id() ||
+         chain_length >= std::max(kMaxManifestChainLength, entry_count / kCatalogEntriesPerManifest) ||
          (chain_length >= kMinManifestChainLength && entry_count_since_full_catalog_ >= entry_count);
 }
 

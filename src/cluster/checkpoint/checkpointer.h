@@ -9,6 +9,7 @@
 #include "cluster/checkpoint/checkpoint_feedback.h"
 #include "cluster/checkpoint/garbage_collector.h"
 #include "cluster/checkpoint/pack_selector.h"
+#include "cluster/checkpoint/purge_work.h"
 #include "runtime/base/pacer.h"
 
 namespace fstore {
@@ -23,6 +24,8 @@ class Checkpointer {
 
   // Called on the executor that runs it and, unless that is stopped, destroys it.
   void start() { tasks_.spawn(run()); }
+  // Called on the same executor.
+  void submit_purge_request(PurgeRequest request, Promise<PurgeReply> reply);
 
  private:
   using Memtables = std::vector<std::shared_ptr<const Memtable>>;
@@ -35,7 +38,7 @@ class Checkpointer {
   Task<> load_catalog();
   void update_tables(const Manifest& manifest);
   void update_backlog(const Manifest& manifest);
-  Task<Memtables> wait_for_work();
+  Task<Memtables> wait_for_work(GarbageCollector& collector);
   [[nodiscard]] Memtables find_new_memtables() const;
   // `current_batch` is that of the checkpoint that is about to be built.
   void start_reading_sparse_packs(const SparsePacks& current_batch = {});
@@ -62,6 +65,7 @@ class Checkpointer {
   PackWriter packs_;
   BackgroundReader reader_;
   MergeBacklog backlog_;
+  PurgeWork purge_{root_.root, catalog_, tables_, backlog_};
   std::shared_ptr<CheckpointFeedback> feedback_;
   PacingSchedule pacing_;
   std::deque<std::pair<TimePoint, PackId>> pack_history_;  // The next pack id at recent times.

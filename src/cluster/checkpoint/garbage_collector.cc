@@ -111,6 +111,11 @@ Task<> GarbageCollector::find_garbage() {
       if (status) status = co_await sweep_prefix(prefix);
       if (!status) closed_import_prefixes_.push_back(prefix);
     }
+    if (std::exchange(is_pack_listing_requested_, false)) {
+      pack_token.reset();
+      sweeps_until_pack_listing = 0;
+      max_pack_page_count = SIZE_MAX;
+    }
     if (status && sweeps_until_pack_listing <= 0) {
       status = co_await sweep_pages("packs/", pack_token, max_pack_page_count);
       if (status && !pack_token) {

@@ -28,6 +28,8 @@ class GarbageCollector {
   // For a candidate, before it suspends. Deleting the object of a store check makes the check start again, so with a
   // retention shorter than a check, no candidate could take over. The next primary deletes these objects.
   void keep_store_check_objects() { keeps_store_check_objects_ = true; }
+  // The next sweep lists all packs.
+  void request_pack_listing() { is_pack_listing_requested_ = true; }
 
  private:
   struct Deletion {
@@ -53,6 +55,7 @@ class GarbageCollector {
   PackId next_pack_;
   LeaseHolds holds_;
   bool keeps_store_check_objects_ = false;
+  bool is_pack_listing_requested_ = false;
   std::vector<std::string> closed_import_prefixes_;  // To be listed.
   std::deque<Deletion> deletions_;                   // By due time.
   absl::btree_set<std::string> scheduled_keys_;

@@ -31,17 +31,23 @@ void MergeBacklog::Entry::check_oldest_run(const TableDescriptor& current) const
 
 void MergeBacklog::apply_manifest(const Manifest& manifest) {
   for (const CatalogEntry& changed : manifest.tables) {
+    if (is_merge_forced(changed.id)) {
+      set_forced_run_count(changed.id, std::min(forced_run_counts_[changed.id], changed.descriptor.runs.size()));
+    }
     const auto known = entries_.find(changed.id);
     // The threshold varies with the base, so a merge that has begun may no longer count as overdue.
     const bool has_begun = known != entries_.end() && known->second.progress.row_count > 0;
-    if (!has_begun && !is_merge_overdue(changed.descriptor, options_.layout)) {
+    if (!has_begun && !is_merge_forced(changed.id) && !is_merge_overdue(changed.descriptor, options_.layout)) {
       remove_table(changed.id);
       continue;
     }
     if (known != entries_.end()) known->second.check_oldest_run(changed.descriptor);
     entries_[changed.id].table = changed.descriptor;
   }
-  for (const TableId table : manifest.dropped_tables) remove_table(table);
+  for (const TableId table : manifest.dropped_tables) {
+    remove_table(table);
+    forced_run_counts_.erase(table);
+  }
   unmerged_bytes_ = 0;
   for (auto& [table, entry] : entries_) {
     unmerged_bytes_ += entry.get_unmerged_bytes();
@@ -51,6 +57,17 @@ void MergeBacklog::apply_manifest(const Manifest& manifest) {
 
 void MergeBacklog::clear_tables() {
   while (!entries_.empty()) remove_table(entries_.begin()->first);
+  forced_run_counts_.clear();
+}
+
+void MergeBacklog::set_forced_run_count(TableId table, size_t run_count) {
+  forced_run_counts_[table] = run_count;
+  if (run_count == 0) forced_run_counts_.erase(table);
+}
+
+void MergeBacklog::finish_oldest_run(TableId table) {
+  remove_table(table);
+  if (is_merge_forced(table)) set_forced_run_count(table, forced_run_counts_[table] - 1);
 }
 
 std::vector<TableId> MergeBacklog::list_loaded_tables() const {

@@ -33,16 +33,20 @@ class MergeBacklog {
   // Called for each checkpoint, once its pages are durable.
   void apply_manifest(const Manifest& manifest);
   void clear_tables();
+  // From the next apply_manifest() that has the table, it is overdue until its oldest `run_count` runs are merged.
+  void set_forced_run_count(TableId table, size_t run_count);
+  [[nodiscard]] bool is_merge_forced(TableId table) const { return forced_run_counts_.contains(table); }
 
   [[nodiscard]] bool is_empty() const { return entries_.empty(); }
   [[nodiscard]] std::vector<TableId> list_loaded_tables() const;
   [[nodiscard]] WriteCredits::ByteCounts compute_credits() const;
 
-  // These three are for the builder of a checkpoint. The first is called when a table loses its oldest run.
+  // These four are for the builder of a checkpoint. The first is called when a table loses its oldest run.
   void remove_table(TableId table);
-  // Null unless the table's step is loaded. It is followed by set_progress() or remove_table().
+  // Null unless the table's step is loaded. It is followed by one of the other three.
   std::unique_ptr<Step> take_loaded_step(TableId table, const TableDescriptor& current);
   void set_progress(TableId table, const MergeProgress& progress) { entries_.at(table).progress = progress; }
+  void finish_oldest_run(TableId table);
 
  private:
   enum class State : uint8_t { kIdle, kQueued, kLoading, kLoaded, kUnreadable };
@@ -72,6 +76,8 @@ class MergeBacklog {
   size_t reserved_bytes_ = 0;
   uint64_t unmerged_bytes_ = 0;  // As of the last manifest.
   std::map<TableId, Entry> entries_;
+  // An upper bound of the oldest runs that hold rows to be merged: a run that absorbs one of them takes its index.
+  std::map<TableId, size_t> forced_run_counts_;
   TaskGroup tasks_;
 };
 

@@ -45,6 +45,12 @@ void KeySampler::add_sample(TableId table, std::string_view key, size_t row_coun
   slot.row_count = static_cast<uint8_t>(std::clamp<size_t>(row_count, slot.row_count, UINT8_MAX));
 }
 
+void KeySampler::clear_samples() {
+  const MutexLock lock(mutex_);
+  slots_ = std::vector<SampledKey>(slots_.size());
+  key_bytes_ = 0;
+}
+
 void KeySampler::age_slot(SampledKey& slot) {
   if (slot.read_count == 0) return;
   if (--slot.read_count == 0) key_bytes_ -= std::exchange(slot, {}).key.size();

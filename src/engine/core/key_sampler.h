@@ -33,6 +33,7 @@ class KeySampler {
   [[nodiscard]] bool is_sample_due(TimePoint now) const { return now >= due_time_.load(std::memory_order_relaxed); }
   // Never blocks.
   void add_sample(TableId table, std::string_view key, size_t row_count, TimePoint now);
+  void clear_samples();
 
   // Returns the keys of up to `slot_count` slots from `first_index` on.
   [[nodiscard]] std::vector<SampledKey> copy_keys(size_t first_index, size_t slot_count) const;

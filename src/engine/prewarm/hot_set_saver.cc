@@ -30,18 +30,34 @@ Task<> HotSetSaver::run() {
     co_await sleep_for(kInterval);
     const uint64_t sample_count = sampler_.get_sample_count();
     if (sample_count == saved_sample_count || !prewarmer_.is_memory_filled()) continue;
-    const SharedBytes body = co_await encode_hot_set();
-    const Result<std::string> etag = co_await store_.put_object({prewarmer_.get_hot_set_key(), body});
-    if (etag) {
+    const Status status = co_await saves_.spawn(save_hot_set());
+    if (status) {
       saved_sample_count = sample_count;
       co_await sleep_for(kPauseAfterSave);
-    } else if (etag.error().code == ErrorCode::kPermissionDenied) {
-      spdlog::info("this node does not save its hot set: {}", etag.error().message);
+    } else if (status.error().code == ErrorCode::kPermissionDenied) {
+      spdlog::info("this node does not save its hot set: {}", status.error().message);
       co_return;
     } else {
-      spdlog::warn("saving the hot set: {}; retrying", etag.error().message);
+      spdlog::warn("saving the hot set: {}; retrying", status.error().message);
     }
   }
+}
+
+Task<> HotSetSaver::discard_samples() {
+  sampler_.clear_samples();
+  co_await saves_.join();
+}
+
+Task<Status> HotSetSaver::replace_hot_set() {
+  if (sampler_.get_sample_count() == 0) co_return Status();
+  const Status status = co_await save_hot_set();
+  co_return has_error_code(status, ErrorCode::kPermissionDenied) ? Status() : status;
+}
+
+Task<Status> HotSetSaver::save_hot_set() {
+  const SharedBytes body = co_await encode_hot_set();
+  FSTORE_CO_RETURN_IF_ERROR(co_await store_.put_object({prewarmer_.get_hot_set_key(), body}));
+  co_return Status();
 }
 
 // Equivalent to encode_object() of a HotSet, in slices.

@@ -16,14 +16,20 @@ class HotSetSaver {
 
   // Ends if the credentials may not write the object.
   Task<> run();
+  // No later save has a key that was read only before the call.
+  Task<> discard_samples();
+  // Saves at once, unless the node has served no read or may not write the object.
+  Task<Status> replace_hot_set();
 
  private:
+  Task<Status> save_hot_set();
   [[nodiscard]] Task<SharedBytes> encode_hot_set() const;
 
-  const KeySampler& sampler_;
+  KeySampler& sampler_;
   ObjectStore& store_;
   const Prewarmer& prewarmer_;
   const size_t slot_count_;
+  TaskGroup saves_;
 };
 
 }  // namespace fstore

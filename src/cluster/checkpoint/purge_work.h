@@ -1,0 +1,54 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <set>
+
+#include "cluster/checkpoint/catalog_tables.h"
+#include "cluster/checkpoint/garbage_collector.h"
+#include "cluster/checkpoint/merge_backlog.h"
+#include "cluster/checkpoint/purge_request.h"
+
+namespace fstore {
+
+// The merges, rewrites and full catalogs that a purge needs, and that the checkpointer would otherwise postpone
+// indefinitely. Used on the checkpointer's executor. See journal/purge.md.
+class PurgeWork {
+ public:
+  // The arguments are the checkpointer's state.
+  PurgeWork(const Root& root, const Catalog& catalog, const CatalogTables& tables, MergeBacklog& backlog)
+      : root_(root), catalog_(catalog), tables_(tables), backlog_(backlog) {}
+
+  // The reply may never come.
+  void add_request(PurgeRequest request, Promise<PurgeReply> reply);
+  // Called only while the checkpointer's state is that of a stored root, so that no failover revokes a reply.
+  // Returns false if there was no request.
+  bool answer_requests(GarbageCollector& collector);
+  // The backlog was cleared, and a checkpoint with merges may have been abandoned.
+  void restart_merges() { merge_checkpoint_ids_.clear(); }
+
+  // Adds requested packs to `batch` until it has `max_bytes`, and at least one.
+  void add_packs(std::vector<PackUsage>& batch, const std::set<PackId>& excluded_packs, size_t max_bytes);
+  // Roots should retain no checkpoint before this one.
+  [[nodiscard]] uint64_t get_min_retained_id() const { return min_retained_id_; }
+  // True if a checkpoint is to be published even if it changes nothing.
+  [[nodiscard]] bool needs_checkpoint() const {
+    return min_retained_id_ > 0 && root_.retains_checkpoint(min_retained_id_ - 1);
+  }
+  [[nodiscard]] bool is_idle() const { return packs_.empty() && !needs_checkpoint(); }
+
+ private:
+  std::vector<bool> answer_request(const PurgeRequest& request, GarbageCollector& collector);
+  std::vector<bool> force_merges(const PurgeRequest& request);
+
+  const Root& root_;
+  const Catalog& catalog_;
+  const CatalogTables& tables_;
+  MergeBacklog& backlog_;
+  std::deque<std::pair<PurgeRequest, Promise<PurgeReply>>> requests_;
+  std::map<TableId, uint64_t> merge_checkpoint_ids_;  // At which each unreported merge was forced.
+  std::set<PackId> packs_;
+  uint64_t min_retained_id_ = 0;
+};
+
+}  // namespace fstore
