@@ -77,21 +77,31 @@ install_conda_tool() {
   return 1
 }
 
-# configure_preset PRESET [CMAKE_ARGUMENT...]
-# Unpacks promtool from Debian's prometheus package, because installing that package would start a server.
-install_promtool() {
-  command -v promtool >/dev/null && return 0
-  print_step "Unpacking promtool into .tools/"
+# unpack_debian_tool PACKAGE PATH: puts one program on PATH from a package whose installation would start a server.
+unpack_debian_tool() {
+  local package=$1 path=$2 program=${2##*/}
+  command -v "$program" >/dev/null && return 0
+  print_step "Unpacking $program into .tools/"
   mkdir -p .tools/bin
-  if (cd .tools && apt-get -q download prometheus >&2 &&
-    dpkg-deb --fsys-tarfile prometheus_*.deb | tar -x -C bin --strip-components 3 ./usr/bin/promtool); then
-    rm .tools/prometheus_*.deb
+  if (cd .tools && apt-get -q download "$package" >&2 &&
+    dpkg-deb --fsys-tarfile "$package"_*.deb | tar -x -C bin --strip-components 3 ".$path"); then
+    rm ".tools/$package"_*.deb
     return 0
   fi
-  [[ ${CI:-} != true ]] || exit_with_error "promtool could not be unpacked"
-  echo "warning: promtool not found. Skipping the tests of the alert rules." >&2
+  [[ ${CI:-} != true ]] || exit_with_error "$program could not be unpacked"
+  echo "warning: $program not found. Skipping the tests that need it." >&2
 }
 
+# Installs what only the tests on real processes of the stage `release` run.
+install_client_tools() {
+  install_packages clients
+  # Some Node.js packages include npm and conflict with Debian's.
+  command -v npm >/dev/null || install_packages node
+  unpack_debian_tool prometheus /usr/bin/promtool
+  unpack_debian_tool haproxy /usr/sbin/haproxy
+}
+
+# configure_preset PRESET [CMAKE_ARGUMENT...]
 configure_preset() { cmake --preset "$@" --log-level=WARNING >/dev/null; }
 
 # build_preset PRESET [TARGET [CMAKE_ARGUMENT...]]: builds into build/PRESET.

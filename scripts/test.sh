@@ -62,9 +62,6 @@ test_preset() {
 
 install_packages build package test
 [[ " $* " != *" lint "* ]] || install_packages lint
-# Some Node.js packages include npm and conflict with Debian's.
-command -v npm >/dev/null || install_packages node
-install_promtool
 has_minio=false
 if [[ " $* " =~ \ (release|minio)\  ]] && install_conda_tool minio minio-server; then has_minio=true; fi
 
@@ -77,7 +74,11 @@ export FSTORE_JOBS=$job_count
 trap stop_background_jobs EXIT
 trap 'exit 130' INT TERM
 mkdir -p build
-[[ " $* " != *" release "* ]] || build_preset release
+if [[ " $* " == *" release "* ]]; then
+  install_client_tools &
+  build_preset release
+  wait $!
+fi
 # Writing back a fresh build stalls the page stores' syncs for seconds.
 sync
 for stage; do

@@ -10,6 +10,7 @@ import pytest
 
 from harness.markdown import list_code_blocks, split_commands
 from harness.process import build_environment
+from harness.requirements import require_feature
 from harness.terminal import Terminal, can_create_namespaces
 
 START_CLUSTER = "fstore cluster --data-dir data --followers 2 &"
@@ -27,12 +28,6 @@ PAGES = {
     "docs/security.md": [],
     "docs/tutorial.md": [],
 }
-
-
-def require(is_available, description):
-    if not is_available:
-        assert os.environ.get("CI") != "true", f"the test needs {description}"
-        pytest.skip(f"needs {description}")
 
 
 def has_expected_lines(output, expected_lines):
@@ -70,7 +65,7 @@ def checkout(binary, pytestconfig, tmp_path):
 
 @pytest.fixture
 def terminal(binary, checkout):
-    require(can_create_namespaces(), "unprivileged user namespaces")
+    require_feature(can_create_namespaces(), "unprivileged user namespaces")
     environment = {name: value for name, value in build_environment().items() if not name.startswith("AWS_")}
     # The namespace has no network, so pip and npm use only what is installed or cached.
     environment |= {"PATH": f"{binary.parent}:/usr/bin:{os.environ['PATH']}", "PIP_NO_INDEX": "1"}
@@ -83,10 +78,16 @@ def terminal(binary, checkout):
 def test_page(terminal, checkout, pytestconfig, page):
     blocks = [block for block in list_code_blocks(pytestconfig.rootpath / page) if not block.is_excluded]
     text = "".join(block.text for block in blocks)
-    require("minio " not in text or shutil.which("minio"), "minio")
+    require_feature("minio " not in text or shutil.which("minio"), "minio")
+    require_feature("php -S" not in text or shutil.which("php"), "php")
     if "npm ci" in text:
-        require(shutil.which("npm"), "npm")
+        require_feature(shutil.which("npm"), "npm")
         subprocess.run(["npm", "ci", "--prefer-offline", "--no-audit"], cwd=checkout / "examples/ioredis", check=True)
+
+    if "git+file://" in text:
+        git = ["git", "-c", "user.name=test", "-c", "user.email=test@localhost"]
+        for arguments in [["init"], ["add", "clients"], ["commit", "--no-gpg-sign", "--message=Test"]]:
+            subprocess.run([*git, *arguments], cwd=checkout, check=True)
 
     for command in PAGES[page]:
         run_as_user(terminal, command)

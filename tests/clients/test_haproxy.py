@@ -1,0 +1,106 @@
+import re
+import socket
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from harness.client import WAIT, Client
+from harness.ports import LOOPBACK, format_address
+from harness.process import Process
+from harness.requirements import require_program
+from harness.waiting import TIMEOUT_S, wait_until
+
+CONFIGURATION = (Path(__file__).parents[2] / "examples/haproxy/haproxy.cfg").read_text()
+# The check that is usual for Redis, and a socket for the servers' states.
+TEST_SECTIONS = r"""
+global
+  stats socket 127.0.0.1:6381
+backend redis_master
+  option tcp-check
+  tcp-check send PING\r\n
+  tcp-check expect string +PONG
+  tcp-check send info\ replication\r\n
+  tcp-check expect string role:master
+  tcp-check send QUIT\r\n
+  tcp-check expect string +OK
+  server node1 127.0.0.1:7401
+  server node2 127.0.0.1:7402
+  server node3 127.0.0.1:7403
+"""
+
+
+class Deployment:
+    """Three nodes that can be the primary, behind the example's configuration with only its ports changed."""
+
+    def __init__(self, cluster):
+        require_program("haproxy")
+        self.nodes = cluster.nodes
+        ports = {port: cluster.reserve_ports() for port in [6379, 6380, 6381, 9401, 9402, 9403]}
+        for index in range(3):
+            options = {"metrics_listen": format_address(ports[9401 + index]), "drain_period": "3s"}
+            options |= {"failover_timeout": "10s"}
+            node = cluster.start_follower(promotable=True, **options) if index else cluster.start_primary(**options)
+            ports[7401 + index] = node.port
+        self.write_port, self.read_port, self._state_port = ports[6379], ports[6380], ports[6381]
+        path = cluster.directory / "haproxy.cfg"
+        text = CONFIGURATION + TEST_SECTIONS
+        path.write_text(re.sub(r"\b\d{4}\b", lambda match: str(ports.get(int(match[0]), match[0])), text))
+        cluster.own_process(Process(["haproxy", "-db", "-f", path], cluster.directory / "haproxy.log"))
+
+    def list_usable_servers(self):
+        with socket.create_connection((LOOPBACK, self._state_port), TIMEOUT_S) as connection:
+            connection.sendall(b"show stat\n")
+            return set(re.findall(r"^(\w+),node(\d),(?:[^,]*,){15}UP", connection.makefile().read(), re.MULTILINE))
+
+    def list_expected_servers(self):
+        return {
+            (backend, str(index + 1))
+            for index, node in enumerate(self.nodes)
+            for backend in (["primary", "redis_master"] if node.has_info(role="primary") else ["followers"])
+        }
+
+    def wait_for_checks(self):
+        wait_until(
+            lambda: len(servers := self.list_usable_servers()) == 4 and servers == self.list_expected_servers(),
+            "HAProxy has one primary and two followers",
+        )
+
+    def write(self, *command):
+        with Client(self.write_port) as client:
+            return client.write(*command)
+
+
+def read_until_stopped(port, is_stopped):
+    """Opens a connection for every three reads, and repeats none. Returns the values in the order of their reads."""
+    position, values = 0, []
+    while not is_stopped.wait(0.002):
+        with Client(port) as client:
+            for _ in range(3):
+                position, _, value = client.read("ROW.GET", "table", "key", "AFTER", position, *WAIT)
+                values.append(int(value))
+    return values
+
+
+def test_rolling_restart_fails_no_read(cluster):
+    deployment = Deployment(cluster)
+    deployment.wait_for_checks()
+    deployment.write("TABLE.CREATE", "table")
+    deployment.write("ROW.PUT", "table", "key", 0)
+    for node in cluster.nodes:
+        node.connect().read_latest("TABLE.LIST")
+
+    is_stopped = threading.Event()
+    with ThreadPoolExecutor() as executor:
+        readers = [executor.submit(read_until_stopped, deployment.read_port, is_stopped) for _ in range(4)]
+        try:
+            for index, node in enumerate(cluster.nodes):
+                deployment.write("ROW.PUT", "table", "key", index + 1)
+                assert node.stop() == 0
+                node.restart()
+                node.wait_for_info(ready=1)
+                deployment.wait_for_checks()
+        finally:
+            is_stopped.set()
+    for values in (reader.result() for reader in readers):
+        assert values == sorted(values)
+        assert {1, 2, 3} <= set(values)
