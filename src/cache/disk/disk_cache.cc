@@ -4,6 +4,7 @@ namespace fstore {
 namespace {
 
 constexpr size_t kRolesPerSlice = 1024;
+constexpr Duration kFillPollInterval = 100ms;
 
 }  // namespace
 
@@ -24,6 +25,7 @@ void DiskCache::start(uint64_t database_id) {
 
 Task<> DiskCache::run(uint64_t database_id) {
   co_await file_.open_files(database_id, open_attempted_);
+  open_time_ = get_current_time();
   tasks_.spawn(scrubber_.run());
   co_await filler_.run();
 }
@@ -80,6 +82,25 @@ void DiskCache::release_staged_packs(LeaseId import) {
       return state.use == PackState::Use::kStaged && get_pack_import(pack) == import;
     });
   });
+}
+
+void DiskCache::release_all_staged_packs() {
+  tracker_.release_packs([](PackId, const PackState& state) { return state.use == PackState::Use::kStaged; });
+}
+
+Task<Status> DiskCache::erase_released_packs(TimePoint max_release_time) {
+  // The packs that an earlier process left are released when the files open.
+  if (open_time_ >= max_release_time) {
+    co_return make_error(ErrorCode::kUnavailable, "the disk cache was not open: {}", health_.get_last_error());
+  }
+  while (tracker_.remove_released_pack(max_release_time)) {
+  }
+  const auto is_released = [&](PackId pack) {
+    return index_.find_pack(pack).value_or(PackState{.use = PackState::Use::kReleased}).use ==
+           PackState::Use::kReleased;
+  };
+  while (std::ranges::any_of(filler_.list_filling_packs(), is_released)) co_await sleep_for(kFillPollInterval);
+  co_return co_await file_.erase_removed_packs();
 }
 
 void DiskCache::set_member_id(uint64_t id) {

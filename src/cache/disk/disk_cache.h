@@ -40,6 +40,10 @@ class DiskCache {
   // A peer has received a damaged copy of `pack`.
   void verify_pack(PackId pack) { scrubber_.add_suspect(pack); }
   [[nodiscard]] DiskState get_state() const;
+  // Those of an open import are staged again by its next listing.
+  void release_all_staged_packs();
+  // Removes the packs that were released until `max_release_time`, and overwrites the blocks of all removed packs.
+  Task<Status> erase_released_packs(TimePoint max_release_time);
 
   // The packs that an import has uploaded so far, and the end of its lease.
   void stage_packs(std::vector<PackUsage> packs);
@@ -70,6 +74,7 @@ class DiskCache {
   uint64_t base_checkpoint_id_ = 0;
   std::atomic<bool> is_started_ = false;
   Signal open_attempted_;
+  TimePoint open_time_ = kNoDeadline;
   TaskGroup tasks_;
 };
 

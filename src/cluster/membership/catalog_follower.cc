@@ -33,13 +33,14 @@ Task<Status> advance_catalog(ObjectStore& store, CacheTiers& tiers, Leases& leas
 
 }  // namespace
 
-Task<> follow_catalog(ObjectStore& store, RootTracker& roots, ErrorReporter& errors, CacheTiers& tiers) {
+Task<> follow_catalog(ObjectStore& store, RootTracker& roots, ErrorReporter& errors, CacheTiers& tiers,
+                      std::optional<uint64_t>& checkpoint_id) {
   Leases leases;
   TaskGroup stager;
   stager.spawn(stage_imported_packs([&leases] { return std::make_shared<const Leases>(leases); }, store, errors,
                                     *tiers.get_disk()));
   Backoff backoff;
-  for (std::optional<uint64_t> checkpoint_id;;) {
+  while (true) {
     const uint64_t generation = roots.get_change_signal().get_generation();
     const std::shared_ptr<const Root> root = roots.get_newest_root();
     if (!root || (checkpoint_id && *checkpoint_id >= root->checkpoint.id)) {

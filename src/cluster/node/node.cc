@@ -95,6 +95,11 @@ Node::Node(NodeOptions options, const NodeEnvironment& environment)
                options_.slices},
       prewarmer_(engine_, environment.store, fetcher_, shared_cache_, get_hot_set_key(options_.advertise_address)),
       hot_set_saver_(engine_.get_key_sampler(), environment.store, prewarmer_, options_.memory_cache_bytes),
+      cache_eraser_(disk_cache_, make_disk_options(options_).fill.release_delay, hot_set_saver_,
+                    [this] {
+                      const std::shared_ptr<const Snapshot> snapshot = engine_.get_snapshot();
+                      return snapshot ? snapshot->checkpoint.id : cached_checkpoint_id_;
+                    }),
       tailer_(replica_),
       store_checker_(environment.store, roots_, errors_,
                      std::min(options_.min_retention, options_.primary.checkpoint.retention), options_.random_seed + 1),
@@ -114,8 +119,9 @@ void Node::start() {
   shared_cache_.start();
   if (replica_.is_cache_only) {
     FSTORE_CHECK(disk_cache_ != nullptr);
-    return environment_.warm.post(
-        [this] { warm_tasks_.spawn(follow_catalog(environment_.store, roots_, errors_, shared_cache_)); });
+    return environment_.warm.post([this] {
+      warm_tasks_.spawn(follow_catalog(environment_.store, roots_, errors_, shared_cache_, cached_checkpoint_id_));
+    });
   }
   environment_.adoption.post([this] { adoption_tasks_.spawn(adopter_.run()); });
   environment_.warm.post([this] {
@@ -390,6 +396,22 @@ Task<> Node::run_challenge(Challenge challenge, Promise<ChallengeResponse> promi
   // An object in a prefix without a root would make the first primary refuse that prefix.
   if (roots_.get_newest_root() == nullptr) co_return promise.set_value({});
   promise.set_value(co_await responder_.answer_challenge(challenge));
+}
+
+Future<PurgeReply> Node::submit_purge_request(PurgeRequest request) {
+  Promise<PurgeReply> promise;
+  if (request.step == PurgeStep::kCache) {
+    environment_.warm.post([this, promise, checkpoint_id = request.checkpoint_id]() mutable {
+      promise.set_value(cache_eraser_.poll_erasure(checkpoint_id));
+    });
+  } else {
+    environment_.control.post([this, promise, request = std::move(request)]() mutable {
+      if (primary_ && !primary_->is_store_full()) return primary_->submit_purge_request(std::move(request), promise);
+      promise.set_value(
+          make_error(ErrorCode::kUnavailable, "{}", primary_ ? "the store is full" : "this node is not the primary"));
+    });
+  }
+  return promise.get_future();
 }
 
 Future<Status> Node::drain() {

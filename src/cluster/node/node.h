@@ -11,6 +11,7 @@
 #include "cache/peer/peer_server.h"
 #include "cache/peer/peer_source.h"
 #include "cluster/membership/shared_cache.h"
+#include "cluster/node/cache_eraser.h"
 #include "cluster/node/node_api.h"
 #include "cluster/primary/primary.h"
 #include "cluster/replication/follower.h"
@@ -90,6 +91,7 @@ class Node final : public NodeApi {
   Future<WriteResult> submit_write(ClientId client, Transaction transaction, Term term) override;
   Future<Status> promote() override;
   Future<ChallengeResponse> answer_challenge(Challenge challenge) override;
+  Future<PurgeReply> submit_purge_request(PurgeRequest request) override;
   Executor& get_warm_executor() override { return environment_.warm; }
   void accept_peer(std::unique_ptr<Channel> channel, ChannelKind kind) override {
     peer_server_.accept_peer(std::move(channel), kind);
@@ -137,6 +139,8 @@ class Node final : public NodeApi {
   std::atomic<bool> is_primary_ = false;
   Prewarmer prewarmer_;
   HotSetSaver hot_set_saver_;
+  std::optional<uint64_t> cached_checkpoint_id_;  // With StartupRole::kCacheOnly.
+  CacheEraser cache_eraser_;
 
   // Used on the control executor.
   LogTailer tailer_;

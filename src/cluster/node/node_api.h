@@ -10,6 +10,7 @@
 #include "cache/fetch/page_fetcher.h"
 #include "cache/peer/peer_statistics.h"
 #include "cache/peer/placement.h"
+#include "cluster/checkpoint/purge_request.h"
 #include "cluster/primary/write.h"
 #include "cluster/replication/subscriber_info.h"
 #include "engine/core/engine.h"
@@ -70,6 +71,8 @@ class NodeApi {
   // Completes when this node is the primary, or the attempt has failed.
   virtual Future<Status> promote() = 0;
   virtual Future<ChallengeResponse> answer_challenge(Challenge challenge) = 0;
+  // It may never complete.
+  virtual Future<PurgeReply> submit_purge_request(PurgeRequest request) = 0;
 
   virtual Executor& get_warm_executor() = 0;
   // Called on a reader's executor for kClientReads, and on the warm executor for kBackgroundReads.

@@ -51,6 +51,13 @@ Primary::Primary(const Replica& replica, const PrimaryOptions& options, const Le
   }));
 }
 
+void Primary::submit_purge_request(PurgeRequest request, Promise<PurgeReply> reply) {
+  checkpoint_executor_.post(
+      [checkpointer = checkpointer_.get(), request = std::move(request), reply = std::move(reply)]() mutable {
+        checkpointer->submit_purge_request(std::move(request), std::move(reply));
+      });
+}
+
 Task<> Primary::wait_until_deposed() { co_await deposed_.wait_for_change(0); }
 
 void Primary::step_down() {

@@ -34,6 +34,7 @@ class Primary {
   [[nodiscard]] const WriteSuspension& get_write_suspension() const { return write_suspension_; }
   // If true, only writes that release space should reach the sequencer.
   [[nodiscard]] bool is_store_full() const { return full_store_gate_.is_closed(); }
+  void submit_purge_request(PurgeRequest request, Promise<PurgeReply> reply);
   // Resumes when another node has taken over.
   Task<> wait_until_deposed();
   // Replies to all writes and stops the checkpointer. Only destruction may follow.

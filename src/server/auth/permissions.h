@@ -31,8 +31,9 @@ class PrefixSet {
 };
 
 // The rights that do not depend on a table name.
-enum class Right : uint8_t { kMonitor, kReplicate, kPromote, kImport, kExport };
-inline constexpr std::array<std::string_view, 5> kRightNames = {"monitor", "replicate", "promote", "import", "export"};
+enum class Right : uint8_t { kMonitor, kReplicate, kPromote, kImport, kExport, kPurge };
+inline constexpr std::array<std::string_view, 6> kRightNames = {"monitor", "replicate", "promote",
+                                                                "import",  "export",    "purge"};
 
 // What a user may do. The default is nothing.
 class Permissions {

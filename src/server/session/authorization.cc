@@ -69,6 +69,8 @@ Status check_permissions(const Command& command, Arguments arguments, const Perm
       return check_writable(arguments.subspan(1), permissions);
     case kPromote:
       return check_right(command, Right::kPromote, permissions);
+    case kPurge:
+      return check_right(command, Right::kPurge, permissions);
     case kReplicate:
       return check_right(command, Right::kReplicate, permissions);
     case kIdentify:

@@ -2,6 +2,7 @@
 
 #include "server/session/authorization.h"
 #include "server/session/info_reply.h"
+#include "server/session/purge_command.h"
 #include "server/session/request_queue.h"
 
 namespace fstore {
@@ -201,6 +202,7 @@ Wait CommandExecutor::execute_control_command(const Request& request) {
   if (command == CommandId::kSentinel) return execute_sentinel(request.arguments);
   if (command == CommandId::kSubscribe || command == CommandId::kUnsubscribe)
     return execute_subscriber_command(request);
+  if (command == CommandId::kPurge) return start_operation(complete_purge(parse_purge_command(request.arguments)));
   if (command == CommandId::kPromote) return start_operation(complete_promotion());
   if (command == CommandId::kRole || command == CommandId::kTopology)
     return start_operation(complete_topology(command));
@@ -307,6 +309,13 @@ Task<> CommandExecutor::complete_diagnostic_command(Future<DiagnosticReply> futu
 Task<> CommandExecutor::complete_promotion() {
   const Status status = co_await worker_.context.node.promote();
   status ? get_reply_writer().write_status("OK") : reject_if_failed(status);
+}
+
+Task<> CommandExecutor::complete_purge(Result<PurgeRequest> request) {
+  if (!request) co_return reject_request(request.error().message);
+  const PurgeReply reply = co_await run_purge_step(worker_.context.node, std::move(*request));
+  reject_if_failed(
+      reply.map([&](const std::vector<bool>& is_finished) { write_purge_reply(is_finished, get_reply_writer()); }));
 }
 
 Task<> CommandExecutor::complete_challenge(Challenge challenge) {

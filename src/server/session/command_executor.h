@@ -80,6 +80,7 @@ class CommandExecutor {
   Task<> complete_login(LoginRequest request);
   Task<> complete_diagnostic_command(Future<DiagnosticReply> future);
   Task<> complete_promotion();
+  Task<> complete_purge(Result<PurgeRequest> request);
   Task<> complete_challenge(Challenge challenge);
   Task<> complete_info(Task<std::string> info);
   Task<Topology> collect_visible_topology();

@@ -52,6 +52,7 @@ constexpr auto kCommands = std::to_array<Command>({
     {"INFO", kInfo, kControl, -1, "Returns the node's state and counters."},
     {"SLOWLOG", kSlowLog, kControl, -2, "Returns the newest slow reads, and what each has waited for."},
     {"PROMOTE", kPromote, kControl, 1, "Makes this node the primary."},
+    {"PURGE", kPurge, kControl, -3, "Starts a step of fstore purge, and returns which parts are finished."},
     {"REPLICATE", kReplicate, kControl, -1,
      "Turns the connection into a stream of the log or of pages; used between nodes."},
     {"IDENTIFY", kIdentify, kControl, -1, "Returns the node's id, and proves which store it uses; used by tools."},

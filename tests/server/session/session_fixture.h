@@ -34,6 +34,9 @@ class FakeNode final : public NodeApi {
     return make_ready_future(ChallengeResponse{ChallengeResponse::Outcome::kWritten, challenge.object_id + 1});
   }
   Executor& get_control_executor() override { return database_.pages.executor; }
+  Future<PurgeReply> submit_purge_request(PurgeRequest /*request*/) override {
+    return Promise<PurgeReply>().get_future();
+  }
   Executor& get_warm_executor() override { return database_.pages.executor; }
   void accept_peer(std::unique_ptr<Channel> /*channel*/, ChannelKind /*kind*/) override {}
   void accept_subscriber(std::unique_ptr<Channel> channel) override { subscriber = std::move(channel); }
