@@ -41,7 +41,10 @@ The requests that a thread has already received stay with it, as do sessions ins
 In 16 of 21 runs one thread ended up with nearly all connections, and reads took seconds while three CPUs were idle. A thread was allowed to steal
 if its own iterations were short, but an overloaded one has short iterations too, since callbacks have a time budget. And each of its
 connections always had a read in flight, so none could leave. Now a thread steals only if it has been idle for a tenth of the time since its last
-check, unless the other one has been silent for 10 ms. A saturated thread that is to hand connections over stops receiving from them until they are idle.
+check, unless the other one has been silent for 10 ms. A saturated thread that is to hand connections over first stopped receiving from them until they were idle.
+
+After a restart under load, that took seconds, because each connection already held a second's worth of requests. The four readers were then 99, 28, 16
+and 99% busy for 2 s while reads waited for 1.5 s. Such a connection now only finishes the requests that it has started, and moves with its unparsed input.
 
 ## Measurements
 

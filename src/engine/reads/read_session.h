@@ -53,6 +53,8 @@ class ReadSession {
   void continue_session(const ReadSession& previous) {
     last_position_ = previous.last_position_;
     has_served_read_ = previous.has_served_read_;
+    failed_waits_ = previous.failed_waits_;
+    failed_memory_wait_ = previous.failed_memory_wait_;
   }
 
  private:

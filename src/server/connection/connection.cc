@@ -27,6 +27,7 @@ Connection::Connection(const Environment& environment, Socket socket, const Conn
           environment.worker, [this] { synchronize_with_session(); },
           previous != nullptr ? &previous->session_ : nullptr) {
   if (previous == nullptr) session_.get_client_entry().set_descriptor(descriptor_);
+  if (!session_.can_receive()) watched_events_ = EPOLLRDHUP;
   loop_.watch(descriptor_, watched_events_, *this);
   update_login_timer();
   if (can_park()) state_.store(State::kParked, std::memory_order_release);
@@ -53,10 +54,6 @@ bool Connection::try_resume() {
 
 bool Connection::can_park() const { return !is_in_round_ && !has_peer_shut_down_ && session_.is_movable(); }
 
-bool Connection::should_pause_input() const {
-  return migration_budget_.should_pause_connection(work_) && !linger_timer_ && !session_.is_waiting_for_client();
-}
-
 void Connection::drain() {
   if (!try_resume()) return;
   session_.close_input();
@@ -75,8 +72,7 @@ Duration Connection::measure_stall(TimePoint now) {
 void Connection::handle_events(uint32_t events) {
   if (!try_resume()) return;
   if ((events & watched_events_ & EPOLLIN) != 0) {
-    is_input_paused_ = should_pause_input();
-    if (!is_input_paused_ && receive_requests()) return;
+    if (receive_requests()) return;
   } else if ((events & (EPOLLERR | EPOLLHUP)) != 0) {
     close();
   } else if ((events & EPOLLRDHUP) != 0) {
@@ -127,10 +123,13 @@ void Connection::synchronize_with_session() {
   const bool has_output = !session_.get_output().empty();
   if (!has_output && session_.get_state() != Session::State::kOpen) return finish_session();
   const uint32_t shutdown_event = has_peer_shut_down_ ? 0 : uint32_t{EPOLLRDHUP};
-  is_input_paused_ = is_input_paused_ && should_pause_input();
-  const bool can_receive = session_.can_receive() && !is_input_paused_;
-  watch_events((can_receive ? uint32_t{EPOLLIN} : shutdown_event) | (has_output ? uint32_t{EPOLLOUT} : 0));
-  if (!can_park()) return;
+  watch_events((session_.can_receive() ? uint32_t{EPOLLIN} : shutdown_event) | (has_output ? uint32_t{EPOLLOUT} : 0));
+  session_.request_move(migration_budget_.should_move_backlog(work_) && !is_in_round_ && !has_peer_shut_down_);
+  if (session_.can_stop_execution()) {
+    session_.stop_execution();  // The budget has room, so the owner takes the socket.
+  } else if (!can_park()) {
+    return;
+  }
   state_.store(State::kParked, std::memory_order_release);
   owner_.handle_parked_connection(descriptor_, work_);
 }

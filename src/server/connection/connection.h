@@ -15,7 +15,8 @@ namespace fstore {
 // Moves bytes between a socket and its Session. Level-triggered: a request normally costs one recv and one send.
 //
 // While its session has no work, a connection is *parked*: any thread may then take its socket, and continue the
-// session in a new Connection. So its own thread resumes it before each use, and does nothing if that fails.
+// session in a new Connection. So its own thread resumes it before each use, and does nothing if that fails. A
+// connection with a backlog is parked only to be handed over at once, with its unparsed input.
 class Connection final : private EventLoop::Watcher, private RequestRound::Member {
  public:
   class Owner {
@@ -63,7 +64,6 @@ class Connection final : private EventLoop::Watcher, private RequestRound::Membe
   // Returns false if the socket has been taken.
   [[nodiscard]] bool try_resume();
   [[nodiscard]] bool can_park() const;
-  [[nodiscard]] bool should_pause_input() const;
   void handle_events(uint32_t events) override;
   // Returns true if the round will call send_replies(), or has called it.
   bool receive_requests();
@@ -84,8 +84,7 @@ class Connection final : private EventLoop::Watcher, private RequestRound::Membe
   const int descriptor_;
   std::optional<Socket> socket_;
   std::atomic<State> state_ = State::kActive;
-  bool is_input_paused_ = false;  // So that the connection can move.
-  bool is_in_round_ = false;      // The round holds input that the session has not seen yet.
+  bool is_in_round_ = false;  // The round holds input that the session has not seen yet.
   uint32_t watched_events_ = EPOLLIN;
   bool has_peer_shut_down_ = false;
   size_t transferred_bytes_ = 0;  // Since stall_start_time_.

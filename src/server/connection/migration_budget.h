@@ -44,9 +44,9 @@ class MigrationBudget {
     return true;
   }
 
-  // True if the connection with `work` should receive nothing until it has finished its requests. On a saturated loop
-  // it would otherwise always have some, and could never move.
-  [[nodiscard]] bool should_pause_connection(Work work) const { return is_saturated_ && is_within_budget(work); }
+  // True if the connection with `work` should move although it has requests: on a saturated loop it always has some.
+  // try_charge_connection() then succeeds.
+  [[nodiscard]] bool should_move_backlog(Work work) const { return is_saturated_ && is_within_budget(work); }
 
  private:
   // A get of 64 bytes takes about as long as sending 2 KiB.

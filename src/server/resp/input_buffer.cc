@@ -35,6 +35,13 @@ void InputBuffer::retain_bytes() {
   if (unread_.empty()) earlier_arrivals_.shrink_to_fit();
 }
 
+void InputBuffer::copy_input(const InputBuffer& other) {
+  unread_ = storage_.assign(other.unread_);
+  stream_offset_ = other.stream_offset_;
+  earlier_arrivals_ = other.earlier_arrivals_;
+  last_arrival_time_ = other.last_arrival_time_;
+}
+
 void InputBuffer::reallocate(size_t capacity_bytes) {
   std::string storage;
   storage.reserve(capacity_bytes);

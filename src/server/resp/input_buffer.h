@@ -20,6 +20,8 @@ class InputBuffer {
   void append_bytes(std::string_view bytes, TimePoint arrival_time);
   // Copies what is left of borrowed bytes, and frees the memory of consumed ones if few are left.
   void retain_bytes();
+  // Copies `other`, which borrows no bytes, into an empty buffer.
+  void copy_input(const InputBuffer& other);
   // Moves the unread bytes to an allocation of `capacity_bytes`.
   void reallocate(size_t capacity_bytes);
   // Consumes and returns the next bytes. It copies them or those after them, whichever are fewer.

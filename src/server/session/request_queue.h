@@ -23,9 +23,19 @@ class RequestQueue {
   // Copies what is left of borrowed input. No batch may still refer to the input.
   void retain_input();
   void discard_requests();
+  // True if another queue could take over the input: it starts with a request, and needs no grant of memory.
+  [[nodiscard]] bool is_input_movable() const {
+    return !is_malformed_ && !is_skipping_request() && input_.get_bytes().size() <= kMaxSmallRequestBytes;
+  }
+  // For an empty queue. `previous` has no deferred request, and is_input_movable().
+  void copy_input(const RequestQueue& previous) {
+    input_.copy_input(previous.input_);
+    retain_input();
+  }
 
   [[nodiscard]] bool is_empty() const { return deferred_.empty() && input_.get_bytes().empty(); }
   [[nodiscard]] size_t get_byte_count() const { return deferred_bytes_ + input_.get_bytes().size(); }
+  [[nodiscard]] bool has_deferred_requests() const { return !deferred_.empty(); }
   [[nodiscard]] size_t get_deferred_bytes() const { return deferred_bytes_; }
   [[nodiscard]] bool is_malformed() const { return is_malformed_; }
   [[nodiscard]] bool is_skipping_request() const { return parser_.is_skipping(); }

@@ -54,6 +54,11 @@ Session::Session(SessionWorker& worker, Callback on_change, const Session* previ
       requests_(worker.reads.memory),
       on_change_(std::move(on_change)) {
   ++worker_.context.session_count;
+  if (previous == nullptr || previous->requests_.is_empty()) return;
+  requests_.copy_input(previous->requests_);
+  admission_.update_backlog(requests_.get_byte_count());
+  blocker_ = Blocker::kFairness;
+  execution_task_.spawn(continue_execution());
 }
 
 Session::~Session() { --worker_.context.session_count; }
@@ -177,6 +182,7 @@ Session::Blocker Session::execute_requests(Turn& turn) {
       if (const Blocker blocker = execute_deferred_request(turn); blocker != Blocker::kNone) return blocker;
       continue;
     }
+    if (is_move_requested_) return Blocker::kFairness;
     RequestBatch& batch = worker_.batch;
     batch.clear();
     const bool is_anonymous = !get_login().is_authenticated();
@@ -317,6 +323,7 @@ Task<> Session::continue_execution() {
     if (blocker_ == Blocker::kFairness) {
       Turn queued_turn = admission_.start_turn(worker_.executor.get_time());
       co_await turns.wait_for_turn(queued_flow.emplace(select_flow(queued_turn)));
+      if (blocker_ == Blocker::kNone) co_return;  // After stop_execution().
     }
     while (blocker_ == Blocker::kCapacity && is_at_capacity()) co_await capacity_changed_.wait();
     if (blocker_ == Blocker::kLargeRequest) co_await requests_.defer_large_request(executor_.get_memory_owner());
@@ -374,7 +381,7 @@ void Session::shed_earlier_reads() {
 }
 
 bool Session::can_prefetch(const Turn& turn) const {
-  return (turn.work_bytes < turn.max_work_bytes || !worker_.reads.turns.is_restricting()) &&
+  return (turn.work_bytes < turn.max_work_bytes || !worker_.reads.turns.is_restricting()) && !is_move_requested_ &&
          executor_.get_reader().can_prefetch();
 }
 

@@ -27,7 +27,8 @@ class Session {
 
   // `on_change` is called when the output, the state or can_receive() may have changed. The owner also checks them
   // after each of its own calls. The callback may call consume_output(), but must not destroy the session.
-  // If `previous` is given, this session continues it. That one is_movable(), and may belong to another thread.
+  // If `previous` is given, this session continues it. That one is_movable() or has had stop_execution(), and may
+  // belong to another thread.
   Session(SessionWorker& worker, Callback on_change, const Session* previous = nullptr);
   ~Session();
 
@@ -55,9 +56,19 @@ class Session {
   [[nodiscard]] State get_state() const;
   // True if the session has no work, so that what a successor copies stays unchanged until the owner's next call.
   [[nodiscard]] bool is_movable() const {
-    return blocker_ == Blocker::kNone && !is_input_closed_ && !is_growing_input_ && requests_.is_empty() &&
-           !requests_.is_skipping_request() && replies_.get_byte_count() == 0 && executor_.is_movable();
+    return blocker_ == Blocker::kNone && requests_.is_empty() && has_movable_state();
   }
+  // While `is_requested`, a session with a backlog only finishes the requests that it has started. The owner repeats
+  // the call after each change.
+  void request_move(bool is_requested) {
+    is_move_requested_ = is_requested && blocker_ != Blocker::kNone && has_movable_state();
+  }
+  // True once those requests are finished.
+  [[nodiscard]] bool can_stop_execution() const {
+    return is_move_requested_ && blocker_ == Blocker::kFairness && !requests_.has_deferred_requests();
+  }
+  // Leaves the remaining input to a successor. The session does nothing afterwards.
+  void stop_execution() { blocker_ = Blocker::kNone; }
   // In State::kReplicating.
   [[nodiscard]] ChannelKind get_channel_kind() const { return executor_.get_channel_kind(); }
   [[nodiscard]] const Login& get_login() const { return executor_.get_login(); }
@@ -110,6 +121,10 @@ class Session {
   void defer_requests(RequestBatch& batch, size_t begin_index, size_t end_index, bool prefetches, Turn& turn);
   bool try_prefetch_read(DeferredRequest& deferred, const FirstLookup& lookup, Turn& turn);
 
+  [[nodiscard]] bool has_movable_state() const {
+    return !is_input_closed_ && !is_growing_input_ && requests_.is_input_movable() && replies_.get_byte_count() == 0 &&
+           executor_.is_movable();
+  }
   [[nodiscard]] bool needs_input() const;
   void reserve_input();
   Task<> grow_input();
@@ -128,6 +143,7 @@ class Session {
   Wait wait_ = Wait::kNone;
   bool is_input_closed_ = false;
   bool is_growing_input_ = false;
+  bool is_move_requested_ = false;
   // Further input stays in the socket until the turn, so that one receive call gets it all.
   bool has_received_while_queued_ = false;
   size_t bytes_sent_over_limit_ = 0;           // Since is_over_memory_limit() became true.

@@ -26,7 +26,12 @@ constexpr Duration kMaxStartDelay = 25ms;
 
 SessionAdmission::SessionAdmission(SessionWorker& worker, ClientId client, const SessionAdmission* previous)
     : worker_(worker), client_(client) {
-  if (previous != nullptr) mark_end_time_ = previous->mark_end_time_;
+  if (previous == nullptr) return;
+  mark_end_time_ = previous->mark_end_time_;
+  wait_end_time_ = previous->wait_end_time_;
+  last_tenant_ = previous->last_tenant_;
+  mixed_turn_count_ = previous->mixed_turn_count_;
+  detector_ = previous->detector_;
 }
 
 CpuFlow SessionAdmission::select_flow(const Request* request, const Permissions& permissions, size_t input_bytes,

@@ -187,6 +187,45 @@ TEST_F(ConnectionBalancerTest, ConnectionsThatAreNeverIdleLeaveASaturatedThread)
   }
 }
 
+// Each client's pipeline needs 500 positions, of which the test provides the last only after a move.
+TEST_F(ConnectionBalancerTest, BacklogsLeaveASaturatedThreadAndAreAnsweredInOrder) {
+  constexpr Position kLastPosition = 500;
+  std::string requests;
+  for (Position position = 2; position <= kLastPosition; ++position)
+    requests += fmt::format("ROW.GET t a AFTER {0} WAIT 600000\nECHO <{0}>\n", position);
+  std::vector<Socket> clients;
+  {
+    const LoopBlocker blocker(loops[1]);
+    while (clients.size() < 8) execute_requests(clients.emplace_back(connect_client()), "");
+    for (Socket& client : clients) send_requests(client, requests);
+    for (int poll_count = 0; poll_count < 3; ++poll_count) const LoopBlocker reader_blocker(loops[0]);
+  }
+  const Counter& moved_connections = context.counters[1].moved_connections;
+  const uint64_t initial_count = moved_connections.get_value();
+  saturate_loop(loops[0]);
+  std::vector<std::future<std::string>> replies;
+  replies.reserve(clients.size());
+  for (Socket& client : clients) replies.push_back(std::async(std::launch::async, receive_replies, std::ref(client)));
+  for (Position position = 2; position <= kLastPosition; ++position) {
+    const bool has_moved = moved_connections.get_value() > initial_count;
+    EXPECT_TRUE(has_moved || position < kLastPosition);
+    if (!has_moved) std::this_thread::sleep_for(kBalancingInterval / 2);
+    database.write_row("t", "a", "1");
+    database.commit_segment();
+    database.apply_log();
+  }
+  for (std::future<std::string>& reply : replies) {
+    const std::string text = reply.get();
+    EXPECT_EQ(std::ranges::count(text, '*'), kLastPosition - 1);
+    EXPECT_EQ(std::ranges::count(text, '<'), kLastPosition - 1);
+    size_t offset = 0;
+    for (Position position = 2; position <= kLastPosition; ++position) {
+      offset = text.find(fmt::format("<{}>", position), offset);
+      ASSERT_NE(offset, std::string::npos);
+    }
+  }
+}
+
 TEST_F(ConnectionBalancerTest, AnswersInOrderAndDrainsWhileThreadsStallAtRandom) {
   std::mt19937 random(1);
   std::vector<Socket> clients;
