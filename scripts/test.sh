@@ -1,13 +1,13 @@
 #!/usr/bin/env bash
 # Installs missing packages, builds and runs every test. Reports all failed stages before exiting.
-# Usage: scripts/test.sh [release|minio|upgrade|asan|tsan|lint ...]    By default all stages.
+# Usage: scripts/test.sh [release|minio|upgrade|asan|tsan|lint|seaweedfs ...]    By default all but seaweedfs.
 # shellcheck source=scripts/common.sh
 source "$(dirname "$0")/common.sh"
 
 (($# > 0)) || set -- release minio upgrade asan tsan lint
 for stage; do
-  [[ $stage =~ ^(release|minio|upgrade|asan|tsan|lint)$ ]] ||
-    exit_with_error "unknown stage '$stage'; the stages are release, minio, upgrade, asan, tsan and lint"
+  [[ $stage =~ ^(release|minio|upgrade|asan|tsan|lint|seaweedfs)$ ]] ||
+    exit_with_error "unknown stage '$stage'; the stages are release, minio, upgrade, asan, tsan, lint and seaweedfs"
 done
 
 job_count=$(get_job_count)
@@ -62,8 +62,9 @@ test_preset() {
 
 install_packages build package test
 [[ " $* " != *" lint "* ]] || install_packages lint
-has_minio=false
-if [[ " $* " =~ \ (release|minio)\  ]] && install_conda_tool minio minio-server; then has_minio=true; fi
+declare -A installed_stores=()
+if [[ " $* " =~ \ (release|minio)\  ]] && install_conda_tool minio minio-server; then installed_stores[minio]=1; fi
+if [[ " $* " == *" seaweedfs "* ]] && install_conda_tool weed seaweedfs=4.18; then installed_stores[seaweedfs]=1; fi
 
 export ASAN_SYMBOLIZER_PATH=/usr/bin/llvm-symbolizer-19 UBSAN_OPTIONS=print_stacktrace=1
 export TSAN_OPTIONS="halt_on_error=1 external_symbolizer_path=$ASAN_SYMBOLIZER_PATH"
@@ -97,12 +98,12 @@ for stage; do
       print_step "Waiting for the build ($stage)"
       if wait_for_background "$stage"; then test_preset "$stage" -m sanitizer; else failed_steps+=("Build ($stage)"); fi
       ;;
-    minio)
-      $has_minio || continue
+    minio | seaweedfs)
+      [[ -v installed_stores[$stage] ]] || continue
       build_preset release fstore
-      # MinIO alone needs about a core per scenario.
+      # The store alone needs about a core per scenario.
       pytest_worker_count=$(((job_count + 3) / 4)) \
-        run_step "Fault tests on MinIO" run_pytest release --store=minio tests/faults
+        run_step "Fault tests on $stage" run_pytest release --store="$stage" tests/faults
       ;;
     upgrade)
       build_preset release fstore

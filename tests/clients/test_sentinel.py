@@ -1,12 +1,17 @@
 """The replies with which Redis clients and load balancers find the primary."""
 
 import re
+import signal
+from contextlib import closing
 
 import pytest
+import redis
 
 from harness.client import Client
 from harness.ports import LOOPBACK
 from harness.router import start_router
+from harness.security import SecureCluster, get_password
+from harness.waiting import wait_until
 
 HOST = LOOPBACK.encode()
 GET_ADDRESS = ("SENTINEL", "get-master-addr-by-name", "fstore")
@@ -115,6 +120,28 @@ def test_subscribers_learn_of_a_new_primary(nodes, protocol):
         subscriber.send("PUNSUBSCRIBE", "[-+]sl*")
         assert [receive_push(subscriber, protocol)[2] for _ in range(3)] == [2, 1, 0]
         assert subscriber.read_latest("TABLE.LIST") == []
+
+
+def test_sentinel_uses_tls_and_sends_no_event_to_a_deleted_user(cluster):
+    with closing(SecureCluster(cluster)) as secure:
+        primary, follower = secure.start_primary(), secure.start_follower(promotable=True, failover_timeout="60s")
+        options = {"username": "shop1", "password": get_password("shop1"), "ssl_ca_certs": str(secure.authority.path)}
+        options["ssl"] = True
+        sentinel = redis.Sentinel([(LOOPBACK, node.port) for node in cluster.nodes], sentinel_kwargs=options, **options)
+        assert sentinel.master_for("fstore").execute_command("TABLE.CREATE", "shop1:orders") > 0
+
+        kept, deleted, probe = (secure.connect(primary.port, user) for user in ["shop1", "shop2", "shop2"])
+        for subscriber in [kept, deleted]:
+            assert subscriber.call("SUBSCRIBE", "+switch-master")[2] == 1
+        del secure.user_lines["shop2"]
+        secure.write_users_file()
+        primary.send_signal(signal.SIGHUP)
+        wait_until(lambda: probe.call("PING") != "PONG", "the user is deleted")
+
+        assert secure.connect(follower.port, "admin").call("PROMOTE") == "OK"
+        assert kept.receive()[:2] == [b"message", b"+switch-master"]
+        deleted.expect_error("NOAUTH", "PING")
+        assert sentinel.discover_master("fstore") == (LOOPBACK, follower.port)
 
 
 def test_router_is_no_sentinel(cluster):
