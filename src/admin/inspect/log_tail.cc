@@ -29,7 +29,7 @@ class LogReader {
       sealed_terms.insert(slot.term);
       keys.push_back(get_log_key(slot));
     }
-    for (Term term = 1; term < end_term; ++term) {
+    for (Term term = root_.origins.empty() ? 1 : root_.origins.back().first_term; term < end_term; ++term) {
       const std::string key = get_log_key({term, 0});
       if (!sealed_terms.contains(term)) {
         findings_.add_problem(key.substr(0, key.rfind('/') + 1), "the seal of this term is missing");

@@ -1,12 +1,14 @@
 #include "admin/inspect/store_access.h"
 
-#include "runtime/base/backoff.h"
+#include <spdlog/spdlog.h>
+
 #include "runtime/base/task_group.h"
 
 namespace fstore::inspect {
 namespace {
 
 constexpr int kMaxUnavailableCount = 3;
+constexpr Duration kWarningInterval = 10s;
 
 Task<> keep_first_error(Task<Status> task, Status& first_error) {
   Status status = co_await task;
@@ -15,16 +17,33 @@ Task<> keep_first_error(Task<Status> task, Status& first_error) {
 
 }  // namespace
 
-Task<Result<ObjectSizes>> list_all_objects(ObjectStore& store, std::string prefix) {
-  ObjectSizes sizes;
+Task<Status> visit_objects(ObjectStore& store, std::string prefix, absl::FunctionRef<bool(ObjectSummary)> visit) {
   std::optional<std::string> continuation_token;
   do {
     Result<ObjectListing> listing = co_await store.list_objects(prefix, continuation_token);
     FSTORE_CO_RETURN_IF_ERROR(listing);
-    for (ObjectSummary& object : listing->objects) sizes.emplace(std::move(object.key), object.size);
+    for (ObjectSummary& object : listing->objects) {
+      if (!visit(std::move(object))) co_return Status();
+    }
     continuation_token = std::move(listing->continuation_token);
   } while (continuation_token);
+  co_return Status();
+}
+
+Task<Result<ObjectSizes>> list_all_objects(ObjectStore& store, std::string prefix) {
+  ObjectSizes sizes;
+  const auto add_object = [&](ObjectSummary object) {
+    sizes.emplace(std::move(object.key), object.size);
+    return true;
+  };
+  FSTORE_CO_RETURN_IF_ERROR(co_await visit_objects(store, std::move(prefix), add_object));
   co_return sizes;
+}
+
+void warn_about_retry(const Error& error, TimePoint& warning_time) {
+  if (get_current_time() - warning_time < kWarningInterval) return;
+  warning_time = get_current_time();
+  spdlog::warn("{}; retrying", error.message);
 }
 
 Task<Status> check_object(ObjectStore& store, GetRequest request, Checker check) {

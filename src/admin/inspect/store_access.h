@@ -1,4 +1,4 @@
-// The requests of an inspection. None of them writes.
+// Listings, retries and concurrent requests, for the tools that work on a whole stored database.
 #pragma once
 
 #include <absl/functional/any_invocable.h>
@@ -7,6 +7,7 @@
 #include <map>
 #include <string>
 
+#include "runtime/base/backoff.h"
 #include "storage/object_store/object_store.h"
 
 namespace fstore::inspect {
@@ -16,6 +17,8 @@ inline constexpr int kMaxCorruptReadCount = 6;
 using ObjectSizes = std::map<std::string, uint64_t>;  // By key.
 using Checker = absl::AnyInvocable<Status(const SharedBytes&)>;
 
+// Passes each object below `prefix` to `visit`, until that returns false.
+Task<Status> visit_objects(ObjectStore& store, std::string prefix, absl::FunctionRef<bool(ObjectSummary)> visit);
 Task<Result<ObjectSizes>> list_all_objects(ObjectStore& store, std::string prefix);
 
 // Reads an object and passes it to `check`. After kCorrupt it reads again, since the damage may be in transit.
@@ -23,5 +26,27 @@ Task<Status> check_object(ObjectStore& store, GetRequest request, Checker check)
 
 // Runs `run_item` for each index below `item_count`, at most `concurrency` at a time. Stops at the first error.
 Task<Status> run_concurrently(size_t item_count, size_t concurrency, absl::FunctionRef<Task<Status>(size_t)> run_item);
+
+template <typename Awaitable>
+struct AwaitedValue;
+template <template <typename> typename Awaitable, typename T>
+struct AwaitedValue<Awaitable<T>> {
+  using Type = T;
+};
+
+// Logs `error` if `warning_time` is a few seconds ago, and then advances that.
+void warn_about_retry(const Error& error, TimePoint& warning_time);
+
+// Repeats `attempt`, which returns a Task or a Future of a Result, while it fails with kUnavailable within `timeout`.
+template <typename Function, typename Outcome = AwaitedValue<std::invoke_result_t<Function>>::Type>
+Task<Outcome> retry_while_unavailable(Duration timeout, Function attempt) {
+  const TimePoint deadline = get_current_time() + timeout;
+  TimePoint warning_time = get_current_time();
+  for (Backoff backoff;; co_await backoff.sleep()) {
+    Outcome result = co_await attempt();
+    if (!has_error_code(result, ErrorCode::kUnavailable) || get_current_time() >= deadline) co_return result;
+    warn_about_retry(result.error(), warning_time);
+  }
+}
 
 }  // namespace fstore::inspect

@@ -11,6 +11,7 @@
 #include "engine/core/snapshot.h"
 #include "runtime/base/mutex.h"
 #include "runtime/base/signal.h"
+#include "storage/format/root.h"
 
 namespace fstore {
 
@@ -56,6 +57,16 @@ class Engine {
   [[nodiscard]] uint64_t get_applied_log_bytes() const { return applied_log_bytes_; }
   KeySampler& get_key_sampler() { return key_sampler_; }
 
+  // Called once, before any snapshot is readable.
+  void set_origins(std::vector<CopyOrigin> origins) { origins_ = std::move(origins); }
+  // Null unless this database is a copy that skips `position`. Requires a readable snapshot.
+  [[nodiscard]] const CopyOrigin* find_skipping_origin(Position position) const {
+    for (const CopyOrigin& origin : origins_) {
+      if (origin.skips_position(position)) return &origin;
+    }
+    return nullptr;
+  }
+
  private:
   static Status validate_plan(const AdoptionPlan& plan, const Snapshot& snapshot);
   void start_memtable(Snapshot& snapshot) ABSL_EXCLUSIVE_LOCKS_REQUIRED(writer_mutex_);
@@ -64,6 +75,7 @@ class Engine {
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(writer_mutex_);
   void finish_publication(std::shared_ptr<const Snapshot> previous) ABSL_LOCKS_EXCLUDED(writer_mutex_);
 
+  std::vector<CopyOrigin> origins_;
   KeySampler key_sampler_;
   Reclaimer& reclaimer_;
   const Executor& clock_;

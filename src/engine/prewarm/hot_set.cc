@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <map>
 
 #include "storage/metadata/stored_objects.h"
 
@@ -12,8 +11,6 @@ namespace {
 
 constexpr Duration kAbandonmentTimeout = 1h;
 
-using EtagsByKey = std::map<std::string, std::string>;
-
 Task<Result<HotSet>> read_largest_hot_set(ObjectStore& store) {
   const Result<ObjectListing> listing = co_await store.list_objects(std::string(kHotSetKeyPrefix), std::nullopt);
   FSTORE_CO_RETURN_IF_ERROR(listing);
@@ -21,7 +18,9 @@ Task<Result<HotSet>> read_largest_hot_set(ObjectStore& store) {
   co_return co_await read_object<HotSet>(store, {std::ranges::max(listing->objects, {}, &ObjectSummary::size).key});
 }
 
-Task<Result<EtagsByKey>> read_etags(ObjectStore& store) {
+}  // namespace
+
+Task<Result<EtagsByKey>> read_hot_set_etags(ObjectStore& store) {
   Result<ObjectListing> listing = co_await store.list_objects(std::string(kHotSetKeyPrefix), std::nullopt);
   FSTORE_CO_RETURN_IF_ERROR(listing);
   listing->objects.push_back({std::string(kHotSetKey)});
@@ -34,8 +33,6 @@ Task<Result<EtagsByKey>> read_etags(ObjectStore& store) {
   }
   co_return etags;
 }
-
-}  // namespace
 
 std::string get_hot_set_key(std::string_view advertise_address) {
   return fmt::format("{}{:016x}", kHotSetKeyPrefix, compute_hash(advertise_address));
@@ -57,7 +54,7 @@ Task<> delete_abandoned_hot_sets(ObjectStore& store, const std::atomic<bool>& is
   while (true) {
     co_await sleep_for(kAbandonmentTimeout);
     if (!is_primary) continue;
-    Result<EtagsByKey> etags = co_await read_etags(store);
+    Result<EtagsByKey> etags = co_await read_hot_set_etags(store);
     if (!etags) continue;
     EtagsByKey unchanged;
     std::ranges::set_intersection(*etags, earlier_etags, std::inserter(unchanged, unchanged.end()));

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -23,6 +24,9 @@ std::string get_hot_set_key(std::string_view advertise_address);
 
 // Returns the hot set at `key`, or else the largest of another node, sorted by table and key. It is empty on an error.
 Task<HotSet> read_hot_set(ObjectStore& store, std::string key);
+
+using EtagsByKey = std::map<std::string, std::string>;
+Task<Result<EtagsByKey>> read_hot_set_etags(ObjectStore& store);
 
 // While `is_primary`, deletes the hot sets that have not changed for an hour although another one has.
 Task<> delete_abandoned_hot_sets(ObjectStore& store, const std::atomic<bool>& is_primary);

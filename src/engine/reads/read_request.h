@@ -24,6 +24,9 @@ struct ReadOptions {
   bool is_latest = false;
   bool has_barrier = false;  // Waits at the first-read barrier, even with `after` or after earlier reads.
   Duration wait_timeout = kDefaultWaitTimeout;
+  Position token = 0;  // The client's own AFTER, if a router has replaced that.
+
+  [[nodiscard]] Position get_client_token() const { return token != 0 ? token : after.value_or(0); }
 };
 
 // A validated read. Its creator owns what the views point to.
@@ -62,7 +65,7 @@ struct ReadWaits {
 };
 
 // Why a read was not served.
-enum class Refusal : uint8_t { kBehind, kStale, kUnavailable, kLoading, kExpired };
+enum class Refusal : uint8_t { kBehind, kStale, kUnavailable, kLoading, kExpired, kDiverged };
 
 struct ReadOutcome {
   enum class Kind : uint8_t { kServed, kNoTable, kRefused, kShed, kTooLarge };

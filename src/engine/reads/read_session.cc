@@ -228,6 +228,7 @@ std::optional<Refusal> ReadSession::check_snapshot(const ReadRequest& request, c
   if (now >= snapshot_deadline_) return Refusal::kExpired;
   const ReadOptions& options = request.options;
   if (snapshot->point.position < std::max(last_position_, options.after.value_or(0))) return Refusal::kBehind;
+  if (service_.engine.find_skipping_origin(options.get_client_token()) != nullptr) return Refusal::kDiverged;
   if (!requires_first_read_barrier(request) && !options.is_latest && !options.max_staleness) return std::nullopt;
 
   const auto [acknowledged, servable] = get_freshness(*snapshot);
@@ -240,7 +241,7 @@ std::optional<Refusal> ReadSession::check_snapshot(const ReadRequest& request, c
 }
 
 bool ReadSession::is_refusal_transient(Refusal refusal) const {
-  if (refusal == Refusal::kExpired) return false;
+  if (refusal == Refusal::kExpired || refusal == Refusal::kDiverged) return false;
   if (!is_in_snapshot()) return true;
   // A pinned position never advances, and no later bound can cover it once a later write is acknowledged.
   return refusal == Refusal::kStale &&
@@ -254,6 +255,13 @@ std::string ReadSession::describe_refusal(Refusal refusal, const ReadRequest& re
                        to_milliseconds(service_.timeouts.snapshot_timeout));
   }
   const ReadOptions& options = request.options;
+  if (refusal == Refusal::kDiverged) {
+    const CopyOrigin& origin = *service_.engine.find_skipping_origin(options.get_client_token());
+    return fmt::format(
+        "this database lacks the write at position {}: it was copied from database {:016x} at position {}; start a new "
+        "session",
+        options.get_client_token(), origin.database_id, origin.source_position);
+  }
   const std::string_view subject = is_in_snapshot() ? "the pinned snapshot" : "the node";
   if (refusal == Refusal::kBehind) {
     return fmt::format("{} is at position {}, and the read requires {}", subject, snapshot->point.position,

@@ -14,8 +14,8 @@
 namespace fstore {
 
 // Indexed by Refusal.
-inline constexpr std::array<std::string_view, 5> kRefusalCodes = {"BEHIND", "STALE", "UNAVAILABLE", "LOADING",
-                                                                  "EXPIRED"};
+inline constexpr std::array<std::string_view, 6> kRefusalCodes = {"BEHIND",  "STALE",   "UNAVAILABLE",
+                                                                  "LOADING", "EXPIRED", "DIVERGED"};
 
 inline constexpr std::array<std::string_view, 7> kWriteErrorCodes = {
     "NOTABLE", "EXISTS", "CONFLICT", "READONLY", "LOADING", "UNAVAILABLE", "INDETERMINATE"};

@@ -22,12 +22,14 @@ enum Option : uint8_t {
   kReverse,
   kBarrier,
   kKeysOnly,
+  kToken,
   kOptionCount
 };
 constexpr std::array<std::string_view, kOptionCount> kOptionNames = {
-    "MAXSTALE", "AFTER", "LIMIT", "FROM", "TO", "PREFIX", "WAIT", "LATEST", "REV", "BARRIER", "KEYSONLY"};
+    "MAXSTALE", "AFTER", "LIMIT", "FROM", "TO", "PREFIX", "WAIT", "LATEST", "REV", "BARRIER", "KEYSONLY", "TOKEN"};
 
-constexpr unsigned kCommonOptions = 1U << kMaxStale | 1U << kAfter | 1U << kWait | 1U << kLatest | 1U << kBarrier;
+constexpr unsigned kCommonOptions =
+    1U << kMaxStale | 1U << kAfter | 1U << kWait | 1U << kLatest | 1U << kBarrier | 1U << kToken;
 constexpr unsigned kListOptions = kCommonOptions | 1U << kLimit | 1U << kFrom | 1U << kPrefix;
 constexpr unsigned kScanOptions = kListOptions | 1U << kTo | 1U << kReverse | 1U << kKeysOnly;
 constexpr unsigned kCountOptions = kCommonOptions | 1U << kFrom | 1U << kTo | 1U << kPrefix;
@@ -50,6 +52,7 @@ Status apply_number(Option option, std::string_view text, ReadRequest& request) 
   if (option == kMaxStale) request.options.max_staleness = duration;
   if (option == kWait) request.options.wait_timeout = duration;
   if (option == kAfter) request.options.after = *number;
+  if (option == kToken) request.options.token = *number;
   if (option == kLimit) request.limit = *number;
   if (option == kLimit && request.limit > kMaxRowLimit) {
     return make_error(ErrorCode::kInvalidArgument, "LIMIT {} exceeds the limit of {}", request.limit, kMaxRowLimit);

@@ -162,6 +162,7 @@ enum class ObjectType : uint8_t {
   kMembers = 10,
   kSampledKeys = 11,
   kHeldPackList = 12,
+  kCopyClaim = 15,
 };
 
 // Each object type has its own version. A type with more than one declares kNewestVersion and get_version(), which

@@ -7,6 +7,9 @@
 
 namespace fstore {
 
+// The positions of a copy start at least this far above the copied one: 11 years at 50,000 writes a second.
+inline constexpr Position kMinCopyPositionGap = Position{1} << 44;
+
 // A database from which this one was copied.
 struct CopyOrigin {
   uint64_t database_id = 0;
@@ -14,6 +17,10 @@ struct CopyOrigin {
   Position first_position = 0;   // The position of the same state in the copy.
   Term first_term = 0;           // The log of the copy starts in this term.
 
+  // True if `position` can only be that of a write which the copy lacks.
+  [[nodiscard]] bool skips_position(Position position) const {
+    return position > source_position && position < first_position;
+  }
   static void visit_fields(auto& self, auto& archive) {
     archive(self.database_id, self.source_position, self.first_position, self.first_term);
   }
