@@ -21,6 +21,9 @@ constexpr Duration kMinWarmingTimeout = 1s;
 constexpr Duration kMaxWarmingTimeout = 10s;
 // An attempt that starts after the deadline, as at the end of an outage, still gets this fraction of the timeout.
 constexpr int kLastAttemptDivisor = 5;
+// For the pages that a disk holds. The rest of an adoption then fits into a checkpoint interval of a second, so a node
+// that its readers saturate does not fall behind. See journal/adoption-lag.md.
+constexpr Duration kDiskWarmingTimeout = 750ms;
 constexpr int kRowUpdatePeriodDivisor = 8;
 constexpr Duration kLogPollInterval = 20ms;
 constexpr Duration kDiskOpenTimeout = 2s;
@@ -126,7 +129,7 @@ Task<Status> Adopter::adopt_checkpoint(const Root& root) {
   const std::shared_ptr<const Snapshot> snapshot = engine_.get_snapshot();
   pacing_period_ = std::min(pacing_.start_run(), warming_timeout_ / 2);
   if (root.checkpoint.id > snapshot->checkpoint.id + 1) pacing_period_ = {};  // This node is behind.
-  CheckpointWarmer warmer(*snapshot, fetcher_);
+  CheckpointWarmer warmer(*snapshot, fetcher_, start_time + kDiskWarmingTimeout);
   const Result<Catalog> changes = co_await read_changes_and_warm(root, *snapshot, warmer);
   FSTORE_CO_RETURN_IF_ERROR(changes);
 
@@ -138,6 +141,7 @@ Task<Status> Adopter::adopt_checkpoint(const Root& root) {
   engine_.get_background_times().prepare.record_duration(get_current_time() - start_time);
   co_await yield_to_executor();
   FSTORE_CO_RETURN_IF_ERROR(engine_.commit_adoption(std::move(plan)));
+  if (warmer.has_skipped_pages()) engine_.get_background_times().partial_warming_count.increment();
   co_await warmer.mark_replaced_pages_obsolete(pacing_period_);
   co_return Status();
 }
@@ -192,8 +196,10 @@ Task<Status> Adopter::warm_checkpoints(std::span<Manifest>& manifests, std::vect
     changes.apply_manifest(std::move(manifests.front()));
     manifests = manifests.subspan(1);
   }
+  const TimePoint wait_start_time = get_current_time();
   FSTORE_CO_RETURN_IF_ERROR(co_await filled);
-  co_return co_await warmer.fetch_remaining_pages(changes, deadline);
+  engine_.get_background_times().pack_wait.record_duration(get_current_time() - wait_start_time);
+  co_return co_await warmer.fetch_remaining_pages(changes, deadline, pacing_period_);
 }
 
 }  // namespace fstore

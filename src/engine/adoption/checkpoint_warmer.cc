@@ -12,14 +12,15 @@ namespace {
 
 using Admission = PageCache::Admission;
 
-// Passes that only look pages up take a small part of the time of rebuilding them.
+// Marking pages obsolete and warming merges take these fractions of the time of rebuilding the tables.
 constexpr int kCheckingPeriodDivisor = 8;
+constexpr int kMergePeriodDivisor = 4;
 
 // Gives each page the reference that the primary gave it, and caches it if the content is the same.
 class RebuildSink final : public PageSink {
  public:
-  RebuildSink(const TablePages& pages, PageCache& cache)
-      : expected_pages_(pages.updated), replaced_pages_(pages.obsolete), cache_(cache) {}
+  RebuildSink(const TablePages& pages, PageCache& cache, PageLoader& loader)
+      : expected_pages_(pages.updated), replaced_pages_(pages.obsolete), cache_(cache), loader_(loader) {}
 
   PageReference write_page(std::string_view bytes, PageLifetime lifetime) override {
     if (expected_pages_.empty()) return {};
@@ -37,13 +38,14 @@ class RebuildSink final : public PageSink {
 
  private:
   bool has_hot_row(PageView leaf) {
-    if (!hot_keys_) hot_keys_.emplace(replaced_pages_, cache_);
+    if (!hot_keys_) hot_keys_.emplace(replaced_pages_, loader_);
     return hot_keys_->intersects_range(leaf.get_key(0), leaf.get_key(leaf.get_entry_count() - 1));
   }
 
   std::span<const PageReference> expected_pages_;
   std::span<const PageKey> replaced_pages_;
   PageCache& cache_;
+  PageLoader& loader_;
   const Admission protected_admission_ = cache_.choose_successor_admission(replaced_pages_);
   std::optional<HotKeys> hot_keys_;
 };
@@ -56,8 +58,12 @@ TableDescriptor find_descriptor(const Snapshot& snapshot, const Catalog& changes
 
 }  // namespace
 
-CheckpointWarmer::CheckpointWarmer(const Snapshot& snapshot, PageFetcher& fetcher)
-    : snapshot_(snapshot), fetcher_(fetcher), cache_(fetcher.get_cache()), free_bytes_(cache_.get_free_bytes()) {}
+CheckpointWarmer::CheckpointWarmer(const Snapshot& snapshot, PageFetcher& fetcher, TimePoint disk_deadline)
+    : snapshot_(snapshot),
+      fetcher_(fetcher),
+      new_page_fetcher_(fetcher, disk_deadline),
+      cache_(fetcher.get_cache()),
+      free_bytes_(cache_.get_free_bytes()) {}
 
 Task<> CheckpointWarmer::rebuild_pages(const Catalog& earlier_changes, const Manifest& manifest, const PageList& pages,
                                        Duration pacing_period) {
@@ -65,26 +71,24 @@ Task<> CheckpointWarmer::rebuild_pages(const Catalog& earlier_changes, const Man
   const auto memtables =
       snapshot_.get_frozen_memtables(earlier_changes.checkpoint.point.next_slot.sequence, end_sequence);
   const auto is_missing = [&](const PageReference& page) { return !cache_.contains_page(page.key); };
+  const auto should_skip = [&](const PageReference& page) { return new_page_fetcher_.should_skip_page(page); };
   boost::unordered_flat_set<TableId> tables_without_runs;
   for (const CatalogEntry& entry : manifest.tables) {
     if (entry.descriptor.runs.empty()) tables_without_runs.insert(entry.id);
   }
   Pacer pacer(pages.tables.size(), pacing_period);
   for (const TablePages& table : pages.tables) {
-    if (pacer.count_step()) co_await pacer.end_slice();
-    if (pages.is_merge_step(table) || std::ranges::none_of(table.updated, is_missing)) continue;
-    rebuild_table(find_descriptor(snapshot_, earlier_changes, table.table), collect_table_rows(memtables, table.table),
-                  pages.layout, table, tables_without_runs.contains(table.table));
-  }
-
-  pacer = Pacer(pages.tables.size(), pacing_period / kCheckingPeriodDivisor);
-  for (const TablePages& table : pages.tables) {
-    if (pacer.count_step()) co_await pacer.end_slice();
     obsolete_pages_.insert(obsolete_pages_.end(), table.obsolete.begin(), table.obsolete.end());
-    size_t missing_bytes = 0;
-    for (const PageReference& page : table.updated) missing_bytes += is_missing(page) ? page.get_plain_length() : 0;
+    if (std::ranges::all_of(table.updated, should_skip) && std::ranges::all_of(table.relocated, should_skip)) continue;
+    if (pacer.count_step()) co_await pacer.end_slice();
     const bool is_merge = !table.updated.empty() && tables_without_runs.contains(table.table);
     const bool is_step = pages.is_merge_step(table);
+    if (!is_step && std::ranges::any_of(table.updated, is_missing)) {
+      rebuild_table(find_descriptor(snapshot_, earlier_changes, table.table),
+                    collect_table_rows(memtables, table.table), pages.layout, table, is_merge);
+    }
+    size_t missing_bytes = 0;
+    for (const PageReference& page : table.updated) missing_bytes += is_missing(page) ? page.get_plain_length() : 0;
     if (is_step || (is_merge && (missing_bytes > free_bytes_ || merged_tables_.contains(table.table)))) {
       merged_tables_[table.table] = is_step ? std::nullopt : std::optional(end_sequence);
       for (const PageReference& page : table.updated) new_pages_.insert(page.key);
@@ -108,22 +112,23 @@ void CheckpointWarmer::rebuild_table(TableDescriptor table, std::vector<Row> row
   TableUpdate update(std::move(table), std::move(rows), layout, loader,
                      is_merge ? TableUpdate::Scope::kRunsAndBase : TableUpdate::Scope::kRunsOnly);
   if (!update.load_inputs()) return record_rare_branch("pages fetched because their inputs are not cached");
-  RebuildSink sink(pages, cache_);
+  RebuildSink sink(pages, cache_, loader);
   update.write_pages(sink);
 }
 
-Task<Status> CheckpointWarmer::fetch_remaining_pages(const Catalog& changes, TimePoint deadline) {
+Task<Status> CheckpointWarmer::fetch_remaining_pages(const Catalog& changes, TimePoint deadline,
+                                                     Duration pacing_period) {
   obsolete_page_set_.insert(obsolete_pages_.begin(), obsolete_pages_.end());
   std::erase_if(remaining_pages_, [&](const PageReference& page) { return obsolete_page_set_.contains(page.key); });
   TaskGroup tasks;
-  Future<Status> fetched =
-      tasks.spawn(fetch_new_pages(fetcher_, std::move(remaining_pages_), Admission::kEncoded, deadline));
-  const Status merges_warmed = co_await warm_merged_tables(changes, deadline);
+  Future<PageFetcher::Pages> fetched =
+      tasks.spawn(new_page_fetcher_.fetch_pages(std::move(remaining_pages_), Admission::kEncoded, deadline));
+  const Status merges_warmed = co_await warm_merged_tables(changes, deadline, pacing_period / kMergePeriodDivisor);
   FSTORE_CO_RETURN_IF_ERROR(co_await fetched);
   co_return merges_warmed;
 }
 
-Task<Status> CheckpointWarmer::warm_merged_tables(const Catalog& changes, TimePoint deadline) {
+Task<Status> CheckpointWarmer::warm_merged_tables(const Catalog& changes, TimePoint deadline, Duration pacing_period) {
   const uint64_t begin_sequence = snapshot_.checkpoint.point.next_slot.sequence;
   std::vector<MergedTable> tables;
   for (const auto& [table, end_sequence] : merged_tables_) {
@@ -143,8 +148,8 @@ Task<Status> CheckpointWarmer::warm_merged_tables(const Catalog& changes, TimePo
        snapshot_.get_frozen_memtables(begin_sequence, changes.checkpoint.point.next_slot.sequence)) {
     log_bytes += memtable->get_byte_count();
   }
-  MergeWarmer warmer(fetcher_, new_pages_, obsolete_page_set_, deadline);
-  co_return co_await warmer.warm_tables(std::move(tables), log_bytes);
+  MergeWarmer warmer(new_page_fetcher_, new_pages_, obsolete_page_set_, deadline);
+  co_return co_await warmer.warm_tables(std::move(tables), log_bytes, pacing_period);
 }
 
 Task<> CheckpointWarmer::mark_replaced_pages_obsolete(Duration pacing_period) {

@@ -19,25 +19,28 @@ namespace fstore {
 // costs cache misses, never a wrong answer.
 class CheckpointWarmer {
  public:
-  // `snapshot` has applied the log up to the newest of the checkpoints, and outlives the warmer.
-  CheckpointWarmer(const Snapshot& snapshot, PageFetcher& fetcher);
+  // `snapshot` has applied the log up to the newest of the checkpoints, and outlives the warmer. Pages that a disk
+  // holds are warmed only until `disk_deadline`.
+  CheckpointWarmer(const Snapshot& snapshot, PageFetcher& fetcher, TimePoint disk_deadline = kNoDeadline);
 
   // Called for consecutive checkpoints. `earlier_changes` is the union of the manifests between the snapshot's
   // checkpoint and that of `manifest`, exclusive.
   Task<> rebuild_pages(const Catalog& earlier_changes, const Manifest& manifest, const PageList& pages,
                        Duration pacing_period);
   // `changes` is the union of all the manifests.
-  Task<Status> fetch_remaining_pages(const Catalog& changes, TimePoint deadline);
+  Task<Status> fetch_remaining_pages(const Catalog& changes, TimePoint deadline, Duration pacing_period = {});
+  [[nodiscard]] bool has_skipped_pages() const { return new_page_fetcher_.has_skipped_pages(); }
   // Called after the adoption.
   Task<> mark_replaced_pages_obsolete(Duration pacing_period);
 
  private:
   void rebuild_table(TableDescriptor table, std::vector<Row> rows, const TableLayout& layout, const TablePages& pages,
                      bool is_merge);
-  Task<Status> warm_merged_tables(const Catalog& changes, TimePoint deadline);
+  Task<Status> warm_merged_tables(const Catalog& changes, TimePoint deadline, Duration pacing_period);
 
   const Snapshot& snapshot_;
   PageFetcher& fetcher_;
+  NewPageFetcher new_page_fetcher_;
   PageCache& cache_;
   std::vector<PageReference> remaining_pages_;
   PageKeySet new_pages_;

@@ -4,11 +4,12 @@
 
 namespace fstore {
 
-HotKeys::HotKeys(std::span<const PageKey> pages, const PageCache& cache) {
+HotKeys::HotKeys(std::span<const PageKey> pages, PageLoader& loader) {
   for (const PageKey& key : pages) {
-    PagePointer page = cache.get_page_use(key) == PageCache::PageUse::kHot ? cache.pin_page(key) : nullptr;
-    if (!page || !page->get_view().is_leaf()) continue;
-    const PageView leaf = leaves_.emplace_back(std::move(page))->get_view();
+    if (loader.get_cache().get_page_use(key) != PageCache::PageUse::kHot) continue;
+    const CachedPage* page = loader.peek_entry(key);
+    if (page == nullptr || page->get_kind() != EntryKind::kLeaf) continue;
+    const PageView leaf = page->get_view();
     for (size_t index = 0; index < leaf.get_entry_count(); ++index) keys_.push_back(leaf.get_key(index));
   }
   std::ranges::sort(keys_);

@@ -4,49 +4,27 @@
 
 #include "engine/table/tree_writer.h"
 #include "runtime/base/coverage.h"
+#include "runtime/base/pacer.h"
 
 namespace fstore {
 namespace {
 
 using Admission = PageCache::Admission;
 
-// Every follower pays for these gaps at every checkpoint, so they are smaller than a reader's.
-constexpr size_t kMaxGapBytes = 8 * kKiB;
-// A reader gets a page from a disk almost as quickly by itself. On a saturated disk, waiting longer would only grow the
-// overlay, at the expense of the memory cache.
-constexpr Duration kCachedPageTimeout = 250ms;
 constexpr size_t kMinRecentRowBudgetBytes = kMiB;
 
 }  // namespace
 
-Task<Status> fetch_new_pages(PageFetcher& fetcher, std::vector<PageReference> pages, Admission admission,
-                             TimePoint deadline) {
-  const auto cached =
-      std::ranges::partition(pages, [&](const PageReference& page) { return fetcher.needs_store(page); });
-  std::optional<Future<PageFetcher::Pages>> read;
-  if (!cached.empty()) {
-    read = fetcher.fetch_pages({cached.begin(), cached.end()}, Priority::kBackground, admission, kMaxGapBytes,
-                               std::min(deadline, get_current_time() + kCachedPageTimeout));
-    pages.erase(cached.begin(), cached.end());
-  }
-  if (!pages.empty()) {
-    Future<PageFetcher::Pages> fetch =
-        fetcher.fetch_pages(std::move(pages), Priority::kBackground, admission, kMaxGapBytes);
-    co_await fetch.wait_until_ready(deadline);
-    if (!fetch.is_ready()) co_return make_error(ErrorCode::kUnavailable, "timeout while fetching new pages");
-    FSTORE_CO_RETURN_IF_ERROR(fetch.take_value());
-  }
-  if (read) co_await read->wait_until_ready(deadline);
-  co_return Status();
-}
-
-Task<Status> MergeWarmer::warm_tables(std::vector<MergedTable> tables, size_t recent_row_budget_bytes) {
+Task<Status> MergeWarmer::warm_tables(std::vector<MergedTable> tables, size_t recent_row_budget_bytes,
+                                      Duration pacing_period) {
   record_rare_branch("merge warmed leaf by leaf");
   std::vector<std::vector<NewSubtree>> leaves(tables.size());
   FSTORE_CO_RETURN_IF_ERROR(co_await find_new_leaves(tables, leaves));
+  Pacer pacer(tables.size(), pacing_period);
   for (size_t index = 0; index < tables.size(); ++index) {
-    warm_leaves(tables[index], leaves[index]);
-    co_await yield_to_executor();
+    if (pacer.count_step()) co_await pacer.end_slice();
+    std::erase_if(leaves[index], [&](const NewSubtree& leaf) { return fetcher_.should_skip_page(leaf.subtree.page); });
+    if (!leaves[index].empty()) warm_leaves(tables[index], leaves[index]);
   }
 
   size_t budget_bytes = std::max(recent_row_budget_bytes, kMinRecentRowBudgetBytes);
@@ -57,10 +35,11 @@ Task<Status> MergeWarmer::warm_tables(std::vector<MergedTable> tables, size_t re
     warm_leaves_.push_back(leaf);
   }
   TaskGroup tasks;
-  Future<Status> hot = tasks.spawn(fetch_new_pages(fetcher_, std::move(hot_leaves_), Admission::kEncoded, deadline_));
-  FSTORE_CO_RETURN_IF_ERROR(
-      co_await fetch_new_pages(fetcher_, std::move(warm_leaves_), Admission::kProbation, deadline_));
-  co_return co_await hot;
+  Future<PageFetcher::Pages> hot =
+      tasks.spawn(fetcher_.fetch_pages(std::move(hot_leaves_), Admission::kEncoded, deadline_));
+  FSTORE_CO_RETURN_IF_ERROR(co_await fetcher_.fetch_pages(std::move(warm_leaves_), Admission::kProbation, deadline_));
+  FSTORE_CO_RETURN_IF_ERROR(co_await hot);
+  co_return Status();
 }
 
 // Fetches the new interior pages of all tables together.
@@ -74,11 +53,16 @@ Task<Status> MergeWarmer::find_new_leaves(const std::vector<MergedTable>& tables
   for (size_t index = 0; index < tables.size(); ++index) add_node({tables[index].new_base}, index);
   while (!parents.is_empty()) {
     const std::vector<NewSubtree> batch = parents.take_batch();
-    PageLoader loader(fetcher_, PageLoader::Mode::kBackground);
-    for (const NewSubtree& parent : batch) loader.find_page(parent.subtree.page);
-    if (loader.has_missing_pages()) FSTORE_CO_RETURN_IF_ERROR(co_await loader.fetch_missing_pages(deadline_));
+    std::vector<PageReference> references;
+    for (const NewSubtree& parent : batch) references.push_back(parent.subtree.page);
+    PageFetcher::Pages pages = co_await fetcher_.fetch_pages(std::move(references), Admission::kEncoded, deadline_);
+    FSTORE_CO_RETURN_IF_ERROR(pages);
+    PageLoader loader(fetcher_.get_page_fetcher(), PageLoader::Mode::kBackground);
+    for (PagePointer& page : *pages) loader.pin_page(std::move(page));
     for (const NewSubtree& parent : batch) {
-      visit_children(parent.get_node(), loader.find_page(parent.subtree.page), [&](const TreeNode& child) {
+      const PageView page = loader.peek_page(parent.subtree.page);
+      if (!page) continue;
+      visit_children(parent.get_node(), page, [&](const TreeNode& child) {
         if (new_pages_.contains(child.subtree.page.key)) add_node(child, parent.context);
       });
     }
@@ -99,7 +83,7 @@ void MergeWarmer::visit_input_leaves(const Tree& tree, bool is_run, PageLoader& 
 }
 
 void MergeWarmer::warm_leaves(const MergedTable& table, std::span<const NewSubtree> leaves) {
-  PageLoader loader(fetcher_, PageLoader::Mode::kBackground);
+  PageLoader loader(fetcher_.get_page_fetcher(), PageLoader::Mode::kBackground);
   std::vector<PageKey> old_leaves;
   const auto collect_rows = [&](const Tree& tree, bool is_run) {
     std::vector<Row> rows;
@@ -112,7 +96,7 @@ void MergeWarmer::warm_leaves(const MergedTable& table, std::span<const NewSubtr
   std::vector<Row> recent_rows = table.logged_rows;
   for (const Tree& run : table.old_table.runs) recent_rows = merge_rows(recent_rows, collect_rows(run, true));
   const std::vector<Row> base_rows = collect_rows(table.old_table.base, false);
-  const HotKeys hot_keys(old_leaves, cache_);
+  const HotKeys hot_keys(old_leaves, loader);
   const Admission hot_admission = cache_.choose_successor_admission(old_leaves);
 
   std::string bytes;
@@ -123,9 +107,13 @@ void MergeWarmer::warm_leaves(const MergedTable& table, std::span<const NewSubtr
     std::erase_if(rows, [](const Row& row) { return row.is_deleted; });
     if (rows.empty() || cache_.contains_page(reference.key)) continue;
     const bool is_hot = hot_keys.intersects_range(rows.front().key, rows.back().key);
+    const bool is_optional = cache_.get_free_bytes() == 0 && !loader.needs_store(reference);
+    if (is_optional && !is_hot) continue;
     build_leaf_page(rows, bytes);
     if (bytes.size() == reference.get_plain_length() && compute_hash(bytes) == reference.key.checksum) {
       cache_.insert_page(CachedPage::create(reference.key, bytes), is_hot ? hot_admission : Admission::kProbation);
+    } else if (is_optional) {
+      continue;
     } else if (is_hot) {
       hot_leaves_.push_back(reference);
     } else if (!node.select_rows(base_rows).empty()) {

@@ -7,16 +7,13 @@
 
 #include "cache/fetch/page_loader.h"
 #include "engine/adoption/hot_keys.h"
+#include "engine/adoption/new_page_fetcher.h"
 #include "engine/core/snapshot.h"
 #include "engine/table/tree_walker.h"
 
 namespace fstore {
 
 using PageKeySet = boost::unordered_flat_set<PageKey>;
-
-// Fetches pages for an adoption. Fails with kUnavailable at `deadline`.
-Task<Status> fetch_new_pages(PageFetcher& fetcher, std::vector<PageReference> pages, PageCache::Admission admission,
-                             TimePoint deadline);
 
 struct MergedTable {
   TableDescriptor old_table;  // With only the runs that were merged.
@@ -30,18 +27,22 @@ struct MergedTable {
 // checksum then matches. Otherwise it is fetched if it holds a row of a local base leaf or of a hot run leaf. A leaf
 // that holds only rows which were local because they were written recently is fetched within a byte budget, since one
 // scattered write would otherwise cost a whole leaf.
+//
+// Without spare memory, a leaf that a disk holds is only rebuilt, and only if it is hot: fetching it would cost more
+// device reads than it saves. See journal/adoption-lag.md.
 class MergeWarmer {
  public:
   // The sets hold the pages that the merges wrote and replaced, and outlive the warmer.
-  MergeWarmer(PageFetcher& fetcher, const PageKeySet& new_pages, const PageKeySet& obsolete_pages, TimePoint deadline)
+  MergeWarmer(NewPageFetcher& fetcher, const PageKeySet& new_pages, const PageKeySet& obsolete_pages,
+              TimePoint deadline)
       : fetcher_(fetcher),
-        cache_(fetcher.get_cache()),
+        cache_(fetcher.get_page_fetcher().get_cache()),
         new_pages_(new_pages),
         obsolete_pages_(obsolete_pages),
         deadline_(deadline) {}
 
   // Called once.
-  Task<Status> warm_tables(std::vector<MergedTable> tables, size_t recent_row_budget_bytes);
+  Task<Status> warm_tables(std::vector<MergedTable> tables, size_t recent_row_budget_bytes, Duration pacing_period);
 
  private:
   using NewSubtree = PendingNode<size_t>;  // With the index of its table.
@@ -51,7 +52,7 @@ class MergeWarmer {
                           absl::FunctionRef<void(const PageKey&)> visit);
   void warm_leaves(const MergedTable& table, std::span<const NewSubtree> leaves);
 
-  PageFetcher& fetcher_;
+  NewPageFetcher& fetcher_;
   PageCache& cache_;
   const PageKeySet& new_pages_;
   const PageKeySet& obsolete_pages_;

@@ -2,6 +2,7 @@
 
 #include "engine/core/duration_statistics.h"
 #include "runtime/base/mutex.h"
+#include "runtime/metrics/counter.h"
 
 namespace fstore {
 
@@ -33,9 +34,11 @@ class AdoptionStatistics {
 // The durations of the work that prepares the engine's snapshots, recorded by the components that do it.
 struct BackgroundTimes {
   DurationStatistics prepare;       // Adoption's whole first phase: reading manifests, warming pages and the plan.
+  DurationStatistics pack_wait;     // The part of it that only waits for the new packs to reach the disks.
   DurationStatistics plan;          // AdoptionPlan::prepare() alone.
   DurationStatistics catalog_load;  // A start from the full catalog.
   DurationStatistics checkpoint;    // On the primary, from a frozen memtable to the published root.
+  Counter partial_warming_count;    // First phases that left pages on a disk to the readers, for lack of time.
 };
 
 }  // namespace fstore

@@ -105,6 +105,10 @@ InfoSection describe_adoption(const Engine& engine, const NodeCondition& conditi
                          "Time that adoption's second phase holds the writer lock.");
   section.add_statistics("adoption_prepare", times.prepare.get_summary(),
                          "Time of adoption's first phase: reading manifests, warming pages and planning.");
+  section.add_number("adoptions_partly_warmed_total", times.partial_warming_count.get_value(),
+                     "Adoptions that had no time to warm all the new pages that a disk holds.");
+  section.add_duration("adoption_pack_wait_us_total", times.pack_wait.get_summary().total,
+                       "The part of the first phase that only waits for the new packs to reach the disks.");
   section.add_duration("adoption_plan_us_total", times.plan.get_summary().total,
                        "The part of the first phase that builds the plan.");
   section.add_duration("catalog_load_us", times.catalog_load.get_summary().last,

@@ -133,6 +133,53 @@ TEST_F(AdopterTest, AdoptsWithoutPageList) {
   EXPECT_EQ(scan_table(1, "t"), scan_table(0, "t"));
 }
 
+// The follower is two checkpoints behind, and its adoption executor is so slow that warming either takes 2 s.
+class StarvedAdopterTest : public AdopterTest {
+ protected:
+  static constexpr size_t kTableCount = 2560;
+
+  static std::string get_table_name(size_t index) { return fmt::format("table{}", index); }
+
+  void starve_adoption_behind_two_checkpoints() {
+    get_node(1).pause_executor(ExecutorRole::kAdoption);
+    for (size_t index = 0; index < 2 * kTableCount;) {
+      Transaction transaction;
+      for (size_t count = 0; count < kTableCount; ++count, ++index) {
+        transaction.push_back({Mutation::Type::kCreateTable, get_table_name(index)});
+        transaction.push_back({Mutation::Type::kPutRow, get_table_name(index), "key", "value"});
+      }
+      get_cluster().get_scheduler().wait_for_future(
+          get_node(0).get_node().submit_write(1, std::move(transaction), kAnyTerm));
+      wait_for_checkpoint();
+    }
+    get_node(1).get_executor(ExecutorRole::kAdoption).set_preemption([] { return 200ms; });
+    get_node(1).resume_executor(ExecutorRole::kAdoption);
+  }
+  bool has_follower_caught_up() { return get_snapshot(1)->checkpoint == get_snapshot(0)->checkpoint; }
+  uint64_t get_partial_warming_count() {
+    return get_engine(1).get_background_times().partial_warming_count.get_value();
+  }
+};
+
+TEST_F(StarvedAdopterTest, NodeWithDiskStopsWarmingToCatchUp) {
+  start_cluster();
+  get_node(1).attach_disk(64 * kMiB);
+  restart_node(1);
+  run_for(2s);
+  starve_adoption_behind_two_checkpoints();
+  ASSERT_TRUE(run_until([&] { return has_follower_caught_up(); }, 2s));
+  EXPECT_EQ(get_partial_warming_count(), 1);
+  expect_table_is_warm(get_table_name(2 * kTableCount - 1));
+}
+
+TEST_F(StarvedAdopterTest, NodeWithoutDiskWarmsEveryPage) {
+  start_cluster();
+  starve_adoption_behind_two_checkpoints();
+  ASSERT_TRUE(run_until([&] { return has_follower_caught_up(); }));
+  EXPECT_EQ(get_partial_warming_count(), 0);
+  expect_table_is_warm(get_table_name(2 * kTableCount - 1));
+}
+
 // The follower cannot rebuild the new pages of "t", and has no page of "other".
 class ColdAdopterTest : public AdopterTest {
  protected:

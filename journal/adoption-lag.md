@@ -1,0 +1,52 @@
+# Busy followers fell behind
+
+**Problem.** In a fleet, followers on machines that were over 75% busy fell [4 to 7 checkpoints behind](fleet-benchmark.md#with-holdings) without any fault.
+
+## Where the time went
+
+A temporary trace recorded the wall time, CPU time and run delay of each step. One follower with 4 CPUs, 12 GiB of JSON rows behind 1 GiB and 70,000 reads/s,
+on a virtual machine with 8 cores; a usual adoption and a slow one, in ms:
+
+| Step | Wall; CPU; waiting for a CPU | The same in a slow one |
+| --- | --- | --- |
+| Reading manifests | 36; 2; 2 | 44; 4; 14 |
+| Rebuilding 3,800 tables | 374; 96; 129 | 707; 114; 460 |
+| Waiting for the new packs | 0 | 33 |
+| Interior pages and leaves of 35 merges | 78; 22; 53 | 65; 22; 39 |
+| Waiting for 1,100 to 1,600 pages from the disk | 20 | 584 |
+| Rows, the plan, obsolete pages | 93; 25; 24 | 92; 18; 38 |
+
+Nothing blocks the thread. It needs 0.15 s of CPU time per checkpoint, and beside a saturated reader it gets a quarter of a CPU, so that takes 0.6 s. The
+waits for the store, the packs and the disk come on top, one after the other. On a machine that is a third slower the sum exceeds the checkpoint interval. An
+adoption of two checkpoints then does twice the work, so nothing made the node catch up before the warming timeout of 10 s. The wait for the disk had a limit of
+250 ms, but the stalled thread enforced it, and interior pages had none.
+
+## What warming is worth when a disk has the pages
+
+Device reads per read and adoption's CPU time per read in [the model](memory-tiers.md#method), each change by itself. The CPU times vary by 0.3 µs.
+
+| | Device reads | µs |
+| --- | --- | --- |
+| Before | 0.559 | 3.2 |
+| No warming | 0.937 | 0.5 |
+| Every page is read from the disk instead of being rebuilt | 0.547 | 4.0 |
+| Every rebuilt page is compressed at once | 0.547 | 3.8 |
+| No fetch of runs whose inputs were evicted | 0.573 | 2.6 |
+| That, and only tables whose replaced pages were hit are rebuilt | 0.599 | 2.6 |
+| No leaves of merges | 0.567 | 2.7 |
+| Only their hot leaves | 0.556 | 2.9 |
+| **Only their hot leaves, and only if they can be rebuilt (chosen)** | 0.551 | 2.6 |
+
+I had expected that a node with a disk could do without warming. But every get probes the runs of its table, and a leaf takes several misses to be admitted,
+so each run that is not warmed costs four device reads. Fetching the leaves of merges, on the other hand, did harm: one hit on a run's leaf made all the base
+leaves that its rows are scattered over count as hot, and they displaced better entries.
+
+## The bound
+
+Pages that a disk holds are warmed until 750 ms after the adoption's start, and then left to the readers. One deadline covers rebuilding, interior pages
+and fetches, however many checkpoints the adoption spans. What remains per checkpoint is an eighth of the work. Pages that only the store has are awaited as before.
+
+| Rejected | Why |
+| --- | --- |
+| A higher priority | It doubles the thread's share, which moves the threshold and bounds nothing |
+| No warming while behind | A node at the threshold would alternate between all and nothing |
