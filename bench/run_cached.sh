@@ -28,6 +28,7 @@ bench_options=("$@")
 [[ " $* " == *" --duration"* ]] || bench_options+=(--duration 60s)
 
 # With enough cores, each thread that serves or sends reads gets its own, and everything else shares the rest.
+export FSTORE_CREATE_HISTORY=${FSTORE_CREATE_HISTORY:-0} # Bounds the store.
 cluster_options=(--router-port 0)
 generator_cpu=$((2 * follower_count))
 shared_cpu=$((generator_cpu + (11 * follower_count + 7) / 8))

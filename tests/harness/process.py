@@ -20,6 +20,8 @@ def build_environment() -> dict[str, str]:
         if not name.startswith("AWS_") and not name.lower().endswith("_proxy")
     }
     inherited["AWS_EC2_METADATA_DISABLED"] = "true"
+    # A history would keep the log from being collected. Earlier releases ignore the variable.
+    inherited.setdefault("FSTORE_CREATE_HISTORY", "0")
     return inherited | {"AWS_ACCESS_KEY_ID": ACCESS_KEY, "AWS_SECRET_ACCESS_KEY": SECRET_KEY, "AWS_REGION": "us-east-1"}
 
 

@@ -102,6 +102,18 @@ Result<std::vector<PrimaryReply>> DatabaseClient::call_primary_once(std::string_
   return exchange_commands(*connection, commands, reply_count).map_error(name_primary);
 }
 
+Status DatabaseClient::check_rights_once(const std::vector<std::string_view>& command) {
+  std::string commands;
+  client::append_command(commands, {"MULTI"});
+  client::append_command(commands, command);
+  client::append_command(commands, {"DISCARD"});
+  const Result<std::vector<PrimaryReply>> replies = call_primary_once(commands, 3);
+  FSTORE_RETURN_IF_ERROR(replies);
+  const std::string& error = (*replies)[1].error;
+  if (error.starts_with("NOPERM")) return make_error(ErrorCode::kPermissionDenied, "the primary replied {}", error);
+  return {};
+}
+
 Result<std::string> DatabaseClient::find_primary_address() {
   return retry_request([&] { return connect_to_primary().map(&client::BlockingClient::get_address); });
 }

@@ -78,6 +78,8 @@ class DatabaseClient {
   Result<std::vector<PrimaryReply>> call_primary(std::string_view commands, size_t reply_count);
   // The same, without retries.
   Result<std::vector<PrimaryReply>> call_primary_once(std::string_view commands, size_t reply_count);
+  // Fails with kPermissionDenied if the primary would refuse the write `command` to this user. It has no effect.
+  Status check_rights_once(const std::vector<std::string_view>& command);
 
  private:
   static constexpr int kMaxCorruptCount = 6;

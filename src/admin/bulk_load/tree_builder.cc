@@ -6,20 +6,20 @@
 
 namespace fstore {
 
-void TreeBuilder::add_row(std::string_view key, std::string_view value) {
+void TreeBuilder::add_row(std::string_view key, std::string_view value, bool is_deleted) {
   const size_t stored_size = get_stored_size(Row{key, value});
   if (leaf_bytes_ + stored_size > page_bytes_) write_leaf();
   leaf_bytes_ += stored_size;
   ++row_count_;
   if (stored_size > page_bytes_) {
-    rows_.push_back({key, value});
+    rows_.push_back({key, value, is_deleted});
     write_leaf();
     return;
   }
   if (rows_.empty()) row_bytes_.reserve(page_bytes_);
   const size_t offset = row_bytes_.size();
   const char* copy = row_bytes_.append(key).append(value).data() + offset;
-  rows_.push_back({{copy, key.size()}, {copy + key.size(), value.size()}});
+  rows_.push_back({{copy, key.size()}, {copy + key.size(), value.size()}, is_deleted});
 }
 
 void TreeBuilder::add_fragment(TreeFragment fragment) {

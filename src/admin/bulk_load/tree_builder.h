@@ -30,7 +30,8 @@ class TreeBuilder {
   explicit TreeBuilder(PageSink& sink, size_t page_bytes = TableLayout().page_bytes)
       : sink_(sink), page_bytes_(page_bytes) {}
 
-  void add_row(std::string_view key, std::string_view value);
+  // With a deletion, the tree can only be a run.
+  void add_row(std::string_view key, std::string_view value, bool is_deleted = false);
   // Links the pages of `fragment` into the tree without reading them.
   void add_fragment(TreeFragment fragment);
 

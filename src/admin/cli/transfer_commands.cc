@@ -4,11 +4,11 @@
 
 #include <memory>
 
-#include "admin/cli/client_options.h"
-#include "admin/cli/interrupt.h"
+#include "admin/cli/database_options.h"
 #include "admin/cli/options.h"
 #include "admin/transfer/exporter.h"
 #include "admin/transfer/importer.h"
+#include "admin/transfer/restorer.h"
 #include "storage/object_store/credentials.h"
 
 namespace fstore {
@@ -19,11 +19,6 @@ using transfer::FileFormat;
 
 constexpr size_t kMaxThreadCount = 256;
 constexpr size_t kMaxDefaultThreadCount = 16;
-
-struct ConnectionArguments {
-  DatabaseClientOptions database;
-  client::ClientOptions client;
-};
 
 struct ImportArguments {
   ConnectionArguments connection;
@@ -37,6 +32,11 @@ struct ExportArguments {
   transfer::ExportOptions options;
 };
 
+struct RestoreArguments {
+  ConnectionArguments connection;
+  transfer::RestoreOptions options;
+};
+
 template <typename Target, typename Choice>
 CLI::Option* add_choice_option(CLI::App& command, const std::string& name, Target& target,
                                const std::map<std::string, Choice>& choices, const std::string& description) {
@@ -47,22 +47,16 @@ CLI::Option* add_choice_option(CLI::App& command, const std::string& name, Targe
       ->transform(CLI::IsMember(names, CLI::ignore_case));
 }
 
-void add_connection_options(CLI::App& command, ConnectionArguments& arguments) {
-  add_store_option(command, arguments.database.store.url);
-  add_duration_option(command, "--retry-timeout", arguments.database.retry_timeout,
-                      "How long to retry a request while the store or the primary is unavailable");
-  add_client_options(command, arguments.client);
+void add_temporary_directory_option(CLI::App& command, std::string& directory, const std::string& description) {
+  if (std::string path = get_environment_variable("TMPDIR"); !path.empty()) directory = path;
+  command.add_option("--temp-dir", directory, description)->type_name("DIR")->capture_default_str();
 }
 
-int run_with_database(ConnectionArguments arguments, absl::FunctionRef<Status(DatabaseClient&)> run_command) {
-  const Status status = client::Connector::create(arguments.client)
-                            .and_then([&](const client::Connector& connector) {
-                              arguments.database.connector = connector;
-                              return DatabaseClient::open(arguments.database, install_interrupt_handlers());
-                            })
-                            .and_then([&](const auto& database) { return run_command(*database); });
-  if (!status) spdlog::error("{}", status.error().message);
-  return status ? EXIT_SUCCESS : EXIT_FAILURE;
+void add_replace_option(CLI::App& command, ExistingTables& existing_tables, const std::string& description) {
+  const auto store_flag = [&existing_tables](int64_t count) {
+    existing_tables = count > 0 ? ExistingTables::kReplace : ExistingTables::kRefuse;
+  };
+  command.add_flag_function("--replace", store_flag, description);
 }
 
 Status run_import(DatabaseClient& database, const ImportArguments& arguments) {
@@ -109,15 +103,13 @@ void add_input_options(CLI::App& command, transfer::InputOptions& input) {
 
 void add_resource_options(CLI::App& command, transfer::ImportOptions& options) {
   options.max_thread_count = std::min(count_usable_cpus(), kMaxDefaultThreadCount);
-  if (std::string path = get_environment_variable("TMPDIR"); !path.empty()) options.temporary_directory = path;
   add_size_option(command, "--memory-limit", options.memory_limit, "Memory for sorting and uploading",
                   transfer::ImportOptions::kMinMemoryPerThread);
   command.add_option("--threads", options.max_thread_count, "Threads, as far as each gets 48MiB")
       ->check(CLI::Range(size_t{1}, kMaxThreadCount))
       ->capture_default_str();
-  command.add_option("--temp-dir", options.temporary_directory, "Holds a temporary file of about the input's size")
-      ->type_name("DIR")
-      ->capture_default_str();
+  add_temporary_directory_option(command, options.temporary_directory,
+                                 "Holds a temporary file of about the input's size");
   command
       .add_option("--resume-dir", options.resume_directory,
                   "Keep that file and a journal here, so that the same command continues after a failure")
@@ -132,12 +124,8 @@ void add_import_command(CLI::App& app, int& exit_code) {
   CLI::App& command = *app.add_subcommand("import", "Create tables from CSV or JSON Lines files, all or nothing");
   add_connection_options(command, arguments->connection);
   add_input_options(command, options.input);
-  command.add_flag_function(
-      "--replace",
-      [&options](int64_t count) {
-        options.existing_tables = count > 0 ? ExistingTables::kReplace : ExistingTables::kRefuse;
-      },
-      "Replace existing tables of the same names, with all their rows");
+  add_replace_option(command, options.existing_tables,
+                     "Replace existing tables of the same names, with all their rows");
   add_choice_option<DuplicatePolicy, DuplicatePolicy>(command, "--on-duplicate", options.duplicate_policy,
                                                       {{"error", DuplicatePolicy::kRefuse},
                                                        {"first", DuplicatePolicy::kKeepFirst},
@@ -166,9 +154,20 @@ void add_import_command(CLI::App& app, int& exit_code) {
   });
 }
 
+void add_source_options(CLI::App& command, transfer::SourceOptions& options) {
+  command.add_option("--prefix", options.prefix, "Only the tables whose names start with this");
+  add_target_options(command, options.target);
+  command.add_option("--threads", options.thread_count, "Parts of 4 MiB that are processed at a time")
+      ->check(CLI::Range(size_t{1}, kMaxThreadCount))
+      ->capture_default_str();
+  add_temporary_directory_option(command, options.temporary_directory, "Holds the rows that are replayed from the log");
+  add_duration_option(command, "--lease", options.lease_duration,
+                      "How long the store keeps the pages of a dead or paused " + command.get_name(), 1s);
+}
+
 Status run_export(DatabaseClient& database, const transfer::ExportOptions& options) {
   return transfer::export_tables(database, options).map([&](const transfer::ExportSummary& summary) {
-    if (summary.table_count == 0) spdlog::warn("no table's name starts with \"{}\"", options.prefix);
+    if (summary.table_count == 0) spdlog::warn("no table's name starts with \"{}\"", options.source.prefix);
     spdlog::info("exported {} rows in {} tables at position {}", summary.row_count, summary.table_count,
                  summary.position);
   });
@@ -179,18 +178,13 @@ void add_export_command(CLI::App& app, int& exit_code) {
   transfer::ExportOptions& options = arguments->options;
   CLI::App& command = *app.add_subcommand("export", "Write a consistent copy of tables as CSV or JSON Lines");
   add_connection_options(command, arguments->connection);
-  command.add_option("--prefix", options.prefix, "Only the tables whose names start with this");
+  add_source_options(command, options.source);
   command.add_option("--output", options.output_path, "It appears when complete. Default: standard output")
       ->type_name("FILE");
   const CLI::Option* format =
       add_choice_option(command, "--format", options.format,
                         std::map<std::string, FileFormat>{{"csv", FileFormat::kCsv}, {"jsonl", FileFormat::kJsonLines}},
                         "Default: csv for FILE.csv, otherwise jsonl");
-  command.add_option("--threads", options.thread_count, "Parts of 4 MiB that are read and encoded at a time")
-      ->check(CLI::Range(size_t{1}, kMaxThreadCount))
-      ->capture_default_str();
-  add_duration_option(command, "--lease", options.lease_duration,
-                      "How long the store keeps the pages of a dead or paused export", 1s);
   command.callback([arguments, format, &exit_code] {
     const std::optional<FileFormat> implied_format = transfer::find_format_by_extension(arguments->options.output_path);
     if (format->count() == 0 && implied_format) arguments->options.format = *implied_format;
@@ -200,11 +194,44 @@ void add_export_command(CLI::App& app, int& exit_code) {
   });
 }
 
+Status run_restore(DatabaseClient& database, const transfer::RestoreOptions& options) {
+  return transfer::restore_tables(database, options).map([](const transfer::RestoreSummary& summary) {
+    const transfer::ImportSummary& import = summary.import;
+    fmt::print(
+        "restored {} rows in {} tables from position {} {} position {}{}\n", import.row_count, import.table_count,
+        summary.source_position, import.commit.is_repeated ? "at or before" : "at", import.commit.position,
+        summary.dropped_table_count > 0 ? fmt::format(", and dropped {} other tables", summary.dropped_table_count)
+                                        : "");
+  });
+}
+
+void add_restore_command(CLI::App& app, int& exit_code) {
+  auto arguments = std::make_shared<RestoreArguments>();
+  transfer::RestoreOptions& options = arguments->options;
+  CLI::App& command = *app.add_subcommand("restore", "Bring back tables as of a past position or time, all or nothing");
+  add_connection_options(command, arguments->connection);
+  add_source_options(command, options.source);
+  command.add_option_function<std::string>(
+      "--rename-prefix", [&options](const std::string& prefix) { options.new_prefix = prefix; },
+      "Takes the place of --prefix in the restored names");
+  add_replace_option(command, options.existing_tables,
+                     "Replace or drop every current table with the prefix of the restored names");
+  command.footer(R"(Examples:
+  fstore restore --store http://127.0.0.1:7400/fstore --prefix acme: --position 4711 --rename-prefix acme-old:
+  fstore restore --store http://127.0.0.1:7400/fstore --prefix acme: --at 2026-03-01T14:30:00Z --replace)");
+  command.callback([arguments, &exit_code] {
+    if (!arguments->options.source.target.is_past()) throw CLI::RequiredError("--position or --at");
+    exit_code = run_with_database(arguments->connection,
+                                  [&](DatabaseClient& database) { return run_restore(database, arguments->options); });
+  });
+}
+
 }  // namespace
 
 void add_transfer_commands(CLI::App& app, int& exit_code) {
   add_import_command(app, exit_code);
   add_export_command(app, exit_code);
+  add_restore_command(app, exit_code);
 }
 
 }  // namespace fstore

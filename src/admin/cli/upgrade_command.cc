@@ -2,13 +2,11 @@
 
 #include <spdlog/spdlog.h>
 
-#include <random>
-
 #include "admin/cli/client_options.h"
 #include "admin/cli/options.h"
+#include "admin/cli/root_update.h"
 #include "admin/status/format_support.h"
 #include "storage/metadata/format_upgrade.h"
-#include "storage/metadata/store_checker.h"
 #include "storage/object_store/s3_client.h"
 
 namespace fstore {
@@ -20,24 +18,6 @@ struct UpgradeOptions {
   std::vector<std::string> node_addresses;
   Duration timeout = 10s;
 };
-
-Task<Status> check_store_and_raise_format(ObjectStore& store, ErrorReporter& errors, Term term, Duration timeout) {
-  RootTracker roots(store, errors);
-  StoreChecker checker(store, roots, errors, timeout, std::random_device()());
-  co_await checker.run(true);
-  if (checker.get_violation()) co_return tl::unexpected(*checker.get_violation());
-  co_return co_await raise_stored_format(roots, term, kNewestStoredFormat);
-}
-
-Task<Status> update_root(ObjectStore& store, Term term, Duration timeout) {
-  ErrorReporter errors;
-  TaskGroup tasks;
-  Future<Status> raised = tasks.spawn(check_store_and_raise_format(store, errors, term, timeout));
-  co_await raised.wait_until_ready(get_current_time() + timeout);
-  if (raised.is_ready()) co_return raised.take_value();
-  co_return make_error(ErrorCode::kUnavailable, "timeout after {}; the format may still be raised. {}",
-                       format_duration(timeout), errors.get_recent_error(get_current_time()));
-}
 
 Status upgrade_database(UpgradeOptions options) {
   Result<client::Connector> connector = client::Connector::create(options.client);
@@ -57,7 +37,10 @@ Status upgrade_database(UpgradeOptions options) {
     return {};
   }
   FSTORE_RETURN_IF_ERROR(monitoring::check_format_support(sample, kNewestStoredFormat));
-  FSTORE_RETURN_IF_ERROR(runner.run_task(update_root(**store, root.term, options.timeout)));
+  const auto raise_format = [&](RootTracker& roots) {
+    return raise_stored_format(roots, root.term, kNewestStoredFormat);
+  };
+  FSTORE_RETURN_IF_ERROR(runner.run_task(update_root_setting(**store, "format", options.timeout, raise_format)));
   fmt::print("raised the stored format of database {:016x} from {} to {}\n", root.database_id,
              fmt::underlying(root.stored_format), fmt::underlying(kNewestStoredFormat));
   return {};

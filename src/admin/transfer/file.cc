@@ -13,6 +13,14 @@ Result<File> File::open_file(const std::string& path, int flags, mode_t mode) {
   return file;
 }
 
+Result<File> File::create_temporary(const std::string& directory) {
+  std::string path = directory + "/fstore-XXXXXX";
+  File file({}, "a temporary file in " + directory + " (--temp-dir)");
+  file.descriptor_ = FileDescriptor(mkostemp(path.data(), O_CLOEXEC));
+  if (!file.descriptor_.is_open() || unlink(path.c_str()) != 0) return file.make_errno_error("create");
+  return file;
+}
+
 uint64_t File::get_size() const {
   struct stat status{};
   return fstat(get_descriptor(), &status) == 0 && S_ISREG(status.st_mode) ? static_cast<uint64_t>(status.st_size) : 0;

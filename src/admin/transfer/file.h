@@ -17,6 +17,8 @@ class File {
   File(FileDescriptor descriptor, std::string name) : descriptor_(std::move(descriptor)), name_(std::move(name)) {}
 
   static Result<File> open_file(const std::string& path, int flags, mode_t mode = 0600);
+  // It has no name, so it disappears with the process.
+  static Result<File> create_temporary(const std::string& directory);
 
   [[nodiscard]] int get_descriptor() const { return descriptor_.get(); }
   [[nodiscard]] const std::string& get_name() const { return name_; }

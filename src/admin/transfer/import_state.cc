@@ -57,12 +57,9 @@ Status check_receipt_is_absent(const std::string& directory) {
 
 Result<std::unique_ptr<ImportState>> ImportState::create_temporary(const std::string& directory) {
   std::unique_ptr<ImportState> state(new ImportState);
-  std::string path = directory + "/fstore-import-XXXXXX";
-  File& file = state->run_file_.file;
-  file = File({}, "a temporary file in " + directory + " (--temp-dir)");
-  FileDescriptor descriptor(mkostemp(path.data(), O_CLOEXEC));
-  if (!descriptor.is_open() || unlink(path.c_str()) != 0) return file.make_errno_error("create");
-  file = File(std::move(descriptor), file.get_name());
+  Result<File> file = File::create_temporary(directory);
+  FSTORE_RETURN_IF_ERROR(file);
+  state->run_file_.file = std::move(*file);
   return state;
 }
 

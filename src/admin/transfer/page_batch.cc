@@ -24,14 +24,22 @@ std::vector<PackRange> plan_ranges(const std::vector<PageReference>& pages) {
 
 }  // namespace
 
-Result<PageBatch> PageBatch::read_pages(DatabaseClient& database, const std::vector<PageReference>& pages) {
+Result<PageBatch> PageBatch::read_pages(const TableSource& source, std::vector<PageReference> pages) {
+  DatabaseClient& database = source.get_database();
+  PageBatch batch;
+  for (const PageReference& page : pages) {
+    if (!PageFile::has_page(page)) continue;
+    const Result<SharedBytes> bytes = source.get_page_file().read_page(page);
+    FSTORE_RETURN_IF_ERROR(bytes);
+    batch.pages_.insert_or_assign(page.key, PageView(batch.buffers_.emplace_back(*bytes)->data()));
+  }
+  std::erase_if(pages, PageFile::has_page);
   const std::vector<PackRange> ranges = plan_ranges(pages);
   const auto start_read = [&](const PackRange& range) {
     return database.get_store().get_object({get_pack_key(range.pages.front().pack), range.bytes});
   };
   std::vector<Future<Result<StoredObject>>> objects;
   std::ranges::transform(ranges, std::back_inserter(objects), start_read);
-  PageBatch batch;
   for (size_t index = 0; index < ranges.size(); ++index) {
     int attempt_count = 0;
     FSTORE_RETURN_IF_ERROR(database.retry_request([&] {

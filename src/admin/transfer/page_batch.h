@@ -3,15 +3,15 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <vector>
 
-#include "admin/bulk_load/database_client.h"
+#include "admin/transfer/table_source.h"
 #include "cache/fetch/pack_ranges.h"
 
 namespace fstore::transfer {
 
-// Verified pages, read straight from the store with few and parallel requests.
+// Verified pages, read straight from the store with few and parallel requests, or from the source's page file.
 class PageBatch {
  public:
-  static Result<PageBatch> read_pages(DatabaseClient& database, const std::vector<PageReference>& pages);
+  static Result<PageBatch> read_pages(const TableSource& source, std::vector<PageReference> pages);
 
   // Requires that `page` was read.
   [[nodiscard]] PageView get_page(const PageReference& page) const { return pages_.at(page.key); }

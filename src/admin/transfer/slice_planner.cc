@@ -36,7 +36,7 @@ SlicePlanner::Node SlicePlanner::pop_node() {
 
 void SlicePlanner::add_tables() {
   for (; next_table_index_ < tables_.size() && heap_.size() < kMaxLookaheadCount; ++next_table_index_) {
-    const TableDescriptor& table = tables_[next_table_index_]->descriptor;
+    const TableDescriptor& table = tables_[next_table_index_].descriptor;
     for (size_t index = 0; index < table.runs.size(); ++index) {
       push_node({next_table_index_, "", index, table.runs[index].root});
     }
@@ -59,7 +59,7 @@ Status SlicePlanner::expand_nodes() {
     }
   }
   for (Node& leaf : leaves) push_node(std::move(leaf));
-  const Result<PageBatch> batch = PageBatch::read_pages(database_, pages);
+  const Result<PageBatch> batch = PageBatch::read_pages(source_, pages);
   FSTORE_RETURN_IF_ERROR(batch);
   for (const Node& parent : parents) {
     visit_children({*parent.subtree, parent.first_key}, batch->get_page(parent.subtree->page),
@@ -91,7 +91,7 @@ Result<Slice> SlicePlanner::plan_next_slice() {
       FSTORE_RETURN_IF_ERROR(expand_nodes());
       continue;
     }
-    const CatalogEntry* table = tables_[heap_.front().table_index];
+    const CatalogEntry* table = &tables_[heap_.front().table_index];
     const bool continues_table = !slice.empty() && slice.back().table == table;
     if (byte_count >= slice_bytes_ || node_count >= kMaxSliceNodeCount) {
       if (continues_table) cut_range(slice.back());
@@ -106,13 +106,13 @@ Result<Slice> SlicePlanner::plan_next_slice() {
   }
 }
 
-Status read_slice(DatabaseClient& database, const Slice& slice,
+Status read_slice(const TableSource& source, const Slice& slice,
                   absl::FunctionRef<void(const TableRange&, std::span<const Row>)> handle_rows) {
   std::vector<PageReference> pages;
   for (const TableRange& range : slice) {
     for (const auto& leaves : range.leaves) pages.insert(pages.end(), leaves.begin(), leaves.end());
   }
-  const Result<PageBatch> batch = PageBatch::read_pages(database, pages);
+  const Result<PageBatch> batch = PageBatch::read_pages(source, std::move(pages));
   FSTORE_RETURN_IF_ERROR(batch);
   for (const TableRange& range : slice) {
     std::vector<Row> rows;

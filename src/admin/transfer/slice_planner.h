@@ -6,7 +6,7 @@
 #include <span>
 #include <vector>
 
-#include "admin/bulk_load/database_client.h"
+#include "admin/transfer/table_source.h"
 #include "engine/table/row_cursor.h"
 
 namespace fstore::transfer {
@@ -26,9 +26,9 @@ using Slice = std::vector<TableRange>;
 // holds a bounded number of their entries.
 class SlicePlanner {
  public:
-  // `tables` must outlive the slices.
-  SlicePlanner(DatabaseClient& database, std::span<const CatalogEntry* const> tables, size_t slice_bytes)
-      : database_(database), tables_(tables), slice_bytes_(slice_bytes) {}
+  // `source` must outlive the slices.
+  SlicePlanner(const TableSource& source, size_t slice_bytes)
+      : source_(source), tables_(source.get_tables()), slice_bytes_(slice_bytes) {}
 
   // Returns an empty slice after the last.
   Result<Slice> plan_next_slice();
@@ -48,8 +48,8 @@ class SlicePlanner {
   Status expand_nodes();
   void cut_range(TableRange& range);
 
-  DatabaseClient& database_;
-  std::span<const CatalogEntry* const> tables_;
+  const TableSource& source_;
+  std::span<const CatalogEntry> tables_;
   size_t slice_bytes_;
   size_t next_table_index_ = 0;
   std::vector<Node> heap_;  // The subtrees that no slice covers yet.
@@ -57,7 +57,7 @@ class SlicePlanner {
 };
 
 // Passes each range of `slice`, with its rows, to `handle_rows`.
-Status read_slice(DatabaseClient& database, const Slice& slice,
+Status read_slice(const TableSource& source, const Slice& slice,
                   absl::FunctionRef<void(const TableRange&, std::span<const Row>)> handle_rows);
 
 }  // namespace fstore::transfer

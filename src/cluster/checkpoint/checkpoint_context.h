@@ -2,6 +2,7 @@
 
 #include "cache/fetch/page_fetcher.h"
 #include "engine/core/engine.h"
+#include "storage/metadata/history_policy.h"
 #include "storage/metadata/root_tracker.h"
 
 namespace fstore {
@@ -10,6 +11,7 @@ struct CheckpointOptions {
   Duration interval = 1s;
   // How long an object stays in the store after the last checkpoint that needs it was replaced.
   Duration retention = 60s;
+  Duration kept_checkpoint_interval = kKeptCheckpointInterval;
   TableLayout layout;
   size_t pack_bytes = kMaxPackBytes;
   // Where the stored format allows it. Off only in tests whose sizes are meant as stored bytes.

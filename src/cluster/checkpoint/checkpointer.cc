@@ -47,7 +47,9 @@ void Checkpointer::submit_purge_request(PurgeRequest request, Promise<PurgeReply
 Task<> Checkpointer::run() {
   backlog_.start();
   co_await load_catalog();
-  GarbageCollector collector(context_, options_.retention, root_.root, catalog_);
+  GarbageCollector collector(context_, options_.retention, root_.root, catalog_,
+                             co_await recover_held_packs(context_.store, root_.root, catalog_, context_.errors));
+  HistoryKeeper history(context_, options_, root_, catalog_.leases, collector);
   while (true) {
     if (is_reclaiming_) {
       start_reading_sparse_packs();
@@ -55,7 +57,7 @@ Task<> Checkpointer::run() {
     }
     Memtables memtables;
     if (!is_reclaiming_) memtables = co_await wait_for_work(collector);
-    const Status status = co_await publish_checkpoint(std::move(memtables), collector);
+    const Status status = co_await publish_checkpoint(std::move(memtables), collector, history);
     if (status) continue;
     record_rare_branch("deposed primary failed to publish a checkpoint");
     co_return spdlog::info("checkpoint {} was not published: {}", catalog_.checkpoint.id, status.error().message);
@@ -185,7 +187,8 @@ Task<> Checkpointer::load_ancestors(TableId table, SparsePacks& sparse_packs) {
   }
 }
 
-Task<Status> Checkpointer::publish_checkpoint(Memtables memtables, GarbageCollector& collector) {
+Task<Status> Checkpointer::publish_checkpoint(Memtables memtables, GarbageCollector& collector,
+                                              HistoryKeeper& history) {
   const TimePoint start_time = get_current_time();
   options_.layout.format = context_.roots.get_newest_root()->stored_format;
   packs_.set_page_format(options_.compresses_pages ? options_.layout.format : StoredFormat::k1);
@@ -246,11 +249,9 @@ Task<Status> Checkpointer::publish_checkpoint(Memtables memtables, GarbageCollec
   co_await uploads.join();
   written_pack_count_ = std::min<size_t>(packs_.get_next_pack() - first_pack, options_.max_rewritten_pack_count);
 
-  Result<StoredRoot> stored = co_await context_.roots.replace_root(root_, std::move(root));
-  FSTORE_CO_RETURN_IF_ERROR(stored);
-  root_ = std::move(*stored);
+  FSTORE_CO_RETURN_IF_ERROR(
+      co_await history.publish_checkpoint(std::move(root), output.manifest, packs_.get_next_pack()));
   context_.engine.get_background_times().checkpoint.record_duration(get_current_time() - start_time);
-  collector.note_published_checkpoint(root_.root, output.manifest, packs_.get_next_pack());
 
   entry_count_since_full_catalog_ +=
       output.manifest.tables.size() + output.manifest.dropped_tables.size() + output.manifest.packs.size();

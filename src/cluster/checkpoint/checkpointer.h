@@ -7,7 +7,7 @@
 #include "cluster/checkpoint/catalog_tables.h"
 #include "cluster/checkpoint/checkpoint_builder.h"
 #include "cluster/checkpoint/checkpoint_feedback.h"
-#include "cluster/checkpoint/garbage_collector.h"
+#include "cluster/checkpoint/history_keeper.h"
 #include "cluster/checkpoint/pack_selector.h"
 #include "cluster/checkpoint/purge_work.h"
 #include "runtime/base/pacer.h"
@@ -44,7 +44,7 @@ class Checkpointer {
   void start_reading_sparse_packs(const SparsePacks& current_batch = {});
   Task<SparsePacks> load_sparse_packs(std::vector<SparsePack> packs);
   Task<> load_ancestors(TableId table, SparsePacks& sparse_packs);
-  Task<Status> publish_checkpoint(Memtables memtables, GarbageCollector& collector);
+  Task<Status> publish_checkpoint(Memtables memtables, GarbageCollector& collector, HistoryKeeper& history);
   void start_upload(std::string key, std::string bytes, TaskGroup& uploads);
   Task<CheckpointBuilder::Output> build_checkpoint(Memtables memtables, SparsePacks sparse_packs);
   Task<bool> wait_for_packs(Future<CheckpointBuilder::Output>& built) const;

@@ -12,18 +12,25 @@ constexpr int kSweepsPerRetention = 4;
 // The first listing of a term, which finds those of its predecessors, is done at once. Later ones are spread over the
 // sweeps, so that the requests per sweep do not grow with the database.
 constexpr int kSweepsPerPackListing = 40;
-constexpr size_t kMaxPackPagesPerSweep = 4;
+constexpr size_t kMaxPagesPerSweep = 4;
 constexpr size_t kMaxConcurrentDeletionCount = 32;
+// Listing the log pauses while this many deletions are queued.
+constexpr size_t kMaxQueuedDeletionCount = 65536;
+constexpr Duration kDeletionPollInterval = 100ms;
+// By then the space of all other garbage has been freed.
+constexpr int kRefusedRootRetentionCount = 2;
 // A trial of the store check is inconclusive if its object is collected, and takes seconds on some stores.
 constexpr Duration kMinStoreCheckRetention = 30s;
 
 }  // namespace
 
 GarbageCollector::GarbageCollector(const CheckpointContext& context, Duration retention, const Root& root,
-                                   const Catalog& catalog)
+                                   const Catalog& catalog, HeldPacks held_packs)
     : context_(context),
       retention_(retention),
       root_(root),
+      held_packs_(std::move(held_packs)),
+      due_times_{{root.checkpoint.id, get_current_time() + retention}},
       next_pack_(make_pack_id(root.term, 0)),
       holds_(catalog.leases) {
   for (const auto& [pack, usage] : catalog.packs) live_packs_.insert(live_packs_.end(), pack);
@@ -33,14 +40,14 @@ GarbageCollector::GarbageCollector(const CheckpointContext& context, Duration re
   }
   tasks_.spawn(find_garbage());
   tasks_.spawn(run_deletions());
+  tasks_.spawn(delete_history_while_root_is_refused());
 }
 
 void GarbageCollector::note_published_checkpoint(const Root& root, const Manifest& manifest, PackId next_pack) {
-  // A listing would find these segments up to a sweep later. The range has no seal: that is above a term's segments.
-  const LogSlot end_slot = root.checkpoint.point.next_slot;
-  for (LogSlot slot = root_.checkpoint.point.next_slot; slot.term == end_slot.term && slot < end_slot; ++slot.sequence)
-    schedule_deletion(get_log_key(slot));
-  root_ = root;
+  const TimePoint now = get_current_time();
+  due_times_.emplace_back(root.checkpoint.id, now + retention_);
+  while (due_times_.size() > 1 && due_times_[1].second <= now) due_times_.pop_front();
+  note_stored_root(root);
   next_pack_ = next_pack;
   note_changed_leases(manifest.leases);
   for (const PackUsage& usage : manifest.packs) {
@@ -48,9 +55,32 @@ void GarbageCollector::note_published_checkpoint(const Root& root, const Manifes
       live_packs_.insert(usage.pack);
     } else {
       live_packs_.erase(usage.pack);
-      release_pack(usage.pack);
+      if (const ReleasedPack released{usage.pack, usage.total_bytes, root.checkpoint.id};
+          root.history.holds_pack(released)) {
+        record_rare_branch("pack held for the history");
+        held_packs_.emplace(usage.pack, released);
+      } else {
+        release_pack(usage.pack, now + retention_);
+      }
     }
   }
+}
+
+void GarbageCollector::note_stored_root(const Root& root) {
+  const Root previous = std::exchange(root_, root);
+  // The range has no seal: that is above a term's segments. A listing finds the segments of earlier terms.
+  const LogSlot end_slot = root.get_oldest_log_slot();
+  if (const uint64_t sequence = previous.get_oldest_log_slot().sequence; sequence < end_slot.sequence) {
+    log_ranges_.push_back(
+        {{end_slot.term, sequence}, end_slot.sequence, get_due_time(root.get_oldest_checkpoint().id)});
+    deletion_scheduled_.notify_all();
+  }
+  if (previous.history == root.history) return;
+  absl::erase_if(held_packs_, [&](const auto& entry) {
+    if (root.history.holds_pack(entry.second)) return false;
+    release_pack(entry.first, get_due_time(entry.second.checkpoint_id));
+    return true;
+  });
 }
 
 void GarbageCollector::note_abandoned_packs(PackId first_pack, PackId next_pack) {
@@ -67,17 +97,36 @@ void GarbageCollector::note_changed_leases(std::span<const Lease> leases) {
   }
 }
 
-void GarbageCollector::release_pack(PackId pack) {
-  if (!holds_.try_hold_pack(pack)) schedule_deletion(get_pack_key(pack));
+void GarbageCollector::release_pack(PackId pack, TimePoint due_time) {
+  if (!holds_.try_hold_pack(pack)) schedule_deletion(get_pack_key(pack), due_time);
+}
+
+TimePoint GarbageCollector::get_due_time(uint64_t checkpoint_id) const {
+  return std::ranges::lower_bound(due_times_, checkpoint_id, {}, &std::pair<uint64_t, TimePoint>::first)->second;
+}
+
+TimePoint GarbageCollector::get_next_due_time() const {
+  return std::min(deletions_.empty() ? kNoDeadline : deletions_.front().due_time,
+                  log_ranges_.empty() ? kNoDeadline : log_ranges_.front().due_time);
+}
+
+LogSlot GarbageCollector::get_listed_log_end() const {
+  return log_ranges_.empty() ? root_.get_oldest_log_slot() : log_ranges_.front().next_slot;
+}
+
+Task<> GarbageCollector::wait_for_expired_history() {
+  co_await sleep_until(due_times_.front().second);
+  while (get_next_due_time() <= get_current_time() && context_.errors.is_store_full())
+    co_await sleep_for(kDeletionPollInterval);
 }
 
 bool GarbageCollector::is_garbage(const ObjectSummary& object) const {
   if (const std::optional<LogSlot> slot = parse_log_key(object.key)) {
     const bool is_seal = object.size == kEnvelopeBytes;  // It must stop a deposed primary however late that resumes.
-    return !is_seal && *slot < root_.checkpoint.point.next_slot;
+    return !is_seal && *slot < get_listed_log_end();
   }
   if (const std::optional<PackId> pack = parse_pack_key(object.key)) {
-    if (live_packs_.contains(*pack)) return false;
+    if (live_packs_.contains(*pack) || held_packs_.contains(*pack)) return false;
     if (!is_import_pack(*pack)) return *pack < next_pack_;
     const LeaseId import = get_pack_import(*pack);
     const bool has_begun = get_first_import_table(import) < root_.checkpoint.point.next_table_id;
@@ -86,27 +135,50 @@ bool GarbageCollector::is_garbage(const ObjectSummary& object) const {
   if (const std::optional<CheckpointName> name = parse_checkpoint_key(object.key)) {
     if (name->term == 0 && keeps_store_check_objects_) return false;
     if (name->term > root_.term || (name->term == root_.term && name->id > root_.checkpoint.id)) return false;
+    if (root_.history.holds_checkpoint_object(object.key)) return false;
     return !root_.retains_checkpoint(name->id) || root_.get_checkpoint_name(name->id).term != name->term;
+  }
+  if (const auto name = parse_held_pack_list_key(object.key)) {
+    // Only the primary knows that it is not about to name an earlier list of its term.
+    const std::pair end(root_.term, keeps_store_check_objects_ ? 0 : root_.version);
+    return *name < end && object.key != root_.history.held_pack_list_key;
   }
   return object.key.starts_with(kChallengeKeyPrefix);
 }
 
 void GarbageCollector::schedule_deletion(std::string key) {
-  if (!scheduled_keys_.insert(key).second) return;
   const std::optional<CheckpointName> name = parse_checkpoint_key(key);
-  const TimePoint due_time =
-      get_current_time() + (name && name->term == 0 ? std::max(retention_, kMinStoreCheckRetention) : retention_);
-  const auto get_due_time = [](const auto& deletion) { return deletion.due_time; };
-  deletions_.insert(std::ranges::upper_bound(deletions_, due_time, {}, get_due_time), {std::move(key), due_time});
+  const Duration delay = name && name->term == 0 ? std::max(retention_, kMinStoreCheckRetention) : retention_;
+  schedule_deletion(std::move(key), get_current_time() + delay);
+}
+
+void GarbageCollector::schedule_deletion(std::string key, TimePoint due_time) {
+  if (!scheduled_keys_.insert(key).second) return;
+  if (due_time < get_next_due_time()) deletion_scheduled_.notify_all();
+  deletions_.insert(std::ranges::upper_bound(deletions_, due_time, {}, &Deletion::due_time),
+                    {std::move(key), due_time});
+}
+
+void GarbageCollector::collect_listed_object(ObjectSummary object) {
+  if (!is_garbage(object)) return;
+  if (const std::optional<PackId> pack = parse_pack_key(object.key)) {
+    release_pack(*pack, get_current_time() + retention_);
+  } else if (const std::optional<LogSlot> slot = parse_log_key(object.key); slot && slot->term > 0) {
+    schedule_deletion(std::move(object.key), get_due_time(root_.get_oldest_checkpoint().id));
+  } else {
+    schedule_deletion(std::move(object.key));
+  }
 }
 
 Task<> GarbageCollector::find_garbage() {
   std::optional<std::string> pack_token;
   size_t max_pack_page_count = SIZE_MAX;
   for (int sweeps_until_pack_listing = 0;; --sweeps_until_pack_listing) {
-    Status status = co_await sweep_prefix("log/");
+    Status status = co_await sweep_log();
     if (status) status = co_await sweep_prefix("checkpoints/");
     if (status) status = co_await sweep_prefix(std::string(kChallengeKeyPrefix));
+    if (status && root_.stored_format >= StoredFormat::k3)
+      status = co_await sweep_prefix(std::string(kHistoryKeyPrefix));
     for (const std::string& prefix : std::exchange(closed_import_prefixes_, {})) {
       if (status) status = co_await sweep_prefix(prefix);
       if (!status) closed_import_prefixes_.push_back(prefix);
@@ -120,13 +192,62 @@ Task<> GarbageCollector::find_garbage() {
       status = co_await sweep_pages("packs/", pack_token, max_pack_page_count);
       if (status && !pack_token) {
         sweeps_until_pack_listing = kSweepsPerPackListing;
-        max_pack_page_count = kMaxPackPagesPerSweep;
+        max_pack_page_count = kMaxPagesPerSweep;
       }
       // The store may have rejected the token.
       if (!status && status.error().code != ErrorCode::kUnavailable) pack_token.reset();
     }
     if (!status) context_.errors.report_error("listing garbage", status.error());
     co_await sleep_for(retention_ / kSweepsPerRetention);
+  }
+}
+
+// With a history, the log has millions of objects. Most stores list in key order, which puts the garbage first. For the
+// others, each sweep also takes a few pages of the rest.
+Task<Status> GarbageCollector::sweep_log() {
+  std::optional<std::string> continuation_token;
+  for (bool has_old_slot = true; has_old_slot;) {
+    if (deletions_.size() >= kMaxQueuedDeletionCount) co_return Status();
+    Result<ObjectListing> listing = co_await context_.store.list_objects("log/", continuation_token);
+    FSTORE_CO_RETURN_IF_ERROR(listing);
+    has_old_slot = std::ranges::any_of(listing->objects, [&](const ObjectSummary& object) {
+      return parse_log_key(object.key) < get_listed_log_end();
+    });
+    for (ObjectSummary& object : listing->objects) collect_listed_object(std::move(object));
+    continuation_token = std::move(listing->continuation_token);
+    if (!continuation_token) co_return Status();
+  }
+  if (!log_token_) log_token_ = std::move(continuation_token);
+  Status status = co_await sweep_pages("log/", log_token_, kMaxPagesPerSweep);
+  if (!status && status.error().code != ErrorCode::kUnavailable) log_token_.reset();
+  co_return status;
+}
+
+// A store can be too full even for the root that would shorten the history, or for a takeover. No node needs the log
+// below the floor, so the oldest of it goes first, and reading those positions fails until the root has caught up.
+Task<> GarbageCollector::delete_history_while_root_is_refused() {
+  constexpr Duration kPeriod = ErrorReporter::kFullStoreRetryPeriod;
+  std::optional<std::string> continuation_token;
+  for (TimePoint progress_time = get_current_time();;) {
+    const uint64_t version = context_.roots.get_newest_root()->version;
+    co_await sleep_for(kPeriod);
+    const TimePoint now = get_current_time();
+    if (root_.history.checkpoints.empty() || !context_.errors.is_store_full() ||
+        context_.roots.get_newest_root()->version != version) {
+      progress_time = now;
+      continuation_token.reset();
+    }
+    if (now - progress_time <= kRefusedRootRetentionCount * (retention_ + kPeriod)) continue;
+    Result<ObjectListing> listing = co_await context_.store.list_objects("log/", continuation_token);
+    if (!listing) continue;
+    record_rare_branch("history deleted before the root allows it");
+    for (ObjectSummary& object : listing->objects) {
+      const std::optional<LogSlot> slot = parse_log_key(object.key);
+      if (!slot || object.size == kEnvelopeBytes || *slot >= root_.checkpoint.point.next_slot) continue;
+      schedule_deletion(std::move(object.key), get_due_time(root_.checkpoint.id));
+    }
+    continuation_token = std::move(listing->continuation_token);
+    co_await wait_for_expired_history();
   }
 }
 
@@ -140,11 +261,7 @@ Task<Status> GarbageCollector::sweep_pages(std::string prefix, std::optional<std
   do {
     Result<ObjectListing> listing = co_await context_.store.list_objects(prefix, continuation_token);
     FSTORE_CO_RETURN_IF_ERROR(listing);
-    for (ObjectSummary& object : listing->objects) {
-      if (!is_garbage(object)) continue;
-      const std::optional<PackId> pack = parse_pack_key(object.key);
-      pack ? release_pack(*pack) : schedule_deletion(std::move(object.key));
-    }
+    for (ObjectSummary& object : listing->objects) collect_listed_object(std::move(object));
     continuation_token = std::move(listing->continuation_token);
   } while (continuation_token && --max_page_count > 0);
   co_return Status();
@@ -154,14 +271,18 @@ Task<> GarbageCollector::run_deletions() {
   while (true) {
     co_await requests_.wait_for_task_count(kMaxConcurrentDeletionCount - 1);
     const TimePoint now = get_current_time();
-    if (deletions_.empty() || deletions_.front().due_time > now) {
-      co_await sleep_until(deletions_.empty() ? now + retention_
-                                              : std::min(now + retention_, deletions_.front().due_time));
-      continue;
+    if (get_next_due_time() > now) {
+      co_await deletion_scheduled_.wait(get_next_due_time());
+    } else if (!deletions_.empty() && deletions_.front().due_time <= now) {
+      std::string key = std::move(deletions_.front().key);
+      deletions_.pop_front();
+      requests_.spawn(delete_object(std::move(key)));
+    } else {
+      LogRange& range = log_ranges_.front();
+      std::string key = get_log_key(range.next_slot);
+      if (++range.next_slot.sequence == range.end_sequence) log_ranges_.pop_front();
+      if (scheduled_keys_.insert(key).second) requests_.spawn(delete_object(std::move(key)));
     }
-    std::string key = std::move(deletions_.front().key);
-    deletions_.pop_front();
-    requests_.spawn(delete_object(std::move(key)));
   }
 }
 

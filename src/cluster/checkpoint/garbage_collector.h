@@ -8,30 +8,46 @@
 #include "cluster/checkpoint/checkpoint_context.h"
 #include "cluster/checkpoint/lease_holds.h"
 #include "runtime/base/task_group.h"
+#include "storage/metadata/held_packs.h"
 
 namespace fstore {
 
-// Deletes objects that no current or future root needs, after the retention time.
+// Deletes objects that no current or future root needs, for its newest checkpoint or its history. An object stays for
+// at least the retention time after the newest checkpoint has stopped needing it.
 //
 // It decides only from roots that were stored, and never touches a later term's objects. Every later root
 // descends from those, and nothing unreferenced is ever referenced again, so a deposed primary's deletions are safe.
 // Readers hold no leases: names are never reused, so one that is too late gets "not found", never other data.
 class GarbageCollector {
  public:
-  // `root` is or was stored, and `catalog` is that root's. Starts at once.
-  GarbageCollector(const CheckpointContext& context, Duration retention, const Root& root, const Catalog& catalog);
+  // `root` is or was stored, and `catalog` and `held_packs` are that root's. Starts at once.
+  GarbageCollector(const CheckpointContext& context, Duration retention, const Root& root, const Catalog& catalog,
+                   HeldPacks held_packs = {});
 
   // Called after this node wrote `root`. Its packs below `next_pack` are either in the catalog or garbage.
   void note_published_checkpoint(const Root& root, const Manifest& manifest, PackId next_pack);
+  // The same for a root with the previous checkpoint.
+  void note_stored_root(const Root& root);
   // No root names the packs from `first_pack` up to `next_pack`, and none ever will.
   void note_abandoned_packs(PackId first_pack, PackId next_pack);
+  void note_abandoned_object(std::string key) { schedule_deletion(std::move(key)); }
   // For a candidate, before it suspends. Deleting the object of a store check makes the check start again, so with a
   // retention shorter than a check, no candidate could take over. The next primary deletes these objects.
   void keep_store_check_objects() { keeps_store_check_objects_ = true; }
   // The next sweep lists all packs.
   void request_pack_listing() { is_pack_listing_requested_ = true; }
 
+  [[nodiscard]] const HeldPacks& get_held_packs() const { return held_packs_; }
+  // Resumes once the deletions that the history no longer postpones have been sent, or the store has space.
+  Task<> wait_for_expired_history();
+
  private:
+  // Consecutive segments of one term. A history releases too many at once to queue their keys.
+  struct LogRange {
+    LogSlot next_slot;
+    uint64_t end_sequence;
+    TimePoint due_time;
+  };
   struct Deletion {
     std::string key;
     TimePoint due_time;
@@ -39,8 +55,17 @@ class GarbageCollector {
 
   [[nodiscard]] bool is_garbage(const ObjectSummary& object) const;
   void note_changed_leases(std::span<const Lease> leases);
-  void release_pack(PackId pack);
+  void release_pack(PackId pack, TimePoint due_time);
+  // When the retention time ends for the objects that this checkpoint or an earlier one has released.
+  [[nodiscard]] TimePoint get_due_time(uint64_t checkpoint_id) const;
+  [[nodiscard]] TimePoint get_next_due_time() const;
+  // Listings delete only the segments before this one.
+  [[nodiscard]] LogSlot get_listed_log_end() const;
   void schedule_deletion(std::string key);
+  void schedule_deletion(std::string key, TimePoint due_time);
+  void collect_listed_object(ObjectSummary object);
+  Task<Status> sweep_log();
+  Task<> delete_history_while_root_is_refused();
   Task<> find_garbage();
   Task<Status> sweep_prefix(std::string prefix);
   // Lists up to `max_page_count` pages from `continuation_token` on, which is empty at the start and at the end.
@@ -52,6 +77,9 @@ class GarbageCollector {
   Duration retention_;
   Root root_;
   absl::btree_set<PackId> live_packs_;
+  HeldPacks held_packs_;
+  // The ids of the checkpoints of the last retention period and of the one before them, with their get_due_time().
+  std::deque<std::pair<uint64_t, TimePoint>> due_times_;
   PackId next_pack_;
   LeaseHolds holds_;
   bool keeps_store_check_objects_ = false;
@@ -59,6 +87,9 @@ class GarbageCollector {
   std::vector<std::string> closed_import_prefixes_;  // To be listed.
   std::deque<Deletion> deletions_;                   // By due time.
   absl::btree_set<std::string> scheduled_keys_;
+  std::deque<LogRange> log_ranges_;  // To be deleted, oldest first.
+  std::optional<std::string> log_token_;
+  Signal deletion_scheduled_;
   TaskGroup requests_;
   TaskGroup tasks_;
 };

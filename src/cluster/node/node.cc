@@ -305,6 +305,7 @@ NodeStatus Node::get_status() const {
       status.primary_error = primary_verifier_.get_last_error();
     }
     status.stored_format = root->stored_format;
+    status.history = get_history_status(*root, environment_.control.get_wall_time_ms());
     status.database_id = root->database_id;
     status.newest_checkpoint_id = root->checkpoint.id;
   }

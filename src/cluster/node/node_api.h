@@ -16,6 +16,7 @@
 #include "engine/core/engine.h"
 #include "runtime/base/future.h"
 #include "runtime/net/transport.h"
+#include "storage/metadata/history_policy.h"
 #include "storage/object_store/object_store.h"
 
 namespace fstore {
@@ -40,6 +41,7 @@ struct NodeStatus {
   uint64_t newest_checkpoint_id = 0;     // Published, but not necessarily adopted.
   std::string recorded_primary_address;  // In the root. Another database may be using it.
   StoredFormat stored_format = StoredFormat::k1;
+  HistoryStatus history;
   DiskCacheStatistics disk;
   std::shared_ptr<const Placement> placement = std::make_shared<const Placement>();
   bool is_cache_only = false;

@@ -12,23 +12,22 @@
 namespace fstore {
 namespace {
 
-// A refused PUT is repeated within this time.
-constexpr Duration kRetryPeriod = 1s;
+constexpr Duration kRetryPeriod = ErrorReporter::kFullStoreRetryPeriod;
+// The space of the last part of the history is available within this time.
+constexpr Duration kHistoryDeletionPeriod = 3 * kRetryPeriod;
 // While space remains to be reclaimed, a checkpointer without writes publishes at least once in this many intervals.
 constexpr int kIdleIntervalCount = 3;
-
-bool is_store_full(const ErrorReporter& errors) {
-  return get_current_time() - errors.get_last_store_full_time() < kRetryPeriod;
-}
 
 }  // namespace
 
 void FullStoreGate::update_state() {
   const TimePoint now = get_current_time();
-  const uint64_t root_version = replica_.roots.get_newest_root()->version;
-  if (std::exchange(root_version_, root_version) != root_version) root_change_time_ = now;
+  const std::shared_ptr<const Root> root = replica_.roots.get_newest_root();
+  if (std::exchange(root_version_, root->version) != root->version) root_change_time_ = now;
+  if (!root->history.checkpoints.empty()) history_time_ = now;
 
-  if (is_store_full(replica_.errors)) {
+  if (replica_.errors.is_store_full()) {
+    if (now - history_time_ < kHistoryDeletionPeriod) return;
     if (std::exchange(is_closed_, true)) return;
     record_rare_branch("writes refused because the store is full");
     return spdlog::error("the store is full: refusing writes while garbage is collected");
@@ -43,7 +42,7 @@ void FullStoreGate::update_state() {
 
 Task<> collect_garbage_when_store_is_full(CheckpointContext context, Duration retention) {
   for (;; co_await sleep_for(kRetryPeriod)) {
-    if (!is_store_full(context.errors)) continue;
+    if (!context.errors.is_store_full()) continue;
     const std::shared_ptr<const Root> root = context.roots.get_newest_root();
     const Result<Catalog> catalog = co_await read_catalog(context.store, *root);
     if (!catalog) {
@@ -51,7 +50,8 @@ Task<> collect_garbage_when_store_is_full(CheckpointContext context, Duration re
       continue;
     }
     record_rare_branch("candidate collects garbage");
-    GarbageCollector collector(context, retention, *root, *catalog);
+    GarbageCollector collector(context, retention, *root, *catalog,
+                               co_await recover_held_packs(context.store, *root, *catalog, context.errors));
     collector.keep_store_check_objects();
     // The claim of the next term turns the unpublished packs of this one into garbage.
     while (context.roots.get_newest_root()->term == root->term) co_await sleep_for(kRetryPeriod);

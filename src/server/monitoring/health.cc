@@ -90,6 +90,14 @@ Diagnosis check_checkpoints(const HealthInput& input) {
           {{"checkpoint_lag_ms", to_milliseconds(lag)}, {"overlay_bytes", input.current.overlay_bytes}}};
 }
 
+Diagnosis check_history(const HealthInput& input) {
+  const HistoryStatus& history = input.current.status.history;
+  return {input.current.status.is_primary && history.is_shortened,
+          fmt::format("the store was full, so the history has only {} s of its {} s; add space or shorten the window",
+                      history.length / 1s, history.window / 1s),
+          {{"history_length_ms", to_milliseconds(history.length)}}};
+}
+
 Diagnosis check_writes(const HealthInput& input) {
   const uint64_t count = input.current.activity.failed_write_count - input.earlier.activity.failed_write_count;
   if (count == 0) return {};
@@ -244,6 +252,7 @@ constexpr auto kHealthChecks = std::to_array<HealthCheck>({
     {"primary_unreachable", "primary_reachable", kSettlingTime, check_primary_connection},
     {"adoption_behind", "adoption_caught_up", 0s, check_adoption},
     {"checkpoints_behind", "checkpoints_caught_up", 0s, check_checkpoints},
+    {"history_shortened", "history_complete", 0s, check_history},
     {"writes_failing", "writes_recovered", 0s, check_writes},
     {"reads_refused", "reads_accepted", 0s, check_refusals},
     {"reads_slow", "reads_fast", 0s, check_read_latency},

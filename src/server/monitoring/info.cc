@@ -58,6 +58,10 @@ InfoSection describe_server(const NodeCondition& condition, const InfoState& sta
   section.add_number("stored_format", fmt::underlying(status.stored_format), "The format that the database may store.");
   section.add_number("newest_stored_format", fmt::underlying(kNewestStoredFormat),
                      "The newest format that the node supports.");
+  section.add_duration("history_window_ms", status.history.window, "For how long past positions should be restorable.");
+  section.add_duration("history_length_ms", status.history.length, "The age of the oldest restorable position.");
+  section.add_number("history_oldest_position", status.history.oldest_position.value_or(0),
+                     "The oldest restorable position; 0 also without a history.");
   section.add_duration("uptime_ms", state.executor->get_time() - state.start_time, "Time since the node started.");
   section.add_number("log_records_dropped_total", get_dropped_log_record_count(),
                      "Log records dropped because stderr was too slow.");

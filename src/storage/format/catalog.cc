@@ -22,6 +22,12 @@ void Catalog::apply_manifest(Manifest manifest) {
   for (const Lease& lease : manifest.leases) apply_lease(lease, leases);
 }
 
+bool Catalog::is_import_closed(LeaseId import) const {
+  const auto lease = leases.find(import);
+  return get_first_import_table(import) < checkpoint.point.next_table_id &&
+         (lease == leases.end() || lease->second.state != Lease::State::kImporting);
+}
+
 std::vector<Manifest> Catalog::split_into_shards(size_t max_entry_count) const {
   std::vector<Manifest> shards{{.checkpoint = checkpoint}};
   const auto get_open_shard = [&]() -> Manifest& {

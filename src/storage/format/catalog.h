@@ -18,6 +18,8 @@ struct Catalog {
   Leases leases;
 
   void apply_manifest(Manifest manifest);
+  // True if the import has been committed or has ended, so that no later record attaches its packs.
+  [[nodiscard]] bool is_import_closed(LeaseId import) const;
   // Returns manifests that together rebuild this catalog.
   [[nodiscard]] std::vector<Manifest> split_into_shards(size_t max_entry_count) const;
 };

@@ -22,6 +22,9 @@ struct UploadStall {
 // Collects the errors of a node's background work, which is always retried. Thread-safe.
 class ErrorReporter {
  public:
+  // A PUT that a full store has refused is repeated within this time.
+  static constexpr Duration kFullStoreRetryPeriod = 1s;
+
   // Registers an upload, with all its retries, for as long as it exists.
   class PendingUpload {
    public:
@@ -54,6 +57,9 @@ class ErrorReporter {
   [[nodiscard]] std::string get_recent_error(TimePoint now) const;
   // When kStoreFull was last reported.
   [[nodiscard]] TimePoint get_last_store_full_time() const { return last_store_full_time_; }
+  [[nodiscard]] bool is_store_full() const {
+    return get_current_time() - get_last_store_full_time() < kFullStoreRetryPeriod;
+  }
   // Of the oldest pending upload. Time for which the store was full does not count.
   [[nodiscard]] std::optional<UploadStall> find_upload_stall() const;
   [[nodiscard]] Future<Error> get_fatal_error() const { return fatal_error_.get_future(); }

@@ -1,5 +1,7 @@
 #include "storage/metadata/format_upgrade.h"
 
+#include <utility>
+
 namespace fstore {
 
 Task<Status> raise_stored_format(RootTracker& roots, Term term, StoredFormat format) {
@@ -13,6 +15,22 @@ Task<Status> raise_stored_format(RootTracker& roots, Term term, StoredFormat for
                            root.primary_address, root.term);
     }
     root.stored_format = format;
+    if (co_await roots.replace_root(std::move(*current), std::move(root))) co_return Status();
+  }
+}
+
+Task<Status> set_history_window(RootTracker& roots, Duration window) {
+  const auto window_ms = static_cast<uint64_t>(to_milliseconds(window));
+  while (true) {
+    Result<StoredRoot> current = co_await roots.read_root();
+    FSTORE_CO_RETURN_IF_ERROR(current);
+    Root root = current->root;
+    if (std::exchange(root.history_window_ms, window_ms) == window_ms) co_return Status();
+    if (root.stored_format < StoredFormat::k3) {
+      co_return make_error(ErrorCode::kInvalidArgument,
+                           "a history needs stored format 3, and the database has format {}; run fstore upgrade first",
+                           fmt::underlying(root.stored_format));
+    }
     if (co_await roots.replace_root(std::move(*current), std::move(root))) co_return Status();
   }
 }

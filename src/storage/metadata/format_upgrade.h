@@ -8,4 +8,7 @@ namespace fstore {
 // from the result. Fails with kPreconditionFailed if `term`, whose members the caller has checked, has ended.
 Task<Status> raise_stored_format(RootTracker& roots, Term term, StoredFormat format);
 
+// Changes nothing else, likewise. Fails with kInvalidArgument if the stored format has no history.
+Task<Status> set_history_window(RootTracker& roots, Duration window);
+
 }  // namespace fstore

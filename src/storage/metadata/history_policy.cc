@@ -23,6 +23,18 @@ LeaseId find_last_reader(const KeptCheckpoint& kept, const absl::btree_set<Lease
 
 }  // namespace
 
+HistoryStatus get_history_status(const Root& root, uint64_t now_ms) {
+  HistoryStatus status{std::chrono::milliseconds(root.history_window_ms)};
+  if (const KeptCheckpoint* oldest = root.history.find_oldest_readable()) {
+    status.length = std::chrono::milliseconds(now_ms - std::min(now_ms, oldest->time_ms));
+    status.oldest_position = oldest->checkpoint.point.position;
+  }
+  const uint64_t truncation_time_ms = root.history.truncation_time_ms;
+  status.is_shortened =
+      truncation_time_ms != 0 && status.length < status.window && now_ms < truncation_time_ms + root.history_window_ms;
+  return status;
+}
+
 HistoryPolicy::HistoryPolicy(uint64_t window_ms, uint64_t now_ms, Duration interval)
     : window_ms_(window_ms),
       now_ms_(now_ms),

@@ -13,6 +13,15 @@ inline constexpr Duration kMaxHistoryWindow = 3660 * 24h;
 // Reading a recent position replays at most this much log.
 inline constexpr Duration kKeptCheckpointInterval = 5min;
 
+struct HistoryStatus {
+  Duration window{};
+  Duration length{};  // The age of the oldest state.
+  std::optional<Position> oldest_position;
+  bool is_shortened = false;  // By a full store, and it has not grown back to the window.
+};
+
+HistoryStatus get_history_status(const Root& root, uint64_t now_ms);
+
 // All times are Unix times in milliseconds.
 class HistoryPolicy {
  public:

@@ -51,7 +51,7 @@ class LogCursor {
   }
 
   Future<Result<StoredObject>> start_read(uint64_t offset) {
-    return store_.get_object({get_log_key({slot_.term, slot_.sequence + offset})});
+    return store_.get_object({get_log_key({slot_.term, slot_.sequence + offset}), {}, Priority::kRead});
   }
 
   void advance(const Segment& segment) {
@@ -92,14 +92,14 @@ std::string format_wall_time(uint64_t time_ms) {
                           absl::UTCTimeZone());
 }
 
-Result<KeptCheckpoint> find_kept_checkpoint(const Root& root, const HistoryTarget& target) {
+Result<KeptCheckpoint> find_kept_checkpoint(const Root& root, const HistoryTarget& target, LeaseId lease) {
   const KeptCheckpoint* oldest = root.history.find_oldest_readable();
   if (oldest == nullptr) {
     return make_error(ErrorCode::kInvalidArgument, "the database has no history; see fstore history");
   }
   const KeptCheckpoint* newest = nullptr;
   for (const KeptCheckpoint& kept : root.history.checkpoints) {
-    if (kept.is_retired()) continue;
+    if (kept.is_retired() || !kept.precedes_lease(lease)) continue;
     if (target.position ? kept.checkpoint.point.position > *target.position : kept.time_ms > target.time_ms) break;
     newest = &kept;
   }

@@ -25,8 +25,9 @@ struct HistoryTarget {
 // RFC 3339, in UTC.
 std::string format_wall_time(uint64_t time_ms);
 
-// Returns the newest readable checkpoint of the history that is not after `target`, which is past.
-Result<KeptCheckpoint> find_kept_checkpoint(const Root& root, const HistoryTarget& target);
+// Returns the newest readable checkpoint of the history that is not after `target`, which is past, and that the export
+// `lease` protects.
+Result<KeptCheckpoint> find_kept_checkpoint(const Root& root, const HistoryTarget& target, LeaseId lease = kMaxLeaseId);
 
 using SegmentVisitor = absl::AnyInvocable<Status(const Segment&)>;
 

@@ -1,0 +1,165 @@
+#include "admin/cli/history_command.h"
+
+#include <spdlog/spdlog.h>
+
+#include <boost/json/serialize.hpp>
+#include <cstdio>
+#include <thread>
+
+#include "admin/cli/database_options.h"
+#include "admin/cli/options.h"
+#include "admin/cli/root_update.h"
+#include "admin/history/history_summary.h"
+#include "admin/history/schema_changes.h"
+#include "runtime/metrics/logging.h"
+#include "runtime/metrics/rounded_text.h"
+#include "storage/metadata/format_upgrade.h"
+#include "storage/metadata/history_policy.h"
+
+namespace fstore {
+namespace {
+
+constexpr Duration kMinUpdateTimeout = 10s;
+constexpr Duration kRootPollInterval = 50ms;
+
+struct HistoryArguments {
+  ConnectionArguments connection;
+  Duration window{};
+  TableChangeQuery query;
+  bool prints_json = false;
+};
+
+// Every write after this can be restored.
+Status wait_for_history_start(DatabaseClient& database, Duration timeout) {
+  for (const TimePoint deadline = BootClock::now() + timeout; BootClock::now() < deadline;) {
+    const Result<Root> root = database.check_interrupt().and_then([&] { return database.read_root(); });
+    FSTORE_RETURN_IF_ERROR(root);
+    if (root->history.find_oldest_readable() != nullptr) return {};
+    std::this_thread::sleep_for(kRootPollInterval);
+  }
+  return make_error(ErrorCode::kUnavailable,
+                    "the window is set, but the primary kept no checkpoint within --retry-timeout");
+}
+
+Status set_window(DatabaseClient& database, Duration window) {
+  // Without a primary, as after a copy, write access to the store is all that can be checked.
+  const Status rights = database.check_rights_once({"IMPORT.BEGIN"});
+  if (!rights && rights.error().code != ErrorCode::kUnavailable) return rights;
+  const Duration timeout = std::max(database.get_retry_timeout(), kMinUpdateTimeout);
+  const auto update = [&](RootTracker& roots) { return set_history_window(roots, window); };
+  const Status status = database.run_task(update_root_setting(database.get_store(), "window", timeout, update));
+  if (status && !rights) spdlog::warn("the window applies once a primary runs: {}", rights.error().message);
+  return status && rights && window > 0s ? wait_for_history_start(database, timeout) : status;
+}
+
+void print_json_summary(const HistorySummary& summary) {
+  const DatabaseHistory& history = summary.root.history;
+  boost::json::array checkpoints;
+  for (const KeptCheckpoint& kept : history.checkpoints) {
+    if (kept.is_retired()) continue;
+    checkpoints.emplace_back(boost::json::object{{"id", kept.checkpoint.id},
+                                                 {"position", kept.checkpoint.point.position},
+                                                 {"time", format_wall_time(kept.time_ms)}});
+  }
+  const boost::json::object report{
+      {"window_ms", summary.root.history_window_ms},
+      {"oldest_position", checkpoints.empty() ? nullptr : checkpoints.front().at("position")},
+      {"oldest_time", checkpoints.empty() ? nullptr : checkpoints.front().at("time")},
+      {"newest_position", summary.end_position},
+      {"segment_count", summary.segment_count},
+      {"log_bytes", summary.log_bytes},
+      {"pack_count", summary.pack_count},
+      {"pack_bytes", summary.pack_bytes},
+      {"shortened_time",
+       history.truncation_time_ms == 0 ? nullptr : boost::json::value(format_wall_time(history.truncation_time_ms))},
+      {"checkpoints", checkpoints}};
+  fmt::print("{}\n", boost::json::serialize(report));
+}
+
+void print_summary(const HistorySummary& summary) {
+  const DatabaseHistory& history = summary.root.history;
+  const Duration window = std::chrono::milliseconds(summary.root.history_window_ms);
+  fmt::print("window: {}\n", window > 0s ? format_duration(window) : "none; --keep sets one");
+  if (const KeptCheckpoint* oldest = history.find_oldest_readable()) {
+    fmt::print("oldest: position {} at {}\n", oldest->checkpoint.point.position, format_wall_time(oldest->time_ms));
+    fmt::print("newest: position {}\n", summary.end_position);
+  }
+  if (!history.checkpoints.empty()) {
+    fmt::print("cost: {} in {} log segments, and {} in {} packs for {} kept checkpoints\n",
+               format_bytes(static_cast<double>(summary.log_bytes)), summary.segment_count,
+               format_bytes(static_cast<double>(summary.pack_bytes)), summary.pack_count, history.checkpoints.size());
+  }
+  if (history.truncation_time_ms != 0) {
+    fmt::print("shortened: at {}, because the store was full\n", format_wall_time(history.truncation_time_ms));
+  }
+}
+
+Status show_summary(DatabaseClient& database, bool prints_json) {
+  const auto summarize = [&](const Root& root) {
+    return database.run_task(summarize_history(database.get_store(), root));
+  };
+  return database.retry_request([&] { return database.read_root().and_then(summarize); })
+      .map(prints_json ? print_json_summary : print_summary);
+}
+
+const char* get_change_name(OperationType type) {
+  if (type == OperationType::kDropTable) return "drop";
+  if (type == OperationType::kRenameTable) return "rename";
+  return type == OperationType::kAttachTable ? "import" : "create";
+}
+
+void print_change(const TableChange& change, bool prints_json) {
+  const std::string time = change.time_ms != 0 ? format_wall_time(change.time_ms) : "-";
+  const std::string table = escape_unprintable(change.table);
+  const std::string new_name = escape_unprintable(change.new_name);
+  if (prints_json) {
+    boost::json::object line{
+        {"time", time}, {"position", change.position}, {"change", get_change_name(change.type)}, {"table", table}};
+    if (!new_name.empty()) line["new_name"] = new_name;
+    fmt::print("{}\n", boost::json::serialize(line));
+  } else {
+    fmt::print("{}  position {}  {} {}{}{}\n", time, change.position, get_change_name(change.type), table,
+               new_name.empty() ? "" : " to ", new_name);
+  }
+  std::ignore = std::fflush(stdout);
+}
+
+Status run_history(DatabaseClient& database, const CLI::App& command, const HistoryArguments& arguments) {
+  if (command.count("--keep") > 0) {
+    FSTORE_RETURN_IF_ERROR(set_window(database, arguments.window));
+  } else if (command.count("--prefix") > 0 || arguments.query.since_ms || arguments.query.until_ms) {
+    return visit_table_changes(database, arguments.query,
+                               [&](const TableChange& change) { print_change(change, arguments.prints_json); });
+  }
+  return show_summary(database, arguments.prints_json);
+}
+
+}  // namespace
+
+void add_history_command(CLI::App& app, int& exit_code) {
+  const auto arguments = std::make_shared<HistoryArguments>();
+  TableChangeQuery& query = arguments->query;
+  CLI::App& command = *app.add_subcommand("history", "Show which positions can be restored, or set for how long");
+  add_connection_options(command, arguments->connection);
+  CLI::Option* keep = add_duration_option(command, "--keep", arguments->window,
+                                          "Set the window. A shorter one deletes history, and 0 all of it")
+                          ->default_str("");
+  keep->excludes(
+      command.add_option("--prefix", query.prefix, "List the schema changes of these tables instead, newest first"),
+      add_time_option(command, "--since", query.since_ms, "List only the schema changes from this time on"),
+      add_time_option(command, "--until", query.until_ms, "List only the schema changes up to this time"));
+  command.add_flag("--json", arguments->prints_json, "Print JSON; one line for each schema change");
+  command.footer(R"(Examples:
+  fstore history --store http://127.0.0.1:7400/fstore
+  fstore history --store http://127.0.0.1:7400/fstore --prefix acme: --since 2026-03-01T14:00:00Z
+  fstore history --store http://127.0.0.1:7400/fstore --keep 7d)");
+  command.callback([arguments, &command, &exit_code] {
+    if (const Duration window = arguments->window; window != 0s && (window < 1s || window > kMaxHistoryWindow)) {
+      throw CLI::ValidationError("--keep", "must be 0, or from 1s to " + format_duration(kMaxHistoryWindow));
+    }
+    exit_code = run_with_database(arguments->connection,
+                                  [&](DatabaseClient& database) { return run_history(database, command, *arguments); });
+  });
+}
+
+}  // namespace fstore

@@ -1,0 +1,1 @@
+fstore_add_library(admin_history fstore_bulk_load)

@@ -1,0 +1,62 @@
+#include "admin/history/schema_changes.h"
+
+#include <algorithm>
+
+#include "admin/bulk_load/progress_log.h"
+#include "storage/metadata/history_reader.h"
+
+namespace fstore {
+namespace {
+
+void append_changes(const Segment& segment, const TableChangeQuery& query, std::vector<TableChange>& changes) {
+  if (segment.header.time_ms < query.since_ms) return;
+  Position position = segment.header.previous_position;
+  for (const LogRecord& record : segment.records) {
+    ++position;
+    for (const Operation& operation : record) {
+      if (!operation.changes_schema() || operation.type > OperationType::kAttachTable) continue;
+      const std::string_view new_name = operation.type == OperationType::kRenameTable ? operation.value : "";
+      if (!operation.key.starts_with(query.prefix) && !new_name.starts_with(query.prefix)) continue;
+      changes.push_back(
+          {position, segment.header.time_ms, operation.type, std::string(operation.key), std::string(new_name)});
+    }
+  }
+}
+
+}  // namespace
+
+Status visit_table_changes(DatabaseClient& database, const TableChangeQuery& query,
+                           absl::FunctionRef<void(const TableChange&)> visit) {
+  const Result<Root> root = database.read_root();
+  FSTORE_RETURN_IF_ERROR(root);
+  FSTORE_RETURN_IF_ERROR(find_kept_checkpoint(*root, {.time_ms = query.until_ms.value_or(UINT64_MAX)}));
+  ProgressLog progress("searching the log", 0);
+  const std::vector<KeptCheckpoint>& checkpoints = root->history.checkpoints;
+  std::optional<LogPoint> end;
+  for (auto kept = checkpoints.rbegin(); kept != checkpoints.rend(); ++kept) {
+    if (kept->is_retired()) continue;
+    const LogPoint& start = kept->checkpoint.point;
+    if ((!end || end->schema_epoch != start.schema_epoch) && kept->time_ms <= query.until_ms.value_or(UINT64_MAX)) {
+      std::vector<TableChange> changes;
+      const auto search_segment = [&](const Segment& segment) {
+        append_changes(segment, query, changes);
+        progress.add_bytes(segment.bytes->size());
+        return database.check_interrupt();
+      };
+      const HistoryTarget target{end ? std::optional(end->position) : std::nullopt, query.until_ms};
+      const Result<Position> position =
+          database.run_task(replay_log(database.get_store(), *root, start, target, search_segment));
+      if (has_error_code(position, ErrorCode::kNotFound)) {
+        const Result<Root> later_root = database.read_root();
+        if (later_root && start.next_slot < later_root->get_oldest_log_slot()) return {};  // The rest has expired.
+      }
+      FSTORE_RETURN_IF_ERROR(position);
+      std::for_each(changes.rbegin(), changes.rend(), visit);
+    }
+    if (kept->time_ms < query.since_ms) break;
+    end = start;
+  }
+  return {};
+}
+
+}  // namespace fstore

@@ -1,0 +1,210 @@
+#include "admin/transfer/restorer.h"
+
+#include <algorithm>
+
+#include "admin/bulk_load/pack_uploader.h"
+#include "admin/bulk_load/parallel.h"
+#include "admin/bulk_load/progress_log.h"
+#include "admin/bulk_load/tree_builder.h"
+#include "admin/transfer/slice_queue.h"
+#include "admin/transfer/text.h"
+#include "storage/metadata/stored_objects.h"
+
+namespace fstore::transfer {
+namespace {
+
+constexpr size_t kUploadBytesPerThread = 2 * PackUploader::kPackBytes + kMiB;
+constexpr int kMaxCommitAttemptCount = 20;
+
+// Threads write the leaves of their slices independently, and link them into the trees in order.
+class TableCopier {
+ public:
+  // `names` are the new names of the source's tables.
+  TableCopier(const TableSource& source, const LeaseKeeper& import, std::span<const std::string> names)
+      : source_(source),
+        import_(import),
+        pack_ids_{get_first_import_pack(import.get_id()), get_first_import_pack(import.get_id()) + UINT32_MAX},
+        slices_(source),
+        progress_("restoring", source.count_page_bytes()) {
+    for (const std::string& name : names) contents_.tables.push_back({get_table_id(contents_.tables.size()), name});
+  }
+
+  Result<ImportContents> copy_tables(size_t thread_count) {
+    FSTORE_RETURN_IF_ERROR(
+        source_.explain_error(run_in_parallel(thread_count, [&](const auto&) { return copy_slices(); })));
+    FSTORE_RETURN_IF_ERROR(flush_packs(link_uploader_));
+    const MutexLock lock(mutex_);
+    return std::move(contents_);
+  }
+
+ private:
+  struct CopiedRange {
+    size_t table_index;
+    TreeFragment fragment;
+    bool ends_table;
+  };
+
+  [[nodiscard]] TableId get_table_id(size_t index) const { return get_first_import_table(import_.get_id()) + index; }
+
+  Status copy_slices() {
+    PackUploader uploader(source_.get_database(), pack_ids_, kUploadBytesPerThread);
+    TreeBuilder builder(uploader);
+    std::vector<CopiedRange> ranges;
+    const auto copy_range = [&](const TableRange& range, std::span<const Row> rows) {
+      const auto table_index = static_cast<size_t>(range.table - source_.get_tables().data());
+      uploader.set_table(get_table_id(table_index));
+      for (const Row& row : rows) builder.add_row(row.key, row.value);
+      ranges.push_back({table_index, builder.finish_fragment(), !range.keys.upper});
+      progress_.add_bytes(ranges.back().fragment.byte_count);
+    };
+    FSTORE_RETURN_IF_ERROR(slices_.process_slices(
+        [&](const Slice& slice) {
+          return read_slice(source_, slice, copy_range).and_then([&] { return uploader.get_status(); });
+        },
+        [&] { return link_ranges(std::exchange(ranges, {})); }));
+    return flush_packs(uploader);
+  }
+
+  Status link_ranges(std::vector<CopiedRange> ranges) {
+    const MutexLock lock(mutex_);
+    for (CopiedRange& range : ranges) {
+      link_uploader_.set_table(get_table_id(range.table_index));
+      link_builder_.add_fragment(std::move(range.fragment));
+      if (range.ends_table) contents_.tables[range.table_index].base = link_builder_.finish_tree();
+    }
+    return link_uploader_.get_status().and_then([&] { return import_.check_lease(); });
+  }
+
+  Status flush_packs(PackUploader& uploader) {
+    const Result<std::vector<PackUsage>> packs = uploader.flush_packs();
+    FSTORE_RETURN_IF_ERROR(packs);
+    const MutexLock lock(mutex_);
+    std::ranges::copy(*packs, std::back_inserter(contents_.packs));
+    contents_.saved_bytes += uploader.get_saved_bytes();
+    return {};
+  }
+
+  const TableSource& source_;
+  const LeaseKeeper& import_;
+  PackIdRange pack_ids_;
+  SliceQueue slices_;
+  ProgressLog progress_;
+  PackUploader link_uploader_{source_.get_database(), pack_ids_, kUploadBytesPerThread};
+  TreeBuilder link_builder_{link_uploader_};
+  Mutex mutex_;
+  ImportContents contents_ ABSL_GUARDED_BY(mutex_);
+};
+
+Task<Result<PastTables>> read_current_tables(ObjectStore& store, Root root, std::string prefix) {
+  Result<Catalog> catalog = co_await read_catalog(store, root);
+  FSTORE_CO_RETURN_IF_ERROR(catalog);
+  co_return co_await replay_tables(store, root, std::move(*catalog), {}, std::move(prefix), {});
+}
+
+class Restorer {
+ public:
+  Restorer(DatabaseClient& database, const RestoreOptions& options)
+      : database_(database), options_(options), prefix_(options.new_prefix.value_or(options.source.prefix)) {}
+
+  Result<RestoreSummary> run() {
+    const std::string& source_prefix = options_.source.prefix;
+    if (is_replacing() && prefix_ != source_prefix && source_prefix.starts_with(prefix_)) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "--replace would drop the tables of --prefix {} too, since --rename-prefix {} covers them",
+                        quote_for_message(source_prefix), quote_for_message(prefix_));
+    }
+    FSTORE_RETURN_IF_ERROR(check_rights({"IMPORT.BEGIN"}));
+    const Result<std::unique_ptr<TableSource>> source = TableSource::open(database_, options_.source);
+    FSTORE_RETURN_IF_ERROR(source);
+    summary_.source_position = (*source)->get_position();
+    FSTORE_RETURN_IF_ERROR(derive_names(**source));
+    FSTORE_RETURN_IF_ERROR(list_dropped_tables());  // Fails before the copy, if the commit would.
+
+    const Duration lease_duration = options_.source.lease_duration;
+    const Result<LeaseGrant> grant = begin_lease(database_, LeaseKind::kImport, lease_duration);
+    FSTORE_RETURN_IF_ERROR(grant);
+    LeaseKeeper import(database_, LeaseKind::kImport, grant->id, lease_duration);
+    const Status status =
+        TableCopier(**source, import, names_)
+            .copy_tables(options_.source.thread_count)
+            .and_then([&](ImportContents&& contents) { return commit({grant->id, std::move(contents)}); });
+    if (!status) import.release_lease();
+    return status.map([&] { return summary_; });
+  }
+
+ private:
+  [[nodiscard]] bool is_replacing() const { return options_.existing_tables == ExistingTables::kReplace; }
+
+  Status check_rights(const std::vector<std::string_view>& command) {
+    return database_.retry_request([&] { return database_.check_rights_once(command); });
+  }
+
+  Status derive_names(const TableSource& source) {
+    for (const CatalogEntry& table : source.get_tables()) {
+      const std::string& name = names_.emplace_back(prefix_ + table.name.substr(options_.source.prefix.size()));
+      if (!name.empty() && name.size() <= kMaxTableNameBytes) continue;
+      return make_error(ErrorCode::kInvalidArgument,
+                        "--rename-prefix gives table {} a name of {} bytes; expected 1 to {}",
+                        quote_for_message(table.name), name.size(), kMaxTableNameBytes);
+    }
+    if (!names_.empty()) return {};
+    return make_error(ErrorCode::kInvalidArgument,
+                      "no table's name starts with {} at position {}; fstore history --prefix lists when one did",
+                      quote_for_message(options_.source.prefix), source.get_position());
+  }
+
+  // The current tables with the prefix that no restored table replaces.
+  Result<std::vector<std::string>> list_dropped_tables() {
+    Result<PastTables> current = database_.retry_request([&] {
+      Result<PastTables> tables = database_.read_root().and_then([&](const Root& root) {
+        return database_.run_task(read_current_tables(database_.get_store(), root, prefix_));
+      });
+      if (has_error_code(tables, ErrorCode::kNotFound)) tables.error().code = ErrorCode::kUnavailable;  // Collected.
+      return tables;
+    });
+    FSTORE_RETURN_IF_ERROR(current);
+    std::vector<std::string> names;
+    for (CatalogEntry& table : current->tables) {
+      const bool is_restored = std::ranges::binary_search(names_, table.name);
+      if (is_restored && !is_replacing()) {
+        return make_error(ErrorCode::kInvalidArgument, "table {} exists; pass --replace or --rename-prefix",
+                          quote_for_message(table.name));
+      }
+      if (!is_restored && is_replacing()) names.push_back(std::move(table.name));
+    }
+    std::vector<std::string_view> command{"TABLE.DROP"};
+    command.insert(command.end(), names.begin(), names.end());
+    if (!names.empty()) FSTORE_RETURN_IF_ERROR(check_rights(command));
+    return names;
+  }
+
+  Status commit(const FinishedImport& import) {
+    for (int attempt = 1;; ++attempt) {
+      FSTORE_RETURN_IF_ERROR(database_.check_interrupt());
+      const Result<std::vector<std::string>> dropped_tables = list_dropped_tables();
+      FSTORE_RETURN_IF_ERROR(dropped_tables);
+      const Result<ImportCommit> commit =
+          commit_imports(database_, {&import, 1}, options_.existing_tables, *dropped_tables);
+      if (has_error_code(commit, ErrorCode::kNotFound) && attempt < kMaxCommitAttemptCount) continue;
+      FSTORE_RETURN_IF_ERROR(commit);
+      summary_.import = {import.id, *commit};
+      summary_.import.add_contents(import.contents);
+      summary_.dropped_table_count = dropped_tables->size();
+      return {};
+    }
+  }
+
+  DatabaseClient& database_;
+  const RestoreOptions& options_;
+  std::string prefix_;              // Of the restored tables.
+  std::vector<std::string> names_;  // The same; sorted.
+  RestoreSummary summary_;
+};
+
+}  // namespace
+
+Result<RestoreSummary> restore_tables(DatabaseClient& database, const RestoreOptions& options) {
+  return Restorer(database, options).run();
+}
+
+}  // namespace fstore::transfer

@@ -1,0 +1,139 @@
+#include "cluster/checkpoint/history_keeper.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "runtime/base/backoff.h"
+#include "runtime/base/coverage.h"
+
+namespace fstore {
+
+HistoryKeeper::HistoryKeeper(const CheckpointContext& context, const CheckpointOptions& options, StoredRoot& root,
+                             const Leases& leases, GarbageCollector& collector)
+    : context_(context),
+      options_(options),
+      root_(root),
+      collector_(collector),
+      next_pack_(make_pack_id(root.root.term, 0)) {
+  for (const auto& [id, lease] : leases) note_lease(lease);
+  tasks_.spawn(run());
+}
+
+Task<Status> HistoryKeeper::publish_checkpoint(Root root, const Manifest& manifest, PackId next_pack) {
+  for (Backoff backoff;; co_await backoff.sleep()) {
+    Status status = co_await run_exclusively(try_publish_checkpoint(root, manifest, next_pack));
+    if (status || has_error_code(status, ErrorCode::kPreconditionFailed)) co_return status;
+  }
+}
+
+Task<> HistoryKeeper::run() {
+  for (size_t removed_count = 1;;) {
+    if (context_.errors.is_store_full() && !root_.root.history.checkpoints.empty()) {
+      if (!co_await run_exclusively(remove_oldest_checkpoints(removed_count))) co_return;
+      removed_count *= 2;
+      co_await collector_.wait_for_expired_history();
+      co_await sleep_for(ErrorReporter::kFullStoreRetryPeriod);
+      continue;
+    }
+    removed_count = 1;
+    if (has_error_code(co_await run_exclusively(apply_policy()), ErrorCode::kPreconditionFailed)) co_return;
+    co_await sleep_for(std::min({options_.interval, options_.retention, ErrorReporter::kFullStoreRetryPeriod}));
+  }
+}
+
+Task<Status> HistoryKeeper::run_exclusively(Task<Status> update) {
+  while (is_updating_) co_await update_finished_.wait();
+  is_updating_ = true;
+  Status status = co_await update;
+  is_updating_ = false;
+  update_finished_.notify_all();
+  co_return status;
+}
+
+Task<Status> HistoryKeeper::try_publish_checkpoint(Root root, const Manifest& manifest, PackId next_pack) {
+  root.history = root_.root.history;
+  // Otherwise the import's packs could be released before any kept checkpoint has them. The next primary could then
+  // not tell them from those of an aborted import.
+  const bool has_import = std::ranges::count(manifest.leases, Lease::State::kImported, &Lease::state) > 0;
+  if (has_import && root.history.find_oldest_readable() != nullptr) {
+    FSTORE_CO_RETURN_IF_ERROR(co_await keep_checkpoint(root, manifest.packs, next_pack));
+  }
+  FSTORE_CO_RETURN_IF_ERROR(co_await store_root(std::move(root)));
+  next_pack_ = next_pack;
+  for (const Lease& lease : manifest.leases) note_lease(lease);
+  collector_.note_published_checkpoint(root_.root, manifest, next_pack);
+  co_return Status();
+}
+
+Task<Status> HistoryKeeper::apply_policy() {
+  Root root = root_.root;
+  const HistoryPolicy policy(context_.roots.get_newest_root()->history_window_ms, get_wall_time_ms(),
+                             options_.kept_checkpoint_interval);
+  // A store that was full without any history needs all its space to recover.
+  const bool is_recovering =
+      root.history.checkpoints.empty() && get_current_time() - context_.errors.get_last_store_full_time() <
+                                              ErrorReporter::kFullStoreRetryPeriod + options_.retention;
+  if (policy.is_checkpoint_due(root) && !is_recovering) std::ignore = co_await keep_checkpoint(root, {}, next_pack_);
+  policy.remove_checkpoints(root.history, exports_);
+  if (root.history == root_.root.history) co_return Status();
+  co_return co_await store_history(std::move(root));
+}
+
+// Exports do not delay this. One that reads these checkpoints fails.
+Task<Status> HistoryKeeper::remove_oldest_checkpoints(size_t checkpoint_count) {
+  Root root = root_.root;
+  std::vector<KeptCheckpoint>& checkpoints = root.history.checkpoints;
+  checkpoints.erase(checkpoints.begin(),
+                    checkpoints.begin() + static_cast<ptrdiff_t>(std::min(checkpoint_count, checkpoints.size())));
+  if (checkpoints.empty()) root.history.held_pack_list_key.clear();
+  root.history.truncation_time_ms = get_wall_time_ms();
+  record_rare_branch("history shortened because the store is full");
+  spdlog::error("the store is full: deleting the history before position {}",
+                root.get_oldest_checkpoint().point.position);
+  co_return co_await store_history(std::move(root));
+}
+
+Task<Status> HistoryKeeper::keep_checkpoint(Root& root, std::span<const PackUsage> changed_packs, PackId next_pack) {
+  HeldPackList list;
+  for (const auto& [pack, released] : collector_.get_held_packs()) list.packs.push_back(released);
+  for (const PackUsage& usage : changed_packs) {
+    const ReleasedPack released{usage.pack, usage.total_bytes, root.checkpoint.id};
+    if (usage.live_bytes == 0 && root.history.holds_pack(released)) list.packs.push_back(released);
+  }
+  std::string key;
+  if (!list.packs.empty()) {
+    key = get_held_pack_list_key(root.term, root_.root.version, written_list_count_++);
+    // It is not retried here, so that a full store can shorten the history between the attempts.
+    const Result<std::string> etag = co_await context_.store.put_object({key, share_bytes(encode_object(list))});
+    if (!etag) {
+      context_.errors.report_error("writing the history", etag.error());
+      collector_.note_abandoned_object(key);
+      co_return make_error(ErrorCode::kUnavailable, "{}", etag.error().message);
+    }
+  }
+  root.history.held_pack_list_key = std::move(key);
+  root.history.checkpoints.push_back(root.make_kept_checkpoint(get_wall_time_ms(), next_pack));
+  co_return Status();
+}
+
+Task<Status> HistoryKeeper::store_history(Root root) {
+  FSTORE_CO_RETURN_IF_ERROR(co_await store_root(std::move(root)));
+  collector_.note_stored_root(root_.root);
+  co_return Status();
+}
+
+Task<Status> HistoryKeeper::store_root(Root root) {
+  root.history_window_ms = root_.root.history_window_ms;  // Only tools change it.
+  Result<StoredRoot> stored = co_await context_.roots.replace_root(root_, std::move(root));
+  FSTORE_CO_RETURN_IF_ERROR(stored);
+  root_ = std::move(*stored);
+  co_return Status();
+}
+
+void HistoryKeeper::note_lease(const Lease& lease) {
+  exports_.erase(lease.id);
+  if (lease.state == Lease::State::kExporting) exports_.insert(lease.id);
+}
+
+}  // namespace fstore

@@ -1,0 +1,48 @@
+#pragma once
+
+#include "cluster/checkpoint/garbage_collector.h"
+#include "storage/metadata/history_policy.h"
+
+namespace fstore {
+
+// Makes a primary's updates of the root, one at a time, and maintains the history in them.
+//
+// A checkpoint joins the history only in a root whose newest checkpoint it is. No earlier root has then released any
+// of its objects or the log after it, so no collector deletes them, not even that of a deposed primary. The collector
+// learns of a removal only once the root is stored.
+class HistoryKeeper {
+ public:
+  // It replaces `root`, which is this node's claim of its term, with each update. Starts at once.
+  HistoryKeeper(const CheckpointContext& context, const CheckpointOptions& options, StoredRoot& root,
+                const Leases& leases, GarbageCollector& collector);
+
+  // Stores `root`, with the current history in place of its own. `manifest` is that of its new checkpoint, and the
+  // node's packs from `next_pack` on are unused. Fails only if another node has updated the root.
+  Task<Status> publish_checkpoint(Root root, const Manifest& manifest, PackId next_pack);
+
+ private:
+  Task<> run();
+  // Runs `update`, which has not started, after the update in progress.
+  Task<Status> run_exclusively(Task<Status> update);
+  Task<Status> try_publish_checkpoint(Root root, const Manifest& manifest, PackId next_pack);
+  Task<Status> apply_policy();
+  Task<Status> remove_oldest_checkpoints(size_t checkpoint_count);
+  // Adds the newest checkpoint of `root` to its history. `changed_packs` are those that the collector has not seen.
+  Task<Status> keep_checkpoint(Root& root, std::span<const PackUsage> changed_packs, PackId next_pack);
+  Task<Status> store_history(Root root);
+  Task<Status> store_root(Root root);
+  void note_lease(const Lease& lease);
+
+  CheckpointContext context_;
+  const CheckpointOptions& options_;
+  StoredRoot& root_;
+  GarbageCollector& collector_;
+  PackId next_pack_;                  // At the newest checkpoint.
+  absl::btree_set<LeaseId> exports_;  // The same.
+  uint64_t written_list_count_ = 0;
+  bool is_updating_ = false;
+  Signal update_finished_;
+  TaskGroup tasks_;
+};
+
+}  // namespace fstore

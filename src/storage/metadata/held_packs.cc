@@ -1,0 +1,67 @@
+#include "storage/metadata/held_packs.h"
+
+#include "runtime/base/backoff.h"
+#include "runtime/base/coverage.h"
+#include "storage/metadata/stored_objects.h"
+
+namespace fstore {
+namespace {
+
+void add_pack_if_held(const ReleasedPack& released, const Root& root, const Catalog& catalog, HeldPacks& packs) {
+  if (!catalog.packs.contains(released.pack) && root.history.holds_pack(released))
+    packs.emplace(released.pack, released);
+}
+
+Task<Result<HeldPacks>> list_possibly_held_packs(ObjectStore& store, const Root& root, const Catalog& catalog) {
+  HeldPacks packs;
+  std::optional<std::string> continuation_token;
+  do {
+    Result<ObjectListing> listing = co_await store.list_objects("packs/", continuation_token);
+    FSTORE_CO_RETURN_IF_ERROR(listing);
+    for (const ObjectSummary& object : listing->objects) {
+      const std::optional<PackId> pack = parse_pack_key(object.key);
+      if (!pack || (is_import_pack(*pack) && !catalog.is_import_closed(get_pack_import(*pack)))) continue;
+      add_pack_if_held({*pack, static_cast<uint32_t>(object.size), root.checkpoint.id}, root, catalog, packs);
+    }
+    continuation_token = std::move(listing->continuation_token);
+  } while (continuation_token);
+  co_return packs;
+}
+
+}  // namespace
+
+Task<Result<HeldPacks>> read_held_packs(ObjectStore& store, const Root& root, const Catalog& catalog) {
+  HeldPacks packs;
+  if (root.history.checkpoints.empty()) co_return packs;
+  if (!root.history.held_pack_list_key.empty()) {
+    const Result<HeldPackList> list = co_await read_object<HeldPackList>(store, {root.history.held_pack_list_key});
+    FSTORE_CO_RETURN_IF_ERROR(list);
+    for (const ReleasedPack& released : list->packs) add_pack_if_held(released, root, catalog, packs);
+  }
+  // A pack that was released after the list was written is held only if the newest kept checkpoint has it.
+  Catalog kept;
+  const Root kept_root = root.rewind_to(root.history.checkpoints.back());
+  FSTORE_CO_RETURN_IF_ERROR(co_await visit_catalog_manifests(store, kept_root, [&](Manifest manifest) {
+    manifest.tables.clear();
+    kept.apply_manifest(std::move(manifest));
+  }));
+  for (const auto& [pack, usage] : kept.packs) {
+    add_pack_if_held({pack, usage.total_bytes, root.checkpoint.id}, root, catalog, packs);
+  }
+  co_return packs;
+}
+
+Task<HeldPacks> recover_held_packs(ObjectStore& store, const Root& root, const Catalog& catalog,
+                                   ErrorReporter& errors) {
+  for (Backoff backoff;; co_await backoff.sleep()) {
+    Result<HeldPacks> packs = co_await read_held_packs(store, root, catalog);
+    if (!packs) errors.report_error("reading the history", packs.error());
+    if (has_error_code(packs, ErrorCode::kNotFound) || has_error_code(packs, ErrorCode::kCorrupt)) {
+      record_rare_branch("held packs recovered from a listing");
+      packs = co_await list_possibly_held_packs(store, root, catalog);
+    }
+    if (packs) co_return std::move(*packs);
+  }
+}
+
+}  // namespace fstore
