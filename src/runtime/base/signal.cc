@@ -1,5 +1,6 @@
 #include "runtime/base/signal.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace fstore {
@@ -30,26 +31,27 @@ bool Signal::Awaiter::await_suspend(std::coroutine_handle<> coroutine) {
     if (signal_->generation_ != generation_) return false;
     auto& waiters = signal_->waiters_;
     if (waiters.size() == waiters.capacity()) {  // Amortized removal of waits that timed out or were cancelled.
-      std::erase_if(waiters, [](const auto& waiter) { return waiter->is_finished.load(); });
+      const auto is_finished = [](const auto& waiter) { return waiter->is_finished.load(); };
+      waiters.erase(std::ranges::remove_if(waiters, is_finished).begin(), waiters.end());
       waiters.reserve(2 * waiters.size());
     }
     waiters.push_back(waiter_);
   }
   if (deadline_ != kNoDeadline) {
-    timer_ = waiter_->executor->start_timer(deadline_, [waiter = waiter_] { waiter->resume(); });
+    timer_ = waiter_->executor->start_timer(deadline_, [waiter = waiter_.get()] { waiter->resume(); });
   }
   return true;
 }
 
 void Signal::notify_all() {
-  std::vector<std::shared_ptr<Waiter>> waiters;
-  {
-    const MutexLock lock(mutex_);
-    ++generation_;
-    waiters.swap(waiters_);
-  }
-  for (const auto& waiter : waiters) {
-    if (!waiter->is_finished) waiter->executor->post([waiter] { waiter->resume(); });
+  MutexLock lock(mutex_);
+  ++generation_;
+  Waiters waiters = std::move(waiters_);
+  waiters_.clear();
+  lock.unlock();
+  for (std::shared_ptr<Waiter>& waiter : waiters) {
+    Executor& executor = *waiter->executor;
+    if (!waiter->is_finished) executor.post([resumed = std::move(waiter)] { resumed->resume(); });
   }
 }
 

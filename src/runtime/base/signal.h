@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <boost/container/small_vector.hpp>
 #include <coroutine>
 #include <memory>
 #include <optional>
@@ -51,9 +52,11 @@ class Signal {
   void notify_all();
 
  private:
+  using Waiters = boost::container::small_vector<std::shared_ptr<Waiter>, 1>;
+
   Mutex mutex_;
   std::atomic<uint64_t> generation_ = 0;
-  std::vector<std::shared_ptr<Waiter>> waiters_ ABSL_GUARDED_BY(mutex_);
+  Waiters waiters_ ABSL_GUARDED_BY(mutex_);
 };
 
 inline Signal::Awaiter sleep_until(TimePoint time) { return {nullptr, 0, time}; }

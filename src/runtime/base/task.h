@@ -1,11 +1,15 @@
 #pragma once
 
+#include <boost/intrusive/list_hook.hpp>
 #include <coroutine>
 #include <exception>
 #include <optional>
+#include <type_traits>
 #include <utility>
 
 namespace fstore {
+
+class TaskGroup;
 
 namespace detail {
 
@@ -16,10 +20,15 @@ struct TaskResult {
   T take_value() { return std::move(*value); }  // NOLINT(bugprone-unchecked-optional-access): set by co_return.
 };
 
+// Only such a task can be spawned. Its frame is then the node of its group's list.
 template <>
-struct TaskResult<void> {
+struct TaskResult<void> : boost::intrusive::list_base_hook<> {
   void return_void() {}
   void take_value() {}
+  // Destroys a spawned task that has finished.
+  void leave_group();
+
+  TaskGroup* group = nullptr;
 };
 
 }  // namespace detail
@@ -34,7 +43,11 @@ class [[nodiscard]] Task {
 
     struct FinalAwaiter : std::suspend_always {
       std::coroutine_handle<> await_suspend(std::coroutine_handle<promise_type> coroutine) noexcept {
-        return coroutine.promise().continuation;
+        const std::coroutine_handle<> next = coroutine.promise().continuation;
+        if constexpr (std::is_void_v<T>) {
+          if (coroutine.promise().group != nullptr) coroutine.promise().leave_group();
+        }
+        return next;
       }
     };
 

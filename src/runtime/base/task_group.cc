@@ -2,33 +2,38 @@
 
 namespace fstore {
 
-void TaskGroup::spawn(Task<> task) {
-  const auto entry = tasks_.emplace(tasks_.end());
-  entry->emplace(run_and_remove(std::move(task), entry)).coroutine_.resume();
+void detail::TaskResult<void>::leave_group() {
+  group->notify_waiters();
+  group->destroy_task(*this);
 }
 
-Task<> TaskGroup::run_and_remove(Task<> task, std::list<std::optional<Task<>>>::iterator entry) {
-  // Erasing the entry destroys this coroutine, which is allowed only while it is suspended.
-  struct Removal : std::suspend_always {
-    TaskGroup* group;
-    std::list<std::optional<Task<>>>::iterator entry;
-    void await_suspend(std::coroutine_handle<> /*coroutine*/) const {
-      std::list<std::optional<Task<>>> finished;
-      finished.splice(finished.end(), group->tasks_, entry);
-      group->task_finished_.notify_all();
-    }
-  };
-  co_await task;
-  co_await Removal{{}, this, entry};
+void TaskGroup::spawn(Task<> task) {
+  const auto coroutine = std::exchange(task.coroutine_, nullptr);
+  coroutine.promise().group = this;
+  tasks_.push_back(coroutine.promise());
+  coroutine.resume();
 }
 
 Task<> TaskGroup::wait_for_task_count(size_t task_count) {
-  while (tasks_.size() > task_count) co_await task_finished_.wait();
+  while (tasks_.size() > task_count) {
+    has_waiters_ = true;
+    co_await task_finished_.wait();
+  }
 }
 
 void TaskGroup::cancel_all() {
-  while (!tasks_.empty()) tasks_.pop_back();
-  task_finished_.notify_all();
+  while (!tasks_.empty()) destroy_task(tasks_.back());
+  notify_waiters();
+}
+
+void TaskGroup::destroy_task(Member& member) {
+  using TaskPromise = Task<>::promise_type;
+  tasks_.erase(tasks_.iterator_to(member));
+  std::coroutine_handle<TaskPromise>::from_promise(static_cast<TaskPromise&>(member)).destroy();
+}
+
+void TaskGroup::notify_waiters() {
+  if (std::exchange(has_waiters_, false)) task_finished_.notify_all();
 }
 
 }  // namespace fstore

@@ -1,7 +1,7 @@
 #pragma once
 
+#include <boost/intrusive/list.hpp>
 #include <coroutine>
-#include <list>
 #include <utility>
 
 #include "runtime/base/future.h"
@@ -35,14 +35,19 @@ class TaskGroup {
   void cancel_all();
 
  private:
+  using Member = detail::TaskResult<void>;
+  friend Member;
+
   template <typename T>
   static Task<> forward_result(Task<T> task, Promise<T> promise) {
     promise.set_value(co_await task);
   }
 
-  Task<> run_and_remove(Task<> task, std::list<std::optional<Task<>>>::iterator entry);
+  void destroy_task(Member& member);
+  void notify_waiters();
 
-  std::list<std::optional<Task<>>> tasks_;
+  boost::intrusive::list<Member> tasks_;
+  bool has_waiters_ = false;
   Signal task_finished_;
 };
 
