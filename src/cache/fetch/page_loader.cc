@@ -7,7 +7,7 @@
 namespace fstore {
 
 const CachedPage* PageLoader::find_pinned_or_cached_entry(const PageKey& key) {
-  if (const auto entry = pinned_.find(key); entry != pinned_.end()) return entry->second.get();
+  if (const PagePointer* page = pinned_.find_page(key)) return page->get();
   if (mode_ == Mode::kReader) return cache_.find_entry(key);
   const PagePointer page = cache_.pin_page(key);
   if (page) pin_page(page);
@@ -20,10 +20,16 @@ size_t PageLoader::get_missing_bytes() const {
   return byte_count;
 }
 
-size_t PageLoader::get_pinned_bytes() const {
-  size_t byte_count = 0;
-  for (const auto& [key, page] : pinned_) byte_count += page->get_bytes().size();
-  return byte_count;
+std::vector<PageReference> PageLoader::take_missing_pages() {
+  std::vector<PageReference> references(missing_.begin(), missing_.end());
+  missing_.clear();
+  return references;
+}
+
+const PagePointer& PageLoader::get_pinned_page(const PageKey& key) const {
+  const PagePointer* page = pinned_.find_page(key);
+  FSTORE_CHECK(page != nullptr);
+  return *page;
 }
 
 Task<Status> PageLoader::fetch_missing_pages(RequestContext request, FetchObserver* observer) {
@@ -37,11 +43,12 @@ Task<Status> PageLoader::fetch_missing_pages(RequestContext request, FetchObserv
 }
 
 void PageLoader::pin_page(PagePointer page) {
-  const PageKey key = page->get_key();
-  const auto [entry, is_new] = pinned_.try_emplace(key, std::move(page));
-  if (is_new && mode_ == Mode::kReader) cache_.get_counters().count_miss(*entry->second);
+  const CachedPage& entry = *page;
+  if (pinned_.add_page(std::move(page)) && mode_ == Mode::kReader) cache_.get_counters().count_miss(entry);
 }
 
-void PageLoader::release_pages() { pinned_.clear(); }
+void PageLoader::pin_decoded_page(const PageKey& key, PageView page) {
+  pinned_.add_page(CachedPage::create(key, page.get_bytes(), CachedPage::Lifetime::kTransient));
+}
 
 }  // namespace fstore

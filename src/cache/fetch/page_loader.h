@@ -1,10 +1,11 @@
 #pragma once
 
-#include <boost/unordered/unordered_flat_map.hpp>
+#include <boost/container/small_vector.hpp>
 #include <utility>
 #include <vector>
 
 #include "cache/fetch/page_fetcher.h"
+#include "cache/fetch/pinned_pages.h"
 #include "cache/memory/page_encoding.h"
 
 namespace fstore {
@@ -40,17 +41,18 @@ class PageLoader {
   void note_missing_page(const PageReference& reference) { missing_.push_back(reference); }
   void forget_missing_pages() { missing_.clear(); }
   // For a caller that fetches and pins them itself.
-  std::vector<PageReference> take_missing_pages() { return std::exchange(missing_, {}); }
+  std::vector<PageReference> take_missing_pages();
   [[nodiscard]] const PageCache& get_cache() const { return cache_; }
   [[nodiscard]] bool needs_store(const PageReference& reference) const { return fetcher_.needs_store(reference); }
-  [[nodiscard]] bool is_page_pinned(const PageKey& key) const { return pinned_.contains(key); }
-  // For Mode::kBackground, after find_page() returned the page.
-  [[nodiscard]] const PagePointer& get_pinned_page(const PageKey& key) const { return pinned_.at(key); }
+  [[nodiscard]] bool is_page_pinned(const PageKey& key) const { return pinned_.find_page(key) != nullptr; }
+  [[nodiscard]] bool has_pinned_pages() const { return !pinned_.is_empty(); }
+  // Requires is_page_pinned(), which holds in Mode::kBackground after find_page() returned the page.
+  [[nodiscard]] const PagePointer& get_pinned_page(const PageKey& key) const;
 
   [[nodiscard]] bool has_missing_pages() const { return !missing_.empty(); }
-  [[nodiscard]] std::span<const PageReference> get_missing_pages() const { return missing_; }
+  [[nodiscard]] std::span<const PageReference> get_missing_pages() const { return {missing_.data(), missing_.size()}; }
   [[nodiscard]] size_t get_missing_bytes() const;
-  [[nodiscard]] size_t get_pinned_bytes() const;
+  [[nodiscard]] size_t get_pinned_bytes() const { return pinned_.get_byte_count(); }
   // Fetches and pins the missing pages, together. Fails with kUnavailable at the request's deadline.
   Task<Status> fetch_missing_pages(RequestContext request, FetchObserver* observer = nullptr);
   // The same, in the class that corresponds to the loader's mode.
@@ -77,11 +79,18 @@ class PageLoader {
   }
 
   void pin_page(PagePointer page);
-  void release_pages();
+  // Pins a copy of `page`, the decoded form of the cache entry `key`, so that the next round need not decode it again.
+  void pin_decoded_page(const PageKey& key, PageView page);
+  // Replaces its pinned and missing pages with those of `other`.
+  void take_pages(PageLoader& other) {
+    pinned_ = std::exchange(other.pinned_, {});
+    missing_ = other.missing_;
+  }
+  void release_pages() { pinned_.clear(); }
 
  private:
   // False once an operation repeats its lookups after a fetch. Only the first pass of a reader counts hits.
-  [[nodiscard]] bool is_first_pass() const { return mode_ == Mode::kReader && pinned_.empty(); }
+  [[nodiscard]] bool is_first_pass() const { return mode_ == Mode::kReader && pinned_.is_empty(); }
   CachedPage* count_hit(CachedPage* entry) {
     if (entry != nullptr && cache_.count_hit(*entry)) fetcher_.insert_later(entry);
     return entry;
@@ -95,8 +104,8 @@ class PageLoader {
   const PageCache& cache_;
   Mode mode_;
   PageCache::Admission admission_ = PageCache::Admission::kProbation;
-  boost::unordered_flat_map<PageKey, PagePointer> pinned_;
-  std::vector<PageReference> missing_;
+  boost::container::small_vector<PageReference, 4> missing_;
+  PinnedPages pinned_;
 };
 
 }  // namespace fstore

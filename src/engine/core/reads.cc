@@ -101,6 +101,18 @@ void get_row_values(const Snapshot& snapshot, std::span<RowQuery> queries, PageL
   }
 }
 
+std::optional<ValueLookup> resume_row_lookup(const Snapshot& snapshot, TableId table, std::string_view key,
+                                             const PageKey& first_missing_page, PageLoader& loader) {
+  if (!loader.is_page_pinned(first_missing_page)) return std::nullopt;
+  const CachedPage& page = *loader.get_pinned_page(first_missing_page);
+  if (page.get_kind() != EntryKind::kLeaf) return std::nullopt;
+  const HashedKey hashed_key(key);
+  const std::optional<Row> row = page.get_view().find_row(hashed_key);
+  if (!row) return std::nullopt;
+  loader.offer_row(table, hashed_key, *row, page, snapshot.checkpoint.id);
+  return to_value_lookup({.row = row});
+}
+
 TableScan::Progress TableScan::run_slice(const Snapshot& snapshot, PageLoader& loader, size_t budget_bytes,
                                          RowVisitor visit) {
   if (remaining_row_count_ == 0 || (range_.upper && *range_.upper <= range_.lower)) return Progress::kFinished;
@@ -125,6 +137,9 @@ TableScan::Progress TableScan::run_slice(const Snapshot& snapshot, PageLoader& l
     TreeCursor::request_pages({tree_cursors.data(), tree_cursors.size()},
                               {remaining_row_count_, visited_bytes_ / std::max<size_t>(visited_row_count_, 1),
                                skipped_bytes_, needs_values_});
+    if (released_bytes_ == 0 && !loader.has_pinned_pages()) {
+      std::ranges::for_each(tree_cursors, &TreeCursor::pin_decoded_pages);
+    }
   }
   if (progress == Progress::kFinished || !last_key) return progress;
   if (direction_ == Direction::kForward) {

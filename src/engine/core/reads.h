@@ -40,6 +40,11 @@ void get_row_values(const Snapshot& snapshot, std::span<RowQuery> queries, PageL
 
 ValueLookup get_row_value(const Snapshot& snapshot, TableId table, std::string_view key, PageLoader& loader);
 
+// Finishes a lookup in `snapshot` whose pages have been fetched, if the first of them is a leaf that has the row: no
+// newer layer has it then. Otherwise the lookup has to be repeated.
+std::optional<ValueLookup> resume_row_lookup(const Snapshot& snapshot, TableId table, std::string_view key,
+                                             const PageKey& first_missing_page, PageLoader& loader);
+
 // A scan that can stop and resume. Between slices it holds only its remaining range, no view and no ReadSection.
 class TableScan {
  public:

@@ -30,14 +30,29 @@ PendingRead::~PendingRead() {
 }
 
 void PendingRead::start_execution(const FirstLookup& lookup) {
-  execution_.emplace(request_, *lookup.snapshot, service_.tables, loader_);
   pin_ = service_.pin_snapshot(*lookup.snapshot);
   result_.clear();
   outcome_.reset();
   loader_.forget_missing_pages();
-  for (const PageReference& reference : lookup.missing_pages) loader_.note_missing_page(reference);
-  if (loader_.has_missing_pages()) execution_->skip_probing();
+  if (lookup.slice == nullptr || !try_continue_slice(*lookup.slice)) {
+    execution_.emplace(request_, *lookup.snapshot, service_.tables, loader_);
+    for (const PageReference& reference : lookup.missing_pages) loader_.note_missing_page(reference);
+    if (loader_.has_missing_pages()) execution_->continue_lookup(lookup.table);
+  }
   progress_ = loader_.has_missing_pages() ? Progress::kMissingPages : Progress::kBudgetExhausted;
+}
+
+bool PendingRead::try_continue_slice(FirstSlice& slice) {
+  if (!memory_->try_grow(slice.loader.get_pinned_bytes() + slice.execution->get_probed_bytes() +
+                         slice.encoded_elements.size())) {
+    return false;
+  }
+  execution_.emplace(std::move(*slice.execution)).rebind(request_, loader_);
+  result_.reserve_bytes(slice.encoded_elements.size() + execution_->get_probed_bytes() +
+                        slice.loader.get_missing_bytes());
+  result_.add_encoded_elements(slice.encoded_elements);
+  loader_.take_pages(slice.loader);
+  return true;
 }
 
 void PendingRead::continue_execution(const Snapshot& snapshot) {
@@ -92,6 +107,9 @@ void PendingRead::update_prefetch_share() {
 PendingRead::Progress PendingRead::advance(std::optional<MemoryOwner> owner) {
   if (outcome_ || loader_.has_missing_pages()) return progress_;
   const ReadSection section(service_.reader);
+  if (has_fetched_ && request_.has_array_result() && result_.get_byte_count() == 0) {
+    result_.reserve_bytes(get_retained_bytes());
+  }
   const auto add_part = [this](auto... part) { result_.add_element_part(part...); };
   const ReadExecution::PartVisitor visit_part(add_part);
   progress_ =
@@ -105,25 +123,28 @@ PendingRead::Progress PendingRead::advance(std::optional<MemoryOwner> owner) {
 }
 
 size_t PendingRead::allocate_result(size_t result_bytes, std::optional<MemoryOwner> owner) {
-  const size_t pinned_bytes = loader_.get_pinned_bytes();
-  required_bytes_ = pinned_bytes + result_bytes;
+  const size_t retained_bytes = get_retained_bytes();
+  required_bytes_ = retained_bytes + result_bytes;
   if (required_bytes_ > memory_->get_byte_count()) {
     if (!owner && result_bytes > kMaxPrefetchBytes) return 0;
     required_bytes_ += std::min(result_bytes, kMaxSmallReservationBytes) / 2;  // For the following elements.
     if (!memory_->try_grow(required_bytes_, owner)) return 0;
   }
-  return memory_->get_byte_count() - pinned_bytes;
+  return memory_->get_byte_count() - retained_bytes;
 }
 
 bool PendingRead::try_reserve_memory(std::optional<MemoryOwner> owner) {
   if (progress_ == Progress::kMissingPages) {
-    required_bytes_ =
-        loader_.get_pinned_bytes() + result_.get_byte_count() + kFetchedCopyCount * loader_.get_missing_bytes();
+    required_bytes_ = get_retained_bytes() + result_.get_byte_count() + kFetchedCopyCount * loader_.get_missing_bytes();
     // An abandoned fetch may still need more.
     if (required_bytes_ < memory_->get_byte_count() && memory_.use_count() == 1)
       memory_->set_byte_count(required_bytes_);
   }
-  return memory_->try_grow(required_bytes_, owner);
+  if (memory_->try_grow(required_bytes_, owner)) return true;
+  // These are not reserved yet, so the read must not hold them while it waits.
+  execution_->forget_probed_rows();
+  if (!has_fetched_) loader_.release_pages();
+  return false;
 }
 
 Task<bool> PendingRead::wait_for_memory(MemoryOwner owner, TimePoint deadline) {
@@ -132,6 +153,7 @@ Task<bool> PendingRead::wait_for_memory(MemoryOwner owner, TimePoint deadline) {
 
 Task<Status> PendingRead::fetch_pages(TimePoint deadline) {
   work_bytes_ += kFetchWorkBytes + loader_.get_missing_pages().size() * kPageWorkBytes + loader_.get_missing_bytes();
+  has_fetched_ = true;
   RequestContext context = context_;
   context.deadline = deadline;
   context.reservation = memory_;

@@ -18,15 +18,27 @@ class ResultBuffer {
   virtual void add_element(std::optional<std::string_view> element) = 0;
   // See ReadExecution::PartVisitor.
   virtual void add_element_part(std::string_view element, size_t offset, size_t byte_count) = 0;
+  virtual void add_encoded_elements(std::string_view bytes) = 0;
+  // A hint of its final size.
+  virtual void reserve_bytes(size_t byte_count) = 0;
   [[nodiscard]] virtual size_t get_byte_count() const = 0;
   virtual void clear() = 0;
 };
 
+// The first slice of a read, which runs before the read is known to need a PendingRead. A thread reuses one.
+struct FirstSlice {
+  PageLoader loader;
+  std::optional<ReadExecution> execution;
+  std::string encoded_elements;  // Of a slice that has not finished its read.
+};
+
 // What is known about a read from a first lookup. It is valid inside the ReadSection of that lookup.
 struct FirstLookup {
-  const Snapshot* snapshot = nullptr;  // Null if there was none.
-  const ValueLookup* row = nullptr;    // For a get whose table and pages were found.
-  std::span<const PageReference> missing_pages;
+  const Snapshot* snapshot = nullptr;            // Null if there was none.
+  const ValueLookup* row = nullptr;              // For a get whose table and pages were found.
+  std::span<const PageReference> missing_pages;  // Of any other get in `table`.
+  TableId table = kNoTable;
+  FirstSlice* slice = nullptr;  // Instead of those three, if the read can continue it.
 };
 
 // A read that cannot be answered at once: its execution, its pinned snapshot and pages, and the memory of those pages
@@ -92,6 +104,11 @@ class PendingRead final : private FetchObserver {
   [[nodiscard]] const MemoryUsage& get_memory_usage() const { return memory_->get_usage(); }
 
  private:
+  bool try_continue_slice(FirstSlice& slice);
+  // Besides its result.
+  [[nodiscard]] size_t get_retained_bytes() const {
+    return loader_.get_pinned_bytes() + (execution_ ? execution_->get_probed_bytes() : 0);
+  }
   bool try_take_row(const FirstLookup& lookup);
   Task<> run_prefetch();
   // Reserves memory for a result of at least `result_bytes`, and returns the size that fits.
@@ -116,6 +133,7 @@ class PendingRead final : private FetchObserver {
   size_t work_bytes_ = 0;
   size_t charged_bytes_ = 0;  // To a turn.
   bool is_shed_ = false;
+  bool has_fetched_ = false;
   bool has_prefetched_pages_ = false;
   PrefetchShare* prefetch_share_ = nullptr;
   size_t prefetch_bytes_ = 0;  // Its part of the share.

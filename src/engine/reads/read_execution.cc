@@ -20,23 +20,27 @@ constexpr size_t kMaxFetchBytes = 8 * kMiB;
 ReadExecution::Progress ReadExecution::run_slice(ElementVisitor visit, ResultAllocator allocate,
                                                  const PartVisitor* visit_part) {
   capacity_bytes_ = slice_bytes_ = 0;
-  if (!request_.rows.empty()) return get_rows(visit, allocate, visit_part);
+  if (!request_->rows.empty()) return get_rows(visit, allocate, visit_part);
   const size_t start_bytes = result_bytes_;
-  const Progress progress = request_.type == ReadRequest::Type::kScan         ? scan_rows(visit, allocate)
-                            : request_.type == ReadRequest::Type::kListTables ? list_tables(visit, allocate)
-                                                                              : Progress::kFinished;
+  const Progress progress = request_->type == ReadRequest::Type::kScan         ? scan_rows(visit, allocate)
+                            : request_->type == ReadRequest::Type::kListTables ? list_tables(visit, allocate)
+                                                                               : Progress::kFinished;
   slice_bytes_ = progress == Progress::kBudgetExhausted ? kSliceBytes : kSeekCostBytes + result_bytes_ - start_bytes;
   return progress;
 }
 
-void ReadExecution::skip_probing() {
-  probed_row_count_ = std::min(request_.rows.size() / 2, kSliceBytes / kLookupCostBytes);
+void ReadExecution::continue_lookup(TableId table) {
+  probed_row_count_ = 1;
+  probed_rows_.add_missing_row(0, table, loader_->get_missing_pages().front().key);
 }
 
 ReadExecution::Progress ReadExecution::get_rows(ElementVisitor visit, ResultAllocator allocate,
                                                 const PartVisitor* visit_part) {
-  const size_t row_count = request_.rows.size() / 2;
-  if (element_count_ >= probed_row_count_) release_visited_pages();
+  const size_t row_count = request_->rows.size() / 2;
+  if (element_count_ >= probed_row_count_) {
+    release_visited_pages();
+    probed_rows_.clear();
+  }
   // After a miss the remaining rows of the slice are only probed, so that all their pages are fetched together.
   // A slice after a fetch ends where the probing did, which bounds the pinned pages.
   size_t end_index = element_count_ < probed_row_count_ ? probed_row_count_ : row_count;
@@ -45,52 +49,69 @@ ReadExecution::Progress ReadExecution::get_rows(ElementVisitor visit, ResultAllo
   while (index < end_index && slice_bytes_ < kSliceBytes) {
     RowBatch batch;
     const size_t batch_end = std::min(end_index, index + batch_size_);
-    for (size_t row = index; row < batch_end; ++row) batch.add_row(request_.rows[2 * row], request_.rows[2 * row + 1]);
-    batch.look_up_rows(snapshot_, tables_, loader_);
-    if (loader_.has_missing_pages() && loader_.get_missing_bytes() > kMaxFetchBytes) {
+    boost::container::static_vector<std::optional<ValueLookup>, kMaxBatchSize> known_rows;
+    for (size_t row = index; row < batch_end; ++row) {
+      const std::string_view key = request_->rows[2 * row + 1];
+      if (!known_rows.emplace_back(probed_rows_.find_row(row, key, snapshot_, *loader_))) {
+        batch.add_row(request_->rows[2 * row], key);
+      }
+    }
+    const size_t earlier_missing_count = loader_->get_missing_pages().size();
+    if (batch.get_row_count() > 0) batch.look_up_rows(snapshot_, tables_, *loader_);
+    if (loader_->has_missing_pages() && loader_->get_missing_bytes() > kMaxFetchBytes) {
       end_index = batch_end;
       // The rows are large. Repeating the slice one row at a time lets it stop at the limit.
       if (std::exchange(batch_size_, 1) > 1) {
-        loader_.forget_missing_pages();
+        loader_->forget_missing_pages();
         return Progress::kBudgetExhausted;
       }
     }
-    for (size_t offset = 0; offset < batch.get_row_count() && slice_bytes_ < kSliceBytes; ++offset, ++index) {
-      const ValueLookup* lookup = batch.get_result(offset);
+    size_t next_batch_index = 0;
+    for (size_t offset = 0; offset < known_rows.size() && slice_bytes_ < kSliceBytes; ++offset, ++index) {
+      const std::optional<ValueLookup>& known_row = known_rows[offset];
+      const size_t batch_index = known_row ? 0 : next_batch_index++;
+      const ValueLookup* lookup = known_row ? &*known_row : batch.get_result(batch_index);
       if (lookup == nullptr) {
-        missing_table_ = request_.rows[2 * index];
+        missing_table_ = request_->rows[2 * index];
         return Progress::kNoTable;
       }
       slice_bytes_ += kLookupCostBytes;
       is_missing_page = is_missing_page || lookup->is_missing_page;
+      if (lookup->is_missing_page) {
+        const auto pages =
+            batch.get_missing_pages(batch_index, loader_->get_missing_pages().subspan(earlier_missing_count));
+        probed_rows_.add_missing_row(index, batch.get_table_id(batch_index), pages.front().key);
+      } else if (is_missing_page && !known_row) {
+        probed_rows_.add_found_row(index, lookup->value);
+      }
       if (is_missing_page) continue;
       const size_t value_bytes = lookup->value.value_or("").size();
       if (part_offset_ == 0 && !try_extend_result(value_bytes + kElementOverheadBytes, allocate)) {
-        loader_.forget_missing_pages();
+        loader_->forget_missing_pages();
         return Progress::kResultFull;
       }
       if (value_bytes <= kMaxWholeValueBytes || visit_part == nullptr) {
         visit(lookup->value);
         slice_bytes_ += value_bytes;
       } else if (!visit_next_part(lookup->value.value_or(""), *visit_part)) {
-        loader_.forget_missing_pages();
+        loader_->forget_missing_pages();
         return Progress::kBudgetExhausted;
       }
       ++element_count_;
     }
   }
   if (!is_missing_page) {
-    loader_.forget_missing_pages();  // Of rows that the slice has not reached.
+    loader_->forget_missing_pages();  // Of rows that the slice has not reached.
     return index == row_count ? Progress::kFinished : Progress::kBudgetExhausted;
   }
   probed_row_count_ = std::max(probed_row_count_, index);
-  if (loader_.get_pinned_bytes() > kMaxFetchBytes) release_visited_pages();
+  if (loader_->get_pinned_bytes() > kMaxFetchBytes) release_visited_pages();
   return Progress::kMissingPages;
 }
 
 // Only after progress, so that a row that needs several rounds of fetches keeps its pages.
 void ReadExecution::release_visited_pages() {
-  if (std::exchange(released_row_count_, element_count_) < element_count_) loader_.release_pages();
+  if (std::exchange(released_row_count_, element_count_) < element_count_) loader_->release_pages();
 }
 
 bool ReadExecution::visit_next_part(std::string_view value, PartVisitor visit_part) {
@@ -102,53 +123,53 @@ bool ReadExecution::visit_next_part(std::string_view value, PartVisitor visit_pa
 }
 
 ReadExecution::Progress ReadExecution::scan_rows(ElementVisitor visit, ResultAllocator allocate) {
-  const bool needs_values = request_.scan_result == ReadRequest::ScanResult::kRows;
+  const bool needs_values = request_->scan_result == ReadRequest::ScanResult::kRows;
   const size_t elements_per_row = needs_values ? 2 : 1;
   if (!scan_) {
-    scanned_table_ = snapshot_.names.find_table(request_.table).value_or(kNoTable);
+    scanned_table_ = snapshot_.names.find_table(request_->table).value_or(kNoTable);
     if (scanned_table_ == kNoTable) {
-      missing_table_ = request_.table;
+      missing_table_ = request_->table;
       return Progress::kNoTable;
     }
-    scan_.emplace(scanned_table_, request_.get_key_range(), request_.direction, request_.limit, needs_values);
+    scan_.emplace(scanned_table_, request_->get_key_range(), request_->direction, request_->limit, needs_values);
   }
   std::optional<std::string> refused_key;
-  const auto progress = scan_->run_slice(snapshot_, loader_, kSliceBytes, [&](auto key, auto value) {
+  const auto progress = scan_->run_slice(snapshot_, *loader_, kSliceBytes, [&](auto key, auto value) {
     if (refused_key) return;
     const size_t byte_count = key.size() + (needs_values ? value.size() : 0) + elements_per_row * kElementOverheadBytes;
-    if (!request_.is_count() && !try_extend_result(byte_count, allocate)) {
+    if (!request_->is_count() && !try_extend_result(byte_count, allocate)) {
       refused_key = key;
       return;
     }
-    if (!request_.is_count()) visit(key);
+    if (!request_->is_count()) visit(key);
     if (needs_values) visit(value);
     element_count_ += elements_per_row;
   });
   if (refused_key) {
-    KeyRange range = request_.get_key_range();
-    if (request_.direction == Direction::kForward) {
+    KeyRange range = request_->get_key_range();
+    if (request_->direction == Direction::kForward) {
       range.lower = *refused_key;
     } else {
       range.upper = *refused_key + '\0';
     }
-    scan_.emplace(scanned_table_, std::move(range), request_.direction,
-                  request_.limit - element_count_ / elements_per_row, needs_values);
-    loader_.forget_missing_pages();
+    scan_.emplace(scanned_table_, std::move(range), request_->direction,
+                  request_->limit - element_count_ / elements_per_row, needs_values);
+    loader_->forget_missing_pages();
     return Progress::kResultFull;
   }
   if (progress == TableScan::Progress::kMissingPages) return Progress::kMissingPages;
-  loader_.forget_missing_pages();
+  loader_->forget_missing_pages();
   return progress == TableScan::Progress::kFinished ? Progress::kFinished : Progress::kBudgetExhausted;
 }
 
 ReadExecution::Progress ReadExecution::list_tables(ElementVisitor visit, ResultAllocator allocate) {
-  if (!remaining_names_) remaining_names_ = request_.get_key_range();
-  const size_t end_count = std::min(request_.limit, element_count_ + kNamesPerSlice);
+  if (!remaining_names_) remaining_names_ = request_->get_key_range();
+  const size_t end_count = std::min(request_->limit, element_count_ + kNamesPerSlice);
   if (end_count == element_count_) return Progress::kFinished;
   const size_t max_bytes = result_bytes_ + (end_count - element_count_) * (kMaxTableNameBytes + kElementOverheadBytes);
   if (allocate(max_bytes) < max_bytes) return Progress::kResultFull;
   std::string_view last_name;
-  for (const std::string& prefix : request_.visible_prefixes) {
+  for (const std::string& prefix : request_->visible_prefixes) {
     KeyRange range = *remaining_names_;
     range.intersect_with_prefix(prefix);
     if (element_count_ == end_count || (range.upper && *range.upper <= range.lower)) continue;
@@ -159,7 +180,7 @@ ReadExecution::Progress ReadExecution::list_tables(ElementVisitor visit, ResultA
       ++element_count_;
     });
   }
-  if (element_count_ < end_count || element_count_ == request_.limit) return Progress::kFinished;
+  if (element_count_ < end_count || element_count_ == request_->limit) return Progress::kFinished;
   remaining_names_->lower.assign(last_name).push_back('\0');
   return Progress::kBudgetExhausted;
 }

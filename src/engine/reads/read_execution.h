@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "engine/core/table_cache.h"
+#include "engine/reads/probed_rows.h"
 #include "engine/reads/read_request.h"
 
 namespace fstore {
@@ -26,13 +27,21 @@ class ReadExecution {
 
   // The references must outlive it.
   ReadExecution(const ReadRequest& request, const Snapshot& snapshot, TableCache& tables, PageLoader& loader)
-      : request_(request), snapshot_(snapshot), tables_(tables), loader_(loader) {}
+      : request_(&request), snapshot_(snapshot), tables_(tables), loader_(&loader) {}
+  // Makes it continue with a copy of its request, and with a loader that has the pinned and missing pages of its own.
+  void rebind(const ReadRequest& request, PageLoader& loader) {
+    request_ = &request;
+    loader_ = &loader;
+  }
 
   // Needs an open ReadSection. After kMissingPages, the caller has the loader fetch them before the next slice. After
   // kResultFull, `allocate` has refused the next element, which the next slice starts with.
   Progress run_slice(ElementVisitor visit, ResultAllocator allocate, const PartVisitor* visit_part = nullptr);
-  // The loader has the missing pages that a first slice has found, so they stay pinned until their rows are visited.
-  void skip_probing();
+  // Replaces the first slice of a get in `table`. The loader has the pages that a lookup of its row has missed.
+  void continue_lookup(TableId table);
+  // Of the values that it keeps for the next slice, which only saves time.
+  [[nodiscard]] size_t get_probed_bytes() const { return probed_rows_.get_byte_count(); }
+  void forget_probed_rows() { probed_rows_.clear(); }
 
   [[nodiscard]] size_t get_element_count() const { return element_count_; }
   // The work of the last slice, in bytes copied.
@@ -50,10 +59,10 @@ class ReadExecution {
   // Counts `byte_count` as part of the result, unless it does not fit.
   bool try_extend_result(size_t byte_count, ResultAllocator allocate);
 
-  const ReadRequest& request_;
+  const ReadRequest* request_;
   const Snapshot& snapshot_;
   TableCache& tables_;
-  PageLoader& loader_;
+  PageLoader* loader_;
   size_t element_count_ = 0;
   size_t result_bytes_ = 0;
   size_t slice_bytes_ = 0;
@@ -62,6 +71,7 @@ class ReadExecution {
   size_t batch_size_ = kMaxBatchSize;
   size_t probed_row_count_ = 0;    // The rows for which pages were requested; the pins are kept until they are visited.
   size_t released_row_count_ = 0;  // The rows that were visited when the pins were last released.
+  ProbedRows probed_rows_;
   std::string_view missing_table_;
   TableId scanned_table_ = kNoTable;
   std::optional<TableScan> scan_;

@@ -27,6 +27,7 @@ class RowBatch {
     prefetch_value(index + kPrefetchDistance);
     return queries_[index].table.id != kNoTable ? &queries_[index].result : nullptr;
   }
+  [[nodiscard]] TableId get_table_id(size_t index) const { return queries_[index].table.id; }
   // The row's part of `missing_pages`, which are all that the loader has noted in look_up_rows().
   [[nodiscard]] std::span<const PageReference> get_missing_pages(size_t index,
                                                                  std::span<const PageReference> missing_pages) const;

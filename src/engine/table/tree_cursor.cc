@@ -48,24 +48,29 @@ bool TreeCursor::load_row(bool needs_value) {
 
 // Enters the page at its first entry in the cursor's direction.
 bool TreeCursor::push_page(const PageReference& reference) {
-  const PageView page = loader_.peek_page(reference);
-  if (!page) {
+  const CachedPage* entry = loader_.peek_entry(reference.key);
+  if (entry == nullptr) {
     state_ = State::kMissingPage;
     return false;
   }
-  if (page.is_leaf() && is_forward_) page.prefetch_entries(0, page.get_entry_count(), kMaxScanPrefetchBytes);
-  path_.push_back({page, is_forward_ ? 0 : page.get_entry_count() - 1});
+  if (entry->is_encoded()) prefetch_bytes(entry->get_bytes().data(), entry->get_bytes().size());
+  const PageView page = entry->is_encoded() ? decode_to_section_buffer(*entry) : entry->get_view();
+  if (page.is_leaf() && is_forward_ && !entry->is_encoded())
+    page.prefetch_entries(0, page.get_entry_count(), kMaxScanPrefetchBytes);
+  path_.push_back({page, is_forward_ ? 0 : page.get_entry_count() - 1, entry});
   return true;
 }
 
 // Returns false, with the state set, if the cursor stops before the current child.
 bool TreeCursor::enter_child() {
   const Subtree child = get_current_child();
-  if (!child.is_large_leaf() && push_page(child.page)) return true;
-  const auto& [parent, index] = path_.back();
+  const bool stops_at_key =
+      child.is_large_leaf() || (child.level == 0 && is_forward_ && !loader_.is_page_pinned(child.page.key));
+  if (!stops_at_key && push_page(child.page)) return true;
+  const auto& [parent, index, entry] = path_.back();
   if (is_child_past_end(parent, index, get_range_end())) {
     state_ = State::kAtEnd;
-  } else if (child.is_large_leaf() || (child.level == 0 && is_forward_)) {
+  } else if (stops_at_key) {
     state_ = State::kAtKey;
     row_ = {parent.get_key(index)};
   }
@@ -121,9 +126,15 @@ const TreeCursor::Frame* TreeCursor::find_leaf_parent() const {
 }
 
 bool TreeCursor::is_before_whole_leaf() const {
-  const auto& [parent, index] = path_.back();
+  const auto& [parent, index, entry] = path_.back();
   if (is_forward_) return parent.get_key(index) >= range_.lower;
   return !range_.upper || (index + 1 < parent.get_entry_count() && parent.get_key(index + 1) <= *range_.upper);
+}
+
+void TreeCursor::pin_decoded_pages() const {
+  for (const Frame& frame : path_) {
+    if (frame.entry->is_encoded()) loader_.pin_decoded_page(frame.entry->get_key(), frame.page);
+  }
 }
 
 void TreeCursor::request_pages(std::span<const TreeCursor> cursors, const ScanStatistics& scan) {

@@ -19,8 +19,8 @@ struct ScanStatistics {
 };
 
 // Walks the pages of a tree that are in memory. A parent has the first key of each leaf, so the cursor can be at that
-// key without the leaf. A scan that ends before the key never fetches the leaf, and neither does one that skips a large
-// row.
+// key without the leaf. A scan that ends before the key never fetches or decodes the leaf, and neither does one that
+// skips a large row.
 class TreeCursor final : public RowCursor {
  public:
   // The references must outlive the cursor.
@@ -32,11 +32,14 @@ class TreeCursor final : public RowCursor {
   // Notes in the loader the pages that the cursors of one scan are missing, and the leaves that the scan is likely to
   // reach, so that one round of fetches finishes it. That is at most about 1 MiB of further leaves for each tree.
   static void request_pages(std::span<const TreeCursor> cursors, const ScanStatistics& scan);
+  // Pins the pages that it has decoded and is still in, for the cursor that continues the scan after a fetch.
+  void pin_decoded_pages() const;
 
  private:
   struct Frame {
     PageView page;
-    size_t index;  // Wraps around below 0.
+    size_t index;             // Wraps around below 0.
+    const CachedPage* entry;  // Of `page`, which is in the SectionBuffer if this is encoded.
   };
   // The far end of a key range in the cursor's direction: an exclusive upper key, or an inclusive lower one.
   using EndKey = std::optional<std::string_view>;

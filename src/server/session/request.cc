@@ -6,6 +6,8 @@ namespace fstore {
 namespace {
 
 constexpr size_t kChunkBytes = 64 * kKiB;
+// With the string's terminator, the largest size that the allocator serves from slabs.
+constexpr size_t kMaxReservedBytes = 14 * kKiB - 1;
 
 }  // namespace
 
@@ -49,6 +51,10 @@ void ReplyElements::add_element_part(std::string_view element, size_t offset, si
   buffer_.seal_tail();
   buffer_.get_tail().reserve(byte_count + ReadExecution::kElementOverheadBytes);
   ReplyWriter(buffer_.get_tail(), protocol_).write_string_part(element, offset, byte_count);
+}
+
+void ReplyElements::reserve_bytes(size_t byte_count) {
+  buffer_.get_tail().reserve(std::min(byte_count, kMaxReservedBytes));
 }
 
 DeferredRequest::DeferredRequest(const Request& original, std::shared_ptr<MemoryPool> pool)

@@ -53,8 +53,12 @@ class ReplyElements final : public ResultBuffer {
 
   void add_element(std::optional<std::string_view> element) override;
   void add_element_part(std::string_view element, size_t offset, size_t byte_count) override;
+  void add_encoded_elements(std::string_view bytes) override { buffer_.get_tail().append(bytes); }
+  void reserve_bytes(size_t byte_count) override;
   [[nodiscard]] size_t get_byte_count() const override { return buffer_.get_size(); }
-  void clear() override { buffer_ = {}; }
+  void clear() override {
+    if (buffer_.get_size() > 0) buffer_ = {};
+  }
   OutputBuffer& get_buffer() { return buffer_; }
 
  private:

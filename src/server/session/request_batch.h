@@ -40,7 +40,8 @@ class RequestBatch {
     const ValueLookup* row = snapshot_ != nullptr && row_index != kNoRow ? rows_.get_result(row_index) : nullptr;
     if (row == nullptr) return {};
     if (!row->is_missing_page) return {snapshot_, row};
-    return {snapshot_, nullptr, rows_.get_missing_pages(row_index, loader_.get_missing_pages())};
+    return {snapshot_, nullptr, rows_.get_missing_pages(row_index, loader_.get_missing_pages()),
+            rows_.get_table_id(row_index)};
   }
 
  private:

@@ -45,8 +45,8 @@ struct SessionWorker {
   Executor& executor;
   WorkerCounters& counters;
   ReadService reads;
-  RequestBatch batch{reads};                                    // Of the session that is executing.
-  PageLoader loader{reads.fetcher, PageLoader::Mode::kReader};  // Of a read's first slice. It pins nothing.
+  RequestBatch batch{reads};  // Of the session that is executing.
+  FirstSlice first_slice{{reads.fetcher, PageLoader::Mode::kReader}};
   std::string spare_output;
   std::vector<std::string_view> spare_arguments;
   TenantView tenants{context.node.get_tenants()};

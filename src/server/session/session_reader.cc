@@ -39,17 +39,20 @@ bool SessionReader::try_execute(const ReadRequest& request, const Snapshot& snap
   const size_t reply_offset = output.size();
   write_reply_prefix(request, snapshot.point.position, snapshot.checkpoint.id, writer);
   const size_t result_offset = output.size();
-  PageLoader& loader = worker_.loader;
-  loader.forget_missing_pages();
-  ReadExecution execution(request, snapshot, worker_.reads.tables, loader);
+  FirstSlice& slice = worker_.first_slice;
+  slice.loader.forget_missing_pages();
+  slice.loader.release_pages();
+  ReadExecution& execution = slice.execution.emplace(request, snapshot, worker_.reads.tables, slice.loader);
   const Progress progress = execution.run_slice([&](auto element) { writer.write_element(element); },
                                                 [](size_t) { return kMaxUnreservedResultBytes; });
   work_bytes_ += execution.get_slice_bytes();
   const bool is_served = (progress == Progress::kFinished || progress == Progress::kNoTable) &&
                          session_.try_serve_result(request, snapshot);
+  const bool can_continue = progress == Progress::kMissingPages || progress == Progress::kBudgetExhausted;
+  if (can_continue) slice.encoded_elements.assign(output, result_offset);
   if (!is_served || progress == Progress::kNoTable) output.resize(reply_offset);
   if (!is_served) {
-    lookup = {&snapshot, nullptr, loader.get_missing_pages()};
+    lookup = {.snapshot = &snapshot, .slice = can_continue ? &slice : nullptr};
   } else if (progress == Progress::kNoTable) {
     writer.write_error(format_missing_table_error(snapshot.point.position, execution.get_missing_table()));
   } else if (request.has_array_result()) {
@@ -81,6 +84,7 @@ void SessionReader::start_prefetch(DeferredRequest& deferred, FirstLookup lookup
 }
 
 void SessionReader::append_reply(const ReadOutcome& outcome, PendingRead& read, ReplyElements& elements) {
+  replies_.borrow_spare_buffer();
   ReplyWriter writer(replies_.get_tail(), protocol_);
   if (outcome.kind == Kind::kRefused) {
     if (outcome.refusal != Refusal::kLoading) return refuse_read(outcome.refusal, outcome.detail, outcome.store_error);

@@ -50,6 +50,7 @@ class PageView {
     return load_fixed<uint32_t>(get_offsets() + index * sizeof(uint32_t));
   }
   [[nodiscard]] size_t get_length() const { return get_entry_offset(get_entry_count()); }
+  [[nodiscard]] std::string_view get_bytes() const { return {bytes_, get_length()}; }
 
   [[nodiscard]] Row get_row(size_t index) const {
     const char* begin = bytes_ + get_entry_offset(index);
