@@ -1,5 +1,6 @@
 #include "server/connection/listener.h"
 
+#include <fcntl.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <spdlog/spdlog.h>
@@ -28,6 +29,14 @@ void enable_keepalive(const FileDescriptor& listener) {
   set_option(IPPROTO_TCP, TCP_KEEPCNT, 3);
 }
 
+// Linux doubles a process's descriptor table when it is full, and blocks the caller for an RCU grace period of 20 to 40
+// ms each time. That would delay the connections of every burst that is larger than those before it.
+void expand_descriptor_table(int open_descriptor) {
+  constexpr size_t kMaxDescriptorCount = 1 << 17;  // The table then takes 1 MiB.
+  const size_t descriptor_count = std::min(count_available_descriptors(), kMaxDescriptorCount);
+  const FileDescriptor copy(fcntl(open_descriptor, F_DUPFD_CLOEXEC, static_cast<int>(descriptor_count) - 1));
+}
+
 }  // namespace
 
 size_t count_available_descriptors() {
@@ -49,6 +58,7 @@ Listener::Listener(FileDescriptor socket, EventLoop& loop, Options options)
                                                            options_.failed_handshake_count));
   }
   enable_keepalive(socket_);
+  descriptor_table_thread_ = std::jthread(expand_descriptor_table, socket_.get());
   loop_.watch(socket_.get(), EPOLLIN, *this);
 }
 

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <thread>
 #include <vector>
 
 #include "runtime/base/event_loop.h"
@@ -57,6 +58,7 @@ class Listener final : private EventLoop::Watcher {
   Duration accept_interval_{};
   TimePoint next_accept_time_ = kDistantPast;
   TimePoint last_warning_time_ = kDistantPast;
+  std::jthread descriptor_table_thread_;
   TaskGroup tasks_;
 };
 
