@@ -107,6 +107,7 @@ void add_router_options(CLI::App& command, RouterArguments& arguments) {
   add_duration_option(command, "--drain-period", arguments.drain_period,
                       "Time for which the router is unready but serves after SIGTERM")
       ->default_str(format_duration(kDefaultDrainPeriod) + " if /readyz is in use, else 0");
+  add_tenant_rule_options(command, routing.tenant_rule);
   add_tls_server_options(command, arguments.security);
   add_client_options(command, arguments.security.replication, "Connections to the nodes");
   const std::string group = "For measurements";

@@ -32,4 +32,19 @@ void add_monitor_options(CLI::App& command, MonitorOptions& options) {
       ->needs(address);
 }
 
+void add_tenant_rule_options(CLI::App& command, TenantRule& rule) {
+  const auto set_separator = [&rule](const std::string& text) { rule.separator = text[0]; };
+  command
+      .add_option_function<std::string>("--tenant-separator", set_separator,
+                                        "A table's tenant is its name up to this character")
+      ->type_name("CHARACTER")
+      ->check([](const std::string& text) { return text.size() == 1 ? "" : "it must be one ASCII character"; })
+      ->default_str(std::string(1, rule.separator))
+      ->group("Tenants");
+  command.add_option("--tenant-depth", rule.depth, "Which occurrence of the separator ends it")
+      ->check(CLI::Range(1, 16))
+      ->default_str("the last")
+      ->group("Tenants");
+}
+
 }  // namespace fstore

@@ -1,1 +1,1 @@
-fstore_add_library(router_nodes fstore_client fstore_metadata fstore_metrics fstore_resp)
+fstore_add_library(router_nodes fstore_admission fstore_client fstore_metadata fstore_metrics fstore_resp)

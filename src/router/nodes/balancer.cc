@@ -1,7 +1,5 @@
 #include "router/nodes/balancer.h"
 
-#include <xxhash.h>
-
 #include <algorithm>
 
 namespace fstore::router {
@@ -20,11 +18,17 @@ constexpr double kMinWeight = 1.0 / 256;
 constexpr double kInitialWeight = 1.0 / 16;
 constexpr double kSlowWeightRatio = 1.0 / 32;
 
+constexpr double kFirstNodePreference = 32;
+// The reads of a cold tenant change their first node only if it has a quarter more than the second, beyond chance.
+constexpr size_t kImbalanceDivisor = 4;
+constexpr size_t kMinImbalance = 32;
+constexpr size_t kAssignmentHalfLife = 1024;  // In reads per member.
+
 // A node is overloaded with more than twice the others' mean number of outstanding reads, plus this.
 constexpr size_t kLoadTolerance = 8;
 
-uint64_t get_rendezvous_score(const Backend& node, uint64_t table_hash) {
-  const __uint128_t product = static_cast<__uint128_t>(node.address_hash ^ table_hash) * 0x9e3779b97f4a7c15;
+uint64_t get_rendezvous_score(const Backend& node, Affinity affinity) {
+  const __uint128_t product = static_cast<__uint128_t>(node.address_hash ^ affinity.hash) * 0x9e3779b97f4a7c15;
   return (static_cast<uint64_t>(product) ^ static_cast<uint64_t>(product >> 64)) * 0xbf58476d1ce4e5b9;
 }
 
@@ -43,8 +47,6 @@ void scale_weight(Backend& node, double factor) { node.weight = std::clamp(node.
 
 }  // namespace
 
-uint64_t hash_name(std::string_view name) { return XXH3_64bits(name.data(), name.size()); }
-
 void Balancer::rank_backends(const Backends& backends, TimePoint now) {
   Duration min_staleness = Duration::max();
   for (const auto& node : backends) {
@@ -58,12 +60,15 @@ void Balancer::rank_backends(const Backends& backends, TimePoint now) {
     best_rank_ = std::min(best_rank_, node->rank);
     if (node->rank != Rank::kUnusable) usable_.push_back(node.get());
   }
-  members_.clear();
+  const std::vector<Backend*> previous_members = std::exchange(members_, {});
   if (usable_.empty()) return;
   for (const auto& node : backends) {
     const bool keeps_tables = node->has_served && !node->is_alias && !node->report.is_primary &&
                               is_local(*node, options_.zone) && now - node->contact_time < kAbsenceTimeout;
     if (keeps_tables || node->rank == best_rank_) members_.push_back(node.get());
+  }
+  if (members_ != previous_members) {
+    for (Backend* node : members_) node->assigned_count = 0;
   }
 
   // What is usual is defined by the nodes that get reads, or by all if that is a single one.
@@ -79,32 +84,34 @@ void Balancer::rank_backends(const Backends& backends, TimePoint now) {
   }
 }
 
-Backend* Balancer::choose_node(uint64_t table_hash) {
-  if (!options_.is_affinity_enabled) table_hash = random_();
+Backend* Balancer::choose_node(Affinity affinity) {
+  if (usable_.empty()) return nullptr;
+  if (!options_.is_affinity_enabled) affinity.hash = random_();
   overflow_budget_.record_request();
-  auto [first, second] = find_preferred_nodes(table_hash);
-  if (first == nullptr) first = second;
-  if (second == nullptr) second = first;
-  if (first == nullptr) return find_alternative(table_hash, 0);
-  Backend* choice = choose_between(first, second);
+  auto [first, second] = assign_preferred_nodes(affinity);
+  if (first->rank != best_rank_) first = second;
+  if (second->rank != best_rank_) second = first;
+  if (first->rank != best_rank_) return find_alternative(affinity, 0);
+  Backend* choice = choose_between(first, second, kFirstNodePreference);
   const bool are_both_slow = is_slow(*first) && is_slow(*second);
   // A third node has more misses, which would cause more overflow without a limit.
   if (!are_both_slow && !(is_overloaded(*first) && is_overloaded(*second) && overflow_budget_.has_tokens(1))) {
     return choice;
   }
-  Backend* third = find_alternative(table_hash, first->get_mask() | second->get_mask());
-  if (third == nullptr || !third->is_healthy() || choose_between(choice, third) == choice) return choice;
+  Backend* third = find_alternative(affinity, first->get_mask() | second->get_mask());
+  if (third == nullptr || !third->is_healthy() || choose_between(choice, third, 1) == choice) return choice;
   if (!are_both_slow) overflow_budget_.spend_token();
   counters_.overflows.increment();
   return third;
 }
 
-// An element is null if that node gets no reads now.
-std::array<Backend*, 2> Balancer::find_preferred_nodes(uint64_t table_hash) const {
-  std::array<Backend*, 2> nodes{};
+// The order of the two evens out the members' shares. It ignores their health, so that one that returns does not get
+// the reads that it has missed on top of its share.
+std::array<Backend*, 2> Balancer::assign_preferred_nodes(Affinity affinity) {
+  std::array<Backend*, 2> nodes{members_.front(), members_.front()};
   std::array<uint64_t, 2> scores{};
   for (Backend* node : members_) {
-    const uint64_t score = get_rendezvous_score(*node, table_hash);
+    const uint64_t score = get_rendezvous_score(*node, affinity);
     if (score >= scores[0]) {
       nodes = {node, nodes[0]};
       scores = {score, scores[0]};
@@ -113,19 +120,23 @@ std::array<Backend*, 2> Balancer::find_preferred_nodes(uint64_t table_hash) cons
       scores[1] = score;
     }
   }
-  for (Backend*& node : nodes) {
-    if (node != nullptr && node->rank != best_rank_) node = nullptr;
+  const size_t tolerance = affinity.is_hot ? 0 : kMinImbalance + nodes[1]->assigned_count / kImbalanceDivisor;
+  if (nodes[0]->assigned_count > nodes[1]->assigned_count + tolerance) std::swap(nodes[0], nodes[1]);
+  ++nodes[0]->assigned_count;
+  if (++assigned_count_ >= kAssignmentHalfLife * members_.size()) {
+    assigned_count_ = 0;
+    for (Backend* node : members_) node->assigned_count /= 2;
   }
   return nodes;
 }
 
-// The choice is random, so that the worse node keeps a share and a warm cache.
-Backend* Balancer::choose_between(Backend* first, Backend* second) {
+// Of two equal nodes, `first` gets `preference` times the reads of `second`.
+Backend* Balancer::choose_between(Backend* first, Backend* second, double preference) {
   const auto get_share = [](const Backend& node) {
-    const auto load = static_cast<double>(node.outstanding_count + 1);
-    return node.weight / (load * load);
+    const double speed = node.weight / static_cast<double>(node.outstanding_count + 1);
+    return speed * speed;
   };
-  const double first_share = get_share(*first);
+  const double first_share = preference * get_share(*first);
   const double fraction = static_cast<double>(random_() >> 11) * 0x1p-53;
   return fraction * (first_share + get_share(*second)) < first_share ? first : second;
 }
@@ -142,9 +153,9 @@ bool Balancer::is_overloaded(const Backend& node) const {
   return (node.outstanding_count - kLoadTolerance) * node_count > 2 * total_count;
 }
 
-Backend* Balancer::find_alternative(uint64_t table_hash, BackendMask excluded, Position position) const {
+Backend* Balancer::find_alternative(Affinity affinity, BackendMask excluded, Position position) const {
   const auto get_order = [&](const Backend& node) {
-    return std::tuple(node.rank, is_slow(node), ~get_rendezvous_score(node, table_hash));
+    return std::tuple(node.rank, is_slow(node), ~get_rendezvous_score(node, affinity));
   };
   Backend* best = nullptr;
   for (Backend* node : usable_) {

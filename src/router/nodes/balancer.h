@@ -2,19 +2,17 @@
 
 #include <random>
 
+#include "router/nodes/affinity.h"
 #include "router/nodes/backend.h"
 #include "router/nodes/routing_options.h"
 #include "runtime/base/request_budget.h"
 
 namespace fstore::router {
 
-// Equal in all processes, so that all routers prefer the same nodes for a table.
-uint64_t hash_name(std::string_view name);
-
 // Chooses the node for a read, and knows when a read is late.
 //
-// Rendezvous hashing gives each table two preferred followers. A follower keeps its tables during a short absence, in
-// which the other one of each pair takes their reads with a warm cache.
+// Rendezvous hashing gives each affinity two preferred followers. The first gets most of the reads, and the second
+// enough to cache the hottest rows. A follower keeps its affinities during a short absence.
 class Balancer {
  public:
   static constexpr Duration kAbsenceTimeout = 2min;
@@ -26,10 +24,13 @@ class Balancer {
   void rank_backends(const Backends& backends, TimePoint now);
   [[nodiscard]] bool has_usable_node() const { return !usable_.empty(); }
 
+  // The nodes that get reads while they are healthy.
+  [[nodiscard]] const std::vector<Backend*>& get_members() const { return members_; }
+
   // These two return null if there is no such node.
-  Backend* choose_node(uint64_t table_hash);
+  Backend* choose_node(Affinity affinity);
   // The best node outside `excluded` that is known to have `position`.
-  [[nodiscard]] Backend* find_alternative(uint64_t table_hash, BackendMask excluded, Position position = 0) const;
+  [[nodiscard]] Backend* find_alternative(Affinity affinity, BackendMask excluded, Position position = 0) const;
   // False if new reads should avoid `node`.
   [[nodiscard]] bool is_active(const Backend& node) const { return node.rank == best_rank_ && !is_slow(node); }
   // True if `node` has far more outstanding reads than the others.
@@ -44,16 +45,17 @@ class Balancer {
   static void reset_node(Backend& node);
 
  private:
-  [[nodiscard]] std::array<Backend*, 2> find_preferred_nodes(uint64_t table_hash) const;
-  Backend* choose_between(Backend* first, Backend* second);
+  std::array<Backend*, 2> assign_preferred_nodes(Affinity affinity);
+  Backend* choose_between(Backend* first, Backend* second, double preference);
   [[nodiscard]] bool is_slow(const Backend& node) const { return node.weight < slow_weight_; }
 
   const RoutingOptions& options_;
   RouterCounters& counters_;
   std::mt19937_64 random_;
-  std::vector<Backend*> members_;  // Those that tables prefer, present or not.
+  std::vector<Backend*> members_;
   std::vector<Backend*> usable_;
   Rank best_rank_ = Rank::kUnusable;
+  size_t assigned_count_ = 0;
   double slow_weight_ = 0;
   ClassDurations hedge_delays_ = kInitialLatencies;
   RequestBudget overflow_budget_{0.1};

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "admission/tenant_policy.h"
 #include "runtime/metrics/counter.h"
 #include "runtime/metrics/duration_histogram.h"
 
@@ -12,6 +13,7 @@ namespace fstore::router {
 struct RoutingOptions {
   std::vector<std::string> seed_addresses;
   std::string zone;  // Empty makes every node local.
+  TenantRule tenant_rule;
   size_t max_upstream_count = 32768;
   uint64_t random_seed = 0;
   bool logs_node_events = true;  // One thread does so for the process.

@@ -7,6 +7,9 @@ namespace {
 
 // For one account and node. A burst is served sooner by the connections that return than by hundreds of new ones.
 constexpr size_t kMaxConnectingCount = 8;
+// After a stall of any thread, the reads of that time each need a connection at once, and opening one takes several
+// threads of both machines. So an account has them beforehand, for a stall of this length.
+constexpr Duration kReserveDuration = 20ms;
 constexpr Duration kMinCheckInterval = 200us;
 constexpr Duration kExpiryInterval = 100ms;
 constexpr Duration kIdleTimeout = 60s;
@@ -64,7 +67,21 @@ Upstream& UpstreamPool::acquire_upstream(const std::shared_ptr<Account>& account
     ++connections.waiting_count;
   }
   if (connections.idle.empty()) open_connections(account, node);
+  ++account->acquisition_count;
   return upstream;
+}
+
+void UpstreamPool::update_reserves(Duration interval, size_t client_count) {
+  const std::vector<Backend*>& nodes = balancer_.get_members();
+  for (const auto& entry : accounts_) {
+    const std::shared_ptr<Account> account = entry.second.lock();
+    if (!account) continue;
+    const size_t burst_count = std::exchange(account->acquisition_count, 0) * kReserveDuration / interval;
+    account->reserve_count = std::min(burst_count, client_count) / std::max<size_t>(nodes.size(), 1);
+    for (Backend* node : nodes) {
+      if (account->reserve_count > 0 && node->rank < Rank::kEjected) open_connections(account, *node);
+    }
+  }
 }
 
 void UpstreamPool::fail_upstreams(const Backend& node, Failure failure) {
@@ -113,6 +130,7 @@ void UpstreamPool::return_upstream(Upstream& upstream) {
 void UpstreamPool::remove_upstream(Upstream& upstream) {
   if (upstream.was_connected()) {
     --stream_count_;
+    --get_connections(*upstream.account_, upstream.node_).open_count;
     counters_.closed_upstreams.increment();
   } else if (upstream.account_hook.is_linked()) {
     --get_connections(*upstream.account_, upstream.node_).waiting_count;
@@ -136,8 +154,9 @@ Upstream& UpstreamPool::create_upstream(const std::shared_ptr<Account>& account,
 // One more than are waited for, so that the next request finds an idle one.
 void UpstreamPool::open_connections(const std::shared_ptr<Account>& account, Backend& node) {
   Account::Connections& connections = get_connections(*account, node);
-  const bool opens_spare =
-      now_ - connections.failure_time > kExpiryInterval && stream_count_ < options_.max_upstream_count;
+  const bool opens_spare = (connections.idle.empty() || connections.open_count < account->reserve_count) &&
+                           now_ - connections.failure_time > kExpiryInterval &&
+                           stream_count_ < options_.max_upstream_count;
   const size_t target_count = std::min(connections.waiting_count + (opens_spare ? 1 : 0), kMaxConnectingCount);
   while (connections.connecting_count < target_count) {
     if (stream_count_ >= options_.max_upstream_count) {
@@ -159,9 +178,12 @@ Task<> UpstreamPool::open_connection(std::shared_ptr<Account> account, std::shar
   --connections.connecting_count;
   if (stream) {
     counters_.opened_upstreams.increment();
+    ++connections.open_count;
     Upstream& upstream = create_upstream(account, *node);
     upstream.attach_stream(std::move(*stream), login_time);
-    co_return return_upstream(upstream);
+    return_upstream(upstream);
+    if (connections.open_count < account->reserve_count) open_connections(account, *node);
+    co_return;
   }
   --stream_count_;
   connections.failure_time = now_;
@@ -238,12 +260,20 @@ Task<> UpstreamPool::expire_upstreams() {
     update_time();
     for (Upstream* upstream : list_upstreams(unwatched_)) check_unwatched_upstream(*upstream);
     for (size_t count = 0; count < kMaxExpiredCount; ++count) {
-      if (!idle_.empty() && now_ - idle_.front().start_time_ > kIdleTimeout) idle_.front().close();
+      if (!idle_.empty() && now_ - idle_.front().start_time_ > kIdleTimeout) expire_idle_upstream(idle_.front());
     }
     if (now_ - cleanup_time < kIdleTimeout) continue;
     cleanup_time = now_;
     std::erase_if(accounts_, [](const auto& entry) { return entry.second.expired(); });
   }
+}
+
+void UpstreamPool::expire_idle_upstream(Upstream& upstream) {
+  Account& account = *upstream.account_;
+  if (get_connections(account, upstream.node_).open_count > account.reserve_count) return upstream.close();
+  upstream.start_time_ = now_;
+  upstream.state_hook.unlink();
+  idle_.push_back(upstream);
 }
 
 void UpstreamPool::check_unwatched_upstream(Upstream& upstream) {

@@ -17,12 +17,15 @@ struct Account {
     UpstreamList waiting;  // For a stream.
     size_t waiting_count = 0;
     size_t connecting_count = 0;
+    size_t open_count = 0;
     TimePoint failure_time = kDistantPast;
   };
 
   std::optional<std::string> login_command;  // Encoded, and empty for no user. Absent for the router's own user.
   Protocol protocol = Protocol::kResp2;
   std::vector<std::unique_ptr<Connections>> connections;  // By Backend::index.
+  size_t reserve_count = 0;      // The connections that it should have to each node, for a burst.
+  size_t acquisition_count = 0;  // Since `reserve_count` was set.
 };
 
 // The connections of one router thread to the nodes. It opens them in the background, and notices late replies.
@@ -46,6 +49,9 @@ class UpstreamPool {
   // The result is valid until `owner` releases or closes it. If no connection is idle, it gets the next one that is
   // released or established.
   Upstream& acquire_upstream(const std::shared_ptr<Account>& account, Backend& node, Upstream::Owner& owner);
+  // Opens the connections that a burst of `client_count` clients would need. `interval` is the time since the last
+  // call.
+  void update_reserves(Duration interval, size_t client_count);
   void fail_upstreams(const Backend& node, Failure failure);
   // Closes the idle connections of `account` that logged in before `time`.
   static void close_logins_before(Account& account, TimePoint time);
@@ -67,6 +73,7 @@ class UpstreamPool {
   void schedule_check(TimePoint time);
   void find_late_replies();
   Task<> expire_upstreams();
+  void expire_idle_upstream(Upstream& upstream);
   void check_unwatched_upstream(Upstream& upstream);
 
   const RoutingOptions& options_;

@@ -56,7 +56,7 @@ bool CommandDispatcher::try_start_read(const Request& request, size_t following_
     client::append_command(read->bytes, request.arguments);
     snapshot_.forward_read(*read);
   } else {
-    store_read(request.arguments, request.read, *read);
+    store_read(request.arguments, request.read, session_.context.affinities, *read);
     if (are_waits_shortened_) read->options.wait_timeout = std::min(read->options.wait_timeout, kDefaultWaitTimeout);
     reads_.forward_request(*read, following_count);
   }
@@ -88,7 +88,7 @@ bool CommandDispatcher::try_start_login(const Request& request) {
     login->user ? client::append_command(verification.bytes, {"AUTH", *login->user, *login->password})
                 : client::append_command(verification.bytes, {"AUTH", *login->password});
     // A node remembers a password once it has hashed it.
-    verification.table_hash = hash_name(login->user.value_or(""));
+    verification.affinity.hash = hash_name(login->user.value_or(""));
     pending_login_ = std::make_unique<LoginRequest>(std::move(*login));
     pipeline_.update_memory(verification);
     reads_.forward_request(verification);
@@ -159,7 +159,7 @@ void CommandDispatcher::answer_queued_commands() {
   if (!transaction_ || !transaction_->has_unanswered_commands() || !pipeline_.is_empty()) return;
   RoutedRequest& validation = *try_add_request(RequestType::kValidation, session_.context.get_time());
   transaction_->fill_validation(validation);
-  validation.table_hash = client_.id;
+  validation.affinity.hash = client_.id;
   pipeline_.update_memory(validation);
   reads_.forward_request(validation);
 }

@@ -1,6 +1,5 @@
 #include "router/session/read_encoding.h"
 
-#include "router/nodes/balancer.h"
 #include "runtime/client/resp.h"
 #include "server/session/commands.h"
 
@@ -27,14 +26,14 @@ bool is_any_keyword(std::string_view text, std::initializer_list<std::string_vie
 
 }  // namespace
 
-void store_read(Arguments arguments, const ReadRequest& read, RoutedRequest& request) {
+void store_read(Arguments arguments, const ReadRequest& read, AffinityClassifier& affinities, RoutedRequest& request) {
   request.options = read.options;
   request.options.wait_timeout = std::min(read.options.wait_timeout, kMaxWaitTimeout);
   request.latency_class = get_latency_class(read);
   const std::string_view table = read.rows.empty() ? read.table : read.rows.front();
   // Any node is as good as another for a read without a table.
-  request.table_hash =
-      table.empty() ? static_cast<uint64_t>(request.arrival_time.time_since_epoch().count()) : hash_name(table);
+  request.affinity = table.empty() ? Affinity{static_cast<uint64_t>(request.arrival_time.time_since_epoch().count())}
+                                   : affinities.classify_read(table);
   const auto copy_argument = [&](size_t index) {
     client::append_argument(request.bytes, arguments[index]);
     ++request.argument_count;

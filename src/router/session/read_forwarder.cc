@@ -63,7 +63,7 @@ void ReadForwarder::forward_request(RoutedRequest& request, size_t following_cou
   if (following_count >= kMaxSpreadRequestCount) unspread_end_sequence_ = request.sequence + 1;
   Backend* node = upstreams_.empty() ? nullptr : &upstreams_.back()->get_node();
   if (node == nullptr || can_spread_reads(session_.pipeline.get_request_count())) {
-    node = context_.balancer.choose_node(request.table_hash);
+    node = context_.balancer.choose_node(request.affinity);
   }
   if (node != nullptr) return send_request(request, *node);
   has_unsent_request_ = true;
@@ -75,8 +75,8 @@ void ReadForwarder::forward_unsent_requests(Backend* node) {
   const Balancer& balancer = context_.balancer;
   for (const auto& request : session_.pipeline.get_requests()) {
     if (request->state != RequestState::kUnsent) continue;
-    if (node == nullptr) node = balancer.find_alternative(request->table_hash, request->tried_nodes);
-    if (node == nullptr || node->is_ejected) node = balancer.find_alternative(request->table_hash, 0);
+    if (node == nullptr) node = balancer.find_alternative(request->affinity, request->tried_nodes);
+    if (node == nullptr || node->is_ejected) node = balancer.find_alternative(request->affinity, 0);
     if (node != nullptr) {
       send_request(*request, *node);
     } else if (context_.get_time() >= request->arrival_time + request->options.wait_timeout) {
@@ -195,7 +195,7 @@ bool ReadForwarder::try_suppress_error(RoutedRequest& request, Upstream& upstrea
   if (request.attempt_count > 0) return true;
 
   const Position position = is_behind ? std::max(request.options.after.value_or(0), session_.position) : 0;
-  Backend* alternative = context_.balancer.find_alternative(request.table_hash, request.tried_nodes, position);
+  Backend* alternative = context_.balancer.find_alternative(request.affinity, request.tried_nodes, position);
   if (alternative == nullptr || !alternative->is_healthy()) return false;
   // The router's own AFTER must not fail a read. Nor must its choice of a node that it avoids by now, unless the
   // others are overloaded too.
@@ -227,7 +227,7 @@ void ReadForwarder::handle_late_reply(Upstream& upstream) {
     RoutedRequest& request = *session_.pipeline.find_request(attempt.sequence);
     // Two late nodes usually have a common cause, which a third attempt would only add to.
     if (request.type != RequestType::kRead || (request.attempt_count > 1 && is_pipeline_recent())) return;
-    if (node == nullptr) node = context_.balancer.find_alternative(request.table_hash, request.tried_nodes);
+    if (node == nullptr) node = context_.balancer.find_alternative(request.affinity, request.tried_nodes);
     if (node == nullptr || !node->is_healthy() || !can_afford_repeat(request)) return;
     if (request.attempt_count >= kMaxAttemptCount || (request.tried_nodes & node->get_mask()) != 0) continue;
     record_rare_branch("router hedged a read");
@@ -240,7 +240,7 @@ void ReadForwarder::handle_late_reply(Upstream& upstream) {
 
 void ReadForwarder::handle_failure(Upstream& upstream, Failure failure) {
   if (failure == Failure::kSuperseded) return;
-  if (failure == Failure::kEjected && context_.balancer.find_alternative(0, 0)->is_ejected) return;
+  if (failure == Failure::kEjected && context_.balancer.find_alternative({}, 0)->is_ejected) return;
   if (failure == Failure::kLost) Balancer::penalize_node(upstream.get_node());
   for (const Attempt& attempt : upstream.get_attempts()) {
     if (!needs_reply(attempt)) continue;
@@ -284,7 +284,7 @@ bool ReadForwarder::try_deliver_held_reply(RoutedRequest& request) {
     session_.pipeline.update_memory(*read);
   }
   has_unsent_request_ = true;
-  Backend* node = context_.balancer.find_alternative(request.table_hash, 0, session_.position);
+  Backend* node = context_.balancer.find_alternative(request.affinity, 0, session_.position);
   forward_unsent_requests(node != nullptr && context_.balancer.is_active(*node) ? node : nullptr);
   return request.state == RequestState::kAnswered && try_deliver_held_reply(request);
 }

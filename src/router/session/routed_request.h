@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "engine/reads/read_request.h"
+#include "router/nodes/affinity.h"
 #include "router/nodes/backend.h"
 #include "router/nodes/reply_scanner.h"
 
@@ -38,7 +39,7 @@ struct RequestFields {
   uint8_t attempt_count = 0;                              // Those whose replies are still expected.
   uint8_t loss_count = 0;
   uint32_t argument_count = 0;
-  uint64_t table_hash = 0;
+  Affinity affinity;
   BackendMask tried_nodes = 0;
   ReadOptions options;
   TimePoint start_time;                    // When it entered the pipeline.

@@ -85,6 +85,7 @@ Task<> Router::run_periodic_work() {
     if (const uint64_t count = context_.counters.evicted_clients.get_value() - previous_count; count > 0) {
       spdlog::warn("closed {} client connections, because --client-buffer-limit is reached", count);
     }
+    context_.upstreams.update_reserves(kPeriod, sessions_.size());
     context_.counters.buffer_bytes = context_.buffers.get_byte_count();
   }
 }

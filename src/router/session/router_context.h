@@ -46,6 +46,7 @@ struct RouterContext {
   Executor& executor = Executor::get_current();
   ProcessState& process;
   RouterCounters& counters = process.counters.emplace_back();
+  AffinityClassifier affinities{options.routing.tenant_rule};
   Balancer balancer{options.routing, counters};
   NodeDirectory directory;
   UpstreamPool upstreams;

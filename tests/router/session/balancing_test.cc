@@ -1,3 +1,4 @@
+#include <ranges>
 #include <set>
 
 #include "router/session/router_fixture.h"
@@ -10,6 +11,10 @@ constexpr size_t kTableCount = 400;
 constexpr Duration kReadInterval = 50us;
 constexpr Duration kUsualLatency = 200us;
 
+using CountsByNode = std::map<const FakeNode*, size_t>;
+
+size_t get_max_count(const CountsByNode& counts) { return std::ranges::max(std::views::values(counts)); }
+
 // Open-loop reads of eight followers, whose latencies the test sets.
 class RouterBalancingTest : public RouterTest {
  protected:
@@ -17,10 +22,13 @@ class RouterBalancingTest : public RouterTest {
     std::vector<Duration> latencies;  // Sorted.
     size_t failure_count = 0;
     size_t attempt_count = 0;
-    std::map<const FakeNode*, size_t> attempt_counts;
-    std::map<std::string, std::map<const FakeNode*, size_t>> attempt_counts_by_table;
+    CountsByNode attempt_counts;
+    std::map<std::string, CountsByNode> attempt_counts_by_table;
 
     [[nodiscard]] Duration get_p99() const { return latencies[latencies.size() * 99 / 100]; }
+    [[nodiscard]] double get_max_load_ratio() const {
+      return static_cast<double>(get_max_count(attempt_counts) * kFollowerCount) / static_cast<double>(attempt_count);
+    }
     [[nodiscard]] double get_added_share() const {
       return static_cast<double>(attempt_count) / static_cast<double>(latencies.size()) - 1;
     }
@@ -50,23 +58,28 @@ class RouterBalancingTest : public RouterTest {
     run_reads(500ms);
   }
 
+  void send_read(size_t client_index) {
+    Client& client = clients_[client_index % clients_.size()];
+    client.send_times.push_back(executor_.get_time());
+    client.peer->send_bytes(fmt::format("ROW.GET {} k AFTER 0\n", draw_table_()));
+  }
+
   Outcome run_reads(Duration duration, const std::function<void()>& inject_fault = [] {}) {
     const auto read_count = static_cast<size_t>(duration / kReadInterval);
     for (size_t index = 0; index < read_count; ++index) {
-      Client& client = clients_[index % clients_.size()];
-      client.send_times.push_back(executor_.get_time());
-      client.peer->send_bytes(fmt::format("ROW.GET t{} k AFTER 0\n", draw_table_()));
+      send_read(index);
       run_for(kReadInterval);
       if (index == 100) inject_fault();
     }
-    EXPECT_TRUE(scheduler_.run_until([&] { return outcome_.latencies.size() == read_count; }));
+    EXPECT_TRUE(scheduler_.run_until(
+        [&] { return std::ranges::all_of(clients_, [](const Client& client) { return client.send_times.empty(); }); }));
     std::ranges::sort(outcome_.latencies);
     return std::exchange(outcome_, {});
   }
 
   std::mt19937_64 random_{1};
   FakeNode& victim_ = nodes_[1];
-  std::function<size_t()> draw_table_ = [this] { return random_() % kTableCount; };
+  std::function<std::string()> draw_table_ = [this] { return fmt::format("t{}", random_() % kTableCount); };
   std::function<Duration(const FakeNode&)> get_latency_ = [](const FakeNode&) { return kUsualLatency; };
   // The position advances as often as a primary commits.
   std::function<std::string(const FakeNode&)> get_reply_ = [this](const FakeNode&) {
@@ -95,11 +108,11 @@ class RouterBalancingTest : public RouterTest {
 
 TEST_F(RouterBalancingTest, EachTableIsReadOnTwoFollowers) {
   start_clients();
-  Outcome outcome = run_reads(1s);
+  Outcome outcome = run_reads(6s);
   EXPECT_EQ(outcome.get_added_share(), 0);
   for (const auto& [table, counts] : outcome.attempt_counts_by_table) EXPECT_EQ(counts.size(), 2) << table;
   EXPECT_EQ(outcome.attempt_counts.size(), kFollowerCount);
-  for (const auto& [node, count] : outcome.attempt_counts) EXPECT_NEAR(count, 2500, 500);
+  for (const auto& [node, count] : outcome.attempt_counts) EXPECT_NEAR(count, 15000, 3000);
 
   // The other follower of each pair takes over.
   kill_node(victim_);
@@ -108,11 +121,57 @@ TEST_F(RouterBalancingTest, EachTableIsReadOnTwoFollowers) {
   }
 }
 
+TEST_F(RouterBalancingTest, OneFollowerGetsMostReadsOfAllTablesOfATenant) {
+  draw_table_ = [this] { return fmt::format("shop{}:t{}", random_() % kTableCount, random_() % 8); };
+  start_clients();
+  const Outcome outcome = run_reads(1s);
+  std::map<std::string, CountsByNode> counts_by_tenant;
+  for (const auto& [table, counts] : outcome.attempt_counts_by_table) {
+    for (const auto& [node, count] : counts) counts_by_tenant[table.substr(0, table.find(':'))][node] += count;
+  }
+  size_t first_node_count = 0;
+  for (const auto& [tenant, counts] : counts_by_tenant) {
+    EXPECT_LE(counts.size(), 2) << tenant;
+    first_node_count += get_max_count(counts);
+  }
+  EXPECT_GT(first_node_count, outcome.attempt_count * 9 / 10);
+}
+
+TEST_F(RouterBalancingTest, HotTenantsLoadTheFollowersEvenly) {
+  // A log-uniform rank has about the Zipf distribution, in which the first of 2,000 tenants has more than a tenth.
+  std::uniform_real_distribution<double> draw_exponent(std::log(0.5), std::log(2000.5));
+  draw_table_ = [&] { return fmt::format("shop{:.0f}:t{}", std::exp(draw_exponent(random_)), random_() % 8); };
+  start_clients();
+  EXPECT_LT(run_reads(1s).get_max_load_ratio(), 1.1);
+
+  draw_table_ = [this] { return fmt::format("only:t{}", random_() % 64); };
+  run_reads(500ms);
+  EXPECT_LT(run_reads(1s).get_max_load_ratio(), 1.1);
+}
+
+TEST_F(RouterBalancingTest, BurstFindsOpenConnectionsEvenToARestartedFollower) {
+  start_clients();
+  kill_node(victim_);
+  victim_.report.node_id += 100;
+  victim_.report.is_ready = false;
+  victim_.is_listening = true;
+  set_primary(0, 1);
+  EXPECT_FALSE(run_reads(400ms).attempt_counts.contains(&victim_));
+  victim_.report.is_ready = true;
+  const uint64_t opened_count = get_context().counters.opened_upstreams.get_value();
+  run_reads(1s);
+  Outcome outcome = run_reads(10ms, [&] {
+    for (size_t index = 0; index < 80; ++index) send_read(index);
+  });
+  EXPECT_GT(outcome.attempt_counts[&victim_], 20);
+  EXPECT_EQ(get_context().counters.opened_upstreams.get_value(), opened_count);
+}
+
 TEST_F(RouterBalancingTest, OverflowOfAHotTableIsCapped) {
   options_.routing.is_hedging_enabled = false;
   get_latency_ = [](const FakeNode&) { return 5ms; };
   start_clients();
-  draw_table_ = [] { return 0; };
+  draw_table_ = [] { return "t0"; };
   const Outcome outcome = run_reads(1s);
   EXPECT_EQ(outcome.attempt_counts.size(), 3);
   const size_t overflow_count =
