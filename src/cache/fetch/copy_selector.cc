@@ -1,6 +1,7 @@
 #include "cache/fetch/copy_selector.h"
 
 #include <algorithm>
+#include <boost/container_hash/hash.hpp>
 
 namespace fstore {
 namespace {
@@ -10,6 +11,8 @@ constexpr int kSlowFactor = 2;
 constexpr Duration kPeerMargin = 200us;
 constexpr double kHedgeShare = 0.1;
 constexpr uint64_t kMaxProbeBytes = 8 * kKiB;
+// A probe costs as much as a read, and on a busy node most reads of the own disk compare it with every peer.
+constexpr uint64_t kLocalReadsPerProbe = 32;
 
 }  // namespace
 
@@ -48,22 +51,33 @@ RangeReader* CopySelector::select_reader(const PageRun& run, absl::FunctionRef<b
       (copy_count == 1 && readers[0]->get_tier() == PageTier::kPeer && best_latency > kSlowFactor * attempt_timeout_);
   const Duration latency_limit = is_store_better ? Duration::zero() : kSlowFactor * best_latency;
   const bool is_local = is_local_within(readers, latency_limit + local_margin);
-  RangeReaders fast_readers;
-  for (RangeReader* reader : readers) {
-    if (is_local ? reader == readers[0] : get_latency(reader) <= latency_limit + kPeerMargin) {
-      fast_readers.push_back(reader);
-    } else {
-      reader->start_probe(run.get_pack(), {run.get_range().offset, std::min(run.get_range().length, kMaxProbeBytes)},
-                          now);
+  const auto is_fast = [&](const RangeReader* reader) {
+    return is_local ? reader == readers[0] : get_latency(reader) <= latency_limit + kPeerMargin;
+  };
+  if (readers.empty()) return nullptr;
+  const ByteRange range = run.get_range();
+  if (!is_local || ++local_read_count_ % kLocalReadsPerProbe == 0) {
+    RangeReaders slow_readers;
+    std::ranges::remove_copy_if(readers, std::back_inserter(slow_readers), is_fast);
+    if (!slow_readers.empty()) {
+      slow_readers[probe_count_++ % slow_readers.size()]->start_probe(
+          run.get_pack(), {range.offset, std::min(range.length, kMaxProbeBytes)}, now);
     }
   }
-  // In rotation, so that a hot pack loads all its copies.
-  return fast_readers.empty() ? nullptr : fast_readers[next_reader_index_++ % fast_readers.size()];
+  // The pages of a hot pack load all its copies, while concurrent reads of one page meet at the same copy.
+  const size_t first_index = boost::hash_value(std::pair(run.get_pack(), range.offset)) % readers.size();
+  RangeReader* first_fast_reader = nullptr;
+  for (size_t count = 0; count < readers.size(); ++count) {
+    RangeReader* reader = readers[(first_index + count) % readers.size()];
+    if (!is_fast(reader)) continue;
+    if (reader->has_delayed_batch()) return reader;
+    if (first_fast_reader == nullptr) first_fast_reader = reader;
+  }
+  return first_fast_reader;
 }
 
 Duration CopySelector::get_hedge_delay(Duration other_latency) const {
-  if (!is_hedging_enabled_) return attempt_timeout_;
-  return std::clamp(kSlowFactor * other_latency, min_hedge_delay_, attempt_timeout_);
+  return std::max(kSlowFactor * other_latency, is_hedging_enabled_ ? min_hedge_delay_ : attempt_timeout_);
 }
 
 bool CopySelector::try_acquire_hedge(bool has_timed_out) {

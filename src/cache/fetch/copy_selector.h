@@ -20,9 +20,10 @@ class CopySelector {
   RangeReader* select_reader(const PageRun& run, absl::FunctionRef<bool(const RangeReader*)> was_asked, TimePoint now);
 
   void record_delivery() { hedge_budget_.record_request(); }
-  // A read also asks another copy once it has taken much longer than that is expected to.
+  // A read also asks another copy once it has taken much longer than that is expected to. There is no upper limit:
+  // if all copies are slow, this node's own link or CPU is the likely cause.
   [[nodiscard]] Duration get_hedge_delay(Duration other_latency) const;
-  // After this time, another copy is asked whatever the budget.
+  // After this time, a hedge needs no budget.
   [[nodiscard]] Duration get_attempt_timeout() const { return attempt_timeout_; }
   bool try_acquire_hedge(bool has_timed_out = false);
   // Thread-safe.
@@ -35,7 +36,8 @@ class CopySelector {
   const Duration min_hedge_delay_;
   const Duration attempt_timeout_;
   RequestBudget hedge_budget_;
-  size_t next_reader_index_ = 0;
+  uint64_t local_read_count_ = 0;  // Of those that compared latencies.
+  uint64_t probe_count_ = 0;
   Counter hedge_count_;
 };
 

@@ -65,6 +65,8 @@ class RangeReader {
   [[nodiscard]] virtual std::optional<Duration> estimate_latency(TimePoint now) const = 0;
   // The read finishes after this call has returned. It fails if the disk stops responding.
   virtual void start_read(RangeRead& read) = 0;
+  // True if a read that starts now would join a message that is waiting for more.
+  [[nodiscard]] virtual bool has_delayed_batch() const { return false; }
   // Reads the range only to update the estimate, unless a read is pending or recent.
   virtual void start_probe(PackId /*pack*/, ByteRange /*range*/, TimePoint /*now*/) {}
 };

@@ -68,6 +68,7 @@ PeerLink::PeerLink(const PeerEnvironment& environment, ChannelKind kind, const M
       address_(member.address),
       check_interval_(kind == ChannelKind::kClientReads ? kStallCheckInterval : kBackgroundCheckInterval),
       counters_(counters) {
+  if (kind == ChannelKind::kClientReads) batch_delay_.emplace();
   // After a failover, the primary has no address for a member until that has connected.
   member.address.empty() ? attempt_ended_.notify_all() : tasks_.spawn(maintain_connection());
 }
@@ -88,7 +89,15 @@ Duration PeerLink::get_silence(TimePoint now) const {
 
 void PeerLink::start_read(RangeRead& read) {
   if (!channel_ || read.range.length > kMaxPeerRangeBytes) return tasks_.spawn(forward_chunks(read));
-  send_request(make_request(read), read.start_time).reads.push_back(read);
+  if (!read.page_key) return send_request(make_request(read), read.start_time).reads.push_back(read);
+  const SharingKey key{read.pack, read.range.offset, read.range.length, read.request->tenant,
+                       read.request->is_sheddable};
+  PendingRequest*& request = shared_requests_[key];
+  if (request == nullptr) {
+    request = &send_request(make_request(read), read.start_time);
+    request->sharing_key = key;
+  }
+  request->reads.push_back(read);
 }
 
 void PeerLink::start_probe(PackId pack, ByteRange range, TimePoint now) {
@@ -98,7 +107,9 @@ void PeerLink::start_probe(PackId pack, ByteRange range, TimePoint now) {
 PeerLink::PendingRequest& PeerLink::send_request(PeerRequest request, TimePoint now) {
   request.id = first_pending_id_ + pending_.size();
   ++counters_.request_count;
-  channel_->send_record(request);
+  channel_->add_record(request);
+  if (batch_delay_) batch_delay_->record_request(now);
+  channel_->schedule_batch(batch_delay_ ? batch_delay_->get_delay() : 0s);
   if (!std::exchange(is_monitoring_, true)) monitoring_needed_.notify_all();
   return pending_.emplace_back(now, request.length, request.page_key != PageKey());
 }
@@ -233,17 +244,19 @@ bool PeerLink::PendingRequest::accepts_reply(const PeerReplyHeader& header) cons
 
 void PeerLink::finish_request(PendingRequest& request, PeerOutcome outcome, std::string_view bytes, TimePoint now) {
   request.is_answered = true;
+  if (request.sharing_key) shared_requests_.erase(*request.sharing_key);
   const Duration latency = now - request.send_time;
   latencies_.record_duration(latency);
   counters_.read_bytes += bytes.size();
   if (outcome == PeerOutcome::kData || outcome == PeerOutcome::kPlainPage) {
+    if (batch_delay_) batch_delay_->record_latency(latency);
     // A page from memory can show that the link is slow, but not that the disk is fast.
     if (outcome == PeerOutcome::kData || latency > latency_.get_average(now)) latency_.record_latency(latency, now);
   } else {
     ++(outcome == PeerOutcome::kAbsent ? counters_.absent_count : counters_.error_count);
     record_failure(now);
   }
-  if (!request.reads.empty()) finish_read(take_first_read(request.reads), to_range_outcome(outcome), bytes, now);
+  while (!request.reads.empty()) finish_read(take_first_read(request.reads), to_range_outcome(outcome), bytes, now);
 }
 
 void PeerLink::finish_read(RangeRead& read, RangeOutcome outcome, std::string_view bytes, TimePoint now) {

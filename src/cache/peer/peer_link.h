@@ -1,11 +1,14 @@
 #pragma once
 
 #include <atomic>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
 #include <list>
+#include <tuple>
 
 #include "cache/fetch/latency_estimator.h"
 #include "cache/fetch/range_reader.h"
+#include "cache/peer/batch_delay.h"
 #include "cache/peer/member.h"
 #include "cache/peer/peer_connector.h"
 
@@ -34,6 +37,7 @@ class PeerLink final : public RangeReader {
   // The recent latency, or the age of the oldest pending request if that is higher.
   [[nodiscard]] std::optional<Duration> estimate_latency(TimePoint now) const override;
   void start_read(RangeRead& read) override;
+  [[nodiscard]] bool has_delayed_batch() const override { return channel_ && channel_->has_delayed_batch(); }
   void start_probe(PackId pack, ByteRange range, TimePoint now) override;
 
   // See PeerClient.
@@ -43,6 +47,9 @@ class PeerLink final : public RangeReader {
   void close();
 
  private:
+  // Reads with equal keys share a request. With the tenant and the flag, none waits or is refused for another's load.
+  using SharingKey = std::tuple<PackId, uint64_t /*offset*/, uint64_t /*length*/, TenantId, bool /*is_sheddable*/>;
+
   struct PendingRequest {
     [[nodiscard]] bool accepts_reply(const PeerReplyHeader& header) const;
 
@@ -50,7 +57,8 @@ class PeerLink final : public RangeReader {
     uint32_t length = 0;
     bool has_page_key = false;
     bool is_answered = false;
-    RangeReadList reads;  // Empty for a probe, and once the read is cancelled.
+    RangeReadList reads;  // Empty for a probe, and once the reads are cancelled.
+    std::optional<SharingKey> sharing_key;
   };
 
   // The first attempt to connect has begun recently, so a read may wait for it.
@@ -79,7 +87,9 @@ class PeerLink final : public RangeReader {
   std::shared_ptr<BatchingChannel> channel_;  // Set while the peer has accepted this node, and uses its store.
   std::deque<PendingRequest> pending_;        // By id. The first is not answered.
   uint64_t first_pending_id_ = 0;
+  boost::unordered_flat_map<SharingKey, PendingRequest*> shared_requests_;  // The unanswered ones for single pages.
   LatencyEstimator latency_;
+  std::optional<BatchDelay> batch_delay_;  // For clients' reads.
   DurationHistogram latencies_;
   TimePoint last_reply_time_ = kDistantPast;
   bool is_silent_ = false;  // Its reads have failed for lack of replies.

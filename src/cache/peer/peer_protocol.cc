@@ -47,15 +47,25 @@ void BatchingChannel::append_record(std::string_view record, std::string_view pa
   if (batch_.empty()) {
     batch_.reserve(1 + record.size() + payload.size());
     batch_.push_back(static_cast<char>(batch_type_));
-    Executor::get_current().post([weak_self = weak_from_this()] {
-      if (const std::shared_ptr<BatchingChannel> self = weak_self.lock()) self->send_batch();
-    });
   }
   batch_.append(record).append(payload);
   if (batch_.size() >= kFullBatchBytes) send_batch();
 }
 
+void BatchingChannel::schedule_batch(Duration delay) {
+  if (batch_.empty() || is_send_posted_ || (timer_ && delay > 0s)) return;
+  auto send = [weak_self = weak_from_this()] {
+    if (const std::shared_ptr<BatchingChannel> self = weak_self.lock()) self->send_batch();
+  };
+  Executor& executor = Executor::get_current();
+  is_send_posted_ = delay == 0s;
+  if (is_send_posted_) return executor.post(std::move(send));
+  timer_ = executor.start_timer(executor.get_time() + delay, std::move(send));
+}
+
 void BatchingChannel::send_batch() {
+  is_send_posted_ = false;
+  if (timer_) Executor::get_current().cancel_timer(*std::exchange(timer_, std::nullopt));
   if (!batch_.empty()) channel_->send_message(share_bytes(std::exchange(batch_, {})));
 }
 

@@ -116,16 +116,20 @@ Result<Message> decode_peer_message(std::string_view bytes) {
 Result<PeerRequest> take_peer_request(std::string_view& records, PeerMessageType type = PeerMessageType::kRequests);
 Result<std::pair<PeerReplyHeader, std::string_view>> take_peer_reply(std::string_view& records);
 
-// A channel that sends the records of one turn of the executor as one message.
+// A channel that sends several records as one message.
 class BatchingChannel : public std::enable_shared_from_this<BatchingChannel> {
  public:
   BatchingChannel(std::unique_ptr<Channel> channel, PeerMessageType batch_type)
       : channel_(std::move(channel)), batch_type_(batch_type) {}
 
-  void send_record(const auto& record, std::string_view payload = {}) {
+  // The record is sent when its batch is full, or after schedule_batch().
+  void add_record(const auto& record, std::string_view payload = {}) {
     const size_t byte_count = batch_type_ == PeerMessageType::kShortRequests ? kShortPeerRequestBytes : sizeof record;
     append_record({reinterpret_cast<const char*>(&record), byte_count}, payload);
   }
+  // Sends the added records after at most `delay`. Zero means at the end of the executor's current turn.
+  void schedule_batch(Duration delay);
+  [[nodiscard]] bool has_delayed_batch() const { return timer_.has_value(); }
   [[nodiscard]] size_t get_unsent_bytes() const { return batch_.size() + channel_->get_unsent_bytes(); }
   [[nodiscard]] Channel& get_channel() const { return *channel_; }
 
@@ -136,6 +140,8 @@ class BatchingChannel : public std::enable_shared_from_this<BatchingChannel> {
   std::unique_ptr<Channel> channel_;
   PeerMessageType batch_type_;
   std::string batch_;
+  bool is_send_posted_ = false;
+  std::optional<TimerId> timer_;
 };
 
 }  // namespace fstore

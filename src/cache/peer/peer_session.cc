@@ -10,6 +10,8 @@ constexpr size_t kMaxReplyBytes = 4 * kMiB;
 // The memory of a pending read itself.
 constexpr size_t kReadOverheadBytes = 512;
 constexpr Duration kUnsentPollInterval = 5ms;
+// The replies to one message share a message, unless their reads finish further apart than this.
+constexpr Duration kMaxReplyDelay = 500us;
 
 PeerOutcome to_peer_outcome(RangeOutcome outcome) {
   if (outcome == RangeOutcome::kStoredBytes) return PeerOutcome::kData;
@@ -30,6 +32,7 @@ bool PeerSession::has_capacity() const {
 }
 
 Task<Status> PeerSession::serve_message(std::string_view message) {
+  ++message_index_;
   if (has_peer_message_type(message, PeerMessageType::kDamageReport)) {
     const Result<PeerDamageReport> report = decode_peer_message<PeerDamageReport>(message);
     FSTORE_CO_RETURN_IF_ERROR(report);
@@ -42,16 +45,20 @@ Task<Status> PeerSession::serve_message(std::string_view message) {
     for (std::string_view records = message.substr(1); !records.empty();) {
       const Result<PeerRequest> request = take_peer_request(records, type);
       FSTORE_CO_RETURN_IF_ERROR(request);
-      while (!has_capacity()) co_await read_finished_.wait(get_current_time() + kUnsentPollInterval);
+      while (!has_capacity()) {
+        channel_->schedule_batch(0s);
+        co_await read_finished_.wait(get_current_time() + kUnsentPollInterval);
+      }
       start_request(*request);
     }
   }
+  channel_->schedule_batch(!reads_.empty() && reads_.back().message_index == message_index_ ? kMaxReplyDelay : 0s);
   co_return Status();
 }
 
 void PeerSession::start_request(const PeerRequest& request) {
   if (!try_send_cached_page(request) && start_disk_read(request) == nullptr)
-    send_reply(request.id, PeerOutcome::kAbsent);
+    add_reply(request.id, PeerOutcome::kAbsent);
 }
 
 bool PeerSession::try_send_cached_page(const PeerRequest& request) {
@@ -60,7 +67,7 @@ bool PeerSession::try_send_cached_page(const PeerRequest& request) {
   if (!page || page->get_bytes().size() > kMaxPeerRangeBytes) return false;
   record_rare_branch("page sent from memory");
   context_.memory_hit_count.increment();
-  send_reply(request.id, PeerOutcome::kPlainPage, page->get_bytes());
+  add_reply(request.id, PeerOutcome::kPlainPage, page->get_bytes());
   return true;
 }
 
@@ -71,6 +78,7 @@ PeerSession::ServedRead* PeerSession::start_disk_read(const PeerRequest& request
   const auto read = reads_.emplace(reads_.end(), *this);
   read->position = read;
   read->id = request.id;
+  read->message_index = message_index_;
   read->pack = request.pack;
   read->range = {request.offset, request.length};
   read->start_time = get_current_time();
@@ -88,22 +96,26 @@ PeerSession::ServedRead* PeerSession::start_disk_read(const PeerRequest& request
 std::optional<PageReference> PeerSession::finish_read(ServedRead& read, RangeOutcome outcome, std::string_view bytes) {
   std::optional<PageReference> damaged_page;
   if (!read.reported_page) {
-    send_reply(read.id, to_peer_outcome(outcome), bytes);
+    add_reply(read.id, to_peer_outcome(outcome), bytes);
   } else if (outcome == RangeOutcome::kStoredBytes &&
              !CachedPage::decode(*read.reported_page, bytes, CachedPage::Lifetime::kTransient)) {
     damaged_page = read.reported_page;  // The disk then fills the pack again.
   }
   pending_bytes_ -= read.range.length;
-  reads_.erase(read.position);
+  const uint64_t message_index = read.message_index;
+  const auto next = reads_.erase(read.position);
+  const bool has_more_replies = (next != reads_.end() && next->message_index == message_index) ||
+                                (next != reads_.begin() && std::prev(next)->message_index == message_index);
+  channel_->schedule_batch(has_more_replies ? kMaxReplyDelay : 0s);
   read_finished_.notify_all();
   return damaged_page;
 }
 
-void PeerSession::send_reply(uint64_t id, PeerOutcome outcome, std::string_view bytes) {
+void PeerSession::add_reply(uint64_t id, PeerOutcome outcome, std::string_view bytes) {
   if (outcome == PeerOutcome::kOverloaded) context_.refused_request_count.increment();
   if (outcome == PeerOutcome::kData || outcome == PeerOutcome::kPlainPage) context_.served_request_count.increment();
   context_.served_bytes.increment(bytes.size());
-  channel_->send_record(PeerReplyHeader{id, outcome, static_cast<uint32_t>(bytes.size())}, bytes);
+  channel_->add_record(PeerReplyHeader{id, outcome, static_cast<uint32_t>(bytes.size())}, bytes);
 }
 
 }  // namespace fstore

@@ -41,6 +41,7 @@ class PeerSession {
     std::list<ServedRead>::iterator position;
     RequestContext context;
     uint64_t id = 0;
+    uint64_t message_index = 0;
     std::optional<PageReference> reported_page;  // If set, the page is verified instead of sent.
   };
 
@@ -50,13 +51,14 @@ class PeerSession {
   // Returns null if the disk does not have the pack.
   ServedRead* start_disk_read(const PeerRequest& request);
   std::optional<PageReference> finish_read(ServedRead& read, RangeOutcome outcome, std::string_view bytes);
-  void send_reply(uint64_t id, PeerOutcome outcome, std::string_view bytes = {});
+  void add_reply(uint64_t id, PeerOutcome outcome, std::string_view bytes = {});
 
   Context& context_;
   const std::shared_ptr<BatchingChannel> channel_;
   const Priority priority_;
   const TenantId default_tenant_;  // Gives each connection an equal share.
-  std::list<ServedRead> reads_;
+  std::list<ServedRead> reads_;    // In the order of their arrival.
+  uint64_t message_index_ = 0;
   size_t pending_bytes_ = 0;
   Signal read_finished_;
 };

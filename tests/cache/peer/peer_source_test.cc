@@ -142,6 +142,7 @@ class PeerSourceTest : public testing::Test {
   std::unique_ptr<Transport> transport_ = network_.create_transport("reader");
   PeerIdentity identity_;
   PlacementHolder placement_;
+  FakeDiskSource local_disk_;
   std::optional<PeerSource> source_;
   MemoryObjectStore page_store_{bucket_, 0s};  // It has no page.
   Reclaimer reclaimer_;
@@ -156,6 +157,35 @@ TEST_F(PeerSourceTest, SpreadsReadsOverAllCopiesWithoutTheStore) {
   for (const auto& peer : peers_) EXPECT_NEAR(static_cast<double>(peer->disk.read_count), 1000, 250);
   EXPECT_LE(source_->get_statistics().hedge_count, 400);
   EXPECT_TRUE(bucket_.get_keys().empty());
+}
+
+TEST_F(PeerSourceTest, ConcurrentReadsOfAPageShareOneRequest) {
+  measure_usual_p99();
+  const uint64_t earlier_count = source_->get_statistics().request_count;
+  EXPECT_EQ(run_load(50 * kPackCount, 0s).miss_count, 0);
+  EXPECT_EQ(source_->get_statistics().request_count - earlier_count, kPackCount);
+}
+
+TEST_F(PeerSourceTest, EquallySlowCopiesGetNoHedges) {
+  measure_usual_p99();
+  for (const auto& peer : peers_) peer->disk.latency = 150ms;
+  run_load(1000, 1ms);
+  const uint64_t earlier_count = fetcher_->get_hedge_count();
+  EXPECT_EQ(run_load(1000, 1ms).miss_count, 0);
+  EXPECT_EQ(fetcher_->get_hedge_count(), earlier_count);
+}
+
+TEST_F(PeerSourceTest, ReadsOfABusyLocalDiskSendFewProbes) {
+  start_source(4, 4);
+  for (const auto& peer : peers_) peer->disk.latency = 3ms;
+  local_disk_.bytes = page_->get_bytes();
+  local_disk_.latency = 2ms;
+  fetcher_.emplace(executor_, executor_, page_store_, memory_, std::vector<CacheSource*>{&local_disk_, &*source_},
+                   true);
+  run_load(100, 1ms);
+  const uint64_t earlier_count = source_->get_statistics().request_count;
+  run_load(2000, 1ms);
+  EXPECT_LE(source_->get_statistics().request_count - earlier_count, 2100);
 }
 
 TEST_F(PeerSourceTest, AvoidsAPausedPeerAndReturnsToIt) {
