@@ -89,10 +89,25 @@ Input ranks behind complete requests by 5 s, so another client's large read does
 In three runs on a busy machine with profile `s3`, the 900 writes took 3.4 to 3.6 s, none was refused, and the slowest
 concurrent get of 400 KB took 80 to 99 ms.
 
+## Shares by tenant
+
+While one client exceeded the limit, no other got anything, and input ranked 5 s behind complete requests. Beside a flood of 16 MiB values,
+another tenant's write of 512 KiB therefore took 6.6 to 6.8 s, and beside a transaction of a million rows 1.9 s.
+
+| Option | Verdict |
+| --- | --- |
+| Only order the waiters by tenant | The write still waits until the large one commits, and again at each of its five reservations. Not built. |
+| A reserve for requests of medium size | A flood of such requests fills it. Not built. |
+| **Count what each client and tenant holds** | Chosen. The invariant only ever bounded the *other* clients, so other tenants can use what those leave, and the bound on memory is unchanged. A tenant stops at three times the free bytes, so that something is left. |
+
+The tenant of an incomplete request comes from its first argument, which arrives long before it needs a grant. A request that does not fit in the remainder
+needs the right to exceed the limit. Giving that to the tenant that holds least was wrong: `session_progress_test` starved a tenant whose clients all held a part.
+Tenants now take turns. [Write isolation](write-isolation.md) has the results.
+
 ## What remains
 
-- Holders that stall delay other clients' *large* requests by 5 s each, and one that transfers 1 MiB every 5 s delays
-  them until their timeout. That needs shares by tenant; `MemoryQueue::Rank` is where they go.
+- A client that stalls while it exceeds the limit delays the large requests of its tenant, and the very large ones of others, by 5 s. One that transfers
+  1 MiB every 5 s delays them until their timeout.
 - The bound of resident memory is tested, not proven. The account does not see the gaps that a coalesced GET reads
   between pages, TLS buffers, or memory that the allocator retains. `IMPORT.COMMIT` is reserved by an estimate of eight
   times its size, and corrected after it is decoded.

@@ -1,6 +1,13 @@
 #include "admission/memory_queue.h"
 
+#include <utility>
+
 namespace fstore {
+namespace {
+
+constexpr size_t kMaxTenantBytesPerFreeByte = 3;
+
+}  // namespace
 
 // Lives in the frame of acquire_bytes(), whose cancellation returns a grant that was not taken.
 class MemoryQueue::Waiter {
@@ -11,11 +18,11 @@ class MemoryQueue::Waiter {
     if (queue_.try_grant_bytes(byte_count, owner)) {
       granted_.notify_all();
     } else {
-      entry_ = queue_.waiters_.emplace(rank, this);
+      entry_ = queue_.find_or_create_waiters(owner.tenant).emplace(rank, this);
     }
   }
   ~Waiter() {
-    if (!has_left_ && leave_queue()) queue_.release_bytes(byte_count_);
+    if (!has_left_ && leave_queue()) queue_.release_bytes(byte_count_, owner_.client);
   }
   Waiter(const Waiter&) = delete;
   Waiter& operator=(const Waiter&) = delete;
@@ -27,7 +34,7 @@ class MemoryQueue::Waiter {
     has_left_ = true;
     const MutexLock lock(queue_.mutex_);
     if (granted_.get_generation() != 0) return true;
-    queue_.waiters_.erase(entry_);
+    queue_.find_or_create_waiters(owner_.tenant).erase(entry_);
     return false;
   }
 
@@ -37,7 +44,7 @@ class MemoryQueue::Waiter {
   MemoryQueue& queue_;
   const size_t byte_count_;
   const MemoryOwner owner_;
-  std::multimap<Rank, Waiter*>::iterator entry_;
+  Waiters::iterator entry_;
   bool has_left_ = false;
   Signal granted_;  // Notified under the queue's mutex.
 };
@@ -53,30 +60,91 @@ Task<bool> MemoryQueue::acquire_bytes(size_t byte_count, MemoryOwner owner, Rank
   co_return waiter.leave_queue();
 }
 
-void MemoryQueue::release_bytes(size_t byte_count) {
+void MemoryQueue::release_bytes(size_t byte_count, uint64_t client) {
   const MutexLock lock(mutex_);
-  used_bytes_ -= byte_count;
-  if (!is_exceeded()) grant_to_waiters();
+  const Holding holding = get_holding(client);
+  set_holding(client, {holding.tenant, holding.byte_count - byte_count});
+  grant_to_waiters();
+}
+
+void MemoryQueue::reassign_bytes(size_t byte_count, uint64_t old_client, uint64_t new_client) {
+  const MutexLock lock(mutex_);
+  const Holding old_holding = get_holding(old_client);
+  set_holding(old_client, {old_holding.tenant, old_holding.byte_count - byte_count});
+  const Holding new_holding = get_holding(new_client);
+  set_holding(new_client, {new_holding.tenant, new_holding.byte_count + byte_count});
+  grant_to_waiters();
 }
 
 bool MemoryQueue::try_grant_bytes(size_t byte_count, std::optional<MemoryOwner> owner) {
-  if (owner ? is_exceeded() && *owner != last_owner_.load() : used_bytes_ + byte_count > limit_bytes_) return false;
-  if (owner) last_owner_ = *owner;
-  used_bytes_ += byte_count;
+  if (!owner && used_bytes_ + byte_count > limit_bytes_) return false;
+  const auto [client, tenant] = owner.value_or(MemoryOwner());
+  const Holding holding = get_holding(client);
+  if (owner && client != exceeding_client_) {
+    const size_t tenant_bytes = get_tenant_bytes(tenant) + (holding.tenant != tenant ? holding.byte_count : 0);
+    const Holding excess = get_holding(exceeding_client_);
+    const size_t total_bytes = used_bytes_ - (excess.tenant != tenant ? excess.byte_count : 0);
+    if (!is_within_share(tenant_bytes + byte_count, total_bytes + byte_count)) {
+      if (is_exceeded()) return false;
+      exceeding_client_ = client;
+    }
+  }
+  set_holding(client, {tenant, holding.byte_count + byte_count});
   return true;
 }
 
-// It visits every waiter, because the client that has exceeded the limit may be waiting for a second reservation.
+// It visits every waiter, because a client that begins to exceed its share may be waiting for a second reservation.
 void MemoryQueue::grant_to_waiters() {
-  for (auto entry = waiters_.begin(); entry != waiters_.end();) {
-    Waiter& waiter = *entry->second;
-    if (!try_grant_bytes(waiter.byte_count_, waiter.owner_)) {
-      ++entry;
-      continue;
+  if (!is_exceeded()) return;
+  const Holding holding = get_holding(exceeding_client_);
+  if (holding.byte_count > 0 && !is_within_share(get_tenant_bytes(holding.tenant), used_bytes_)) return;
+  exceeding_client_ = kNoClient;
+  auto served_tenant = waiting_tenants_.end();
+  for (auto tenant = waiting_tenants_.begin(); tenant != waiting_tenants_.end(); ++tenant) {
+    if (!is_exceeded()) served_tenant = tenant;
+    for (auto entry = tenant->waiters.begin(); entry != tenant->waiters.end();) {
+      Waiter& waiter = *entry->second;
+      if (!try_grant_bytes(waiter.byte_count_, waiter.owner_)) {
+        ++entry;
+        continue;
+      }
+      entry = tenant->waiters.erase(entry);
+      waiter.granted_.notify_all();
     }
-    entry = waiters_.erase(entry);
-    waiter.granted_.notify_all();
   }
+  if (is_exceeded()) waiting_tenants_.splice(waiting_tenants_.end(), waiting_tenants_, served_tenant);
+  waiting_tenants_.remove_if([](const WaitingTenant& tenant) { return tenant.waiters.empty(); });
+}
+
+MemoryQueue::Waiters& MemoryQueue::find_or_create_waiters(TenantId tenant) {
+  const auto entry = std::ranges::find(waiting_tenants_, tenant, &WaitingTenant::id);
+  return (entry != waiting_tenants_.end() ? *entry : waiting_tenants_.emplace_back(tenant)).waiters;
+}
+
+bool MemoryQueue::is_within_share(size_t tenant_bytes, size_t total_bytes) const {
+  return total_bytes + tenant_bytes / kMaxTenantBytesPerFreeByte <= limit_bytes_;
+}
+
+MemoryQueue::Holding MemoryQueue::get_holding(uint64_t client) const {
+  const auto entry = holdings_.find(client);
+  return entry != holdings_.end() ? entry->second : Holding();
+}
+
+void MemoryQueue::set_holding(uint64_t client, Holding holding) {
+  const Holding previous = std::exchange(holdings_[client], holding);
+  used_bytes_ += holding.byte_count - previous.byte_count;  // May wrap around.
+  if (holding.byte_count > 0) {
+    tenant_bytes_[holding.tenant] += holding.byte_count;
+  } else {
+    holdings_.erase(client);
+  }
+  tenant_bytes_[previous.tenant] -= previous.byte_count;
+  if (get_tenant_bytes(previous.tenant) == 0) tenant_bytes_.erase(previous.tenant);
+}
+
+size_t MemoryQueue::get_tenant_bytes(TenantId tenant) const {
+  const auto entry = tenant_bytes_.find(tenant);
+  return entry != tenant_bytes_.end() ? entry->second : 0;
 }
 
 }  // namespace fstore

@@ -42,6 +42,7 @@ class MemoryReservation {
   }
   // Takes over all bytes of `other`, which has the same pool.
   void merge(MemoryReservation& other) {
+    if (other.usage_.queue_bytes > 0) unify_clients(other);
     usage_ += std::exchange(other.usage_, {});
     output_bytes_ += std::exchange(other.output_bytes_, 0);
   }
@@ -55,16 +56,20 @@ class MemoryReservation {
   void move_to_pool();
 
  private:
+  // Charges the queue bytes of both reservations to the same client.
+  void unify_clients(MemoryReservation& other);
+  void set_client(uint64_t client);
   void force_growth(size_t byte_count);
   // Takes any growth from the pool.
   void change_byte_count(size_t byte_count);
-  // The queue has granted what was missing of `byte_count`, and replaces the pool.
-  void move_to_queue(size_t byte_count);
+  // The queue has granted `client` what was missing of `byte_count`, and replaces the pool.
+  void move_to_queue(size_t byte_count, uint64_t client);
   // `usage` has no more queue bytes than the reservation.
   void change_usage(MemoryUsage usage);
 
   std::shared_ptr<MemoryPool> pool_;
   MemoryUsage usage_;
+  uint64_t client_ = 0;      // That the queue has charged.
   size_t output_bytes_ = 0;  // The part of usage_.queue_bytes that is charged to the output share instead.
 };
 

@@ -19,6 +19,7 @@ inline constexpr std::array<std::string_view, 5> kUsageNames = {"reads", "writes
 
 struct TenantUsage {
   using Amounts = std::array<double, kUsageNames.size()>;
+  static constexpr Amounts kOneRefusal = {0, 0, 0, 0, 1};
 
   std::string name;
   Amounts amounts{};

@@ -25,7 +25,7 @@ Task<> run_request(std::shared_ptr<MemoryPool> pool, uint64_t client) {
   MemoryReservation memory(pool);
   for (size_t step = 0; step < kStepCount; ++step) {
     const size_t byte_count = memory.get_byte_count() + 1 + random() % kMaxStepBytes;
-    const MemoryOwner owner{client};
+    const MemoryOwner owner{client, client % 5};
     EXPECT_TRUE(memory.try_grow(byte_count, owner) ||
                 co_await memory.wait_to_grow(byte_count, owner, arrival_time, kNoDeadline));
     EXPECT_LE(pool->get_queue().get_used_bytes(), kQueueBytes + kStepCount * kMaxStepBytes);
@@ -35,9 +35,9 @@ Task<> run_request(std::shared_ptr<MemoryPool> pool, uint64_t client) {
 
 class MemoryReservationTest : public testing::Test {
  public:
-  Task<> append_when_granted(size_t byte_count, uint64_t client, TimePoint arrival_time) {
+  Task<> append_when_granted(size_t byte_count, uint64_t client, TimePoint arrival_time, TenantId tenant = kNoTenant) {
     MemoryReservation memory(pool);
-    if (co_await memory.wait_to_grow(byte_count, {client}, arrival_time, get_current_time() + 1s)) {
+    if (co_await memory.wait_to_grow(byte_count, {client, tenant}, arrival_time, get_current_time() + 1s)) {
       granted_clients.push_back(client);
       co_await sleep_for(1ms);
     }
@@ -62,6 +62,53 @@ TEST_F(MemoryReservationTest, OnlyOneOwnerExceedsTheLimit) {
   EXPECT_TRUE(second.try_grow(16 * kKiB));
   EXPECT_TRUE(second.try_grow(kMiB, MemoryOwner{1}));
   EXPECT_EQ(account.get_used_bytes(), kQueueBytes + 1 + kMiB);
+}
+
+TEST_F(MemoryReservationTest, AFloodLeavesMemoryToOtherTenants) {
+  std::vector<MemoryReservation> flood;
+  for (uint64_t client = 1; flood.emplace_back(pool).try_grow(kMiB, MemoryOwner{client, 7});) ++client;
+  const MemoryOwner exceeding_owner{flood.size() - 1, 7};
+  ASSERT_TRUE(pool->get_queue().is_exceeded_by(exceeding_owner));
+  ASSERT_TRUE(flood.back().try_grow(kLimitBytes, exceeding_owner));
+  MemoryReservation other(pool);
+  EXPECT_TRUE(other.try_grow(kQueueBytes / 16 * 3, MemoryOwner{100, 8}));
+  EXPECT_FALSE(other.try_grow(kQueueBytes / 4, MemoryOwner{100, 8}));
+}
+
+TEST_F(MemoryReservationTest, TenantsTakeTurnsAtExceedingTheLimit) {
+  MemoryReservation holder(pool);
+  ASSERT_TRUE(holder.try_grow(kLimitBytes, MemoryOwner{1, 7}));
+  for (uint64_t client = 2; client < 7; ++client)
+    tasks.spawn(append_when_granted(kLimitBytes, client, get_current_time(), client < 5 ? 7 : 8));
+  holder.set_byte_count(0);
+  scheduler.run_for(1s);
+  EXPECT_THAT(granted_clients, testing::ElementsAre(2, 5, 3, 6, 4));
+}
+
+TEST_F(MemoryReservationTest, AllClientsButOneHoldAtMostTheLimit) {
+  std::mt19937_64 random(1);
+  std::vector<MemoryReservation> reservations;  // Two for each client.
+  while (reservations.size() < 16) reservations.emplace_back(pool);
+  for (int step = 0; step < 100'000; ++step) {
+    const size_t index = random() % reservations.size();
+    MemoryReservation& memory = reservations[index];
+    const size_t byte_count = random() % (size_t{1} << random() % 27);
+    const uint64_t operation = random() % 5;
+    if (operation == 0) std::ignore = memory.try_grow(byte_count);
+    if (operation == 1) std::ignore = memory.try_grow(byte_count, MemoryOwner{1 + index / 2, random() % 3});
+    if (operation == 2) memory.set_byte_count(std::min(byte_count, memory.get_byte_count()));
+    if (operation == 3) memory.merge(reservations[index ^ 1]);
+    if (operation == 4) memory.transfer_bytes(reservations[index ^ 1], byte_count);
+    size_t held_bytes = 0;
+    for (size_t holder_index = 0; holder_index < reservations.size(); ++holder_index) {
+      if (!pool->get_queue().is_exceeded_by({1 + holder_index / 2}))
+        held_bytes += reservations[holder_index].get_usage().queue_bytes;
+    }
+    ASSERT_LE(held_bytes, kQueueBytes);
+  }
+  reservations.clear();
+  EXPECT_EQ(account.get_used_bytes(), 0);
+  EXPECT_FALSE(account.is_under_pressure());
 }
 
 TEST_F(MemoryReservationTest, RandomOperationsKeepTheAccountExactAndBounded) {

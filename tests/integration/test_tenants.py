@@ -95,6 +95,15 @@ def test_one_connection_gets_as_much_cpu_as_another_tenants_hundred(cluster):
     assert last_count - first_count < 20 * len(scans)  # 101 times if connections had equal shares.
 
 
+def test_refused_writes_are_counted_for_their_tenant(cluster, tmp_path):
+    (tmp_path / "tenants").write_text("trial writes=0")
+    client = cluster.start_primary(tenants_file=tmp_path / "tenants", threads=1).connect()
+    client.write("TABLE.CREATE", "trial:orders")
+    replies = client.call_pipelined([["ROW.PUT", "trial:orders", "key", "value"]] * 50)
+    assert list(map(get_error_code, replies)) == ["UNAVAILABLE"] * 50
+    wait_until(lambda: client.get_info().get("tenant_0", "").endswith(",refusals=5.0"), "the samples are published")
+
+
 def test_the_busiest_tenants_are_bounded_and_ranked(cluster):
     node = cluster.start_primary(threads=1)
     client = node.connect()

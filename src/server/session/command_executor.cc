@@ -81,7 +81,8 @@ Task<std::optional<size_t>> CommandExecutor::wait(Wait reason, DeferredRequest& 
     co_return 0;
   }
   if (reason == Wait::kWriteMemory) {
-    if (co_await writer_.wait_for_memory(get_memory_owner(), deferred.request.read.arrival_time))
+    if (co_await writer_.wait_for_memory(get_memory_owner(deferred.request.get_table()),
+                                         deferred.request.read.arrival_time))
       co_return std::nullopt;
     reject_request(kMemoryTimeoutReason, "UNAVAILABLE");
     co_return 0;
@@ -92,7 +93,8 @@ Task<std::optional<size_t>> CommandExecutor::wait(Wait reason, DeferredRequest& 
   }
   const ReadRequest& request = deferred.request.read;
   auto& [elements, pending] = *deferred.read;
-  const ReadOutcome outcome = co_await reader_.get_session().complete_read(pending, get_memory_owner());
+  const ReadOutcome outcome =
+      co_await reader_.get_session().complete_read(pending, get_memory_owner(pending.get_context().tenant));
   // A read can wait for long, so it is checked and executed again if the user's rights have changed meanwhile.
   if (request.type != ReadRequest::Type::kBeginSnapshot && refresh_login()) {
     deferred.read.reset();
@@ -102,6 +104,13 @@ Task<std::optional<size_t>> CommandExecutor::wait(Wait reason, DeferredRequest& 
   reader_.append_reply(outcome, pending, elements);
   worker_.counters.slow_read_durations.record_duration(worker_.executor.get_time() - request.arrival_time);
   co_return replies_.get_byte_count() - previous_bytes;
+}
+
+MemoryOwner CommandExecutor::get_memory_owner(std::string_view table) const {
+  const Permissions& permissions = login_.get_permissions();
+  const bool has_tenant = !table.empty() && table.size() <= kMaxTableNameBytes &&
+                          (permissions.can_write(table) || permissions.can_read(table));
+  return get_memory_owner(has_tenant ? get_tenant_id(worker_.tenants.get_tenant_name(table)) : kNoTenant);
 }
 
 bool CommandExecutor::authorize_request(const Request& request) {
@@ -148,9 +157,10 @@ Wait CommandExecutor::execute_read(Request& request, FirstLookup& lookup, TimePo
     return Wait::kNone;
   }
   read.visible_prefixes = login_.get_permissions().get_readable_tables().get_prefixes();
-  const bool is_answered = pending_read_ != nullptr ? reader_.try_read(pending_read_->pending, pending_read_->elements,
-                                                                       get_memory_owner(), now)
-                                                    : reader_.try_read(read, lookup, now);
+  const bool is_answered = pending_read_ != nullptr
+                               ? reader_.try_read(pending_read_->pending, pending_read_->elements,
+                                                  get_memory_owner(pending_read_->pending.get_context().tenant), now)
+                               : reader_.try_read(read, lookup, now);
   if (!is_answered) return Wait::kRead;
   worker_.counters.fast_read_durations.record_event(read.arrival_time, worker_.executor);
   return Wait::kNone;
@@ -162,7 +172,7 @@ Wait CommandExecutor::execute_write(const Request& request) {
     reject_if_failed(writer_.execute_transaction_command(command, get_reply_writer()));
   } else if (reader_.get_session().is_in_snapshot()) {
     reject_request(fmt::format("{} is not allowed inside a snapshot; send SNAPSHOT.END first", command.name));
-  } else if (writer_.try_reserve_memory(command, request.arguments, get_memory_owner())) {
+  } else if (writer_.try_reserve_memory(command, request.arguments, get_memory_owner(request.get_table()))) {
     reject_if_failed(writer_.execute_write(command, request.arguments, get_reply_writer()));
   } else {
     return Wait::kWriteMemory;

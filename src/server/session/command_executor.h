@@ -59,7 +59,9 @@ class CommandExecutor {
   }
   [[nodiscard]] bool has_pending_writes() const { return !writer_.get_pending_writes().is_empty(); }
 
-  [[nodiscard]] MemoryOwner get_memory_owner() const { return {client_.id}; }
+  [[nodiscard]] MemoryOwner get_memory_owner(TenantId tenant = kNoTenant) const { return {client_.id, tenant}; }
+  // For a request whose first argument is `table`.
+  [[nodiscard]] MemoryOwner get_memory_owner(std::string_view table) const;
 
  private:
   // Returns false after it has rejected the request.

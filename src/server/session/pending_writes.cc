@@ -55,12 +55,13 @@ void write_command_results(const WriteResult& result, size_t command_count, Repl
 
 }  // namespace
 
-void PendingWrites::add_write(Future<WriteResult> result, std::optional<size_t> command_count, size_t byte_count) {
+void PendingWrites::add_write(Future<WriteResult> result, std::optional<size_t> command_count, size_t byte_count,
+                              std::string tenant) {
   if (!is_empty()) {
     writes_.back().byte_count += get_following_replies().size();
     byte_count_ += get_following_replies().size();
   }
-  writes_.push_back({std::move(result), command_count, byte_count, {}});
+  writes_.push_back({std::move(result), command_count, byte_count, std::move(tenant), {}});
   byte_count_ += byte_count;
 }
 
@@ -69,7 +70,8 @@ bool PendingWrites::is_full() const {
                          writes_.back().following_replies.size() >= kMaxFollowingReplyBytes);
 }
 
-Position PendingWrites::move_oldest_reply(std::string& output, WorkerCounters& counters) {
+Position PendingWrites::move_oldest_reply(std::string& output, SessionWorker& worker) {
+  WorkerCounters& counters = worker.counters;
   Write& write = writes_.front();
   const WriteResult result = write.result.take_value();
   ReplyWriter writer(output, Protocol::kResp2);  // These replies are the same in both versions.
@@ -85,6 +87,9 @@ Position PendingWrites::move_oldest_reply(std::string& output, WorkerCounters& c
     writer.write_error(error);
     if (result.outcome >= Outcome::kUnavailable && !is_exceeded_limit(result.detail))
       counters.failed_writes.increment();
+    if (result.outcome == Outcome::kUnavailable && !write.tenant.empty() &&
+        worker.usage.should_sample(write.byte_count))
+      worker.usage.add_sample(TenantUsage{write.tenant, TenantUsage::kOneRefusal}, write.byte_count);
     for (size_t index = 0; index < kWriteErrorCodes.size(); ++index) {
       if (error.starts_with(kWriteErrorCodes[index])) counters.write_errors[index].increment();
     }

@@ -6,7 +6,7 @@
 
 #include "cluster/primary/write.h"
 #include "runtime/base/future.h"
-#include "server/monitoring/server_state.h"
+#include "server/session/session_context.h"
 
 namespace fstore {
 
@@ -14,7 +14,8 @@ namespace fstore {
 class PendingWrites {
  public:
   // `command_count` is present for EXEC, whose reply repeats the position.
-  void add_write(Future<WriteResult> result, std::optional<size_t> command_count, size_t byte_count);
+  void add_write(Future<WriteResult> result, std::optional<size_t> command_count, size_t byte_count,
+                 std::string tenant);
 
   [[nodiscard]] bool is_empty() const { return writes_.empty(); }
   // The session then executes no further request.
@@ -28,7 +29,7 @@ class PendingWrites {
   std::string& get_following_replies() { return writes_.back().following_replies; }
   Future<WriteResult>& get_oldest_result() { return writes_.front().result; }
   // Requires that the oldest result is ready. Returns the position in the reply, or 0.
-  Position move_oldest_reply(std::string& output, WorkerCounters& counters);
+  Position move_oldest_reply(std::string& output, SessionWorker& worker);
   void discard_oldest_write();
 
  private:
@@ -36,6 +37,7 @@ class PendingWrites {
     Future<WriteResult> result;
     std::optional<size_t> command_count;
     size_t byte_count;  // Includes the following replies, unless it is the newest write.
+    std::string tenant;
     std::string following_replies;
     TimePoint submit_time = get_current_time();
   };

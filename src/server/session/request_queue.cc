@@ -65,6 +65,16 @@ std::optional<Request> RequestQueue::peek_request(std::vector<std::string_view>&
   return request;
 }
 
+std::string RequestQueue::peek_first_argument() const {
+  const std::string_view bytes = input_.get_bytes().substr(0, 2 * kMaxTableNameBytes);
+  const size_t header_bytes = bytes.find('\r');
+  if (!bytes.starts_with('*') || header_bytes == std::string_view::npos) return {};
+  const std::string request = "*2" + std::string(bytes.substr(header_bytes));
+  std::vector<std::string_view> arguments;
+  return std::string(RequestParser().parse_request(request, arguments).outcome == Outcome::kRequest ? arguments[1]
+                                                                                                    : "");
+}
+
 DeferredRequest& RequestQueue::defer_request(const Request& request) {
   deferred_bytes_ += request.byte_count;
   return deferred_.emplace_back(request, pool_);

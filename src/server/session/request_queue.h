@@ -48,6 +48,9 @@ class RequestQueue {
   ParseStop parse_requests(RequestBatch& batch, size_t max_count = kMaxBatchSize);
   // The next request, which stays in the queue. Nothing if it is incomplete, large or not in the array format.
   [[nodiscard]] std::optional<Request> peek_request(std::vector<std::string_view>& arguments) const;
+  // The argument after the command name of the first unparsed request, which may be incomplete. Empty unless it could
+  // be a table name.
+  [[nodiscard]] std::string peek_first_argument() const;
 
   std::list<DeferredRequest>& get_deferred_requests() { return deferred_; }
   DeferredRequest& defer_request(const Request& request);

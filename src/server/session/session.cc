@@ -326,7 +326,7 @@ Task<> Session::continue_execution() {
       if (blocker_ == Blocker::kNone) co_return;  // After stop_execution().
     }
     while (blocker_ == Blocker::kCapacity && is_at_capacity()) co_await capacity_changed_.wait();
-    if (blocker_ == Blocker::kLargeRequest) co_await requests_.defer_large_request(executor_.get_memory_owner());
+    if (blocker_ == Blocker::kLargeRequest) co_await requests_.defer_large_request(get_input_owner());
     const std::optional<size_t> reply_bytes =
         blocker_ == Blocker::kRequest ? co_await executor_.wait(wait_, requests_.get_deferred_requests().front())
                                       : std::nullopt;
@@ -453,7 +453,7 @@ void Session::reserve_input() {
 Task<> Session::grow_input() {
   is_growing_input_ = true;
   const uint64_t stream_offset = requests_.get_input().get_stream_offset();
-  const bool has_grown = co_await requests_.grow_input(executor_.get_memory_owner());
+  const bool has_grown = co_await requests_.grow_input(get_input_owner());
   is_growing_input_ = false;
   if (!has_grown && blocker_ == Blocker::kNone && requests_.get_input().get_stream_offset() == stream_offset) {
     requests_.refuse_incomplete_request();

@@ -126,6 +126,9 @@ class Session {
            executor_.is_movable();
   }
   [[nodiscard]] bool needs_input() const;
+  [[nodiscard]] MemoryOwner get_input_owner() const {
+    return executor_.get_memory_owner(requests_.peek_first_argument());
+  }
   void reserve_input();
   Task<> grow_input();
   [[nodiscard]] bool is_at_capacity() const {

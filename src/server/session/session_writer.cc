@@ -65,8 +65,11 @@ void SessionWriter::abort_transaction() {
 
 void SessionWriter::submit_write(TransactionBuilder& builder, std::optional<size_t> command_count) {
   worker_.counters.writes.increment();
-  writes_.add_write(worker_.context.node.submit_write(client_.id, builder.take_transaction(), client_.write_term),
-                    command_count, builder.get_memory_bytes());
+  Transaction transaction = builder.take_transaction();
+  std::string tenant(
+      worker_.tenants.get_tenant_name(transaction.empty() ? std::string_view() : transaction.front().table));
+  writes_.add_write(worker_.context.node.submit_write(client_.id, std::move(transaction), client_.write_term),
+                    command_count, builder.get_memory_bytes(), std::move(tenant));
 }
 
 size_t SessionWriter::get_memory_bytes() const {
@@ -77,7 +80,7 @@ Position SessionWriter::move_replies(ReplyQueue& replies) {
   const size_t previous_bytes = replies.get_byte_count();
   Position position = 0;
   while (!writes_.is_empty() && writes_.get_oldest_result().is_ready()) {
-    position = std::max(position, writes_.move_oldest_reply(replies.get_tail(), worker_.counters));
+    position = std::max(position, writes_.move_oldest_reply(replies.get_tail(), worker_));
   }
   memory_.transfer_bytes(replies.get_memory(), replies.get_byte_count() - previous_bytes);
   update_memory();

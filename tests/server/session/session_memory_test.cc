@@ -18,9 +18,10 @@ class SessionMemory : public SessionTest {
     open_session();
   }
 
-  // As another client's request, which then makes every large reservation wait.
-  void exceed_limit() {
-    ASSERT_TRUE(other_request_.emplace(worker->reads.memory).try_grow(kLimitBytes, MemoryOwner()));
+  // As another client's request, which then makes every large reservation of `tenant` wait.
+  void exceed_limit(std::string_view tenant = "t") {
+    ASSERT_TRUE(
+        other_request_.emplace(worker->reads.memory).try_grow(kLimitBytes, MemoryOwner{0, get_tenant_id(tenant)}));
   }
   void release_memory() { other_request_.reset(); }
   [[nodiscard]] size_t get_used_bytes() const { return node.client_memory->get_used_bytes(); }
@@ -85,6 +86,15 @@ TEST_F(SessionMemory, LargeInputStaysInTheSocketUntilItsTurn) {
   EXPECT_THAT(send_while_receiving(rest), IsEmpty());
   ASSERT_THAT(node.writes, SizeIs(1));
   EXPECT_TRUE(node.writes[0].transaction.at(0).value == large_value);
+}
+
+TEST_F(SessionMemory, LargeRequestsDoNotWaitForAnotherTenant) {
+  put_row("b", large_value);
+  exceed_limit("flood");
+  send_bytes("ROW.GET t b\r\n");
+  EXPECT_THAT(run_for(1s), SizeIs(1));
+  EXPECT_THAT(send_while_receiving(encode_put(large_value.substr(kMiB / 2))), IsEmpty());
+  EXPECT_THAT(node.writes, SizeIs(1));
 }
 
 TEST_F(SessionMemory, InputThatGetsNoMemoryAbortsItsTransactionAndIsSkipped) {
