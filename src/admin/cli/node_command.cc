@@ -149,23 +149,10 @@ Status run_node(const NodeArguments& arguments) {
 }
 
 void add_tenant_options(CLI::App& command, NodeArguments& arguments) {
-  const auto set_separator = [&rule = arguments.tenant_rule](const std::string& text) { rule.separator = text[0]; };
-  for (CLI::Option* option : {
-           command
-               .add_option_function<std::string>("--tenant-separator", set_separator,
-                                                 "A table's tenant is its name up to this character")
-               ->type_name("CHARACTER")
-               ->check([](const std::string& text) { return text.size() == 1 ? "" : "it must be one ASCII character"; })
-               ->default_str(std::string(1, arguments.tenant_rule.separator)),
-           command
-               .add_option("--tenant-depth", arguments.tenant_rule.depth, "Which occurrence of the separator ends it")
-               ->check(CLI::Range(1, 16))
-               ->default_str("the last"),
-           command.add_option("--tenants-file", arguments.tenants_path, "Weights and limits; reloaded when it changes")
-               ->type_name("FILE"),
-       }) {
-    option->group("Tenants");
-  }
+  add_tenant_rule_options(command, arguments.tenant_rule);
+  command.add_option("--tenants-file", arguments.tenants_path, "Weights and limits; reloaded when it changes")
+      ->type_name("FILE")
+      ->group("Tenants");
 }
 
 void add_node_options(CLI::App& command, NodeArguments& arguments) {
