@@ -8,11 +8,13 @@
 
 // Each subcommand has a header that declares `void add_<name>_command(CLI::App& app, int& exit_code)`.
 #include "admin/cli/configuration.h"
+#include "admin/cli/copy_command.h"
 #include "admin/cli/help.h"
 #include "admin/cli/history_command.h"
 #include "admin/cli/inspect_command.h"
 #include "admin/cli/logging_options.h"
 #include "admin/cli/node_command.h"
+#include "admin/cli/purge_command.h"
 #include "admin/cli/router_command.h"
 #include "admin/cli/status_command.h"
 #include "admin/cli/transfer_commands.h"
@@ -58,6 +60,8 @@ int run_command_line(int argument_count, char** arguments) {
   add_user_command(app, exit_code);
   add_transfer_commands(app, exit_code);
   add_history_command(app, exit_code);
+  add_copy_command(app, exit_code);
+  add_purge_command(app, exit_code);
   add_bench_command(app, exit_code);
   add_check_command(app, exit_code);
   add_logging_options(app);

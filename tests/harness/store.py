@@ -46,6 +46,12 @@ class Store(Process):
     def get_object(self, key: str) -> bytes:
         return bytes(self._s3.get_object(Bucket=BUCKET, Key=f"{PREFIX}/{key}")["Body"].read())
 
+    def find_object(self, key: str) -> bytes | None:
+        try:
+            return self.get_object(key)
+        except self._s3.exceptions.NoSuchKey:
+            return None
+
     def put_object(self, key: str, body: bytes) -> None:
         self._s3.put_object(Bucket=BUCKET, Key=f"{PREFIX}/{key}", Body=body)
 

@@ -43,6 +43,7 @@ WRITES = [
 ]
 PRIVILEGED_COMMANDS = [
     ["PROMOTE"],
+    ["PURGE", "CACHE", 0],
     ["REPLICATE"],
     ["IDENTIFY"],
     ["IDENTIFY", 0],

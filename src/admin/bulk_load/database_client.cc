@@ -47,13 +47,21 @@ Error name_primary(const Error& error) { return {error.code, "the primary at " +
 
 }  // namespace
 
-Result<std::unique_ptr<DatabaseClient>> DatabaseClient::open(const DatabaseClientOptions& options,
-                                                             const std::atomic<bool>& is_interrupted) {
+Result<std::unique_ptr<DatabaseClient>> DatabaseClient::open_prefix(const DatabaseClientOptions& options,
+                                                                    const std::atomic<bool>& is_interrupted) {
   std::unique_ptr<DatabaseClient> database(new DatabaseClient(options, is_interrupted));
   Result<std::unique_ptr<ObjectStore>> store = open_s3_store(options.store);
   FSTORE_RETURN_IF_ERROR(store);
   database->store_ = std::move(*store);
   database->verifier_.emplace(database->runner_, *database->store_, options.access);
+  return database;
+}
+
+Result<std::unique_ptr<DatabaseClient>> DatabaseClient::open(const DatabaseClientOptions& options,
+                                                             const std::atomic<bool>& is_interrupted) {
+  Result<std::unique_ptr<DatabaseClient>> prefix = open_prefix(options, is_interrupted);
+  FSTORE_RETURN_IF_ERROR(prefix);
+  std::unique_ptr<DatabaseClient> database = std::move(*prefix);
   const Result<Root> root = database->read_root();
   if (has_error_code(root, ErrorCode::kNotFound)) {
     return make_error(ErrorCode::kNotFound, "{} holds no database; a primary creates one", options.store.url);

@@ -36,6 +36,9 @@ class DatabaseClient {
   // Fails unless the store holds a database. Once `is_interrupted` is set, failed requests are no longer retried.
   static Result<std::unique_ptr<DatabaseClient>> open(const DatabaseClientOptions& options,
                                                       const std::atomic<bool>& is_interrupted);
+  // For a prefix that gets its database later. Only the store may be used.
+  static Result<std::unique_ptr<DatabaseClient>> open_prefix(const DatabaseClientOptions& options,
+                                                             const std::atomic<bool>& is_interrupted);
 
   [[nodiscard]] ObjectStore& get_store() const { return *store_; }
   [[nodiscard]] uint64_t get_database_id() const { return database_id_; }
@@ -43,6 +46,7 @@ class DatabaseClient {
   [[nodiscard]] TableLayout get_table_layout() const { return {.format = stored_format_}; }
   [[nodiscard]] const std::atomic<bool>& get_interrupt_flag() const { return is_interrupted_; }
   [[nodiscard]] const std::string& get_store_url() const { return options_.store.url; }
+  [[nodiscard]] const client::Connector& get_connector() const { return options_.connector; }
   [[nodiscard]] Duration get_retry_timeout() const { return options_.retry_timeout; }
   [[nodiscard]] Status check_interrupt() const;
 
@@ -107,7 +111,7 @@ class DatabaseClient {
   const std::atomic<bool>& is_interrupted_;
   std::atomic<TimePoint> warning_time_ = kDistantPast;
   uint64_t database_id_ = 0;
-  StoredFormat stored_format_ = StoredFormat::k1;
+  StoredFormat stored_format_ = kNewestStoredFormat;
   TaskRunner runner_{"database-client"};
   std::unique_ptr<ObjectStore> store_;  // Its threads post to `runner_`.
   std::optional<NodeVerifier> verifier_;

@@ -1,1 +1,1 @@
-fstore_add_library(inspect fstore_metadata fstore_metrics fstore_table absl::function_ref)
+fstore_add_library(inspect fstore_metadata fstore_metrics fstore_prewarm fstore_table absl::function_ref)

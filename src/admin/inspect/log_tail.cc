@@ -4,19 +4,46 @@
 
 #include "runtime/base/task_group.h"
 #include "storage/format/log_segment.h"
+#include "storage/metadata/history_reader.h"
 
 namespace fstore::inspect {
 namespace {
 
 constexpr size_t kReadAheadCount = 32;
+constexpr uint64_t kMaxListedSegmentCount = 50'000;
+
+void add_attachment(const Operation& operation, LogTail& tail) {
+  if (operation.type == OperationType::kAttachTable) {
+    tail.attached_tables.push_back(
+        {operation.table, std::string(operation.key), {decode_valid_value<Tree>(operation.value)}});
+  } else if (operation.type == OperationType::kAttachPacks) {
+    std::ranges::copy(decode_valid_value<std::vector<PackUsage>>(operation.value),
+                      std::back_inserter(tail.attached_packs));
+  }
+}
+
+void append_segment(const Segment& segment, LogTail& tail) {
+  tail.end_position = segment.header.previous_position + segment.records.size();
+  ++tail.segment_count;
+  tail.byte_count += segment.bytes->size();
+  for (const LogRecord& record : segment.records) {
+    for (const Operation& operation : record) add_attachment(operation, tail);
+  }
+}
 
 class LogReader {
  public:
-  LogReader(ObjectStore& store, const Root& root, const ObjectSizes& objects, Findings& findings)
-      : store_(store), root_(root), findings_(findings), tail_{root.checkpoint.point.position} {
-    for (const auto& [key, size] : objects) {
-      if (const std::optional<LogSlot> slot = parse_log_key(key)) listed_sizes_.emplace(*slot, size);
-    }
+  LogReader(ObjectStore& store, const Root& root, Findings& findings)
+      : store_(store), root_(root), findings_(findings), tail_{root.checkpoint.point.position} {}
+
+  // Keeps only the seals and the tail.
+  Task<Status> list_slots() {
+    co_return co_await visit_objects(store_, "log/", [this](const ObjectSummary& object) {
+      const std::optional<LogSlot> slot = parse_log_key(object.key);
+      if (slot && (object.size == kEnvelopeBytes || *slot >= root_.checkpoint.point.next_slot))
+        listed_sizes_.emplace(*slot, object.size);
+      return true;
+    });
   }
 
   // A seal must stop its term's primary however late that resumes, so it is never deleted.
@@ -93,24 +120,9 @@ class LogReader {
       return make_error(ErrorCode::kCorrupt, "it follows position {}, but the log before it ends at position {}",
                         header.previous_position, tail_.end_position);
     }
-    tail_.end_position = header.previous_position + segment.records.size();
-    ++tail_.segment_count;
-    tail_.byte_count += segment.bytes->size();
     findings_.byte_count += segment.bytes->size();
-    for (const LogRecord& record : segment.records) {
-      for (const Operation& operation : record) add_attachment(operation);
-    }
+    append_segment(segment, tail_);
     return {};
-  }
-
-  void add_attachment(const Operation& operation) {
-    if (operation.type == OperationType::kAttachTable) {
-      tail_.attached_tables.push_back(
-          {operation.table, std::string(operation.key), {decode_valid_value<Tree>(operation.value)}});
-    } else if (operation.type == OperationType::kAttachPacks) {
-      std::ranges::copy(decode_valid_value<std::vector<PackUsage>>(operation.value),
-                        std::back_inserter(tail_.attached_packs));
-    }
   }
 
   [[nodiscard]] bool is_listed_as_seal(LogSlot slot) const {
@@ -148,11 +160,26 @@ class LogReader {
 }  // namespace
 
 Task<Result<LogTail>> read_log_tail(ObjectStore& store, const Root& root, Findings& findings) {
-  const Result<ObjectSizes> objects = co_await list_all_objects(store, "log/");
-  FSTORE_CO_RETURN_IF_ERROR(objects);
-  LogReader reader(store, root, *objects, findings);
+  LogReader reader(store, root, findings);
+  FSTORE_CO_RETURN_IF_ERROR(co_await reader.list_slots());
   FSTORE_CO_RETURN_IF_ERROR(co_await reader.check_earlier_seals());
   co_return co_await reader.read_tail();
+}
+
+bool has_long_log(const Root& root) {
+  return root.get_log_floor() - root.get_oldest_log_slot().sequence > kMaxListedSegmentCount;
+}
+
+Task<Result<LogTail>> follow_log_tail(ObjectStore& store, const Root& root, Findings& findings) {
+  LogTail tail{root.checkpoint.point.position};
+  const Result<Position> position =
+      co_await replay_log(store, root, root.checkpoint.point, {}, [&](const Segment& segment) {
+        append_segment(segment, tail);
+        return Status();
+      });
+  if (!position && !is_damage(position.error())) co_return tl::unexpected(position.error());
+  if (!position) findings.add_problem("log/", position.error().message);
+  co_return tail;
 }
 
 }  // namespace fstore::inspect

@@ -21,4 +21,9 @@ struct LogTail {
 // Reads and checks the log after the checkpoint of `root`, and the seal of each earlier term. It goes on past damage.
 Task<Result<LogTail>> read_log_tail(ObjectStore& store, const Root& root, Findings& findings);
 
+// True if the history has so many segments that listing them takes more than a few seconds.
+bool has_long_log(const Root& root);
+// Like read_log_tail(), without a listing. It stops at damage, and finds neither gaps nor missing seals.
+Task<Result<LogTail>> follow_log_tail(ObjectStore& store, const Root& root, Findings& findings);
+
 }  // namespace fstore::inspect

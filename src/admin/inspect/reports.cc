@@ -114,10 +114,21 @@ Task<Result<json::object>> report_summary(ObjectStore& store) {
   json::object report;
   if (*database) {
     const auto& [root, catalog, log] = **database;
-    const Result<ObjectSizes> objects = co_await list_all_objects(store, "");
-    FSTORE_CO_RETURN_IF_ERROR(objects);
+    uint64_t object_count = 0;
     uint64_t object_bytes = 0;
-    for (const auto& [key, size] : *objects) object_bytes += size;
+    const auto count_object = [&](const ObjectSummary& object) {
+      ++object_count;
+      object_bytes += object.size;
+      return true;
+    };
+    std::vector<std::string> prefixes{""};
+    if (has_long_log(root)) {
+      prefixes = {"checkpoints/", "packs/"};
+      findings.notes.push_back(fmt::format("the object totals leave out the {} log segments of the history",
+                                           root.get_log_floor() - root.get_oldest_log_slot().sequence));
+    }
+    for (const std::string& prefix : prefixes)
+      FSTORE_CO_RETURN_IF_ERROR(co_await visit_objects(store, prefix, count_object));
     report = {{"database_id", fmt::format("{:016x}", root.database_id)},
               {"format_version", fmt::underlying(root.stored_format)},
               {"term", root.term},
@@ -127,8 +138,12 @@ Task<Result<json::object>> report_summary(ObjectStore& store) {
               {"log_end_position", log.end_position},
               {"log_segment_count", log.segment_count},
               {"log_bytes", log.byte_count}};
+    if (!root.origins.empty()) {
+      report.insert({{"copied_database_id", fmt::format("{:016x}", root.origins.back().database_id)},
+                     {"copied_position", root.origins.back().source_position}});
+    }
     add_catalog_totals(catalog, report);
-    report.insert({{"object_count", objects->size()}, {"object_bytes", object_bytes}});
+    report.insert({{"object_count", object_count}, {"object_bytes", object_bytes}});
   }
   add_findings(findings, report);
   co_return report;
@@ -222,6 +237,7 @@ Task<Result<json::object>> report_verification(ObjectStore& store, VerifyOptions
                       {"checked_object_count", result->findings.object_count},
                       {"checked_page_count", result->page_count},
                       {"checked_bytes", result->findings.byte_count},
+                      {"checked_history_checkpoint_count", result->kept_checkpoint_count},
                       {"collected_pack_count", result->collected_pack_count},
                       {"damaged_object_count", result->findings.damaged_objects.size()}};
   add_findings(result->findings, report);

@@ -1,5 +1,6 @@
 #include "admin/inspect/stored_database.h"
 
+#include "engine/prewarm/hot_set.h"
 #include "storage/metadata/stored_objects.h"
 
 namespace fstore::inspect {
@@ -14,11 +15,14 @@ bool is_retained(const Root& root, CheckpointName name) {
 
 bool may_be_collected(const std::string& key, const Root& root) {
   if (const std::optional<LogSlot> slot = parse_log_key(key)) return *slot < root.checkpoint.point.next_slot;
+  if (key.starts_with(kHistoryKeyPrefix)) return key != root.history.held_pack_list_key;
   const std::optional<CheckpointName> name = parse_checkpoint_key(key);
   return name && !is_retained(root, *name);
 }
 
 Status check_content(const std::string& key, std::string_view bytes, const Root& root) {
+  if (key.starts_with(kHotSetKeyPrefix)) return decode_object<HotSet>(bytes).map([](const HotSet&) {});
+  if (key.starts_with(kHistoryKeyPrefix)) return decode_object<HeldPackList>(bytes).map([](const HeldPackList&) {});
   const std::optional<CheckpointName> name = parse_checkpoint_key(key);
   if (!name) return open_envelope(bytes, ObjectType::kHotSet).map([](const Envelope&) {});
   if (key == get_page_list_key(*name)) return decode_object<PageList>(bytes).map([](const PageList&) {});
@@ -35,7 +39,8 @@ Task<Status> check_metadata_object(ObjectStore& store, std::string key, const Ro
     findings.byte_count += bytes->size();
     return check_content(key, *bytes, root);
   });
-  if (key == kHotSetKey && has_error_code(status, ErrorCode::kNotFound)) co_return Status();
+  const bool is_optional = key == kHotSetKey || key.starts_with(kHotSetKeyPrefix);
+  if (is_optional && has_error_code(status, ErrorCode::kNotFound)) co_return Status();
   ++findings.object_count;
   co_return findings.record_check(key, status);
 }
@@ -44,6 +49,10 @@ Task<Status> check_retained_objects(ObjectStore& store, const Root& root, Findin
   const Result<std::map<uint64_t, uint32_t>> catalogs = co_await list_full_catalogs(store, root);
   FSTORE_CO_RETURN_IF_ERROR(catalogs);
   std::vector<std::string> keys{std::string(kHotSetKey)};
+  const Result<ObjectSizes> hot_sets = co_await list_all_objects(store, std::string(kHotSetKeyPrefix));
+  FSTORE_CO_RETURN_IF_ERROR(hot_sets);
+  for (const auto& [key, size] : *hot_sets) keys.push_back(key);
+  if (!root.history.held_pack_list_key.empty()) keys.push_back(root.history.held_pack_list_key);
   for (uint64_t id = root.checkpoint.id; root.retains_checkpoint(id); --id) {
     const CheckpointName name = root.get_checkpoint_name(id);
     keys.insert(keys.end(), {get_manifest_key(name), get_page_list_key(name)});
@@ -65,7 +74,8 @@ Task<Result<std::optional<StoredDatabase>>> read_database_at(ObjectStore& store,
   }
   if (!catalog && findings.damaged_objects.empty())
     co_return make_error(ErrorCode::kUnavailable, "{}", catalog.error().message);
-  Result<LogTail> log = co_await read_log_tail(store, root, findings);
+  const auto read_tail = scope == MetadataScope::kNeeded && has_long_log(root) ? follow_log_tail : read_log_tail;
+  Result<LogTail> log = co_await read_tail(store, root, findings);
   FSTORE_CO_RETURN_IF_ERROR(log);
   if (!catalog) co_return std::nullopt;
   co_return StoredDatabase{std::move(root), std::move(*catalog), std::move(*log)};

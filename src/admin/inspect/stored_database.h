@@ -19,7 +19,7 @@ struct StoredDatabase {
 
 enum class MetadataScope : uint8_t {
   kNeeded,    // What a starting node reads.
-  kRetained,  // Also the older manifests and catalogs that the root retains, the page lists and the hot set.
+  kRetained,  // Also the older manifests and catalogs that the root retains, the page lists and the hot sets.
 };
 
 // Fails with kInvalidArgument if the prefix holds no database.

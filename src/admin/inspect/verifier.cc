@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "admin/inspect/catalog_walker.h"
+#include "admin/inspect/history_verifier.h"
 #include "admin/inspect/pack_check.h"
 
 namespace fstore::inspect {
@@ -166,7 +167,10 @@ Task<Result<Verification>> verify_database(ObjectStore& store, VerifyOptions opt
   result.checkpoint = stored.root.checkpoint;
   result.log_end_position = stored.log.end_position;
   stored.include_attachments();
+  std::set<PackId> packs;
+  for (const auto& [pack, usage] : stored.catalog.packs) packs.insert(packs.end(), pack);
   FSTORE_CO_RETURN_IF_ERROR(co_await PackVerifier(store, options, std::move(stored.catalog), result).verify_packs());
+  FSTORE_CO_RETURN_IF_ERROR(co_await verify_history(store, stored.root, std::move(packs), options, result));
   co_return result;
 }
 

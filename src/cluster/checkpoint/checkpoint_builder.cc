@@ -256,25 +256,9 @@ void CheckpointBuilder::apply_schema_changes(const Memtable& memtable) {
         edit_pack_usage(usage.pack) = usage;
       }
     } else {
-      apply_table_change(*operation);
+      changed_tables_.insert(operation->table);
+      catalog_.apply_table_change(*operation);
     }
-  }
-}
-
-void CheckpointBuilder::apply_table_change(const Operation& operation) {
-  const TableId table = operation.table;
-  changed_tables_.insert(table);
-  if (operation.type == OperationType::kCreateTable) {
-    catalog_.tables[table] = {table, std::string(operation.key)};
-  } else if (operation.type == OperationType::kAttachTable) {
-    catalog_.tables[table] = {table, std::string(operation.key), {decode_valid_value<Tree>(operation.value)}};
-  } else if (operation.type == OperationType::kRenameTable) {
-    catalog_.tables.at(table).name = operation.value;
-  } else {
-    const TableDescriptor& descriptor = catalog_.tables.at(table).descriptor;
-    if (!descriptor.base.is_empty()) catalog_.unreleased_subtrees.push_back(descriptor.base.root);
-    for (const Tree& run : descriptor.runs) catalog_.unreleased_subtrees.push_back(run.root);
-    catalog_.tables.erase(table);
   }
 }
 

@@ -43,7 +43,6 @@ class CheckpointBuilder {
   class TableWriter;
 
   void apply_schema_changes(const Memtable& memtable);
-  void apply_table_change(const Operation& operation);
   PageLoader take_loader(TableId table);
   Task<> write_table(TableId table);
   Task<> release_dropped_subtrees();

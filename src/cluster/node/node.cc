@@ -163,6 +163,7 @@ Task<> Node::run_roles() {
     new_root->history_window_ms = to_milliseconds(options_.new_database_history_window);
   }
   co_await open_database(environment_.store, roots_, errors_, std::move(new_root));
+  engine_.set_origins(roots_.get_newest_root()->origins);
   initial_term_ = roots_.get_newest_root()->term;
   if (options_.is_promotable()) control_tasks_.spawn(store_checker_.run(starts_as_primary));
   bool takes_over_at_once = starts_as_primary;

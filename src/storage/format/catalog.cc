@@ -22,6 +22,22 @@ void Catalog::apply_manifest(Manifest manifest) {
   for (const Lease& lease : manifest.leases) apply_lease(lease, leases);
 }
 
+void Catalog::apply_table_change(const Operation& operation) {
+  const TableId table = operation.table;
+  if (operation.type == OperationType::kCreateTable) {
+    tables[table] = {table, std::string(operation.key)};
+  } else if (operation.type == OperationType::kAttachTable) {
+    tables[table] = {table, std::string(operation.key), {decode_valid_value<Tree>(operation.value)}};
+  } else if (operation.type == OperationType::kRenameTable) {
+    tables.at(table).name = operation.value;
+  } else {
+    const TableDescriptor& descriptor = tables.at(table).descriptor;
+    if (!descriptor.base.is_empty()) unreleased_subtrees.push_back(descriptor.base.root);
+    for (const Tree& run : descriptor.runs) unreleased_subtrees.push_back(run.root);
+    tables.erase(table);
+  }
+}
+
 bool Catalog::is_import_closed(LeaseId import) const {
   const auto lease = leases.find(import);
   return get_first_import_table(import) < checkpoint.point.next_table_id &&

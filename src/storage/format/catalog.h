@@ -4,6 +4,7 @@
 
 #include <vector>
 
+#include "storage/format/log_segment.h"
 #include "storage/format/manifest.h"
 
 namespace fstore {
@@ -18,6 +19,8 @@ struct Catalog {
   Leases leases;
 
   void apply_manifest(Manifest manifest);
+  // `operation` creates, attaches, renames or drops a table.
+  void apply_table_change(const Operation& operation);
   // True if the import has been committed or has ended, so that no later record attaches its packs.
   [[nodiscard]] bool is_import_closed(LeaseId import) const;
   // Returns manifests that together rebuild this catalog.

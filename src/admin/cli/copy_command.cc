@@ -1,0 +1,65 @@
+#include "admin/cli/copy_command.h"
+
+#include "admin/cli/database_options.h"
+#include "admin/cli/options.h"
+#include "admin/copy/database_copier.h"
+
+namespace fstore {
+namespace {
+
+constexpr size_t kMaxConcurrency = 128;
+
+struct CopyArguments {
+  ConnectionArguments connection{.database = {.access = StoreAccess::kRead}};
+  copy::CopyOptions options;
+};
+
+Status run_copy(DatabaseClient& source, copy::CopyOptions options) {
+  const Result<std::optional<Credentials>> credentials = read_credentials_from_environment("TO_AWS_");
+  FSTORE_RETURN_IF_ERROR(credentials);
+  options.destination.credentials = *credentials;
+  options.destination.region = get_environment_variable("TO_AWS_REGION");
+  return copy::copy_database(source, options).map([](const copy::CopySummary& summary) {
+    const CopyOrigin& origin = summary.root.origins.back();
+    fmt::print("copied {} tables at position {}: wrote {} packs ({} MiB), kept {}, deleted {} objects\n",
+               summary.table_count, origin.source_position, summary.packs.copied_count,
+               summary.packs.copied_bytes / kMiB, summary.packs.kept_count, summary.deleted_object_count);
+    fmt::print("the copy is database {:016x}, and continues at position {}\n", summary.root.database_id,
+               origin.first_position);
+  });
+}
+
+}  // namespace
+
+void add_copy_command(CLI::App& app, int& exit_code) {
+  const auto arguments = std::make_shared<CopyArguments>();
+  copy::CopyOptions& options = arguments->options;
+  CLI::App& command = *app.add_subcommand("copy", "Make or update an independent, verified copy of a database");
+  add_connection_options(command, arguments->connection);
+  command.add_option("--to", options.destination.url, "An empty prefix, or an earlier copy that has had no primary")
+      ->type_name("URL")
+      ->required();
+  add_target_options(command, options.target);
+  command.add_flag("--verify-all", options.verifies_all, "Also read the packs that --to has, and replace damaged ones");
+  command.add_option("--parallel", options.concurrency, "Packs in flight; each takes up to 16 MiB of memory")
+      ->check(CLI::Range(size_t{1}, kMaxConcurrency))
+      ->capture_default_str();
+  if (std::string path = get_environment_variable("TMPDIR"); !path.empty()) options.temporary_directory = path;
+  command
+      .add_option("--temp-dir", options.temporary_directory, "Holds the replayed part of the log while it is sorted")
+      ->type_name("DIR")
+      ->capture_default_str();
+  add_duration_option(command, "--lease", options.lease_duration,
+                      "How long the source keeps the pages of a dead or paused copy", 1s);
+  command.footer(R"(Examples:
+  fstore copy --store http://127.0.0.1:7400/fstore --to http://127.0.0.1:7400/backup
+
+Repeating it transfers only new packs. The previous copy stays intact until the new one is complete.
+If --to needs other keys or another region, set TO_AWS_ACCESS_KEY_ID, TO_AWS_SECRET_ACCESS_KEY and TO_AWS_REGION.)");
+  command.callback([arguments, &exit_code] {
+    exit_code = run_with_database(arguments->connection,
+                                  [&](DatabaseClient& source) { return run_copy(source, arguments->options); });
+  });
+}
+
+}  // namespace fstore

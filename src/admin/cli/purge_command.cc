@@ -1,0 +1,118 @@
+#include "admin/cli/purge_command.h"
+
+#include <fmt/ranges.h>
+
+#include <csignal>
+
+#include "admin/cli/database_options.h"
+#include "admin/cli/options.h"
+#include "admin/purge/deletion_waiter.h"
+#include "admin/purge/node_purger.h"
+
+namespace fstore {
+namespace {
+
+constexpr int kIncompleteExitCode = 3;
+
+struct PurgeArguments {
+  ConnectionArguments connection;
+  purge::RewriteOptions options;
+  std::vector<std::string> node_addresses;
+  bool is_dropped_only = false;
+  bool is_caches_only = false;
+};
+
+// These two return false if the operator has to act.
+bool print_cache_summary(const purge::CacheSummary& summary) {
+  fmt::print("erased the caches of {} nodes: {}\n", summary.erased_nodes.size(), fmt::join(summary.erased_nodes, ", "));
+  for (const auto& [address, reason] : summary.failed_nodes) fmt::print("not erased: node {}: {}\n", address, reason);
+  if (summary.unknown_hot_set_count > 0) {
+    fmt::print("deleted the hot sets of {} nodes that the primary does not list; their disks are not erased\n",
+               summary.unknown_hot_set_count);
+  }
+  if (summary.failed_nodes.empty()) return true;
+  fmt::print("once such a node runs, repeat with --caches-only; otherwise delete its --cache-dir\n");
+  return false;
+}
+
+bool print_remainder(const purge::Remainder& remainder) {
+  if (!remainder.imports.empty())
+    fmt::print("left the packs of the open imports {}\n", fmt::join(remainder.imports, ", "));
+  if (remainder.history) {
+    const auto& [oldest, expiry_time_ms] = *remainder.history;
+    fmt::print("the history still holds the purged rows, and every state since position {} ({}), until {}\n",
+               oldest.checkpoint.point.position, format_wall_time(oldest.time_ms), format_wall_time(expiry_time_ms));
+    fmt::print("they then leave the store automatically; fstore history --keep 0 discards the history now\n");
+  } else if (remainder.keys.empty()) {
+    fmt::print("the store no longer holds the purged rows\n");
+  } else {
+    fmt::print("not erased: {} objects, such as '{}', are not deleted yet\n", remainder.keys.size(),
+               remainder.keys.front());
+    if (!remainder.exports.empty())
+      fmt::print("the leases of the exports or copies {} hold them\n", fmt::join(remainder.exports, ", "));
+  }
+  return remainder.keys.empty();
+}
+
+Result<bool> run_purge(DatabaseClient& database, PurgeArguments arguments) {
+  // It holds no lease, so there is nothing to clean up.
+  for (const int signal_number : {SIGINT, SIGTERM}) std::ignore = std::signal(signal_number, SIG_DFL);
+  purge::RewriteOptions& options = arguments.options;
+  if (arguments.is_dropped_only) options.table_prefix.reset();
+  TaskRunner runner("purge");
+  purge::NodePurger nodes(database, runner, arguments.node_addresses, options);
+  if (arguments.is_caches_only) {
+    return database.read_root()
+        .and_then([&](const Root& root) { return nodes.erase_caches(root.checkpoint.id); })
+        .map(print_cache_summary);
+  }
+  FSTORE_RETURN_IF_ERROR(nodes.find_nodes());
+  const Result<purge::RewriteSummary> rewrite = runner.run_task(purge::rewrite_database(
+      database.get_store(), std::bind_front(&purge::NodePurger::call_primary, &nodes), options));
+  FSTORE_RETURN_IF_ERROR(rewrite);
+  fmt::print("purged up to position {}: merged {} tables, rewrote {} packs ({} MiB)\n",
+             rewrite->first_checkpoint.point.position, rewrite->merged_table_count, rewrite->rewritten_pack_count,
+             rewrite->moved_bytes / kMiB);
+  const Result<bool> are_caches_erased = nodes.erase_caches(rewrite->clean_checkpoint_id).map(print_cache_summary);
+  FSTORE_RETURN_IF_ERROR(are_caches_erased);
+  return runner.run_task(purge::wait_for_deletions(database.get_store(), *rewrite, options))
+      .map([&](const purge::Remainder& remainder) { return print_remainder(remainder) && *are_caches_erased; });
+}
+
+}  // namespace
+
+void add_purge_command(CLI::App& app, int& exit_code) {
+  const auto arguments = std::make_shared<PurgeArguments>();
+  purge::RewriteOptions& options = arguments->options;
+  CLI::App& command =
+      *app.add_subcommand("purge", "Erase dropped, deleted and overwritten rows from the store and the disks");
+  add_connection_options(command, arguments->connection);
+  command.add_option_function<std::string>(
+      "--prefix", [&options](const std::string& prefix) { options.table_prefix = prefix; },
+      "Erase rows only from the tables whose names start with this, and all dropped tables");
+  command.add_flag("--dropped-only", arguments->is_dropped_only, "Erase only dropped, truncated and replaced tables")
+      ->excludes("--prefix");
+  command
+      .add_flag("--caches-only", arguments->is_caches_only, "Only finish an earlier purge on the nodes that it missed")
+      ->excludes("--prefix", "--dropped-only");
+  command.add_option("--node", arguments->node_addresses, "Nodes to erase even if the primary does not list them")
+      ->type_name("HOST:PORT")
+      ->delimiter(',');
+  add_size_option(command, "--rate", options.bytes_per_second, "Bytes to rewrite per second", kKiB);
+  add_duration_option(command, "--timeout", options.timeout, "Time to wait for a step that makes no progress", 1s);
+  command.footer(R"(Examples:
+  fstore purge --store http://127.0.0.1:7400/fstore --dropped-only
+  fstore purge --store http://127.0.0.1:7400/fstore --prefix acme:
+
+Without either option it rewrites most of a database whose rows are updated at random.
+The exit status is 3 if a node was not reached, or objects that the history does not hold were not deleted.)");
+  command.callback([arguments, &exit_code] {
+    bool is_complete = true;
+    exit_code = run_with_database(arguments->connection, [&](DatabaseClient& database) {
+      return run_purge(database, *arguments).map([&](bool result) { is_complete = result; });
+    });
+    if (!is_complete) exit_code = kIncompleteExitCode;
+  });
+}
+
+}  // namespace fstore

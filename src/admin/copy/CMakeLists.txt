@@ -1,0 +1,1 @@
+fstore_add_library(copy fstore_inspect fstore_transfer)

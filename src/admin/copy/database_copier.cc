@@ -1,0 +1,132 @@
+#include "admin/copy/database_copier.h"
+
+#include <spdlog/spdlog.h>
+
+#include <deque>
+
+#include "admin/bulk_load/pinned_database.h"
+#include "admin/bulk_load/progress_log.h"
+#include "admin/copy/log_merger.h"
+#include "runtime/base/scheduling.h"
+#include "storage/metadata/stored_objects.h"
+
+namespace fstore::copy {
+namespace {
+
+constexpr size_t kMaxVerifierThreadCount = 8;
+
+// One attempt.
+class DatabaseCopier {
+ public:
+  DatabaseCopier(DatabaseClient& source, DatabaseClient& output, const CopyOptions& options)
+      : source_(source),
+        output_(output),
+        options_(options),
+        destination_(output.get_store(), source.get_retry_timeout(), draw_seed()) {}
+
+  Result<CopySummary> run(bool takes_lease) {
+    Result<Root> root = source_.read_root();
+    FSTORE_RETURN_IF_ERROR(root);
+    root_ = std::move(*root);
+    // Before the claim, so that a user without the right leaves nothing behind.
+    FSTORE_RETURN_IF_ERROR(takes_lease ? pin_catalog() : read_unpinned_catalog());
+    FSTORE_RETURN_IF_ERROR(output_.run_task(destination_.claim_prefix(root_)));
+    if (options_.target.is_past() || !takes_lease) FSTORE_RETURN_IF_ERROR(add_log());
+    const Result<PackCopySummary> packs = copy_all_packs();
+    FSTORE_RETURN_IF_ERROR(packs);
+    pinned_.reset();
+
+    const size_t table_count = catalog_.tables.size();
+    root = output_.run_task(destination_.publish_catalog(std::move(catalog_)));
+    FSTORE_RETURN_IF_ERROR(root);
+    const Result<size_t> deleted_count = output_.run_task(destination_.delete_unneeded_objects());
+    if (deleted_count) return CopySummary{std::move(*root), table_count, *packs, *deleted_count};
+    return make_error(deleted_count.error().code, "the copy is complete, but objects of the previous one remain: {}",
+                      deleted_count.error().message);
+  }
+
+ private:
+  static uint64_t draw_seed() {
+    std::random_device device;
+    return std::uniform_int_distribution<uint64_t>()(device);
+  }
+
+  Status pin_catalog() {
+    return PinnedDatabase::open(source_, options_.target, options_.lease_duration)
+        .map([&](std::unique_ptr<PinnedDatabase> pinned) {
+          pinned_ = std::move(pinned);
+          root_ = pinned_->get_root();
+          catalog_ = std::move(pinned_->get_catalog());
+        });
+  }
+
+  Status read_unpinned_catalog() {
+    Root base = root_;
+    if (options_.target.is_past()) {
+      const Result<KeptCheckpoint> kept = find_kept_checkpoint(root_, options_.target);
+      FSTORE_RETURN_IF_ERROR(kept);
+      base = root_.rewind_to(*kept);
+    }
+    return source_.retry_request([&] { return source_.run_task(read_catalog(source_.get_store(), base)); })
+        .map([&](Catalog catalog) { catalog_ = std::move(catalog); });
+  }
+
+  Status add_log() {
+    PackIdRange pack_ids{destination_.get_first_own_pack(), destination_.get_first_own_pack() + UINT32_MAX};
+    PackUploader uploader(output_, pack_ids, options_.concurrency * PackUploader::kPackBytes);
+    return merge_log(source_, root_, options_.target, catalog_, uploader, options_.temporary_directory,
+                     [&] { return check_progress(); });
+  }
+
+  Result<PackCopySummary> copy_all_packs() {
+    uint64_t total_bytes = 0;
+    for (const auto& [pack, usage] : catalog_.packs) {
+      if (options_.verifies_all || destination_.find_previous_pack(pack) == nullptr) total_bytes += usage.total_bytes;
+    }
+    ProgressLog progress("copying", total_bytes);
+    PackCopyOptions options{options_.concurrency, options_.verifies_all, source_.get_retry_timeout()};
+    options.report_pack = [&](uint64_t byte_count) {
+      progress.add_bytes(byte_count);
+      return check_progress();
+    };
+    std::deque<EventLoop> loops(std::min(count_usable_cpus(), kMaxVerifierThreadCount));
+    for (EventLoop& loop : loops) {
+      loop.start_thread("verifier");
+      options.executors.push_back(&loop);
+    }
+    Result<PackCopySummary> summary =
+        output_.run_task(copy_packs(source_.get_store(), catalog_, destination_, options));
+    for (EventLoop& loop : loops) loop.stop();
+    return summary;
+  }
+
+  [[nodiscard]] Status check_progress() const { return pinned_ ? pinned_->check_lease() : source_.check_interrupt(); }
+
+  DatabaseClient& source_;
+  DatabaseClient& output_;
+  const CopyOptions& options_;
+  Destination destination_;
+  std::unique_ptr<PinnedDatabase> pinned_;
+  Root root_;
+  Catalog catalog_;
+};
+
+}  // namespace
+
+Result<CopySummary> copy_database(DatabaseClient& source, const CopyOptions& options) {
+  const Result<std::unique_ptr<DatabaseClient>> output = DatabaseClient::open_prefix(
+      {.store = options.destination, .retry_timeout = source.get_retry_timeout()}, source.get_interrupt_flag());
+  FSTORE_RETURN_IF_ERROR(output);
+  std::string ping;
+  client::append_command(ping, {"PING"});
+  if (const auto reply = source.call_primary_once(ping, 1); has_error_code(reply, ErrorCode::kUnavailable)) {
+    spdlog::info("copying without a lease: {}", reply.error().message);
+    Result<CopySummary> summary = DatabaseCopier(source, **output, options).run(/*takes_lease=*/false);
+    // Only a primary deletes objects, and it can then grant a lease.
+    if (!has_error_code(summary, ErrorCode::kNotFound) || !source.call_primary_once(ping, 1)) return summary;
+    spdlog::info("the source has a primary again; continuing with a lease");
+  }
+  return DatabaseCopier(source, **output, options).run(/*takes_lease=*/true);
+}
+
+}  // namespace fstore::copy

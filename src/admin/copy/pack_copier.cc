@@ -1,0 +1,172 @@
+#include "admin/copy/pack_copier.h"
+
+#include <spdlog/spdlog.h>
+
+#include <ranges>
+#include <set>
+
+#include "admin/inspect/pack_check.h"
+
+namespace fstore::copy {
+namespace {
+
+constexpr uint64_t kChecksumBytes = sizeof(uint64_t);
+
+class PackCopier {
+ public:
+  PackCopier(ObjectStore& source, const Destination& destination, PackCopyOptions options)
+      : source_(source), destination_(destination), options_(std::move(options)) {}
+
+  Task<Result<PackCopySummary>> run(const Catalog& catalog) {
+    FSTORE_CO_RETURN_IF_ERROR(co_await check_lineage(catalog));
+    auto next = catalog.packs.begin();
+    FSTORE_CO_RETURN_IF_ERROR(co_await inspect::run_concurrently(
+        catalog.packs.size(), options_.concurrency, [&](size_t /*index*/) { return provide_pack(next++->second); }));
+    co_return summary_;
+  }
+
+ private:
+  // A bucket that was duplicated or rolled back has the same database id, and uses the same names for other packs. One
+  // process writes all packs of a term or an import, so comparing one pack of each is enough.
+  Task<Status> check_lineage(const Catalog& catalog) {
+    std::vector<std::vector<PackUsage>> groups;
+    for (const auto& [pack, usage] : catalog.packs) {
+      if (!is_verified(pack)) continue;
+      if (groups.empty() || get_pack_term(groups.back().front().pack) != get_pack_term(pack)) groups.emplace_back();
+      groups.back().push_back(*destination_.find_previous_pack(pack));
+    }
+    co_return co_await inspect::run_concurrently(groups.size(), options_.concurrency,
+                                                 [&](size_t index) { return compare_group(groups[index]); });
+  }
+
+  Task<Status> compare_group(std::span<const PackUsage> packs) {
+    for (const PackUsage& usage : std::views::reverse(packs)) {
+      const uint64_t size = destination_.find_pack_size(usage.pack).value_or(0);
+      const Result<std::string> expected = co_await read_checksum(source_, usage.pack, size);
+      FSTORE_CO_RETURN_IF_ERROR(expected);
+      const Result<std::string> actual = co_await read_checksum(destination_.get_store(), usage.pack, size);
+      FSTORE_CO_RETURN_IF_ERROR(actual);
+      if (*actual == *expected) break;
+      // Either copy may be damaged, in the store or in transit.
+      const Result<SharedBytes> stored = co_await read_pack(destination_.get_store(), usage);
+      if (!stored && inspect::is_damage(stored.error())) {
+        damaged_packs_.insert(usage.pack);
+        continue;
+      }
+      FSTORE_CO_RETURN_IF_ERROR(stored);
+      const Result<std::string> repeated = co_await read_checksum(source_, usage.pack, size);
+      FSTORE_CO_RETURN_IF_ERROR(repeated);
+      if (has_checksum(**stored, *repeated)) break;
+      co_return make_error(ErrorCode::kPreconditionFailed,
+                           "--to holds a copy of another database with the same id, or the source is damaged: their "
+                           "objects '{}' differ",
+                           get_pack_key(usage.pack));
+    }
+    co_return Status();
+  }
+
+  [[nodiscard]] bool is_verified(PackId pack) const {
+    const PackUsage* previous = destination_.find_previous_pack(pack);
+    return previous != nullptr && destination_.find_pack_size(pack) > previous->total_bytes + kEnvelopeBytes &&
+           !damaged_packs_.contains(pack);
+  }
+
+  Task<Status> provide_pack(PackUsage usage) {
+    if (get_pack_term(usage.pack) == get_pack_term(destination_.get_first_own_pack())) {
+      FSTORE_CO_RETURN_IF_ERROR(co_await read_pack(destination_.get_store(), usage));
+      count_copied_pack(usage.total_bytes);
+      co_return options_.report_pack(usage.total_bytes);
+    }
+    const bool is_skipped = is_verified(usage.pack) && !options_.verifies_all;
+    Result<bool> is_intact = is_skipped;
+    if (!is_skipped && destination_.find_pack_size(usage.pack)) is_intact = co_await verify_stored_pack(usage);
+    FSTORE_CO_RETURN_IF_ERROR(is_intact);
+    if (*is_intact) {
+      ++summary_.kept_count;
+    } else {
+      FSTORE_CO_RETURN_IF_ERROR(co_await copy_pack(usage));
+    }
+    co_return is_skipped ? Status() : options_.report_pack(usage.total_bytes);
+  }
+
+  void count_copied_pack(uint64_t byte_count) {
+    ++summary_.copied_count;
+    summary_.copied_bytes += byte_count;
+  }
+
+  Task<Result<bool>> verify_stored_pack(PackUsage usage) {
+    const Result<SharedBytes> stored = co_await read_pack(destination_.get_store(), usage);
+    if (!stored && inspect::is_damage(stored.error())) co_return false;
+    FSTORE_CO_RETURN_IF_ERROR(stored);
+    const Result<std::string> expected = co_await read_checksum(source_, usage.pack, (*stored)->size());
+    FSTORE_CO_RETURN_IF_ERROR(expected);
+    co_return has_checksum(**stored, *expected);
+  }
+
+  Task<Status> copy_pack(PackUsage usage) {
+    const std::string key = get_pack_key(usage.pack);
+    if (destination_.find_previous_pack(usage.pack) != nullptr)
+      spdlog::warn("'{}' is damaged in --to; replacing it", key);
+    const Result<SharedBytes> body = co_await read_pack(source_, usage);
+    if (!body) co_return make_error(body.error().code, "'{}' of the source: {}", key, body.error().message);
+    count_copied_pack(usage.total_bytes);
+    co_return co_await write_verified_object(destination_.get_store(), key, *body, options_.retry_timeout);
+  }
+
+  static bool has_checksum(std::string_view pack, std::string_view checksum) {
+    return pack.substr(pack.size() - kChecksumBytes) == checksum;
+  }
+
+  // That of the directory, which has the checksum of each page. It is empty if the object is shorter than `size`.
+  Task<Result<std::string>> read_checksum(ObjectStore& store, PackId pack, uint64_t size) const {
+    const GetRequest request{get_pack_key(pack), ByteRange{size - kChecksumBytes, kChecksumBytes}};
+    const Result<StoredObject> object = co_await get_object(store, request);
+    if (has_error_code(object, ErrorCode::kCorrupt) || has_error_code(object, ErrorCode::kInvalidArgument))
+      co_return "";
+    FSTORE_CO_RETURN_IF_ERROR(object);
+    co_return *object->body;
+  }
+
+  Task<Result<SharedBytes>> read_pack(ObjectStore& store, PackUsage usage) {
+    const GetRequest request{get_pack_key(usage.pack)};
+    for (int attempt = 1;; ++attempt) {
+      const Result<StoredObject> object = co_await get_object(store, request);
+      FSTORE_CO_RETURN_IF_ERROR(object);
+      const inspect::PackCheck check = co_await start_check(object->body, usage);
+      if (check.problems.empty()) co_return object->body;
+      if (attempt == inspect::kMaxCorruptReadCount)
+        co_return make_error(ErrorCode::kCorrupt, "{}", check.problems.front());
+    }
+  }
+
+  Task<Result<StoredObject>> get_object(ObjectStore& store, const GetRequest& request) const {
+    return inspect::retry_while_unavailable(options_.retry_timeout, [&] { return store.get_object(request); });
+  }
+
+  Future<inspect::PackCheck> start_check(SharedBytes body, const PackUsage& usage) {
+    const std::vector<Executor*>& executors = options_.executors;
+    Executor& executor = executors.empty() ? Executor::get_current() : *executors[check_count_++ % executors.size()];
+    Promise<inspect::PackCheck> promise;
+    executor.post([promise, body = std::move(body), usage]() mutable {
+      promise.set_value(inspect::check_pack(*body, usage, {}));
+    });
+    return promise.get_future();
+  }
+
+  ObjectStore& source_;
+  const Destination& destination_;
+  PackCopyOptions options_;
+  std::set<PackId> damaged_packs_;
+  size_t check_count_ = 0;
+  PackCopySummary summary_;
+};
+
+}  // namespace
+
+Task<Result<PackCopySummary>> copy_packs(ObjectStore& source, const Catalog& catalog, const Destination& destination,
+                                         PackCopyOptions options) {
+  PackCopier copier(source, destination, std::move(options));
+  co_return co_await copier.run(catalog);
+}
+
+}  // namespace fstore::copy

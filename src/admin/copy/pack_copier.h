@@ -1,0 +1,29 @@
+#pragma once
+
+#include <functional>
+
+#include "admin/copy/destination.h"
+
+namespace fstore::copy {
+
+struct PackCopyOptions {
+  size_t concurrency = 32;
+  bool verifies_all = false;  // Also reads the packs that an earlier run has verified.
+  Duration retry_timeout = 2min;
+  std::vector<Executor*> executors;  // They verify the pages. If empty, the caller's does.
+  // Called after each pack that was read. An error stops the copy.
+  std::function<Status(uint64_t byte_count)> report_pack = [](uint64_t) { return Status(); };
+};
+
+struct PackCopySummary {
+  size_t copied_count = 0;
+  uint64_t copied_bytes = 0;
+  size_t kept_count = 0;
+};
+
+// Afterwards `destination` has each pack of `catalog`, and every page of it has passed its checksum there, in this run
+// or an earlier one. Fails with kNotFound if the source has deleted one.
+Task<Result<PackCopySummary>> copy_packs(ObjectStore& source, const Catalog& catalog, const Destination& destination,
+                                         PackCopyOptions options);
+
+}  // namespace fstore::copy

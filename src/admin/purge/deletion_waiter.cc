@@ -1,0 +1,121 @@
+#include "admin/purge/deletion_waiter.h"
+
+#include <spdlog/spdlog.h>
+
+#include "admin/inspect/stored_database.h"
+#include "storage/metadata/history_policy.h"
+#include "storage/metadata/stored_objects.h"
+
+namespace fstore::purge {
+namespace {
+
+constexpr Duration kProgressInterval = 10s;
+// A history that was just discarded leaves millions of segments, so a listing stops once it has found this many.
+constexpr size_t kMaxKeyCount = 10'000;
+// Listing takes at most a fifth of the time.
+constexpr int kPauseFactor = 4;
+
+class DeletionWaiter {
+ public:
+  DeletionWaiter(ObjectStore& store, const RewriteSummary& summary, RewriteOptions options)
+      : store_(store), summary_(summary), options_(std::move(options)) {}
+
+  Task<Result<Remainder>> run() {
+    std::vector<std::string> previous_keys;
+    TimePoint progress_time = get_current_time();
+    for (TimePoint log_time = kDistantPast;;) {
+      const TimePoint start_time = get_current_time();
+      Result<Remainder> remainder =
+          co_await inspect::retry_while_unavailable(options_.timeout, [&] { return find_remainder(); });
+      if (!remainder || remainder->keys.empty()) co_return remainder;
+      const TimePoint now = get_current_time();
+      if (std::exchange(previous_keys, remainder->keys) != remainder->keys) progress_time = now;
+      if (now - progress_time > options_.timeout) co_return remainder;
+      if (now - log_time >= kProgressInterval) {
+        log_time = now;
+        spdlog::info("waiting for the deletion of {}{} objects, one --retention after {}",
+                     previous_keys.size() >= kMaxKeyCount ? "over " : "", previous_keys.size(),
+                     remainder->exports.empty() ? "their release" : "the running exports and copies end");
+      }
+      co_await sleep_for(kPauseFactor * (options_.poll_interval + (now - start_time)));
+    }
+  }
+
+ private:
+  Task<Result<Remainder>> find_remainder() {
+    FSTORE_CO_RETURN_IF_ERROR(co_await update_catalog());
+    Remainder remainder;
+    for (const auto& [id, lease] : catalog_.leases) {
+      if (lease.state == Lease::State::kImporting) remainder.imports.push_back(id);
+      if (lease.state == Lease::State::kExporting) remainder.exports.push_back(id);
+    }
+    const KeptCheckpoint* oldest = root_.history.find_oldest_readable();
+    if (root_.history_window_ms > 0 && oldest != nullptr && oldest->checkpoint.id < summary_.clean_checkpoint_id) {
+      const HistoryPolicy policy(root_.history_window_ms, get_wall_time_ms());
+      remainder.history = {*oldest, policy.get_expiry_time_ms(root_.history, summary_.clean_checkpoint_id)};
+      co_return remainder;
+    }
+    FSTORE_CO_RETURN_IF_ERROR(co_await list_old_packs(remainder.keys));
+    for (const char* prefix : {"checkpoints/", "log/"}) {
+      FSTORE_CO_RETURN_IF_ERROR(co_await inspect::visit_objects(store_, prefix, [&](ObjectSummary object) {
+        if (is_old_metadata(object)) remainder.keys.push_back(std::move(object.key));
+        return remainder.keys.size() < kMaxKeyCount;
+      }));
+    }
+    co_return remainder;
+  }
+
+  Task<Status> update_catalog() {
+    Result<Root> root = co_await inspect::read_root(store_);
+    FSTORE_CO_RETURN_IF_ERROR(root);
+    root_ = std::move(*root);
+    if (root_.checkpoint.id == catalog_.checkpoint.id) co_return Status();
+    Result<Catalog> catalog = co_await read_catalog(store_, root_);
+    if (has_error_code(catalog, ErrorCode::kNotFound)) catalog.error().code = ErrorCode::kUnavailable;
+    FSTORE_CO_RETURN_IF_ERROR(catalog);
+    catalog_ = std::move(*catalog);
+    co_return Status();
+  }
+
+  // Packs that become garbage after the first call are not awaited.
+  Task<Status> list_old_packs(std::vector<std::string>& keys) {
+    if (old_packs_ && old_packs_->empty()) co_return Status();
+    absl::btree_set<PackId> packs;
+    FSTORE_CO_RETURN_IF_ERROR(co_await inspect::visit_objects(store_, "packs/", [&](const ObjectSummary& object) {
+      const std::optional<PackId> pack = parse_pack_key(object.key);
+      if (pack && !catalog_.packs.contains(*pack) && (!old_packs_ || old_packs_->contains(*pack)) &&
+          (!is_import_pack(*pack) || catalog_.is_import_closed(get_pack_import(*pack)))) {
+        packs.insert(*pack);
+      }
+      return true;
+    }));
+    std::ranges::transform(packs, std::back_inserter(keys), get_pack_key);
+    old_packs_ = std::move(packs);
+    co_return Status();
+  }
+
+  [[nodiscard]] bool is_old_metadata(const ObjectSummary& object) const {
+    const Checkpoint& first = summary_.first_checkpoint;
+    if (const std::optional<LogSlot> slot = parse_log_key(object.key)) {
+      return *slot < first.point.next_slot && object.size != kEnvelopeBytes;
+    }
+    const std::optional<CheckpointName> name = parse_checkpoint_key(object.key);
+    return name && name->term > 0 && (name->id < first.id || name->term < first.point.next_slot.term);
+  }
+
+  ObjectStore& store_;
+  RewriteSummary summary_;
+  RewriteOptions options_;
+  Root root_;
+  Catalog catalog_;
+  std::optional<absl::btree_set<PackId>> old_packs_;
+};
+
+}  // namespace
+
+Task<Result<Remainder>> wait_for_deletions(ObjectStore& store, RewriteSummary summary, RewriteOptions options) {
+  DeletionWaiter waiter(store, summary, std::move(options));
+  co_return co_await waiter.run();
+}
+
+}  // namespace fstore::purge

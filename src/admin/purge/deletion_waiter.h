@@ -1,0 +1,24 @@
+// The last part of a purge: it confirms that the garbage collector has deleted the objects with erased rows.
+#pragma once
+
+#include "admin/purge/database_rewriter.h"
+#include "storage/format/history.h"
+
+namespace fstore::purge {
+
+// What the store still has of the erased rows.
+struct Remainder {
+  struct History {
+    KeptCheckpoint oldest;
+    uint64_t expiry_time_ms = 0;
+  };
+
+  std::optional<History> history;  // If set, no deletion was awaited.
+  std::vector<std::string> keys;   // Some of the objects that were not deleted within the timeout.
+  std::vector<LeaseId> imports;    // Open ones, whose packs are left as they are.
+  std::vector<LeaseId> exports;    // They postpone deletions.
+};
+
+Task<Result<Remainder>> wait_for_deletions(ObjectStore& store, RewriteSummary summary, RewriteOptions options);
+
+}  // namespace fstore::purge
