@@ -112,6 +112,35 @@ MUTATIONS: dict[str, list[Edit]] = {
     "import-lease": [Edit("cluster/checkpoint/garbage_collector.cc", " && !holds_.is_import_open(import)", "")],
     "export-lease": [Edit("cluster/checkpoint/lease_holds.cc", "if (exports_.empty() ||", "if (pack > 0 ||")],
     "lease-renewal": [Edit("cluster/primary/lease_request.cc", "++lease.renewal_count;", "")],
+    "history-log": [Edit("storage/format/root.h", "get_oldest_checkpoint().point", "checkpoint.point")],
+    "history-catalogs": [Edit("storage/format/history.cc", "return name &&", "return !name &&")],
+    "history-imported-packs": [Edit("storage/format/history.cc", "is_import_pack(released.pack) ||", "")],
+    "history-checkpoint-at-import": [Edit("cluster/checkpoint/history_keeper.cc", "::state) > 0;", "::state) < 0;")],
+    "history-held-pack-list": [
+        Edit("storage/metadata/held_packs.cc", "!root.history.held_pack_list_key.empty()", "false")
+    ],
+    "history-newest-catalog": [
+        Edit("storage/metadata/held_packs.cc", "manifest.tables.clear();", "manifest.packs.clear();")
+    ],
+    "history-export-lease": [
+        Edit("cluster/checkpoint/history_keeper.cc", "(root.history, exports_)", "(root.history, {})")
+    ],
+    "history-root-before-deletion": [
+        Edit(
+            "cluster/checkpoint/history_keeper.cc",
+            "::store_history(Root root) {",
+            "::store_history(Root root) { collector_.note_stored_root(root);",
+        )
+    ],
+    "history-window-start": [
+        Edit(
+            "storage/metadata/history_policy.cc", "get_age_ms(*readable[index])", "get_age_ms(*readable[needed_index])"
+        )
+    ],
+    "history-segments-behind-seal": [
+        Edit("storage/metadata/history_reader.cc", "reads_.clear();", "reads_.pop_front();")
+    ],
+    "history-renamed-table": [Edit("storage/metadata/past_tables.cc", "skipped_tables_.insert(table);", "")],
 }
 
 READS = "router/session/read_forwarder.cc"

@@ -76,10 +76,24 @@ Status CheckpointAuditor::audit_tables() {
 
 Result<CheckpointAuditor::TableTrace> CheckpointAuditor::trace_table(const CatalogEntry& entry, Position position) {
   TableTrace trace{entry.descriptor, position};
-  std::vector<Tree> trees = entry.descriptor.runs;
-  if (!entry.descriptor.base.is_empty()) trees.push_back(entry.descriptor.base);
+  const Result<DatabaseModel::Rows> visible_rows = trace_rows(entry.descriptor, trace.pack_bytes);
+  FSTORE_RETURN_IF_ERROR(visible_rows);
+  if (*visible_rows != model_.list_rows(entry.id, position)) {
+    return make_error(ErrorCode::kCorrupt, "the rows of table {} differ from position {}", entry.name, position);
+  }
+  return trace;
+}
+
+Result<DatabaseModel::Rows> CheckpointAuditor::read_rows(const TableDescriptor& descriptor) {
+  PackBytes pack_bytes;
+  return trace_rows(descriptor, pack_bytes);
+}
+
+Result<DatabaseModel::Rows> CheckpointAuditor::trace_rows(const TableDescriptor& descriptor, PackBytes& pack_bytes) {
+  std::vector<Tree> trees = descriptor.runs;
+  if (!descriptor.base.is_empty()) trees.push_back(descriptor.base);
   std::vector<Row> rows;
-  for (const Tree& tree : trees) FSTORE_RETURN_IF_ERROR(trace_subtree(tree.root, trace.pack_bytes, rows));
+  for (const Tree& tree : trees) FSTORE_RETURN_IF_ERROR(trace_subtree(tree.root, pack_bytes, rows));
 
   std::map<std::string_view, Row> newest_rows;
   for (const Row& row : rows) newest_rows.emplace(row.key, row);
@@ -87,10 +101,7 @@ Result<CheckpointAuditor::TableTrace> CheckpointAuditor::trace_table(const Catal
   for (const auto& [key, row] : newest_rows) {
     if (!row.is_deleted) visible_rows.emplace_back(key, row.value);
   }
-  if (visible_rows != model_.list_rows(entry.id, position)) {
-    return make_error(ErrorCode::kCorrupt, "the rows of table {} differ from position {}", entry.name, position);
-  }
-  return trace;
+  return visible_rows;
 }
 
 Status CheckpointAuditor::trace_subtree(const Subtree& subtree, PackBytes& pack_bytes, std::vector<Row>& rows) {

@@ -22,6 +22,8 @@ class CheckpointAuditor {
   Result<std::set<std::string>> audit_root(const Root& root);
   // Of the last root.
   [[nodiscard]] const Catalog& get_catalog() const { return catalog_; }
+  // The result is valid until the next audit, while the bucket has its packs.
+  Result<DatabaseModel::Rows> read_rows(const TableDescriptor& descriptor);
 
  private:
   using PackBytes = std::map<PackId, uint64_t>;
@@ -34,13 +36,14 @@ class CheckpointAuditor {
   Status read_catalog(const Root& root, std::set<std::string>& keys);
   Status audit_tables();
   Result<TableTrace> trace_table(const CatalogEntry& entry, Position position);
+  Result<DatabaseModel::Rows> trace_rows(const TableDescriptor& descriptor, PackBytes& pack_bytes);
   // Appends the rows of `subtree`, which point into the bucket's objects or `decompressed_pages_`.
   Status trace_subtree(const Subtree& subtree, PackBytes& pack_bytes, std::vector<Row>& rows);
 
   const MemoryBucket& bucket_;
   const DatabaseModel& model_;
   Catalog catalog_;
-  StoredFormat format_ = StoredFormat::k1;
+  StoredFormat format_ = kNewestStoredFormat;
   std::deque<std::string> decompressed_pages_;
   std::map<TableId, TableTrace> traces_;  // Spare tracing a table that did not change.
 };

@@ -8,6 +8,7 @@
 #include "runtime/base/coverage.h"
 #include "simulation/fault_injector.h"
 #include "simulation/history_checker.h"
+#include "simulation/restore_check.h"
 #include "simulation/slow_member_check.h"
 #include "storage/metadata/format_upgrade.h"
 
@@ -23,6 +24,7 @@ constexpr size_t kMaxTakeoversPerNode = 2;
 constexpr size_t kMaxDegradedTakeoversPerNode = 8;  // Five of them bring its timeout to the maximum.
 
 bool has_hot_rows(const ClusterOptions& options) { return options.seed % 4 == 0; }
+bool has_history(const ClusterOptions& options) { return options.seed % 3 == 0; }
 
 ClusterOptions draw_cluster_options(Random& random) {
   using enum StartupRole;
@@ -65,6 +67,11 @@ ClusterOptions draw_cluster_options(Random& random) {
   options.node.new_database_format = random.draw_value({StoredFormat::k1, kNewestStoredFormat});
   options.session.snapshot_timeout = random.draw_duration(50ms, 2s);
   options.session.page_fetch_timeout = random.draw_duration(300ms, 3s);
+  if (has_history(options)) {
+    options.node.new_database_history_window = draw_history_window(random);
+    checkpoint.kept_checkpoint_interval = random.draw_duration(20ms, 3s);
+    if (random.draw_chance(0.7)) options.node.new_database_format = kNewestStoredFormat;
+  }
   return options;
 }
 
@@ -141,6 +148,7 @@ class Simulation final : private BranchObserver {
  private:
   void observe_branch(std::string_view name) override {
     spdlog::debug("branch: {}", name);
+    if (name == "history deleted before the root allows it") store_.get_history().allow_log_deletion(store_.get_root());
     auto entry = result_.branch_counts.find(name);
     if (entry == result_.branch_counts.end()) entry = result_.branch_counts.emplace(name, 0).first;
     ++entry->second;
@@ -170,6 +178,7 @@ class Simulation final : private BranchObserver {
     if (has_routers_) workload_.start_routers();
     workload_.start_clients();
     if (has_hot_rows(options_)) workload_.start_hot_row_client();
+    if (has_history(options_)) workload_.start_history_clients();
     TaskGroup upgrade;
     upgrade.spawn(raise_format(random_.draw_duration(10ms, 10s), random_.draw_duration(1ms, 50ms)));
     co_await sleep_for(random_.draw_chance(0.01) ? 40s : random_.draw_duration(2500ms, 8s));

@@ -87,6 +87,7 @@ void StoreAuditor::commit_segment(const SharedBytes& body) {
     const Status status = model_.apply_record(record);
     if (!status) verdict_.report_violation("log-order", "{}: {}", key, status.error().message);
   }
+  history_.observe_segment(segment);
   commit_times_.resize(model_.get_position() + 1, get_time());
   spdlog::debug("committed {} up to position {}", key, model_.get_position());
   needed_segments_[next_slot_.sequence++] = key;
@@ -107,6 +108,7 @@ void StoreAuditor::observe_root(const std::string& body) {
     return verdict_.report_violation("root-order", "version {} does not follow its predecessor", root_.version);
   }
   if (root_.term != previous.term) predecessor_address_ = previous.primary_address;
+  history_.observe_root(previous, root_, bucket_.get_executor().get_wall_time_ms());
   if (checkpoint == previous.checkpoint) return;
   last_checkpoint_time_ = get_time();
   checkpoint_positions_.push_back(checkpoint.point.position);
@@ -122,6 +124,7 @@ void StoreAuditor::observe_root(const std::string& body) {
     if (!keys->contains(key)) release_times_[key] = get_time();
   }
   referenced_keys_ = std::move(*keys);
+  history_.observe_checkpoint(root_, checkpoints_.get_catalog());
   for (const auto& [lease, position] : model_.list_leases(checkpoint.point.position)) {
     if (lease.state != Lease::State::kExporting || exported_packs_.contains(lease.id)) continue;
     std::set<PackId>& packs = exported_packs_[lease.id];
@@ -137,6 +140,9 @@ void StoreAuditor::observe_deletion(const std::string& key) {
   const std::optional<LogSlot> slot = parse_log_key(key);
   if (key == kRootKey || referenced_keys_.contains(key) || (slot && *slot >= root_.checkpoint.point.next_slot)) {
     verdict_.report_violation("deletion", "{} was deleted while the root needs it", key);
+  }
+  if (history_.needs_object(root_, key)) {
+    verdict_.report_violation("history", "{} was deleted while the history needs it", key);
   }
   if (const std::optional<PackId> pack = parse_pack_key(key); pack && is_pack_leased(*pack)) {
     verdict_.report_violation("lease", "{} was deleted while an import or an export needs it", key);
@@ -168,6 +174,9 @@ std::optional<std::string> StoreAuditor::find_garbage(bool is_predecessor_down) 
       is_predecessor_down && last_checkpoint_time_ - last_write_checkpoint_time_ > kMaxIdleCutInterval + max_age;
   for (const std::string& key : bucket_.get_keys()) {
     if (!is_immutable(key) || referenced_keys_.contains(key)) continue;
+    // The history of an idle database shrinks to its newest checkpoint. Idle cuts add only metadata to it.
+    if (key == root_.history.held_pack_list_key) continue;
+    if (is_cutting && !root_.history.checkpoints.empty() && !parse_pack_key(key)) continue;
     // An older full catalog goes with the manifest of its checkpoint.
     const std::optional<CheckpointName> name = parse_checkpoint_key(key);
     if (name && referenced_keys_.contains(get_manifest_key(*name))) continue;

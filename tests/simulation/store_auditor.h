@@ -5,6 +5,7 @@
 #include <string>
 
 #include "simulation/checkpoint_auditor.h"
+#include "simulation/history_auditor.h"
 #include "simulation/verdict.h"
 #include "tools/history/position_timeline.h"
 
@@ -21,6 +22,9 @@ class StoreAuditor {
   DatabaseModel& get_model() { return model_; }
   [[nodiscard]] const history::PositionTimeline& get_committed_positions() const { return committed_positions_; }
   [[nodiscard]] const Root& get_root() const { return root_; }
+  [[nodiscard]] const HistoryAuditor& get_history() const { return history_; }
+  HistoryAuditor& get_history() { return history_; }
+  Verdict& get_verdict() { return verdict_; }
   // Absent unless that checkpoint was published.
   [[nodiscard]] std::optional<Position> find_checkpoint_position(uint64_t checkpoint_id) const;
   // True if the record at `position` ends a lease that had not changed for its duration.
@@ -47,6 +51,7 @@ class StoreAuditor {
   Verdict& verdict_;
   DatabaseModel model_;
   CheckpointAuditor checkpoints_;
+  HistoryAuditor history_{verdict_};
   history::PositionTimeline committed_positions_;
   std::vector<TimePoint> commit_times_{kDistantPast};  // By position.
   std::map<LeaseId, std::set<PackId>> exported_packs_;

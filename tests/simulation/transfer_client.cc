@@ -1,6 +1,7 @@
 #include "simulation/transfer_client.h"
 
 #include "runtime/base/coverage.h"
+#include "simulation/restore_check.h"
 #include "support/test_import.h"
 
 namespace fstore::simulation {
@@ -26,25 +27,47 @@ class TransferClient {
     while (true) {
       lease_duration_ = random_.draw_duration(200ms, 3s);
       const bool is_export = random_.draw_chance(0.25);
-      Request begin = make_lease_request(is_export, "BEGIN", 0);
-      CommandLine& command = begin.write_commands.front();
-      command.insert(command.end(), {"LEASE", std::to_string(to_milliseconds(lease_duration_))});
-      if (const Response* response = co_await send_until_answered(std::move(begin))) {
-        const auto lease = static_cast<LeaseId>(response->value.elements.at(1).integer);
+      if (const LeaseId lease = co_await begin_lease(is_export); lease != 0) {
         co_await (is_export ? run_export(lease) : run_import(lease));
       }
       co_await sleep_for(random_.draw_duration(5ms, 300ms));
     }
   }
 
+  Task<> run_restores() {
+    while (true) {
+      co_await sleep_for(random_.draw_duration(50ms, 1s));
+      lease_duration_ = random_.draw_duration(500ms, 3s);
+      const LeaseId lease = co_await begin_lease(true);
+      if (lease == 0) continue;
+      const TableRows tables =
+          co_await check_past_tables(cluster_.get_bucket(), store_, lease, lease_position_, random_.draw_seed());
+      co_await send_until_answered(make_lease_request(true, "END", lease));
+      if (tables.empty() || random_.draw_chance(0.8)) continue;
+      if (const LeaseId import = co_await begin_lease(false); import != 0) co_await run_import(import, tables);
+    }
+  }
+
  private:
-  Task<> run_import(LeaseId lease) {
+  // Returns 0 if no primary answers.
+  Task<LeaseId> begin_lease(bool is_export) {
+    Request begin = make_lease_request(is_export, "BEGIN", 0);
+    CommandLine& command = begin.write_commands.front();
+    command.insert(command.end(), {"LEASE", std::to_string(to_milliseconds(lease_duration_))});
+    const Response* response = co_await send_until_answered(std::move(begin));
+    if (response == nullptr) co_return 0;
+    lease_position_ = response->get_position().value_or(0);
+    co_return static_cast<LeaseId>(response->value.elements.at(1).integer);
+  }
+
+  // Without `tables`, it imports random ones.
+  Task<> run_import(LeaseId lease, TableRows tables = {}) {
     const Term first_term = store_.get_root().term;
     // The pages are built here first, so that their upload can be late or fail.
     PageEnvironment pages;
     TestImport import(pages.bucket, lease, pages.fetcher, random_.draw_scaled(200, 2 * kKiB),
                       store_.get_root().stored_format);
-    const Request commit = build_tables(import);
+    const Request commit = build_tables(import, std::move(tables));
     const std::vector<std::string> keys = pages.bucket.get_keys();
     for (const std::string& key : keys) {
       if (!co_await wait_and_renew(make_lease_request(false, "RENEW", lease))) co_return;
@@ -64,17 +87,20 @@ class TransferClient {
   }
 
   // Returns the commit. One more table may get a pack that the commit does not list.
-  Request build_tables(TestImport& import) {
+  Request build_tables(TestImport& import, TableRows tables) {
     const bool replaces = random_.draw_chance(0.7);
     Request commit = make_lease_request(false, "COMMIT", import.get_id());
     std::set<std::string> names;
-    for (size_t count = random_.draw_integer(1, 3); count > 0; --count) names.insert(generator_.draw_table(replaces));
+    for (size_t count = tables.empty() ? random_.draw_integer(1, 3) : 0; count > 0; --count)
+      names.insert(generator_.draw_table(replaces));
     for (const std::string& name : names) {
-      RowModel rows;
+      RowModel& rows = tables[name];
       for (size_t count = random_.draw_scaled(1, 60) - 1; count > 0; --count) {
         const std::string key = generator_.draw_key();
         rows[key] = generator_.draw_value();
       }
+    }
+    for (auto& [name, rows] : tables) {
       const TableId table = import.write_table(name, rows).id;
       store_.get_model().declare_imported_rows(table, std::move(rows));
       commit.transaction.emplace_back(replaces ? Mutation::Type::kReplaceTable : Mutation::Type::kAttachTable, name,
@@ -126,6 +152,7 @@ class TransferClient {
   StoreAuditor& store_;
   Random random_;
   Duration lease_duration_{};
+  Position lease_position_ = 0;
 };
 
 }  // namespace
@@ -134,6 +161,12 @@ Task<> run_transfers(Cluster& cluster, Workload& workload, RequestGenerator& gen
                      uint64_t seed) {
   TransferClient client(cluster, workload, generator, store, seed);
   co_await client.run();
+}
+
+Task<> run_restores(Cluster& cluster, Workload& workload, RequestGenerator& generator, StoreAuditor& store,
+                    uint64_t seed) {
+  TransferClient client(cluster, workload, generator, store, seed);
+  co_await client.run_restores();
 }
 
 }  // namespace fstore::simulation

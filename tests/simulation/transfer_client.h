@@ -9,4 +9,8 @@ namespace fstore::simulation {
 Task<> run_transfers(Cluster& cluster, Workload& workload, RequestGenerator& generator, StoreAuditor& store,
                      uint64_t seed);
 
+// Reads random states of the history, compares them with the model, and imports some of them.
+Task<> run_restores(Cluster& cluster, Workload& workload, RequestGenerator& generator, StoreAuditor& store,
+                    uint64_t seed);
+
 }  // namespace fstore::simulation

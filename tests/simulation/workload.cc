@@ -1,6 +1,7 @@
 #include "simulation/workload.h"
 
 #include "simulation/hot_row_client.h"
+#include "simulation/restore_check.h"
 #include "simulation/transfer_client.h"
 
 namespace fstore::simulation {
@@ -31,6 +32,12 @@ void Workload::start_hot_row_client() {
   // The other clients also use "t1".
   const std::string table = random_.draw_value({"t1", "hot"});
   clients_.spawn(run_hot_row_client(*this, store_.get_model(), table, random_.draw_seed()));
+}
+
+void Workload::start_history_clients() {
+  clients_.spawn(change_history_window(cluster_.get_bucket(), random_.draw_seed()));
+  for (int count = 0; count < 2; ++count)
+    clients_.spawn(run_restores(cluster_, *this, generator_, store_, random_.draw_seed()));
 }
 
 ConnectionHistory& Workload::open_connection(size_t node_index) {

@@ -17,6 +17,7 @@ class Workload {
   void start_routers();
   void start_clients();
   void start_hot_row_client();
+  void start_history_clients();
   void stop_clients();
   // For further requests that the checker should see.
   ConnectionHistory& open_connection(size_t node_index);

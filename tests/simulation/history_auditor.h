@@ -1,0 +1,42 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+
+#include "simulation/verdict.h"
+#include "storage/format/catalog.h"
+#include "storage/format/log_segment.h"
+#include "storage/format/root.h"
+
+namespace fstore::simulation {
+
+// Derives, from the committed log and the published catalogs, which objects the database's history needs.
+class HistoryAuditor {
+ public:
+  explicit HistoryAuditor(Verdict& verdict) : verdict_(verdict) {}
+
+  void observe_segment(const Segment& segment);
+  // `catalog` is that of the root's new checkpoint.
+  void observe_checkpoint(const Root& root, const Catalog& catalog);
+  void observe_root(const Root& previous, const Root& root, uint64_t time_ms);
+  // A store that is too full for any root loses the log of its history first.
+  void allow_log_deletion(const Root& root) { first_needed_sequence_ = root.get_log_floor(); }
+
+  [[nodiscard]] bool needs_object(const Root& root, const std::string& key) const;
+  [[nodiscard]] bool was_shortened(const Root& root) const {
+    return first_needed_sequence_ > 0 || root.history.truncation_time_ms != 0;
+  }
+  // Of the last segment that was sent by then.
+  [[nodiscard]] Position find_position(uint64_t time_ms) const;
+
+ private:
+  Verdict& verdict_;
+  std::map<std::string, uint64_t> sequences_;  // Of the segment with this key, or the one that attaches this pack.
+  std::map<uint64_t, std::set<std::string>> checkpoint_keys_{{0, {}}};
+  std::map<uint64_t, Position> positions_{{0, 0}};  // By time.
+  uint64_t first_needed_sequence_ = 0;
+  uint64_t min_window_ms_ = 0;  // Since the primary's last update of the root.
+};
+
+}  // namespace fstore::simulation
