@@ -224,7 +224,7 @@ Task<Status> GarbageCollector::sweep_log() {
 }
 
 // A store can be too full even for the root that would shorten the history, or for a takeover. No node needs the log
-// below the floor, so the oldest of it goes first, and reading those positions fails until the root has caught up.
+// below the floor, so the oldest of it goes first, and reading those positions fails until HistoryKeeper notices.
 Task<> GarbageCollector::delete_history_while_root_is_refused() {
   constexpr Duration kPeriod = ErrorReporter::kFullStoreRetryPeriod;
   std::optional<std::string> continuation_token;
@@ -241,6 +241,7 @@ Task<> GarbageCollector::delete_history_while_root_is_refused() {
     Result<ObjectListing> listing = co_await context_.store.list_objects("log/", continuation_token);
     if (!listing) continue;
     record_rare_branch("history deleted before the root allows it");
+    std::ranges::sort(listing->objects, {}, &ObjectSummary::key);
     for (ObjectSummary& object : listing->objects) {
       const std::optional<LogSlot> slot = parse_log_key(object.key);
       if (!slot || object.size == kEnvelopeBytes || *slot >= root_.checkpoint.point.next_slot) continue;

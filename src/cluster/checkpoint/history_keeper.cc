@@ -6,8 +6,13 @@
 
 #include "runtime/base/backoff.h"
 #include "runtime/base/coverage.h"
+#include "storage/metadata/history_reader.h"
 
 namespace fstore {
+namespace {
+constexpr int kMissingSegmentReadCount = 3;
+constexpr Duration kMissingSegmentRetryDelay = 200ms;
+}  // namespace
 
 HistoryKeeper::HistoryKeeper(const CheckpointContext& context, const CheckpointOptions& options, StoredRoot& root,
                              const Leases& leases, GarbageCollector& collector)
@@ -18,6 +23,7 @@ HistoryKeeper::HistoryKeeper(const CheckpointContext& context, const CheckpointO
       next_pack_(make_pack_id(root.root.term, 0)) {
   for (const auto& [id, lease] : leases) note_lease(lease);
   tasks_.spawn(run());
+  tasks_.spawn(remove_checkpoints_without_log());
 }
 
 Task<Status> HistoryKeeper::publish_checkpoint(Root root, const Manifest& manifest, PackId next_pack) {
@@ -29,8 +35,9 @@ Task<Status> HistoryKeeper::publish_checkpoint(Root root, const Manifest& manife
 
 Task<> HistoryKeeper::run() {
   for (size_t removed_count = 1;;) {
-    if (context_.errors.is_store_full() && !root_.root.history.checkpoints.empty()) {
-      if (!co_await run_exclusively(remove_oldest_checkpoints(removed_count))) co_return;
+    if (const auto& kept = root_.root.history.checkpoints; context_.errors.is_store_full() && !kept.empty()) {
+      const uint64_t checkpoint_id = kept[std::min(removed_count, kept.size()) - 1].checkpoint.id;
+      if (!co_await run_exclusively(remove_checkpoints_up_to(checkpoint_id))) co_return;
       removed_count *= 2;
       co_await collector_.wait_for_expired_history();
       co_await sleep_for(ErrorReporter::kFullStoreRetryPeriod);
@@ -39,6 +46,23 @@ Task<> HistoryKeeper::run() {
     removed_count = 1;
     if (has_error_code(co_await run_exclusively(apply_policy()), ErrorCode::kPreconditionFailed)) co_return;
     co_await sleep_for(std::min({options_.interval, options_.retention, ErrorReporter::kFullStoreRetryPeriod}));
+  }
+}
+
+// While the store was too full for a root, this node's collector or a candidate's may have deleted the oldest log.
+Task<> HistoryKeeper::remove_checkpoints_without_log() {
+  const auto skip_segment = [](const Segment&) { return Status(); };
+  // One "not found" may come from a proxy.
+  for (int missing_count = 0;; co_await sleep_for(missing_count > 0 ? kMissingSegmentRetryDelay : options_.retention)) {
+    const Root root = root_.root;
+    const LogPoint start = root.get_oldest_checkpoint().point;
+    Result<Position> position = start.position;
+    if (start.position < root.checkpoint.point.position) {
+      position = co_await replay_log(context_.store, root, start, {start.position + 1}, skip_segment);
+    }
+    missing_count = has_error_code(position, ErrorCode::kNotFound) ? missing_count + 1 : 0;
+    if (missing_count == 0 || missing_count % kMissingSegmentReadCount != 0) continue;
+    if (!co_await run_exclusively(remove_checkpoints_up_to(root.get_oldest_checkpoint().id))) co_return;
   }
 }
 
@@ -81,11 +105,10 @@ Task<Status> HistoryKeeper::apply_policy() {
 }
 
 // Exports do not delay this. One that reads these checkpoints fails.
-Task<Status> HistoryKeeper::remove_oldest_checkpoints(size_t checkpoint_count) {
+Task<Status> HistoryKeeper::remove_checkpoints_up_to(uint64_t checkpoint_id) {
   Root root = root_.root;
   std::vector<KeptCheckpoint>& checkpoints = root.history.checkpoints;
-  checkpoints.erase(checkpoints.begin(),
-                    checkpoints.begin() + static_cast<ptrdiff_t>(std::min(checkpoint_count, checkpoints.size())));
+  std::erase_if(checkpoints, [&](const KeptCheckpoint& kept) { return kept.checkpoint.id <= checkpoint_id; });
   if (checkpoints.empty()) root.history.held_pack_list_key.clear();
   root.history.truncation_time_ms = get_wall_time_ms();
   record_rare_branch("history shortened because the store is full");

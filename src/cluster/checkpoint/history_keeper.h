@@ -22,11 +22,12 @@ class HistoryKeeper {
 
  private:
   Task<> run();
+  Task<> remove_checkpoints_without_log();
   // Runs `update`, which has not started, after the update in progress.
   Task<Status> run_exclusively(Task<Status> update);
   Task<Status> try_publish_checkpoint(Root root, const Manifest& manifest, PackId next_pack);
   Task<Status> apply_policy();
-  Task<Status> remove_oldest_checkpoints(size_t checkpoint_count);
+  Task<Status> remove_checkpoints_up_to(uint64_t checkpoint_id);
   // Adds the newest checkpoint of `root` to its history. `changed_packs` are those that the collector has not seen.
   Task<Status> keep_checkpoint(Root& root, std::span<const PackUsage> changed_packs, PackId next_pack);
   Task<Status> store_history(Root root);

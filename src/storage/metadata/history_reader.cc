@@ -16,12 +16,13 @@ namespace {
 constexpr size_t kMinReadAheadCount = 4;
 constexpr size_t kMaxReadAheadCount = 512;
 constexpr size_t kReadAheadBytes = 128 * kMiB;
-constexpr int kMaxAttemptCount = 8;
+constexpr int kMaxCorruptReadCount = 6;
 
 // Reads the slots of the log in order.
 class LogCursor {
  public:
-  LogCursor(ObjectStore& store, LogSlot slot) : store_(store), slot_(slot) {}
+  LogCursor(ObjectStore& store, LogSlot slot, RetryLimit retry_limit)
+      : store_(store), slot_(slot), retry_limit_(retry_limit) {}
 
   [[nodiscard]] LogSlot get_slot() const { return slot_; }
 
@@ -29,18 +30,24 @@ class LogCursor {
   Task<Result<Segment>> read_next() {
     while (reads_.size() < read_ahead_count_) reads_.push_back(start_read(reads_.size()));
     Backoff backoff;
-    for (int attempt = 1;; ++attempt) {
+    const TimePoint deadline = get_current_time() + retry_limit_.timeout;
+    for (int corrupt_read_count = 0;;) {
       Result<Segment> segment = (co_await reads_.front()).and_then(decode_slot);
       if (segment) {
         advance(*segment);
         co_return segment;
       }
       const Error& error = segment.error();
-      if ((error.code != ErrorCode::kUnavailable && error.code != ErrorCode::kCorrupt) || attempt == kMaxAttemptCount) {
+      const bool is_transient = error.code == ErrorCode::kCorrupt
+                                    ? ++corrupt_read_count < kMaxCorruptReadCount
+                                    : error.code == ErrorCode::kUnavailable && get_current_time() < deadline;
+      if (!is_transient || (retry_limit_.is_interrupted != nullptr && *retry_limit_.is_interrupted)) {
         co_return make_error(error.code, "object '{}': {}", get_log_key(slot_), error.message);
       }
       co_await backoff.sleep();
-      reads_.front() = start_read(0);
+      // After an outage, the reads ahead have failed too.
+      reads_.assign(1, start_read(0));
+      read_ahead_count_ = kMinReadAheadCount;
     }
   }
 
@@ -69,6 +76,7 @@ class LogCursor {
 
   ObjectStore& store_;
   LogSlot slot_;
+  RetryLimit retry_limit_;
   size_t read_ahead_count_ = kMinReadAheadCount;
   std::deque<Future<Result<StoredObject>>> reads_;  // Of `slot_` and the slots after it.
 };
@@ -111,8 +119,8 @@ Result<KeptCheckpoint> find_kept_checkpoint(const Root& root, const HistoryTarge
 }
 
 Task<Result<Position>> replay_log(ObjectStore& store, const Root& root, LogPoint start, HistoryTarget target,
-                                  SegmentVisitor visit) {
-  LogCursor cursor(store, start.next_slot);
+                                  SegmentVisitor visit, RetryLimit retry_limit) {
+  LogCursor cursor(store, start.next_slot, retry_limit);
   Position position = start.position;
   for (LogSlot end_slot = start.next_slot; position != target.position;) {
     const LogSlot slot = cursor.get_slot();

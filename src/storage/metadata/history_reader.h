@@ -4,6 +4,7 @@
 
 #include <absl/functional/any_invocable.h>
 
+#include <atomic>
 #include <optional>
 #include <string>
 
@@ -29,6 +30,12 @@ std::string format_wall_time(uint64_t time_ms);
 // `lease` protects.
 Result<KeptCheckpoint> find_kept_checkpoint(const Root& root, const HistoryTarget& target, LeaseId lease = kMaxLeaseId);
 
+// For one segment that the store fails to deliver.
+struct RetryLimit {
+  Duration timeout = 10s;
+  const std::atomic<bool>* is_interrupted = nullptr;
+};
+
 using SegmentVisitor = absl::AnyInvocable<Status(const Segment&)>;
 
 // Passes the committed segments from `start` up to `target` to `visit`, in order, and returns the position reached.
@@ -38,6 +45,6 @@ using SegmentVisitor = absl::AnyInvocable<Status(const Segment&)>;
 // It follows seals, never listings. Fails with kNotFound if a segment may have been collected, and with
 // kInvalidArgument if the log ends before the target's position.
 Task<Result<Position>> replay_log(ObjectStore& store, const Root& root, LogPoint start, HistoryTarget target,
-                                  SegmentVisitor visit);
+                                  SegmentVisitor visit, RetryLimit retry_limit = {});
 
 }  // namespace fstore

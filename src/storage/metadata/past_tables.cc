@@ -15,16 +15,16 @@ class TableReplay {
     for (const auto& [id, entry] : catalog_.tables) update_selection(entry);
   }
 
-  Task<Result<PastTables>> run(ObjectStore& store, const Root& root, HistoryTarget target) {
+  Task<Result<PastTables>> run(ObjectStore& store, const Root& root, HistoryTarget target, RetryLimit retry_limit) {
     const LogPoint start = catalog_.checkpoint.point;
     const Result<Position> position =
-        co_await replay_log(store, root, start, target, make_visitor(&TableReplay::apply_operation));
+        co_await replay_log(store, root, start, target, make_visitor(&TableReplay::apply_operation), retry_limit);
     FSTORE_CO_RETURN_IF_ERROR(position);
     erase_if(skipped_tables_, [&](TableId table) { return !selected_tables_.contains(table); });
     if (!skipped_tables_.empty()) {
       record_rare_branch("history replayed again for a renamed table");
-      FSTORE_CO_RETURN_IF_ERROR(
-          co_await replay_log(store, root, start, {*position}, make_visitor(&TableReplay::visit_skipped_row)));
+      FSTORE_CO_RETURN_IF_ERROR(co_await replay_log(store, root, start, {*position},
+                                                    make_visitor(&TableReplay::visit_skipped_row), retry_limit));
     }
     PastTables result{*position};
     for (const TableId table : selected_tables_) result.tables.push_back(std::move(catalog_.tables.at(table)));
@@ -94,9 +94,9 @@ class TableReplay {
 }  // namespace
 
 Task<Result<PastTables>> replay_tables(ObjectStore& store, const Root& root, Catalog catalog, HistoryTarget target,
-                                       std::string prefix, ReplayCallbacks callbacks) {
+                                       std::string prefix, ReplayCallbacks callbacks, RetryLimit retry_limit) {
   TableReplay replay(std::move(catalog), std::move(prefix), std::move(callbacks));
-  co_return co_await replay.run(store, root, target);
+  co_return co_await replay.run(store, root, target, retry_limit);
 }
 
 }  // namespace fstore

@@ -20,6 +20,6 @@ struct ReplayCallbacks {
 // Replays the log from `catalog`, which is that of a kept checkpoint of `root` or of its newest, for the tables whose
 // names start with `prefix` at `target`.
 Task<Result<PastTables>> replay_tables(ObjectStore& store, const Root& root, Catalog catalog, HistoryTarget target,
-                                       std::string prefix, ReplayCallbacks callbacks);
+                                       std::string prefix, ReplayCallbacks callbacks, RetryLimit retry_limit = {});
 
 }  // namespace fstore

@@ -1,0 +1,167 @@
+#include "cluster/node/cluster_fixture.h"
+#include "storage/metadata/format_upgrade.h"
+#include "storage/metadata/history_reader.h"
+#include "storage/metadata/stored_objects.h"
+
+namespace fstore::simulation {
+namespace {
+
+class HistoryTest : public ClusterFixture {
+ protected:
+  static constexpr Duration kWindow = 200s;
+  static constexpr Duration kKeptInterval = 10s;
+  static constexpr size_t kRowCount = 200;
+
+  HistoryTest() {
+    options_.node.new_database_history_window = kWindow;
+    options_.node.primary.checkpoint.kept_checkpoint_interval = kKeptInterval;
+    options_.node.primary.checkpoint.min_retained_manifest_count = 2;
+  }
+
+  // Each checkpoint replaces all packs. Every write must commit.
+  void overwrite_table(Duration duration) {
+    for (const TimePoint end_time = get_time() + duration; get_time() < end_time; run_for(500ms)) {
+      fill_table("t", kRowCount, 'a');
+    }
+  }
+
+  template <typename T>
+  T run_task(Task<T> task) {
+    return get_cluster().get_scheduler().run_task(get_cluster().get_executor(), std::move(task));
+  }
+
+  // Fails unless the store has every object that the root's history needs.
+  Status check_history() {
+    MemoryObjectStore store(get_bucket(), 1us);
+    const Root root = read_stored_root();
+    for (const KeptCheckpoint& kept : root.history.checkpoints) {
+      const Result<Catalog> catalog = run_task(read_catalog(store, root.rewind_to(kept)));
+      FSTORE_RETURN_IF_ERROR(catalog);
+      for (const auto& [pack, usage] : catalog->packs)
+        FSTORE_RETURN_IF_ERROR(get_bucket().get_object({get_pack_key(pack)}));
+    }
+    const auto skip_segment = [](const Segment&) { return Status(); };
+    return run_task(replay_log(store, root, root.get_oldest_checkpoint().point, {}, skip_segment)).map([](Position) {});
+  }
+
+  void set_window(Duration window) {
+    MemoryObjectStore store(get_bucket());
+    ErrorReporter errors;
+    RootTracker roots(store, errors);
+    ASSERT_TRUE(run_task(set_history_window(roots, window)));
+  }
+
+  void replace_primary(size_t index) {
+    get_node(index).crash();
+    wait_for_takeover(1 - index);
+    restart_node(index);
+  }
+
+  HistoryStatus get_history() { return get_cluster().find_primary()->get_node().get_status().history; }
+};
+
+TEST_F(HistoryTest, StoredBytesLevelOffAcrossFailovers) {
+  start_cluster();
+  overwrite_table(kWindow + 2 * kKeptInterval);
+  const size_t pack_count = list_keys("packs/").size();
+  const size_t stored_bytes = get_bucket().get_stored_bytes();
+  EXPECT_LT(pack_count, 3 * (kWindow / kKeptInterval + kRetention / 1s));
+  for (size_t round = 0; round < 12; ++round) {
+    replace_primary(round % 2);
+    overwrite_table(kWindow / 5);
+    EXPECT_TRUE(check_history());
+    EXPECT_GE(get_history().length, kWindow);
+    EXPECT_LT(list_keys("packs/").size(), pack_count * 6 / 5);
+    EXPECT_LT(get_bucket().get_stored_bytes(), stored_bytes * 6 / 5);
+  }
+}
+
+TEST_F(HistoryTest, ListingsDoNotGrowWithTheLog) {
+  options_.listing_page_size = 50;
+  options_.node.primary.checkpoint.kept_checkpoint_interval = kWindow;
+  start_cluster();
+  for (int count = 0; count < 5000; ++count) put_row("k", "1");
+  wait_for_collection();
+  const std::vector<std::string>& listings = record_requests(0, StoreOperation::kList, "log/");
+  run_for(10 * kRetention);
+  EXPECT_GT(list_keys("log/").size(), 5000);
+  EXPECT_LE(listings.size(), 40 * 5);
+}
+
+TEST_F(HistoryTest, RemovingTheWindowReleasesEverythingWithoutWrites) {
+  start_cluster();
+  overwrite_table(kWindow / 4);
+  replace_primary(0);
+  commit_write({"TABLE.DROP", "t"});
+  wait_for_collection();
+  set_window(0s);
+  run_for(2 * kRetention);
+  EXPECT_EQ(count_stored_bytes("packs/") + count_stored_bytes(kHistoryKeyPrefix), 0);
+  EXPECT_EQ(count_stored_bytes("log/"), kEnvelopeBytes);
+}
+
+TEST_F(HistoryTest, DeposedPrimaryWithoutAHistoryDeletesNoneOfItsSuccessors) {
+  options_.node.new_database_history_window = 0s;
+  start_cluster();
+  overwrite_table(kRetention);
+  inject_fault(0, StoreOperation::kGet, kRootKey, StoreFault::kFailRequest);
+  get_cluster().isolate_node(0);
+  EXPECT_EQ(run_command(1, {"PROMOTE"}).get_error_code(), "");
+  set_window(kWindow);
+  const std::vector<std::string>& listings = record_requests(0, StoreOperation::kList, "packs/");
+  for (int round = 0; round < 60; ++round, run_for(1s)) run_command(1, {"ROW.PUT", "t", "k", std::string(20'000, 'b')});
+  EXPECT_FALSE(listings.empty());
+  EXPECT_GT(read_stored_root().history.checkpoints.size(), 4);
+  EXPECT_TRUE(check_history());
+}
+
+TEST_F(HistoryTest, LostListOfHeldPacksCostsNeitherHistoryNorCheckpoints) {
+  start_cluster();
+  overwrite_table(kWindow / 4);
+  get_node(0).crash();
+  get_bucket().delete_object(read_stored_root().history.held_pack_list_key);
+  wait_for_takeover(1);
+  overwrite_table(kWindow / 4);
+  wait_for_collection();
+  EXPECT_EQ(get_branch_count("held packs recovered from a listing"), 1);
+  EXPECT_EQ(get_history().oldest_position, 0);
+  EXPECT_TRUE(check_history());
+}
+
+TEST_F(HistoryTest, FullStoreGivesUpHistoryAndRefusesNoWrite) {
+  start_cluster();
+  overwrite_table(kWindow / 2);
+  EXPECT_FALSE(get_history().is_shortened);
+  get_bucket().set_capacity(get_bucket().get_stored_bytes() + 10 * kKiB);
+  for (int round = 0; round < 10; ++round) {
+    overwrite_table(kWindow / 5);
+    EXPECT_TRUE(get_history().is_shortened);
+    EXPECT_GT(get_history().length, kWindow / 4);
+    EXPECT_TRUE(check_history());
+  }
+  EXPECT_EQ(get_branch_count("writes refused because the store is full"), 0);
+  get_bucket().set_capacity(SIZE_MAX);
+  overwrite_table(kWindow);
+  EXPECT_FALSE(get_history().is_shortened);
+}
+
+TEST_F(HistoryTest, StoreWithoutSpaceForARootRecoversWithOrWithoutAPrimary) {
+  start_cluster();
+  for (const bool has_primary : {true, false}) {
+    get_bucket().set_capacity(SIZE_MAX);
+    overwrite_table(kWindow / 2);
+    wait_for_collection();
+    get_bucket().set_capacity(get_bucket().get_stored_bytes() / 2);
+    send_command(0, {"ROW.PUT", "t", "k", "1"});
+    if (!has_primary) get_node(0).crash();
+    run_for(10 * kRetention);
+    overwrite_table(kRetention);
+    EXPECT_TRUE(get_history().is_shortened);
+    EXPECT_TRUE(check_history());
+  }
+  restart_node(2);
+  EXPECT_EQ(scan_table(2, "t"), scan_table(1, "t"));
+}
+
+}  // namespace
+}  // namespace fstore::simulation
