@@ -18,6 +18,12 @@ START_CLUSTER = "fstore cluster --data-dir data --followers 2 &"
 # Each page, and the commands that establish what its text assumes.
 PAGES = {
     "README.md": [],
+    # A purge waits for the retention. The tests' default is no history.
+    "docs/backup.md": [
+        START_CLUSTER.replace("&", "-- --retention 1s --snapshot-timeout 500ms &").replace(
+            "fstore", "FSTORE_CREATE_HISTORY=24h fstore"
+        )
+    ],
     "docs/clients.md": [],
     "docs/commands.md": [START_CLUSTER],
     "docs/import-export.md": [START_CLUSTER],
