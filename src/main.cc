@@ -27,9 +27,10 @@
 
 // Read by jemalloc at startup. Huge pages spare each read several TLB misses; cache/memory/jemalloc_heap.cc keeps them
 // whole. By default a free extent is not split for a much smaller allocation, which a heap that is never purged pays
-// for. NOLINTNEXTLINE(readability-identifier-naming): jemalloc defines the name.
+// for. Packs and other large buffers share one arena, or each thread would keep its own peak of them.
+// NOLINTNEXTLINE(readability-identifier-naming): jemalloc defines the name.
 extern "C" const char* const malloc_conf =
-    "thp:always,metadata_thp:auto,background_thread:true,lg_extent_max_active_fit:64";
+    "thp:always,metadata_thp:auto,background_thread:true,lg_extent_max_active_fit:64,oversize_threshold:1048576";
 
 namespace fstore {
 namespace {

@@ -5,14 +5,26 @@
 #include <new>
 
 #include "cache/memory/cached_row.h"
+#include "cache/memory/entry_heap.h"
 #include "cache/memory/jemalloc_api.h"
 #include "storage/format/page_compression.h"
 
 namespace fstore {
 namespace {
 
-void* allocate_in_page_arena(size_t byte_count) {
-  return mallocx(byte_count, get_uncached_arena_flags(get_page_arena_index()));
+// Sanitizer builds have no jemalloc, and check only the allocations of malloc().
+bool is_in_entry_heap(size_t length, CachedPage::Lifetime lifetime) {
+  return lifetime == CachedPage::Lifetime::kCached && sizeof(CachedPage) + length <= EntryHeap::kMaxAllocationBytes &&
+         has_jemalloc();
+}
+
+void* allocate_page(size_t length, CachedPage::Lifetime lifetime) {
+  const size_t byte_count = sizeof(CachedPage) + length;
+  return is_in_entry_heap(length, lifetime) ? get_entry_heap().allocate(byte_count) : std::malloc(byte_count);
+}
+
+void deallocate_page(void* memory, size_t length, CachedPage::Lifetime lifetime) {
+  is_in_entry_heap(length, lifetime) ? get_entry_heap().deallocate(memory) : std::free(memory);
 }
 
 const RowDictionary* find_dictionary(const CachedPage& entry) {
@@ -20,16 +32,6 @@ const RowDictionary* find_dictionary(const CachedPage& entry) {
 }
 
 }  // namespace
-
-unsigned get_page_arena_index() {
-  static const unsigned kIndex = [] {
-    unsigned index = 0;
-    size_t size = sizeof index;
-    FSTORE_CHECK(mallctl("arenas.create", &index, &size, nullptr, 0) == 0);
-    return index;
-  }();
-  return kIndex;
-}
 
 PagePointer CachedPage::create(const PageKey& key, std::string_view bytes, Lifetime lifetime, Form form) {
   const auto copy_bytes = [&](std::span<char> output) {
@@ -41,13 +43,11 @@ PagePointer CachedPage::create(const PageKey& key, std::string_view bytes, Lifet
 
 PagePointer CachedPage::create(const PageKey& key, size_t length, Lifetime lifetime,
                                absl::FunctionRef<bool(std::span<char>)> fill_bytes, Form form) {
-  const size_t byte_count = sizeof(CachedPage) + length;
-  void* memory =
-      lifetime == Lifetime::kCached && has_jemalloc() ? allocate_in_page_arena(byte_count) : std::malloc(byte_count);
+  void* memory = allocate_page(length, lifetime);
   FSTORE_CHECK(memory != nullptr);
   char* bytes = static_cast<char*>(memory) + sizeof(CachedPage);
   if (!fill_bytes({bytes, length})) {
-    std::free(memory);
+    deallocate_page(memory, length, lifetime);
     return nullptr;
   }
   const auto get_page_kind = [&] { return PageView(bytes).is_leaf() ? EntryKind::kLeaf : EntryKind::kIndex; };
@@ -78,8 +78,10 @@ PagePointer CachedPage::create_copy() const {
 void intrusive_ptr_release(CachedPage* page) {
   if (page->reference_count_.fetch_sub(1, std::memory_order_acq_rel) != 1) return;
   if (const RowDictionary* dictionary = find_dictionary(*page)) intrusive_ptr_release(dictionary);
+  const size_t length = page->length_;
+  const CachedPage::Lifetime lifetime = page->lifetime_;
   page->~CachedPage();
-  std::free(page);
+  deallocate_page(page, length, lifetime);
 }
 
 }  // namespace fstore

@@ -76,8 +76,4 @@ class CachedPage : public boost::intrusive::list_base_hook<boost::intrusive::lin
   uint32_t due_time_ = 0;
 };
 
-// The jemalloc arena of all cached pages. With an arena per thread, an evicted page could be reused only by the thread
-// that had loaded it, so the heap would keep growing in one arena and being purged in another, and lose its huge pages.
-unsigned get_page_arena_index();
-
 }  // namespace fstore

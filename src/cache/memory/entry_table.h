@@ -36,6 +36,14 @@ class EntryTable {
     return get_address<const char>(slot);
   }
 
+  [[nodiscard]] size_t get_shard_count() const { return shards_.size(); }
+  // Calls `visit` with each entry's address, without reading the entry. `visit` may replace it.
+  void visit_shard(size_t shard_index, auto visit) const {
+    for (const uint64_t slot : shards_[shard_index].slots) {
+      if (slot != 0) visit(get_address<CachedPage>(slot));
+    }
+  }
+
   // Atomically replaces an entry with the same key, if there is one.
   void store_entry(CachedPage& entry);
   void remove_entry(const CachedPage& entry);

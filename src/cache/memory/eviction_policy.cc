@@ -3,13 +3,14 @@
 #include <algorithm>
 #include <bit>
 
+#include "cache/memory/entry_heap.h"
+
 namespace fstore {
 namespace {
 
-constexpr size_t kMinCharge = 64;
-// jemalloc has four size classes for each doubling.
+constexpr size_t kMinCharge = EntryHeap::get_block_bytes(sizeof(CachedPage));
+// Each doubling of the size has four queues.
 constexpr int kSizeClassBits = 2;
-constexpr size_t kMaxSlabEntryBytes = 14 * kKiB;
 // The period of an entry, times its charge.
 constexpr size_t kPeriodBytes = size_t{1} << 26;
 // Bounds the time for which a former hot set stays.
@@ -24,6 +25,11 @@ size_t get_entry_charge(const CachedPage& entry) { return EvictionPolicy::get_ch
 
 int get_size_class_shift(size_t byte_count) {
   return static_cast<int>(std::bit_width(byte_count)) - kSizeClassBits - 1;
+}
+
+size_t round_up_to_size_class(size_t charge) {
+  const int shift = get_size_class_shift(charge);
+  return (((charge - 1) >> shift) + 1) << shift;
 }
 
 // Numbers the size classes consecutively.
@@ -43,16 +49,14 @@ void add_to_counter(std::atomic<size_t>& counter, size_t value) {
 
 }  // namespace
 
-size_t EvictionPolicy::get_charge(size_t length) {
-  const size_t byte_count = std::max(sizeof(CachedPage) + length, kMinCharge);
-  const int shift = get_size_class_shift(byte_count);
-  return (((byte_count - 1) >> shift) + 1) << shift;
+size_t EvictionPolicy::get_charge(size_t length) { return EntryHeap::get_block_bytes(sizeof(CachedPage) + length); }
+
+uint32_t EvictionPolicy::get_period(size_t length) {
+  return static_cast<uint32_t>(kPeriodBytes / round_up_to_size_class(get_charge(length)));
 }
 
-uint32_t EvictionPolicy::get_period(size_t length) { return static_cast<uint32_t>(kPeriodBytes / get_charge(length)); }
-
 uint8_t EvictionPolicy::get_protected_queue(const CachedPage& entry) {
-  const size_t index = get_size_class(get_entry_charge(entry)) - get_size_class(kMinCharge);
+  const size_t index = get_size_class(round_up_to_size_class(get_entry_charge(entry))) - get_size_class(kMinCharge);
   return static_cast<uint8_t>(std::min<size_t>(index, kProbationQueue - 1));
 }
 
@@ -79,6 +83,16 @@ void EvictionPolicy::replace_entry(CachedPage& entry, CachedPage& replacement) {
   replacement.hit_count_.store(entry.hit_count_.load(std::memory_order_relaxed), std::memory_order_relaxed);
   add_protected_entry(replacement);
   if (is_obsolete) mark_obsolete(replacement);
+}
+
+void EvictionPolicy::relocate_entry(CachedPage& entry, CachedPage& copy) {
+  copy.hit_count_.store(entry.hit_count_.load(std::memory_order_relaxed), std::memory_order_relaxed);
+  copy.queue_index_ = entry.queue_index_;
+  copy.was_hit_ = entry.was_hit_;
+  copy.is_incompressible_ = entry.is_incompressible_;
+  copy.due_time_ = entry.due_time_;
+  auto& entries = queues_[entry.queue_index_].entries;
+  entries.insert(entries.erase(entries.iterator_to(entry)), copy);
 }
 
 void EvictionPolicy::remove_entry(CachedPage& entry) {
@@ -108,7 +122,7 @@ EvictionPolicy::Decision EvictionPolicy::visit_next_entry() {
     entry.is_incompressible_ = true;  // Otherwise it is replaced.
     return {entry, Action::kEncode};
   }
-  return {entry, get_entry_charge(entry) <= kMaxSlabEntryBytes ? Action::kRelocate : Action::kKeep};
+  return {entry, Action::kKeep};
 }
 
 void EvictionPolicy::set_capacity_bytes(size_t capacity_bytes) {

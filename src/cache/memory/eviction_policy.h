@@ -28,9 +28,6 @@ class EvictionPolicy {
  public:
   enum class Action : uint8_t {
     kKeep,
-    // The caller replaces the entry by a copy. Otherwise the few entries that stay would keep the allocator's mostly
-    // empty slabs, whenever the mix of sizes changes.
-    kRelocate,
     kEncode,  // The caller tries to replace the entry by its encoded form.
     kEvict,
     kEvictFromProbation,
@@ -63,6 +60,8 @@ class EvictionPolicy {
   void add_probationary_entry(CachedPage& entry);
   // `replacement` inherits the hits.
   void replace_entry(CachedPage& entry, CachedPage& replacement);
+  // `copy` takes the place of `entry` in its queue.
+  void relocate_entry(CachedPage& entry, CachedPage& copy);
   void remove_entry(CachedPage& entry);
   // Makes the entry the first to be evicted.
   void mark_obsolete(CachedPage& entry);

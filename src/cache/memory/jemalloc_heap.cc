@@ -9,7 +9,7 @@
 #include <fstream>
 #include <vector>
 
-#include "cache/memory/cached_page.h"
+#include "cache/memory/entry_heap.h"
 #include "cache/memory/jemalloc_api.h"
 
 namespace fstore {
@@ -19,10 +19,11 @@ constexpr unsigned kAllArenas = 4096;  // MALLCTL_ARENAS_ALL
 // Resident memory that jemalloc does not know of: code, stacks, and the unused parts of huge pages. Any more counts as
 // part of the heap.
 constexpr size_t kUntrackedAllowanceBytes = 64 * kMiB;
-// Misses reuse this much free memory within a measurement interval. Purging it would cost a TLB shootdown for each
-// evicted page, and page faults for each fetched one.
+// The entry heap keeps this much free memory, which misses reuse within a measurement interval, or the following
+// fraction of its allocations, for the gaps between them.
 constexpr size_t kReusedBytes = 24 * kMiB;
-// The same for the threads' arenas together. Each stays at its own peak, and faults purged memory back in within
+constexpr size_t kEntryGapDivisor = 16;
+// The threads' arenas keep this much together. Each stays at its own peak, and faults purged memory back in within
 // seconds.
 constexpr size_t kMinRetainedBytes = 32 * kMiB;
 
@@ -48,12 +49,10 @@ void purge_arena(unsigned arena_index) {
   mallctl(fmt::format("arena.{}.purge", arena_index).c_str(), nullptr, nullptr, nullptr, 0);
 }
 
-// Purges the arenas with the most free memory, except the page arena, until `byte_count` bytes are returned.
+// Purges the arenas with the most free memory until `byte_count` bytes are returned.
 void purge_thread_arenas(size_t byte_count) {
   std::vector<std::pair<size_t, unsigned>> arenas;
-  for (unsigned index = get_arena_count(); index-- > 0;) {
-    if (index != get_page_arena_index()) arenas.emplace_back(get_free_bytes(index), index);
-  }
+  for (unsigned index = get_arena_count(); index-- > 0;) arenas.emplace_back(get_free_bytes(index), index);
   std::ranges::sort(arenas, std::greater());
   for (const auto& [free_bytes, index] : arenas) {
     purge_arena(index);
@@ -83,21 +82,23 @@ class JemallocHeap final : public Heap {
   size_t measure_and_trim(size_t max_resident_bytes) override {
     uint64_t epoch = 1;  // Writing it refreshes the statistics.
     mallctl("epoch", nullptr, nullptr, &epoch, sizeof epoch);
-    const size_t tracked_bytes = read_statistic("stats.resident");
+    EntryHeap& entries = get_entry_heap();
+    const size_t entry_bytes = entries.get_resident_bytes();
+    const size_t gap_bytes = entries.get_allocated_bytes() / kEntryGapDivisor;
+    const size_t tracked_bytes = read_statistic("stats.resident") + entry_bytes;
     const size_t resident_bytes = get_resident_bytes();
     const size_t excess_bytes = resident_bytes - std::min(resident_bytes, tracked_bytes + kUntrackedAllowanceBytes);
-    limit_huge_pages(resident_bytes - std::min(resident_bytes, tracked_bytes));
-    const size_t used_bytes = read_statistic("stats.active") + read_statistic("stats.metadata");
-    const size_t free_page_bytes = get_free_bytes(get_page_arena_index());
-    const size_t retained_bytes = get_free_bytes(kAllArenas) - free_page_bytes;
+    if (has_purged_) limit_huge_pages(resident_bytes - std::min(resident_bytes, tracked_bytes));
+    const size_t used_bytes = read_statistic("stats.active") + read_statistic("stats.metadata") +
+                              std::min(entry_bytes, entries.get_allocated_bytes() + gap_bytes);
     if (resident_bytes > max_resident_bytes) {
       size_t surplus_bytes = resident_bytes - max_resident_bytes;
-      if (free_page_bytes > kReusedBytes) {
-        purge_arena(get_page_arena_index());
-        surplus_bytes -= std::min(surplus_bytes, free_page_bytes);
-      }
+      surplus_bytes -=
+          std::min(surplus_bytes, entries.start_evacuation(surplus_bytes, std::max(kReusedBytes, gap_bytes)));
+      const size_t retained_bytes = get_free_bytes(kAllArenas);
       if (surplus_bytes > 0 && retained_bytes > kMinRetainedBytes) {
         purge_thread_arenas(std::min(surplus_bytes, retained_bytes - kMinRetainedBytes));
+        has_purged_ = true;
       }
     }
     return used_bytes + excess_bytes;
@@ -105,13 +106,14 @@ class JemallocHeap final : public Heap {
 
  private:
   // The kernel refills the holes that purging leaves in huge pages. Unless it is stopped, that memory displaces cached
-  // pages, whose purging makes more holes, until the cache is at its minimum. See journal/pack-cache.md.
+  // pages. Existing huge pages stay, and the cache has its own by the first purge. See journal/pack-cache.md.
   void limit_huge_pages(size_t untracked_bytes) {
     const bool should_disable = untracked_bytes > kUntrackedAllowanceBytes / (are_huge_pages_disabled_ ? 2 : 1);
     if (std::exchange(are_huge_pages_disabled_, should_disable) == should_disable) return;
     prctl(PR_SET_THP_DISABLE, should_disable ? 1UL : 0UL, 0UL, 0UL, 0UL);
   }
 
+  bool has_purged_ = false;
   bool are_huge_pages_disabled_ = false;
 };
 
@@ -124,7 +126,9 @@ size_t get_resident_bytes() {
   return resident_page_count * static_cast<size_t>(sysconf(_SC_PAGESIZE));
 }
 
-size_t get_allocated_bytes() { return &mallctl == nullptr ? 0 : read_statistic("stats.allocated"); }
+size_t get_allocated_bytes() {
+  return has_jemalloc() ? read_statistic("stats.allocated") + get_entry_heap().get_allocated_bytes() : 0;
+}
 
 std::unique_ptr<Heap> open_jemalloc_heap() { return has_jemalloc() ? std::make_unique<JemallocHeap>() : nullptr; }
 

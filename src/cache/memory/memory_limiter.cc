@@ -42,6 +42,7 @@ void MemoryLimiter::adjust_capacity(size_t client_bytes) {
                           other_bytes_ - other_bytes_ / kDecayDivisor);
   cache_.set_capacity_bytes(std::clamp(subtract_saturating(max_live_bytes, other_bytes_),
                                        limit_bytes_ / kMinCapacityDivisor, get_cache_budget_bytes(limit_bytes_)));
+  cache_.relocate_entries(get_entry_heap().release_evacuated_chunks());
 }
 
 }  // namespace fstore

@@ -29,6 +29,8 @@ constexpr size_t kFullDivisor = 64;
 // These bound the time for which the mutex is held, however large the cache is.
 constexpr size_t kMaxInsertionStepCount = 4096;
 constexpr size_t kShrinkStepCount = 64;
+// About 20 ms of work.
+constexpr size_t kMaxRelocatedShardCount = 256;
 
 // A peer can ask for any key, including that of a row.
 PagePointer to_pinned_page(PagePointer entry) {
@@ -235,6 +237,20 @@ void PageCache::set_capacity_bytes(size_t capacity_bytes) {
   }
 }
 
+void PageCache::relocate_entries(const EntryHeap::ChunkSet& chunks) {
+  if (chunks.empty()) return;
+  for (size_t count = 0; count < std::min(table_.get_shard_count(), kMaxRelocatedShardCount); ++count) {
+    const MutexLock lock(mutex_);
+    table_.visit_shard(relocated_shard_count_++ % table_.get_shard_count(), [&](CachedPage* entry) {
+      if (!chunks.contains(EntryHeap::get_chunk(entry))) return;
+      CachedPage& copy = *entry->create_copy().detach();
+      policy_.relocate_entry(*entry, copy);
+      table_.store_entry(copy);
+      reclaimer_.retire(PagePointer(entry, /*add_ref=*/false));
+    });
+  }
+}
+
 bool PageCache::free_space(size_t length) {
   const size_t charge = EvictionPolicy::get_charge(length);
   if (charge > get_capacity_bytes() / 2) return false;
@@ -251,8 +267,6 @@ void PageCache::run_eviction_step() {
   switch (action) {
     case Action::kKeep:
       return;
-    case Action::kRelocate:
-      return replace_entry(entry, entry.create_copy());
     case Action::kEncode:
       if (PagePointer encoded = encode_entry(entry)) replace_entry(entry, std::move(encoded));
       return;

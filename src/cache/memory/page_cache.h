@@ -5,6 +5,7 @@
 
 #include "cache/memory/cache_counters.h"
 #include "cache/memory/cached_row.h"
+#include "cache/memory/entry_heap.h"
 #include "cache/memory/entry_table.h"
 #include "cache/memory/eviction_policy.h"
 #include "cache/memory/miss_history.h"
@@ -88,6 +89,8 @@ class PageCache {
   void finish_row_update();
   // Evicts down to the new capacity, which is at most the maximum.
   void set_capacity_bytes(size_t capacity_bytes);
+  // Copies the entries in `chunks` elsewhere. Each call continues through a bounded part of the cache.
+  void relocate_entries(const EntryHeap::ChunkSet& chunks);
   // Of its plain pages. Lock-free.
   void set_database_bytes(uint64_t database_bytes);
 
@@ -136,6 +139,7 @@ class PageCache {
 
   alignas(64) mutable Mutex mutex_;
   RowCompressor row_compressor_ ABSL_GUARDED_BY(mutex_);
+  size_t relocated_shard_count_ ABSL_GUARDED_BY(mutex_) = 0;
   uint64_t updated_checkpoint_id_ ABSL_GUARDED_BY(mutex_) = 0;  // A row from another one may have missed an update.
 };
 

@@ -8,7 +8,7 @@
 namespace fstore {
 namespace {
 
-// Less would often not reach a smaller size class of the allocator.
+// Less would not be worth decoding at every hit.
 constexpr size_t kMinSavingDivisor = 5;
 
 bool is_leaf(const CachedPage& page) { return page.get_kind() == EntryKind::kLeaf; }

@@ -9,7 +9,7 @@
 namespace fstore {
 namespace {
 
-// Less would often not reach a smaller size class of the allocator.
+// Less would not be worth decoding at every hit.
 constexpr size_t kMinSavingDivisor = 4;
 constexpr size_t kMinValueBytes = 48;
 // The rows between two samples, in dictionaries.

@@ -124,8 +124,9 @@ TEST_F(EvictionPolicyTest, FollowsAMovingHotSetAmongColdReads) {
 // A sweep of a large cache would hold its mutex for seconds.
 TEST_F(EvictionPolicyTest, InsertionGivesUpInsteadOfVisitingEveryEntry) {
   constexpr size_t kLeafCount = 10'000;
-  PageCache cache(kLeafCount * 5 * kKiB, reclaimer_);
-  for (const PagePointer& leaf : make_leaves(kLeafCount, 8)) {
+  const std::vector<PagePointer> leaves = make_leaves(kLeafCount, 8);
+  PageCache cache(kLeafCount * EvictionPolicy::get_charge(leaves.front()->get_bytes().size()), reclaimer_);
+  for (const PagePointer& leaf : leaves) {
     cache.insert_page(leaf, Admission::kProtected);
     for (int count = 0; count < 20; ++count) std::ignore = cache.count_hit(*cache.find_entry(leaf->get_key()));
   }
@@ -136,6 +137,28 @@ TEST_F(EvictionPolicyTest, InsertionGivesUpInsteadOfVisitingEveryEntry) {
   }
   EXPECT_GT(attempt_count, 1);
   EXPECT_LT(attempt_count, 20);
+}
+
+TEST_F(EvictionPolicyTest, RelocatedEntriesKeepTheirContentAndTheirHits) {
+  const auto hot_leaves = make_leaves(kPlainCapacity / 4, kValueBytes);
+  count_misses(hot_leaves, 20);
+  for (const PagePointer& leaf : make_leaves(kPlainCapacity / 2, kValueBytes)) read_leaf(leaf);
+  const size_t used_bytes = cache_.get_used_bytes();
+  std::vector<PagePointer> old_entries;
+  EntryHeap::ChunkSet chunks;
+  for (const PagePointer& leaf : hot_leaves) {
+    chunks.insert(EntryHeap::get_chunk(old_entries.emplace_back(cache_.pin_page(leaf->get_key())).get()));
+  }
+  cache_.relocate_entries(chunks);
+
+  EXPECT_EQ(cache_.get_used_bytes(), used_bytes);
+  cache_.set_capacity_bytes(used_bytes / 2);
+  for (const PagePointer& old_entry : old_entries) {
+    const PagePointer entry = cache_.pin_page(old_entry->get_key());
+    ASSERT_NE(entry, nullptr);
+    EXPECT_NE(entry, old_entry);
+    EXPECT_EQ(entry->get_bytes(), old_entry->get_bytes());
+  }
 }
 
 TEST_F(EvictionPolicyTest, ShrinksToNothingWithEntriesInEveryForm) {
