@@ -10,18 +10,20 @@ namespace {
 // Above the default of --write-timeout.
 constexpr Duration kReplyFlushTimeout = 12s;
 constexpr Duration kDrainCheckInterval = 2ms;
-constexpr Duration kLoadInterval = 50ms;
+constexpr Duration kUtilizationWindow = 50ms;
+constexpr double kMaxUtilization = 2.0 / 3;
 
-// A thread is saturated if it has been idle for under a twentieth of an interval.
+// The moving average changes with each round, so a thread divides as many pipelines as keep it at kMaxUtilization.
 void report_saturation(EventLoop& loop, Router& router) {
-  loop.observe_polls(
-      [&loop, &router, start_time = loop.get_time(), start_wait_time = Duration()](TimePoint now) mutable {
-        if (now - start_time < kLoadInterval) return;
-        const Duration wait_time = loop.get_wait_time(now);
-        router.set_saturated(20 * (wait_time - start_wait_time) < now - start_time);
-        start_time = now;
-        start_wait_time = wait_time;
-      });
+  loop.observe_polls([&loop, &router, start_time = loop.get_time(), start_wait_time = Duration(),
+                      utilization = 0.0](TimePoint now) mutable {
+    using Seconds = std::chrono::duration<double>;
+    const Duration wait_time = loop.get_wait_time(now);
+    const Seconds elapsed_time = now - std::exchange(start_time, now);
+    const Seconds busy_time = elapsed_time - (wait_time - std::exchange(start_wait_time, wait_time));
+    utilization = (utilization * kUtilizationWindow + busy_time) / (kUtilizationWindow + elapsed_time);
+    router.set_saturated(utilization > kMaxUtilization);
+  });
 }
 
 }  // namespace

@@ -53,7 +53,7 @@ struct RouterContext {
   RequestBudget repeat_budget{0.05};  // For hedges, and for the reads that are repeated although a node has answered.
   BufferLimiter buffers{options.buffer_limit_bytes};
   RequestPool requests;
-  bool is_saturated = false;                // The thread has hardly been idle lately.
+  bool is_saturated = false;                // The thread has no CPU time to spare.
   std::vector<std::string_view> arguments;  // Of the request that is being parsed.
 };
 
