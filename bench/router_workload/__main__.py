@@ -27,7 +27,7 @@ SCENARIOS: dict[str, tuple[str, dict[str, object], list[str]]] = {
     "faults": (
         "one follower fails in each way, for --seconds each",
         {"seconds": 4},
-        ["failed_reads", "worst_second_p99_ms", "median_second_p99_ms"],
+        ["failed_reads", "worst_second_p99_ms", "worst_second_steal_percent", "median_second_p99_ms"],
     ),
     "failover": (
         "the primary is killed or paused, and then takes its role back",

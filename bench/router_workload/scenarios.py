@@ -7,6 +7,7 @@ import time
 from collections.abc import Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 
+from bench.peers.machine import CpuSample, compute_steal_percent, sample_cpus
 from bench.peers.system import Metrics
 from bench.ssd_workload.settings import P99_LIMIT_MS, Options
 from bench.ssd_workload.usage import UsageSample, compute_usage, sample_usage
@@ -49,8 +50,10 @@ def describe_points(report: Metrics, points: Sequence[Metrics]) -> Metrics:
         "failed_reads": sum(point["failed_reads"] for point in points),
         "median_second_p99_ms": statistics.median(p99_ms),
         "worst_second_p99_ms": max(p99_ms),
+        "worst_second_steal_percent": points[p99_ms.index(max(p99_ms))].get("steal_percent"),
         "slow_seconds": sum(value >= P99_LIMIT_MS for value in p99_ms),
         "p99_ms_by_second": p99_ms,
+        "start_boot_s": report["measurement_start_boot_ms"] / 1000 + points[0]["second"] - 1,
         **describe_checks(report),
     }
 
@@ -72,8 +75,10 @@ def run_with_faults(
 
     injections: list[Future[dict[str, tuple[float, float]]]] = []
     final_seconds: list[int] = []
+    samples: dict[int, CpuSample] = {}
 
     def is_finished(second: int) -> bool:
+        samples[second] = sample_cpus()
         if second == 0:
             injections.append(fault_thread.submit(inject_faults))
         elif second > 0 and injections[0].done():
@@ -81,6 +86,9 @@ def run_with_faults(
         return final_seconds == [second]  # A second signal would end the generator without its report.
 
     report = run_generator(fleet, options | {"duration": "1d"}, is_finished, print)
+    for point in report["series"]:
+        if (first := samples.get(point["second"] - 1)) and (last := samples.get(point["second"])):
+            point["steal_percent"] = compute_steal_percent(first, last, fleet.layout.all_cpus)
     return report, {name: select_seconds(report, *interval) for name, interval in injections[0].result().items()}
 
 
