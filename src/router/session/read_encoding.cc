@@ -41,7 +41,7 @@ void store_read(Arguments arguments, const ReadRequest& read, AffinityClassifier
   const size_t options_index = find_options(arguments, read);
   for (size_t index = 0; index < options_index; ++index) copy_argument(index);
   for (size_t index = options_index; index < arguments.size(); ++index) {
-    if (is_any_keyword(arguments[index], {"AFTER", "MAXSTALE", "WAIT"})) {
+    if (is_any_keyword(arguments[index], {"AFTER", "TOKEN", "MAXSTALE", "WAIT"})) {
       ++index;
     } else if (!is_keyword(arguments[index], "BARRIER")) {
       copy_argument(index);
@@ -53,8 +53,10 @@ void store_read(Arguments arguments, const ReadRequest& read, AffinityClassifier
 void append_read(const RoutedRequest& request, const ReadOptions& options, std::string& output) {
   const bool has_wait = options.wait_timeout != kDefaultWaitTimeout;
   client::append_array_header(output, request.argument_count + 2 + (options.max_staleness ? 2 : 0) +
-                                          (has_wait ? 2 : 0) + (options.has_barrier ? 1 : 0));
+                                          (has_wait ? 2 : 0) + (options.token != 0 ? 2 : 0) +
+                                          (options.has_barrier ? 1 : 0));
   client::append_argument(output.append(request.bytes).append("$5\r\nAFTER\r\n"), *options.after);
+  if (options.token != 0) client::append_argument(output.append("$5\r\nTOKEN\r\n"), options.token);
   if (options.max_staleness) {
     client::append_argument(output.append("$8\r\nMAXSTALE\r\n"), to_milliseconds(*options.max_staleness));
   }

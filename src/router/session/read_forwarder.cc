@@ -5,6 +5,7 @@
 
 #include "router/session/read_encoding.h"
 #include "runtime/base/coverage.h"
+#include "storage/format/root.h"
 
 namespace fstore::router {
 namespace {
@@ -113,6 +114,10 @@ void ReadForwarder::send_request(RoutedRequest& request, Backend& node) {
     return;
   }
   ReadOptions options = request.options;
+  // A copy must still see a token that it does not contain. Nodes that lack TOKEN never have such positions.
+  if (options.after > Position{0} && options.after < session_.position && session_.position >= kMinCopyPositionGap) {
+    options.token = *options.after;
+  }
   options.after = std::max(options.after.value_or(0), session_.position);
   options.has_barrier = requires_barrier(request);
   const Duration remaining_wait = options.wait_timeout - (context_.get_time() - request.start_time);

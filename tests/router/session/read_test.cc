@@ -1,4 +1,5 @@
 #include "router/session/router_fixture.h"
+#include "storage/format/root.h"
 
 namespace fstore::router {
 namespace {
@@ -30,6 +31,17 @@ TEST_F(RouterReadTest, AddsTheHighestPositionOfAnyReplyAsAfter) {
   }
   send_commands("ROW.SCAN t FROM AFTER AFTER 20 WAIT 7 LATEST PREFIX WAIT REV");
   EXPECT_EQ(take_request().text, "ROW.SCAN t FROM AFTER LATEST PREFIX WAIT REV AFTER 20 WAIT 7");
+}
+
+TEST_F(RouterReadTest, ForwardsTheClientsTokenToACopy) {
+  send_commands("ROW.GET t k");
+  send_reply(take_request(), make_row_reply(kMinCopyPositionGap));
+  send_commands("ROW.GET t k AFTER 7");
+  const Forwarded read = take_request();
+  EXPECT_EQ(read.text, fmt::format("ROW.GET t k AFTER {} TOKEN 7", kMinCopyPositionGap));
+  send_reply(read, "-DIVERGED\r\n");
+  EXPECT_THAT(take_replies(), EndsWith("-DIVERGED\r\n"));
+  EXPECT_THAT(take_requests(), IsEmpty());
 }
 
 TEST_F(RouterReadTest, RepeatsAPipelinedReplyThatWouldGoBackward) {
