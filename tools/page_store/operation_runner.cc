@@ -235,6 +235,7 @@ class OperationRunner {
       range_.length /= 2;
     }
     state_.bytes_sent += response.body.size() + range_.length;
+    if (operation_.path.find("/packs/") != std::string::npos) state_.pack_bytes_sent += range_.length;
     co_await wait_for_link(response.body.size());
     co_await connection_.start_response(std::move(response), content_length_);
     co_await send_range(/*corrupts_body=*/fault && !is_truncated);

@@ -33,6 +33,7 @@ std::string format_statistics(const PageStoreState& state) {
                                                     {"cold_read_count", state.cold_read_count.load()},
                                                     {"bytes_received", state.bytes_received.load()},
                                                     {"bytes_sent", state.bytes_sent.load()},
+                                                    {"pack_bytes_sent", state.pack_bytes_sent.load()},
                                                     {"object_count", totals.object_count},
                                                     {"stored_bytes", totals.stored_bytes}});
 }

@@ -31,6 +31,7 @@ struct PageStoreState {
   std::atomic<uint64_t> cold_read_count = 0;
   std::atomic<uint64_t> bytes_received = 0;
   std::atomic<uint64_t> bytes_sent = 0;
+  std::atomic<uint64_t> pack_bytes_sent = 0;
 };
 
 // Authenticates and serves one request: an S3 operation, /_faults or /_stats.

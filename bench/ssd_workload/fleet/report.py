@@ -179,10 +179,12 @@ def describe_refill(records: Records, phase: Metrics, pack_bytes: int, starts: S
 
     store = select_seconds(records["store"], start_second, start_second + refill_seconds)
     link_bytes = records["plan"][0]["store_mib_per_s"] * MIB * refill_seconds
+    phase_store = select_seconds(records["store"], phase["start"], phase["end"])
     followers = select_seconds(records["follower"], phase["start"], phase["end"])
     return {
         "refill_s": refill_seconds if is_filled else "never",
         "store_bytes_per_pack_byte": sum_field(followers, "store_bytes_read_total") / count_pack_bytes(phase["end"]),
+        "sends_per_pack": sum_field(phase_store, "pack_bytes_sent") / count_pack_bytes(phase["end"]),
         "store_busy_percent": divide(
             100 * (sum_field(store, "bytes_sent") + sum_field(store, "bytes_received")), link_bytes
         ),

@@ -18,7 +18,7 @@ constexpr double kMaxLatencyRatio = 1.3;
 constexpr double kLatencyToleranceSeconds = 0.001;
 // The sign of congestion while nothing is written.
 constexpr Duration kSlowDownloadTime = 1s;
-constexpr double kDecreaseFactor = 0.7;
+constexpr double kMinDecreaseFactor = 0.7;
 constexpr double kIncreaseFactor = 1.125;
 constexpr double kMaxLimit = 4096;
 // The log's latency also changes with its own load, so a congested budget measures it again at this interval.
@@ -62,12 +62,15 @@ void FillBudget::evaluate_period(TimePoint now) {
   spdlog::debug("fill budget: {} of {:.1f} downloads; {} log writes took {:.1f} ms, and {:.1f} ms without fills",
                 period_.max_download_count, limit_, period_.write_count, 1e3 * latency,
                 1e3 * unloaded_latency_.value_or(0));
-  const bool delays_writes =
-      has_writes && (!unloaded_latency_ || latency > kMaxLatencyRatio * *unloaded_latency_ + kLatencyToleranceSeconds);
+  const double max_latency = unloaded_latency_ ? kMaxLatencyRatio * *unloaded_latency_ + kLatencyToleranceSeconds : 0;
+  const bool delays_writes = latency > max_latency;
   is_paused_ = delays_writes && now - unloaded_latency_time_ >= kPauseInterval;
-  if (delays_writes || period_.slow_download_count > period_.fast_download_count) {
+  const bool are_downloads_slow = period_.slow_download_count > period_.fast_download_count;
+  if (delays_writes || are_downloads_slow) {
     has_met_congestion_ = true;
-    limit_ = std::max(1.0, kDecreaseFactor * std::min(limit_, static_cast<double>(period_.max_download_count)));
+    // The mean of one period's writes has an error of about 12%, so a small excess may be noise.
+    const double factor = are_downloads_slow ? kMinDecreaseFactor : std::max(kMinDecreaseFactor, max_latency / latency);
+    limit_ = std::max(1.0, factor * std::min(limit_, static_cast<double>(period_.max_download_count)));
   } else if (period_.has_queue && period_.fast_download_count > 0) {
     limit_ = std::min(kMaxLimit, has_met_congestion_ ? std::max(limit_ + 0.5, kIncreaseFactor * limit_) : 2 * limit_);
   }

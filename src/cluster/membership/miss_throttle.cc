@@ -11,7 +11,7 @@ constexpr Duration kInterval = 250ms;
 // The limit starts when a fill has waited for the first time, and ends when none has for the second.
 constexpr Duration kCongestedWaitTime = 1s;
 constexpr Duration kHoldTime = 5s;
-constexpr uint64_t kFillBytesPerMissByte = 4;
+constexpr uint64_t kFillBytesPerMissByte = 9;
 
 }  // namespace
 
