@@ -33,6 +33,7 @@ RangeReader* CopySelector::select_reader(const PageRun& run, absl::FunctionRef<b
   const auto is_local_within = [&](const RangeReaders& readers, Duration latency_limit) {
     return !readers.empty() && readers[0]->get_tier() == PageTier::kDisk && get_latency(readers[0]) <= latency_limit;
   };
+  best_latency_ = {};
   RangeReaders readers;
   size_t copy_count = 0;
   for (CacheSource* source : sources_) {
@@ -49,7 +50,8 @@ RangeReader* CopySelector::select_reader(const PageRun& run, absl::FunctionRef<b
   const bool is_store_better =
       best_latency == Duration::max() ||
       (copy_count == 1 && readers[0]->get_tier() == PageTier::kPeer && best_latency > kSlowFactor * attempt_timeout_);
-  const Duration latency_limit = is_store_better ? Duration::zero() : kSlowFactor * best_latency;
+  if (!is_store_better) best_latency_ = best_latency;
+  const Duration latency_limit = kSlowFactor * best_latency_;
   const bool is_local = is_local_within(readers, latency_limit + local_margin);
   const auto is_fast = [&](const RangeReader* reader) {
     return is_local ? reader == readers[0] : get_latency(reader) <= latency_limit + kPeerMargin;
@@ -77,7 +79,8 @@ RangeReader* CopySelector::select_reader(const PageRun& run, absl::FunctionRef<b
 }
 
 Duration CopySelector::get_hedge_delay(Duration other_latency) const {
-  return std::max(kSlowFactor * other_latency, is_hedging_enabled_ ? min_hedge_delay_ : attempt_timeout_);
+  return std::max(kSlowFactor * std::max(other_latency, best_latency_),
+                  is_hedging_enabled_ ? min_hedge_delay_ : attempt_timeout_);
 }
 
 bool CopySelector::try_acquire_hedge(bool has_timed_out) {

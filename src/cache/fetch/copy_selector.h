@@ -38,6 +38,7 @@ class CopySelector {
   RequestBudget hedge_budget_;
   uint64_t local_read_count_ = 0;  // Of those that compared latencies.
   uint64_t probe_count_ = 0;
+  Duration best_latency_{};  // In the last call of select_reader(), so no other copy for that read is faster.
   Counter hedge_count_;
 };
 

@@ -9,11 +9,14 @@ void CopyTracker::set_live_bytes(PackId pack, uint32_t live_bytes, bool is_new) 
 }
 
 void CopyTracker::set_holder(PackId pack, HolderSlot slot, bool is_held) {
+  written_slots_.set(slot);
   edit_pack(pack, [&](PackCopies& copies) { copies.holders[slot] = is_held; });
 }
 
 void CopyTracker::replace_holdings(HolderSlot slot, std::span<const PackId> packs) {
-  const std::vector<PackId> old_packs = list_packs([&](const PackCopies& copies) { return copies.holders[slot]; });
+  std::vector<PackId> old_packs;
+  if (written_slots_[slot]) old_packs = list_packs([&](const PackCopies& copies) { return copies.holders[slot]; });
+  written_slots_[slot] = !packs.empty();
   std::vector<PackId> changed_packs;
   std::ranges::set_symmetric_difference(old_packs, packs, std::back_inserter(changed_packs));
   for (const PackId pack : changed_packs) edit_pack(pack, [&](PackCopies& copies) { copies.holders.flip(slot); });
@@ -30,9 +33,12 @@ std::vector<PackId> CopyTracker::list_packs(absl::FunctionRef<bool(const PackCop
 
 void CopyTracker::set_masks(Masks masks) {
   always_retained_ = always_retained_.value_or(masks_.retained) & masks.retained;
+  const HolderMask changed_slots = (masks.readable ^ masks_.readable) | (masks.retained ^ masks_.retained);
   masks_ = masks;
-  totals_ = {};
-  index_.visit_packs([&](PackId /*pack*/, const PackCopies& copies) { add_to_totals(copies, 1); });
+  if ((changed_slots & written_slots_).any()) {
+    totals_ = {};
+    index_.visit_packs([&](PackId /*pack*/, const PackCopies& copies) { add_to_totals(copies, 1); });
+  }
   publish_change();
 }
 

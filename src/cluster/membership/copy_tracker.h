@@ -30,7 +30,7 @@ class CopyTracker {
 
   void set_live_bytes(PackId pack, uint32_t live_bytes, bool is_new);
   void set_holder(PackId pack, HolderSlot slot, bool is_held);
-  // These three visit all packs. Lists are sorted.
+  // These three visit all packs, except for slots that hold none. Lists are sorted.
   void replace_holdings(HolderSlot slot, std::span<const PackId> packs);
   [[nodiscard]] std::vector<PackId> list_packs(absl::FunctionRef<bool(const PackCopies&)> predicate) const;
   // Every live pack that has no copy then counts as changed, because another member may have to fetch it.
@@ -63,6 +63,7 @@ class CopyTracker {
   HolderIndex& index_;
   Masks masks_;
   Totals totals_;
+  HolderMask written_slots_;  // The others hold no pack.
   std::atomic<double> readable_fraction_ = 0;
   std::vector<PackId> changed_packs_;
   // After set_masks(), the members that have been retained ever since the last call of take_changed_packs().

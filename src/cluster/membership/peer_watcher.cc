@@ -80,15 +80,16 @@ Task<Status> PeerWatcher::receive_updates(Peer& peer, MemberId id, PeerConnector
       co_return make_error(ErrorCode::kUnavailable, "cannot follow member {:016x}", update->member_id);
     }
     if (peer.holder_slot == 0) peer.holder_slot = allocate_holder_slot();
+    peer.finished_pack = update->finished_pack;
+    peer.is_filling = update->is_filling;
+    // Before the packs, because the state of a peer without any changes no sum.
+    if (std::exchange(peer.state, update->state) != update->state || is_first) record_contact(peer, true);
     if (is_first) {
       copies_.replace_holdings(peer.holder_slot, update->added.list_packs());
     } else {
       for (const PackId pack : update->added.list_packs()) copies_.set_holder(pack, peer.holder_slot, true);
     }
     for (const PackId pack : update->removed.list_packs()) copies_.set_holder(pack, peer.holder_slot, false);
-    peer.finished_pack = update->finished_pack;
-    peer.is_filling = update->is_filling;
-    if (std::exchange(peer.state, update->state) != update->state || is_first) record_contact(peer, true);
   }
 }
 

@@ -43,7 +43,6 @@ void SharedCache::start() {
   warm_.post([this] {
     warm_tasks_.spawn(publisher_.run());
     warm_tasks_.spawn(follow_placement());
-    warm_tasks_.spawn(follow_copies());
     warm_tasks_.spawn(measure_fill_rate());
   });
 }
@@ -56,7 +55,10 @@ Task<> SharedCache::follow_placement() {
     update_state();
     if (role_placement ? !role_placement->has_same_ownership(*watcher_.get_placement())
                        : has_members && watcher_.is_settled()) {
-      role_placement = watcher_.get_placement();
+      if (!std::exchange(role_placement, watcher_.get_placement())) {
+        copies_.take_changed_packs();
+        warm_tasks_.spawn(follow_copies());
+      }
       if (disk_) co_await disk_->update_all_roles();
       supplier_.enable_roles();
     }

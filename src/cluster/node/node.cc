@@ -53,6 +53,7 @@ PeerSource::Executors list_peer_executors(const NodeOptions& options, const Node
       environment.readers,
       {&environment.fetch, &environment.adoption, &environment.checkpoint, &environment.warm},
       environment.warm};
+  if (options.role == StartupRole::kCacheOnly) executors.readers.clear();
   // A primary reads the conditions of writes there.
   if (options.is_promotable()) executors.readers.push_back(&environment.control);
   return executors;

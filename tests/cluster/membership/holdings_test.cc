@@ -69,15 +69,15 @@ TEST_F(HoldingsTest, LargeZoneReplacesTheOnlyCopiesOfLostMembers) {
   create_database(kMemberCount);
   start_together(1, kMemberCount);
   wait_for_fills();
-  for (size_t index = kMemberCount - 7; index <= kMemberCount; ++index) get_node(index).crash();
+  for (size_t index = kMemberCount / 2 + 1; index <= kMemberCount; ++index) get_node(index).crash();
   run_for(2s);
   const int coverage_percent = get_status(0).disk.get_coverage_percent();
   EXPECT_LT(coverage_percent, 100);
-  for (size_t index = 1; index <= kMemberCount - 8; ++index) {
+  for (size_t index = 1; index <= kMemberCount / 2; ++index) {
     EXPECT_EQ(get_status(index).disk.get_coverage_percent(), coverage_percent) << index;
   }
   run_for(3s);
-  expect_full_coverage({0, 1, kMemberCount - 8});
+  expect_full_coverage({0, 1, kMemberCount / 2});
 }
 
 TEST_F(HoldingsTest, MemberOnAFullFileSystemAnnouncesItsRealCapacity) {
