@@ -6,8 +6,8 @@ target_link_libraries(fstore_cluster PUBLIC fstore_client fstore_node fstore_rou
 add_library(fstore_simulation STATIC checkpoint_auditor.cc database_model.cc fault_injector.cc history.cc
             history_checker.cc hot_row_client.cc request_generator.cc simulation.cc store_auditor.cc store_faults.cc
             router_fleet.cc slow_member_check.cc transfer_client.cc workload.cc
-            history_auditor.cc restore_check.cc)
-target_link_libraries(fstore_simulation PUBLIC fstore_cluster fstore_history)
+            backup_client.cc history_auditor.cc restore_check.cc)
+target_link_libraries(fstore_simulation PUBLIC fstore_cluster fstore_copy fstore_history fstore_purge)
 
 add_executable(fstore_simulator main.cc)
 target_link_libraries(fstore_simulator PRIVATE fstore_simulation CLI11::CLI11)

@@ -18,7 +18,8 @@ Result<std::set<std::string>> CheckpointAuditor::audit_root(const Root& root) {
   }
   for (const auto& [pack, usage] : catalog_.packs) keys.insert(get_pack_key(pack));
   for (const std::string& key : keys) FSTORE_RETURN_IF_ERROR(bucket_.get_object({key}));
-  FSTORE_RETURN_IF_ERROR(audit_tables());
+  FSTORE_RETURN_IF_ERROR(
+      audit_tables(root.origins.empty() ? root.checkpoint.point.position : root.origins.back().source_position));
 
   PackBytes traced_bytes;
   std::vector<Row> dropped_rows;
@@ -54,8 +55,7 @@ Status CheckpointAuditor::read_catalog(const Root& root, std::set<std::string>& 
   return {};
 }
 
-Status CheckpointAuditor::audit_tables() {
-  const Position position = catalog_.checkpoint.point.position;
+Status CheckpointAuditor::audit_tables(Position position) {
   if (position > model_.get_position()) return make_error(ErrorCode::kCorrupt, "it is ahead of the committed log");
   if (const size_t expected_count = model_.list_tables(position).size(); catalog_.tables.size() != expected_count) {
     return make_error(ErrorCode::kCorrupt, "it has {} tables, expected {}", catalog_.tables.size(), expected_count);

@@ -34,7 +34,7 @@ class CheckpointAuditor {
   };
 
   Status read_catalog(const Root& root, std::set<std::string>& keys);
-  Status audit_tables();
+  Status audit_tables(Position position);
   Result<TableTrace> trace_table(const CatalogEntry& entry, Position position);
   Result<DatabaseModel::Rows> trace_rows(const TableDescriptor& descriptor, PackBytes& pack_bytes);
   // Appends the rows of `subtree`, which point into the bucket's objects or `decompressed_pages_`.

@@ -6,6 +6,7 @@
 #include <boost/container_hash/hash.hpp>
 
 #include "runtime/base/coverage.h"
+#include "simulation/backup_client.h"
 #include "simulation/fault_injector.h"
 #include "simulation/history_checker.h"
 #include "simulation/restore_check.h"
@@ -25,6 +26,7 @@ constexpr size_t kMaxDegradedTakeoversPerNode = 8;  // Five of them bring its ti
 
 bool has_hot_rows(const ClusterOptions& options) { return options.seed % 4 == 0; }
 bool has_history(const ClusterOptions& options) { return options.seed % 3 == 0; }
+bool has_backups(const ClusterOptions& options) { return options.seed % 5 == 0; }
 
 ClusterOptions draw_cluster_options(Random& random) {
   using enum StartupRole;
@@ -179,6 +181,7 @@ class Simulation final : private BranchObserver {
     workload_.start_clients();
     if (has_hot_rows(options_)) workload_.start_hot_row_client();
     if (has_history(options_)) workload_.start_history_clients();
+    if (has_backups(options_)) backups_.start();
     TaskGroup upgrade;
     upgrade.spawn(raise_format(random_.draw_duration(10ms, 10s), random_.draw_duration(1ms, 50ms)));
     co_await sleep_for(random_.draw_chance(0.01) ? 40s : random_.draw_duration(2500ms, 8s));
@@ -188,7 +191,9 @@ class Simulation final : private BranchObserver {
     if (random_.draw_chance(0.05)) FSTORE_CO_RETURN_IF_ERROR(co_await commit_while_degraded());
     if (random_.draw_chance(0.05)) FSTORE_CO_RETURN_IF_ERROR(co_await checkpoint_despite_refused_uploads());
     if (random_.draw_chance(0.1)) co_await faults_.write_after_late_seal();
+    backups_.stop();
     FSTORE_CO_RETURN_IF_ERROR(co_await wait_for_recovery());
+    if (has_backups(options_)) FSTORE_CO_RETURN_IF_ERROR(co_await backups_.run_final_purge());
     if (!random_.draw_chance(0.15)) co_return Status();
     // The simulated retention is shorter than the time that it takes to detect a slow member. A real one is not.
     faults_.get_store_faults().add_window(
@@ -465,6 +470,7 @@ class Simulation final : private BranchObserver {
   StoreAuditor store_;
   Workload workload_;
   FaultInjector faults_;
+  BackupClient backups_{cluster_, store_, verdict_, options_.seed};
 };
 
 }  // namespace

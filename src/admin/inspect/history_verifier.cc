@@ -38,7 +38,7 @@ class HistoryVerifier {
     findings_ = {};
     catalog_ = {};
     FSTORE_CO_RETURN_IF_ERROR(co_await read_kept_catalog(root_.rewind_to(kept)));
-    FSTORE_CO_RETURN_IF_ERROR(co_await check_log(kept.checkpoint.point, end.point.position));
+    FSTORE_CO_RETURN_IF_ERROR(co_await check_log(kept.checkpoint.point, end.point.next_slot));
     erase_if(catalog_.packs, [&](const auto& entry) { return checked_packs_.contains(entry.first); });
     auto next_pack = catalog_.packs.begin();
     FSTORE_CO_RETURN_IF_ERROR(co_await run_concurrently(catalog_.packs.size(), options_.pack_concurrency,
@@ -83,9 +83,10 @@ class HistoryVerifier {
   }
 
   // It stops at the first damaged segment, as a restore would.
-  Task<Status> check_log(LogPoint start, Position end_position) {
+  Task<Status> check_log(LogPoint start, LogSlot end_slot) {
     LogSlot slot = start.next_slot;
-    const auto visit = [&](const Segment& segment) {
+    if (slot == end_slot) co_return Status();
+    const auto visit = [&](const Segment& segment) -> Status {
       slot = {segment.header.slot.term, segment.header.slot.sequence + 1};
       count_object(segment.bytes->size());
       for (const LogRecord& record : segment.records) {
@@ -94,10 +95,11 @@ class HistoryVerifier {
           catalog_.apply_manifest({.packs = decode_valid_value<std::vector<PackUsage>>(operation.value)});
         }
       }
-      return Status();
+      // A position as the target would leave out the empty segments after it.
+      return slot < end_slot ? Status() : make_error(ErrorCode::kPreconditionFailed, "the next checkpoint is reached");
     };
-    const Result<Position> position = co_await replay_log(store_, root_, start, {end_position}, visit);
-    if (position) co_return Status();
+    const Result<Position> position = co_await replay_log(store_, root_, start, {}, visit);
+    if (position || slot >= end_slot) co_return Status();
     if (!is_damage(position.error())) co_return tl::unexpected(position.error());
     findings_.add_problem(get_log_key(slot), position.error().message);
     co_return Status();

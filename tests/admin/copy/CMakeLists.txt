@@ -1,0 +1,1 @@
+fstore_add_test(copy fstore_cluster fstore_copy fstore_purge)

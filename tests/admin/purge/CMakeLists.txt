@@ -1,0 +1,1 @@
+fstore_add_test(purge fstore_cluster fstore_copy fstore_purge)

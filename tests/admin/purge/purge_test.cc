@@ -1,0 +1,138 @@
+#include "admin/purge/deletion_waiter.h"
+#include "cluster/node/cluster_fixture.h"
+#include "simulation/backup_tools.h"
+
+namespace fstore::simulation {
+namespace {
+
+using testing::IsEmpty;
+
+constexpr const char* kMarker = "erase-this";
+
+class PurgeTest : public ClusterFixture {
+ protected:
+  void SetUp() override {
+    options_.node.primary.checkpoint.pack_bytes = 64 * kKiB;
+    options_.node.min_retention = 1s;
+    start_cluster();
+    store_.emplace(get_bucket());
+    scope_.emplace(get_cluster().get_executor());
+  }
+
+  Future<Result<purge::RewriteSummary>> start_rewrite() {
+    const auto call_primary = [this](PurgeRequest request) {
+      return send_purge_request(get_cluster().find_primary(), std::move(request));
+    };
+    return tasks_.spawn(purge::rewrite_database(*store_, call_primary, purge_options_));
+  }
+  template <typename T>
+  T wait_for_value(const Future<Result<T>>& future) {
+    return get_cluster().get_scheduler().wait_for_future(future, 1h).value();
+  }
+  purge::Remainder wait_for_deletions(const purge::RewriteSummary& summary) {
+    return wait_for_value(tasks_.spawn(purge::wait_for_deletions(*store_, summary, purge_options_)));
+  }
+  purge::RewriteSummary run_purge() {
+    const purge::RewriteSummary summary = wait_for_value(start_rewrite());
+    EXPECT_THAT(wait_for_deletions(summary).keys, IsEmpty());
+    return summary;
+  }
+  // Pages are not compressed here.
+  std::vector<std::string> find_marked_keys() {
+    std::vector<std::string> keys = list_keys("");
+    std::erase_if(keys, [&](const auto& key) {
+      return get_bucket().get_object({key})->body->find(kMarker) == std::string::npos;
+    });
+    return keys;
+  }
+  // About 32 packs, each with a replaced leaf and too dense to be collected.
+  void write_table_with_garbage() {
+    fill_table("t", 10'000, 'a');
+    wait_for_merges();
+    fill_table("t", 33, 'b', 300);
+    for (size_t index = 0; index < 20; ++index) put_row(fmt::format("tail{}", index), std::string(20 * kKiB, 'c'));
+    wait_for_collection();
+  }
+
+  purge::RewriteOptions purge_options_;
+  std::optional<MemoryObjectStore> store_;
+  std::optional<Executor::Scope> scope_;
+  TaskGroup tasks_;
+};
+
+TEST_F(PurgeTest, CostFollowsTheScope) {
+  write_table_with_garbage();
+  commit_write({"TABLE.CREATE", "shop", "dropped"});
+  fill_table("shop", 2000, 'a');
+  commit_write({"ROW.PUT", "shop", make_key(1000), kMarker});
+  commit_write({"ROW.PUT", "dropped", kMarker, ""});
+  wait_for_merges();
+  commit_write({"ROW.DEL", "shop", make_key(1000)});
+  commit_write({"TABLE.DROP", "dropped"});
+
+  purge_options_.table_prefix.reset();
+  EXPECT_EQ(run_purge().rewritten_pack_count, 1);
+  EXPECT_EQ(find_marked_keys().size(), 1);
+  purge_options_.table_prefix = "shop";
+  EXPECT_EQ(run_purge().rewritten_pack_count, 1);
+  EXPECT_THAT(find_marked_keys(), IsEmpty());
+  purge_options_.table_prefix = "";
+  EXPECT_GT(run_purge().rewritten_pack_count, 25);
+  EXPECT_LE(run_purge().rewritten_pack_count, 2);
+}
+
+TEST_F(PurgeTest, ObeysItsRateAndContinuesAfterAFailover) {
+  put_row(make_key(9000) + kMarker, "");
+  write_table_with_garbage();
+  commit_write({"ROW.DEL", "t", make_key(9000) + kMarker});
+  const std::vector<std::string> expected = scan_table(0, "t");
+  purge_options_.bytes_per_second = 100 * kKiB;
+  const auto rewrite = start_rewrite();
+  run_for(15s);
+  ASSERT_FALSE(rewrite.is_ready());
+  ASSERT_GT(get_branch_count("pack rewritten for a purge"), 10);
+  get_node(0).crash();
+  EXPECT_THAT(wait_for_deletions(wait_for_value(rewrite)).keys, IsEmpty());
+  EXPECT_THAT(find_marked_keys(), IsEmpty());
+  EXPECT_EQ(scan_table(2, "t"), expected);
+}
+
+TEST_F(PurgeTest, FinishesOnATableThatGetsARunInEveryCheckpoint) {
+  put_row(kMarker, "");
+  fill_table("t", 10'000, 'a');
+  wait_for_merges();
+  commit_write({"ROW.DEL", "t", kMarker});
+  const auto rewrite = start_rewrite();
+  for (size_t index = 0; !rewrite.is_ready(); ++index) {
+    ASSERT_LT(index, 200);
+    put_row(make_key(index * 47), "new");
+    run_for(100ms);
+  }
+  wait_for_deletions(wait_for_value(rewrite));
+  EXPECT_THAT(find_marked_keys(), IsEmpty());
+}
+
+TEST_F(PurgeTest, NamesTheExportThatHoldsThePacks) {
+  put_row("key", kMarker);
+  const Response lease = run_command(0, {"EXPORT.BEGIN"});
+  wait_for_checkpoint();
+  commit_write({"TABLE.TRUNCATE", "t"});
+  purge_options_.timeout = 20s;
+  const purge::Remainder remainder = wait_for_deletions(wait_for_value(start_rewrite()));
+  EXPECT_THAT(remainder.exports, testing::ElementsAre(lease.value.elements[1].integer));
+  EXPECT_EQ(remainder.keys.size(), 1);
+  EXPECT_EQ(remainder.keys, find_marked_keys());
+}
+
+TEST_F(PurgeTest, FailsIfADamagedPackCannotBeRewritten) {
+  write_table_with_garbage();
+  const std::string key = list_keys("packs/")[5];
+  ASSERT_TRUE(get_bucket().put_object({key, share_bytes("x" + get_bucket().get_object({key})->body->substr(1))}));
+  purge_options_.timeout = 20s;
+  const auto result = get_cluster().get_scheduler().wait_for_future(start_rewrite());
+  ASSERT_FALSE(result);
+  EXPECT_THAT(result.error().message, testing::HasSubstr(key));
+}
+
+}  // namespace
+}  // namespace fstore::simulation
