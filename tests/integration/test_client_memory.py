@@ -236,6 +236,9 @@ def build_hostile_requests(large_row_count):
         *([command, value * 3] for command in ("ECHO", "PING", "AUTH", "SELECT", "UNKNOWN", "IDENTIFY")),
         ["HELLO", 3, "AUTH", value, value],
         ["CLIENT", "SETNAME", value],
+        ["SENTINEL", "MASTER", value],
+        *([command, *(f"{index:*>64}" for index in range(32))] for command in ("SUBSCRIBE", "PSUBSCRIBE")),
+        *([command, value] for command in ("UNSUBSCRIBE", "PUNSUBSCRIBE")),
         ["COMMAND", "DOCS", *["ROW.GET"] * 1000],
     ]
     short_commands = b"IMPORT.BEGIN LEASE 1,IMPORT.RENEW 1,IMPORT.ABORT 1,EXPORT.BEGIN LEASE 1,EXPORT.RENEW 1,"
