@@ -73,3 +73,12 @@ A connection and one read from PHP, through a router on profile `s3`. Medians of
 Four clients with a connection for every three reads, and no retry, made 29,400 reads through a rolling restart of three nodes, and none
 failed. With `--drain-period 0` the test fails. The example checks `/readyz`, because `PING` and `role:master` do not show that a node
 drains. In TCP mode HAProxy cannot move a connection between requests, so one that outlasts the drain period is closed by the node.
+
+## Stores
+
+The short form of the fault scenarios, on a 32-core machine at a load average of about 50. The 59 skipped ones need the page store.
+
+| Store | Passed | Time |
+| --- | --- | --- |
+| MinIO, four workers | 67 of 67 | 226 s |
+| SeaweedFS 4.18, three workers | 67 of 67 | 1,155 s, so it is not a default stage |

@@ -23,10 +23,10 @@ final class Session
             // AFTER, even AFTER 0, saves the request to the store that a connection's first read otherwise takes.
             $reply = $this->executePipeline([...$command, 'AFTER', $this->position]);
         } catch (RedisException $error) {
-            if (!str_starts_with($error->getMessage(), 'BEHIND')) {
+            if (!preg_match('/^(BEHIND|DIVERGED) /', $error->getMessage())) {
                 throw $error;
             }
-            // The position may be one of another database. BARRIER is monotonic without one.
+            // The position may be that of another database, or lost in a restore. BARRIER is monotonic without one.
             $reply = $this->executePipeline([...$command, 'BARRIER']);
         }
         [$this->position, , $result] = $reply;

@@ -5,10 +5,13 @@ from pathlib import Path
 
 import pytest
 
+import fstore
 from harness.ports import LOOPBACK, format_address, is_listening
 from harness.process import Process, run_program
 from harness.requirements import require_program
 from harness.router import start_router
+from harness.store import format_store_url
+from harness.transfer import run_successfully
 from harness.waiting import TIMEOUT_S, wait_until
 
 DIRECTORY = Path(__file__).parent
@@ -71,6 +74,18 @@ def test_example_needs_no_store_request_and_never_goes_backward(cluster):
     visitor = Browser("position=999999999")
     assert visitor.send_request("GET", start_shop(cluster, start_router(cluster))) == ["0 in stock"]
     assert visitor.cookie == buyer.cookie
+
+
+def test_position_that_a_copy_lacks_is_dropped_by_the_example_and_raised_in_python(cluster):
+    writer = cluster.start_primary().connect()
+    writer.call_transaction(["TABLE.CREATE", "kiosk:stock"], ["ROW.PUT", "kiosk:stock", "kettle", 5])
+    copy_url = format_store_url(cluster.store_port) + "-copy"
+    run_successfully(cluster, "copy", to=copy_url)
+    lost_position = writer.write("ROW.PUT", "kiosk:stock", "kettle", 4)
+    restored = cluster.start_primary(store=copy_url)
+    assert Browser(f"position={lost_position}").send_request("GET", start_shop(cluster, restored)) == ["5 in stock"]
+    with fstore.Client([restored.address]) as client, pytest.raises(fstore.DivergedError):
+        client.create_session(str(lost_position)).get("kiosk:stock", "kettle")
 
 
 def test_session_discards_a_reply_that_arrives_after_its_timeout(cluster):

@@ -5,6 +5,7 @@ from fstore.commands import Data, Row
 from fstore.errors import (
     AuthenticationError,
     ConflictError,
+    DivergedError,
     Error,
     IndeterminateError,
     NoPermissionError,
@@ -22,6 +23,7 @@ __all__ = [
     "Client",
     "ConflictError",
     "Data",
+    "DivergedError",
     "Error",
     "IndeterminateError",
     "NoPermissionError",

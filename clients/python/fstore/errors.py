@@ -41,6 +41,10 @@ class SnapshotLostError(Error):
     """The snapshot has expired or ended, or its connection has broken."""
 
 
+class DivergedError(Error):
+    """The session has seen a write that this copy of the database lacks. Only a new session can read."""
+
+
 class AuthenticationError(Error):
     """A node rejected the credentials, or its certificate failed verification."""
 
@@ -64,6 +68,7 @@ class DisconnectedError(UnavailableError):
 ERRORS_BY_CODE: dict[str, type[Error]] = {
     "BEHIND": RefusalError,
     "CONFLICT": ConflictError,
+    "DIVERGED": DivergedError,
     "EXISTS": TableExistsError,
     "EXPIRED": SnapshotLostError,
     "INDETERMINATE": IndeterminateError,
