@@ -18,6 +18,7 @@ from bench.peers.machine import MeasurementError, print_progress
 from bench.peers.system import Metrics, run_command
 
 from .arguments import parse_arguments
+from .backup import run_backup
 from .capacity import find_capacity
 from .overload import run_overload
 from .scenarios import Phases, run_comparison, run_restart, run_steady_state
@@ -107,6 +108,8 @@ def run_scenario(arguments: argparse.Namespace, system: System) -> Phases:
             raise MeasurementError(f"the warm-up failed a check; see {report['report_path']}")
     if arguments.scenario == "overload":
         return run_overload(system, arguments.phases)
+    if arguments.scenario == "backup":
+        return run_backup(system)
     if arguments.scenario == "capacity":
         return find_capacity(system, arguments.first_rate, arguments.max_rate)
     if arguments.scenario == "steady":

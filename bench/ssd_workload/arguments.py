@@ -21,6 +21,7 @@ DEFAULTS: dict[str, dict[str, object]] = {
     "capacity": {"systems": ["null", "fstore"], "value_formats": ["json"], "rounds": 3, "seconds": 10},
     "steady": {"systems": ["fstore"], "value_formats": ["json"], "rounds": 1, "seconds": 1800},
     "overload": {"systems": ["fstore"], "value_formats": ["json"], "rounds": 1, "seconds": 30},
+    "backup": {"systems": ["fstore"], "value_formats": ["json"], "rounds": 3, "seconds": 30},
     "restart": {"systems": ["fstore"], "value_formats": ["json"], "rounds": 3, "seconds": 15},
 }
 
@@ -56,7 +57,7 @@ def add_options(parser: argparse.ArgumentParser, scenario: str) -> None:
         add_option("--max-rate", 1_000_000, "reads/s at which it ends")
     elif scenario == "steady":
         add_option("--interval-seconds", 60, "time between reports")
-    else:
+    elif scenario == "restart":
         add_option("--signal", "KILL", "how the follower is stopped", choices=["KILL", "TERM"])
         parser.add_argument("--empty-disk", action="store_true", help="restart with an empty disk cache")
     add_option("--generator", PROGRAM_DIRECTORY / "fstore", "the binary for the generator, page store and null server")
@@ -84,7 +85,7 @@ def add_options(parser: argparse.ArgumentParser, scenario: str) -> None:
     )
     output_directory = PROJECT_DIRECTORY / time.strftime("data/ssd-%Y%m%d-%H%M%S")
     add_option("--output-directory", output_directory, "for the logs and results.json")
-    add_option("--base-port", 7700, "first of three consecutive ports")
+    add_option("--base-port", 7700, "first of four consecutive ports")
     lifetime = parser.add_mutually_exclusive_group()
     lifetime.add_argument("--keep-data", action="store_true", help="keep the loaded data, and reuse what was kept")
     lifetime.add_argument("--reload", action="store_true", help="delete a system's data after each of its rounds")
@@ -108,6 +109,7 @@ def parse_arguments(description: str) -> argparse.Namespace:
         "capacity": "find the highest rates at which the median second's p99 is below 5 ms, alternately",
         "steady": "measure every interval of a long run",
         "overload": "let one tenant flood each resource in turn, and measure the others",
+        "backup": "run copies, and then purges, under load",
         "restart": "restart the follower under load",
     }.items():
         add_options(scenarios.add_parser(name, help=purpose, description=purpose), name)
