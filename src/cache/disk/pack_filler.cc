@@ -29,6 +29,8 @@ constexpr Duration kMinBackfillPause = 10ms;
 constexpr Duration kMaxRetryDelay = 30s;
 // If the store withholds more than one pack and than this fraction of the disk's packs, that is an outage.
 constexpr uint64_t kOutageDivisor = 8;
+// After a short restart a disk lacks less than this fraction: the last checkpoints, which nearly every read needs.
+constexpr uint64_t kCatchUpDivisor = 64;
 
 }  // namespace
 
@@ -47,6 +49,9 @@ Task<> PackFiller::run() {
   while (!tracker_.has_catalog()) co_await changed_.wait();
   tracker_.release_packs([](PackId, const PackState& state) { return state.use == Use::kUnknown; });
   while (!supplier_.has_roles()) co_await changed_.wait();
+  const PackIndex::Totals& totals = index_.get_totals();
+  is_catching_up_ =
+      totals.unfilled_bytes <= std::min<uint64_t>(options_.buffer_bytes, totals.stored_bytes / kCatchUpDivisor);
   while (true) {
     const uint64_t generation = changed_.get_generation();
     while (tracker_.remove_released_pack(get_current_time() - options_.release_delay)) {
@@ -55,6 +60,7 @@ Task<> PackFiller::run() {
     if (file_.is_file_system_full()) co_await file_.retry_growth();
     if (get_current_time() >= next_ranking_time_) rank_packs();
     co_await start_fills();
+    is_catching_up_ = is_catching_up_ && has_candidates();
     const bool is_blocked = backfill_retry_.delay >= kMinRetryDelay;
     const bool has_work = (has_candidates() && !is_blocked) || backfill_count_ > 0;
     const bool is_ranking_current = next_ranking_time_ == ranking_time_ + kMaxRankingInterval;
@@ -204,7 +210,7 @@ bool PackFiller::can_start_fill(uint32_t byte_count, const Backfills* backfills)
 
 // Returns false if there is no space for the pack.
 Task<bool> PackFiller::start_fill(RankedPack candidate, Backfills* backfills) {
-  PackFetch fetch{candidate.pack, candidate.state.total_bytes, backfills == nullptr};
+  PackFetch fetch{candidate.pack, candidate.state.total_bytes, backfills == nullptr || is_catching_up_};
   if (candidate.state.is_damaged) {
     // The store's copy may be damaged too.
     retries_[fetch.pack].postpone(kMinRetryDelay);

@@ -89,6 +89,7 @@ class PackFiller {
   PackRanking ranking_{index_, supplier_};
 
   TimePoint checkpoint_time_ = kDistantPast;
+  bool is_catching_up_ = false;  // The first backfills are urgent.
   std::optional<Error> new_pack_error_;
   std::map<PackId, Retry> retries_;
   Retry backfill_retry_;  // After a failed copy, backfills run one at a time until any copy succeeds.

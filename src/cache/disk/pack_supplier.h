@@ -16,7 +16,7 @@ enum class PackRole : uint8_t {
 struct PackFetch {
   PackId pack = 0;
   uint32_t byte_count = 0;       // Without the trailer.
-  bool is_urgent = false;        // An adoption waits for it.
+  bool is_urgent = false;        // An adoption or most reads wait for it.
   bool needs_store = false;      // A copy with a correct trailer had a damaged page.
   bool yields_to_reads = false;  // Clients are waiting for pages on the same link.
   TimePoint checkpoint_time;     // When the newest checkpoint reached this disk.

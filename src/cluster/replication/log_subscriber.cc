@@ -14,6 +14,7 @@ constexpr Duration kReconnectDelay = 50ms;
 // Each attempt makes the primary of another database write an object.
 constexpr Duration kMaxForeignReconnectDelay = 30s;
 constexpr size_t kMaxUnsentBytes = 64 * kKiB;
+constexpr size_t kMaxPendingBytes = 32 * kMiB;
 
 }  // namespace
 
@@ -115,17 +116,30 @@ void LogSubscriber::reject_primary(Stream& stream) {
 }
 
 Task<Status> LogSubscriber::handle_bytes(Stream& stream, SharedBytes bytes) {
-  if (has_object_type(*bytes, Segment::kType)) {
-    if (!stream.is_verified) co_return Status();
-    Status status = co_await apply_committed_segment(replica_, bytes);
-    if (has_error_code(status, ErrorCode::kPreconditionFailed)) record_rare_branch("gap in the replication stream");
-    co_return status;
+  const bool is_segment = has_object_type(*bytes, Segment::kType);
+  if (is_segment && stream.is_verified) {
+    stream.pending_bytes += bytes->size();
+    stream.pending_segments.push_back(bytes);
   }
+  FSTORE_CO_RETURN_IF_ERROR(co_await apply_pending_segments(stream));
+  if (is_segment) co_return Status();
   if (has_object_type(*bytes, Root::kType)) {
     if (!stream.is_verified) co_return Status();
     co_return decode_object<Root>(*bytes).map([&](const Root& root) { replica_.roots.observe_root(root); });
   }
   co_return PrimaryMessages::dispatch_message(*bytes, [&](const auto& message) { handle_message(stream, message); });
+}
+
+// A starting node receives the log while it loads the catalog.
+Task<Status> LogSubscriber::apply_pending_segments(Stream& stream) {
+  if (replica_.engine.get_snapshot() == nullptr && stream.pending_bytes <= kMaxPendingBytes) co_return Status();
+  stream.pending_bytes = 0;
+  for (SharedBytes& bytes : std::exchange(stream.pending_segments, {})) {
+    const Status status = co_await apply_committed_segment(replica_, std::move(bytes));
+    if (has_error_code(status, ErrorCode::kPreconditionFailed)) record_rare_branch("gap in the replication stream");
+    FSTORE_CO_RETURN_IF_ERROR(status);
+  }
+  co_return Status();
 }
 
 // An unverified primary's reports only decide when to take over, which is safe at any time.

@@ -46,6 +46,8 @@ class LogSubscriber {
     Hello primary;
     bool is_verified = false;
     bool is_foreign = false;
+    std::vector<SharedBytes> pending_segments;
+    size_t pending_bytes = 0;
     std::optional<Promise<ChallengeResponse>> challenge_response;
     std::unique_ptr<CoordinatorClient, DetachCoordinator> membership;  // Set once it is verified.
     TaskGroup verification;
@@ -57,6 +59,7 @@ class LogSubscriber {
   Task<> verify_primary(Stream& stream);
   void reject_primary(Stream& stream);
   Task<Status> handle_bytes(Stream& stream, SharedBytes bytes);
+  Task<Status> apply_pending_segments(Stream& stream);
   void handle_message(Stream& stream, const Heartbeat& heartbeat);
   void handle_message(Stream& stream, const ProbeReply& reply);
   void handle_message(Stream& stream, const StalledUpload& upload);
