@@ -127,6 +127,37 @@ def test_dropped_merchant_is_found_and_restored(cluster):
     assert (len(changes), len({position for position, _, _ in changes})) == (4, 1)
 
 
+def test_skip_transient_omits_only_intervals_without_a_lasting_change(cluster, tmp_path):
+    client = start_primary(cluster).connect()
+    transient_position = client.write("TABLE.CREATE", "a:transient")
+    client.write("TABLE.DROP", "a:transient")
+    lasting_position = client.write("TABLE.CREATE", "b:lasting")
+    run_successfully(cluster, "import", write_shuffled_file(tmp_path / "input", generate_tables("c:", [1])))
+    wait_until(lambda: len(get_history(cluster)["checkpoints"]) == 2, "the import's checkpoint is kept")
+    recent_change = (client.write("TABLE.CREATE", "a:recent"), "create", "a:recent")
+    assert list_changes(cluster, prefix="a:")[::2] == [recent_change, (transient_position, "create", "a:transient")]
+    assert list_changes(cluster, prefix="a:", skip_transient=True) == [recent_change]
+    assert list_changes(cluster, prefix="b:", skip_transient=True) == [(lasting_position, "create", "b:lasting")]
+
+
+@pytest.mark.page_store
+def test_replay_survives_corrupt_replies_and_fails_on_a_lost_segment(cluster):
+    primary = start_primary(cluster)
+    client = primary.connect()
+    client.write("TABLE.CREATE", "t")
+    rows = {b"key%d" % index: b"%d" % index for index in range(100)}
+    position = max(client.write("ROW.PUT", "t", *row) for row in rows.items())
+    primary.wait_for_checkpoint(position)
+    rule = {"probability": 0.1, "methods": ["GET"], "key_contains": "log/"}
+    cluster.page_store.set_faults(rule | {"fault": "corrupt_body"}, rule | {"fault": "status_503"})
+    assert export_tables(cluster, position=position) == {b"t": rows}
+    cluster.page_store.set_faults()
+    lost_key = sorted(cluster.store.list_objects("log/"))[50]
+    cluster.store.delete_object(lost_key)
+    assert_failure(cluster, lost_key, "restore", position=position, replace=True)
+    assert read_tables(client) == {b"t": rows}
+
+
 def test_invalid_requests_name_the_cause(cluster):
     client = start_primary(cluster).connect()
     position = write_tables(client, {b"a:t": {b"k": b"v"}})

@@ -9,6 +9,7 @@ from fixtures.contents import describe_rows
 from harness.client import LATEST
 from harness.process import run_program
 from harness.store import format_store_url
+from harness.transfer import run_successfully
 
 FIXTURES_DIRECTORY = Path(__file__).parents[1] / "fixtures"
 
@@ -34,7 +35,7 @@ def verify_store(cluster):
 
 
 @pytest.mark.sanitizer
-@pytest.mark.parametrize("version", ["format-1", "format-2"])
+@pytest.mark.parametrize("version", ["format-1", "format-2", "format-3"])
 def test_stored_database_opens_whole(cluster, version):
     contents = json.loads((FIXTURES_DIRECTORY / version / "contents.json").read_text())
     objects_directory = FIXTURES_DIRECTORY / version / "objects"
@@ -57,3 +58,7 @@ def test_stored_database_opens_whole(cluster, version):
     for node in [follower, cluster.start_follower()]:
         check_contents(node, contents)
     verify_store(cluster)
+
+    if past := contents.get("past"):
+        run_successfully(cluster, "restore", position=past["position"], replace=True)
+        check_contents(follower, past | {"deleted_rows": []})

@@ -10,7 +10,7 @@
 #include "admin/client/node_verifier.h"
 #include "runtime/base/backoff.h"
 #include "runtime/client/connector.h"
-#include "storage/format/root.h"
+#include "storage/metadata/history_reader.h"
 #include "storage/object_store/s3_client.h"
 
 namespace fstore {
@@ -48,6 +48,7 @@ class DatabaseClient {
   [[nodiscard]] const std::string& get_store_url() const { return options_.store.url; }
   [[nodiscard]] const client::Connector& get_connector() const { return options_.connector; }
   [[nodiscard]] Duration get_retry_timeout() const { return options_.retry_timeout; }
+  [[nodiscard]] RetryLimit get_retry_limit() const { return {options_.retry_timeout, &is_interrupted_}; }
   [[nodiscard]] Status check_interrupt() const;
 
   template <typename T>

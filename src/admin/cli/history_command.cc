@@ -148,6 +148,10 @@ void add_history_command(CLI::App& app, int& exit_code) {
       command.add_option("--prefix", query.prefix, "List the schema changes of these tables instead, newest first"),
       add_time_option(command, "--since", query.since_ms, "List only the schema changes from this time on"),
       add_time_option(command, "--until", query.until_ms, "List only the schema changes up to this time"));
+  command
+      .add_flag("--skip-transient", query.skips_transient_changes,
+                "Read the log only between kept checkpoints whose tables differ; much faster")
+      ->needs("--prefix");
   command.add_flag("--json", arguments->prints_json, "Print JSON; one line for each schema change");
   command.footer(R"(Examples:
   fstore history --store http://127.0.0.1:7400/fstore

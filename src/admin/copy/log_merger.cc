@@ -40,8 +40,8 @@ Status merge_log(DatabaseClient& source, const Root& root, const HistoryTarget& 
     progress.add_bytes(segment.bytes->size());
     return check_progress();
   };
-  const Result<Position> position =
-      source.run_task(replay_log(source.get_store(), root, catalog.checkpoint.point, target, apply_segment));
+  const Result<Position> position = source.run_task(
+      replay_log(source.get_store(), root, catalog.checkpoint.point, target, apply_segment, source.get_retry_limit()));
   FSTORE_RETURN_IF_ERROR(position);
   catalog.checkpoint.point.position = *position;
 

@@ -4,6 +4,7 @@
 
 #include "admin/bulk_load/progress_log.h"
 #include "storage/metadata/history_reader.h"
+#include "storage/metadata/stored_objects.h"
 
 namespace fstore {
 namespace {
@@ -23,6 +24,19 @@ void append_changes(const Segment& segment, const TableChangeQuery& query, std::
   }
 }
 
+using TableNameList = std::vector<std::pair<TableId, std::string>>;
+
+// Returns nothing if the catalog cannot be read.
+std::optional<TableNameList> list_tables(DatabaseClient& database, const Root& root, const std::string& prefix) {
+  const Result<Catalog> catalog = database.run_task(read_catalog(database.get_store(), root));
+  if (!catalog) return std::nullopt;
+  TableNameList tables;
+  for (const auto& [id, entry] : catalog->tables) {
+    if (entry.name.starts_with(prefix)) tables.emplace_back(id, entry.name);
+  }
+  return tables;
+}
+
 }  // namespace
 
 Status visit_table_changes(DatabaseClient& database, const TableChangeQuery& query,
@@ -33,10 +47,16 @@ Status visit_table_changes(DatabaseClient& database, const TableChangeQuery& que
   ProgressLog progress("searching the log", 0);
   const std::vector<KeptCheckpoint>& checkpoints = root->history.checkpoints;
   std::optional<LogPoint> end;
+  std::optional<TableNameList> end_tables;
   for (auto kept = checkpoints.rbegin(); kept != checkpoints.rend(); ++kept) {
     if (kept->is_retired()) continue;
     const LogPoint& start = kept->checkpoint.point;
-    if ((!end || end->schema_epoch != start.schema_epoch) && kept->time_ms <= query.until_ms.value_or(UINT64_MAX)) {
+    const bool may_have_changes =
+        (!end || end->schema_epoch != start.schema_epoch) && kept->time_ms <= query.until_ms.value_or(UINT64_MAX);
+    std::optional<TableNameList> tables;
+    if (may_have_changes && query.skips_transient_changes)
+      tables = list_tables(database, root->rewind_to(*kept), query.prefix);
+    if (may_have_changes && (!tables || tables != end_tables)) {
       std::vector<TableChange> changes;
       const auto search_segment = [&](const Segment& segment) {
         append_changes(segment, query, changes);
@@ -44,8 +64,8 @@ Status visit_table_changes(DatabaseClient& database, const TableChangeQuery& que
         return database.check_interrupt();
       };
       const HistoryTarget target{end ? std::optional(end->position) : std::nullopt, query.until_ms};
-      const Result<Position> position =
-          database.run_task(replay_log(database.get_store(), *root, start, target, search_segment));
+      const Result<Position> position = database.run_task(
+          replay_log(database.get_store(), *root, start, target, search_segment, database.get_retry_limit()));
       if (has_error_code(position, ErrorCode::kNotFound)) {
         const Result<Root> later_root = database.read_root();
         if (later_root && start.next_slot < later_root->get_oldest_log_slot()) return {};  // The rest has expired.
@@ -55,6 +75,7 @@ Status visit_table_changes(DatabaseClient& database, const TableChangeQuery& que
     }
     if (kept->time_ms < query.since_ms) break;
     end = start;
+    end_tables = std::move(tables);
   }
   return {};
 }

@@ -19,6 +19,7 @@ struct TableChangeQuery {
   std::string prefix;  // Of either name.
   std::optional<uint64_t> since_ms;
   std::optional<uint64_t> until_ms;
+  bool skips_transient_changes = false;  // Skips the log between kept checkpoints that have the same tables.
 };
 
 // Passes the history's schema changes to `visit`, newest first. It reads the log between two kept checkpoints at a

@@ -44,9 +44,9 @@ Status TableSource::replay_log() {
                               progress.add_bytes(segment.bytes->size());
                               return check_lease();
                             }};
-  Result<PastTables> state =
-      database_.run_task(replay_tables(database_.get_store(), pinned_->get_root(), std::move(pinned_->get_catalog()),
-                                       options_.target, options_.prefix, std::move(callbacks)));
+  Result<PastTables> state = database_.run_task(
+      replay_tables(database_.get_store(), pinned_->get_root(), std::move(pinned_->get_catalog()), options_.target,
+                    options_.prefix, std::move(callbacks), database_.get_retry_limit()));
   FSTORE_RETURN_IF_ERROR(state);
   state_ = std::move(*state);
   boost::unordered_flat_map<TableId, TableDescriptor*> descriptors;

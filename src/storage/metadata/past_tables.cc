@@ -43,33 +43,17 @@ class TableReplay {
   }
 
   Status apply_operation(const Operation& operation) {
-    using enum OperationType;
     const TableId table = operation.table;
-    switch (operation.type) {
-      case kPutRow:
-      case kDeleteRow:
-        if (selected_tables_.contains(table)) return callbacks_.visit_row(operation);
-        skipped_tables_.insert(table);
-        break;
-      case kCreateTable:
-        update_selection(catalog_.tables[table] = {table, std::string(operation.key)});
-        break;
-      case kAttachTable:
-        update_selection(
-            catalog_.tables[table] = {table, std::string(operation.key), {decode_valid_value<Tree>(operation.value)}});
-        break;
-      case kRenameTable:
-        catalog_.tables.at(table).name = operation.value;
-        update_selection(catalog_.tables.at(table));
-        break;
-      case kDropTable:
-        catalog_.tables.erase(table);
-        selected_tables_.erase(table);
-        skipped_tables_.erase(table);
-        break;
-      case kAttachPacks:
-      case kSetLease:
-        break;
+    if (!operation.changes_schema()) {
+      if (selected_tables_.contains(table)) return callbacks_.visit_row(operation);
+      skipped_tables_.insert(table);
+    } else if (operation.type == OperationType::kDropTable) {
+      catalog_.tables.erase(table);
+      selected_tables_.erase(table);
+      skipped_tables_.erase(table);
+    } else if (operation.type <= OperationType::kAttachTable) {
+      catalog_.apply_table_change(operation);
+      update_selection(catalog_.tables.at(table));
     }
     return {};
   }
