@@ -1,7 +1,7 @@
 // The messages by which a member tells each peer which packs it holds. They have a connection of their own, so a node
 // counts on a copy exactly while it can reach the holder, and needs no primary for that.
 //
-//   subscriber: PeerMessageType::kHoldingsSubscription                        DamagedPackReport ...
+//   subscriber: PeerMessageType::kHoldingsSubscription                        DamagedPackReport, UpdateInterval ...
 //   member:                                             HoldingsUpdate ...
 #pragma once
 
@@ -15,7 +15,7 @@
 
 namespace fstore {
 
-// An update is sent at least this often.
+// An update is sent at least this often, unless the subscriber has sent an UpdateInterval.
 inline constexpr Duration kHoldingsInterval = 400ms;
 
 // Sorted ids as differences, which are encoded in a byte or two.
@@ -62,6 +62,14 @@ struct DamagedPackReport {
   PackId pack = 0;
 
   static void visit_fields(auto& self, auto& archive) { archive(self.pack); }
+};
+
+// A subscriber that serves no reads asks for fewer updates. It needs none for a change of `finished_pack` alone.
+struct UpdateInterval {
+  static constexpr MessageType kType = MessageType::kUpdateInterval;
+  uint32_t interval_ms = 0;
+
+  static void visit_fields(auto& self, auto& archive) { archive(self.interval_ms); }
 };
 
 }  // namespace fstore

@@ -7,8 +7,8 @@
 namespace fstore {
 namespace {
 
-// Changes within this time share an update.
-constexpr Duration kMinUpdateInterval = 20ms;
+// Changes within this fraction of the interval share an update.
+constexpr int kMaxUpdatesPerInterval = 20;
 
 }  // namespace
 
@@ -43,24 +43,32 @@ void HoldingsPublisher::set_progress(const MemberProgress& progress) {
 }
 
 Task<Status> HoldingsPublisher::serve_subscriber(Channel& channel) {
+  Duration interval = kHoldingsInterval;
+  const auto handle_message = [&]<typename Message>(const Message& message) {
+    if constexpr (std::same_as<Message, UpdateInterval>) {
+      interval = std::max<Duration>(message.interval_ms * 1ms, kHoldingsInterval);
+    } else {
+      handle_damage_(message.pack);
+    }
+  };
   TaskGroup sender;
-  sender.spawn(send_updates(channel));
+  sender.spawn(send_updates(channel, interval));
   while (true) {
     const Result<SharedBytes> message = co_await channel.receive_message(Duration::max());
     FSTORE_CO_RETURN_IF_ERROR(message);
-    FSTORE_CO_RETURN_IF_ERROR(MessageSet<DamagedPackReport>::dispatch_message(
-        **message, [&](const DamagedPackReport& report) { handle_damage_(report.pack); }));
+    FSTORE_CO_RETURN_IF_ERROR(
+        (MessageSet<DamagedPackReport, UpdateInterval>::dispatch_message(**message, handle_message)));
   }
 }
 
-Task<> HoldingsPublisher::send_updates(Channel& channel) {
+Task<> HoldingsPublisher::send_updates(Channel& channel, const Duration& interval) {
   const auto unsent = subscribers_.emplace(subscribers_.end());
   const absl::Cleanup unsubscribe = [&] { subscribers_.erase(unsent); };
   std::vector<PackId> added =
       copies_.list_packs([](const PackCopies& copies) { return copies.holders[CopyTracker::kOwnSlot]; });
   while (true) {
-    const uint64_t generation = changed_.get_generation();
-    const TimePoint next_update_time = get_current_time() + kHoldingsInterval;
+    MemberProgress sent_progress = progress_;
+    const TimePoint next_update_time = get_current_time() + interval;
     if (channel.get_unsent_bytes() == 0) {
       std::vector<PackId> removed;
       for (const auto& [pack, is_held] : std::exchange(*unsent, {})) (is_held ? added : removed).push_back(pack);
@@ -68,8 +76,12 @@ Task<> HoldingsPublisher::send_updates(Channel& channel) {
       channel.send_message(encode_message(HoldingsUpdate{progress_, PackIdList::from_sorted(std::exchange(added, {})),
                                                          PackIdList::from_sorted(std::move(removed))}));
     }
-    co_await sleep_for(kMinUpdateInterval);
-    co_await changed_.wait_for_change(generation, next_update_time);
+    co_await sleep_for(interval / kMaxUpdatesPerInterval);
+    while (unsent->empty() && get_current_time() < next_update_time) {
+      if (interval > kHoldingsInterval) sent_progress.finished_pack = progress_.finished_pack;
+      if (sent_progress != progress_) break;
+      co_await changed_.wait(next_update_time);
+    }
   }
 }
 

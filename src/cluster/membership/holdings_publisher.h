@@ -32,7 +32,8 @@ class HoldingsPublisher {
   // The changes that a subscriber has not been sent. A slow one thus costs at most one entry per pack.
   using Changes = absl::btree_map<PackId, bool>;
 
-  Task<> send_updates(Channel& channel);
+  // `interval` may change meanwhile.
+  Task<> send_updates(Channel& channel, const Duration& interval);
 
   CopyTracker& copies_;
   DamageHandler handle_damage_;

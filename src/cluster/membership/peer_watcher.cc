@@ -9,7 +9,10 @@
 namespace fstore {
 namespace {
 
-constexpr Duration kSilenceTimeout = 3 * kHoldingsInterval;
+constexpr int kSilentIntervalCount = 3;
+// A node that serves no reads gets about this many idle updates per kHoldingsInterval, so that the messages of a large
+// zone grow linearly.
+constexpr int kMaxIdleUpdateCount = 16;
 // A starting node waits this long for its peers before it fills its disk without them.
 constexpr Duration kContactTimeout = 1s;
 // The only copies of a peer that has been unreadable for this long are replaced. A lost connection recovers sooner.
@@ -58,7 +61,7 @@ Task<> PeerWatcher::maintain_subscription(Peer& peer, Member member) {
       backoff.reset();
     }
     record_contact(peer, is_assumed);
-    if (is_assumed) co_await sleep_for(kSilenceTimeout);
+    if (is_assumed) co_await sleep_for(kSilentIntervalCount * kHoldingsInterval);
   }
 }
 
@@ -71,8 +74,13 @@ Task<Status> PeerWatcher::receive_updates(Peer& peer, MemberId id, PeerConnector
   }
   peer.channel = std::move(*channel);
   peer.channel->send_message(share_bytes(std::string{static_cast<char>(PeerMessageType::kHoldingsSubscription)}));
+  Duration interval = kHoldingsInterval;
   for (bool is_first = true;; is_first = false) {
-    const Result<SharedBytes> message = co_await peer.channel->receive_message(kSilenceTimeout);
+    if (get_update_interval() > interval) {
+      interval = get_update_interval();
+      peer.channel->send_message(encode_message(UpdateInterval{static_cast<uint32_t>(to_milliseconds(interval))}));
+    }
+    const Result<SharedBytes> message = co_await peer.channel->receive_message(kSilentIntervalCount * interval);
     FSTORE_CO_RETURN_IF_ERROR(message);
     const Result<HoldingsUpdate> update = decode_message<HoldingsUpdate>(**message);
     FSTORE_CO_RETURN_IF_ERROR(update);
@@ -91,6 +99,10 @@ Task<Status> PeerWatcher::receive_updates(Peer& peer, MemberId id, PeerConnector
     }
     for (const PackId pack : update->removed.list_packs()) copies_.set_holder(pack, peer.holder_slot, false);
   }
+}
+
+Duration PeerWatcher::get_update_interval() const {
+  return kHoldingsInterval * (serves_reads_ ? 1 : 1 + std::ssize(peers_) / kMaxIdleUpdateCount);
 }
 
 void PeerWatcher::record_contact(Peer& peer, bool is_reachable) {

@@ -17,8 +17,8 @@ namespace fstore {
 // unreachable, full, slow or stopping. Used on the warm executor.
 class PeerWatcher {
  public:
-  PeerWatcher(PlacementHolder& placement, PeerClient& client, CopyTracker& copies)
-      : placement_holder_(placement), client_(client), copies_(copies) {}
+  PeerWatcher(PlacementHolder& placement, PeerClient& client, CopyTracker& copies, bool serves_reads)
+      : placement_holder_(placement), client_(client), copies_(copies), serves_reads_(serves_reads) {}
 
   // Applies the current placement and the timeouts. Called several times a second.
   void update_members(DiskState own_state);
@@ -67,6 +67,7 @@ class PeerWatcher {
 
   Task<> maintain_subscription(Peer& peer, Member member);
   Task<Status> receive_updates(Peer& peer, MemberId id, PeerConnector& connector);
+  [[nodiscard]] Duration get_update_interval() const;
   void record_contact(Peer& peer, bool is_reachable);
   HolderSlot allocate_holder_slot();
   void release_holder_slot(Peer& peer);
@@ -79,6 +80,7 @@ class PeerWatcher {
   PlacementHolder& placement_holder_;
   PeerClient& client_;
   CopyTracker& copies_;
+  const bool serves_reads_;
   std::shared_ptr<const Placement> placement_ = placement_holder_.get_placement();
   DiskState own_state_ = DiskState::kUnreadable;
   HolderMask used_slots_ = HolderMask(CopyTracker::kOwnMask).set(CopyTracker::kAssumedSlot);

@@ -31,7 +31,7 @@ SharedCache::SharedCache(const MembershipOptions& options, const DiskCacheOption
                  [this](PackId pack) {
                    if (disk_) disk_->verify_pack(pack);
                  }),
-      watcher_(placement_, environment.peers, copies_),
+      watcher_(placement_, environment.peers, copies_, environment.serves_reads),
       copier_(environment.peers, watcher_, placement_, environment.store),
       supplier_(environment.store, membership_, copies_, watcher_, publisher_, copier_),
       disk_(environment.disk != nullptr ? std::make_unique<DiskCache>(disk_options, warm_, *environment.disk,

@@ -17,6 +17,7 @@ class SharedCache final : public CacheTiers {
     DiskDevice* disk;  // May be null.
     PeerClient& peers;
     PlacementHolder& placement;
+    bool serves_reads = true;
   };
 
   SharedCache(const MembershipOptions& options, const DiskCacheOptions& disk_options, std::string address,

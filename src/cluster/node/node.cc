@@ -71,7 +71,7 @@ Node::Node(NodeOptions options, const NodeEnvironment& environment)
                    list_peer_executors(options_, environment)),
       shared_cache_(options_.membership, make_disk_options(options_), options_.advertise_address,
                     {environment.control, environment.warm, environment.store, errors_, environment.disk, peer_source_,
-                     placement_},
+                     placement_, options_.role != StartupRole::kCacheOnly},
                     options_.random_seed + 2),
       peer_server_(
           disk_cache_ ? &disk_cache_->get_source() : nullptr, cache_, peer_identity_,

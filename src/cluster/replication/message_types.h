@@ -23,6 +23,7 @@ enum class MessageType : uint8_t {
   kDownloadReport = 44,
   kHoldingsUpdate = 45,
   kDamagedPackReport = 46,
+  kUpdateInterval = 47,
 };
 
 }  // namespace fstore

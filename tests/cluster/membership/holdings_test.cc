@@ -80,6 +80,24 @@ TEST_F(HoldingsTest, LargeZoneReplacesTheOnlyCopiesOfLostMembers) {
   expect_full_coverage({0, 1, kMemberCount / 2});
 }
 
+TEST_F(HoldingsTest, ManyCacheOnlyNodesNoticeASilentPeerLaterThanReadersDo) {
+  constexpr size_t kMemberCount = 40;
+  options_.node.membership = {.copy_count = 1, .absence_timeout = 1h};
+  create_database(kMemberCount);
+  for (size_t index = 1; index <= kMemberCount; ++index) get_node(index).get_options().role = StartupRole::kCacheOnly;
+  start_together(1, kMemberCount);
+  wait_for_fills();
+  rewrite_table();
+  run_for(10s);
+  EXPECT_EQ(get_status(1).disk.get_coverage_percent(), 100);
+  for (size_t index = kMemberCount / 2; index <= kMemberCount; ++index) get_node(index).pause();
+  run_for(2s);
+  EXPECT_LT(get_status(0).disk.get_coverage_percent(), 100);
+  EXPECT_EQ(get_status(1).disk.get_coverage_percent(), 100);
+  run_for(6s);
+  expect_full_coverage({0});
+}
+
 TEST_F(HoldingsTest, MemberOnAFullFileSystemAnnouncesItsRealCapacity) {
   options_.node.membership.copy_count = 1;
   create_database(4);
