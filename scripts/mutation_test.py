@@ -155,6 +155,9 @@ ROUTER_MUTATIONS: dict[str, list[Edit]] = {
         Edit(READS, "std::max(options.after.value_or(0), session_.position)", "options.after.value_or(0)")
     ],
     "router-error-position": [Edit("router/nodes/reply_scanner.cc", "return {take_number(text, '=')};", "return {};")],
+    "router-write-position": [Edit(WRITES, "session_.position = std::max(", "std::ignore = std::max(")],
+    "router-copy-token": [Edit(READS, "options.token = *options.after;", "")],
+    "router-checkpoint-order": [Edit(READS, "checkpoint_id_ = std::max(checkpoint_id_, checkpoint_id);", "")],
     "router-reply-order": [Edit(READS, "*request.summary.position >= session_.position &&", "")],
     "router-barrier": [Edit(READS, "options.has_barrier = requires_barrier(request);", "")],
     "router-barrier-until-delivery": [
