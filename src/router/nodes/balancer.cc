@@ -8,6 +8,9 @@ namespace {
 // A node lags if its newest proof of freshness is this much older than the best node's.
 constexpr Duration kMaxLag = 500ms;
 constexpr Duration kMinHedgeDelay = 1ms;
+// One stall delays all outstanding reads, which must not end the hedging of the next ones. So the delay may grow only
+// by the factor e in this time.
+constexpr Duration kHedgeDelayGrowthTime = 500ms;
 constexpr Duration kMinLatency = 50us;
 
 // The weight is steady when a tenth of the node's reads are late.
@@ -15,7 +18,10 @@ constexpr double kLateFactor = 0.91;
 constexpr double kTimelyFactor = 1.01;
 constexpr double kProbeFactor = 1.05;  // Lets a node with few reads recover within about 10 s.
 constexpr double kMinWeight = 1.0 / 256;
-constexpr double kInitialWeight = 1.0 / 16;
+// A new process has no connections and a cold memory cache. Its weight may grow by the factor e in this time, so it
+// has a tenth of its reads after 1 s, and most of them after 3 s.
+constexpr Duration kSlowStartTime = 1s;
+constexpr double kInitialWeight = 1.0 / 48;
 constexpr double kSlowWeightRatio = 1.0 / 32;
 
 constexpr double kFirstNodePreference = 32;
@@ -43,7 +49,13 @@ Rank get_rank(const Backend& node, const std::string& zone, Duration min_stalene
   return is_local(node, zone) ? Rank::kLocalFollower : Rank::kRemoteFollower;
 }
 
-void scale_weight(Backend& node, double factor) { node.weight = std::clamp(node.weight * factor, kMinWeight, 1.0); }
+void scale_weight(Backend& node, double factor) {
+  node.weight = std::clamp(node.weight * factor, kMinWeight, node.max_weight);
+}
+
+double get_growth_factor(Duration elapsed_time, Duration growth_time) {
+  return 1 + std::chrono::duration<double>(elapsed_time) / growth_time;
+}
 
 }  // namespace
 
@@ -53,9 +65,13 @@ void Balancer::rank_backends(const Backends& backends, TimePoint now) {
     if (!node->is_usable() || !node->report.is_serving || node->is_silent) continue;
     min_staleness = std::min(min_staleness, node->report.staleness);
   }
+  const Duration elapsed_time = now - std::exchange(rank_time_, now);
   usable_.clear();
   best_rank_ = Rank::kUnusable;
   for (const auto& node : backends) {
+    if (node->is_healthy()) {
+      node->max_weight = std::min(node->max_weight * get_growth_factor(elapsed_time, kSlowStartTime), 1.0);
+    }
     node->rank = get_rank(*node, options_.zone, min_staleness);
     best_rank_ = std::min(best_rank_, node->rank);
     if (node->rank != Rank::kUnusable) usable_.push_back(node.get());
@@ -80,7 +96,9 @@ void Balancer::rank_backends(const Backends& backends, TimePoint now) {
   for (size_t index = 0; index < kTimedClassCount; ++index) {
     const auto median = references.begin() + (std::ssize(references) - 1) / 2;
     std::ranges::nth_element(references, median, {}, [&](const Backend* node) { return node->latencies[index]; });
-    hedge_delays_[index] = std::max(kMinHedgeDelay, 2 * (*median)->latencies[index]);
+    const Duration delay = 2 * (*median)->latencies[index];
+    const auto max_delay = hedge_delays_[index] * get_growth_factor(elapsed_time, kHedgeDelayGrowthTime);
+    hedge_delays_[index] = std::max(kMinHedgeDelay, delay <= max_delay ? delay : duration_cast<Duration>(max_delay));
   }
 }
 
@@ -179,7 +197,7 @@ void Balancer::record_probe(Backend& node, Duration round_trip_time) const {
 }
 
 void Balancer::reset_node(Backend& node) {
-  node.weight = kInitialWeight;
+  node.weight = node.max_weight = kInitialWeight;
   node.latencies = kInitialLatencies;
 }
 

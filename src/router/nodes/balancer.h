@@ -55,6 +55,7 @@ class Balancer {
   std::vector<Backend*> members_;
   std::vector<Backend*> usable_;
   Rank best_rank_ = Rank::kUnusable;
+  TimePoint rank_time_ = kDistantPast;
   size_t assigned_count_ = 0;
   double slow_weight_ = 0;
   ClassDurations hedge_delays_ = kInitialLatencies;

@@ -50,12 +50,20 @@ class RouterBalancingTest : public RouterTest {
 
   void start_clients() {
     start_router();
+    run_for(10s);  // The slow start ends.
     clients_.resize(200);
     for (Client& client : clients_) {
       client.peer = connect_client();
       client.peer->on_input = [this, &client] { record_replies(client); };
     }
     run_reads(500ms);
+  }
+
+  void restart_victim() {
+    kill_node(victim_);
+    victim_.report.node_id += 100;
+    victim_.is_listening = true;
+    set_primary(0, 1);
   }
 
   void send_read(size_t client_index) {
@@ -151,20 +159,37 @@ TEST_F(RouterBalancingTest, HotTenantsLoadTheFollowersEvenly) {
 
 TEST_F(RouterBalancingTest, BurstFindsOpenConnectionsEvenToARestartedFollower) {
   start_clients();
-  kill_node(victim_);
-  victim_.report.node_id += 100;
+  restart_victim();
   victim_.report.is_ready = false;
-  victim_.is_listening = true;
-  set_primary(0, 1);
   EXPECT_FALSE(run_reads(400ms).attempt_counts.contains(&victim_));
   victim_.report.is_ready = true;
   const uint64_t opened_count = get_context().counters.opened_upstreams.get_value();
-  run_reads(1s);
+  run_reads(4s);
   Outcome outcome = run_reads(10ms, [&] {
     for (size_t index = 0; index < 80; ++index) send_read(index);
   });
   EXPECT_GT(outcome.attempt_counts[&victim_], 20);
   EXPECT_EQ(get_context().counters.opened_upstreams.get_value(), opened_count);
+}
+
+TEST_F(RouterBalancingTest, RestartedFollowerGetsItsShareGradually) {
+  start_clients();
+  const size_t usual_count = run_reads(1s).attempt_counts[&victim_];
+  restart_victim();
+  EXPECT_LT(run_reads(1s).attempt_counts[&victim_], usual_count / 5);
+  EXPECT_LT(run_reads(1s).attempt_counts[&victim_], usual_count / 2);
+  run_reads(2s);
+  EXPECT_GT(run_reads(1s).attempt_counts[&victim_], usual_count * 9 / 10);
+}
+
+TEST_F(RouterBalancingTest, StallOfAllNodesDoesNotEndHedging) {
+  start_clients();
+  get_latency_ = [](const FakeNode&) { return 20ms; };
+  run_reads(150ms);
+  EXPECT_LT(get_context().balancer.get_hedge_delay(LatencyClass::kGet), 2ms);
+  // Reads that stay this slow are no longer late.
+  run_reads(2s);
+  EXPECT_EQ(run_reads(200ms).get_added_share(), 0);
 }
 
 TEST_F(RouterBalancingTest, OverflowOfAHotTableIsCapped) {
