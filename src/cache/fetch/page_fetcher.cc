@@ -67,6 +67,7 @@ Task<> PageFetcher::serve_offloaded_call(std::shared_ptr<OffloadedCall> call) {
 
 Task<Status> PageFetcher::read_pages_on_caller(std::span<PageRead> reads, const FetchOptions& options,
                                                FetchObserver* observer) {
+  for (const PageRead& read : reads) __builtin_prefetch(cache_.get_miss_history_address(read.reference.key));
   const PageRuns runs(reads);
   for (std::span<const PageRun> rest = runs.get_runs(); !rest.empty() && !cache_sources_.empty();) {
     const size_t run_count = std::min(rest.size(), kMaxPendingRunCount);

@@ -14,6 +14,8 @@ const CachedPage* PageLoader::find_pinned_or_cached_entry(const PageKey& key) {
   return page.get();
 }
 
+void PageLoader::decode_later(CachedPage& entry) { fetcher_.insert_later(&entry); }
+
 size_t PageLoader::get_missing_bytes() const {
   size_t byte_count = 0;
   for (const PageReference& reference : missing_) byte_count += reference.get_plain_length();

@@ -23,7 +23,7 @@ class PageLoader {
   PageLoader(PageFetcher& fetcher, Mode mode) : fetcher_(fetcher), cache_(fetcher.get_cache()), mode_(mode) {}
 
   // Returns null if the page is not in memory. In Mode::kReader it may be encoded.
-  const CachedPage* peek_entry(const PageKey& key) {
+  [[gnu::always_inline]] const CachedPage* peek_entry(const PageKey& key) {
     return is_first_pass() ? count_hit(cache_.find_entry(key)) : find_pinned_or_cached_entry(key);
   }
   // Returns the plain page, or an empty view if it is not in memory.
@@ -91,10 +91,13 @@ class PageLoader {
  private:
   // False once an operation repeats its lookups after a fetch. Only the first pass of a reader counts hits.
   [[nodiscard]] bool is_first_pass() const { return mode_ == Mode::kReader && pinned_.is_empty(); }
-  CachedPage* count_hit(CachedPage* entry) {
-    if (entry != nullptr && cache_.count_hit(*entry)) fetcher_.insert_later(entry);
+  [[gnu::always_inline]] CachedPage* count_hit(CachedPage* entry) {
+    if (entry != nullptr && cache_.count_hit(*entry)) [[unlikely]] {
+      decode_later(*entry);
+    }
     return entry;
   }
+  void decode_later(CachedPage& entry);
   const CachedPage* find_pinned_or_cached_entry(const PageKey& key);
   [[nodiscard]] Priority get_priority() const {
     return mode_ == Mode::kReader ? Priority::kRead : Priority::kBackground;

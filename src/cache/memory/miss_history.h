@@ -23,6 +23,8 @@ class MissHistory {
   // Returns the number of misses in the key's bucket, with this one.
   size_t record_miss(const PageKey& key, uint32_t time, uint32_t window);
   [[nodiscard]] bool has_recent_miss(const PageKey& key, uint32_t time) const;
+  // What record_miss() accesses.
+  [[nodiscard]] const void* get_address(const PageKey& key) const { return &get_set(key); }
 
  private:
   static constexpr size_t kWayCount = 4;

@@ -57,6 +57,7 @@ class PageCache {
   [[nodiscard]] CacheCounters& get_counters() const { return counters_; }
   [[nodiscard]] bool has_rows() const { return has_rows_.load(std::memory_order_relaxed); }
   [[nodiscard]] const void* get_slot_address(const PageKey& key) const { return table_.get_slot_address(key); }
+  [[nodiscard]] const void* get_miss_history_address(const PageKey& key) const { return misses_.get_address(key); }
   [[nodiscard]] const char* guess_page_address(const PageKey& key) const { return table_.guess_entry_address(key); }
 
   // Lock-free, and does not count as a hit. The result is plain: a transient copy if the cached page is encoded.

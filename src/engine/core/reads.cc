@@ -14,6 +14,11 @@ constexpr size_t kRowCostBytes = 256;
 // A release also drops the pages that the scan is in the middle of, so a short scan keeps its pins.
 constexpr size_t kMinReleasedBytes = 128 * kKiB;
 
+// A larger batch overlaps its loads anyway, so it starts none that a cached row would make unnecessary.
+constexpr size_t kMaxSpeculativeQueryCount = 4;
+// In a cached row with a short key.
+constexpr size_t kRowKeyEndOffset = sizeof(CachedPage) + 24;
+
 ValueLookup to_value_lookup(const RowLookup& lookup) {
   if (!lookup.row || lookup.row->is_deleted) return {lookup.is_missing_page, lookup.missing_page_count, std::nullopt};
   return {lookup.is_missing_page, lookup.missing_page_count, lookup.row->value};
@@ -28,6 +33,29 @@ std::optional<Row> find_overlay_row(const Snapshot& snapshot, const RowQuery& qu
 
 TableTrees get_handle_trees(const TableHandle* handle) {
   return handle != nullptr ? get_table_trees(handle->descriptor) : TableTrees();
+}
+
+// Starts the loads of the overlay's filters, the cached rows and the roots of the trees together. Otherwise each layer
+// would wait for memory only after the previous one has.
+void prefetch_first_steps(const Snapshot& snapshot, std::span<const RowQuery> queries, const PageCache& cache,
+                          bool can_find_rows) {
+  PrefetchQueue queue;
+  for (const RowQuery& query : queries) {
+    for (const auto& memtable : snapshot.memtables) memtable->prefetch_filter(query.table.id, query.key);
+    if (can_find_rows) queue.add_address(cache.get_slot_address(CachedRow::get_entry_key(query.table.id, query.key)));
+  }
+  if (!can_find_rows) return;
+  if (queries.size() <= kMaxSpeculativeQueryCount) {
+    for (const RowQuery& query : queries) add_root_slots(query.table.trees, cache, queue);
+  }
+  queue.prefetch_addresses();
+  for (const RowQuery& query : queries) {
+    const char* row = cache.guess_page_address(CachedRow::get_entry_key(query.table.id, query.key));
+    if (row == nullptr) continue;
+    queue.add_address(row);
+    queue.add_address(row + kRowKeyEndOffset);
+  }
+  queue.prefetch_addresses();
 }
 
 // Returns false if a cursor is missing a page.
@@ -73,12 +101,8 @@ ValueLookup get_row_value(const Snapshot& snapshot, TableId table, std::string_v
 }
 
 void get_row_values(const Snapshot& snapshot, std::span<RowQuery> queries, PageLoader& loader) {
-  const PageCache& cache = loader.get_cache();
   const bool can_find_rows = loader.can_find_rows();
-  for (const RowQuery& query : queries) {
-    for (const auto& memtable : snapshot.memtables) memtable->prefetch_filter(query.table.id, query.key);
-    if (can_find_rows) __builtin_prefetch(cache.get_slot_address(CachedRow::get_entry_key(query.table.id, query.key)));
-  }
+  prefetch_first_steps(snapshot, queries, loader.get_cache(), can_find_rows);
   boost::container::static_vector<TableQuery, kMaxBatchSize> table_queries;
   boost::container::static_vector<RowQuery*, kMaxBatchSize> row_queries;
   for (RowQuery& query : queries) {
@@ -95,7 +119,10 @@ void get_row_values(const Snapshot& snapshot, std::span<RowQuery> queries, PageL
     const RowLookup& lookup = table_queries[index].result;
     RowQuery& query = *row_queries[index];
     query.result = to_value_lookup(lookup);
-    if (lookup.row && !lookup.is_missing_page) {
+    if (lookup.is_missing_page) {
+      __builtin_prefetch(
+          loader.get_cache().get_miss_history_address(CachedRow::get_entry_key(query.table.id, query.key)));
+    } else if (lookup.row) {
       loader.offer_row(query.table.id, query.key, *lookup.row, *lookup.leaf, snapshot.checkpoint.id);
     }
   }
@@ -115,10 +142,14 @@ std::optional<ValueLookup> resume_row_lookup(const Snapshot& snapshot, TableId t
 
 TableScan::Progress TableScan::run_slice(const Snapshot& snapshot, PageLoader& loader, size_t budget_bytes,
                                          RowVisitor visit) {
+  return run_slice(snapshot, get_handle_trees(snapshot.handles.find(table_)), loader, budget_bytes, visit);
+}
+
+TableScan::Progress TableScan::run_slice(const Snapshot& snapshot, const TableTrees& trees, PageLoader& loader,
+                                         size_t budget_bytes, RowVisitor visit) {
   if (remaining_row_count_ == 0 || (range_.upper && *range_.upper <= range_.lower)) return Progress::kFinished;
 
   const SectionBuffer::Scope decoded_pages;
-  const TableTrees trees = get_handle_trees(snapshot.handles.find(table_));
   prefetch_roots(trees, loader.get_cache());
   boost::container::small_vector<Memtable::Cursor, 4> memtable_cursors;
   for (const auto& memtable : snapshot.memtables) {

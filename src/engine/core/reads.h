@@ -62,6 +62,9 @@ class TableScan {
   // Visits the next rows, doing about `budget_bytes` of work; deleted rows count too. Every slice of a scan takes the
   // same snapshot. It releases the loader's pins once it has moved past many.
   Progress run_slice(const Snapshot& snapshot, PageLoader& loader, size_t budget_bytes, RowVisitor visit);
+  // The same, for a caller that has the table's `trees` in `snapshot`.
+  Progress run_slice(const Snapshot& snapshot, const TableTrees& trees, PageLoader& loader, size_t budget_bytes,
+                     RowVisitor visit);
 
  private:
   Progress merge_cursors(std::span<RowCursor*> cursors, size_t budget_bytes, RowVisitor visit,

@@ -125,16 +125,15 @@ bool ReadExecution::visit_next_part(std::string_view value, PartVisitor visit_pa
 ReadExecution::Progress ReadExecution::scan_rows(ElementVisitor visit, ResultAllocator allocate) {
   const bool needs_values = request_->scan_result == ReadRequest::ScanResult::kRows;
   const size_t elements_per_row = needs_values ? 2 : 1;
-  if (!scan_) {
-    scanned_table_ = snapshot_.names.find_table(request_->table).value_or(kNoTable);
-    if (scanned_table_ == kNoTable) {
-      missing_table_ = request_->table;
-      return Progress::kNoTable;
-    }
-    scan_.emplace(scanned_table_, request_->get_key_range(), request_->direction, request_->limit, needs_values);
+  ResolvedTable table;
+  tables_.find_tables(snapshot_, {&request_->table, 1}, &table);
+  if (table.id == kNoTable) {
+    missing_table_ = request_->table;
+    return Progress::kNoTable;
   }
+  if (!scan_) scan_.emplace(table.id, request_->get_key_range(), request_->direction, request_->limit, needs_values);
   std::optional<std::string> refused_key;
-  const auto progress = scan_->run_slice(snapshot_, *loader_, kSliceBytes, [&](auto key, auto value) {
+  const auto progress = scan_->run_slice(snapshot_, table.trees, *loader_, kSliceBytes, [&](auto key, auto value) {
     if (refused_key) return;
     const size_t byte_count = key.size() + (needs_values ? value.size() : 0) + elements_per_row * kElementOverheadBytes;
     if (!request_->is_count() && !try_extend_result(byte_count, allocate)) {
@@ -152,8 +151,8 @@ ReadExecution::Progress ReadExecution::scan_rows(ElementVisitor visit, ResultAll
     } else {
       range.upper = *refused_key + '\0';
     }
-    scan_.emplace(scanned_table_, std::move(range), request_->direction,
-                  request_->limit - element_count_ / elements_per_row, needs_values);
+    scan_.emplace(table.id, std::move(range), request_->direction, request_->limit - element_count_ / elements_per_row,
+                  needs_values);
     loader_->forget_missing_pages();
     return Progress::kResultFull;
   }

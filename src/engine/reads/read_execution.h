@@ -73,7 +73,6 @@ class ReadExecution {
   size_t released_row_count_ = 0;  // The rows that were visited when the pins were last released.
   ProbedRows probed_rows_;
   std::string_view missing_table_;
-  TableId scanned_table_ = kNoTable;
   std::optional<TableScan> scan_;
   std::optional<KeyRange> remaining_names_;
 };

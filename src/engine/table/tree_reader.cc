@@ -166,8 +166,14 @@ void find_table_rows(std::span<TableQuery> queries, PageLoader& loader) {
   }
 }
 
+void add_root_slots(const TableTrees& trees, const PageCache& cache, PrefetchQueue& queue) {
+  visit_trees(trees, [&](const Tree& tree) { queue.add_address(cache.get_slot_address(tree.root.page.key)); });
+}
+
 void prefetch_roots(const TableTrees& trees, const PageCache& cache) {
-  visit_trees(trees, [&](const Tree& tree) { __builtin_prefetch(cache.get_slot_address(tree.root.page.key)); });
+  PrefetchQueue queue;
+  add_root_slots(trees, cache, queue);
+  queue.prefetch_addresses();
   visit_trees(trees, [&](const Tree& tree) {
     const char* address = cache.guess_page_address(tree.root.page.key);
     if (address == nullptr) return;

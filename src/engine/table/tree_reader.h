@@ -40,6 +40,8 @@ struct TableQuery {
 // next call if a newer run's filter has the key, or if it is large and a newer tree is missing a page.
 void find_table_rows(std::span<TableQuery> queries, PageLoader& loader);
 
+// Adds the slots that the cache's hash table has for the root pages of the table's trees.
+void add_root_slots(const TableTrees& trees, const PageCache& cache, PrefetchQueue& queue);
 // Starts loading the root pages of the table's trees into the CPU cache.
 void prefetch_roots(const TableTrees& trees, const PageCache& cache);
 

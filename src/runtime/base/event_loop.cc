@@ -129,6 +129,7 @@ void EventLoop::run() {
   if (is_time_sliced_) time_slicer_.emplace();
   while (!is_stopped_) {
     const Duration dispatch_duration = poll_descriptors();
+    call_pollers();
     run_due_timers(std::max(kMinTimerBudget, dispatch_duration));
     run_posted_callbacks(std::max(kMinPostedBudget, dispatch_duration));
   }

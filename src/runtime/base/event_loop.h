@@ -33,8 +33,8 @@ class EventLoop final : public Executor {
   class Poller {
    public:
     virtual ~Poller() = default;
-    // Called before each poll of the descriptors, also while the loop busy-polls. Returns true if it has done work.
-    // Work that arrives while the loop sleeps must wake it through a descriptor.
+    // Called before each poll of the descriptors, also while the loop busy-polls, and after its watchers. Returns true
+    // if it has done work. Work that arrives while the loop sleeps must wake it through a descriptor.
     virtual bool poll() = 0;
   };
 

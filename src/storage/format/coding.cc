@@ -3,6 +3,12 @@
 #define XXH_INLINE_ALL
 #include <xxhash.h>
 
+#if defined(__x86_64__) && __has_include(<xxh_x86dispatch.h>)
+#define FSTORE_HAS_XXH3_DISPATCH
+// XXH3_64bits() with the widest vectors that the CPU has. Its header cannot be combined with XXH_INLINE_ALL.
+extern "C" uint64_t XXH3_64bits_dispatch(const void* input, size_t length);  // NOLINT(readability-identifier-naming)
+#endif
+
 namespace fstore {
 namespace {
 constexpr std::string_view kMagic = "FSTR";
@@ -11,7 +17,12 @@ constexpr size_t kTypeOffset = 5;
 constexpr size_t kPayloadOffset = 6;
 }  // namespace
 
-uint64_t compute_hash(std::string_view bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
+uint64_t compute_hash(std::string_view bytes) {
+#ifdef FSTORE_HAS_XXH3_DISPATCH
+  if (bytes.size() > XXH3_MIDSIZE_MAX) return XXH3_64bits_dispatch(bytes.data(), bytes.size());
+#endif
+  return XXH3_64bits(bytes.data(), bytes.size());
+}
 
 uint64_t Decoder::read_integer() {
   uint64_t value = 0;

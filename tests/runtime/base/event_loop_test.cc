@@ -83,14 +83,14 @@ TEST(EventLoop, RunsWhatAPollerPostsWithoutAnEvent) {
     int call_count = 0;
     bool poll() override {
       loop.post([this, count = ++call_count] {
-        if (count == 3) loop.stop();
+        if (count == 6) loop.stop();  // Each iteration calls it twice.
       });
       return true;
     }
   } poller;
   poller.loop.add_poller(poller);
   poller.loop.run();
-  EXPECT_EQ(poller.call_count, 3);
+  EXPECT_EQ(poller.call_count, 6);
 }
 
 TEST(EventLoop, DestructionReleasesPendingCallbacks) {
