@@ -167,7 +167,7 @@ def main() -> int:
         watch_history(cluster, start_time, arguments.window_seconds)
         # The following restores must not outlast their positions.
         run_successfully(cluster, "history", keep=f"{arguments.window_seconds + 1800}s")
-        positions = [checkpoint["position"] for checkpoint in get_history(cluster)["checkpoints"]]
+        positions = [int(checkpoint["position"]) for checkpoint in get_history(cluster)["checkpoints"]]
         gap_start, gap_end = max(itertools.pairwise(positions[:3]), key=lambda gap: gap[1] - gap[0])
         for _ in range(arguments.rounds):
             print_metrics({"replayed_records": 0} | time_restore(cluster, positions[0]))

@@ -112,7 +112,11 @@ MUTATIONS: dict[str, list[Edit]] = {
     "import-lease": [Edit("cluster/checkpoint/garbage_collector.cc", " && !holds_.is_import_open(import)", "")],
     "export-lease": [Edit("cluster/checkpoint/lease_holds.cc", "if (exports_.empty() ||", "if (pack > 0 ||")],
     "lease-renewal": [Edit("cluster/primary/lease_request.cc", "++lease.renewal_count;", "")],
-    "history-log": [Edit("storage/format/root.h", "get_oldest_checkpoint().point", "checkpoint.point")],
+    "history-log": [
+        Edit(
+            "cluster/checkpoint/garbage_collector.cc", "root_.get_oldest_log_slot()", "root_.checkpoint.point.next_slot"
+        )
+    ],
     "history-catalogs": [Edit("storage/format/history.cc", "return name &&", "return !name &&")],
     "history-imported-packs": [Edit("storage/format/history.cc", "is_import_pack(released.pack) ||", "")],
     "history-checkpoint-at-import": [Edit("cluster/checkpoint/history_keeper.cc", "::state) > 0;", "::state) < 0;")],

@@ -68,7 +68,7 @@ void fuzz_input(std::string_view input) {
 }  // namespace
 
 extern "C" int LLVMFuzzerTestOneInput(const char* data, size_t size) {
-  fuzz_input<Root, Segment, Seal, Manifest, PageList, PackDirectory>({data, size});
+  fuzz_input<Root, Segment, Seal, Manifest, PageList, PackDirectory, HeldPackList>({data, size});
   fuzz_messages({data, size});
   return 0;
 }

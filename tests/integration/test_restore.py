@@ -158,6 +158,32 @@ def test_replay_survives_corrupt_replies_and_fails_on_a_lost_segment(cluster):
     assert read_tables(client) == {b"t": rows}
 
 
+def test_large_records_after_many_small_ones_are_replayed(cluster):
+    client = start_primary(cluster).connect()
+    client.write("TABLE.CREATE", "t")
+    rows = {b"%03d" % index: b"%d" % index * (1 if index < 200 else 2**20) for index in range(204)}
+    position = max(client.write("ROW.PUT", "t", *row) for row in rows.items())
+    client.write("TABLE.DROP", "t")
+    run_successfully(cluster, "restore", position=position)
+    assert read_tables(client) == {b"t": rows}
+
+
+@pytest.mark.page_store
+def test_full_store_shortens_the_history_and_reports_it(cluster):
+    primary = start_primary(cluster)
+    client = primary.connect()
+    position = write_tables(client, {b"t": {b"k": b"old"}})
+    primary.wait_for_checkpoint(client.write("ROW.PUT", "t", "k", "new"))
+    cluster.page_store.set_faults({"fault": "status_507", "methods": ["PUT"], "key_contains": "packs/"})
+    last_position = client.write("ROW.PUT", "t", "k", "newest")
+    wait_until(lambda: "problem_history_shortened" in primary.get_info(), "the primary reports the problem")
+    cluster.page_store.set_faults()
+    primary.wait_for_checkpoint(last_position)
+    wait_until(lambda: get_history(cluster)["oldest_position"], "the history starts again")
+    assert "because the store was full" in run_successfully(cluster, "history")
+    assert_failure(cluster, "before the history", "export", position=position)
+
+
 def test_invalid_requests_name_the_cause(cluster):
     client = start_primary(cluster).connect()
     position = write_tables(client, {b"a:t": {b"k": b"v"}})

@@ -255,3 +255,25 @@ def test_upgrade_reports_a_store_that_refuses_the_root(cluster):
 def test_new_database_has_the_newest_format(cluster):
     cluster.start_primary()
     assert get_stored_format(cluster) == 3
+
+
+@pytest.mark.released
+def test_released_database_gets_a_history_once_no_released_node_runs(cluster, binary, released_binary):
+    cluster.start_store()
+    cluster.binary = released_binary
+    primary, follower = cluster.start_primary(), cluster.start_follower()
+    position = write_tables(primary.connect(), TABLES)
+    restart_with_binary(primary, binary)
+    primary.wait_for_info(connected_followers=1)
+    cluster.binary = binary
+    assert f"needs a newer fstore on {follower.address}" in run_command(cluster, "upgrade").stderr
+    assert follower.stop() == 0
+    primary.wait_for_info(connected_followers=0)
+    assert "from 2 to 3" in run_successfully(cluster, "upgrade")
+    follower.restart()
+    assert_stops_at_newer_format(follower)
+
+    run_successfully(cluster, "history", keep="1h")
+    primary.connect().write("TABLE.DROP", *TABLES)
+    run_successfully(cluster, "restore", position=position)
+    assert read_tables(primary.connect()) == TABLES

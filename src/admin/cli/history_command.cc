@@ -43,7 +43,7 @@ Status wait_for_history_start(DatabaseClient& database, Duration timeout) {
 
 Status set_window(DatabaseClient& database, Duration window) {
   // Without a primary, as after a copy, write access to the store is all that can be checked.
-  const Status rights = database.check_rights_once({"IMPORT.BEGIN"});
+  Status rights = database.check_rights_once({"IMPORT.BEGIN"});
   if (!rights && rights.error().code != ErrorCode::kUnavailable) return rights;
   const Duration timeout = std::max(database.get_retry_timeout(), kMinUpdateTimeout);
   const auto update = [&](RootTracker& roots) { return set_history_window(roots, window); };

@@ -1,6 +1,7 @@
 #include "admin/history/schema_changes.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "admin/bulk_load/progress_log.h"
 #include "storage/metadata/history_reader.h"
@@ -45,17 +46,16 @@ Status visit_table_changes(DatabaseClient& database, const TableChangeQuery& que
   FSTORE_RETURN_IF_ERROR(root);
   FSTORE_RETURN_IF_ERROR(find_kept_checkpoint(*root, {.time_ms = query.until_ms.value_or(UINT64_MAX)}));
   ProgressLog progress("searching the log", 0);
-  const std::vector<KeptCheckpoint>& checkpoints = root->history.checkpoints;
   std::optional<LogPoint> end;
   std::optional<TableNameList> end_tables;
-  for (auto kept = checkpoints.rbegin(); kept != checkpoints.rend(); ++kept) {
-    if (kept->is_retired()) continue;
-    const LogPoint& start = kept->checkpoint.point;
+  for (const KeptCheckpoint& kept : std::views::reverse(root->history.checkpoints)) {
+    if (kept.is_retired()) continue;
+    const LogPoint& start = kept.checkpoint.point;
     const bool may_have_changes =
-        (!end || end->schema_epoch != start.schema_epoch) && kept->time_ms <= query.until_ms.value_or(UINT64_MAX);
+        (!end || end->schema_epoch != start.schema_epoch) && kept.time_ms <= query.until_ms.value_or(UINT64_MAX);
     std::optional<TableNameList> tables;
     if (may_have_changes && query.skips_transient_changes)
-      tables = list_tables(database, root->rewind_to(*kept), query.prefix);
+      tables = list_tables(database, root->rewind_to(kept), query.prefix);
     if (may_have_changes && (!tables || tables != end_tables)) {
       std::vector<TableChange> changes;
       const auto search_segment = [&](const Segment& segment) {
@@ -71,9 +71,9 @@ Status visit_table_changes(DatabaseClient& database, const TableChangeQuery& que
         if (later_root && start.next_slot < later_root->get_oldest_log_slot()) return {};  // The rest has expired.
       }
       FSTORE_RETURN_IF_ERROR(position);
-      std::for_each(changes.rbegin(), changes.rend(), visit);
+      std::ranges::for_each(std::views::reverse(changes), visit);
     }
-    if (kept->time_ms < query.since_ms) break;
+    if (kept.time_ms < query.since_ms) break;
     end = start;
     end_tables = std::move(tables);
   }

@@ -140,6 +140,10 @@ class Restorer {
   }
 
   Status derive_names(const TableSource& source) {
+    if (source.get_tables().size() > kImportTableCount) {
+      return make_error(ErrorCode::kInvalidArgument, "--prefix selects {} tables, and one restore takes {}",
+                        source.get_tables().size(), kImportTableCount);
+    }
     for (const CatalogEntry& table : source.get_tables()) {
       const std::string& name = names_.emplace_back(prefix_ + table.name.substr(options_.source.prefix.size()));
       if (!name.empty() && name.size() <= kMaxTableNameBytes) continue;

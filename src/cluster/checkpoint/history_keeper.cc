@@ -34,16 +34,13 @@ Task<Status> HistoryKeeper::publish_checkpoint(Root root, const Manifest& manife
 }
 
 Task<> HistoryKeeper::run() {
-  for (size_t removed_count = 1;;) {
+  while (true) {
     if (const auto& kept = root_.root.history.checkpoints; context_.errors.is_store_full() && !kept.empty()) {
-      const uint64_t checkpoint_id = kept[std::min(removed_count, kept.size()) - 1].checkpoint.id;
-      if (!co_await run_exclusively(remove_checkpoints_up_to(checkpoint_id))) co_return;
-      removed_count *= 2;
+      if (!co_await run_exclusively(remove_checkpoints_up_to(kept.front().checkpoint.id))) co_return;
       co_await collector_.wait_for_expired_history();
       co_await sleep_for(ErrorReporter::kFullStoreRetryPeriod);
       continue;
     }
-    removed_count = 1;
     if (has_error_code(co_await run_exclusively(apply_policy()), ErrorCode::kPreconditionFailed)) co_return;
     co_await sleep_for(std::min({options_.interval, options_.retention, ErrorReporter::kFullStoreRetryPeriod}));
   }

@@ -16,6 +16,8 @@ namespace {
 constexpr size_t kMinReadAheadCount = 4;
 constexpr size_t kMaxReadAheadCount = 512;
 constexpr size_t kReadAheadBytes = 128 * kMiB;
+// The count follows the sizes so far. This bounds the memory if segments suddenly grow; only a large record exceeds it.
+constexpr size_t kOrdinarySegmentBytes = kMiB + kMiB / 4;
 constexpr int kMaxCorruptReadCount = 6;
 
 // Reads the slots of the log in order.
@@ -28,11 +30,14 @@ class LogCursor {
 
   // Reads the object in the current slot and moves to the next. A seal is returned as a segment without bytes.
   Task<Result<Segment>> read_next() {
-    while (reads_.size() < read_ahead_count_) reads_.push_back(start_read(reads_.size()));
+    const size_t max_byte_count = std::max(kOrdinarySegmentBytes, 2 * kReadAheadBytes / read_ahead_count_);
+    while (reads_.size() < read_ahead_count_) reads_.push_back(start_read(reads_.size(), max_byte_count));
+    Result<StoredObject> object = co_await reads_.front();
+    if (has_error_code(object, ErrorCode::kInvalidArgument)) object = co_await start_read(0);
     Backoff backoff;
     const TimePoint deadline = get_current_time() + retry_limit_.timeout;
     for (int corrupt_read_count = 0;;) {
-      Result<Segment> segment = (co_await reads_.front()).and_then(decode_slot);
+      Result<Segment> segment = object.and_then(decode_slot);
       if (segment) {
         advance(*segment);
         co_return segment;
@@ -48,6 +53,7 @@ class LogCursor {
       // After an outage, the reads ahead have failed too.
       reads_.assign(1, start_read(0));
       read_ahead_count_ = kMinReadAheadCount;
+      object = co_await reads_.front();
     }
   }
 
@@ -57,8 +63,8 @@ class LogCursor {
     return decode_object<Seal>(*object.body).map([](Seal) { return Segment(); });
   }
 
-  Future<Result<StoredObject>> start_read(uint64_t offset) {
-    return store_.get_object({get_log_key({slot_.term, slot_.sequence + offset}), {}, Priority::kRead});
+  Future<Result<StoredObject>> start_read(uint64_t offset, size_t max_byte_count = SIZE_MAX) {
+    return store_.get_object({get_log_key({slot_.term, slot_.sequence + offset}), {}, Priority::kRead, max_byte_count});
   }
 
   void advance(const Segment& segment) {

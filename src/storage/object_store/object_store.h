@@ -22,6 +22,8 @@ struct GetRequest {
   std::string key;
   std::optional<ByteRange> range;
   Priority priority = Priority::kBackground;
+  // Without a range, a larger object may fail with kInvalidArgument instead of being downloaded.
+  size_t max_byte_count = SIZE_MAX;
 };
 
 struct PutRequest {

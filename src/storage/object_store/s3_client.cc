@@ -80,7 +80,7 @@ class S3Client final : public ObjectStore {
 
   Future<Result<StoredObject>> get_object(GetRequest request) override {
     S3Request get = make_request("GET", url_.prefix + request.key);
-    get.max_response_size = kMaxObjectSize;
+    get.max_response_size = std::clamp(request.max_byte_count, kMaxErrorBodySize, kMaxObjectSize);
     get.is_hedgeable = use_hedging_ && request.priority != Priority::kBackground;
     if (request.range) {
       const auto [offset, length] = *request.range;
