@@ -112,23 +112,58 @@ std::vector<IndexEntry> parse_entries(PageView page) {
   return entries;
 }
 
-// A segment starts relative to the end of the previous one, or of the one before. The latter is near if a merge has
-// replaced a few children.
+// The size of a segment, with a flag that selects its base, and the differences of its Location from that base. They
+// follow a byte with their lengths, so reading them needs no branch, unlike varints.
+using SegmentFields = std::array<uint64_t, 4>;
+constexpr std::array<std::array<uint8_t, 4>, 4> kFieldLengths = {
+    {{1, 1, 1, 2}, {1, 2, 3, 8}, {0, 1, 2, 8}, {0, 2, 3, 8}}};
+constexpr size_t kLengthCodeBits = 2;
+
+uint64_t get_low_bytes(uint64_t value, size_t byte_count) {
+  const size_t half_bit_count = byte_count * kByteBits / 2;  // A shift by all 64 bits is undefined.
+  return value & ((uint64_t{1} << half_bit_count << half_bit_count) - 1);
+}
+
+void write_segment_fields(const SegmentFields& fields, std::string& output) {
+  const size_t codes_offset = output.size();
+  output.push_back(0);
+  size_t codes = 0;
+  for (size_t index = 0; index < fields.size(); ++index) {
+    size_t code = 0;
+    while (get_low_bytes(fields[index], kFieldLengths[index].at(code)) != fields[index]) ++code;
+    codes |= code << index * kLengthCodeBits;
+    output.append(reinterpret_cast<const char*>(&fields[index]), kFieldLengths[index][code]);
+  }
+  output[codes_offset] = static_cast<char>(codes);
+}
+
+SegmentFields read_segment_fields(const char*& position) {
+  const size_t codes = static_cast<uint8_t>(*position++);
+  SegmentFields fields{};
+  for (size_t index = 0; index < fields.size(); ++index) {
+    const size_t length = kFieldLengths[index][get_low_bits(codes >> index * kLengthCodeBits, kLengthCodeBits)];
+    fields[index] = get_low_bytes(load_fixed<uint64_t>(std::exchange(position, position + length)), length);
+  }
+  return fields;
+}
+
+// A segment starts relative to the start of the previous one, or of the one before. The latter is near if a merge has
+// replaced a few children. Their ends would be nearer, but finding those takes the lengths of all their children.
 void write_segments(std::span<const IndexEntry> entries, std::string& output) {
-  Encoder encoder(output);
-  Location last_end;
-  Location earlier_end;
+  Location last_start;
+  Location earlier_start;
   for (size_t begin = 0, end = 0; begin < entries.size(); begin = end) {
     const Location start = get_location(entries[begin].child);
     Location next = start;
     while (end < entries.size() && get_location(entries[end].child) == next) {
       next = predict_next_location(entries[end++].child);
     }
-    const bool uses_earlier = encode_zigzag(start.id - earlier_end.id) < encode_zigzag(start.id - last_end.id);
-    const Location base = uses_earlier ? earlier_end : last_end;
-    encoder((end - begin) * 2 + (uses_earlier ? 1 : 0), encode_zigzag(start.id - base.id),
-            encode_zigzag(start.pack - base.pack), encode_zigzag(start.offset - base.offset));
-    earlier_end = std::exchange(last_end, next);
+    const bool uses_earlier = encode_zigzag(start.id - earlier_start.id) < encode_zigzag(start.id - last_start.id);
+    const Location base = uses_earlier ? earlier_start : last_start;
+    write_segment_fields({(end - begin) * 2 + (uses_earlier ? 1 : 0), encode_zigzag(start.id - base.id),
+                          encode_zigzag(start.pack - base.pack), encode_zigzag(start.offset - base.offset)},
+                         output);
+    earlier_start = std::exchange(last_start, start);
   }
 }
 
@@ -148,7 +183,7 @@ class IndexView {
         symbols_{shapes_.get_end(entry_count), layout.symbol_bits},
         lengths_{symbols_.get_end(layout.symbol_count), size_t{layout.stored_length_bits} + layout.saved_length_bits},
         checksums_(&bytes[bytes.size() - entry_count * sizeof(uint64_t)]),
-        segments_({lengths_.get_end(entry_count), checksums_}) {}
+        segments_(lengths_.get_end(entry_count)) {}
 
   [[nodiscard]] KeyShape get_key_shape(size_t index) const {
     const uint64_t shape = shapes_.get_value(index);
@@ -161,7 +196,7 @@ class IndexView {
   }
   // `index` is greater than in any earlier call.
   PageReference read_child(size_t index) {
-    while (index >= segment_end_index_) start_next_segment();
+    if (index >= segment_end_index_) enter_segment(index);
     skip_children(index);
     const uint64_t lengths = lengths_.get_value(index);
     return {{location_.id, load_fixed<uint64_t>(checksums_ + index * sizeof(uint64_t))},
@@ -184,16 +219,29 @@ class IndexView {
     location_.offset += byte_count;
     location_.id += end_index - std::exchange(child_index_, end_index);
   }
-  void start_next_segment() {
-    skip_children(segment_end_index_);
-    uint64_t size_and_base = 0;
-    Location difference;
-    segments_(size_and_base, difference.id, difference.pack, difference.offset);
-    const Location base = size_and_base % 2 == 1 ? earlier_end_ : location_;
-    earlier_end_ = location_;
-    location_ = {base.id + decode_zigzag(difference.id), base.pack + decode_zigzag(difference.pack),
-                 base.offset + decode_zigzag(difference.offset)};
-    segment_end_index_ += size_and_base / 2;
+  // Moves to the start of the segment that has child `index`.
+  void enter_segment(size_t index) {
+    const char* position = segments_;
+    std::array<Location, 2> starts = segment_starts_;
+    size_t begin_index = 0;
+    size_t end_index = segment_end_index_;
+    while (index >= end_index) {
+      const auto [size_and_base, id, pack, offset] = read_segment_fields(position);
+      const uint64_t earlier_mask = 0 - size_and_base % 2;
+      const auto advance_field = [&](uint64_t Location::* field, uint64_t difference) {
+        const uint64_t base = (starts[1].*field & earlier_mask) | (starts[0].*field & ~earlier_mask);
+        starts[1].*field = std::exchange(starts[0].*field, base + decode_zigzag(difference));
+      };
+      advance_field(&Location::id, id);
+      advance_field(&Location::pack, pack);
+      advance_field(&Location::offset, offset);
+      begin_index = std::exchange(end_index, end_index + size_and_base / 2);
+    }
+    segments_ = position;
+    segment_starts_ = starts;
+    segment_end_index_ = end_index;
+    child_index_ = begin_index;
+    location_ = starts[0];
   }
 
   const char* alphabet_;
@@ -201,11 +249,11 @@ class IndexView {
   BitColumn symbols_;
   BitColumn lengths_;
   const char* checksums_;
-  Decoder segments_;
+  const char* segments_;  // The next one.
   size_t child_index_ = 0;
   Location location_;  // Of child_index_.
   size_t segment_end_index_ = 0;
-  Location earlier_end_;
+  std::array<Location, 2> segment_starts_;  // Of the current one, and of the one before.
 };
 
 // Sets `alphabet` too.
