@@ -4,6 +4,7 @@ import json
 import statistics
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
+from itertools import groupby
 from pathlib import Path
 
 from bench.peers.machine import MeasurementError
@@ -51,7 +52,7 @@ def extend_targets_of_late_starts(records: Records) -> None:
 
 
 def add_published_checkpoint_ids(samples: Sequence[Metrics]) -> None:
-    """`samples` are the primary's, whose checkpoint_id is the adopted one. It has no lag before the writes start."""
+    """`samples` are of one primary process, whose checkpoint_id is the adopted one. It starts without a lag."""
     first_id = max((s.get("checkpoint_id", 0) - s["checkpoints_written_total"] for s in samples), default=0)
     for sample in samples:
         sample["published_checkpoint_id"] = first_id + sample["checkpoints_written_total"]
@@ -64,7 +65,8 @@ def read_records(directory: Path) -> Records:
             records[record["kind"]].append(record)
     if len({plan["start_time"] for plan in records["plan"]}) != 1:
         raise MeasurementError(f"{directory} must contain the files machine-N.jsonl of exactly one run")
-    add_published_checkpoint_ids(records["primary"])
+    for _, samples in groupby(records["primary"], lambda sample: sample["process_id"]):
+        add_published_checkpoint_ids(list(samples))
     convert_counters_to_increases(records["follower"] + records["primary"] + records["cache"], ("_total",))
     convert_counters_to_increases(records["store"], ("bytes_sent", "bytes_received"))
     extend_targets_of_late_starts(records)
