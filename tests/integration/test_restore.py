@@ -1,8 +1,10 @@
 """`fstore history`, `fstore restore`, and `fstore export` at a past position."""
 
 import copy
+import itertools
 import json
 import random
+import re
 import signal
 import time
 from datetime import datetime, timedelta, timezone
@@ -184,6 +186,24 @@ def test_full_store_shortens_the_history_and_reports_it(cluster):
     assert_failure(cluster, "before the history", "export", position=position)
 
 
+@pytest.mark.parametrize("table_count", [2, 3000])  # The larger commit is validated in slices.
+def test_replace_is_exact_while_tables_are_created_and_renamed(cluster, table_count):
+    primary = start_primary(cluster)
+    client = primary.connect()
+    tables = generate_tables("a:", [1] + [0] * (table_count - 1))
+    position = write_tables(client, tables | {b"a": {}, b"a;": {}})
+    restore = start_command(cluster, "restore", position=position, prefix="a:", replace=True)
+    for index in itertools.takewhile(lambda _: restore.is_running(), itertools.count()):
+        client.write("TABLE.CREATE", f"a:created{index}", f"b:{index}")
+        client.write("TABLE.RENAME", f"b:{index}", f"a:renamed{index}")
+    assert restore.wait_for_exit() == 0
+    commit_position = re.findall(r"at position (\d+)", restore.read_log())[-1]
+    assert export_tables(cluster, position=commit_position, prefix="a") == tables | {b"a": {}, b"a;": {}}
+    primary.restart()
+    primary.wait_until_primary()
+    assert tables.items() <= read_tables(primary.connect(), "a:").items()
+
+
 def test_invalid_requests_name_the_cause(cluster):
     client = start_primary(cluster).connect()
     position = write_tables(client, {b"a:t": {b"k": b"v"}})
@@ -274,8 +294,8 @@ def test_rights_are_checked(secure):
     assert_failure(cluster, "NOPERM", "history", keep=0, **user)
     assert_failure(cluster, "NOPERM", "restore", **restore_options)
 
-    secure.set_rights("shop1", "import export")
+    secure.set_rights("shop1", "export")
     wait_until(lambda: run_command(cluster, "export", position=position, **user).returncode == 0, "the rights apply")
-    assert_failure(cluster, "NOPERM", "restore", **restore_options)  # It would drop shop1:later.
+    assert_failure(cluster, "NOPERM", "restore", **restore_options)
     run_successfully(cluster, "restore", **restore_options | secure.get_client_options("admin"))
     assert read_tables(client) == {b"shop1:t": {b"k": b"v"}}

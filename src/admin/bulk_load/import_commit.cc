@@ -11,7 +11,7 @@ namespace {
 constexpr size_t kMaxTransactionBytes = 64 * kMiB - kKiB;
 
 std::string encode_transaction(std::span<const FinishedImport> imports, ExistingTables existing_tables,
-                               std::span<const std::string> dropped_tables) {
+                               std::optional<std::string_view> prefix) {
   std::string commands;
   client::append_command(commands, {"MULTI"});
   for (const FinishedImport& import : imports) {
@@ -19,12 +19,9 @@ std::string encode_transaction(std::span<const FinishedImport> imports, Existing
     const std::string contents = encode_object(import.contents);
     std::vector<std::string_view> arguments = {"IMPORT.COMMIT", id, contents};
     if (existing_tables == ExistingTables::kReplace) arguments.emplace_back("REPLACE");
+    if (existing_tables == ExistingTables::kReplace && prefix) arguments.insert(arguments.end(), {"PREFIX", *prefix});
     client::append_command(commands, arguments);
   }
-  // After the commits, so that a repeated transaction fails on those.
-  std::vector<std::string_view> drop{"TABLE.DROP"};
-  drop.insert(drop.end(), dropped_tables.begin(), dropped_tables.end());
-  if (!dropped_tables.empty()) client::append_command(commands, drop);
   client::append_command(commands, {"EXEC"});
   return commands;
 }
@@ -57,21 +54,18 @@ Result<ImportCommit> find_earlier_commit(DatabaseClient& database, std::span<con
 }  // namespace
 
 Result<ImportCommit> commit_imports(DatabaseClient& database, std::span<const FinishedImport> imports,
-                                    ExistingTables existing_tables, std::span<const std::string> dropped_tables) {
-  const std::string commands = encode_transaction(imports, existing_tables, dropped_tables);
+                                    ExistingTables existing_tables, std::optional<std::string_view> prefix) {
+  const std::string commands = encode_transaction(imports, existing_tables, prefix);
   if (commands.size() > kMaxTransactionBytes) {
     return make_error(
         ErrorCode::kInvalidArgument,
         "the list of tables and packs has {} MiB, and one commit takes 64 MiB; import fewer tables at once",
         commands.size() / kMiB);
   }
-  const Result<std::vector<PrimaryReply>> replies =
-      database.call_primary(commands, imports.size() + (dropped_tables.empty() ? 2 : 3));
+  const Result<std::vector<PrimaryReply>> replies = database.call_primary(commands, imports.size() + 2);
   if (!replies) return make_unknown_outcome_error(replies.error());
   const auto refusal = std::ranges::find_if(*replies, [](const PrimaryReply& reply) { return !reply.error.empty(); });
   const PrimaryReply& reply = refusal != replies->end() ? *refusal : replies->back();
-  if (reply.error.starts_with("NOTABLE"))
-    return make_error(ErrorCode::kNotFound, "the primary replied {}", reply.error);
   const Result<LeaseStatus> status = decode_lease_reply(reply);
   FSTORE_RETURN_IF_ERROR(status);
   if (status->state == LeaseState::kOpen) return ImportCommit{status->position};

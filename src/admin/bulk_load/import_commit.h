@@ -21,9 +21,9 @@ struct ImportCommit {
 };
 
 // Makes the tables of all `imports` visible in one log record. It succeeds if
-// they were committed before. Only after kUnavailable is the outcome unknown. The record also drops `dropped_tables`,
-// and fails with kNotFound if one of them does not exist.
+// they were committed before. Only after kUnavailable is the outcome unknown. With kReplace, one import and `prefix`,
+// the record also drops all other tables with that prefix.
 Result<ImportCommit> commit_imports(DatabaseClient& database, std::span<const FinishedImport> imports,
-                                    ExistingTables existing_tables, std::span<const std::string> dropped_tables = {});
+                                    ExistingTables existing_tables, std::optional<std::string_view> prefix = {});
 
 }  // namespace fstore

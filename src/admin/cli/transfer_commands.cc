@@ -197,11 +197,8 @@ void add_export_command(CLI::App& app, int& exit_code) {
 Status run_restore(DatabaseClient& database, const transfer::RestoreOptions& options) {
   return transfer::restore_tables(database, options).map([](const transfer::RestoreSummary& summary) {
     const transfer::ImportSummary& import = summary.import;
-    fmt::print(
-        "restored {} rows in {} tables from position {} {} position {}{}\n", import.row_count, import.table_count,
-        summary.source_position, import.commit.is_repeated ? "at or before" : "at", import.commit.position,
-        summary.dropped_table_count > 0 ? fmt::format(", and dropped {} other tables", summary.dropped_table_count)
-                                        : "");
+    fmt::print("restored {} rows in {} tables from position {} {} position {}\n", import.row_count, import.table_count,
+               summary.source_position, import.commit.is_repeated ? "at or before" : "at", import.commit.position);
   });
 }
 

@@ -14,7 +14,6 @@ namespace fstore::transfer {
 namespace {
 
 constexpr size_t kUploadBytesPerThread = 2 * PackUploader::kPackBytes + kMiB;
-constexpr int kMaxCommitAttemptCount = 20;
 
 // Threads write the leaves of their slices independently, and link them into the trees in order.
 class TableCopier {
@@ -113,12 +112,12 @@ class Restorer {
                         "--replace would drop the tables of --prefix {} too, since --rename-prefix {} covers them",
                         quote_for_message(source_prefix), quote_for_message(prefix_));
     }
-    FSTORE_RETURN_IF_ERROR(check_rights({"IMPORT.BEGIN"}));
+    FSTORE_RETURN_IF_ERROR(database_.retry_request([&] { return database_.check_rights_once({"IMPORT.BEGIN"}); }));
     const Result<std::unique_ptr<TableSource>> source = TableSource::open(database_, options_.source);
     FSTORE_RETURN_IF_ERROR(source);
     summary_.source_position = (*source)->get_position();
     FSTORE_RETURN_IF_ERROR(derive_names(**source));
-    FSTORE_RETURN_IF_ERROR(list_dropped_tables());  // Fails before the copy, if the commit would.
+    if (!is_replacing()) FSTORE_RETURN_IF_ERROR(check_names_are_free());
 
     const Duration lease_duration = options_.source.lease_duration;
     const Result<LeaseGrant> grant = begin_lease(database_, LeaseKind::kImport, lease_duration);
@@ -127,17 +126,13 @@ class Restorer {
     const Status status =
         TableCopier(**source, import, names_)
             .copy_tables(options_.source.thread_count)
-            .and_then([&](ImportContents&& contents) { return commit({grant->id, std::move(contents)}); });
+            .and_then([&](ImportContents&& contents) { return commit_tables({grant->id, std::move(contents)}); });
     if (!status) import.release_lease();
     return status.map([&] { return summary_; });
   }
 
  private:
   [[nodiscard]] bool is_replacing() const { return options_.existing_tables == ExistingTables::kReplace; }
-
-  Status check_rights(const std::vector<std::string_view>& command) {
-    return database_.retry_request([&] { return database_.check_rights_once(command); });
-  }
 
   Status derive_names(const TableSource& source) {
     if (source.get_tables().size() > kImportTableCount) {
@@ -157,9 +152,9 @@ class Restorer {
                       quote_for_message(options_.source.prefix), source.get_position());
   }
 
-  // The current tables with the prefix that no restored table replaces.
-  Result<std::vector<std::string>> list_dropped_tables() {
-    Result<PastTables> current = database_.retry_request([&] {
+  // The commit would fail too, but only after the copy.
+  Status check_names_are_free() {
+    const Result<PastTables> current = database_.retry_request([&] {
       Result<PastTables> tables = database_.read_root().and_then([&](const Root& root) {
         return database_.run_task(read_current_tables(database_.get_store(), root, prefix_));
       });
@@ -167,35 +162,21 @@ class Restorer {
       return tables;
     });
     FSTORE_RETURN_IF_ERROR(current);
-    std::vector<std::string> names;
-    for (CatalogEntry& table : current->tables) {
-      const bool is_restored = std::ranges::binary_search(names_, table.name);
-      if (is_restored && !is_replacing()) {
-        return make_error(ErrorCode::kInvalidArgument, "table {} exists; pass --replace or --rename-prefix",
-                          quote_for_message(table.name));
-      }
-      if (!is_restored && is_replacing()) names.push_back(std::move(table.name));
+    for (const CatalogEntry& table : current->tables) {
+      if (!std::ranges::binary_search(names_, table.name)) continue;
+      return make_error(ErrorCode::kInvalidArgument, "table {} exists; pass --replace or --rename-prefix",
+                        quote_for_message(table.name));
     }
-    std::vector<std::string_view> command{"TABLE.DROP"};
-    command.insert(command.end(), names.begin(), names.end());
-    if (!names.empty()) FSTORE_RETURN_IF_ERROR(check_rights(command));
-    return names;
+    return {};
   }
 
-  Status commit(const FinishedImport& import) {
-    for (int attempt = 1;; ++attempt) {
-      FSTORE_RETURN_IF_ERROR(database_.check_interrupt());
-      const Result<std::vector<std::string>> dropped_tables = list_dropped_tables();
-      FSTORE_RETURN_IF_ERROR(dropped_tables);
-      const Result<ImportCommit> commit =
-          commit_imports(database_, {&import, 1}, options_.existing_tables, *dropped_tables);
-      if (has_error_code(commit, ErrorCode::kNotFound) && attempt < kMaxCommitAttemptCount) continue;
-      FSTORE_RETURN_IF_ERROR(commit);
-      summary_.import = {import.id, *commit};
-      summary_.import.add_contents(import.contents);
-      summary_.dropped_table_count = dropped_tables->size();
-      return {};
-    }
+  Status commit_tables(const FinishedImport& import) {
+    FSTORE_RETURN_IF_ERROR(database_.check_interrupt());
+    const Result<ImportCommit> commit = commit_imports(database_, {&import, 1}, options_.existing_tables, prefix_);
+    FSTORE_RETURN_IF_ERROR(commit);
+    summary_.import = {import.id, *commit};
+    summary_.import.add_contents(import.contents);
+    return {};
   }
 
   DatabaseClient& database_;

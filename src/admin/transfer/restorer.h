@@ -15,7 +15,6 @@ struct RestoreOptions {
 struct RestoreSummary {
   Position source_position = 0;
   ImportSummary import;
-  uint64_t dropped_table_count = 0;
 };
 
 // Copies the tables of a past position into new pages, and attaches them like an import, at one new position.

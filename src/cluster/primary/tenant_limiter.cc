@@ -23,7 +23,7 @@ std::map<std::string_view, Usage> collect_usages(const Transaction& transaction,
   Usage* usage = nullptr;
   for (const Mutation& mutation : transaction) {
     if (!mutation.table.empty()) usage = &usages[tenants.get_tenant_name(mutation.table)];
-    if (usage == nullptr || mutation.type == kChangeLease || mutation.type == kAttachPacks) continue;
+    if (usage == nullptr || (mutation.type >= kChangeLease && !mutation.is_attachment())) continue;
     if (mutation.changes_schema()) {
       ++usage->get_amount(kSchemaChanges);
     } else if (mutation.type != kExpectValue && mutation.type != kExpectAbsent) {

@@ -47,6 +47,7 @@ bool TransactionPreparation::conflicts_with(const Transaction& other) const {
   // A mutation without a name follows one of the same type that has it.
   return std::ranges::any_of(other, [&](const Mutation& mutation) {
     if (mutation.type == Type::kChangeLease) return locks_leases_;
+    if (mutation.type == Type::kDropOtherTables) return true;
     if (mutation.type == Type::kRenameTable && get_lock(mutation.value) != Lock::kNone) return true;
     return get_lock(mutation.table) >= (mutation.changes_schema() ? Lock::kName : Lock::kRows);
   });
@@ -68,6 +69,7 @@ Validation TransactionPreparation::finish_validation() {
     resolved.record = sorter_->take_record();
     resolved.is_sorted = true;
     resolved.schema.next_table_id = schema_.next_table_id;
+    resolved.drop_other_tables();
   }
   return std::move(*validation_);
 }

@@ -11,6 +11,23 @@ void Schema::apply_change(const Operation& operation) {
     leases = copy_with_lease(*leases, decode_valid_value<Lease>(operation.value));
 }
 
+void ResolvedTransaction::drop_other_tables() {
+  for (const Mutation* mutation : prefix_drops) {
+    const auto import = decode_valid_value<LeaseId>(mutation->value);
+    KeyRange range;
+    range.intersect_with_prefix(mutation->key);
+    LogRecord drops;
+    schema.names.visit_names(range, SIZE_MAX, [&](std::string_view name) {
+      const TableId table = schema.names.find_name(name)->get_table();
+      if (table / kImportTableCount != import)
+        drops.push_back({OperationType::kDropTable, table, buffers.emplace_front(name)});
+    });
+    for (const Operation& drop : drops) schema.apply_change(drop);
+    record.insert(is_sorted ? std::ranges::partition_point(record, &Operation::changes_schema) : record.end(),
+                  drops.begin(), drops.end());
+  }
+}
+
 TransactionValidator::TransactionValidator(size_t max_operation_count, const Schema& schema,
                                            const RowIndex& uncommitted_rows, ConditionReader& conditions)
     : resolved_{{}, schema}, uncommitted_rows_(uncommitted_rows), conditions_(conditions) {
@@ -64,6 +81,7 @@ void TransactionValidator::apply_mutation(const Mutation& mutation, const Snapsh
 
 void TransactionValidator::apply_bulk_mutation(const Mutation& mutation) {
   if (mutation.type == Type::kChangeLease) return change_lease(decode_valid_value<LeaseRequest>(mutation.value));
+  if (mutation.type == Type::kDropOtherTables) return resolved_.prefix_drops.push_back(&mutation);
   if (mutation.type == Type::kAttachPacks) {
     return change_schema({.type = OperationType::kAttachPacks, .value = mutation.value});
   }
@@ -131,7 +149,9 @@ Validation validate_transaction(const Transaction& transaction, const Schema& sc
   TransactionValidator validator(measure_transaction(transaction).operation_count, schema, uncommitted_rows,
                                  conditions);
   validator.apply_mutations(transaction, snapshot);
-  return validator.finish_validation();
+  Validation validation = validator.finish_validation();
+  if (auto* resolved = std::get_if<ResolvedTransaction>(&validation)) resolved->drop_other_tables();
+  return validation;
 }
 
 }  // namespace fstore

@@ -22,11 +22,15 @@ struct Schema {
 
 // A valid transaction. The record points into the transaction and into `buffers`.
 struct ResolvedTransaction {
+  // The last step, once no other record can precede this one. It covers names that no lock protects.
+  void drop_other_tables();
+
   LogRecord record;
   Schema schema;  // After the transaction.
   std::forward_list<std::string> buffers;
   WriteResult result;
   bool is_sorted = false;  // By a RecordSorter.
+  std::vector<const Mutation*> prefix_drops;
 };
 // A condition cannot be evaluated before the ConditionReader's missing pages are fetched.
 struct MissingPages {};

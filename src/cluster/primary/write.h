@@ -21,11 +21,12 @@ struct Mutation {
     kDeleteRow,
     kExpectValue,  // The condition of ROW.CAS: the row holds `value`.
     kExpectAbsent,
-    kIncrementRow,  // `value` is an Increment. It is a condition too, and is logged as a put.
-    kChangeLease,   // `value` is a LeaseRequest.
-    kAttachPacks,   // `value` is as in the log, like that of the next two.
-    kAttachTable,   // `key` is the encoded table id.
-    kReplaceTable,  // As kAttachTable, but it drops a table of that name first.
+    kIncrementRow,     // `value` is an Increment. It is a condition too, and is logged as a put.
+    kChangeLease,      // `value` is a LeaseRequest.
+    kDropOtherTables,  // When the transaction ends: those with the prefix `key` that are not of the import `value`.
+    kAttachPacks,      // `value` is as in the log, like that of the next two.
+    kAttachTable,      // `key` is the encoded table id.
+    kReplaceTable,     // As kAttachTable, but it drops a table of that name first.
   };
 
   Type type = Type::kPutRow;

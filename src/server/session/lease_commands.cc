@@ -50,8 +50,10 @@ Result<Transaction> parse_renewal(const Command& command, Arguments options, Lea
 }
 
 Result<Transaction> parse_commit(const Command& command, Arguments options, const Lease& lease) {
-  const bool replaces = options.size() == 2 && is_keyword(options[1], "REPLACE");
-  if (options.size() != 1 && !replaces) return make_syntax_error(command, "id contents [REPLACE]");
+  const bool has_prefix = options.size() == 4 && is_keyword(options[2], "PREFIX");
+  const bool replaces = (options.size() == 2 || has_prefix) && is_keyword(options[1], "REPLACE");
+  if (options.size() != 1 && !replaces) return make_syntax_error(command, "id contents [REPLACE [PREFIX p]]");
+  if (has_prefix && !options[3].empty()) FSTORE_RETURN_IF_ERROR(validate_table_name(options[3]));
   Result<ImportContents> contents = decode_object<ImportContents>(options[0]);
   if (!contents) return make_error(ErrorCode::kInvalidArgument, "invalid contents: {}", contents.error().message);
   FSTORE_RETURN_IF_ERROR(validate_import_contents(*contents, lease.id));
@@ -62,6 +64,10 @@ Result<Transaction> parse_commit(const Command& command, Arguments options, cons
     FSTORE_RETURN_IF_ERROR(validate_table_name(table.name));
     mutations.push_back({replaces ? Mutation::Type::kReplaceTable : Mutation::Type::kAttachTable, std::move(table.name),
                          encode_value(table.id), encode_value(table.base)});
+  }
+  if (has_prefix) {
+    mutations.push_back(
+        {.type = Mutation::Type::kDropOtherTables, .key = std::string(options[3]), .value = encode_value(lease.id)});
   }
   return mutations;
 }

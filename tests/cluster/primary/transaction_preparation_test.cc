@@ -66,6 +66,9 @@ struct RandomLog {
     if (mutation.type == Type::kIncrementRow) mutation.value = encode_value(Increment{.delta = 1, .max_value = 6});
     if (mutation.is_attachment())
       mutation = {mutation.type, mutation.table, encode_value(next_import_table++), encode_value(Tree())};
+    if (random() % 30 == 0) {
+      mutation = {Type::kDropOtherTables, "", draw_name(), encode_value(LeaseId{1})};
+    }
     return mutation;
   }
   Validation validate_at_once(const Transaction& transaction) {
