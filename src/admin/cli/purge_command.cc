@@ -30,7 +30,11 @@ bool print_cache_summary(const purge::CacheSummary& summary) {
     fmt::print("deleted the hot sets of {} nodes that the primary does not list; their disks are not erased\n",
                summary.unknown_hot_set_count);
   }
-  if (summary.failed_nodes.empty()) return true;
+  if (summary.unknown_member_count > 0) {
+    fmt::print("not erased: {} disk caches that have not connected to this primary; name their nodes with --node\n",
+               summary.unknown_member_count);
+  }
+  if (summary.failed_nodes.empty() && summary.unknown_member_count == 0) return true;
   fmt::print("once such a node runs, repeat with --caches-only; otherwise delete its --cache-dir\n");
   return false;
 }

@@ -1,1 +1,1 @@
-fstore_add_library(purge fstore_bulk_load fstore_prewarm fstore_status)
+fstore_add_library(purge fstore_bulk_load fstore_membership fstore_prewarm fstore_status)

@@ -53,7 +53,7 @@ class DatabaseRewriter {
 
  private:
   template <typename Function>
-  std::invoke_result_t<Function> retry(Function attempt) const {
+  [[nodiscard]] std::invoke_result_t<Function> retry(Function attempt) const {
     return inspect::retry_while_unavailable(options_.timeout, std::move(attempt));
   }
 

@@ -5,6 +5,9 @@
 #include <future>
 #include <thread>
 
+#include "cluster/membership/member_registry.h"
+#include "storage/metadata/stored_objects.h"
+
 namespace fstore::purge {
 namespace {
 
@@ -52,6 +55,8 @@ Status NodePurger::find_nodes() {
       return make_error(ErrorCode::kPermissionDenied, "finding the followers requires the right 'monitor'");
     }
     addresses_.insert(address);
+    diskless_addresses_.erase(address);
+    if (node.get_number("disk_cache_capacity_bytes") == 0) diskless_addresses_.insert(address);
   }
   return {};
 }
@@ -88,12 +93,25 @@ Result<CacheSummary> NodePurger::erase_caches(uint64_t checkpoint_id) {
   const Result<EtagsByKey> etags = read_hot_set_etags();
   FSTORE_RETURN_IF_ERROR(etags);
   for (const auto& [key, etag] : *etags) {
-    if (!is_erased.contains(key)) ++summary.unknown_hot_set_count;
+    if (!is_erased.contains(key) && key != kHotSetKey) ++summary.unknown_hot_set_count;
     if (is_erased[key] && (!old_etags->contains(key) || old_etags->at(key) != etag)) continue;
     FSTORE_RETURN_IF_ERROR(
         database_.retry_request([&] { return database_.wait_for_future(database_.get_store().delete_object(key)); }));
   }
-  return summary;
+  return count_unknown_members().map([&](size_t member_count) {
+    summary.unknown_member_count = member_count;
+    return summary;
+  });
+}
+
+// The stored list has no addresses, and a new primary knows only those of the nodes that have connected to it.
+Result<size_t> NodePurger::count_unknown_members() {
+  const Result<StoredMembers> members = database_.retry_request([&] {
+    return database_.run_task(read_object<StoredMembers>(database_.get_store(), {std::string(kMembersKey)}));
+  });
+  if (has_error_code(members, ErrorCode::kNotFound) || has_error_code(members, ErrorCode::kCorrupt)) return 0;
+  FSTORE_RETURN_IF_ERROR(members);
+  return members->entries.size() - std::min(members->entries.size(), addresses_.size() - diskless_addresses_.size());
 }
 
 Status NodePurger::erase_node(const std::string& address, uint64_t checkpoint_id) {

@@ -13,6 +13,7 @@ namespace fstore::purge {
 struct CacheSummary {
   std::vector<std::string> erased_nodes;
   std::map<std::string, std::string> failed_nodes;  // The reason, by address.
+  size_t unknown_member_count = 0;                  // Of the shared cache, such as a primary that has failed.
   size_t unknown_hot_set_count = 0;                 // Deleted ones that belong to no known node.
 };
 
@@ -32,12 +33,14 @@ class NodePurger {
   PurgeReply send_to_primary(const PurgeRequest& request);
   Status erase_node(const std::string& address, uint64_t checkpoint_id);
   Result<EtagsByKey> read_hot_set_etags();
+  Result<size_t> count_unknown_members();
 
   DatabaseClient& database_;
   RewriteOptions options_;
   monitoring::ClusterProber prober_;
   NodeVerifier verifier_;
   std::set<std::string> addresses_;
+  std::set<std::string> diskless_addresses_;
 };
 
 }  // namespace fstore::purge
