@@ -112,6 +112,13 @@ MUTATIONS: dict[str, list[Edit]] = {
     "import-lease": [Edit("cluster/checkpoint/garbage_collector.cc", " && !holds_.is_import_open(import)", "")],
     "export-lease": [Edit("cluster/checkpoint/lease_holds.cc", "if (exports_.empty() ||", "if (pack > 0 ||")],
     "lease-renewal": [Edit("cluster/primary/lease_request.cc", "++lease.renewal_count;", "")],
+    "purge-merge": [
+        Edit("admin/purge/database_rewriter.cc", "!table.descriptor.runs.empty()", "table.descriptor.runs.size() > 1")
+    ],
+    "purge-dropped-pages": [
+        Edit("admin/purge/pack_finder.cc", " || !catalog.tables.contains", " && catalog.tables.contains")
+    ],
+    "copy-term": [Edit("admin/copy/destination.cc", "claim.run_count % (kTermRange / 2)", "1")],
     "history-log": [
         Edit(
             "cluster/checkpoint/garbage_collector.cc", "root_.get_oldest_log_slot()", "root_.checkpoint.point.next_slot"
