@@ -71,7 +71,7 @@ TEST_F(HoldingsTest, LargeZoneReplacesTheOnlyCopiesOfLostMembers) {
   wait_for_fills();
   for (size_t index = kMemberCount / 2 + 1; index <= kMemberCount; ++index) get_node(index).crash();
   run_for(2s);
-  const int coverage_percent = get_status(0).disk.get_coverage_percent();
+  const uint64_t coverage_percent = get_status(0).disk.get_coverage_percent();
   EXPECT_LT(coverage_percent, 100);
   for (size_t index = 1; index <= kMemberCount / 2; ++index) {
     EXPECT_EQ(get_status(index).disk.get_coverage_percent(), coverage_percent) << index;
