@@ -22,9 +22,9 @@ their entries by the addresses in its hash table and copies them, and whole huge
 
 | 8 GiB of JSON behind 768 MiB, 75 s, the hot set moving every 30 s | jemalloc | The entry heap |
 | --- | --- | --- |
-| Rounding of an entry's size | 9% on average | 16 bytes with the header |
+| Rounding of an entry's size | Up to 25% | 16 bytes with the header |
 | Memory for 642 MiB of entries | 700 to 735 MiB | 658 to 674 MiB |
-| Purges of any arena | 47 | 3 |
+| Purges of any arena | 39 | 3 |
 
 With 12 GiB behind 1 GiB on a virtual machine, 970 of 1,220 MiB then stayed in huge pages, and the fetch and adoption threads took no page faults in most seconds.
 In [the model](memory-tiers.md#method), the entries that no longer are rounded lowered the device reads per read from 0.551 to 0.536.
