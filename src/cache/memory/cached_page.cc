@@ -58,11 +58,18 @@ PagePointer CachedPage::create(const PageKey& key, size_t length, Lifetime lifet
 Result<PagePointer> CachedPage::decode(const PageReference& reference, std::string_view stored_bytes,
                                        Lifetime lifetime) {
   Status status;
-  PagePointer page = create(reference.key, reference.get_plain_length(), lifetime, [&](std::span<char> output) {
-    status = decode_page(stored_bytes, reference, output);
+  const uint32_t length = reference.get_plain_length();
+  const bool keeps_block =
+      lifetime == Lifetime::kTransient && reference.is_compressed() && length <= kMaxSharedLeafBytes;
+  const std::string_view block = stored_bytes.substr(0, keeps_block ? reference.length : 0);
+  PagePointer page = create(reference.key, length + block.size(), lifetime, [&](std::span<char> output) {
+    status = decode_page(stored_bytes, reference, output.first(length));
+    block.copy(output.data() + length, block.size());
     return status.has_value();
   });
   FSTORE_RETURN_IF_ERROR(status);
+  page->length_ = length;
+  page->block_length_ = static_cast<uint32_t>(block.size());
   return page;
 }
 

@@ -50,6 +50,11 @@ class CachedPage : public boost::intrusive::list_base_hook<boost::intrusive::lin
   [[nodiscard]] EntryKind get_kind() const { return kind_; }
   [[nodiscard]] bool is_encoded() const { return is_encoded_; }
   [[nodiscard]] std::string_view get_bytes() const { return {reinterpret_cast<const char*>(this + 1), length_}; }
+  // A transient page keeps the LZ4 block that it was decoded from, so that caching it needs no compression. Empty if
+  // there is none.
+  [[nodiscard]] std::string_view get_stored_block() const {
+    return {get_bytes().data() + length_, lifetime_ == Lifetime::kTransient ? block_length_ : 0};
+  }
   [[nodiscard]] PageView get_view() const { return PageView(reinterpret_cast<const char*>(this + 1)); }
 
   friend void intrusive_ptr_add_ref(CachedPage* page) {
@@ -73,7 +78,10 @@ class CachedPage : public boost::intrusive::list_base_hook<boost::intrusive::lin
   uint8_t queue_index_ = 0;   // Guarded by the cache's mutex, like the following members.
   bool was_hit_ : 1 = false;  // Stays set when eviction decrements hit_count_.
   bool is_incompressible_ : 1 = false;
-  uint32_t due_time_ = 0;
+  union {
+    uint32_t due_time_;
+    uint32_t block_length_ = 0;  // Of a transient page, which never enters a queue.
+  };
 };
 
 }  // namespace fstore

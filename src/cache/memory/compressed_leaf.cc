@@ -15,26 +15,25 @@ size_t get_index_bytes(std::string_view bytes) {
   return PageView::get_leaf_index_bytes(PageView(bytes.data()).get_entry_count());
 }
 
-// Restores as much of the leaf as `output` takes, which is more than its index.
+// Restores as much of the leaf as `output` takes.
 void decompress_prefix(std::string_view encoded_bytes, std::span<char> output) {
-  const size_t index_bytes = encoded_bytes.copy(output.data(), get_index_bytes(encoded_bytes));
-  const auto length = static_cast<int>(output.size() - index_bytes);
-  FSTORE_CHECK(LZ4_decompress_safe_partial(&encoded_bytes[index_bytes], &output[index_bytes],
+  const size_t index_bytes = get_index_bytes(encoded_bytes);
+  const auto length = static_cast<int>(output.size());
+  FSTORE_CHECK(LZ4_decompress_safe_partial(&encoded_bytes[index_bytes], output.data(),
                                            static_cast<int>(encoded_bytes.size() - index_bytes), length,
                                            length) == length);
 }
 
 }  // namespace
 
-bool compress_leaf(std::string_view page_bytes, std::string& output) {
+bool compress_leaf(std::string_view page_bytes, std::string_view block, std::string& output) {
   FSTORE_CHECK(page_bytes.size() <= kMaxSharedLeafBytes);
   // verify_page() accepts a leaf with a filter, which no writer produces.
   if (PageView(page_bytes.data()).get_tags_offset() != sizeof(PageView::Header)) return false;
-  const size_t index_bytes = get_index_bytes(page_bytes);
   std::string buffer;
-  const StoredPage entries = encode_page(page_bytes.substr(index_bytes), StoredFormat::k2, buffer);
-  if (entries.saved_bytes == 0) return false;
-  output.assign(page_bytes.substr(0, index_bytes)).append(entries.bytes);
+  if (block.empty()) block = encode_page(page_bytes, StoredFormat::k2, buffer).bytes;
+  if (block.size() == page_bytes.size()) return false;
+  output.assign(page_bytes.substr(0, get_index_bytes(page_bytes))).append(block);
   return true;
 }
 

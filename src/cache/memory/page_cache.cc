@@ -15,8 +15,8 @@ constexpr size_t kMinRememberedMissCount = 200'000;
 // The misses within about one period that admit an entry from a disk. A get's page needs the most, because the misses
 // of its rows count too. journal/memory-tiers.md has the measurements.
 constexpr size_t kMinRowMissCount = 2;
-constexpr size_t kMinScannedPageMissCount = 3;
-constexpr size_t kMinRowPageMissCount = 5;
+constexpr size_t kMinScannedPageMissCount = 2;
+constexpr size_t kMinRowPageMissCount = 3;
 constexpr uint32_t kPeriodsPerRowWindow = 2;
 // Such a leaf is usually a whole run, which every read of its table needs.
 constexpr size_t kMaxSmallLeafBytes = 4 * kKiB;
@@ -89,7 +89,7 @@ PageCache::Admission PageCache::choose_successor_admission(std::span<const PageK
 
 bool PageCache::should_admit_page(const CachedPage& page, size_t stored_length, Admission admission) {
   if (page.get_kind() == EntryKind::kIndex || get_free_bytes() > 0) return true;
-  if (!is_full() && page.get_bytes().size() <= kMaxSmallLeafBytes) return true;
+  if (!is_full() && (admission != Admission::kRowsFirst || page.get_bytes().size() <= kMaxSmallLeafBytes)) return true;
   const size_t miss_count =
       misses_.record_miss(page.get_key(), policy_.get_time(), EvictionPolicy::get_period(stored_length));
   const bool counts_repeated_rows = admission == Admission::kRowsFirst && is_full();
@@ -186,7 +186,8 @@ bool PageCache::prepare_row_insertion(const CachedPage& row) {
 
 bool PageCache::should_encode(const CachedPage& page, Admission admission) const {
   if (is_full()) return admission == Admission::kEncoded;
-  return page.get_kind() == EntryKind::kIndex && is_database_large_;
+  // The cache is going to be full, and a leaf would then have to be compressed again.
+  return is_database_large_ && (page.get_kind() != EntryKind::kLeaf || !page.get_stored_block().empty());
 }
 
 PagePointer PageCache::encode_entry(const CachedPage& entry) {

@@ -29,7 +29,9 @@ PagePointer encode_cached_page(const CachedPage& page) {
   if (bytes.size() > kMaxSharedLeafBytes) return nullptr;
   std::string encoded_bytes;
   encoded_bytes.reserve(bytes.size());
-  if (!(is_leaf(page) ? compress_leaf : encode_compact_index)(bytes, encoded_bytes)) return nullptr;
+  if (!(is_leaf(page) ? compress_leaf(bytes, page.get_stored_block(), encoded_bytes)
+                      : encode_compact_index(bytes, encoded_bytes)))
+    return nullptr;
   if (encoded_bytes.size() > bytes.size() - bytes.size() / kMinSavingDivisor) return nullptr;
   return CachedPage::create(page.get_key(), encoded_bytes, CachedPage::Lifetime::kCached, {.is_encoded = true});
 }

@@ -171,11 +171,11 @@ TEST_F(PageSourceTest, ReaderGetsACachedPageWithoutAnotherExecutor) {
   EXPECT_TRUE(cache_.pin_page(reference.key));
 }
 
-TEST_F(PageSourceTest, FullCacheAdmitsACheapPageAtItsThirdRead) {
-  for (uint64_t id = 1; cache_.get_free_bytes() > 0; ++id) cache_.insert_page(make_page(id), kProbation);
+TEST_F(PageSourceTest, FullCacheAdmitsACheapPageAtItsSecondRead) {
+  for (uint64_t id = 1; !cache_.is_full(); ++id) cache_.insert_page(make_page(id), kProbation);
   const PagePointer page = make_page(0);
   add_page(first_source_, page);
-  for (const bool is_admitted : {false, false, true}) {
+  for (const bool is_admitted : {false, true}) {
     EXPECT_TRUE(read_page(make_reference(*page)));
     scheduler_.run_for(1s);
     EXPECT_EQ(cache_.pin_page(page->get_key()) != nullptr, is_admitted);

@@ -6,6 +6,7 @@
 
 #include "cache/memory/page_cache.h"
 #include "cache/memory/page_encoding.h"
+#include "storage/format/page_compression.h"
 
 namespace fstore {
 namespace {
@@ -76,14 +77,27 @@ TEST_F(EvictionPolicyTest, NothingIsEncodedWhileEverythingFits) {
   EXPECT_EQ(cache_.get_encoded_bytes(), 0);
 }
 
-TEST_F(EvictionPolicyTest, EmptyCacheOfALargeDatabaseTakesRowsButNoColdLeaves) {
+TEST_F(EvictionPolicyTest, EmptyCacheOfALargeDatabaseTakesWhatAReadNeededAtOnce) {
   cache_.set_database_bytes(10 * cache_.get_capacity_bytes());
   EXPECT_TRUE(cache_.should_admit_row(1, HashedKey("key"), {"key", "value"}));
+  const PagePointer leaf_of_row = make_leaves(1, kValueBytes).front();
+  for (const bool is_admitted : {false, true}) {
+    EXPECT_EQ(cache_.should_admit_page(*leaf_of_row, kValueBytes, Admission::kRowsFirst), is_admitted);
+  }
   const auto leaves = make_leaves(kPlainCapacity / 2, kValueBytes / 4);
   for (const PagePointer& leaf : leaves) read_leaf(leaf);
-  EXPECT_EQ(cache_.get_used_bytes(), 0);
-  count_misses(leaves, 20);
-  EXPECT_EQ(count_encoded_hits(leaves), 0);
+  EXPECT_EQ(count_misses(leaves, 20), 0);
+}
+
+TEST_F(EvictionPolicyTest, LeafOfALargeDatabaseIsCachedAsItIsStored) {
+  cache_.set_database_bytes(10 * cache_.get_capacity_bytes());
+  const PagePointer leaf = make_leaves(1, kValueBytes / 4).front();
+  std::string buffer;
+  const StoredPage stored = encode_page(leaf->get_bytes(), StoredFormat::k2, buffer);
+  const PageReference reference{leaf->get_key(), 0, 0, static_cast<uint32_t>(stored.bytes.size()), stored.saved_bytes};
+  read_leaf(CachedPage::decode(reference, stored.bytes, CachedPage::Lifetime::kTransient).value());
+  EXPECT_TRUE(cache_.find_entry(leaf->get_key())->get_bytes().ends_with(stored.bytes));
+  EXPECT_EQ(cache_.pin_page(leaf->get_key())->get_bytes(), leaf->get_bytes());
 }
 
 TEST_F(EvictionPolicyTest, CompressibleLeavesOfTwiceTheCapacityFit) {
