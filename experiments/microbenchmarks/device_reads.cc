@@ -24,7 +24,7 @@ namespace {
 using bench::KeyNumber;
 using bench::TableNumber;
 
-constexpr TableLayout kLayout{.format = StoredFormat::k2};
+constexpr TableLayout kLayout{.format = kNewestStoredFormat};
 constexpr int kStepsPerSecond = 50;
 
 struct Settings {

@@ -95,12 +95,14 @@ int run_program(int argc, char** argv) {
   size_t divisor = 16;
   size_t minute_count = 30;
   int hot_set_period_s = 0;
+  int retention_s = 10;
   CLI::App app("Counts the bytes that a primary writes per log byte.");
   app.add_option("--divisor", divisor, "Of the merchants, data, writes, memory and pack size")
       ->check(CLI::Range(1, 500));
   app.add_option("--minutes", minute_count)->check(CLI::PositiveNumber);
   app.add_option("--zipf", options.zipf_exponent);
   app.add_option("--hot-set-seconds", hot_set_period_s);
+  app.add_option("--retention-seconds", retention_s, "The default is that of bench/ssd.py");
   CLI11_PARSE(app, argc, argv);
   spdlog::set_level(spdlog::level::warn);
   options.merchant_count /= divisor;
@@ -109,6 +111,7 @@ int run_program(int argc, char** argv) {
   simulation::ClusterOptions cluster_options{.roles = {StartupRole::kPrimary}};
   cluster_options.node.memory_cache_bytes = kGiB / divisor;
   cluster_options.node.primary.checkpoint.pack_bytes /= divisor;
+  cluster_options.node.primary.checkpoint.retention = std::chrono::seconds(retention_s);
   ShopWriter writer(options, cluster_options);
   for (size_t report = 0; report < kReportCount; ++report)
     writer.report_period(minute_count * 60 / kReportCount, kFullWriteRate / divisor);

@@ -22,7 +22,7 @@ constexpr size_t kMaxMergePackCount = 4;
 constexpr size_t kMergeBudgetPackCount = 8;
 // Reading this multiple of the merged bytes is in proportion, since runs merge at a quarter of a small base.
 constexpr size_t kProportionalInputFactor = 4;
-// Of each table, for PackGroup::kOldRuns.
+// Of each table, for PackGroup::kMediumLived.
 constexpr size_t kOldRunCount = 2;
 
 }  // namespace
@@ -32,7 +32,7 @@ class CheckpointBuilder::TableSink final : public RelocationSink {
   TableSink(CheckpointBuilder& builder, TableId table, PageLoader& loader)
       : builder_(builder), loader_(loader), pages_{table} {}
 
-  void set_writes_old_run(bool writes_old_run) { writes_old_run_ = writes_old_run; }
+  void set_writes_new_run(bool writes_new_run) { writes_new_run_ = writes_new_run; }
   void begin_relocation() { written_ = &pages_.relocated; }
   TablePages finish_table() { return std::move(pages_); }
 
@@ -44,8 +44,7 @@ class CheckpointBuilder::TableSink final : public RelocationSink {
         page, lifetime == PageLifetime::kShort ? PageCache::Admission::kProtected : PageCache::Admission::kProbation);
     const StoredPage stored = builder_.packs_.encode_page(bytes);
     if (stored.saved_bytes > 0) record_rare_branch("page compressed");
-    const PackGroup group = lifetime == PageLifetime::kLong ? PackGroup::kLongLived : PackGroup::kShortLived;
-    return written_->emplace_back(append_page(page->get_key(), stored, writes_old_run_ ? PackGroup::kOldRuns : group));
+    return written_->emplace_back(append_page(page->get_key(), stored, lifetime));
   }
 
   void release_page(const PageReference& reference) override {
@@ -53,16 +52,18 @@ class CheckpointBuilder::TableSink final : public RelocationSink {
     pages_.obsolete.push_back(reference.key);
   }
 
-  PageReference move_page(const PageReference& reference) override {
+  PageReference move_page(const PageReference& reference, PageLifetime lifetime) override {
     const std::optional<StoredPage> page = builder_.sparse_packs_.find_stored_page(reference);
     if (!page) return reference;
     record_rare_branch("page relocated");
     builder_.release_pack_bytes(reference);
-    return append_page(reference.key, *page, PackGroup::kLongLived);
+    return append_page(reference.key, *page, lifetime);
   }
 
  private:
-  PageReference append_page(const PageKey& key, const StoredPage& page, PackGroup group) {
+  PageReference append_page(const PageKey& key, const StoredPage& page, PageLifetime lifetime) {
+    PackGroup group = lifetime == PageLifetime::kLong ? PackGroup::kLongLived : PackGroup::kMediumLived;
+    if (writes_new_run_) group = PackGroup::kShortLived;
     const PageReference reference = builder_.packs_.append_page(pages_.table, key, page, group);
     PackUsage& usage = builder_.edit_pack_usage(reference.pack);
     usage.total_bytes += reference.length;
@@ -74,7 +75,7 @@ class CheckpointBuilder::TableSink final : public RelocationSink {
   PageLoader& loader_;
   TablePages pages_;
   std::vector<PageReference>* written_ = &pages_.updated;
-  bool writes_old_run_ = false;
+  bool writes_new_run_ = false;
 };
 
 // Writes the pages of one table.
@@ -103,9 +104,9 @@ class CheckpointBuilder::TableWriter {
         continue;
       }
       co_await builder_.packs_.wait_for_capacity();
-      sink_.set_writes_old_run(update.get_kept_run_count() < kOldRunCount);
+      sink_.set_writes_new_run(update.get_kept_run_count() >= kOldRunCount);
       std::vector<Tree> runs = update.write_pages(sink_).runs;
-      sink_.set_writes_old_run(false);
+      sink_.set_writes_new_run(false);
       runs.insert(runs.end(), end, descriptor.runs.end());
       descriptor.runs = std::move(runs);
       co_return;

@@ -11,9 +11,9 @@ namespace fstore {
 
 // Pages that tend to become garbage together. See journal/write-amplification.md.
 enum class PackGroup : uint8_t {
-  kShortLived,  // Newer runs and interior pages, which last for seconds.
-  kOldRuns,
-  kLongLived,  // The leaves of bases, and relocated pages.
+  kShortLived,   // A table's newer runs, which last for seconds.
+  kMediumLived,  // Its oldest runs, relocated runs, and the interior pages of its base.
+  kLongLived,    // The leaves of its base.
 };
 
 // Appends pages to packs, one open pack per group, and uploads each pack when it is full.

@@ -43,7 +43,10 @@ bool TableRelocation::load_inputs() {
 }
 
 TableDescriptor TableRelocation::write_pages(RelocationSink& sink) {
-  for (Tree* tree : get_trees()) tree->root.page = relocate_subtree(tree->root, first_keys_, sink);
+  for (Tree* tree : get_trees()) {
+    const PageLifetime leaf_lifetime = tree == &table_.base ? PageLifetime::kLong : PageLifetime::kShort;
+    tree->root.page = relocate_subtree(tree->root, first_keys_, leaf_lifetime, sink);
+  }
   return std::move(table_);
 }
 
@@ -55,7 +58,7 @@ std::vector<Tree*> TableRelocation::get_trees() {
 }
 
 PageReference TableRelocation::relocate_subtree(const Subtree& subtree, std::span<const Row> keys,
-                                                RelocationSink& sink) {
+                                                PageLifetime leaf_lifetime, RelocationSink& sink) {
   if (subtree.level > 0) {
     const CachedPage& cached_page = *loader_.get_pinned_page(subtree.page.key);
     const PageView page = cached_page.get_view();
@@ -63,7 +66,7 @@ PageReference TableRelocation::relocate_subtree(const Subtree& subtree, std::spa
     while (!keys.empty()) {
       const size_t index = page.find_child_index(keys.front().key);
       const Subtree child = get_child_subtree(page, index);
-      const PageReference moved = relocate_subtree(child, take_child_rows(page, index, keys), sink);
+      const PageReference moved = relocate_subtree(child, take_child_rows(page, index, keys), leaf_lifetime, sink);
       if (moved == child.page) continue;
       if (patched_bytes.empty()) patched_bytes = cached_page.get_bytes();
       replace_child(patched_bytes, index, moved);
@@ -73,7 +76,7 @@ PageReference TableRelocation::relocate_subtree(const Subtree& subtree, std::spa
       return sink.write_page(patched_bytes, PageLifetime::kShort);
     }
   }
-  return sink.move_page(subtree.page);
+  return sink.move_page(subtree.page, subtree.level == 0 ? leaf_lifetime : PageLifetime::kShort);
 }
 
 }  // namespace fstore

@@ -14,7 +14,7 @@ class RelocationSink : public PageSink {
  public:
   // Copies an unchanged page to a new pack and releases the old copy. The page keeps its key, so caches stay warm.
   // Returns `reference` if the page is not in a pack that is being emptied.
-  virtual PageReference move_page(const PageReference& reference) = 0;
+  virtual PageReference move_page(const PageReference& reference, PageLifetime lifetime) = 0;
 };
 
 // What relocation needs of the pages that a table ever had in some packs. Leaves are not kept: decompressed, they could
@@ -42,7 +42,8 @@ class TableRelocation {
 
  private:
   std::vector<Tree*> get_trees();
-  PageReference relocate_subtree(const Subtree& subtree, std::span<const Row> keys, RelocationSink& sink);
+  PageReference relocate_subtree(const Subtree& subtree, std::span<const Row> keys, PageLifetime leaf_lifetime,
+                                 RelocationSink& sink);
 
   TableDescriptor table_;
   std::vector<Row> first_keys_;  // Sorted.

@@ -26,6 +26,12 @@ uint64_t estimate_hidden_bytes(const Tree& base, const TableLayout& layout, uint
   return row_count * std::min<uint64_t>(base.get_mean_row_bytes(), layout.page_bytes);
 }
 
+// A run is absorbed unless it exceeds this multiple of the newer ones. The newest is rewritten at every checkpoint once
+// the table has all its runs, so the ratio grows with a run's position. See journal/write-amplification.md.
+uint64_t compute_size_ratio(size_t older_run_count, const TableLayout& layout) {
+  return layout.format < StoredFormat::k3 ? 1 : std::max<uint64_t>(older_run_count, 1);
+}
+
 bool is_delta_large(const TableDescriptor& table, const TableLayout& layout, uint64_t new_bytes,
                     uint64_t new_row_count) {
   uint64_t row_count = new_row_count;
@@ -66,7 +72,10 @@ void TableUpdate::choose_inputs(Scope scope) {
   uint64_t newer_bytes = new_row_bytes_;
   for (size_t index = 0; index < absorbable_run_count; ++index) {
     const bool has_too_many_runs = table_.runs.size() - index >= layout_.max_run_count;
-    if (has_too_many_runs || table_.runs[index].byte_count <= newer_bytes) absorbed_run_count_ = index + 1;
+    if (has_too_many_runs ||
+        table_.runs[index].byte_count <= newer_bytes * compute_size_ratio(table_.runs.size() - index - 1, layout_)) {
+      absorbed_run_count_ = index + 1;
+    }
     newer_bytes += table_.runs[index].byte_count;
   }
 }

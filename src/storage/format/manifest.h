@@ -95,7 +95,7 @@ struct Manifest {
 // The parameters that decide which pages an update of a table writes. journal/table-layout.md has the measurements.
 struct TableLayout {
   uint32_t page_bytes = 8 * kKiB;
-  uint32_t max_run_count = 4;
+  uint32_t max_run_count = 5;
   // Runs merge into the base when they reach this size, or a quarter of the base. 0 merges at every checkpoint.
   uint32_t merge_threshold_bytes = 256 * kKiB;
   StoredFormat format = StoredFormat::k1;  // Never above that of the root.

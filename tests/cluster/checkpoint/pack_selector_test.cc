@@ -32,6 +32,17 @@ TEST(SparsePacksTest, TheOldestYoungPacksAreRewrittenWhenTheirGarbageExceedsItsL
   EXPECT_EQ(chosen.front().pack, 20);
 }
 
+TEST(SparsePacksTest, AnOldPackPrecedesASomewhatSparserOneThatIsStillLosingPages) {
+  Catalog catalog;
+  append_packs(catalog, 400, kPackBytes / 2);
+  append_packs(catalog, 4, kPackBytes / 4);
+  append_packs(catalog, 1, kPackBytes / 25);
+  const std::vector<PackUsage> chosen = PackSelector(catalog, kPackBytes).choose_packs(405, {}, 0);
+  ASSERT_EQ(chosen.size(), 16);
+  EXPECT_EQ(chosen.front().pack, 404);
+  EXPECT_EQ(chosen.back().pack, 14);
+}
+
 TEST(SparsePacksTest, TheReadLimitFollowsTheSizeOfTheLastCheckpoint) {
   Catalog catalog;
   append_packs(catalog, 200, kPackBytes / 8);

@@ -26,7 +26,7 @@ struct AccountingSink final : RelocationSink {
   void release_page(const PageReference& reference) override {
     EXPECT_EQ(live_pages.erase({reference.pack, reference.offset}), 1);
   }
-  PageReference move_page(const PageReference& reference) override {
+  PageReference move_page(const PageReference& reference, PageLifetime /*lifetime*/) override {
     if (reference.pack != emptied_pack) return reference;
     release_page(reference);
     const GetRequest request{get_pack_key(reference.pack), ByteRange{reference.offset, reference.length}};
