@@ -122,3 +122,23 @@ The hash table and the miss history grow with the content; with 64 GB they would
 The fetch thread also inserted up to 4,096 entries without yielding, with interior pages waiting behind rows. Fixing that and encoding the
 index in one pass took it from 0.5 to 0.3 cores at 192 GiB behind 3 GiB, and the refusals in the first nine seconds from 85,000 (one run) to 27,000 and 0.
 Such a node still needs more than one device read per read for ten seconds.
+
+## A moving hot set
+
+The slow minutes of a long run began in the second in which the hot set moved. Per-second counters showed no burst of eviction, compression or adoption. The
+readers' misses doubled or tripled, and the virtual disk and the CPUs then had no reserve for steal time or for [the allocator's purges](entry-heap.md).
+
+Device reads per read from `device_reads --hot-set-seconds 300 --seconds 330 --report-seconds 1`:
+
+| A leaf is admitted at a get's; a scan's miss number | First 100 s | Steady | Seconds 1, 2 and 3 after the move | Its first 30 s |
+| --- | --- | --- | --- | --- |
+| 5; 3 | 0.753 | 0.547 | 1.16, 0.98, 0.91 | 0.648 |
+| The same, but small leaves at once | 0.751 | 0.547 | 1.16, 0.98, 0.91 | 0.644 |
+| 3; 2 | 0.725 | 0.553 | 1.11, 0.90, 0.84 | 0.582 |
+| 2; 2 | 0.723 | 0.560 | 1.07, 0.84, 0.78 | 0.542 |
+| 1; 1, and rows too | 0.714 | 0.638 | 0.96, 0.72, 0.65 | 0.505 |
+| 3; 2, and free memory admits everything, compressed | 0.694 | 0.550 | 1.11, 0.90, 0.83 | 0.584 |
+
+So four fifths of the first second's misses are compulsory, and admission decides only how long the rest lasts. The third line was chosen. It had been too
+expensive at 13 µs of compression per leaf, so a leaf from a disk now keeps its stored LZ4 block, which also covers the tags and offsets. That costs 0.004 reads per read.
+Free memory admits the leaves of scans and the rows of gets at once, compressed. Admitting the leaves of gets too would fault in 100 MB/s just after a restart.
