@@ -192,9 +192,7 @@ void Balancer::record_latency(Backend& node, LatencyClass type, Duration latency
 
 void Balancer::penalize_node(Backend& node) { scale_weight(node, kLateFactor); }
 
-void Balancer::record_probe(Backend& node, Duration round_trip_time) const {
-  if (round_trip_time < get_hedge_delay(LatencyClass::kGet)) scale_weight(node, kProbeFactor);
-}
+void Balancer::record_probe(Backend& node) { scale_weight(node, kProbeFactor); }
 
 void Balancer::reset_node(Backend& node) {
   node.weight = node.max_weight = kInitialWeight;

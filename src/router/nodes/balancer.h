@@ -40,7 +40,7 @@ class Balancer {
   void record_latency(Backend& node, LatencyClass type, Duration latency) const;
   // For a read that is late, refused or lost.
   static void penalize_node(Backend& node);
-  void record_probe(Backend& node, Duration round_trip_time) const;
+  static void record_probe(Backend& node);
   // The node's process is new, so its share starts small.
   static void reset_node(Backend& node);
 

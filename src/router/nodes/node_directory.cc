@@ -59,7 +59,7 @@ Backend& NodeDirectory::find_or_add_backend(const std::string& address) {
   return node;
 }
 
-void NodeDirectory::receive_report(Backend& node, NodeReport report, Duration round_trip_time, bool is_timely) {
+void NodeDirectory::receive_report(Backend& node, NodeReport report, bool is_timely) {
   Entry& entry = *entries_[node.index];
   if (report.node_id != node.report.node_id) {
     callbacks_.on_failure(node, Failure::kLost);
@@ -74,7 +74,7 @@ void NodeDirectory::receive_report(Backend& node, NodeReport report, Duration ro
   node.is_silent = false;
   node.has_refused_write = false;
   if (is_timely) node.is_ejected = false;
-  balancer_.record_probe(node, round_trip_time);
+  Balancer::record_probe(node);
 
   if (!node.is_verified() && node.is_seed && !is_linked(node)) try_trust_seed(node);
   if (node.is_verified()) apply_verified_report(node);

@@ -55,7 +55,7 @@ class NodeDirectory final : private NodeProber::Observer {
     TimePoint first_report_time;  // Of the present process.
   };
 
-  void receive_report(Backend& node, NodeReport report, Duration round_trip_time, bool is_timely) override;
+  void receive_report(Backend& node, NodeReport report, bool is_timely) override;
   void handle_silence(Backend& node, Duration duration) override;
   void handle_probe_failure(Backend& node, const Error& error) override;
 

@@ -19,7 +19,7 @@ class NodeProber {
    public:
     virtual ~Observer() = default;
     // `is_timely` is false if the reply took longer than the silence timeout.
-    virtual void receive_report(Backend& node, NodeReport report, Duration round_trip_time, bool is_timely) = 0;
+    virtual void receive_report(Backend& node, NodeReport report, bool is_timely) = 0;
     // Called repeatedly while the silence lasts.
     virtual void handle_silence(Backend& node, Duration duration) = 0;
     virtual void handle_probe_failure(Backend& node, const Error& error) = 0;
