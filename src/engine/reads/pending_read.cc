@@ -1,5 +1,8 @@
 #include "engine/reads/pending_read.h"
 
+#include "engine/reads/result_validation.h"
+#include "runtime/base/coverage.h"
+
 namespace fstore {
 namespace {
 
@@ -25,12 +28,14 @@ PendingRead::PendingRead(ReadService& service, const ReadRequest& request, Reque
 }
 
 PendingRead::~PendingRead() {
-  if (prefetch_share_ != nullptr) prefetch_share_->replace_bytes(prefetch_bytes_, 0);
+  if (prefetch_share_ == nullptr) return;
+  prefetch_share_->replace_bytes(prefetch_bytes_, 0);
   if (has_prefetched_pages_) prefetch_share_->remove_fetch();
 }
 
 void PendingRead::start_execution(const FirstLookup& lookup) {
   pin_ = service_.pin_snapshot(*lookup.snapshot);
+  result_point_ = lookup.snapshot->point;
   result_.clear();
   outcome_.reset();
   loader_.forget_missing_pages();
@@ -57,11 +62,21 @@ bool PendingRead::try_continue_slice(FirstSlice& slice) {
 
 void PendingRead::continue_execution(const Snapshot& snapshot) {
   if (get_snapshot() == &snapshot) return;
-  if (!outcome_ || outcome_->position != snapshot.point.position || outcome_->checkpoint_id != snapshot.checkpoint.id) {
-    return start_execution({&snapshot});
-  }
+  if (!try_keep_result(snapshot)) return start_execution({&snapshot});
   execution_.reset();
   pin_ = service_.pin_snapshot(snapshot);
+}
+
+bool PendingRead::try_keep_result(const Snapshot& snapshot) {
+  if (!outcome_ || outcome_->checkpoint_id != snapshot.checkpoint.id) return false;
+  if (outcome_->position == snapshot.point.position) return true;
+  if (outcome_->kind != ReadOutcome::Kind::kServed ||
+      !is_result_unchanged(request_, result_point_, snapshot, service_.tables)) {
+    return false;
+  }
+  record_rare_branch("prefetched result kept at a later position");
+  outcome_->position = snapshot.point.position;
+  return true;
 }
 
 void PendingRead::start_prefetch(const FirstLookup& lookup, PrefetchShare& share) {
@@ -79,6 +94,7 @@ bool PendingRead::try_take_row(const FirstLookup& lookup) {
   if (allocate_result(result_bytes, std::nullopt) < result_bytes) return false;
   result_.add_element(lookup.row->value);
   progress_ = Progress::kFinished;
+  result_point_ = lookup.snapshot->point;
   outcome_ = {.position = lookup.snapshot->point.position, .checkpoint_id = lookup.snapshot->checkpoint.id};
   return true;
 }

@@ -109,6 +109,8 @@ class PendingRead final : private FetchObserver {
   [[nodiscard]] size_t get_retained_bytes() const {
     return loader_.get_pinned_bytes() + (execution_ ? execution_->get_probed_bytes() : 0);
   }
+  // Returns true if it has a complete result that also holds in `snapshot`, whose position it then reports.
+  bool try_keep_result(const Snapshot& snapshot);
   bool try_take_row(const FirstLookup& lookup);
   Task<> run_prefetch();
   // Reserves memory for a result of at least `result_bytes`, and returns the size that fits.
@@ -128,6 +130,7 @@ class PendingRead final : private FetchObserver {
   std::optional<ReadExecution> execution_;
   Progress progress_ = Progress::kBudgetExhausted;
   std::optional<ReadOutcome> outcome_;  // Once the execution has ended.
+  LogPoint result_point_;               // Of the snapshot that the result was read from.
   std::bitset<kPageTierCount> counted_tiers_;
   ReadWaits waits_;
   size_t work_bytes_ = 0;

@@ -8,7 +8,14 @@ constexpr size_t kMaxCopiedBytes = UINT16_MAX;
 
 }  // namespace
 
-void ProbedRows::add_found_row(size_t row_index, std::optional<std::string_view> value) {
+void ProbedRows::add_row(size_t row_index, const RowBatch& batch, size_t batch_index,
+                         std::span<const PageReference> missing_pages) {
+  const ValueLookup& lookup = *batch.get_result(batch_index);
+  if (lookup.is_missing_page) {
+    return add_missing_row(row_index, batch.get_table_id(batch_index),
+                           batch.get_missing_pages(batch_index, missing_pages).front().key);
+  }
+  const std::optional<std::string_view>& value = lookup.value;
   if (!value) return set_probe(row_index, {Probe::State::kAbsent});
   if (values_.size() + value->size() > kMaxCopiedBytes) return set_probe(row_index, {});
   set_probe(row_index,

@@ -4,7 +4,7 @@
 #include <optional>
 #include <string>
 
-#include "engine/core/reads.h"
+#include "engine/reads/row_batch.h"
 
 namespace fstore {
 
@@ -18,7 +18,9 @@ class ProbedRows {
     std::string().swap(values_);
   }
 
-  void add_found_row(size_t row_index, std::optional<std::string_view> value);
+  // The row is at `batch_index` in `batch`, whose lookup has noted `missing_pages`. Its table exists.
+  void add_row(size_t row_index, const RowBatch& batch, size_t batch_index,
+               std::span<const PageReference> missing_pages);
   void add_missing_row(size_t row_index, TableId table, const PageKey& first_missing_page);
   // Returns nothing if the row has to be looked up. The value is valid until the next change, and while the loader's
   // views are.

@@ -49,15 +49,8 @@ ReadExecution::Progress ReadExecution::get_rows(ElementVisitor visit, ResultAllo
   while (index < end_index && slice_bytes_ < kSliceBytes) {
     RowBatch batch;
     const size_t batch_end = std::min(end_index, index + batch_size_);
-    boost::container::static_vector<std::optional<ValueLookup>, kMaxBatchSize> known_rows;
-    for (size_t row = index; row < batch_end; ++row) {
-      const std::string_view key = request_->rows[2 * row + 1];
-      if (!known_rows.emplace_back(probed_rows_.find_row(row, key, snapshot_, *loader_))) {
-        batch.add_row(request_->rows[2 * row], key);
-      }
-    }
     const size_t earlier_missing_count = loader_->get_missing_pages().size();
-    if (batch.get_row_count() > 0) batch.look_up_rows(snapshot_, tables_, *loader_);
+    const KnownRows known_rows = look_up_rows(index, batch_end, batch);
     if (loader_->has_missing_pages() && loader_->get_missing_bytes() > kMaxFetchBytes) {
       end_index = batch_end;
       // The rows are large. Repeating the slice one row at a time lets it stop at the limit.
@@ -77,27 +70,15 @@ ReadExecution::Progress ReadExecution::get_rows(ElementVisitor visit, ResultAllo
       }
       slice_bytes_ += kLookupCostBytes;
       is_missing_page = is_missing_page || lookup->is_missing_page;
-      if (lookup->is_missing_page) {
-        const auto pages =
-            batch.get_missing_pages(batch_index, loader_->get_missing_pages().subspan(earlier_missing_count));
-        probed_rows_.add_missing_row(index, batch.get_table_id(batch_index), pages.front().key);
-      } else if (is_missing_page && !known_row) {
-        probed_rows_.add_found_row(index, lookup->value);
+      if (is_missing_page && !known_row) {
+        probed_rows_.add_row(index, batch, batch_index, loader_->get_missing_pages().subspan(earlier_missing_count));
       }
       if (is_missing_page) continue;
-      const size_t value_bytes = lookup->value.value_or("").size();
-      if (part_offset_ == 0 && !try_extend_result(value_bytes + kElementOverheadBytes, allocate)) {
+      if (const Progress progress = visit_value(lookup->value, visit, allocate, visit_part);
+          progress != Progress::kFinished) {
         loader_->forget_missing_pages();
-        return Progress::kResultFull;
+        return progress;
       }
-      if (value_bytes <= kMaxWholeValueBytes || visit_part == nullptr) {
-        visit(lookup->value);
-        slice_bytes_ += value_bytes;
-      } else if (!visit_next_part(lookup->value.value_or(""), *visit_part)) {
-        loader_->forget_missing_pages();
-        return Progress::kBudgetExhausted;
-      }
-      ++element_count_;
     }
   }
   if (!is_missing_page) {
@@ -107,6 +88,33 @@ ReadExecution::Progress ReadExecution::get_rows(ElementVisitor visit, ResultAllo
   probed_row_count_ = std::max(probed_row_count_, index);
   if (loader_->get_pinned_bytes() > kMaxFetchBytes) release_visited_pages();
   return Progress::kMissingPages;
+}
+
+ReadExecution::KnownRows ReadExecution::look_up_rows(size_t begin_index, size_t end_index, RowBatch& batch) {
+  KnownRows known_rows;
+  for (size_t index = begin_index; index < end_index; ++index) {
+    const std::string_view key = request_->rows[2 * index + 1];
+    if (!known_rows.emplace_back(probed_rows_.find_row(index, key, snapshot_, *loader_))) {
+      batch.add_row(request_->rows[2 * index], key);
+    }
+  }
+  if (batch.get_row_count() > 0) batch.look_up_rows(snapshot_, tables_, *loader_);
+  return known_rows;
+}
+
+ReadExecution::Progress ReadExecution::visit_value(std::optional<std::string_view> value, ElementVisitor visit,
+                                                   ResultAllocator allocate, const PartVisitor* visit_part) {
+  const std::string_view bytes = value.value_or("");
+  if (part_offset_ == 0 && !try_extend_result(bytes.size() + kElementOverheadBytes, allocate))
+    return Progress::kResultFull;
+  if (bytes.size() <= kMaxWholeValueBytes || visit_part == nullptr) {
+    visit(value);
+    slice_bytes_ += bytes.size();
+  } else if (!visit_next_part(bytes, *visit_part)) {
+    return Progress::kBudgetExhausted;
+  }
+  ++element_count_;
+  return Progress::kFinished;
 }
 
 // Only after progress, so that a row that needs several rounds of fetches keeps its pages.

@@ -50,7 +50,14 @@ class ReadExecution {
   [[nodiscard]] std::string_view get_missing_table() const { return missing_table_; }
 
  private:
+  using KnownRows = boost::container::static_vector<std::optional<ValueLookup>, kMaxBatchSize>;
+
   Progress get_rows(ElementVisitor visit, ResultAllocator allocate, const PartVisitor* visit_part);
+  // Returns one element for each row. Those that an earlier slice has not probed are empty, and in `batch` instead.
+  KnownRows look_up_rows(size_t begin_index, size_t end_index, RowBatch& batch);
+  // Returns kFinished once it has visited all of `value`.
+  Progress visit_value(std::optional<std::string_view> value, ElementVisitor visit, ResultAllocator allocate,
+                       const PartVisitor* visit_part);
   // Returns true if the part was the last.
   bool visit_next_part(std::string_view value, PartVisitor visit_part);
   Progress scan_rows(ElementVisitor visit, ResultAllocator allocate);
