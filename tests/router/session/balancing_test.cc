@@ -182,6 +182,13 @@ TEST_F(RouterBalancingTest, RestartedFollowerGetsItsShareGradually) {
   EXPECT_GT(run_reads(1s).attempt_counts[&victim_], usual_count * 9 / 10);
 }
 
+TEST_F(RouterBalancingTest, DistantFollowerGetsItsWeightWithoutReads) {
+  victim_.report_delay = 5ms;
+  start_router();
+  run_for(10s);
+  for (const auto& node : get_context().directory.get_backends()) EXPECT_EQ(node->weight, 1);
+}
+
 TEST_F(RouterBalancingTest, StallOfAllNodesDoesNotEndHedging) {
   start_clients();
   get_latency_ = [](const FakeNode&) { return 20ms; };

@@ -190,7 +190,9 @@ void RouterTest::execute_commands(FakeNode& node, FakeNode::Connection& connecti
     const ParseResult parsed = RequestParser().parse_request(input, arguments);
     FSTORE_CHECK(parsed.outcome == ParseResult::Outcome::kRequest);
     input.remove_prefix(parsed.byte_count);
-    if (arguments[0] == "TOPOLOGY") {
+    if (arguments[0] == "TOPOLOGY" && node.report_delay > 0s) {
+      executor_.start_timer(executor_.get_time() + node.report_delay, [&] { peer.send_bytes(format_topology(node)); });
+    } else if (arguments[0] == "TOPOLOGY") {
       peer.send_bytes(format_topology(node));
     } else if (arguments[0] == "PING") {
       peer.send_bytes("+PONG\r\n");

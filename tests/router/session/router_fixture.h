@@ -60,6 +60,7 @@ struct FakeNode {
   std::string primary_address;
   bool is_listening = true;
   bool is_paused = false;
+  Duration report_delay{};
   std::deque<Connection> connections;
   size_t login_count = 0;
 };
