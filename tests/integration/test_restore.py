@@ -221,6 +221,7 @@ def test_invalid_requests_name_the_cause(cluster):
     ]:
         assert_failure(cluster, message, "restore", exit_status, **options)
     assert_failure(cluster, "from 1s", "history", 2, keep="1ms")
+    assert_failure(cluster, "30d for a month", "history", 2, keep="1M")
     assert read_tables(client) == {b"a:t": {b"k": b"v"}}
 
 

@@ -14,7 +14,6 @@
 #include "runtime/metrics/logging.h"
 #include "runtime/metrics/rounded_text.h"
 #include "storage/metadata/format_upgrade.h"
-#include "storage/metadata/history_policy.h"
 
 namespace fstore {
 namespace {
@@ -141,8 +140,8 @@ void add_history_command(CLI::App& app, int& exit_code) {
   TableChangeQuery& query = arguments->query;
   CLI::App& command = *app.add_subcommand("history", "Show which positions can be restored, or set for how long");
   add_connection_options(command, arguments->connection);
-  CLI::Option* keep = add_duration_option(command, "--keep", arguments->window,
-                                          "Set the window. A shorter one deletes history, and 0 all of it")
+  CLI::Option* keep = add_history_window_option(command, "--keep", arguments->window,
+                                                "Set the window. A shorter one deletes history, and 0 all of it")
                           ->default_str("");
   keep->excludes(
       command.add_option("--prefix", query.prefix, "List the schema changes of these tables instead, newest first"),
@@ -158,9 +157,6 @@ void add_history_command(CLI::App& app, int& exit_code) {
   fstore history --store http://127.0.0.1:7400/fstore --prefix acme: --since 2026-03-01T14:00:00Z
   fstore history --store http://127.0.0.1:7400/fstore --keep 7d)");
   command.callback([arguments, &command, &exit_code] {
-    if (const Duration window = arguments->window; window != 0s && (window < 1s || window > kMaxHistoryWindow)) {
-      throw CLI::ValidationError("--keep", "must be 0, or from 1s to " + format_duration(kMaxHistoryWindow));
-    }
     exit_code = run_with_database(arguments->connection,
                                   [&](DatabaseClient& database) { return run_history(database, command, *arguments); });
   });

@@ -258,8 +258,8 @@ void add_node_command(CLI::App& command, StartupRole role, int& exit_code) {
         ->check(CLI::Range(1, int{fmt::underlying(kNewestStoredFormat)}).description(""))
         ->default_str(fmt::format("{}", fmt::underlying(kNewestStoredFormat)));
     Duration& history_window = arguments->options.node.new_database_history_window = kDefaultHistoryWindow;
-    add_duration_option(command, "--create-history", history_window,
-                        "History window of the database, if this node creates it; see fstore history");
+    add_history_window_option(command, "--create-history", history_window,
+                              "History window of the database, if this node creates it; see fstore history");
   }
   command.callback([&exit_code, &command, arguments] {
     arguments->options.node.min_retention = arguments->options.server.session.snapshot_timeout;

@@ -1,7 +1,10 @@
 #include "admin/cli/options.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
+
+#include "storage/metadata/history_policy.h"
 
 namespace fstore {
 namespace {
@@ -20,6 +23,18 @@ CLI::Option* add_quantity_option(CLI::App& app, const std::string& name, T& targ
   return app.add_option_function<std::string>(name, store_value, description)->default_str(format(target));
 }
 
+Result<Duration> parse_history_window(std::string_view text) {
+  Result<Duration> window = parse_duration(text);
+  FSTORE_RETURN_IF_ERROR(window);
+  if (absl::StripAsciiWhitespace({text.data(), text.size()}).back() == 'M') {
+    return make_error(ErrorCode::kInvalidArgument, "'{}' is ambiguous; write 30d for a month, or 1m for a minute",
+                      text);
+  }
+  if (*window == 0s || (*window >= 1s && *window <= kMaxHistoryWindow)) return window;
+  return make_error(ErrorCode::kInvalidArgument, "'{}' must be 0, or from 1s to {}", text,
+                    format_duration(kMaxHistoryWindow));
+}
+
 }  // namespace
 
 void add_store_option(CLI::App& app, std::string& url) {
@@ -36,6 +51,12 @@ CLI::Option* add_size_option(CLI::App& app, const std::string& name, size_t& tar
 CLI::Option* add_duration_option(CLI::App& app, const std::string& name, Duration& target,
                                  const std::string& description, Duration minimum) {
   return add_quantity_option(app, name, target, description, minimum, parse_duration, format_duration)
+      ->type_name("DURATION");
+}
+
+CLI::Option* add_history_window_option(CLI::App& app, const std::string& name, Duration& target,
+                                       const std::string& description) {
+  return add_quantity_option(app, name, target, description, Duration::zero(), parse_history_window, format_duration)
       ->type_name("DURATION");
 }
 

@@ -20,6 +20,9 @@ CLI::Option* add_size_option(CLI::App& app, const std::string& name, size_t& tar
                              size_t minimum = 0);
 CLI::Option* add_duration_option(CLI::App& app, const std::string& name, Duration& target,
                                  const std::string& description, Duration minimum = Duration::zero());
+// It is stricter than a duration, since a window that is too short deletes data.
+CLI::Option* add_history_window_option(CLI::App& app, const std::string& name, Duration& target,
+                                       const std::string& description);
 // Takes a list such as 0-3,8 of CPUs that the process may use.
 CLI::Option* add_cpu_list_option(CLI::App& app, const std::string& name, CpuList& target,
                                  const std::string& description);

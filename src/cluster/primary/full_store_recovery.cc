@@ -13,8 +13,9 @@ namespace fstore {
 namespace {
 
 constexpr Duration kRetryPeriod = ErrorReporter::kFullStoreRetryPeriod;
-// The space of the last part of the history is available within this time.
-constexpr Duration kHistoryDeletionPeriod = 3 * kRetryPeriod;
+// The history is shortened, and the space of that is available, within this time, unless the store refuses the root
+// too.
+constexpr Duration kHistoryDeletionPeriod = 5 * kRetryPeriod;
 // While space remains to be reclaimed, a checkpointer without writes publishes at least once in this many intervals.
 constexpr int kIdleIntervalCount = 3;
 
@@ -24,9 +25,13 @@ void FullStoreGate::update_state() {
   const TimePoint now = get_current_time();
   const std::shared_ptr<const Root> root = replica_.roots.get_newest_root();
   if (std::exchange(root_version_, root->version) != root->version) root_change_time_ = now;
-  if (!root->history.checkpoints.empty()) history_time_ = now;
+  const bool is_full = replica_.errors.is_store_full();
+  const DatabaseHistory& history = root->history;
+  const bool is_shortened =
+      std::exchange(truncation_time_ms_, history.truncation_time_ms) != history.truncation_time_ms;
+  if (is_shortened || (!is_full && !history.checkpoints.empty())) history_time_ = now;
 
-  if (replica_.errors.is_store_full()) {
+  if (is_full) {
     if (now - history_time_ < kHistoryDeletionPeriod) return;
     if (std::exchange(is_closed_, true)) return;
     record_rare_branch("writes refused because the store is full");

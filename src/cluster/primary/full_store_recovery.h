@@ -9,7 +9,7 @@ namespace fstore {
 // Keeps new writes out of a full store until the checkpointer has caught up and has rewritten the sparse packs.
 //
 // Otherwise the log would take the space that the garbage collector frees, and the next checkpoint, which releases more
-// garbage, would grow until it never fits. It stays open while deleting history can make space.
+// garbage, would grow until it never fits. It stays open while history is being deleted instead.
 class FullStoreGate {
  public:
   FullStoreGate(const Replica& replica, const CheckpointOptions& options) : replica_(replica), options_(options) {}
@@ -23,7 +23,8 @@ class FullStoreGate {
   CheckpointOptions options_;
   uint64_t root_version_ = 0;
   TimePoint root_change_time_ = kDistantPast;
-  TimePoint history_time_ = kDistantPast;  // When the root last had a history.
+  TimePoint history_time_ = kDistantPast;  // When the history last fitted into the store, or was shortened.
+  uint64_t truncation_time_ms_ = 0;
   bool is_closed_ = false;
 };
 

@@ -145,6 +145,14 @@ TEST_F(HistoryTest, FullStoreGivesUpHistoryAndRefusesNoWrite) {
   EXPECT_FALSE(get_history().is_shortened);
 }
 
+TEST_F(HistoryTest, WritesAreRefusedIfTheHistoryCannotBeShortened) {
+  start_cluster();
+  overwrite_table(kWindow / 4);
+  get_bucket().set_capacity(0);
+  EXPECT_EQ(run_command(0, {"ROW.PUT", "t", "k", "1"}).get_error_code(), "INDETERMINATE");
+  EXPECT_THAT(run_command(0, {"ROW.PUT", "t", "k", "2"}).value.text, testing::HasSubstr("the store is full"));
+}
+
 TEST_F(HistoryTest, StoreWithoutSpaceForARootRecoversWithOrWithoutAPrimary) {
   start_cluster();
   for (const bool has_primary : {true, false}) {
