@@ -332,8 +332,9 @@ void PackFiller::install_pack(const PackFetch& fetch, PackFile::Allocation alloc
 }
 
 void PackFiller::Retry::postpone(Duration min_delay) {
-  delay = std::clamp(2 * delay, min_delay, kMaxRetryDelay);
-  time = get_current_time() + delay;
+  if (delay == 0s) backoff = Backoff(min_delay, kMaxRetryDelay);
+  delay = backoff.get_mean_delay();
+  time = get_current_time() + backoff.take_delay(get_current_time());
 }
 
 }  // namespace fstore

@@ -7,6 +7,7 @@
 
 #include "cache/disk/pack_ranking.h"
 #include "cache/disk/pack_tracker.h"
+#include "runtime/base/backoff.h"
 #include "runtime/base/task_group.h"
 #include "storage/metadata/error_reporter.h"
 
@@ -53,7 +54,8 @@ class PackFiller {
     void postpone(Duration min_delay);
 
     TimePoint time = kDistantPast;
-    Duration delay{};
+    Backoff backoff;
+    Duration delay{};  // The last one, without its jitter.
     size_t damage_count = 0;
     bool awaits_store = false;  // The last attempt found the store unavailable.
   };

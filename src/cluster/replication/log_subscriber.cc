@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "runtime/base/backoff.h"
 #include "runtime/base/coverage.h"
 #include "runtime/base/task_group.h"
 
@@ -36,6 +37,7 @@ Task<> LogSubscriber::run() {
 }
 
 Task<> LogSubscriber::follow_primary(std::string address) {
+  Backoff foreign_backoff(2 * kReconnectDelay, kMaxForeignReconnectDelay);
   for (Duration delay = kReconnectDelay;; co_await sleep_for(delay)) {
     const Result<std::unique_ptr<Channel>> channel =
         co_await transport_.connect(address, get_current_time() + kConnectTimeout);
@@ -48,11 +50,12 @@ Task<> LogSubscriber::follow_primary(std::string address) {
                                                       !replica_.adopter.check_overlay_capacity());
     if (!is_lagging) verifier_.record_disconnection(status.error());
     const bool is_foreign = verifier_.get_identity() == PrimaryIdentity::kForeign;
-    delay = is_foreign ? std::min(2 * delay, kMaxForeignReconnectDelay) : kReconnectDelay;
+    if (!is_foreign) foreign_backoff.reset();
+    delay = is_foreign ? foreign_backoff.take_delay(get_current_time()) : kReconnectDelay;
     if (std::exchange(contact_.is_connected, false)) {
       spdlog::log(is_lagging ? spdlog::level::debug : spdlog::level::info, "replication stream from {} ended: {}",
                   address, status.error().message);
-    } else if (contact_.failed_connection_count++ % 200 == 0 || delay == kMaxForeignReconnectDelay) {
+    } else if (contact_.failed_connection_count++ % 200 == 0 || delay >= kMaxForeignReconnectDelay / 2) {
       spdlog::warn("no replication stream from {}: {}", address, status.error().message);
     }
   }

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "runtime/base/backoff.h"
+
 namespace fstore {
 namespace {
 
@@ -39,7 +41,7 @@ constexpr int kMaxPassCount = 3;
 // The store is unavailable as a whole if it withholds more than this fraction of what it has delivered.
 constexpr size_t kOutageDivisor = 8;
 constexpr int kMaxFailedPassCount = 4;
-constexpr Duration kRetryDelayIncrement = 1s;
+constexpr Duration kMaxRetryDelay = 4s;
 // The first node of a fleet that starts together has no peers for about this long.
 constexpr Duration kPeerArrivalTime = 2s;
 constexpr size_t kPagesPerYield = 1024;
@@ -137,6 +139,7 @@ Task<> Prewarmer::fill_memory_cache() {
   // Any page of such a database is likely to be read, and the disk gets it about as soon as the memory would.
   const bool is_small = database_bytes / 2 <= budget_bytes;
   fill_priority_end_time_ = is_small ? kNoDeadline : get_current_time() + kPeerArrivalTime;
+  Backoff backoff(kMaxRetryDelay / 8, kMaxRetryDelay);
   // A cache that is full after one pass has no room for another.
   for (int pass_index = 0; pass_index == 0 || cache_.get_used_bytes() < get_budget_bytes(); ++pass_index) {
     has_failed_request_ = is_store_unavailable_ = false;
@@ -159,7 +162,7 @@ Task<> Prewarmer::fill_memory_cache() {
     const bool is_outage = is_store_unavailable_ && (disk_ == nullptr || !disk_->is_filled()) &&
                            pass.fetched_bytes > cache_.get_used_bytes() / kOutageDivisor;
     if (pass_index + 1 >= kMaxFailedPassCount && !is_outage) break;
-    if (has_failed_request_) co_await sleep_for(std::min(pass_index, kMaxFailedPassCount) * kRetryDelayIncrement);
+    if (has_failed_request_) co_await backoff.sleep();
   }
 }
 

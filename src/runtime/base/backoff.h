@@ -13,6 +13,8 @@ class Backoff {
 
   // The jitter is a function of `now`, which keeps a simulation deterministic.
   Duration take_delay(TimePoint now);
+  // That of the next take_delay(), without its jitter.
+  [[nodiscard]] Duration get_mean_delay() const { return delay_; }
   Signal::Awaiter sleep() { return sleep_for(take_delay(get_current_time())); }
   void reset() { delay_ = initial_delay_; }
 
