@@ -1,5 +1,6 @@
 """One tenant floods each resource in turn, while the others send the shop workload."""
 
+import itertools
 import json
 import signal
 import socket
@@ -24,6 +25,8 @@ from .workload import describe_checks, describe_seconds, run_generator
 
 OVERLOAD_FACTOR = 3
 RECOVERY_SECONDS = 2
+PAUSE_DURATIONS_S = (0.3, 1.0)
+PAUSE_INTERVAL_S = 3
 CONNECTION_BATCH_SIZE = 500
 DISK_OPTIONS = {"cache-dir", "disk-cache"}
 SCANS: Options = GETS | {"scan-percent": 100, "scan-rows": 100}
@@ -49,7 +52,7 @@ FLOODS = {
     "store-misses": Flood("large", GETS | UNIFORM, capacity_depth=16),
 }
 # The store's is last, because it replaces the follower.
-OVERLOAD_PHASES = ["quiet", "burst", "all-tenants", "connections", *FLOODS]
+OVERLOAD_PHASES = ["quiet", "pauses", "burst", "all-tenants", "connections", *FLOODS]
 
 
 def get_dataset(system: System, tenant: str) -> Options:
@@ -168,6 +171,19 @@ def measure_all_tenants(fstore: Fstore) -> Metrics:
     return describe_checks(report) | describe_flood(report["reads"], capacity) | measure_recovery(fstore, {})
 
 
+def measure_pauses(fstore: Fstore) -> Metrics:
+    """The follower is stopped repeatedly. No read may fail, because it has the capacity for each backlog."""
+    durations_s = itertools.cycle(PAUSE_DURATIONS_S)
+
+    def pause_follower(second: int) -> None:
+        if second >= 0 and second % PAUSE_INTERVAL_S == 0:
+            fstore.server.pause()
+            time.sleep(next(durations_s))
+            fstore.server.resume()
+
+    return describe_others(run_generator(fstore, {}, pause_follower, print))
+
+
 def measure_connections(fstore: Fstore) -> Metrics:
     finished = Event()
 
@@ -207,6 +223,8 @@ def run_overload(system: System, phase_names: Sequence[str]) -> Phases:
     for name in sorted(phase_names, key=OVERLOAD_PHASES.index):
         if name == "quiet":
             yield name, describe_others(run_others(fstore, {}))
+        elif name == "pauses":
+            yield name, measure_pauses(fstore)
         elif name == "burst":
             report = run_others(fstore, {"burst": ""})
             yield name, describe_others(report) | describe_flood(report["burst_reads"])

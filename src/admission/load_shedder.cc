@@ -1,7 +1,6 @@
 #include "admission/load_shedder.h"
 
 #include <algorithm>
-#include <cmath>
 #include <utility>
 
 #include "runtime/base/bytes.h"
@@ -22,18 +21,8 @@ constexpr size_t kMaxServedPerRefusal = 16;
 constexpr Duration kStartupTime = 30s;
 constexpr Duration kStartupOverloadDelay = 2500ms;
 
-// The fair rate is divided by e for this much delayed work, and multiplied by e in this time. So it settles where about
-// a tenth of the work is delayed.
-constexpr double kDecreaseBytes = 24 * kMiB;
-constexpr Duration kIncreaseTime = 250ms;
-constexpr double kMinFairRate = 4 * kKiB;
-// A tenant may be ahead of the fair rate by the smaller of these.
-constexpr double kBurstSeconds = 0.5;
-constexpr double kBurstBytes = kMiB;
-
-double divide_durations(Duration dividend, Duration divisor) {
-  return std::chrono::duration<double>(dividend) / divisor;
-}
+// By how much work a tenant may be ahead of the virtual time.
+constexpr double kBurstBytes = 256 * kKiB;
 
 }  // namespace
 
@@ -49,6 +38,7 @@ void LoadShedder::record_backlog(Duration delay, bool is_full, TimePoint now) {
   if (now - baseline_time_ < kOverloadInterval) return;
   const Duration overload_delay = now - start_time_ < kStartupTime ? kStartupOverloadDelay : kOverloadInterval;
   if (backlog_bytes_ >= baseline_bytes_ - baseline_bytes_ / kMinDrainDivisor && max_delay_ >= overload_delay) {
+    if (!is_overloaded(now)) tags_ = {};
     start_overload_interval(now);
   }
   baseline_time_ = now;
@@ -58,7 +48,7 @@ void LoadShedder::record_backlog(Duration delay, bool is_full, TimePoint now) {
 
 void LoadShedder::record_refusal(TimePoint arrival_time) {
   if (++refusal_count_ * kMaxServedPerRefusal >= served_count_ && is_overloaded(arrival_time) &&
-      !is_overloaded(arrival_time + kOverloadInterval / 4 * 3)) {
+      !is_overloaded(arrival_time + kOverloadInterval / 10 * 9)) {
     start_overload_interval(arrival_time);
   }
 }
@@ -68,39 +58,30 @@ void LoadShedder::start_overload_interval(TimePoint now) {
   refusal_count_ = served_count_ = 0;
 }
 
-bool LoadShedder::is_within_share(TenantId tenant, TimePoint now) {
-  advance_time(now);
+bool LoadShedder::try_admit_read(TenantId tenant, bool is_congested) {
   const auto tag = tags_.find(tenant);
-  return tag == tags_.end() || tag->second < virtual_time_ + std::min(kBurstBytes, kBurstSeconds * fair_rate_);
+  if (tag == tags_.end() || tag->second - kBurstBytes < virtual_time_) return true;
+  limited_tenants_.insert(tenant);
+  if (is_congested) return false;
+  // Each limited tenant uses the step at once, so the step is divided among them.
+  const auto limited_count = static_cast<double>(std::max(limited_tenants_.size(), previous_limited_count_));
+  virtual_time_ = std::min(tag->second - kBurstBytes, virtual_time_ + kBurstBytes / 4 / limited_count);
+  if (virtual_time_ >= count_end_time_) {
+    count_end_time_ = virtual_time_ + kBurstBytes;
+    previous_limited_count_ = limited_tenants_.size();
+    limited_tenants_.clear();
+  }
+  return true;
 }
 
 void LoadShedder::record_work(TenantId tenant, float weight, size_t work_bytes) {
   ++served_count_;
-  if (fair_rate_ >= kMaxFairRate) return;
   if (tags_.size() >= tags_.max_load()) {  // Amortized removal of the tenants that are not ahead.
     erase_if(tags_, [this](const auto& entry) { return entry.second <= virtual_time_; });
     tags_.reserve(2 * tags_.size() + 1);
   }
   double& tag = tags_[tenant];
-  tag = std::max(tag, virtual_time_) + static_cast<double>(work_bytes) / weight;
-}
-
-void LoadShedder::record_congestion(size_t work_bytes, TimePoint now) {
-  advance_time(now);
-  congestion_time_ = now;
-  fair_rate_ = std::max(fair_rate_ / (1 + static_cast<double>(work_bytes) / kDecreaseBytes), kMinFairRate);
-}
-
-void LoadShedder::advance_time(TimePoint now) {
-  if (now <= update_time_) return;
-  const Duration elapsed = now - std::exchange(update_time_, now);
-  virtual_time_ += fair_rate_ * divide_durations(elapsed, 1s);
-  // Without any congestion, the CPU has spare time and the rate is far too low.
-  const Duration increase_time = now - congestion_time_ > kStandingDelay ? kStandingDelay / 2 : kIncreaseTime;
-  fair_rate_ = std::min(fair_rate_ * std::exp(divide_durations(elapsed, increase_time)), kMaxFairRate);
-  if (fair_rate_ < kMaxFairRate) return;
-  virtual_time_ = 0;
-  if (!tags_.empty()) tags_.clear();
+  tag = std::clamp(tag, virtual_time_, virtual_time_ + 4 * kBurstBytes) + static_cast<double>(work_bytes) / weight;
 }
 
 }  // namespace fstore

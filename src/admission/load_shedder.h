@@ -2,6 +2,7 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <boost/unordered/unordered_flat_set.hpp>
 
 #include "runtime/base/request_context.h"
 
@@ -11,8 +12,8 @@ namespace fstore {
 //
 // The thread is overloaded once they have waited long and its backlog does not shrink, whatever that waits for. Their
 // reads are then sheddable: every FairQueue refuses them instead of keeping them. A read that has reached such a queue
-// has had much of its CPU time, so the CPU's excess is refused here, on arrival: each tenant gets the same rate of
-// work, times its weight. That rate falls whenever the CPU delays a read, and rises with time.
+// has had much of its CPU time, so the CPU's excess is refused here, before it starts. All tenants may do the same
+// amount of work, times their weights. That amount, the virtual time, rises only while the CPU is not congested.
 class LoadShedder {
  public:
   explicit LoadShedder(TimePoint start_time) : start_time_(start_time) {}
@@ -27,17 +28,11 @@ class LoadShedder {
   void record_refusal(TimePoint arrival_time);
 
   // These are for sheddable reads.
-  [[nodiscard]] bool is_within_share(TenantId tenant, TimePoint now);
+  [[nodiscard]] bool try_admit_read(TenantId tenant, bool is_congested);
   void record_work(TenantId tenant, float weight, size_t work_bytes);
-  // The CPU has delayed a read of `work_bytes`.
-  void record_congestion(size_t work_bytes, TimePoint now);
 
  private:
-  // In bytes of work per second. No thread reaches the maximum.
-  static constexpr double kMaxFairRate = 2e9;
-
   void start_overload_interval(TimePoint now);
-  void advance_time(TimePoint now);
 
   const TimePoint start_time_;
   TimePoint overload_end_time_ = kDistantPast;
@@ -50,12 +45,13 @@ class LoadShedder {
   TimePoint standing_time_;               // Since when the backlog has stood.
   TimePoint report_time_ = kDistantPast;  // Of the last standing backlog.
 
-  double fair_rate_ = kMaxFairRate;
-  double virtual_time_ = 0;  // The integral of fair_rate_.
-  TimePoint update_time_ = start_time_;
-  TimePoint congestion_time_ = kDistantPast;
+  double virtual_time_ = 0;
   // When each tenant will have earned the work that it has had, in virtual time.
   boost::unordered_flat_map<TenantId, double> tags_;
+  // Those that have reached their share, in a period of the virtual time.
+  boost::unordered_flat_set<TenantId> limited_tenants_;
+  size_t previous_limited_count_ = 0;
+  double count_end_time_ = 0;
 };
 
 }  // namespace fstore

@@ -32,8 +32,7 @@ void TurnScheduler::start_round() {
 
 bool TurnScheduler::can_run_now(CpuFlow flow) const {
   if (is_sole_flow(flow)) return true;
-  return tags_[flow.id % tags_.size()] < virtual_time_ + kTurnBytes &&
-         queue_.get_queued_cost(Priority::kRead, flow.id) == 0;
+  return tags_[flow.id % tags_.size()] < virtual_time_ + kTurnBytes && !has_queued_turn(flow.id);
 }
 
 void TurnScheduler::record_work(size_t work_bytes, CpuFlow flow, TimePoint now) {
@@ -50,8 +49,7 @@ void TurnScheduler::record_work(size_t work_bytes, CpuFlow flow, TimePoint now) 
   if (queue_.is_empty() || !queue_.is_over_share(Priority::kRead, flow.id)) return;
   queue_.charge_cost(make_context(flow), work_bytes);
   // A read whose pages have arrived finishes without a turn. Its flow then starts fewer others.
-  if (!is_dispatching_ && !is_sole_flow(flow) && queue_.get_queued_cost(Priority::kRead, flow.id) > 0)
-    dispatch_debt_bytes_ += work_bytes;
+  if (!is_dispatching_ && !is_sole_flow(flow) && has_queued_turn(flow.id)) dispatch_debt_bytes_ += work_bytes;
 }
 
 void TurnScheduler::schedule_dispatch() {

@@ -63,6 +63,9 @@ class TurnScheduler {
   // True if can_run_now() is false for some flow.
   [[nodiscard]] bool is_restricting() const { return max_tag_ >= virtual_time_ + kTurnBytes || !queue_.is_empty(); }
   [[nodiscard]] bool can_run_now(CpuFlow flow) const;
+  [[nodiscard]] bool has_queued_turn(TenantId flow_id) const {
+    return queue_.get_queued_cost(Priority::kRead, flow_id) > 0;
+  }
   // Always lets the thread poll first.
   Awaiter wait_for_turn(CpuFlow flow) { return {*this, flow}; }
   void record_work(size_t work_bytes) { round_work_bytes_ += work_bytes; }

@@ -2,6 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
+#include <map>
+#include <random>
 #include <utility>
 
 namespace fstore {
@@ -76,27 +79,41 @@ TEST_F(LoadShedderTest, AStartingNodeMayFallBehindForLonger) {
   EXPECT_TRUE(run_turns(5s, 200us));
 }
 
-// The CPU does 100 reads of 10 KB per millisecond. One tenant offers 250, and 50 others one each.
-TEST_F(LoadShedderTest, TheFairRateFillsTheCpuAndRefusesOnlyTheFlood) {
+// The CPU does 100 reads of 10 KB per millisecond, and is congested while it has more than that queued.
+TEST_F(LoadShedderTest, FloodsShareByWeightWhatTheOtherTenantsLeave) {
   constexpr size_t kReadBytes = 10'000;
-  const auto run_millisecond = [&](TenantId flood_count) {
-    now_ += 1ms;
-    int served_count = 0;
-    for (TenantId index = 0; index < flood_count + 50; ++index) {
-      const TenantId tenant = index < flood_count ? 7 : 100 + index - flood_count;
-      if (!shedder_.is_within_share(tenant, now_)) {
-        EXPECT_EQ(tenant, 7);
+  std::mt19937 random(1);
+  int queued_count = 0;
+  std::map<TenantId, int> served_counts;
+  // Tenants 1 and 2 have those weights. 40 others offer one read each.
+  const auto run_millisecond = [&](size_t first_count, size_t second_count) {
+    std::vector<TenantId> tenants(first_count, 1);
+    tenants.resize(first_count + second_count, 2);
+    for (TenantId tenant = 100; tenant < 140; ++tenant) tenants.push_back(tenant);
+    std::ranges::shuffle(tenants, random);
+    queued_count = std::max(queued_count - 100, 0);
+    for (const TenantId tenant : tenants) {
+      if (!shedder_.try_admit_read(tenant, queued_count >= 100)) {
+        EXPECT_LE(tenant, 2);
         continue;
       }
-      shedder_.record_work(tenant, 1, kReadBytes);
-      if (++served_count > 100) shedder_.record_congestion(kReadBytes, now_);
+      shedder_.record_work(tenant, tenant == 2 ? 2 : 1, kReadBytes);
+      ++served_counts[tenant];
+      ++queued_count;
     }
-    return served_count;
   };
-  for (int step = 0; step < 1000; ++step) run_millisecond(250);
-  for (int step = 0; step < 1000; ++step) ASSERT_NEAR(run_millisecond(250), 110, 5);
-  for (int step = 0; step < 200; ++step) run_millisecond(10);
-  EXPECT_EQ(run_millisecond(100), 150);
+  for (int step = 0; step < 10; ++step) run_millisecond(250, 100);
+  served_counts.clear();
+  for (int step = 0; step < 1000; ++step) {
+    run_millisecond(250, 100);
+    ASSERT_LT(queued_count, 250);
+  }
+  EXPECT_NEAR(served_counts[1], 20'000, 500);
+  EXPECT_NEAR(served_counts[2], 40'000, 500);
+  for (int step = 0; step < 3; ++step) run_millisecond(0, 0);
+  served_counts.clear();
+  run_millisecond(60, 0);
+  EXPECT_EQ(served_counts[1], 60);
 }
 
 }  // namespace

@@ -27,6 +27,7 @@ Connection::Connection(const Environment& environment, Socket socket, const Conn
           environment.worker, [this] { synchronize_with_session(); },
           previous != nullptr ? &previous->session_ : nullptr) {
   if (previous == nullptr) session_.get_client_entry().set_descriptor(descriptor_);
+  session_.set_input_callback([this] { receive_before_turn(); });
   if (!session_.can_receive()) watched_events_ = EPOLLRDHUP;
   loop_.watch(descriptor_, watched_events_, *this);
   update_login_timer();
@@ -90,13 +91,27 @@ bool Connection::receive_requests() {
   } else if (transfer.is_end_of_stream) {
     session_.close_input();
   } else if (transfer.byte_count > 0) {
-    transferred_bytes_ += transfer.byte_count;
-    migration_budget_.record_transfer(work_, transfer.byte_count, 0);
+    record_transfer(transfer.byte_count, 0);
     is_in_round_ = true;
     round_.add_requests(*this, session_, transfer.byte_count);
     return true;
   }
   return false;
+}
+
+// The next poll reports a failure or the end of the stream again.
+void Connection::receive_before_turn() {
+  if (!socket_) return;
+  const std::span<char> buffer = round_.get_receive_buffer();
+  const size_t byte_count = socket_->receive_bytes(buffer).byte_count;
+  if (byte_count == 0) return;
+  record_transfer(byte_count, 0);
+  session_.receive_bytes({buffer.data(), byte_count});
+}
+
+void Connection::record_transfer(size_t received_bytes, size_t sent_bytes) {
+  transferred_bytes_ += received_bytes + sent_bytes;
+  migration_budget_.record_transfer(work_, received_bytes, sent_bytes);
 }
 
 void Connection::send_replies() {
@@ -111,8 +126,7 @@ void Connection::synchronize_with_session() {
     const std::string_view bytes = session_.get_output().substr(0, kSendSliceBytes);
     const Socket::Transfer transfer = socket_->send_bytes(bytes);
     if (transfer.is_failed()) return close();
-    transferred_bytes_ += transfer.byte_count;
-    migration_budget_.record_transfer(work_, 0, transfer.byte_count);
+    record_transfer(0, transfer.byte_count);
     session_.consume_output(transfer.byte_count);
     if (transfer.byte_count < bytes.size()) {
       session_.record_blocked_send();

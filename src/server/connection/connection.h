@@ -67,6 +67,8 @@ class Connection final : private EventLoop::Watcher, private RequestRound::Membe
   void handle_events(uint32_t events) override;
   // Returns true if the round will call send_replies(), or has called it.
   bool receive_requests();
+  void receive_before_turn();
+  void record_transfer(size_t received_bytes, size_t sent_bytes);
   void send_replies() override;
   // Sends what the session has produced, and follows its state.
   void synchronize_with_session();

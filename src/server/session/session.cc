@@ -29,11 +29,11 @@ bool is_login(const Request& request) {
          (request.command->id == CommandId::kAuth || request.command->id == CommandId::kHello);
 }
 
-// A small row in memory costs no more to serve than to refuse.
+// A small row in memory costs no more to serve than to refuse, so it does not count towards the share of its tenant.
 void admit_cached_get(Request& request, const FirstLookup& lookup) {
   if (request.verdict == Verdict::kShedUnlessCached && lookup.row != nullptr &&
       lookup.row->value.value_or("").size() <= kDeferralCostBytes) {
-    request.verdict = Verdict::kSheddable;
+    request.verdict = Verdict::kAdmitted;
   }
 }
 
@@ -177,7 +177,10 @@ Session::Blocker Session::run_turn(Turn turn, const Reception* reception) {
 Session::Blocker Session::execute_requests(Turn& turn) {
   while (!requests_.is_empty() && is_open()) {
     if (is_at_capacity()) return Blocker::kCapacity;
-    if (turn.work_bytes >= turn.max_work_bytes) return Blocker::kFairness;
+    // A request that one turn has admitted or refused does not wait for a second one.
+    const bool has_had_turn =
+        turn.is_sheddable && requests_.has_deferred_requests() && requests_.get_deferred_requests().front().is_examined;
+    if (turn.work_bytes >= turn.max_work_bytes && !has_had_turn) return Blocker::kFairness;
     if (!requests_.get_deferred_requests().empty()) {
       if (const Blocker blocker = execute_deferred_request(turn); blocker != Blocker::kNone) return blocker;
       continue;
@@ -324,6 +327,9 @@ Task<> Session::continue_execution() {
       Turn queued_turn = admission_.start_turn(worker_.executor.get_time());
       co_await turns.wait_for_turn(queued_flow.emplace(select_flow(queued_turn)));
       if (blocker_ == Blocker::kNone) co_return;  // After stop_execution().
+      // What has arrived meanwhile would otherwise wait for a second turn.
+      if (std::exchange(has_received_while_queued_, false) && queued_turn.is_sheddable && can_receive())
+        receive_input_();
     }
     while (blocker_ == Blocker::kCapacity && is_at_capacity()) co_await capacity_changed_.wait();
     if (blocker_ == Blocker::kLargeRequest) co_await requests_.defer_large_request(get_input_owner());

@@ -37,6 +37,8 @@ class Session {
   // one ReadSection, and `bytes` stays valid.
   Reception start_receive(std::string_view bytes, TimePoint now, RequestBatch* batch = nullptr);
   void finish_receive(const Reception& reception);
+  // `receive_input` is called at the start of some turns. It may call receive_bytes() once, and nothing else.
+  void set_input_callback(Callback receive_input) { receive_input_ = std::move(receive_input); }
   // The client sends nothing after the bytes that are on their way. It may be gone, so long waits are shortened.
   void notice_end_of_input() { executor_.get_reader().get_session().shorten_wait(true); }
   // No more bytes will arrive. The complete requests are still answered.
@@ -157,6 +159,7 @@ class Session {
   RequestQueue requests_;
   uint64_t anonymous_offset_ = 0;  // The stream offset at which the session was last authenticated.
   Callback on_change_;
+  Callback receive_input_ = [] {};
   Signal capacity_changed_;
   TaskGroup execution_task_;
   TaskGroup input_tasks_;

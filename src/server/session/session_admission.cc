@@ -11,16 +11,18 @@ constexpr CpuFlow kMixedOverloadFlow{
 
 // A wrong mark must end, because a closed-loop client answers each refusal with a new request. A second one lasts
 // longer.
-constexpr Duration kFirstMarkDuration = 2s;
+constexpr Duration kFirstMarkDuration = 1s;
 constexpr Duration kRenewedMarkDuration = 60s;
 
 // The CPU is congested if a sheddable read has waited this long for its turn. That counts only while such turns average
 // this much useful work, or system calls would displace it.
-constexpr Duration kTargetTurnDelay = 8ms;
+constexpr Duration kTargetTurnDelay = FairQueue::Options().target_delay;
 constexpr int64_t kMinServedBytesPerTurn = 8 * kTurnOverheadBytes;
+// On a connection of many tenants, those within their shares wait too, so latency matters more.
+constexpr int64_t kMinServedBytesPerMixedTurn = 3 * kTurnOverheadBytes;
 constexpr int64_t kMaxSurplusBytes = 32 * kMinServedBytesPerTurn;
 // A read that has not started after this time is refused.
-constexpr Duration kMaxStartDelay = 25ms;
+constexpr Duration kMaxStartDelay = 40ms;
 
 }  // namespace
 
@@ -49,7 +51,7 @@ CpuFlow SessionAdmission::select_flow(const Request* request, const Permissions&
   has_new_first_request_ = false;
   // In one queue, overloading connections collect several requests for each system call, and keep the rounds short.
   if (mixed_turn_count_ > 0) return turn.is_sheddable ? kMixedOverloadFlow : CpuFlow{client_};
-  const bool is_bulk = input_bytes >= kMinBulkInputBytes;
+  const bool is_bulk = input_bytes >= kMinBulkInputBytes && !turn.is_sheddable;
   return {.id = is_bulk ? get_bulk_flow_id(tenant) : tenant,
           .weight = worker_.tenants.get_settings(tenant).weight,
           .is_sheddable = turn.is_sheddable};
@@ -67,9 +69,13 @@ void SessionAdmission::check_tenant(Request& request, const Permissions& permiss
   if (turn.is_sheddable) {
     const bool is_late = (!turn.was_queued || turn.get_served_bytes() >= kTurnOverheadBytes) &&
                          get_delay(request.read.arrival_time, now) > kMaxStartDelay;
-    const bool has_share = worker_.reads.shedder.is_within_share(tenant, now) || !worker_.reads.turns.is_contended();
-    request.verdict = has_share && !is_late ? Verdict::kSheddable : Verdict::kShed;
-    if (!has_share && !is_late && request.is_valid_get()) request.verdict = Verdict::kShedUnlessCached;
+    if (is_late) {
+      request.verdict = Verdict::kShed;
+    } else if (worker_.reads.shedder.try_admit_read(tenant, is_congested(request, tenant, turn))) {
+      request.verdict = Verdict::kSheddable;
+    } else {
+      request.verdict = request.is_valid_get() ? Verdict::kShedUnlessCached : Verdict::kShed;
+    }
     if (request.verdict == Verdict::kShed) return;
   }
   if (!request.read.reads_rows()) return;
@@ -98,26 +104,20 @@ void SessionAdmission::charge_tenant(const Request& request, size_t work_bytes, 
   const TenantId tenant = get_tenant(request);
   const TenantSettings settings = worker_.tenants.get_settings(tenant);
   worker_.tenants.get_registry().record_usage(tenant, TenantLimit::kReadBytes, settings, reply_bytes, now);
-  if (request.verdict != Verdict::kSheddable) return;
-
-  LoadShedder& shedder = worker_.reads.shedder;
-  shedder.record_work(tenant, settings.weight, work_bytes);
-  // A long read has had turns of its own.
-  if (work_bytes > 4 * kTurnBytes && worker_.reads.turns.is_restricting() &&
-      get_delay(request.read.arrival_time, now) > kMaxStartDelay) {
-    shedder.record_congestion(work_bytes, now);
-  }
+  if (request.verdict == Verdict::kSheddable) worker_.reads.shedder.record_work(tenant, settings.weight, work_bytes);
 }
 
-void SessionAdmission::check_congestion(const Turn& turn) {
-  const size_t served_bytes = turn.get_served_bytes();
-  const bool has_new_input = turn.was_queued || turn.oldest_arrival_time == turn.start_time;
-  int64_t& surplus_bytes = worker_.served_surplus_bytes;
-  surplus_bytes += static_cast<int64_t>(served_bytes) - (has_new_input ? kMinServedBytesPerTurn : 0);
-  surplus_bytes = std::clamp(surplus_bytes, -kMaxSurplusBytes, kMaxSurplusBytes);
-  if (turn.was_queued && surplus_bytes > 0 && get_delay(turn.oldest_arrival_time, turn.start_time) > kTargetTurnDelay) {
-    worker_.reads.shedder.record_congestion(served_bytes, turn.start_time);
-  }
+bool SessionAdmission::is_congested(const Request& request, TenantId tenant, const Turn& turn) const {
+  // The cost of a long read shows only in its later turns.
+  if (!request.is_valid_get() && worker_.reads.turns.has_queued_turn(get_bulk_flow_id(tenant))) return true;
+  return turn.was_queued && get_delay(turn.oldest_arrival_time, turn.start_time) > kTargetTurnDelay &&
+         get_surplus_bytes(turn) > 0;
+}
+
+int64_t SessionAdmission::get_surplus_bytes(const Turn& turn) const {
+  const int64_t min_bytes = mixed_turn_count_ > 0 ? kMinServedBytesPerMixedTurn : kMinServedBytesPerTurn;
+  const int64_t turn_bytes = static_cast<int64_t>(turn.get_served_bytes()) - (turn.was_queued ? min_bytes : 0);
+  return std::clamp(worker_.served_surplus_bytes + turn_bytes, -kMaxSurplusBytes, kMaxSurplusBytes);
 }
 
 void SessionAdmission::update_backlog(size_t backlog_bytes) {

@@ -37,6 +37,7 @@ class SessionAdmission {
     const bool is_sheddable = is_marked(now);
     TenantView& tenants = worker_.tenants;
     return {.start_time = now,
+            .max_work_bytes = is_sheddable ? 2 * kTurnBytes : kTurnBytes,  // It must reach the reads that it refuses.
             .is_sheddable = is_sheddable,
             .checks_tenants = is_sheddable || tenants.limits_any_tenant(TenantLimit::kReads) ||
                               tenants.limits_any_tenant(TenantLimit::kReadBytes)};
@@ -46,7 +47,7 @@ class SessionAdmission {
   void finish_turn(const Turn& turn) {
     TurnScheduler& turns = worker_.reads.turns;
     turn.flow ? turns.record_work(turn.work_bytes, *turn.flow, turn.start_time) : turns.record_work(turn.work_bytes);
-    if (turn.is_sheddable) check_congestion(turn);
+    if (turn.is_sheddable) worker_.served_surplus_bytes = get_surplus_bytes(turn);
   }
 
   // Called before any work is done for `request`. Sets its verdict, if it is a read that `permissions` allow.
@@ -86,7 +87,9 @@ class SessionAdmission {
     return get_tenant_id(worker_.tenants.get_tenant_name(request.get_table()));
   }
   void check_tenant(Request& request, const Permissions& permissions, Turn& turn);
-  void check_congestion(const Turn& turn);
+  [[nodiscard]] bool is_congested(const Request& request, TenantId tenant, const Turn& turn) const;
+  // SessionWorker::served_surplus_bytes, including the work of `turn` so far.
+  [[nodiscard]] int64_t get_surplus_bytes(const Turn& turn) const;
   void charge_tenant(const Request& request, size_t work_bytes, size_t reply_bytes, const Turn& turn);
 
   SessionWorker& worker_;
