@@ -5,6 +5,7 @@ from collections import defaultdict
 from dataclasses import dataclass, field
 from itertools import pairwise
 
+from audit.backup_checker import check_backup_tools
 from audit.history import ANY_NODE, CONNECTION_LOST, REJECTION_CODES, Operation
 from audit.replay import check_results
 from audit.verdict import RunningMaximum, Verdict
@@ -34,6 +35,7 @@ class History:
     router_ports: set[int] = field(default_factory=set)
     faults: list[tuple[float, float]] = field(default_factory=list)  # From the start of each to the recovery.
     switchovers: list[tuple[float, float]] = field(default_factory=list)  # The planned ones, without any other fault.
+    history_losses: list[tuple[float, float]] = field(default_factory=list)  # A full store, or `history --keep 0`.
 
 
 class Checker:
@@ -66,6 +68,7 @@ class Checker:
             self._check_write_timeouts(operations)
         self._check_commit_order()
         self._check_checkpoints()
+        check_backup_tools(self._history.operations, self._history.history_losses, self._verdict)
         check_results(self._history.operations, self._get_delivery_time, self._verdict)
         return self._verdict
 
@@ -81,7 +84,7 @@ class Checker:
         return operation.node_port in self._history.router_ports
 
     def _get_delivery_time(self, operation: Operation) -> float:
-        if not self._is_routed(operation):
+        if not self._is_routed(operation) and operation.request.commands[0][0] != "RESTORE":
             return operation.reply_time
         return min((end for _, end in self._history.faults if end > operation.reply_time), default=math.inf)
 
@@ -93,6 +96,8 @@ class Checker:
         if request.is_forbidden:
             expected = "EXECABORT" if request.is_transaction else "NOPERM"
             self._verdict.record_check("rights", operation.code == expected, operation, expected)
+        elif request.past_state:
+            pass  # See check_backup_tools().
         elif request.commands[0][0] == "EXPORT":
             self._verdict.record_check("error_code", operation.code in ("OK", "FAILED"), operation)
         elif request.is_invalid:

@@ -5,7 +5,7 @@ import operator
 import os
 import pickle
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
 from dataclasses import dataclass, field, replace
@@ -27,10 +27,12 @@ from audit.requests import (
     make_multi_get,
     make_write,
 )
-from audit.transfers import Tools, Transfers
+from audit.tools import Tools
+from audit.transfers import Transfers
 from harness.ports import format_address
 
 Task = Callable[[], None]
+TaskFactory = Callable[[Recorder, "Environment"], list[Task]]
 
 FENCE_TABLE = b"audit-fence"
 FENCE = make_write(("ROW.PUT", FENCE_TABLE, b"", b""))
@@ -249,9 +251,7 @@ def create_transfer_tasks(recorder: Recorder, environment: Environment) -> list[
     return [partial(repeat_step, step, environment) for step in steps]
 
 
-def run_tasks(
-    create_tasks: Callable[[Recorder, Environment], list[Task]], environment: Environment, output_path: Path
-) -> None:
+def run_tasks(create_tasks: TaskFactory, environment: Environment, output_path: Path) -> None:
     os.setsid()  # The kernel shares CPU time by session, and the proxies run in that of the parent.
     recorder = Recorder()
     tasks = create_tasks(recorder, environment)
@@ -261,10 +261,11 @@ def run_tasks(
 
 
 class ClientProcesses:
-    def __init__(self, environment: Environment, output_directory: Path) -> None:
+    def __init__(self, environment: Environment, output_directory: Path, operators: Sequence[TaskFactory] = ()) -> None:
         self._stop_path = environment.tools.stop_path
         factories: list[object] = [partial(create_group_tasks, group) for group in environment.groups]
         factories += [create_transfer_tasks] if IMPORT_GROUP in environment.groups else []
+        factories += operators
         self._output_paths = [output_directory / f"operations-{index}.pickle" for index in range(len(factories))]
         self._processes = [
             multiprocessing.get_context("spawn").Process(target=run_tasks, args=(factory, environment, output_path))

@@ -8,14 +8,23 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 from random import Random
-from typing import Any
+from typing import Any, ClassVar
 
 from audit.access import ADMINISTRATOR, create_access
 from audit.checker import SNAPSHOT_TIMEOUT_S, WRITE_TIMEOUT_MARGIN_S, WRITE_TIMEOUT_S, History
-from audit.clients import FENCE, FENCE_TABLE, GROUPS, ClientProcesses, Environment, create_transfers, make_dump
+from audit.clients import (
+    FENCE,
+    FENCE_TABLE,
+    GROUPS,
+    ClientProcesses,
+    Environment,
+    TaskFactory,
+    create_transfers,
+    make_dump,
+)
 from audit.history import Connection, Recorder, Request
 from audit.requests import make_write
-from audit.transfers import Tools
+from audit.tools import Tools
 from harness.cluster import Cluster, Node
 from harness.proxy import Direction
 from harness.store import format_store_url
@@ -78,6 +87,7 @@ class Audit:
     """
 
     GROUPS = GROUPS
+    EXTRA_USERS: ClassVar[dict[str, str]] = {}  # With their rights.
 
     def __init__(self, cluster: Cluster, seed: int) -> None:
         self._cluster = cluster
@@ -89,6 +99,7 @@ class Audit:
         self._cache_directories: dict[Node, Path] = {}
         cluster.start_store("s3-express")
         rights = {user: rights for group in [*GROUPS, *self.GROUPS] for user, rights in group.get_rights().items()}
+        rights |= self.EXTRA_USERS
         self._access, self._security_options = create_access(cluster.binary, cluster.directory, rights, seed % 2 == 1)
         self._nodes = self._start_nodes()
         self._client_options = self._access.get_client_options(ADMINISTRATOR)
@@ -130,6 +141,10 @@ class Audit:
             faults += [self._fill_store, self._reject_primary_writes, self._overload_reads, self._overload_writes]
         return faults
 
+    def _list_operators(self) -> list[TaskFactory]:
+        """Further client processes."""
+        return []
+
     def record_history(self, is_long: bool) -> History:
         """Each round injects every fault once, in random order, half of them on top of random store faults."""
         with self._access.connect_client(self._find_primary().port) as client:
@@ -140,7 +155,7 @@ class Audit:
         workload = Workload(self._cluster, self._nodes, is_long=False, **self._client_options) if is_long else None
         if workload:
             workload.wait_for_progress()
-        with closing(ClientProcesses(self._environment, self._cluster.directory)) as clients:
+        with closing(ClientProcesses(self._environment, self._cluster.directory, self._list_operators())) as clients:
             self._run_rounds(is_long)
             self._history.operations.extend(clients.collect_operations())
         if workload:

@@ -6,7 +6,7 @@ import os
 import time
 from collections.abc import Sequence
 from dataclasses import dataclass, field, replace
-from typing import Any, Literal, Protocol
+from typing import Any, Literal, NamedTuple, Protocol
 
 from audit.access import ADMINISTRATOR, Access
 from harness.client import ErrorReply, encode_command
@@ -25,15 +25,22 @@ KIND_BY_COMMAND: dict[str, Kind] = {
     "INFO": "info",
     "AUTH": "auth",
     "IMPORT": "import",
-    "VERIFY": "verify",
+    **dict.fromkeys(["VERIFY", "CHANGES", "PURGE", "SEARCH"], "verify"),
 }
+
+
+class PastState(NamedTuple):
+    """The state at `time`, or at `position`, which was the newest one at that time or later."""
+
+    time: float
+    position: int | None = None
 
 
 @dataclass(slots=True)
 class Request:
     """One command, or the commands of a transaction. `options` are a read's AFTER, MAXSTALE, LATEST and WAIT.
 
-    IMPORT, EXPORT and VERIFY stand for runs of the tools.
+    IMPORT, EXPORT, RESTORE, CHANGES, PURGE and VERIFY stand for runs of the tools. SEARCH looks for purged bytes.
     """
 
     commands: list[Command]
@@ -42,6 +49,7 @@ class Request:
     is_interactive: bool = False  # If it is the first of its pipeline, the client waits for each QUEUED.
     is_invalid: bool = False  # It exceeds a limit.
     is_forbidden: bool = False  # The connection's user lacks a right that it needs.
+    past_state: PastState | None = None  # What a tool reads from the database's history.
 
     @property
     def kind(self) -> Kind:

@@ -1,7 +1,8 @@
 """The commands' semantics on an immutable database, written from docs/commands.md."""
 
+from collections.abc import Iterable
 from dataclasses import dataclass, field
-from functools import cached_property
+from functools import cached_property, lru_cache
 from typing import Any
 
 from audit.history import Command
@@ -44,6 +45,11 @@ def get_table(database: Database, name: bytes) -> Table:
     if name not in database:
         raise RejectedError("NOTABLE")
     return database[name]
+
+
+@lru_cache(maxsize=16)  # The replay applies an indeterminate restore before each answer.
+def build_database(records: tuple[tuple[bytes, ...], ...]) -> Database:
+    return {name: Table().update_rows(dict(rows)) for name, rows in group_records(records).items()}
 
 
 def apply_write(original: Database, commands: list[Command]) -> tuple[Database, list[int]]:
@@ -89,6 +95,8 @@ def apply_write(original: Database, commands: list[Command]) -> tuple[Database, 
                     if name in database and not is_replacing:
                         raise RejectedError("EXISTS")
                     database[name] = Table().update_rows(dict(rows))
+            case ("RESTORE", records):
+                database = dict(build_database(records))
             case _:
                 raise ValueError(f"unknown write {command!r}")
     return database, values
@@ -110,6 +118,14 @@ def list_records(tables: dict[bytes, dict[bytes, bytes]]) -> list[tuple[bytes, .
     return records
 
 
+def group_records(records: Iterable[tuple[bytes, ...]]) -> dict[bytes, dict[bytes, bytes]]:
+    """The inverse of list_records()."""
+    tables: dict[bytes, dict[bytes, bytes]] = {}
+    for name, *row in records:
+        tables.setdefault(name, {}).update({row[0]: row[1]} if row else {})
+    return tables
+
+
 def evaluate_read(database: Database, command: Command) -> Any:
     match command:
         case ("ROW.GET", name, key):
@@ -127,6 +143,6 @@ def evaluate_read(database: Database, command: Command) -> Any:
             return select_keys(sorted(database), parts)
         case ("SNAPSHOT.BEGIN",):
             return "OK"
-        case ("EXPORT",):
+        case ("EXPORT", *_):
             return list_records({name: dict(sorted(database[name].rows.items())) for name in sorted(database)})
     raise ValueError(f"unknown read {command!r}")

@@ -52,8 +52,15 @@ def evaluate_operation(database: Database, operation: Operation) -> tuple[bool, 
 
 
 def name_check(operation: Operation) -> str:
+    match operation.request.commands[0]:
+        case ("EXPORT",):
+            return "export_result"
+        case ("EXPORT", origin):
+            return f"{origin}_result"
+        case ("RESTORE", _):
+            return "committed_restore"
     if operation.request.kind == "read":
-        return "export_result" if operation.request.commands[0][0] == "EXPORT" else "read_result"
+        return "read_result"
     return "committed_write" if operation.is_committed else "rejected_write"
 
 
@@ -142,7 +149,7 @@ def list_all_tables(operation: Operation) -> list[bytes] | None:
     if operation.code != "OK":
         return None
     match operation.request.commands[0]:
-        case ("EXPORT",):
+        case ("EXPORT", *_):
             return [record[0] for record in operation.result]
         case ("TABLE.LIST", "PREFIX", _, "LIMIT", 100_000):
             return list(operation.result)

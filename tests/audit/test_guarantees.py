@@ -6,11 +6,13 @@ from dataclasses import replace
 
 import pytest
 
+from audit.backup_faults import BackupAudit
 from audit.cache_faults import CacheAudit
 from audit.checker import Checker, History
 from audit.faults import Audit
 from audit.history import ANY_NODE
 from audit.router_faults import LongRouterAudit, RouterAudit
+from audit.upgrade_faults import UpgradeAudit
 
 
 @pytest.fixture(autouse=True)
@@ -87,3 +89,25 @@ def test_routers_and_switchovers_keep_the_guarantees(cluster, pytestconfig):
     if not pytestconfig.getoption("--long"):  # One failure of the primary may find no routed write in flight.
         del audit.highest_counters["writes_indeterminate_total"]
     assert all(audit.highest_counters.values()), audit.highest_counters
+
+
+@pytest.mark.page_store
+def test_restores_copies_and_purges_keep_the_guarantees(cluster, pytestconfig):
+    audit = BackupAudit(cluster, pytestconfig.getoption("--seed"))
+    required_checks = ["past_export_result", "restore_result", "copy_result", "store_erasure"]
+    if pytestconfig.getoption("--long"):
+        required_checks += ["committed_restore", "past_position", "past_time", "listed_change", "cache_erasure"]
+    run_audit(audit, cluster, pytestconfig, required_checks)
+    if pytestconfig.getoption("--long"):
+        audit.wait_until_packs_are_collected()
+
+
+@pytest.mark.page_store
+@pytest.mark.released
+@pytest.mark.skipif("not config.getoption('--long')", reason="tests/integration/test_upgrade.py is the short form")
+def test_upgrade_under_faults_keeps_the_guarantees(cluster, pytestconfig, released_binary):
+    audit = UpgradeAudit(cluster, pytestconfig.getoption("--seed"), released_binary)
+    run_audit(audit, cluster, pytestconfig)
+    print("kept disks", audit.kept_disk_count)
+    assert audit.kept_disk_count > 0, "no upgraded node used the packs that its earlier version had cached"
+    audit.wait_until_packs_are_collected()

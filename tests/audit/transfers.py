@@ -10,35 +10,21 @@ import shutil
 import signal
 import subprocess
 import time
-from contextlib import suppress
-from dataclasses import dataclass
 from pathlib import Path
 from random import Random
 from typing import Any
 
 from audit.history import ANY_NODE, CONNECTION_LOST, MAX_VALUE_BYTES, Command, Operation, Recorder, Request
-from audit.model import list_records
+from audit.model import group_records, list_records
 from audit.requests import MixedRequests
-from harness.cluster import format_options
-from harness.process import build_environment
-from harness.waiting import TIMEOUT_S, wait_until
+from audit.tools import SHORT_LEASE_S, Tools, choose_interruption
 
 Tables = dict[bytes, dict[bytes, bytes]]
 
-SHORT_LEASE_S = 3
 FIELDS = ("table", "key", "value")
 DAMAGE_EXIT_STATUS = 3
 RECEIPT_ERROR = "has a finished import"
 DOCUMENTED_FAILURE = re.compile(r" error .*(exists|after SIGTERM|lease|is not open)")
-
-
-@dataclass(frozen=True)
-class Tools:
-    binary: Path
-    store_url: str
-    client_options: dict[str, object]
-    directory: Path
-    stop_path: Path  # Exists once the clients are to stop.
 
 
 def write_tables(path: Path, tables: Tables, random: Random) -> None:
@@ -131,33 +117,8 @@ class Transfers:
     def _run_tool(
         self, command: str, *arguments: object, interrupt_probability: float = 0, **options: object
     ) -> subprocess.CompletedProcess[str]:
-        """An interruption is SIGKILL, SIGTERM or a pause beyond the short lease."""
-        options |= {"store": self._tools.store_url}
-        if command != "inspect":
-            options |= self._tools.client_options | {"threads": 2}
-        parts = ["setpriv", "--pdeathsig", "KILL", self._tools.binary, command, *format_options(options), *arguments]
-        with subprocess.Popen(
-            list(map(str, parts)), stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, env=build_environment()
-        ) as process:
-            try:
-                note = self._interrupt_process(process) if self._random.random() < interrupt_probability else ""
-                output = process.communicate(timeout=TIMEOUT_S)[0].rstrip() + note
-            finally:
-                process.kill()
-        return subprocess.CompletedProcess(command, process.returncode, output)
-
-    def _interrupt_process(self, process: subprocess.Popen[str]) -> str:
-        """Returns a note for the process's output."""
-        signal_number = self._random.choices([signal.SIGKILL, signal.SIGTERM, signal.SIGSTOP], [10, 3, 1])[0]
-        with suppress(subprocess.TimeoutExpired):
-            process.wait(self._random.uniform(0.02, 0.35))
-            return ""
-        process.send_signal(signal_number)
-        if signal_number == signal.SIGSTOP:
-            end_time = time.monotonic() + 2.5 * SHORT_LEASE_S
-            wait_until(lambda: time.monotonic() > end_time or self._tools.stop_path.exists(), "the pause ends")
-            process.send_signal(signal.SIGCONT)
-        return f" (after {signal_number.name})"
+        interruption = choose_interruption(self._random, interrupt_probability, max_delay_s=0.35)
+        return self._tools.run_tool(command, *arguments, interruption=interruption, **options)
 
     def _run_import(self, *arguments: object, **options: Any) -> subprocess.CompletedProcess[str]:
         return self._run_tool("import", *arguments, **options)
@@ -204,11 +165,8 @@ class Transfers:
 
     def _export_tables(self, path: Path) -> Tables:
         """Exports the importer's own tables, so that the import restores them. Returns none if the export failed."""
-        tables: Tables = {}
         export = self._run_export(self._requests.group, path)
-        for name, *row in export.result if export.code == "OK" else []:
-            tables.setdefault(name, {}).update({row[0]: row[1]} if row else {})
-        return tables
+        return group_records(export.result if export.code == "OK" else [])
 
     def _record_run(
         self,

@@ -1,0 +1,83 @@
+"""The audit of an upgrade from the last release, in the manual's order and with faults between its steps."""
+
+import time
+from collections.abc import Callable
+from dataclasses import replace
+from pathlib import Path
+
+from audit.cache_faults import MEMBER_OPTIONS, CacheAudit
+from audit.checker import History
+from audit.faults import Audit
+from audit.tools import SHORT_LEASE_S
+from harness.cluster import Cluster, Node
+from harness.waiting import wait_until
+
+FAULTS_PER_STEP = 3
+OLD_VERSION_ERRORS = ("ERR unknown command 'ROW.COUNT'", "ERR syntax error: unknown option 'KEYSONLY'")
+
+
+class UpgradeAudit(Audit):
+    """Four nodes with far less memory than data share their disks, so each reads pages from the other version."""
+
+    GROUPS = CacheAudit.GROUPS
+
+    def __init__(self, cluster: Cluster, seed: int, released_binary: Path) -> None:
+        self._new_binary, self._released_binary = cluster.binary, released_binary
+        cluster.binary = released_binary
+        super().__init__(cluster, seed)
+        self._tool_link = cluster.directory / "fstore"
+        self._tool_link.symlink_to(released_binary)
+        self._environment = replace(self._environment, tools=replace(self._environment.tools, binary=self._tool_link))
+        self.kept_disk_count = 0  # The upgraded nodes that have more on their disks than they have written.
+        self._last_upgrade_time = 0.0
+
+    def record_history(self, is_long: bool) -> History:
+        """Omits the requests that the old version does not know."""
+        history = super().record_history(is_long)
+        history.operations[:] = [
+            each
+            for each in history.operations
+            if each.result not in OLD_VERSION_ERRORS or each.send_time > self._last_upgrade_time
+        ]
+        return history
+
+    def _start_nodes(self) -> list[Node]:
+        return [
+            self._start_node("primary", **MEMBER_OPTIONS),
+            *(self._start_node("follower", promotable=index < 2, **MEMBER_OPTIONS) for index in range(3)),
+        ]
+
+    def _run_rounds(self, is_long: bool) -> None:
+        steps: list[Callable[[], None]] = [self._upgrade_node] * 2 + [self._downgrade_node] + [self._upgrade_node] * 3
+        for run_step in [*steps, self._upgrade_tools, self._upgrade_format]:
+            for inject_fault in [run_step, *self._random.sample(self._list_faults(is_long=False), FAULTS_PER_STEP)]:
+                time.sleep(1)
+                self._run_fault(inject_fault)
+
+    def _replace_binary(self, old_binary: Path, new_binary: Path) -> Node:
+        node = self._random.choice([each for each in self._nodes if each.arguments[0] == str(old_binary)])
+        assert node.stop() == 0, f"{node} failed on SIGTERM"
+        node.arguments[0] = str(new_binary)
+        node.restart()
+        wait_until(lambda: self._get_info(node).get("disk_cache_bytes"), f"the disk of {node} has packs")
+        return node
+
+    def _upgrade_node(self) -> None:
+        info = self._get_info(self._replace_binary(self._released_binary, self._new_binary))
+        self.kept_disk_count += info["disk_cache_bytes"] > 2 * info["disk_cache_bytes_written_total"]
+        self._last_upgrade_time = time.monotonic()
+
+    def _downgrade_node(self) -> None:
+        self._replace_binary(self._new_binary, self._released_binary)
+
+    def _upgrade_tools(self) -> None:
+        """Lasts until the paused runs of the old version have ended."""
+        link = self._tool_link.with_suffix(".new")
+        link.symlink_to(self._new_binary)
+        link.replace(self._tool_link)
+        time.sleep(3 * SHORT_LEASE_S)
+
+    def _upgrade_format(self) -> None:
+        for command in (["upgrade"], ["history", "--keep", "5s"]):
+            result = self._environment.tools.run_tool(*command)
+            assert result.returncode == 0, result.stdout
