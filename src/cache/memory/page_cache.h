@@ -63,7 +63,8 @@ class PageCache {
   // Lock-free, and does not count as a hit. The result is plain: a transient copy if the cached page is encoded.
   [[nodiscard]] PagePointer pin_page(const PageKey& key, const ReadSection& section) const;
   // Lock-free. For a page that a reader got from a disk, where it has `stored_length` bytes: true if there is spare
-  // memory, or it is an interior page, is small and displaces nothing, or has been missed often enough recently.
+  // memory, or it is an interior page, displaces nothing and is needed for more than a row, or has been missed often
+  // enough recently.
   [[nodiscard]] bool should_admit_page(const CachedPage& page, size_t stored_length, Admission admission);
   // Lock-free. For a row that was read from such a page: true if there is no spare memory for the page, and the row
   // displaces nothing or was missed recently too.

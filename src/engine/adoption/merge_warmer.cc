@@ -54,6 +54,7 @@ Task<Status> MergeWarmer::find_new_leaves(const std::vector<MergedTable>& tables
   while (!parents.is_empty()) {
     const std::vector<NewSubtree> batch = parents.take_batch();
     std::vector<PageReference> references;
+    references.reserve(batch.size());
     for (const NewSubtree& parent : batch) references.push_back(parent.subtree.page);
     PageFetcher::Pages pages = co_await fetcher_.fetch_pages(std::move(references), Admission::kEncoded, deadline_);
     FSTORE_CO_RETURN_IF_ERROR(pages);

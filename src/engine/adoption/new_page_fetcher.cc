@@ -39,11 +39,10 @@ Task<PageFetcher::Pages> NewPageFetcher::fetch_pages(std::vector<PageReference> 
   }
   if (!pages || !disk_read) co_return pages;
   co_await disk_read->wait_until_ready(disk_deadline);
-  if (PageFetcher::Pages disk_pages; disk_read->is_ready() && (disk_pages = disk_read->take_value())) {
-    std::ranges::move(*disk_pages, std::back_inserter(*pages));
-  } else {
-    has_skipped_pages_ = true;
-  }
+  std::vector<PagePointer> disk_pages;
+  if (disk_read->is_ready()) disk_pages = disk_read->take_value().value_or(std::vector<PagePointer>());
+  if (disk_pages.empty()) has_skipped_pages_ = true;
+  std::ranges::move(disk_pages, std::back_inserter(*pages));
   co_return pages;
 }
 
