@@ -78,10 +78,12 @@ class CachedPage : public boost::intrusive::list_base_hook<boost::intrusive::lin
   uint8_t queue_index_ = 0;   // Guarded by the cache's mutex, like the following members.
   bool was_hit_ : 1 = false;  // Stays set when eviction decrements hit_count_.
   bool is_incompressible_ : 1 = false;
+  // NOLINTBEGIN(readability-identifier-naming): they are private members of this class.
   union {
     uint32_t due_time_;
     uint32_t block_length_ = 0;  // Of a transient page, which never enters a queue.
   };
+  // NOLINTEND(readability-identifier-naming)
 };
 
 }  // namespace fstore
