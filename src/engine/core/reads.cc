@@ -155,10 +155,10 @@ TableScan::Progress TableScan::run_slice(const Snapshot& snapshot, const TableTr
   for (const auto& memtable : snapshot.memtables) {
     memtable_cursors.emplace_back(*memtable, table_, snapshot.point.position, range_, direction_);
   }
-  boost::container::small_vector<TreeCursor, 5> tree_cursors;
+  boost::container::small_vector<TreeCursor, 6> tree_cursors;
   for (const Tree& run : trees.runs) tree_cursors.emplace_back(run, range_, direction_, loader);
   if (trees.base != nullptr) tree_cursors.emplace_back(*trees.base, range_, direction_, loader);
-  boost::container::small_vector<RowCursor*, 9> cursors;  // Newest layer first.
+  boost::container::small_vector<RowCursor*, 10> cursors;  // Newest layer first.
   for (RowCursor& cursor : memtable_cursors) cursors.push_back(&cursor);
   for (RowCursor& cursor : tree_cursors) cursors.push_back(&cursor);
 
@@ -188,7 +188,7 @@ TableScan::Progress TableScan::run_slice(const Snapshot& snapshot, const TableTr
 TableScan::Progress TableScan::merge_cursors(std::span<RowCursor*> cursors, size_t budget_bytes, RowVisitor visit,
                                              std::optional<std::string_view>& last_key) {
   const size_t start_bytes = scanned_bytes_;
-  boost::container::small_vector<RowCursor*, 9> tied_cursors(cursors.size());
+  boost::container::small_vector<RowCursor*, 10> tied_cursors(cursors.size());
   for (bool has_stopped_cursor = true;;) {
     if (std::exchange(has_stopped_cursor, false) && !remove_ended_cursors(cursors)) return Progress::kMissingPages;
     if (cursors.empty()) return Progress::kFinished;

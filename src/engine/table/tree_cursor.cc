@@ -6,6 +6,7 @@ namespace fstore {
 namespace {
 
 constexpr size_t kMaxScanPrefetchBytes = 2 * kKiB;
+constexpr size_t kPrefetchedRowCount = 4;
 constexpr size_t kMaxReadAheadBytes = kMiB;
 // A scan that skips deleted rows reads this multiple of them ahead, so its rounds grow geometrically.
 constexpr size_t kSkippedBytesFactor = 4;
@@ -36,6 +37,9 @@ void TreeCursor::advance() {
   Frame& frame = path_.back();
   frame.index += step_;
   if (state_ == State::kAtKey || frame.index >= frame.page.get_entry_count()) return move_to_valid_row();
+  if (const size_t index = frame.index + kPrefetchedRowCount * step_; index < frame.page.get_entry_count()) {
+    frame.page.prefetch_entries(index, index + 1, kMaxScanPrefetchBytes / kPrefetchedRowCount);
+  }
   row_ = frame.page.get_row(frame.index);
 }
 
@@ -55,8 +59,11 @@ bool TreeCursor::push_page(const PageReference& reference) {
   }
   if (entry->is_encoded()) prefetch_bytes(entry->get_bytes().data(), entry->get_bytes().size());
   const PageView page = entry->is_encoded() ? decode_to_section_buffer(*entry) : entry->get_view();
-  if (page.is_leaf() && is_forward_ && !entry->is_encoded())
-    page.prefetch_entries(0, page.get_entry_count(), kMaxScanPrefetchBytes);
+  if (page.is_leaf() && !entry->is_encoded()) {
+    const std::string_view bytes = entry->get_bytes();
+    const size_t byte_count = std::min(bytes.size(), kMaxScanPrefetchBytes);
+    prefetch_bytes(&bytes[is_forward_ ? 0 : bytes.size() - byte_count], byte_count);
+  }
   path_.push_back({page, is_forward_ ? 0 : page.get_entry_count() - 1, entry});
   return true;
 }

@@ -120,13 +120,13 @@ struct Descent {  // NOLINT(cppcoreguidelines-pro-type-member-init): search_page
 
 void find_table_rows(std::span<TableQuery> queries, PageLoader& loader) {
   const PageCache& cache = loader.get_cache();
-  boost::container::small_vector<Descent, 80> descents;
+  boost::container::small_vector<Descent, 96> descents;
   for (TableQuery& query : queries) {
     visit_trees(query.trees, [&](const Tree& tree) { descents.emplace_back(query, tree); });
   }
   // The caller of a batch prefetches each value while it copies an earlier one.
   const size_t row_prefetch_bytes = queries.size() == 1 ? kMaxValuePrefetchBytes : kMaxEntryPrefetchBytes / 2;
-  boost::container::small_vector<Descent*, 80> active;
+  boost::container::small_vector<Descent*, 96> active;
   for (Descent& descent : descents) active.push_back(&descent);
   // Each loop reads what the previous one prefetched.
   while (!active.empty()) {
