@@ -24,6 +24,7 @@ include(cmake/targets.cmake)
 
 fstore_add_subdirectories(src)
 fstore_add_subdirectories(tools)
+include(cmake/profile.cmake)
 
 add_executable(fstore src/main.cc)
 target_compile_definitions(fstore PRIVATE FSTORE_VERSION="${PROJECT_VERSION}")

@@ -13,7 +13,7 @@ list_files() {
 # run_clang_tidy FILE...: checks the files that the build compiles, and through them the headers. It has its own build
 # directory, so that it can run during a build.
 run_clang_tidy() {
-  configure_preset release -B build/lint &&
+  configure_preset release -B build/lint -DFSTORE_PROFILE=ignore &&
     scripts/run_clang_tidy.py --build-directory build/lint --jobs "$(get_job_count)" "$@"
 }
 
