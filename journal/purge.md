@@ -49,6 +49,13 @@ lock. Zeros go through the same paced write thread as packs. That thread orders 
 
 Rewriting ran at the default `--rate` of 64 MiB/s. At that rate, all packs of 4 TB of JSON rows, about 1.7 TB, would take 7 hours. That is not measured.
 
+The first latency measurement took only the first 30 s of a purge, in which it only merges. The scenario now measures until the tool ends.
+
+## What went wrong
+
+The tool deleted every object below `hot-sets/`, and the collector every one below `challenges/`. A review made a copy there, and lost it. Both now skip
+nested names.
+
 ## What remains
 
 - A repeated purge starts from a new position, so it rewrites again the packs that have gained garbage since the interruption.

@@ -9,7 +9,7 @@ def test_verification_covers_the_history_and_the_hot_sets(cluster, tmp_path):
     primary.wait_for_checkpoint(primary.connect().write("TABLE.DROP", "shop:0"))
     run_successfully(cluster, "purge")
     report = json.loads(run_successfully(cluster, "inspect", verify=True, json=True))
-    assert report["checked_history_checkpoint_count"] >= 1
+    assert report["kept_checkpoint_count"] >= 1
     assert report["checked_page_count"] > 10
 
     missing_pack, damaged_pack = cluster.store.list_objects("packs/")

@@ -5,6 +5,7 @@ import re
 import pytest
 
 from harness.erasure import MarkerSearch
+from harness.store import format_store_url
 from harness.transfer import (
     SHORT_RETENTION,
     generate_tables,
@@ -167,6 +168,17 @@ def test_purge_survives_a_failover_and_can_be_repeated_after_a_kill(cluster):
     assert "not erased: 1 disk caches" in result.stdout
     assert search.search_store(cluster.store) == []
     assert read_tables(follower.connect()) == expected_tables
+
+
+def test_mistakes_are_named_and_nested_copies_are_spared(cluster):
+    write_tables(cluster.start_primary(**SHORT_RETENTION).connect(), {b"acme:orders": {b"key": b"value"}})
+    urls = [f"{format_store_url(cluster.store_port)}/{name}/copy" for name in ["hot-sets", "challenges"]]
+    for url in urls:
+        run_successfully(cluster, "copy", to=url)
+    assert 'no table\'s name starts with "acme:*"' in run_successfully(cluster, "purge", prefix="acme:*")
+    assert run_command(cluster, "purge", node="localhost").returncode == 2
+    for url in [*urls, format_store_url(cluster.store_port)]:
+        assert re.search(r"kept checkpoint count +0", run_successfully(cluster, "inspect", store=url, verify=True))
 
 
 def test_purge_needs_its_right(secure):

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include <csignal>
+#include <regex>
 
 #include "admin/cli/database_options.h"
 #include "admin/cli/options.h"
@@ -21,6 +22,11 @@ struct PurgeArguments {
   bool is_dropped_only = false;
   bool is_caches_only = false;
 };
+
+// A host that cannot be resolved is valid: it counts as unreachable.
+std::string describe_invalid_address(const std::string& address) {
+  return std::regex_match(address, std::regex(".+:[0-9]+")) ? "" : fmt::format("'{}' is not HOST:PORT", address);
+}
 
 // These two return false if the operator has to act.
 bool print_cache_summary(const purge::CacheSummary& summary) {
@@ -77,6 +83,10 @@ Result<bool> run_purge(DatabaseClient& database, PurgeArguments arguments) {
   fmt::print("purged up to position {}: merged {} tables, rewrote {} packs ({} MiB)\n",
              rewrite->first_checkpoint.point.position, rewrite->merged_table_count, rewrite->rewritten_pack_count,
              rewrite->moved_bytes / kMiB);
+  if (const std::string prefix = options.table_prefix.value_or("");
+      !prefix.empty() && rewrite->selected_table_count == 0) {
+    fmt::print("no table's name starts with \"{}\", so only dropped tables are erased\n", prefix);
+  }
   const Result<bool> are_caches_erased = nodes.erase_caches(rewrite->clean_checkpoint_id).map(print_cache_summary);
   FSTORE_RETURN_IF_ERROR(are_caches_erased);
   return runner.run_task(purge::wait_for_deletions(database.get_store(), *rewrite, options))
@@ -101,6 +111,7 @@ void add_purge_command(CLI::App& app, int& exit_code) {
       ->excludes("--prefix", "--dropped-only");
   command.add_option("--node", arguments->node_addresses, "Nodes to erase even if the primary does not list them")
       ->type_name("HOST:PORT")
+      ->check(describe_invalid_address)
       ->delimiter(',');
   add_size_option(command, "--rate", options.bytes_per_second, "Bytes to rewrite per second", kKiB);
   add_duration_option(command, "--timeout", options.timeout, "Time to wait for a step that makes no progress", 1s);

@@ -112,8 +112,7 @@ Task<Status> Destination::list_objects() {
   FSTORE_CO_RETURN_IF_ERROR(co_await inspect::visit_objects(store_, "", [&](ObjectSummary object) {
     if (const std::optional<PackId> pack = parse_pack_key(object.key)) pack_sizes_[*pack] = object.size;
     // A follower that has read the previous copy has sampled its keys.
-    if (parse_checkpoint_key(object.key) || object.key.starts_with(kHotSetKeyPrefix))
-      unneeded_keys_.push_back(std::move(object.key));
+    if (parse_checkpoint_key(object.key) || is_hot_set_key(object.key)) unneeded_keys_.push_back(std::move(object.key));
     return true;
   }));
   if (!previous_root_) co_return Status();

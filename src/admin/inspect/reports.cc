@@ -237,7 +237,7 @@ Task<Result<json::object>> report_verification(ObjectStore& store, VerifyOptions
                       {"checked_object_count", result->findings.object_count},
                       {"checked_page_count", result->page_count},
                       {"checked_bytes", result->findings.byte_count},
-                      {"checked_history_checkpoint_count", result->kept_checkpoint_count},
+                      {"kept_checkpoint_count", result->kept_checkpoint_count},
                       {"collected_pack_count", result->collected_pack_count},
                       {"damaged_object_count", result->findings.damaged_objects.size()}};
   add_findings(result->findings, report);

@@ -51,7 +51,9 @@ Task<Status> check_retained_objects(ObjectStore& store, const Root& root, Findin
   std::vector<std::string> keys{std::string(kHotSetKey)};
   const Result<ObjectSizes> hot_sets = co_await list_all_objects(store, std::string(kHotSetKeyPrefix));
   FSTORE_CO_RETURN_IF_ERROR(hot_sets);
-  for (const auto& [key, size] : *hot_sets) keys.push_back(key);
+  for (const auto& [key, size] : *hot_sets) {
+    if (is_hot_set_key(key)) keys.push_back(key);
+  }
   if (!root.history.held_pack_list_key.empty()) keys.push_back(root.history.held_pack_list_key);
   for (uint64_t id = root.checkpoint.id; root.retains_checkpoint(id); --id) {
     const CheckpointName name = root.get_checkpoint_name(id);

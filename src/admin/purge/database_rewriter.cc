@@ -92,6 +92,7 @@ class DatabaseRewriter {
       tables_.insert(id);
       if (!table.descriptor.runs.empty()) items.push_back({id, estimate_merge_bytes(table.descriptor)});
     }
+    summary_.selected_table_count = tables_.size();
     summary_.merged_table_count = items.size();
     co_return co_await run_items(PurgeStep::kMerge, items);
   }

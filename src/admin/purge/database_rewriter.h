@@ -23,6 +23,7 @@ struct RewriteOptions {
 struct RewriteSummary {
   Checkpoint first_checkpoint;       // What was deleted up to its position is erased.
   uint64_t clean_checkpoint_id = 0;  // Roots need none of it from this checkpoint on, except for their history.
+  size_t selected_table_count = 0;
   size_t merged_table_count = 0;
   size_t rewritten_pack_count = 0;
   uint64_t moved_bytes = 0;

@@ -143,7 +143,7 @@ bool GarbageCollector::is_garbage(const ObjectSummary& object) const {
     const std::pair end(root_.term, keeps_store_check_objects_ ? 0 : root_.version);
     return *name < end && object.key != root_.history.held_pack_list_key;
   }
-  return object.key.starts_with(kChallengeKeyPrefix);
+  return is_challenge_key(object.key);
 }
 
 void GarbageCollector::schedule_deletion(std::string key) {

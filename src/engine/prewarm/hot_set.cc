@@ -11,8 +11,14 @@ namespace {
 
 constexpr Duration kAbandonmentTimeout = 1h;
 
+Task<Result<ObjectListing>> list_hot_sets(ObjectStore& store) {
+  Result<ObjectListing> listing = co_await store.list_objects(std::string(kHotSetKeyPrefix), std::nullopt);
+  if (listing) std::erase_if(listing->objects, [](const ObjectSummary& object) { return !is_hot_set_key(object.key); });
+  co_return listing;
+}
+
 Task<Result<HotSet>> read_largest_hot_set(ObjectStore& store) {
-  const Result<ObjectListing> listing = co_await store.list_objects(std::string(kHotSetKeyPrefix), std::nullopt);
+  const Result<ObjectListing> listing = co_await list_hot_sets(store);
   FSTORE_CO_RETURN_IF_ERROR(listing);
   if (listing->objects.empty()) co_return HotSet();
   co_return co_await read_object<HotSet>(store, {std::ranges::max(listing->objects, {}, &ObjectSummary::size).key});
@@ -21,7 +27,7 @@ Task<Result<HotSet>> read_largest_hot_set(ObjectStore& store) {
 }  // namespace
 
 Task<Result<EtagsByKey>> read_hot_set_etags(ObjectStore& store) {
-  Result<ObjectListing> listing = co_await store.list_objects(std::string(kHotSetKeyPrefix), std::nullopt);
+  Result<ObjectListing> listing = co_await list_hot_sets(store);
   FSTORE_CO_RETURN_IF_ERROR(listing);
   listing->objects.push_back({std::string(kHotSetKey)});
   EtagsByKey etags;

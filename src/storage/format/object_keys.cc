@@ -28,6 +28,10 @@ std::optional<std::pair<Term, uint64_t>> parse_key(std::string_view directory, s
   return std::pair(term, number);
 }
 
+bool is_directly_below(std::string_view prefix, std::string_view key) {
+  return key.starts_with(prefix) && key.find('/', prefix.size()) == std::string_view::npos;
+}
+
 }  // namespace
 
 std::string get_log_key(LogSlot slot) { return format_key("log/", slot.term, slot.sequence); }
@@ -56,6 +60,10 @@ std::string get_held_pack_list_key(Term term, uint64_t root_version, uint64_t se
 }
 
 std::string get_challenge_key(uint64_t object_id) { return fmt::format("{}{:016x}", kChallengeKeyPrefix, object_id); }
+
+bool is_challenge_key(std::string_view key) { return is_directly_below(kChallengeKeyPrefix, key); }
+
+bool is_hot_set_key(std::string_view key) { return is_directly_below(kHotSetKeyPrefix, key); }
 
 std::optional<LogSlot> parse_log_key(std::string_view key) {
   const auto fields = parse_key("log/", key);

@@ -41,6 +41,10 @@ std::string get_catalog_shard_key(CheckpointName checkpoint, uint32_t shard_inde
 std::string get_held_pack_list_key(Term term, uint64_t root_version, uint64_t serial);
 std::string get_challenge_key(uint64_t object_id);
 
+// False for other objects below these prefixes, such as those of a nested database.
+bool is_challenge_key(std::string_view key);
+bool is_hot_set_key(std::string_view key);
+
 // The inverses. They return nothing for any other key.
 std::optional<LogSlot> parse_log_key(std::string_view key);
 std::optional<PackId> parse_pack_key(std::string_view key);
