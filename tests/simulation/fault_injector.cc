@@ -69,6 +69,7 @@ FaultInjector::FaultInjector(Cluster& cluster, Workload& workload, const Cluster
     if (random_.draw_chance(zone_probability)) cluster.get_node(index).get_options().membership.zone = "second";
     if (random_.draw_chance(disk_probability) || options.roles[index] == StartupRole::kCacheOnly) {
       cluster.get_node(index).attach_disk(draw_disk_capacity());
+      cluster.get_node(index).attach_hot_page_disk({.capacity_bytes = 32 * kKiB, .chunk_bytes = 4 * kKiB});
       cluster.get_node(index).get_disk()->get_behavior() = healthy_disk_behavior_;
     }
     cluster.get_node(index).get_store().set_request_hook(
@@ -145,7 +146,9 @@ Task<> FaultInjector::crash_node(size_t index) {
   spdlog::info("fault: node{} {}", index, is_power_loss ? "loses power" : "crashes");
   if (is_power_loss) cluster_.get_network().silence_connections(node.get_address());
   node.crash();
-  if (is_power_loss && node.get_disk() != nullptr) node.get_disk()->lose_power();
+  for (MemoryDisk* disk : {node.get_disk(), node.get_hot_page_disk()}) {
+    if (is_power_loss && disk != nullptr) disk->lose_power();
+  }
   co_await sleep_for(random_.draw_chance(0.5) ? 1ms : draw_fault_duration());
   start_node(index);
 }
@@ -315,6 +318,7 @@ Task<> FaultInjector::corrupt_disk(size_t index) {
   if (disk == nullptr) co_return;
   spdlog::info("fault: bits flip on the disk of node{}", index);
   disk->flip_random_bits(random_.draw_scaled(1, 200), random_.draw_integer(0, 8));
+  if (MemoryDisk* hot_page_disk = cluster_.get_node(index).get_hot_page_disk()) hot_page_disk->flip_random_bits(2, 0);
 }
 
 // The node comes back with earlier files, possibly another node's or mixed with the current ones, or another capacity.

@@ -20,7 +20,9 @@ struct SimulatedNode::Process {
                                 get_executor(ExecutorRole::kCheckpoint),
                                 machine.disk_.get(),
                                 nullptr,
-                                {&get_executor(ExecutorRole::kWorker)}}),
+                                {&get_executor(ExecutorRole::kWorker)},
+                                machine.hot_page_disk_.get(),
+                                machine.hot_page_options_}),
         context(node, machine.session_options_),
         worker(context, get_executor(ExecutorRole::kWorker)) {}
 
@@ -86,11 +88,17 @@ void SimulatedNode::crash() {
   }
   process_.reset();
   if (disk_) disk_->close_files();
+  if (hot_page_disk_) hot_page_disk_->close_files();
 }
 
 void SimulatedNode::attach_disk(size_t capacity_bytes) {
   if (!disk_) disk_ = std::make_unique<MemoryDisk>(network_.get_executor(), random_());
   options_.disk_cache.capacity_bytes = capacity_bytes;
+}
+
+void SimulatedNode::attach_hot_page_disk(const HotPageOptions& options) {
+  hot_page_disk_ = std::make_unique<MemoryDisk>(network_.get_executor());
+  hot_page_options_ = options;
 }
 
 void SimulatedNode::restart() {

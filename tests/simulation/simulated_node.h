@@ -57,6 +57,9 @@ class SimulatedNode {
   void attach_disk(size_t capacity_bytes);
   // Null unless one is attached.
   MemoryDisk* get_disk() { return disk_.get(); }
+  // The same two for the file of hot pages.
+  void attach_hot_page_disk(const HotPageOptions& options);
+  MemoryDisk* get_hot_page_disk() { return hot_page_disk_.get(); }
   // Changes take effect at the next start.
   NodeOptions& get_options() { return options_; }
   SessionOptions& get_session_options() { return session_options_; }
@@ -68,6 +71,8 @@ class SimulatedNode {
   Network& network_;
   MemoryObjectStore store_;
   std::unique_ptr<MemoryDisk> disk_;
+  std::unique_ptr<MemoryDisk> hot_page_disk_;
+  HotPageOptions hot_page_options_;
   std::unique_ptr<Transport> transport_;
   NodeOptions options_;
   SessionOptions session_options_;

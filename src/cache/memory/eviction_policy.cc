@@ -114,7 +114,7 @@ EvictionPolicy::Decision EvictionPolicy::visit_next_entry() {
   if (hit_count > 0) {
     entry.hit_count_.store(std::min(hit_count, kMaxPaidPeriodCount) - 1, std::memory_order_relaxed);
     entry.was_hit_ = true;
-  } else if (!is_reserved(entry)) {
+  } else if (queue_index >= kProbationQueue || !is_reserved(entry)) {
     return {entry, queue_index == kProbationQueue ? Action::kEvictFromProbation : Action::kEvict};
   }
   move_entry(entry, get_protected_queue(entry));

@@ -124,6 +124,13 @@ void PageCache::insert_page(const PagePointer& page, Admission admission) {
   insert_entry(*page, std::move(entry), admission);
 }
 
+void PageCache::restore_page(PagePointer page) {
+  const MutexLock lock(mutex_);
+  if (table_.find_entry(page->get_key()) != nullptr || !free_space(page->get_bytes().size())) return;
+  policy_.add_probationary_entry(*page);
+  table_.store_entry(*page.detach());
+}
+
 bool PageCache::try_insert_page(const PagePointer& page, Admission admission) {
   if (admission == Admission::kNone) return true;
   // Several readers may have offered the same page, and preparing it costs far more than a lookup.

@@ -81,6 +81,8 @@ class PageCache {
   // Does nothing if the key is cached already, if the page is too large for the cache, or if a bounded number of
   // eviction steps finds only entries in use. If `page` is an encoded entry of this cache, its plain form replaces it.
   void insert_page(const PagePointer& page, Admission admission);
+  // Inserts a page of an earlier process as it is, possibly encoded. It may be obsolete, so it stays only if it is hit.
+  void restore_page(PagePointer page);
   // Makes a page that the newest checkpoint no longer references the first to be evicted.
   void mark_obsolete(const PageKey& key);
   // An adoption calls these three in order, update_row() for each row that its checkpoints write, oldest version

@@ -6,6 +6,9 @@
 
 namespace fstore {
 
+// Encoded pages outlive the process in a HotPageFile, so every change of an encoding increments this.
+inline constexpr uint64_t kPageEncodingVersion = 1;
+
 // Returns null if the page is larger than kMaxSharedLeafBytes, or if encoding saves too little.
 PagePointer encode_cached_page(const CachedPage& page);
 

@@ -26,6 +26,7 @@ Task<Status> CacheEraser::erase_caches() {
   // Readers lose no pack that they still use, and their keys are sampled again before the hot set is replaced.
   co_await sleep_for(release_delay_);
   if (disk_ != nullptr) FSTORE_CO_RETURN_IF_ERROR(co_await disk_->erase_released_packs(release_time));
+  if (hot_page_saver_ != nullptr) FSTORE_CO_RETURN_IF_ERROR(co_await hot_page_saver_->erase_pages());
   record_rare_branch("caches erased for a purge");
   co_return co_await hot_set_saver_.replace_hot_set();
 }

@@ -96,7 +96,11 @@ Node::Node(NodeOptions options, const NodeEnvironment& environment)
                options_.slices},
       prewarmer_(engine_, environment.store, fetcher_, shared_cache_, get_hot_set_key(options_.advertise_address)),
       hot_set_saver_(engine_.get_key_sampler(), environment.store, prewarmer_, options_.memory_cache_bytes),
-      cache_eraser_(disk_cache_, make_disk_options(options_).fill.release_delay, hot_set_saver_,
+      hot_page_saver_(environment.hot_page_disk == nullptr
+                          ? nullptr
+                          : std::make_unique<HotPageSaver>(engine_, cache_, *environment.hot_page_disk,
+                                                           environment.hot_pages, environment.fetch)),
+      cache_eraser_(disk_cache_, make_disk_options(options_).fill.release_delay, hot_set_saver_, hot_page_saver_.get(),
                     [this] {
                       const std::shared_ptr<const Snapshot> snapshot = engine_.get_snapshot();
                       return snapshot ? snapshot->checkpoint.id : cached_checkpoint_id_;
@@ -130,6 +134,7 @@ void Node::start() {
     warm_tasks_.spawn(reclaim_memory());
     warm_tasks_.spawn(prewarmer_.run());
     warm_tasks_.spawn(hot_set_saver_.run());
+    if (hot_page_saver_) warm_tasks_.spawn(hot_page_saver_->run());
     warm_tasks_.spawn(delete_abandoned_hot_sets(environment_.store, is_primary_));
     if (disk_cache_) warm_tasks_.spawn(throttle_misses(shared_cache_, placement_, environment_.store, fetcher_));
     warm_tasks_.spawn(follow_imports(engine_, environment_.store, errors_, shared_cache_));
@@ -296,6 +301,7 @@ NodeStatus Node::get_status() const {
   status.disk = shared_cache_.get_statistics();
   status.placement = placement_.get_placement();
   status.log_queue = log_capacity_.get_statistics();
+  status.is_loading_hot_pages = hot_page_saver_ && hot_page_saver_->is_loading(environment_.control.get_time());
   status.is_cache_only = replica_.is_cache_only;
   if (const std::shared_ptr<const Root> root = roots_.get_newest_root()) {
     status.term = root->term;

@@ -63,6 +63,8 @@ struct NodeEnvironment {
   DiskDevice* disk = nullptr;
   Heap* heap = nullptr;
   std::vector<Executor*> readers;  // Client sessions, and the page reads of peers.
+  DiskDevice* hot_page_disk = nullptr;
+  HotPageOptions hot_pages;
 };
 
 // One member of the cluster, without its client connections. It starts no threads. It is destroyed after its
@@ -140,6 +142,7 @@ class Node final : public NodeApi {
   Prewarmer prewarmer_;
   HotSetSaver hot_set_saver_;
   std::optional<uint64_t> cached_checkpoint_id_;  // With StartupRole::kCacheOnly.
+  std::unique_ptr<HotPageSaver> hot_page_saver_;  // May be null.
   CacheEraser cache_eraser_;
 
   // Used on the control executor.

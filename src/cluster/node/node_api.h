@@ -25,7 +25,9 @@ inline constexpr Term kAnyTerm = 0;
 
 struct NodeStatus {
   // True if the node can serve its full load, can gain nothing by waiting, or is no worse than most other nodes.
-  [[nodiscard]] bool is_usable() const { return is_warm || disk.is_covered() || disk.is_fleet_cold; }
+  [[nodiscard]] bool is_usable() const {
+    return ((is_warm || disk.is_covered()) && !is_loading_hot_pages) || disk.is_fleet_cold;
+  }
   // For the reply LOADING.
   [[nodiscard]] const char* get_loading_reason() const {
     return is_cache_only ? "the node runs with --cache-only, and serves no clients" : "the node is recovering";
@@ -45,6 +47,7 @@ struct NodeStatus {
   DiskCacheStatistics disk;
   std::shared_ptr<const Placement> placement = std::make_shared<const Placement>();
   bool is_cache_only = false;
+  bool is_loading_hot_pages = false;
   PeerStatistics peers;
   QueueStatistics log_queue;
   NodeId node_id = 0;

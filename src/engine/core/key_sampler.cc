@@ -65,6 +65,11 @@ std::vector<SampledKey> KeySampler::copy_keys(size_t first_index, size_t slot_co
   return keys;
 }
 
+size_t KeySampler::get_slot_count() const {
+  const MutexLock lock(mutex_);
+  return slots_.size();
+}
+
 uint64_t KeySampler::get_sample_count() const {
   const MutexLock lock(mutex_);
   return sample_count_;

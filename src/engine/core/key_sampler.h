@@ -38,6 +38,7 @@ class KeySampler {
   // Returns the keys of up to `slot_count` slots from `first_index` on.
   [[nodiscard]] std::vector<SampledKey> copy_keys(size_t first_index, size_t slot_count) const;
   [[nodiscard]] uint64_t get_sample_count() const;
+  [[nodiscard]] size_t get_slot_count() const;
 
  private:
   void age_slot(SampledKey& slot) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);

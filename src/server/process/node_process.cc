@@ -14,6 +14,7 @@ constexpr Duration kRolePollInterval = 10ms;
 // The reads that one thread may have in the device. A reader waits behind those of the background threads.
 constexpr size_t kReaderDiskDepth = 64;
 constexpr size_t kBackgroundDiskDepth = 4;
+constexpr std::string_view kHotPageDirectoryName = "fstore-hot-pages";
 
 }  // namespace
 
@@ -23,6 +24,13 @@ NodeProcess::NodeProcess(const NodeProcessOptions& options, FileDescriptor liste
       transport_(options.server.security),
       store_(std::move(store)),
       heap_(open_jemalloc_heap()) {
+  const HotPageOptions hot_pages{
+      HotPageOptions::choose_capacity(options.node.memory_cache_bytes, options.node.disk_cache.capacity_bytes)};
+  if (!options.cache_directory.empty() && hot_pages.capacity_bytes > 0 &&
+      options.node.role != StartupRole::kCacheOnly) {
+    hot_page_disk_ =
+        std::make_unique<FileDevice>(std::filesystem::path(options.cache_directory) / kHotPageDirectoryName);
+  }
   if (!options.cache_directory.empty()) {
     disk_ = std::make_unique<FileDevice>(options.cache_directory);
     for (EventLoop& loop : reader_loops_) disk_->attach_loop(loop, kReaderDiskDepth);
@@ -32,8 +40,9 @@ NodeProcess::NodeProcess(const NodeProcessOptions& options, FileDescriptor liste
   std::vector<Executor*> readers;
   readers.reserve(reader_loops_.size());
   for (EventLoop& loop : reader_loops_) readers.push_back(&loop);
-  node_.emplace(options.node, NodeEnvironment{*store_, transport_, control_loop_, fetch_loop_, adoption_loop_,
-                                              checkpoint_loop_, warm_loop_, disk_.get(), heap_.get(), readers});
+  node_.emplace(options.node,
+                NodeEnvironment{*store_, transport_, control_loop_, fetch_loop_, adoption_loop_, checkpoint_loop_,
+                                warm_loop_, disk_.get(), heap_.get(), readers, hot_page_disk_.get(), hot_pages});
   server_.emplace(*node_, std::move(listener), control_loop_, reader_loops_, options.server);
   server_->get_context().info.security = options.server.security;
   monitor_.emplace(server_->get_context(), reader_loops_, options.node, std::move(metrics_listener));
@@ -61,6 +70,7 @@ NodeProcess::~NodeProcess() {
   // Their threads complete futures that the node's coroutines wait for, so they end first.
   store_.reset();
   disk_.reset();
+  hot_page_disk_.reset();
 }
 
 Future<Status> NodeProcess::drain(std::optional<Duration> period) {

@@ -54,6 +54,7 @@ class NodeProcess {
 
   SocketTransport transport_;
   std::unique_ptr<ObjectStore> store_;
+  std::unique_ptr<FileDevice> hot_page_disk_;
   std::unique_ptr<FileDevice> disk_;
   std::unique_ptr<Heap> heap_;
   std::optional<Node> node_;

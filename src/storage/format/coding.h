@@ -163,6 +163,7 @@ enum class ObjectType : uint8_t {
   kSampledKeys = 11,
   kHeldPackList = 12,
   kCopyClaim = 15,
+  kHotPages = 255,  // Only on local disks.
 };
 
 // Each object type has its own version. A type with more than one declares kNewestVersion and get_version(), which
