@@ -26,6 +26,11 @@ class PageLoader {
   [[gnu::always_inline]] const CachedPage* peek_entry(const PageKey& key) {
     return is_first_pass() ? count_hit(cache_.find_entry(key)) : find_pinned_or_cached_entry(key);
   }
+  // Returns null unless the cache has the page encoded, and the mode is Mode::kReader. It counts no hit.
+  [[nodiscard]] const CachedPage* find_encoded_entry(const PageKey& key) const {
+    const CachedPage* entry = mode_ == Mode::kReader ? cache_.find_entry(key) : nullptr;
+    return entry != nullptr && entry->is_encoded() ? entry : nullptr;
+  }
   // Returns the plain page, or an empty view if it is not in memory.
   PageView peek_page(const PageReference& reference) {
     const CachedPage* entry = peek_entry(reference.key);

@@ -42,6 +42,12 @@ void decompress_leaf(std::string_view encoded_bytes, std::span<char> output) {
   decompress_prefix(encoded_bytes, output);
 }
 
+std::string_view decompress_first_key(std::string_view encoded_bytes) {
+  const std::span<char> prefix = SectionBuffer::allocate_bytes(PageView(encoded_bytes.data()).get_entry_offset(1));
+  decompress_prefix(encoded_bytes, prefix);
+  return PageView(prefix.data()).get_key(0);
+}
+
 std::optional<Row> search_compressed_leaf(std::string_view encoded_bytes, const HashedKey& key) {
   record_rare_branch("compressed leaf searched");
   const PageView index(encoded_bytes.data());

@@ -18,6 +18,8 @@ bool compress_leaf(std::string_view page_bytes, std::string_view block, std::str
 
 // `output` has the length of the leaf.
 void decompress_leaf(std::string_view encoded_bytes, std::span<char> output);
+// The result is in the SectionBuffer.
+std::string_view decompress_first_key(std::string_view encoded_bytes);
 // Like PageView::find_row(). It decompresses only up to the row, which it copies to the SectionBuffer.
 std::optional<Row> search_compressed_leaf(std::string_view encoded_bytes, const HashedKey& key);
 

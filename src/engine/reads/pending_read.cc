@@ -68,14 +68,16 @@ void PendingRead::continue_execution(const Snapshot& snapshot) {
 }
 
 bool PendingRead::try_keep_result(const Snapshot& snapshot) {
-  if (!outcome_ || outcome_->checkpoint_id != snapshot.checkpoint.id) return false;
-  if (outcome_->position == snapshot.point.position) return true;
-  if (outcome_->kind != ReadOutcome::Kind::kServed ||
-      !is_result_unchanged(request_, result_point_, snapshot, service_.tables)) {
-    return false;
+  if (!outcome_) return false;
+  if (outcome_->position != snapshot.point.position) {
+    if (outcome_->kind != ReadOutcome::Kind::kServed ||
+        !is_result_unchanged(request_, result_point_, snapshot, service_.tables)) {
+      return false;
+    }
+    record_rare_branch("prefetched result kept at a later position");
   }
-  record_rare_branch("prefetched result kept at a later position");
   outcome_->position = snapshot.point.position;
+  outcome_->checkpoint_id = snapshot.checkpoint.id;  // An adoption changes no result.
   return true;
 }
 
@@ -112,6 +114,8 @@ Task<> PendingRead::run_prefetch() {
     advance(std::nullopt);
   }
   release_snapshot();
+  // Such a result is rarely read again, and the next miss reuses this memory while it is in the CPU cache.
+  if (outcome_ && request_.type == ReadRequest::Type::kGet && !has_used_tier(PageTier::kStore)) loader_.release_pages();
   prefetch_finished_.notify_all();
 }
 

@@ -43,8 +43,11 @@ bool is_range_unchanged(const Memtable& memtable, TableId table, const KeyRange&
 bool is_result_unchanged(const ReadRequest& request, const LogPoint& earlier_point, const Snapshot& snapshot,
                          TableCache& tables) {
   const Position position = snapshot.point.position;
-  if (!request.reads_rows() || request.rows.size() > 2 * kMaxBatchSize || position < earlier_point.position)
+  const bool has_later_records = snapshot.checkpoint.point.position <= earlier_point.position;
+  if (!has_later_records || position < earlier_point.position || !request.reads_rows() ||
+      request.rows.size() > 2 * kMaxBatchSize) {
     return false;
+  }
   const bool is_scan = request.type == ReadRequest::Type::kScan;
   boost::container::static_vector<std::string_view, kMaxBatchSize> names;
   if (is_scan) names.push_back(request.table);

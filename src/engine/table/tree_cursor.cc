@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "cache/memory/compressed_leaf.h"
+
 namespace fstore {
 namespace {
 
@@ -21,6 +23,7 @@ TreeCursor::TreeCursor(const Tree& tree, const KeyRange& range, Direction direct
       is_forward_(direction == Direction::kForward),
       step_(is_forward_ ? 1 : SIZE_MAX),
       loader_(loader) {
+  if (try_stop_before_root()) return;
   for (PageReference reference = tree.root.page; push_page(reference); reference = get_current_child().page) {
     Frame& frame = path_.back();
     frame.index = find_start_index(frame.page);
@@ -29,6 +32,19 @@ TreeCursor::TreeCursor(const Tree& tree, const KeyRange& range, Direction direct
       return;
     }
   }
+}
+
+// A run of one leaf mostly has the newest keys of its table, which few scans reach.
+bool TreeCursor::try_stop_before_root() {
+  if (!is_forward_ || tree_.root.level > 0 || loader_.is_page_pinned(tree_.root.page.key)) return false;
+  const CachedPage* leaf = loader_.find_encoded_entry(tree_.root.page.key);
+  if (leaf == nullptr) return false;
+  const std::string_view first_key = decompress_first_key(leaf->get_bytes());
+  if (first_key < range_.lower) return false;
+  loader_.peek_entry(tree_.root.page.key);  // Counts the hit.
+  state_ = State::kAtKey;
+  row_ = {first_key};
+  return true;
 }
 
 void TreeCursor::advance() {
@@ -148,7 +164,7 @@ void TreeCursor::request_pages(std::span<const TreeCursor> cursors, const ScanSt
   bool is_missing_interior_page = false;
   for (const TreeCursor& cursor : cursors) {
     if (cursor.state_ != State::kMissingPage) continue;
-    const Subtree missing = cursor.path_.empty() ? cursor.tree_.root : cursor.get_current_child();
+    const Subtree missing = cursor.get_current_child();
     is_missing_interior_page = is_missing_interior_page || missing.level > 0;
     cursor.loader_.note_missing_page(missing.page);
   }

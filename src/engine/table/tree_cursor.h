@@ -46,7 +46,10 @@ class TreeCursor final : public RowCursor {
   // Where a scan starts within a missing leaf is unknown, and so is where it ends.
   enum class Estimate : uint8_t { kNearest, kFurthest };
 
-  [[nodiscard]] Subtree get_current_child() const { return get_child_subtree(path_.back().page, path_.back().index); }
+  [[nodiscard]] Subtree get_current_child() const {
+    return path_.empty() ? tree_.root : get_child_subtree(path_.back().page, path_.back().index);
+  }
+  bool try_stop_before_root();
   bool push_page(const PageReference& reference);
   bool enter_child();
   [[nodiscard]] size_t find_start_index(PageView page) const;

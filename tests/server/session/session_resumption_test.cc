@@ -62,6 +62,24 @@ TEST_F(SessionResumption, PrefetchedResultIsKeptUnlessItsTableHasASchemaChange) 
   EXPECT_THAT(read_across_write("ROW.SCAN t", [&] { database.drop_table("t"); }), StartsWith("-NOTABLE position=6"));
 }
 
+TEST_F(SessionResumption, PrefetchedResultIsNotKeptIfACheckpointCoversALaterRecord) {
+  const auto adopt_checkpoint = [&] {
+    database.write_checkpoint();
+    database.catch_up();
+  };
+  const auto adopt_and_write = [&] {
+    adopt_checkpoint();
+    database.write_row("t", "b", "4");
+  };
+  EXPECT_EQ(read_across_write("ROW.GET t a", adopt_and_write), "[2 1 1]");
+  EXPECT_TRUE(was_result_kept());
+  const auto write_and_adopt = [&] {
+    database.write_row("t", "a", "5");
+    adopt_checkpoint();
+  };
+  EXPECT_EQ(read_across_write("ROW.GET t a", write_and_adopt), "[3 2 5]");
+}
+
 TEST_F(SessionResumption, MultiGetCombinesItsFirstLookupWithFetchedRows) {
   create_cold_rows(5000);
   put_row("k4000", "new");
