@@ -3,6 +3,8 @@
 from audit.history import CONNECTION_LOST, Operation
 from audit.verdict import RunningMaximum, Verdict
 
+Intervals = list[tuple[float, float]]
+
 WINDOW_S = 6
 # Times in the log are whole milliseconds, and so is the conversion between the two clocks.
 CLOCK_MARGIN_S = 0.002
@@ -14,8 +16,12 @@ def changes_schema(operation: Operation) -> bool:
     return any(command[0].startswith(("TABLE.", "RESTORE")) for command in operation.request.commands)
 
 
+def has_overlap(intervals: Intervals, start_time: float, end_time: float) -> bool:
+    return any(start < end_time and start_time < end for start, end in intervals)
+
+
 def check_backup_tools(
-    operations: list[Operation], history_losses: list[tuple[float, float]], verdict: Verdict
+    operations: list[Operation], full_stores: Intervals, empty_windows: Intervals, verdict: Verdict
 ) -> None:
     commits = [each for each in operations if each.is_committed]
     acknowledged = RunningMaximum((each.reply_time, each.position) for each in commits)
@@ -26,8 +32,10 @@ def check_backup_tools(
             verdict.record_check(f"{operation.request.commands[0][1]}_erasure", not operation.result, operation, [])
         if not state or operation.request.is_forbidden:
             continue
-        may_be_lost = any(start < operation.reply_time and state.time < end for start, end in history_losses)
-        may_have_expired = may_be_lost or operation.reply_time + CLOCK_MARGIN_S >= state.time + WINDOW_S
+        # Only a full store may take a state from a tool that has started to read it.
+        may_be_lost = has_overlap(full_stores, state.time, operation.reply_time)
+        may_have_expired = may_be_lost or has_overlap(empty_windows, state.time, operation.reply_time)
+        may_have_expired |= operation.reply_time + CLOCK_MARGIN_S >= state.time + WINDOW_S
         if operation.code == BEFORE_HISTORY:
             verdict.record_check("window", may_have_expired, operation, state)
         elif operation.code not in (CONNECTION_LOST, INTERRUPTED, "INDETERMINATE"):

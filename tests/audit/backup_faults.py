@@ -67,14 +67,14 @@ class BackupAudit(Audit):
         self._cluster.page_store.set_faults()
         time.sleep(FULL_STORE_PERIOD_S)
         self._set_window(WINDOW_S)
-        self._history.history_losses.append((start_time, time.monotonic()))
+        self._history.full_stores.append((start_time, time.monotonic()))
 
     def _discard_history(self) -> None:
         start_time = time.monotonic()
         self._set_window(0)
         self._hold_fault()
         self._set_window(WINDOW_S)
-        self._history.history_losses.append((start_time, time.monotonic()))
+        self._history.empty_windows.append((start_time, time.monotonic()))
 
     def _set_window(self, window_s: int) -> None:
         """With a window, the command returns once later writes can be restored."""

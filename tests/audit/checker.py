@@ -35,7 +35,8 @@ class History:
     router_ports: set[int] = field(default_factory=set)
     faults: list[tuple[float, float]] = field(default_factory=list)  # From the start of each to the recovery.
     switchovers: list[tuple[float, float]] = field(default_factory=list)  # The planned ones, without any other fault.
-    history_losses: list[tuple[float, float]] = field(default_factory=list)  # A full store, or `history --keep 0`.
+    full_stores: list[tuple[float, float]] = field(default_factory=list)
+    empty_windows: list[tuple[float, float]] = field(default_factory=list)  # After `fstore history --keep 0`.
 
 
 class Checker:
@@ -68,8 +69,9 @@ class Checker:
             self._check_write_timeouts(operations)
         self._check_commit_order()
         self._check_checkpoints()
-        check_backup_tools(self._history.operations, self._history.history_losses, self._verdict)
-        check_results(self._history.operations, self._get_delivery_time, self._verdict)
+        history = self._history
+        check_backup_tools(history.operations, history.full_stores, history.empty_windows, self._verdict)
+        check_results(history.operations, self._get_delivery_time, self._verdict)
         return self._verdict
 
     def _is_store_timely(self, start_time: float, end_time: float) -> bool:

@@ -5,7 +5,7 @@ from dataclasses import replace
 import pytest
 
 from audit.checker import Checker, History
-from audit.history import Operation, Request
+from audit.history import Operation, PastState, Request
 
 GROUP = TABLE = b"t"
 
@@ -22,6 +22,8 @@ def build_history():
     records = [(TABLE, b"a", b"4"), (TABLE, b"b", b"3"), (TABLE, b"c", b"3"), (TABLE, b"d", b"5")]
     load = lambda marker, value: Request([("IMPORT", True, [(marker, []), (TABLE, [(b"a", value)])])])  # noqa: E731
     increment = lambda *parts: Request([("ROW.INCRBY", TABLE, b"n", *parts)])  # noqa: E731
+    past = lambda command, *state: Request([command], {"AFTER": 0}, past_state=PastState(*state))  # noqa: E731
+    past_records = [(TABLE, b"a", b"7"), (TABLE, b"n", b"17"), (b"t1",), (b"t2",)]
     rows = {
         "create": (Request([("TABLE.CREATE", TABLE)]), "1a", "OK", 1),
         "put": (put(b"a", b"1"), "1a", "OK", 2),
@@ -62,6 +64,14 @@ def build_history():
         "last_increment": (increment(1), "9b", "OK", 24, None, [17]),
         "count": (Request([("ROW.COUNT", TABLE, "FROM", b"b")]), "9b", "OK", 24, 2, 1),
         "keys": (Request([("ROW.SCAN", TABLE, "KEYSONLY")], {"AFTER": 0}), "9d", "OK", 22, 2, [b"a", b"n"]),
+        "late_create": (Request([("TABLE.CREATE", b"t4")]), "1b", "OK", 25),  # At 39 s.
+        "copy": (past(("EXPORT", "copy"), 38.5), "0g", "OK", 24, None, past_records),
+        "changes": (past(("CHANGES",), 38.5), "0h", "OK", None, None, {25}),
+        "past_export": (past(("EXPORT", "past_export"), 38.5, 24), "0i", "OK", 24, None, past_records),
+        "restore": (past(("RESTORE", tuple(past_records)), 38.5, 24), "0j", "OK", 30),
+        "restored_list": (Request([("TABLE.LIST",)]), "1b", "OK", 30, 2, [TABLE, b"t1", b"t2"]),
+        "expired_export": (past(("EXPORT", "past_export"), 38.5), "0k", "BEFORE_HISTORY"),
+        "search": (Request([("SEARCH", "store")]), "0l", "OK", None, None, []),
     }
     return {
         name: Operation(request, GROUP, int(connection_id[0]), connection_id, time, time + 0.1, *reply)
@@ -137,6 +147,16 @@ def test_indeterminate_write_may_have_no_effect():
         ("count", {"result": 2}, "read_result"),
         ("keys", {"result": [b"a"]}, "read_result"),
         ("keys", {"connection_id": "9b"}, "session_order"),
+        ("copy", {"result": [(b"t1",), (b"t2",)]}, "copy_result"),
+        ("copy", {"position": 22}, "past_time"),
+        ("copy", {"position": 25}, "past_time"),
+        ("copy", {"code": "BEFORE_HISTORY", "position": None}, "window"),
+        ("expired_export", {"code": "EXIT_STATUS_1"}, "window"),
+        ("changes", {"result": set()}, "listed_change"),
+        ("past_export", {"position": 23}, "past_position"),
+        ("restore", {"code": "INTERRUPTED", "position": None}, "read_result"),
+        ("restored_list", {"result": [TABLE, b"t1", b"t2", b"t4"]}, "read_result"),
+        ("search", {"result": ["a pack"]}, "store_erasure"),
     ],
 )
 def test_planted_violation_is_detected(name, changes, expected_check):

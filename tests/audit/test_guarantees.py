@@ -31,7 +31,9 @@ def assert_no_violations(history, output_path, seed):
     print(
         "tools and library", dict(Counter(f"{each.request.commands[0][0]} {each.code}" for each in indirect_operations))
     )
-    failures = [each.result.splitlines()[-1:] for each in indirect_operations if each.code == "FAILED"]
+    failures = [
+        each.result.splitlines()[-1:] for each in indirect_operations if each.code in ("FAILED", "EXIT_STATUS_1")
+    ]
     print("tool errors", dict(Counter(re.sub(r'\d+|".*"', "_", "".join(lines)[25:90]) for lines in failures)))
     print("checks", dict(verdict.check_counts))
     if verdict.violations:
