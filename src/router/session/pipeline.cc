@@ -32,6 +32,10 @@ void Pipeline::remove_first_request() {
   pool_.return_request(std::move(requests_.front()));
   remove_first_element(requests_);
   ++first_sequence_;
+  // The requests of a pipeline have left the CPU's caches while they waited, and their replies arrive together.
+  if (requests_.size() < 2) return;
+  const auto* bytes = reinterpret_cast<const char*>(requests_[1].get());
+  for (size_t offset = 0; offset < sizeof(RoutedRequest); offset += 64) __builtin_prefetch(bytes + offset, 1);
 }
 
 void Pipeline::append_output(std::string_view bytes) {

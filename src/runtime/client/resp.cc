@@ -12,12 +12,19 @@ namespace {
 constexpr size_t kMaxLineSize = size_t{64} << 10;
 constexpr int64_t kMaxLength = int64_t{128} << 20;
 
+constexpr size_t kMaxHeaderBytes = 24;
+
+// These two return the end of what they have written.
+char* write_line_end(char* output) { return std::copy_n("\r\n", 2, output); }
+
+char* write_header(char* output, char type, size_t length) {
+  *output = type;
+  return write_line_end(std::to_chars(output + 1, output + kMaxHeaderBytes - 2, length).ptr);
+}
+
 void append_header(std::string& output, char type, size_t length) {
-  std::array<char, 24> line{type};
-  char* end = std::to_chars(&line[1], &line[line.size() - 2], length).ptr;
-  *end++ = '\r';
-  *end++ = '\n';
-  output.append(line.data(), static_cast<size_t>(end - line.data()));
+  std::array<char, kMaxHeaderBytes> line{};
+  output += std::string_view(line.data(), write_header(line.data(), type, length));
 }
 
 tl::unexpected<Error> make_syntax_error(std::string_view cause, std::string_view input) {
@@ -61,6 +68,13 @@ Result<size_t> parse_value(std::string_view input, ReplyValue& value) {
 void append_array_header(std::string& output, size_t element_count) { append_header(output, '*', element_count); }
 
 void append_argument(std::string& output, std::string_view argument) {
+  // A router encodes several short arguments for each read, and one append costs less than three.
+  if (constexpr size_t kMaxShortBytes = 64; argument.size() <= kMaxShortBytes) {
+    std::array<char, kMaxHeaderBytes + kMaxShortBytes> bytes{};
+    char* end = std::ranges::copy(argument, write_header(bytes.data(), '$', argument.size())).out;
+    output += std::string_view(bytes.data(), write_line_end(end));
+    return;
+  }
   append_header(output, '$', argument.size());
   output.append(argument).append("\r\n");
 }
