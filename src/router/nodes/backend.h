@@ -39,7 +39,7 @@ struct Backend : std::enable_shared_from_this<Backend> {
   size_t outstanding_count = 0;  // Requests of a timed class that this node has not answered, needed or not.
   Position position = 0;         // The node has at least this one.
   TimePoint receive_time = kDistantPast;
-  TimePoint refusal_time = kDistantPast;  // Of the last read that it refused for overload.
+  TimePoint overload_time = kDistantPast;  // Of the last read that it refused for overload, or answered from a backlog.
 
   // Maintained by the Balancer:
   Rank rank = Rank::kUnusable;

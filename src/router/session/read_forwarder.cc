@@ -21,8 +21,10 @@ constexpr uint8_t kMaxAttemptCount = 3;
 constexpr uint8_t kMaxLossCount = 4;
 // A node's newest proof can be this much older than it has reported, without any failure.
 constexpr Duration kStalenessVariation = 200ms;
-// A node counts as overloaded for this long after a refusal.
+// A node counts as overloaded for this long after a refusal, or after a read that took kBacklogLatency. It has a
+// backlog for seconds before it refuses any.
 constexpr Duration kOverloadDuration = 2s;
+constexpr Duration kBacklogLatency = 500ms;
 
 bool is_read(const RoutedRequest& request) {
   return request.type == RequestType::kRead || request.type == RequestType::kSnapshotBegin;
@@ -172,6 +174,10 @@ void ReadForwarder::receive_reply(Upstream& upstream, const Attempt& attempt, st
   }
   if (!is_read(*request)) return session_.pipeline.hold_reply(*request, reply);
 
+  if (context_.get_time() - request->start_time > kBacklogLatency && attempt.latency_class <= LatencyClass::kSmall &&
+      std::has_single_bit(request->tried_nodes)) {
+    upstream.get_node().overload_time = context_.get_time();
+  }
   request->summary = summarize_reply(reply);
   if (request->summary.position) {
     upstream.get_node().position = std::max(upstream.get_node().position, *request->summary.position);
@@ -197,7 +203,7 @@ bool ReadForwarder::try_suppress_error(RoutedRequest& request, Upstream& upstrea
   Backend& node = upstream.get_node();
   if (is_overloaded) {
     Balancer::penalize_node(node);
-    node.refusal_time = context_.get_time();
+    node.overload_time = context_.get_time();
   }
   if (request.attempt_count > 0) return true;
 
@@ -208,7 +214,7 @@ bool ReadForwarder::try_suppress_error(RoutedRequest& request, Upstream& upstrea
   // others are overloaded too.
   const bool is_required =
       is_behind || (!context_.balancer.is_active(node) && context_.balancer.is_active(*alternative) &&
-                    context_.get_time() - alternative->refusal_time > kOverloadDuration);
+                    context_.get_time() - alternative->overload_time > kOverloadDuration);
   if (!is_required && (!std::has_single_bit(request.tried_nodes) || !can_afford_repeat(request))) return false;
   if (has_waited && node.is_healthy()) request.options.wait_timeout = 0s;
   record_rare_branch("router repeated a refused read");

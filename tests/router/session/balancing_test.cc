@@ -309,6 +309,18 @@ TEST_F(RouterBalancingTest, BacklogIsNotMultiplied) {
   EXPECT_LT(run_reads(2s).get_added_share(), 0.1);
 }
 
+TEST_F(RouterBalancingTest, RefusalsAreNotMovedToNodesWithABacklog) {
+  start_clients();
+  get_latency_ = [](const FakeNode&) { return 1s; };
+  // Half of the followers start to refuse their backlog before the others do.
+  const TimePoint refusal_time = executor_.get_time() + 1500ms;
+  get_reply_ = [&](const FakeNode& node) {
+    const bool is_refusing = node.report.node_id % 2 == 0 && executor_.get_time() > refusal_time;
+    return is_refusing ? "-UNAVAILABLE overloaded\r\n" : make_row_reply(1'000'000);
+  };
+  EXPECT_LT(run_reads(2s).get_added_share(), 0.1);
+}
+
 TEST_F(RouterTest, WaitForAFuturePositionIsNeitherLatencyNorSilence) {
   start_router();
   send_commands("ROW.GET t k AFTER 99 WAIT 60000");
