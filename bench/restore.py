@@ -36,7 +36,7 @@ ADOPTION_SECONDS = 5
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
     parser.add_argument("--fstore", type=Path, default=ROOT / "build/release/bin/fstore", help="the program")
-    parser.add_argument("--directory", type=Path, default=Path("/dev/shm"), help="for the store: 60 GB for an hour")
+    parser.add_argument("--directory", type=Path, default=Path("/dev/shm"), help="for the store: 75 GB for an hour")
     parser.add_argument("--base-port", type=int, default=7700, help="the first of the servers' ports")
     parser.add_argument("--window-seconds", type=int, default=3600, help="of the history")
     parser.add_argument("--data-mib", type=int, default=2048, help="of the other merchants' JSON rows")
