@@ -22,6 +22,7 @@ constexpr size_t kMaxSocketBufferBytes = 16 * kMiB;
 // Of the requests that are parsed ahead.
 constexpr size_t kMaxPrefetchCount = 128;
 constexpr size_t kMaxPrefetchInputBytes = 32 * kKiB;
+constexpr size_t kMinBatchedBacklogCount = 3;
 
 // The requests after it may be for another user or in another protocol.
 bool is_login(const Request& request) {
@@ -46,6 +47,7 @@ Session::Session(SessionWorker& worker, Callback on_change, const Session* previ
           worker, replies_,
           [this] {
             capacity_changed_.notify_all();
+            replies_before_receive_ = 0;
             reserve_input();
             on_change_();
           },
@@ -81,6 +83,11 @@ Session::Reception Session::start_receive(std::string_view bytes, TimePoint now,
       if (worker_.reads.turns.is_contended()) select_flow(turn);
       prefetch_reads(turn);
       admission_.finish_turn(turn);
+      const size_t deferred_count = requests_.get_deferred_requests().size();
+      if (deferred_count >= kMinBatchedBacklogCount && worker_.reads.turns.is_contended() && !turn.is_sheddable &&
+          is_waiting_for_disk()) {
+        replies_before_receive_ = deferred_count;
+      }
     }
     admission_.update_backlog(requests_.get_byte_count());
     requests_.retain_input();
@@ -291,6 +298,7 @@ void Session::finish_deferred_request(size_t reply_bytes, Turn& turn) {
   const bool is_large = deferred.request.byte_count > kMaxSmallRequestBytes;
   if (is_large) replies_.get_memory().merge(deferred.memory);
   requests_.remove_first_request();
+  if (replies_before_receive_ > 0) --replies_before_receive_;
   if (is_large) replies_.release_unused_memory();
 }
 
@@ -348,6 +356,7 @@ Task<> Session::continue_execution() {
     }
     has_received_while_queued_ = false;
     blocker_ = run_turn(turn);
+    if (replies_before_receive_ > 0 && !is_waiting_for_disk()) replies_before_receive_ = 0;
     admission_.update_backlog(blocker_ != Blocker::kNone ? requests_.get_byte_count() : 0);
     reserve_input();
     on_change_();
@@ -384,6 +393,13 @@ void Session::shed_earlier_reads() {
   for (DeferredRequest& deferred : requests) {
     if (deferred.read && deferred.read->pending.is_prefetching()) shed_read(deferred);
   }
+}
+
+bool Session::is_waiting_for_disk() {
+  if (blocker_ != Blocker::kRequest || wait_ != Wait::kRead || !requests_.has_deferred_requests()) return false;
+  const std::optional<DeferredRequest::Read>& read = requests_.get_deferred_requests().front().read;
+  return read && !read->pending.has_used_tier(PageTier::kStore) &&
+         (read->pending.is_prefetching() || executor_.get_reader().get_session().is_waiting_for_pages());
 }
 
 bool Session::can_prefetch(const Turn& turn) const {

@@ -45,7 +45,8 @@ class Session {
   void close_input();
   // False while the owner should leave bytes in the socket.
   [[nodiscard]] bool can_receive() const {
-    return !has_received_while_queued_ && needs_input() && requests_.has_input_capacity();
+    return !has_received_while_queued_ && replies_before_receive_ == 0 && needs_input() &&
+           requests_.has_input_capacity();
   }
 
   // The next contiguous reply bytes; empty if there are none.
@@ -119,6 +120,7 @@ class Session {
 
   // While a read waits, those after it are parsed and fetch their pages too.
   void prefetch_reads(Turn& turn);
+  [[nodiscard]] bool is_waiting_for_disk();
   [[nodiscard]] bool can_prefetch(const Turn& turn) const;
   void defer_requests(RequestBatch& batch, size_t begin_index, size_t end_index, bool prefetches, Turn& turn);
   bool try_prefetch_read(DeferredRequest& deferred, const FirstLookup& lookup, Turn& turn);
@@ -151,6 +153,9 @@ class Session {
   bool is_move_requested_ = false;
   // Further input stays in the socket until the turn, so that one receive call gets it all.
   bool has_received_while_queued_ = false;
+  // The same until this many deferred requests have their replies. Otherwise a busy thread would receive, acknowledge
+  // and look up each request of a backlog by itself, and so be no more efficient than without one.
+  size_t replies_before_receive_ = 0;
   size_t bytes_sent_over_limit_ = 0;           // Since is_over_memory_limit() became true.
   TimePoint request_end_time_ = kDistantPast;  // Of the last one.
   ReplyQueue replies_;

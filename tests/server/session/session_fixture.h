@@ -21,7 +21,7 @@ class FakeNode final : public NodeApi {
 
   Engine& get_engine() override { return *engine; }
   Reclaimer& get_reclaimer() override { return database_.pages.reclaimer; }
-  PageFetcher& get_page_fetcher() override { return database_.pages.fetcher; }
+  PageFetcher& get_page_fetcher() override { return *fetcher; }
   MemoryAccount& get_client_memory() override { return *client_memory; }
   TenantRegistry& get_tenants() override { return *tenants; }
   [[nodiscard]] NodeStatus get_status() const override { return status; }
@@ -46,6 +46,7 @@ class FakeNode final : public NodeApi {
 
  public:
   Engine* engine;
+  PageFetcher* fetcher = &database_.pages.fetcher;
   std::optional<MemoryAccount> client_memory{kGiB};
   std::unique_ptr<TenantRegistry> tenants = std::make_unique<TenantRegistry>();
   NodeStatus status;
