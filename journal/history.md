@@ -93,5 +93,7 @@ the primary share the other half of the CPUs, so exports, which change nothing o
 | Restores | 2.1 → 3.1, 2.8 → 3.6, 1.7 → 2.3 | 1.45, 1.29, 1.31 |
 | Exports of the same position | 2.0 → 2.3, 2.5 → 2.2, 1.4 → 1.9 | 1.14, 0.89, 1.33 |
 
+An earlier run had the store on the follower's disk, and gave 2.0 → 3.1, 3.0 → 3.1 and 3.1 → 3.2 ms, with worst seconds of 5 to 13 ms without restores and 12 to 15 ms with them.
+
 The simulation ran 21,000 seeds with a history at 412604e, and 25,000 others at a7afe38. None violated a safety check. Seed 113016 missed the 90 s of `liveness`: with
 packs of a few hundred bytes, a merge on the idle database took 96 s. It is unrelated to the history, and not fixed.
