@@ -398,8 +398,11 @@ void Session::shed_earlier_reads() {
 bool Session::is_waiting_for_disk() {
   if (blocker_ != Blocker::kRequest || wait_ != Wait::kRead || !requests_.has_deferred_requests()) return false;
   const std::optional<DeferredRequest::Read>& read = requests_.get_deferred_requests().front().read;
+  const ReadSession& session = executor_.get_reader().get_session();
+  const ReadSection section(worker_.reads.reader);
   return read && !read->pending.has_used_tier(PageTier::kStore) &&
-         (read->pending.is_prefetching() || executor_.get_reader().get_session().is_waiting_for_pages());
+         (read->pending.is_prefetching() || session.is_waiting_for_pages()) &&
+         session.find_snapshot(read->pending.get_request(), worker_.executor.get_time()) != nullptr;
 }
 
 bool Session::can_prefetch(const Turn& turn) const {

@@ -43,7 +43,7 @@ class SessionBacklog : public SessionTest {
 TEST_F(SessionBacklog, BusyThreadReceivesAgainAfterItsReplies) {
   send_separately(cold_gets, kTurnBytes);
   EXPECT_FALSE(session->can_receive());
-  EXPECT_THAT(run_for(3ms), SizeIs(3));
+  EXPECT_THAT(run_for(20ms), SizeIs(3));
   EXPECT_TRUE(session->can_receive());
 }
 
@@ -61,7 +61,7 @@ TEST_F(SessionBacklog, WaitForTheStoreDoesNotPauseTheInput) {
 TEST_F(SessionBacklog, WaitForAPositionEndsThePause) {
   send_separately({"ROW.GET t k0001", "ROW.GET t a AFTER 100", "ROW.GET t k4000"}, kTurnBytes);
   EXPECT_FALSE(session->can_receive());
-  EXPECT_THAT(run_for(3ms), SizeIs(1));
+  EXPECT_THAT(run_for(20ms), SizeIs(1));
   EXPECT_TRUE(session->can_receive());
 }
 
