@@ -50,3 +50,33 @@ and fetches, however many checkpoints the adoption spans. What remains per check
 | --- | --- |
 | A higher priority | It doubles the thread's share, which moves the threshold and bounds nothing |
 | No warming while behind | A node at the threshold would alternate between all and nothing |
+
+## Results
+
+"After" includes [the entry heap](entry-heap.md), the earlier admission of leaves, and in the first table a faster read path. Two busy loops per CPU, each in its own session, left a follower
+0.46 of its 4 CPUs at 40,000 reads/s, with 4 GiB behind 512 MiB. That reproduced the fleet's symptoms. One run of 35 s each, on a busy machine:
+
+| | Checkpoints behind, sampled each second | Mean first phase | Reads/s answered | Reads from the store |
+| --- | --- | --- | --- | --- |
+| 8bbf9fc | Up to 5, with "timeout while warming pages" | 1.24 s | 8,300 | 0.13% |
+| After | 1, and 2 for four seconds | 0.87 s | 12,900 | None |
+
+With one busy loop per CPU, 60,000 reads/s and 12 GiB, on a virtual machine, three alternating runs of 45 s:
+
+| | Most checkpoints behind | Longest first phase, s | Background cores | Of adoption; the warm thread; the fetch thread |
+| --- | --- | --- | --- | --- |
+| 8bbf9fc | 2, 2, 2 | 1.64, 1.53, 1.53 | 0.38, 0.40, 0.44 | 0.11; 0.14; 0.10 |
+| After | 1, 1, 1 | 0.68, 0.81, 0.80 | 0.23, 0.26, 0.25 | 0.08; 0.07; 0.05 |
+
+The adoption thread's profile is now flat: compression is a sixth, and the rest is mostly CPU cache misses and context switches. Leaving rebuilt pages of under
+4 KiB plain gained nothing in the model. The wait for new packs is not bounded by this deadline; `adoption_pack_wait_us_total` reports it.
+
+## With a terabyte
+
+On 2ae7095, 1 TB behind 16 GiB failed 1.2% of the reads in its second minute, with 3.9% steal time. It had 0.42 background cores against 0.19 at 12 GiB, and a first
+phase of 0.73 against 0.54 s. Two things still differ from a small database, and neither is a walk over it:
+
+- Free memory takes many minutes to fill, and a fresh page costs these virtual machines a fault in the host. With 195 GiB behind 3.1 GiB, the background fell from
+  0.26 to 0.17 cores when the cache became full.
+- In a large table, each scattered write of a merge rewrites an interior page of its own. That is bounded by the write rate. Pacing stretches the work, so it
+  shows in the first phase's duration more than in CPU time.

@@ -5,9 +5,11 @@ noisy step decides the result, which is why the rounds differ by up to a factor 
 
 | Figures in [the manual](../docs/performance.md) | Commit |
 | --- | --- |
-| Capacity on small machines; a terabyte; restarts with padded rows and with 64 GiB | 2ae7095 |
+| Capacity on small machines; restarts with padded rows and with 64 GiB | 2ae7095 |
 | Capacity, latency and restarts at 12 GiB on the large machine, aged by 9 million writes at 40,000/s | 2541c51 |
-| Thirty minutes with a fixed hot set; the other two, Kvrocks, and cached gets on one core | 1a62d98; 54b642b |
+| Thirty minutes | a97ee90 |
+| A terabyte; the small machine beside it | 6079e0c; b211097, before it was rebased |
+| Kvrocks, and cached gets on one core | 54b642b |
 | Each command, table count, hit rate | d59d12c or its successor |
 | Cached gets on four cores | a5c58d5, before 2e0efc6 stopped queueing the turns of a sole tenant |
 | A fleet; the router; overload; other writes | See [the fleet](fleet-benchmark.md#with-holdings), [the router](router.md), [admission](admission.md), [write isolation](write-isolation.md) |
