@@ -123,6 +123,9 @@ Halving the useful work per turn for a single tenant's flood, with shorter delay
 **Open.** A round takes about 0.1 ms per overloaded connection of the thread, and every tenant on those connections waits for it. A refusal also waits for the
 admitted reads before it on its connection, so behind store misses it has the store's p99.
 
+In three of six later runs of the shop mix, some reads took over 1.5 s or timed out, and the 6 ms above did not recur. The cause was not traced. Probably a few
+connections were never recognized as open-loop: a blocked send resets the detector, and a backlog that has reached 64 KiB during the 2 s cannot grow again.
+
 ## The store
 
 The readers' limit moved from the client's four threads to one fair queue, where a request can still be dropped. It obeys

@@ -64,7 +64,8 @@ time. Each figure is the range, over three alternating runs, of the slowest writ
 | Schema changes | 0.2-0.3; 0.2-0.3 | 0.2-0.3; 0.2-0.4 | 0.2-0.3; 0.2-0.3 |
 
 During the million rows, 33 to 43 reads with `MAXSTALE 1000 WAIT 0` were refused before, and none now. The write of 512 KiB waits for client
-memory that the flood's waiting writes hold. The account cannot tell tenants apart, since it reserves before a request is parsed. A flood of
+memory that the flood's waiting writes hold. The account cannot tell tenants apart, since it reserves before a request is parsed; [shares by tenant](client-memory.md#shares-by-tenant) later
+cut the 6.8 s to 0.4-0.6 s on a machine with 8 CPUs, where the million rows delay writes of either size by 1.0-1.4 s. A flood of
 schema changes now gets 60,000 a second instead of 170,000, which is their cost in the log's capacity.
 
 The same runs showed a mistake: with a pause of 50 µs between slices, other writes waited 0.3 to 0.6 s for an import of 100,000
