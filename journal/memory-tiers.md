@@ -142,3 +142,7 @@ Device reads per read from `device_reads --hot-set-seconds 300 --seconds 330 --r
 So four fifths of the first second's misses are compulsory, and admission decides only how long the rest lasts. The third line was chosen. It had been too
 expensive at 13 µs of compression per leaf, so a leaf from a disk now keeps its stored LZ4 block, which also covers the tags and offsets. That costs 0.004 reads per read.
 Free memory admits the leaves of scans and the rows of gets at once, compressed. Admitting the leaves of gets too would fault in 100 MB/s just after a restart.
+
+**A bug in that.** I took a stored block for verified because its plain page was. But LZ4 accepts a match at distance 0. It fills such a match with zeros, so one
+flipped bit in a run of zeros passes the checksum, while the partial decoding of a get leaves the buffer's old bytes there. A test that flips every bit of a block
+returned a wrong row. Admission now looks for such matches, and compresses that page again.

@@ -11,6 +11,7 @@
 #include "cache/memory/eviction_policy.h"
 #include "cache/memory/row_compressor.h"
 #include "runtime/base/reclaimer.h"
+#include "storage/format/page_compression.h"
 
 namespace fstore {
 namespace {
@@ -283,6 +284,31 @@ TEST_F(EncodingTest, SectionBufferIsReusedOnlyAfterTheOutermostSectionOrAScope) 
     std::ranges::fill(SectionBuffer::allocate_bytes(bytes.size()), 'x');
   }
   for (const auto& [bytes, copy] : copies) ASSERT_TRUE(copy == bytes);
+}
+
+// The checksum covers the plain page, so a damaged block can pass: LZ4 decodes a match at distance 0 as zeros.
+TEST(StoredBlockTest, DamageThatPassesVerificationChangesNoRow) {
+  const std::string value = "value" + std::string(500, '\0');
+  std::string bytes;
+  build_leaf_page(std::vector<Row>{{"a", value}, {"b", std::string(500, 'b')}}, bytes);
+  std::string buffer;
+  const StoredPage stored = encode_page(bytes, StoredFormat::k2, buffer);
+  const PageReference reference{
+      {1, compute_hash(bytes)}, 0, 0, static_cast<uint32_t>(stored.bytes.size()), stored.saved_bytes};
+  build_leaf_page(std::vector<Row>{{"a", std::string(2000, 'x')}}, bytes);
+  const PagePointer other_leaf = encode_cached_page(*CachedPage::create({2, compute_hash(bytes)}, bytes));
+  for (size_t bit_index = 0; bit_index < 8 * stored.bytes.size(); ++bit_index) {
+    std::string block(stored.bytes);
+    block[bit_index / 8] = static_cast<char>(block[bit_index / 8] ^ 1 << bit_index % 8);
+    const Result<PagePointer> page = CachedPage::decode(reference, block, CachedPage::Lifetime::kTransient);
+    if (!page) continue;
+    const PagePointer leaf = encode_cached_page(**page);
+    const SectionBuffer::Scope scope;
+    const HashedKey key("a");
+    search_compressed_leaf(other_leaf->get_bytes(), key);  // Leaves its bytes in the buffer.
+    const std::optional<Row> row = search_compressed_leaf(leaf->get_bytes(), key);
+    EXPECT_EQ(row.value_or(Row()).value, value) << bit_index;
+  }
 }
 
 }  // namespace
