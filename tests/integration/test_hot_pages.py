@@ -1,5 +1,6 @@
 import random
 import re
+import shutil
 
 import pytest
 
@@ -45,6 +46,13 @@ def test_hot_pages_survive_a_restart_but_not_a_purge(cluster):
     follower.wait_until_serving()
     read_hot_rows()
 
+    # With less memory, a node uses no hot pages.
+    reused_directory = cluster.directory / "reused-cache"
+    shutil.copytree(path.parent, reused_directory / path.parent.name)
+    cluster.start_follower(cache_dir=reused_directory, memory_cache="32MiB", disk_cache="16MiB", **SHORT_RETENTION)
+    primary.wait_for_info(connected_followers=2)
+
     client.write("TABLE.DROP", "orders")
     run_successfully(cluster, "purge")
     assert MARKER not in path.read_bytes()
+    assert [each for each in reused_directory.rglob("*.packs") if MARKER in each.read_bytes()] == []

@@ -16,6 +16,14 @@ constexpr size_t kReaderDiskDepth = 64;
 constexpr size_t kBackgroundDiskDepth = 4;
 constexpr std::string_view kHotPageDirectoryName = "fstore-hot-pages";
 
+// A process with other options may have left them, and no purge would reach them.
+void delete_unused_hot_pages(const std::filesystem::path& directory) {
+  std::error_code error;
+  if (!std::filesystem::exists(directory, error)) return;
+  std::filesystem::remove_all(directory, error);
+  if (error) spdlog::warn("cannot delete the unused hot pages in {}: {}", directory.string(), error.message());
+}
+
 }  // namespace
 
 NodeProcess::NodeProcess(const NodeProcessOptions& options, FileDescriptor listener, MetricsListener metrics_listener,
@@ -26,12 +34,13 @@ NodeProcess::NodeProcess(const NodeProcessOptions& options, FileDescriptor liste
       heap_(open_jemalloc_heap()) {
   const HotPageOptions hot_pages{
       HotPageOptions::choose_capacity(options.node.memory_cache_bytes, options.node.disk_cache.capacity_bytes)};
-  if (!options.cache_directory.empty() && hot_pages.capacity_bytes > 0 &&
-      options.node.role != StartupRole::kCacheOnly) {
-    hot_page_disk_ =
-        std::make_unique<FileDevice>(std::filesystem::path(options.cache_directory) / kHotPageDirectoryName);
-  }
   if (!options.cache_directory.empty()) {
+    const auto hot_page_directory = std::filesystem::path(options.cache_directory) / kHotPageDirectoryName;
+    if (hot_pages.capacity_bytes > 0 && options.node.role != StartupRole::kCacheOnly) {
+      hot_page_disk_ = std::make_unique<FileDevice>(hot_page_directory);
+    } else {
+      delete_unused_hot_pages(hot_page_directory);
+    }
     disk_ = std::make_unique<FileDevice>(options.cache_directory);
     for (EventLoop& loop : reader_loops_) disk_->attach_loop(loop, kReaderDiskDepth);
     for (EventLoop* loop : {&adoption_loop_, &checkpoint_loop_, &warm_loop_})
