@@ -11,6 +11,7 @@ from audit.cache_faults import CacheAudit
 from audit.checker import Checker, History
 from audit.faults import Audit
 from audit.history import ANY_NODE
+from audit.hot_page_faults import HotPageAudit
 from audit.router_faults import LongRouterAudit, RouterAudit
 from audit.upgrade_faults import UpgradeAudit
 
@@ -113,3 +114,12 @@ def test_upgrade_under_faults_keeps_the_guarantees(cluster, pytestconfig, releas
     print("kept disks", audit.kept_disk_count)
     assert audit.kept_disk_count > 0, "no upgraded node used the packs that its earlier version had cached"
     audit.wait_until_packs_are_collected()
+
+
+@pytest.mark.page_store
+@pytest.mark.skipif("not config.getoption('--long')", reason="tests/integration/test_hot_pages.py is the short form")
+def test_restarts_with_hot_pages_keep_the_guarantees(cluster, pytestconfig):
+    audit = HotPageAudit(cluster, pytestconfig.getoption("--seed"))
+    run_audit(audit, cluster, pytestconfig)
+    print("loaded hot pages", audit.list_loaded_page_counts())
+    assert any(audit.list_loaded_page_counts()), "no node loaded hot pages"
