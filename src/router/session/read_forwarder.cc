@@ -10,11 +10,9 @@
 namespace fstore::router {
 namespace {
 
-// The reads of a deeper pipeline all go to one node.
+// The reads of a deeper or older pipeline all go to one node.
 constexpr size_t kMaxSpreadRequestCount = 32;
-// Pipelines may overdraw the budget, so that the hedges of a stall do not end affinity. That would double the misses.
-constexpr double kSpreadTokenCount = RequestBudget::kCapacity / 4;
-constexpr Duration kMaxRecentAge = 10ms;
+constexpr Duration kMaxSpreadAge = 10ms;
 constexpr size_t kMaxHedgedPipelineDepth = 16;
 constexpr uint8_t kMaxAttemptCount = 3;
 // A request that makes nodes fail must not reach all of them.
@@ -50,13 +48,13 @@ bool ReadForwarder::can_start_read() const {
 // Replies from different nodes can have to be repeated, which is likely if one of them takes long. Those of one
 // connection never are.
 bool ReadForwarder::can_spread_reads(size_t request_count) const {
-  return request_count <= kMaxSpreadRequestCount && !context_.is_saturated &&
+  return request_count <= kMaxSpreadRequestCount && !context_.is_saturated && is_pipeline_recent() &&
          unspread_end_sequence_ <= session_.pipeline.get_first_sequence() &&
-         context_.repeat_budget.has_tokens(-kSpreadTokenCount);
+         context_.repeat_budget.has_tokens(RequestBudget::kCapacity / 4);
 }
 
 bool ReadForwarder::is_pipeline_recent() const {
-  return context_.get_time() - session_.pipeline.get_requests().front()->start_time <= kMaxRecentAge;
+  return context_.get_time() - session_.pipeline.get_requests().front()->start_time <= kMaxSpreadAge;
 }
 
 void ReadForwarder::forward_request(RoutedRequest& request, size_t following_count) {

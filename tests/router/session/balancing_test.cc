@@ -199,18 +199,6 @@ TEST_F(RouterBalancingTest, StallOfAllNodesDoesNotEndHedging) {
   EXPECT_EQ(run_reads(200ms).get_added_share(), 0);
 }
 
-TEST_F(RouterBalancingTest, AffinityOutlastsAStallThatSpendsTheHedgeBudget) {
-  // A read that waits for a device has the position at which it began.
-  get_reply_ = [](const FakeNode&) { return make_row_reply(10); };
-  start_clients();
-  get_latency_ = [](const FakeNode&) { return 50ms; };
-  const Outcome outcome = run_reads(500ms);
-  EXPECT_GT(get_context().counters.budget_denials.get_value(), 0);
-  size_t first_node_count = 0;
-  for (const auto& [table, counts] : outcome.attempt_counts_by_table) first_node_count += get_max_count(counts);
-  EXPECT_GT(first_node_count, outcome.attempt_count * 3 / 4);
-}
-
 TEST_F(RouterBalancingTest, OverflowOfAHotTableIsCapped) {
   options_.routing.is_hedging_enabled = false;
   get_latency_ = [](const FakeNode&) { return 5ms; };
