@@ -110,9 +110,11 @@ Task<Checkpointer::Memtables> Checkpointer::wait_for_work(GarbageCollector& coll
     tables_.share_handles(*context_.engine.get_snapshot());
     start_reading_sparse_packs();
     const Duration idle_period = 2 * std::min(options_.interval, options_.retention);
+    // While writes arrive, a step waits for their next cut. Otherwise it keeps the same pace.
+    const Duration step_delay = std::min(had_log_ ? idle_period : idle_period / 2, kMaxMergeStepDelay);
     const auto get_idle_time = [&, start_time = get_current_time()] {
       const bool is_idle = backlog_.is_empty() && purge_.is_idle();
-      return start_time + (is_idle ? idle_period : std::min(idle_period, kMaxMergeStepDelay));
+      return start_time + (is_idle ? idle_period : step_delay);
     };
     do {
       const uint64_t generation = published.get_generation();
@@ -200,7 +202,7 @@ Task<Status> Checkpointer::publish_checkpoint(Memtables memtables, GarbageCollec
     start_reading_sparse_packs(sparse_packs);
   }
   const PackId first_pack = packs_.get_next_pack();
-  const bool has_log = !memtables.empty();
+  had_log_ = !memtables.empty();
   std::vector<PackId> rewritten_packs;
   for (const auto& [id, pack] : sparse_packs.packs) {
     if (pack.is_complete()) rewritten_packs.push_back(id);
@@ -219,7 +221,7 @@ Task<Status> Checkpointer::publish_checkpoint(Memtables memtables, GarbageCollec
   for (const PackId pack : rewritten_packs) {
     if (catalog_.packs.contains(pack)) unreadable_packs_.insert(pack);
   }
-  if (!has_log && output.manifest.packs.empty() && (is_reclaiming_ || !purge_.needs_checkpoint())) {
+  if (!had_log_ && output.manifest.packs.empty() && (is_reclaiming_ || !purge_.needs_checkpoint())) {
     record_rare_branch("checkpoint omitted because it reclaims nothing");
     catalog_.checkpoint = root_.root.checkpoint;
     if (!is_part_of_one_pack) is_reclaiming_ = false;  // Otherwise its live pages are in a later batch.

@@ -73,6 +73,7 @@ class Checkpointer {
   std::set<PackId> unreadable_packs_;
   TimePoint unreadable_packs_reset_time_ = kDistantPast;
   std::optional<Future<SparsePacks>> sparse_packs_;
+  bool had_log_ = true;         // The last checkpoint.
   bool is_reclaiming_ = false;  // The log waits until no sparse pack is left.
   TaskGroup tasks_;
 };
