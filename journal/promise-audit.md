@@ -6,6 +6,7 @@ The first audit found two availability defects in the S3 client. The [second](#s
 import and export tools, one of which lost acknowledged writes. All are fixed. The [third](#third-audit) found none in the
 product. The [fourth](#fourth-audit) found four defects, none of which changed an answer or lost a write. All are fixed.
 The [fifth](#fifth-audit) found one in the router, which let an earlier write overwrite an acknowledged one. It is fixed.
+The [sixth](#sixth-audit) found five in restores, the history's window and purges, two of which could delete a history or a backup. All are fixed.
 
 ## Promises and their checks
 
@@ -455,3 +456,88 @@ On 32 cores shared with other work, at load averages of 10 to 100. Runs that the
 | b2f1821, with the fix | | With ASan short 5 | Long 114 and 116; with ASan long 118 | |
 | 1af34ce to d4d53bb, the same product | Short 1 to 3; long 92, 3.2 s | Short 1; long 121 | Short 1 to 3; long 114, 124 and 125 | Long 122 |
 | b709afc | Short 1; long 92, 3.2 s; long 127 | Short 1; long 128 | Short 1; long 123 and 126 | Short 1; long 129 |
+
+## Sixth audit
+
+It covers the history, restores, copies, purges, stored format 3 and Sentinel. It repeats the earlier runs after the changes to the miss path, the
+cache's allocator, moving connections, shedding and the router, and adds runs for hot pages and for an upgrade from 0.2.0.
+
+### Promises
+
+Counts are from the long runs 2, 3 and 5 of `BackupAudit`.
+
+| Promise | Check | Count |
+| --- | --- | --- |
+| An export of a past position or time is the exact state at the position that it reports | `past_export_result` | 553 |
+| So is a restore under another prefix. A killed one leaves all tables or none, and a failed one none. | `restore_result` | 189 |
+| `restore --replace` makes the prefix exactly what it was, at one new position and at most once, and loses no later write | `committed_restore`, `read_result`, `commit_order` | 164, and 33 killed |
+| A copy is the exact state at one position, with every write acknowledged before its start. An interrupted run leaves a whole copy, and a copy of it starts as a primary. | `copy_result`, `latest` | 365 readings of two prefixes |
+| A copy serves the source's tokens up to that position, and replies `DIVERGED` to the next | Assertions | 365 |
+| `--position` is exact, and `--at` has every write acknowledged before the time and none sent after it | `past_position`, `past_time` | 649; 381 |
+| Every state in the window is readable, across failovers, thinning and purges. Only a full store takes one from a running tool. | `window` | 2,063 |
+| `fstore history --prefix` lists exactly the writes that change the schema | `listed_change` | 4,366 |
+| A purge, finished or killed, deletes nothing that is needed | All of the above, and `read_result` | 36 finished, 51 killed; 875,453 reads |
+| Purged keys, values and table names are on no disk that the purge names, and leave the store with the history | `cache_erasure`, `store_erasure` | 36; 18 |
+| Without a history they are gone when it ends, also from a cache-only node and a repeated copy | `test_erasure.py` | 20 purges |
+| A merchant's user can neither restore nor export | `rights` | 82 |
+| After each fault, every node names the primary as a Sentinel | Assertion | 156 faults |
+| Once all tables are dropped and the window has passed, no pack remains | Assertion | Every run |
+| Every earlier promise holds during an upgrade from 0.2.0, a step back and `fstore upgrade`; the disk caches are kept | `UpgradeAudit` | 123,687 reads; 5 of 5 disks |
+| Hot pages from an intact, old or corrupt disk change no answer | `HotPageAudit` | 256,260 reads; 4,584 loaded pages |
+
+Left to other tests: latency, a store with a real quota (here it refuses PUTs for a time), wrong clocks, windows long enough for the default
+distances, overlapping copies, a second store's credentials, the rights of `copy` and `purge`, Sentinel's events, and stock clients. Sanitizer builds do not
+use the cache's allocator, and no counter shows that a run has made it move entries. It was reviewed, and has its own tests.
+
+### Method
+
+Whatever a tool provides is recorded as an export at its position, so the existing replay checks it against the clients' record. A copy is read through
+a node that starts on it. A restore in place is a write whose content is that of a checked export.
+
+The window is 6 s, and a third of the chosen states are 4.8 to 7.8 s old. Only runs that may be interrupted have a short lease. For the others, "not found"
+is a violation, although its message suggests an expired lease.
+
+`test_checker.py` plants ten further violations. The binary before the first fix below fails long 4 with 2,929 violations of `read_result`. It passes
+the short form, which makes only three restores in place.
+
+### Findings
+
+| Defect | Found by | Fix |
+| --- | --- | --- |
+| `restore --replace` listed the tables to drop before its commit. One that was created or renamed in between survived. | Review, and then long 4 | The primary drops them in the commit (b3fd3ee) |
+| `fstore history --keep 1M`, meant as a month, set one minute and deleted the older history at once | Trying inputs | It is refused (1198848) |
+| A copy to `hot-sets` below the source's prefix succeeded, and the next purge deleted it | Trying inputs | Only the database's own keys are deleted (b254dbb) |
+| After a restart with smaller caches or `--cache-only`, the file of hot pages stayed. A purge reported the node as erased, with the rows still in it. | Review | A node deletes the file if it does not use it (a087c73) |
+| `purge --prefix` with a mistyped prefix reported success without a remark, and an invalid `--node` was reported only after the rewrite | Trying inputs | Both are reported (b254dbb) |
+
+**One limit remains, and is in the manual.** A write carries no token. A session whose first request to a copy is a write gets a token of the copy, and is
+never told that its earlier writes are missing.
+
+The review also covered the history's policy and held packs, the collector, the copy's claim and deletions, forced merges, continued reads, results that
+are kept at a later position, and the router's pool. It found no other way to lose data or to give a wrong answer.
+
+### Failures of the audit itself
+
+| Failure | Cause | Change |
+| --- | --- | --- |
+| Long 2 and 3: a purge took over 90 s | It waited for the leases of exports. Each new primary starts a lease's duration again, so abandoned leases of 20 s outlasted the faults; up to 11 were open. | Its timeout starts when the faults end. Both seeds then passed. |
+| The first upgrade run had 1,962 `error_code` violations | 0.2.0 lacks `ROW.COUNT` and `KEYSONLY` | Those two errors are allowed until the last node is upgraded |
+| The first erasure runs found table names in packs | The filler rows and the markers came from generators with the same seed | Another seed for the filler |
+
+### Review of the hostile mix in `test_client_memory.py`
+
+It is as strict. The mix grew from 96 to 102 requests, as the test's own check of all commands requires. No earlier request, bound, duration or seed changed.
+In a replay of each thread's first 12 connections, every request is still sent whole, with seed 1 and with 39 others. Requests of 1 MiB or more that
+do not follow a subscription fall from 357 to 338 with seed 1, and by 7% over all seeds. The bytes fall by 1.5% and 3%.
+
+### Runs of the sixth audit
+
+On 32 cores shared with other work. All are long, and passed. Runs that the sections above name as failed are omitted.
+
+| Product | Runs and seeds |
+| --- | --- |
+| b9b1524 | Caches 130; erasure 1 and 2 |
+| 970c2a8 | Upgrade 1 |
+| 6079e0c | Backups 2 and 3; routers 131 |
+| 907d1ac | Backups 5; faults and shed reads 132 |
+| f9e0bea | Hot pages 2 |
