@@ -12,6 +12,7 @@ class SessionOverload : public SessionTest {
     int served_count = 0;
     int refused_count = 0;
     Duration max_latency{};
+    Duration max_refusal_latency{};
   };
 
   // Each of its gets needs another page.
@@ -38,7 +39,9 @@ class SessionOverload : public SessionTest {
           if (byte != '*' && byte != '-') continue;
           Counts& totals = test_.counts[table_];
           ++(byte == '*' ? totals.served_count : totals.refused_count);
-          totals.max_latency = std::max(totals.max_latency, test_.get_time() - send_times_.front());
+          const Duration latency = test_.get_time() - send_times_.front();
+          totals.max_latency = std::max(totals.max_latency, latency);
+          if (byte == '-') totals.max_refusal_latency = std::max(totals.max_refusal_latency, latency);
           send_times_.pop_front();
         }
       }
@@ -88,7 +91,8 @@ TEST_F(SessionOverload, AFloodIsRefusedQuicklyWhileTheStoreStaysBusy) {
   EXPECT_GT(database.pages.store.get_traffic().request_count - request_count, 2900);
   EXPECT_GT(counts["flood"].served_count, 1800);
   EXPECT_GT(counts["flood"].refused_count, 6000);
-  EXPECT_LE(counts["flood"].max_latency, 250ms);  // An admitted read queues once per level of its tree.
+  EXPECT_LE(counts["flood"].max_refusal_latency, 100ms);
+  EXPECT_LE(counts["flood"].max_latency, 110ms);  // An admitted read queues once per level of its tree.
   EXPECT_EQ(counts["other"].refused_count, 0);
   EXPECT_LE(counts["other"].max_latency, 30ms);
 
