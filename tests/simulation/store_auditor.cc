@@ -109,6 +109,7 @@ void StoreAuditor::observe_root(const std::string& body) {
   }
   if (root_.term != previous.term) predecessor_address_ = previous.primary_address;
   history_.observe_root(previous, root_, bucket_.get_executor().get_wall_time_ms());
+  if (root_.history != previous.history) record_history_releases(previous);
   if (checkpoint == previous.checkpoint) return;
   last_checkpoint_time_ = get_time();
   checkpoint_positions_.push_back(checkpoint.point.position);
@@ -133,6 +134,18 @@ void StoreAuditor::observe_root(const std::string& body) {
   while (!needed_segments_.empty() && needed_segments_.begin()->first < root_.get_log_floor()) {
     release_times_[needed_segments_.extract(needed_segments_.begin()).mapped()] = get_time();
   }
+}
+
+void StoreAuditor::record_history_releases(const Root& previous) {
+  for (const std::string& key : bucket_.get_keys()) {
+    if (history_.needs_object(previous, key)) history_release_times_[key] = get_time();
+  }
+}
+
+bool StoreAuditor::was_in_history(const std::string& key, Duration max_age) const {
+  const auto release = history_release_times_.find(key);
+  return history_.needs_object(root_, key) ||
+         (release != history_release_times_.end() && get_time() - release->second < max_age);
 }
 
 void StoreAuditor::observe_deletion(const std::string& key) {
@@ -176,7 +189,7 @@ std::optional<std::string> StoreAuditor::find_garbage(bool is_predecessor_down) 
     if (!is_immutable(key) || referenced_keys_.contains(key)) continue;
     // The history of an idle database shrinks to its newest checkpoint. Idle cuts add only metadata to it.
     if (key == root_.history.held_pack_list_key) continue;
-    if (is_cutting && !root_.history.checkpoints.empty() && !parse_pack_key(key)) continue;
+    if (is_cutting && !parse_pack_key(key) && was_in_history(key, max_age)) continue;
     // An older full catalog goes with the manifest of its checkpoint.
     const std::optional<CheckpointName> name = parse_checkpoint_key(key);
     if (name && referenced_keys_.contains(get_manifest_key(*name))) continue;

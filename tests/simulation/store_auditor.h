@@ -42,6 +42,9 @@ class StoreAuditor {
   void observe_log_object(LogSlot slot, const SharedBytes& body);
   void commit_segment(const SharedBytes& body);
   void observe_root(const std::string& body);
+  void record_history_releases(const Root& previous);
+  // True if the history has needed the object `key` within the last `max_age`.
+  [[nodiscard]] bool was_in_history(const std::string& key, Duration max_age) const;
   void observe_deletion(const std::string& key);
   [[nodiscard]] bool is_pack_leased(PackId pack) const;
   [[nodiscard]] TimePoint get_time() const { return bucket_.get_executor().get_time(); }
@@ -63,6 +66,7 @@ class StoreAuditor {
   std::vector<Position> checkpoint_positions_{0};  // By id.
   std::set<std::string> referenced_keys_;
   std::map<std::string, TimePoint> release_times_;
+  std::map<std::string, TimePoint> history_release_times_;  // When the last history that needed it was replaced.
   std::string predecessor_address_;
   TimePoint last_checkpoint_time_;
   TimePoint last_write_checkpoint_time_;  // When the checkpoint's position last advanced.
