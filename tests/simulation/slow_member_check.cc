@@ -12,9 +12,11 @@ constexpr int kInspectionsPerWrite = 4;
 constexpr Duration kBaselineTime = 2s;
 // Nodes try a slow member again every 5 s.
 constexpr Duration kFaultTime = 8s;
-// With one copy, a node can wait a second each for the owner, for the substitute's previous adoption, and for the
-// substitute to notice. One that goes on waiting for the slow member takes 5 s.
-constexpr Duration kDetectionTime = 3500ms;
+// A node can wait 0.7 s each for the owner and for its substitute. One that goes on waiting takes 5 s.
+constexpr Duration kDetectionTime = 2s;
+// A member with a slow processor still accepts downloads, and the copy from it then has to time out as well.
+constexpr Duration kSlowProcessorDetectionTime = 3500ms;
+constexpr std::string_view kSlowProcessorFault = "a slow processor";
 
 void set_preemption(SimulatedNode& node, const std::function<Duration()>& draw_delay) {
   for (size_t role = 0; role < kExecutorRoleCount; ++role) {
@@ -44,7 +46,8 @@ Task<Status> SlowMemberCheck::run() {
   cluster_.get_network().limit_bandwidth(node.get_address(), 0, 0);
 
   if (delay > 0s) record_rare_branch("checkpoints adopted beside a slow member");
-  if (delay <= 2 * usual_delay + kDetectionTime) co_return Status();
+  const Duration detection_time = fault == kSlowProcessorFault ? kSlowProcessorDetectionTime : kDetectionTime;
+  if (delay <= 2 * usual_delay + detection_time) co_return Status();
   co_return make_error(ErrorCode::kUnavailable,
                        "another node took {} ms to adopt a checkpoint while {} had {}, and {} ms before",
                        to_milliseconds(delay), node.get_address(), fault, to_milliseconds(usual_delay));
@@ -71,7 +74,7 @@ std::string_view SlowMemberCheck::start_fault(SimulatedNode& node) {
       set_preemption(node, [this, max_delay = random_.draw_duration(10ms, 300ms)] {
         return random_.draw_chance(0.5) ? random_.draw_duration(max_delay / 10, max_delay) : 0ms;
       });
-      return "a slow processor";
+      return kSlowProcessorFault;
     default:
       node.pause();
       return "a pause";
