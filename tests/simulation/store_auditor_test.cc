@@ -10,7 +10,8 @@ namespace {
 constexpr Duration kRetention = 2s;
 
 // After a partition of two promotable nodes, the primary cuts the idle log until its predecessor subscribes.
-class StoreAuditorTest : public testing::Test {
+// The parameter is the history window in seconds.
+class StoreAuditorTest : public testing::TestWithParam<int> {
  protected:
   StoreAuditorTest() {
     spdlog::set_level(spdlog::level::err);
@@ -24,6 +25,7 @@ class StoreAuditorTest : public testing::Test {
   static ClusterOptions make_options() {
     ClusterOptions options;
     options.node.primary.checkpoint.retention = kRetention;
+    options.node.new_database_history_window = std::chrono::seconds(GetParam());
     return options;
   }
   bool wait_for_no_garbage(bool is_predecessor_down) {
@@ -35,18 +37,20 @@ class StoreAuditorTest : public testing::Test {
   StoreAuditor auditor_{cluster_.get_bucket(), kRetention, verdict_};
 };
 
-TEST_F(StoreAuditorTest, IdleCutsAreExemptOnlyWhileThePredecessorIsDown) {
+TEST_P(StoreAuditorTest, IdleCutsAreExemptOnlyWhileThePredecessorIsDown) {
   EXPECT_TRUE(wait_for_no_garbage(/*is_predecessor_down=*/true));
   EXPECT_FALSE(wait_for_no_garbage(/*is_predecessor_down=*/false));
   cluster_.reconnect_node(1);
   EXPECT_TRUE(wait_for_no_garbage(/*is_predecessor_down=*/false));
 }
 
-TEST_F(StoreAuditorTest, FindsObjectsOfIdleCutsThatAreNotDeleted) {
+TEST_P(StoreAuditorTest, FindsObjectsOfIdleCutsThatAreNotDeleted) {
   cluster_.find_primary()->get_store().add_fault_rule({StoreOperation::kDelete, "log/"});
   cluster_.get_scheduler().run_for(3 * kRetention);
   EXPECT_FALSE(wait_for_no_garbage(/*is_predecessor_down=*/true));
 }
+
+INSTANTIATE_TEST_SUITE_P(HistoryWindows, StoreAuditorTest, testing::Values(0, 4));
 
 }  // namespace
 }  // namespace fstore::simulation
