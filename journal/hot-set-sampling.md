@@ -51,4 +51,4 @@ We tried a limit on a thread's prefetches in flight, with 12 GiB of JSON rows. T
 | 2,097; 2,332 | 1,426; 1,938 | 1,250; 2,005 |
 
 The gain is within the machine's noise, and the limit would also slow pipelines that read from a peer or the store, so it was not kept.
-A limit on the local disk's queue alone, or a memory cache that outlives the process, has not been tried.
+[The next attempt](restart-under-load.md) keeps pages on the disk.
