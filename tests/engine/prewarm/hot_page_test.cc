@@ -113,6 +113,7 @@ TEST_F(HotPageTest, NodeIsNotUsableWhileItLoads) {
 // predecessor.
 TEST(PageEncodingTest, VersionIdentifiesTheEncodings) {
   std::vector<ChildEntry> children;
+  children.reserve(100);
   for (uint32_t index = 0; index < 100; ++index) {
     children.push_back({fmt::format("key{:09}", index * 37),
                         {{index + index / 30 * 1000, index * 977}, index / 30, index * 3000, 3000, 5000 + index}});
