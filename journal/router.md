@@ -4,6 +4,8 @@
 connection, and cannot repeat a request. Every follower also cached the same hot rows. [The router](../docs/router.md) chooses a node per
 request, so it has to keep the guarantees that one connection to one node had for free.
 
+The figures here are of the first version. Later entries cover its [slow seconds](router-latency.md) and [affinity by tenant](router-affinity.md).
+
 ## Order within a connection
 
 | Option | Outcome |

@@ -79,9 +79,9 @@ void Balancer::rank_backends(const Backends& backends, TimePoint now) {
   const std::vector<Backend*> previous_members = std::exchange(members_, {});
   if (usable_.empty()) return;
   for (const auto& node : backends) {
-    const bool keeps_tables = node->has_served && !node->is_alias && !node->report.is_primary &&
-                              is_local(*node, options_.zone) && now - node->contact_time < kAbsenceTimeout;
-    if (keeps_tables || node->rank == best_rank_) members_.push_back(node.get());
+    const bool keeps_affinities = node->has_served && !node->is_alias && !node->report.is_primary &&
+                                  is_local(*node, options_.zone) && now - node->contact_time < kAbsenceTimeout;
+    if (keeps_affinities || node->rank == best_rank_) members_.push_back(node.get());
   }
   if (members_ != previous_members) {
     for (Backend* node : members_) node->assigned_count = 0;
