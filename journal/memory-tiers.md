@@ -146,3 +146,16 @@ Free memory admits the leaves of scans and the rows of gets at once, compressed.
 **A bug in that.** I took a stored block for verified because its plain page was. But LZ4 accepts a match at distance 0. It fills such a match with zeros, so one
 flipped bit in a run of zeros passes the checksum, while the partial decoding of a get leaves the buffer's old bytes there. A test that flips every bit of a block
 returned a wrong row. Admission now looks for such matches, and compresses that page again.
+
+### Thirty minutes
+
+| p99 of each minute, ms; failed reads | 1a62d98 or 54b642b | a97ee90 |
+| --- | --- | --- |
+| A fixed hot set | 0.68 to 5.9; none | 0.60 to 4.1; none |
+| It moves every 2 minutes | 1.2 to 4.7, and 6.8 to 281 in ten minutes; 0.06% | 0.52 to 4.0, and over 5 in six minutes; 0.18% |
+| Uniform keys | 1.5 to 5.05; none | 0.43 to 2.8; none |
+
+The first nine moves left no second above 12 ms. In the second of the tenth, steal time rose from 0 to 21%, and it reached 50% half a minute later. The reads waited
+for the disk, whose p99 was up to 25 ms, and many were refused. The fifteenth move, at 18% steal time, did the same. The null server then had a p99 of 13 ms at 16%.
+So the host was contended, but the first onset is too exact for a coincidence: the move's device reads, or the page faults of the backlog's buffers, may have provoked it.
+**Open:** a move still doubles the device reads for several seconds, and a device without that reserve builds a backlog.

@@ -49,3 +49,6 @@ to 5.00, and with uniform keys from 7.64 to 5.45.
 - With four runs, the age's exponents 0.5, 1 and 2 gave 5.45, 5.44 and 5.52. The lowest was chosen because ages range over six orders of magnitude at 4 TB.
 - Packs at 1.45 times their live bytes would save another 0.3, and meet the target. That was rejected: it costs 7% more SSD at any size, while relocation matters only
   where 35% of the database is a few minutes of writes. At 4 TB that is about ten hours.
+
+Real primaries on a97ee90 wrote 5.07, 5.00 and 5.46 in minutes 26 to 30, with a fixed hot set, a moving one and uniform keys; the model had predicted 5.13, 5.00 and 5.45.
+**The target is still missed**, by 1% on the default workload.
