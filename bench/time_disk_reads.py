@@ -65,7 +65,8 @@ def draw_scan(row_count: int, option: str) -> Read:
 
 def draw_count(row_count: int) -> Read:
     first_index = random.randrange(ROW_COUNTS[ROW_BYTES] - row_count)
-    return ["ROW.COUNT", ROW_BYTES, "FROM", format_key(first_index), "LIMIT", row_count], b":%d\r\n" % row_count
+    bounds: list[Argument] = ["FROM", format_key(first_index), "TO", format_key(first_index + row_count)]
+    return ["ROW.COUNT", ROW_BYTES, *bounds], b":%d\r\n" % row_count
 
 
 def list_cases() -> Iterator[tuple[str, Callable[[], Read]]]:

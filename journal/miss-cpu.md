@@ -78,7 +78,7 @@ and understates changes that need a batch or a backlog.
 | --- | --- |
 | A read continues after its fetch: a get in the fetched leaf, a multi-get with the rows that it has found, a scan with its rows and its decompressed pages. With it: a forward scan decodes a leaf only at its first key, a lookup starts its first loads together, a spawned task needs no list node or second frame, and hit counting is inline. | 14% of the CPU time in five alternating rounds. The parts were not measured apart, and the build also had that hour's changes to adoption. |
 | A prefetched result is kept if the overlay shows no later change of its rows or tables. The position advances 80 times a second, so a backlog had repeated nearly all of them. | Completing such reads takes 1.0 instead of 1.8 µs per read in a backlog's profile, besides their LZ4 |
-| On a busy thread, a session with three requests behind the disk receives no more until they are answered. Linux acknowledges at once when `recv` drains a socket that has two unanswered segments, which had raised `recv` from 1.6 to 3.8 µs. | Saturated on two CPUs, the median second had 63,000 instead of 54,000 reads; on four, 113,000 instead of 110,000, and the worst one 111,000 instead of 90,000. Five seconds each. Thresholds of 2 and 4 were no better. |
+| On a busy thread, a session with three requests behind the disk receives no more until they are answered. Linux acknowledges at once when `recv` drains a socket that has two unanswered segments, which had raised `recv` from 1.6 to 3.8 µs. | Saturated on two CPUs, the median second had 63,000 instead of 54,000 reads; on four, 113,000 instead of 110,000, and the worst one 111,000 instead of 90,000. Five seconds each, without shedding. Thresholds of 2 and 4 were no better. |
 | The compact index has a length byte instead of varints, and its segments refer to each other's starts | A search takes 0.22, 0.38 and 0.61 instead of 0.34, 1.3 and 1.8 µs, with 0, 20 and 60% of the leaves rewritten. The size is the same. |
 | Profile-guided optimization of the read path's libraries | 6% from the disk, 3% for pipelined cached gets, and 1.5% for unpipelined ones |
 | Disk reads are submitted and reaped after the watchers too; XXH3 uses the widest vectors; the miss history, compressed leaves and the rows of reverse scans are prefetched; a compressed run of one leaf is decoded only up to its first key; a finished prefetch of a get frees its page | Each 1% or less by the profile, which is below what can be timed here |
@@ -109,8 +109,18 @@ Scheduling was not the cause either. Median p99 of ten seconds each, in ms:
 ### Cached gets
 
 A pipelined get takes 2.4 µs in the concurrent runs: 45% in the kernel, and 32% in the descents and the table cache, nearly all of it waiting for memory.
-Those accesses also evict the sockets' state, so the same system calls take 1.7 times as long as in the null server. Half of the loss against 0.2.0
-was two functions on the path of every page that the compiler had stopped inlining.
+Those accesses also evict the sockets' state, so the same system calls take 1.7 times as long as in the null server. The profile suggested that half of the loss of 6 to 8%
+against 0.2.0 came from two functions that were no longer inlined. Inlining them changed nothing measurable; the recorded profile left 3%, which is within
+the range of the rounds.
+
+### Result
+
+On the 32-core machine the capacity rose from 77,000 and 81,000 to between 128,000 and 135,000 reads/s, at 29 to 30 µs per read for the whole process, while
+0.2.0 stayed at 43,000 to 52,000. That includes the same day's changes to the memory cache and to adoption, and the data was aged for half as long.
+Device reads per read fell from 0.53 to 0.48.
+
+Of the single commands from a disk, a large `ROW.MGET` is the furthest behind memory, at 30 µs per key. Two earlier runs gave 27 µs, and 21 on 0.2.0; whether
+that difference is noise was not examined. A reverse scan of 10,000 cached rows took 1.3 to 1.6 times as long as a forward one, and now takes as long.
 
 ## Large pages
 
