@@ -186,3 +186,69 @@ bench/fleet.py machine two-copies  --data-mib 12288 --bench-option value-format=
 checkpoints behind, and the others 2. The adoption thread's priority is not the cause. On 60a2c48, switching it between nice 5 and 0 every 30 s gave
 the slowest follower with a disk a lag of 1, 5 and 5 against 4, 4 and 3. That thread ran 14% of the time, and waited for a CPU 32% against 18%. What it waited for
 otherwise was not measured. A follower without a disk was overloaded in that run, and lagged by 7 to 11.
+
+## With fewer messages
+
+The setup of the previous section, with 4 cores for the store and 6 for the primary, after the changes for [congested networks](peer-congestion.md).
+40,000 reads/s each, and one run of each group. The two commits ran on different machines, so their latencies do not compare.
+
+| Copies, commit | Phase | Failed on the others | Their p99; worst second, ms | Network | Lag | Failed on a started follower once it listened |
+| --- | --- | --- | --- | --- | --- | --- |
+| Two, 8bbf9fc | Baseline | 1,425 | 48; failed | 26; 82 | 4 | |
+| | Rolling restart | 57,595 | 59; failed | 28; 173 | 2 | 0 |
+| Full, 8bbf9fc | Baseline | 0 | 8.1; 177 | 10; 25 | 1 | |
+| | Empty restart | 0 | 6.7; 336 | 12; 233 | 3 | 64,178 |
+| | Rolling restart | 17,790 | 18; failed | 14; 223 | 10 | 0 |
+| Two, ed84312 | Baseline | 0 | 46; 252 | 20; 87 | 1 | |
+| | Kill | 0 | 37; 129 | 16; 203 | 1 | 3,121 |
+| | Pause, 5 s after that restart | 240,472 | 51; failed | 15; 234 | 1 | |
+| | Slow | 0 | 46; 175 | 15; 102 | 1 | |
+| | Empty restart | 0 | 47; 201 | 19; 202 | 1 | 192,823 |
+| | Rolling restart | 1,222,345 | 70; failed | 20; 1,267 | 1 | 0 |
+| Full, ed84312 | Baseline | 0 | 7.0; 132 | 11; 73 | 1 | |
+| | Empty restart | 0 | 5.1; 54 | 11; 213 | 2 | 204,156 |
+| | Rolling restart | 202,926 | 7.9; failed | 15; 263 | 1 | 14,359 |
+
+**On ed84312 a restarted follower stalled.** From its second second it answered about 60 reads a second and sent almost no requests, until its clients
+timed out after 5 s and reconnected. 8bbf9fc worked off its backlog slowly instead. A turn of the rolling restart also lasts 5 s, so a restarted follower's
+timeouts count among the others'; the failures in `pause` have the size and the time of one such stall too.
+
+On 8bbf9fc, a follower that filled its disk had a p99 of 135 ms in the median second, and one without a disk 85.
+
+### Full copies, two copies and hedging
+
+One 8-core machine, 0190087, three alternating runs. Each cell has the others' p99 of the median second in ms. No read of theirs failed or reached the store.
+
+```sh
+bench/fleet.py local two-copies --data-mib 3072 --bench-option value-format=json --followers 4 --memory-mib 256 --read-rate 5000 \
+  --sessions 60 --write-rate 1000 --node-option threads=2 --store-mib-per-s 0 --setup-seconds 18 --phases baseline=10 pause=9 slow=9 kill=9
+```
+
+| | Full copies | Two copies | Two, with `--no-peer-hedging` |
+| --- | --- | --- | --- |
+| Baseline | 3.3, 3.4, 2.9 | 3.7, 3.7, 5.5 | 3.3, 5.9, 3.4 |
+| The null server meanwhile | 2.0, 2.0, 1.5 | 1.5, 1.4, 2.3 | 1.4, 2.7, 1.4 |
+| Pause | 4.2, 4.1, 1.8 | 2.4, 3.9, 2.7 | 2.4, 5.2, 3.5 |
+| Slow | 5.2, 4.2, 1.8 | 2.6, 5.1, 2.8 | 2.8, 4.7, 4.9 |
+| Kill | 5.5, 3.9, 1.4 | 2.6, 4.4, 2.1 | 1.7, 3.9, 3.5 |
+| p99.9 of the second in which the pause begins | 9.8, 6.1, 5.4 | 5.6, 6.5, 8.0 | **91, 102, 80** |
+| CPU time per read in the baseline, µs | 121, 121, 118 | 147, 144, 153 | 141, 149, 139 |
+
+Two copies cost 23% more CPU time. Hedging by itself leaves the p99 alone, cuts the p99.9 at a pause's onset 14 times, and costs about 4% more CPU time.
+
+### Cold fleets
+
+With 32 empty followers on 8bbf9fc, the fills got about 140 of 200 MiB/s, the followers' manifests and pages 30, and the writes 15. The budget fell by 30% whenever
+the mean of some 17 log writes crossed its threshold, which noise did even at four downloads. It now falls in proportion to the excess, and misses get a tenth of
+the bytes instead of a fifth. Eight followers on one machine then refilled at 85% of the bandwidth, with 1.08 sends per pack. That run had only 2,000 reads/s each
+and 2,000 writes/s, and no counterpart before the change, so **it does not show the gain**. Neither it nor the 32 followers were repeated at full load.
+
+Each follower reads 0.9 MB/s of manifests and page lists, which `store_bytes_per_pack_byte` includes and `sends_per_pack` does not. Sending them on the replication
+stream was rejected on paper: it moves the load from the store to the primary's link, and a follower that is cut off from the store would adopt checkpoints that it cannot read.
+
+### 150 members
+
+Peers beyond 62 were assumed to hold what they own, at the cost of a ranking per such peer and read; the mask now has 256 bits. With 150 cache-only nodes on one
+8-core machine, each took 3.7% of a core, and their warm threads 4.3 cores together, mostly for idle updates of holdings. With a longer interval for nodes that serve
+no reads it was 2.0%, and a run with `--check-answers` passed through faults of a cache node, a follower and the primary. It had 3 GiB of rows, so the changes for 200,000
+packs are not measured. Each cache-only node still reads every manifest, and lists a running import for a fifth of the time.

@@ -5,6 +5,7 @@ import statistics
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from itertools import groupby
+from operator import itemgetter
 from pathlib import Path
 
 from bench.peers.machine import MeasurementError
@@ -65,7 +66,7 @@ def read_records(directory: Path) -> Records:
             records[record["kind"]].append(record)
     if len({plan["start_time"] for plan in records["plan"]}) != 1:
         raise MeasurementError(f"{directory} must contain the files machine-N.jsonl of exactly one run")
-    for _, samples in groupby(records["primary"], lambda sample: sample["process_id"]):
+    for _, samples in groupby(records["primary"], itemgetter("process_id")):
         add_published_checkpoint_ids(list(samples))
     convert_counters_to_increases(records["follower"] + records["primary"] + records["cache"], ("_total",))
     convert_counters_to_increases(records["store"], ("bytes_sent", "bytes_received"))
