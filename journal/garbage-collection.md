@@ -77,3 +77,9 @@ parents of one slice before the next is taken, which serializes the round trips.
 Choosing a batch visited every pack twice at each checkpoint: a million steps a second at 4 TB. `PackSelector` keeps the totals
 and the sparse packs in order of density, and visits the young packs and at most 128 others. The listing of packs, 500 requests
 at that size, now takes four pages per sweep, except for the first one of a term.
+
+## An idle primary that relocated forever
+
+In 2 of 100,000 simulation seeds (30977 and 77519 at ed64519), an idle primary wrote a checkpoint every two intervals without end. Each relocated one pack of a few
+pages. The sizes repeated in a cycle, which suggests that the rewritten ancestors made the previous pack just as sparse. Relocation now stops after 16
+idle checkpoints without a new minimum of garbage. Estimating the ancestors' cost in advance would need the trees, which the selector does not see.

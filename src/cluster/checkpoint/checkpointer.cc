@@ -203,6 +203,8 @@ Task<Status> Checkpointer::publish_checkpoint(Memtables memtables, GarbageCollec
   }
   const PackId first_pack = packs_.get_next_pack();
   had_log_ = !memtables.empty();
+  const bool only_relocates =
+      !had_log_ && backlog_.list_loaded_tables().empty() && catalog_.unreleased_subtrees.empty() && purge_.is_idle();
   std::vector<PackId> rewritten_packs;
   for (const auto& [id, pack] : sparse_packs.packs) {
     if (pack.is_complete()) rewritten_packs.push_back(id);
@@ -217,6 +219,7 @@ Task<Status> Checkpointer::publish_checkpoint(Memtables memtables, GarbageCollec
     co_return Status();
   }
   const CheckpointBuilder::Output output = built.take_value();
+  pack_selector_->record_checkpoint(only_relocates && !output.manifest.packs.empty());
   // What is still live in these packs lies below an unreadable page. They must not displace the other candidates.
   for (const PackId pack : rewritten_packs) {
     if (catalog_.packs.contains(pack)) unreadable_packs_.insert(pack);

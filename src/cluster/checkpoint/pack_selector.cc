@@ -19,6 +19,7 @@ constexpr size_t kMinSmallPackCount = 16;
 // Per checkpoint. Up to this limit, as much is read as the last checkpoint wrote, so that reclaiming keeps pace.
 constexpr size_t kMaxChosenPackCount = 64;
 constexpr uint32_t kDensityRangeCount = 32;
+constexpr size_t kMaxFutileCheckpointCount = 16;
 
 double get_density(const PackUsage& usage) { return static_cast<double>(usage.live_bytes) / usage.total_bytes; }
 
@@ -46,6 +47,13 @@ PackSelector::PackSelector(const Catalog& catalog, size_t pack_bytes) : catalog_
 void PackSelector::replace_packs(std::span<const PackUsage> old_usages, std::span<const PackUsage> new_usages) {
   for (const PackUsage& usage : old_usages) remove_pack(usage);
   for (const PackUsage& usage : new_usages) add_pack(usage);
+}
+
+void PackSelector::record_checkpoint(bool only_relocates) {
+  ++futile_checkpoint_count_;
+  if (only_relocates && total_bytes_ - live_bytes_ >= min_garbage_bytes_) return;
+  min_garbage_bytes_ = total_bytes_ - live_bytes_;
+  futile_checkpoint_count_ = 0;
 }
 
 void PackSelector::add_pack(const PackUsage& usage) {
@@ -80,6 +88,7 @@ bool PackSelector::is_small(const PackUsage& usage) const { return usage.live_by
 
 std::vector<PackUsage> PackSelector::choose_packs(PackId first_young_pack, const std::set<PackId>& excluded_packs,
                                                   size_t written_pack_count) {
+  if (futile_checkpoint_count_ >= kMaxFutileCheckpointCount) return {};
   double excess_bytes = compute_excess_bytes(total_bytes_, live_bytes_);
   for (const PackId pack : excluded_packs) {
     const auto entry = catalog_.packs.find(pack);

@@ -21,6 +21,9 @@ class PackSelector {
 
   // Follows a change of the catalog. A pack without live bytes is not in it.
   void replace_packs(std::span<const PackUsage> old_usages, std::span<const PackUsage> new_usages);
+  // Called after replace_packs(). Relocation turns the ancestors of its pages into garbage, which can be as much as it
+  // reclaims. After several such checkpoints, nothing is chosen until one does more than relocate.
+  void record_checkpoint(bool only_relocates);
 
   // Returns the sparsest and oldest packs, as far as rewriting them is worthwhile. Packs from `first_young_pack` on are
   // left alone, newest first up to a limit on their garbage, since most of their pages are about to be replaced anyway.
@@ -46,6 +49,8 @@ class PackSelector {
   size_t pack_bytes_;
   uint64_t total_bytes_ = 0;
   uint64_t live_bytes_ = 0;
+  uint64_t min_garbage_bytes_ = UINT64_MAX;  // Since the last checkpoint that did more than relocate.
+  size_t futile_checkpoint_count_ = 0;       // Since that minimum.
   OrderedPacks sparse_packs_;
   OrderedPacks small_packs_;  // They are not in sparse_packs_.
   size_t visited_pack_count_ = 0;

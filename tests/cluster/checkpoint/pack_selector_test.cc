@@ -51,6 +51,22 @@ TEST(SparsePacksTest, TheReadLimitFollowsTheSizeOfTheLastCheckpoint) {
   EXPECT_EQ(PackSelector(catalog, kPackBytes).choose_packs(200, {}, 1000).size(), 64);
 }
 
+TEST(SparsePacksTest, RelocationThatReclaimsNothingStopsUntilTheNextWrite) {
+  Catalog catalog;
+  append_packs(catalog, 200, kPackBytes / 8);
+  PackSelector selector(catalog, kPackBytes);
+  for (int count = 0; count < 100; ++count) {
+    const PackUsage usage = selector.choose_packs(200, {}, 0).at(0);
+    catalog.packs.erase(usage.pack);
+    selector.replace_packs({&usage, 1}, {});
+    selector.record_checkpoint(/*only_relocates=*/true);
+  }
+  for (int count = 0; count < 100; ++count) selector.record_checkpoint(/*only_relocates=*/true);
+  EXPECT_TRUE(selector.choose_packs(200, {}, 0).empty());
+  selector.record_checkpoint(/*only_relocates=*/false);
+  EXPECT_FALSE(selector.choose_packs(200, {}, 0).empty());
+}
+
 TEST(SparsePacksTest, TheNewestPacksOfASmallDatabaseStayExempt) {
   Catalog catalog;
   append_packs(catalog, 4, kPackBytes / 8);
