@@ -3,6 +3,7 @@
 import json
 import os
 import random
+import re
 from functools import partial
 
 import pytest
@@ -21,7 +22,8 @@ from harness.transfer import (
 from harness.waiting import wait_until
 from harness.workload import Workload
 
-NEWER_FORMAT_MESSAGE = "format version 3 needs a newer fstore"
+# A running node meets either the root, or first a log segment, which has its own version.
+NEWER_FORMAT_MESSAGE = re.compile(r"(format version 3|'log/[\d/]+': format version 2) needs a newer fstore")
 TABLES = generate_tables("t", [5000, 2], value_bytes=500)
 
 
@@ -64,7 +66,7 @@ def assert_upgrade_is_refused(cluster, expected_text):
 
 def assert_stops_at_newer_format(process):
     assert process.wait_for_exit() == 1
-    assert NEWER_FORMAT_MESSAGE in process.read_log().splitlines()[-1]
+    assert NEWER_FORMAT_MESSAGE.search(process.read_log().splitlines()[-1])
 
 
 @pytest.mark.released
@@ -177,7 +179,7 @@ def test_database_of_the_first_release_opens_and_its_format_is_raised_under_load
     for command in ["inspect", "status", "export"]:
         result = run_command(cluster, command)
         assert result.returncode != 0
-        assert NEWER_FORMAT_MESSAGE in result.stdout + result.stderr
+        assert NEWER_FORMAT_MESSAGE.search(result.stdout + result.stderr)
     assert cluster.store.list_objects("") == objects
 
 
