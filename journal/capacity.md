@@ -6,9 +6,9 @@ of 40,000 writes/s. The new one warmed up for 28 s at 80,000 reads/s, and the ol
 
 | Figures in [the manual](../docs/performance.md) | Commit |
 | --- | --- |
-| Capacity; cached gets; each command | 702b322 |
+| Capacity; latency; cached gets; each command | 702b322 |
 | Restarts with padded rows and with 64 GiB | 2ae7095 |
-| Latency and restarts at 12 GiB on the large machine, aged by 9 million writes at 40,000/s | 2541c51 |
+| Restarts at 12 GiB on the large machine, aged by 9 million writes at 40,000/s | 2541c51 |
 | Thirty minutes | a97ee90 |
 | A terabyte; the small machine beside it | 6079e0c; b211097, before it was rebased |
 | Kvrocks | 2483146 |
