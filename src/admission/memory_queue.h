@@ -41,6 +41,7 @@ class MemoryQueue {
   void release_bytes(size_t byte_count, uint64_t client);
   void reassign_bytes(size_t byte_count, uint64_t old_client, uint64_t new_client);
 
+  [[nodiscard]] size_t get_limit_bytes() const { return limit_bytes_; }
   [[nodiscard]] size_t get_used_bytes() const { return used_bytes_.load(std::memory_order_relaxed); }
   // Requests wait only while this is true.
   [[nodiscard]] bool is_exceeded() const { return !is_exceeded_by({kNoClient}); }

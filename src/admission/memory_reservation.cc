@@ -7,6 +7,9 @@ namespace {
 
 // A reservation takes at most this fraction of a pool's free memory, so the smallest are the last to be refused.
 constexpr size_t kFreePoolDivisor = 64;
+// Speculative work fills the queue only to this fraction. Its memory is freed after the requests before it, so if it
+// took all, those could run only one client at a time.
+constexpr size_t kSpeculativeDivisor = 2;
 // Small reservations go first. Input goes last, because a complete request finishes without its client and frees
 // memory. A request that is older by this much per class goes first all the same, so that none starves.
 constexpr Duration kRankIntervalPerClass = 5s;
@@ -20,7 +23,10 @@ bool MemoryReservation::try_grow(size_t byte_count, std::optional<MemoryOwner> o
     change_byte_count(byte_count);
     return true;
   }
-  if (!pool_->queue_->try_acquire_bytes(byte_count - usage_.queue_bytes, owner)) return false;
+  MemoryQueue& queue = *pool_->queue_;
+  const size_t missing_bytes = byte_count - usage_.queue_bytes;
+  if (!owner && queue.get_used_bytes() + missing_bytes > queue.get_limit_bytes() / kSpeculativeDivisor) return false;
+  if (!queue.try_acquire_bytes(missing_bytes, owner)) return false;
   move_to_queue(byte_count, owner.value_or(MemoryOwner()).client);
   return true;
 }

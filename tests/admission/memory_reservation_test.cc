@@ -51,6 +51,16 @@ class MemoryReservationTest : public testing::Test {
   TaskGroup tasks;
 };
 
+TEST_F(MemoryReservationTest, PrefetchesLeaveMemoryForTheNextReadOfEveryClient) {
+  constexpr size_t kReadBytes = 16 * kKiB;
+  std::vector<MemoryReservation> reservations;
+  while (reservations.emplace_back(pool).try_grow(kReadBytes)) {
+  }
+  for (uint64_t client = 1; client <= 250; ++client) {
+    ASSERT_TRUE(reservations.emplace_back(pool).try_grow(kReadBytes, MemoryOwner{client, 7})) << client;
+  }
+}
+
 TEST_F(MemoryReservationTest, OnlyOneOwnerExceedsTheLimit) {
   MemoryReservation first(pool);
   MemoryReservation second(pool);
