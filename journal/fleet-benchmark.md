@@ -213,6 +213,19 @@ The setup of the previous section, with 4 cores for the store and 6 for the prim
 timed out after 5 s and reconnected. 8bbf9fc worked off its backlog slowly instead. A turn of the rolling restart also lasts 5 s, so a restarted follower's
 timeouts count among the others'; the failures in `pause` have the size and the time of one such stall too.
 
+The cause was client memory. Prefetches filled its shared queue, and their memory is freed only after the reads before them. Those then needed the
+right to exceed the limit, which one client has at a time. Prefetches now get half of the queue. A busy machine reproduced it with one follower, 40,000 reads/s,
+`--client-buffer-limit 128MiB`, and a peer that was stopped for most of the follower's first 2 s:
+
+| | Reads answered in its second to fourth seconds | Failed after its first second |
+| --- | --- | --- |
+| 8bbf9fc | 4,240; 25,222; 42,516 | 33,192 |
+| Before the change | 19; 289; 2,171 | 200,896 |
+| After it, with all CPUs busy | 4,289; 25,592; 43,985 | 72,918 |
+| After it, with a quarter idle | 3,037; 58,599; 85,505 | 0 |
+
+The runs on separate machines were not repeated after that change.
+
 On 8bbf9fc, a follower that filled its disk had a p99 of 135 ms in the median second, and one without a disk 85.
 
 ### Full copies, two copies and hedging

@@ -176,11 +176,15 @@ TEST_P(SessionProgress, WritesShareCommitsWhileIncompleteRequestsFillTheQueue) {
   for (size_t index = 0; index < kClientCount; ++index) {
     append_request(clients.emplace_back(*worker).pipeline, {"ROW.PUT", "t", "k", value});
   }
+  const MemoryQueue& queue = worker->reads.memory->get_queue();
   MemoryReservation incomplete_requests(worker->reads.memory);
-  for (size_t step_bytes = kMiB; step_bytes > 0; step_bytes /= 2) {
-    while (incomplete_requests.try_grow(incomplete_requests.get_byte_count() + step_bytes)) {
-    }
-  }
+  // The queue has no free byte, and no client exceeds it: the one that did has passed its bytes on.
+  ASSERT_TRUE(incomplete_requests.try_grow(kMiB, MemoryOwner{UINT32_MAX, 1}));
+  MemoryReservation remainder(worker->reads.memory);
+  ASSERT_TRUE(remainder.try_grow(queue.get_limit_bytes() - kMiB, MemoryOwner{UINT32_MAX - 1, 1}));
+  remainder.transfer_bytes(incomplete_requests, remainder.get_byte_count());
+  ASSERT_EQ(queue.get_used_bytes(), queue.get_limit_bytes());
+  ASSERT_FALSE(queue.is_exceeded());
   while (try_step()) {
   }
   EXPECT_TRUE(std::ranges::all_of(clients, &ScriptedClient::is_finished));
