@@ -256,6 +256,9 @@ the mean of some 17 log writes crossed its threshold, which noise did even at fo
 the bytes instead of a fifth. Eight followers on one machine then refilled at 85% of the bandwidth, with 1.08 sends per pack. That run had only 2,000 reads/s each
 and 2,000 writes/s, and no counterpart before the change, so **it does not show the gain**. Neither it nor the 32 followers were repeated at full load.
 
+On 82335ad, 32 empty followers on one busy 32-core machine (3 GiB of rows, 200 reads/s each, 10,000 writes/s, one run) took 1.09 sends per pack, and 1.64 store
+bytes per pack byte. The refill took 14 s at **50%** of the bandwidth, with the CPUs up to 98% busy. No write failed; their p99 was 172 ms against 135, and 730 in the worst second.
+
 Each follower reads 0.9 MB/s of manifests and page lists, which `store_bytes_per_pack_byte` includes and `sends_per_pack` does not. Sending them on the replication
 stream was rejected on paper: it moves the load from the store to the primary's link, and a follower that is cut off from the store would adopt checkpoints that it cannot read.
 
