@@ -279,3 +279,16 @@ def test_released_database_gets_a_history_once_no_released_node_runs(cluster, bi
     primary.connect().write("TABLE.DROP", *TABLES)
     run_successfully(cluster, "restore", position=position)
     assert read_tables(primary.connect()) == TABLES
+
+
+@pytest.mark.page_store
+def test_one_stalled_put_does_not_fail_the_upgrade(cluster):
+    cluster.start_primary(create_format=2)
+    # After an inconclusive trial, the store check waits for the reply to each PUT. Its first round has 32.
+    rule = {"methods": ["PUT"], "key_contains": "checkpoints/0000000000/"}
+    cluster.page_store.set_faults(
+        rule | {"fault": "status", "status": 412, "count": 32}, rule | {"fault": "stall", "count": 1}
+    )
+    run_successfully(cluster, "upgrade")
+    cluster.page_store.wait_for_injections(1)
+    assert get_stored_format(cluster) == 3

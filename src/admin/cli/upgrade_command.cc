@@ -12,6 +12,9 @@
 namespace fstore {
 namespace {
 
+// The update takes over this many requests in sequence, and repeats those that time out.
+constexpr int kRequestTimeoutDivisor = 5;
+
 struct UpgradeOptions {
   S3Options store{.retries_refusals = true};
   client::ClientOptions client;
@@ -40,7 +43,11 @@ Status upgrade_database(UpgradeOptions options) {
   const auto raise_format = [&](RootTracker& roots) {
     return raise_stored_format(roots, root.term, kNewestStoredFormat);
   };
-  FSTORE_RETURN_IF_ERROR(runner.run_task(update_root_setting(**store, "format", options.timeout, raise_format)));
+  // The store check does not repeat a stalled PUT before its timeout, so one must not take all of `options.timeout`.
+  options.store.request_timeout = options.timeout / kRequestTimeoutDivisor;
+  const Result<std::unique_ptr<ObjectStore>> update_store = open_s3_store(options.store);
+  FSTORE_RETURN_IF_ERROR(update_store);
+  FSTORE_RETURN_IF_ERROR(runner.run_task(update_root_setting(**update_store, "format", options.timeout, raise_format)));
   fmt::print("raised the stored format of database {:016x} from {} to {}\n", root.database_id,
              fmt::underlying(root.stored_format), fmt::underlying(kNewestStoredFormat));
   return {};
