@@ -15,6 +15,8 @@ class PrefetchShare {
   // The sessions of a thread that hold prefetches have equal shares.
   [[nodiscard]] bool can_prefetch() const {
     const MemoryPool& pool = *service_.memory;
+    // A request that is parsed ahead takes its memory unconditionally, and could otherwise fill the queue.
+    if (pool.get_queue().get_used_bytes() >= pool.get_queue().get_limit_bytes() / 2) return false;
     const size_t total_bytes =
         std::min(service_.fetcher.get_cache().get_capacity_bytes() / 8, pool.get_limit_bytes() / 2);
     const size_t session_count = service_.prefetching_session_count;

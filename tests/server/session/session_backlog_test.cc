@@ -65,5 +65,15 @@ TEST_F(SessionBacklog, WaitForAPositionEndsThePause) {
   EXPECT_TRUE(session->can_receive());
 }
 
+TEST_F(SessionBacklog, RequestsAreNotParsedAheadOnceSpeculativeMemoryIsUsedUp) {
+  MemoryReservation other_memory(worker->reads.memory);
+  ASSERT_TRUE(other_memory.try_grow(worker->reads.memory->get_queue().get_limit_bytes() / 2));
+  EXPECT_THAT(execute_commands({cold_gets[0]}), IsEmpty());
+  const size_t earlier_bytes = node.client_memory->get_used_bytes();
+  EXPECT_THAT(execute_commands(std::vector<std::string>(100, "ROW.GET t a")), IsEmpty());
+  EXPECT_LT(node.client_memory->get_used_bytes() - earlier_bytes, 4 * kKiB);  // Only the input.
+  EXPECT_THAT(run_for(20ms), SizeIs(101));
+}
+
 }  // namespace
 }  // namespace fstore
