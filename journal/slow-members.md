@@ -55,8 +55,9 @@ of 2,000 seeds, although the scenarios for every fault passed:
 | A node expected a pack from a peer that had passed it, blamed that peer too, and so blamed the store | Members publish the last pack that they have dealt with; 1 of 20,000 |
 
 With one copy, three detections can follow each other: the owner is late, the substitute is still waiting for the previous
-checkpoint, and it then has to notice too. The check first allowed 2 s. It allows 3.5 s, and waiting for good takes 5 s. The last
+checkpoint, and it then has to notice too. The check first allowed 2 s. It then allowed 3.5 s, and waiting for good takes 5 s. The last
 failure took 3.8 s, so an owner is now late after 0.7 s instead of 1 s. One of the next 15,000 seeds still failed, with 5.5 s beside a slow processor.
+[A later review](test-review.md#what-the-allowance-had-hidden) found a cause of such waits, and the check allows 2 s again.
 
 It also found that a peer ignored the report of a corrupt page above 32 KiB.
 

@@ -14,9 +14,6 @@ constexpr Duration kBaselineTime = 2s;
 constexpr Duration kFaultTime = 8s;
 // A node can wait 0.7 s each for the owner and for its substitute. One that goes on waiting takes 5 s.
 constexpr Duration kDetectionTime = 2s;
-// A member with a slow processor still accepts downloads, and the copy from it then has to time out as well.
-constexpr Duration kSlowProcessorDetectionTime = 3500ms;
-constexpr std::string_view kSlowProcessorFault = "a slow processor";
 
 void set_preemption(SimulatedNode& node, const std::function<Duration()>& draw_delay) {
   for (size_t role = 0; role < kExecutorRoleCount; ++role) {
@@ -46,8 +43,7 @@ Task<Status> SlowMemberCheck::run() {
   cluster_.get_network().limit_bandwidth(node.get_address(), 0, 0);
 
   if (delay > 0s) record_rare_branch("checkpoints adopted beside a slow member");
-  const Duration detection_time = fault == kSlowProcessorFault ? kSlowProcessorDetectionTime : kDetectionTime;
-  if (delay <= 2 * usual_delay + detection_time) co_return Status();
+  if (delay <= 2 * usual_delay + kDetectionTime) co_return Status();
   co_return make_error(ErrorCode::kUnavailable,
                        "another node took {} ms to adopt a checkpoint while {} had {}, and {} ms before",
                        to_milliseconds(delay), node.get_address(), fault, to_milliseconds(usual_delay));
@@ -74,7 +70,7 @@ std::string_view SlowMemberCheck::start_fault(SimulatedNode& node) {
       set_preemption(node, [this, max_delay = random_.draw_duration(10ms, 300ms)] {
         return random_.draw_chance(0.5) ? random_.draw_duration(max_delay / 10, max_delay) : 0ms;
       });
-      return kSlowProcessorFault;
+      return "a slow processor";
     default:
       node.pause();
       return "a pause";

@@ -16,6 +16,10 @@ constexpr int kLatenessIncrement = 3;
 constexpr int kMinSlowScore = 4;
 constexpr int kMaxLatenessScore = 12;
 
+bool has_urgent_request(const auto& waiters) {
+  return std::ranges::any_of(waiters, [](const auto& waiter) { return waiter.request.is_urgent; });
+}
+
 }  // namespace
 
 void DownloadScheduler::add_request(const std::string& zone, MemberId member, const DownloadRequest& request,
@@ -94,7 +98,9 @@ void DownloadScheduler::advance_time(TimePoint now) {
 
 // If the second downloader of a pack is late too, the store is probably what is slow.
 Duration DownloadScheduler::get_timeout(const Transfer& transfer) const {
-  return timer_.get_timeout(transfer.byte_count, transfer.is_urgent ? kMinUrgentTimeout : kMinBackfillTimeout) *
+  // A pack can be a backfill for a downloader that has just loaded the catalog, and new for a waiter.
+  const bool is_urgent = transfer.is_urgent || has_urgent_request(transfer.waiters);
+  return timer_.get_timeout(transfer.byte_count, is_urgent ? kMinUrgentTimeout : kMinBackfillTimeout) *
          (1 + 3 * transfer.timeout_count);
 }
 
@@ -129,7 +135,7 @@ void DownloadScheduler::schedule_transfer(Transfers::iterator entry, TimePoint n
   if (transfer.downloader != 0) return;
   if (transfer.waiters.empty()) {
     transfers_.erase(entry);
-  } else if (std::ranges::any_of(transfer.waiters, [](const Waiter& waiter) { return waiter.request.is_urgent; })) {
+  } else if (has_urgent_request(transfer.waiters)) {
     transfer.is_urgent = true;
     grant_download(entry, now);
   } else if (!std::exchange(transfer.is_queued, true)) {
