@@ -46,6 +46,8 @@ A healthy owner can still be blamed for a downloader's delay, because 0.7 s is l
 | The router's balancing tests first wait 10 s | It hides nothing: without the wait, only the test of the slow start itself fails |
 | The flood test's queue stays below 250 reads | It holds 136 to 193 for 1,000 steps, so any steady growth fails it |
 | A 0.1.0 node may stop at a segment of version 2 instead of the root | It must still exit with status 1 and name the cause |
+| The progress test fills the memory queue in another way | Same limits, and it now asserts that the queue is full |
+| The large zone loses 40 of 80 members instead of 8 | A harder fault with the same deadlines |
 | The harness creates databases without a history | It keeps the log's collection active in fault tests. The benchmarks inherit it, which the docs did not say. |
 
 ## Code
