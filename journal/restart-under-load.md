@@ -43,3 +43,20 @@ the saver also takes the cached children of sampled pages of level 2, and the no
 **Costs.** Disk space beyond `--disk-cache`: taking it from that budget would have truncated full caches at the upgrade. The encodings of the
 memory cache now outlive a process, so they have a version, and a test fails when their bytes change. A purge must erase the file. The audit found
 that a node restarted with options that disable the file kept it, so such a node now deletes it.
+
+## Final runs
+
+At b0ee198 on the large machine, p99 in ms from the second second on:
+
+| | Seconds 2 to 8 | Refused |
+| --- | --- | --- |
+| 12 GiB | 587, then 0.6 to 0.9; 304, then 0.6 to 0.7; 0.6 to 0.9 throughout | 0 |
+| 12 GiB, 20042d8 | 998 rising to 1,971; 659, 378, 5.4, then at most 3.3; 717, 738, 562, 225, then at most 4.5 | 0 |
+| 1 TB | 1,468, 1,921, 2,332, failed, 1,376, 12, 1.6; 1,476, 1,846, 2,022, 2,131, failed, 1.5, 1.3 | 19,624; 15,647 |
+
+At 1 TB the file had 330,000 and 511,000 pages, which loaded in 1.1 and 1.5 s. Version 8bbf9fc refused 150,000 reads there, and was slow for over 15 s.
+
+A small machine (142eb1a, four runs) still had a p99 of at least 1.7 s in the fifth second, and refused 15,288 and 19,374 reads in two runs. Steal time was a quarter of
+its busy time, and a null server with 1.55 device reads per read had a p99 of 6.2 ms at the same rate.
+
+No simulation seed loads a hot page, although its nodes have the file. Unit tests, a process test and the promise audit cover loading.
