@@ -158,4 +158,5 @@ returned a wrong row. Admission now looks for such matches, and compresses that 
 The first nine moves left no second above 12 ms. In the second of the tenth, steal time rose from 0 to 21%, and it reached 50% half a minute later. The reads waited
 for the disk, whose p99 was up to 25 ms, and many were refused. The fifteenth move, at 18% steal time, did the same. The null server then had a p99 of 13 ms at 16%.
 So the host was contended, but the first onset is too exact for a coincidence: the move's device reads, or the page faults of the backlog's buffers, may have provoked it.
+A repetition of 24 minutes on another machine, with at most 3.6% steal time, had 0.41 to 2.8 ms, no failed read, and no second above 18 ms in twelve moves.
 **Open:** a move still doubles the device reads for several seconds, and a device without that reserve builds a backlog.
