@@ -6,7 +6,7 @@ The first audit found two availability defects in the S3 client. The [second](#s
 import and export tools, one of which lost acknowledged writes. All are fixed. The [third](#third-audit) found none in the
 product. The [fourth](#fourth-audit) found four defects, none of which changed an answer or lost a write. All are fixed.
 The [fifth](#fifth-audit) found one in the router, which let an earlier write overwrite an acknowledged one. It is fixed.
-The [sixth](#sixth-audit) found five in restores, the history's window and purges, two of which could delete a history or a backup. All are fixed.
+The [sixth](#sixth-audit) found six in restores, the history's window, purges and `fstore upgrade`, two of which could delete a history or a backup. All are fixed.
 
 ## Promises and their checks
 
@@ -509,6 +509,7 @@ the short form, which makes only three restores in place.
 | A copy to `hot-sets` below the source's prefix succeeded, and the next purge deleted it | Trying inputs | Only the database's own keys are deleted (b254dbb) |
 | After a restart with smaller caches or `--cache-only`, the file of hot pages stayed. A purge reported the node as erased, with the rows still in it. | Review | A node deletes the file if it does not use it (a087c73) |
 | `purge --prefix` with a mistyped prefix reported success without a remark, and an invalid `--node` was reported only after the rewrite | Trying inputs | Both are reported (b254dbb) |
+| One stalled PUT of the store check took the whole `--timeout` of `fstore upgrade` | Caches, long 141 | A request gets a fifth of it (cfa6ede) |
 
 **One limit remains, and is in the manual.** A write carries no token. A session whose first request to a copy is a write gets a token of the copy, and is
 never told that its earlier writes are missing.
@@ -523,6 +524,10 @@ are kept at a later position, and the router's pool. It found no other way to lo
 | Long 2 and 3: a purge took over 90 s | It waited for the leases of exports. Each new primary starts a lease's duration again, so abandoned leases of 20 s outlasted the faults; up to 11 were open. | Its timeout starts when the faults end. Both seeds then passed. |
 | The first upgrade run had 1,962 `error_code` violations | 0.2.0 lacks `ROW.COUNT` and `KEYSONLY` | Those two errors are allowed until the last node is upgraded |
 | The first erasure runs found table names in packs | The filler rows and the markers came from generators with the same seed | Another seed for the filler |
+
+**Still open: the cache run requires the first `fstore upgrade` to succeed.** After cfa6ede, long 141 failed at that step again. A follower took over while PUTs
+were stalling, and the tool refused as designed, with "run it again". A third run passed, but had no failover there, so it shows nothing about this case. The test
+should repeat the command after that message. That change has had no independent review, and is not made.
 
 ### Review of the hostile mix in `test_client_memory.py`
 
@@ -541,3 +546,9 @@ On 32 cores shared with other work. All are long, and passed. Runs that the sect
 | 6079e0c | Backups 2 and 3; routers 131 |
 | 907d1ac | Backups 5; faults and shed reads 132 |
 | f9e0bea | Hot pages 2 |
+| 142eb1a with ASan | Caches 134; backups 136 |
+| fe1c5de | Faults 140; routers 142; backups 143; upgrade and erasure 144; hot pages and the three further tests 145 |
+| cfa6ede | Faults 150; caches 151; routers 152; backups 153; upgrade and erasure 154; hot pages and the three further tests 155 |
+| 582a233, the last change of the product | Faults 160; caches 161 and 141; routers 162; backups 163; upgrade 164; hot pages 165 |
+
+Seeds 160 to 165 checked 2,624,879 reads, 152 exports of past states, 81 restores and 117 readings of copies. Their longest recovery took 7.8 s.
