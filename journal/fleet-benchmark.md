@@ -268,3 +268,18 @@ Peers beyond 62 were assumed to hold what they own, at the cost of a ranking per
 8-core machine, each took 3.7% of a core, and their warm threads 4.3 cores together, mostly for idle updates of holdings. With a longer interval for nodes that serve
 no reads it was 2.0%, and a run with `--check-answers` passed through faults of a cache node, a follower and the primary. It had 3 GiB of rows, so the changes for 200,000
 packs are not measured. Each cache-only node still reads every manifest, and lists a running import for a fifth of the time.
+
+## After the stall was fixed
+
+89a2541 on ten other small machines, twice for each configuration, with a warm-up of 5 s and then 15 s. The store had 400 MiB/s, as in "With fewer messages".
+`bench/fleet.py machine full-copies|two-copies --data-mib 12288 --read-rate 40000 --phases baseline=30 empty-restart=20 pause=15 rolling-restart=5`
+
+| Failed reads | Full copies | Two copies |
+| --- | --- | --- |
+| The empty follower, once it listens | 75,587; 74,322 | 82,785; 51,288 |
+| The others, during that restart and the pause | 0 | 0 |
+| Rolling restart: in the follower's turn, once it listens | 0; 0 | 5,118; 0 |
+| Rolling restart: outside its turn | 0; 0 | 54,307, all on a follower that had just restarted; 0 |
+
+None of the 36 restarts stalled. An empty follower answers only 9,000 to 12,000 reads in its second second, refuses from its fourth, and is normal after 8 to 10 s.
+With two copies, 0.17 to 0.23% of the others' reads reached the store during the pause, against a target of 0.1%.

@@ -55,3 +55,17 @@ gets coalesced segments. A cheaper refusal would therefore gain little.
 
 **Detection is not complete** for small reads. At 3× it did not engage. On a busy machine at 1.5×, one run refused only 13% and
 answered after 2.4 s. With 2,000 connections on one thread, the p99 was 1.3 s.
+
+## A test that did not overload the node
+
+Since refusals begin only after 2.5 s, `test_open_loop_clients_are_refused_and_others_are_served` sometimes saw none. On a busy machine its one calibration
+gave up to 856 µs for a scan of about 90, and it slept a whole interval after sending, so it offered far less than five times the capacity.
+
+| Sender, in 64 runs with 22 at a time | Runs without a refusal |
+| --- | --- |
+| As before | 12 |
+| The fastest of 20 calibrations, and bursts that make up for delays | 2 |
+| The same calibration, and sending counts towards the interval (kept) | 0 |
+
+One of those two runs shows a real gap: the node took 57 s to answer 10 s of requests, and refused none. Probably the bursts made its connections look like bulk
+pipelines, which get backpressure instead. That was not traced, and is not fixed.

@@ -48,17 +48,19 @@ def test_open_loop_clients_are_refused_and_others_are_served(follower):
     clients = [follower.connect() for _ in range(16)]
     bystander = follower.connect()
     refused = Event()
-    round_time_s = len(clients) * measure_scan_time_s(bystander) / OVERLOAD_FACTOR
+    # A measurement that is preempted would give a load below the capacity.
+    round_time_s = len(clients) * min(measure_scan_time_s(bystander) for _ in range(20)) / OVERLOAD_FACTOR
     scan_count = math.ceil(0.005 / round_time_s)
     with ThreadPoolExecutor(len(clients)) as pool:
         futures = [pool.submit(receive_until_pong, client, refused) for client in clients]
         deadline = time.monotonic() + 10
         round_count = 0
         while not refused.is_set() and time.monotonic() < deadline:
+            next_round_time = time.monotonic() + scan_count * round_time_s
             for client in clients:
                 client.socket.sendall(encode_command(COSTLY_SCAN) * scan_count + encode_command(["ECHO", round_count]))
             round_count += 1
-            time.sleep(scan_count * round_time_s)
+            time.sleep(max(0, next_round_time - time.monotonic()))
         assert bystander.read_latest(*COSTLY_SCAN) == EXPECTED_ROWS
         for client in clients:
             client.send("PING")
