@@ -65,3 +65,8 @@ Cached gets, in thousands per second:
 - Cached p99 at 40,000 gets/s could not be compared on the small machine: 3.1 ms against 10 on 0.2.0, where the null server had 0.17 to 9.4.
 - In the large machine's third round the host withheld 2 to 21% of the follower's CPU time, and 0 to 8% of that of 0.2.0. The follower refused
   21,298 reads at 40,000 reads/s. Whether it would have caught up without shedding was not examined.
+
+## With 64 GiB
+
+Three alternating rounds at 853665f on the large machine, with `--data-mib 65536 --memory-mib 1024 --aging-seconds 120 --cache-warmup-seconds 35`, gave the manual's row.
+The follower's CPU time limited each. Version 2ae7095 had reached 77,000 reads/s on newly imported rows, which have no runs, so the two do not compare.
