@@ -70,3 +70,8 @@ Cached gets, in thousands per second:
 
 Three alternating rounds at 853665f on the large machine, with `--data-mib 65536 --memory-mib 1024 --aging-seconds 120 --cache-warmup-seconds 35`, gave the manual's row.
 The follower's CPU time limited each. Version 2ae7095 had reached 77,000 reads/s on newly imported rows, which have no runs, so the two do not compare.
+
+## Moved from the manual
+
+- The figures for history and restore are of b2c5ed9.
+- 32 empty followers, before the stall after a restart was fixed: No write failed. Their p99 rose 1.09 times in the median second, and **3.1** in the worst. The followers read **1.38** bytes per pack byte, including manifests and the log.
