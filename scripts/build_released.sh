@@ -4,7 +4,7 @@
 # shellcheck source=scripts/common.sh
 source "$(dirname "$0")/common.sh"
 
-declare -A commits=([0.1.0]=0a95955 [0.2.0]=20042d8)
+declare -A commits=([0.1.0]=0a95955 [0.2.0]=20042d8 [0.3.0]=99848ad)
 
 # extract_source VERSION
 extract_source() {
@@ -34,6 +34,7 @@ build_version() (
 
 for version in "${!commits[@]}"; do extract_source "$version"; done
 install_packages build test
+build_version 0.3.0 fstore
 build_version 0.2.0 fstore
 rm -r "build/released/${commits[0.1.0]}/experiments/adoption_designs"
 cp -a experiments/adoption_designs "build/released/${commits[0.1.0]}/experiments/"

@@ -1,13 +1,13 @@
 #!/usr/bin/env bash
 # Installs missing packages, builds and runs every test. Reports all failed stages before exiting.
-# Usage: scripts/test.sh [release|minio|upgrade|asan|tsan|lint|seaweedfs ...]    By default all but seaweedfs.
+# Usage: scripts/test.sh [release|heavy|minio|upgrade|asan|tsan|lint|seaweedfs ...]    By default all but seaweedfs.
 # shellcheck source=scripts/common.sh
 source "$(dirname "$0")/common.sh"
 
-(($# > 0)) || set -- release minio upgrade asan tsan lint
+(($# > 0)) || set -- release heavy minio upgrade asan tsan lint
 for stage; do
-  [[ $stage =~ ^(release|minio|upgrade|asan|tsan|lint|seaweedfs)$ ]] ||
-    exit_with_error "unknown stage '$stage'; the stages are release, minio, upgrade, asan, tsan, lint and seaweedfs"
+  [[ $stage =~ ^(release|heavy|minio|upgrade|asan|tsan|lint|seaweedfs)$ ]] ||
+    exit_with_error "unknown stage '$stage'; the stages are release, heavy, minio, upgrade, asan, tsan, lint and seaweedfs"
 done
 
 job_count=$(get_job_count)
@@ -63,7 +63,7 @@ test_preset() {
 install_packages build package test
 [[ " $* " != *" lint "* ]] || install_packages lint
 declare -A installed_stores=()
-if [[ " $* " =~ \ (release|minio)\  ]] && install_conda_tool minio minio-server; then installed_stores[minio]=1; fi
+if [[ " $* " =~ \ (release|heavy|minio)\  ]] && install_conda_tool minio minio-server; then installed_stores[minio]=1; fi
 if [[ " $* " == *" seaweedfs "* ]] && install_conda_tool weed seaweedfs=4.18; then installed_stores[seaweedfs]=1; fi
 
 export ASAN_SYMBOLIZER_PATH=/usr/bin/llvm-symbolizer-19 UBSAN_OPTIONS=print_stacktrace=1
@@ -93,7 +93,11 @@ done
 
 for stage; do
   case $stage in
-    release) test_preset release tests -m 'not released' ;;
+    release) test_preset release tests -m 'not released and not heavy' ;;
+    heavy)
+      build_preset release fstore
+      pytest_worker_count=$(((job_count + 3) / 4)) run_step "Heavy tests" run_pytest release tests -m 'heavy and not released'
+      ;;
     asan | tsan)
       print_step "Waiting for the build ($stage)"
       if wait_for_background "$stage"; then test_preset "$stage" -m sanitizer; else failed_steps+=("Build ($stage)"); fi

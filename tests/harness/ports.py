@@ -4,7 +4,8 @@ from contextlib import ExitStack
 
 LOOPBACK = "127.0.0.1"
 # Below the kernel's ephemeral range, so that no outgoing connection takes the port of a node that is restarting.
-PORT_RANGE = range(23000, 24000)
+FIRST_PORT = int(os.environ.get("TEST_FIRST_PORT", "23000"))
+PORT_RANGE = range(FIRST_PORT, FIRST_PORT + 1000)
 
 
 def reserve_ports(resources: ExitStack, port_count: int = 1) -> int:
