@@ -5,6 +5,7 @@
 #include <csignal>
 #include <cstdlib>
 #include <exception>
+#include <span>
 
 // Each subcommand has a header that declares `void add_<name>_command(CLI::App& app, int& exit_code)`.
 #include "admin/cli/configuration.h"
@@ -45,6 +46,17 @@ void raise_descriptor_limit() {
   setrlimit(RLIMIT_NOFILE, &limit);
 }
 
+// CLI11 would take the next argument as the value of `--name=`. That is usually an unset shell variable, and an empty
+// --prefix selects all tables, so it does not stand for the empty value either.
+void reject_empty_assignments(std::span<char*> arguments) {
+  for (const std::string_view argument : arguments) {
+    if (argument == "--") return;
+    if (!argument.starts_with("--") || argument.find('=') != argument.size() - 1) continue;
+    const std::string name(argument.substr(0, argument.size() - 1));
+    throw CLI::ValidationError(name, "no value follows '='; for an empty value, write " + name + " ''");
+  }
+}
+
 int run_command_line(int argument_count, char** arguments) {
   CLI::App app("A key-value database on shared object storage, with read replicas that never stall.", "fstore");
   app.set_version_flag("--version", "fstore " FSTORE_VERSION);
@@ -70,6 +82,7 @@ int run_command_line(int argument_count, char** arguments) {
   add_help_examples(app);
 
   try {
+    reject_empty_assignments({arguments, static_cast<size_t>(argument_count)});
     app.parse(argument_count, arguments);
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == EXIT_SUCCESS ? EXIT_SUCCESS : kUsageExitCode;
@@ -82,6 +95,7 @@ int run_command_line(int argument_count, char** arguments) {
 
 int main(int argc, char** argv) try {
   (void)std::signal(SIGPIPE, SIG_IGN);
+  (void)std::signal(SIGXFSZ, SIG_IGN);  // A write beyond RLIMIT_FSIZE then fails like one to a full disk.
   fstore::raise_descriptor_limit();
   fstore::configure_logging();
   return fstore::run_command_line(argc, argv);

@@ -136,14 +136,14 @@ def test_unsorted_input_larger_than_a_sort_buffer_is_readable_and_writable(
         assert read_tables(reader, name) == tables
 
 
-def test_an_existing_table_needs_replace(shared_cluster, writer, table):
+def test_an_existing_table_needs_replace(shared_cluster, import_text, writer, table):
     writer.write("ROW.PUT", table, "old", "1")
     records = "".join(json.dumps({"table": table + suffix, "key": "new", "value": "2"}) + "\n" for suffix in ["-b", ""])
     result = run_command(shared_cluster, "import", standard_input=records)
     assert result.returncode == 1
     assert "pass --replace" in result.stderr
     assert read_tables(writer, table) == {table.encode(): {b"old": b"1"}}
-    assert run_command(shared_cluster, "import", "-", standard_input=records, replace=True).returncode == 0
+    assert import_text(records, replace=True).returncode == 0
     assert read_tables(writer, table) == {table.encode(): {b"new": b"2"}, f"{table}-b".encode(): {b"new": b"2"}}
 
 

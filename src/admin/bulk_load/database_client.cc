@@ -81,6 +81,10 @@ Status DatabaseClient::wait_for_retry(RetryState& state, const Error& error) {
   const TimePoint now = BootClock::now();
   FSTORE_RETURN_IF_ERROR(check_interrupt());
   if (now - state.start_time >= options_.retry_timeout) return tl::unexpected(error);
+  if (error.code == ErrorCode::kCorrupt && options_.corruption_timeout) {
+    if (!state.corruption_deadline) state.corruption_deadline = now + *options_.corruption_timeout;
+    if (now >= *state.corruption_deadline) return tl::unexpected(error);
+  }
   if (now - warning_time_.load() >= kWarningInterval) {
     warning_time_ = now;
     spdlog::warn("{}; retrying", error.message);
@@ -92,8 +96,8 @@ Status DatabaseClient::wait_for_retry(RetryState& state, const Error& error) {
 Result<Root> DatabaseClient::read_root_once() {
   Result<Root> root = run_task(read_object<Root>(*store_, {std::string(kRootKey), {}, Priority::kControl}));
   if (!root || database_id_ == 0 || root->database_id == database_id_) return root;
-  return make_error(ErrorCode::kCorrupt, "database {:016x} has replaced database {:016x} in {}", root->database_id,
-                    database_id_, options_.store.url);
+  return make_error(ErrorCode::kPreconditionFailed, "database {:016x} has replaced database {:016x} in {}",
+                    root->database_id, database_id_, options_.store.url);
 }
 
 Result<Root> DatabaseClient::read_root() {

@@ -19,6 +19,8 @@ struct DatabaseClientOptions {
   S3Options store{.retries_refusals = true};
   client::Connector connector;
   Duration retry_timeout = 2min;  // For one request to the store or the primary.
+  // A lower limit for replies that fail their checksum, since the stored object may be damaged.
+  std::optional<Duration> corruption_timeout = 10s;
   StoreAccess access = StoreAccess::kWrite;
 };
 
@@ -61,15 +63,15 @@ class DatabaseClient {
     return future.is_ready() ? future.take_value() : run_task(await_future(std::move(future)));
   }
 
-  // Repeats `attempt` while it fails with kUnavailable or kStoreFull, within the retry timeout, and a few times
-  // after kCorrupt, since the damage may be in transit.
+  // Repeats `attempt` while it fails with kUnavailable or kStoreFull, within the retry timeout, or with kCorrupt,
+  // within the corruption timeout, since the damage may be in transit.
   template <typename Function>
   std::invoke_result_t<Function> retry_request(Function attempt) {
     for (RetryState state;;) {
       auto result = attempt();
-      const bool is_transient =
-          has_error_code(result, ErrorCode::kUnavailable) || has_error_code(result, ErrorCode::kStoreFull) ||
-          (has_error_code(result, ErrorCode::kCorrupt) && ++state.corrupt_count < kMaxCorruptCount);
+      const bool is_transient = has_error_code(result, ErrorCode::kUnavailable) ||
+                                has_error_code(result, ErrorCode::kStoreFull) ||
+                                has_error_code(result, ErrorCode::kCorrupt);
       if (!is_transient) return result;
       if (Status status = wait_for_retry(state, result.error()); !status) return tl::unexpected(status.error());
     }
@@ -87,10 +89,8 @@ class DatabaseClient {
   Status check_rights_once(const std::vector<std::string_view>& command);
 
  private:
-  static constexpr int kMaxCorruptCount = 6;
-
   struct RetryState {
-    int corrupt_count = 0;
+    std::optional<TimePoint> corruption_deadline;
     TimePoint start_time = BootClock::now();
     Backoff backoff;
   };

@@ -13,7 +13,8 @@ namespace fstore {
 void add_connection_options(CLI::App& command, ConnectionArguments& arguments) {
   add_store_option(command, arguments.database.store.url);
   add_duration_option(command, "--retry-timeout", arguments.database.retry_timeout,
-                      "How long to retry a request while the store or the primary is unavailable");
+                      "How long to retry a request while the store or the primary is unavailable")
+      ->each([&arguments](const std::string& /*value*/) { arguments.database.corruption_timeout.reset(); });
   add_client_options(command, arguments.client);
 }
 

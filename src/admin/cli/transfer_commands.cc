@@ -59,23 +59,42 @@ void add_replace_option(CLI::App& command, ExistingTables& existing_tables, cons
   command.add_flag_function("--replace", store_flag, description);
 }
 
+Status print_line(const std::string& line) {
+  return transfer::File(FileDescriptor(dup(STDOUT_FILENO)), "standard output").write_bytes(line + "\n");
+}
+
+// A failure is only logged, because an exit status of 1 would make the caller repeat the commit.
+void print_commit(const std::string& line) {
+  if (const Status status = print_line(line); !status) spdlog::warn("{}, but {}", line, status.error().message);
+}
+
+std::string describe_commit_position(const ImportCommit& commit) {
+  return fmt::format("{} position {}", commit.is_repeated ? "at or before" : "at", commit.position);
+}
+
+Status report_staged_import(const transfer::ImportSummary& summary) {
+  return print_line(std::to_string(summary.import)).map([&] {
+    spdlog::info("staged {} rows in {} tables; pass --commit {} before the lease ends", summary.row_count,
+                 summary.table_count, summary.import);
+  });
+}
+
+Status report_committed_import(const transfer::ImportSummary& summary) {
+  const std::string counts = fmt::format("{} rows in {} tables", summary.row_count, summary.table_count);
+  print_commit(fmt::format("imported {} {}", summary.has_counts ? counts : "the staged tables",
+                           describe_commit_position(summary.commit)));
+  return {};
+}
+
 Status run_import(DatabaseClient& database, const ImportArguments& arguments) {
   const transfer::ImportOptions& options = arguments.options;
   if (!arguments.aborted_imports.empty()) return transfer::abort_imports(database, arguments.aborted_imports);
-  const Result<transfer::ImportSummary> summary =
-      arguments.committed_imports.empty()
-          ? transfer::import_files(database, options)
-          : transfer::commit_staged_imports(database, arguments.committed_imports, options.existing_tables);
-  FSTORE_RETURN_IF_ERROR(summary);
-  if (options.is_staged) {
-    spdlog::info("staged {} rows in {} tables; pass --commit {} before the lease ends", summary->row_count,
-                 summary->table_count, summary->import);
-    fmt::print("{}\n", summary->import);
-  } else {
-    fmt::print("imported {} rows in {} tables {} position {}\n", summary->row_count, summary->table_count,
-               summary->commit.is_repeated ? "at or before" : "at", summary->commit.position);
+  if (arguments.committed_imports.empty()) {
+    return transfer::import_files(database, options,
+                                  options.is_staged ? report_staged_import : report_committed_import);
   }
-  return {};
+  return transfer::commit_staged_imports(database, arguments.committed_imports, options.existing_tables)
+      .and_then(report_committed_import);
 }
 
 void add_input_options(CLI::App& command, transfer::InputOptions& input) {
@@ -197,8 +216,8 @@ void add_export_command(CLI::App& app, int& exit_code) {
 Status run_restore(DatabaseClient& database, const transfer::RestoreOptions& options) {
   return transfer::restore_tables(database, options).map([](const transfer::RestoreSummary& summary) {
     const transfer::ImportSummary& import = summary.import;
-    fmt::print("restored {} rows in {} tables from position {} {} position {}\n", import.row_count, import.table_count,
-               summary.source_position, import.commit.is_repeated ? "at or before" : "at", import.commit.position);
+    print_commit(fmt::format("restored {} rows in {} tables from position {} {}", import.row_count, import.table_count,
+                             summary.source_position, describe_commit_position(import.commit)));
   });
 }
 

@@ -28,6 +28,7 @@ struct TableSize {
 struct History {
   Root root;
   std::map<uint64_t, uint32_t> shard_counts;  // Has id 0 while the root retains every checkpoint.
+  bool is_outdated = false;                   // Set by confirm_retention().
 
   [[nodiscard]] uint64_t get_first_id() const { return shard_counts.begin()->first; }
 };
@@ -41,7 +42,17 @@ Task<Result<History>> read_history(ObjectStore& store) {
   co_return History{std::move(*root), std::move(*shard_counts)};
 }
 
-Task<Result<Catalog>> read_catalog_at(ObjectStore& store, const History& history, uint64_t id) {
+// Fails if the objects of `checkpoint_id` may have been collected since `history` was read.
+Task<Status> confirm_retention(ObjectStore& store, History& history, uint64_t checkpoint_id) {
+  const Result<Root> root = co_await read_root(store);
+  FSTORE_CO_RETURN_IF_ERROR(root);
+  if (checkpoint_id > root->checkpoint.id - root->checkpoint_terms.size()) co_return Status();
+  history.is_outdated = true;
+  co_return make_error(ErrorCode::kUnavailable, "checkpoint {} was collected while it was read; raise --retention",
+                       checkpoint_id);
+}
+
+Task<Result<Catalog>> read_catalog_at(ObjectStore& store, History& history, uint64_t id) {
   Root root = history.root;
   if (id < history.get_first_id() || id > root.checkpoint.id) {
     co_return make_error(ErrorCode::kInvalidArgument, "checkpoint {} is not available; checkpoints {} to {} are", id,
@@ -50,7 +61,14 @@ Task<Result<Catalog>> read_catalog_at(ObjectStore& store, const History& history
   root.checkpoint_terms.resize(root.checkpoint_terms.size() - (root.checkpoint.id - id));
   root.checkpoint.id = id;
   std::tie(root.catalog_checkpoint_id, root.catalog_shard_count) = *std::prev(history.shard_counts.upper_bound(id));
-  co_return co_await read_catalog(store, root);
+  Result<Catalog> catalog = co_await retry_while_corrupt([&] { return read_catalog(store, root); });
+  // An older catalog's shards were counted in a listing, which may have lacked collected ones.
+  if (has_error_code(catalog, ErrorCode::kNotFound) ||
+      root.catalog_checkpoint_id != history.root.catalog_checkpoint_id) {
+    FSTORE_CO_RETURN_IF_ERROR(
+        co_await confirm_retention(store, history, std::max<uint64_t>(root.catalog_checkpoint_id, 1)));
+  }
+  co_return catalog;
 }
 
 void add_findings(const Findings& findings, json::object& report) {
@@ -104,6 +122,96 @@ json::object describe_change(const CatalogEntry* before, const CatalogEntry* aft
           {"byte_change", static_cast<int64_t>(new_size.byte_count - old_size.byte_count)}};
 }
 
+Task<Result<json::object>> describe_checkpoints(ObjectStore& store, History& history) {
+  const Root& root = history.root;
+  const uint64_t collected_id = root.checkpoint.id - root.checkpoint_terms.size();
+  const Result<std::vector<Manifest>> manifests =
+      co_await retry_while_corrupt([&] { return read_manifests(store, root, collected_id); });
+  if (has_error_code(manifests, ErrorCode::kNotFound)) {
+    FSTORE_CO_RETURN_IF_ERROR(co_await confirm_retention(store, history, collected_id + 1));
+  }
+  FSTORE_CO_RETURN_IF_ERROR(manifests);
+  json::array rows;
+  for (const Manifest& manifest : *manifests) {
+    const Checkpoint& checkpoint = manifest.checkpoint;
+    rows.push_back(json::object{{"id", checkpoint.id},
+                                {"term", root.get_checkpoint_name(checkpoint.id).term},
+                                {"position", checkpoint.point.position},
+                                {"schema_epoch", checkpoint.point.schema_epoch},
+                                {"changed_table_count", manifest.tables.size()},
+                                {"dropped_table_count", manifest.dropped_tables.size()},
+                                {"changed_pack_count", manifest.packs.size()},
+                                {"is_available", checkpoint.id >= history.get_first_id()}});
+  }
+  json::object report;
+  report["checkpoints"] = std::move(rows);
+  co_return report;
+}
+
+Task<Result<json::object>> describe_tables(ObjectStore& store, History& history, std::optional<uint64_t> checkpoint_id,
+                                           std::string prefix) {
+  const Result<Catalog> catalog =
+      co_await read_catalog_at(store, history, checkpoint_id.value_or(history.root.checkpoint.id));
+  FSTORE_CO_RETURN_IF_ERROR(catalog);
+  std::vector<const CatalogEntry*> tables;
+  for (const auto& [id, table] : catalog->tables) {
+    if (table.name.starts_with(prefix)) tables.push_back(&table);
+  }
+  std::ranges::sort(tables, {}, &CatalogEntry::name);
+  json::array rows;
+  for (const CatalogEntry* table : tables) {
+    const TableSize size(table->descriptor);
+    rows.push_back(json::object{{"name", escape_unprintable(table->name)},
+                                {"id", table->id},
+                                {"stored_row_count", size.row_count},
+                                {"bytes", size.byte_count},
+                                {"run_count", table->descriptor.runs.size()}});
+  }
+  json::object report{{"checkpoint_id", catalog->checkpoint.id},
+                      {"checkpoint_position", catalog->checkpoint.point.position}};
+  report["tables"] = std::move(rows);
+  co_return report;
+}
+
+Task<Result<json::object>> describe_difference(ObjectStore& store, History& history, uint64_t from_id, uint64_t to_id,
+                                               std::string prefix) {
+  const Result<Catalog> from = co_await read_catalog_at(store, history, from_id);
+  FSTORE_CO_RETURN_IF_ERROR(from);
+  const Result<Catalog> to = co_await read_catalog_at(store, history, to_id);
+  FSTORE_CO_RETURN_IF_ERROR(to);
+
+  // The earlier and the later entry of each table, by its last name and its id.
+  std::map<std::pair<std::string_view, TableId>, std::pair<const CatalogEntry*, const CatalogEntry*>> changes;
+  for (const auto& [id, table] : from->tables) {
+    if (!to->tables.contains(id) && table.name.starts_with(prefix)) changes[{table.name, id}] = {&table, nullptr};
+  }
+  for (const auto& [id, table] : to->tables) {
+    const auto entry = from->tables.find(id);
+    const CatalogEntry* before = entry != from->tables.end() ? &entry->second : nullptr;
+    if (before != nullptr && before->name == table.name && before->descriptor == table.descriptor) continue;
+    if (table.name.starts_with(prefix) || (before != nullptr && before->name.starts_with(prefix))) {
+      changes[{table.name, id}] = {before, &table};
+    }
+  }
+  json::array rows;
+  for (const auto& [name, entries] : changes) rows.push_back(describe_change(entries.first, entries.second));
+  json::object report{{"from_position", from->checkpoint.point.position},
+                      {"to_position", to->checkpoint.point.position}};
+  report["changes"] = std::move(rows);
+  co_return report;
+}
+
+// Starts again from a newer root if the garbage collector overtakes `describe`.
+Task<Result<json::object>> describe_history(ObjectStore& store,
+                                            absl::FunctionRef<Task<Result<json::object>>(History&)> describe) {
+  for (int restart_count = 0;; ++restart_count) {
+    Result<History> history = co_await read_history(store);
+    FSTORE_CO_RETURN_IF_ERROR(history);
+    Result<json::object> report = co_await describe(*history);
+    if (!history->is_outdated || restart_count == kMaxRestartCount) co_return report;
+  }
+}
+
 }  // namespace
 
 Task<Result<json::object>> report_summary(ObjectStore& store) {
@@ -150,83 +258,18 @@ Task<Result<json::object>> report_summary(ObjectStore& store) {
 }
 
 Task<Result<json::object>> report_checkpoints(ObjectStore& store) {
-  const Result<History> history = co_await read_history(store);
-  FSTORE_CO_RETURN_IF_ERROR(history);
-  const Root& root = history->root;
-  const Result<std::vector<Manifest>> manifests =
-      co_await read_manifests(store, root, root.checkpoint.id - root.checkpoint_terms.size());
-  FSTORE_CO_RETURN_IF_ERROR(manifests);
-  json::array rows;
-  for (const Manifest& manifest : *manifests) {
-    const Checkpoint& checkpoint = manifest.checkpoint;
-    rows.push_back(json::object{{"id", checkpoint.id},
-                                {"term", root.get_checkpoint_name(checkpoint.id).term},
-                                {"position", checkpoint.point.position},
-                                {"schema_epoch", checkpoint.point.schema_epoch},
-                                {"changed_table_count", manifest.tables.size()},
-                                {"dropped_table_count", manifest.dropped_tables.size()},
-                                {"changed_pack_count", manifest.packs.size()},
-                                {"is_available", checkpoint.id >= history->get_first_id()}});
-  }
-  json::object report;
-  report["checkpoints"] = std::move(rows);
-  co_return report;
+  co_return co_await describe_history(store, [&](History& history) { return describe_checkpoints(store, history); });
 }
 
 Task<Result<json::object>> report_tables(ObjectStore& store, std::optional<uint64_t> checkpoint_id,
                                          std::string prefix) {
-  const Result<History> history = co_await read_history(store);
-  FSTORE_CO_RETURN_IF_ERROR(history);
-  const Result<Catalog> catalog =
-      co_await read_catalog_at(store, *history, checkpoint_id.value_or(history->root.checkpoint.id));
-  FSTORE_CO_RETURN_IF_ERROR(catalog);
-  std::vector<const CatalogEntry*> tables;
-  for (const auto& [id, table] : catalog->tables) {
-    if (table.name.starts_with(prefix)) tables.push_back(&table);
-  }
-  std::ranges::sort(tables, {}, &CatalogEntry::name);
-  json::array rows;
-  for (const CatalogEntry* table : tables) {
-    const TableSize size(table->descriptor);
-    rows.push_back(json::object{{"name", escape_unprintable(table->name)},
-                                {"id", table->id},
-                                {"stored_row_count", size.row_count},
-                                {"bytes", size.byte_count},
-                                {"run_count", table->descriptor.runs.size()}});
-  }
-  json::object report{{"checkpoint_id", catalog->checkpoint.id},
-                      {"checkpoint_position", catalog->checkpoint.point.position}};
-  report["tables"] = std::move(rows);
-  co_return report;
+  co_return co_await describe_history(
+      store, [&](History& history) { return describe_tables(store, history, checkpoint_id, prefix); });
 }
 
 Task<Result<json::object>> report_difference(ObjectStore& store, uint64_t from_id, uint64_t to_id, std::string prefix) {
-  const Result<History> history = co_await read_history(store);
-  FSTORE_CO_RETURN_IF_ERROR(history);
-  const Result<Catalog> from = co_await read_catalog_at(store, *history, from_id);
-  FSTORE_CO_RETURN_IF_ERROR(from);
-  const Result<Catalog> to = co_await read_catalog_at(store, *history, to_id);
-  FSTORE_CO_RETURN_IF_ERROR(to);
-
-  // The earlier and the later entry of each table, by its last name and its id.
-  std::map<std::pair<std::string_view, TableId>, std::pair<const CatalogEntry*, const CatalogEntry*>> changes;
-  for (const auto& [id, table] : from->tables) {
-    if (!to->tables.contains(id) && table.name.starts_with(prefix)) changes[{table.name, id}] = {&table, nullptr};
-  }
-  for (const auto& [id, table] : to->tables) {
-    const auto entry = from->tables.find(id);
-    const CatalogEntry* before = entry != from->tables.end() ? &entry->second : nullptr;
-    if (before != nullptr && before->name == table.name && before->descriptor == table.descriptor) continue;
-    if (table.name.starts_with(prefix) || (before != nullptr && before->name.starts_with(prefix))) {
-      changes[{table.name, id}] = {before, &table};
-    }
-  }
-  json::array rows;
-  for (const auto& [name, entries] : changes) rows.push_back(describe_change(entries.first, entries.second));
-  json::object report{{"from_position", from->checkpoint.point.position},
-                      {"to_position", to->checkpoint.point.position}};
-  report["changes"] = std::move(rows);
-  co_return report;
+  co_return co_await describe_history(
+      store, [&](History& history) { return describe_difference(store, history, from_id, to_id, prefix); });
 }
 
 Task<Result<json::object>> report_verification(ObjectStore& store, VerifyOptions options) {

@@ -13,6 +13,8 @@
 namespace fstore::inspect {
 
 inline constexpr int kMaxCorruptReadCount = 6;
+// Of a read that the garbage collector overtakes.
+inline constexpr int kMaxRestartCount = 10;
 
 using ObjectSizes = std::map<std::string, uint64_t>;  // By key.
 using Checker = absl::AnyInvocable<Status(const SharedBytes&)>;
@@ -46,6 +48,17 @@ Task<Outcome> retry_while_unavailable(Duration timeout, Function attempt) {
     Outcome result = co_await attempt();
     if (!has_error_code(result, ErrorCode::kUnavailable) || get_current_time() >= deadline) co_return result;
     warn_about_retry(result.error(), warning_time);
+  }
+}
+
+// Repeats `attempt` a few times while it fails with kCorrupt, since the damage may be in transit.
+template <typename Function, typename Outcome = AwaitedValue<std::invoke_result_t<Function>>::Type>
+Task<Outcome> retry_while_corrupt(Function attempt) {
+  Backoff backoff;
+  for (int attempt_count = 1;; ++attempt_count) {
+    Outcome result = co_await attempt();
+    if (!has_error_code(result, ErrorCode::kCorrupt) || attempt_count == kMaxCorruptReadCount) co_return result;
+    co_await backoff.sleep();
   }
 }
 

@@ -6,7 +6,6 @@
 namespace fstore::inspect {
 namespace {
 
-constexpr int kMaxRestartCount = 10;
 constexpr size_t kConcurrency = 32;
 
 bool is_retained(const Root& root, CheckpointName name) {
@@ -69,7 +68,7 @@ Task<Status> check_retained_objects(ObjectStore& store, const Root& root, Findin
 
 Task<Result<std::optional<StoredDatabase>>> read_database_at(ObjectStore& store, Root root, MetadataScope scope,
                                                              Findings& findings) {
-  Result<Catalog> catalog = co_await read_catalog(store, root);
+  Result<Catalog> catalog = co_await retry_while_corrupt([&] { return read_catalog(store, root); });
   if (!catalog && !is_damage(catalog.error())) co_return tl::unexpected(catalog.error());
   if (scope == MetadataScope::kRetained || !catalog) {
     FSTORE_CO_RETURN_IF_ERROR(co_await check_retained_objects(store, root, findings));
@@ -91,8 +90,8 @@ void StoredDatabase::include_attachments() {
 }
 
 Task<Result<Root>> read_root(ObjectStore& store) {
-  Result<Root> root =
-      co_await read_object<Root>(store, {std::string(kRootKey), {}, Priority::kControl}, nullptr, kMaxCorruptReadCount);
+  Result<Root> root = co_await retry_while_corrupt(
+      [&] { return read_object<Root>(store, {std::string(kRootKey), {}, Priority::kControl}); });
   if (!has_error_code(root, ErrorCode::kNotFound)) co_return root;
   const Result<ObjectListing> listing = co_await store.list_objects("", std::nullopt);
   const auto is_ours = [](const ObjectSummary& object) {

@@ -1,11 +1,14 @@
 #include "admin/transfer/export_output.h"
 
+#include <poll.h>
+
 #include <cerrno>
 #include <climits>
 #include <filesystem>
 #include <random>
 
 #include "admin/transfer/file.h"
+#include "admin/transfer/record.h"
 
 namespace fstore::transfer {
 namespace {
@@ -67,43 +70,98 @@ class FileOutput final : public ExportOutput {
   off_t size_ = 0;
 };
 
+// A regular file that the caller opened. A full disk, a kill or a power failure can truncate it at any offset, so its
+// first bytes are written last.
+class RedirectedOutput final : public ExportOutput {
+ public:
+  explicit RedirectedOutput(File file) : file_(std::move(file)) {}
+
+  Status write_records(std::string_view records) override {
+    if (first_bytes_.empty() && !records.empty()) {
+      first_bytes_ = records.substr(0, kIncompleteExportMarker.size());
+      records.remove_prefix(first_bytes_.size());
+      FSTORE_RETURN_IF_ERROR(file_.write_bytes(kIncompleteExportMarker.substr(0, first_bytes_.size())));
+      const off_t offset = lseek(file_.get_descriptor(), 0, SEEK_CUR);
+      if (offset < 0) return file_.make_errno_error("seek in");
+      start_offset_ = static_cast<uint64_t>(offset) - first_bytes_.size();
+    }
+    return file_.write_bytes(records);
+  }
+
+  Status finish_output() override {
+    FSTORE_RETURN_IF_ERROR(file_.sync_data());
+    // With O_APPEND, Linux ignores the offset of pwrite().
+    const int flags = fcntl(file_.get_descriptor(), F_GETFL);
+    if (fcntl(file_.get_descriptor(), F_SETFL, flags & ~O_APPEND) != 0) return file_.make_errno_error("seek in");
+    const Status status = file_.write_at(start_offset_, first_bytes_);
+    fcntl(file_.get_descriptor(), F_SETFL, flags);
+    return status.and_then([&] { return file_.sync_data(); });
+  }
+
+ private:
+  File file_;
+  std::string first_bytes_;
+  uint64_t start_offset_ = 0;
+};
+
 // Each write is short enough to be atomic in a pipe, and stops inside a record.
 class StreamOutput final : public ExportOutput {
  public:
-  explicit StreamOutput(File file) : file_(std::move(file)) {}
+  StreamOutput(File file, const std::atomic<bool>& is_interrupted)
+      : file_(std::move(file)), is_interrupted_(is_interrupted) {}
 
   Status write_records(std::string_view records) override {
     std::string_view rest = pending_.append(records);
     while (rest.size() > PIPE_BUF) {
       const size_t line_end = rest.rfind('\n', PIPE_BUF - 2);
       const size_t length = line_end != std::string_view::npos ? line_end + 2 : PIPE_BUF - kMaxEncodingBytes;
-      FSTORE_RETURN_IF_ERROR(file_.write_bytes(rest.substr(0, length)));
+      FSTORE_RETURN_IF_ERROR(write_block(rest.substr(0, length)));
       rest.remove_prefix(length);
     }
     pending_.erase(0, pending_.size() - rest.size());
     return {};
   }
 
-  Status finish_output() override { return file_.write_bytes(pending_); }
+  Status finish_output() override { return write_block(pending_); }
 
  private:
   // A CSV record that stops before its last field is incomplete.
   static constexpr size_t kMaxEncodingBytes = 128;
 
+  Status write_block(std::string_view bytes) {
+    return file_.wait_for_events(POLLOUT, is_interrupted_).and_then([&] { return file_.write_bytes(bytes); });
+  }
+
   File file_;
+  const std::atomic<bool>& is_interrupted_;
   std::string pending_;
 };
 
+// A blocking open() of a FIFO without a reader would not notice `is_interrupted`.
+Result<File> open_stream(const std::string& path, const std::atomic<bool>& is_interrupted) {
+  for (; !is_interrupted; poll(nullptr, 0, kInterruptPollMs)) {
+    std::error_code error;
+    if (!fs::is_fifo(path, error)) return File::open_file(path, O_WRONLY);
+    FileDescriptor descriptor(open(path.c_str(), O_WRONLY | O_NONBLOCK | O_CLOEXEC));
+    if (descriptor.is_open() && fcntl(descriptor.get(), F_SETFL, 0) == 0) return File(std::move(descriptor), path);
+    if (errno != ENXIO) return File({}, path).make_errno_error("open");
+  }
+  return make_error(ErrorCode::kUnavailable, "interrupted");
+}
+
 }  // namespace
 
-Result<std::unique_ptr<ExportOutput>> ExportOutput::open_output(const std::string& path) {
+Result<std::unique_ptr<ExportOutput>> ExportOutput::open_output(const std::string& path,
+                                                                const std::atomic<bool>& is_interrupted) {
   if (path.empty() || path == "-") {
-    return std::make_unique<StreamOutput>(File(FileDescriptor(dup(STDOUT_FILENO)), "standard output"));
+    File file(FileDescriptor(dup(STDOUT_FILENO)), "standard output");
+    if (file.is_regular()) return std::make_unique<RedirectedOutput>(std::move(file));
+    return std::make_unique<StreamOutput>(std::move(file), is_interrupted);
   }
   std::error_code error;
   if (const fs::file_status status = fs::status(path, error); fs::exists(status) && !fs::is_regular_file(status)) {
-    return File::open_file(path, O_WRONLY).map([](File file) -> std::unique_ptr<ExportOutput> {
-      return std::make_unique<StreamOutput>(std::move(file));
+    return open_stream(path, is_interrupted).map([&](File file) -> std::unique_ptr<ExportOutput> {
+      return std::make_unique<StreamOutput>(std::move(file), is_interrupted);
     });
   }
   const fs::path target = fs::weakly_canonical(fs::absolute(path), error);

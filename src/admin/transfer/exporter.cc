@@ -82,7 +82,8 @@ class SliceExporter {
 }  // namespace
 
 Result<ExportSummary> export_tables(DatabaseClient& database, const ExportOptions& options) {
-  const Result<std::unique_ptr<ExportOutput>> output = ExportOutput::open_output(options.output_path);
+  const Result<std::unique_ptr<ExportOutput>> output =
+      ExportOutput::open_output(options.output_path, database.get_interrupt_flag());
   FSTORE_RETURN_IF_ERROR(output);
   const Result<std::unique_ptr<TableSource>> opened = TableSource::open(database, options.source);
   FSTORE_RETURN_IF_ERROR(opened);

@@ -1,5 +1,6 @@
 #include "admin/transfer/file.h"
 
+#include <poll.h>
 #include <sys/stat.h>
 
 #include <cerrno>
@@ -24,6 +25,19 @@ Result<File> File::create_temporary(const std::string& directory) {
 uint64_t File::get_size() const {
   struct stat status{};
   return fstat(get_descriptor(), &status) == 0 && S_ISREG(status.st_mode) ? static_cast<uint64_t>(status.st_size) : 0;
+}
+
+bool File::is_regular() const {
+  struct stat status{};
+  return fstat(get_descriptor(), &status) == 0 && S_ISREG(status.st_mode);
+}
+
+Status File::wait_for_events(int16_t events, const std::atomic<bool>& is_interrupted) const {
+  for (pollfd request{get_descriptor(), events, 0}; !is_interrupted;) {
+    // poll() ignores an invalid descriptor, which the caller's next operation reports.
+    if (request.fd < 0 || poll(&request, 1, kInterruptPollMs) > 0) return {};
+  }
+  return make_error(ErrorCode::kUnavailable, "interrupted");
 }
 
 Result<size_t> File::read_some(std::span<char> buffer) const {

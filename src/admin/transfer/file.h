@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 
+#include <atomic>
 #include <span>
 #include <string>
 
@@ -9,6 +10,8 @@
 #include "runtime/base/result.h"
 
 namespace fstore::transfer {
+
+inline constexpr int kInterruptPollMs = 100;
 
 // Blocking I/O whose errors name the file.
 class File {
@@ -22,9 +25,12 @@ class File {
 
   [[nodiscard]] int get_descriptor() const { return descriptor_.get(); }
   [[nodiscard]] const std::string& get_name() const { return name_; }
+  [[nodiscard]] bool is_regular() const;
   // 0 unless it is a regular file.
   [[nodiscard]] uint64_t get_size() const;
 
+  // Waits for the poll() `events`. Fails once `is_interrupted` is set, which a blocked read or write would not notice.
+  [[nodiscard]] Status wait_for_events(int16_t events, const std::atomic<bool>& is_interrupted) const;
   // Returns the byte count, which is 0 only at the end of the file.
   [[nodiscard]] Result<size_t> read_some(std::span<char> buffer) const;
   [[nodiscard]] Status write_bytes(std::string_view bytes) const;

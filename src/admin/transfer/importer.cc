@@ -5,6 +5,7 @@
 #include <random>
 
 #include "admin/bulk_load/lease_keeper.h"
+#include "admin/transfer/input_attributes.h"
 #include "admin/transfer/table_uploader.h"
 #include "admin/transfer/text.h"
 #include "runtime/client/resp.h"
@@ -52,10 +53,19 @@ class Importer {
   Importer(DatabaseClient& database, const ImportOptions& options, ImportState& state)
       : database_(database), options_(options), state_(state) {}
 
-  Result<ImportSummary> import_files() {
+  Status import_files(SummaryReporter report_summary) {
     Result<ImportSummary> summary =
         resume_or_begin_import().and_then([&] { return write_tables(); }).and_then([&] { return publish_tables(); });
-    if (summary) {
+    if (const std::optional<std::string_view> stream = find_unconfirmed_stream(); summary && stream) {
+      return make_error(
+          ErrorCode::kPreconditionFailed,
+          "--replace does not commit {}, which is not a regular file and also ends if its producer fails. "
+          "Its {} rows are staged; if they are complete, pass --commit {} --replace. In a script, use --stage and then "
+          "--commit",
+          *stream, summary->row_count, summary->import);
+    }
+    Status status = summary.and_then(report_summary);
+    if (status) {
       release_state(*summary);
     } else if (lease_ && state_.is_resumable()) {
       spdlog::info("to continue import {}, repeat the command; to give up, pass --abort {} and delete {}",
@@ -63,12 +73,29 @@ class Importer {
     } else if (lease_) {
       lease_->release_lease();
     }
-    return summary;
+    return status;
   }
 
  private:
   [[nodiscard]] bool replaces_tables() const {
     return options_.existing_tables == ExistingTables::kReplace && !options_.is_staged;
+  }
+
+  // Only the caller knows whether the producer of a stream succeeded, so it has to commit a replacement itself.
+  [[nodiscard]] std::optional<std::string_view> find_unconfirmed_stream() const {
+    return replaces_tables() && lease_ ? input_attributes_.find_stream() : std::nullopt;
+  }
+
+  [[nodiscard]] tl::unexpected<Error> make_repeated_commit_error(LeaseState state) const {
+    if (state == LeaseState::kCommitted) {
+      return make_error(ErrorCode::kPreconditionFailed,
+                        "import {} is committed; to import again, delete --resume-dir {}", attempt_.import,
+                        options_.resume_directory);
+    }
+    return make_error(ErrorCode::kPreconditionFailed,
+                      "import {} may have been committed before its lease ended; check its tables, and to replace "
+                      "them anyway, delete --resume-dir {}",
+                      attempt_.import, options_.resume_directory);
   }
 
   void release_state(const ImportSummary& summary) {
@@ -94,6 +121,14 @@ class Importer {
         return begin_import();
       }
       if (*token || status->state == LeaseState::kOpen) {
+        if (!*token && earlier->finished_fingerprint != 0 && replaces_tables() &&
+            earlier->store_url == database_.get_store_url()) {
+          return make_error(ErrorCode::kPreconditionFailed,
+                            "import {} may still commit, but the store does not return its token {}; repeat the "
+                            "command, or pass --abort {} and delete --resume-dir {}",
+                            earlier->import, get_token_key(earlier->import), earlier->import,
+                            options_.resume_directory);
+        }
         spdlog::warn("import {} was begun in another copy of this database, so its uploads are repeated",
                      earlier->import);
         return begin_import();
@@ -107,10 +142,7 @@ class Importer {
     attempt_.is_token_stored = true;
     if (status->state == LeaseState::kCommitted) return {};
     if (status->state == LeaseState::kClosed && attempt_.finished_fingerprint != 0 && replaces_tables()) {
-      return make_error(ErrorCode::kPreconditionFailed,
-                        "import {} may have been committed before its lease ended; check its tables, and to replace "
-                        "them anyway, delete --resume-dir {}",
-                        attempt_.import, options_.resume_directory);
+      return make_repeated_commit_error(status->state);
     }
     if (status->state == LeaseState::kClosed || ++attempt_.index == kMaxAttemptCount) {
       spdlog::warn("import {} has ended, so its uploads are repeated", attempt_.import);
@@ -140,8 +172,17 @@ class Importer {
     return state_.save_attempt(attempt_);
   }
 
+  // The commit of an earlier process may be in flight, so only a successful abort proves that it never takes effect.
+  Status abort_finished_import() {
+    Result<LeaseStatus> status = LeaseStatus{LeaseState::kCommitted};
+    if (lease_) status = end_lease(database_, LeaseKind::kImport, attempt_.import);
+    FSTORE_RETURN_IF_ERROR(status);
+    lease_.reset();
+    if (status->state == LeaseState::kOpen || (status->state == LeaseState::kClosed && !replaces_tables())) return {};
+    return make_repeated_commit_error(status->state);
+  }
+
   Status begin_import() {
-    if (lease_) lease_->release_lease();
     const Result<LeaseGrant> grant = begin_lease(database_, LeaseKind::kImport, options_.lease_duration);
     FSTORE_RETURN_IF_ERROR(grant);
     attempt_ = {database_.get_database_id(), grant->id, 0,
@@ -180,12 +221,9 @@ class Importer {
     const uint64_t fingerprint = compute_fingerprint("import", *input);
     if (attempt_.finished_fingerprint == fingerprint) return {};
     // The fingerprint also depends on --threads and --memory-limit, so this may be the input that was committed.
-    if (!lease_ && replaces_tables()) {
-      return make_error(ErrorCode::kPreconditionFailed,
-                        "import {} is committed; to replace the tables again, delete --resume-dir {}", attempt_.import,
-                        options_.resume_directory);
+    if (attempt_.finished_fingerprint != 0) {
+      FSTORE_RETURN_IF_ERROR(abort_finished_import().and_then([&] { return begin_import(); }));
     }
-    if (attempt_.finished_fingerprint != 0) FSTORE_RETURN_IF_ERROR(begin_import());
     // An earlier process may have seen names that the input no longer has.
     if (!table && !state_.find_earlier_attempt()) FSTORE_RETURN_IF_ERROR(check_names(state_.get_table_names()));
     Result<ImportContents> contents = upload_tables(options_, database_, state_, attempt_, *input, check_continuation);
@@ -203,10 +241,12 @@ class Importer {
   Result<ImportSummary> publish_tables() {
     // An interrupt may also have ended the program that writes to stdin, and so cut the input short.
     FSTORE_RETURN_IF_ERROR(database_.check_interrupt());
+    if (lease_) FSTORE_RETURN_IF_ERROR(input_attributes_.check_files_are_unmodified());
     const FinishedImport import{attempt_.import, std::move(attempt_.contents)};
     ImportSummary summary{import.id};
     summary.add_contents(import.contents);
-    if (options_.is_staged) return stage_import(database_, import).map([&] { return summary; });
+    if (options_.is_staged || find_unconfirmed_stream())
+      return stage_import(database_, import).map([&] { return summary; });
     return commit_imports(database_, {&import, 1}, options_.existing_tables).map([&](const ImportCommit& commit) {
       summary.commit = commit;
       return summary;
@@ -216,13 +256,14 @@ class Importer {
   DatabaseClient& database_;
   const ImportOptions& options_;
   ImportState& state_;
+  InputAttributes input_attributes_{options_.input.paths};
   ImportAttempt attempt_;
   std::optional<LeaseKeeper> lease_;  // Absent if an earlier process committed the import.
 };
 
 }  // namespace
 
-Result<ImportSummary> import_files(DatabaseClient& database, const ImportOptions& options) {
+Status import_files(DatabaseClient& database, const ImportOptions& options, SummaryReporter report_summary) {
   const std::optional<std::string>& table = options.input.mapping.table;
   if (table && (table->empty() || table->size() > kMaxTableNameBytes)) {
     return make_error(ErrorCode::kInvalidArgument, "--table must have 1 to {} bytes", kMaxTableNameBytes);
@@ -237,7 +278,7 @@ Result<ImportSummary> import_files(DatabaseClient& database, const ImportOptions
   const auto state = options.resume_directory.empty() ? ImportState::create_temporary(options.temporary_directory)
                                                       : ImportState::open_resumable(options.resume_directory);
   FSTORE_RETURN_IF_ERROR(state);
-  return Importer(database, options, **state).import_files();
+  return Importer(database, options, **state).import_files(report_summary);
 }
 
 }  // namespace fstore::transfer

@@ -5,7 +5,10 @@
 
 namespace fstore::transfer {
 
+using SummaryReporter = absl::FunctionRef<Status(const ImportSummary&)>;
+
 // Sorts the input, writes its tables to the store, and commits or stages all of them or none.
-Result<ImportSummary> import_files(DatabaseClient& database, const ImportOptions& options);
+// A resumable import keeps its journal until `report_summary` has succeeded.
+Status import_files(DatabaseClient& database, const ImportOptions& options, SummaryReporter report_summary);
 
 }  // namespace fstore::transfer

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <filesystem>
 
+#include "admin/transfer/input_attributes.h"
 #include "admin/transfer/text.h"
 #include "runtime/base/bytes.h"
 #include "storage/format/coding.h"
@@ -17,7 +18,6 @@ namespace {
 constexpr size_t kMinChunkBytes = kMiB;
 // A value of 16 MiB in which every byte is a six-byte JSON escape.
 constexpr size_t kMaxRecordBytes = 100 * kMiB;
-constexpr int kInterruptPollMs = 100;
 constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
 
 struct Signature {
@@ -47,6 +47,12 @@ bool is_total_label(std::string_view key) {
   return std::ranges::any_of(kLabels, [&](std::string_view label) { return equals_ignoring_case(key, label); });
 }
 
+// The marker is not UTF-8, so `text` would be refused anyway, but for a misleading reason.
+Status check_export_is_complete(std::string_view text) {
+  if (text.find(kIncompleteExportMarker) == std::string_view::npos) return {};
+  return make_error(ErrorCode::kInvalidArgument, "the input is an export that failed or is still running");
+}
+
 tl::unexpected<Error> make_input_error(const InputOptions& options, Origin origin, const Error& error) {
   return make_error(error.code, "{}: {}", describe_origin(options, origin), error.message);
 }
@@ -61,8 +67,7 @@ std::optional<FileFormat> find_format_by_extension(const std::string& path) {
 }
 
 std::string describe_origin(const InputOptions& options, Origin origin) {
-  const std::string& path = options.paths.at(origin.file_index);
-  return fmt::format("{} line {}", path == "-" ? "standard input" : path, uint64_t{origin.line});
+  return fmt::format("{} line {}", get_input_name(options.paths.at(origin.file_index)), uint64_t{origin.line});
 }
 
 Result<uint64_t> measure_files(const InputOptions& options) {
@@ -82,8 +87,9 @@ Result<uint64_t> measure_files(const InputOptions& options) {
 
 Status InputReader::open_next_file() {
   const std::string& path = options_.paths[next_file_index_];
-  Result<File> file =
-      path == "-" ? File(FileDescriptor(dup(STDIN_FILENO)), "standard input") : File::open_file(path, O_RDONLY);
+  // Without O_NONBLOCK, opening a FIFO that has no writer would not notice an interrupt.
+  Result<File> file = path == "-" ? File(FileDescriptor(dup(STDIN_FILENO)), "standard input")
+                                  : File::open_file(path, O_RDONLY | O_NONBLOCK);
   FSTORE_RETURN_IF_ERROR(file);
   file_ = std::move(*file);
   is_at_file_end_ = false;
@@ -95,9 +101,7 @@ Status InputReader::read_more(std::string& buffer, size_t& length, size_t byte_c
   const size_t end = length + byte_count;
   if (buffer.size() < end) buffer.resize(end);
   while (length < end && !is_at_file_end_) {
-    if (is_interrupted_) return make_error(ErrorCode::kUnavailable, "interrupted");
-    pollfd request{file_.get_descriptor(), POLLIN, 0};
-    if (poll(&request, 1, kInterruptPollMs) == 0) continue;
+    FSTORE_RETURN_IF_ERROR(file_.wait_for_events(POLLIN, is_interrupted_));
     const Result<size_t> count = file_.read_some({&buffer[length], end - length});
     FSTORE_RETURN_IF_ERROR(count);
     length += *count;
@@ -108,6 +112,7 @@ Status InputReader::read_more(std::string& buffer, size_t& length, size_t byte_c
 
 Status InputReader::create_parser(std::string_view& text) {
   const std::string_view file_start = text;
+  FSTORE_RETURN_IF_ERROR(check_export_is_complete(text));
   for (const auto& [bytes, description] : kForeignSignatures) {
     if (text.starts_with(bytes)) return make_error(ErrorCode::kInvalidArgument, "the input is {}", description);
   }
@@ -178,7 +183,7 @@ Status parse_chunk(const InputOptions& options, const InputChunk& chunk,
     }
     return handle_record(record, get_origin());
   };
-  Status status = check_utf8(chunk.text);
+  Status status = check_export_is_complete(chunk.text).and_then([&] { return check_utf8(chunk.text); });
   if (status) {
     status = chunk.parser->parse_records(chunk.text, line, check_and_handle_record);
   } else {

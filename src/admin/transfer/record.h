@@ -27,4 +27,8 @@ inline constexpr std::string_view kBase64Suffix = ":base64";
 // The field has an extra leading apostrophe, which keeps a spreadsheet from evaluating it.
 inline constexpr std::string_view kApostropheSuffix = ":apostrophe";
 
+// Takes the place of the first bytes of an export to a redirected standard output until that is complete. No prefix of
+// it is UTF-8.
+inline constexpr std::string_view kIncompleteExportMarker = "\xFFincomplete export\n";
+
 }  // namespace fstore::transfer

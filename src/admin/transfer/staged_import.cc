@@ -1,5 +1,7 @@
 #include "admin/transfer/staged_import.h"
 
+#include <fmt/format.h>
+
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <set>
 
@@ -61,6 +63,7 @@ Result<ImportSummary> commit_staged_imports(DatabaseClient& database, std::span<
   for (const LeaseId id : std::set(ids.begin(), ids.end())) {
     Result<FinishedImport> import = read_staged_import(database, id);
     FSTORE_RETURN_IF_ERROR(import);
+    if (import->contents.tables.empty()) summary.has_counts = false;
     summary.add_contents(imports.emplace_back(std::move(*import)).contents);
   }
   FSTORE_RETURN_IF_ERROR(check_disjoint_tables(imports));
@@ -71,14 +74,16 @@ Result<ImportSummary> commit_staged_imports(DatabaseClient& database, std::span<
 }
 
 Status abort_imports(DatabaseClient& database, std::span<const LeaseId> ids) {
+  std::vector<LeaseId> committed_ids;
   for (const LeaseId id : ids) {
     const Result<LeaseStatus> status = end_lease(database, LeaseKind::kImport, id);
     FSTORE_RETURN_IF_ERROR(status);
-    if (status->state == LeaseState::kCommitted) {
-      return make_error(ErrorCode::kPreconditionFailed, "import {} is already committed", id);
-    }
+    if (status->state == LeaseState::kCommitted) committed_ids.push_back(id);
   }
-  return {};
+  if (committed_ids.empty()) return {};
+  return make_error(ErrorCode::kPreconditionFailed, "import {} {} already committed{}",
+                    fmt::join(committed_ids, " and import "), committed_ids.size() == 1 ? "is" : "are",
+                    committed_ids.size() < ids.size() ? "; the others are aborted" : "");
 }
 
 }  // namespace fstore::transfer

@@ -11,6 +11,7 @@ struct ImportSummary {
   ImportCommit commit;  // Unset for a staged import.
   uint64_t table_count = 0;
   uint64_t row_count = 0;
+  bool has_counts = true;  // False once the contents of a committed import have been collected.
 
   void add_contents(const ImportContents& contents) {
     table_count += contents.tables.size();
@@ -23,7 +24,7 @@ Status stage_import(DatabaseClient& database, const FinishedImport& import);
 // Commits all or none. No two may have a table in common.
 Result<ImportSummary> commit_staged_imports(DatabaseClient& database, std::span<const LeaseId> ids,
                                             ExistingTables existing_tables);
-// Succeeds unless one of them is committed.
+// Aborts all that are open. Succeeds unless one of them is committed.
 Status abort_imports(DatabaseClient& database, std::span<const LeaseId> ids);
 
 }  // namespace fstore::transfer

@@ -30,6 +30,7 @@ Result<size_t> parse_text(FileFormat format, std::string_view text) {
 TEST(ExportOutputTest, AnUnfinishedStreamNeverParses) {
   constexpr size_t kRecordCount = 60;
   constexpr std::string_view kAlphabet = "\n\",}{a";
+  const std::atomic<bool> is_interrupted = false;
   const TemporaryDirectory directory;
   const std::string path = directory.get_path() / "pipe";
   ASSERT_EQ(mkfifo(path.c_str(), 0600), 0);
@@ -38,7 +39,7 @@ TEST(ExportOutputTest, AnUnfinishedStreamNeverParses) {
     SCOPED_TRACE(seed);
     std::mt19937_64 random(seed);
     const FileFormat format = seed % 2 == 0 ? FileFormat::kCsv : FileFormat::kJsonLines;
-    const std::unique_ptr<ExportOutput> output = ExportOutput::open_output(path).value();
+    const std::unique_ptr<ExportOutput> output = ExportOutput::open_output(path, is_interrupted).value();
     RecordEncoder encoder(format);
     std::string received;
     const auto receive_bytes = [&] {
