@@ -5,13 +5,21 @@ namespace Fstore;
 
 use Redis;
 use RedisException;
+use Throwable;
+use TypeError;
 
 /**
  * The reads and writes of one web request. They never go back behind $position, which the application keeps between
  * the requests of a user. Every method throws RedisException, with the server's error or that of the connection.
+ * DIVERGED means that the database lacks a write which the user has seen. Set $position to 0 to go on without it.
  */
 final class Session
 {
+    private const CHEAP_READ = ['TABLE.LIST', 'LIMIT', 1];
+
+    /** The last $position that the database itself has reported. */
+    private int $verifiedPosition = 0;
+
     public function __construct(private readonly Redis $redis, public int $position = 0)
     {
     }
@@ -19,52 +27,79 @@ final class Session
     /** Returns the result of a read, with false for a missing row. */
     public function executeRead(string|int ...$command): mixed
     {
+        // AFTER, even AFTER 0, saves the request to the store that a connection's first read otherwise takes.
+        $command = [...$command, 'AFTER', $this->position];
         try {
-            // AFTER, even AFTER 0, saves the request to the store that a connection's first read otherwise takes.
-            $reply = $this->executePipeline([...$command, 'AFTER', $this->position]);
+            $reply = $this->executeCommands($command);
         } catch (RedisException $error) {
-            if (!preg_match('/^(BEHIND|DIVERGED) /', $error->getMessage())) {
+            if (!str_starts_with($error->getMessage(), 'BEHIND ')) {
                 throw $error;
             }
-            // The position may be that of another database, or lost in a restore. BARRIER is monotonic without one.
-            $reply = $this->executePipeline([...$command, 'BARRIER']);
+            // A read with BARRIER has every position that this database has ever reported.
+            if ($this->executeCommands([...self::CHEAP_READ, 'BARRIER'])[0] < $this->position) {
+                throw new RedisException("DIVERGED this database lacks the write at position $this->position");
+            }
+            $reply = $this->executeCommands($command);
         }
-        [$this->position, , $result] = $reply;
-        return $result;
+        $this->advancePosition($reply[0]);
+        return $reply[2];
     }
 
-    /** Commits all of the writes or none, and returns their replies. */
+    /** Commits all of the writes or none, and returns their replies. Arguments are strings or numbers. */
     public function executeTransaction(array ...$commands): array
     {
-        // Redis::exec() of phpredis 5 waits for its timeout after an error. And outside a pipeline, phpredis could
-        // reconnect after a raw MULTI, and send the remaining commands without it.
-        $replies = $this->executePipeline(['MULTI'], ...$commands, ...[['EXEC']]);
+        foreach (array_merge(...$commands) as $argument) {
+            if (!is_string($argument) && !is_int($argument) && !is_float($argument)) {
+                throw new TypeError('an argument is ' . get_debug_type($argument) . ', expected a string or a number');
+            }
+        }
+        if ($this->position !== $this->verifiedPosition) {
+            // The write's position would replace one that this database has to refuse with DIVERGED.
+            $this->executeRead(...self::CHEAP_READ);
+        }
+        $replies = $this->executeCommands(['MULTI'], ...$commands, ...[['EXEC']]);
         foreach ($replies as $reply) {
-            $this->position = max($this->position, is_array($reply) ? $reply[0] : $reply);
+            $this->advancePosition(is_array($reply) ? $reply[0] : $reply);
         }
         return $replies;
     }
 
-    /** Returns the last reply. */
-    private function executePipeline(array ...$commands): array
+    private function advancePosition(int $position): void
     {
+        $this->position = $this->verifiedPosition = max($this->position, $position);
+    }
+
+    /**
+     * Sends each command once the previous one has succeeded, all on one connection, and returns the last reply.
+     * In phpredis 5, exec() waits for the read timeout: after multi() if EXEC fails, and after pipeline() once for each
+     * reply that a lost connection owes.
+     */
+    private function executeCommands(array ...$commands): array
+    {
+        $maxRetries = $this->redis->getOption(Redis::OPT_MAX_RETRIES);
         $this->redis->clearLastError();
-        $this->redis->pipeline();
-        foreach ($commands as $command) {
-            $this->redis->rawCommand(...$command);
-        }
         try {
-            // phpredis throws some errors, and returns false for others.
-            $reply = $this->redis->exec()[count($commands) - 1] ?? false;
+            foreach ($commands as $command) {
+                // phpredis throws some errors, and returns false for others.
+                $reply = $this->redis->rawCommand(...$command);
+                if ($reply === false) {
+                    break;
+                }
+                // After a reconnection, phpredis would send the remaining commands without MULTI.
+                $this->redis->setOption(Redis::OPT_MAX_RETRIES, 0);
+            }
             return is_array($reply) ? $reply : throw new RedisException($this->redis->getLastError() ?? 'no reply');
-        } catch (RedisException $error) {
+        } catch (Throwable $error) {
             if (preg_match('/^\w+ position=(\d+)/', $error->getMessage(), $match)) {
-                $this->position = max($this->position, (int) $match[1]);
+                $this->advancePosition((int) $match[1]);
             } else {
-                // After a timeout phpredis keeps the socket, and would return the late reply for the next command.
+                // This discards an open transaction. After a timeout phpredis keeps the socket, and would return the
+                // late reply for the next command.
                 $this->redis->close();
             }
             throw $error;
+        } finally {
+            $this->redis->setOption(Redis::OPT_MAX_RETRIES, $maxRetries);
         }
     }
 }

@@ -18,9 +18,20 @@ function buyKettle(Fstore\Session $session): string
     }
 }
 
+/** Each position has its own cookie, so that the late response of a concurrent request cannot replace a higher one. */
+function storePosition(int $position, array $previousCookies): void
+{
+    $options = ['path' => '/', 'httponly' => true, 'samesite' => 'Lax'];
+    setcookie("position-$position", (string) $position, $options);
+    foreach (array_diff(array_keys($previousCookies), ["position-$position"]) as $name) {
+        setcookie($name, '', $options);
+    }
+}
+
+$cookies = array_filter($_COOKIE, fn ($name) => preg_match('/^position(-\d+)?\z/', "$name"), ARRAY_FILTER_USE_KEY);
 $address = parse_url('tcp://' . (getenv('SHOP_DATABASE') ?: '127.0.0.1:7399'));
 $redis = new Redis();
-$session = new Fstore\Session($redis, max(0, (int) ($_COOKIE['position'] ?? 0)));
+$session = new Fstore\Session($redis, max([0, ...array_map('intval', $cookies)]));
 $text = '';
 try {
     $redis->connect($address['host'], $address['port'], 1.0);
@@ -30,11 +41,17 @@ try {
     }
     $text .= sprintf("%d in stock\n", $session->executeRead('ROW.GET', 'kiosk:stock', 'kettle'));
 } catch (RedisException $error) {
-    // After INDETERMINATE or a lost connection, the purchase may have committed. So it is not repeated.
     error_log($error->getMessage());
-    http_response_code(503);
-    $text .= "the database is unavailable\n";
+    if (str_starts_with($error->getMessage(), 'DIVERGED ')) {
+        $session->position = 0;
+        http_response_code(409);
+        $text .= "the shop was restored from a backup that lacks recent changes\n";
+    } else {
+        // After INDETERMINATE or a lost connection, the purchase may have committed. So it is not repeated.
+        http_response_code(503);
+        $text .= "the database is unavailable\n";
+    }
 }
-setcookie('position', (string) $session->position, ['path' => '/', 'httponly' => true, 'samesite' => 'Lax']);
+storePosition($session->position, $cookies);
 header('Content-Type: text/plain');
 echo $text;

@@ -1,6 +1,8 @@
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from http.client import HTTPConnection
+from http.cookies import SimpleCookie
 from pathlib import Path
 
 import pytest
@@ -15,6 +17,7 @@ from harness.transfer import run_successfully
 from harness.waiting import TIMEOUT_S, wait_until
 
 DIRECTORY = Path(__file__).parent
+DIVERGENCE_NOTICE = "the shop was restored from a backup that lacks recent changes"
 
 
 @pytest.fixture(autouse=True)
@@ -23,15 +26,46 @@ def _require_php():
 
 
 class Browser:
-    def __init__(self, cookie=""):
-        self.cookie = cookie
+    def __init__(self, **cookies):
+        self.cookies = cookies
+
+    def fetch_response(self, method, port):
+        with closing(HTTPConnection(LOOPBACK, port, TIMEOUT_S)) as connection:
+            cookies = "; ".join(f"{name}={value}" for name, value in self.cookies.items())
+            connection.request(method, "/", headers={"Cookie": cookies})
+            response = connection.getresponse()
+            return response.headers.get_all("Set-Cookie"), response.read().decode().splitlines()
+
+    def store_cookies(self, headers):
+        for header in headers:
+            [(name, cookie)] = SimpleCookie(header).items()
+            self.cookies[name] = cookie.value
+            if cookie["max-age"] == "0":
+                del self.cookies[name]
 
     def send_request(self, method, port):
-        with closing(HTTPConnection(LOOPBACK, port, TIMEOUT_S)) as connection:
-            connection.request(method, "/", headers={"Cookie": self.cookie})
-            response = connection.getresponse()
-            self.cookie = response.headers["Set-Cookie"].partition(";")[0]
-            return response.read().decode().splitlines()
+        cookie_headers, lines = self.fetch_response(method, port)
+        self.store_cookies(cookie_headers)
+        return lines
+
+
+def run_with_session(node, program):
+    prologue = f"""
+        require '{DIRECTORY.parents[1]}/examples/php/Session.php';
+        $redis = new Redis();
+        $redis->connect('{LOOPBACK}', {node.port});
+        $redis->setOption(Redis::OPT_READ_TIMEOUT, 60);
+        $session = new Fstore\\Session($redis);
+        function tryTransaction($session, ...$commands) {{
+            try {{
+                $session->executeTransaction(...$commands);
+                echo "committed\\n";
+            }} catch (Throwable $error) {{
+                echo "failed\\n";
+            }}
+        }}
+    """
+    return run_program("php", "-r", prologue + program).stdout.split()
 
 
 def start_server(cluster, port, arguments, environment):
@@ -71,19 +105,71 @@ def test_example_needs_no_store_request_and_never_goes_backward(cluster):
     assert buyer.send_request("GET", follower_shop) == ["0 in stock"]
     assert writer.read_latest("ROW.COUNT", "kiosk:orders") == 1
 
-    visitor = Browser("position=999999999")
-    assert visitor.send_request("GET", start_shop(cluster, start_router(cluster))) == ["0 in stock"]
-    assert visitor.cookie == buyer.cookie
+    visitor, router_shop = Browser(position=999999999), start_shop(cluster, start_router(cluster))
+    assert visitor.send_request("GET", router_shop) == [DIVERGENCE_NOTICE]
+    assert visitor.send_request("GET", router_shop) == ["0 in stock"]
+    assert visitor.cookies == buyer.cookies
 
 
-def test_position_that_a_copy_lacks_is_dropped_by_the_example_and_raised_in_python(cluster):
+def test_late_response_does_not_lower_the_position_of_a_browser(cluster):
     writer = cluster.start_primary().connect()
-    writer.call_transaction(["TABLE.CREATE", "kiosk:stock"], ["ROW.PUT", "kiosk:stock", "kettle", 5])
+    writer.call_transaction(["TABLE.CREATE", "kiosk:stock", "kiosk:orders"], ["ROW.PUT", "kiosk:stock", "kettle", 1])
+    shop, browser = start_shop(cluster, cluster.nodes[0]), Browser()
+    late_cookie_headers, _ = browser.fetch_response("GET", shop)
+    assert browser.send_request("POST", shop) == ["sold", "0 in stock"]
+    browser.store_cookies(late_cookie_headers)
+    position = str(writer.get_info()["applied_position"])
+    assert position in browser.cookies.values()
+    browser.send_request("GET", shop)
+    assert list(browser.cookies.values()) == [position]
+
+
+@pytest.mark.parametrize("error_handler", ["null", "fn ($level, $message) => throw new ErrorException($message)"])
+def test_transaction_with_an_invalid_command_commits_nothing(cluster, error_handler):
+    primary = cluster.start_primary()
+    primary.connect().write("TABLE.CREATE", "table")
+    program = f"""
+        set_error_handler({error_handler});
+        foreach ([['ROW.PUT', 'table', 'key', null], ['ROW.CAS', 'table', 'key', 'EXPECT', false, 'DEL'], [], [1],
+                  ['ROW.PUT', 'table', 'key', 'name' => 'value'], ['ROW.PUT', 'table']] as $command) {{
+            tryTransaction($session, ['ROW.PUT', 'table', 'partial', 1], $command);
+        }}
+        tryTransaction($session, ['ROW.PUT', 'table', 'next', 1]);
+    """
+    assert run_with_session(primary, program) == ["failed"] * 6 + ["committed"]
+    assert primary.connect().read_latest("ROW.SCAN", "table", "KEYSONLY") == [b"next"]
+
+
+@pytest.mark.parametrize("fault", ["disconnection", "pause"])
+def test_transaction_without_a_reply_takes_at_most_one_read_timeout(cluster, fault):
+    primary = cluster.start_primary()
+    primary.connect().write("TABLE.CREATE", "table")
+    router = start_router(cluster)
+    cluster.store.pause()
+    # One timeout for each command would exceed that of run_program().
+    program = """
+        $redis->setOption(Redis::OPT_READ_TIMEOUT, 5);
+        tryTransaction($session, ...array_fill(0, 30, ['ROW.INCRBY', 'table', 'count', 1]));
+    """
+    with ThreadPoolExecutor(1) as executor:
+        output = executor.submit(run_with_session, router, program)
+        primary.wait_for_info(writes_total=2)
+        router.pause() if fault == "pause" else router.connect().call("CLIENT", "KILL", "USER", "default")
+        assert output.result() == ["failed"]
+
+
+def test_position_that_a_copy_lacks_is_reported_by_the_example_and_raised_in_python(cluster):
+    writer = cluster.start_primary().connect()
+    writer.call_transaction(["TABLE.CREATE", "kiosk:stock", "kiosk:orders"], ["ROW.PUT", "kiosk:stock", "kettle", 5])
     copy_url = format_store_url(cluster.store_port) + "-copy"
     run_successfully(cluster, "copy", to=copy_url)
     lost_position = writer.write("ROW.PUT", "kiosk:stock", "kettle", 4)
     restored = cluster.start_primary(store=copy_url)
-    assert Browser(f"position={lost_position}").send_request("GET", start_shop(cluster, restored)) == ["5 in stock"]
+    shop = start_shop(cluster, restored)
+    for method in ["GET", "POST"]:
+        browser = Browser(position=lost_position)
+        assert browser.send_request(method, shop) == [DIVERGENCE_NOTICE]
+        assert browser.send_request("GET", shop) == ["5 in stock"]
     with fstore.Client([restored.address]) as client, pytest.raises(fstore.DivergedError):
         client.create_session(str(lost_position)).get("kiosk:stock", "kettle")
 

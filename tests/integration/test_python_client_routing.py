@@ -1,6 +1,7 @@
 """The Python client's choice of nodes, while they lag, fail and change their roles."""
 
 import itertools
+import ssl
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
@@ -9,6 +10,8 @@ import pytest
 import fstore
 from harness.ports import format_address
 from harness.proxy import Direction
+from harness.router import spawn_router
+from harness.store import format_store_url
 from harness.waiting import TIMEOUT_S, wait_until
 
 
@@ -202,3 +205,73 @@ def test_sessions_keep_their_writes_while_each_primary_is_killed(cluster):
             is_done.set()
         for future in futures:
             future.result()
+
+
+def test_lost_reply_is_indeterminate_while_the_caller_handles_a_certificate_error(cluster):
+    primary = cluster.start_primary()
+    primary.connect().write("TABLE.CREATE", "table")
+
+    def increment_in_handler():
+        try:
+            raise ssl.SSLCertVerificationError("an error of the application")
+        except ssl.SSLError:
+            client.create_session().increment("table", "count")
+
+    with create_client(primary.address) as client, ThreadPoolExecutor(1) as executor:
+        cluster.store.pause()
+        increment = executor.submit(increment_in_handler)
+        primary.wait_for_info(writes_total=2)
+        assert primary.connect().call("CLIENT", "KILL", "USER", "default") > 0
+        assert isinstance(increment.exception(TIMEOUT_S), fstore.IndeterminateError)
+        assert primary.has_info(writes_total=2)
+
+
+def test_connection_to_a_starting_node_of_another_database_is_not_kept(cluster):
+    primary = cluster.start_primary()
+    primary.connect().write("TABLE.CREATE", "table")
+    cluster.start_primary(store=format_store_url(cluster.store_port) + "-other").connect().write(
+        "TABLE.CREATE", "other"
+    )
+    store_proxy = cluster.start_proxy(cluster.store_port)
+    store_proxy.block()
+    other = cluster.spawn_node("follower", store=format_store_url(store_proxy.port) + "-other")
+    other.wait_for_info(state="recovering")
+    with create_client(primary.address, other.address, retry_timeout=3, read_timeout=TIMEOUT_S) as client:
+        session = client.create_session("1")
+        for _ in range(4):
+            assert list(session.iterate_tables()) == [b"table"]
+        store_proxy.heal()
+        other.wait_until_serving()
+        primary.kill()
+        with pytest.raises(fstore.UnavailableError, match="the node serves database"):
+            list(session.iterate_tables())
+
+
+def test_write_moves_on_from_a_router_that_reaches_no_primary(cluster):
+    primary, follower = cluster.start_primary(use_proxies=True), cluster.start_follower()
+    primary.peer_proxy.block()
+    routers = [spawn_router(cluster, [node.address]) for node in (primary, follower)]
+    routers[0].wait_for_info(has_primary=1, state="serving")
+    routers[1].wait_for_info(has_primary=0, state="serving")
+    with create_client(*(router.address for router in routers), retry_timeout=20) as client:
+        assert client.create_session().create_tables("table") > 0
+
+
+def test_write_avoids_a_replaced_primary_that_has_lost_the_store(cluster):
+    old_primary, new_primary = cluster.start_primary(use_proxies=True), cluster.start_follower(promotable=True)
+    old_primary.store_proxy.block()
+    new_primary.wait_until_primary()
+    wait_until(lambda: old_primary.get_info()["staleness_ms"] > 2000, "the old primary is stale")
+    with create_client(new_primary.address, old_primary.address) as client:
+        client.create_session().create_tables("table")
+    assert old_primary.has_info(role="primary", writes_total=0)
+
+
+def test_limit_of_a_tenant_moves_no_read_to_the_primary(cluster, tmp_path):
+    (tmp_path / "tenants").write_text("trial reads=20\n")
+    nodes = [start(tenants_file=tmp_path / "tenants") for start in (cluster.start_primary, cluster.start_follower)]
+    with create_client(*(node.address for node in nodes), wait=30, read_timeout=TIMEOUT_S) as client:
+        session = client.create_session()
+        session.create_tables("trial:orders", "shop:orders")
+        count_reads(nodes, lambda: session.get("shop:orders", "key"), 2)
+        assert count_reads(nodes, lambda: session.get("trial:orders", "key"), 60) == [0, 60]

@@ -14,7 +14,7 @@ class PositionError(Error):
 
     @property
     def position(self) -> int:
-        return int(str(self).split(" ", 2)[1].removeprefix("position="))
+        return int(str(self).partition("position=")[2].partition(" ")[0])
 
 
 class NoTableError(PositionError):
@@ -38,11 +38,11 @@ class UnavailableError(Error):
 
 
 class SnapshotLostError(Error):
-    """The snapshot has expired or ended, or its connection has broken."""
+    """The snapshot has expired, ended or exceeded `max_staleness`, or its connection has broken."""
 
 
 class DivergedError(Error):
-    """The session has seen a write that this copy of the database lacks. Only a new session can read."""
+    """The session has seen a write that this copy of the database lacks. Only a new session can go on."""
 
 
 class AuthenticationError(Error):
@@ -57,8 +57,16 @@ class RequestError(Error):
     """The request is invalid or exceeds a limit."""
 
 
+class NonIntegerRowError(RequestError, PositionError):
+    """The row of an increment is not a decimal integer."""
+
+
 class RefusalError(UnavailableError):
     """One node has refused the request. Another node, or a later attempt, may serve it."""
+
+
+class TenantLimitError(RefusalError):
+    """The request's tenant has reached a limit, which says nothing about the node."""
 
 
 class DisconnectedError(UnavailableError):
@@ -93,9 +101,14 @@ def convert_error(error: Exception, is_sent: bool) -> Error:
     if error_class := ERRORS_BY_CLASS.get(type(error)):
         return error_class(message)
     if isinstance(error, redis.ResponseError):
+        if message.startswith("position="):  # redis-py has removed the code ERR.
+            return NonIntegerRowError(message)
+        if message.startswith("UNAVAILABLE tenant "):
+            return TenantLimitError(message)
         return ERRORS_BY_CODE.get(message.partition(" ")[0], RequestError)(message)
+    # This precedes the test of __context__, which can be any exception that the application is handling.
+    if is_sent and message != "max number of clients reached":
+        return DisconnectedError(message)
     if isinstance(error.__context__, ssl.SSLCertVerificationError):
         return AuthenticationError(message)
-    if not is_sent or message == "max number of clients reached":
-        return RefusalError(message)
-    return DisconnectedError(message)
+    return RefusalError(message)

@@ -16,6 +16,8 @@ CHECK_INTERVAL_S = 1.0
 MAX_CHECK_INTERVAL_S = 30.0
 OVERDUE_READ_S = 0.01
 OVERDUE_WRITE_S = 0.25
+# A primary whose last proof of its term is older than this may have been replaced.
+STALE_PRIMARY_MS = 1500
 FAILED_NODE_RANK = 1 << 20
 # A failure that took time t defers the next check by this multiple of t.
 FAILURE_BACKOFF_FACTOR = 10
@@ -23,7 +25,7 @@ FAILURE_BACKOFF_FACTOR = 10
 # The errors that are specific to one node and independent of the request.
 NODE_ERRORS = (UnavailableError, AuthenticationError)
 
-INFO_COMMAND: Command = ("INFO", "server")
+INFO_COMMAND: Command = ("INFO", "server", "snapshot")
 
 
 def parse_address(address: str) -> tuple[str, int]:
@@ -45,8 +47,12 @@ class DatabaseIdentity:
 
     def verify_node(self, fields: dict[str, str]) -> None:
         """A starting node reports the id 0, and version 0.1.0 reports none without the right 'monitor'."""
-        actual = fields.get("database_id", "")
-        if actual.strip("0") and actual != (expected := self._fields.setdefault("database_id", actual)):
+        actual = fields.get("database_id")
+        if actual is None:
+            return
+        if not actual.strip("0"):
+            raise RefusalError("the node is recovering, and has not found its database yet")
+        if actual != (expected := self._fields.setdefault("database_id", actual)):
             raise RefusalError(f"the node serves database {actual}, not {expected}")
 
 
@@ -187,6 +193,7 @@ class Node:
         self.is_ready = True
         self.is_primary = False
         self.accepts_writes = False
+        self.is_stale = False
         self.primary_address = ""
         self.next_check_time = 0.0
 
@@ -212,6 +219,7 @@ class Node:
         self.is_ready = fields.get("ready") == "1"
         self.is_primary = fields.get("role") == "primary"
         self.accepts_writes = fields.get("role") in ("primary", "router")
+        self.is_stale = int(fields.get("staleness_ms", 0)) > STALE_PRIMARY_MS
         self.primary_address = fields.get("primary_address", "")
         self.primary_id = fields.get("primary_id", "")
         self.next_check_time = time.monotonic() + CHECK_INTERVAL_S

@@ -14,6 +14,7 @@ from fstore.errors import (
     Error,
     IndeterminateError,
     RefusalError,
+    TenantLimitError,
     UnavailableError,
 )
 from fstore.node import NODE_ERRORS, OVERDUE_WRITE_S, Node
@@ -67,6 +68,9 @@ class Router:
                 start_time = time.monotonic()
                 try:
                     result = read(node)
+                except TenantLimitError as error:
+                    retry.record_error(node.address, error)
+                    break
                 except NODE_ERRORS as error:
                     retry.record_error(node.address, error)
                     if isinstance(error, DisconnectedError):
@@ -94,19 +98,24 @@ class Router:
         # A random order spreads the share of a node that gets no reads over all the others.
         yield from sorted(nodes, key=lambda other: other.get_read_rank() + random.random())
 
-    def route_write(self, commands: Sequence[Command]) -> Any:
+    def route_write(self, commands: Sequence[Command], precondition: Command | None = None) -> Any:
+        """`precondition` is a read that must succeed on the primary before `commands` are sent."""
         retry = Retry(self.retry_timeout_s)
         while True:
             if node := self._find_primary(retry):
-                start_time = time.monotonic()
+                start_time, is_sent = time.monotonic(), False
                 try:
+                    if precondition:
+                        node.read_pool.execute([precondition], detects_closure=True)
+                    is_sent = True
                     return node.write_pool.execute(commands, detects_closure=True)
-                except (DisconnectedError, IndeterminateError) as error:
+                except TenantLimitError as error:
+                    retry.record_error(node.address, error)
+                except (*NODE_ERRORS, IndeterminateError) as error:
                     self._primary = None
                     node.record_failure(time.monotonic() - start_time)
-                    raise IndeterminateError(f"the write may have committed; {node.address}: {error}") from error
-                except NODE_ERRORS as error:
-                    self._primary = None
+                    if is_sent and isinstance(error, DisconnectedError | IndeterminateError):
+                        raise IndeterminateError(f"the write may have committed; {node.address}: {error}") from error
                     retry.record_error(node.address, error)
             retry.wait()
 
@@ -121,14 +130,22 @@ class Router:
             and not primary.write_pool.count_overdue_replies(OVERDUE_WRITE_S)
         ):
             return primary
-        candidates = sorted(self._nodes.copy().values(), key=lambda node: (node.is_healthy, node.accepts_writes))
+
+        def get_priority(node: Node) -> tuple[float, ...]:
+            return (1, node is primary, node.accepts_writes) if node.is_healthy else (0, -node.next_check_time)
+
+        candidates = sorted(self._nodes.copy().values(), key=get_priority)
         checked_nodes = set()
+        stale_primary = None
         while candidates:
             node = candidates.pop()
             if node in checked_nodes:
                 continue
             checked_nodes.add(node)
             if not self._check_node(node, retry):
+                continue
+            if node.accepts_writes and node.is_stale:
+                stale_primary = stale_primary or node  # It gets the write unless another node knows a successor.
                 continue
             if node.accepts_writes:
                 self._primary = node
@@ -139,7 +156,8 @@ class Router:
                 if named_node not in self._read_nodes:
                     named_node.expected_primary_id = node.primary_id
                 candidates.append(named_node)
-        return None
+        self._primary = stale_primary
+        return stale_primary
 
     @staticmethod
     def _check_node(node: Node, retry: Retry) -> bool:

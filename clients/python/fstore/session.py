@@ -1,6 +1,6 @@
 """Sessions, and their snapshots and transactions."""
 
-import threading
+import os
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
 from typing import Any
@@ -35,12 +35,13 @@ class Transaction(Writer[None]):
 class Snapshot(Reader):
     """Reads at `position`, on one connection. Not thread-safe."""
 
-    def __init__(self, node: Node, options: Command, retry_timeout_s: float) -> None:
+    def __init__(self, node: Node, begin_options: Command, read_options: Command, retry_timeout_s: float) -> None:
         self._node = node
+        self._read_options = read_options
         self._retry_timeout_s = retry_timeout_s
         connection = node.read_pool.acquire()
         try:
-            self.position: int = connection.execute([("SNAPSHOT.BEGIN", *options)])[0]
+            self.position: int = connection.execute([("SNAPSHOT.BEGIN", *begin_options)])[0]
         except Error:
             node.read_pool.release(connection)
             raise
@@ -51,23 +52,37 @@ class Snapshot(Reader):
             raise ValueError("a snapshot's position is fixed; pass `latest` to open_snapshot() instead")
         retry = Retry(self._retry_timeout_s)
         while self._connection and self._connection.is_open:
+            if self._connection.process_id != os.getpid():
+                raise SnapshotLostError("the snapshot belongs to the parent process")
             try:
-                return self._connection.execute([command])[2]
+                position, _, result = self._connection.execute([command + self._read_options])
+                self._verify_position(position)
+                return result
+            except PositionError as error:
+                self._verify_position(error.position)
+                raise
             except DisconnectedError as error:
                 raise SnapshotLostError(f"{self._node.address}: {error}") from error
             except RefusalError as error:
+                if str(error).startswith("STALE "):
+                    raise SnapshotLostError(f"{self._node.address}: {error}") from error
                 retry.record_error(self._node.address, error)
             retry.wait()
         raise SnapshotLostError("the snapshot has ended")
+
+    def _verify_position(self, position: int) -> None:
+        if position != self.position:
+            raise SnapshotLostError(f"the reply has position {position}, expected {self.position}")
 
     def _close(self) -> None:
         connection, self._connection = self._connection, None
         if connection is None:
             return
-        with suppress(Error):
-            connection.execute([("SNAPSHOT.END",)])
-            self._node.read_pool.release(connection)
-            return
+        if connection.process_id == os.getpid():  # After a fork, the parent still uses the socket.
+            with suppress(Error):
+                connection.execute([("SNAPSHOT.END",)])
+                self._node.read_pool.release(connection)
+                return
         connection.close()
 
 
@@ -76,19 +91,19 @@ class Session(Reader, Writer[int]):
 
     def __init__(self, router: Router, position: int, read_options: Command) -> None:
         self._router = router
-        self._position = position
+        self._positions = {position}
         self._read_options = read_options
-        self._lock = threading.Lock()
+        self._has_unverified_token = position > 0
 
     @property
     def position(self) -> int:
         """The highest position that the session has seen."""
-        return self._position
+        return max(self._positions.copy())
 
     @property
     def token(self) -> str:
         """Continues the session in another process, through Client.create_session(). Safe in a cookie or header."""
-        return str(self._position)
+        return str(self.position)
 
     @contextmanager
     def open_transaction(self) -> Iterator[Transaction]:
@@ -106,8 +121,8 @@ class Session(Reader, Writer[int]):
     @contextmanager
     def open_snapshot(self, *, latest: bool = False) -> Iterator[Snapshot]:
         """Pins one position, at or after the session's, for the block or until the node's --snapshot-timeout."""
-        options = self._get_read_options(latest)
-        snapshot = self._router.route_read(lambda node: Snapshot(node, options, self._router.retry_timeout_s))
+        options, timeout_s = self._get_read_options(latest), self._router.retry_timeout_s
+        snapshot = self._router.route_read(lambda node: Snapshot(node, options, self._read_options, timeout_s))
         try:
             self._advance_position(snapshot.position)
             yield snapshot
@@ -117,8 +132,8 @@ class Session(Reader, Writer[int]):
     def _get_read_options(self, latest: bool) -> Command:
         # Without AFTER, a new connection waits at the first-read barrier, as that of a stock client does.
         options = self._read_options
-        if self._position:
-            options += ("AFTER", self._position)
+        if position := self.position:
+            options += ("AFTER", position)
         if latest:
             options += ("LATEST",)
         return options
@@ -148,13 +163,17 @@ class Session(Reader, Writer[int]):
         return reply[1]
 
     def _send_write(self, commands: Sequence[Command]) -> Any:
+        # The write's position would replace a token that this database has to refuse with DIVERGED.
+        token_check = ("TABLE.LIST", "LIMIT", 1, "AFTER", self.position) if self._has_unverified_token else None
         try:
-            return self._router.route_write(commands)
+            return self._router.route_write(commands, token_check)
         except PositionError as error:
             self._advance_position(error.position)
             raise
 
     def _advance_position(self, position: int) -> None:
-        if position > self._position:
-            with self._lock:
-                self._position = max(self._position, position)
+        """Takes no lock, which a signal handler or a forked child could find held. Each set operation is atomic."""
+        self._has_unverified_token = False
+        self._positions.add(position)
+        for lower_position in sorted(self._positions.copy())[:-1]:
+            self._positions.discard(lower_position)
