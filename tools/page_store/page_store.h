@@ -23,7 +23,7 @@ struct PageStoreOptions {
   // Permits listening beyond loopback without credentials.
   bool allow_anonymous = false;
   size_t thread_count = 4;
-  size_t max_object_size = 512 * kMiB;
+  size_t max_object_size = kGiB;
   size_t total_bytes_per_second = 0;  // Of all connections in both directions; 0 is unlimited.
 };
 

@@ -19,10 +19,11 @@ PackUploader::PackUploader(DatabaseClient& database, PackIdRange& pack_ids, size
     : database_(database), pack_ids_(pack_ids), max_upload_bytes_(max_upload_bytes), next_page_id_(draw_page_id()) {}
 
 PageReference PackUploader::write_page(std::string_view bytes, PageLifetime lifetime) {
+  FSTORE_CHECK(is_valid_page(bytes));
   const StoredPage page = encode_page(bytes, database_.get_table_layout().format, compression_buffer_);
   saved_bytes_ += page.saved_bytes;
   std::optional<PackBuilder>& pack = open_packs_.at(static_cast<size_t>(lifetime));
-  if (pack && pack->get_byte_count() + page.bytes.size() > kPackBytes) start_upload(pack);
+  if (pack && !pack->can_append_page(page, kPackBytes)) start_upload(pack);
   if (!pack) {
     const size_t expected_bytes = lifetime == PageLifetime::kLong ? std::max(kPackBytes, page.bytes.size()) : 0;
     pack.emplace(pack_ids_.next++, expected_bytes + kDirectoryBytes);

@@ -37,6 +37,7 @@ class CheckpointBuilder::TableSink final : public RelocationSink {
   TablePages finish_table() { return std::move(pages_); }
 
   PageReference write_page(std::string_view bytes, PageLifetime lifetime) override {
+    FSTORE_CHECK(is_valid_page(bytes));
     const PagePointer page = CachedPage::create({builder_.next_page_id_++, compute_hash(bytes)}, bytes);
     loader_.pin_page(page);
     // The next checkpoints read short-lived pages again to merge them.

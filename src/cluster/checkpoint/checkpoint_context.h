@@ -7,6 +7,10 @@
 
 namespace fstore {
 
+// The least that a table counts in the byte budgets of merge steps and of relocation, however small its pages are. It
+// covers the table's working memory, and keeps its manifest entry to an eighth of such a budget.
+inline constexpr size_t kMinTableWorkBytes = 4 * kKiB;
+
 struct CheckpointOptions {
   Duration interval = 1s;
   // How long an object stays in the store after the last checkpoint that needs it was replaced.

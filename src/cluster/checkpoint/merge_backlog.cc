@@ -148,7 +148,8 @@ size_t MergeBacklog::choose_step_bytes(const Entry& entry) const {
 Task<> MergeBacklog::load_step(TableId table, Entry& entry, size_t max_bytes) {
   entry.state = State::kLoading;
   entry.step = std::make_unique<Step>(context_.fetcher, entry.progress, max_bytes, options_.layout);
-  set_reserved_bytes(entry, std::min(max_bytes, entry.table.base.byte_count + entry.table.runs.back().byte_count));
+  const size_t table_bytes = entry.table.base.byte_count + entry.table.runs.back().byte_count;
+  set_reserved_bytes(entry, std::max(kMinTableWorkBytes, std::min(max_bytes, table_bytes)));
   for (Backoff backoff; !entry.step->merge.load_inputs(entry.table);) {
     const Status status = co_await reader_.fetch_missing_pages(entry.step->loader);
     if (status) continue;
@@ -165,7 +166,7 @@ Task<> MergeBacklog::load_step(TableId table, Entry& entry, size_t max_bytes) {
     co_return enqueue_table(table, entry);
   }
   entry.state = State::kLoaded;
-  set_reserved_bytes(entry, entry.step->merge.get_input_bytes());
+  set_reserved_bytes(entry, std::max(kMinTableWorkBytes, entry.step->merge.get_input_bytes()));
 }
 
 }  // namespace fstore

@@ -11,7 +11,7 @@ constexpr size_t kMaxUploadCount = 16;
 
 PageReference PackWriter::append_page(TableId table, const PageKey& key, const StoredPage& page, PackGroup group) {
   PackBuilder& pack = open_packs_[static_cast<size_t>(group)];
-  if (pack.get_byte_count() + page.bytes.size() > pack_bytes_) upload_pack(pack);
+  if (!pack.can_append_page(page, pack_bytes_)) upload_pack(pack);
   if (pack.get_byte_count() == 0) {
     pack = PackBuilder(next_pack_++);
     FSTORE_CHECK(get_pack_term(next_pack_) == get_pack_term(pack.get_id()));

@@ -34,8 +34,11 @@ Status take_pages(SparsePack& pack, const CatalogTables& tables, size_t& remaini
     const Result<std::string_view> page =
         open_page(get_tail(pack, reference.offset).substr(0, entry.length), reference, buffer);
     FSTORE_RETURN_IF_ERROR(page);
+    const bool is_new_table = !taken_pages.contains(entry.table) && !output.pages.contains(entry.table);
     const size_t retained_bytes = taken_pages[entry.table].add_page(entry.key, *page);
-    remaining_bytes -= std::min(remaining_bytes, std::max(page->size(), kRetainedBytesFactor * retained_bytes));
+    const size_t cost_bytes =
+        std::max({page->size(), kRetainedBytesFactor * retained_bytes, is_new_table ? kMinTableWorkBytes : 0});
+    remaining_bytes -= std::min(remaining_bytes, cost_bytes);
   }
   pack.end_offset = end_offset;
   output.packs.emplace(pack.usage.pack, pack);

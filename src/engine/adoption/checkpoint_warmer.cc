@@ -26,7 +26,7 @@ class RebuildSink final : public PageSink {
     if (expected_pages_.empty()) return {};
     const PageReference reference = expected_pages_.front();
     expected_pages_ = expected_pages_.subspan(1);
-    if (bytes.size() == reference.get_plain_length() && compute_hash(bytes) == reference.key.checksum) {
+    if (bytes.size() == reference.get_plain_length() && verify_page(bytes, reference)) {
       // The next checkpoints read short-lived pages again to merge them.
       const bool is_protected = lifetime == PageLifetime::kShort || has_hot_row(PageView(bytes.data()));
       cache_.insert_page(CachedPage::create(reference.key, bytes),

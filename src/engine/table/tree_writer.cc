@@ -11,8 +11,12 @@ namespace {
 
 using Children = std::vector<ChildEntry>;
 
+// A root at this level is never split. Only trees that versions up to 0.3.0 wrote can reach it.
+constexpr uint8_t kMaxLevel = UINT8_MAX;
+
 // Calls `write_page` with consecutive slices of similar size. An entry that does not fit starts the next slice, so a
-// large value gets a leaf of its own.
+// large value gets a leaf of its own. Slices of under `min_entry_count` are not split, and no split leaves fewer than
+// half as many entries on either side.
 template <typename Entry>
 void split_into_pages(std::span<const Entry> entries, size_t page_bytes, size_t min_entry_count, auto write_page) {
   size_t remaining_bytes = 0;
@@ -25,6 +29,9 @@ void split_into_pages(std::span<const Entry> entries, size_t page_bytes, size_t 
       const size_t entry_bytes = get_stored_size(entries[count]);
       if (count >= min_entry_count && (byte_count >= target_bytes || byte_count + entry_bytes > page_bytes)) break;
       byte_count += entry_bytes;
+    }
+    while (count < entries.size() && entries.size() - count < min_entry_count / 2) {
+      byte_count -= get_stored_size(entries[--count]);
     }
     write_page(entries.first(count));
     entries = entries.subspan(count);
@@ -116,6 +123,7 @@ class TreeWriter {
   Tree finish_tree(Children pages, uint8_t level, std::span<const Row> filter_rows) {
     if (pages.empty()) return {};
     while (pages.size() > 1 || is_separate_leaf({pages.front().page, level}, layout_)) {
+      FSTORE_CHECK(level < kMaxLevel);
       Children parents;
       write_interior_pages(++level, pages, filter_rows, parents);
       pages = std::move(parents);
@@ -128,7 +136,8 @@ class TreeWriter {
   // The filter is stored only if one page holds all children.
   void write_interior_pages(uint8_t level, std::span<const ChildEntry> children, std::span<const Row> filter_rows,
                             Children& output) {
-    split_into_pages(children, layout_.page_bytes, kMinChildCount, [&](std::span<const ChildEntry> slice) {
+    const size_t min_child_count = level < kMaxLevel ? kMinChildCount : SIZE_MAX;
+    split_into_pages(children, layout_.page_bytes, min_child_count, [&](std::span<const ChildEntry> slice) {
       build_interior_page(level, slice, slice.size() == children.size() ? filter_rows : std::span<const Row>(),
                           buffer_);
       output.push_back(write_buffer(slice.front().first_key, PageLifetime::kShort));

@@ -10,7 +10,8 @@
 
 namespace fstore {
 
-// Keeps trees shallow when keys are large compared with a page.
+// An interior page may have this many children whatever their size, and a split gives each part at least half as many.
+// A tree's height is therefore logarithmic in the number of leaves that were ever added to it.
 inline constexpr size_t kMinChildCount = 8;
 
 // On equal keys the row of `newer` wins.

@@ -17,6 +17,10 @@ class PackBuilder {
   [[nodiscard]] PackId get_id() const { return id_; }
   // Of the pages.
   [[nodiscard]] size_t get_byte_count() const { return bytes_.size(); }
+  // False if the pages would exceed `max_page_bytes` with `page`, or the directory kMaxPackBytes.
+  [[nodiscard]] bool can_append_page(const StoredPage& page, size_t max_page_bytes) const {
+    return bytes_.size() + page.bytes.size() <= max_page_bytes && directory_.entries.size() < kMaxPageCount;
+  }
 
   PageReference append_page(TableId table, const PageKey& key, const StoredPage& page) {
     const auto offset = static_cast<uint32_t>(bytes_.size());
@@ -29,6 +33,9 @@ class PackBuilder {
   SharedBytes finish_pack() && { return share_bytes(std::move(bytes_.append(encode_object(directory_)))); }
 
  private:
+  // An encoded PackEntry has under 40 bytes, which can be more than its page.
+  static constexpr size_t kMaxPageCount = kMaxPackBytes / 40;
+
   PackId id_ = 0;
   std::string bytes_;
   PackDirectory directory_;

@@ -73,6 +73,8 @@ size_t PageView::find_child_index(std::string_view key) const {
   return std::max<size_t>(count, 1) - 1;
 }
 
+bool is_valid_page(std::string_view bytes) { return bytes.size() >= sizeof(Header) && has_valid_structure(bytes); }
+
 Status verify_page(std::string_view bytes, const PageReference& reference) {
   const auto describe_page = [&] {
     return fmt::format("page at offset {} of {}", reference.offset, get_pack_key(reference.pack));
@@ -81,7 +83,7 @@ Status verify_page(std::string_view bytes, const PageReference& reference) {
     return make_error(ErrorCode::kCorrupt, "{}: checksum mismatch: expected {:016x}, actual {:016x}", describe_page(),
                       reference.key.checksum, actual);
   }
-  if (bytes.size() < sizeof(Header) || !has_valid_structure(bytes)) {
+  if (!is_valid_page(bytes)) {
     return make_error(ErrorCode::kCorrupt, "{}: not a page of a version up to {}", describe_page(), kNewestPageVersion);
   }
   return {};

@@ -140,6 +140,8 @@ inline constexpr size_t kMaxPageBytes = 32 * kKiB;
 // A longer leaf has exactly one row, which is not a deletion. Readers and merges rely on that to avoid fetching it.
 inline constexpr size_t kMaxSharedLeafBytes = kMaxPageBytes + sizeof(PageView::Header) + sizeof(uint32_t);
 
+// Checks the version and the structure. Writers call it too, so that they store no page that readers reject.
+[[nodiscard]] bool is_valid_page(std::string_view bytes);
 // Checks the checksum in `reference`, the version and the structure.
 Status verify_page(std::string_view bytes, const PageReference& reference);
 
