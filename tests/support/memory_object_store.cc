@@ -28,11 +28,13 @@ Result<StoredObject> MemoryBucket::get_object(const GetRequest& request) const {
   if (found == objects_.end()) return make_error(ErrorCode::kNotFound, "object {} does not exist", request.key);
   const StoredObject& object = found->second;
   if (!request.range) return object;
-  if (request.range->offset >= object.body->size()) {
-    return make_error(ErrorCode::kInvalidArgument, "offset {} is beyond the {} bytes of object {}",
-                      request.range->offset, object.body->size(), request.key);
+  const auto [offset, length] = *request.range;
+  if (length == 0) return make_error(ErrorCode::kInvalidArgument, "empty range of object {}", request.key);
+  if (offset + (request.allows_short_range ? 1 : length) > object.body->size()) {
+    return make_error(ErrorCode::kCorrupt, "the range of {} bytes at offset {} exceeds the {} bytes of object {}",
+                      length, offset, object.body->size(), request.key);
   }
-  return StoredObject{share_bytes(object.body->substr(request.range->offset, request.range->length)), object.etag};
+  return StoredObject{share_bytes(object.body->substr(offset, length)), object.etag};
 }
 
 Result<std::string> MemoryBucket::put_object(const PutRequest& request) {

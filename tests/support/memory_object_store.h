@@ -34,7 +34,6 @@ class MemoryBucket {
   void set_capacity(size_t byte_count) { capacity_bytes_ = byte_count; }
   [[nodiscard]] size_t get_stored_bytes() const { return stored_bytes_; }
 
-  // A range is truncated at the end of the object, and fails with kInvalidArgument if it starts there or later.
   [[nodiscard]] Result<StoredObject> get_object(const GetRequest& request) const;
   // The ETag depends on the body only. `if_match_etag` on a missing object fails with kPreconditionFailed.
   Result<std::string> put_object(const PutRequest& request);

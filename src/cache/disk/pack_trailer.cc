@@ -48,10 +48,13 @@ std::optional<PackDirectory> find_directory(PackId pack, std::string_view bytes)
 
 Task<Result<PackDirectory>> read_directory(PackId pack, std::string_view bytes, ObjectStore& store) {
   if (std::optional<PackDirectory> directory = find_directory(pack, bytes)) co_return std::move(*directory);
-  const Result<StoredObject> object =
-      co_await store.get_object({get_pack_key(pack), ByteRange{bytes.size(), kMaxPackBytes}});
-  FSTORE_CO_RETURN_IF_ERROR(object);
-  co_return decode_object<PackDirectory>(*object->body);
+  const Result<StoredObject> object = co_await store.get_object(
+      {.key = get_pack_key(pack), .range = ByteRange{bytes.size(), kMaxPackBytes}, .allows_short_range = true});
+  Result<PackDirectory> directory =
+      object.and_then([](const StoredObject& stored) { return decode_object<PackDirectory>(*stored.body); });
+  // Damage in the store or in transit is no evidence against the copy.
+  if (has_error_code(directory, ErrorCode::kCorrupt)) directory.error().code = ErrorCode::kUnavailable;
+  co_return directory;
 }
 
 Task<Status> verify_pages(PackId pack, std::string_view bytes, ObjectStore& store) {

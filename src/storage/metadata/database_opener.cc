@@ -11,14 +11,20 @@ namespace {
 
 constexpr int kMaxCorruptReadCount = 4;
 constexpr Duration kEmptyPrefixPollInterval = 100ms;
+// A store with a failing drive can report a prefix as empty and then ignore If-None-Match, so a database is created
+// only after this many consecutive pairs of a GET and a listing have found nothing.
+constexpr int kMinEmptyListingCount = 3;
+constexpr Duration kEmptyListingSpacing = 10ms;
 
 // Called after the root was found missing. Succeeds if the caller should read the root again at once.
-Task<Status> initialize_prefix(ObjectStore& store, RootTracker& roots, const std::optional<Root>& new_root) {
+Task<Status> initialize_prefix(ObjectStore& store, RootTracker& roots, const std::optional<Root>& new_root,
+                               int& empty_listing_count) {
   const Result<ObjectListing> listing = co_await store.list_objects("", std::nullopt);
   FSTORE_CO_RETURN_IF_ERROR(listing);
   // Consoles represent an empty directory as an empty object named like the prefix.
   const auto object = std::ranges::find_if(listing->objects, [](const auto& summary) { return !summary.key.empty(); });
   if (object != listing->objects.end()) {
+    empty_listing_count = 0;
     // The root is created first and never deleted, so it exists by now if fstore wrote the object.
     const Result<StoredRoot> root = co_await roots.read_root();
     if (!has_error_code(root, ErrorCode::kNotFound)) co_return Status();
@@ -27,6 +33,10 @@ Task<Status> initialize_prefix(ObjectStore& store, RootTracker& roots, const std
                          object->key, kRootKey);
   }
   if (!new_root) co_return make_error(ErrorCode::kNotFound, "the prefix is empty; waiting for a primary");
+  if (++empty_listing_count < kMinEmptyListingCount) {
+    co_await sleep_for(kEmptyListingSpacing);
+    co_return Status();
+  }
 
   const Result<std::string> etag = co_await store.put_object({.key = std::string(kRootKey),
                                                               .body = share_bytes(encode_object(*new_root)),
@@ -42,17 +52,19 @@ Task<Status> initialize_prefix(ObjectStore& store, RootTracker& roots, const std
 Task<> open_database(ObjectStore& store, RootTracker& roots, ErrorReporter& errors, std::optional<Root> new_root) {
   Backoff backoff;
   int corrupt_read_count = 0;
+  int empty_listing_count = 0;
   while (true) {
     const Result<StoredRoot> root = co_await roots.read_root();
     if (root) co_return;
     Error error = root.error();
     if (error.code == ErrorCode::kNotFound) {
-      const Status status = co_await initialize_prefix(store, roots, new_root);
+      const Status status = co_await initialize_prefix(store, roots, new_root, empty_listing_count);
       if (status) continue;
       error = status.error();
     } else if (error.code == ErrorCode::kCorrupt && ++corrupt_read_count == kMaxCorruptReadCount) {
       errors.report_fatal_error({error.code, "the prefix does not hold a valid fstore database: " + error.message});
     }
+    empty_listing_count = 0;
     errors.report_error("opening the database", error);
     if (error.code == ErrorCode::kNotFound) {
       co_await sleep_for(kEmptyPrefixPollInterval);

@@ -1,5 +1,7 @@
 #include "storage/metadata/root_tracker.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "runtime/base/backoff.h"
@@ -9,8 +11,9 @@
 namespace fstore {
 namespace {
 
-// One "not found" may come from a proxy or a restarting store, and must not end the node.
-constexpr int kMaxMissingReadCount = 4;
+// A "not found" may come from a proxy or a restarting store, and a root of an earlier term is about to be restored by
+// the primary. Neither ends the node unless this many consecutive reads find it, which take about 3 s.
+constexpr int kMaxRegressedReadCount = 12;
 
 // Fails if `current`, read after `known` was stored, shows that the store has lost data.
 Status check_root_succession(const Root& known, const Result<Root>& current) {
@@ -18,11 +21,18 @@ Status check_root_succession(const Root& known, const Result<Root>& current) {
     return make_error(ErrorCode::kCorrupt, "the root of database {:016x} was deleted from the store",
                       known.database_id);
   }
-  if (!current || (current->database_id == known.database_id && current->version >= known.version)) return {};
-  return make_error(ErrorCode::kCorrupt,
-                    "the store was replaced or rolled back: its root is version {} of database {:016x}, "
-                    "after version {} of database {:016x}",
-                    current->version, current->database_id, known.version, known.database_id);
+  if (!current) return {};
+  const bool has_same_primary = current->term == known.term && current->primary_nonce == known.primary_nonce;
+  if (current->database_id == known.database_id && current->version >= known.version &&
+      (has_same_primary || current->term > known.term)) {
+    return {};
+  }
+  return make_error(
+      ErrorCode::kCorrupt,
+      "the store was replaced or rolled back: its root is version {} of database {:016x} (term {}, primary '{}'), "
+      "after version {} of database {:016x} (term {}, primary '{}')",
+      current->version, current->database_id, current->term, current->primary_address, known.version, known.database_id,
+      known.term, known.primary_address);
 }
 
 bool is_equal_apart_from_settings(const Root& first, Root second) {
@@ -46,8 +56,14 @@ Task<Result<StoredRoot>> RootTracker::read_root() {
   Backoff backoff;
   for (int read_count = 1;; ++read_count) {
     root = co_await read_object<Root>(store_, {std::string(kRootKey), {}, Priority::kControl}, &etag);
-    if (!known || !has_error_code(root, ErrorCode::kNotFound) || read_count == kMaxMissingReadCount) break;
-    errors_.report_error("reading the root", root.error());
+    if (!known || read_count == kMaxRegressedReadCount) break;
+    if (has_error_code(root, ErrorCode::kNotFound)) {
+      errors_.report_error("reading the root", root.error());
+    } else if (root && root->database_id == known->database_id && root->term < known->term) {
+      co_await restore_root(root->term, etag);
+    } else {
+      break;
+    }
     co_await backoff.sleep();
   }
   if (const Status status = known ? check_root_succession(*known, root) : Status(); !status) {
@@ -58,6 +74,34 @@ Task<Result<StoredRoot>> RootTracker::read_root() {
   last_read_time_ = get_current_time();
   observe_root(*root);
   co_return StoredRoot{std::move(*root), std::move(etag)};
+}
+
+void RootTracker::begin_own_term(LogSlot first_slot) {
+  const MutexLock lock(mutex_);
+  own_first_slot_ = first_slot;
+}
+
+LogSlot RootTracker::get_own_first_slot() const {
+  const MutexLock lock(mutex_);
+  return own_first_slot_;
+}
+
+Task<> RootTracker::restore_root(Term stored_term, std::string stored_etag) {
+  const LogSlot first_slot = get_own_first_slot();
+  if (first_slot.term != get_newest_root()->term) co_return;
+  // If the seal is gone too, the whole store was rolled back, and lacks the objects that the newest root names.
+  if (!co_await store_.get_object({get_log_key({first_slot.term - 1, first_slot.sequence}), {}, Priority::kControl})) {
+    co_return;
+  }
+  const std::shared_ptr<const Root> root = get_newest_root();
+  if (root->term != first_slot.term) co_return;
+  const Result<std::string> etag = co_await store_.put_object({.key = std::string(kRootKey),
+                                                               .body = share_bytes(encode_object(*root)),
+                                                               .if_match_etag = format_etag(stored_etag, etag_form_),
+                                                               .priority = Priority::kControl});
+  if (!etag) co_return;
+  spdlog::error("the store replaced the root of term {} with one of term {}; restored version {}", root->term,
+                stored_term, root->version);
 }
 
 Task<Result<StoredRoot>> RootTracker::replace_root(StoredRoot expected, Root root) {

@@ -38,12 +38,19 @@ class RootTracker {
   void set_etag_form(EtagForm form) { etag_form_ = form; }
   // Records a value that is or was stored.
   void observe_root(const Root& root);
+  // This node has become the primary of the term of `first_slot`. If a store that fails to enforce If-Match applies a
+  // late update of an earlier term, read_root() then restores the newest root.
+  void begin_own_term(LogSlot first_slot);
 
  private:
+  [[nodiscard]] LogSlot get_own_first_slot() const;
+  Task<> restore_root(Term stored_term, std::string stored_etag);
+
   ObjectStore& store_;
   ErrorReporter& errors_;
   mutable Mutex mutex_;
   std::shared_ptr<const Root> newest_ ABSL_GUARDED_BY(mutex_);
+  LogSlot own_first_slot_ ABSL_GUARDED_BY(mutex_){0, 0};
   std::atomic<TimePoint> last_read_time_ = kDistantPast;
   std::atomic<EtagForm> etag_form_ = EtagForm::kAsReturned;
   Signal changed_;

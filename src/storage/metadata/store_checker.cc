@@ -54,6 +54,9 @@ class Trial {
     co_return form;
   }
 
+  // True if the violation is a "not found".
+  [[nodiscard]] bool has_missed_object() const { return has_missed_object_; }
+
  private:
   using Winners = std::vector<std::string>;  // The ETags of the writes that succeeded.
 
@@ -108,6 +111,7 @@ class Trial {
     for (Future<Result<StoredObject>>& read : reads) {
       const Result<StoredObject> object = co_await read;
       if (has_error_code(object, ErrorCode::kNotFound)) {
+        has_missed_object_ = true;
         co_return make_violation("a GET did not find the object of a completed PUT");
       }
       FSTORE_CO_RETURN_IF_ERROR(object);
@@ -136,6 +140,7 @@ class Trial {
   std::string key_;
   bool waits_for_replies_;
   size_t write_count_ = 0;
+  bool has_missed_object_ = false;
 };
 
 }  // namespace
@@ -154,7 +159,7 @@ Task<> StoreChecker::run(bool is_required) {
       errors_.report_permanent_error("this node will not become the primary: " + violation_->message);
       co_return state_changed_.notify_all();
     }
-    is_failing = passed_trial_count_ == earlier_count;
+    is_failing = passed_trial_count_ <= earlier_count;
     if (is_failing) co_await backoff.sleep();
   }
   co_await delete_late_objects();
@@ -194,6 +199,11 @@ Task<> StoreChecker::run_trial(bool is_required, bool is_failing) {
   } else if (Error error = form.error(); error.code != ErrorCode::kUnsupported) {
     if (!is_required && error.code != ErrorCode::kStoreFull) error.code = ErrorCode::kUnavailable;
     errors_.report_error("checking the store", error);
+  } else if (trial.has_missed_object() && start_time <= first_miss_time_) {
+    // A short fault of the store can affect all concurrent trials, so only a later trial confirms the violation.
+    first_miss_time_ = std::min(first_miss_time_, get_current_time());
+    passed_trial_count_ = 0;
+    spdlog::warn("repeating the store check: {}", error.message);
   } else if (duration < min_retention_) {
     pending_violation_ = std::move(error);
   } else {

@@ -36,6 +36,7 @@ class StoreChecker {
   Duration min_retention_;
   std::mt19937_64 random_;
   size_t passed_trial_count_ = 0;
+  TimePoint first_miss_time_ = kNoDeadline;  // When a GET first failed to find the object of a completed PUT.
   std::vector<std::string> slow_trial_keys_;
   std::optional<Error> pending_violation_;  // Published when the other trials have deleted their objects.
   std::optional<Error> violation_;

@@ -24,6 +24,9 @@ struct GetRequest {
   Priority priority = Priority::kBackground;
   // Without a range, a larger object may fail with kInvalidArgument instead of being downloaded.
   size_t max_byte_count = SIZE_MAX;
+  // The range may end after the object, and is then truncated. Otherwise that fails with kCorrupt, as does any range
+  // that starts after the object's last byte.
+  bool allows_short_range = false;
 };
 
 struct PutRequest {
@@ -67,7 +70,8 @@ struct StoreTraffic {
 //
 // Errors: kNotFound (missing object), kPreconditionFailed, kPermissionDenied, kStoreFull, and kUnavailable after
 // retries. A put that reports any error may still have been applied, or be applied later; in particular
-// kPreconditionFailed can be caused by an earlier attempt of the same call.
+// kPreconditionFailed can be caused by an earlier attempt of the same call. A missing bucket is kUnavailable, or
+// kInvalidArgument if the client has never seen it exist.
 class ObjectStore {
  public:
   virtual ~ObjectStore() = default;

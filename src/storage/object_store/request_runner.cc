@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "runtime/base/backoff.h"
+#include "storage/object_store/s3_response.h"
 
 namespace fstore {
 namespace {
@@ -98,7 +99,9 @@ Task<> RequestRunner::run_call(Call& call) {
     options_.authorizer.authorize_request(request.head, request.body.get());
     auto response = co_await run_attempt(call, stall_timeout);
     const bool awaits_credentials = response && options_.authorizer.observe_response(*response, loop_.get_time());
+    const bool is_bucket_missing = response && reports_missing_bucket(*response);
     const Status status = response ? call.try_complete(std::move(*response)) : tl::unexpected(response.error());
+    if (status || has_error_code(status, ErrorCode::kNotFound)) *options_.has_seen_bucket = true;
     if (status) co_return;
 
     const auto& [code, cause] = status.error();
@@ -107,6 +110,9 @@ Task<> RequestRunner::run_call(Call& call) {
     const bool is_transient = code == ErrorCode::kUnavailable || awaits_credentials ||
                               (is_refused && options_.retries_refusals && attempt_count < kMaxRefusalCount);
     if (!is_transient || attempt_count == kMaxAttemptCount || loop_.get_time() + delay >= call.deadline) {
+      if (is_bucket_missing && !*options_.has_seen_bucket) {
+        co_return fail_call(call, ErrorCode::kInvalidArgument, cause + "; create the bucket first");
+      }
       fail_call(call, code, attempt_count == 1 ? cause : fmt::format("{} (attempt {})", cause, attempt_count));
       co_return;
     }

@@ -33,6 +33,8 @@ struct RequestRunnerOptions {
   HttpClientOptions http;
   RequestAuthorizer authorizer;
   bool retries_refusals = false;  // See S3Options.
+  // Shared by the runners of one client.
+  std::shared_ptr<std::atomic<bool>> has_seen_bucket = std::make_shared<std::atomic<bool>>();
   ConcurrencyLimit::Options concurrency;
   // Otherwise the limit is fixed. Latency and stalls never lower it, because a slow store needs the concurrency.
   bool is_limited_by_downloads = false;

@@ -71,9 +71,13 @@ class S3Client final : public ObjectStore {
  public:
   S3Client(const S3Options& options, const S3Endpoint& endpoint, const HttpClientOptions& http)
       : url_(endpoint.url), credentials_(endpoint.credentials), use_hedging_(options.use_hedging) {
+    const auto has_seen_bucket = std::make_shared<std::atomic<bool>>();
     for (size_t priority = 0; priority < runners_.size(); ++priority) {
       while (runners_[priority].size() < kPriorityLimits[priority].thread_count) {
-        runners_[priority].emplace_back(make_runner_options(options, endpoint, http, static_cast<Priority>(priority)));
+        RequestRunnerOptions runner_options =
+            make_runner_options(options, endpoint, http, static_cast<Priority>(priority));
+        runner_options.has_seen_bucket = has_seen_bucket;
+        runners_[priority].emplace_back(std::move(runner_options));
       }
     }
   }
@@ -93,14 +97,21 @@ class S3Client final : public ObjectStore {
       get.is_hedgeable = get.is_hedgeable && length <= kMaxHedgedRangeSize;
     }
     return select_runner(request.priority)
-        .submit_request<StoredObject>(std::move(get), [range = request.range](HttpResponse response) {
-          return parse_get_response(std::move(response), range);
-        });
+        .submit_request<StoredObject>(
+            std::move(get),
+            [range = request.range, allows_short_range = request.allows_short_range](HttpResponse response) {
+              return parse_get_response(std::move(response), range, allows_short_range);
+            });
   }
 
   Future<Result<std::string>> put_object(PutRequest request) override {
     // A server or proxy could ignore a header with an empty value, and with it the condition.
     FSTORE_CHECK(request.body && request.if_match_etag != "");
+    if (request.body->size() > kMaxObjectSize) {
+      return make_ready_future<Result<std::string>>(
+          make_error(ErrorCode::kInvalidArgument, "PUT {}: the object has {} bytes, and readers accept at most {}",
+                     request.key, request.body->size(), kMaxObjectSize));
+    }
     S3Request put = make_request("PUT", url_.prefix + request.key);
     put.body = std::move(request.body);
     put.waits_for_reply = request.waits_for_reply;

@@ -20,7 +20,9 @@ struct S3Error {
 
 ErrorCode classify_error(int status, std::string_view code) {
   // A bare 404 may come from a proxy or another kind of server, and proves nothing about the object.
-  if (status == 404 && (code == "NoSuchKey" || code == "NoSuchBucket")) return ErrorCode::kNotFound;
+  if (status == 404 && code == "NoSuchKey") return ErrorCode::kNotFound;
+  // MinIO also sends this while its drive is unavailable.
+  if (code == "NoSuchBucket") return ErrorCode::kUnavailable;
   if (status == 416) return ErrorCode::kCorrupt;
   if (status == 501) return ErrorCode::kInvalidArgument;
   // The quota errors are those of Ceph and MinIO.
@@ -58,11 +60,15 @@ Result<std::string> get_etag(const HttpResponse& response) {
   return std::string(etag);
 }
 
-Status check_range(const HttpResponse& response, const ByteRange& range) {
+Status check_range(const HttpResponse& response, ByteRange range, bool allows_short_range) {
   if (response.status != 206) {
     return make_error(ErrorCode::kInvalidArgument, "HTTP {}: the store ignored the Range header", response.status);
   }
   const std::string_view content_range = get_field(response.headers, "content-range");
+  if (const auto object_size = parse_decimal(content_range.substr(content_range.rfind('/') + 1));
+      allows_short_range && object_size && *object_size > range.offset) {
+    range.length = std::min(range.length, *object_size - range.offset);
+  }
   const std::string expected = fmt::format("bytes {}-{}/", range.offset, range.offset + range.length - 1);
   if (!content_range.starts_with(expected)) {
     return make_error(ErrorCode::kCorrupt, "HTTP 206 with Content-Range {:?}, expected \"{}*\"", content_range,
@@ -85,10 +91,15 @@ bool rejects_credentials(const HttpResponse& response) {
                                     std::ranges::count(kCodes, parse_error(response).s3_code) > 0);
 }
 
-Result<StoredObject> parse_get_response(HttpResponse response, const std::optional<ByteRange>& range) {
+bool reports_missing_bucket(const HttpResponse& response) {
+  return response.status == 404 && parse_error(response).s3_code == "NoSuchBucket";
+}
+
+Result<StoredObject> parse_get_response(HttpResponse response, const std::optional<ByteRange>& range,
+                                        bool allows_short_range) {
   const bool is_success = response.status == 200 || (range && response.status == 206);
   if (!is_success) return tl::unexpected(parse_error(response).error);
-  if (range) FSTORE_RETURN_IF_ERROR(check_range(response, *range));
+  if (range) FSTORE_RETURN_IF_ERROR(check_range(response, *range, allows_short_range));
   auto etag = get_etag(response);
   FSTORE_RETURN_IF_ERROR(etag);
   return StoredObject{.body = share_bytes(std::move(response.body)), .etag = std::move(*etag)};
@@ -97,19 +108,14 @@ Result<StoredObject> parse_get_response(HttpResponse response, const std::option
 Result<std::string> parse_put_response(const HttpResponse& response, bool has_if_match) {
   if (response.status == 200) return get_etag(response);
   auto [s3_code, error] = parse_error(response);
-  if (s3_code == "NoSuchBucket") {
-    return make_error(ErrorCode::kInvalidArgument, "{}; create the bucket first", error.message);
+  if (response.status == 412 || (has_if_match && response.status == 404 && s3_code != "NoSuchBucket")) {
+    error.code = ErrorCode::kPreconditionFailed;
   }
-  if (response.status == 412 || (has_if_match && response.status == 404)) error.code = ErrorCode::kPreconditionFailed;
   return tl::unexpected(error);
 }
 
 Result<ObjectListing> parse_list_response(const HttpResponse& response, std::string_view key_prefix) {
-  if (response.status != 200) {
-    const auto [s3_code, error] = parse_error(response);
-    if (s3_code == "NoSuchBucket") return ObjectListing{};
-    return tl::unexpected(error);
-  }
+  if (response.status != 200) return tl::unexpected(parse_error(response).error);
   pugi::xml_document document;
   const bool is_parsed = document.load_buffer(response.body.data(), response.body.size());
   const pugi::xml_node root = document.child("ListBucketResult");

@@ -9,7 +9,8 @@
 
 namespace fstore {
 
-Result<StoredObject> parse_get_response(HttpResponse response, const std::optional<ByteRange>& range);
+Result<StoredObject> parse_get_response(HttpResponse response, const std::optional<ByteRange>& range,
+                                        bool allows_short_range = false);
 // Returns the ETag.
 Result<std::string> parse_put_response(const HttpResponse& response, bool has_if_match);
 // Removes `key_prefix` from the keys.
@@ -17,5 +18,6 @@ Result<ObjectListing> parse_list_response(const HttpResponse& response, std::str
 Status parse_delete_response(const HttpResponse& response);
 // True if the credentials are unknown or expired, and false if they only lack a right.
 bool rejects_credentials(const HttpResponse& response);
+bool reports_missing_bucket(const HttpResponse& response);
 
 }  // namespace fstore

@@ -197,5 +197,25 @@ TEST_F(RootTest, AbandonedUpdateThatArrivesLateChangesNothing) {
   EXPECT_EQ(read_root(first_)->root.term, 2);
 }
 
+TEST_F(RootTest, PrefixThatAppearsEmptyOnceIsNotInitialized) {
+  first_.store.set_request_hook([&](const StoreRequest& request, RequestBehavior& /*behavior*/) {
+    if (request.operation == StoreOperation::kGet && first_.store.get_request_count(StoreOperation::kList) > 0) {
+      put_object(kRootKey, encode_object(Root{kDatabaseId}));
+    }
+  });
+  start_opening(first_, kDatabaseId + 1);
+  scheduler_.run_task(Executor::get_current(), tasks_.join());
+  EXPECT_EQ(first_.roots.get_newest_root()->database_id, kDatabaseId);
+  EXPECT_EQ(first_.store.get_traffic().put_count, 0);
+}
+
+TEST_F(RootTest, SecondClaimOfTheSameTermIsFatal) {
+  Root claim = scheduler_.wait_for_future(start_claim(first_, create_root(), 1))->root;
+  claim.primary_nonce = 2;
+  put_object(kRootKey, encode_object(claim));
+  EXPECT_FALSE(read_root(first_));
+  EXPECT_THAT(wait_for_fatal_error(), HasSubstr("replaced"));
+}
+
 }  // namespace
 }  // namespace fstore

@@ -172,5 +172,13 @@ TEST_F(StoreCheckerTest, DeniedWritesAreReportedAndEndNoFollower) {
   EXPECT_TRUE(scheduler_.wait_for_future(result));
 }
 
+TEST_F(StoreCheckerTest, ShortPeriodOfNotFoundRepliesIsNoViolation) {
+  store_.client.add_fault_rule({StoreOperation::kGet, "", StoreFault::kFailRequest, ErrorCode::kNotFound});
+  const Future<Status> result = start_check();
+  scheduler_.run_for(3 * kLatency);
+  store_.client.clear_fault_rules();
+  EXPECT_TRUE(scheduler_.wait_for_future(result));
+}
+
 }  // namespace
 }  // namespace fstore

@@ -114,12 +114,12 @@ TEST(S3ResponseTest, ReturnsOnlyTheRequestedRange) {
   EXPECT_TRUE(has_error(parse(206, "bytes 2-4/9", "ab"), ErrorCode::kUnavailable));
 }
 
-TEST(S3ResponseTest, TreatsAMissingBucketAsEmptyExceptForPut) {
+TEST(S3ResponseTest, DoesNotTakeAMissingBucketAsProofOfAbsence) {
   const HttpResponse response = make_error_response(404, "NoSuchBucket");
-  EXPECT_TRUE(has_error(parse_get_response(response, std::nullopt), ErrorCode::kNotFound));
-  EXPECT_TRUE(parse_list_response(response, "").value().objects.empty());
-  EXPECT_TRUE(parse_delete_response(response));
-  EXPECT_TRUE(has_error(parse_put_response(response, true), ErrorCode::kInvalidArgument, "create the bucket"));
+  EXPECT_TRUE(has_error(parse_get_response(response, std::nullopt), ErrorCode::kUnavailable));
+  EXPECT_TRUE(has_error(parse_list_response(response, ""), ErrorCode::kUnavailable));
+  EXPECT_TRUE(has_error(parse_delete_response(response), ErrorCode::kUnavailable));
+  EXPECT_TRUE(has_error(parse_put_response(response, true), ErrorCode::kUnavailable));
 }
 
 TEST(S3ResponseTest, DoesNotTakeABare404AsProofOfAbsence) {
