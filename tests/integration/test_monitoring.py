@@ -97,6 +97,13 @@ def test_metrics_follow_the_activity(cluster):
     assert metrics["fstore_checkpoint_write_duration_seconds_count"] >= 1
 
 
+def test_each_fast_read_is_counted_at_once(cluster):
+    primary, endpoint = start_monitored_primary(cluster)
+    for read_count in range(1, 20):
+        primary.connect().read("TABLE.LIST", "AFTER", 0)
+        assert endpoint.scrape_metrics()['fstore_read_duration_seconds_count{path="fast"}'] == read_count
+
+
 @pytest.mark.page_store
 def test_probes_through_startup_outage_and_drain(cluster):
     endpoint = Endpoint(cluster)

@@ -72,7 +72,8 @@ class DurationHistogram {
   std::array<std::atomic<uint64_t>, kBucketCount> bucket_counts_{};
 };
 
-// For events so short that reading the clock after each would slow them down. It times one in kInterval.
+// For events so short that reading the clock after each would slow them down. It times one in kInterval, and
+// counts each of the following ones with that duration.
 class SampledHistogram {
  public:
   // A prime, so that the samples do not always select the same request of a pipeline.
@@ -80,16 +81,14 @@ class SampledHistogram {
 
   // Called when an event that began at `start_time` has ended.
   void record_event(TimePoint start_time, const Executor& clock) {
-    if (++unsampled_count_ < kInterval) [[likely]] {
-      return;
-    }
-    unsampled_count_ = 0;
-    histogram_.record_duration(clock.get_time() - start_time, kInterval);
+    if (event_count_++ % kInterval == 0) sampled_duration_ = clock.get_time() - start_time;
+    histogram_.record_duration(sampled_duration_);
   }
   [[nodiscard]] HistogramCounts get_counts() const { return histogram_.get_counts(); }
 
  private:
-  uint32_t unsampled_count_ = 0;
+  uint64_t event_count_ = 0;
+  Duration sampled_duration_{};
   DurationHistogram histogram_;
 };
 
