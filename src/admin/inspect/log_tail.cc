@@ -72,7 +72,7 @@ class LogReader {
     for (LogSlot slot = root_.checkpoint.point.next_slot; listed_sizes_.lower_bound(slot) != listed_sizes_.end();) {
       for (LogSlot next{slot.term, slot.sequence + reads.size()};
            reads.empty() || (reads.size() < kReadAheadCount && listed_sizes_.contains(next)); ++next.sequence) {
-        reads.push_back(tasks.spawn(read_slot(next)));
+        reads.push_back(tasks.spawn(read_log_slot(store_, next)));
       }
       const Result<Segment> segment = co_await reads.front();
       reads.pop_front();
@@ -97,29 +97,12 @@ class LogReader {
     co_return findings_.record_check(key, co_await check_object(store_, {key}, check));
   }
 
-  // A seal is returned as a segment without bytes.
-  Task<Result<Segment>> read_slot(LogSlot slot) {
-    Segment segment;
-    const auto check = [&](const SharedBytes& bytes) {
-      if (bytes->size() == kEnvelopeBytes) return decode_object<Seal>(*bytes).map([](Seal) {});
-      return decode_segment(bytes).map([&](Segment&& decoded) { segment = std::move(decoded); });
-    };
-    FSTORE_CO_RETURN_IF_ERROR(co_await check_object(store_, {get_log_key(slot)}, check));
-    co_return segment;
-  }
-
   Status add_segment(LogSlot slot, const Segment& segment) {
     ++findings_.object_count;
     if (!segment.bytes) return {};
-    const SegmentHeader& header = segment.header;
-    if (header.database_id != root_.database_id || header.slot != slot) {
-      return make_error(ErrorCode::kCorrupt, "it holds {} of database {:016x}", get_log_key(header.slot),
-                        header.database_id);
-    }
-    if (std::exchange(is_position_known_, true) && header.previous_position != tail_.end_position) {
-      return make_error(ErrorCode::kCorrupt, "it follows position {}, but the log before it ends at position {}",
-                        header.previous_position, tail_.end_position);
-    }
+    FSTORE_RETURN_IF_ERROR(check_segment_header(segment.header, root_.database_id, slot,
+                                                is_position_known_ ? std::optional(tail_.end_position) : std::nullopt));
+    is_position_known_ = true;
     findings_.byte_count += segment.bytes->size();
     append_segment(segment, tail_);
     return {};

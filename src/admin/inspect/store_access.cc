@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "runtime/base/task_group.h"
+#include "storage/format/object_keys.h"
 
 namespace fstore::inspect {
 namespace {
@@ -60,6 +61,29 @@ Task<Status> check_object(ObjectStore& store, GetRequest request, Checker check)
     if (!is_transient || attempt >= max_attempt_count) co_return status;
     co_await backoff.sleep();
   }
+}
+
+Task<Result<Segment>> read_log_slot(ObjectStore& store, LogSlot slot) {
+  Segment segment;
+  const auto check = [&](const SharedBytes& bytes) {
+    if (bytes->size() == kEnvelopeBytes) return decode_object<Seal>(*bytes).map([](Seal) {});
+    return decode_segment(bytes).map([&](Segment&& decoded) { segment = std::move(decoded); });
+  };
+  FSTORE_CO_RETURN_IF_ERROR(co_await check_object(store, {get_log_key(slot)}, check));
+  co_return segment;
+}
+
+Status check_segment_header(const SegmentHeader& header, uint64_t database_id, LogSlot slot,
+                            std::optional<Position> previous_position) {
+  if (header.database_id != database_id || header.slot != slot) {
+    return make_error(ErrorCode::kCorrupt, "it holds {} of database {:016x}", get_log_key(header.slot),
+                      header.database_id);
+  }
+  if (previous_position && header.previous_position != *previous_position) {
+    return make_error(ErrorCode::kCorrupt, "it follows position {}, but the log before it ends at position {}",
+                      header.previous_position, *previous_position);
+  }
+  return {};
 }
 
 Task<Status> run_concurrently(size_t item_count, size_t concurrency, absl::FunctionRef<Task<Status>(size_t)> run_item) {

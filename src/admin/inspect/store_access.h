@@ -8,6 +8,7 @@
 #include <string>
 
 #include "runtime/base/backoff.h"
+#include "storage/format/log_segment.h"
 #include "storage/object_store/object_store.h"
 
 namespace fstore::inspect {
@@ -25,6 +26,12 @@ Task<Result<ObjectSizes>> list_all_objects(ObjectStore& store, std::string prefi
 
 // Reads an object and passes it to `check`. After kCorrupt it reads again, since the damage may be in transit.
 Task<Status> check_object(ObjectStore& store, GetRequest request, Checker check);
+
+// A seal is returned as a segment without bytes.
+Task<Result<Segment>> read_log_slot(ObjectStore& store, LogSlot slot);
+// Without `previous_position`, the segment may follow any.
+Status check_segment_header(const SegmentHeader& header, uint64_t database_id, LogSlot slot,
+                            std::optional<Position> previous_position);
 
 // Runs `run_item` for each index below `item_count`, at most `concurrency` at a time. Stops at the first error.
 Task<Status> run_concurrently(size_t item_count, size_t concurrency, absl::FunctionRef<Task<Status>(size_t)> run_item);

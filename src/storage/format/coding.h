@@ -162,6 +162,7 @@ enum class ObjectType : uint8_t {
   kMembers = 10,
   kSampledKeys = 11,
   kHeldPackList = 12,
+  kNodes = 14,
   kCopyClaim = 15,
   kHotPages = 255,  // Only on local disks.
 };

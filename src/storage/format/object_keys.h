@@ -17,6 +17,8 @@ inline constexpr std::string_view kHotSetKeyPrefix = "hot-sets/";
 inline constexpr std::string_view kHotSetKey = "hot-set";
 // Also replaced in place, and only a hint: the members of the shared cache.
 inline constexpr std::string_view kMembersKey = "members";
+// Also replaced in place: see storage/metadata/stored_nodes.h.
+inline constexpr std::string_view kNodesKey = "nodes";
 // The objects below it are needed for one exchange: see storage/metadata/store_challenge.h.
 inline constexpr std::string_view kChallengeKeyPrefix = "challenges/";
 inline constexpr std::string_view kHistoryKeyPrefix = "history/";
