@@ -77,18 +77,17 @@ final class Session
     private function executeCommands(array ...$commands): array
     {
         $maxRetries = $this->redis->getOption(Redis::OPT_MAX_RETRIES);
-        $this->redis->clearLastError();
         try {
             foreach ($commands as $command) {
-                // phpredis throws some errors, and returns false for others.
-                $reply = $this->redis->rawCommand(...$command);
-                if ($reply === false) {
-                    break;
-                }
+                $reply = $this->executeCommand($command);
                 // After a reconnection, phpredis would send the remaining commands without MULTI.
                 $this->redis->setOption(Redis::OPT_MAX_RETRIES, 0);
             }
-            return is_array($reply) ? $reply : throw new RedisException($this->redis->getLastError() ?? 'no reply');
+            // phpredis accepts the first digits of an integer if the connection ends there.
+            if (self::endsWithInteger($reply)) {
+                $this->executeCommand(['ECHO', '']);
+            }
+            return $reply;
         } catch (Throwable $error) {
             if (preg_match('/^\w+ position=(\d+)/', $error->getMessage(), $match)) {
                 $this->advancePosition((int) $match[1]);
@@ -101,5 +100,18 @@ final class Session
         } finally {
             $this->redis->setOption(Redis::OPT_MAX_RETRIES, $maxRetries);
         }
+    }
+
+    private function executeCommand(array $command): mixed
+    {
+        $this->redis->clearLastError();
+        $reply = $this->redis->rawCommand(...$command);
+        // phpredis throws some errors, and returns false for others.
+        return $reply !== false ? $reply : throw new RedisException($this->redis->getLastError() ?? 'no reply');
+    }
+
+    private static function endsWithInteger(mixed $reply): bool
+    {
+        return is_array($reply) ? self::endsWithInteger(end($reply)) : is_int($reply);
     }
 }

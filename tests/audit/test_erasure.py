@@ -88,7 +88,7 @@ class MarkedDatabase:
 
 
 @pytest.mark.page_store
-@pytest.mark.skipif("not config.getoption('--long')", reason="the audit of backups has the short form")
+@pytest.mark.heavy
 def test_purges_erase_exactly_what_was_removed(cluster, pytestconfig):
     seed, caches = pytestconfig.getoption("--seed"), cluster.directory / "caches"
     nodes = [
@@ -105,7 +105,7 @@ def test_purges_erase_exactly_what_was_removed(cluster, pytestconfig):
         paths = [*caches.rglob("*"), *(cluster.directory / "store").rglob("*")]
         return search_files(paths, database.list_removed_markers())
 
-    for index in range(10):
+    for index in range(10 if pytestconfig.getoption("--long") else 3):
         for _ in range(60):
             database.apply_random_change()
             clients[0].write("ROW.PUT", "other", time.monotonic_ns(), Random(f"other/{index}").randbytes(3000))

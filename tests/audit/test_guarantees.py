@@ -55,6 +55,7 @@ def run_audit(audit, cluster, pytestconfig, required_checks=("rights", "import_o
 
 
 @pytest.mark.page_store
+@pytest.mark.history(window="10s")
 def test_history_under_faults_keeps_the_guarantees(cluster, pytestconfig):
     audit = Audit(cluster, pytestconfig.getoption("--seed"))
     history = run_audit(audit, cluster, pytestconfig)
@@ -72,6 +73,7 @@ def test_history_under_faults_keeps_the_guarantees(cluster, pytestconfig):
 
 
 @pytest.mark.page_store
+@pytest.mark.history(window="10s")
 def test_disks_peers_and_a_copy_keep_the_guarantees(cluster, pytestconfig):
     seed = pytestconfig.getoption("--seed")
     audit = CacheAudit(cluster, seed)
@@ -84,6 +86,7 @@ def test_disks_peers_and_a_copy_keep_the_guarantees(cluster, pytestconfig):
 
 
 @pytest.mark.page_store
+@pytest.mark.history
 def test_routers_and_switchovers_keep_the_guarantees(cluster, pytestconfig):
     audit_type = LongRouterAudit if pytestconfig.getoption("--long") else RouterAudit
     audit = audit_type(cluster, pytestconfig.getoption("--seed"))
@@ -107,7 +110,6 @@ def test_restores_copies_and_purges_keep_the_guarantees(cluster, pytestconfig):
 
 @pytest.mark.page_store
 @pytest.mark.released
-@pytest.mark.skipif("not config.getoption('--long')", reason="tests/integration/test_upgrade.py is the short form")
 def test_upgrade_under_faults_keeps_the_guarantees(cluster, pytestconfig, released_binary):
     audit = UpgradeAudit(cluster, pytestconfig.getoption("--seed"), released_binary)
     run_audit(audit, cluster, pytestconfig)
@@ -117,7 +119,7 @@ def test_upgrade_under_faults_keeps_the_guarantees(cluster, pytestconfig, releas
 
 
 @pytest.mark.page_store
-@pytest.mark.skipif("not config.getoption('--long')", reason="tests/integration/test_hot_pages.py is the short form")
+@pytest.mark.heavy
 def test_restarts_with_hot_pages_keep_the_guarantees(cluster, pytestconfig):
     audit = HotPageAudit(cluster, pytestconfig.getoption("--seed"))
     run_audit(audit, cluster, pytestconfig)

@@ -1,6 +1,8 @@
 import shutil
+import socket
+import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing
+from contextlib import closing, suppress
 from http.client import HTTPConnection
 from http.cookies import SimpleCookie
 from pathlib import Path
@@ -49,11 +51,11 @@ class Browser:
         return lines
 
 
-def run_with_session(node, program):
+def run_with_session(port, program):
     prologue = f"""
         require '{DIRECTORY.parents[1]}/examples/php/Session.php';
         $redis = new Redis();
-        $redis->connect('{LOOPBACK}', {node.port});
+        $redis->connect('{LOOPBACK}', {port});
         $redis->setOption(Redis::OPT_READ_TIMEOUT, 60);
         $session = new Fstore\\Session($redis);
         function tryTransaction($session, ...$commands) {{
@@ -136,7 +138,7 @@ def test_transaction_with_an_invalid_command_commits_nothing(cluster, error_hand
         }}
         tryTransaction($session, ['ROW.PUT', 'table', 'next', 1]);
     """
-    assert run_with_session(primary, program) == ["failed"] * 6 + ["committed"]
+    assert run_with_session(primary.port, program) == ["failed"] * 6 + ["committed"]
     assert primary.connect().read_latest("ROW.SCAN", "table", "KEYSONLY") == [b"next"]
 
 
@@ -152,10 +154,51 @@ def test_transaction_without_a_reply_takes_at_most_one_read_timeout(cluster, fau
         tryTransaction($session, ...array_fill(0, 30, ['ROW.INCRBY', 'table', 'count', 1]));
     """
     with ThreadPoolExecutor(1) as executor:
-        output = executor.submit(run_with_session, router, program)
+        output = executor.submit(run_with_session, router.port, program)
         primary.wait_for_info(writes_total=2)
         router.pause() if fault == "pause" else router.connect().call("CLIENT", "KILL", "USER", "default")
         assert output.result() == ["failed"]
+
+
+def read_interrupted_reply(cluster, reply_start, interrupt):
+    """Returns the output of a read from a mock that sends `reply_start`, calls `interrupt` and disconnects."""
+    program = """
+        $redis->setOption(Redis::OPT_READ_TIMEOUT, 1);
+        try {
+            echo json_encode($session->executeRead('ROW.GET', 'table', 'key'));
+        } catch (RedisException) {
+            echo 'failed';
+        }
+    """
+    port = cluster.reserve_ports()
+    with ThreadPoolExecutor(1) as executor:
+        with socket.create_server((LOOPBACK, port)) as listener:
+            output = executor.submit(run_with_session, port, program)
+            connection, _ = listener.accept()
+        with connection:
+            connection.settimeout(10)
+            connection.recv(1000)
+            connection.sendall(b"*3\r\n:1\r\n:1\r\n" + reply_start)
+            interrupt(connection)
+        return output.result()
+
+
+def test_integer_that_a_disconnection_truncates_is_not_returned(cluster):
+    assert read_interrupted_reply(cluster, b":12", lambda _: None) == ["failed"]
+
+
+def test_integer_that_a_timeout_interrupts_is_not_returned(cluster):
+    def finish_reply_late(connection):
+        time.sleep(1.5)
+        with suppress(ConnectionError):
+            connection.sendall(b"34\r\n")
+
+    assert read_interrupted_reply(cluster, b":12", finish_reply_late) == ["failed"]
+
+
+@pytest.mark.xfail(reason="phpredis 5.3.7 ignores its read timeout inside a value", raises=TimeoutError)
+def test_read_times_out_inside_a_value(cluster):
+    assert read_interrupted_reply(cluster, b"$4000\r\n" + bytes(3000), lambda each: each.recv(1)) == ["failed"]
 
 
 def test_position_that_a_copy_lacks_is_reported_by_the_example_and_raised_in_python(cluster):

@@ -59,6 +59,7 @@ def test_primaries_racing_to_initialize_a_prefix(cluster):
 
 
 @pytest.mark.sanitizer
+@pytest.mark.history(window="2s")
 def test_paused_primary_resumes_after_its_successor_checkpointed_and_collected(scenario):
     for primary in scenario.run_rounds():
         writer, latest_reader, bounded_reader, new_reader = (primary.connect() for _ in range(4))

@@ -1,10 +1,13 @@
 import statistics
 import time
 
+import pytest
+
 from harness.values import generate_value
 from harness.waiting import wait_until
 
 
+@pytest.mark.history(window="2s")
 def test_object_count_and_descriptors_level_off(scenario):
     window_s = 30 if scenario.is_long else 6
     scenario.round_count = 1

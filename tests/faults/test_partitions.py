@@ -55,6 +55,7 @@ def test_primary_cut_off_from_the_store_without_a_candidate(scenario, direction)
         primary.store_proxy.heal()
 
 
+@pytest.mark.history(window="2s")
 def test_followers_cut_off_from_the_store(scenario, direction):
     for primary in scenario.run_rounds(use_proxies=True):
         followers = scenario.get_other_nodes(primary)

@@ -101,6 +101,7 @@ def test_rolling_restart(scenario):
 
 
 @pytest.mark.sanitizer
+@pytest.mark.history(window="2s")
 def test_follower_paused_past_the_retention_time(scenario):
     for primary in scenario.run_rounds(promotable_count=0):
         follower = scenario.get_other_nodes(primary)[-1]

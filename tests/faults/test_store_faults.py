@@ -161,6 +161,7 @@ def test_primary_that_cannot_write_packs_is_replaced(scenario):
 
 
 @pytest.mark.page_store
+@pytest.mark.history(window="2s")
 def test_full_store_refuses_writes_and_is_collected_without_a_primary(scenario):
     for primary in scenario.run_rounds():
         store, client = scenario.cluster.page_store, primary.connect()

@@ -2,7 +2,6 @@
 
 import json
 import re
-import shutil
 import signal
 import socket
 import time
@@ -15,12 +14,12 @@ import pytest
 from harness.client import LATEST
 from harness.ports import LOOPBACK, format_address
 from harness.process import run_program
+from harness.requirements import require_program
 from harness.store import format_store_url
 from harness.waiting import TIMEOUT_S, wait_until
 
 ALERT_RULES_PATH = Path(__file__).parents[2] / "docs/alerts.yml"
 TOKEN = "0123456789abcdef-token"
-needs_promtool = pytest.mark.skipif(not shutil.which("promtool"), reason="promtool is not installed")
 
 
 class Endpoint:
@@ -296,8 +295,8 @@ def test_log_options(cluster, tmp_path):
     assert (quiet_node.stop(), quiet_node.read_log()) == (0, "")
 
 
-@needs_promtool
 def test_alert_rules_and_manual_name_served_metrics(cluster):
+    require_program("promtool")
     _, endpoint = start_monitored_primary(cluster)
     text = endpoint.send_request("/metrics")[1]
     result = run_program("promtool", "check", "metrics", standard_input=text + "\n")
@@ -307,8 +306,8 @@ def test_alert_rules_and_manual_name_served_metrics(cluster):
         assert set(re.findall(r"\bfstore_\w+", path.read_text())) <= served_names
 
 
-@needs_promtool
 def test_each_alert_fires_only_on_its_failure(tmp_path):
+    require_program("promtool")
     healthy = {
         "up": "1+0",
         "fstore_primary": "1+0",

@@ -1,6 +1,9 @@
 """The Python client's sessions and snapshots across forks, signal handlers, errors and restored copies."""
 
+import os
+import signal
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -50,6 +53,18 @@ for interrupted_index in itertools.count():
 print(interrupted_index > 5)
 """
 
+FAILING_HANDLER_PROGRAM = """
+def raise_error(*_):
+    raise fstore.UnavailableError("the handler's own request has failed")
+
+signal.signal(signal.SIGUSR1, raise_error)
+Path(pid_path).write_text(str(os.getpid()))
+try:
+    session.create_tables(table)
+except fstore.Error as error:
+    print(type(error).__name__)
+"""
+
 
 def create_client(node):
     return fstore.Client([node.address], read_timeout=TIMEOUT_S, retry_timeout=TIMEOUT_S, write_timeout=TIMEOUT_S)
@@ -60,6 +75,7 @@ def run_with_session(program, node, table):
 import itertools, os, signal, sys
 sys.path.insert(0, {str(Path(fstore.__file__).parents[1])!r})
 import fstore
+from pathlib import Path
 signal.alarm(60)
 os.register_at_fork(after_in_child=lambda: signal.alarm(60))
 session, table = fstore.Client({node.address!r}, read_timeout=60, write_timeout=60).create_session(), {table!r}
@@ -76,6 +92,19 @@ def test_forked_child_neither_uses_nor_ends_the_snapshot_of_its_parent(primary, 
 @pytest.mark.parametrize("is_forked", [False, True], ids=["signal handler", "forked child"])
 def test_session_is_usable_wherever_a_request_is_interrupted(primary, table, is_forked):
     assert run_with_session(f"is_forked = {is_forked}" + INTERRUPTED_PROGRAM, primary, table) == ["True"]
+
+
+def test_write_that_the_error_of_a_signal_handler_interrupts_is_not_sent_again(cluster, tmp_path):
+    primary, pid_path = cluster.start_primary(), tmp_path / "pid"
+    cluster.store.pause()
+    with ThreadPoolExecutor(1) as executor:
+        output = executor.submit(
+            run_with_session, f"pid_path = '{pid_path}'" + FAILING_HANDLER_PROGRAM, primary, "table"
+        )
+        primary.wait_for_info(writes_total=1)
+        os.kill(int(pid_path.read_text()), signal.SIGUSR1)
+        assert output.result() == ["IndeterminateError"]
+    assert primary.has_info(writes_total=1)
 
 
 def test_snapshot_rejects_a_reply_at_another_position(primary, table):
@@ -115,3 +144,11 @@ def test_session_cannot_write_on_a_copy_that_lacks_its_writes(cluster):
             with pytest.raises(fstore.DivergedError):
                 session.increment("table", "count")
         assert client.create_session(str(copied_position)).increment("table", "count") == 1
+
+
+@pytest.mark.page_store
+def test_reads_that_need_a_proof_of_freshness_succeed_without_wait(cluster):
+    cluster.start_store("s3-express")
+    with fstore.Client(cluster.start_primary().address, wait=0, retry_timeout=20) as client:
+        for latest in [False, True]:
+            assert list(client.create_session().iterate_tables(latest=latest)) == []

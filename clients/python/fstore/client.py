@@ -64,7 +64,7 @@ class Client:
             return Node(address, database, create_reader, partial(create_connection, socket_timeout=write_timeout))
 
         self._router = Router([address.strip() for address in address_list], create_node, retry_timeout)
-        self._read_options: Command = ("WAIT", round(wait * 1000))
+        self._wait_ms = round(wait * 1000)
 
     def create_session(self, token: str | None = None, *, max_staleness: float | None = None) -> Session:
         """Sends nothing, so a session per web request is cheap.
@@ -75,10 +75,10 @@ class Client:
         """
         if token and not (token.isascii() and token.isdecimal() and len(token) <= 16 and int(token) <= MAX_POSITION):
             raise ValueError(f"token {token[:40]!r} is not a session token")
-        read_options = self._read_options
+        read_options: Command = ()
         if max_staleness is not None:
-            read_options += ("MAXSTALE", int(max_staleness * 1000))
-        return Session(self._router, int(token or 0), read_options)
+            read_options = ("MAXSTALE", int(max_staleness * 1000))
+        return Session(self._router, int(token or 0), self._wait_ms, read_options)
 
     def close(self) -> None:
         """Closes the idle connections. A later request opens new ones."""

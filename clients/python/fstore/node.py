@@ -91,6 +91,8 @@ class Connection:
             self.close()  # The next request would otherwise get this one's reply, as after KeyboardInterrupt.
             if isinstance(error, redis.RedisError):
                 raise convert_error(error, is_sent=True) from error
+            if isinstance(error, Error):  # A signal handler's own request has failed, which is no answer to this one.
+                raise DisconnectedError(f"interrupted by {error!r}") from error
             raise
         if errors:
             raise errors[0]

@@ -10,6 +10,9 @@ from fstore.errors import DisconnectedError, Error, PositionError, RefusalError,
 from fstore.node import Connection, Node
 from fstore.router import Retry, Router
 
+# A proof of freshness takes a request to the store, even on a node that has nothing to catch up on.
+MIN_PROOF_WAIT_MS = 250
+
 
 class Transaction(Writer[None]):
     """Collects writes in memory. Not thread-safe."""
@@ -89,9 +92,10 @@ class Snapshot(Reader):
 class Session(Reader, Writer[int]):
     """Each read contains the session's earlier writes, and all that its earlier reads contained. Thread-safe."""
 
-    def __init__(self, router: Router, position: int, read_options: Command) -> None:
+    def __init__(self, router: Router, position: int, wait_ms: int, read_options: Command) -> None:
         self._router = router
         self._positions = {position}
+        self._wait_ms = wait_ms
         self._read_options = read_options
         self._has_unverified_token = position > 0
 
@@ -122,7 +126,8 @@ class Session(Reader, Writer[int]):
     def open_snapshot(self, *, latest: bool = False) -> Iterator[Snapshot]:
         """Pins one position, at or after the session's, for the block or until the node's --snapshot-timeout."""
         options, timeout_s = self._get_read_options(latest), self._router.retry_timeout_s
-        snapshot = self._router.route_read(lambda node: Snapshot(node, options, self._read_options, timeout_s))
+        read_options = (*self._read_options, "WAIT", max(self._wait_ms, MIN_PROOF_WAIT_MS))
+        snapshot = self._router.route_read(lambda node: Snapshot(node, options, read_options, timeout_s))
         try:
             self._advance_position(snapshot.position)
             yield snapshot
@@ -131,8 +136,10 @@ class Session(Reader, Writer[int]):
 
     def _get_read_options(self, latest: bool) -> Command:
         # Without AFTER, a new connection waits at the first-read barrier, as that of a stock client does.
-        options = self._read_options
-        if position := self.position:
+        position = self.position
+        wait_ms = self._wait_ms if position and not latest else max(self._wait_ms, MIN_PROOF_WAIT_MS)
+        options = (*self._read_options, "WAIT", wait_ms)
+        if position:
             options += ("AFTER", position)
         if latest:
             options += ("LATEST",)
