@@ -4,7 +4,7 @@
 #include <atomic>
 #include <set>
 
-#include "admin/transfer/csv_reader.h"
+#include "admin/transfer/csv_header.h"
 #include "admin/transfer/postgres_text_reader.h"
 #include "admin/transfer/record_parser.h"
 #include "admin/transfer/text.h"
@@ -13,77 +13,32 @@
 namespace fstore::transfer {
 namespace {
 
-constexpr std::string_view kSeparators = ",;\t|";
-constexpr uint64_t kMaxHeaderLine = 50;
-constexpr size_t kMaxHeaderBytes = 512 * kKiB;
+// Of an empty cell.
+constexpr uint8_t kUnquotedForm = 1;
+constexpr uint8_t kQuotedForm = 2;
+constexpr std::string_view kEmptyCellAdvice =
+    "pass --format postgres-csv if the latter are NULL, or --format csv if both are empty strings";
 
 using Cells = std::span<const std::string>;
-
-struct Header {
-  CsvDialect dialect;
-  std::vector<std::string> cells;
-  size_t end_offset = 0;
-  uint64_t first_line_index = 0;
-  uint64_t line_count = 0;
-};
 
 struct Column {
   std::string name;            // Empty for a column that must be blank.
   std::optional<Field> field;  // Absent for a member of the JSON value.
 };
 
-std::string trim_spaces(const std::string& text) { return std::string(absl::StripAsciiWhitespace(text)); }
-
-// Returns the first row of `text` under the separator that gives it a key column and the most columns.
-std::optional<Header> parse_header(const FieldMapping& mapping, std::string_view text, char line_end) {
-  const auto is_key_column = [&](const std::string& cell) {
-    return mapping.classify_field(trim_spaces(cell)) == kKeyField;
-  };
-  std::optional<Header> best;
-  for (const char separator : kSeparators) {
-    CsvReader reader({separator, line_end, true}, text);
-    const Result<Cells> cells = reader.read_row();
-    if (!cells || std::ranges::none_of(*cells, is_key_column) || (best && best->cells.size() >= cells->size()))
-      continue;
-    const std::string_view row = text.substr(0, text.size() - reader.get_remaining_text().size());
-    // Spaces are data, unless the header shows that they pad the separators.
-    size_t padded_count = 0;
-    for (size_t index = 1; index + 1 < row.size(); ++index) {
-      padded_count += row[index] == separator && row[index + 1] == ' ' ? 1 : 0;
-    }
-    const bool trims_spaces = padded_count > 0 && padded_count + 1 >= cells->size();
-    best = {
-        {separator, line_end, trims_spaces}, {cells->begin(), cells->end()}, row.size(), 0, reader.get_line_count()};
-  }
-  return best;
-}
-
-// A row with one cell may be a title, so it is the header only if no wider one follows.
-std::optional<Header> find_header(const FieldMapping& mapping, std::string_view text) {
-  const size_t first_break = text.find_first_of("\r\n");
-  const bool has_only_cr = first_break != std::string_view::npos && text[first_break] == '\r' &&
-                           text.find_first_not_of('\r', first_break) != text.find('\n', first_break);
-  const char line_end = has_only_cr ? '\r' : '\n';
-  std::optional<Header> best;
-  std::string_view rest = text;
-  for (uint64_t line_index = 0; line_index < kMaxHeaderLine && !rest.empty(); ++line_index) {
-    std::optional<Header> header = parse_header(mapping, rest.substr(0, kMaxHeaderBytes), line_end);
-    if (header && (!best || header->cells.size() > 1)) {
-      header->end_offset += text.size() - rest.size();
-      header->first_line_index = line_index;
-      best = std::move(header);
-      if (best->cells.size() > 1) break;
-    }
-    take_line(rest, line_end);
-  }
-  return best;
+// Returns the names that `cells` would have as a header, without their order and letter case.
+std::multiset<std::string> normalize_names(Cells cells) {
+  std::multiset<std::string> names;
+  for (const std::string& cell : cells) names.insert(fold_case(trim_column_name(cell)));
+  names.erase("");
+  return names;
 }
 
 Result<std::vector<Column>> map_columns(const FieldMapping& mapping, Cells cells) {
   std::vector<Column> columns;
   std::set<std::string> names;
   for (const std::string& cell : cells) {
-    Column& column = columns.emplace_back(trim_spaces(cell));
+    Column& column = columns.emplace_back(cell);
     if (column.name.empty()) continue;
     if (!mapping.keeps_header_case) absl::AsciiStrToLower(&column.name);
     if (!names.insert(column.name).second) {
@@ -110,9 +65,7 @@ class CsvParser final : public RecordParser {
         format_(format),
         header_(std::move(header)),
         columns_(std::move(columns)),
-        empty_forms_(columns_.size()) {
-    if (has_nulls()) header_.dialect.trims_spaces = false;
-  }
+        empty_forms_(columns_.size()) {}
 
   [[nodiscard]] char get_line_end() const override { return header_.dialect.line_end; }
 
@@ -134,10 +87,14 @@ class CsvParser final : public RecordParser {
 
  private:
   [[nodiscard]] bool has_nulls() const { return format_ && format_ != FileFormat::kCsv; }
-  [[nodiscard]] bool may_be_postgres_text() const { return !format_ && header_.dialect.separator == '\t'; }
+  [[nodiscard]] bool has_one_column() const { return header_.cells.size() == 1; }
+  [[nodiscard]] bool may_be_postgres_text() const {
+    return !format_ && (header_.dialect.separator == '\t' || has_one_column());
+  }
 
   Status parse_rows(auto reader, uint64_t& line, RecordHandler handle_record) const {
     RecordAssembler assembler(mapping_, format_.value_or(FileFormat::kCsv));
+    uint64_t empty_cell_line = 0;
     for (const uint64_t first_line = line; !reader.get_remaining_text().empty();) {
       line = first_line + reader.get_line_count();
       const Result<Cells> cells = reader.read_row();
@@ -145,11 +102,48 @@ class CsvParser final : public RecordParser {
         return make_error(cells.error().code, "{}, or pass --format postgres-text", cells.error().message);
       }
       FSTORE_RETURN_IF_ERROR(cells);
-      if (has_nulls() ? cells->empty() : std::ranges::all_of(*cells, is_blank)) continue;
+      if (format_ == FileFormat::kPostgresCsv && has_one_column() && cells->empty()) return make_null_error(0);
+      if (is_skipped_row(*cells)) continue;
+      if (!format_ && std::ranges::any_of(*cells, &std::string::empty)) empty_cell_line = line;
       FSTORE_RETURN_IF_ERROR(add_cells(reader, *cells, assembler));
       FSTORE_RETURN_IF_ERROR(assembler.finish_record().and_then(handle_record));
     }
-    return {};
+    if (empty_cell_line == 0) return {};
+    line = empty_cell_line;
+    return check_empty_forms_agree();
+  }
+
+  // With one column, COPY writes a row as an empty line.
+  [[nodiscard]] bool is_skipped_row(Cells cells) const {
+    if (!has_nulls()) return std::ranges::all_of(cells, is_blank);
+    return cells.empty() || (!has_one_column() && cells.size() == 1 && cells.front().empty());
+  }
+
+  [[nodiscard]] bool repeats_header(Cells cells) const {
+    if (has_nulls() && has_one_column()) return false;
+    const auto is_key_name = [&](const std::string& cell) {
+      // The case of a letter changes its length in UTF-8 at most by this factor.
+      const std::string_view name = trim_column_name(cell);
+      return name.size() <= 3 * key_name_.size() && equals_ignoring_case(name, key_name_);
+    };
+    return std::ranges::any_of(cells, is_key_name) && normalize_names(cells) == normalized_names_;
+  }
+
+  [[nodiscard]] tl::unexpected<Error> make_null_error(size_t index) const {
+    return make_error(ErrorCode::kInvalidArgument, "the column {} is NULL", quote_for_message(columns_[index].name));
+  }
+
+  // Like check_ambiguity(), but across the columns.
+  [[nodiscard]] Status check_empty_forms_agree() const {
+    const auto unquoted =
+        std::ranges::find_if(empty_forms_, [](const auto& forms) { return (forms & kUnquotedForm) != 0; });
+    const auto quoted =
+        std::ranges::find_if(empty_forms_, [](const auto& forms) { return (forms & kQuotedForm) != 0; });
+    if (unquoted == empty_forms_.end() || quoted == empty_forms_.end()) return {};
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the column {} has empty cells with quotes, and the column {} without; {}",
+                      quote_for_message(columns_[quoted - empty_forms_.begin()].name),
+                      quote_for_message(columns_[unquoted - empty_forms_.begin()].name), kEmptyCellAdvice);
   }
 
   // Refuses a cell that would mean something else in a file from PostgreSQL.
@@ -160,12 +154,10 @@ class CsvParser final : public RecordParser {
                         "output of COPY, or --format csv to keep it",
                         quote_for_message(columns_[index].name));
     }
-    const uint8_t form = is_null ? 1 : 2;
+    const uint8_t form = is_null ? kUnquotedForm : kQuotedForm;
     if (!cell.empty() || empty_forms_[index] == form || (empty_forms_[index].fetch_or(form) | form) == form) return {};
-    return make_error(ErrorCode::kInvalidArgument,
-                      "the column {} has empty cells with and without quotes; pass --format postgres-csv if the latter "
-                      "are NULL, or --format csv if both are empty strings",
-                      quote_for_message(columns_[index].name));
+    return make_error(ErrorCode::kInvalidArgument, "the column {} has empty cells with and without quotes; {}",
+                      quote_for_message(columns_[index].name), kEmptyCellAdvice);
   }
 
   Status add_cells(const auto& reader, Cells cells, RecordAssembler& assembler) const {
@@ -173,12 +165,14 @@ class CsvParser final : public RecordParser {
       return make_error(ErrorCode::kInvalidArgument, "the row has {} of the header's {} columns, separated by {}",
                         cells.size(), columns_.size(), quote_for_message({&header_.dialect.separator, 1}));
     }
-    if (!has_nulls() && std::ranges::equal(cells, header_.cells)) {
+    if (repeats_header(cells)) {
       return make_error(ErrorCode::kInvalidArgument, "the row repeats the header; pass each file as its own argument");
     }
     for (size_t index = 0; index < cells.size(); ++index) {
       if (index >= columns_.size() || columns_[index].name.empty()) {
-        if (is_blank(cells[index])) continue;
+        // COPY pads no row, and the separator of a file with one column is only assumed.
+        const bool allows_padding = index < header_.cells.size() || (!has_nulls() && !has_one_column());
+        if (allows_padding && is_blank(cells[index])) continue;
         return make_error(ErrorCode::kInvalidArgument,
                           "column {} holds {}, but has no name in the header; a cell that contains {} needs quotes",
                           index + 1, quote_for_message(cells[index]),
@@ -186,7 +180,7 @@ class CsvParser final : public RecordParser {
       }
       if (!format_) FSTORE_RETURN_IF_ERROR(check_ambiguity(index, cells[index], reader.is_null(index)));
       if (const auto& [name, field] = columns_[index]; has_nulls() && reader.is_null(index)) {
-        if (field) return make_error(ErrorCode::kInvalidArgument, "the column {} is NULL", quote_for_message(name));
+        if (field) return make_null_error(index);
         assembler.begin_member(name) += "null";
       } else if (field) {
         FSTORE_RETURN_IF_ERROR(assembler.set_field(*field, name, cells[index]));
@@ -200,6 +194,8 @@ class CsvParser final : public RecordParser {
   const FieldMapping& mapping_;
   std::optional<FileFormat> format_;
   Header header_;
+  std::multiset<std::string> normalized_names_ = normalize_names(header_.cells);
+  std::string_view key_name_ = mapping_.get_field_name(kKeyField);
   std::vector<Column> columns_;
   mutable std::vector<std::atomic<uint8_t>> empty_forms_;  // By column: a bit for each form of empty cell that it had.
 };
@@ -208,7 +204,7 @@ class CsvParser final : public RecordParser {
 
 Result<std::unique_ptr<RecordParser>> create_csv_parser(const FieldMapping& mapping, std::optional<FileFormat> format,
                                                         std::string_view& text, uint64_t& line) {
-  std::optional<Header> header = find_header(mapping, text);
+  std::optional<Header> header = find_header(mapping, format.value_or(FileFormat::kCsv), text);
   if (!header) {
     return make_error(ErrorCode::kInvalidArgument,
                       "none of the first {} lines is a header with the column {}; add one, or pass --key-column NAME. "

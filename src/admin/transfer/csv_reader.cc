@@ -41,7 +41,8 @@ Result<std::span<const std::string>> CsvReader::read_row() {
                         cell_count_ + 1);
     }
   }
-  if (!has_row_ended_ && csv_fini(&parser_, add_cell, end_row, this) != 0) {
+  // After a stray line end, the last line can also hold the start of another row.
+  if (text_.empty() && csv_fini(&parser_, add_cell, end_row, this) != 0) {
     return make_error(ErrorCode::kInvalidArgument, "the input ends inside the quotes of column {}", cell_count_ + 1);
   }
   if (has_cell_after_end_) {

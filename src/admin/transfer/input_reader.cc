@@ -18,7 +18,6 @@ namespace {
 constexpr size_t kMinChunkBytes = kMiB;
 // A value of 16 MiB in which every byte is a six-byte JSON escape.
 constexpr size_t kMaxRecordBytes = 100 * kMiB;
-constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
 
 struct Signature {
   std::string_view bytes;

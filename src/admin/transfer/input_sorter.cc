@@ -10,6 +10,9 @@
 namespace fstore::transfer {
 namespace {
 
+// It changes whenever the parsers give other records for the same text, so that an older journal's are not used.
+constexpr std::string_view kSortStepName = "sort 2";
+
 // One thread's view of the table names, which avoids the lock.
 class TableIndexCache {
  public:
@@ -67,9 +70,13 @@ class ChunkSorter {
   Result<SortResult> sort_chunk(const InputChunk& chunk, SortBuffer& rows, TableIndexCache& tables) {
     const FieldMapping& mapping = options_.input.mapping;
     const uint64_t fingerprint = compute_fingerprint(
-        "sort", compute_hash(chunk.text), chunk.origin.get_order(), chunk.header_hash, mapping.table.value_or(""),
-        mapping.key_columns, mapping.key_separator, options_.input.format.value_or(FileFormat::kCsv),
-        mapping.keeps_header_case, options_.duplicate_policy);
+        kSortStepName, compute_hash(chunk.text), chunk.origin.get_order(), chunk.header_hash,
+        mapping.table.value_or(""), mapping.key_columns, mapping.key_separator,
+        options_.input.format.value_or(FileFormat::kCsv), mapping.keeps_header_case, options_.duplicate_policy);
+    // The parser compares the rows of different chunks, so it must also see those that are sorted already.
+    if (state_.has_earlier_result(fingerprint)) {
+      FSTORE_RETURN_IF_ERROR(parse_chunk(options_.input, chunk, [](const Record&, Origin) { return Status(); }));
+    }
     Result<SortResult> result = state_.run_step<SortResult>(fingerprint, [&]() -> Result<SortResult> {
       std::vector<uint32_t> declared_tables;
       FSTORE_RETURN_IF_ERROR(parse_chunk(options_.input, chunk, [&](const Record& record, Origin origin) {

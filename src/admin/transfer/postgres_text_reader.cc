@@ -33,8 +33,11 @@ Result<std::span<const std::string>> PostgresTextReader::read_row() {
   std::string_view line = take_line(text_, '\n');
   ++line_count_;
   line = line.substr(0, line.find_last_not_of("\r\n") + 1);
+  if (line.find('\r') != std::string_view::npos) {
+    return make_error(ErrorCode::kInvalidArgument, "the line contains a CR, which COPY writes as \\r");
+  }
   are_null_.clear();
-  for (bool has_cell = !line.empty() && line != kEndMarker; has_cell;) {
+  for (bool has_cell = line != kEndMarker; has_cell;) {
     if (are_null_.size() == kMaxColumnCount) {
       return make_error(ErrorCode::kInvalidArgument, "the row exceeds the limit of {} columns", kMaxColumnCount);
     }
@@ -59,8 +62,10 @@ Result<std::span<const std::string>> PostgresTextReader::read_row() {
 }
 
 bool has_postgres_escape(std::string_view cell) {
-  const size_t offset = cell.find('\\');
-  return cell == kNull || (offset != std::string_view::npos && cell.substr(offset + 1, 1).find_first_of("nrt\\") == 0);
+  for (size_t offset = cell.find('\\'); offset != std::string_view::npos; offset = cell.find('\\', offset + 1)) {
+    if (cell.substr(offset + 1, 1).find_first_of("bfnrtv\\") == 0) return true;
+  }
+  return cell == kNull;
 }
 
 }  // namespace fstore::transfer

@@ -8,7 +8,8 @@
 
 namespace fstore::transfer {
 
-// Splits the text format of PostgreSQL's COPY into rows of cells. Its methods are those of CsvReader.
+// Splits the text format of PostgreSQL's COPY into rows of cells. Its methods are those of CsvReader, but an empty line
+// has one cell.
 class PostgresTextReader {
  public:
   PostgresTextReader(char separator, std::string_view text) : separator_(separator), text_(text) {}
@@ -26,7 +27,7 @@ class PostgresTextReader {
   std::vector<bool> are_null_;
 };
 
-// True if `cell` is \N, or has one of the escape sequences that COPY writes most often.
+// True if `cell` is \N, or has one of the escape sequences that COPY writes.
 bool has_postgres_escape(std::string_view cell);
 
 }  // namespace fstore::transfer

@@ -48,21 +48,21 @@ Status RecordAssembler::join_key_parts() {
   const std::string& separator = mapping_.key_separator;
   std::string& key = fields_[kKeyField];
   key.clear();
+  bool are_all_blank = true;
   for (size_t index = 0; index < key_parts_.size(); ++index) {
     const std::optional<std::string> part = std::exchange(key_parts_[index], std::nullopt);
     const std::string& name = mapping_.key_columns[index];
     if (!part) return make_error(ErrorCode::kInvalidArgument, "the key field {} is missing", quote_for_message(name));
     const size_t offset = key.size();
     key += *part;
+    are_all_blank = are_all_blank && is_blank(*part);
     if (index + 1 < key_parts_.size() && key.append(separator).find(separator, offset) != offset + part->size()) {
       return make_error(ErrorCode::kInvalidArgument,
                         "the key field {} holds {}, which contains the separator {}; pass another --key-separator",
                         quote_for_message(name), quote_for_message(*part), quote_for_message(separator));
     }
   }
-  if (key.size() == (key_parts_.size() - 1) * separator.size()) {
-    return make_error(ErrorCode::kInvalidArgument, "all key fields are blank");
-  }
+  if (are_all_blank) return make_error(ErrorCode::kInvalidArgument, "all key fields are blank");
   has_field_[kKeyField] = true;
   return {};
 }
@@ -114,7 +114,16 @@ Result<bool> RecordAssembler::decode_fields() {
       fields_.at(field).erase(0, 1);
     }
   }
-  if (format_ == FileFormat::kCsv && has_row && fields_[kKeyField].empty() && !is_base64[kKeyField]) {
+  // A CSV export, which has the field `encoding`, marks only the empty key. One in JSON Lines marks none.
+  const auto is_left_blank = [&](Field field) {
+    const bool is_checked =
+        format_ == FileFormat::kCsv || (format_ == FileFormat::kJsonLines && !mapping_.key_columns.empty());
+    const std::string& text = fields_.at(field);
+    return is_checked && has_field_.at(field) && !is_base64.at(field) &&
+           (has_field_[kEncodingField] ? text.empty() : is_blank(text));
+  };
+  if (is_left_blank(kTableField)) return make_error(ErrorCode::kInvalidArgument, "the table name is blank");
+  if (has_row && is_left_blank(kKeyField)) {
     return make_error(ErrorCode::kInvalidArgument, "the key column {} is blank",
                       quote_for_message(mapping_.get_field_name(kKeyField)));
   }

@@ -15,6 +15,16 @@ namespace {
 constexpr size_t kExpansionBytes = 4 * kMiB;
 constexpr size_t kMaxLookaheadCount = 16384;
 constexpr size_t kMaxSliceNodeCount = 2048;
+// A row's entries in the vectors of read_slice(), and the syntax of its record.
+constexpr size_t kRowOverheadBytes = 128;
+
+// Small rows take several times their pages in memory, since each record repeats the table's name.
+size_t estimate_memory_bytes(const CatalogEntry& table, size_t tree_index, const PageReference& leaf) {
+  const TableDescriptor& descriptor = table.descriptor;
+  const Tree& tree = tree_index < descriptor.runs.size() ? descriptor.runs[tree_index] : descriptor.base;
+  const size_t row_count = leaf.get_plain_length() / std::max<uint64_t>(tree.get_mean_row_bytes(), 1);
+  return std::max<size_t>(leaf.get_plain_length(), row_count * (kRowOverheadBytes + table.name.size()));
+}
 
 }  // namespace
 
@@ -102,7 +112,7 @@ Result<Slice> SlicePlanner::plan_next_slice() {
     ++node_count;
     if (!node.subtree) continue;
     slice.back().leaves[node.tree_index].push_back(node.subtree->page);
-    byte_count += node.subtree->page.get_plain_length();
+    byte_count += estimate_memory_bytes(*table, node.tree_index, node.subtree->page);
   }
 }
 

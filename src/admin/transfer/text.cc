@@ -1,12 +1,15 @@
 #include "admin/transfer/text.h"
 
 #include <absl/strings/escaping.h>
+#include <absl/strings/match.h>
 #include <fmt/core.h>
 
 #include <algorithm>
 #include <array>
 #include <boost/json/serializer.hpp>
 #include <boost/locale/utf.hpp>
+#include <clocale>
+#include <cwctype>
 
 namespace fstore::transfer {
 namespace {
@@ -22,6 +25,28 @@ bool has_any_byte(std::string_view bytes, auto predicate) {
 }
 
 }  // namespace
+
+std::string fold_case(std::string_view text) {
+  using Utf8 = boost::locale::utf::utf_traits<char>;
+  static const auto locale = newlocale(LC_CTYPE_MASK, "C.UTF-8", nullptr);  // Part of the C library.
+  std::string folded;
+  for (const char* next = text.begin(); next != text.end();) {
+    const wint_t letter = Utf8::decode(next, text.end());
+    if (!boost::locale::utf::is_valid_codepoint(letter)) return std::string(text);
+    Utf8::encode(locale != nullptr ? towlower_l(towupper_l(letter, locale), locale) : std::towlower(letter),
+                 std::back_inserter(folded));
+  }
+  return folded;
+}
+
+bool equals_ignoring_case(std::string_view left, std::string_view right) {
+  const auto is_ascii = [](std::string_view text) {
+    return !has_any_byte(text, [](uint8_t byte) { return byte >= 0x80; });
+  };
+  if (!is_ascii(left) || !is_ascii(right)) return fold_case(left) == fold_case(right);
+  return left.size() == right.size() &&
+         absl::EqualsIgnoreCase({left.data(), left.size()}, {right.data(), right.size()});
+}
 
 size_t count_byte(std::string_view bytes, char byte) {
   size_t total = 0;

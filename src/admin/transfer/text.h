@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/strings/match.h>
-
 #include <string>
 #include <string_view>
 
@@ -9,10 +7,11 @@
 
 namespace fstore::transfer {
 
-inline bool equals_ignoring_case(std::string_view left, std::string_view right) {
-  return left.size() == right.size() &&
-         absl::EqualsIgnoreCase({left.data(), left.size()}, {right.data(), right.size()});
-}
+inline constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
+
+// Maps each letter, of any script, to one of its cases.
+std::string fold_case(std::string_view text);
+bool equals_ignoring_case(std::string_view left, std::string_view right);
 
 inline bool is_blank(std::string_view text) { return text.find_first_not_of(" \t") == std::string_view::npos; }
 
