@@ -35,7 +35,7 @@ def input_path(tmp_path):
 
 def stall_upload(cluster, serial):
     """Stalls one pack of the database's first import."""
-    key = f"packs/{2**31 + 1}/{serial:016}"
+    key = f"packs/{2**31 + 1}/{cluster.store.get_key_namespace()}{serial:016}"
     cluster.page_store.set_faults({"fault": "stall", "methods": ["PUT"], "key_contains": key})
 
 

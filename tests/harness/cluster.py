@@ -1,5 +1,5 @@
 import shutil
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from contextlib import ExitStack
 from pathlib import Path
 from typing import Any, TypeVar
@@ -103,6 +103,9 @@ class Cluster:
     def own_process(self, process: ProcessType) -> ProcessType:
         self._resources.callback(process.close)
         return process
+
+    def add_cleanup(self, cleanup: Callable[[], None]) -> None:
+        self._resources.callback(cleanup)
 
     def start_proxy(self, target_port: int) -> Proxy:
         proxy = Proxy(self.reserve_ports(), target_port)

@@ -68,6 +68,11 @@ class Store(Process):
         entries = (entry for page in pages for entry in page.get("Contents", []))
         return {entry["Key"].removeprefix(f"{PREFIX}/"): entry["Size"] for entry in entries}
 
+    def get_key_namespace(self) -> str:
+        """Returns the digits that precede the numbers in object names. Requires a checkpoint or a log segment."""
+        keys = self.list_objects("log/") | self.list_objects("checkpoints/")
+        return max(key.split("/")[2].partition(".")[0][:-16] for key in keys)
+
     def list_log_keys(self) -> dict[str, set[str]]:
         """Returns the keys of each term's log, oldest term first."""
         keys_by_term: dict[str, set[str]] = {}

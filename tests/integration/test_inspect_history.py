@@ -18,8 +18,9 @@ def test_verification_covers_the_history_and_the_hot_sets(cluster, tmp_path):
     cluster.store.put_object(damaged_pack, b"damage" + cluster.store.get_object(damaged_pack)[6:])
     primary.wait_for_checkpoint(primary.connect().write("TABLE.CREATE", "later"))
     cluster.store.delete_object(last_segment)
-    cluster.store.put_object("hot-sets/0123456789abcdef", b"damage")
+    hot_set = f"hot-sets/{cluster.store.get_key_namespace()}0123456789abcdef"
+    cluster.store.put_object(hot_set, b"damage")
     result = run_command(cluster, "inspect", verify=True, json=True)
     assert result.returncode == 3
     damaged_keys = {finding["object"] for finding in json.loads(result.stdout)["damage"]}
-    assert damaged_keys == {missing_pack, damaged_pack, last_segment, "hot-sets/0123456789abcdef"}
+    assert damaged_keys == {missing_pack, damaged_pack, last_segment, hot_set}

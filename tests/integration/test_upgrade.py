@@ -9,7 +9,9 @@ from functools import partial
 import pytest
 
 from harness.client import LATEST, get_error_code
+from harness.request_gate import start_request_gate
 from harness.scenario import Scenario
+from harness.store import format_store_url
 from harness.transfer import (
     generate_tables,
     read_tables,
@@ -70,8 +72,8 @@ def assert_stops_at_newer_format(process):
 
 
 @pytest.mark.released
-def test_released_cluster_is_upgraded_node_by_node_under_load(cluster, binary, released_binary):
-    cluster.binary = released_binary
+def test_released_cluster_is_upgraded_node_by_node_under_load(cluster, binary, compatible_binary):
+    cluster.binary = compatible_binary
     scenario = Scenario(cluster, is_long=False)
     workload_options = {"binary": binary, "value_format": "json"}
     for first in scenario.run_rounds(promotable_count=2, workload_options=workload_options):
@@ -79,7 +81,7 @@ def test_released_cluster_is_upgraded_node_by_node_under_load(cluster, binary, r
         cluster.binary = binary
         for node in [third, second]:
             cache_directory = cluster.directory / f"cache-{node.port}"
-            restart_with_binary(node, released_binary, "--cache-dir", cache_directory, "--disk-cache", "256MiB")
+            restart_with_binary(node, compatible_binary, "--cache-dir", cache_directory, "--disk-cache", "256MiB")
         wait_for_disk_hit(third)
 
         restart_with_binary(second, binary)
@@ -90,7 +92,7 @@ def test_released_cluster_is_upgraded_node_by_node_under_load(cluster, binary, r
         wait_for_disk_hit(third)
 
         # A node can go back, with the directory that the new version has used.
-        restart_with_binary(third, released_binary)
+        restart_with_binary(third, compatible_binary)
         wait_for_disk_hit(third)
         switch_primary(scenario, third)
         switch_primary(scenario, second)
@@ -99,15 +101,15 @@ def test_released_cluster_is_upgraded_node_by_node_under_load(cluster, binary, r
         verify_progress(scenario)
         wait_for_disk_hit(third)
 
-    for cluster.binary in [binary, released_binary]:
+    for cluster.binary in [binary, compatible_binary]:
         run_successfully(cluster, "inspect", verify=True)
 
 
 @pytest.mark.released
-def test_versions_share_their_disk_caches_and_keep_them(cluster, binary, released_binary):
+def test_versions_share_their_disk_caches_and_keep_them(cluster, binary, compatible_binary):
     generator = random.Random(0)
     tables = {b"t%d" % table: {b"%d" % row: generator.randbytes(4096) for row in range(512)} for table in range(12)}
-    cluster.binary = released_binary
+    cluster.binary = compatible_binary
     primary = cluster.start_primary()
     for name, rows in tables.items():
         primary.wait_for_checkpoint(write_tables(primary.connect(), {name: rows}))
@@ -115,7 +117,7 @@ def test_versions_share_their_disk_caches_and_keep_them(cluster, binary, release
     members = [
         cluster.spawn_node("follower", cache_dir=cluster.directory / f"cache-{index}", **options) for index in range(4)
     ]
-    readers = [cluster.start_follower(memory_cache="2MiB") for cluster.binary in [released_binary, binary]]
+    readers = [cluster.start_follower(memory_cache="2MiB") for cluster.binary in [compatible_binary, binary]]
 
     def reads_without_store(node):
         with node.connect() as client:
@@ -136,9 +138,9 @@ def test_versions_share_their_disk_caches_and_keep_them(cluster, binary, release
 
 
 @pytest.mark.released
-def test_tools_work_with_nodes_of_the_other_version(cluster, binary, released_binary, tmp_path):
+def test_tools_work_with_nodes_of_the_other_version(cluster, binary, compatible_binary, tmp_path):
     primary = cluster.start_primary(create_format=2)
-    for node_binary, cluster.binary in [(released_binary, binary), (binary, released_binary)]:
+    for node_binary, cluster.binary in [(compatible_binary, binary), (binary, compatible_binary)]:
         restart_with_binary(primary, node_binary)
         run_successfully(cluster, "import", write_shuffled_file(tmp_path / "input", {b"t": {b"k": b"v"}}), replace=True)
         assert json.loads(run_successfully(cluster, "export"))["value"] == "v"
@@ -291,4 +293,67 @@ def test_one_stalled_put_does_not_fail_the_upgrade(cluster):
     )
     run_successfully(cluster, "upgrade")
     cluster.page_store.wait_for_injections(1)
+    assert get_stored_format(cluster) == 4
+
+
+@pytest.mark.released
+def test_format_of_the_third_release_is_raised_under_load(cluster, binary, third_release_binary):
+    cluster.start_store()
+    cluster.binary = third_release_binary
+    primary = cluster.start_primary(create_history="1h")
+    position = write_tables(primary.connect(), TABLES)
+    primary.wait_for_checkpoint(position)
+    follower = cluster.start_follower(promotable=True, failover_timeout="1h")
+    for node in [follower, primary]:
+        restart_with_binary(node, binary)
+    cluster.binary = binary
+    assert primary.connect().call("PROMOTE") == "OK"
+    workload = Workload(cluster, [primary, follower], is_long=False, value_format="json")
+    workload.wait_for_progress()
+
+    assert "from 3 to 4" in run_successfully(cluster, "upgrade")
+    for node in [primary, follower]:
+        assert node.connect().call("PROMOTE") == "OK"
+        workload.wait_for_progress()
+        node.wait_for_checkpoint(node.get_info()["applied_position"])
+    workload.finish()
+    run_successfully(cluster, "restore", position=position, replace=True)
+    assert read_tables(cluster.start_follower().connect()) == TABLES
+    run_successfully(cluster, "inspect", verify=True)
+
+
+@pytest.mark.released
+def test_backup_of_the_third_release_is_updated_incrementally(cluster, binary, third_release_binary):
+    client = cluster.start_primary(create_format=3).connect()
+    write_tables(client, TABLES)
+    url = format_store_url(cluster.store_port) + "-backup"
+    cluster.binary = third_release_binary
+    run_successfully(cluster, "copy", to=url)
+    cluster.binary = binary
+    assert "wrote 0 packs" in run_successfully(cluster, "copy", to=url)
+    assert read_tables(cluster.start_primary(store=url).connect()) == TABLES
+
+
+@pytest.mark.released
+def test_upgrade_refuses_while_an_old_follower_is_paused(cluster, binary, released_binary):
+    primary = cluster.start_primary(create_format=1)
+    cluster.binary = released_binary
+    follower = cluster.start_follower()
+    cluster.binary = binary
+    wait_until(lambda: "follower0" in primary.get_info(), "the primary lists the follower")
+    follower.pause()
+    wait_until(lambda: "connected=0" in primary.get_info()["follower0"], "the follower's stream has ended")
+    assert_upgrade_is_refused(cluster, f"needs a newer fstore on {follower.address}")
+
+
+@pytest.mark.page_store
+def test_upgrade_survives_a_takeover(cluster):
+    cluster.start_primary(create_format=2)
+    follower, gate = cluster.start_follower(promotable=True), start_request_gate(cluster)
+    gate.hold_from("PUT", "/checkpoints/0000000000/")
+    upgrade = start_command(cluster, "upgrade", store=format_store_url(gate.port), timeout="60s")
+    gate.wait_until_holding()
+    assert follower.connect().call("PROMOTE") == "OK"
+    gate.release_requests()
+    assert upgrade.wait_for_exit() == 0
     assert get_stored_format(cluster) == 4

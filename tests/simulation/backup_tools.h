@@ -30,7 +30,8 @@ inline Task<Result<copy::PackCopySummary>> copy_checkpoint(ObjectStore& source, 
   const Result<Catalog> catalog = co_await read_catalog(source, *root);
   FSTORE_CO_RETURN_IF_ERROR(catalog);
   copy::Destination destination(output, 10s, seed);
-  FSTORE_CO_RETURN_IF_ERROR(co_await destination.claim_prefix(*root));
+  FSTORE_CO_RETURN_IF_ERROR(
+      co_await destination.claim_prefix(*root, catalog->checkpoint, /*allows_earlier_position=*/false));
   const copy::PackCopyOptions options;
   const Result<copy::PackCopySummary> summary = co_await copy::copy_packs(source, *catalog, destination, options);
   FSTORE_CO_RETURN_IF_ERROR(summary);

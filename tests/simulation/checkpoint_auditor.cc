@@ -6,6 +6,7 @@ namespace fstore::simulation {
 
 Result<std::set<std::string>> CheckpointAuditor::audit_root(const Root& root) {
   format_ = root.stored_format;
+  key_namespace_ = root.key_namespace;
   decompressed_pages_.clear();
   std::set<std::string> keys;
   FSTORE_RETURN_IF_ERROR(read_catalog(root, keys));
@@ -17,7 +18,7 @@ Result<std::set<std::string>> CheckpointAuditor::audit_root(const Root& root) {
     keys.insert(get_page_list_key(root.get_checkpoint_name(id)));
   }
   for (const auto& [pack, usage] : catalog_.packs) keys.insert(get_pack_key(pack));
-  for (const std::string& key : keys) FSTORE_RETURN_IF_ERROR(bucket_.get_object({key}));
+  for (const std::string& key : keys) FSTORE_RETURN_IF_ERROR(bucket_.get_object({key_namespace_.qualify_key(key)}));
   FSTORE_RETURN_IF_ERROR(
       audit_tables(root.origins.empty() ? root.checkpoint.point.position : root.origins.back().source_position));
 
@@ -47,8 +48,10 @@ Status CheckpointAuditor::read_catalog(const Root& root, std::set<std::string>& 
   keys.insert(chain.begin(), chain.end());
   catalog_ = {};
   for (const std::string& key : chain) {
-    Result<Manifest> manifest = bucket_.get_object({key}).and_then(
-        [](const StoredObject& object) { return decode_object<Manifest>(*object.body); });
+    Result<Manifest> manifest =
+        bucket_.get_object({key_namespace_.qualify_key(key)}).and_then([](const StoredObject& object) {
+          return decode_object<Manifest>(*object.body);
+        });
     FSTORE_RETURN_IF_ERROR(manifest);
     catalog_.apply_manifest(std::move(*manifest));
   }
@@ -106,7 +109,7 @@ Result<DatabaseModel::Rows> CheckpointAuditor::trace_rows(const TableDescriptor&
 
 Status CheckpointAuditor::trace_subtree(const Subtree& subtree, PackBytes& pack_bytes, std::vector<Row>& rows) {
   const PageReference& reference = subtree.page;
-  const Result<StoredObject> pack = bucket_.get_object({get_pack_key(reference.pack)});
+  const Result<StoredObject> pack = bucket_.get_object({key_namespace_.qualify_key(get_pack_key(reference.pack))});
   FSTORE_RETURN_IF_ERROR(pack);
   const std::string_view stored_bytes = std::string_view(*pack->body).substr(reference.offset, reference.length);
   if (reference.is_compressed() && format_ == StoredFormat::k1) {

@@ -44,6 +44,7 @@ class CheckpointAuditor {
   const DatabaseModel& model_;
   Catalog catalog_;
   StoredFormat format_ = kNewestStoredFormat;
+  KeyNamespace key_namespace_;
   std::deque<std::string> decompressed_pages_;
   std::map<TableId, TableTrace> traces_;  // Spare tracing a table that did not change.
 };

@@ -170,11 +170,13 @@ Future<Result<T>> MemoryObjectStore::submit_request(StoreRequest request, std::f
 }
 
 Future<Result<StoredObject>> MemoryObjectStore::get_object(GetRequest request) {
+  request.key = get_key_namespace().qualify_key(std::move(request.key));
   return submit_request<StoredObject>({StoreOperation::kGet, request.key, request.range, request.priority},
                                       [&bucket = bucket_, request] { return bucket.get_object(request); });
 }
 
 Future<Result<std::string>> MemoryObjectStore::put_object(PutRequest request) {
+  request.key = get_key_namespace().qualify_key(std::move(request.key));
   {
     const std::lock_guard lock(state_->mutex);
     ++state_->traffic.put_count;
@@ -186,12 +188,16 @@ Future<Result<std::string>> MemoryObjectStore::put_object(PutRequest request) {
 
 Future<Result<ObjectListing>> MemoryObjectStore::list_objects(std::string prefix,
                                                               std::optional<std::string> continuation_token) {
-  return submit_request<ObjectListing>(
-      {StoreOperation::kList, prefix},
-      [&bucket = bucket_, prefix, continuation_token] { return bucket.list_objects(prefix, continuation_token); });
+  return submit_request<ObjectListing>({StoreOperation::kList, prefix}, [&bucket = bucket_, prefix, continuation_token,
+                                                                         key_namespace = get_key_namespace()] {
+    ObjectListing listing = bucket.list_objects(prefix, continuation_token);
+    listing.select_namespace(key_namespace);
+    return listing;
+  });
 }
 
 Future<Status> MemoryObjectStore::delete_object(std::string key) {
+  key = get_key_namespace().qualify_key(std::move(key));
   return submit_request<void>({StoreOperation::kDelete, key}, [&bucket = bucket_, key] {
     bucket.delete_object(key);
     return Status();

@@ -100,6 +100,10 @@ Result<Root> DatabaseClient::read_root_once() {
                     root->database_id, database_id_, options_.store.url);
 }
 
+Status DatabaseClient::create_object(const std::string& key, const SharedBytes& body) {
+  return retry_request([&] { return run_task(fstore::create_object(*store_, key, body)); });
+}
+
 Result<Root> DatabaseClient::read_root() {
   return retry_request([&] { return read_root_once(); });
 }

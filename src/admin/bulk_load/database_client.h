@@ -78,6 +78,8 @@ class DatabaseClient {
   }
 
   Result<Root> read_root();
+  // fstore::create_object() with retries.
+  Status create_object(const std::string& key, const SharedBytes& body);
   Result<std::string> find_primary_address();
 
   // Sends encoded `commands` as one pipeline. All are sent again, to the current primary, after a lost connection or

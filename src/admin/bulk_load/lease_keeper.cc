@@ -88,6 +88,11 @@ void LeaseKeeper::renew_until_stopped(const std::stop_token& stop_token, Duratio
   while (!has_ended_ && !stopped.wait_for(lock, stop_token, delay, [&] { return stop_token.stop_requested(); })) {
     const Result<LeaseStatus> status =
         database_.call_primary_once(encode_renewal(kind_, id_, max_held_pack_), 1).and_then(decode_first_reply);
+    if (has_error_code(status, ErrorCode::kPreconditionFailed)) {  // Another database has the prefix.
+      spdlog::warn("renewing lease {}: {}", id_, status.error().message);
+      has_ended_ = true;
+      return;
+    }
     if (!status && !is_failing) spdlog::warn("renewing lease {}: {}; retrying", id_, status.error().message);
     is_failing = !status;
     has_ended_ = status && status->state != LeaseState::kOpen;

@@ -42,7 +42,7 @@ void PackUploader::start_upload(std::optional<PackBuilder>& pack) {
   if (!pack) return;
   const PackId id = pack->get_id();
   const auto page_bytes = static_cast<uint32_t>(pack->get_byte_count());
-  PutRequest request{get_pack_key(id), std::move(*pack).finish_pack()};
+  PutRequest request{get_pack_key(id), std::move(*pack).finish_pack(), /*if_absent=*/true};
   pack.reset();
   if (status_ && id >= pack_ids_.end) {
     status_ = make_error(ErrorCode::kInvalidArgument, "the import has used all its pack ids; split the input");
@@ -61,12 +61,8 @@ void PackUploader::finish_oldest_upload() {
   uploads_.pop_front();
   upload_bytes_ -= upload.request.body->size();
   if (!status_) return;
-  bool is_retry = false;
-  const Result<std::string> etag = database_.retry_request([&] {
-    return database_.wait_for_future(std::exchange(is_retry, true) ? database_.get_store().put_object(upload.request)
-                                                                   : upload.etag);
-  });
-  if (!etag) status_ = tl::unexpected(etag.error());
+  if (database_.wait_for_future(upload.etag)) return;
+  status_ = database_.create_object(upload.request.key, upload.request.body);
 }
 
 }  // namespace fstore

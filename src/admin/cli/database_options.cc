@@ -51,12 +51,17 @@ void add_target_options(CLI::App& command, HistoryTarget& target) {
 }
 
 int run_with_database(ConnectionArguments arguments, absl::FunctionRef<Status(DatabaseClient&)> run_command) {
-  const Status status = client::Connector::create(arguments.client)
-                            .and_then([&](const client::Connector& connector) {
-                              arguments.database.connector = connector;
-                              return DatabaseClient::open(arguments.database, install_interrupt_handlers());
-                            })
-                            .and_then([&](const auto& database) { return run_command(*database); });
+  const Status status =
+      client::Connector::create(arguments.client)
+          .and_then([&](const client::Connector& connector) {
+            arguments.database.connector = connector;
+            return DatabaseClient::open(arguments.database, install_interrupt_handlers());
+          })
+          .and_then([&](const auto& database) {
+            return run_command(*database).map_error([&](const Error& error) {
+              return Error{error.code, database->get_store().get_key_namespace().qualify_keys_in_text(error.message)};
+            });
+          });
   if (!status) spdlog::error("{}", status.error().message);
   return status ? EXIT_SUCCESS : EXIT_FAILURE;
 }

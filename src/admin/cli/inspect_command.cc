@@ -103,8 +103,9 @@ int inspect_database(const InspectOptions& options) {
   const Result<std::unique_ptr<ObjectStore>> store = open_s3_store(options.store);
   const Result<boost::json::object> report =
       store.and_then([&](const auto& opened) { return runner.run_task(start_report(*opened, options)); });
+  const KeyNamespace key_namespace = store ? (*store)->get_key_namespace() : KeyNamespace();
   if (!report) {
-    spdlog::error("{}", report.error().message);
+    spdlog::error("{}", key_namespace.qualify_keys_in_text(report.error().message));
     return inspect::is_damage(report.error()) ? kProblemExitCode : EXIT_FAILURE;
   }
   const std::string text = options.prints_json ? serialize(*report) + "\n" : format_report(*report);

@@ -118,6 +118,8 @@ Status run_node(const NodeArguments& arguments) {
   }
   std::random_device entropy;
   options.node.random_seed = std::uniform_int_distribution<uint64_t>()(entropy);
+  options.node.new_database_key_namespace =
+      KeyNamespace::from_random_bits(std::uniform_int_distribution<uint64_t>()(entropy));
 
   exclude_cpus(options.reader_cpus);
   const sigset_t signals = block_termination_signals();

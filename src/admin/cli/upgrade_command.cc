@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <thread>
+
 #include "admin/cli/client_options.h"
 #include "admin/cli/options.h"
 #include "admin/cli/root_update.h"
@@ -14,6 +16,8 @@ namespace {
 
 // The update takes over this many requests in sequence, and repeats those that time out.
 constexpr int kRequestTimeoutDivisor = 5;
+// A new primary lists its followers only once they have connected.
+constexpr Duration kReconnectionTime = 1s;
 
 struct UpgradeOptions {
   S3Options store{.retries_refusals = true};
@@ -22,6 +26,18 @@ struct UpgradeOptions {
   Duration timeout = 10s;
 };
 
+Status raise_format(TaskRunner& runner, UpgradeOptions options, const Root& root) {
+  const auto update = [&](RootTracker& roots) { return raise_stored_format(roots, root.term, kNewestStoredFormat); };
+  // The store check does not repeat a stalled PUT before its timeout, so one must not take all of `options.timeout`.
+  options.store.request_timeout = options.timeout / kRequestTimeoutDivisor;
+  const Result<std::unique_ptr<ObjectStore>> store = open_s3_store(options.store);
+  FSTORE_RETURN_IF_ERROR(store);
+  FSTORE_RETURN_IF_ERROR(runner.run_task(update_root_setting(**store, "format", options.timeout, update)));
+  fmt::print("raised the stored format of database {:016x} from {} to {}\n", root.database_id,
+             fmt::underlying(root.stored_format), fmt::underlying(kNewestStoredFormat));
+  return {};
+}
+
 Status upgrade_database(UpgradeOptions options) {
   Result<client::Connector> connector = client::Connector::create(options.client);
   FSTORE_RETURN_IF_ERROR(connector);
@@ -29,28 +45,29 @@ Status upgrade_database(UpgradeOptions options) {
   TaskRunner runner("upgrade");
   const Result<std::unique_ptr<ObjectStore>> store = open_s3_store(options.store);
   FSTORE_RETURN_IF_ERROR(store);
-  const monitoring::ClusterSample sample =
-      monitoring::ClusterProber(runner, **store, std::move(*connector), options.node_addresses, options.timeout)
-          .take_sample();
-  FSTORE_RETURN_IF_ERROR(sample.root);
-  const Root& root = *sample.root;
-  if (root.stored_format == kNewestStoredFormat) {
-    fmt::print("database {:016x} already has stored format {}\n", root.database_id,
-               fmt::underlying(root.stored_format));
-    return {};
+  monitoring::ClusterProber prober(runner, **store, std::move(*connector), options.node_addresses, options.timeout);
+  const TimePoint deadline = BootClock::now() + options.timeout;
+  for (std::optional<Term> previous_term;; std::this_thread::sleep_for(kReconnectionTime)) {
+    const monitoring::ClusterSample sample = prober.take_sample();
+    FSTORE_RETURN_IF_ERROR(sample.root);
+    const Root& root = *sample.root;
+    if (root.stored_format == kNewestStoredFormat) {
+      fmt::print("database {:016x} already has stored format {}\n", root.database_id,
+                 fmt::underlying(root.stored_format));
+      return {};
+    }
+    Status status = monitoring::check_format_support(sample, kNewestStoredFormat, options.node_addresses);
+    if (!status) {
+      if (status.error().code != ErrorCode::kUnavailable || BootClock::now() >= deadline) return status;
+      previous_term = 0;
+    } else if (std::exchange(previous_term, root.term).value_or(root.term) == root.term) {
+      status = raise_format(runner, options, root);
+      if (!has_error_code(status, ErrorCode::kPreconditionFailed) || BootClock::now() >= deadline) return status;
+    } else if (BootClock::now() >= deadline) {
+      return make_error(ErrorCode::kUnavailable, "{} took over at the end of --timeout; run it again",
+                        root.primary_address);
+    }
   }
-  FSTORE_RETURN_IF_ERROR(monitoring::check_format_support(sample, kNewestStoredFormat));
-  const auto raise_format = [&](RootTracker& roots) {
-    return raise_stored_format(roots, root.term, kNewestStoredFormat);
-  };
-  // The store check does not repeat a stalled PUT before its timeout, so one must not take all of `options.timeout`.
-  options.store.request_timeout = options.timeout / kRequestTimeoutDivisor;
-  const Result<std::unique_ptr<ObjectStore>> update_store = open_s3_store(options.store);
-  FSTORE_RETURN_IF_ERROR(update_store);
-  FSTORE_RETURN_IF_ERROR(runner.run_task(update_root_setting(**update_store, "format", options.timeout, raise_format)));
-  fmt::print("raised the stored format of database {:016x} from {} to {}\n", root.database_id,
-             fmt::underlying(root.stored_format), fmt::underlying(kNewestStoredFormat));
-  return {};
 }
 
 }  // namespace

@@ -30,8 +30,7 @@ class DatabaseCopier {
     root_ = std::move(*root);
     // Before the claim, so that a user without the right leaves nothing behind.
     FSTORE_RETURN_IF_ERROR(takes_lease ? pin_catalog() : read_unpinned_catalog());
-    FSTORE_RETURN_IF_ERROR(output_.run_task(destination_.claim_prefix(root_)));
-    if (options_.target.is_past() || !takes_lease) FSTORE_RETURN_IF_ERROR(add_log());
+    FSTORE_RETURN_IF_ERROR(options_.target.is_past() || !takes_lease ? claim_prefix_and_add_log() : claim_prefix());
     const Result<PackCopySummary> packs = copy_all_packs();
     FSTORE_RETURN_IF_ERROR(packs);
     pinned_.reset();
@@ -71,11 +70,21 @@ class DatabaseCopier {
         .map([&](Catalog catalog) { catalog_ = std::move(catalog); });
   }
 
-  Status add_log() {
+  Status claim_prefix() {
+    return output_.run_task(destination_.claim_prefix(root_, catalog_.checkpoint, options_.target.is_past()));
+  }
+
+  // The claim needs the position at which the replay ends, and the new packs need the claim.
+  Status claim_prefix_and_add_log() {
+    Result<transfer::File> file = transfer::File::create_temporary(options_.temporary_directory);
+    FSTORE_RETURN_IF_ERROR(file);
+    transfer::ChangeSorter sorter(std::move(*file));
+    FSTORE_RETURN_IF_ERROR(
+        sort_log(source_, root_, options_.target, catalog_, sorter, [&] { return check_progress(); }));
+    FSTORE_RETURN_IF_ERROR(claim_prefix());
     PackIdRange pack_ids{destination_.get_first_own_pack(), destination_.get_first_own_pack() + UINT32_MAX};
     PackUploader uploader(output_, pack_ids, options_.concurrency * PackUploader::kPackBytes);
-    return merge_log(source_, root_, options_.target, catalog_, uploader, options_.temporary_directory,
-                     [&] { return check_progress(); });
+    return merge_log(sorter, catalog_, uploader, [&] { return check_progress(); });
   }
 
   Result<PackCopySummary> copy_all_packs() {

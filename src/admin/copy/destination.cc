@@ -1,6 +1,7 @@
 #include "admin/copy/destination.h"
 
-#include "storage/format/copy_claim.h"
+#include <ranges>
+
 #include "storage/metadata/etag_form.h"
 #include "storage/metadata/stored_objects.h"
 
@@ -12,10 +13,10 @@ using inspect::retry_while_unavailable;
 // Each generation of copies has its own range of terms and of table ids. Runs use the upper half of the source's terms.
 constexpr uint64_t kTermRange = uint64_t{1} << 22;
 constexpr TableId kTableIdRange = kTermRange * kImportTableCount;
-constexpr Position kMaxFirstPosition = (Position{1} << 53) - 2 * kMinCopyPositionGap;
 constexpr size_t kShardEntryCount = 16384;
 constexpr size_t kConcurrency = 32;
 constexpr size_t kDeletionsPerClaimCheck = 8 * kConcurrency;
+constexpr Duration kDamageTimeout = 10s;
 
 uint64_t get_next_range(uint64_t value, uint64_t range) { return (value / range + 1) * range; }
 
@@ -30,12 +31,28 @@ Task<Result<T>> read_with_etag(ObjectStore& store, std::string_view key, std::st
   return read_object<T>(store, {std::string(key)}, &etag, inspect::kMaxCorruptReadCount);
 }
 
+struct DatabasePosition {
+  uint64_t database_id;
+  Position position;
+};
+
+// Follows the origins of a copy without writes, whose id and position change with each run that updates it.
+DatabasePosition find_last_write(const Root& root, Position position) {
+  DatabasePosition write{root.database_id, position};
+  for (const CopyOrigin& origin : std::views::reverse(root.origins)) {
+    if (write.position != origin.first_position) break;
+    write = {origin.database_id, origin.source_position};
+  }
+  return write;
+}
+
 Task<Status> write_and_compare(ObjectStore& store, const std::string& key, const SharedBytes& body) {
   FSTORE_CO_RETURN_IF_ERROR(co_await store.put_object({key, body}));
   const Result<StoredObject> stored = co_await store.get_object({key});
   FSTORE_CO_RETURN_IF_ERROR(stored);
   if (*stored->body == *body) co_return Status();
-  co_return make_error(ErrorCode::kUnavailable, "--to returns other bytes for '{}' than were written", key);
+  co_return make_error(ErrorCode::kUnavailable, "--to returns other bytes for '{}' than were written",
+                       store.get_key_namespace().qualify_key(key));
 }
 
 }  // namespace
@@ -44,11 +61,19 @@ Task<Status> write_verified_object(ObjectStore& store, std::string key, SharedBy
   co_return co_await retry_while_unavailable(retry_timeout, [&] { return write_and_compare(store, key, body); });
 }
 
-Task<Status> Destination::claim_prefix(Root source) {
+Task<Status> Destination::claim_prefix(Root source, Checkpoint checkpoint, bool allows_earlier_position) {
   source_ = std::move(source);
-  // The root is read first: if another run publishes and deletes during the listing, this one cannot publish.
+  allows_earlier_position_ = allows_earlier_position;
+  const DatabasePosition write = find_last_write(source_, checkpoint.point.position);
+  writer_id_ = write.database_id;
+  // Each run that updates a backup writes checkpoint 1, in a higher term.
+  const bool is_source_backup = source_.primary_address.empty() && !source_.origins.empty();
+  state_ = {source_.key_namespace, is_source_backup ? source_.checkpoint_terms.back() : checkpoint.id, write.position};
+
   FSTORE_CO_RETURN_IF_ERROR(co_await retry_while_unavailable(retry_timeout_, [&] { return check_root(); }));
   FSTORE_CO_RETURN_IF_ERROR(co_await retry_while_unavailable(retry_timeout_, [&] { return write_claim(); }));
+  // A primary or an earlier run may have written a root meanwhile. After a later one, this run cannot publish.
+  FSTORE_CO_RETURN_IF_ERROR(co_await retry_while_unavailable(retry_timeout_, [&] { return check_root(); }));
   co_return co_await retry_while_unavailable(retry_timeout_, [&] { return list_objects(); });
 }
 
@@ -58,7 +83,11 @@ Task<Status> Destination::check_root() {
   if (has_error_code(root, ErrorCode::kNotFound)) co_return Status();
   if (has_error_code(root, ErrorCode::kCorrupt)) co_return make_refusal("holds an invalid {}", root.error().message);
   FSTORE_CO_RETURN_IF_ERROR(root);
-  if (root->origins.empty() || root->origins.back().database_id != source_.database_id) {
+  const DatabasePosition write =
+      find_last_write(*root, root->origins.empty() ? 0 : root->origins.back().first_position);
+  if (root->origins.empty() ||
+      (root->origins.back().database_id != source_.database_id && write.database_id != writer_id_) ||
+      root->database_id == source_.database_id) {
     co_return make_refusal("holds database {:016x}, which fstore copy did not make from database {:016x}",
                            root->database_id, source_.database_id);
   }
@@ -66,18 +95,48 @@ Task<Status> Destination::check_root() {
     co_return make_refusal("holds a copy that has had a primary, {}, and may have writes of its own",
                            root->primary_address);
   }
+  FSTORE_CO_RETURN_IF_ERROR(check_position(write.position));
   previous_root_ = std::move(*root);
   root_etag_ = std::move(etag);
   co_return Status();
 }
 
+Status Destination::check_position(Position previous_position) const {
+  if (allows_earlier_position_ || state_.position >= previous_position) return {};
+  return make_error(
+      ErrorCode::kPreconditionFailed,
+      "another run has copied position {} to --to, and this one has only position {}: the two overlapped, or "
+      "the source has lost writes; pass --position to go back",
+      previous_position, state_.position);
+}
+
+KeyNamespace Destination::choose_key_namespace(const Result<CopyClaim>& previous) {
+  if (previous && previous->has_state) {
+    if (state_.follows(previous->state)) return previous->key_namespace;
+  } else if (previous_root_ && !allows_earlier_position_) {
+    return previous_root_->key_namespace;
+  }
+  return KeyNamespace::from_random_bits(random_());
+}
+
 Task<Status> Destination::write_claim() {
   std::string etag;
   const Result<CopyClaim> previous = co_await read_with_etag<CopyClaim>(store_, kCopyClaimKey, etag);
-  if (has_error_code(previous, ErrorCode::kCorrupt))
-    co_return make_refusal("holds an invalid {}", previous.error().message);
-  if (!has_error_code(previous, ErrorCode::kNotFound)) FSTORE_CO_RETURN_IF_ERROR(previous);
-  if (previous && previous->source_database_id != source_.database_id) {
+  std::optional<std::string> expected_etag;
+  if (previous) {
+    expected_etag = etag;
+  } else if (previous.error().code == ErrorCode::kCorrupt) {
+    if (!previous_root_) co_return make_refusal("holds an invalid {}", previous.error().message);
+    const Result<StoredObject> damaged = co_await store_.get_object({std::string(kCopyClaimKey)});
+    FSTORE_CO_RETURN_IF_ERROR(damaged);
+    if (decode_object<CopyClaim>(*damaged->body))
+      co_return make_error(ErrorCode::kUnavailable, "{}", previous.error().message);
+    expected_etag = damaged->etag;
+  } else if (previous.error().code != ErrorCode::kNotFound) {
+    co_return tl::unexpected(previous.error());
+  }
+  if (previous && !previous_root_ && previous->source_database_id != source_.database_id &&
+      previous->source_database_id != writer_id_) {
     co_return make_refusal("holds an unfinished copy of database {:016x}", previous->source_database_id);
   }
   if (!previous && !previous_root_) {
@@ -87,18 +146,18 @@ Task<Status> Destination::write_claim() {
       if (!object.key.empty()) co_return make_refusal("holds other objects, such as '{}'", object.key);
     }
   }
+  if (previous) FSTORE_CO_RETURN_IF_ERROR(check_position(previous->state.position));
+  key_namespace_ = choose_key_namespace(previous);
   uint64_t run_count = previous ? previous->run_count : 0;
   if (previous_root_) run_count = std::max(run_count, previous_root_->checkpoint_terms.back() % (kTermRange / 2));
-  const CopyClaim claim{source_.database_id, run_count + 1, random_()};
+  const CopyClaim claim{writer_id_, run_count + 1, random_(), /*has_state=*/true, state_, key_namespace_};
   own_term_ =
       static_cast<Term>(get_next_range(source_.term, kTermRange) - kTermRange / 2 + claim.run_count % (kTermRange / 2));
   claim_ = share_bytes(encode_object(claim));
-  std::optional<std::string> expected_etag;
-  if (previous) expected_etag = etag;
   co_return co_await replace_object(std::string(kCopyClaimKey), expected_etag, claim_);
 }
 
-Task<Status> Destination::check_claim() {
+Task<Status> Destination::check_claim() const {
   std::string etag;
   const Result<CopyClaim> claim = co_await retry_while_unavailable(
       retry_timeout_, [&] { return read_with_etag<CopyClaim>(store_, kCopyClaimKey, etag); });
@@ -107,16 +166,56 @@ Task<Status> Destination::check_claim() {
   co_return make_error(ErrorCode::kPreconditionFailed, "a later fstore copy has taken over --to");
 }
 
+// MinIO reports an object that is damaged on its drive as it reports an overload.
+template <typename T>
+Task<Result<T>> Destination::read_or_detect_damage(absl::FunctionRef<Task<Result<T>>(Duration)> read) const {
+  Result<T> result = co_await read(std::min(retry_timeout_, kDamageTimeout));
+  if (!has_error_code(result, ErrorCode::kUnavailable)) co_return result;
+  FSTORE_CO_RETURN_IF_ERROR(co_await check_claim());
+  result = co_await read(Duration());
+  if (has_error_code(result, ErrorCode::kUnavailable)) result.error().code = ErrorCode::kCorrupt;
+  co_return result;
+}
+
+Task<Result<StoredObject>> Destination::get_object(GetRequest request) const {
+  const auto get = [&] { return store_.get_object(request); };
+  const auto read = [&](Duration timeout) { return retry_while_unavailable(timeout, get); };
+  co_return co_await read_or_detect_damage<StoredObject>(read);
+}
+
+// True for the objects of a primary that has run on the copy, as opposed to those of the source's primaries.
+bool Destination::is_written_by_primary(std::string_view key) const {
+  Term term = parse_checkpoint_key(key).value_or(CheckpointName()).term;
+  if (const std::optional<LogSlot> slot = parse_log_key(key)) return slot->term > 0;
+  if (const std::optional<PackId> pack = parse_pack_key(key); pack && !is_import_pack(*pack))
+    term = get_pack_term(*pack);
+  return term > get_next_range(source_.term, kTermRange) && term % kTermRange < kTermRange / 2;
+}
+
 Task<Status> Destination::list_objects() {
+  std::string primary_key;
   unneeded_keys_.clear();
+  store_.set_key_namespace({});
   FSTORE_CO_RETURN_IF_ERROR(co_await inspect::visit_objects(store_, "", [&](ObjectSummary object) {
-    if (const std::optional<PackId> pack = parse_pack_key(object.key)) pack_sizes_[*pack] = object.size;
-    // A follower that has read the previous copy has sampled its keys.
-    if (parse_checkpoint_key(object.key) || is_hot_set_key(object.key)) unneeded_keys_.push_back(std::move(object.key));
-    return true;
+    const auto [key_namespace, key] = KeyNamespace::split_key(object.key);
+    if (is_written_by_primary(key)) primary_key = object.key;
+    const std::optional<PackId> pack = parse_pack_key(key);
+    if (pack && key_namespace == key_namespace_) {
+      pack_sizes_[*pack] = object.size;
+    } else if (pack || parse_checkpoint_key(key) || is_hot_set_key(key)) {
+      // A follower that has read the previous copy has sampled its keys.
+      unneeded_keys_.push_back(std::move(object.key));
+    }
+    return primary_key.empty();
   }));
-  if (!previous_root_) co_return Status();
-  Result<Catalog> catalog = co_await read_catalog(store_, *previous_root_);
+  if (!primary_key.empty()) {
+    co_return make_refusal("holds '{}', which a primary wrote, although no root names one", primary_key);
+  }
+  store_.set_key_namespace(key_namespace_);
+  if (!previous_root_ || previous_root_->key_namespace != key_namespace_) co_return Status();
+  const auto read_once = [&] { return read_catalog(store_, *previous_root_); };
+  const auto read = [&](Duration timeout) { return retry_while_unavailable(timeout, read_once); };
+  Result<Catalog> catalog = co_await read_or_detect_damage<Catalog>(read);
   // Without it, every pack is verified again.
   if (!catalog && inspect::is_damage(catalog.error())) co_return Status();
   FSTORE_CO_RETURN_IF_ERROR(catalog);
@@ -134,28 +233,29 @@ const PackUsage* Destination::find_previous_pack(PackId pack) const {
   return entry != previous_packs_.end() ? &entry->second : nullptr;
 }
 
-// The gap is random, so that two copies of one source do not accept each other's tokens either.
 Result<Root> Destination::make_root(const Checkpoint& source_checkpoint) {
   const LogPoint& source_point = source_checkpoint.point;
   const auto term = static_cast<Term>(get_next_range(source_.term, kTermRange));
-  const LogPoint point{.position = source_point.position + kMinCopyPositionGap + random_() % kMinCopyPositionGap,
+  const Result<Position> position = source_.choose_first_position(source_point.position, random_());
+  FSTORE_RETURN_IF_ERROR(position);
+  const LogPoint point{.position = *position,
                        .next_slot = {term + 1, 0},
                        .schema_epoch = source_point.schema_epoch,
                        .next_table_id = get_next_range(source_point.next_table_id, kTableIdRange)};
-  if (point.position > kMaxFirstPosition || term > kMaxLeaseId ||
-      point.next_table_id > get_first_import_table(kMaxLeaseId)) {
+  if (term > kMaxLeaseId || point.next_table_id > get_first_import_table(kMaxLeaseId)) {
     return make_error(ErrorCode::kUnsupported,
                       "the source is the last of {} generations of copies; use fstore export and fstore import",
                       source_.origins.size());
   }
-  Root root{.database_id = random_(),
+  Root root{.database_id = database_id_,
             .term = term,
             .checkpoint = {1, point},
             .catalog_checkpoint_id = 1,
             .checkpoint_terms = {own_term_},
             .stored_format = kNewestStoredFormat,
             .history_window_ms = source_.history_window_ms,
-            .origins = source_.origins};
+            .origins = source_.origins,
+            .key_namespace = key_namespace_};
   root.origins.push_back({source_.database_id, source_point.position, point.position, point.next_slot.term});
   return root;
 }
@@ -171,7 +271,7 @@ Task<Result<Root>> Destination::publish_catalog(Catalog catalog) {
   FSTORE_CO_RETURN_IF_ERROR(co_await retry_while_unavailable(
       retry_timeout_, [&] { return replace_object(std::string(kRootKey), root_etag_, body); }));
   for (const auto& [pack, size] : pack_sizes_) {
-    if (!catalog.packs.contains(pack)) unneeded_keys_.push_back(get_pack_key(pack));
+    if (!catalog.packs.contains(pack)) unneeded_keys_.push_back(key_namespace_.qualify_key(get_pack_key(pack)));
   }
   co_return root;
 }
@@ -186,7 +286,7 @@ Task<Status> Destination::write_checkpoint(const Catalog& catalog, Root& root) {
   objects.push_back({get_manifest_key(name), share_bytes(encode_object(Manifest{catalog.checkpoint}))});
   objects.push_back({get_page_list_key(name), share_bytes(encode_object(PageList()))});
   // If the claim was deleted, an interrupted run may have used the same names.
-  for (const PutRequest& object : objects) std::erase(unneeded_keys_, object.key);
+  for (const PutRequest& object : objects) std::erase(unneeded_keys_, key_namespace_.qualify_key(object.key));
   co_return co_await inspect::run_concurrently(objects.size(), kConcurrency, [&](size_t index) {
     return write_verified_object(store_, objects[index].key, objects[index].body, retry_timeout_);
   });
@@ -213,6 +313,7 @@ Task<Status> Destination::replace_object(std::string key, std::optional<std::str
 
 // They were listed before the root was written, so none belongs to a primary that has started since.
 Task<Result<size_t>> Destination::delete_unneeded_objects() {
+  store_.set_key_namespace({});  // These are stored keys.
   for (std::span<const std::string> keys = unneeded_keys_; !keys.empty();) {
     FSTORE_CO_RETURN_IF_ERROR(co_await check_claim());
     const size_t count = std::min(keys.size(), kDeletionsPerClaimCheck);

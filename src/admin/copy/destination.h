@@ -3,6 +3,10 @@
 // A run adds objects, replaces the root in one conditional write, and only then deletes what the new root does not
 // need. Its names are those of the source's packs, or belong to a term of its own. A primary on the copy uses far
 // higher terms and lease ids, so no run overwrites its objects, however the two overlap.
+//
+// A deletion can arrive arbitrarily late, so no run may need a name that an earlier one deletes. A pack never returns
+// to the source's catalog, so that holds while each run copies a later state than the one before it. Any other run
+// takes a new key namespace, and copies every pack.
 #pragma once
 
 #include <optional>
@@ -11,6 +15,7 @@
 #include "admin/inspect/findings.h"
 #include "admin/inspect/store_access.h"
 #include "storage/format/catalog.h"
+#include "storage/format/copy_claim.h"
 #include "storage/format/root.h"
 
 namespace fstore::copy {
@@ -18,13 +23,18 @@ namespace fstore::copy {
 class Destination {
  public:
   Destination(ObjectStore& store, Duration retry_timeout, uint64_t random_seed)
-      : store_(store), retry_timeout_(retry_timeout), random_(random_seed) {}
+      : store_(store), retry_timeout_(retry_timeout), random_(random_seed) {
+    store.bind_database(database_id_, {});
+  }
 
-  // Called first. Fails, and writes nothing, unless the prefix is empty or holds a copy of `source` that never had a
-  // primary, finished or not. An earlier run that is still going on fails from then on.
-  Task<Status> claim_prefix(Root source);
+  // Called first, with the checkpoint of `source` whose catalog is copied, at the copied position. Fails, and writes
+  // nothing, unless the prefix is empty or holds a copy of `source` that never had a primary, finished or not. Without
+  // `allows_earlier_position`, that copy must not be ahead. An earlier run that is still going on fails from then on.
+  Task<Status> claim_prefix(Root source, Checkpoint checkpoint, bool allows_earlier_position);
 
   [[nodiscard]] ObjectStore& get_store() const { return store_; }
+  // Retries while the store is unavailable. Fails with kCorrupt if it delivers other objects, but not this one.
+  Task<Result<StoredObject>> get_object(GetRequest request) const;
   // This run may write packs from this id to the end of its term.
   [[nodiscard]] PackId get_first_own_pack() const { return make_pack_id(own_term_, 0); }
   // As of claim_prefix().
@@ -40,7 +50,12 @@ class Destination {
  private:
   Task<Status> check_root();
   Task<Status> write_claim();
-  Task<Status> check_claim();
+  [[nodiscard]] Status check_position(Position previous_position) const;
+  KeyNamespace choose_key_namespace(const Result<CopyClaim>& previous);
+  Task<Status> check_claim() const;
+  template <typename T>
+  Task<Result<T>> read_or_detect_damage(absl::FunctionRef<Task<Result<T>>(Duration)> read) const;
+  [[nodiscard]] bool is_written_by_primary(std::string_view key) const;
   Task<Status> list_objects();
   [[nodiscard]] Result<Root> make_root(const Checkpoint& source_checkpoint);
   Task<Status> write_checkpoint(const Catalog& catalog, Root& root);
@@ -50,7 +65,12 @@ class Destination {
   ObjectStore& store_;
   Duration retry_timeout_;
   std::mt19937_64 random_;
+  uint64_t database_id_ = random_();
   Root source_;
+  uint64_t writer_id_ = 0;  // The database that committed the copied state: the source, or one that it is a copy of.
+  CopiedState state_;       // Its position is one of that database.
+  bool allows_earlier_position_ = false;
+  KeyNamespace key_namespace_;
   std::optional<Root> previous_root_;
   std::optional<std::string> root_etag_;
   SharedBytes claim_;

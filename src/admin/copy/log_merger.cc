@@ -1,7 +1,6 @@
 #include "admin/copy/log_merger.h"
 
 #include "admin/bulk_load/progress_log.h"
-#include "admin/transfer/change_sorter.h"
 
 namespace fstore::copy {
 namespace {
@@ -20,12 +19,8 @@ void apply_schema_change(const Operation& operation, Catalog& catalog) {
 
 }  // namespace
 
-Status merge_log(DatabaseClient& source, const Root& root, const HistoryTarget& target, Catalog& catalog,
-                 PackUploader& uploader, const std::string& temporary_directory,
-                 absl::FunctionRef<Status()> check_progress) {
-  Result<transfer::File> file = transfer::File::create_temporary(temporary_directory);
-  FSTORE_RETURN_IF_ERROR(file);
-  transfer::ChangeSorter sorter(std::move(*file));
+Status sort_log(DatabaseClient& source, const Root& root, const HistoryTarget& target, Catalog& catalog,
+                transfer::ChangeSorter& sorter, absl::FunctionRef<Status()> check_progress) {
   ProgressLog progress("replaying the log", 0);
   const auto apply_segment = [&](const Segment& segment) -> Status {
     for (const LogRecord& record : segment.records) {
@@ -44,7 +39,11 @@ Status merge_log(DatabaseClient& source, const Root& root, const HistoryTarget& 
       replay_log(source.get_store(), root, catalog.checkpoint.point, target, apply_segment, source.get_retry_limit()));
   FSTORE_RETURN_IF_ERROR(position);
   catalog.checkpoint.point.position = *position;
+  return {};
+}
 
+Status merge_log(transfer::ChangeSorter& sorter, Catalog& catalog, PackUploader& uploader,
+                 absl::FunctionRef<Status()> check_progress) {
   const auto begin_table = [&](TableId table) {
     uploader.set_table(table);
     const auto entry = catalog.tables.find(table);

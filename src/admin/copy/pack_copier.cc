@@ -106,7 +106,8 @@ class PackCopier {
   Task<Status> copy_pack(PackUsage usage) {
     const std::string key = get_pack_key(usage.pack);
     if (destination_.find_previous_pack(usage.pack) != nullptr)
-      spdlog::warn("'{}' is damaged in --to; replacing it", key);
+      spdlog::warn("'{}' is damaged in --to; replacing it",
+                   destination_.get_store().get_key_namespace().qualify_key(key));
     const Result<SharedBytes> body = co_await read_pack(source_, usage);
     if (!body) co_return make_error(body.error().code, "'{}' of the source: {}", key, body.error().message);
     count_copied_pack(usage.total_bytes);
@@ -140,6 +141,7 @@ class PackCopier {
   }
 
   Task<Result<StoredObject>> get_object(ObjectStore& store, const GetRequest& request) const {
+    if (&store == &destination_.get_store()) return destination_.get_object(request);
     return inspect::retry_while_unavailable(options_.retry_timeout, [&] { return store.get_object(request); });
   }
 

@@ -71,17 +71,22 @@ Task<Result<Catalog>> read_catalog_at(ObjectStore& store, History& history, uint
   co_return catalog;
 }
 
-void add_findings(const Findings& findings, json::object& report) {
+void add_findings(const Findings& findings, KeyNamespace key_namespace, json::object& report) {
+  const auto qualify_texts = [&](const auto& texts) {
+    json::array array;
+    for (const std::string& text : texts) array.emplace_back(key_namespace.qualify_keys_in_text(text));
+    return array;
+  };
   json::array damage;
   for (const auto& [key, object] : findings.damaged_objects) {
     json::array tables;
     for (const std::string& name : object.tables) tables.emplace_back(escape_unprintable(name));
-    damage.push_back(json::object{{"object", key},
-                                  {"problems", json::array(object.problems.begin(), object.problems.end())},
+    damage.push_back(json::object{{"object", key_namespace.qualify_key(key)},
+                                  {"problems", qualify_texts(object.problems)},
                                   {"tables", std::move(tables)}});
   }
   report["damage"] = std::move(damage);
-  report["notes"] = json::array(findings.notes.begin(), findings.notes.end());
+  report["notes"] = qualify_texts(findings.notes);
 }
 
 void add_catalog_totals(const Catalog& catalog, json::object& report) {
@@ -253,7 +258,7 @@ Task<Result<json::object>> report_summary(ObjectStore& store) {
     add_catalog_totals(catalog, report);
     report.insert({{"object_count", object_count}, {"object_bytes", object_bytes}});
   }
-  add_findings(findings, report);
+  add_findings(findings, store.get_key_namespace(), report);
   co_return report;
 }
 
@@ -283,7 +288,7 @@ Task<Result<json::object>> report_verification(ObjectStore& store, VerifyOptions
                       {"kept_checkpoint_count", result->kept_checkpoint_count},
                       {"collected_pack_count", result->collected_pack_count},
                       {"damaged_object_count", result->findings.damaged_objects.size()}};
-  add_findings(result->findings, report);
+  add_findings(result->findings, store.get_key_namespace(), report);
   co_return report;
 }
 

@@ -2,11 +2,14 @@
 
 #include <fmt/ranges.h>
 
+#include <cerrno>
+
 #include "runtime/metrics/logging.h"
 
 namespace fstore::monitoring {
 
-Status check_format_support(const ClusterSample& sample, StoredFormat format) {
+Status check_format_support(const ClusterSample& sample, StoredFormat format,
+                            std::span<const std::string> required_addresses) {
   const Root& root = *sample.root;
   const auto is_member = [&](const NodeSample& node) {
     return node.get_text("database_id") == fmt::format("{:016x}", root.database_id);
@@ -22,10 +25,17 @@ Status check_format_support(const ClusterSample& sample, StoredFormat format) {
                       uses_same_store.error().message);
   }
 
+  // A paused or partitioned process does not answer either, so only a refused connection shows that none runs.
+  const auto may_be_running = [&](const std::string& address) {
+    const auto node = sample.nodes.find(address);
+    return node == sample.nodes.end() ||
+           (!node->second.info && !node->second.info.error().message.ends_with(describe_errno(ECONNREFUSED)) &&
+            node->second.info.error().code != ErrorCode::kPreconditionFailed);
+  };
   // A node's own report is newer than the primary's, which may be of the process that had the address before.
   std::map<std::string, int64_t> newest_formats;
   for (const auto& [address, follower] : primary->second.get_followers()) {
-    if (follower.is_connected) newest_formats[address] = follower.newest_stored_format;
+    if (follower.is_connected || may_be_running(address)) newest_formats[address] = follower.newest_stored_format;
   }
   for (const auto& [address, node] : sample.nodes) {
     // Version 0.1.0 lacks the field.
@@ -35,10 +45,18 @@ Status check_format_support(const ClusterSample& sample, StoredFormat format) {
   for (const auto& [address, newest_format] : newest_formats) {
     if (newest_format < fmt::underlying(format)) outdated_addresses.push_back(escape_unprintable(address));
   }
-  if (outdated_addresses.empty()) return {};
-  return make_error(ErrorCode::kPreconditionFailed,
-                    "stored format {} needs a newer fstore on {}; upgrade or stop those nodes first",
-                    fmt::underlying(format), fmt::join(outdated_addresses, ", "));
+  if (!outdated_addresses.empty()) {
+    return make_error(ErrorCode::kPreconditionFailed,
+                      "stored format {} needs a newer fstore on {}; upgrade or stop those nodes first",
+                      fmt::underlying(format), fmt::join(outdated_addresses, ", "));
+  }
+  for (const std::string& address : required_addresses) {
+    if (!newest_formats.contains(address) && sample.nodes.contains(address) && may_be_running(address)) {
+      return make_error(ErrorCode::kPreconditionFailed, "cannot tell which fstore runs on --node {}: {}", address,
+                        sample.nodes.at(address).info.error().message);
+    }
+  }
+  return {};
 }
 
 }  // namespace fstore::monitoring

@@ -165,9 +165,7 @@ class Importer {
 
   Status write_token() {
     const StoredToken stored{attempt_.token, StoredToken::compute_checksum(attempt_.token)};
-    const PutRequest request{get_token_key(attempt_.import), share_bytes(encode_value(stored))};
-    FSTORE_RETURN_IF_ERROR(
-        database_.retry_request([&] { return database_.wait_for_future(database_.get_store().put_object(request)); }));
+    FSTORE_RETURN_IF_ERROR(database_.create_object(get_token_key(attempt_.import), share_bytes(encode_value(stored))));
     attempt_.is_token_stored = true;
     return state_.save_attempt(attempt_);
   }

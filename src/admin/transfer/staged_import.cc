@@ -46,9 +46,8 @@ Status check_disjoint_tables(std::span<const FinishedImport> imports) {
 }  // namespace
 
 Status stage_import(DatabaseClient& database, const FinishedImport& import) {
-  const PutRequest request{get_contents_key(import.id), share_bytes(encode_object(import.contents))};
   FSTORE_RETURN_IF_ERROR(
-      database.retry_request([&] { return database.wait_for_future(database.get_store().put_object(request)); }));
+      database.create_object(get_contents_key(import.id), share_bytes(encode_object(import.contents))));
   // The caller then has the whole lease to commit.
   const Result<LeaseStatus> status = renew_import(database, import.id);
   FSTORE_RETURN_IF_ERROR(status);

@@ -121,7 +121,7 @@ Task<> StoreSource::read_range(PackRange range, const FetchOptions& options) {
           reference, body.substr(std::min(reference.offset - range.bytes.offset, body.size()), reference.length));
       if (!page) {
         record_rare_branch("corrupt page");
-        error = page.error();
+        error = {page.error().code, store_.get_key_namespace().qualify_keys_in_text(page.error().message)};
         spdlog::warn("{}", error.message);
         return false;
       }

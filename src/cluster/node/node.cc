@@ -168,6 +168,9 @@ Task<> Node::run_roles() {
   if (new_root && new_root->stored_format >= StoredFormat::k3) {
     new_root->history_window_ms = to_milliseconds(options_.new_database_history_window);
   }
+  if (new_root && new_root->stored_format >= StoredFormat::k4) {
+    new_root->key_namespace = options_.new_database_key_namespace;
+  }
   co_await open_database(environment_.store, roots_, errors_, std::move(new_root));
   engine_.set_origins(roots_.get_newest_root()->origins);
   initial_term_ = roots_.get_newest_root()->term;

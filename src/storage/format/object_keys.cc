@@ -15,7 +15,7 @@ std::string format_key(std::string_view directory, Term term, uint64_t number, s
   return fmt::format("{}{:0{}}/{:0{}}{}", directory, term, kTermDigits, number, kNumberDigits, suffix);
 }
 
-// Parses the start of `key` as the output of format_key().
+// Parses `key` as the output of format_key(), with any suffix.
 std::optional<std::pair<Term, uint64_t>> parse_key(std::string_view directory, std::string_view key) {
   if (key.size() < directory.size() + kTermDigits + 1 + kNumberDigits) return std::nullopt;
   Term term = 0;
@@ -24,12 +24,16 @@ std::optional<std::pair<Term, uint64_t>> parse_key(std::string_view directory, s
   std::from_chars(digits, digits + kTermDigits, term);
   digits += kTermDigits + 1;
   std::from_chars(digits, digits + kNumberDigits, number);
-  if (!key.starts_with(format_key(directory, term, number))) return std::nullopt;
+  if (key.substr(0, key.find('.')) != format_key(directory, term, number) ||
+      key.find('/', digits - key.data()) != std::string_view::npos) {
+    return std::nullopt;
+  }
   return std::pair(term, number);
 }
 
-bool is_directly_below(std::string_view prefix, std::string_view key) {
-  return key.starts_with(prefix) && key.find('/', prefix.size()) == std::string_view::npos;
+bool has_hexadecimal_name(std::string_view prefix, std::string_view key) {
+  return key.starts_with(prefix) && key.size() == prefix.size() + kNumberDigits &&
+         key.find_first_not_of("0123456789abcdef", prefix.size()) == std::string_view::npos;
 }
 
 }  // namespace
@@ -61,9 +65,9 @@ std::string get_held_pack_list_key(Term term, uint64_t root_version, uint64_t se
 
 std::string get_challenge_key(uint64_t object_id) { return fmt::format("{}{:016x}", kChallengeKeyPrefix, object_id); }
 
-bool is_challenge_key(std::string_view key) { return is_directly_below(kChallengeKeyPrefix, key); }
+bool is_challenge_key(std::string_view key) { return has_hexadecimal_name(kChallengeKeyPrefix, key); }
 
-bool is_hot_set_key(std::string_view key) { return is_directly_below(kHotSetKeyPrefix, key); }
+bool is_hot_set_key(std::string_view key) { return has_hexadecimal_name(kHotSetKeyPrefix, key); }
 
 std::optional<LogSlot> parse_log_key(std::string_view key) {
   const auto fields = parse_key("log/", key);

@@ -2,6 +2,20 @@
 
 namespace fstore {
 
+uint64_t Root::get_public_id(std::string_view actual_location) const {
+  const uint64_t id = duplicate_id != 0 ? duplicate_id : database_id;
+  return is_duplicate_at(actual_location) ? compute_hash(fmt::format("{}/{}", id, actual_location)) : id;
+}
+
+Result<Position> Root::choose_first_position(Position position, uint64_t random_bits) const {
+  constexpr Position kMaxFirstPosition = (Position{1} << 53) - 2 * kMinCopyPositionGap;
+  const Position first_position = skip_position_gap(position) + kMinCopyPositionGap + random_bits % kMinCopyPositionGap;
+  if (first_position <= kMaxFirstPosition) return first_position;
+  return make_error(ErrorCode::kUnsupported,
+                    "the source is the last of {} generations of copies; use fstore export and fstore import",
+                    origins.size());
+}
+
 KeptCheckpoint Root::make_kept_checkpoint(uint64_t time_ms, PackId next_pack) const {
   KeptCheckpoint kept{checkpoint, time_ms, catalog_shard_count, {}, next_pack};
   for (uint64_t id = catalog_checkpoint_id; id <= checkpoint.id; ++id) {

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <algorithm>
 #include <string>
 #include <vector>
 
 #include "storage/format/history.h"
+#include "storage/object_store/key_namespace.h"
 
 namespace fstore {
 
@@ -50,6 +52,24 @@ struct Root {
 
   DatabaseHistory history;
   std::vector<CopyOrigin> origins;  // Oldest first.
+  KeyNamespace key_namespace;       // 0 unless the database was created in stored format 4 or later.
+  // ObjectStore::get_location() of the last primary; empty before stored format 4. A root that is found anywhere else
+  // is that of a duplicate, which some other tool has made.
+  std::string location;
+  uint64_t duplicate_id = 0;  // If not 0, this database began as a duplicate, and this is its public id.
+
+  [[nodiscard]] bool is_duplicate_at(std::string_view actual_location) const {
+    return !location.empty() && location != actual_location;
+  }
+  // The id that users, routers and clients see. Unlike `database_id`, it differs between a duplicate and its original.
+  [[nodiscard]] uint64_t get_public_id(std::string_view actual_location) const;
+  // The lowest position that the next write follows, if the log ends at `position`.
+  [[nodiscard]] Position skip_position_gap(Position position) const {
+    return origins.empty() ? position : std::max(position, origins.back().first_position);
+  }
+  // Chooses the first position of a copy or a duplicate of the state at `position`. The gap is random, so that two of
+  // them do not accept each other's tokens either.
+  [[nodiscard]] Result<Position> choose_first_position(Position position, uint64_t random_bits) const;
 
   // Every program reads the root first, and again while it runs. One that lacks the stored format therefore stops here.
   [[nodiscard]] uint8_t get_version() const { return fmt::underlying(stored_format); }
@@ -86,6 +106,7 @@ struct Root {
             self.catalog_checkpoint_id, self.catalog_shard_count, self.checkpoint_terms);
     if (archive.get_version() >= 2) archive(self.stored_format);
     if (archive.get_version() >= 3) archive(self.history_window_ms, self.history, self.origins);
+    if (archive.get_version() >= 4) archive(self.key_namespace, self.location, self.duplicate_id);
   }
 };
 

@@ -55,7 +55,7 @@ Task<> open_database(ObjectStore& store, RootTracker& roots, ErrorReporter& erro
   int empty_listing_count = 0;
   while (true) {
     const Result<StoredRoot> root = co_await roots.read_root();
-    if (root) co_return;
+    if (root) co_return errors.set_key_namespace(root->root.key_namespace);
     Error error = root.error();
     if (error.code == ErrorCode::kNotFound) {
       const Status status = co_await initialize_prefix(store, roots, new_root, empty_listing_count);

@@ -38,7 +38,8 @@ std::optional<UploadStall> ErrorReporter::find_upload_stall() const {
 }
 
 void ErrorReporter::report_error(std::string_view activity, const Error& error) {
-  const std::string message = fmt::format("{}: {}", activity, error.message);
+  const std::string message =
+      key_namespace_.load().qualify_keys_in_text(fmt::format("{}: {}", activity, error.message));
   const TimePoint now = get_current_time();
   MutexLock lock(mutex_);
   last_error_ = message;
@@ -56,6 +57,7 @@ void ErrorReporter::report_error(std::string_view activity, const Error& error) 
 }
 
 void ErrorReporter::report_permanent_error(std::string message) {
+  message = key_namespace_.load().qualify_keys_in_text(std::move(message));
   spdlog::error("{}", message);
   const MutexLock lock(mutex_);
   permanent_error_ = std::move(message);
@@ -63,6 +65,7 @@ void ErrorReporter::report_permanent_error(std::string message) {
 }
 
 void ErrorReporter::report_fatal_error(Error error) {
+  error.message = key_namespace_.load().qualify_keys_in_text(std::move(error.message));
   const MutexLock lock(mutex_);
   if (!fatal_error_.get_future().is_ready()) fatal_error_.set_value(std::move(error));
 }

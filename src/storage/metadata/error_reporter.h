@@ -9,6 +9,7 @@
 #include "runtime/base/future.h"
 #include "runtime/base/mutex.h"
 #include "runtime/base/result.h"
+#include "storage/object_store/key_namespace.h"
 
 namespace fstore {
 
@@ -52,6 +53,8 @@ class ErrorReporter {
   void report_permanent_error(std::string message);
   void report_fatal_error(Error error);
   void mark_started();
+  // Later messages name objects by their stored keys.
+  void set_key_namespace(KeyNamespace key_namespace) { key_namespace_ = key_namespace; }
 
   // The last error of the 30 s before `now`, or else the permanent one, or else an empty string.
   [[nodiscard]] std::string get_recent_error(TimePoint now) const;
@@ -71,6 +74,7 @@ class ErrorReporter {
   std::string permanent_error_ ABSL_GUARDED_BY(mutex_);
   TimePoint last_error_time_ ABSL_GUARDED_BY(mutex_) = kDistantPast;
   TimePoint last_log_time_ ABSL_GUARDED_BY(mutex_) = kDistantPast;
+  std::atomic<KeyNamespace> key_namespace_;
   std::atomic<TimePoint> last_store_full_time_ = kDistantPast;
   std::list<const PendingUpload*> pending_uploads_ ABSL_GUARDED_BY(mutex_);  // Oldest first.
   TimePoint last_upload_time_ ABSL_GUARDED_BY(mutex_) = kDistantPast;

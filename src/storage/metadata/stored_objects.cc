@@ -6,6 +6,8 @@
 namespace fstore {
 namespace {
 
+constexpr int kMaxComparisonCount = 3;  // A body may be damaged in transit.
+
 using PendingManifests = std::vector<Future<Result<Manifest>>>;
 
 Task<Result<Manifest>> read_manifest(ObjectStore& store, std::string key, uint64_t checkpoint_id) {
@@ -25,12 +27,36 @@ void start_manifest_reads(ObjectStore& store, const Root& root, uint64_t checkpo
 
 }  // namespace
 
+Task<Status> create_object(ObjectStore& store, std::string key, SharedBytes body) {
+  const Result<std::string> etag = co_await store.put_object({.key = key, .body = body, .if_absent = true});
+  if (etag) co_return Status();
+  // A store that refuses the condition before it has read the body can close the connection instead of replying.
+  if (etag.error().code != ErrorCode::kPreconditionFailed && etag.error().code != ErrorCode::kUnavailable) {
+    co_return tl::unexpected(etag.error());
+  }
+  for (int attempt = 0; attempt < kMaxComparisonCount; ++attempt) {
+    const Result<StoredObject> stored = co_await store.get_object({key});
+    if (!stored) co_return tl::unexpected(Error{ErrorCode::kUnavailable, etag.error().message});
+    if (*stored->body == *body) co_return Status();  // An earlier PUT took effect.
+  }
+
+  const Result<Root> root = co_await read_object<Root>(store, {std::string(kRootKey)});
+  FSTORE_CO_RETURN_IF_ERROR(root);
+  if (root->database_id != store.get_bound_database_id()) {
+    co_return make_error(ErrorCode::kPreconditionFailed,
+                         "object '{}' belongs to database {:016x}, which has replaced this one", key,
+                         root->database_id);
+  }
+  FSTORE_CO_RETURN_IF_ERROR(co_await store.put_object({key, body}));
+  co_return Status();
+}
+
 Task<> write_object(ObjectStore& store, std::string key, SharedBytes body, ErrorReporter& errors) {
   ErrorReporter::PendingUpload upload(errors, key, body->size());
   for (Backoff backoff;; co_await backoff.sleep()) {
-    const Result<std::string> etag = co_await store.put_object({key, body});
-    if (etag) co_return upload.record_success();
-    errors.report_error("writing a checkpoint", etag.error());
+    const Status status = co_await create_object(store, key, body);
+    if (status) co_return upload.record_success();
+    errors.report_error("writing a checkpoint", status.error());
   }
 }
 

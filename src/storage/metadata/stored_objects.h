@@ -12,6 +12,7 @@
 namespace fstore {
 
 // Reads and decodes an object. One that fails its checksum is read again, since the damage may be in transit.
+// The first root that is read binds `store` to its database.
 template <typename T>
 Task<Result<T>> read_object(ObjectStore& store, GetRequest request, std::string* etag = nullptr,
                             int max_attempt_count = 3) {
@@ -20,6 +21,7 @@ Task<Result<T>> read_object(ObjectStore& store, GetRequest request, std::string*
     FSTORE_CO_RETURN_IF_ERROR(stored);
     Result<T> object = decode_object<T>(*stored->body);
     if (object) {
+      if constexpr (std::same_as<T, Root>) store.bind_database(object->database_id, object->key_namespace);
       if (etag != nullptr) *etag = stored->etag;
       co_return object;
     }
@@ -29,7 +31,11 @@ Task<Result<T>> read_object(ObjectStore& store, GetRequest request, std::string*
   }
 }
 
-// Writes an object whose name only the caller uses. Returns once it is durable.
+// Writes an immutable object whose name, within its database, only the caller uses. An object with other bytes is
+// replaced only if the prefix still holds the database of `store`: databases without a key namespace share their names.
+Task<Status> create_object(ObjectStore& store, std::string key, SharedBytes body);
+
+// Repeats create_object(). Returns once the object is durable.
 Task<> write_object(ObjectStore& store, std::string key, SharedBytes body, ErrorReporter& errors);
 
 // Reads, in parallel, the manifests of the checkpoints after `checkpoint_id`, all of which `root` retains.

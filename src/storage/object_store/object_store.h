@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -7,9 +8,11 @@
 
 #include "runtime/base/bytes.h"
 #include "runtime/base/future.h"
+#include "runtime/base/mutex.h"
 #include "runtime/base/request_context.h"
 #include "runtime/base/result.h"
 #include "runtime/metrics/duration_histogram.h"
+#include "storage/object_store/key_namespace.h"
 
 namespace fstore {
 
@@ -52,6 +55,9 @@ struct ObjectSummary {
 struct ObjectListing {
   std::vector<ObjectSummary> objects;
   std::optional<std::string> continuation_token;  // Absent on the last page.
+
+  // Turns stored keys into keys, and removes the objects of other namespaces.
+  void select_namespace(KeyNamespace key_namespace);
 };
 
 struct StoreTraffic {
@@ -88,6 +94,20 @@ class ObjectStore {
   [[nodiscard]] virtual StoreTraffic get_traffic() const = 0;
   // The replies by which the store has asked for fewer requests, even if a retry succeeded. It is cheap to call.
   [[nodiscard]] virtual uint64_t get_throttled_count() const { return 0; }
+  // The bucket and the prefix. It omits the host, since one store can have many addresses.
+  [[nodiscard]] virtual std::string get_location() const { return {}; }
+
+  // Only the first call has an effect: a client never follows its prefix to another database.
+  void bind_database(uint64_t database_id, KeyNamespace key_namespace);
+  [[nodiscard]] std::optional<uint64_t> get_bound_database_id() const;
+  // Applies to the keys of all later requests. With the namespace 0, listings show every object by its stored key.
+  void set_key_namespace(KeyNamespace key_namespace) { key_namespace_id_ = key_namespace.id; }
+  [[nodiscard]] KeyNamespace get_key_namespace() const { return {key_namespace_id_}; }
+
+ private:
+  mutable Mutex binding_mutex_;
+  std::optional<uint64_t> database_id_ ABSL_GUARDED_BY(binding_mutex_);
+  std::atomic<uint64_t> key_namespace_id_ = 0;
 };
 
 }  // namespace fstore

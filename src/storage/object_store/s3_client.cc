@@ -83,7 +83,7 @@ class S3Client final : public ObjectStore {
   }
 
   Future<Result<StoredObject>> get_object(GetRequest request) override {
-    S3Request get = make_request("GET", url_.prefix + request.key);
+    S3Request get = make_request("GET", get_full_key(request.key));
     get.max_response_size = std::clamp(request.max_byte_count, kMaxErrorBodySize, kMaxObjectSize);
     get.is_hedgeable = use_hedging_ && request.priority != Priority::kBackground;
     if (request.range) {
@@ -112,7 +112,7 @@ class S3Client final : public ObjectStore {
           make_error(ErrorCode::kInvalidArgument, "PUT {}: the object has {} bytes, and readers accept at most {}",
                      request.key, request.body->size(), kMaxObjectSize));
     }
-    S3Request put = make_request("PUT", url_.prefix + request.key);
+    S3Request put = make_request("PUT", get_full_key(request.key));
     put.body = std::move(request.body);
     put.waits_for_reply = request.waits_for_reply;
     put.head.headers["content-type"] = "application/octet-stream";
@@ -133,15 +133,18 @@ class S3Client final : public ObjectStore {
     if (continuation_token) list.head.query["continuation-token"] = *continuation_token;
     list.max_response_size = kMaxListingSize;
     return select_runner(Priority::kBackground)
-        .submit_request<ObjectListing>(std::move(list), [this](const HttpResponse& response) {
-          return parse_list_response(response, url_.prefix);
-        });
+        .submit_request<ObjectListing>(std::move(list),
+                                       [this, key_namespace = get_key_namespace()](const HttpResponse& response) {
+                                         Result<ObjectListing> listing = parse_list_response(response, url_.prefix);
+                                         if (listing) listing->select_namespace(key_namespace);
+                                         return listing;
+                                       });
   }
 
   Future<Status> delete_object(std::string key) override {
     FSTORE_CHECK(!key.empty());  // It would address the bucket.
     return select_runner(Priority::kBackground)
-        .submit_request<void>(make_request("DELETE", url_.prefix + key), parse_delete_response);
+        .submit_request<void>(make_request("DELETE", get_full_key(key)), parse_delete_response);
   }
 
   [[nodiscard]] StoreTraffic get_traffic() const override {
@@ -160,7 +163,13 @@ class S3Client final : public ObjectStore {
     return count;
   }
 
+  [[nodiscard]] std::string get_location() const override { return url_.bucket + "/" + url_.prefix; }
+
  private:
+  [[nodiscard]] std::string get_full_key(const std::string& key) const {
+    return url_.prefix + get_key_namespace().qualify_key(key);
+  }
+
   [[nodiscard]] S3Request make_request(std::string method, std::string_view full_key) const {
     return {.head = {.method = std::move(method), .path = url_.get_path(full_key), .headers = {{"host", url_.host}}},
             .max_response_size = kMaxErrorBodySize};

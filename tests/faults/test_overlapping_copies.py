@@ -1,0 +1,132 @@
+"""A copy that was reported complete stays whole and never goes backward, and a run spares other databases."""
+
+import pytest
+
+from harness.request_gate import start_request_gate
+from harness.store import format_store_url
+from harness.transfer import read_tables, run_command, run_successfully, start_command, write_tables
+
+pytestmark = pytest.mark.page_store
+
+OLD_TABLES = {b"old": {b"key": b"old value"}}
+NEW_TABLES = {b"new": {b"key": b"new value"}}
+
+
+def format_backup_url(port):
+    return format_store_url(port) + "/backup"
+
+
+def read_copy(cluster, url):
+    run_successfully(cluster, "inspect", store=url, verify=True)
+    follower = cluster.start_follower(store=url)
+    tables = read_tables(follower.connect())
+    follower.kill()
+    return tables
+
+
+@pytest.mark.parametrize(("method", "path_part"), [("GET", "/root"), ("PUT", "/copy"), ("PUT", "/root")])
+def test_overtaken_run_does_not_roll_the_backup_back(cluster, method, path_part):
+    client, gate = cluster.start_primary().connect(), start_request_gate(cluster)
+    url = format_backup_url(cluster.store_port)
+    write_tables(client, OLD_TABLES)
+    run_successfully(cluster, "copy", to=url)
+    gate.hold_from(method, path_part)
+    earlier_run = start_command(cluster, "copy", to=format_backup_url(gate.port))
+    gate.wait_until_holding()
+    write_tables(client, NEW_TABLES)
+    run_successfully(cluster, "copy", to=url)
+    gate.release_requests()
+    assert earlier_run.wait_for_exit() == 1
+    assert read_copy(cluster, url) == OLD_TABLES | NEW_TABLES
+
+
+def test_late_deletions_of_a_run_that_went_back_spare_the_next_backup(cluster):
+    client, gate = cluster.start_primary(create_history="1h").connect(), start_request_gate(cluster)
+    url = format_backup_url(cluster.store_port)
+    position = write_tables(client, OLD_TABLES)
+    write_tables(client, NEW_TABLES)
+    run_successfully(cluster, "copy", to=url)
+    gate.hold_from("DELETE", "/")
+    earlier_run = start_command(cluster, "copy", to=format_backup_url(gate.port), position=position)
+    gate.wait_until_holding()
+    run_successfully(cluster, "copy", to=url)
+    keys = cluster.store.list_objects("backup/").keys()
+    assert sum("/checkpoints/" in key for key in keys) == 3
+    gate.release_requests()
+    earlier_run.wait_for_exit()
+    assert cluster.store.list_objects("backup/").keys() == keys
+    assert read_copy(cluster, url) == OLD_TABLES | NEW_TABLES
+
+
+def test_source_that_lost_the_end_of_its_log_does_not_roll_the_backup_back(cluster):
+    primary = cluster.start_primary(checkpoint_interval="1h", create_history="1h")
+    url = format_backup_url(cluster.store_port)
+    position = write_tables(primary.connect(), OLD_TABLES)
+    keys = cluster.store.list_objects("log/").keys()
+    write_tables(primary.connect(), NEW_TABLES)
+    primary.kill()
+    run_successfully(cluster, "copy", to=url)
+    for key in cluster.store.list_objects("log/").keys() - keys:
+        cluster.store.delete_object(key)
+    result = run_command(cluster, "copy", to=url)
+    assert (result.returncode, "the source has lost writes" in result.stderr) == (1, True)
+    assert read_copy(cluster, url) == OLD_TABLES | NEW_TABLES
+    run_successfully(cluster, "copy", to=url, position=position)
+    assert read_copy(cluster, url) == OLD_TABLES
+
+
+def test_run_spares_the_database_that_was_created_during_its_claim(cluster):
+    client, gate = cluster.start_primary().connect(), start_request_gate(cluster)
+    url = format_backup_url(cluster.store_port)
+    write_tables(client, OLD_TABLES)
+    gate.hold_from("PUT", "/copy")
+    run = start_command(cluster, "copy", to=format_backup_url(gate.port))
+    gate.wait_until_holding()
+    primary = cluster.start_primary(store=url)
+    primary.wait_for_checkpoint(write_tables(primary.connect(), NEW_TABLES))
+    gate.release_requests()
+    assert run.wait_for_exit() == 1
+    assert read_copy(cluster, url) == NEW_TABLES
+
+
+def test_copy_of_a_backup_is_repeated_incrementally(cluster):
+    client = cluster.start_primary().connect()
+    url = format_backup_url(cluster.store_port)
+    for tables in [OLD_TABLES, NEW_TABLES]:
+        write_tables(client, tables)
+        run_successfully(cluster, "copy", to=url)
+        output = run_successfully(cluster, "copy", store=url, to=url + "-offsite")
+    assert "kept 1," in output
+    assert read_copy(cluster, url + "-offsite") == OLD_TABLES | NEW_TABLES
+
+
+def test_run_spares_a_started_copy_whose_root_is_lost(cluster):
+    write_tables(cluster.start_primary().connect(), OLD_TABLES)
+    url = format_backup_url(cluster.store_port)
+    run_successfully(cluster, "copy", to=url)
+    recovered = cluster.start_primary(store=url)
+    recovered.wait_for_checkpoint(write_tables(recovered.connect(), NEW_TABLES))
+    recovered.kill()
+    root = cluster.store.get_object("backup/root")
+    cluster.store.delete_object("backup/root")
+    assert run_command(cluster, "copy", to=url).returncode == 1
+    cluster.store.put_object("backup/root", root)
+    assert read_copy(cluster, url) == OLD_TABLES | NEW_TABLES
+
+
+def test_run_replaces_a_damaged_claim(cluster):
+    write_tables(cluster.start_primary().connect(), OLD_TABLES)
+    url = format_backup_url(cluster.store_port)
+    run_successfully(cluster, "copy", to=url)
+    cluster.store.put_object("backup/copy", cluster.store.get_object("backup/copy")[:-1])
+    assert "wrote 0 packs" in run_successfully(cluster, "copy", to=url)
+
+
+@pytest.mark.parametrize("directory", ["packs", "checkpoints"])
+def test_run_replaces_an_object_that_the_store_cannot_deliver(cluster, directory):
+    write_tables(cluster.start_primary().connect(), OLD_TABLES)
+    url, gate = format_backup_url(cluster.store_port), start_request_gate(cluster)
+    run_successfully(cluster, "copy", to=url)
+    gate.damaged_key = min(cluster.store.list_objects(f"backup/{directory}/"))
+    run_successfully(cluster, "copy", to=format_backup_url(gate.port), verify_all=True, retry_timeout="1s")
+    assert read_copy(cluster, format_backup_url(gate.port)) == OLD_TABLES

@@ -1,0 +1,102 @@
+"""A process that outlives its database changes nothing of the database that has the prefix next."""
+
+import pytest
+
+from harness.request_gate import start_request_gate
+from harness.store import format_store_url
+from harness.transfer import (
+    IMPORTED_PACK_PREFIX,
+    SHORT_RETENTION,
+    read_tables,
+    run_successfully,
+    start_command,
+    write_shuffled_file,
+    write_tables,
+)
+from harness.waiting import wait_until
+
+pytestmark = pytest.mark.page_store
+
+OLD_TABLES = {b"old": {b"key": b"old value"}}
+NEW_TABLES = {b"new": {b"key": b"new value"}}
+
+
+def delete_all_objects(cluster):
+    for key in cluster.store.list_objects():
+        cluster.store.delete_object(key)
+
+
+def assert_database_has(cluster, tables):
+    run_successfully(cluster, "inspect", verify=True)
+    assert read_tables(cluster.start_follower().connect()) == tables
+
+
+def test_late_deletions_spare_the_database_that_was_restored_from_a_copy(cluster):
+    gate = start_request_gate(cluster)
+    old_primary = cluster.start_primary(store=format_store_url(gate.port), create_history="0s", **SHORT_RETENTION)
+    write_tables(old_primary.connect(), OLD_TABLES)
+    backup_url = format_store_url(cluster.store_port) + "-backup"
+    run_successfully(cluster, "copy", to=backup_url)
+    gate.hold_from("DELETE", "/packs/")
+    old_primary.connect().write("TABLE.DROP", "old")
+    gate.wait_until_holding()
+
+    delete_all_objects(cluster)
+    run_successfully(cluster, "copy", store=backup_url, to=format_store_url(cluster.store_port))
+    gate.release_requests()
+    assert old_primary.wait_for_exit() == 1
+    assert_database_has(cluster, OLD_TABLES)
+
+
+@pytest.mark.parametrize(("stored_format", "key_part"), [(4, "/packs/"), (3, "/packs/"), (4, "/log/")])
+def test_late_puts_spare_the_recreated_database(cluster, stored_format, key_part):
+    gate = start_request_gate(cluster)
+    options = {"create_format": stored_format} if stored_format < 4 else {}
+    old_primary = cluster.start_primary(store=format_store_url(gate.port), **options)
+    gate.hold_from("PUT", key_part)
+    client = old_primary.connect()
+    for command in [("MULTI",), ("TABLE.CREATE", "old"), ("ROW.PUT", "old", "key", "old value"), ("EXEC",)]:
+        client.send(*command)
+    gate.wait_until_holding()
+
+    delete_all_objects(cluster)
+    primary = cluster.start_primary(**options)
+    if key_part == "/log/":
+        gate.release_requests()
+    primary.wait_for_checkpoint(write_tables(primary.connect(), NEW_TABLES))
+    gate.release_requests()
+    assert old_primary.wait_for_exit() == 1
+    assert_database_has(cluster, NEW_TABLES)
+
+
+@pytest.mark.parametrize("options", [{}, {"create_format": 3}], ids=["format 4", "format 3"])
+def test_import_spares_the_recreated_database(cluster, tmp_path, options):
+    old_primary = cluster.start_primary(**options)
+    gate = start_request_gate(cluster)
+    gate.hold_from("PUT", IMPORTED_PACK_PREFIX)
+    old_path = write_shuffled_file(tmp_path / "old.jsonl", OLD_TABLES)
+    importer = start_command(cluster, "import", old_path, store=format_store_url(gate.port), replace=True)
+    gate.wait_until_holding()
+    old_primary.kill()
+
+    delete_all_objects(cluster)
+    cluster.start_primary(**options)
+    run_successfully(cluster, "import", write_shuffled_file(tmp_path / "new.jsonl", NEW_TABLES))
+    gate.release_requests()
+    assert importer.wait_for_exit() == 1
+    assert "has replaced" in importer.read_log()
+    assert_database_has(cluster, NEW_TABLES)
+
+
+@pytest.mark.parametrize("directory", ["hot-sets", "challenges"])
+def test_purge_and_garbage_collection_spare_a_copy_in_a_directory_of_the_source(cluster, directory):
+    primary = cluster.start_primary(create_history="0s", **SHORT_RETENTION)
+    write_tables(primary.connect(), OLD_TABLES)
+    # These directories are not always empty, so the objects stand for those of a copy.
+    keys = {f"{directory}/root", f"{directory}/copy"}
+    for key in keys:
+        cluster.store.put_object(key, b"of another database")
+    cluster.store.put_object("challenges/0123456789abcdef", b"garbage")
+    run_successfully(cluster, "purge")
+    wait_until(lambda: not cluster.store.find_object("challenges/0123456789abcdef"), "the challenge is collected")
+    assert keys <= cluster.store.list_objects().keys()
