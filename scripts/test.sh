@@ -1,13 +1,13 @@
 #!/usr/bin/env bash
 # Installs missing packages, builds and runs every test. Reports all failed stages before exiting.
-# Usage: scripts/test.sh [release|heavy|minio|upgrade|asan|tsan|lint|seaweedfs ...]    By default all but seaweedfs.
+# Usage: scripts/test.sh [release|history|heavy|minio|upgrade|asan|tsan|lint|seaweedfs ...]    By default all but seaweedfs.
 # shellcheck source=scripts/common.sh
 source "$(dirname "$0")/common.sh"
 
-(($# > 0)) || set -- release heavy minio upgrade asan tsan lint
+(($# > 0)) || set -- release history heavy minio upgrade asan tsan lint
 for stage; do
-  [[ $stage =~ ^(release|heavy|minio|upgrade|asan|tsan|lint|seaweedfs)$ ]] ||
-    exit_with_error "unknown stage '$stage'; the stages are release, heavy, minio, upgrade, asan, tsan, lint and seaweedfs"
+  [[ $stage =~ ^(release|history|heavy|minio|upgrade|asan|tsan|lint|seaweedfs)$ ]] ||
+    exit_with_error "unknown stage '$stage'; the stages are release, history, heavy, minio, upgrade, asan, tsan, lint and seaweedfs"
 done
 
 job_count=$(get_job_count)
@@ -51,7 +51,8 @@ stop_background_jobs() {
 
 # run_pytest PRESET ARGUMENT...
 run_pytest() {
-  /usr/bin/python3 -m pytest --numprocesses "$pytest_worker_count" --fstore="build/$1/bin/fstore" --durations=5 "${@:2}"
+  /usr/bin/python3 -m pytest --numprocesses "$pytest_worker_count" --fstore="build/$1/bin/fstore" --durations=5 "${@:2}" |
+    tee --append build/pytest.log
 }
 
 # test_preset PRESET PYTEST_ARGUMENT...
@@ -75,6 +76,7 @@ export FSTORE_JOBS=$job_count
 trap stop_background_jobs EXIT
 trap 'exit 130' INT TERM
 mkdir -p build
+: >build/pytest.log
 if [[ " $* " == *" release "* ]]; then
   install_client_tools &
   build_preset release
@@ -94,6 +96,10 @@ done
 for stage; do
   case $stage in
     release) test_preset release tests -m 'not released and not heavy' ;;
+    history)
+      build_preset release fstore
+      run_step "Fault tests with a history" run_pytest release --history -m 'not released and not heavy'
+      ;;
     heavy)
       build_preset release fstore
       pytest_worker_count=$(((job_count + 3) / 4)) run_step "Heavy tests" run_pytest release tests -m 'heavy and not released'
@@ -107,7 +113,7 @@ for stage; do
       build_preset release fstore
       # The store alone needs about a core per scenario.
       pytest_worker_count=$(((job_count + 3) / 4)) \
-        run_step "Fault tests on $stage" run_pytest release --store="$stage" tests/faults
+        run_step "Fault tests on $stage" run_pytest release --store="$stage" tests/faults -m 'not page_store and not heavy'
       ;;
     upgrade)
       build_preset release fstore
@@ -122,5 +128,7 @@ for stage; do
   esac
 done
 
+print_step "Skipped tests"
+grep ^SKIPPED build/pytest.log >&2 || echo none >&2
 ((${#failed_steps[@]} == 0)) || exit_with_error "failed steps:$(printf '\n  %s' "${failed_steps[@]}")"
 print_step "Passed: $*"

@@ -19,7 +19,13 @@ def pytest_addoption(parser: pytest.Parser) -> None:
         "--store", choices=["page-store", "minio", "seaweedfs"], default="page-store", help="the object store"
     )
     parser.addoption("--long", action="store_true", help="run the fault scenarios longer and under more load")
+    parser.addoption("--history", action="store_true", help="run only the fault scenarios and audits, with a history")
     parser.addoption("--seed", type=int, default=1, help="the seed of the audit's requests and faults")
+
+
+def pytest_collection_modifyitems(config: pytest.Config, items: list[pytest.Function]) -> None:
+    if config.getoption("--history"):
+        items[:] = [item for item in items if "scenario" in item.fixturenames or item.get_closest_marker("history")]
 
 
 def pytest_runtest_setup(item: pytest.Item) -> None:
@@ -76,6 +82,14 @@ def compatible_binary(request: pytest.FixtureRequest) -> Path:
 @pytest.fixture(scope="session")
 def first_release_binary(pytestconfig: pytest.Config) -> Path:
     return find_released_binary(pytestconfig, "0.1.0")
+
+
+@pytest.fixture(autouse=True)
+def _set_history_window(request: pytest.FixtureRequest, monkeypatch: pytest.MonkeyPatch) -> None:
+    if request.config.getoption("--history"):
+        marker = request.node.get_closest_marker("history")
+        # An empty value selects the product's default.
+        monkeypatch.setenv("FSTORE_CREATE_HISTORY", marker.kwargs.get("window", "") if marker else "")
 
 
 @pytest.fixture
