@@ -69,9 +69,13 @@ class Store(Process):
         return {entry["Key"].removeprefix(f"{PREFIX}/"): entry["Size"] for entry in entries}
 
     def get_key_namespace(self) -> str:
-        """Returns the digits that precede the numbers in object names. Requires a checkpoint or a log segment."""
-        keys = self.list_objects("log/") | self.list_objects("checkpoints/")
-        return max(key.split("/")[2].partition(".")[0][:-16] for key in keys)
+        """Returns the digits that precede the numbers in object names, once there is a checkpoint or a log segment."""
+
+        def find_namespace() -> str:
+            keys = self.list_objects("log/") | self.list_objects("checkpoints/")
+            return max((key.split("/")[2].partition(".")[0][:-16] for key in keys), default="")
+
+        return wait_until(find_namespace, "the database has an object")
 
     def list_log_keys(self) -> dict[str, set[str]]:
         """Returns the keys of each term's log, oldest term first."""
