@@ -14,7 +14,7 @@ A pack of tiny pages could likewise have a directory of over the 8 MiB that the 
 - A table counts as at least 4 KiB in a batch of relocation and in the budget of merge steps. Together they add at most 147,456 entries, or 76 MB.
 - The overlay charges each table of a transaction for its entry. The overlay is below 512 MiB plus one write, whose entries take at most 320 MiB.
 - A pack has at most 209,715 pages.
-- The page store accepts 1 GiB by default, which is the readers' limit.
+- The page store accepts 1 GiB by default, which is the readers' limit. The S3 client refuses to store a larger object of any kind, so no root can name one.
 
 Splitting a manifest into several objects would need no such arithmetic, but changes the stored format, and would not protect older formats.
 

@@ -84,3 +84,9 @@ def test_python_client_returns_the_new_values(primary, table):
         assert session.position > position > 0
         with pytest.raises(fstore.ConflictError):
             session.increment(table, "sold", maximum=1)
+
+
+def test_leading_zeros_are_parsed_only_up_to_a_limit(writer, table):
+    writer.write("ROW.PUT", table, "short", "7".zfill(256), "long", "7".zfill(1 << 20))
+    assert writer.call("ROW.INCRBY", table, "short", 1)[1] == 8
+    writer.expect_error("ERR", "ROW.INCRBY", table, "long", 1)

@@ -56,6 +56,17 @@ Transaction get_effect(const Transaction& transaction, const DatabaseModel& mode
   return effect;
 }
 
+// Omits the truncation of a table that `changes` have created: it is a new table of that name either way.
+void append_schema_change(const Mutation& change, Transaction& changes) {
+  const auto uses_name = [&](const Mutation& earlier) { return earlier.table == change.table; };
+  if (change.type == Type::kCreateTable && !changes.empty() && changes.back().type == Type::kDropTable &&
+      uses_name(changes.back())) {
+    const auto earlier = std::find_if(changes.rbegin() + 1, changes.rend(), uses_name);
+    if (earlier != changes.rend() && earlier->type == Type::kCreateTable) return changes.pop_back();
+  }
+  changes.push_back(change);
+}
+
 // The schema changes in order, and then the last write to each row, by the final name of its table. Records with the
 // same normal form have the same effect.
 Transaction normalize_effect(const Transaction& effect) {
@@ -66,7 +77,7 @@ Transaction normalize_effect(const Transaction& effect) {
       tables[mutation.table][mutation.key] = mutation;
       continue;
     }
-    normal_form.push_back(mutation);
+    append_schema_change(mutation, normal_form);
     if (mutation.type == Type::kRenameTable) tables[mutation.value] = tables[mutation.table];
     if (mutation.type == Type::kRenameTable || mutation.type == Type::kDropTable) tables.erase(mutation.table);
   }

@@ -44,6 +44,7 @@ FaultInjector::FaultInjector(Cluster& cluster, Workload& workload, const Cluster
                             &FaultInjector::revoke_store_access,
                             &FaultInjector::refuse_checkpoint_uploads,
                             &FaultInjector::corrupt_pack_reads,
+                            &FaultInjector::make_pack_undeliverable,
                             &FaultInjector::limit_store_capacity,
                             &FaultInjector::degrade_disk,
                             &FaultInjector::hang_disk,
@@ -269,6 +270,17 @@ Task<> FaultInjector::corrupt_pack_reads(size_t index) {
                                       .end_time = get_current_time() + draw_collection_duration(),
                                       .node_index = index,
                                       .key_prefix = "packs/"});
+}
+
+// As a store does that detects damage, and closes the connection.
+Task<> FaultInjector::make_pack_undeliverable(size_t /*index*/) {
+  const std::vector<std::string> keys = cluster_.get_bucket().get_keys("packs/");
+  const TimePoint end_time = get_current_time() + random_.draw_duration(kInputReadTimeout, 6 * kInputReadTimeout);
+  for (size_t count = std::min<size_t>(keys.size(), random_.draw_scaled(1, 16)); count > 0; --count) {
+    store_faults_.add_window(
+        {.end_time = end_time, .operation = StoreOperation::kGet, .key_prefix = random_.draw_element(keys)});
+  }
+  co_return;
 }
 
 Task<> FaultInjector::limit_store_capacity(size_t index) {

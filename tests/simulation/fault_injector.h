@@ -47,6 +47,7 @@ class FaultInjector {
   Task<> revoke_store_access(size_t index);
   Task<> refuse_checkpoint_uploads(size_t index);
   Task<> corrupt_pack_reads(size_t index);
+  Task<> make_pack_undeliverable(size_t index);
   Task<> limit_store_capacity(size_t index);
   Task<> start_node_on_copy(size_t index);
   Task<> reuse_address(size_t index);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "cache/fetch/page_loader.h"
 #include "runtime/base/task_group.h"
 
@@ -7,18 +9,30 @@ namespace fstore {
 
 // Fetches pages for work that runs beside the checkpoints. It keeps no more requests in flight than the store client
 // has background connections, so a checkpoint's own requests never queue behind thousands of them.
+//
+// It also tracks the packs that the store fails to deliver. Such a read lasts until its timeout, so checkpoints do not
+// wait for these packs, and their reads have a separate, small limit.
 class BackgroundReader {
  public:
   explicit BackgroundReader(PageFetcher& fetcher) : fetcher_(fetcher) {}
 
   // As PageLoader::fetch_missing_pages().
   Task<Status> fetch_missing_pages(PageLoader& loader);
+  Task<> wait_for_capacity();
+
+  // Each of their packs counts as failing until a retry of its `pages` succeeds or gets a definite error.
+  void report_failed_read(std::span<const PageReference> pages);
+  [[nodiscard]] bool is_pack_failing(PackId pack) const { return failing_packs_.contains(pack); }
 
  private:
   Task<PageFetcher::Pages> fetch_range(std::vector<PageReference> pages);
+  Task<> retry_failed_read(std::vector<PageReference> pages);
 
   PageFetcher& fetcher_;
+  std::set<PackId> failing_packs_;
   TaskGroup requests_;
+  TaskGroup failing_pack_requests_;
+  TaskGroup retries_;
 };
 
 }  // namespace fstore

@@ -13,8 +13,15 @@ namespace fstore {
 namespace {
 
 constexpr size_t kMaxConcurrentTableCount = 512;
-// Interior pages of dropped tables read per checkpoint, so that dropping a huge table delays nothing.
+// Interior pages of dropped tables read per batch. A checkpoint has one batch, so that dropping a huge table delays
+// nothing.
 constexpr size_t kMaxReleasedSubtreeCount = 1024;
+// Each manifest repeats the unreleased subtrees, so further batches release this fraction of them, and all over the
+// limit.
+constexpr size_t kReleasedSubtreeDivisor = 32;
+constexpr size_t kMaxUnreleasedSubtreeCount = size_t{1} << 21;
+// Extends the timeout of a fetch, for all fetches that share the link.
+constexpr Duration kReadTimeoutPerMiB = 500ms;
 // In units of a pack: the pages that all tables together fetch at a time, the base pages that one merge may read, and
 // those that all merges may read out of proportion to their rows.
 constexpr size_t kFetchBudgetPackCount = 8;
@@ -49,7 +56,7 @@ class CheckpointBuilder::TableSink final : public RelocationSink {
   }
 
   void release_page(const PageReference& reference) override {
-    builder_.release_pack_bytes(reference);
+    builder_.release_pack_bytes(reference.pack, reference.length);
     pages_.obsolete.push_back(reference.key);
   }
 
@@ -57,7 +64,7 @@ class CheckpointBuilder::TableSink final : public RelocationSink {
     const std::optional<StoredPage> page = builder_.sparse_packs_.find_stored_page(reference);
     if (!page) return reference;
     record_rare_branch("page relocated");
-    builder_.release_pack_bytes(reference);
+    builder_.release_pack_bytes(reference.pack, reference.length);
     return append_page(reference.key, *page, lifetime);
   }
 
@@ -168,16 +175,16 @@ class CheckpointBuilder::TableWriter {
     return true;
   }
 
-  // Fetches pages until `try_load` returns true. Returns false if a page is damaged or lost in the store.
+  // Fetches pages until `try_load` returns true. Returns false if a page is unreadable.
   Task<bool> load_inputs(PageLoader& loader, absl::AnyInvocable<bool()> try_load) {
-    Backoff backoff;
     while (!try_load()) {
+      const auto is_failing = [&](const PageReference& page) { return builder_.is_pack_failing(page.pack); };
+      if (std::ranges::any_of(loader.get_missing_pages(), is_failing)) {
+        loader.forget_missing_pages();
+        co_return false;
+      }
       co_await reservation_.reserve_bytes(loader.get_missing_bytes());
-      const Status status = co_await loader.fetch_missing_pages();
-      if (status) continue;
-      builder_.context_.errors.report_error("writing a checkpoint", status.error());
-      if (!is_transient_read_error(status.error())) co_return false;
-      co_await backoff.sleep();
+      if (!co_await builder_.fetch_missing_pages(loader)) co_return false;
     }
     co_return true;
   }
@@ -193,14 +200,16 @@ class CheckpointBuilder::TableWriter {
 CheckpointBuilder::CheckpointBuilder(const CheckpointContext& context, const TableLayout& layout, Catalog& catalog,
                                      PackWriter& packs, uint64_t& next_page_id,
                                      std::vector<std::shared_ptr<const Memtable>> memtables, SparsePacks sparse_packs,
-                                     MergeBacklog* backlog)
+                                     const BackgroundWork& background)
     : context_(context),
       catalog_(catalog),
       packs_(packs),
       next_page_id_(next_page_id),
       memtables_(std::move(memtables)),
       sparse_packs_(std::move(sparse_packs)),
-      backlog_(backlog),
+      backlog_(background.backlog),
+      reader_(background.reader),
+      recount_(background.recount),
       fetch_budget_(kFetchBudgetPackCount * packs.get_pack_bytes()),
       merge_budget_bytes_(kMergeBudgetPackCount * packs.get_pack_bytes()),
       page_list_{layout} {}
@@ -241,7 +250,7 @@ Task<CheckpointBuilder::Output> CheckpointBuilder::build_checkpoint(Duration pac
     tasks.spawn(write_table(table));
   }
   co_await tasks.join();
-  co_return Output{extract_manifest(), std::move(page_list_), std::move(old_pack_usages_)};
+  co_return Output{extract_manifest(), std::move(page_list_), std::move(old_pack_usages_), has_release_failed_};
 }
 
 void CheckpointBuilder::apply_schema_changes(const Memtable& memtable) {
@@ -289,13 +298,53 @@ Task<> CheckpointBuilder::write_table(TableId table) {
   }
 }
 
-// Only interior pages are read: a reference to a leaf already has its pack and length.
+Task<bool> CheckpointBuilder::fetch_missing_pages(PageLoader& loader) {
+  const std::vector<PageReference> pages = loader.take_missing_pages();
+  const TimePoint retry_deadline = get_current_time() + kInputReadTimeout;
+  const auto reserved_mib = static_cast<int64_t>(fetch_budget_.get_reserved_bytes() / kMiB);
+  for (Backoff backoff; get_current_time() < retry_deadline; co_await backoff.sleep()) {
+    for (const PageReference& page : pages) loader.note_missing_page(page);
+    const Status status = co_await loader.fetch_missing_pages(retry_deadline + reserved_mib * kReadTimeoutPerMiB);
+    if (status) co_return true;
+    context_.errors.report_error("writing a checkpoint", status.error());
+    if (!is_transient_read_error(status.error())) co_return false;
+  }
+  if (reader_ != nullptr) reader_->report_failed_read(pages);
+  co_return false;
+}
+
 Task<> CheckpointBuilder::release_dropped_subtrees() {
+  std::vector<Subtree>& unreleased = catalog_.unreleased_subtrees;
+  const auto stack_begin =
+      unreleased.begin() + static_cast<ptrdiff_t>(recount_ != nullptr ? recount_->get_subtree_count() : 0);
+  std::vector<Subtree> stack(stack_begin, unreleased.end());
+  unreleased.erase(stack_begin, unreleased.end());
+  if (const auto byte_counts = recount_ != nullptr ? recount_->take_result() : std::nullopt) {
+    for (const auto& [pack, byte_count] : *byte_counts) release_pack_bytes(pack, byte_count);
+    unreleased.clear();
+  }
+
+  std::ranges::partition(stack, [](const Subtree& subtree) { return subtree.level > 0; });
+  const size_t batch_count = 1 + stack.size() / (kReleasedSubtreeDivisor * kMaxReleasedSubtreeCount);
+  std::vector<Subtree> unreadable;
+  TablePages pages{kNoTable};
+  for (size_t index = 0; unreadable.empty() && (index < batch_count || stack.size() > kMaxUnreleasedSubtreeCount);
+       ++index) {
+    co_await release_subtree_batch(stack, unreadable, pages);
+  }
+  has_release_failed_ = !unreadable.empty();
+  // What cannot be released now goes to the bottom, so that an unreadable page does not block the others.
+  unreleased.insert(unreleased.end(), unreadable.begin(), unreadable.end());
+  unreleased.insert(unreleased.end(), stack.begin(), stack.end());
+  if (!pages.obsolete.empty()) page_list_.tables.push_back(std::move(pages));
+}
+
+// Only interior pages are read: a reference to a leaf already has its pack and length.
+Task<> CheckpointBuilder::release_subtree_batch(std::vector<Subtree>& stack, std::vector<Subtree>& unreadable,
+                                                TablePages& pages) {
   PageLoader loader(context_.fetcher, PageLoader::Mode::kBackground);
-  TableSink sink(*this, kNoTable, loader);
-  std::vector<Subtree>& stack = catalog_.unreleased_subtrees;
   size_t budget = kMaxReleasedSubtreeCount;
-  for (bool can_fetch = true;; can_fetch = false) {
+  for (bool can_fetch = true, is_fetched = false;; can_fetch = false) {
     std::vector<Subtree> missing;
     while (!stack.empty() && (budget > 0 || stack.back().level == 0)) {
       const Subtree root = stack.back();
@@ -305,20 +354,25 @@ Task<> CheckpointBuilder::release_dropped_subtrees() {
           stack.push_back(node.subtree);
           return PageView();
         }
-        const PageView page = node.is_leaf() ? PageView() : loader.find_page(node.subtree.page);
+        const PageReference& reference = node.subtree.page;
+        const PageView page = node.is_leaf() ? PageView() : loader.peek_page(reference);
         if (!node.is_leaf()) --budget;
-        node.is_leaf() || page ? sink.release_page(node.subtree.page) : missing.push_back(node.subtree);
+        if (node.is_leaf() || page) {
+          release_pack_bytes(reference.pack, reference.length);
+          pages.obsolete.push_back(reference.key);
+        } else {
+          (is_pack_failing(reference.pack) ? unreadable : missing).push_back(node.subtree);
+        }
         return page;
       });
     }
-    // What cannot be released now goes to the bottom, so that an unreadable page does not block the others.
-    stack.insert(can_fetch ? stack.end() : stack.begin(), missing.begin(), missing.end());
+    std::vector<Subtree>& target = can_fetch || is_fetched ? stack : unreadable;
+    target.insert(can_fetch ? target.end() : target.begin(), missing.begin(), missing.end());
     if (missing.empty() || !can_fetch) break;
     budget += missing.size();
-    const Status status = co_await loader.fetch_missing_pages();
-    if (!status) context_.errors.report_error("releasing a dropped table", status.error());
+    for (const Subtree& subtree : missing) loader.note_missing_page(subtree.page);
+    is_fetched = co_await fetch_missing_pages(loader);
   }
-  if (TablePages pages = sink.finish_table(); !pages.obsolete.empty()) page_list_.tables.push_back(std::move(pages));
 }
 
 PackUsage& CheckpointBuilder::edit_pack_usage(PackId pack) {
@@ -327,11 +381,11 @@ PackUsage& CheckpointBuilder::edit_pack_usage(PackId pack) {
   return usage;
 }
 
-void CheckpointBuilder::release_pack_bytes(const PageReference& reference) {
-  PackUsage& usage = edit_pack_usage(reference.pack);
+void CheckpointBuilder::release_pack_bytes(PackId pack, uint32_t byte_count) {
+  PackUsage& usage = edit_pack_usage(pack);
   // An importer's counts are in the log for good, so a wrong one must not stop every future primary.
-  FSTORE_CHECK(usage.live_bytes >= reference.length || is_import_pack(reference.pack));
-  usage.live_bytes -= std::min(usage.live_bytes, reference.length);
+  FSTORE_CHECK(usage.live_bytes >= byte_count || is_import_pack(pack));
+  usage.live_bytes -= std::min(usage.live_bytes, byte_count);
 }
 
 Manifest CheckpointBuilder::extract_manifest() {

@@ -10,27 +10,35 @@
 #include "cluster/checkpoint/checkpoint_context.h"
 #include "cluster/checkpoint/fetch_budget.h"
 #include "cluster/checkpoint/merge_backlog.h"
+#include "cluster/checkpoint/pack_recount.h"
 #include "cluster/checkpoint/pack_writer.h"
 #include "cluster/checkpoint/sparse_packs.h"
 
 namespace fstore {
 
 // Advances a catalog by one checkpoint, writing the changed tables' pages and counting each pack's live bytes.
-// The work is proportional to the changes. Transient store errors are retried, so there is nothing to roll back.
+// The work is proportional to the changes. Pages that cannot be read stay as they are, so there is nothing to roll
+// back.
 class CheckpointBuilder {
  public:
   struct Output {
     Manifest manifest;
     PageList pages;
     std::vector<PackUsage> old_pack_usages;  // Of the manifest's packs, before the checkpoint.
+    bool has_release_failed = false;         // An interior page of a dropped table was unreadable.
+  };
+  // The checkpointer's work beside the checkpoints. Each may be null.
+  struct BackgroundWork {
+    MergeBacklog* backlog;  // Without it, a deferred merge waits for the table's next rows.
+    BackgroundReader* reader;
+    PackRecount* recount;
   };
 
   // `memtables` (oldest first, possibly none) hold the log from the catalog's checkpoint to the new one. Of its
-  // tables, `catalog` needs only those that list_affected_tables() returns. Without `backlog`, a deferred merge
-  // waits for the table's next rows.
+  // tables, `catalog` needs only those that list_affected_tables() returns.
   CheckpointBuilder(const CheckpointContext& context, const TableLayout& layout, Catalog& catalog, PackWriter& packs,
                     uint64_t& next_page_id, std::vector<std::shared_ptr<const Memtable>> memtables,
-                    SparsePacks sparse_packs, MergeBacklog* backlog = nullptr);
+                    SparsePacks sparse_packs, const BackgroundWork& background = {});
 
   static absl::btree_set<TableId> list_affected_tables(std::span<const std::shared_ptr<const Memtable>> memtables,
                                                        const SparsePacks& sparse_packs, const MergeBacklog* backlog);
@@ -45,9 +53,14 @@ class CheckpointBuilder {
   void apply_schema_changes(const Memtable& memtable);
   PageLoader take_loader(TableId table);
   Task<> write_table(TableId table);
+  // Returns false if a page is damaged, or is not delivered in time.
+  Task<bool> fetch_missing_pages(PageLoader& loader);
+  [[nodiscard]] bool is_pack_failing(PackId pack) const { return reader_ != nullptr && reader_->is_pack_failing(pack); }
   Task<> release_dropped_subtrees();
+  // Moves the subtrees whose root it cannot read to `unreadable`.
+  Task<> release_subtree_batch(std::vector<Subtree>& stack, std::vector<Subtree>& unreadable, TablePages& pages);
   PackUsage& edit_pack_usage(PackId pack);
-  void release_pack_bytes(const PageReference& reference);
+  void release_pack_bytes(PackId pack, uint32_t byte_count);
   Manifest extract_manifest();
 
   CheckpointContext context_;
@@ -57,6 +70,8 @@ class CheckpointBuilder {
   std::vector<std::shared_ptr<const Memtable>> memtables_;
   SparsePacks sparse_packs_;
   MergeBacklog* backlog_;
+  BackgroundReader* reader_;
+  PackRecount* recount_;
   FetchBudget fetch_budget_;
   size_t merge_budget_bytes_;  // What merges may still read out of proportion to their rows.
 
@@ -65,6 +80,7 @@ class CheckpointBuilder {
   std::vector<PackUsage> old_pack_usages_;
   std::vector<Lease> changed_leases_;
   PageList page_list_;
+  bool has_release_failed_ = false;
 };
 
 }  // namespace fstore

@@ -41,7 +41,11 @@ struct CheckpointContext {
   Engine& engine;
 };
 
-// False if the page is damaged or lost. A range beyond the end of a truncated pack is kInvalidArgument.
+// Some stores report a damaged object like an outage, so pages count as unreadable once their reads have failed for
+// this long. That only postpones merging them, so a wrong guess loses nothing.
+inline constexpr Duration kInputReadTimeout = 5s;
+
+// False if the page is certainly damaged or lost. A range beyond the end of a truncated pack is kInvalidArgument.
 inline bool is_transient_read_error(const Error& error) {
   return error.code == ErrorCode::kUnavailable || error.code == ErrorCode::kPermissionDenied;
 }

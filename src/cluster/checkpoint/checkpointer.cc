@@ -25,6 +25,8 @@ constexpr Duration kMaxMergeStepDelay = 1s;
 constexpr Duration kFullStorePollInterval = 1s;  // A refused PUT is repeated within it.
 // By then the collector has deleted everything that earlier checkpoints released.
 constexpr int kFullStoreRetentionCount = 2;
+// Longer than an adoption waits for pages.
+constexpr Duration kAdoptionTimeout = 25s;
 
 }  // namespace
 
@@ -66,6 +68,7 @@ Task<> Checkpointer::run() {
 
 Task<> Checkpointer::load_catalog() {
   backlog_.clear_tables();
+  recount_.cancel_recount();
   purge_.restart_merges();
   options_.layout.format = context_.roots.get_newest_root()->stored_format;  // It decides which merges are overdue.
   std::set<TableId> overdue_tables;                                          // In any of the manifests.
@@ -108,6 +111,7 @@ Task<Checkpointer::Memtables> Checkpointer::wait_for_work(GarbageCollector& coll
   Signal& published = context_.engine.get_publication_signal();
   while (true) {
     tables_.share_handles(*context_.engine.get_snapshot());
+    supersede_unadopted_manifests();
     start_reading_sparse_packs();
     const Duration idle_period = 2 * std::min(options_.interval, options_.retention);
     // While writes arrive, a step waits for their next cut. Otherwise it keeps the same pace.
@@ -127,6 +131,18 @@ Task<Checkpointer::Memtables> Checkpointer::wait_for_work(GarbageCollector& coll
       co_return find_new_memtables();
     }
     update_backlog({});  // A table that has turned out to be unreadable loses its limit.
+  }
+}
+
+// If the store has lost a manifest, no node can start or free its overlay before a later full catalog replaces it.
+void Checkpointer::supersede_unadopted_manifests() {
+  if (context_.engine.get_snapshot()->checkpoint.id >= awaited_checkpoint_id_) {
+    awaited_checkpoint_id_ = root_.root.checkpoint.id;
+    adoption_deadline_ = get_current_time() + kAdoptionTimeout;
+  } else if (get_current_time() >= adoption_deadline_) {
+    record_rare_branch("full catalog requested because a checkpoint is not adopted");
+    purge_.raise_min_retained_id(root_.root.checkpoint.id + 1);
+    adoption_deadline_ = get_current_time() + kAdoptionTimeout;
   }
 }
 
@@ -258,8 +274,8 @@ Task<Status> Checkpointer::publish_checkpoint(Memtables memtables, GarbageCollec
       co_await history.publish_checkpoint(std::move(root), output.manifest, packs_.get_next_pack()));
   context_.engine.get_background_times().checkpoint.record_duration(get_current_time() - start_time);
 
-  entry_count_since_full_catalog_ +=
-      output.manifest.tables.size() + output.manifest.dropped_tables.size() + output.manifest.packs.size();
+  entry_count_since_full_catalog_ += output.manifest.tables.size() + output.manifest.dropped_tables.size() +
+                                     output.manifest.packs.size() + output.manifest.unreleased_subtrees.size();
   if (!full_catalog_ && is_full_catalog_due()) {
     entry_count_since_full_catalog_ = 0;
     full_catalog_ = tasks_.spawn(write_full_catalog(name, tables_, catalog_));
@@ -276,7 +292,7 @@ Task<CheckpointBuilder::Output> Checkpointer::build_checkpoint(Memtables memtabl
   }
   CheckpointBuilder::Output output =
       co_await CheckpointBuilder(context_, options_.layout, catalog_, packs_, next_page_id_, std::move(memtables),
-                                 std::move(sparse_packs), backlog)
+                                 std::move(sparse_packs), {backlog, &reader_, &recount_})
           .build_checkpoint(pacing_.start_run());
   catalog_.tables.clear();
   pack_selector_->replace_packs(output.old_pack_usages, output.manifest.packs);
@@ -285,6 +301,7 @@ Task<CheckpointBuilder::Output> Checkpointer::build_checkpoint(Memtables memtabl
   // Background reads follow these descriptors, so their pages must be durable.
   update_tables(output.manifest);
   update_backlog(output.manifest);
+  recount_.note_checkpoint(catalog_, tables_, output.has_release_failed);
   co_return output;
 }
 
@@ -313,7 +330,7 @@ Task<> Checkpointer::abandon_checkpoint(PackId first_pack, GarbageCollector& col
 
 bool Checkpointer::is_full_catalog_due() const {
   const uint64_t chain_length = root_.root.checkpoint.id - root_.root.catalog_checkpoint_id;
-  const size_t entry_count = tables_.get_table_count() + catalog_.packs.size();
+  const size_t entry_count = tables_.get_table_count() + catalog_.packs.size() + catalog_.unreleased_subtrees.size();
   return root_.root.catalog_checkpoint_id < purge_.get_min_retained_id() ||
          chain_length >= std::max(kMaxManifestChainLength, entry_count / kCatalogEntriesPerManifest) ||
          (chain_length >= kMinManifestChainLength && entry_count_since_full_catalog_ >= entry_count);

@@ -39,6 +39,7 @@ class Checkpointer {
   void update_tables(const Manifest& manifest);
   void update_backlog(const Manifest& manifest);
   Task<Memtables> wait_for_work(GarbageCollector& collector);
+  void supersede_unadopted_manifests();
   [[nodiscard]] Memtables find_new_memtables() const;
   // `current_batch` is that of the checkpoint that is about to be built.
   void start_reading_sparse_packs(const SparsePacks& current_batch = {});
@@ -65,6 +66,7 @@ class Checkpointer {
   PackWriter packs_;
   BackgroundReader reader_;
   MergeBacklog backlog_;
+  PackRecount recount_{context_, options_, reader_};
   PurgeWork purge_{root_.root, catalog_, tables_, backlog_};
   std::shared_ptr<CheckpointFeedback> feedback_;
   PacingSchedule pacing_;
@@ -73,6 +75,8 @@ class Checkpointer {
   std::set<PackId> unreadable_packs_;
   TimePoint unreadable_packs_reset_time_ = kDistantPast;
   std::optional<Future<SparsePacks>> sparse_packs_;
+  uint64_t awaited_checkpoint_id_ = 0;  // This node should have adopted it by `adoption_deadline_`.
+  TimePoint adoption_deadline_ = kNoDeadline;
   bool had_log_ = true;         // The last checkpoint.
   bool is_reclaiming_ = false;  // The log waits until no sparse pack is left.
   TaskGroup tasks_;

@@ -36,6 +36,8 @@ class FetchBudget {
 
   explicit FetchBudget(size_t limit_bytes) : limit_bytes_(limit_bytes) {}
 
+  [[nodiscard]] size_t get_reserved_bytes() const { return reserved_bytes_; }
+
  private:
   void grant_requests();
 

@@ -15,6 +15,7 @@ constexpr size_t kMinStepDivisor = 32;
 constexpr uint64_t kTableLimitDivisor = 4;
 // A table whose backlog is within this many merge thresholds is never limited.
 constexpr uint64_t kMinLimitThresholdCount = 4;
+constexpr size_t kRetryStepGrowthFactor = 4;
 
 }  // namespace
 
@@ -50,7 +51,7 @@ void MergeBacklog::apply_manifest(const Manifest& manifest) {
   }
   unmerged_bytes_ = 0;
   for (auto& [table, entry] : entries_) {
-    unmerged_bytes_ += entry.get_unmerged_bytes();
+    if (!entry.retry_step_bytes) unmerged_bytes_ += entry.get_unmerged_bytes();
     if (entry.state == State::kIdle) enqueue_table(table, entry);
   }
 }
@@ -84,7 +85,7 @@ WriteCredits::ByteCounts MergeBacklog::compute_credits() const {
   WriteCredits::ByteCounts byte_counts;
   for (const auto& [table, entry] : entries_) {
     const uint64_t unmerged_bytes = entry.get_unmerged_bytes();
-    if (entry.state != State::kUnreadable && unmerged_bytes > min_limit_bytes / 2) {
+    if (!entry.retry_step_bytes && unmerged_bytes > min_limit_bytes / 2) {
       byte_counts.emplace(table, -static_cast<int64_t>(unmerged_bytes));
     }
   }
@@ -126,11 +127,12 @@ void MergeBacklog::set_reserved_bytes(Entry& entry, size_t byte_count) {
 Task<> MergeBacklog::start_loads() {
   for (;; co_await changed_.wait()) {
     for (; !queue_.empty(); queue_.pop_front()) {
+      co_await reader_.wait_for_capacity();  // Each finished request wakes all that wait for it.
       const auto known = entries_.find(queue_.front());
       if (known == entries_.end() || known->second.state != State::kQueued) continue;
       Entry& entry = known->second;
       const size_t free_bytes = std::max(options_.get_merge_budget_bytes(), reserved_bytes_) - reserved_bytes_;
-      const size_t step_bytes = choose_step_bytes(entry);
+      const size_t step_bytes = std::min(choose_step_bytes(entry), entry.retry_step_bytes.value_or(SIZE_MAX));
       if (2 * free_bytes < step_bytes) break;
       entry.load.spawn(load_step(known->first, entry, std::min(step_bytes, free_bytes)));
     }
@@ -140,7 +142,8 @@ Task<> MergeBacklog::start_loads() {
 // In proportion to the table's backlog. A quarter of the budget stays free for the tables that come later.
 size_t MergeBacklog::choose_step_bytes(const Entry& entry) const {
   const size_t budget_bytes = options_.get_merge_budget_bytes();
-  const double share = static_cast<double>(entry.get_unmerged_bytes()) / static_cast<double>(unmerged_bytes_);
+  const double share = static_cast<double>(entry.get_unmerged_bytes()) /
+                       static_cast<double>(std::max({unmerged_bytes_, entry.get_unmerged_bytes(), uint64_t{1}}));
   return std::clamp(static_cast<size_t>(share * static_cast<double>(budget_bytes)), budget_bytes / kMinStepDivisor,
                     budget_bytes / 4 * 3);
 }
@@ -150,21 +153,26 @@ Task<> MergeBacklog::load_step(TableId table, Entry& entry, size_t max_bytes) {
   entry.step = std::make_unique<Step>(context_.fetcher, entry.progress, max_bytes, options_.layout);
   const size_t table_bytes = entry.table.base.byte_count + entry.table.runs.back().byte_count;
   set_reserved_bytes(entry, std::max(kMinTableWorkBytes, std::min(max_bytes, table_bytes)));
+  const TimePoint deadline = get_current_time() + kInputReadTimeout;
   for (Backoff backoff; !entry.step->merge.load_inputs(entry.table);) {
     const Status status = co_await reader_.fetch_missing_pages(entry.step->loader);
     if (status) continue;
     context_.errors.report_error("reading the inputs of a merge", status.error());
-    if (is_transient_read_error(status.error())) {
+    const bool is_transient = is_transient_read_error(status.error());
+    if (is_transient && !entry.retry_step_bytes && get_current_time() < deadline) {
       co_await backoff.sleep();
       continue;
     }
     record_rare_branch("merge postponed because a page is unreadable");
     entry.state = State::kUnreadable;
+    entry.retry_step_bytes = kMinTableWorkBytes;
     entry.step.reset();
     set_reserved_bytes(entry, 0);
-    co_await sleep_for(options_.retention);
+    co_await sleep_for(is_transient ? std::min(kInputReadTimeout, options_.retention) : options_.retention);
     co_return enqueue_table(table, entry);
   }
+  if (entry.retry_step_bytes) *entry.retry_step_bytes *= kRetryStepGrowthFactor;
+  if (entry.retry_step_bytes > options_.get_merge_budget_bytes()) entry.retry_step_bytes.reset();
   entry.state = State::kLoaded;
   set_reserved_bytes(entry, std::max(kMinTableWorkBytes, entry.step->merge.get_input_bytes()));
 }

@@ -55,6 +55,9 @@ class MergeBacklog {
     MergeProgress progress;
     State state = State::kIdle;
     size_t reserved_bytes = 0;
+    // Set by a failed read. It limits the steps and grows with each, so that a damaged table takes little of the
+    // budget.
+    std::optional<size_t> retry_step_bytes;
     std::unique_ptr<Step> step;
     TaskGroup load;
 

@@ -27,7 +27,7 @@ std::vector<bool> PurgeWork::answer_request(const PurgeRequest& request, Garbage
   if (request.checkpoint_id > root_.checkpoint.id) return is_finished;  // This primary is deposed.
   if (request.step == PurgeStep::kMerge) return force_merges(request);
   if (request.step == PurgeStep::kCatalog) {
-    min_retained_id_ = std::max(min_retained_id_, request.checkpoint_id);
+    raise_min_retained_id(request.checkpoint_id);
     if (!needs_checkpoint()) collector.request_pack_listing();
     return {!needs_checkpoint()};
   }

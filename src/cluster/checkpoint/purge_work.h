@@ -31,6 +31,7 @@ class PurgeWork {
   void add_packs(std::vector<PackUsage>& batch, const std::set<PackId>& excluded_packs, size_t max_bytes);
   // Roots should retain no checkpoint before this one.
   [[nodiscard]] uint64_t get_min_retained_id() const { return min_retained_id_; }
+  void raise_min_retained_id(uint64_t checkpoint_id) { min_retained_id_ = std::max(min_retained_id_, checkpoint_id); }
   // True if a checkpoint is to be published even if it changes nothing.
   [[nodiscard]] bool needs_checkpoint() const {
     return min_retained_id_ > 0 && root_.retains_checkpoint(min_retained_id_ - 1);

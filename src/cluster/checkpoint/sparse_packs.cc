@@ -1,5 +1,7 @@
 #include "cluster/checkpoint/sparse_packs.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "runtime/base/coverage.h"
@@ -33,7 +35,11 @@ Status take_pages(SparsePack& pack, const CatalogTables& tables, size_t& remaini
     }
     const Result<std::string_view> page =
         open_page(get_tail(pack, reference.offset).substr(0, entry.length), reference, buffer);
-    FSTORE_RETURN_IF_ERROR(page);
+    if (!page) {
+      if (pack.damaged_offsets.empty()) spdlog::warn("rewriting a pack: {}", page.error().message);
+      pack.damaged_offsets.insert(reference.offset);
+      continue;
+    }
     const bool is_new_table = !taken_pages.contains(entry.table) && !output.pages.contains(entry.table);
     const size_t retained_bytes = taken_pages[entry.table].add_page(entry.key, *page);
     const size_t cost_bytes =
@@ -50,7 +56,10 @@ Status take_pages(SparsePack& pack, const CatalogTables& tables, size_t& remaini
 
 std::optional<StoredPage> SparsePacks::find_stored_page(const PageReference& reference) const {
   const auto entry = packs.find(reference.pack);
-  if (entry == packs.end() || reference.offset >= entry->second.end_offset) return std::nullopt;
+  if (entry == packs.end() || reference.offset >= entry->second.end_offset ||
+      entry->second.damaged_offsets.contains(reference.offset)) {
+    return std::nullopt;
+  }
   return StoredPage{get_tail(entry->second, reference.offset).substr(0, reference.length), reference.saved_bytes};
 }
 
@@ -74,7 +83,7 @@ Task<SparsePacks> read_sparse_packs(const CheckpointContext& context, const Cata
     });
     if (!status) {
       context.errors.report_error("reading " + get_pack_key(pack.usage.pack), status.error());
-      if (status.error().code != ErrorCode::kUnavailable) unreadable_packs.insert(pack.usage.pack);
+      unreadable_packs.insert(pack.usage.pack);
     } else if (!pack.is_complete()) {
       record_rare_branch("sparse pack left for the next batch");
       batch.remainder.push_back(std::move(pack));

@@ -15,8 +15,9 @@ namespace fstore {
 // A pack that is being emptied. If its pages compress well, that takes several checkpoints.
 struct SparsePack {
   PackUsage usage;
-  SharedBytes body;         // Null until it is read.
-  uint32_t end_offset = 0;  // The pages before it are verified, and are in this batch or an earlier one.
+  SharedBytes body;                    // Null until it is read.
+  uint32_t end_offset = 0;             // The pages before it are verified, and are in this batch or an earlier one.
+  std::set<uint32_t> damaged_offsets;  // Of the pages that failed. They stay, and keep the pack only if they are live.
 
   [[nodiscard]] bool is_complete() const { return end_offset >= usage.total_bytes; }
 };
@@ -34,7 +35,7 @@ struct SparsePacks {
 
 // Takes the pages of `packs` that belong to `tables`, until they total `max_plain_bytes` decompressed: the memory of
 // their keys and parents depends on that size, not on the stored one. A pack that cannot be read is left out, and added
-// to `unreadable_packs` if the cause is not transient.
+// to `unreadable_packs`.
 Task<SparsePacks> read_sparse_packs(const CheckpointContext& context, const CatalogTables& tables,
                                     std::vector<SparsePack> packs, size_t max_plain_bytes,
                                     std::set<PackId>& unreadable_packs);

@@ -7,6 +7,8 @@
 namespace fstore {
 
 std::optional<int64_t> parse_decimal_integer(std::string_view text) {
+  constexpr size_t kMaxTextBytes = 256;  // Leading zeros do not overflow, so nothing else bounds the time.
+  if (text.size() > kMaxTextBytes) return std::nullopt;
   int64_t value = 0;
   const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
   return error == std::errc() && end == text.end() ? std::optional(value) : std::nullopt;

@@ -225,7 +225,7 @@ void Sequencer::append_write(Write write, Turn turn, OverlayShares::Reservation 
 }
 
 bool Sequencer::is_large(const Write& write) const {
-  return write.size.cpu_cost > replica_.slices.cost && write.transaction.size() > 1;
+  return write.size.drops_other_tables || (write.size.cpu_cost > replica_.slices.cost && write.transaction.size() > 1);
 }
 
 ConditionReader Sequencer::create_condition_reader() {

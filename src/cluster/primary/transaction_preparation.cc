@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "engine/core/segment_application.h"
+
 namespace fstore {
 
 using Type = Mutation::Type;
@@ -21,7 +23,8 @@ TransactionPreparation::TransactionPreparation(const Transaction& transaction, c
 
 bool TransactionPreparation::prepare_slice(const Snapshot& snapshot) {
   if (sorter_) return sorter_->sort_slice();
-  validate_slice(snapshot);
+  if (!validation_) validate_slice(snapshot);
+  if (validation_ && !drop_other_tables(*validation_, 1 + slice_cost_ / kSchemaChangeCost)) return false;
   if (ResolvedTransaction* resolved = find_resolved_transaction())
     sorter_.emplace(std::move(resolved->record), slice_cost_);
   return validation_ && !sorter_;
@@ -33,6 +36,7 @@ void TransactionPreparation::validate_slice(const Snapshot& snapshot) {
     const Mutation& mutation = remaining_mutations_[count];
     cost += measure_transaction({&mutation, 1}).cpu_cost;
     locks_leases_ |= mutation.type == Type::kChangeLease;
+    if (mutation.type == Type::kDropOtherTables) locked_prefixes_.emplace_back(mutation.key);
     // A later condition may read a renamed table, which other writes still know by its old name.
     const bool locks_rows = mutation.reads_row() || mutation.type == Type::kRenameTable;
     if (!mutation.table.empty()) lock_name(mutation.table, locks_rows ? Lock::kRows : Lock::kName);
@@ -58,7 +62,7 @@ void TransactionPreparation::note_record(const LogRecord& record) {
   for (const Operation& operation : record) {
     if (!operation.changes_schema()) continue;
     if (!validation_) validator_.apply_earlier_schema_change(operation);
-    if (resolved != nullptr) resolved->schema.apply_change(operation);
+    if (resolved != nullptr) resolved->apply_schema_change(operation);
   }
 }
 
@@ -69,7 +73,6 @@ Validation TransactionPreparation::finish_validation() {
     resolved.record = sorter_->take_record();
     resolved.is_sorted = true;
     resolved.schema.next_table_id = schema_.next_table_id;
-    resolved.drop_other_tables();
   }
   return std::move(*validation_);
 }
@@ -81,7 +84,9 @@ void TransactionPreparation::lock_name(std::string_view name, Lock lock) {
 
 TransactionPreparation::Lock TransactionPreparation::get_lock(std::string_view name) const {
   const auto entry = locks_.find(compute_hash(name));
-  return entry != locks_.end() ? entry->second : Lock::kNone;
+  if (entry != locks_.end()) return entry->second;
+  const auto is_prefix = [&](std::string_view prefix) { return name.starts_with(prefix); };
+  return std::ranges::any_of(locked_prefixes_, is_prefix) ? Lock::kName : Lock::kNone;
 }
 
 ResolvedTransaction* TransactionPreparation::find_resolved_transaction() {

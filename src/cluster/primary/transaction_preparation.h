@@ -8,8 +8,8 @@ namespace fstore {
 // Validates a large transaction and sorts its record in slices, between which other writes are sequenced.
 //
 // The result is that of a validation at the end, because each slice locks what it has used: a name against schema
-// changes, a table whose rows it has read against all writes, and the leases. The other schema changes are repeated on
-// the validator's copy of the names.
+// changes, a table whose rows it has read against all writes, and the leases. A prefix whose other tables it drops is
+// locked like a name. The other schema changes are repeated on the validator's copy of the names.
 class TransactionPreparation {
  public:
   // It reserves the ids of the new tables in `schema`. `transaction` begins no lease, which would need the next id at
@@ -39,6 +39,7 @@ class TransactionPreparation {
   const Schema& schema_;
   TransactionValidator validator_;
   boost::unordered_flat_map<uint64_t, Lock> locks_;  // By the hash of the name. A collision only delays a write.
+  std::vector<std::string_view> locked_prefixes_;
   bool locks_leases_ = false;
   std::optional<Validation> validation_;
   std::optional<RecordSorter> sorter_;

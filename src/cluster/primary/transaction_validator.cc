@@ -5,27 +5,47 @@ namespace fstore {
 using Outcome = WriteResult::Outcome;
 using Type = Mutation::Type;
 
-void Schema::apply_change(const Operation& operation) {
-  names.apply_schema_change(operation);
+namespace {
+
+// Keeps the log segment within the size that readers accept.
+constexpr size_t kMaxPrefixDropBytes = 256 * kMiB;
+constexpr size_t kDropOverheadBytes = 16;
+
+}  // namespace
+
+void ResolvedTransaction::apply_schema_change(const Operation& operation) {
+  schema.names.apply_schema_change(operation);
   if (operation.type == OperationType::kSetLease)
-    leases = copy_with_lease(*leases, decode_valid_value<Lease>(operation.value));
+    lease_editor.apply_change(decode_valid_value<Lease>(operation.value), schema.leases);
 }
 
-void ResolvedTransaction::drop_other_tables() {
-  for (const Mutation* mutation : prefix_drops) {
-    const auto import = decode_valid_value<LeaseId>(mutation->value);
-    KeyRange range;
-    range.intersect_with_prefix(mutation->key);
-    LogRecord drops;
-    schema.names.visit_names(range, SIZE_MAX, [&](std::string_view name) {
-      const TableId table = schema.names.find_name(name)->get_table();
-      if (table / kImportTableCount != import)
-        drops.push_back({OperationType::kDropTable, table, buffers.emplace_front(name)});
-    });
-    for (const Operation& drop : drops) schema.apply_change(drop);
-    record.insert(is_sorted ? std::ranges::partition_point(record, &Operation::changes_schema) : record.end(),
-                  drops.begin(), drops.end());
+bool drop_other_tables(Validation& validation, size_t max_table_count) {
+  auto* resolved = std::get_if<ResolvedTransaction>(&validation);
+  if (resolved == nullptr) return true;
+  for (; !resolved->prefix_drops.empty(); resolved->prefix_drops.pop_back()) {
+    auto& [range, kept_import] = resolved->prefix_drops.back();
+    std::vector<std::string> names;
+    resolved->schema.names.visit_names(range, max_table_count,
+                                       [&](std::string_view name) { names.emplace_back(name); });
+    if (!names.empty()) range.lower = names.back() + '\0';
+    for (std::string& name : names) {
+      const TableId table = resolved->schema.names.find_name(name)->get_table();
+      if (table / kImportTableCount == kept_import) continue;
+      resolved->prefix_drop_bytes += kDropOverheadBytes + name.size();
+      resolved->record.push_back({OperationType::kDropTable, table, resolved->buffers.emplace_front(std::move(name))});
+      resolved->apply_schema_change(resolved->record.back());
+    }
+    if (resolved->prefix_drop_bytes > kMaxPrefixDropBytes) {
+      validation = WriteResult{
+          Outcome::kLeaseConflict, 0,
+          fmt::format("dropping the other tables of the prefix takes over {} MiB of log; drop some of them first",
+                      kMaxPrefixDropBytes / kMiB)};
+      return true;
+    }
+    max_table_count -= names.size();
+    if (max_table_count == 0) return false;
   }
+  return true;
 }
 
 TransactionValidator::TransactionValidator(size_t max_operation_count, const Schema& schema,
@@ -57,6 +77,8 @@ void TransactionValidator::apply_mutation(const Mutation& mutation, const Snapsh
     return table ? set_failure(Outcome::kTableExists, mutation.table) : create_table(mutation.table);
   }
   if (!table) return set_failure(Outcome::kNoTable, mutation.table);
+  if (mutation.type == Type::kTruncateTable && empty_tables_.contains(*table)) return;
+  empty_tables_.erase(*table);
 
   switch (mutation.type) {
     case Type::kDropTable:
@@ -81,7 +103,10 @@ void TransactionValidator::apply_mutation(const Mutation& mutation, const Snapsh
 
 void TransactionValidator::apply_bulk_mutation(const Mutation& mutation) {
   if (mutation.type == Type::kChangeLease) return change_lease(decode_valid_value<LeaseRequest>(mutation.value));
-  if (mutation.type == Type::kDropOtherTables) return resolved_.prefix_drops.push_back(&mutation);
+  if (mutation.type == Type::kDropOtherTables) {
+    resolved_.prefix_drops.push_back({{}, decode_valid_value<LeaseId>(mutation.value)});
+    return resolved_.prefix_drops.back().remaining_names.intersect_with_prefix(mutation.key);
+  }
   if (mutation.type == Type::kAttachPacks) {
     return change_schema({.type = OperationType::kAttachPacks, .value = mutation.value});
   }
@@ -105,11 +130,12 @@ void TransactionValidator::change_lease(const LeaseRequest& request) {
 }
 
 void TransactionValidator::create_table(std::string_view name) {
+  empty_tables_.insert(resolved_.schema.next_table_id);
   change_schema({OperationType::kCreateTable, resolved_.schema.next_table_id++, name});
 }
 
 void TransactionValidator::change_schema(const Operation& operation) {
-  resolved_.schema.apply_change(operation);
+  resolved_.apply_schema_change(operation);
   resolved_.record.push_back(operation);
 }
 
@@ -150,7 +176,7 @@ Validation validate_transaction(const Transaction& transaction, const Schema& sc
                                  conditions);
   validator.apply_mutations(transaction, snapshot);
   Validation validation = validator.finish_validation();
-  if (auto* resolved = std::get_if<ResolvedTransaction>(&validation)) resolved->drop_other_tables();
+  drop_other_tables(validation, SIZE_MAX);
   return validation;
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <forward_list>
 #include <variant>
 
@@ -12,9 +13,6 @@
 namespace fstore {
 
 struct Schema {
-  // Leaves `next_table_id` to the caller.
-  void apply_change(const Operation& operation);
-
   TableNames names;
   TableId next_table_id = 0;
   std::shared_ptr<const Leases> leases;
@@ -22,15 +20,22 @@ struct Schema {
 
 // A valid transaction. The record points into the transaction and into `buffers`.
 struct ResolvedTransaction {
-  // The last step, once no other record can precede this one. It covers names that no lock protects.
-  void drop_other_tables();
+  struct PrefixDrop {
+    KeyRange remaining_names;
+    LeaseId kept_import;
+  };
+
+  // Changes `schema`, but leaves its `next_table_id` to the caller.
+  void apply_schema_change(const Operation& operation);
 
   LogRecord record;
   Schema schema;  // After the transaction.
   std::forward_list<std::string> buffers;
   WriteResult result;
-  bool is_sorted = false;  // By a RecordSorter.
-  std::vector<const Mutation*> prefix_drops;
+  bool is_sorted = false;                // By a RecordSorter.
+  std::vector<PrefixDrop> prefix_drops;  // Left to drop_other_tables().
+  size_t prefix_drop_bytes = 0;          // Of the operations that it has added.
+  LeaseEditor lease_editor;
 };
 // A condition cannot be evaluated before the ConditionReader's missing pages are fetched.
 struct MissingPages {};
@@ -48,7 +53,7 @@ class TransactionValidator {
   // Takes the transaction's next mutations. Returns false if the remaining ones cannot change the result.
   bool apply_mutations(std::span<const Mutation> mutations, const Snapshot& snapshot);
   // For a record that is sequenced before this transaction, and changes nothing that the mutations so far have used.
-  void apply_earlier_schema_change(const Operation& operation) { resolved_.schema.apply_change(operation); }
+  void apply_earlier_schema_change(const Operation& operation) { resolved_.apply_schema_change(operation); }
   // Called once.
   Validation finish_validation();
 
@@ -65,12 +70,17 @@ class TransactionValidator {
   ResolvedTransaction resolved_;
   const RowIndex& uncommitted_rows_;
   ConditionReader& conditions_;
-  RowIndex own_rows_;                   // Filled only when a condition needs it.
-  std::optional<TableId> named_table_;  // By the last mutation with a name.
+  RowIndex own_rows_;                                // Filled only when a condition needs it.
+  std::optional<TableId> named_table_;               // By the last mutation with a name.
+  boost::unordered_flat_set<TableId> empty_tables_;  // Created by this transaction, and not written since.
   size_t indexed_count_ = 0;
   bool is_missing_page_ = false;
   std::optional<WriteResult> failure_;
 };
+
+// The last part of a validation. It visits up to `max_table_count` names, and returns true when none is left. From the
+// first call on, no other record may change a name with one of the prefixes.
+bool drop_other_tables(Validation& validation, size_t max_table_count);
 
 // In one step.
 Validation validate_transaction(const Transaction& transaction, const Schema& schema, const RowIndex& uncommitted_rows,

@@ -27,6 +27,7 @@ TransactionSize measure_transaction(std::span<const Mutation> mutations) {
                           2 * mutation.key.size() + mutation.value.size();
     size.reads_rows |= mutation.reads_row();
     size.changes_schema |= mutation.changes_schema();
+    size.drops_other_tables |= mutation.type == kDropOtherTables;
   }
   size.overlay_bytes += std::max<size_t>(table_count, 1) * kTableOverheadBytes;
   return size;

@@ -48,6 +48,7 @@ struct TransactionSize {
   size_t cpu_cost = 0;         // In units of one row.
   bool reads_rows = false;
   bool changes_schema = false;
+  bool drops_other_tables = false;  // Their number is unknown, and no other field counts them.
 };
 
 TransactionSize measure_transaction(std::span<const Mutation> mutations);

@@ -163,9 +163,13 @@ Task<Result<Catalog>> Adopter::read_changes_and_warm(const Root& root, const Sna
     page_lists.push_back(tasks.spawn(read_object<PageList>(store_, {get_page_list_key(root.get_checkpoint_name(id))})));
   }
   Result<std::vector<Manifest>> manifests = co_await read_manifests(store_, root, snapshot.checkpoint.id);
+  const bool is_last_attempt = get_current_time() >= shared_deadline;
+  if (!manifests && is_last_attempt && root.catalog_checkpoint_id >= first_id) {
+    errors_.report_error("reading the manifests", manifests.error());
+    co_return co_await read_full_catalog(root);
+  }
   FSTORE_CO_RETURN_IF_ERROR(manifests);
 
-  const bool is_last_attempt = get_current_time() >= shared_deadline;
   const TimePoint deadline = std::max(shared_deadline, get_current_time() + warming_timeout_ / kLastAttemptDivisor);
   Catalog changes{.checkpoint = snapshot.checkpoint};
   std::span<Manifest> remaining_manifests = *manifests;

@@ -121,8 +121,8 @@ Task<Status> CheckpointWarmer::fetch_remaining_pages(const Catalog& changes, Tim
   obsolete_page_set_.insert(obsolete_pages_.begin(), obsolete_pages_.end());
   std::erase_if(remaining_pages_, [&](const PageReference& page) { return obsolete_page_set_.contains(page.key); });
   TaskGroup tasks;
-  Future<PageFetcher::Pages> fetched =
-      tasks.spawn(new_page_fetcher_.fetch_pages(std::move(remaining_pages_), Admission::kEncoded, deadline));
+  Future<Status> fetched =
+      tasks.spawn(new_page_fetcher_.warm_pages(std::move(remaining_pages_), Admission::kEncoded, deadline));
   const Status merges_warmed = co_await warm_merged_tables(changes, deadline, pacing_period / kMergePeriodDivisor);
   FSTORE_CO_RETURN_IF_ERROR(co_await fetched);
   co_return merges_warmed;

@@ -35,9 +35,8 @@ Task<Status> MergeWarmer::warm_tables(std::vector<MergedTable> tables, size_t re
     warm_leaves_.push_back(leaf);
   }
   TaskGroup tasks;
-  Future<PageFetcher::Pages> hot =
-      tasks.spawn(fetcher_.fetch_pages(std::move(hot_leaves_), Admission::kEncoded, deadline_));
-  FSTORE_CO_RETURN_IF_ERROR(co_await fetcher_.fetch_pages(std::move(warm_leaves_), Admission::kProbation, deadline_));
+  Future<Status> hot = tasks.spawn(fetcher_.warm_pages(std::move(hot_leaves_), Admission::kEncoded, deadline_));
+  FSTORE_CO_RETURN_IF_ERROR(co_await fetcher_.warm_pages(std::move(warm_leaves_), Admission::kProbation, deadline_));
   FSTORE_CO_RETURN_IF_ERROR(co_await hot);
   co_return Status();
 }
@@ -52,7 +51,7 @@ Task<Status> MergeWarmer::find_new_leaves(const std::vector<MergedTable>& tables
   };
   for (size_t index = 0; index < tables.size(); ++index) add_node({tables[index].new_base}, index);
   while (!parents.is_empty()) {
-    const std::vector<NewSubtree> batch = parents.take_batch();
+    const std::vector<NewSubtree> batch = parents.take_batch(NewPageFetcher::kMaxBatchBytes);
     std::vector<PageReference> references;
     references.reserve(batch.size());
     for (const NewSubtree& parent : batch) references.push_back(parent.subtree.page);

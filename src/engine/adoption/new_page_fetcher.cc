@@ -46,4 +46,20 @@ Task<PageFetcher::Pages> NewPageFetcher::fetch_pages(std::vector<PageReference> 
   co_return pages;
 }
 
+Task<Status> NewPageFetcher::warm_pages(std::vector<PageReference> references, PageCache::Admission admission,
+                                        TimePoint store_deadline) {
+  std::ranges::sort(references, {}, [](const PageReference& page) { return std::pair(page.pack, page.offset); });
+  Status status;
+  for (auto next = references.begin(); next != references.end();) {
+    std::vector<PageReference> batch;
+    for (size_t byte_count = 0; next != references.end() && byte_count < kMaxBatchBytes; ++next) {
+      byte_count += batch.emplace_back(*next).get_plain_length();
+    }
+    const PageFetcher::Pages pages = co_await fetch_pages(std::move(batch), admission, store_deadline);
+    if (!pages) status = tl::unexpected(pages.error());
+    if (has_error_code(status, ErrorCode::kUnavailable)) break;
+  }
+  co_return status;
+}
+
 }  // namespace fstore

@@ -13,6 +13,9 @@ namespace fstore {
 // phase however little CPU time and disk bandwidth the readers leave it.
 class NewPageFetcher {
  public:
+  // A fetch pins its pages until the last has arrived, so it takes at most about this many bytes.
+  static constexpr size_t kMaxBatchBytes = 32 * kMiB;
+
   NewPageFetcher(PageFetcher& fetcher, TimePoint disk_deadline) : fetcher_(fetcher), disk_deadline_(disk_deadline) {}
 
   [[nodiscard]] PageFetcher& get_page_fetcher() const { return fetcher_; }
@@ -24,6 +27,9 @@ class NewPageFetcher {
   // pages at `store_deadline`.
   Task<PageFetcher::Pages> fetch_pages(std::vector<PageReference> references, PageCache::Admission admission,
                                        TimePoint store_deadline);
+  // The same for any number of pages, which it only caches.
+  Task<Status> warm_pages(std::vector<PageReference> references, PageCache::Admission admission,
+                          TimePoint store_deadline);
 
  private:
   PageFetcher& fetcher_;

@@ -10,6 +10,8 @@ namespace fstore {
 namespace {
 
 constexpr unsigned kBranchingFactor = 4;
+constexpr size_t kMaxTablesPerBucket = 4;
+constexpr size_t kBucketGrowthFactor = 8;
 
 struct Version {
   Position position;
@@ -141,8 +143,8 @@ std::optional<Row> Memtable::find_row(TableId table, const HashedKey& key, Posit
 
 std::vector<Row> Memtable::collect_rows(TableId table) const {
   std::vector<Row> rows;
-  for (Cursor cursor(*this, table, end_.position, {}, Direction::kForward);
-       cursor.get_state() == RowCursor::State::kAtRow; cursor.advance()) {
+  for (Cursor cursor(*this, table, UINT64_MAX, {}, Direction::kForward); cursor.get_state() == RowCursor::State::kAtRow;
+       cursor.advance()) {
     rows.push_back(cursor.get_row());
   }
   return rows;
@@ -162,7 +164,9 @@ Memtable::Node* Memtable::create_node(TableId table, std::string_view key, size_
 }
 
 Memtable::Node* Memtable::find_head(TableId table) const {
-  for (const TableEntry* entry = buckets_[hash_table(table) % kBucketCount]; entry != nullptr; entry = entry->next) {
+  const Buckets buckets = *buckets_;
+  for (const TableEntry* entry = buckets[hash_table(table) & (buckets.size() - 1)]; entry != nullptr;
+       entry = entry->next) {
     if (entry->table == table) return entry->head;
   }
   return nullptr;
@@ -170,40 +174,58 @@ Memtable::Node* Memtable::find_head(TableId table) const {
 
 Memtable::Node* Memtable::find_or_create_head(TableId table) {
   if (Node* head = find_head(table)) return head;
-  std::atomic<const TableEntry*>& bucket = buckets_[hash_table(table) % kBucketCount];
-  void* memory = allocate_bytes(sizeof(TableEntry));
+  if (written_tables_.size() == kMaxTablesPerBucket * buckets_.load()->size()) grow_buckets();
   Node* head = create_node(table, {}, kMaxHeight);
-  bucket = new (memory) TableEntry{table, head, bucket};
+  insert_head(*buckets_, head);
   written_tables_.push_back(table);
   return head;
+}
+
+void Memtable::insert_head(Buckets buckets, Node* head) {
+  std::atomic<const TableEntry*>& bucket = buckets[hash_table(head->table) & (buckets.size() - 1)];
+  bucket = new (allocate_bytes(sizeof(TableEntry))) TableEntry{head->table, head, bucket};
+}
+
+void Memtable::grow_buckets() {
+  const size_t bucket_count = kBucketGrowthFactor * buckets_.load()->size();
+  auto* array = static_cast<Buckets::pointer>(allocate_bytes(bucket_count * sizeof(Buckets::value_type)));
+  std::uninitialized_value_construct_n(array, bucket_count);
+  const auto* grown = new (allocate_bytes(sizeof(Buckets))) Buckets(array, bucket_count);
+  for (const TableId table : written_tables_) insert_head(*grown, find_head(table));
+  buckets_ = grown;
 }
 
 Memtable::Cursor::Cursor(const Memtable& memtable, TableId table, Position position, const KeyRange& range,
                          Direction direction)
     : head_(memtable.find_head(table)), position_(position), direction_(direction) {
   if (head_ == nullptr) return;
-  node_ = direction == Direction::kForward ? head_->find_gap(range.lower).after : head_->find_gap(range.upper).before;
-  skip_invisible_nodes();
+  move_to_node(direction == Direction::kForward ? head_->find_gap(range.lower).after
+                                                : head_->find_gap(range.upper).before);
 }
 
 void Memtable::Cursor::advance() {
-  node_ = get_next_node();
-  skip_invisible_nodes();
+  move_to_node(direction_ == Direction::kForward ? node_->get_next() : node_->previous.load(std::memory_order_acquire));
 }
 
-const Memtable::Node* Memtable::Cursor::get_next_node() const {
-  return direction_ == Direction::kForward ? node_->get_next() : node_->previous.load(std::memory_order_acquire);
+bool Memtable::Cursor::load_older_version() {
+  const std::optional<Row> row = node_->find_version(position_);
+  if (!row) return false;
+  state_ = State::kAtRow;
+  row_ = *row;
+  return true;
 }
 
-void Memtable::Cursor::skip_invisible_nodes() {
-  for (; node_ != nullptr && node_ != head_; node_ = get_next_node()) {
-    if (const std::optional<Row> row = node_->find_version(position_)) {
-      state_ = State::kAtRow;
-      row_ = *row;
-      return;
-    }
+void Memtable::Cursor::move_to_node(const Node* node) {
+  node_ = node;
+  if (node == nullptr || node == head_) {
+    state_ = State::kAtEnd;
+  } else if (const Version* newest = node->newest; newest != nullptr && newest->position <= position_) {
+    state_ = State::kAtRow;
+    row_ = {node->get_key(), newest->value, newest->is_deleted};
+  } else {
+    state_ = State::kAtNewerRow;
+    row_ = {node->get_key()};
   }
-  state_ = State::kAtEnd;
 }
 
 }  // namespace fstore

@@ -27,14 +27,15 @@ class Memtable {
     const SchemaChange* previous;
   };
 
+  // It stops at newer rows too, so that a scan passes only those in its way, and within its budget.
   class Cursor final : public RowCursor {
    public:
     Cursor(const Memtable& memtable, TableId table, Position position, const KeyRange& range, Direction direction);
     void advance() override;
+    bool load_older_version() override;
 
    private:
-    [[nodiscard]] const Node* get_next_node() const;
-    void skip_invisible_nodes();
+    void move_to_node(const Node* node);
 
     const Node* head_;
     const Node* node_ = nullptr;
@@ -68,6 +69,8 @@ class Memtable {
   static constexpr size_t kFilterWordCount = 8192;
   static constexpr size_t kShortcutCount = 8192;
   struct TableEntry;
+  // A hash table of the tables' heads. Its size is a power of two.
+  using Buckets = std::span<std::atomic<const TableEntry*>>;
 
   void* allocate_bytes(size_t byte_count);
   Node* create_node(TableId table, std::string_view key, size_t height);
@@ -75,8 +78,13 @@ class Memtable {
   [[nodiscard]] Node* find_shortcut(uint64_t hash, TableId table, std::string_view key) const;
   [[nodiscard]] Node* find_head(TableId table) const;
   Node* find_or_create_head(TableId table);
+  void insert_head(Buckets buckets, Node* head);
+  void grow_buckets();
 
-  std::array<std::atomic<const TableEntry*>, kBucketCount> buckets_{};
+  std::array<std::atomic<const TableEntry*>, kBucketCount> initial_bucket_array_{};
+  const Buckets initial_buckets_{initial_bucket_array_};
+  // Growing replaces it with a copy. A reader of an earlier one misses only tables that are newer than its snapshot.
+  std::atomic<const Buckets*> buckets_ = &initial_buckets_;
   std::array<std::atomic<uint64_t>, kFilterWordCount> filter_{};  // Over (table, key).
   // The node written last among those with equal hashes of (table, key). It avoids most searches of a skip list.
   std::array<std::atomic<Node*>, kShortcutCount> shortcuts_{};

@@ -78,6 +78,14 @@ std::span<RowCursor* const> find_next_cursors(std::span<RowCursor* const> cursor
   return {output, count};
 }
 
+// Returns the first of `cursors` that has a version of their row at its position, or null.
+RowCursor* find_visible_cursor(std::span<RowCursor* const> cursors) {
+  for (RowCursor* cursor : cursors) {
+    if (cursor->get_state() != RowCursor::State::kAtNewerRow || cursor->load_older_version()) return cursor;
+  }
+  return nullptr;
+}
+
 }  // namespace
 
 void resolve_tables(const Snapshot& snapshot, std::span<const std::string_view> names, ResolvedTable* tables) {
@@ -193,15 +201,16 @@ TableScan::Progress TableScan::merge_cursors(std::span<RowCursor*> cursors, size
     if (std::exchange(has_stopped_cursor, false) && !remove_ended_cursors(cursors)) return Progress::kMissingPages;
     if (cursors.empty()) return Progress::kFinished;
     const std::span<RowCursor* const> next = find_next_cursors(cursors, direction_, tied_cursors.data());
-    const Row& row = next.front()->get_row();
-    if (is_past_range(row.key)) return Progress::kFinished;
+    if (is_past_range(next.front()->get_row().key)) return Progress::kFinished;
     if (last_key && scanned_bytes_ - start_bytes >= budget_bytes) return Progress::kBudgetExhausted;
-    if (next.front()->get_state() == RowCursor::State::kAtKey && !next.front()->load_row(needs_values_))
+    RowCursor* visible = find_visible_cursor(next);
+    if (visible != nullptr && visible->get_state() == RowCursor::State::kAtKey && !visible->load_row(needs_values_))
       return Progress::kMissingPages;
 
+    const Row& row = (visible != nullptr ? visible : next.front())->get_row();
     if (row.is_deleted) {
       for (const RowCursor* cursor : next) skipped_bytes_ += get_stored_size(cursor->get_row());
-    } else {
+    } else if (visible != nullptr) {
       visit(row.key, row.value);
       if (--remaining_row_count_ == 0) return Progress::kFinished;
       ++visited_row_count_;

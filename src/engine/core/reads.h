@@ -65,6 +65,7 @@ class TableScan {
   // The same, for a caller that has the table's `trees` in `snapshot`.
   Progress run_slice(const Snapshot& snapshot, const TableTrees& trees, PageLoader& loader, size_t budget_bytes,
                      RowVisitor visit);
+  [[nodiscard]] size_t get_skipped_bytes() const { return skipped_bytes_; }
 
  private:
   Progress merge_cursors(std::span<RowCursor*> cursors, size_t budget_bytes, RowVisitor visit,

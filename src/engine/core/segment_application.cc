@@ -59,7 +59,7 @@ void SegmentApplication::add_operation(const Operation& operation, Position posi
     next_->names.apply_schema_change(operation);
   }
   if (operation.type == OperationType::kSetLease) {
-    next_->leases = copy_with_lease(*next_->leases, decode_valid_value<Lease>(operation.value));
+    lease_editor_.apply_change(decode_valid_value<Lease>(operation.value), next_->leases);
   }
 }
 

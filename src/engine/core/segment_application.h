@@ -39,6 +39,7 @@ class SegmentApplication {
 
   std::shared_ptr<const Segment> segment_;
   std::shared_ptr<Snapshot> next_;
+  LeaseEditor lease_editor_;
   bool updates_names_;
   bool is_segment_retained_ = false;
   Position schema_change_position_ = 0;  // Of the last record that has one.

@@ -91,7 +91,7 @@ class PendingRead final : private FetchObserver {
   }
 
   // Before kFinished and kNoTable.
-  [[nodiscard]] size_t get_element_count() const { return execution_->get_element_count(); }
+  [[nodiscard]] size_t get_progress_counter() const { return execution_->get_progress_counter(); }
   [[nodiscard]] size_t get_result_bytes() const { return result_.get_byte_count(); }
   // After kFinished and kNoTable.
   [[nodiscard]] const ReadOutcome& get_outcome() const { return *outcome_; }

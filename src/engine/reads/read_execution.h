@@ -44,6 +44,10 @@ class ReadExecution {
   void forget_probed_rows() { probed_rows_.clear(); }
 
   [[nodiscard]] size_t get_element_count() const { return element_count_; }
+  // Changes whenever it produces rows or passes deleted ones.
+  [[nodiscard]] size_t get_progress_counter() const {
+    return element_count_ + (scan_ ? scan_->get_skipped_bytes() : 0);
+  }
   // The work of the last slice, in bytes copied.
   [[nodiscard]] size_t get_slice_bytes() const { return slice_bytes_; }
   // After kNoTable.

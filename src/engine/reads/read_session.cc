@@ -171,17 +171,17 @@ Task<std::optional<ReadOutcome>> ReadSession::finish_execution(PendingRead& read
   const TimePoint arrival_time = read.get_request().arrival_time;
   FailedWait& failed_fetch = failed_waits_[static_cast<size_t>(Refusal::kUnavailable)];
   const CpuFlow flow{get_bulk_flow_id(read.get_context().tenant), read.get_context().weight};
-  for (size_t element_count = 0;;) {
+  for (size_t progress_counter = 0;;) {
     const Progress progress = read.advance(owner);
     if (progress == Progress::kNoTable) co_return std::nullopt;
     if (is_result_too_large(read)) co_return ReadOutcome{.kind = ReadOutcome::Kind::kTooLarge};
     if (progress == Progress::kFinished) co_return std::nullopt;
-    // A long read takes turns, and has a new timeout whenever it has produced rows.
+    // A long read takes turns, and has a new timeout whenever it has produced rows or passed deleted ones.
     if (progress == Progress::kBudgetExhausted || read.get_uncharged_bytes() >= kTurnBytes) {
       co_await service_.turns.wait_for_turn(flow);
       service_.turns.record_work(std::max(kTurnBytes, read.take_uncharged_bytes()), flow, service_.executor.get_time());
     }
-    if (std::exchange(element_count, read.get_element_count()) < read.get_element_count()) {
+    if (std::exchange(progress_counter, read.get_progress_counter()) != read.get_progress_counter()) {
       start_time = get_fetch_start_time(read);
     }
     if (progress == Progress::kBudgetExhausted) continue;

@@ -25,13 +25,11 @@ bool is_row_unchanged(const Memtable& memtable, TableId table, const HashedKey& 
 // Compares all rows from the start of `range` on, because it is unknown where the scan has ended.
 bool is_range_unchanged(const Memtable& memtable, TableId table, const KeyRange& range, Direction direction,
                         Position earlier_position, Position position) {
-  constexpr auto kAtEnd = RowCursor::State::kAtEnd;
-  Memtable::Cursor cursor(memtable, table, position, range, direction);
-  if (cursor.get_state() == kAtEnd) return true;
-  Memtable::Cursor earlier_cursor(memtable, table, earlier_position, range, direction);
-  for (size_t count = 0; cursor.get_state() != kAtEnd; cursor.advance(), earlier_cursor.advance()) {
-    if (++count > kMaxComparedCount || earlier_cursor.get_state() == kAtEnd ||
-        !is_same_version(earlier_cursor.get_row(), cursor.get_row())) {
+  Memtable::Cursor cursor(memtable, table, earlier_position, range, direction);
+  for (size_t count = 0; cursor.get_state() != RowCursor::State::kAtEnd; cursor.advance()) {
+    if (++count > kMaxComparedCount) return false;
+    if (cursor.get_state() == RowCursor::State::kAtNewerRow &&
+        !is_row_unchanged(memtable, table, HashedKey(cursor.get_row().key), earlier_position, position)) {
       return false;
     }
   }

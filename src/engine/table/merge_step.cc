@@ -31,10 +31,12 @@ bool MergeStep::load_inputs(const TableDescriptor& table) {
 
 bool MergeStep::collect_rows(const Tree& run) {
   bool is_complete = true;
+  // An interior root has the filter, which grows with the run.
+  const size_t max_run_bytes = max_bytes_ / kRunBytesDivisor + run.root.page.get_plain_length();
   walk_tree({run.root, progress_.next_key}, [&](const TreeNode& node) {
     // The first leaf may hold only rows that are merged already.
     const bool has_no_rows = is_complete && rows_.empty();
-    if (run_bytes_ >= max_bytes_ / kRunBytesDivisor && !has_no_rows) return PageView();
+    if (run_bytes_ >= max_run_bytes && !has_no_rows) return PageView();
     const PageView page = loader_.find_page(node.subtree.page);
     run_bytes_ += node.subtree.page.get_plain_length();
     if (!page) {

@@ -11,6 +11,9 @@ namespace {
 
 // Runs hold at most this fraction of the base, which bounds the space taken by overwritten and deleted rows.
 constexpr uint64_t kBaseDivisor = 4;
+// Of the runs that one update rewrites. Only a table that cannot merge, or a burst, exceeds it, and then gets more
+// runs.
+constexpr uint64_t kMaxAbsorbedBytes = 64 * kMiB;
 
 // Between a half and one and a half times the layout's threshold. Tables that receive rows at equal rates, as after an
 // import, would otherwise all merge within a few checkpoints.
@@ -42,6 +45,16 @@ bool is_delta_large(const TableDescriptor& table, const TableLayout& layout, uin
          row_count >= table.base.row_count / kBaseDivisor;
 }
 
+// The newest of `runs` that fit into kMaxAbsorbedBytes of memory.
+size_t count_absorbable_runs(std::span<const Tree> runs) {
+  uint64_t byte_count = 0;
+  for (size_t index = 0; index < runs.size(); ++index) {
+    byte_count += runs[index].byte_count + runs[index].row_count * sizeof(Row);
+    if (byte_count > kMaxAbsorbedBytes) return index;
+  }
+  return runs.size();
+}
+
 }  // namespace
 
 uint64_t count_run_bytes(const TableDescriptor& table) {
@@ -68,12 +81,14 @@ void TableUpdate::choose_inputs(Scope scope) {
     return;
   }
   // Each remaining run is larger than all newer ones together, so sizes grow geometrically.
-  const size_t absorbable_run_count = table_.runs.size() - (is_merge_overdue(table_, layout_) ? 1 : 0);
+  const size_t absorbable_run_count =
+      count_absorbable_runs({table_.runs.data(), table_.runs.size() - (is_merge_overdue(table_, layout_) ? 1 : 0)});
+  const size_t run_count = std::min(table_.runs.size(), absorbable_run_count + 1);  // The others count as one.
   uint64_t newer_bytes = new_row_bytes_;
   for (size_t index = 0; index < absorbable_run_count; ++index) {
-    const bool has_too_many_runs = table_.runs.size() - index >= layout_.max_run_count;
+    const bool has_too_many_runs = run_count - index >= layout_.max_run_count;
     if (has_too_many_runs ||
-        table_.runs[index].byte_count <= newer_bytes * compute_size_ratio(table_.runs.size() - index - 1, layout_)) {
+        table_.runs[index].byte_count <= newer_bytes * compute_size_ratio(run_count - index - 1, layout_)) {
       absorbed_run_count_ = index + 1;
     }
     newer_bytes += table_.runs[index].byte_count;

@@ -103,11 +103,13 @@ class TreeWalkQueue {
   [[nodiscard]] bool is_empty() const { return nodes_.empty(); }
   [[nodiscard]] bool has_full_batch() const { return nodes_.size() >= batch_size_; }
 
-  // Returns the nodes that were added last, in the order of their addition.
-  std::vector<PendingNode<Context>> take_batch() {
+  // Returns the nodes that were added last, in the order of their addition. Their pages take about `max_bytes` at most.
+  std::vector<PendingNode<Context>> take_batch(size_t max_bytes = SIZE_MAX) {
     auto begin = nodes_.end();
-    for (size_t weight = 0; weight < batch_size_ && begin != nodes_.begin();) {
+    for (size_t weight = 0, byte_count = 0;
+         weight < batch_size_ && byte_count < max_bytes && begin != nodes_.begin();) {
       weight += (--begin)->subtree.level > 1 ? kUpperPageWeight : 1;
+      byte_count += begin->subtree.page.get_plain_length();
     }
     std::vector<PendingNode<Context>> batch(std::make_move_iterator(begin), std::make_move_iterator(nodes_.end()));
     nodes_.erase(begin, nodes_.end());

@@ -54,10 +54,17 @@ inline void apply_lease(const Lease& lease, Leases& leases) {
   }
 }
 
-inline std::shared_ptr<const Leases> copy_with_lease(const Leases& leases, const Lease& lease) {
-  auto copy = std::make_shared<Leases>(leases);
-  apply_lease(lease, *copy);
-  return copy;
-}
+// Applies consecutive changes to shared leases, and copies them only for the first. Nobody else may use the result
+// before the last change.
+class LeaseEditor {
+ public:
+  void apply_change(const Lease& lease, std::shared_ptr<const Leases>& leases) {
+    if (copy_ != leases) leases = copy_ = std::make_shared<Leases>(*leases);
+    apply_lease(lease, *copy_);
+  }
+
+ private:
+  std::shared_ptr<Leases> copy_;
+};
 
 }  // namespace fstore

@@ -159,6 +159,9 @@ TEST_F(GarbageCollectorTest, DroppedTableWithUnreadableInteriorPageCausesNoIdleC
   options_.roles = {StartupRole::kPrimary};
   options_.node.primary.checkpoint.layout.page_bytes = 512;
   start_cluster();
+  commit_write({"TABLE.CREATE", "kept"});  // It is damaged too, so no recount can release "t".
+  wait_for_checkpoint();
+  fill_table("kept", 10, 'a');
   fill_table("t", 3000, 'a');
   wait_for_checkpoint();
   const std::string root_pack_key = list_keys("packs/").back();
@@ -170,11 +173,15 @@ TEST_F(GarbageCollectorTest, DroppedTableWithUnreadableInteriorPageCausesNoIdleC
   const uint64_t checkpoint_id = read_stored_root().checkpoint.id;
   run_for(10 * kRetention);
   EXPECT_EQ(read_stored_root().checkpoint.id, checkpoint_id);
-  ASSERT_THAT(list_keys("packs/"), Not(IsEmpty()));
+  ASSERT_LT(list_keys("packs/").front(), root_pack_key);
 
   ASSERT_TRUE(get_bucket().put_object({root_pack_key, root_pack}));
   run_for(10 * kRetention);
-  EXPECT_THAT(list_keys("packs/"), IsEmpty()) << "the release resumes once the page is readable";
+  EXPECT_GT(list_keys("packs/").front(), root_pack_key) << "the release resumes once the page is readable";
+  EXPECT_EQ(scan_table(0, "kept").size(), 2 * 10);
+  commit_write({"TABLE.DROP", "kept"});
+  run_for(10 * kRetention);
+  EXPECT_THAT(list_keys("packs/"), IsEmpty());
 }
 
 TEST_F(GarbageCollectorTest, ListsAFixedNumberOfPackPagesPerSweepAndStillFindsALateOrphan) {

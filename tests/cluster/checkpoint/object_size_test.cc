@@ -51,6 +51,34 @@ TEST_F(ManifestSizeTest, RewritingPacksOfTinyTablesChangesFewTablesPerCheckpoint
   EXPECT_LE(measure_max_table_count([&] { return count_stored_bytes("packs/") < initial_bytes * 2 / 3; }), 256);
 }
 
+TEST_F(ManifestSizeTest, MergeBacklogLoadsFewTinyTablesAtATime) {
+  start_cluster();
+  constexpr size_t kTableCount = 1000;
+  for (size_t index = 0; index < kTableCount; ++index) {
+    commit_write({"TABLE.CREATE", make_key(index)});
+    commit_write({"ROW.PUT", make_key(index), "a", "v"});
+  }
+  wait_for_checkpoint();
+  hold_reads_of_current_packs(0);
+  restart_node(0);
+  wait_for_takeover(0);
+  for (size_t index = 0; index < kTableCount; ++index) commit_write({"ROW.PUT", make_key(index), "b", "v"});
+  wait_for_checkpoint();
+  const auto count_unmerged_tables = [&] {
+    size_t table_count = 0;
+    get_snapshot(0)->handles.visit_from(0, [&](TableId /*table*/, const TableHandle& handle) {
+      table_count += handle.descriptor.runs.size();
+      return true;
+    });
+    return table_count;
+  };
+  ASSERT_EQ(count_unmerged_tables(), kTableCount);
+  remove_faults(0);
+  ASSERT_TRUE(run_until([&] { return count_unmerged_tables() < kTableCount; }));
+  EXPECT_GE(count_unmerged_tables(), kTableCount - 64);
+  wait_for_merges();
+}
+
 TEST(ObjectSizeTest, OverlayChargeOfWriteCoversTheManifestEntriesOfItsTables) {
   const Tree tree{.byte_count = kMiB, .row_count = 10'000};
   Manifest manifest;

@@ -164,6 +164,40 @@ TEST(TransactionPreparationTest, MatchesValidationInOneStepWhateverIsSequencedMe
   EXPECT_LT(commit_count, 8800);
 }
 
+TEST(TransactionPreparationTest, DropsTheOtherTablesOfAPrefixInSlices) {
+  PageEnvironment pages;
+  const MemoryAccount memory(kGiB);
+  RowVersions versions;
+  ConditionReader conditions(pages.fetcher, memory.get_condition_pool(), versions);
+  RandomLog log(0, conditions);
+  constexpr size_t kTableCount = 1000;
+  for (TableId table = 1; table <= kTableCount; ++table) log.schema.names.add_table(fmt::format("a:{}", table), table);
+  const Transaction restore{{Type::kDropOtherTables, "", "a:", encode_value(LeaseId{1})}};
+  TransactionPreparation preparation(restore, measure_transaction(restore), 10, log.schema, log.uncommitted_rows,
+                                     conditions);
+  size_t slice_count = 1;
+  while (!preparation.prepare_slice(log.snapshot)) ++slice_count;
+  EXPECT_GE(slice_count, kTableCount / 10);
+  EXPECT_FALSE(preparation.conflicts_with({{Type::kCreateTable, "b:new"}}));
+  const auto resolved = std::get<ResolvedTransaction>(preparation.finish_validation());
+  EXPECT_EQ(resolved.record.size(), kTableCount);
+  EXPECT_EQ(resolved.schema.names.get_table_count(), 0);
+}
+
+TEST(TransactionPreparationTest, LogsNoTruncationOfATableThatTheTransactionHasLeftEmpty) {
+  PageEnvironment pages;
+  const MemoryAccount memory(kGiB);
+  RowVersions versions;
+  ConditionReader conditions(pages.fetcher, memory.get_condition_pool(), versions);
+  RandomLog log(0, conditions);
+  Transaction transaction(100, {Type::kTruncateTable, "t"});
+  transaction.front().type = Type::kCreateTable;
+  transaction[50] = {Type::kPutRow, "t", "key", "value"};
+  log.append_record(std::get<ResolvedTransaction>(log.validate_at_once(transaction)));
+  EXPECT_EQ(log.records.back().record.size(), 4);
+  EXPECT_TRUE(log.model.list_rows().at("t").empty());
+}
+
 TEST(TransactionPreparationTest, SeesALeaseThatEndsBeforeItIsLocked) {
   PageEnvironment pages;
   const MemoryAccount memory(kGiB);
@@ -171,7 +205,7 @@ TEST(TransactionPreparationTest, SeesALeaseThatEndsBeforeItIsLocked) {
   ConditionReader conditions(pages.fetcher, memory.get_condition_pool(), versions);
   RandomLog log(0, conditions);
   const Lease lease{.id = 1, .state = Lease::State::kImporting};
-  log.schema.leases = copy_with_lease({}, lease);
+  log.schema.leases = std::make_shared<Leases>(Leases{{lease.id, lease}});
   const auto make_change = [&](LeaseRequest::Action action) {
     return Transaction{{.type = Type::kChangeLease, .value = encode_value(LeaseRequest{action, lease})}};
   };

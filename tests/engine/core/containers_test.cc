@@ -72,8 +72,9 @@ TEST(PersistentMapTest, AscendingInsertionsMixWithErasures) {
 
 RowList scan_memtable(const Memtable& memtable, Position position, Direction direction) {
   RowList rows;
-  for (Memtable::Cursor cursor(memtable, 1, position, {}, direction); cursor.get_state() == RowCursor::State::kAtRow;
+  for (Memtable::Cursor cursor(memtable, 1, position, {}, direction); cursor.get_state() != RowCursor::State::kAtEnd;
        cursor.advance()) {
+    if (cursor.get_state() == RowCursor::State::kAtNewerRow && !cursor.load_older_version()) continue;
     rows.emplace_back(cursor.get_row().key, cursor.get_row().value);
   }
   return rows;
