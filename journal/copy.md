@@ -38,7 +38,7 @@ client's `AFTER` and its own, which hid a diverged token on any connection that 
 - **A duplicated or rolled-back bucket** has the source's id, and other packs under the same names, possibly of the same size. Comparing every
   pack takes a million requests at 4 TB. Histories diverge only between terms, so one pack of each term and import is compared.
 - **Each run draws a new database id.** With `--position`, a run can go back, which no follower or disk cache could follow.
-- **Not closed:** a run that is suspended between its check of the claim and a batch of deletions can remove a pack that a later run has kept.
+- **[Closed later](bug-copy-damages-backup.md):** a run that is suspended between its check of the claim and a batch of deletions can remove a pack that a later run has kept.
   That needs a pack which only the later run's catalog has. The store interface has no conditional deletion.
 
 ## Measurements

@@ -130,3 +130,28 @@ def test_run_replaces_an_object_that_the_store_cannot_deliver(cluster, directory
     gate.damaged_key = min(cluster.store.list_objects(f"backup/{directory}/"))
     run_successfully(cluster, "copy", to=format_backup_url(gate.port), verify_all=True, retry_timeout="1s")
     assert read_copy(cluster, format_backup_url(gate.port)) == OLD_TABLES
+
+
+def test_run_frees_the_space_of_an_unfinished_run_before_it_writes_packs(cluster):
+    client = cluster.start_primary().connect()
+    url, gates = format_backup_url(cluster.store_port), [start_request_gate(cluster) for _ in range(2)]
+    write_tables(client, OLD_TABLES)
+    run_successfully(cluster, "copy", to=url)
+    packs = cluster.store.list_objects("backup/packs/")
+    write_tables(client, {b"staging": {b"key": b"value"}})
+    gates[0].hold_from("PUT", "/root")
+    unfinished_run = start_command(cluster, "copy", to=format_backup_url(gates[0].port))
+    gates[0].wait_until_holding()
+    client.write("TABLE.DROP", "staging")
+    write_tables(client, NEW_TABLES)
+    gates[1].hold_from("PUT", "/packs/")
+    run = start_command(cluster, "copy", to=format_backup_url(gates[1].port))
+    gates[1].wait_until_holding()
+    assert cluster.store.list_objects("backup/packs/") == packs
+
+    gates[0].release_requests()
+    assert unfinished_run.wait_for_exit() == 1
+    assert read_copy(cluster, url) == OLD_TABLES
+    gates[1].release_requests()
+    assert run.wait_for_exit() == 0
+    assert read_copy(cluster, url) == OLD_TABLES | NEW_TABLES

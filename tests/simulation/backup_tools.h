@@ -32,6 +32,7 @@ inline Task<Result<copy::PackCopySummary>> copy_checkpoint(ObjectStore& source, 
   copy::Destination destination(output, 10s, seed);
   FSTORE_CO_RETURN_IF_ERROR(
       co_await destination.claim_prefix(*root, catalog->checkpoint, /*allows_earlier_position=*/false));
+  FSTORE_CO_RETURN_IF_ERROR(co_await destination.delete_abandoned_packs(*catalog));
   const copy::PackCopyOptions options;
   const Result<copy::PackCopySummary> summary = co_await copy::copy_packs(source, *catalog, destination, options);
   FSTORE_CO_RETURN_IF_ERROR(summary);

@@ -71,7 +71,9 @@ class DatabaseCopier {
   }
 
   Status claim_prefix() {
-    return output_.run_task(destination_.claim_prefix(root_, catalog_.checkpoint, options_.target.is_past()));
+    FSTORE_RETURN_IF_ERROR(
+        output_.run_task(destination_.claim_prefix(root_, catalog_.checkpoint, options_.target.is_past())));
+    return output_.run_task(destination_.delete_abandoned_packs(catalog_));
   }
 
   // The claim needs the position at which the replay ends, and the new packs need the claim.

@@ -154,7 +154,8 @@ Task<Status> Destination::write_claim() {
   own_term_ =
       static_cast<Term>(get_next_range(source_.term, kTermRange) - kTermRange / 2 + claim.run_count % (kTermRange / 2));
   claim_ = share_bytes(encode_object(claim));
-  co_return co_await replace_object(std::string(kCopyClaimKey), expected_etag, claim_);
+  FSTORE_CO_RETURN_IF_ERROR(co_await replace_object(std::string(kCopyClaimKey), expected_etag, claim_));
+  co_return Status();
 }
 
 Task<Status> Destination::check_claim() const {
@@ -219,6 +220,7 @@ Task<Status> Destination::list_objects() {
   // Without it, every pack is verified again.
   if (!catalog && inspect::is_damage(catalog.error())) co_return Status();
   FSTORE_CO_RETURN_IF_ERROR(catalog);
+  has_previous_catalog_ = true;
   previous_packs_ = std::move(catalog->packs);
   co_return Status();
 }
@@ -260,6 +262,37 @@ Result<Root> Destination::make_root(const Checkpoint& source_checkpoint) {
   return root;
 }
 
+Task<Status> Destination::delete_abandoned_packs(const Catalog& catalog) {
+  if (!previous_root_) co_return Status();
+  Root& root = *previous_root_;
+  std::vector<std::string> keys;
+  std::erase_if(unneeded_keys_, [&](const std::string& stored_key) {
+    const auto [key_namespace, key] = KeyNamespace::split_key(stored_key);
+    const bool is_abandoned = key_namespace != root.key_namespace && parse_pack_key(key);
+    if (is_abandoned) keys.push_back(stored_key);
+    return is_abandoned;
+  });
+  if (has_previous_catalog_ || root.key_namespace != key_namespace_) {
+    absl::erase_if(pack_sizes_, [&](const auto& entry) {
+      const bool is_abandoned = !previous_packs_.contains(entry.first) && !catalog.packs.contains(entry.first) &&
+                                get_pack_term(entry.first) != own_term_;
+      if (is_abandoned) keys.push_back(key_namespace_.qualify_key(get_pack_key(entry.first)));
+      return is_abandoned;
+    });
+  }
+  if (keys.empty()) co_return Status();
+
+  // The run that wrote them may have sent its root already. A new version makes that request fail.
+  FSTORE_CO_RETURN_IF_ERROR(co_await check_claim());
+  ++root.version;
+  const SharedBytes body = share_bytes(encode_object(root));
+  const Result<std::string> etag = co_await retry_while_unavailable(
+      retry_timeout_, [&] { return replace_object(std::string(kRootKey), root_etag_, body); });
+  FSTORE_CO_RETURN_IF_ERROR(etag);
+  root_etag_ = *etag;
+  co_return co_await delete_objects(keys);
+}
+
 Task<Result<Root>> Destination::publish_catalog(Catalog catalog) {
   Result<Root> root = make_root(catalog.checkpoint);
   FSTORE_CO_RETURN_IF_ERROR(root);
@@ -292,7 +325,8 @@ Task<Status> Destination::write_checkpoint(const Catalog& catalog, Root& root) {
   });
 }
 
-Task<Status> Destination::replace_object(std::string key, std::optional<std::string> etag, SharedBytes body) {
+Task<Result<std::string>> Destination::replace_object(std::string key, std::optional<std::string> etag,
+                                                      SharedBytes body) {
   Result<std::string> result;
   for (const EtagForm form : {EtagForm::kAsReturned, EtagForm::kUnquoted}) {
     PutRequest request{.key = key, .body = body, .if_absent = !etag};
@@ -301,20 +335,24 @@ Task<Status> Destination::replace_object(std::string key, std::optional<std::str
     if (!has_error_code(result, ErrorCode::kPreconditionFailed)) break;
     const Result<StoredObject> stored = co_await store_.get_object({key});
     FSTORE_CO_RETURN_IF_ERROR(stored);
-    if (*stored->body == *body) co_return Status();  // An earlier attempt took effect.
+    if (*stored->body == *body) co_return stored->etag;  // An earlier attempt took effect.
     if (stored->etag != etag) {
       co_return make_error(ErrorCode::kPreconditionFailed, "a primary or another fstore copy has changed '{}' in --to",
                            key);
     }
   }
-  FSTORE_CO_RETURN_IF_ERROR(result);
-  co_return Status();
+  co_return result;
 }
 
 // They were listed before the root was written, so none belongs to a primary that has started since.
 Task<Result<size_t>> Destination::delete_unneeded_objects() {
-  store_.set_key_namespace({});  // These are stored keys.
-  for (std::span<const std::string> keys = unneeded_keys_; !keys.empty();) {
+  FSTORE_CO_RETURN_IF_ERROR(co_await delete_objects(unneeded_keys_));
+  co_return deleted_count_;
+}
+
+Task<Status> Destination::delete_objects(std::span<const std::string> stored_keys) {
+  store_.set_key_namespace({});
+  for (std::span<const std::string> keys = stored_keys; !keys.empty();) {
     FSTORE_CO_RETURN_IF_ERROR(co_await check_claim());
     const size_t count = std::min(keys.size(), kDeletionsPerClaimCheck);
     FSTORE_CO_RETURN_IF_ERROR(co_await inspect::run_concurrently(count, kConcurrency, [&](size_t index) {
@@ -322,7 +360,9 @@ Task<Result<size_t>> Destination::delete_unneeded_objects() {
     }));
     keys = keys.subspan(count);
   }
-  co_return unneeded_keys_.size();
+  store_.set_key_namespace(key_namespace_);
+  deleted_count_ += stored_keys.size();
+  co_return Status();
 }
 
 }  // namespace fstore::copy

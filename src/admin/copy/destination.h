@@ -42,6 +42,8 @@ class Destination {
   // Null unless the previous copy has the pack, and so has verified it.
   [[nodiscard]] const PackUsage* find_previous_pack(PackId pack) const;
 
+  // Frees the space of unfinished runs: deletes the packs that neither the previous copy nor `catalog` has.
+  Task<Status> delete_abandoned_packs(const Catalog& catalog);
   // Makes `catalog`, whose packs are stored, the content of a new database, and returns its root.
   Task<Result<Root>> publish_catalog(Catalog catalog);
   // Called after that. Returns the number of deleted objects.
@@ -57,10 +59,11 @@ class Destination {
   Task<Result<T>> read_or_detect_damage(absl::FunctionRef<Task<Result<T>>(Duration)> read) const;
   [[nodiscard]] bool is_written_by_primary(std::string_view key) const;
   Task<Status> list_objects();
+  Task<Status> delete_objects(std::span<const std::string> stored_keys);
   [[nodiscard]] Result<Root> make_root(const Checkpoint& source_checkpoint);
   Task<Status> write_checkpoint(const Catalog& catalog, Root& root);
-  // `etag` is absent if the object must not exist.
-  Task<Status> replace_object(std::string key, std::optional<std::string> etag, SharedBytes body);
+  // `etag` is absent if the object must not exist. Returns the new one.
+  Task<Result<std::string>> replace_object(std::string key, std::optional<std::string> etag, SharedBytes body);
 
   ObjectStore& store_;
   Duration retry_timeout_;
@@ -75,9 +78,11 @@ class Destination {
   std::optional<std::string> root_etag_;
   SharedBytes claim_;
   Term own_term_ = 0;
+  bool has_previous_catalog_ = false;
   absl::btree_map<PackId, PackUsage> previous_packs_;
   absl::btree_map<PackId, uint64_t> pack_sizes_;
-  std::vector<std::string> unneeded_keys_;
+  std::vector<std::string> unneeded_keys_;  // Stored keys, of any namespace.
+  size_t deleted_count_ = 0;
 };
 
 // Writes an object, and repeats that until it reads back unchanged.
