@@ -35,7 +35,8 @@ def input_path(tmp_path):
 
 def stall_upload(cluster, serial):
     """Stalls one pack of the database's first import."""
-    key = f"packs/{2**31 + 1}/{cluster.store.get_key_namespace()}{serial:016}"
+    key_namespace = json.loads(run_successfully(cluster, "inspect", json=True))["key_namespace"]
+    key = f"packs/{2**31 + 1}/{key_namespace}{serial:016}"
     cluster.page_store.set_faults({"fault": "stall", "methods": ["PUT"], "key_contains": key})
 
 

@@ -76,7 +76,7 @@ def test_dropped_merchant_is_in_no_object_or_cache_file(cluster, options):
     name, expected_tables = plant_merchant(primary)
     assert follower.connect().read_latest("ROW.GET", name, MARKER + b"1")
     # As if a node that has since been removed had saved it.
-    cluster.store.put_object("hot-sets/0123456789abcdef", MARKER)
+    cluster.store.put_object(f"hot-sets/{cluster.store.get_key_namespace()}0123456789abcdef", MARKER)
     primary.wait_for_checkpoint(primary.connect().write("TABLE.DROP", name))
     search = expect_marker_everywhere(cluster, cache_count=3)
 
