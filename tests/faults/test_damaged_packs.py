@@ -69,3 +69,19 @@ def test_purge_rewrites_a_pack_with_a_damaged_garbage_page(cluster):
     run_successfully(cluster, "purge", "--dropped-only", timeout="30s")
     assert MarkerSearch(secret).search_store(cluster.store) == []
     assert_database_is_intact(cluster, {b"updated": {b"key": b"new"}, b"kept": {b"key": kept_value}})
+
+
+@pytest.mark.xfail(reason="only a pack's directory names the tables whose pages have to be moved", strict=True)
+def test_purge_rewrites_a_pack_with_a_damaged_directory(cluster):
+    primary = cluster.start_primary(**SHORT_RETENTION)
+    client = primary.connect()
+    value = random.Random(1).randbytes(2000)
+    client.write("TABLE.CREATE", "kept", "dropped")
+    client.call_transaction(("ROW.PUT", "kept", "key", value), ("ROW.PUT", "dropped", "key", "secret"))
+    primary.wait_for_checkpoint(client.read("ROW.GET", "kept", "key").position)
+    (key,) = cluster.store.list_objects("packs/")
+    flip_bit(cluster.store, key, -1)
+    primary.wait_for_checkpoint(client.write("TABLE.DROP", "dropped"))
+
+    run_successfully(cluster, "purge", "--dropped-only", timeout="5s")
+    assert_database_is_intact(cluster, {b"kept": {b"key": value}})

@@ -196,7 +196,9 @@ Task<Status> Adopter::warm_checkpoints(std::span<Manifest>& manifests, std::vect
   for (Future<Result<PageList>>& page_list : page_lists) {
     const Result<PageList> pages = co_await page_list;
     if (has_error_code(pages, ErrorCode::kUnavailable)) co_return tl::unexpected(pages.error());
-    if (pages) co_await warmer.rebuild_pages(changes, manifests.front(), *pages, pacing_period_);
+    // Such an overlay has taken the cache's memory, and only the adoption returns it.
+    if (pages && !is_overlay_over_limit())
+      co_await warmer.rebuild_pages(changes, manifests.front(), *pages, pacing_period_);
     changes.apply_manifest(std::move(manifests.front()));
     manifests = manifests.subspan(1);
   }
