@@ -28,12 +28,12 @@ bool has_any_byte(std::string_view bytes, auto predicate) {
 
 std::string fold_case(std::string_view text) {
   using Utf8 = boost::locale::utf::utf_traits<char>;
-  static const auto locale = newlocale(LC_CTYPE_MASK, "C.UTF-8", nullptr);  // Part of the C library.
+  static auto* const kLocale = newlocale(LC_CTYPE_MASK, "C.UTF-8", nullptr);  // Part of the C library.
   std::string folded;
   for (const char* next = text.begin(); next != text.end();) {
     const wint_t letter = Utf8::decode(next, text.end());
     if (!boost::locale::utf::is_valid_codepoint(letter)) return std::string(text);
-    Utf8::encode(locale != nullptr ? towlower_l(towupper_l(letter, locale), locale) : std::towlower(letter),
+    Utf8::encode(kLocale != nullptr ? towlower_l(towupper_l(letter, kLocale), kLocale) : std::towlower(letter),
                  std::back_inserter(folded));
   }
   return folded;
