@@ -165,7 +165,7 @@ def test_purge_survives_a_failover_and_can_be_repeated_after_a_kill(cluster):
     result = run_command(cluster, "purge")
     assert "the store no longer holds the purged rows" in result.stdout, result.stderr
     assert result.returncode == 3
-    assert "not erased: 1 disk caches" in result.stdout
+    assert f"not erased: node {primary.address}:" in result.stdout
     assert search.search_store(cluster.store) == []
     assert read_tables(follower.connect()) == expected_tables
 

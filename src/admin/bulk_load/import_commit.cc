@@ -1,5 +1,7 @@
 #include "admin/bulk_load/import_commit.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "admin/bulk_load/lease_keeper.h"
@@ -51,6 +53,30 @@ Result<ImportCommit> find_earlier_commit(DatabaseClient& database, std::span<con
   return ImportCommit{position, true};
 }
 
+// Returns the position at which `import` was committed, if that is after the checkpoint of `root`.
+std::optional<Position> find_commit_position(DatabaseClient& database, const Root& root, LeaseId import,
+                                             Position end_position) {
+  if (end_position <= root.checkpoint.point.position) return std::nullopt;
+  const auto is_commit = [&](const Operation& operation) {
+    if (operation.type != OperationType::kSetLease) return false;
+    const auto lease = decode_valid_value<Lease>(operation.value);
+    return lease.id == import && lease.state == Lease::State::kImported;
+  };
+  std::optional<Position> commit_position;
+  const auto search_segment = [&](const Segment& segment) {
+    for (size_t index = 0; index < segment.records.size() && !commit_position; ++index) {
+      if (std::ranges::any_of(segment.records[index], is_commit))
+        commit_position = segment.header.previous_position + index + 1;
+    }
+    return database.check_interrupt();
+  };
+  const Result<Position> result = database.run_task(replay_log(
+      database.get_store(), root, root.checkpoint.point, {end_position}, search_segment, database.get_retry_limit()));
+  if (!result && !commit_position)
+    spdlog::warn("cannot search the log for the commit of import {}: {}", import, result.error().message);
+  return commit_position;
+}
+
 }  // namespace
 
 Result<ImportCommit> commit_imports(DatabaseClient& database, std::span<const FinishedImport> imports,
@@ -62,14 +88,24 @@ Result<ImportCommit> commit_imports(DatabaseClient& database, std::span<const Fi
         "the list of tables and packs has {} MiB, and one commit takes 64 MiB; import fewer tables at once",
         commands.size() / kMiB);
   }
-  const Result<std::vector<PrimaryReply>> replies = database.call_primary(commands, imports.size() + 2);
+  const Result<Root> root = database.read_root();
+  FSTORE_RETURN_IF_ERROR(root);
+  size_t attempt_count = 0;
+  const Result<std::vector<PrimaryReply>> replies = database.retry_request([&] {
+    ++attempt_count;
+    return database.call_primary_once(commands, imports.size() + 2);
+  });
   if (!replies) return make_unknown_outcome_error(replies.error());
   const auto refusal = std::ranges::find_if(*replies, [](const PrimaryReply& reply) { return !reply.error.empty(); });
   const PrimaryReply& reply = refusal != replies->end() ? *refusal : replies->back();
   const Result<LeaseStatus> status = decode_lease_reply(reply);
   FSTORE_RETURN_IF_ERROR(status);
   if (status->state == LeaseState::kOpen) return ImportCommit{status->position};
-  return find_earlier_commit(database, imports, *status, reply.error);
+  Result<ImportCommit> commit = find_earlier_commit(database, imports, *status, reply.error);
+  if (!commit || attempt_count == 1) return commit;
+  // The refusal has the end of the log, but undoing the commit takes its own position.
+  const std::optional<Position> position = find_commit_position(database, *root, imports.front().id, commit->position);
+  return position ? ImportCommit{*position} : *commit;
 }
 
 }  // namespace fstore

@@ -9,6 +9,8 @@ namespace fstore::inspect {
 namespace {
 
 constexpr Duration kProgressInterval = 10s;
+// Between two kept checkpoints. Each takes several sequential requests, and a whole day of the log may be missing.
+constexpr size_t kMaxDamagedSegmentCount = 1000;
 
 class HistoryVerifier {
  public:
@@ -53,6 +55,7 @@ class HistoryVerifier {
       if (const std::optional<PackId> pack = parse_pack_key(key)) checked_packs_.insert(*pack);
       damage.problems.insert(fmt::format("the history needs it from position {} on", kept.checkpoint.point.position));
     }
+    std::ranges::move(findings_.notes, std::back_inserter(result_.findings.notes));
     result_.findings.damaged_objects.merge(findings_.damaged_objects);
     co_return Status();
   }
@@ -82,27 +85,74 @@ class HistoryVerifier {
     });
   }
 
-  // It stops at the first damaged segment, as a restore would.
   Task<Status> check_log(LogPoint start, LogSlot end_slot) {
-    LogSlot slot = start.next_slot;
-    if (slot == end_slot) co_return Status();
-    const auto visit = [&](const Segment& segment) -> Status {
-      slot = {segment.header.slot.term, segment.header.slot.sequence + 1};
-      count_object(segment.bytes->size());
-      for (const LogRecord& record : segment.records) {
-        for (const Operation& operation : record) {
-          if (operation.type != OperationType::kAttachPacks) continue;
-          catalog_.apply_manifest({.packs = decode_valid_value<std::vector<PackUsage>>(operation.value)});
-        }
+    slot_ = start.next_slot;
+    position_ = start.position;
+    bool is_near_damage = false;
+    while (slot_ < end_slot && findings_.damaged_objects.size() < kMaxDamagedSegmentCount) {
+      if (!std::exchange(is_near_damage, true)) {
+        FSTORE_CO_RETURN_IF_ERROR(co_await replay_intact_log(end_slot));
+        continue;
       }
-      // A position as the target would leave out the empty segments after it.
-      return slot < end_slot ? Status() : make_error(ErrorCode::kPreconditionFailed, "the next checkpoint is reached");
-    };
-    const Result<Position> position = co_await replay_log(store_, root_, start, {}, visit);
-    if (position || slot >= end_slot) co_return Status();
-    if (!is_damage(position.error())) co_return tl::unexpected(position.error());
-    findings_.add_problem(get_log_key(slot), position.error().message);
+      const Result<Segment> segment = co_await read_log_slot(store_, slot_);
+      if (segment && !segment->bytes) {
+        ++slot_.term;
+        continue;
+      }
+      const Status status = segment.and_then([&](const Segment& valid) {
+        return check_segment_header(valid.header, root_.database_id, slot_, position_);
+      });
+      FSTORE_CO_RETURN_IF_ERROR(findings_.record_check(get_log_key(slot_), status));
+      if (status) {
+        add_segment(*segment);
+        is_near_damage = false;
+      } else {
+        FSTORE_CO_RETURN_IF_ERROR(co_await skip_damaged_slot(end_slot));
+      }
+    }
+    if (slot_ < end_slot) {
+      findings_.notes.push_back(fmt::format("the log from {} to {} was not checked, after {} damaged objects",
+                                            get_log_key(slot_), get_log_key(end_slot), kMaxDamagedSegmentCount));
+    }
     co_return Status();
+  }
+
+  // Stops at `end_slot`, or after the last segment that precedes a damaged slot.
+  Task<Status> replay_intact_log(LogSlot end_slot) {
+    const auto visit = [&](const Segment& segment) -> Status {
+      add_segment(segment);
+      // A position as the target would leave out the empty segments after it.
+      return slot_ < end_slot ? Status() : make_error(ErrorCode::kPreconditionFailed, "the next checkpoint is reached");
+    };
+    const Result<Position> position = co_await replay_log(store_, root_, {position_.value_or(0), slot_}, {}, visit);
+    if (position || slot_ >= end_slot || is_damage(position.error())) co_return Status();
+    if (has_error_code(position, ErrorCode::kUnavailable)) co_return Status();  // read_log_slot() classifies it.
+    co_return tl::unexpected(position.error());
+  }
+
+  // The slot held a seal if the next term starts at its sequence.
+  Task<Status> skip_damaged_slot(LogSlot end_slot) {
+    position_.reset();
+    bool is_seal = slot_.term < end_slot.term;
+    if (is_seal && slot_.sequence < end_slot.sequence) {
+      const Result<Segment> successor = co_await read_log_slot(store_, {slot_.term + 1, slot_.sequence});
+      if (!successor && !is_damage(successor.error())) co_return tl::unexpected(successor.error());
+      is_seal = !has_error_code(successor, ErrorCode::kNotFound);
+    }
+    is_seal ? ++slot_.term : ++slot_.sequence;
+    co_return Status();
+  }
+
+  void add_segment(const Segment& segment) {
+    slot_ = {segment.header.slot.term, segment.header.slot.sequence + 1};
+    position_ = segment.header.previous_position + segment.records.size();
+    count_object(segment.bytes->size());
+    for (const LogRecord& record : segment.records) {
+      for (const Operation& operation : record) {
+        if (operation.type != OperationType::kAttachPacks) continue;
+        catalog_.apply_manifest({.packs = decode_valid_value<std::vector<PackUsage>>(operation.value)});
+      }
+    }
   }
 
   Task<Status> verify_pack(PackUsage usage) {
@@ -136,6 +186,8 @@ class HistoryVerifier {
   // Of the current part.
   Findings findings_;
   Catalog catalog_;
+  LogSlot slot_;                      // The next to check.
+  std::optional<Position> position_;  // That precedes it; unknown after a damaged slot.
 };
 
 }  // namespace

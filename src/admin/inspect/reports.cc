@@ -38,7 +38,8 @@ Task<Result<History>> read_history(ObjectStore& store) {
   FSTORE_CO_RETURN_IF_ERROR(root);
   Result<std::map<uint64_t, uint32_t>> shard_counts = co_await list_full_catalogs(store, *root);
   FSTORE_CO_RETURN_IF_ERROR(shard_counts);
-  if (root->checkpoint_terms.size() == root->checkpoint.id) shard_counts->emplace(0, 0);
+  // The first checkpoint of a copy has its tables only in its full catalog.
+  if (root->origins.empty() && root->checkpoint_terms.size() == root->checkpoint.id) shard_counts->emplace(0, 0);
   co_return History{std::move(*root), std::move(*shard_counts)};
 }
 
@@ -243,6 +244,7 @@ Task<Result<json::object>> report_summary(ObjectStore& store) {
     for (const std::string& prefix : prefixes)
       FSTORE_CO_RETURN_IF_ERROR(co_await visit_objects(store, prefix, count_object));
     report = {{"database_id", fmt::format("{:016x}", root.database_id)},
+              {"key_namespace", root.key_namespace.id != 0 ? std::to_string(root.key_namespace.id) : "none"},
               {"format_version", fmt::underlying(root.stored_format)},
               {"term", root.term},
               {"primary_address", escape_unprintable(root.primary_address)},

@@ -16,6 +16,15 @@ Task<> keep_first_error(Task<Status> task, Status& first_error) {
   if (first_error) first_error = std::move(status);
 }
 
+// A store with checksums of its own, such as MinIO, answers the GET of a damaged object with a 503 or a closed
+// connection. Unlike in an outage or under throttling, it still rejects a range after the end of that object.
+Task<Status> classify_failed_delivery(ObjectStore& store, std::string key, Error error) {
+  constexpr ByteRange kRangeAfterEnd{uint64_t{1} << 40, 1};
+  const Result<StoredObject> probe = co_await store.get_object({std::move(key), kRangeAfterEnd});
+  if (!has_error_code(probe, ErrorCode::kCorrupt)) co_return tl::unexpected(std::move(error));
+  co_return make_error(ErrorCode::kCorrupt, "the store has the object, but does not deliver it: {}", error.message);
+}
+
 }  // namespace
 
 Task<Status> visit_objects(ObjectStore& store, std::string prefix, absl::FunctionRef<bool(ObjectSummary)> visit) {
@@ -49,6 +58,7 @@ void warn_about_retry(const Error& error, TimePoint& warning_time) {
 
 Task<Status> check_object(ObjectStore& store, GetRequest request, Checker check) {
   Backoff backoff;
+  bool has_probed = false;
   for (int attempt = 1;; ++attempt) {
     const Result<StoredObject> object = co_await store.get_object(request);
     Status status = object.and_then([&](const StoredObject& stored) { return check(stored.body); });
@@ -58,6 +68,11 @@ Task<Status> check_object(ObjectStore& store, GetRequest request, Checker check)
         has_error_code(status, ErrorCode::kUnavailable) ? kMaxUnavailableCount : kMaxCorruptReadCount;
     const bool is_transient =
         has_error_code(status, ErrorCode::kCorrupt) || has_error_code(status, ErrorCode::kUnavailable);
+    if (attempt >= max_attempt_count && has_error_code(status, ErrorCode::kUnavailable)) {
+      status = co_await classify_failed_delivery(store, request.key, status.error());
+      // An outage may have ended just before the probe.
+      if (has_error_code(status, ErrorCode::kCorrupt) && !std::exchange(has_probed, true)) continue;
+    }
     if (!is_transient || attempt >= max_attempt_count) co_return status;
     co_await backoff.sleep();
   }

@@ -1,6 +1,9 @@
 #include "admin/inspect/stored_database.h"
 
+#include <absl/strings/numbers.h>
+
 #include "engine/prewarm/hot_set.h"
+#include "storage/metadata/stored_nodes.h"
 #include "storage/metadata/stored_objects.h"
 
 namespace fstore::inspect {
@@ -20,6 +23,7 @@ bool may_be_collected(const std::string& key, const Root& root) {
 }
 
 Status check_content(const std::string& key, std::string_view bytes, const Root& root) {
+  if (key == kNodesKey) return decode_object<StoredNodes>(bytes).map([](const StoredNodes&) {});
   if (key.starts_with(kHotSetKeyPrefix)) return decode_object<HotSet>(bytes).map([](const HotSet&) {});
   if (key.starts_with(kHistoryKeyPrefix)) return decode_object<HeldPackList>(bytes).map([](const HeldPackList&) {});
   const std::optional<CheckpointName> name = parse_checkpoint_key(key);
@@ -38,7 +42,7 @@ Task<Status> check_metadata_object(ObjectStore& store, std::string key, const Ro
     findings.byte_count += bytes->size();
     return check_content(key, *bytes, root);
   });
-  const bool is_optional = key == kHotSetKey || key.starts_with(kHotSetKeyPrefix);
+  const bool is_optional = key == kHotSetKey || key == kNodesKey || key.starts_with(kHotSetKeyPrefix);
   if (is_optional && has_error_code(status, ErrorCode::kNotFound)) co_return Status();
   ++findings.object_count;
   co_return findings.record_check(key, status);
@@ -47,7 +51,7 @@ Task<Status> check_metadata_object(ObjectStore& store, std::string key, const Ro
 Task<Status> check_retained_objects(ObjectStore& store, const Root& root, Findings& findings) {
   const Result<std::map<uint64_t, uint32_t>> catalogs = co_await list_full_catalogs(store, root);
   FSTORE_CO_RETURN_IF_ERROR(catalogs);
-  std::vector<std::string> keys{std::string(kHotSetKey)};
+  std::vector<std::string> keys{std::string(kHotSetKey), std::string(kNodesKey)};
   const Result<ObjectSizes> hot_sets = co_await list_all_objects(store, std::string(kHotSetKeyPrefix));
   FSTORE_CO_RETURN_IF_ERROR(hot_sets);
   for (const auto& [key, size] : *hot_sets) {
@@ -69,7 +73,9 @@ Task<Status> check_retained_objects(ObjectStore& store, const Root& root, Findin
 Task<Result<std::optional<StoredDatabase>>> read_database_at(ObjectStore& store, Root root, MetadataScope scope,
                                                              Findings& findings) {
   Result<Catalog> catalog = co_await retry_while_corrupt([&] { return read_catalog(store, root); });
-  if (!catalog && !is_damage(catalog.error())) co_return tl::unexpected(catalog.error());
+  const bool may_be_undeliverable =
+      scope == MetadataScope::kRetained && has_error_code(catalog, ErrorCode::kUnavailable);
+  if (!catalog && !is_damage(catalog.error()) && !may_be_undeliverable) co_return tl::unexpected(catalog.error());
   if (scope == MetadataScope::kRetained || !catalog) {
     FSTORE_CO_RETURN_IF_ERROR(co_await check_retained_objects(store, root, findings));
   }
@@ -95,7 +101,8 @@ Task<Result<Root>> read_root(ObjectStore& store) {
   if (!has_error_code(root, ErrorCode::kNotFound)) co_return root;
   const Result<ObjectListing> listing = co_await store.list_objects("", std::nullopt);
   const auto is_ours = [](const ObjectSummary& object) {
-    return parse_log_key(object.key) || parse_pack_key(object.key) || parse_checkpoint_key(object.key);
+    const std::string key = KeyNamespace::split_key(object.key).second;
+    return parse_log_key(key) || parse_pack_key(key) || parse_checkpoint_key(key);
   };
   if (listing && std::ranges::any_of(listing->objects, is_ours)) co_return root;
   co_return make_error(ErrorCode::kInvalidArgument, "--store names no fstore database: it has no object '{}'",
@@ -130,7 +137,11 @@ Task<Result<std::map<uint64_t, uint32_t>>> list_full_catalogs(ObjectStore& store
   for (const auto& [key, size] : *objects) {
     const std::optional<CheckpointName> name = parse_checkpoint_key(key);
     if (!name || name->term != current.term || name->id >= current.id) continue;
-    if (is_retained(root, *name) && key.find(".catalog-") != std::string::npos) ++shard_counts[name->id];
+    uint32_t index = 0;
+    if (!is_retained(root, *name) || !absl::SimpleAtoi(key.substr(key.rfind('-') + 1), &index) ||
+        key != get_catalog_shard_key(*name, index))
+      continue;
+    shard_counts[name->id] = std::max(shard_counts[name->id], index + 1);
   }
   shard_counts[current.id] = root.catalog_shard_count;
   co_return shard_counts;

@@ -35,12 +35,16 @@ class PackVerifier {
       for (const PackId pack : std::exchange(missing_packs_, {})) {
         findings_.add_missing_object(get_pack_key(pack));
         unreadable_packs_.insert(pack);
+        checked_packs_.insert(pack);
       }
       if (remaining_packs_.empty()) break;
     }
     if (unreadable_packs_.empty() && damaged_pages_.empty()) co_return Status();
     co_return co_await find_affected_tables();
   }
+
+  // Not those that left the catalog before they were read, which the history may still need.
+  std::set<PackId> take_checked_packs() { return std::move(checked_packs_); }
 
  private:
   Task<Status> run_pass(size_t total_pack_count) {
@@ -103,6 +107,7 @@ class PackVerifier {
       co_return Status();
     }
     FSTORE_CO_RETURN_IF_ERROR(findings_.record_check(key, status));
+    checked_packs_.insert(usage.pack);
     ++findings_.object_count;
     findings_.byte_count += byte_count;
     result_.page_count += check.page_count;
@@ -141,6 +146,7 @@ class PackVerifier {
   Verification& result_;
   Findings& findings_;
   std::set<PackId> remaining_packs_;
+  std::set<PackId> checked_packs_;
   std::set<PackId> missing_packs_;  // Collected or lost; the next catalog tells which.
   std::set<PackId> unreadable_packs_;
   std::set<std::pair<PackId, uint32_t>> damaged_pages_;  // With their offsets.
@@ -167,10 +173,10 @@ Task<Result<Verification>> verify_database(ObjectStore& store, VerifyOptions opt
   result.checkpoint = stored.root.checkpoint;
   result.log_end_position = stored.log.end_position;
   stored.include_attachments();
-  std::set<PackId> packs;
-  for (const auto& [pack, usage] : stored.catalog.packs) packs.insert(packs.end(), pack);
-  FSTORE_CO_RETURN_IF_ERROR(co_await PackVerifier(store, options, std::move(stored.catalog), result).verify_packs());
-  FSTORE_CO_RETURN_IF_ERROR(co_await verify_history(store, stored.root, std::move(packs), options, result));
+  PackVerifier verifier(store, options, std::move(stored.catalog), result);
+  FSTORE_CO_RETURN_IF_ERROR(co_await verifier.verify_packs());
+  FSTORE_CO_RETURN_IF_ERROR(
+      co_await verify_history(store, stored.root, verifier.take_checked_packs(), options, result));
   co_return result;
 }
 

@@ -6,6 +6,7 @@
 #include <future>
 
 #include "admin/inspect/stored_database.h"
+#include "storage/metadata/stored_nodes.h"
 
 namespace fstore::monitoring {
 namespace {
@@ -94,7 +95,35 @@ ClusterSample ClusterProber::take_sample() {
   std::erase_if(last_answer_times_,
                 [](const auto& entry) { return BootClock::now() - entry.second > kSilentNodeLifetime; });
   for (const auto& [address, time] : last_answer_times_) addresses.insert(address);
+  probe_nodes(std::move(addresses), sample);
+  const std::set<std::string> stored_addresses = list_stored_addresses(sample);
+  probe_nodes(stored_addresses, sample);
+  remove_aliases(sample.nodes);
+  discard_copies(sample.nodes);
+  // A duplicated prefix has the list of the original.
+  std::erase_if(sample.nodes, [&](const auto& entry) {
+    const bool is_of_original =
+        stored_addresses.contains(entry.first) && has_error_code(entry.second.info, ErrorCode::kPreconditionFailed);
+    if (is_of_original) last_answer_times_.erase(entry.first);
+    return is_of_original;
+  });
+  return sample;
+}
 
+std::set<std::string> ClusterProber::list_stored_addresses(ClusterSample& sample) {
+  const auto primary = sample.root ? sample.nodes.find(sample.root->primary_address) : sample.nodes.end();
+  // Without a primary, nothing keeps the list current.
+  if (primary == sample.nodes.end() || primary->second.get_text("role") != "primary") return {};
+  const Result<StoredNodes> stored = runner_.run_task(read_stored_nodes(store_));
+  sample.node_list_status = stored.map([](const StoredNodes&) {});
+  std::set<std::string> addresses;
+  for (const StoredNodes::Entry& entry : stored.value_or(StoredNodes()).entries) {
+    if (!entry.is_absent && !sample.nodes.contains(entry.address)) addresses.insert(entry.address);
+  }
+  return addresses;
+}
+
+void ClusterProber::probe_nodes(std::set<std::string> addresses, ClusterSample& sample) {
   while (!addresses.empty()) {
     std::map<std::string, std::future<NodeSample>> probes;
     for (const std::string& address : std::exchange(addresses, {})) {
@@ -110,9 +139,6 @@ ClusterSample ClusterProber::take_sample() {
       if (!is_foreign) addresses.merge(list_named_addresses(node));
     }
   }
-  remove_aliases(sample.nodes);
-  discard_copies(sample.nodes);
-  return sample;
 }
 
 NodeSample ClusterProber::probe_node(const std::string& address, const Result<Root>& root) {

@@ -33,10 +33,12 @@ struct NodeSample {
 struct ClusterSample {
   Result<Root> root;
   std::map<std::string, NodeSample> nodes;  // By address.
+  Status node_list_status;                  // Of reading the object `nodes`.
 };
 
-// Finds the nodes of a cluster and reads their INFO: the primary through the root, the followers through the primary.
-// It remembers them, so that later samples cover them without a primary or without the store.
+// Finds the nodes of a cluster and reads their INFO: the primary through the root, the followers through the primary,
+// and the nodes that failed before its term through the object `nodes`. It remembers them, so that later samples cover
+// them without a primary or without the store.
 class ClusterProber {
  public:
   // `addresses` are probed in any case. `timeout` limits the wait for one node.
@@ -52,6 +54,10 @@ class ClusterProber {
   ClusterSample take_sample();
 
  private:
+  // Those of the recent nodes that `sample` lacks.
+  std::set<std::string> list_stored_addresses(ClusterSample& sample);
+  // Also probes the nodes that these name.
+  void probe_nodes(std::set<std::string> addresses, ClusterSample& sample);
   NodeSample probe_node(const std::string& address, const Result<Root>& root);
 
   TaskRunner& runner_;

@@ -144,6 +144,8 @@ class StatusBuilder {
   json::object build_report(const ClusterSample& previous) {
     const bool is_denied = recorded_primary_ != nullptr && is_access_denied(*recorded_primary_);
     if (!sample_.root) add_problem("cannot read the root: {}", sample_.root.error().message);
+    if (!sample_.node_list_status)
+      add_problem("cannot read the list of nodes: {}", sample_.node_list_status.error().message);
     if (sample_.root && !has_primary_ && !is_denied) {
       add_problem("there is no primary{}",
                   sample_.nodes.size() > 1 ? "" : ", and only it lists the followers; name them with --node");

@@ -1,5 +1,7 @@
 #include "admin/transfer/restorer.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "admin/bulk_load/pack_uploader.h"
@@ -146,21 +148,39 @@ class Restorer {
                         "--rename-prefix gives table {} a name of {} bytes; expected 1 to {}",
                         quote_for_message(table.name), name.size(), kMaxTableNameBytes);
     }
-    if (!names_.empty()) return {};
+    return names_.empty() ? check_empty_source(source) : Status();
+  }
+
+  // Without tables, a restore can only drop those that its prefix has now, as when it undoes another. With
+  // --rename-prefix, a mistyped --prefix would drop them too.
+  Status check_empty_source(const TableSource& source) {
+    if (is_replacing() && prefix_ == options_.source.prefix) {
+      const Result<PastTables> current = list_current_tables();
+      FSTORE_RETURN_IF_ERROR(current);
+      if (!current->tables.empty()) {
+        spdlog::warn("no table's name starts with {} at position {}, so --replace drops the {} that do now",
+                     quote_for_message(prefix_), source.get_position(), current->tables.size());
+        return {};
+      }
+    }
     return make_error(ErrorCode::kInvalidArgument,
                       "no table's name starts with {} at position {}; fstore history --prefix lists when one did",
                       quote_for_message(options_.source.prefix), source.get_position());
   }
 
-  // The commit would fail too, but only after the copy.
-  Status check_names_are_free() {
-    const Result<PastTables> current = database_.retry_request([&] {
+  Result<PastTables> list_current_tables() {
+    return database_.retry_request([&] {
       Result<PastTables> tables = database_.read_root().and_then([&](const Root& root) {
         return database_.run_task(read_current_tables(database_.get_store(), root, prefix_));
       });
       if (has_error_code(tables, ErrorCode::kNotFound)) tables.error().code = ErrorCode::kUnavailable;  // Collected.
       return tables;
     });
+  }
+
+  // The commit would fail too, but only after the copy.
+  Status check_names_are_free() {
+    const Result<PastTables> current = list_current_tables();
     FSTORE_RETURN_IF_ERROR(current);
     for (const CatalogEntry& table : current->tables) {
       if (!std::ranges::binary_search(names_, table.name)) continue;

@@ -53,6 +53,7 @@ Task<> CacheCoordinator::save_members() {
 }
 
 void CacheCoordinator::Session::handle_message(const Announcement& announcement) {
+  coordinator_.node_recorder_.record_node(announcement.member.address, announcement.member.id);
   if (!coordinator_.registry_) return;
   MemberRegistry& registry = *coordinator_.registry_;
   const Member& member = announcement.member;

@@ -2,6 +2,7 @@
 
 #include "cluster/membership/download_scheduler.h"
 #include "cluster/membership/member_registry.h"
+#include "cluster/membership/node_recorder.h"
 #include "runtime/base/task_group.h"
 #include "storage/object_store/object_store.h"
 
@@ -51,6 +52,7 @@ class CacheCoordinator {
   // Their downloads are reassigned at the next tick, because a session may be destroyed outside the executor.
   std::vector<MemberId> departed_members_;
   DownloadScheduler scheduler_;
+  NodeRecorder node_recorder_{store_};
   TaskGroup tasks_;
 };
 

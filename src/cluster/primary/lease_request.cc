@@ -10,9 +10,14 @@ using State = Lease::State;
 
 Result<Lease> begin_lease(Lease lease, const Leases& leases, TableId& next_table_id) {
   const TableId block_index = (next_table_id + kImportTableCount - 1) / kImportTableCount;
-  if (leases.size() >= kMaxLeaseCount || block_index > kMaxLeaseId) {
+  size_t lease_count = leases.size();
+  // A committed import keeps its lease only as a record, which must not prevent a backup.
+  if (lease.state == State::kExporting) {
+    lease_count -= std::ranges::count(leases, State::kImported, [](const auto& entry) { return entry.second.state; });
+  }
+  if (lease_count >= kMaxLeaseCount || block_index > kMaxLeaseId) {
     return make_error(ErrorCode::kPreconditionFailed,
-                      "{} imports and exports hold leases; the limit is {} at a time and {} in all", leases.size(),
+                      "{} imports and exports hold leases; the limit is {} at a time and {} in all", lease_count,
                       kMaxLeaseCount, kMaxLeaseId);
   }
   lease.id = static_cast<LeaseId>(block_index);

@@ -14,6 +14,7 @@ struct Usage {
   uint64_t& get_amount(TenantLimit limit) { return amounts[static_cast<size_t>(limit)]; }
 
   std::array<uint64_t, kTenantLimitNames.size()> amounts{};  // For kStoredBytes, only whether it is 0 matters.
+  bool is_replaced = false;  // The transaction is a restore that drops all present tables of the tenant.
 };
 
 // By the tenant's name.
@@ -24,6 +25,11 @@ std::map<std::string_view, Usage> collect_usages(const Transaction& transaction,
   for (const Mutation& mutation : transaction) {
     if (!mutation.table.empty()) usage = &usages[tenants.get_tenant_name(mutation.table)];
     if (usage == nullptr || (mutation.type >= kChangeLease && !mutation.is_attachment())) continue;
+    if (mutation.type == kReplaceTable && transaction.back().type == kDropOtherTables) {
+      const std::string_view table = mutation.table;
+      usage->is_replaced |=
+          table.substr(0, tenants.get_tenant_name(table).size() + 1).starts_with(transaction.back().key);
+    }
     if (mutation.changes_schema()) {
       ++usage->get_amount(kSchemaChanges);
     } else if (mutation.type != kExpectValue && mutation.type != kExpectAbsent) {
@@ -51,9 +57,10 @@ std::optional<std::string> charge_tenant_limits(const Transaction& transaction, 
   for (auto& [name, usage] : usages) {
     const TenantId tenant = get_tenant_id(name);
     const TenantSettings settings = tenants.get_settings(tenant);
+    const uint64_t stored_bytes = usage.is_replaced ? 0 : sizes.get_byte_count(tenant);
     for (const TenantLimit limit : kLimits) {
       if (usage.get_amount(limit) == 0) continue;
-      const bool is_within_limit = limit == kStoredBytes ? sizes.get_byte_count(tenant) < settings.get_limit(limit)
+      const bool is_within_limit = limit == kStoredBytes ? stored_bytes < settings.get_limit(limit)
                                                          : registry.is_within_rate(tenant, limit, settings, now);
       if (!is_within_limit) return describe_exceeded_limit(name, limit, settings);
     }

@@ -38,11 +38,14 @@ KeyNamespace KeyNamespace::from_random_bits(uint64_t random_bits) {
 
 std::pair<KeyNamespace, std::string> KeyNamespace::split_key(std::string stored_key) {
   KeyNamespace key_namespace;
-  const size_t offset = find_name(stored_key, 0, kNamespaceDigits + kNumberDigits);
+  const size_t dot_offset = stored_key.find('/') == std::string::npos ? stored_key.rfind('.') : std::string::npos;
+  const bool has_suffix = dot_offset != std::string::npos && stored_key.size() - dot_offset == kNamespaceDigits + 1;
+  const size_t offset = has_suffix ? dot_offset + 1 : find_name(stored_key, 0, kNamespaceDigits + kNumberDigits);
   if (offset != std::string::npos && stored_key[offset] != '0' &&
       is_decimal(std::string_view(stored_key).substr(offset, kNamespaceDigits))) {
     std::from_chars(&stored_key[offset], &stored_key[offset + kNamespaceDigits], key_namespace.id);
     stored_key.erase(offset, kNamespaceDigits);
+    if (has_suffix) stored_key.pop_back();
   }
   return {key_namespace, std::move(stored_key)};
 }
