@@ -34,7 +34,7 @@ class Destination {
 
   [[nodiscard]] ObjectStore& get_store() const { return store_; }
   // Retries while the store is unavailable. Fails with kCorrupt if it delivers other objects, but not this one.
-  Task<Result<StoredObject>> get_object(GetRequest request) const;
+  [[nodiscard]] Task<Result<StoredObject>> get_object(GetRequest request) const;
   // This run may write packs from this id to the end of its term.
   [[nodiscard]] PackId get_first_own_pack() const { return make_pack_id(own_term_, 0); }
   // As of claim_prefix().
@@ -54,7 +54,7 @@ class Destination {
   Task<Status> write_claim();
   [[nodiscard]] Status check_position(Position previous_position) const;
   KeyNamespace choose_key_namespace(const Result<CopyClaim>& previous);
-  Task<Status> check_claim() const;
+  [[nodiscard]] Task<Status> check_claim() const;
   template <typename T>
   Task<Result<T>> read_or_detect_damage(absl::FunctionRef<Task<Result<T>>(Duration)> read) const;
   [[nodiscard]] bool is_written_by_primary(std::string_view key) const;
