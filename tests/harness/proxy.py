@@ -32,6 +32,7 @@ class Proxy:
         self._reply_bytes_per_second = 0
         self._link_idle_time = 0.0
         self._generation = 0
+        self._refuses_new_connections = False
         self._is_closed = threading.Event()
         self._healed = asyncio.Event()
         listener = socket.create_server((LOOPBACK, port), backlog=1024)
@@ -45,12 +46,16 @@ class Proxy:
         """Closes each connection on which an HTTP request with `method` and `path_prefix` arrives."""
         self._rejected_prefix = f"{method} {path_prefix}".encode()
 
+    def refuse_new_connections(self) -> None:
+        self._refuses_new_connections = True
+
     def limit_replies(self, bytes_per_second: int) -> None:
         """The limit is shared by all connections."""
         self._reply_bytes_per_second = bytes_per_second
 
     def heal(self) -> None:
         self._rejected_prefix = None
+        self._refuses_new_connections = False
         self._blocked = Direction(0)
 
     def drop_connections(self) -> None:
@@ -72,6 +77,8 @@ class Proxy:
     async def _handle_connection(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         with suppress(OSError, asyncio.CancelledError):
             try:
+                if self._refuses_new_connections:
+                    return
                 await self._wait_until_open(Direction.BOTH)  # A handshake needs both directions.
                 target_reader, target_writer = await asyncio.open_connection(LOOPBACK, self._target_port)
                 await asyncio.gather(

@@ -23,7 +23,7 @@ class StoreAuditorTest : public testing::TestWithParam<int> {
   void TearDown() override { EXPECT_FALSE(verdict_.get_violation()); }
 
   static ClusterOptions make_options() {
-    ClusterOptions options;
+    ClusterOptions options{.roles = {StartupRole::kPrimary, StartupRole::kPromotableFollower}};
     options.node.primary.checkpoint.retention = kRetention;
     options.node.new_database_history_window = std::chrono::seconds(GetParam());
     return options;

@@ -5,6 +5,7 @@
 #include "runtime/base/task_group.h"
 #include "storage/format/log_segment.h"
 #include "storage/metadata/history_reader.h"
+#include "storage/metadata/log_slots.h"
 
 namespace fstore::inspect {
 namespace {
@@ -77,13 +78,17 @@ class LogReader {
       const Result<Segment> segment = co_await reads.front();
       reads.pop_front();
       if (has_error_code(segment, ErrorCode::kNotFound) && !is_known_to_be_written(slot)) {
-        note_free_slot(slot);
-        break;
+        const Status end = co_await check_log_end(store_, root_, slot, tail_.end_position, slot.term, LogSearch::kFull);
+        if (end) {
+          note_free_slot(slot);
+          break;
+        }
+        if (!is_damage(end.error())) co_return tl::unexpected(end.error());
       }
       const Status status = segment.and_then([&](const Segment& valid) { return add_segment(slot, valid); });
       FSTORE_CO_RETURN_IF_ERROR(findings_.record_check(get_log_key(slot), status));
       if (!status) is_position_known_ = false;
-      const bool ends_term = segment ? !segment->bytes : is_listed_as_seal(slot) || starts_later_term(slot);
+      const bool ends_term = (segment ? !segment->bytes : is_listed_as_seal(slot)) || starts_later_term(slot);
       if (ends_term) reads.clear();  // Segments behind a seal were never committed.
       ends_term ? ++slot.term : ++slot.sequence;
     }
@@ -100,6 +105,8 @@ class LogReader {
   Status add_segment(LogSlot slot, const Segment& segment) {
     ++findings_.object_count;
     if (!segment.bytes) return {};
+    if (starts_later_term(slot))
+      return make_error(ErrorCode::kCorrupt, "a segment has overwritten the seal of this term");
     FSTORE_RETURN_IF_ERROR(check_segment_header(segment.header, root_.database_id, slot,
                                                 is_position_known_ ? std::optional(tail_.end_position) : std::nullopt));
     is_position_known_ = true;
@@ -120,9 +127,8 @@ class LogReader {
   [[nodiscard]] bool is_known_to_be_written(LogSlot slot) const {
     return std::any_of(listed_sizes_.lower_bound(slot), listed_sizes_.end(), [&](const auto& entry) {
       const LogSlot other = entry.first;
-      return other.sequence >= slot.sequence &&
-             (other == slot || other.term > slot.term || entry.second == kEnvelopeBytes ||
-              other.sequence >= slot.sequence + kMaxSegmentsInFlight);
+      return other == slot ||
+             proves_slot_written(slot, other, entry.second == kEnvelopeBytes ? 0 : kUnknownInFlightCount);
     });
   }
 

@@ -11,6 +11,7 @@
 #include "engine/adoption/import_stager.h"
 #include "runtime/base/coverage.h"
 #include "storage/metadata/database_opener.h"
+#include "storage/metadata/stored_objects.h"
 
 namespace fstore {
 namespace {
@@ -22,6 +23,7 @@ constexpr Duration kDrainPollInterval = 5ms;
 constexpr Duration kRedirectionQuietPeriod = 100ms;
 constexpr Duration kPromotionTimeout = 30s;
 constexpr Duration kSuccessorTimeout = 1s;
+constexpr Duration kCatalogRetryDelay = 500ms;
 constexpr int kMaxFirstContactFactor = 32;
 // A batch of sparse packs takes at most this fraction of the memory.
 constexpr size_t kRewriteMemoryDivisor = 8;
@@ -230,8 +232,29 @@ Task<> Node::wait_for_takeover_reason(const Follower& follower) {
   }
 }
 
+Task<Status> Node::prepare_takeover() {
+  const std::shared_ptr<const Snapshot> snapshot = engine_.get_snapshot();
+  if (!snapshot || get_current_time() - snapshot->freshness.servable.time > options_.failover_timeout) {
+    co_await tailer_.catch_up();
+  }
+  if (!follower_) co_return Status();  // It has just loaded the catalog.
+  const Promise<Status> promise;
+  environment_.checkpoint.post([this, promise] { checkpoint_tasks_.spawn(check_catalog(promise)); });
+  const Status status = preparation_status_ = co_await promise.get_future();
+  if (status) co_return status;
+  role_changed_.notify_all();
+  co_await sleep_for(kCatalogRetryDelay);
+  co_return status;
+}
+
+Task<> Node::check_catalog(Promise<Status> promise) {
+  const std::shared_ptr<const Root> root = roots_.get_newest_root();
+  promise.set_value(co_await visit_catalog_manifests(environment_.store, *root, [](const Manifest& /*manifest*/) {}));
+}
+
 Task<Result<Leadership>> Node::acquire_leadership() {
   const std::shared_ptr<const Root> observed_root = roots_.get_newest_root();
+  FSTORE_CO_RETURN_IF_ERROR(co_await prepare_takeover());
   Result<StoredRoot> current = co_await roots_.read_root();
   FSTORE_CO_RETURN_IF_ERROR(current);
   if (current->root.term != observed_root->term && promotion_request_count_ == 0) {
@@ -241,7 +264,7 @@ Task<Result<Leadership>> Node::acquire_leadership() {
   collection.spawn(collect_garbage_when_store_is_full({environment_.store, errors_, roots_, fetcher_, engine_},
                                                       options_.primary.checkpoint.retention));
   FSTORE_CO_RETURN_IF_ERROR(co_await store_checker_.wait_for_result());
-  if (std::exchange(is_switchover_due_, false) && follower_)
+  if (std::exchange(is_switchover_due_, false) && follower_ && roots_.get_newest_root()->term == current->root.term)
     co_await suspend_primary_writes(follower_->get_subscriber());
   spdlog::info("taking over from term {}", current->root.term);
   publisher_.emplace(replica_, responder_, current->root.term + 1, options_.membership);
@@ -384,12 +407,19 @@ Task<> Node::wait_for_promotion(Promise<Status> promise) {
   const TimePoint deadline = get_current_time() + kPromotionTimeout;
   ++promotion_request_count_;
   is_switchover_due_ = !primary_;
+  preparation_status_ = {};
   const auto has_lost = [this, earlier_count = lost_term_count_] { return lost_term_count_ != earlier_count; };
   const std::optional<Error>& violation = store_checker_.get_violation();
-  while (!primary_ && !has_lost() && !violation && get_current_time() < deadline) co_await role_changed_.wait(deadline);
+  while (!primary_ && !has_lost() && !violation && preparation_status_ && get_current_time() < deadline) {
+    co_await role_changed_.wait(deadline);
+  }
   --promotion_request_count_;
   if (primary_) co_return promise.set_value({});
   if (violation) co_return promise.set_value(tl::unexpected(*violation));
+  if (!preparation_status_) {
+    co_return promise.set_value(
+        make_error(ErrorCode::kUnavailable, "the stored catalog is unreadable; see last_store_error"));
+  }
   if (has_lost()) {
     co_return promise.set_value(
         make_error(ErrorCode::kUnavailable, "{} took over at the same time", get_status().recorded_primary_address));

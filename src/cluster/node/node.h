@@ -107,6 +107,10 @@ class Node final : public NodeApi {
   Task<> run_roles();
   Task<bool> is_recorded_primary_absent();
   Task<> wait_for_takeover_reason(const Follower& follower);
+  // Waits until this node has read the log to its end, and fails if the stored catalog is unreadable. A node that
+  // claimed the term without either would displace one that has them in memory.
+  Task<Status> prepare_takeover();
+  Task<> check_catalog(Promise<Status> promise);
   Task<Result<Leadership>> acquire_leadership();
   Task<> serve_as_primary(Leadership leadership);
   // Called when another node has taken the term that this one held or tried to claim.
@@ -160,12 +164,14 @@ class Node final : public NodeApi {
   TimePoint last_write_refusal_time_ = kDistantPast;
   Term initial_term_ = 0;
   uint64_t lost_term_count_ = 0;
+  Status preparation_status_;  // Of the last takeover, since the last PROMOTE.
   bool is_draining_ = false;
   Duration first_contact_timeout_;
   Signal role_changed_;
   TaskGroup control_tasks_;
 
   TaskGroup adoption_tasks_;
+  TaskGroup checkpoint_tasks_;
   TaskGroup warm_tasks_;
 };
 

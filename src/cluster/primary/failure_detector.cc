@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "cluster/primary/liveness.h"
 #include "runtime/base/coverage.h"
 
 namespace fstore {
@@ -42,7 +43,7 @@ bool FailureDetector::has_primary_failed(const PrimaryContact& contact) {
   root_version_ = root->version;
   log_sequence_ = sequence;
   const TimePoint proof_time = snapshot->freshness.servable.time;
-  if (now - proof_time > timeout_) store_failure_time_ = now;
+  if (was_paused || is_primary_busy || now - proof_time > timeout_) store_failure_time_ = now;
 
   const bool has_received_heartbeat =
       contact.heartbeat.term >= root->term && contact.heartbeat_time != kDistantPast &&
@@ -53,8 +54,15 @@ bool FailureDetector::has_primary_failed(const PrimaryContact& contact) {
   const Duration timeout = has_received_heartbeat ? timeout_ : first_contact_timeout_;
   // A primary that refuses this node is running, and would be refused in turn and take over again.
   if (now - contact.refusal_time < timeout_ && now - activity_time < kUnverifiedFactor * timeout_) return false;
+  if (const LogSlot slot{root->term, sequence};
+      now - activity_time >= timeout - 2 * timeout_ / 3 && std::exchange(requested_slot_, slot) != slot) {
+    liveness_request_.cancel_all();
+    liveness_request_.spawn(send_liveness_request(slot));
+  } else if (now - activity_time < timeout_ / 3) {
+    requested_slot_.reset();
+  }
   // The proof shows that this node is caught up, and that the log did not advance.
-  if (now - activity_time >= timeout) return proof_time >= activity_time + timeout / 2;
+  if (now - activity_time >= timeout) return proof_time >= std::max(activity_time + timeout / 2, answer_time_);
 
   if (!has_received_heartbeat) return false;
   if (has_checkpointer_failed(contact, *root)) return true;
@@ -64,16 +72,25 @@ bool FailureDetector::has_primary_failed(const PrimaryContact& contact) {
     write_prober_.start_probe(WriteProber::Target::kLog, heartbeat.pending_write_bytes);
 
   const Duration store_timeout = kStoreTimeoutFactor * timeout_;
-  if (now - std::max(progress_time_, store_failure_time_) < store_timeout) return false;
+  if (now - store_failure_time_ < store_timeout) return false;
   if (std::chrono::milliseconds(heartbeat.root_read_age_ms) >= store_timeout) {
     record_rare_branch("takeover from a primary that lost the store");
     return true;
   }
+  if (now - progress_time_ < store_timeout) return false;
   // The probes start one timeout later than the write.
   if (pending_write_age < store_timeout || write_prober_.get_success_duration() < store_timeout - timeout_)
     return false;
   record_rare_branch("takeover from a primary that cannot write");
   return true;
+}
+
+Task<> FailureDetector::send_liveness_request(LogSlot slot) {
+  const TimePoint start_time = get_current_time();
+  answer_time_ = kNoDeadline;
+  co_await request_liveness(replica_.store, slot);
+  // The answer takes a GET and a PUT.
+  answer_time_ = get_current_time() + 2 * (get_current_time() - start_time) + timeout_ / 2;
 }
 
 bool FailureDetector::has_checkpointer_failed(const PrimaryContact& contact, const Root& root) {

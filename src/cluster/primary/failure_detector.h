@@ -8,8 +8,9 @@ namespace fstore {
 // Decides when a promotable follower takes over. It affects availability only: a wrong decision is safe.
 //
 // The primary counts as failed when it shows no activity, by heartbeat or by writing to the store, for the
-// timeout; or when it cannot read the store, or cannot write the log, for three timeouts during which this node can;
-// or when it cannot write its checkpoint for ten timeouts, during half of which this node can write such an object.
+// timeout, even on a liveness request; or when it cannot read the store, or cannot write the log, for three timeouts
+// during which this node can; or when it cannot write its checkpoint for ten timeouts, during half of which this node
+// can write such an object.
 class FailureDetector {
  public:
   static constexpr Duration kCheckInterval = 25ms;
@@ -22,6 +23,7 @@ class FailureDetector {
 
  private:
   bool has_checkpointer_failed(const PrimaryContact& contact, const Root& root);
+  Task<> send_liveness_request(LogSlot slot);
 
   Replica replica_;
   Duration timeout_;
@@ -29,10 +31,13 @@ class FailureDetector {
   uint64_t root_version_ = 0;
   uint64_t log_sequence_ = 0;
   TimePoint check_time_;
-  TimePoint progress_time_;       // When the root or the log last advanced.
-  TimePoint store_failure_time_;  // When this node last lacked a recent proof of freshness.
+  TimePoint progress_time_;                // When the root or the log last advanced.
+  TimePoint store_failure_time_;           // When this node last lacked a recent proof of freshness.
+  std::optional<LogSlot> requested_slot_;  // Of the last liveness request.
+  TimePoint answer_time_ = kNoDeadline;    // By when a healthy primary has answered it.
   WriteProber write_prober_;
   WriteProber upload_prober_;
+  TaskGroup liveness_request_;
 };
 
 }  // namespace fstore

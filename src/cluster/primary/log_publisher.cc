@@ -100,6 +100,7 @@ void LogPublisher::handle_message(Subscriber& subscriber, const StartStream& sta
 }
 
 void LogPublisher::handle_message(Subscriber& subscriber, const Probe& probe) {
+  if (subscriber.is_streaming()) probe_time_ = get_current_time();
   if (verifier_ == nullptr) return;
   verifier_->answer_probe(probe, [weak_subscriber = subscriber.weak_from_this()](const ProbeReply& reply) {
     if (const auto receiver = weak_subscriber.lock()) receiver->send_message(reply);

@@ -25,6 +25,8 @@ class LogPublisher {
   // These two count only subscribers whose stream has started, which excludes those that use a copy of the store.
   [[nodiscard]] bool has_subscriber(std::string_view address) const;
   [[nodiscard]] std::vector<SubscriberInfo> list_subscribers() const;
+  // When a subscriber whose stream has started last sent a probe.
+  [[nodiscard]] TimePoint get_probe_time() const { return probe_time_; }
   // The seal that the takeover is writing, for the heartbeats.
   std::optional<PendingLogWrite>& get_pending_seal() { return pending_seal_; }
   // Ends the takeover. Probes are ignored until then. Both arguments are destroyed first.
@@ -85,6 +87,7 @@ class LogPublisher {
   std::deque<SharedBytes> recent_segments_;
   uint64_t end_sequence_ = 0;  // Follows the last of recent_segments_.
   size_t recent_bytes_ = 0;
+  TimePoint probe_time_ = kDistantPast;
   TimePoint switchover_request_time_ = kDistantPast;
   Signal switchover_requested_;
   CacheCoordinator coordinator_;

@@ -84,8 +84,11 @@ Task<> LogWriter::send_segments() {
       co_await state_changed_.wait(next_send_time);
     } else {
       next_send_time = get_current_time() + kSegmentSpacing;
-      const SegmentHeader header{database_id_, next_slot_, sent_position_, std::exchange(is_cut_requested_, false),
-                                 callbacks_.get_time_ms()};
+      SegmentHeader header{database_id_, next_slot_, sent_position_, std::exchange(is_cut_requested_, false),
+                           callbacks_.get_time_ms()};
+      if (callbacks_.get_stored_format() >= StoredFormat::k4) {
+        header.in_flight_count = in_flight_.end() - std::ranges::find(in_flight_, false, &InFlightSegment::is_durable);
+      }
       SegmentBuilder builder = take_next_builder();
       sent_position_ += builder.get_record_count();
       ++next_slot_.sequence;
@@ -121,12 +124,14 @@ Task<> LogWriter::write_segment(LogSlot slot, InFlightSegment& segment) {
   }
   segment.is_durable = true;
   if (callbacks_.on_durable) callbacks_.on_durable(get_current_time() - segment.send_time);
+  if (!co_await callbacks_.confirm_term()) co_return callbacks_.on_fenced();
+  segment.is_confirmed = true;
   if (!is_committing_) co_await commit_durable_prefix();
 }
 
 Task<> LogWriter::commit_durable_prefix() {
   is_committing_ = true;
-  while (!in_flight_.empty() && in_flight_.front().is_durable) {
+  while (!in_flight_.empty() && in_flight_.front().is_confirmed) {
     Result<Segment> decoded = decode_segment(in_flight_.front().bytes);
     FSTORE_CHECK(decoded);
     const auto segment = std::make_shared<const Segment>(std::move(*decoded));

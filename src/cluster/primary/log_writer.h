@@ -5,6 +5,7 @@
 
 #include "runtime/base/task_group.h"
 #include "storage/format/log_segment.h"
+#include "storage/format/stored_format.h"
 #include "storage/metadata/error_reporter.h"
 #include "storage/object_store/object_store.h"
 
@@ -18,7 +19,8 @@ struct PendingLogWrite {
 
 // Group commit. Records are batched into segments, several segments are in flight, and they commit in order.
 // A backlog is divided into several segments, so that it does not wait for the bandwidth of one connection.
-// A segment is retried with the same bytes until it is durable or its slot turns out to hold a seal.
+// A segment is retried with the same bytes until it is durable or its slot turns out to hold a seal. A store can
+// lose or overwrite a seal, and a replaced database has none, so a segment also needs confirm_term to commit.
 class LogWriter {
  public:
   struct Callbacks {
@@ -29,6 +31,10 @@ class LogWriter {
     absl::AnyInvocable<Task<>(std::shared_ptr<const Segment>)> prepare_commit;
     // For the header of a segment.
     absl::AnyInvocable<uint64_t()> get_time_ms = [] { return 0; };
+    absl::AnyInvocable<StoredFormat()> get_stored_format = [] { return StoredFormat::k1; };
+    // Returns whether the term was current at some time after the call. A successor reads the log after it has claimed
+    // its term, and so finds every segment that was durable before such a call.
+    absl::AnyInvocable<Task<bool>()> confirm_term = []() -> Task<bool> { co_return true; };
   };
 
   LogWriter(ObjectStore& store, ErrorReporter& errors, uint64_t database_id, LogSlot first_slot, Position position,
@@ -46,6 +52,7 @@ class LogWriter {
   [[nodiscard]] Position get_sent_position() const { return sent_position_; }
   [[nodiscard]] Position get_committed_position() const { return committed_position_; }
   [[nodiscard]] uint64_t get_committed_sequence() const { return next_slot_.sequence - in_flight_.size(); }
+  [[nodiscard]] bool has_segments_in_flight() const { return !in_flight_.empty(); }
   [[nodiscard]] std::optional<PendingLogWrite> get_oldest_write() const;
 
  private:
@@ -53,6 +60,7 @@ class LogWriter {
     SharedBytes bytes;
     TimePoint send_time;
     bool is_durable = false;
+    bool is_confirmed = false;
   };
 
   [[nodiscard]] bool is_window_full() const { return in_flight_.size() >= kMaxSegmentsInFlight; }

@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "cluster/primary/lease_expiry.h"
+#include "cluster/primary/liveness.h"
+#include "runtime/base/backoff.h"
 
 namespace fstore {
 namespace {
@@ -31,7 +33,8 @@ Primary::Primary(const Replica& replica, const PrimaryOptions& options, const Le
               {[this](const Segment& segment) { commit_segment(segment); }, [this] { deposed_.notify_all(); },
                [this](Duration duration) { publisher_.get_cache_coordinator().record_log_write(duration); },
                [this](std::shared_ptr<const Segment> segment) { return prepare_commit(std::move(segment)); },
-               [this] { return get_segment_time_ms(*replica_.roots.get_newest_root()); }}),
+               [this] { return get_segment_time_ms(*replica_.roots.get_newest_root()); },
+               [this] { return replica_.roots.get_newest_root()->stored_format; }, [this] { return confirm_term(); }}),
       verifier_(replica, term_, writer_),
       feedback_(std::make_shared<CheckpointFeedback>(tenants.get_rule())),
       sequencer_(replica, writer_, *feedback_, tenants, log_capacity,
@@ -41,9 +44,12 @@ Primary::Primary(const Replica& replica, const PrimaryOptions& options, const Le
           CheckpointContext{replica.store, replica.errors, replica.roots, replica.fetcher, replica.engine},
           options.checkpoint, leadership.root, random_seed, feedback_)) {
   publisher_.start_term(writer_, verifier_);
+  // The first segment marks the start of the term even if the store loses or overwrites the seal.
+  if (!predecessor_address_.empty()) writer_.request_segment();
   checkpoint_executor_.post([checkpointer = checkpointer_.get()] { checkpointer->start(); });
   tasks_.spawn(watch_term());
   tasks_.spawn(schedule_cuts());
+  tasks_.spawn(answer_liveness_requests(replica_.store, term_, writer_, publisher_));
   tasks_.spawn(expire_leases(replica_.engine, sequencer_));
   tasks_.spawn(replica_.freshness.send_probes([this](const Probe& probe) {
     verifier_.answer_probe(
@@ -63,6 +69,15 @@ Task<> Primary::wait_until_deposed() { co_await deposed_.wait_for_change(0); }
 void Primary::step_down() {
   sequencer_.abort_writes();
   checkpoint_executor_.post([checkpointer = std::move(checkpointer_)]() mutable { checkpointer.reset(); });
+}
+
+Task<bool> Primary::confirm_term() {
+  for (Backoff backoff;; co_await backoff.sleep()) {
+    // It fails for the root of another database.
+    const Result<StoredRoot> stored = co_await replica_.roots.read_root();
+    if (stored) co_return stored->root.term == term_;
+    replica_.errors.report_error("confirming the term", stored.error());
+  }
 }
 
 Task<> Primary::prepare_commit(std::shared_ptr<const Segment> segment) {

@@ -41,6 +41,7 @@ class Primary {
   void step_down();
 
  private:
+  Task<bool> confirm_term();
   Task<> prepare_commit(std::shared_ptr<const Segment> segment);
   void commit_segment(const Segment& segment);
   Task<> schedule_cuts();

@@ -49,16 +49,18 @@ Task<> WriteSuspension::run() {
 }
 
 Task<> suspend_primary_writes(LogSubscriber& subscriber) {
+  const Term term = subscriber.get_term();
   const PrimaryContact& contact = subscriber.get_contact();
   const TimePoint start_time = get_current_time();
   const auto can_primary_answer = [&] {
     const TimePoint now = get_current_time();
     return (!contact.is_connected || contact.supports_switchover) && now - start_time < kStoreStepTimeout &&
-           now - std::max(start_time, contact.heartbeat_time) < kReplyTimeout;
+           now - kReplyTimeout < std::max(start_time, contact.wait_start_time);
   };
-  subscriber.set_switchover_requested(true);
-  while (contact.suspension_time <= start_time && can_primary_answer()) co_await sleep_for(kPollInterval);
-  subscriber.set_switchover_requested(false);
+  for (; contact.suspension_time <= start_time && can_primary_answer(); co_await sleep_for(kPollInterval)) {
+    if (subscriber.get_term() != term) co_return;
+    subscriber.request_switchover();
+  }
   if (contact.suspension_time > start_time) co_return record_rare_branch("primary suspended its writes");
   spdlog::warn("the primary has not suspended its writes, so those in flight may be indeterminate");
 }

@@ -32,7 +32,7 @@ class WriteSuspension {
 };
 
 // The candidate's part. Resumes when the primary has answered its last write. It gives up on a primary that is silent,
-// cannot commit its writes, or is of a version without switchovers.
+// has been replaced, cannot commit its writes, or is of a version without switchovers.
 Task<> suspend_primary_writes(LogSubscriber& subscriber);
 // True if the primary of `term` is waiting for a follower to take over.
 bool is_primary_stopping(const PrimaryContact& contact, Term term);

@@ -21,7 +21,8 @@ struct Leadership {
 // 3. A read of the root after the last seal shows that no newer primary can have collected the sealed slots.
 //
 // Store errors are retried. Fails with kPreconditionFailed if another node updates the root first or takes over.
-// `pending_seal` is set from the first attempt to write a seal until its slot is filled.
+// `pending_seal` is set from the first attempt to write a seal until its slot is filled, and after a failed
+// read of the log, so that other nodes replace a candidate that cannot proceed.
 Task<Result<Leadership>> take_over(const Replica& replica, LogTailer& tailer, StoredRoot current, std::string address,
                                    uint64_t nonce, std::optional<PendingLogWrite>& pending_seal);
 

@@ -19,7 +19,7 @@ Follower::Follower(const Replica& replica, Transport& transport, LogTailer& tail
     : replica_(replica),
       tailer_(tailer),
       verifier_(verifier),
-      subscriber_(replica, transport, verifier, std::move(self)) {
+      subscriber_(replica, transport, tailer, verifier, std::move(self)) {
   tasks_.spawn(replica.is_cache_only ? poll_root() : fall_back_to_store());
   tasks_.spawn(subscriber_.run());
 }
@@ -35,23 +35,40 @@ Task<> Follower::poll_root() {
 
 Task<> Follower::fall_back_to_store() {
   TimePoint pause_end_time = kDistantPast;
-  const auto is_stream_healthy = [&] {
+  const auto get_stream_proof_time = [&] {
     const std::shared_ptr<const Snapshot> snapshot = replica_.engine.get_snapshot();
-    const Freshness& freshness = snapshot->freshness;
+    const std::shared_ptr<const Root> root = replica_.roots.get_newest_root();
     // Proofs compare positions, so they do not reveal a missed segment that holds only a cut.
-    return get_primary_contact().is_connected && verifier_.get_identity() == PrimaryIdentity::kVerified &&
-           snapshot->point.next_slot.sequence >= replica_.roots.get_newest_root()->get_log_floor() &&
-           (get_current_time() - std::min(freshness.acknowledged.time, freshness.servable.time) < kMaxStreamProofAge ||
-            get_current_time() < pause_end_time);
+    const bool is_usable =
+        snapshot && get_primary_contact().is_connected && verifier_.get_identity() == PrimaryIdentity::kVerified &&
+        tailer_.has_reached_term(root->term) && snapshot->point.next_slot.sequence >= root->get_log_floor();
+    return is_usable ? std::min(snapshot->freshness.acknowledged.time, snapshot->freshness.servable.time)
+                     : kDistantPast;
+  };
+  const auto is_stream_healthy = [&] {
+    const TimePoint proof_time = get_stream_proof_time();
+    return proof_time != kDistantPast && get_current_time() < std::max(proof_time + kMaxStreamProofAge, pause_end_time);
   };
   while (true) {
-    const LogEnd end = co_await tailer_.catch_up();
-    replica_.engine.certify_freshness(end.get_freshness());
+    TimePoint proof_time = get_current_time();
+    TaskGroup tasks;
+    Future<LogEnd> end = tasks.spawn(tailer_.catch_up());
+    co_await end.wait_until_ready(proof_time + kMaxStreamProofAge);
+    // A slow read of the log is abandoned once the stream has overtaken it.
+    while (!end.is_ready() && get_stream_proof_time() < proof_time) {
+      co_await end.wait_until_ready(get_current_time() + kStreamCheckInterval);
+    }
+    tasks.cancel_all();
+    if (end.is_ready()) {
+      const LogEnd log_end = end.take_value();
+      proof_time = log_end.time;
+      replica_.engine.certify_freshness(log_end.get_freshness());
+    }
     replica_.errors.mark_started();
-    if (const Duration age = get_current_time() - end.time; age > kMaxStreamProofAge) {
+    if (const Duration age = get_current_time() - proof_time; age > kMaxStreamProofAge) {
       pause_end_time = get_current_time() + std::min(kSlowProofPauseFactor * age, kMaxSlowProofPause);
     }
-    co_await replica_.freshness.wait_until_due(end.time);
+    co_await replica_.freshness.wait_until_due(proof_time);
     while (is_stream_healthy()) co_await sleep_for(kStreamCheckInterval);
   }
 }

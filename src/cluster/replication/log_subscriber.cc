@@ -1,5 +1,6 @@
 #include "cluster/replication/log_subscriber.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include "runtime/base/backoff.h"
@@ -73,6 +74,11 @@ Task<Status> LogSubscriber::receive_stream(Channel& channel) {
   FSTORE_CO_RETURN_IF_ERROR(hello);
 
   Stream stream{channel, *hello};
+  stream_ = &stream;
+  const absl::Cleanup forget_stream = [this] {
+    stream_ = nullptr;
+    contact_.wait_start_time = contact_.heartbeat_time;
+  };
   contact_.supports_switchover = hello->accepts_message(SwitchoverRequest::kType);
   verifier_.record_connection(hello->node_id);
   replica_.membership.observe_primary();
@@ -84,12 +90,18 @@ Task<Status> LogSubscriber::receive_stream(Channel& channel) {
     stream.channel.send_message(encode_message(Probe{probe.send_time, probe.is_urgent && stream.is_verified}));
   }));
   while (!stream.is_foreign) {
+    contact_.wait_start_time = kNoDeadline;
     FSTORE_CO_RETURN_IF_ERROR(co_await handle_bytes(stream, *bytes));
-    if (is_switchover_requested_ && stream.is_verified) channel.send_message(encode_message(SwitchoverRequest()));
+    contact_.wait_start_time = get_current_time();
     bytes = co_await channel.receive_message(kIdleTimeout);
     FSTORE_CO_RETURN_IF_ERROR(bytes);
   }
   co_return make_error(ErrorCode::kUnavailable, "the node is the primary of another copy of this database");
+}
+
+void LogSubscriber::request_switchover() {
+  if (stream_ == nullptr || !stream_->is_verified || stream_->channel.get_unsent_bytes() >= kMaxUnsentBytes) return;
+  stream_->channel.send_message(encode_message(SwitchoverRequest()));
 }
 
 Task<> LogSubscriber::verify_primary(Stream& stream) {
@@ -135,7 +147,10 @@ Task<Status> LogSubscriber::handle_bytes(Stream& stream, SharedBytes bytes) {
 
 // A starting node receives the log while it loads the catalog.
 Task<Status> LogSubscriber::apply_pending_segments(Stream& stream) {
-  if (replica_.engine.get_snapshot() == nullptr && stream.pending_bytes <= kMaxPendingBytes) co_return Status();
+  if (replica_.engine.get_snapshot() == nullptr || !tailer_.has_reached_term(stream.term)) {
+    if (stream.pending_bytes <= kMaxPendingBytes) co_return Status();
+    co_return make_error(ErrorCode::kPreconditionFailed, "the log before that of the stream is not applied");
+  }
   stream.pending_bytes = 0;
   for (SharedBytes& bytes : std::exchange(stream.pending_segments, {})) {
     const Status status = co_await apply_committed_segment(replica_, std::move(bytes));
@@ -146,7 +161,8 @@ Task<Status> LogSubscriber::apply_pending_segments(Stream& stream) {
 }
 
 // An unverified primary's reports only decide when to take over, which is safe at any time.
-void LogSubscriber::handle_message(Stream& /*stream*/, const Heartbeat& heartbeat) {
+void LogSubscriber::handle_message(Stream& stream, const Heartbeat& heartbeat) {
+  stream.term = heartbeat.term;
   if (verifier_.get_identity() == PrimaryIdentity::kForeign) return;
   contact_.is_connected = true;
   contact_.heartbeat_time = get_current_time();
@@ -166,7 +182,9 @@ void LogSubscriber::handle_message(Stream& stream, const WritesSuspended& suspen
 }
 
 void LogSubscriber::handle_message(Stream& stream, const ProbeReply& reply) {
-  if (stream.is_verified) replica_.engine.certify_freshness(get_freshness(reply));
+  if (!stream.is_verified) return;
+  tailer_.note_started_term(stream.term);
+  if (tailer_.has_reached_term(stream.term)) replica_.engine.certify_freshness(get_freshness(reply));
 }
 
 void LogSubscriber::handle_message(Stream& stream, const ChallengeReply& reply) {

@@ -2,6 +2,7 @@
 
 #include <string>
 
+#include "cluster/replication/log_tailer.h"
 #include "cluster/replication/primary_verifier.h"
 #include "cluster/replication/subscriber_info.h"
 #include "runtime/net/transport.h"
@@ -15,6 +16,8 @@ struct PrimaryContact {
   TimePoint heartbeat_time = kDistantPast;
   TimePoint confirmed_heartbeat_time = kDistantPast;  // Leaves out those of a primary whose identity is unknown.
   Heartbeat heartbeat;
+  // Since when this node has been waiting for the next message; kNoDeadline while it applies a segment.
+  TimePoint wait_start_time = kDistantPast;
   TimePoint stalled_upload_time = kDistantPast;
   StalledUpload stalled_upload;
   TimePoint refusal_time = kDistantPast;  // When the current primary answered, but credentials or TLS failed.
@@ -24,17 +27,20 @@ struct PrimaryContact {
 };
 
 // The follower's end of the replication stream. It stays connected to whichever primary the root names. Once that is
-// verified, it applies what the primary sends, and probes it for freshness.
+// verified, it applies what the primary sends, and probes it for freshness. It does not use the log or the proofs
+// of a new term until the store has shown that this term continues the applied log.
 class LogSubscriber {
  public:
-  LogSubscriber(const Replica& replica, Transport& transport, PrimaryVerifier& verifier, SubscriberInfo self)
-      : replica_(replica), transport_(transport), verifier_(verifier), self_(std::move(self)) {}
+  LogSubscriber(const Replica& replica, Transport& transport, LogTailer& tailer, PrimaryVerifier& verifier,
+                SubscriberInfo self)
+      : replica_(replica), transport_(transport), tailer_(tailer), verifier_(verifier), self_(std::move(self)) {}
 
   // Requires that a root has been seen.
   Task<> run();
   [[nodiscard]] const PrimaryContact& get_contact() const { return contact_; }
-  // While it is set, each message of a verified primary is answered with a SwitchoverRequest.
-  void set_switchover_requested(bool is_requested) { is_switchover_requested_ = is_requested; }
+  [[nodiscard]] Term get_term() const { return replica_.roots.get_newest_root()->term; }
+  // Does nothing without a stream from a verified primary.
+  void request_switchover();
 
  private:
   struct DetachCoordinator {
@@ -44,6 +50,7 @@ class LogSubscriber {
   struct Stream {
     Channel& channel;
     Hello primary;
+    Term term = 0;  // From its heartbeats, the first of which precedes the verification.
     bool is_verified = false;
     bool is_foreign = false;
     std::vector<SharedBytes> pending_segments;
@@ -70,10 +77,11 @@ class LogSubscriber {
 
   Replica replica_;
   Transport& transport_;
+  LogTailer& tailer_;
   PrimaryVerifier& verifier_;
   SubscriberInfo self_;
   PrimaryContact contact_;
-  bool is_switchover_requested_ = false;
+  Stream* stream_ = nullptr;
 };
 
 // True if a node of this database or of a copy, at the address that `root` names, sends a heartbeat within `timeout`.

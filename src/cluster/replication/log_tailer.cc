@@ -5,6 +5,7 @@
 
 #include "runtime/base/backoff.h"
 #include "runtime/base/coverage.h"
+#include "runtime/base/task_group.h"
 
 namespace fstore {
 namespace {
@@ -12,15 +13,18 @@ namespace {
 constexpr Duration kRestartPollInterval = 20ms;
 constexpr Duration kMaxRootAgeOverLimit = 100ms;
 constexpr size_t kMinWindow = 2;
+// Divided among the parallel requests. A segment that exceeds its share is read again when it is next.
+constexpr size_t kWindowBytes = 80 * kMiB;
 constexpr int kMaxCorruptReadCount = 3;
 
 }  // namespace
 
-Task<LogEnd> LogTailer::catch_up() {
+Task<LogEnd> LogTailer::catch_up(absl::AnyInvocable<void()> on_failure) {
   for (Signal& published = replica_.engine.get_publication_signal(); published.get_generation() == 0;) {
     co_await published.wait_for_change(0);
   }
   Backoff backoff;
+  std::optional<uint64_t> failed_sequence;
   while (true) {
     const Result<LogEnd> end = co_await find_log_end();
     if (end) co_return *end;
@@ -29,59 +33,118 @@ Task<LogEnd> LogTailer::catch_up() {
       continue;
     }
     replica_.errors.report_error("reading the log", end.error());
-    static_cast<void>(co_await replica_.roots.read_root());  // A newer checkpoint may make the segment unnecessary.
+    if (on_failure) on_failure();
+    const uint64_t sequence = replica_.engine.get_snapshot()->point.next_slot.sequence;
+    const bool has_failed_before = std::exchange(failed_sequence, sequence) == sequence;
+    const Result<StoredRoot> stored = co_await replica_.roots.read_root();
+    // A checkpoint replaces a segment that stays unreadable while the store answers for the log after it.
+    if (stored && has_failed_before && sequence < stored->root.get_log_floor()) {
+      const Result<StoredObject> later = co_await replica_.store.get_object(
+          {get_log_key(stored->root.checkpoint.point.next_slot), ByteRange{0, 1}, Priority::kControl});
+      if (later || has_error_code(later, ErrorCode::kNotFound)) replica_.adopter.report_missing_segment(sequence);
+    }
     co_await backoff.sleep();
   }
+}
+
+bool LogTailer::has_reached_term(Term term) const {
+  const std::shared_ptr<const Snapshot> snapshot = replica_.engine.get_snapshot();
+  const LogPoint point = snapshot ? snapshot->point : replica_.roots.get_newest_root()->checkpoint.point;
+  return std::max(point.next_slot.term, last_free_slot_.term) >= term;
+}
+
+// If the store has lost the last segments of a term, a successor reuses their sequences.
+Status LogTailer::check_divergence(const Root& root) const {
+  const LogPoint applied = replica_.engine.get_snapshot()->point;
+  const LogSlot applied_slot = applied.next_slot;
+  const LogSlot checkpoint_slot = root.checkpoint.point.next_slot;
+  if (checkpoint_slot.term <= applied_slot.term) return {};
+  if (checkpoint_slot.sequence > applied_slot.sequence && root.checkpoint.point.position >= applied.position) return {};
+  const tl::unexpected<Error> error =
+      make_error(ErrorCode::kCorrupt,
+                 "this node has applied '{}', which the log of term {} does not include; the store has lost or "
+                 "overwritten an object",
+                 get_log_key({applied_slot.term, applied_slot.sequence - 1}), checkpoint_slot.term);
+  replica_.errors.report_fatal_error(error.value());
+  return error;
 }
 
 Task<Result<LogEnd>> LogTailer::find_log_end() {
   LogSlot slot = replica_.engine.get_snapshot()->point.next_slot;
   if (slot.sequence == last_free_slot_.sequence) slot = std::max(slot, last_free_slot_);
-  const uint64_t earlier_floor = replica_.roots.get_newest_root()->get_log_floor();
+  const std::shared_ptr<const Root> earlier_root = replica_.roots.get_newest_root();
+  const Term started_term = started_term_;
 
   const Result<EmptySlot> empty = co_await apply_segments(slot);
-  if (has_error_code(empty, ErrorCode::kCorrupt) && slot.sequence < earlier_floor) {
-    replica_.adopter.report_missing_segment(slot.sequence);
-  }
   FSTORE_CO_RETURN_IF_ERROR(empty);
   const uint64_t sequence = empty->slot.sequence;
-  const Position position = replica_.engine.get_snapshot()->point.position;
 
+  TaskGroup tasks;
+  const auto check_end = [&](const Root& root) {
+    return check_log_end(replica_.store, root, empty->slot, replica_.engine.get_snapshot()->point.position, root.term,
+                         search_);
+  };
+  // The proof holds as of the first "not found" if either that or the second is true.
+  Future<Result<EmptySlot>> second_pass =
+      tasks.spawn(apply_segments(empty->slot, empty->is_next_slot_empty ? sequence + 1 : UINT64_MAX));
+  Future<Status> end_status = tasks.spawn(check_end(*earlier_root));
   const Result<StoredRoot> stored = co_await replica_.roots.read_root();
   FSTORE_CO_RETURN_IF_ERROR(stored);
+  FSTORE_CO_RETURN_IF_ERROR(check_divergence(stored->root));
   if (sequence < stored->root.get_log_floor()) {
     // The segment exists by now. It was collected only if it had been written before the request.
     record_rare_branch("empty slot below the log floor");
-    if (sequence < earlier_floor) replica_.adopter.report_missing_segment(sequence);
+    if (sequence < earlier_root->get_log_floor()) replica_.adopter.report_missing_segment(sequence);
     co_return make_error(ErrorCode::kPreconditionFailed, "sequence {} is below the log floor", sequence);
   }
+  FSTORE_CO_RETURN_IF_ERROR(co_await second_pass);
+  FSTORE_CO_RETURN_IF_ERROR(co_await end_status);
+  if (stored->root.term > std::max(earlier_root->term, empty->slot.term)) {
+    co_return make_error(ErrorCode::kPreconditionFailed, "the slots of term {} have not been read", stored->root.term);
+  }
+  if (empty->slot.term < started_term) {
+    co_return make_error(ErrorCode::kCorrupt, "object '{}' is missing, although term {} has started",
+                         get_log_key(empty->slot), started_term);
+  }
+  search_ = LogSearch::kAdjacent;
   last_free_slot_ = std::max(last_free_slot_, empty->slot);
-  co_return LogEnd{empty->request_time, position, empty->slot, stored->root.term};
+  co_return LogEnd{empty->request_time, replica_.engine.get_snapshot()->point.position, empty->slot, stored->root.term};
 }
 
-Task<Result<LogTailer::EmptySlot>> LogTailer::apply_segments(LogSlot slot) {
+Task<Result<LogTailer::EmptySlot>> LogTailer::apply_segments(LogSlot slot, uint64_t end_sequence) {
+  const std::shared_ptr<const Root> root = replica_.roots.get_newest_root();
+  FSTORE_CO_RETURN_IF_ERROR(check_divergence(*root));
   struct Request {
     TimePoint time;
     Future<Result<StoredObject>> object;
   };
   std::deque<Request> requests;  // For `slot` and the slots after it.
-  const auto start_request = [&](uint64_t offset) {
+  TaskGroup tasks;
+  const auto start_request = [&](uint64_t offset, size_t max_byte_count = SIZE_MAX) {
     const LogSlot requested{slot.term, slot.sequence + offset};
-    return Request{get_current_time(), replica_.store.get_object({get_log_key(requested), {}, Priority::kControl})};
+    return Request{get_current_time(),
+                   tasks.spawn(read_log_object(replica_.store, *root, requested, Priority::kControl, max_byte_count))};
   };
   size_t segment_count = 0;
+  size_t max_window = kMaxWindow;
   int corrupt_read_count = 0;
   while (true) {
-    const size_t window = std::min(kMaxWindow, std::max(window_, 2 * segment_count));
+    const size_t window = std::min(max_window, std::max(window_, 2 * segment_count));
     // Segments that the stream has delivered meanwhile are not downloaded.
     const LogSlot applied_slot = replica_.engine.get_snapshot()->point.next_slot;
     if (requests.empty() && applied_slot.sequence > slot.sequence) slot = applied_slot;
-    while (requests.size() < window && slot.sequence + requests.size() >= applied_slot.sequence)
-      requests.push_back(start_request(requests.size()));
-    const Result<StoredObject> object = co_await requests.front().object;
+    if (slot.sequence >= end_sequence) co_return EmptySlot{slot};
+    while (requests.size() < std::min(window, end_sequence - slot.sequence) &&
+           slot.sequence + requests.size() >= applied_slot.sequence)
+      requests.push_back(start_request(requests.size(), requests.empty() ? SIZE_MAX : kWindowBytes / window));
+    Result<StoredObject> object = co_await requests.front().object;
+    if (has_error_code(object, ErrorCode::kInvalidArgument)) object = co_await start_request(0).object;
     if (has_error_code(object, ErrorCode::kNotFound)) {
-      window_ = std::max(kMinWindow, 2 * segment_count);
-      co_return EmptySlot{slot, requests.front().time};
+      if (end_sequence == UINT64_MAX) window_ = std::max(kMinWindow, 2 * segment_count);
+      EmptySlot empty{slot, requests.front().time};
+      if (requests.size() > 1)
+        empty.is_next_slot_empty = has_error_code(co_await requests[1].object, ErrorCode::kNotFound);
+      co_return empty;
     }
     FSTORE_CO_RETURN_IF_ERROR(object);
 
@@ -96,14 +159,13 @@ Task<Result<LogTailer::EmptySlot>> LogTailer::apply_segments(LogSlot slot) {
         get_current_time() - replica_.roots.get_last_read_time() > kMaxRootAgeOverLimit) {
       FSTORE_CO_RETURN_IF_ERROR(co_await replica_.roots.read_root());
     }
-    if (const Status capacity = replica_.adopter.check_overlay_capacity(); !capacity) {
-      // No backoff: resuming later than the next checkpoint could repeat this pause forever.
-      replica_.errors.report_error("reading the log", capacity.error());
+    const Status status = co_await apply_committed_segment(replica_, object->body);
+    if (has_error_code(status, ErrorCode::kUnavailable)) {
+      // The overlay is full. No backoff: resuming later than the next checkpoint could repeat this pause forever.
       while (!replica_.adopter.check_overlay_capacity()) co_await sleep_for(kRestartPollInterval);
       co_return make_error(ErrorCode::kPreconditionFailed, "the applied log may have passed sequence {}",
                            slot.sequence);
     }
-    const Status status = co_await apply_committed_segment(replica_, object->body);
     if (has_error_code(status, ErrorCode::kCorrupt) && ++corrupt_read_count < kMaxCorruptReadCount) {
       requests.front() = start_request(0);
       continue;
@@ -113,6 +175,7 @@ Task<Result<LogTailer::EmptySlot>> LogTailer::apply_segments(LogSlot slot) {
     requests.pop_front();
     ++slot.sequence;
     ++segment_count;
+    max_window = std::clamp(kWindowBytes / object->body->size(), kMinWindow, kMaxWindow);
     corrupt_read_count = 0;
   }
 }

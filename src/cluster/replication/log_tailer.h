@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cluster/replication/replica.h"
+#include "storage/metadata/log_slots.h"
 
 namespace fstore {
 
@@ -19,27 +20,40 @@ struct LogEnd {
 // A segment is committed once it and all earlier ones exist, so it is applied on sight. An empty slot or a seal may be
 // an effect of garbage collection, so it ends the log only if a root read afterwards has a floor at or below it.
 // Following a false seal is harmless: the slots behind it are empty and below the floor.
+//
+// A "not found" may also be false, or the effect of a lost object. So the empty slot is read again, the log is applied
+// up to a second one, and the slots around the end are checked.
 class LogTailer {
  public:
   explicit LogTailer(const Replica& replica) : replica_(replica) {}
 
-  // Retries until it succeeds. Calls may overlap. Requires that a root has been seen.
-  Task<LogEnd> catch_up();
+  // Retries until it succeeds. Calls may overlap. Requires that a root has been seen. `on_failure` may
+  // be null.
+  Task<LogEnd> catch_up(absl::AnyInvocable<void()> on_failure = nullptr);
+  // True once the store has shown that the applied log continues in `term`.
+  [[nodiscard]] bool has_reached_term(Term term) const;
+  // The primary of `term` has completed its takeover, so the log does not end in an earlier term.
+  void note_started_term(Term term) { started_term_ = std::max(started_term_, term); }
 
  private:
   struct EmptySlot {
     LogSlot slot;
     TimePoint request_time;
+    bool is_next_slot_empty = false;
   };
 
   Task<Result<LogEnd>> find_log_end();
-  Task<Result<EmptySlot>> apply_segments(LogSlot slot);
+  // Stops at an empty slot, or at `end_sequence`.
+  Task<Result<EmptySlot>> apply_segments(LogSlot slot, uint64_t end_sequence = UINT64_MAX);
+  [[nodiscard]] Status check_divergence(const Root& root) const;
 
   static constexpr size_t kMaxWindow = 64;
 
   Replica replica_;
-  LogSlot last_free_slot_;      // Avoids rereading the seals before it.
-  size_t window_ = kMaxWindow;  // Parallel requests; follows the number of segments found per call.
+  Term started_term_ = 0;
+  LogSearch search_ = LogSearch::kFull;  // Until the first success.
+  LogSlot last_free_slot_;               // Avoids rereading the seals before it.
+  size_t window_ = kMaxWindow;           // Parallel requests; follows the number of segments found per call.
 };
 
 }  // namespace fstore

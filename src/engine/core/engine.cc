@@ -127,6 +127,9 @@ Status Engine::validate_plan(const AdoptionPlan& plan, const Snapshot& snapshot)
     return make_error(ErrorCode::kPreconditionFailed, "checkpoint {} at position {} is ahead of the applied log",
                       plan.checkpoint.id, plan.checkpoint.point.position);
   }
+  if (snapshot.point.next_slot.term < plan.checkpoint.point.next_slot.term) {
+    return make_error(ErrorCode::kCorrupt, "checkpoint {} does not follow the applied log", plan.checkpoint.id);
+  }
   return {};
 }
 

@@ -38,6 +38,7 @@ using LogRecord = std::vector<Operation>;
 
 // A segment is written only once the one this many sequences before it is in the store.
 inline constexpr size_t kMaxSegmentsInFlight = 32;
+inline constexpr uint64_t kUnknownInFlightCount = kMaxSegmentsInFlight - 1;
 
 struct SegmentHeader {
   uint64_t database_id = 0;
@@ -45,17 +46,23 @@ struct SegmentHeader {
   Position previous_position = 0;  // The records have the positions that follow it.
   bool ends_with_cut = false;      // A checkpoint may be taken at the end of this segment.
   uint64_t time_ms = 0;            // The Unix time at which the primary sent it; 0 before stored format 3.
+  // When it was sent, the store had all earlier segments but at most this many last ones. Stored from format 4 on.
+  uint64_t in_flight_count = kUnknownInFlightCount;
 
-  [[nodiscard]] uint8_t get_version() const { return time_ms > 0 ? 2 : 1; }
+  [[nodiscard]] uint8_t get_version() const {
+    if (in_flight_count != kUnknownInFlightCount) return 3;
+    return time_ms > 0 ? 2 : 1;
+  }
   static void visit_fields(auto& self, auto& archive) {
     archive(self.database_id, self.slot, self.previous_position, self.ends_with_cut);
     if (archive.get_version() >= 2) archive(self.time_ms);
+    if (archive.get_version() >= 3) archive(self.in_flight_count);
   }
 };
 
 struct Segment {
   static constexpr ObjectType kType = ObjectType::kSegment;
-  static constexpr uint8_t kNewestVersion = 2;
+  static constexpr uint8_t kNewestVersion = 3;
   SegmentHeader header;
   std::vector<LogRecord> records;
   SharedBytes bytes;  // The encoded segment, which the operations point into.

@@ -7,6 +7,8 @@
 
 #include "runtime/base/backoff.h"
 #include "runtime/base/coverage.h"
+#include "runtime/base/task_group.h"
+#include "storage/metadata/log_slots.h"
 #include "storage/metadata/stored_objects.h"
 
 namespace fstore {
@@ -19,12 +21,15 @@ constexpr size_t kReadAheadBytes = 128 * kMiB;
 // The count follows the sizes so far. This bounds the memory if segments suddenly grow; only a large record exceeds it.
 constexpr size_t kOrdinarySegmentBytes = kMiB + kMiB / 4;
 constexpr int kMaxCorruptReadCount = 6;
+// A "not found" may be false, so the log ends only at the last of this many. They may be for different slots, or replay
+// would never end while a primary writes.
+constexpr int kMinEmptyReadCount = 3;
 
 // Reads the slots of the log in order.
 class LogCursor {
  public:
-  LogCursor(ObjectStore& store, LogSlot slot, RetryLimit retry_limit)
-      : store_(store), slot_(slot), retry_limit_(retry_limit) {}
+  LogCursor(ObjectStore& store, const Root& root, LogSlot slot, RetryLimit retry_limit)
+      : store_(store), root_(root), slot_(slot), retry_limit_(retry_limit) {}
 
   [[nodiscard]] LogSlot get_slot() const { return slot_; }
 
@@ -46,7 +51,7 @@ class LogCursor {
       const bool is_transient = error.code == ErrorCode::kCorrupt
                                     ? ++corrupt_read_count < kMaxCorruptReadCount
                                     : error.code == ErrorCode::kUnavailable && get_current_time() < deadline;
-      if (!is_transient || (retry_limit_.is_interrupted != nullptr && *retry_limit_.is_interrupted)) {
+      if (!is_transient || is_interrupted()) {
         co_return make_error(error.code, "object '{}': {}", get_log_key(slot_), error.message);
       }
       co_await backoff.sleep();
@@ -57,22 +62,41 @@ class LogCursor {
     }
   }
 
+  void discard_reads() {
+    tasks_.cancel_all();
+    reads_.clear();
+    read_ahead_count_ = kMinReadAheadCount;
+  }
+
+  // The current slot is empty, and follows `position`.
+  Task<Status> check_end(Position position) {
+    const TimePoint deadline = get_current_time() + retry_limit_.timeout;
+    for (Backoff backoff;; co_await backoff.sleep()) {
+      Status status = co_await check_log_end(store_, root_, slot_, position, root_.term, LogSearch::kFull);
+      if (!has_error_code(status, ErrorCode::kUnavailable) || get_current_time() >= deadline || is_interrupted())
+        co_return status;
+    }
+  }
+
  private:
+  [[nodiscard]] bool is_interrupted() const {
+    return retry_limit_.is_interrupted != nullptr && *retry_limit_.is_interrupted;
+  }
+
   static Result<Segment> decode_slot(const StoredObject& object) {
     if (object.body->size() != kEnvelopeBytes) return decode_segment(object.body);
     return decode_object<Seal>(*object.body).map([](Seal) { return Segment(); });
   }
 
   Future<Result<StoredObject>> start_read(uint64_t offset, size_t max_byte_count = SIZE_MAX) {
-    return store_.get_object({get_log_key({slot_.term, slot_.sequence + offset}), {}, Priority::kRead, max_byte_count});
+    return tasks_.spawn(
+        read_log_object(store_, root_, {slot_.term, slot_.sequence + offset}, Priority::kRead, max_byte_count));
   }
 
   void advance(const Segment& segment) {
     if (!segment.bytes) {
       ++slot_.term;
-      reads_.clear();  // Segments behind a seal were never committed.
-      read_ahead_count_ = kMinReadAheadCount;
-      return;
+      return discard_reads();  // Segments behind a seal were never committed.
     }
     ++slot_.sequence;
     reads_.pop_front();
@@ -81,10 +105,12 @@ class LogCursor {
   }
 
   ObjectStore& store_;
+  const Root& root_;
   LogSlot slot_;
   RetryLimit retry_limit_;
   size_t read_ahead_count_ = kMinReadAheadCount;
   std::deque<Future<Result<StoredObject>>> reads_;  // Of `slot_` and the slots after it.
+  TaskGroup tasks_;
 };
 
 tl::unexpected<Error> make_collected_error(LogSlot slot) {
@@ -109,6 +135,7 @@ std::string format_wall_time(uint64_t time_ms) {
 Result<KeptCheckpoint> find_kept_checkpoint(const Root& root, const HistoryTarget& target, LeaseId lease) {
   const KeptCheckpoint* oldest = root.history.find_oldest_readable();
   if (oldest == nullptr) {
+    if (target.position >= root.checkpoint.point.position) return root.make_kept_checkpoint(0, 0);
     return make_error(ErrorCode::kInvalidArgument, "the database has no history; see fstore history");
   }
   const KeptCheckpoint* newest = nullptr;
@@ -126,19 +153,25 @@ Result<KeptCheckpoint> find_kept_checkpoint(const Root& root, const HistoryTarge
 
 Task<Result<Position>> replay_log(ObjectStore& store, const Root& root, LogPoint start, HistoryTarget target,
                                   SegmentVisitor visit, RetryLimit retry_limit) {
-  LogCursor cursor(store, start.next_slot, retry_limit);
+  LogCursor cursor(store, root, start.next_slot, retry_limit);
+  int empty_read_count = 0;
   Position position = start.position;
   for (LogSlot end_slot = start.next_slot; position != target.position;) {
     const LogSlot slot = cursor.get_slot();
     Result<Segment> segment = co_await cursor.read_next();
     if (has_error_code(segment, ErrorCode::kNotFound)) {
+      cursor.discard_reads();
+      if (++empty_read_count < kMinEmptyReadCount) continue;
       if (slot.sequence < root.get_log_floor()) co_return make_collected_error(slot);
+      const Status end_status = co_await cursor.check_end(position);
       FSTORE_CO_RETURN_IF_ERROR(co_await confirm_slot(store, end_slot));
+      FSTORE_CO_RETURN_IF_ERROR(end_status);
       if (!target.position) break;
       co_return make_error(ErrorCode::kInvalidArgument, "position {} is after the end of the log, position {}",
                            *target.position, position);
     }
     FSTORE_CO_RETURN_IF_ERROR(segment);
+    if (slot.sequence < root.get_log_floor()) empty_read_count = 0;
     if (!segment->bytes) {
       record_rare_branch("history replayed across a seal");
       continue;

@@ -27,7 +27,7 @@ struct HistoryTarget {
 std::string format_wall_time(uint64_t time_ms);
 
 // Returns the newest readable checkpoint of the history that is not after `target`, which is past, and that the export
-// `lease` protects.
+// `lease` protects. A position from the newest checkpoint on needs no history.
 Result<KeptCheckpoint> find_kept_checkpoint(const Root& root, const HistoryTarget& target, LeaseId lease = kMaxLeaseId);
 
 // For one segment that the store fails to deliver.
@@ -42,8 +42,8 @@ using SegmentVisitor = absl::AnyInvocable<Status(const Segment&)>;
 // The `records` of the last one end at the target, although its `bytes` may have more. `start` is the point of a kept
 // checkpoint of `root`, or of its newest.
 //
-// It follows seals, never listings. Fails with kNotFound if a segment may have been collected, and with
-// kInvalidArgument if the log ends before the target's position.
+// It follows seals, never listings. Fails with kNotFound if a segment may have been collected, with kCorrupt if
+// the store has lost one, and with kInvalidArgument if the log ends before the target's position.
 Task<Result<Position>> replay_log(ObjectStore& store, const Root& root, LogPoint start, HistoryTarget target,
                                   SegmentVisitor visit, RetryLimit retry_limit = {});
 

@@ -19,6 +19,10 @@ constexpr Duration kMaxBackoff = 1s;
 constexpr int kProgressChecksPerStallTimeout = 8;
 // Slow downloads halve the limit once in this time. It grows by half in twice this time without them.
 constexpr Duration kDecreaseInterval = 500ms;
+// Uploads that share a slow link time out together and restart from their first byte. So the time that they get for
+// their size doubles across calls, until no upload has needed it for kUploadSlowdownPeriod.
+constexpr int kMaxUploadSlowdown = 4096;
+constexpr Duration kUploadSlowdownPeriod = 5s;
 
 Duration get_transfer_time(uint64_t size, uint64_t bytes_per_second) {
   return 1us * (size * 1'000'000 / bytes_per_second);
@@ -89,9 +93,7 @@ Task<> RequestRunner::drain_queue() {
 
 Task<> RequestRunner::run_call(Call& call) {
   S3Request& request = call.request;
-  // The store sends nothing while it makes an upload durable, for a time that grows with the size.
-  Duration stall_timeout = (request.waits_for_reply ? options_.request_timeout : options_.stall_timeout) +
-                           get_transfer_time(get_body_size(request), 4 * kMiB);
+  Duration stall_timeout = request.waits_for_reply ? options_.request_timeout : options_.stall_timeout;
   call.deadline += get_transfer_time(get_body_size(request), kMiB);
 
   Backoff backoff(kInitialBackoff, kMaxBackoff);
@@ -128,6 +130,9 @@ Task<Result<HttpResponse>> RequestRunner::run_attempt(const Call& call, Duration
   TimePoint hedge_time = hedge_delay ? start_time + *hedge_delay : kNoDeadline;
   TimePoint progress_time = start_time;
   uint64_t transferred_size = 0;
+  // The store sends nothing while socket buffers drain and it makes an upload durable.
+  const Duration upload_time = get_transfer_time(get_body_size(request), 4 * kMiB);
+  const int slowdown = get_upload_slowdown();
 
   Signal finished;
   std::vector<std::unique_ptr<HttpTransfer>> transfers;
@@ -138,16 +143,22 @@ Task<Result<HttpResponse>> RequestRunner::run_attempt(const Call& call, Duration
     const TimePoint now = loop_.get_time();
     for (const auto& transfer : transfers) {
       if (options_.is_limited_by_downloads) check_download(*transfer);
-      if (transfer->is_finished()) co_return finish_transfer(request, *transfer, start_time);
+      if (transfer->is_finished()) {
+        if (request.body && now - start_time > options_.stall_timeout + upload_time) record_upload_slowdown(slowdown);
+        co_return finish_transfer(request, *transfer, start_time);
+      }
       if (const uint64_t size = transfer->get_transferred_size(); size > transferred_size) {
         transferred_size = size;
         progress_time = now;
       }
     }
     // The size of a download is unknown in advance, so its deadline is extended as bytes arrive.
-    const TimePoint deadline = call.deadline + get_transfer_time(request.body ? 0 : transferred_size, kMiB);
-    if (now >= std::min(deadline, progress_time + stall_timeout)) {
+    const TimePoint deadline =
+        call.deadline + (request.body ? slowdown - 1 : 1) * get_transfer_time(transferred_size, kMiB);
+    if (now >=
+        std::min(deadline, progress_time + stall_timeout + (transferred_size > 0 ? slowdown : 1) * upload_time)) {
       stall_timeout *= 2;
+      if (request.body && transferred_size > 0) record_upload_slowdown(std::min(2 * slowdown, kMaxUploadSlowdown));
       // A NAT or load balancer that loses its state drops all connections silently, and each retry would take the next.
       client_.expire_idle_connections(progress_time);
       co_return make_error(ErrorCode::kUnavailable, "timed out after {} ms and {} body bytes",
@@ -164,6 +175,15 @@ std::unique_ptr<HttpTransfer> RequestRunner::start_transfer(const S3Request& req
   ++request_count_;
   if (request.body) ++put_count_;
   return std::make_unique<HttpTransfer>(client_, request.head, request.body, request.max_response_size, finished);
+}
+
+int RequestRunner::get_upload_slowdown() const {
+  return loop_.get_time() - slow_upload_time_ < kUploadSlowdownPeriod ? upload_slowdown_ : 1;
+}
+
+void RequestRunner::record_upload_slowdown(int slowdown) {
+  upload_slowdown_ = std::max(get_upload_slowdown(), slowdown);
+  slow_upload_time_ = loop_.get_time();
 }
 
 void RequestRunner::check_download(const HttpTransfer& transfer) {

@@ -105,6 +105,9 @@ class RequestRunner {
   // `stall_timeout` is doubled if the attempt exceeds it.
   Task<Result<HttpResponse>> run_attempt(const Call& call, Duration& stall_timeout);
   std::unique_ptr<HttpTransfer> start_transfer(const S3Request& request, Signal& finished);
+  // Multiplies the time that an upload gets for its size.
+  [[nodiscard]] int get_upload_slowdown() const;
+  void record_upload_slowdown(int slowdown);
   void check_download(const HttpTransfer& transfer);
   Result<HttpResponse> finish_transfer(const S3Request& request, HttpTransfer& transfer, TimePoint start_time);
 
@@ -125,6 +128,8 @@ class RequestRunner {
   ConcurrencyLimit concurrency_;
   DownloadMonitor downloads_;
   TimePoint next_increase_time_ = kDistantPast;  // With is_limited_by_downloads.
+  int upload_slowdown_ = 1;
+  TimePoint slow_upload_time_ = kDistantPast;
   std::deque<std::unique_ptr<Call>> queue_;
   TaskGroup workers_;
 };

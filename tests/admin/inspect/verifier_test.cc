@@ -170,7 +170,13 @@ TEST_F(VerifierTest, LossOfAnyNeededObjectIsFound) {
   }
 }
 
-TEST_F(VerifierTest, HoleAmongSegmentsInFlightIsOnlyANote) {
+// Its segments do not record how many were in flight.
+class ThirdFormatVerifierTest : public VerifierTest {
+ protected:
+  ThirdFormatVerifierTest() { options_.node.new_database_format = StoredFormat::k3; }
+};
+
+TEST_F(ThirdFormatVerifierTest, HoleAmongSegmentsInFlightIsOnlyANote) {
   inject_fault(0, StoreOperation::kPut, "checkpoints/", StoreFault::kFailRequest);
   for (size_t index = 0; index < 40; ++index) put_row("key", "value");
   for (size_t index = 0; index < 3; ++index) get_node(index).crash();

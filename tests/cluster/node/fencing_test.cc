@@ -151,10 +151,14 @@ TEST_F(FencingTest, SealInCollectedSlotMisleadsNeitherCandidateNorFollower) {
   for (const size_t index : {1, 3}) get_cluster().isolate_node(index);
   get_node(3).pause();
   inject_fault(0, kGet, kRootKey, kHoldRequest);  // It goes on writing after node 1 has claimed the next term.
+  inject_fault(0, kGet, kChallengeKeyPrefix, kHoldRequest);  // It misses the liveness request.
   inject_fault(1, kPut, slot_key, kHoldRequest);
   ASSERT_TRUE(run_until([&] { return get_store(1).get_held_request_count() == 1; }));
   get_node(1).pause();
-  put_row("k", "first term");
+  const Future<Response> write = send_command(0, {"ROW.PUT", "t", "k", "first term"});
+  ASSERT_TRUE(run_until([&] { return !list_keys(slot_key).empty(); }));
+  run_for(10ms);
+  EXPECT_FALSE(write.is_ready()) << "the term is not confirmed";
   get_node(0).crash();
   wait_for_takeover(2);
   put_row("l", "third term");

@@ -245,10 +245,12 @@ TEST_F(FollowerTest, SlowStoreDoesNotMakeAStreamingFollowerDownloadTheLog) {
     });
   }
   constexpr size_t kWriteCount = 1000;
+  std::vector<Future<Response>> replies;
   for (size_t count = 0; count < kWriteCount; ++count) {
-    put_row("key", "value");
-    run_for(20ms);
+    replies.push_back(send_command(0, {"ROW.PUT", "t", "key", "value"}));
+    run_for(22ms);
   }
+  for (const Future<Response>& reply : replies) ASSERT_EQ(wait_for_reply(reply).get_error_code(), "");
   EXPECT_LT(download_count, kWriteCount / 5);
   for (const size_t index : {0, 2}) get_store(index).set_request_hook({});
 }

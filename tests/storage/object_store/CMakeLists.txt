@@ -1,1 +1,1 @@
-fstore_add_test(object_store fstore_object_store fstore_page_store)
+fstore_add_test(object_store fstore_object_store fstore_page_store fstore_support)

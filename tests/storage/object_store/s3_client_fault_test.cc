@@ -70,6 +70,23 @@ TEST_F(S3ClientFaultTest, TimesOutWhileTheStoreIsStalled) {
   EXPECT_TRUE(has_error(get_object("key"), ErrorCode::kUnavailable, "timed out"));
 }
 
+TEST_F(S3ClientFaultTest, RepeatedUploadsThatShareASlowLinkComplete) {
+  server_options_.total_bytes_per_second = 2 * kMiB;
+  client_options_.stall_timeout = 50ms;
+  client_options_.request_timeout = 300ms;
+  restart_server();
+  const SharedBytes body = share_bytes(std::string(256 * kKiB, 'x'));
+  size_t remaining_count = 8;
+  for (int round = 0; round < 12 && remaining_count > 0; ++round) {
+    std::vector<Future<Result<std::string>>> puts;
+    while (puts.size() < remaining_count) {
+      puts.push_back(client_->put_object({.key = "key", .body = body, .priority = Priority::kControl}));
+    }
+    remaining_count = std::ranges::count_if(puts, [](const auto& put) { return !wait_for_value(put); });
+  }
+  EXPECT_EQ(remaining_count, 0);
+}
+
 TEST(ConcurrencyLimitTest, HalvesOncePerRoundOfStallsAndGrowsOnFastResponses) {
   ConcurrencyLimit limit({.min_count = 3, .initial_count = 12, .max_count = 12, .target_latency = 100ms});
   const TimePoint start_time = BootClock::now();

@@ -1,0 +1,83 @@
+"""Faults of one node, link or object, which must not stop the writes or a follower indefinitely."""
+
+import time
+
+import pytest
+
+from harness.client import WAIT
+from harness.waiting import wait_until
+
+pytestmark = pytest.mark.page_store
+
+
+def test_follower_that_reaches_only_the_store_does_not_depose_an_idle_primary(cluster):
+    primary = cluster.start_primary(use_proxies=True)
+    cluster.start_follower()
+    wait_until(lambda: primary.connect().call("ROLE")[2], "the follower is subscribed")
+    primary.peer_proxy.refuse_new_connections()
+    cluster.start_follower(promotable=True, failover_timeout="5s")
+    time.sleep(11)
+    assert primary.has_info(role="primary", term=1)
+
+
+def test_primary_without_read_access_is_replaced_while_a_client_writes(cluster):
+    primary = cluster.start_primary(use_proxies=True)
+    follower = cluster.start_follower(promotable=True)
+    client = primary.connect()
+    client.write("TABLE.CREATE", "t")
+    primary.store_proxy.reject_requests("GET")
+
+    def write_and_check_role():
+        client.send("ROW.PUT", "t", "key", "value")
+        return follower.has_info(role="primary")
+
+    wait_until(write_and_check_role, "the follower takes over")
+
+
+def test_lagging_follower_skips_a_checkpointed_segment_that_the_store_cannot_deliver(cluster):
+    primary = cluster.start_primary(use_proxies=True, create_history="1h")
+    follower = cluster.start_follower(promotable=True)
+    follower.pause()
+    primary.peer_proxy.block()
+    client = primary.connect()
+    client.write("TABLE.CREATE", "t")
+    for value in range(5):
+        position = client.write("ROW.PUT", "t", "key", value)
+    primary.wait_for_checkpoint(position)
+    primary.kill()
+    key = sorted(cluster.store.list_objects("log/0000000001/"))[4]
+    cluster.page_store.set_faults({"fault": "status_503", "methods": ["GET"], "key_contains": key})
+    follower.resume()
+    follower.wait_until_primary()
+    assert follower.connect().read_latest("ROW.GET", "t", "key") == b"4"
+
+
+def test_follower_that_waits_for_an_adoption_reports_no_store_error(cluster):
+    primary = cluster.start_primary(use_proxies=True, memory_cache="1GiB", checkpoint_interval="50ms")
+    primary.peer_proxy.block()
+    follower = cluster.start_follower()
+    client = primary.connect()
+    client.write("TABLE.CREATE", "t")
+    cluster.page_store.set_faults({"fault": "stall", "methods": ["GET"], "key_contains": ".manifest"})
+    for index in range(10):
+        position = client.write("ROW.PUT", "t", index, b"x" * (15 << 20))
+    follower.connect().read("TABLE.LIST", "AFTER", position - 2, *WAIT)
+    follower.connect().expect_error("BEHIND", "TABLE.LIST", "AFTER", position, "WAIT", 2000)
+    assert "overlay" not in str(follower.get_info().get("last_store_error"))
+
+
+@pytest.mark.heavy
+def test_follower_that_catches_up_on_large_segments_stays_within_its_memory_bound(cluster):
+    primary = cluster.start_primary(memory_cache="1GiB", write_timeout="60s")
+    follower = cluster.start_follower(memory_cache="512MiB")
+    client = primary.connect()
+    follower.wait_for_checkpoint(client.write("TABLE.CREATE", "t"))
+    follower.pause()
+    for index in range(40):  # They open the follower's window of parallel requests.
+        client.write("ROW.PUT", "t", index, "small")
+    value = b"x" * (16 << 20)
+    for _ in range(50):
+        position = client.write("ROW.PUT", "t", "first", value, "second", value)
+    follower.resume()
+    follower.wait_for_checkpoint(position)
+    assert follower.get_peak_resident_bytes() < 1 << 30

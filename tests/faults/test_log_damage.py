@@ -1,0 +1,242 @@
+"""The store loses a log object, denies that one exists, or ignores the condition of a PUT."""
+
+from contextlib import closing
+
+import pytest
+
+from harness.client import WAIT, get_error_code
+from harness.cluster import Cluster
+from harness.store import BUCKET, PREFIX, format_store_url
+from harness.transfer import run_command, run_successfully
+from harness.waiting import wait_until
+
+pytestmark = pytest.mark.page_store
+
+NO_CHECKPOINTS = {"checkpoint_interval": "1h"}
+NO_SUCH_KEY = {"fault": "status", "status": 404, "code": "NoSuchKey", "methods": ["GET"]}
+ROOT_PATH = f"/{BUCKET}/{PREFIX}/root"
+
+
+@pytest.fixture
+def backup(binary, tmp_path):
+    (tmp_path / "backup").mkdir()
+    with closing(Cluster(binary, tmp_path / "backup")) as cluster:
+        cluster.start_store()
+        yield cluster
+
+
+def write_rows(node, row_count):
+    """Position N is in the Nth segment, and has N - 1 rows."""
+    client = node.connect()
+    client.write("TABLE.CREATE", "t")
+    for index in range(row_count):
+        client.write("ROW.PUT", "t", index, "value")
+
+
+def list_first_term(cluster):
+    return sorted(cluster.store.list_objects("log/0000000001/"))
+
+
+def count_rows(node):
+    return node.connect().read_latest("ROW.COUNT", "t")
+
+
+def wait_for_error_or_service(node, text):
+    wait_until(lambda: text in node.read_log() or node.has_info(state="serving"), f"{node} serves or logs {text}")
+
+
+@pytest.mark.parametrize(("stored_format", "lost_count", "later_count"), [(4, 1, 1), (4, 40, 1), (3, 1, 32)])
+def test_restart_after_lost_segments_waits_until_they_are_put_back(cluster, stored_format, lost_count, later_count):
+    primary = cluster.start_primary(**NO_CHECKPOINTS, create_format=stored_format)
+    write_rows(primary, 4 + lost_count + later_count)
+    primary.kill()
+    lost_objects = {key: cluster.store.get_object(key) for key in list_first_term(cluster)[5 : 5 + lost_count]}
+    for key in lost_objects:
+        cluster.store.delete_object(key)
+    remaining_keys = list_first_term(cluster)
+
+    primary.restart()
+    for node in (primary, cluster.spawn_node("follower")):
+        wait_for_error_or_service(node, min(lost_objects))
+        assert node.has_info(state="recovering", term=1)
+    assert list_first_term(cluster) == remaining_keys
+    verification = run_command(cluster, "inspect", verify=True)
+    assert verification.returncode == 3
+    assert min(lost_objects) in verification.stdout
+
+    for key, body in lost_objects.items():
+        cluster.store.put_object(key, body)
+    primary.wait_until_primary()
+    assert count_rows(primary) == 4 + lost_count + later_count
+
+
+@pytest.mark.parametrize("history", ["0", "1h"])
+def test_copy_names_a_lost_segment_and_the_position_that_it_can_copy(cluster, backup, history):
+    primary = cluster.start_primary(**NO_CHECKPOINTS, create_history=history)
+    write_rows(primary, 40)
+    primary.kill()
+    lost_key = list_first_term(cluster)[5]
+    cluster.store.delete_object(lost_key)
+    result = run_command(cluster, "copy", to=format_store_url(backup.store_port))
+    assert result.returncode == 1
+    assert lost_key in result.stderr
+    assert "--position 5" in result.stderr
+    run_successfully(cluster, "copy", to=format_store_url(backup.store_port), position=5)
+    assert count_rows(backup.start_primary()) == 4
+
+
+def test_copy_includes_a_segment_that_the_store_denies_once(cluster, backup):
+    primary = cluster.start_primary(**NO_CHECKPOINTS)
+    write_rows(primary, 3)
+    primary.kill()
+    cluster.page_store.set_faults(NO_SUCH_KEY | {"key_contains": list_first_term(cluster)[-1], "count": 1})
+    run_successfully(cluster, "copy", to=format_store_url(backup.store_port))
+    cluster.page_store.wait_for_injections(1)
+    assert count_rows(backup.start_follower()) == 3
+
+
+def test_one_false_not_found_proves_no_freshness(cluster):
+    primary = cluster.start_primary(**NO_CHECKPOINTS, use_proxies=True)
+    write_rows(primary, 0)
+    primary.peer_proxy.block()
+    follower = cluster.start_follower()
+    writer, reader = primary.connect(), follower.connect()
+    for value in range(10):
+        reader.read_latest("ROW.GET", "t", "key")
+        follower.pause()
+        position = writer.write("ROW.PUT", "t", "key", value)
+        cluster.page_store.set_faults(NO_SUCH_KEY | {"key_contains": list_first_term(cluster)[-1], "count": 1})
+        follower.resume()
+        assert reader.read("ROW.GET", "t", "key", "LATEST", *WAIT).position == position
+
+
+@pytest.mark.parametrize("is_lost", [True, False])
+def test_follower_that_applied_a_damaged_segment_takes_over_from_a_restarted_primary(cluster, is_lost):
+    primary = cluster.start_primary(**NO_CHECKPOINTS)
+    follower = cluster.start_follower(promotable=True)
+    write_rows(primary, 40)
+    assert count_rows(follower) == 40
+    key = list_first_term(cluster)[5]
+    if is_lost:
+        cluster.store.delete_object(key)
+    else:
+        cluster.store.put_object(key, cluster.store.get_object(key)[:-1])
+    primary.restart()
+    follower.wait_until_primary()
+    primary.wait_until_serving()
+    assert count_rows(primary) == 40
+
+
+@pytest.mark.parametrize("lost_count", [1, 20])
+def test_follower_does_not_combine_lost_last_segments_with_the_next_term(cluster, lost_count):
+    primary = cluster.start_primary(**NO_CHECKPOINTS)
+    follower = cluster.start_follower()
+    write_rows(primary, lost_count)
+    assert count_rows(follower) == lost_count
+    primary.kill()
+    lost_keys = list_first_term(cluster)[1:]
+    for key in lost_keys:
+        cluster.store.delete_object(key)
+
+    successor = cluster.start_primary(**NO_CHECKPOINTS)
+    wait_until(lambda: "object 'log/" in follower.read_log(), "the follower names the damage")
+    for key in ("a", "b", "c"):
+        successor.connect().write("ROW.PUT", "t", key, "value")
+        follower.connect().expect_error("STALE", "ROW.COUNT", "t", "LATEST", "WAIT", 300)
+    successor.kill()
+    cluster.start_primary()
+    if lost_count == 1:  # The first checkpoint is ahead of the follower, and replaces its state.
+        assert count_rows(follower) == 3
+    else:
+        assert follower.wait_for_exit() == 1
+        assert f"this node has applied '{lost_keys[-1]}'" in follower.read_log()
+
+
+@pytest.mark.parametrize("is_seal_lost", [False, True])
+def test_deposed_primary_that_replaces_the_seal_commits_nothing(cluster, backup, is_seal_lost):
+    deposed = cluster.start_primary(**NO_CHECKPOINTS, use_proxies=True, write_timeout="60s")
+    write_rows(deposed, 1)
+    lagging_follower = cluster.start_follower()
+    lagging_follower.pause()
+    deposed.store_proxy.reject_requests("GET", ROOT_PATH)
+    deposed.peer_proxy.block()
+    successor = cluster.start_primary(**NO_CHECKPOINTS)
+    successor.connect().write("ROW.PUT", "t", "successor", "value")
+    successor.kill()
+
+    seal_key = list_first_term(cluster)[-1]
+    if is_seal_lost:
+        cluster.store.delete_object(seal_key)
+    else:
+        cluster.page_store.set_faults({"fault": "ignore_if_none_match", "key_contains": seal_key, "count": 1})
+    client = deposed.connect()
+    client.send("ROW.PUT", "t", "deposed", "value")
+    wait_until(lambda: b"deposed" in (cluster.store.find_object(seal_key) or b""), "the seal is replaced")
+
+    expected_keys = [b"0", b"successor"]
+    run_successfully(cluster, "copy", to=format_store_url(backup.store_port))
+    lagging_follower.resume()
+    for node in (lagging_follower, cluster.start_follower(), backup.start_follower()):
+        assert node.connect().read_latest("ROW.SCAN", "t", "KEYSONLY") == expected_keys
+    deposed.store_proxy.heal()
+    assert get_error_code(client.receive()) == "INDETERMINATE"
+    deposed.wait_for_info(role="primary", term=3)
+    assert client.read_latest("ROW.SCAN", "t", "KEYSONLY") == expected_keys
+
+
+def test_primary_acknowledges_no_write_into_a_replaced_database(cluster):
+    old_primary = cluster.start_primary(**NO_CHECKPOINTS, use_proxies=True, write_timeout="3s")
+    write_rows(old_primary, 5)
+    old_primary.store_proxy.reject_requests("GET", ROOT_PATH)
+    wait_until(lambda: "/root" in old_primary.read_log(), "a read of the root has failed")
+    for key in cluster.store.list_objects():
+        cluster.store.delete_object(key)
+    cluster.start_primary()
+    old_primary.connect().expect_error("INDETERMINATE", "ROW.PUT", "t", "late", "value")
+
+
+def test_primary_restores_a_root_that_a_late_update_of_an_earlier_term_replaced(cluster):
+    primary = cluster.start_primary()
+    write_rows(primary, 1)
+    primary.kill()
+    old_root = cluster.store.get_object("root")
+    successor = cluster.start_primary()
+    follower = cluster.start_follower()
+    client = successor.connect()
+    follower.wait_for_checkpoint(client.write("ROW.PUT", "t", "before", "value"))
+
+    cluster.store.put_object("root", old_root)
+    follower.wait_for_checkpoint(client.write("ROW.PUT", "t", "after", "value"))
+    assert successor.has_info(role="primary", term=2)
+    assert count_rows(cluster.start_follower()) == 3
+
+
+def test_terms_are_not_reused_after_the_root_was_rolled_back(cluster):
+    primary = cluster.start_primary()
+    write_rows(primary, 0)
+    old_root = cluster.store.get_object("root")
+    for term in (2, 3):
+        primary.restart()
+        primary.wait_until_primary()
+        primary.connect().write("ROW.PUT", "t", term, "value")
+    primary.kill()
+    cluster.store.put_object("root", old_root)
+    primary.restart()
+    primary.wait_until_primary()
+    assert primary.has_info(term=4)
+    assert count_rows(primary) == 2
+
+
+def test_follower_does_not_take_over_while_a_manifest_is_lost(cluster):
+    primary = cluster.start_primary()
+    follower = cluster.start_follower(promotable=True)
+    position = primary.connect().write("TABLE.CREATE", "t")
+    for node in (primary, follower):
+        node.wait_for_checkpoint(position)
+    key = max(key for key in cluster.store.list_objects("checkpoints/0000000001/") if ".manifest" in key)
+    manifest = cluster.store.get_object(key)
+    cluster.store.delete_object(key)
+    assert "catalog" in follower.connect().expect_error("UNAVAILABLE", "PROMOTE").text
+    assert primary.has_info(role="primary", term=1)
+    cluster.store.put_object(key, manifest)
+    assert follower.connect().call("PROMOTE") == "OK"

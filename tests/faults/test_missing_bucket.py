@@ -1,0 +1,33 @@
+"""MinIO answers NoSuchBucket for a mistyped bucket, and also while its drive is unavailable."""
+
+import pytest
+
+from harness.waiting import wait_until
+
+pytestmark = pytest.mark.page_store
+
+NO_SUCH_BUCKET = {"fault": "status", "status": 404, "code": "NoSuchBucket"}
+
+
+def test_running_nodes_treat_a_missing_bucket_as_an_outage(cluster):
+    primary = cluster.start_primary()
+    follower = cluster.start_follower(promotable=True)
+    primary.connect().write("TABLE.CREATE", "t")
+    cluster.page_store.set_faults(NO_SUCH_BUCKET)
+    wait_until(lambda: all("NoSuchBucket" in node.read_log() for node in cluster.nodes), "both nodes log the error")
+    follower.connect().expect_error("STALE", "TABLE.LIST", "LATEST")
+    cluster.page_store.set_faults()
+    assert follower.connect().call("PROMOTE") == "OK"
+    follower.connect().write("ROW.PUT", "t", "key", "value")
+    assert primary.connect().read_latest("ROW.GET", "t", "key") == b"value"
+
+
+@pytest.mark.parametrize("command", ["primary", "follower"])
+def test_starting_node_exits_and_writes_nothing(cluster, command):
+    cluster.start_store()
+    cluster.page_store.set_faults(NO_SUCH_BUCKET | {"methods": ["GET", "LIST"]})
+    node = cluster.spawn_node(command)
+    assert node.wait_for_exit() == 1
+    assert "NoSuchBucket" in node.read_log()
+    cluster.page_store.set_faults()
+    assert cluster.store.list_objects() == {}
