@@ -1,0 +1,17 @@
+# An isolated follower deposed healthy primaries and kept the role
+
+**Found by** independent testers (models) of failover and of the promises.
+
+**Symptom.** In an idle cluster of three promotable nodes, one lost its links to all but the store. It ended as the primary, and no write
+committed.
+
+**Cause.** An idle primary wrote nothing to the store, and so looked failed.
+
+**Fix.** After a third of the timeout the follower stores a liveness request. An idle primary polls for it, and writes an empty segment if a
+follower has probed it in the last 0.4 s. An isolated primary stays silent, and is replaced.
+
+**Rejected.** Constant keepalives, which make every idle database write, and a request through the root, which adds root updates.
+
+**Cost.** Five GETs a second on an idle primary with followers.
+
+**Test.** `test_follower_that_reaches_only_the_store_does_not_depose_an_idle_primary` in `tests/faults/test_lasting_outages.py`.

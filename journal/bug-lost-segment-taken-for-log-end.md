@@ -1,0 +1,24 @@
+# A lost log segment was taken for the end of the log
+
+**Found by** an independent tester (a model) who followed earlier leads, and one of backups.
+
+**Symptom.** The store lost one segment above the newest checkpoint. A restarted primary sealed its slot, kept 4 of 60 acknowledged rows and
+reused the positions. `fstore copy` exited with 0 and rolled a good backup back.
+
+**Cause.** The tailer, the takeover and the replay each ended at the first empty slot. Only `inspect --verify` looked further.
+
+**Fix.** All of them call `check_log_end()`. It reads the next 64 slots and those at powers of two up to 4,096, in up to four terms. A seal,
+an object of a later term, or a segment that was sent after the empty slot was stored proves the loss. In stored format 4 a segment records
+how many before it were in flight, so one later segment suffices where format 3 needs 32. A candidate reads the log before it claims a term,
+which leaves the role to a follower that has the segment in memory. The error names the object, and the position that `fstore copy` can
+recover, now also without a history.
+
+**Rejected.** A listing: a term with a day of history has 7 million objects in one directory, and every failover would depend on listing it.
+
+**Cost.** One more round of about 70 parallel GETs for each seal and each start.
+
+**Not detectable.** The loss of a segment after whose storing nothing else was written: the store then equals one in which that PUT never
+arrived.
+
+**Test.** `test_restart_after_lost_segments_*`, `test_copy_names_a_lost_segment_*` and `test_follower_that_applied_a_damaged_segment_*` in
+`tests/faults/test_log_damage.py`.

@@ -1,0 +1,12 @@
+# Uploads that shared a slow link never finished
+
+**Found by** independent testers (models) of failover, the core and the tools.
+
+**Symptom.** After an outage, no write committed again on a link of 2 MiB/s. Large checkpoints, copies and imports failed in the same way.
+
+**Cause.** Each PUT had the time for 1 MiB/s on its own. Up to 32 shared the link, timed out together and restarted from their first byte
+with the same timeout.
+
+**Fix.** The time that an upload gets for its size doubles with each round of timeouts, across calls, until no upload has needed it for 5 s.
+
+**Test.** `S3ClientFaultTest.RepeatedUploadsThatShareASlowLinkComplete`.
