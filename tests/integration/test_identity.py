@@ -111,6 +111,21 @@ def test_import_into_a_replicated_prefix_leaves_the_original_alone(cluster, impo
     assert result.returncode == 1
 
 
+@pytest.mark.page_store
+def test_follower_of_a_replicated_prefix_does_not_follow_the_original(cluster):
+    primary = start_original(cluster)
+    with replicate_prefix(cluster) as replica_url:
+        rule = {"fault": "stall", "delay_ms": 500, "methods": ["GET"], "key_contains": f"{BUCKET}/staging/challenges/"}
+        cluster.page_store.set_faults(rule)
+        follower = cluster.start_follower(store=replica_url)
+        wait_until(
+            lambda: "uses another store" in follower.read_log() or primary.has_info(connected_followers=1),
+            "the follower has accepted or rejected the primary",
+        )
+    primary.connect().write("ROW.PUT", "table", "key", "not replicated")
+    assert read_tables(follower.connect()) == ORIGINAL
+
+
 def test_primary_attaches_only_packs_that_are_in_its_store(cluster, import_file):
     primary = start_original(cluster)
     import_id = run_successfully(cluster, "import", import_file, stage=True).strip()

@@ -71,8 +71,10 @@ class DatabaseCopier {
   }
 
   Status claim_prefix() {
+    Root source = root_;
+    source.database_id = root_.get_public_id(source_.get_store().get_location());
     FSTORE_RETURN_IF_ERROR(
-        output_.run_task(destination_.claim_prefix(root_, catalog_.checkpoint, options_.target.is_past())));
+        output_.run_task(destination_.claim_prefix(std::move(source), catalog_.checkpoint, options_.target.is_past())));
     return output_.run_task(destination_.delete_abandoned_packs(catalog_));
   }
 

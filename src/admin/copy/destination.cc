@@ -257,7 +257,8 @@ Result<Root> Destination::make_root(const Checkpoint& source_checkpoint) {
             .stored_format = kNewestStoredFormat,
             .history_window_ms = source_.history_window_ms,
             .origins = source_.origins,
-            .key_namespace = key_namespace_};
+            .key_namespace = key_namespace_,
+            .location = store_.get_location()};
   root.origins.push_back({source_.database_id, source_point.position, point.position, point.next_slot.term});
   return root;
 }

@@ -99,9 +99,8 @@ class HistoryVerifier {
         ++slot_.term;
         continue;
       }
-      const Status status = segment.and_then([&](const Segment& valid) {
-        return check_segment_header(valid.header, root_.database_id, slot_, position_);
-      });
+      const Status status = segment.and_then(
+          [&](const Segment& valid) { return check_segment_header(valid.header, root_, slot_, position_); });
       FSTORE_CO_RETURN_IF_ERROR(findings_.record_check(get_log_key(slot_), status));
       if (status) {
         add_segment(*segment);

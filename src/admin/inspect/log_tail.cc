@@ -107,7 +107,7 @@ class LogReader {
     if (!segment.bytes) return {};
     if (starts_later_term(slot))
       return make_error(ErrorCode::kCorrupt, "a segment has overwritten the seal of this term");
-    FSTORE_RETURN_IF_ERROR(check_segment_header(segment.header, root_.database_id, slot,
+    FSTORE_RETURN_IF_ERROR(check_segment_header(segment.header, root_, slot,
                                                 is_position_known_ ? std::optional(tail_.end_position) : std::nullopt));
     is_position_known_ = true;
     findings_.byte_count += segment.bytes->size();

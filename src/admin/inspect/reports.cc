@@ -39,7 +39,8 @@ Task<Result<History>> read_history(ObjectStore& store) {
   Result<std::map<uint64_t, uint32_t>> shard_counts = co_await list_full_catalogs(store, *root);
   FSTORE_CO_RETURN_IF_ERROR(shard_counts);
   // The first checkpoint of a copy has its tables only in its full catalog.
-  if (root->origins.empty() && root->checkpoint_terms.size() == root->checkpoint.id) shard_counts->emplace(0, 0);
+  const bool began_empty = root->origins.empty() || root->origins.back().first_term == 1;
+  if (began_empty && root->checkpoint_terms.size() == root->checkpoint.id) shard_counts->emplace(0, 0);
   co_return History{std::move(*root), std::move(*shard_counts)};
 }
 
@@ -243,7 +244,7 @@ Task<Result<json::object>> report_summary(ObjectStore& store) {
     }
     for (const std::string& prefix : prefixes)
       FSTORE_CO_RETURN_IF_ERROR(co_await visit_objects(store, prefix, count_object));
-    report = {{"database_id", fmt::format("{:016x}", root.database_id)},
+    report = {{"database_id", fmt::format("{:016x}", root.get_public_id(store.get_location()))},
               {"key_namespace", root.key_namespace.id != 0 ? std::to_string(root.key_namespace.id) : "none"},
               {"format_version", fmt::underlying(root.stored_format)},
               {"term", root.term},

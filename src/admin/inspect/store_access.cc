@@ -88,13 +88,13 @@ Task<Result<Segment>> read_log_slot(ObjectStore& store, LogSlot slot) {
   co_return segment;
 }
 
-Status check_segment_header(const SegmentHeader& header, uint64_t database_id, LogSlot slot,
+Status check_segment_header(const SegmentHeader& header, const Root& root, LogSlot slot,
                             std::optional<Position> previous_position) {
-  if (header.database_id != database_id || header.slot != slot) {
+  if (header.database_id != root.database_id || header.slot != slot) {
     return make_error(ErrorCode::kCorrupt, "it holds {} of database {:016x}", get_log_key(header.slot),
                       header.database_id);
   }
-  if (previous_position && header.previous_position != *previous_position) {
+  if (previous_position && !continues_at(root.origins, *previous_position, header.previous_position)) {
     return make_error(ErrorCode::kCorrupt, "it follows position {}, but the log before it ends at position {}",
                       header.previous_position, *previous_position);
   }

@@ -9,6 +9,7 @@
 
 #include "runtime/base/backoff.h"
 #include "storage/format/log_segment.h"
+#include "storage/format/root.h"
 #include "storage/object_store/object_store.h"
 
 namespace fstore::inspect {
@@ -30,7 +31,7 @@ Task<Status> check_object(ObjectStore& store, GetRequest request, Checker check)
 // A seal is returned as a segment without bytes.
 Task<Result<Segment>> read_log_slot(ObjectStore& store, LogSlot slot);
 // Without `previous_position`, the segment may follow any.
-Status check_segment_header(const SegmentHeader& header, uint64_t database_id, LogSlot slot,
+Status check_segment_header(const SegmentHeader& header, const Root& root, LogSlot slot,
                             std::optional<Position> previous_position);
 
 // Runs `run_item` for each index below `item_count`, at most `concurrency` at a time. Stops at the first error.

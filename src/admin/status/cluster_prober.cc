@@ -90,6 +90,8 @@ std::map<std::string, FollowerSample> NodeSample::get_followers() const {
 
 ClusterSample ClusterProber::take_sample() {
   ClusterSample sample{runner_.run_task(inspect::read_root(store_))};
+  // The id that the nodes report.
+  if (sample.root) sample.root->database_id = sample.root->get_public_id(store_.get_location());
   std::set<std::string> addresses = fixed_addresses_;
   if (sample.root) addresses.insert(sample.root->primary_address);
   std::erase_if(last_answer_times_,
@@ -102,8 +104,12 @@ ClusterSample ClusterProber::take_sample() {
   discard_copies(sample.nodes);
   // A duplicated prefix has the list of the original.
   std::erase_if(sample.nodes, [&](const auto& entry) {
+    const auto is_served = [&](const CopyOrigin& origin) {
+      return entry.second.get_text("database_id") == fmt::format("{:016x}", origin.database_id);
+    };
     const bool is_of_original =
-        stored_addresses.contains(entry.first) && has_error_code(entry.second.info, ErrorCode::kPreconditionFailed);
+        stored_addresses.contains(entry.first) && (has_error_code(entry.second.info, ErrorCode::kPreconditionFailed) ||
+                                                   std::ranges::any_of(sample.root->origins, is_served));
     if (is_of_original) last_answer_times_.erase(entry.first);
     return is_of_original;
   });
@@ -144,7 +150,7 @@ void ClusterProber::probe_nodes(std::set<std::string> addresses, ClusterSample& 
 NodeSample ClusterProber::probe_node(const std::string& address, const Result<Root>& root) {
   Result<client::BlockingClient> connection = client::BlockingClient::connect(address, timeout_, connector_);
   NodeSample node{connection.and_then(&client::BlockingClient::fetch_info), BootClock::now()};
-  if (root && has_database_id(node, *root) &&
+  if (root && (has_database_id(node, *root) || root->is_duplicate_at(store_.get_location())) &&
       (address == root->primary_address || node.get_text("role") == "primary")) {
     node.uses_same_store = verifier_.verify_node(*connection);
   }

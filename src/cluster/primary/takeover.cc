@@ -1,9 +1,51 @@
 #include "cluster/primary/takeover.h"
 
+#include <spdlog/spdlog.h>
+
 #include "runtime/base/backoff.h"
 #include "runtime/base/coverage.h"
 
 namespace fstore {
+namespace {
+
+// Gives a duplicate, whose log ends at `position`, an id and positions of its own.
+Status separate_from_original(Root& root, std::string_view location, Position position, uint64_t random_bits) {
+  const Result<Position> first_position = root.choose_first_position(position, random_bits);
+  FSTORE_RETURN_IF_ERROR(first_position);
+  const uint64_t original_id = root.get_public_id(root.location);
+  root.origins.push_back(
+      {original_id, position, *first_position, root.origins.empty() ? 1 : root.origins.back().first_term});
+  root.duplicate_id = root.get_public_id(location);
+  spdlog::warn(
+      "this prefix is a duplicate of database {:016x} in {:?}, and continues as database {:016x} at position {}",
+      original_id, root.location, root.duplicate_id, *first_position);
+  return {};
+}
+
+// Begins the term with an empty segment that advances the log to the duplicate's first position, unless it is there.
+Task<Result<Leadership>> write_position_gap(const Replica& replica, LogTailer& tailer, Leadership leadership) {
+  const Root& root = leadership.root.root;
+  LogEnd& end = leadership.log_end;
+  const SegmentHeader header{root.database_id, end.free_slot, root.skip_position_gap(end.position),
+                             /*ends_with_cut=*/false, get_wall_time_ms()};
+  for (Backoff backoff; end.position < header.previous_position;) {
+    const Result<std::string> etag = co_await replica.store.put_object({.key = get_log_key(header.slot),
+                                                                        .body = SegmentBuilder().finish_segment(header),
+                                                                        .if_absent = true,
+                                                                        .priority = Priority::kControl});
+    if (!etag) {
+      replica.errors.report_error("writing the log", etag.error());
+      co_await backoff.sleep();
+    }
+    end = co_await tailer.catch_up();
+    if (end.root_term != root.term) {
+      co_return make_error(ErrorCode::kPreconditionFailed, "another node took over in term {}", end.root_term);
+    }
+  }
+  co_return leadership;
+}
+
+}  // namespace
 
 Task<Result<Leadership>> take_over(const Replica& replica, LogTailer& tailer, StoredRoot current, std::string address,
                                    uint64_t nonce, std::optional<PendingLogWrite>& pending_seal) {
@@ -11,6 +53,12 @@ Task<Result<Leadership>> take_over(const Replica& replica, LogTailer& tailer, St
   const Term term = ++claim.term;
   const std::string predecessor_address = std::exchange(claim.primary_address, std::move(address));
   claim.primary_nonce = nonce;
+  const std::string location = replica.store.get_location();
+  if (claim.is_duplicate_at(location)) {
+    const LogEnd end = co_await tailer.catch_up();
+    FSTORE_CO_RETURN_IF_ERROR(separate_from_original(claim, location, end.position, nonce));
+  }
+  if (!claim.location.empty()) claim.location = location;
   Result<StoredRoot> claimed = co_await replica.roots.replace_root(std::move(current), std::move(claim));
   if (!claimed) record_rare_branch("candidate lost the root update");
   FSTORE_CO_RETURN_IF_ERROR(claimed);
@@ -37,7 +85,7 @@ Task<Result<Leadership>> take_over(const Replica& replica, LogTailer& tailer, St
     if (applied_slot.sequence > end.free_slot.sequence) continue;
     if (end.free_slot.term == term) {
       replica.roots.begin_own_term(end.free_slot);
-      co_return Leadership{std::move(*claimed), end, predecessor_address};
+      co_return co_await write_position_gap(replica, tailer, {std::move(*claimed), end, predecessor_address});
     }
     if (std::exchange(filled_slot, std::nullopt) == end.free_slot) {
       replica.errors.report_error(

@@ -73,6 +73,9 @@ Task<bool> PrimaryVerifier::challenge_primary(NodeId primary_id, ChallengeSender
 }
 
 Task<Result<bool>> PrimaryVerifier::run_challenge(ChallengeSender& send_challenge) {
+  // Replication would pass a challenge in one direction.
+  const bool is_duplicate = replica_.roots.get_newest_root()->is_duplicate_at(replica_.store.get_location());
+  if (!is_promotable_ && is_duplicate) co_return false;
   const TimePoint start_time = get_current_time();
   Result<Challenge> challenge = Challenge();
   if (is_promotable_) challenge = co_await write_challenge(replica_.store, random_());
@@ -82,8 +85,8 @@ Task<Result<bool>> PrimaryVerifier::run_challenge(ChallengeSender& send_challeng
     co_return make_error(ErrorCode::kUnavailable, "the challenge took so long that its object may have been collected");
   }
   // One direction suffices to reject the primary, or for a node whose credentials could never take over.
-  if (challenge || is_same_store != true || challenge.error().code == ErrorCode::kPermissionDenied)
-    co_return is_same_store;
+  if (challenge || is_same_store != true) co_return is_same_store;
+  if (challenge.error().code == ErrorCode::kPermissionDenied) co_return !is_duplicate;
   co_return tl::unexpected(challenge.error());
 }
 

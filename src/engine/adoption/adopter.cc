@@ -115,6 +115,7 @@ Task<Status> Adopter::restart_from_checkpoint(const Root& root) {
 
 // The disk cache opens meanwhile, so that the first reads find it.
 Task<Result<Catalog>> Adopter::read_full_catalog(const Root& root) {
+  engine_.set_origins(root.origins);
   if (disk_ != nullptr) disk_->start(root.database_id);
   const TimePoint open_deadline = get_current_time() + kDiskOpenTimeout;
   Result<Catalog> catalog = co_await read_catalog(store_, root);

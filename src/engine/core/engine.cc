@@ -64,6 +64,12 @@ bool Engine::restart_from_checkpoint(const Catalog& catalog) {
   return true;
 }
 
+void Engine::set_origins(const std::vector<CopyOrigin>& origins) {
+  if (origins.size() <= origins_.load()->size()) return;
+  const MutexLock lock(origins_mutex_);
+  if (origins.size() > origin_versions_.back().size()) origins_ = &origin_versions_.emplace_back(origins);
+}
+
 Status Engine::apply_segment(const Segment& segment) {
   const SegmentHeader& header = segment.header;
   MutexLock lock(writer_mutex_);
@@ -71,7 +77,7 @@ Status Engine::apply_segment(const Segment& segment) {
     return make_error(ErrorCode::kPreconditionFailed, "segments before {} are missing", get_log_key(header.slot));
   }
   if (header.slot.sequence < current_->point.next_slot.sequence) return {};
-  if (header.previous_position != current_->point.position) {
+  if (!continues_at(*origins_, current_->point.position, header.previous_position)) {
     return make_error(ErrorCode::kCorrupt, "{} follows position {}, expected {}", get_log_key(header.slot),
                       header.previous_position, current_->point.position);
   }

@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <deque>
+#include <list>
 #include <memory>
 
 #include "engine/core/adoption_plan.h"
@@ -57,11 +58,11 @@ class Engine {
   [[nodiscard]] uint64_t get_applied_log_bytes() const { return applied_log_bytes_; }
   KeySampler& get_key_sampler() { return key_sampler_; }
 
-  // Called once, before any snapshot is readable.
-  void set_origins(std::vector<CopyOrigin> origins) { origins_ = std::move(origins); }
+  // Called before a snapshot passes the positions that they skip. The list only grows, so a shorter one is ignored.
+  void set_origins(const std::vector<CopyOrigin>& origins);
   // Null unless this database is a copy that skips `position`. Requires a readable snapshot.
   [[nodiscard]] const CopyOrigin* find_skipping_origin(Position position) const {
-    for (const CopyOrigin& origin : origins_) {
+    for (const CopyOrigin& origin : *origins_.load()) {
       if (origin.skips_position(position)) return &origin;
     }
     return nullptr;
@@ -75,7 +76,9 @@ class Engine {
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(writer_mutex_);
   void finish_publication(std::shared_ptr<const Snapshot> previous) ABSL_LOCKS_EXCLUDED(writer_mutex_);
 
-  std::vector<CopyOrigin> origins_;
+  Mutex origins_mutex_;
+  std::list<std::vector<CopyOrigin>> origin_versions_{1};  // Guarded by origins_mutex_. Readers may use any of them.
+  std::atomic<const std::vector<CopyOrigin>*> origins_ = &origin_versions_.back();
   KeySampler key_sampler_;
   Reclaimer& reclaimer_;
   const Executor& clock_;

@@ -66,7 +66,7 @@ void SegmentApplication::add_operation(const Operation& operation, Position posi
 std::shared_ptr<Snapshot> SegmentApplication::finish_snapshot(const Snapshot& current) {
   next_->memtables = current.memtables;
   next_->freshness = current.freshness;
-  next_->point.position += segment_->records.size();
+  next_->point.position = segment_->header.previous_position + segment_->records.size();
   next_->point.next_slot = {segment_->header.slot.term, segment_->header.slot.sequence + 1};
   return std::move(next_);
 }

@@ -12,7 +12,7 @@ namespace fstore {
 // The positions of a copy start at least this far above the copied one: 11 years at 50,000 writes a second.
 inline constexpr Position kMinCopyPositionGap = Position{1} << 44;
 
-// A database from which this one was copied.
+// A database from which this one was copied or duplicated.
 struct CopyOrigin {
   uint64_t database_id = 0;
   Position source_position = 0;  // The copy began with the state at this position of that database.
@@ -27,6 +27,13 @@ struct CopyOrigin {
     archive(self.database_id, self.source_position, self.first_position, self.first_term);
   }
 };
+
+// True if a log that ends at `position` can continue with a segment that has `previous_position`.
+inline bool continues_at(const std::vector<CopyOrigin>& origins, Position position, Position previous_position) {
+  return previous_position == position ||
+         (previous_position > position &&
+          std::ranges::count(origins, previous_position, &CopyOrigin::first_position) > 0);
+}
 
 // The only mutable object. It changes by compare-and-swap and never repeats a value.
 struct Root {

@@ -177,11 +177,19 @@ Task<Result<Position>> replay_log(ObjectStore& store, const Root& root, LogPoint
       continue;
     }
     const SegmentHeader& header = segment->header;
-    if (header.database_id != root.database_id || header.slot != slot || header.previous_position != position) {
+    if (header.database_id != root.database_id || header.slot != slot ||
+        !continues_at(root.origins, position, header.previous_position)) {
       co_return make_error(ErrorCode::kCorrupt, "object '{}' does not follow position {} of database {:016x}",
                            get_log_key(slot), position, root.database_id);
     }
     if (target.time_ms && header.time_ms > *target.time_ms) break;
+    if (target.position && *target.position < header.previous_position) {
+      co_return make_error(
+          ErrorCode::kInvalidArgument,
+          "this database has no state at position {}: it was duplicated at position {}, and continued at {}",
+          *target.position, position, header.previous_position);
+    }
+    position = header.previous_position;
     if (target.position) segment->records.resize(std::min(segment->records.size(), *target.position - position));
     FSTORE_CO_RETURN_IF_ERROR(visit(*segment));
     position += segment->records.size();

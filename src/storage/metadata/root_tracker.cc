@@ -38,6 +38,7 @@ Status check_root_succession(const Root& known, const Result<Root>& current) {
 bool is_equal_apart_from_settings(const Root& first, Root second) {
   second.version = first.version;
   second.stored_format = first.stored_format;
+  if (second.location.empty()) second.location = first.location;
   second.history_window_ms = first.history_window_ms;
   return encode_object(first) == encode_object(second);
 }
@@ -111,6 +112,7 @@ Task<Result<StoredRoot>> RootTracker::replace_root(StoredRoot expected, Root roo
   for (Backoff backoff;; co_await backoff.sleep()) {
     root.version = expected.root.version + 1;
     root.stored_format = std::max(root.stored_format, expected.root.stored_format);
+    if (root.stored_format >= StoredFormat::k4 && root.location.empty()) root.location = store_.get_location();
     if (!sets_window) root.history_window_ms = expected.root.history_window_ms;
     const SharedBytes body = share_bytes(encode_object(root));
     Result<std::string> etag = co_await store_.put_object({.key = std::string(kRootKey),
