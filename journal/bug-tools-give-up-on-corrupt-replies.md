@@ -8,7 +8,7 @@
 **Cause.** `inspect` read single objects six times, but the catalog only with the three attempts of `read_object`. Usually several
 manifests shared the four faults; the test failed when one got three. `DatabaseClient` counted six attempts, which take 0.3 s.
 
-**Fix.** `inspect` reads the root, catalogs and manifests through `retry_while_corrupt`. `DatabaseClient` limits the retries by time: a
+**Fix.** `inspect` reads the root, catalogs and manifests through `retry_while_corrupt`. `DatabaseClient` and the log replay limit the retries by time: a
 given `--retry-timeout`, or else 10 s. The default is not 2 minutes, since a lasting checksum error usually means a damaged object.
 
 **Cost.** A tool reports a damaged object after 10 s instead of 0.3 s.

@@ -32,3 +32,13 @@ def test_import_and_export_retry_a_corrupt_root(cluster, tmp_path, fault_duratio
     cluster.page_store.set_faults()
     primary.restart()
     assert [tool.wait_for_exit() for tool in tools] == [0, 0]
+
+
+def test_an_export_of_a_past_state_retries_a_corrupt_segment(cluster):
+    client = cluster.start_primary(create_history="1h").connect()
+    client.write("TABLE.CREATE", "t")
+    position = client.write("ROW.PUT", "t", "key", "old")
+    key = min(cluster.store.list_objects("log/0000000001/"))
+    cluster.page_store.set_faults({"fault": "corrupt_body", "methods": ["GET"], "key_contains": key, "count": 8})
+    assert "old" in run_successfully(cluster, "export", position=position)
+    cluster.page_store.wait_for_injections(8)

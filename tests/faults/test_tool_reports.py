@@ -207,6 +207,14 @@ def test_status_shows_the_nodes_that_failed_before_a_failover(cluster):
     successor, follower = cluster.start_follower(promotable=True), cluster.start_follower()
     states = {node.address: "serving" for node in (primary, successor, follower)}
     wait_until(lambda: read_node_states(cluster) == (0, states), "the cluster is healthy")
+
+    def are_all_nodes_stored():
+        lists = b"".join(
+            cluster.store.get_object(key) for key in cluster.store.list_objects() if key.startswith("nodes")
+        )
+        return all(address.encode() in lists for address in states)
+
+    wait_until(are_all_nodes_stored, "the primary has stored the list of nodes")
     follower.kill()
     primary.kill()
     successor.wait_until_primary()

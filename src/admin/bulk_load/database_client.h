@@ -50,7 +50,9 @@ class DatabaseClient {
   [[nodiscard]] const std::string& get_store_url() const { return options_.store.url; }
   [[nodiscard]] const client::Connector& get_connector() const { return options_.connector; }
   [[nodiscard]] Duration get_retry_timeout() const { return options_.retry_timeout; }
-  [[nodiscard]] RetryLimit get_retry_limit() const { return {options_.retry_timeout, &is_interrupted_}; }
+  [[nodiscard]] RetryLimit get_retry_limit() const {
+    return {options_.retry_timeout, &is_interrupted_, options_.corruption_timeout.value_or(options_.retry_timeout)};
+  }
   [[nodiscard]] Status check_interrupt() const;
 
   template <typename T>

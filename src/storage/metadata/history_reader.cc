@@ -41,6 +41,7 @@ class LogCursor {
     if (has_error_code(object, ErrorCode::kInvalidArgument)) object = co_await start_read(0);
     Backoff backoff;
     const TimePoint deadline = get_current_time() + retry_limit_.timeout;
+    const TimePoint corruption_deadline = std::min(deadline, get_current_time() + retry_limit_.corruption_timeout);
     for (int corrupt_read_count = 0;;) {
       Result<Segment> segment = object.and_then(decode_slot);
       if (segment) {
@@ -48,9 +49,10 @@ class LogCursor {
         co_return segment;
       }
       const Error& error = segment.error();
-      const bool is_transient = error.code == ErrorCode::kCorrupt
-                                    ? ++corrupt_read_count < kMaxCorruptReadCount
-                                    : error.code == ErrorCode::kUnavailable && get_current_time() < deadline;
+      const bool is_transient =
+          error.code == ErrorCode::kCorrupt
+              ? ++corrupt_read_count < kMaxCorruptReadCount || get_current_time() < corruption_deadline
+              : error.code == ErrorCode::kUnavailable && get_current_time() < deadline;
       if (!is_transient || is_interrupted()) {
         co_return make_error(error.code, "object '{}': {}", get_log_key(slot_), error.message);
       }

@@ -34,6 +34,7 @@ Result<KeptCheckpoint> find_kept_checkpoint(const Root& root, const HistoryTarge
 struct RetryLimit {
   Duration timeout = 10s;
   const std::atomic<bool>* is_interrupted = nullptr;
+  Duration corruption_timeout{};  // A corrupt segment is read a few times in any case.
 };
 
 using SegmentVisitor = absl::AnyInvocable<Status(const Segment&)>;
