@@ -16,7 +16,7 @@ struct TenantRule {
   [[nodiscard]] std::string_view get_tenant_name(std::string_view table) const;
 
   char separator = ':';
-  size_t depth = 0;  // 0 selects the last separator.
+  size_t depth = 1;  // 0 selects the last separator.
 };
 
 TenantId get_tenant_id(std::string_view tenant_name);

@@ -21,8 +21,8 @@ bool try_read(TenantRegistry& registry, TenantId tenant, uint64_t rate, TimePoin
 }
 
 TEST(TenantRuleTest, CutsTheNameAtTheConfiguredSeparator) {
-  EXPECT_EQ(TenantRule().get_tenant_name("shop:m1:orders"), "shop:m1");
-  EXPECT_EQ(TenantRule(':', 1).get_tenant_name("m1:orders:2027"), "m1");
+  EXPECT_EQ(TenantRule(':', 0).get_tenant_name("shop:m1:orders"), "shop:m1");
+  EXPECT_EQ(TenantRule().get_tenant_name("m1:orders:2027"), "m1");
   EXPECT_EQ(TenantRule().get_tenant_name("orders"), "orders");
   EXPECT_EQ(TenantRule('/', 2).get_tenant_name("eu/m1/orders"), "eu/m1");
   EXPECT_EQ(TenantRule('/', 3).get_tenant_name("eu/m1"), "eu/m1");

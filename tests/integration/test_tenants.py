@@ -71,7 +71,7 @@ def test_an_invalid_tenants_file_fails_the_start(binary, cluster, tmp_path, text
 
 def test_a_tenant_with_separators_can_be_named(cluster, tmp_path):
     (tmp_path / "tenants").write_text("shop:a%20b reads=0")
-    client = cluster.start_primary(tenants_file=tmp_path / "tenants").connect()
+    client = cluster.start_primary(tenant_depth=2, tenants_file=tmp_path / "tenants").connect()
     client.write("TABLE.CREATE", "shop:a b:orders")
     assert "reads=0" in get_refusals(client, "shop:a b:orders", 1)[0]
     assert "reads=0" in client.call("ROW.MGET", 10_000, *["shop:a b:orders", "key"] * 10_000).text

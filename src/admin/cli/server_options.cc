@@ -41,9 +41,9 @@ void add_tenant_rule_options(CLI::App& command, TenantRule& rule) {
       ->check([](const std::string& text) { return text.size() == 1 ? "" : "it must be one ASCII character"; })
       ->default_str(std::string(1, rule.separator))
       ->group("Tenants");
-  command.add_option("--tenant-depth", rule.depth, "Which occurrence of the separator ends it")
-      ->check(CLI::Range(1, 16))
-      ->default_str("the last")
+  command.add_option("--tenant-depth", rule.depth, "Which occurrence of the separator ends it; 0 selects the last")
+      ->check(CLI::Range(0, 16))
+      ->capture_default_str()
       ->group("Tenants");
 }
 

@@ -64,8 +64,9 @@ Result<TenantPolicy> parse_tenants(std::string_view text, const TenantRule& rule
     const Result<std::string> name = decode_table_prefix(words[0]);
     FSTORE_RETURN_IF_ERROR(name);
     if (rule.get_tenant_name(*name + rule.separator).size() < name->size()) {
-      return make_error(ErrorCode::kInvalidArgument, "{:?} is not a tenant; tables that start with it belong to {:?}",
-                        *name, rule.get_tenant_name(*name));
+      return make_error(ErrorCode::kInvalidArgument,
+                        "{:?} is not a tenant; tables that start with it belong to {:?}; see --tenant-depth", *name,
+                        rule.get_tenant_name(*name));
     }
     return parse_settings(words.subspan(1), policy.named_settings[get_tenant_id(*name)] = policy.default_settings);
   };
