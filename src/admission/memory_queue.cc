@@ -18,7 +18,10 @@ class MemoryQueue::Waiter {
     if (queue_.try_grant_bytes(byte_count, owner)) {
       granted_.notify_all();
     } else {
-      entry_ = queue_.find_or_create_waiters(owner.tenant).emplace(rank, this);
+      WaitingTenant& tenant = queue_.find_or_create_tenant(owner.tenant);
+      entry_ = tenant.waiters.emplace(rank, this);
+      tenant.min_byte_count = std::min(tenant.min_byte_count, byte_count);
+      ++queue_.waiter_count_;
     }
   }
   ~Waiter() {
@@ -34,7 +37,8 @@ class MemoryQueue::Waiter {
     has_left_ = true;
     const MutexLock lock(queue_.mutex_);
     if (granted_.get_generation() != 0) return true;
-    queue_.find_or_create_waiters(owner_.tenant).erase(entry_);
+    queue_.find_or_create_tenant(owner_.tenant).waiters.erase(entry_);
+    --queue_.waiter_count_;
     return false;
   }
 
@@ -80,45 +84,58 @@ bool MemoryQueue::try_grant_bytes(size_t byte_count, std::optional<MemoryOwner> 
   if (!owner && used_bytes_ + byte_count > limit_bytes_) return false;
   const auto [client, tenant] = owner.value_or(MemoryOwner());
   const Holding holding = get_holding(client);
-  if (owner && client != exceeding_client_) {
-    const size_t tenant_bytes = get_tenant_bytes(tenant) + (holding.tenant != tenant ? holding.byte_count : 0);
-    const Holding excess = get_holding(exceeding_client_);
-    const size_t total_bytes = used_bytes_ - (excess.tenant != tenant ? excess.byte_count : 0);
-    if (!is_within_share(tenant_bytes + byte_count, total_bytes + byte_count)) {
-      if (is_exceeded()) return false;
-      exceeding_client_ = client;
-    }
+  if (owner && client != exceeding_client_ &&
+      !fits_in_share(tenant, byte_count, holding.tenant != tenant ? holding.byte_count : 0)) {
+    if (is_exceeded()) return false;
+    exceeding_client_ = client;
   }
   set_holding(client, {tenant, holding.byte_count + byte_count});
   return true;
 }
 
-// It visits every waiter, because a client that begins to exceed its share may be waiting for a second reservation.
 void MemoryQueue::grant_to_waiters() {
   if (!is_exceeded()) return;
   const Holding holding = get_holding(exceeding_client_);
-  if (holding.byte_count > 0 && !is_within_share(get_tenant_bytes(holding.tenant), used_bytes_)) return;
-  exceeding_client_ = kNoClient;
+  const bool has_excess_ended =
+      holding.byte_count == 0 || is_within_share(get_tenant_bytes(holding.tenant), used_bytes_);
+  if (has_excess_ended) exceeding_client_ = kNoClient;
   auto served_tenant = waiting_tenants_.end();
   for (auto tenant = waiting_tenants_.begin(); tenant != waiting_tenants_.end(); ++tenant) {
     if (!is_exceeded()) served_tenant = tenant;
-    for (auto entry = tenant->waiters.begin(); entry != tenant->waiters.end();) {
-      Waiter& waiter = *entry->second;
-      if (!try_grant_bytes(waiter.byte_count_, waiter.owner_)) {
-        ++entry;
-        continue;
-      }
-      entry = tenant->waiters.erase(entry);
-      waiter.granted_.notify_all();
-    }
+    // A client that begins to exceed its share may be waiting for a second reservation.
+    grant_to_tenant(*tenant, /*visits_all_waiters=*/has_excess_ended);
   }
-  if (is_exceeded()) waiting_tenants_.splice(waiting_tenants_.end(), waiting_tenants_, served_tenant);
+  if (has_excess_ended && is_exceeded())
+    waiting_tenants_.splice(waiting_tenants_.end(), waiting_tenants_, served_tenant);
   waiting_tenants_.remove_if([](const WaitingTenant& tenant) { return tenant.waiters.empty(); });
 }
 
-MemoryQueue::Waiters& MemoryQueue::find_or_create_waiters(TenantId tenant) {
+void MemoryQueue::grant_to_tenant(WaitingTenant& tenant, bool visits_all_waiters) {
+  size_t min_byte_count = SIZE_MAX;
+  for (auto entry = tenant.waiters.begin(); entry != tenant.waiters.end();) {
+    if (!visits_all_waiters && !fits_in_share(tenant.id, tenant.min_byte_count, 0)) return;
+    Waiter& waiter = *entry->second;
+    if (!try_grant_bytes(waiter.byte_count_, waiter.owner_)) {
+      min_byte_count = std::min(min_byte_count, waiter.byte_count_);
+      ++entry;
+      continue;
+    }
+    entry = tenant.waiters.erase(entry);
+    --waiter_count_;
+    waiter.granted_.notify_all();
+  }
+  tenant.min_byte_count = min_byte_count;
+}
+
+MemoryQueue::WaitingTenant& MemoryQueue::find_or_create_tenant(TenantId tenant) {
   const auto entry = std::ranges::find(waiting_tenants_, tenant, &WaitingTenant::id);
-  return (entry != waiting_tenants_.end() ? *entry : waiting_tenants_.emplace_back(tenant)).waiters;
+  return entry != waiting_tenants_.end() ? *entry : waiting_tenants_.emplace_back(tenant);
+}
+
+bool MemoryQueue::fits_in_share(TenantId tenant, size_t byte_count, size_t reassigned_bytes) const {
+  const Holding excess = get_holding(exceeding_client_);
+  const size_t total_bytes = used_bytes_ - (excess.tenant != tenant ? excess.byte_count : 0);
+  return is_within_share(get_tenant_bytes(tenant) + reassigned_bytes + byte_count, total_bytes + byte_count);
 }
 
 bool MemoryQueue::is_within_share(size_t tenant_bytes, size_t total_bytes) const {

@@ -43,6 +43,7 @@ class MemoryQueue {
 
   [[nodiscard]] size_t get_limit_bytes() const { return limit_bytes_; }
   [[nodiscard]] size_t get_used_bytes() const { return used_bytes_.load(std::memory_order_relaxed); }
+  [[nodiscard]] bool has_waiters() const { return waiter_count_.load(std::memory_order_relaxed) > 0; }
   // Requests wait only while this is true.
   [[nodiscard]] bool is_exceeded() const { return !is_exceeded_by({kNoClient}); }
   [[nodiscard]] bool is_exceeded_by(MemoryOwner owner) const {
@@ -55,6 +56,7 @@ class MemoryQueue {
   struct WaitingTenant {
     TenantId id = kNoTenant;
     Waiters waiters;
+    size_t min_byte_count = SIZE_MAX;  // No waiter needs less.
   };
   struct Holding {
     TenantId tenant = kNoTenant;
@@ -65,7 +67,11 @@ class MemoryQueue {
 
   bool try_grant_bytes(size_t byte_count, std::optional<MemoryOwner> owner) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void grant_to_waiters() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  Waiters& find_or_create_waiters(TenantId tenant) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void grant_to_tenant(WaitingTenant& tenant, bool visits_all_waiters) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  WaitingTenant& find_or_create_tenant(TenantId tenant) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  // Whether `tenant` may get `byte_count` new bytes, and `reassigned_bytes` that another tenant holds.
+  [[nodiscard]] bool fits_in_share(TenantId tenant, size_t byte_count, size_t reassigned_bytes) const
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   [[nodiscard]] bool is_within_share(size_t tenant_bytes, size_t total_bytes) const;
   [[nodiscard]] Holding get_holding(uint64_t client) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void set_holding(uint64_t client, Holding holding) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
@@ -73,7 +79,8 @@ class MemoryQueue {
 
   const size_t limit_bytes_;
   Mutex mutex_;
-  // Both are changed under the mutex.
+  // These three are changed under the mutex.
+  std::atomic<size_t> waiter_count_ = 0;
   std::atomic<size_t> used_bytes_ = 0;
   std::atomic<uint64_t> exceeding_client_ = kNoClient;
   // Neither has entries of 0 bytes.

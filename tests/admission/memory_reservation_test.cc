@@ -61,6 +61,20 @@ TEST_F(MemoryReservationTest, PrefetchesLeaveMemoryForTheNextReadOfEveryClient) 
   }
 }
 
+TEST_F(MemoryReservationTest, ReleaseWakesWaitersWhileAnotherTenantExceedsItsShare) {
+  MemoryReservation upload(pool);
+  MemoryReservation writes(pool);
+  ASSERT_TRUE(upload.try_grow(kQueueBytes + 1, MemoryOwner{1, 7}));
+  ASSERT_TRUE(writes.try_grow(kQueueBytes / 4 * 3, MemoryOwner{2, 8}));
+  tasks.spawn(append_when_granted(kQueueBytes, 3, get_current_time(), 8));
+  tasks.spawn(append_when_granted(kMiB, 4, get_current_time() + 1ms, 8));
+  scheduler.run_for(10ms);
+  EXPECT_THAT(granted_clients, testing::IsEmpty());
+  writes.set_byte_count(0);
+  scheduler.run_for(10ms);
+  EXPECT_THAT(granted_clients, testing::ElementsAre(4));
+}
+
 TEST_F(MemoryReservationTest, OnlyOneOwnerExceedsTheLimit) {
   MemoryReservation first(pool);
   MemoryReservation second(pool);

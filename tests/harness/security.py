@@ -41,11 +41,15 @@ class Authority:
         self._name = name
         self._write_certificate(self.path, name, self._key, x509.BasicConstraints(ca=True, path_length=None), 1)
 
-    def issue_certificate(self, name: str, host: str = LOOPBACK, remaining_days: int = 1) -> Certificate:
+    def issue_certificate(
+        self, name: str, host: str = LOOPBACK, remaining_days: int = 1, age_days: int = 2
+    ) -> Certificate:
         certificate = Certificate(self.path.with_name(f"{name}.pem"), self.path.with_name(f"{name}.key"))
         key = ec.generate_private_key(ec.SECP256R1())
         host_name = x509.IPAddress(ipaddress.ip_address(host)) if host[0].isdigit() else x509.DNSName(host)
-        self._write_certificate(certificate.path, name, key, x509.SubjectAlternativeName([host_name]), remaining_days)
+        self._write_certificate(
+            certificate.path, name, key, x509.SubjectAlternativeName([host_name]), remaining_days, age_days
+        )
         certificate.key_path.write_bytes(
             key.private_bytes(
                 serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
@@ -54,12 +58,18 @@ class Authority:
         return certificate
 
     def _write_certificate(
-        self, path: Path, name: str, key: ec.EllipticCurvePrivateKey, extension: x509.ExtensionType, remaining_days: int
+        self,
+        path: Path,
+        name: str,
+        key: ec.EllipticCurvePrivateKey,
+        extension: x509.ExtensionType,
+        remaining_days: int,
+        age_days: int = 2,
     ) -> None:
         subject, issuer = (x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, text)]) for text in (name, self._name))
         now = datetime.now(UTC)
         builder = x509.CertificateBuilder(issuer, subject, key.public_key(), x509.random_serial_number())
-        builder = builder.not_valid_before(now - timedelta(days=2)).not_valid_after(
+        builder = builder.not_valid_before(now - timedelta(days=age_days)).not_valid_after(
             now + timedelta(days=remaining_days)
         )
         certificate = builder.add_extension(extension, critical=False).sign(self._key, hashes.SHA256())

@@ -1,6 +1,7 @@
 """Reads beyond the CPU capacity of a follower with one reader thread."""
 
 import math
+import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
 from threading import Event
@@ -14,6 +15,7 @@ OVERLOAD_FACTOR = 5
 # It steps over the deleted rows: much work for a small request and a small reply.
 COSTLY_SCAN = ["ROW.SCAN", "orders", "LIMIT", 1]
 EXPECTED_ROWS = [b"last", b"value"]
+BURST_FAILURE_REASON = "a sender of large bursts is taken for a bulk pipeline, and is slowed down instead of refused"
 
 
 @pytest.fixture
@@ -44,7 +46,12 @@ def receive_until_pong(client, refused):
     return replies
 
 
-def test_open_loop_clients_are_refused_and_others_are_served(follower):
+@pytest.mark.parametrize(
+    "keeps_schedule",
+    [False, pytest.param(True, marks=pytest.mark.xfail(reason=BURST_FAILURE_REASON, strict=False))],
+)
+def test_open_loop_clients_are_refused_and_others_are_served(follower, keeps_schedule):
+    """A sender that keeps its schedule makes up for each delay with a burst."""
     clients = [follower.connect() for _ in range(16)]
     bystander = follower.connect()
     refused = Event()
@@ -53,10 +60,11 @@ def test_open_loop_clients_are_refused_and_others_are_served(follower):
     scan_count = math.ceil(0.005 / round_time_s)
     with ThreadPoolExecutor(len(clients)) as pool:
         futures = [pool.submit(receive_until_pong, client, refused) for client in clients]
-        deadline = time.monotonic() + 10
+        next_round_time = time.monotonic()
+        deadline = next_round_time + 10
         round_count = 0
         while not refused.is_set() and time.monotonic() < deadline:
-            next_round_time = time.monotonic() + scan_count * round_time_s
+            next_round_time = (next_round_time if keeps_schedule else time.monotonic()) + scan_count * round_time_s
             for client in clients:
                 client.socket.sendall(encode_command(COSTLY_SCAN) * scan_count + encode_command(["ECHO", round_count]))
             round_count += 1
@@ -74,6 +82,26 @@ def test_open_loop_clients_are_refused_and_others_are_served(follower):
         refusal_count += sum(get_error_code(reply) is not None for reply in replies)
     assert follower.get_info()["reads_shed_total"] == refusal_count > 0
     assert all(client.read(*COSTLY_SCAN).result == EXPECTED_ROWS for client in clients)
+
+
+@pytest.mark.xfail(reason=BURST_FAILURE_REASON, strict=False)
+def test_open_loop_client_with_large_bursts_is_refused(follower):
+    client = follower.connect()
+    scan_count = (80 << 10) // len(encode_command(COSTLY_SCAN))
+    interval_s = scan_count * min(measure_scan_time_s(client) for _ in range(20)) / OVERLOAD_FACTOR
+
+    def send_bursts():
+        while True:
+            client.socket.sendall(encode_command(COSTLY_SCAN) * scan_count)
+            time.sleep(interval_s)
+
+    refused = Event()
+    with ThreadPoolExecutor(2) as pool:
+        pool.submit(send_bursts)
+        pool.submit(receive_until_pong, client, refused)
+        is_refused = refused.wait(8)
+        client.socket.shutdown(socket.SHUT_RDWR)  # It ends both threads.
+    assert is_refused
 
 
 def send_pipelines(client, depth):

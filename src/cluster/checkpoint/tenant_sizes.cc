@@ -22,6 +22,7 @@ void TenantSizes::apply_manifest(const Manifest& manifest, const CatalogTables& 
 }
 
 void TenantSizes::clear_tenants() {
+  is_complete_ = false;
   const MutexLock lock(mutex_);
   byte_counts_.clear();
 }

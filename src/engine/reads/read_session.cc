@@ -112,7 +112,8 @@ Task<ReadOutcome> ReadSession::complete_read(PendingRead& read, MemoryOwner owne
       if (!is_repeated || now < *wait_start_time + get_wait_timeout(request)) continue;
       co_return make_refusal(*refusal, describe_refusal(*refusal, request, &snapshot));
     }
-    if (!wait_start_time) service_.counters.deferred_read_durations.record_duration(now - request.arrival_time);
+    if (!wait_start_time)
+      service_.counters.deferred_read_durations.record_duration(now - get_latency_start_time(request));
     record_served_read(request, snapshot);
     co_return read.get_outcome();
   }

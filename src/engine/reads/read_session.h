@@ -43,6 +43,10 @@ class ReadSession {
   [[nodiscard]] bool is_waiting_for_pages() const { return is_waiting_for_pages_; }
   // When a read has last waited for a snapshot.
   [[nodiscard]] TimePoint get_wait_end_time() const { return wait_end_time_; }
+  // From when the node's latency for `request` counts: it excludes the waits of earlier reads for a snapshot.
+  [[nodiscard]] TimePoint get_latency_start_time(const ReadRequest& request) const {
+    return std::max(request.arrival_time, wait_end_time_);
+  }
 
   // True from the beginning of a snapshot to end_snapshot(), even after the timeout.
   [[nodiscard]] bool is_in_snapshot() const { return snapshot_deadline_ != kNoDeadline; }

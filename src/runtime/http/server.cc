@@ -11,6 +11,8 @@ namespace fstore {
 namespace {
 
 constexpr Duration kAcceptRetryDelay = 100ms;
+// A connection has this long for a request, however many others arrive.
+constexpr Duration kMinEvictionAge = 100ms;
 
 // sendfile() has no equivalent of MSG_NOSIGNAL.
 void block_sigpipe() {
@@ -24,7 +26,7 @@ void block_sigpipe() {
 
 HttpServer::HttpServer(FileDescriptor listener, HttpServerOptions options, HttpHandler handler)
     : listener_(std::move(listener)), options_(std::move(options)), handler_(std::move(handler)) {
-  FSTORE_CHECK(options_.thread_count > 0);
+  FSTORE_CHECK(options_.thread_count > 0 && (options_.thread_count == 1 || !options_.evicts_connections));
   workers_.resize(options_.thread_count);
   for (auto& worker : workers_) {
     worker = std::make_unique<Worker>();
@@ -53,13 +55,17 @@ void HttpServer::stop() {
 Task<> HttpServer::accept_connections() {
   size_t accepted_count = 0;
   while (true) {
-    while (connection_count_ >= options_.max_connection_count) co_await sleep_for(kAcceptRetryDelay);
+    if (options_.evicts_connections) {
+      while (connection_count_ > options_.max_connection_count) co_await evict_oldest_connection(*workers_.front());
+    } else {
+      while (connection_count_ >= options_.max_connection_count) co_await sleep_for(kAcceptRetryDelay);
+    }
     FileDescriptor socket(accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
     if (socket.is_open()) {
       ++connection_count_;
       Worker& worker = *workers_[accepted_count++ % workers_.size()];
       worker.loop.post([this, &worker, accepted = std::move(socket)]() mutable {
-        worker.tasks.spawn(serve_connection(worker.loop, std::move(accepted)));
+        worker.tasks.spawn(serve_connection(worker, std::move(accepted)));
       });
     } else if (errno == EAGAIN) {
       co_await listener_ready_.wait();
@@ -70,8 +76,17 @@ Task<> HttpServer::accept_connections() {
   }
 }
 
-Task<> HttpServer::serve_connection(EventLoop& loop, FileDescriptor socket) {
-  HttpServerConnection connection(loop, std::move(socket));
+Task<> HttpServer::evict_oldest_connection(Worker& worker) {
+  const TimePoint now = worker.loop.get_time();
+  if (!worker.connections.empty() && now - worker.connections.front().accept_time >= kMinEvictionAge) {
+    worker.connections.front().connection->shut_down_socket();
+  }
+  co_await worker.connection_closed.wait(now + kMinEvictionAge / 10);
+}
+
+Task<> HttpServer::serve_connection(Worker& worker, FileDescriptor socket) {
+  HttpServerConnection connection(worker.loop, std::move(socket));
+  const auto entry = worker.connections.insert(worker.connections.end(), {&connection, worker.loop.get_time()});
   while (true) {
     const auto head = co_await connection.read_head();
     if (head) {
@@ -83,7 +98,9 @@ Task<> HttpServer::serve_connection(EventLoop& loop, FileDescriptor socket) {
     if (!connection.is_reusable()) break;
   }
   co_await connection.close_gracefully();
+  worker.connections.erase(entry);
   --connection_count_;
+  worker.connection_closed.notify_all();
 }
 
 }  // namespace fstore

@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <functional>
+#include <list>
 #include <memory>
 #include <string>
 #include <vector>
@@ -20,6 +21,8 @@ struct HttpServerOptions {
   size_t thread_count = 1;
   // Further connections wait in the listen backlog.
   size_t max_connection_count = 16384;
+  // Instead, each further connection ends the oldest one. It needs a thread_count of 1.
+  bool evicts_connections = false;
 };
 
 // An HTTP/1.1 server on its own event loops. It answers malformed requests with status 400.
@@ -34,14 +37,22 @@ class HttpServer final : private EventLoop::Watcher {
   void stop();
 
  private:
+  struct OpenConnection {
+    HttpServerConnection* connection = nullptr;
+    TimePoint accept_time;
+  };
   struct Worker {
     EventLoop loop;
+    std::list<OpenConnection> connections;  // Oldest first.
+    Signal connection_closed;
     TaskGroup tasks;
   };
 
   void handle_events(uint32_t /*events*/) override { listener_ready_.notify_all(); }
   Task<> accept_connections();
-  Task<> serve_connection(EventLoop& loop, FileDescriptor socket);
+  // Returns once a connection has ended, or after a short time.
+  static Task<> evict_oldest_connection(Worker& worker);
+  Task<> serve_connection(Worker& worker, FileDescriptor socket);
 
   FileDescriptor listener_;
   HttpServerOptions options_;

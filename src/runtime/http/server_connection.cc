@@ -119,6 +119,10 @@ void HttpServerConnection::close_socket() {
   socket_ = FileDescriptor();
 }
 
+void HttpServerConnection::shut_down_socket() {
+  if (is_open()) shutdown(socket_.get(), SHUT_RDWR);
+}
+
 void HttpServerConnection::reset_socket() {
   const linger immediate{.l_onoff = 1, .l_linger = 0};
   if (is_open()) setsockopt(socket_.get(), SOL_SOCKET, SO_LINGER, &immediate, sizeof immediate);

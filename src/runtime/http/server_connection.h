@@ -36,6 +36,8 @@ class HttpServerConnection final : private EventLoop::Watcher {
   [[nodiscard]] bool is_reusable() const;
   [[nodiscard]] bool has_peer_closed() const { return has_peer_closed_; }
   void close_socket();
+  // Makes the current operation, which may be suspended, and all later ones fail.
+  void shut_down_socket();
   // Closes with a TCP reset.
   void reset_socket();
   // Discards input for a bounded time first, since closing with unread input would destroy the response in transit.

@@ -4,11 +4,14 @@
 #include <sys/stat.h>
 
 #include "runtime/base/scheduling.h"
+#include "server/auth/certificate_validity.h"
 
 namespace fstore {
 namespace {
 
 constexpr Duration kPollInterval = 250ms;
+// A load can fail for a lack of descriptors or memory, and a certificate becomes valid without a change.
+constexpr Duration kRetryInterval = 1s;
 
 // Changes whenever one of the files is written, replaced or given another mode, also behind a symbolic link.
 std::string read_version(const std::vector<std::string>& paths) {
@@ -48,6 +51,7 @@ Result<std::unique_ptr<NodeSecurity>> NodeSecurity::create(const SecurityOptions
   std::unique_ptr<NodeSecurity> security(new NodeSecurity(options));
   for (const WatchedFile& file : other_files) security->sources_.push_back({file.name, {file.path}, file.load});
   for (Source& source : security->sources_) FSTORE_RETURN_IF_ERROR(security->load_source(source));
+  security->has_started_ = true;
   const auto start_loop = [](EventLoop& loop, std::string thread_name) {
     loop.post(lower_current_thread_priority);
     loop.enable_time_slicing();
@@ -97,13 +101,7 @@ Status NodeSecurity::load_certificate() {
   const Result<TlsContext> context =
       TlsContext::create_for_server(options_.tls_certificate_path, options_.tls_key_path);
   FSTORE_RETURN_IF_ERROR(context);
-  if (context->get_expiry_time() < std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now())) {
-    const auto error =
-        make_error(ErrorCode::kInvalidArgument, "--tls-cert {} has expired", options_.tls_certificate_path);
-    if (get_tls_context()) return error;
-    // The node starts anyway, since its own clock may be wrong and a renewed certificate needs no restart.
-    spdlog::error("{}", error.value().message);
-  }
+  FSTORE_RETURN_IF_ERROR(tolerate_at_start(check_chain_validity(options_.tls_certificate_path)));
   const MutexLock lock(mutex_);
   tls_context_ = *context;
   return {};
@@ -112,8 +110,18 @@ Status NodeSecurity::load_certificate() {
 Status NodeSecurity::load_connector() {
   Result<client::Connector> connector = options_.create_connector();
   FSTORE_RETURN_IF_ERROR(connector);
+  if (const std::string& path = options_.replication.tls_ca_path; !path.empty()) {
+    FSTORE_RETURN_IF_ERROR(tolerate_at_start(check_authority_validity(path)));
+  }
   const MutexLock lock(mutex_);
   std::swap(connector_, *connector);
+  return {};
+}
+
+// The node's own clock may be wrong, and a renewed certificate needs no restart.
+Status NodeSecurity::tolerate_at_start(Status validity) const {
+  if (validity || has_started_) return validity;
+  spdlog::error("{}", validity.error().message);
   return {};
 }
 
@@ -121,14 +129,15 @@ Status NodeSecurity::load_source(Source& source) {
   source.loaded_version = read_version(source.paths);
   Status status = source.load();
   source.is_valid = status.has_value();
+  source.load_time = reload_loop_.get_time();
   is_current_ = std::ranges::all_of(sources_, &Source::is_valid);
   return status;
 }
 
-void NodeSecurity::reload_source(Source& source) {
+void NodeSecurity::reload_source(Source& source, bool logs_failure) {
   if (const Status status = load_source(source)) {
     spdlog::info("reloaded the {}", source.name);
-  } else {
+  } else if (logs_failure) {
     spdlog::error("keeping the previous {}: {}", source.name, status.error().message);
   }
 }
@@ -137,8 +146,11 @@ void NodeSecurity::reload_source(Source& source) {
 void NodeSecurity::poll_sources() {
   for (Source& source : sources_) {
     const std::string version = read_version(source.paths);
-    if (std::exchange(source.polled_version, version) == version && version != source.loaded_version) {
+    if (std::exchange(source.polled_version, version) != version) continue;
+    if (version != source.loaded_version) {
       reload_source(source);
+    } else if (!source.is_valid && reload_loop_.get_time() - source.load_time >= kRetryInterval) {
+      reload_source(source, /*logs_failure=*/false);
     }
   }
   reload_loop_.start_timer(reload_loop_.get_time() + kPollInterval, [this] { poll_sources(); });

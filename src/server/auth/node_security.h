@@ -27,7 +27,7 @@ struct SecurityOptions {
 };
 
 // A node's users, certificate and replication credentials. Each is reloaded when one of its files changes, and stays
-// as it was if the new files are invalid. Thread-safe.
+// as it was until a load, which is repeated, succeeds. Thread-safe.
 class NodeSecurity {
  public:
   // Another file that is reloaded in the same way.
@@ -61,6 +61,7 @@ class NodeSecurity {
     std::string loaded_version;  // Of the last attempt.
     std::string polled_version;
     bool is_valid = true;
+    TimePoint load_time;
   };
 
   explicit NodeSecurity(SecurityOptions options);
@@ -68,8 +69,10 @@ class NodeSecurity {
   Status load_users();
   Status load_certificate();
   Status load_connector();
+  // Only logs a failed check of a certificate's `validity`, until the first load of all files has ended.
+  Status tolerate_at_start(Status validity) const;
   Status load_source(Source& source);
-  void reload_source(Source& source);
+  void reload_source(Source& source, bool logs_failure = true);
   void poll_sources();
 
   const SecurityOptions options_;
@@ -77,6 +80,7 @@ class NodeSecurity {
   std::array<EventLoop, 2> hashing_loops_;
   Authenticator authenticator_;
   std::vector<Source> sources_;
+  bool has_started_ = false;
   std::atomic<bool> is_current_ = true;
 
   mutable Mutex mutex_;

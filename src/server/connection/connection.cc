@@ -1,5 +1,8 @@
 #include "server/connection/connection.h"
 
+#include <linux/sockios.h>
+#include <sys/ioctl.h>
+
 #include "runtime/base/prefetch.h"
 
 namespace fstore {
@@ -7,10 +10,16 @@ namespace {
 
 // The loop serves its other connections after sending this much to one.
 constexpr size_t kSendSliceBytes = 256 * kKiB;
-constexpr Duration kLingerTimeout = 1s;
+constexpr Duration kLingerInterval = 1s;
+constexpr Duration kLingerTimeout = 30s;
 // A smaller transfer does not end a stall, or a client could hold memory for ever by sending single bytes.
 constexpr size_t kMinProgressBytes = kMiB;
 constexpr Duration kMaxStallCheckInterval = 1s;
+
+bool has_unacknowledged_output(int descriptor) {
+  int byte_count = 0;
+  return ioctl(descriptor, SIOCOUTQ, &byte_count) == 0 && byte_count > 0;
+}
 
 }  // namespace
 
@@ -57,7 +66,7 @@ bool Connection::can_park() const { return !is_in_round_ && !has_peer_shut_down_
 
 void Connection::drain() {
   if (!try_resume()) return;
-  session_.close_input();
+  is_draining_ = true;
   synchronize_with_session();
 }
 
@@ -121,6 +130,7 @@ void Connection::send_replies() {
 
 void Connection::synchronize_with_session() {
   if (!try_resume() || !socket_ || linger_timer_) return;
+  if (is_draining_ && !is_in_round_ && !session_.has_incomplete_request()) session_.close_input();
   update_login_timer();
   for (size_t sent_bytes = 0; sent_bytes < kSendSliceBytes && !session_.get_output().empty();) {
     const std::string_view bytes = session_.get_output().substr(0, kSendSliceBytes);
@@ -156,12 +166,23 @@ void Connection::update_login_timer() {
 
 void Connection::finish_session() {
   if (session_.get_state() == Session::State::kReplicating) return release_socket(true);
-  if (socket_->receive_bytes(round_.get_receive_buffer()).byte_count == 0) return close();
-  // Closing with unread input resets the connection, which can destroy replies that the client has not read yet.
-  // So the input is discarded until the client closes too.
+  const Socket::Transfer transfer = socket_->receive_bytes(round_.get_receive_buffer());
+  if (transfer.is_failed() || transfer.is_end_of_stream ||
+      (transfer.byte_count == 0 && !has_unacknowledged_output(descriptor_))) {
+    return close();
+  }
+  // Input that is unread at the close, or arrives later, resets the connection, which destroys the replies that the
+  // client has not received yet. So the input is discarded until the client closes too.
   socket_->close_output();
   watch_events(EPOLLIN);
-  linger_timer_ = loop_.start_timer(loop_.get_time() + kLingerTimeout, [this] { close(); });
+  start_linger_timer(loop_.get_time() + kLingerTimeout);
+}
+
+void Connection::start_linger_timer(TimePoint deadline) {
+  linger_timer_ = loop_.start_timer(loop_.get_time() + kLingerInterval, [this, deadline] {
+    socket_&& loop_.get_time() < deadline&& has_unacknowledged_output(descriptor_) ? start_linger_timer(deadline)
+                                                                                   : close();
+  });
 }
 
 void Connection::watch_events(uint32_t events) {

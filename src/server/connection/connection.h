@@ -45,7 +45,8 @@ class Connection final : private EventLoop::Watcher, private RequestRound::Membe
   // Thread-safe. Empty unless the connection is parked.
   std::optional<Socket> try_take_socket();
 
-  // Stops receiving, and closes after the replies to the requests received so far.
+  // Stops receiving once the current request or transaction is complete, and closes after the replies to the requests
+  // received so far.
   void drain();
   // Closes at once, discarding unsent replies.
   void close() { release_socket(false); }
@@ -75,6 +76,8 @@ class Connection final : private EventLoop::Watcher, private RequestRound::Membe
   // The timer runs while the session is unauthenticated.
   void update_login_timer();
   void finish_session();
+  // Closes once the client has received all output, or at `deadline`.
+  void start_linger_timer(TimePoint deadline);
   void watch_events(uint32_t events);
   void release_socket(bool is_subscriber);
 
@@ -89,6 +92,7 @@ class Connection final : private EventLoop::Watcher, private RequestRound::Membe
   bool is_in_round_ = false;  // The round holds input that the session has not seen yet.
   uint32_t watched_events_ = EPOLLIN;
   bool has_peer_shut_down_ = false;
+  bool is_draining_ = false;
   size_t transferred_bytes_ = 0;  // Since stall_start_time_.
   TimePoint stall_start_time_;
   TimePoint stall_check_time_ = kDistantPast;

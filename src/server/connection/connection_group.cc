@@ -146,6 +146,7 @@ void ConnectionGroup::relieve_memory_pressure() {
         (is_queue_exceeded && usage.queue_bytes > 0) || (pool.is_under_pressure() && usage.pool_bytes > 0);
     if (!holds_scarce_memory) continue;
     connection->get_session().shorten_wait();
+    connection->get_session().release_backlog_memory(now);
     holders.push_back({connection.get(), usage, connection->measure_stall(now) >= kStallTimeout});
   }
   size_t pool_bytes = pool.get_used_bytes();  // A closed connection releases its memory only after this call.

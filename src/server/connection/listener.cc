@@ -52,10 +52,12 @@ Listener::Listener(FileDescriptor socket, EventLoop& loop, Options options)
     spdlog::info("RLIMIT_NOFILE allows at most {} clients", available_count);
     options_.max_connection_count = available_count;
   }
+  if (options_.anonymous_connections == nullptr) options_.anonymous_connections = &own_anonymous_connections_;
   const bool uses_tls = options_.security != nullptr && options_.security->get_tls_context();
   while (uses_tls && tls_acceptors_.size() < options_.thread_count) {
     tls_acceptors_.push_back(std::make_unique<TlsAcceptor>(options_.handshake_timeout, options_.thread_count,
-                                                           options_.failed_handshake_count));
+                                                           options_.failed_handshake_count,
+                                                           *options_.anonymous_connections));
   }
   enable_keepalive(socket_);
   descriptor_table_thread_ = std::jthread(expand_descriptor_table, socket_.get());
@@ -88,7 +90,8 @@ bool Listener::accept_connection() {
     tasks_.spawn(pause_accepting(kAcceptRetryDelay));
     return false;
   }
-  if (get_connection_count() >= options_.max_connection_count) {
+  if (get_connection_count() >= options_.max_connection_count &&
+      !options_.anonymous_connections->try_evict_oldest(loop_.get_time())) {
     reject_connection(Socket(std::move(descriptor)));
   } else {
     assign_connection(Socket(std::move(descriptor)));

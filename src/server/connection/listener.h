@@ -30,6 +30,8 @@ class Listener final : private EventLoop::Watcher {
     std::function<size_t()> count_connections;
     // Called on any thread.
     std::function<void(size_t thread_index, Socket)> add_connection;
+    // Of the sessions. If it is null, only TLS handshakes give way to new connections.
+    AnonymousConnections* anonymous_connections = nullptr;
   };
 
   // It is constructed and destroyed on `loop`, or while that is not running.
@@ -53,6 +55,7 @@ class Listener final : private EventLoop::Watcher {
   FileDescriptor socket_;
   EventLoop& loop_;
   Options options_;
+  AnonymousConnections own_anonymous_connections_;
   std::vector<std::unique_ptr<TlsAcceptor>> tls_acceptors_;  // One per thread, or none.
   size_t next_thread_index_ = 0;
   Duration accept_interval_{};

@@ -32,7 +32,8 @@ Server::Server(NodeApi& node, FileDescriptor listener, EventLoop& control_loop, 
       Listener::Options{reader_loops.size(), options.max_connection_count, options.security,
                         options.session.auth_timeout, context_.rejected_connection_count,
                         context_.failed_handshake_count, [this] { return balancer_.get_connection_count(); },
-                        [this](size_t index, Socket socket) { balancer_.add_connection(index, std::move(socket)); }});
+                        [this](size_t index, Socket socket) { balancer_.add_connection(index, std::move(socket)); },
+                        &context_.clients.get_anonymous_connections()});
   const Executor::Scope scope(control_loop);
   tasks_.spawn(supervise_readers());
 }

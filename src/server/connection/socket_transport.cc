@@ -7,16 +7,29 @@
 namespace fstore {
 
 SocketTransport::SocketTransport(const NodeSecurity* security) : security_(security) {
-  resolver_loop_.start_thread("resolver");
+  for (Resolver& resolver : resolvers_) resolver.loop.start_thread("resolver");
+}
+
+Future<Result<SocketAddress>> SocketTransport::start_lookup(const std::string& address, TimePoint deadline) {
+  const MutexLock lock(mutex_);
+  Resolver* entry = std::ranges::find(resolvers_, address, &Resolver::address);
+  if (entry == resolvers_.end()) {
+    entry =
+        std::ranges::min_element(resolvers_, {}, [](const Resolver& resolver) { return resolver.lookup_count.load(); });
+  }
+  entry->address = address;
+  ++entry->lookup_count;
+  Promise<Result<SocketAddress>> promise;
+  entry->loop.post([&resolver = *entry, promise, address, deadline]() mutable {
+    if (get_current_time() < deadline) promise.set_value(resolve_address(address));
+    --resolver.lookup_count;
+  });
+  return promise.get_future();
 }
 
 Task<Result<std::unique_ptr<Channel>>> SocketTransport::connect(std::string address, ChannelKind kind,
                                                                 TimePoint deadline) {
-  Promise<Result<SocketAddress>> promise;
-  Future<Result<SocketAddress>> lookup = promise.get_future();
-  resolver_loop_.post([promise, address, deadline]() mutable {
-    if (get_current_time() < deadline) promise.set_value(resolve_address(address));
-  });
+  Future<Result<SocketAddress>> lookup = start_lookup(address, deadline);
   co_await lookup.wait_until_ready(deadline);
   if (!lookup.is_ready()) co_return make_error(ErrorCode::kUnavailable, "timeout while resolving '{}'", address);
   const Result<SocketAddress> resolved = lookup.take_value();

@@ -55,10 +55,15 @@ struct TlsAcceptor::Handshake final : EventLoop::Watcher {
   TimePoint start_time = kNoDeadline;  // The end of the first step.
   HandshakeList* list = &acceptor.silent_;
   HandshakeList::iterator entry;
+  AnonymousConnections::Entry anonymous_entry{acceptor.anonymous_connections_, socket.get_descriptor(), accept_time};
 };
 
-TlsAcceptor::TlsAcceptor(Duration timeout, size_t acceptor_count, std::atomic<uint64_t>& failure_count)
-    : timeout_(timeout), max_active_count_(kMaxNodeActiveCount / acceptor_count), failure_count_(failure_count) {
+TlsAcceptor::TlsAcceptor(Duration timeout, size_t acceptor_count, std::atomic<uint64_t>& failure_count,
+                         AnonymousConnections& anonymous_connections)
+    : timeout_(timeout),
+      max_active_count_(kMaxNodeActiveCount / acceptor_count),
+      failure_count_(failure_count),
+      anonymous_connections_(anonymous_connections) {
   loop_.post(lower_current_thread_priority);
   loop_.enable_time_slicing();
   loop_.post([this] { close_expired_handshakes(); });

@@ -7,6 +7,7 @@
 #include "runtime/base/event_loop.h"
 #include "runtime/net/socket.h"
 #include "runtime/net/tls_context.h"
+#include "server/session/anonymous_connections.h"
 
 namespace fstore {
 
@@ -19,7 +20,8 @@ class TlsAcceptor {
 
   // `timeout` limits the wait until a handshake starts, and then the handshake. The node's `acceptor_count` acceptors
   // share a limit of concurrent handshakes. Each failed one increments `failure_count`.
-  TlsAcceptor(Duration timeout, size_t acceptor_count, std::atomic<uint64_t>& failure_count);
+  TlsAcceptor(Duration timeout, size_t acceptor_count, std::atomic<uint64_t>& failure_count,
+              AnonymousConnections& anonymous_connections);
   // Closes the sockets whose handshakes are unfinished.
   ~TlsAcceptor();
 
@@ -44,6 +46,7 @@ class TlsAcceptor {
   const Duration timeout_;
   const size_t max_active_count_;
   std::atomic<uint64_t>& failure_count_;
+  AnonymousConnections& anonymous_connections_;
   std::atomic<size_t> socket_count_ = 0;
   EventLoop loop_;
   HandshakeList silent_;  // Have sent nothing yet.

@@ -63,7 +63,8 @@ MonitoringServer::MonitoringServer(MetricsListener listener, Executor& executor,
   if (!listener.socket.is_open()) return;
   http_server_.emplace(
       std::move(listener.socket),
-      HttpServerOptions{.thread_name = "metrics", .max_connection_count = kMaxHttpConnectionCount},
+      HttpServerOptions{
+          .thread_name = "metrics", .max_connection_count = kMaxHttpConnectionCount, .evicts_connections = true},
       [this](const HttpRequestHead& request, auto& connection) { return serve_request(request, connection); });
 }
 

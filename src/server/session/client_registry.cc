@@ -37,12 +37,19 @@ ClientEntry::~ClientEntry() {
 void ClientEntry::set_descriptor(int descriptor) {
   const MutexLock lock(mutex_);
   descriptor_ = descriptor;
+  update_anonymous_entry();
 }
 
 void ClientEntry::set_names(std::string_view name, std::string_view user) {
   const MutexLock lock(mutex_);
   identity_.name = name;
   identity_.user = user;
+  update_anonymous_entry();
+}
+
+void ClientEntry::update_anonymous_entry() {
+  if (descriptor_ < 0 || !identity_.user.empty()) return anonymous_entry_.reset();
+  if (!anonymous_entry_) anonymous_entry_.emplace(registry_.anonymous_connections_, descriptor_, connection_time_);
 }
 
 ClientIdentity ClientEntry::get_identity() {

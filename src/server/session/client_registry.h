@@ -10,6 +10,8 @@
 #include "cluster/primary/write.h"
 #include "runtime/base/executor.h"
 #include "runtime/base/mutex.h"
+#include "server/session/anonymous_connections.h"
+#include "server/session/report_queue.h"
 
 namespace fstore {
 
@@ -43,6 +45,8 @@ class ClientEntry {
   void disconnect();
 
  private:
+  void update_anonymous_entry() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+
   std::atomic<TimePoint> activity_time_;
   ClientRegistry& registry_;
   const ClientId id_;
@@ -50,6 +54,7 @@ class ClientEntry {
   Mutex mutex_;
   int descriptor_ ABSL_GUARDED_BY(mutex_) = -1;
   ClientIdentity identity_ ABSL_GUARDED_BY(mutex_);
+  std::optional<AnonymousConnections::Entry> anonymous_entry_ ABSL_GUARDED_BY(mutex_);
 };
 
 // Thread-safe. It outlives its entries.
@@ -59,10 +64,15 @@ class ClientRegistry {
   std::shared_ptr<ClientEntry> add_client(ClientId id, TimePoint now);
   // In the order of their ids.
   [[nodiscard]] std::vector<std::shared_ptr<ClientEntry>> list_clients() const;
+  AnonymousConnections& get_anonymous_connections() { return anonymous_connections_; }
+  // Of the reports that these clients have requested.
+  ReportQueue& get_report_queue() { return reports_; }
 
  private:
   friend class ClientEntry;
 
+  AnonymousConnections anonymous_connections_;
+  ReportQueue reports_;
   mutable Mutex mutex_;
   std::map<ClientId, std::weak_ptr<ClientEntry>> entries_ ABSL_GUARDED_BY(mutex_);
 };

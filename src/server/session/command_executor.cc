@@ -37,7 +37,8 @@ Wait CommandExecutor::try_execute(Request& request, FirstLookup& lookup, TimePoi
   }
   if (!authorize_request(request)) return Wait::kNone;
   const Command& command = *request.command;
-  if (subscriber_ && command.id != CommandId::kQuit) return execute_subscriber_command(request);
+  if (subscriber_ && command.id != CommandId::kQuit && command.id != CommandId::kAuth)
+    return execute_subscriber_command(request);
   if (command.group == CommandGroup::kWrite || command.group == CommandGroup::kTransaction)
     return execute_write(request);
   if (writer_.is_in_transaction() && command.id != CommandId::kQuit) {
@@ -52,7 +53,7 @@ Wait CommandExecutor::try_execute(Request& request, FirstLookup& lookup, TimePoi
   if (command.group == CommandGroup::kRead) return execute_read(request, lookup, now);
   if (is_diagnostic_command(command, request.arguments)) {
     if (has_pending_writes()) return Wait::kEarlierWrites;
-    return start_operation(complete_diagnostic_command(start_diagnostic_command(
+    return start_operation(complete_diagnostic_command(run_diagnostic_command(
         {worker_.context.clients, &worker_.context.slow_log, *worker_.context.info.executor}, command,
         request.arguments, {client_, std::string(login_.get_user_name()), login_.get_permissions()})));
   }
@@ -162,7 +163,8 @@ Wait CommandExecutor::execute_read(Request& request, FirstLookup& lookup, TimePo
                                                   get_memory_owner(pending_read_->pending.get_context().tenant), now)
                                : reader_.try_read(read, lookup, now);
   if (!is_answered) return Wait::kRead;
-  worker_.counters.fast_read_durations.record_event(read.arrival_time, worker_.executor);
+  worker_.counters.fast_read_durations.record_event(reader_.get_session().get_latency_start_time(read),
+                                                    worker_.executor);
   return Wait::kNone;
 }
 
@@ -217,7 +219,7 @@ Wait CommandExecutor::execute_control_command(const Request& request) {
   if (command == CommandId::kRole || command == CommandId::kTopology)
     return start_operation(complete_topology(command));
   if (command == CommandId::kInfo)
-    return start_operation(complete_info(produce_info(worker_, request.arguments.subspan(1))));
+    return start_operation(complete_info(produce_info(worker_, login_.get_user_name(), request.arguments.subspan(1))));
   if (command == CommandId::kSnapshotEnd) reader_.get_session().end_snapshot();
   if (command == CommandId::kQuit) final_state_ = SessionState::kClosed;
   get_reply_writer().write_status("OK");
@@ -273,7 +275,9 @@ Wait CommandExecutor::execute_subscriber_command(const Request& request) {
 
 void CommandExecutor::deliver_messages(std::string_view bytes) {
   refresh_login();
-  if (final_state_ == SessionState::kOpen && login_.is_authenticated()) get_reply_buffer().append(bytes);
+  // After a new AUTH, the client would not know that it has missed a message.
+  if (!login_.is_authenticated()) final_state_ = SessionState::kClosed;
+  if (final_state_ == SessionState::kOpen) get_reply_buffer().append(bytes);
   on_change_();
 }
 
@@ -310,8 +314,8 @@ Task<> CommandExecutor::complete_login(LoginRequest request) {
   reject_request(user.error().message, user.error().code == ErrorCode::kUnavailable ? "UNAVAILABLE" : "WRONGPASS");
 }
 
-Task<> CommandExecutor::complete_diagnostic_command(Future<DiagnosticReply> future) {
-  const DiagnosticReply reply = co_await future;
+Task<> CommandExecutor::complete_diagnostic_command(Task<DiagnosticReply> command) {
+  const DiagnosticReply reply = co_await command;
   get_reply_buffer().append(reply.bytes);
   if (reply.closes_connection) final_state_ = SessionState::kClosed;
 }

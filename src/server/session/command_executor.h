@@ -80,7 +80,7 @@ class CommandExecutor {
   void reject_if_failed(const Status& status);
 
   Task<> complete_login(LoginRequest request);
-  Task<> complete_diagnostic_command(Future<DiagnosticReply> future);
+  Task<> complete_diagnostic_command(Task<DiagnosticReply> command);
   Task<> complete_promotion();
   Task<> complete_purge(Result<PurgeRequest> request);
   Task<> complete_challenge(Challenge challenge);

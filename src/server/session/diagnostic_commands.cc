@@ -211,4 +211,13 @@ Future<DiagnosticReply> start_diagnostic_command(DiagnosticContext context, cons
   return promise.get_future();
 }
 
+Task<DiagnosticReply> run_diagnostic_command(DiagnosticContext context, const Command& command, Arguments arguments,
+                                             DiagnosticCaller caller) {
+  // CLIENT KILL is the remedy for a flood of CLIENT LIST, so it does not wait behind one.
+  ReportQueue::Flow flow{caller.user, is_keyword(arguments[1], "KILL") ? "CLIENT KILL" : command.name};
+  return context.clients.get_report_queue().run_report(
+      context.executor, std::move(flow),
+      [call = DiagnosticCommand(context, command, arguments, std::move(caller))]() mutable { return call.execute(); });
+}
+
 }  // namespace fstore

@@ -48,12 +48,8 @@ PartialInfo format_partial_info(ServerState& context, const Selection& selection
   return info;
 }
 
-Task<std::string> collect_sections(SessionWorker& worker, Selection selection) {
-  Promise<PartialInfo> promise;
-  worker.context.info.executor->post([&context = worker.context, promise, names = std::move(selection)]() mutable {
-    promise.set_value(format_partial_info(context, names));
-  });
-  PartialInfo info = co_await promise.get_future();
+Task<std::string> collect_sections(SessionWorker& worker, Task<PartialInfo> report) {
+  PartialInfo info = co_await report;
   if (info.needs_snapshot_section) {
     // Read last, so that the reply has no lower position than a read that this thread has served meanwhile.
     const ReadSection section(worker.reads.reader);
@@ -65,12 +61,15 @@ Task<std::string> collect_sections(SessionWorker& worker, Selection selection) {
 
 }  // namespace
 
-Task<std::string> produce_info(SessionWorker& worker, Arguments selection) {
+Task<std::string> produce_info(SessionWorker& worker, std::string_view user, Arguments selection) {
   Selection names;
   for (const std::string_view name : selection.first(std::min(selection.size(), kMaxSectionNameCount))) {
     names.emplace_back(name.substr(0, kMaxSectionNameBytes));
   }
-  return collect_sections(worker, std::move(names));
+  SessionContext& context = worker.context;
+  auto format_info = [&context, names = std::move(names)] { return format_partial_info(context, names); };
+  return collect_sections(worker, context.clients.get_report_queue().run_report(
+                                      *context.info.executor, {std::string(user), "INFO"}, std::move(format_info)));
 }
 
 }  // namespace fstore

@@ -16,7 +16,8 @@ inline constexpr size_t kMaxBacklogBytes = 64 * kKiB;
 // Such a backlog grows in several steps. A client that bounds its outstanding requests has a constant backlog, however
 // long it waits. A bulk pipeline reaches kMaxBacklogBytes in a step or two, and TCP then slows it down. A client that
 // has fallen behind with its replies refills its window in steps, so the backlog must also exceed the window, which is
-// estimated from the largest recent burst.
+// estimated from the largest recent burst. A window that fills gradually shows only when the steps end below
+// kMaxBacklogBytes.
 class OpenLoopDetector {
  public:
   // The session had `input_bytes` and no backlog, and could not execute them all.
@@ -31,8 +32,8 @@ class OpenLoopDetector {
   }
 
   [[nodiscard]] bool is_open_loop() const {
-    return step_count_ >= kOpenLoopStepCount &&
-           (peak_bytes_ >= window_bytes_ + window_bytes_ / 2 || peak_bytes_ >= kMaxBacklogBytes / 9 * 8);
+    return step_count_ >= kOpenLoopStepCount && ((is_growing_ && peak_bytes_ >= window_bytes_ + window_bytes_ / 2) ||
+                                                 peak_bytes_ >= kMaxBacklogBytes / 9 * 8);
   }
 
  private:
@@ -41,7 +42,9 @@ class OpenLoopDetector {
   void update_window(size_t backlog_bytes, TimePoint now);
 
   size_t step_count_ = 0;
+  TimePoint start_time_;  // Of the backlog.
   TimePoint step_time_;
+  bool is_growing_ = false;  // The next step is not overdue.
   size_t peak_bytes_ = 0;
   size_t window_bytes_ = 0;
   TimePoint window_expiry_time_ = kDistantPast;

@@ -17,6 +17,13 @@ void RequestQueue::retain_input() {
   input_memory_.set_byte_count(input_.get_capacity_bytes());
 }
 
+void RequestQueue::shrink_input() {
+  const size_t capacity_bytes = input_.get_bytes().size() + 2 * kReceiveBytes;
+  if (capacity_bytes > input_.get_capacity_bytes() / 8 * 7) return;  // This bounds the number of copies.
+  input_.reallocate(capacity_bytes);
+  input_memory_.set_byte_count(input_.get_capacity_bytes());
+}
+
 void RequestQueue::discard_requests() {
   input_.consume_bytes(input_.get_bytes().size());
   deferred_.clear();

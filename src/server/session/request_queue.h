@@ -66,6 +66,8 @@ class RequestQueue {
   void move_small_input_to_pool() {
     if (input_.get_capacity_bytes() <= kMaxSmallRequestBytes) input_memory_.move_to_pool();
   }
+  // Frees the unused capacity of a large input. No batch may still refer to the input.
+  void shrink_input();
   // Returns false after a timeout.
   Task<bool> grow_input(MemoryOwner owner);
   // For an incomplete request that has got no memory, when none is deferred: defers a refusal, and skips its input.

@@ -23,6 +23,22 @@ constexpr size_t kMaxSocketBufferBytes = 16 * kMiB;
 constexpr size_t kMaxPrefetchCount = 128;
 constexpr size_t kMaxPrefetchInputBytes = 32 * kKiB;
 constexpr size_t kMinBatchedBacklogCount = 3;
+// A backlog whose memory other requests have awaited for this long is refused, well before they time out.
+constexpr Duration kMaxBlockingDuration = kMemoryTimeout / 3;
+// A longer interval between two checks means that memory was not short meanwhile.
+constexpr Duration kMaxBlockingCheckInterval = 1s;
+
+// Commands that begin or end a transaction or a snapshot always run, since they determine what the later ones mean.
+void refuse_for_memory(Request& request) {
+  const Command* command = request.command;
+  if (command == nullptr || command->id == CommandId::kSnapshotBegin ||
+      (command->group != CommandGroup::kRead && command->group != CommandGroup::kWrite)) {
+    return;
+  }
+  request.command = nullptr;
+  request.status = make_error(ErrorCode::kUnavailable,
+                              "the pipeline holds memory that other requests need; --client-buffer-limit is reached");
+}
 
 // The requests after it may be for another user or in another protocol.
 bool is_login(const Request& request) {
@@ -148,6 +164,19 @@ bool Session::is_waiting_for_client() const {
          (blocker_ == Blocker::kNone && !is_growing_input_ && !executor_.has_pending_writes());
 }
 
+void Session::release_backlog_memory(TimePoint now) {
+  const Duration interval = now - std::exchange(blocking_check_time_, now);
+  const bool holds_needed_memory = worker_.reads.memory->get_queue().has_waiters() && blocker_ != Blocker::kNone &&
+                                   blocker_ != Blocker::kLargeRequest && !is_growing_input_ &&
+                                   requests_.get_input().get_capacity_bytes() > kMaxSmallReservationBytes;
+  if (holds_needed_memory && !needs_input()) requests_.shrink_input();
+  if (!holds_needed_memory || !is_over_memory_limit()) {
+    blocking_duration_ = {};
+  } else if (interval <= kMaxBlockingCheckInterval) {
+    blocking_duration_ += interval;
+  }
+}
+
 bool Session::can_run_now(Turn& turn) {
   const TurnScheduler& turns = worker_.reads.turns;
   return !turns.is_restricting() || turns.can_run_now(select_flow(turn));
@@ -220,6 +249,9 @@ ParseStop Session::parse_requests(RequestBatch& batch, Turn& turn, size_t max_co
   const Permissions& permissions = get_login().get_permissions();
   for (size_t index = begin_index; index < end_index; ++index) {
     Request& request = batch.get_request(index);
+    if (blocking_duration_ >= kMaxBlockingDuration && is_over_memory_limit()) [[unlikely]] {
+      refuse_for_memory(request);
+    }
     admission_.admit_read(request, permissions, turn);
     const bool needs_row = !request.is_refused() || request.verdict == Verdict::kShedUnlessCached;
     if (request.is_valid_get() && needs_row && permissions.can_read(request.read.rows.front())) {
@@ -240,6 +272,7 @@ Session::Blocker Session::execute_batch(RequestBatch& batch, size_t begin_index,
     Request& request = batch.get_request(index);
     FirstLookup lookup = batch.get_lookup(index);
     admit_cached_get(request, lookup);
+    admission_.check_byte_limit(request, turn);
     const size_t reply_bytes = replies_.get_byte_count();
     wait_ = executor_.try_execute(request, lookup, turn.start_time);
     if (wait_ == Wait::kNone) {
@@ -258,6 +291,7 @@ Session::Blocker Session::execute_batch(RequestBatch& batch, size_t begin_index,
 Session::Blocker Session::execute_deferred_request(Turn& turn) {
   DeferredRequest& deferred = requests_.get_deferred_requests().front();
   if (!deferred.read) admission_.admit_read(deferred.request, get_login().get_permissions(), turn);
+  if (!admission_.check_byte_limit(deferred.request, turn)) deferred.read.reset();
   FirstLookup lookup;
   const size_t reply_bytes = replies_.get_byte_count();
   wait_ = executor_.try_execute(deferred, lookup, turn.start_time);
@@ -277,7 +311,7 @@ void Session::record_work(const Request& request, size_t reply_bytes, PendingRea
   turn.work_bytes += request_bytes + (read != nullptr ? read->take_uncharged_bytes() : 0);
   if (request.is_refused()) turn.overhead_bytes += request_bytes;
   const size_t work_bytes = request_bytes + (read != nullptr ? read->get_work_bytes() : 0);
-  admission_.record_read(request, work_bytes, reply_bytes, turn);
+  admission_.record_read(request, get_login().get_permissions(), work_bytes, reply_bytes, turn);
 
   const bool is_refused = reader.take_refusal();
   if (worker_.usage.should_sample(work_bytes)) [[unlikely]] {
@@ -305,7 +339,10 @@ void Session::finish_deferred_request(size_t reply_bytes, Turn& turn) {
 // What a finished request leaves behind would keep the queue exceeded until the next request has grown, and so on for
 // a whole pipeline.
 void Session::yield_memory() {
-  if (!is_over_memory_limit()) return;
+  if (!is_over_memory_limit()) {
+    blocking_duration_ = {};
+    return;
+  }
   requests_.move_small_input_to_pool();
   executor_.get_writer().move_writes_to_output_share();
   if (!replies_.get_memory().try_move_to_output_share()) replies_.get_memory().move_to_pool();

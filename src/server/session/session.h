@@ -43,6 +43,10 @@ class Session {
   void notice_end_of_input() { executor_.get_reader().get_session().shorten_wait(true); }
   // No more bytes will arrive. The complete requests are still answered.
   void close_input();
+  // True inside MULTI, and while the session waits for the rest of a request.
+  [[nodiscard]] bool has_incomplete_request() const {
+    return executor_.get_writer().is_in_transaction() || (blocker_ == Blocker::kNone && !requests_.is_empty());
+  }
   // False while the owner should leave bytes in the socket.
   [[nodiscard]] bool can_receive() const {
     return !has_received_while_queued_ && replies_before_receive_ == 0 && needs_input() &&
@@ -82,6 +86,8 @@ class Session {
   [[nodiscard]] bool is_waiting_for_client() const;
   // Lets a read that waits for a position or for freshness release its memory soon.
   void shorten_wait() { executor_.get_reader().get_session().shorten_wait(false); }
+  // Called periodically while memory is short. Releases that of a received pipeline, if other requests wait for it.
+  void release_backlog_memory(TimePoint now);
   // Precedes the destruction of a session whose executor keeps running.
   void detach_writes() { executor_.get_writer().detach_writes(); }
 
@@ -158,6 +164,8 @@ class Session {
   size_t replies_before_receive_ = 0;
   size_t bytes_sent_over_limit_ = 0;           // Since is_over_memory_limit() became true.
   TimePoint request_end_time_ = kDistantPast;  // Of the last one.
+  Duration blocking_duration_{};               // For how long other requests have waited for the memory of the backlog.
+  TimePoint blocking_check_time_ = kDistantPast;
   ReplyQueue replies_;
   CommandExecutor executor_;
   SessionAdmission admission_;

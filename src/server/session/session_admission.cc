@@ -38,10 +38,21 @@ SessionAdmission::SessionAdmission(SessionWorker& worker, ClientId client, const
 
 CpuFlow SessionAdmission::select_flow(const Request* request, const Permissions& permissions, size_t input_bytes,
                                       const Turn& turn) {
-  const CpuFlow tableless_flow{.id = client_, .has_table = false};
-  if (request == nullptr) return tableless_flow;
-  const std::string_view table = request->get_table();
-  if (table.empty() || !permissions.can_read(table)) return tableless_flow;
+  note_tenant(request, permissions);
+  const TenantId tenant = last_tenant_;
+  if (tenant == kNoTenant) return {.id = client_, .has_table = false};
+  // In one queue, overloading connections collect several requests for each system call, and keep the rounds short.
+  if (mixed_turn_count_ > 0) return turn.is_sheddable ? kMixedOverloadFlow : CpuFlow{client_};
+  const bool is_bulk = input_bytes >= kMinBulkInputBytes && !turn.is_sheddable;
+  return {.id = is_bulk ? get_bulk_flow_id(tenant) : tenant,
+          .weight = worker_.tenants.get_settings(tenant).weight,
+          .is_sheddable = turn.is_sheddable};
+}
+
+void SessionAdmission::note_tenant(const Request* request, const Permissions& permissions) {
+  const std::string_view table = request != nullptr ? request->get_table() : "";
+  needs_tenant_ = table.empty() || !permissions.can_read(table);
+  if (needs_tenant_) return;
   const TenantId tenant = get_tenant(*request);
   if (const TenantId previous = std::exchange(last_tenant_, tenant); previous != tenant && previous != kNoTenant) {
     mixed_turn_count_ = kMixedTurnCount;
@@ -49,12 +60,17 @@ CpuFlow SessionAdmission::select_flow(const Request* request, const Permissions&
     --mixed_turn_count_;
   }
   has_new_first_request_ = false;
-  // In one queue, overloading connections collect several requests for each system call, and keep the rounds short.
-  if (mixed_turn_count_ > 0) return turn.is_sheddable ? kMixedOverloadFlow : CpuFlow{client_};
-  const bool is_bulk = input_bytes >= kMinBulkInputBytes && !turn.is_sheddable;
-  return {.id = is_bulk ? get_bulk_flow_id(tenant) : tenant,
-          .weight = worker_.tenants.get_settings(tenant).weight,
-          .is_sheddable = turn.is_sheddable};
+}
+
+bool SessionAdmission::check_tenant_bytes(Request& request, TimePoint now) {
+  if (request.verdict == Verdict::kUnchecked || request.is_refused() || !request.read.reads_rows()) return true;
+  const TenantId tenant = get_tenant(request);
+  if (worker_.tenants.get_registry().is_within_rate(tenant, TenantLimit::kReadBytes,
+                                                    worker_.tenants.get_settings(tenant), now)) {
+    return true;
+  }
+  request.verdict = Verdict::kOverByteLimit;
+  return false;
 }
 
 void SessionAdmission::check_tenant(Request& request, const Permissions& permissions, Turn& turn) {

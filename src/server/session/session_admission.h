@@ -43,6 +43,7 @@ class SessionAdmission {
                               tenants.limits_any_tenant(TenantLimit::kReadBytes)};
   }
   // For a turn that starts with `request`, which is null if it is incomplete or large, and has `input_bytes` in all.
+  // If that has no table, as SNAPSHOT.BEGIN, the turn belongs to the connection's previous tenant.
   CpuFlow select_flow(const Request* request, const Permissions& permissions, size_t input_bytes, const Turn& turn);
   void finish_turn(const Turn& turn) {
     TurnScheduler& turns = worker_.reads.turns;
@@ -56,11 +57,20 @@ class SessionAdmission {
       check_tenant(request, permissions, turn);
     }
   }
+  // Called just before an admitted read executes, since the replies before it may have used up the limit on bytes.
+  // Returns false after it has refused the read.
+  bool check_byte_limit(Request& request, const Turn& turn) {
+    return !turn.checks_tenants || check_tenant_bytes(request, turn.start_time);
+  }
   // For the page fetches of an admitted read.
   RequestContext make_context(const Request& request);
   // A request has its reply, of `reply_bytes`.
-  void record_read(const Request& request, size_t work_bytes, size_t reply_bytes, const Turn& turn) {
+  void record_read(const Request& request, const Permissions& permissions, size_t work_bytes, size_t reply_bytes,
+                   const Turn& turn) {
     has_new_first_request_ = true;
+    if (needs_tenant_) [[unlikely]] {
+      note_tenant(&request, permissions);
+    }
     if (turn.checks_tenants) [[unlikely]] {
       charge_tenant(request, work_bytes, reply_bytes, turn);
     }
@@ -86,6 +96,9 @@ class SessionAdmission {
   [[nodiscard]] TenantId get_tenant(const Request& request) const {
     return get_tenant_id(worker_.tenants.get_tenant_name(request.get_table()));
   }
+  // Notes the tenant of `request`, unless it is null or has no table that `permissions` allow.
+  void note_tenant(const Request* request, const Permissions& permissions);
+  bool check_tenant_bytes(Request& request, TimePoint now);
   void check_tenant(Request& request, const Permissions& permissions, Turn& turn);
   [[nodiscard]] bool is_congested(const Request& request, TenantId tenant, const Turn& turn) const;
   // SessionWorker::served_surplus_bytes, including the work of `turn` so far.
@@ -99,6 +112,7 @@ class SessionAdmission {
   TimePoint wait_end_time_ = kDistantPast;
   size_t reported_backlog_bytes_ = 0;  // Its part of the LoadShedder's.
   TenantId last_tenant_ = kNoTenant;
+  bool needs_tenant_ = false;          // The last request that note_tenant() has got had none.
   bool has_new_first_request_ = true;  // Since select_flow().
   uint32_t mixed_turn_count_ = 4;      // For how many more turns it counts as a connection of many tenants.
   OpenLoopDetector detector_;

@@ -38,6 +38,20 @@ TEST_F(OpenLoopDetectorTest, GrowingBacklogIsOpenLoopAndAConstantOneIsNot) {
   EXPECT_FALSE(run_turns(500, [](size_t) { return 3500; }));
 }
 
+TEST_F(OpenLoopDetectorTest, WindowThatFillsGraduallyIsClosedLoopOnceItIsFull) {
+  detector.start_backlog(40, now);
+  run_turns(75, [](size_t index) { return std::min<size_t>(160 * index, 5120); });
+  EXPECT_FALSE(run_turns(500, [](size_t) { return 5120; }));
+}
+
+TEST_F(OpenLoopDetectorTest, BacklogThatGrowsAtAConstantRateStaysOpenLoop) {
+  detector.start_backlog(40, now);
+  for (size_t index = 1; index <= 3000; ++index) {
+    detector.record_arrival(40 * index, now += kTurnInterval);
+    ASSERT_TRUE(index < 10 || detector.is_open_loop()) << index;
+  }
+}
+
 TEST_F(OpenLoopDetectorTest, SlidingWindowIsClosedLoop) {
   detector.start_backlog(8000, now);
   EXPECT_FALSE(run_turns(1000, [](size_t index) { return 8000 + index * 7919 % 4000; }));

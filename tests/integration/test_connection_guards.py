@@ -1,0 +1,76 @@
+"""Clients, with or without a login, do not keep probes or other users out."""
+
+import http.client
+import select
+import socket
+from contextlib import ExitStack, closing
+
+import pytest
+
+from harness.client import Client, encode_command
+from harness.ports import LOOPBACK, format_address
+from harness.security import format_user_line, get_password
+from harness.waiting import wait_until
+
+
+def test_idle_http_connections_do_not_block_probes(cluster):
+    port = cluster.reserve_ports()
+    cluster.start_primary(metrics_listen=format_address(port))
+    with ExitStack() as resources:
+        for _ in range(300):
+            resources.enter_context(socket.create_connection((LOOPBACK, port)))
+        probe = resources.enter_context(closing(http.client.HTTPConnection(LOOPBACK, port, timeout=30)))
+        probe.request("GET", "/healthz")
+        assert probe.getresponse().status == 200
+
+
+def test_topology_does_not_wait_for_queued_client_lists(cluster):
+    primary = cluster.start_primary(threads=1)
+    *listing_clients, prober = clients = [primary.connect() for _ in range(600)]
+    for client in clients:
+        assert client.call("PING") == "PONG"
+    primary.pause()
+    for client in listing_clients:
+        client.send("CLIENT", "LIST")
+    prober.socket.sendall(encode_command(["TOPOLOGY"]) + encode_command(["CLIENT", "SETNAME", "has-topology"]))
+    primary.resume()
+    # The name shows which lists were produced after the reply to the later request.
+    assert sum(b"has-topology" in client.receive() for client in listing_clients) > 20
+
+
+def log_in(port, user):
+    with Client(port) as client:
+        return client.call("AUTH", user, get_password(user)) == "OK"
+
+
+@pytest.mark.parametrize("uses_tls", [False, True])
+def test_anonymous_connections_give_way_at_max_clients(secure, uses_tls):
+    secure.cluster.start_store()
+    options = secure.get_node_options() if uses_tls else {"users_file": secure.users_path}
+    node = secure.cluster.spawn_node("primary", max_clients=20, auth_timeout="1h", **options)
+
+    def connect_user():
+        client = secure.connect(node.port) if uses_tls else node.connect()
+        return client if client.call("AUTH", "shop1", get_password("shop1")) == "OK" else None
+
+    first_client = wait_until(connect_user, "the node listens")
+    for _ in range(30):
+        node.connect()
+    wait_until(connect_user, "a user logs in", timeout_s=30)
+    assert first_client.call("ECHO", "open") == b"open"
+
+
+@pytest.mark.xfail(
+    reason="wrong passwords fill the scrypt queue, which a chosen password's first login needs", strict=False
+)
+def test_wrong_passwords_do_not_block_a_first_login(secure):
+    secure.user_lines["shop1"] = format_user_line("shop1", "write=shop1:*", log2_cost=15)
+    secure.write_users_file()
+    secure.cluster.start_store()
+    node = secure.cluster.spawn_node("primary", users_file=secure.users_path, threads=1)
+    wait_until(lambda: log_in(node.port, "admin"), "the node listens")
+    *failing_clients, client = [node.connect() for _ in range(200)]
+    for index, failing_client in enumerate(failing_clients):
+        failing_client.send("AUTH", "shop2", f"wrong-{index}")
+    select.select([failing_client.socket for failing_client in failing_clients], [], [], 30)  # For the first refusal.
+    assert client.call("AUTH", "shop1", get_password("shop1")) == "OK"

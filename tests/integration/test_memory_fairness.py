@@ -1,0 +1,48 @@
+"""One tenant's use of --client-buffer-limit does not stop the requests of another."""
+
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from harness.client import encode_command, get_error_code
+
+MIB = 1 << 20
+
+
+def check_increments(client, key, read_count, is_finished):
+    """Checks that an increment is applied unless it is refused. Returns the last value."""
+    for _ in range(read_count):
+        client.receive()
+    value = 0
+    while value == 0 or not is_finished.is_set():
+        write_reply, read_reply = client.receive(), client.receive()
+        if get_error_code(write_reply) != "UNAVAILABLE":
+            value += 1
+            assert write_reply[1] == value, key
+        assert get_error_code(read_reply) == "UNAVAILABLE" or int(read_reply[2] or 0) == value
+    return value
+
+
+@pytest.mark.heavy
+@pytest.mark.parametrize(("limit", "keys", "row_count"), [("256MiB", ["first", "second"], 1), ("128MiB", ["first"], 3)])
+def test_long_pipelines_do_not_starve_a_large_request(cluster, limit, keys, row_count):
+    """With the lower limit, the unexecuted requests alone exceed the share of their tenant, so some are refused."""
+    primary = cluster.start_primary(memory_cache="1GiB", client_buffer_limit=limit, write_timeout="60s")
+    client = primary.connect()
+    client.write("TABLE.CREATE", "bulk:stock", "quiet:files")
+    client.write("ROW.PUT", "bulk:stock", "description", bytes(4000))
+    read_count, is_finished, futures = 5000, threading.Event(), []
+    with ThreadPoolExecutor(2) as pool:
+        try:
+            for key in keys:
+                update = encode_command(["ROW.INCRBY", "bulk:stock", key, 1])
+                update += encode_command(["ROW.GET", "bulk:stock", key])
+                reads = encode_command(["ROW.GET", "bulk:stock", "description", "AFTER", 0]) * read_count
+                bulk_client = primary.connect()
+                bulk_client.socket.sendall(reads + update * (50 * MIB // len(update)))
+                futures.append(pool.submit(check_increments, bulk_client, key, read_count, is_finished))
+            client.write("ROW.PUT", "quiet:files", *["video", bytes(16 * MIB)] * row_count)
+        finally:
+            is_finished.set()
+    assert all(future.result() > 0 for future in futures)

@@ -1,0 +1,51 @@
+"""Reloads of users and certificates that fail, and their effect on subscribers."""
+
+import resource
+import shutil
+
+from harness.client import get_error_code
+from harness.security import format_user_line, get_password, wait_for_log
+from harness.waiting import wait_until
+
+
+def test_a_failed_reload_is_repeated(secure):
+    primary = secure.start_primary()
+    client, process_id = secure.connect(primary.port, "shop1"), secure.get_info(primary)["process_id"]
+    limits = resource.prlimit(process_id, resource.RLIMIT_NOFILE)
+    resource.prlimit(process_id, resource.RLIMIT_NOFILE, (3, limits[1]))
+    del secure.user_lines["shop1"]
+    secure.write_users_file()
+    wait_for_log(primary, "keeping the previous users")
+    resource.prlimit(process_id, resource.RLIMIT_NOFILE, limits)
+    wait_until(lambda: get_error_code(client.call("PING")) == "NOAUTH", "the user is deleted", timeout_s=30)
+
+
+def test_a_certificate_that_is_not_yet_valid_is_ignored(secure):
+    primary = secure.start_primary()
+    future_certificate = secure.authority.issue_certificate("future", remaining_days=2, age_days=-1)
+    for source, target in zip(future_certificate, secure.certificate, strict=True):
+        shutil.copy(source, target)
+    wait_until(lambda: "not yet valid" in primary.read_log(), "the certificate is refused", timeout_s=30)
+    assert secure.get_info(primary)["security_files_valid"] == 0
+
+
+def test_an_expired_authority_is_ignored_unless_it_has_a_successor(secure):
+    primary = secure.start_primary()
+    valid_text = secure.authority.path.read_text()
+    expired_text = secure.authority.issue_certificate("expired", remaining_days=-1).path.read_text()
+    secure.authority.path.write_text(expired_text)
+    wait_until(lambda: "has expired" in primary.read_log(), "the authority is refused", timeout_s=30)
+    assert secure.get_info(primary)["security_files_valid"] == 0
+    secure.authority.path.write_text(expired_text + valid_text)
+    secure.wait_for_info(primary, security_files_valid=1)
+
+
+def test_a_subscriber_can_authenticate_again(secure):
+    client = secure.connect(secure.start_primary(auth_timeout="1h").port, "shop1")
+    assert client.call("SUBSCRIBE", "+switch-master") == [b"subscribe", b"+switch-master", 1]
+    assert client.call("AUTH", "shop1", get_password("shop1")) == "OK"
+    secure.user_lines["shop1"] = format_user_line("shop1", "read=shop1:*", "new-password")
+    secure.write_users_file()
+    wait_until(lambda: get_error_code(client.call("PING")) == "NOAUTH", "the password is revoked")
+    assert client.call("AUTH", "shop1", "new-password") == "OK"
+    assert client.call("PING") == [b"pong", b""]
