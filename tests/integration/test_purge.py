@@ -122,7 +122,9 @@ def test_history_is_reported_and_releases_the_rows_when_it_ends(cluster):
     position = primary.connect().write("TABLE.DROP", name)
 
     output = run_successfully(cluster, "purge")
-    assert re.search(r"the history still holds the purged rows, .* until \d{4}-", output)
+    assert re.search(
+        r"the history may hold purged rows until \d{4}-\S+ at the latest\neach can be restored for \w+ from", output
+    )
     assert search.search_files(cluster.directory / "caches") == []
     assert MARKER.decode() in run_successfully(cluster, "export", position=position - 1, prefix="leaver:")
     run_successfully(cluster, "history", keep="0")

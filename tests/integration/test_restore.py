@@ -170,22 +170,6 @@ def test_large_records_after_many_small_ones_are_replayed(cluster):
     assert read_tables(client) == {b"t": rows}
 
 
-@pytest.mark.page_store
-def test_full_store_shortens_the_history_and_reports_it(cluster):
-    primary = start_primary(cluster)
-    client = primary.connect()
-    position = write_tables(client, {b"t": {b"k": b"old"}})
-    primary.wait_for_checkpoint(client.write("ROW.PUT", "t", "k", "new"))
-    cluster.page_store.set_faults({"fault": "status_507", "methods": ["PUT"], "key_contains": "packs/"})
-    last_position = client.write("ROW.PUT", "t", "k", "newest")
-    wait_until(lambda: "problem_history_shortened" in primary.get_info(), "the primary reports the problem")
-    cluster.page_store.set_faults()
-    primary.wait_for_checkpoint(last_position)
-    wait_until(lambda: get_history(cluster)["oldest_position"], "the history starts again")
-    assert "because the store was full" in run_successfully(cluster, "history")
-    assert_failure(cluster, "before the history", "export", position=position)
-
-
 @pytest.mark.parametrize("table_count", [2, 3000])  # The larger commit is validated in slices.
 def test_replace_is_exact_while_tables_are_created_and_renamed(cluster, table_count):
     primary = start_primary(cluster)

@@ -3,6 +3,18 @@
 #include <algorithm>
 
 namespace fstore::simulation {
+namespace {
+
+uint64_t find_window_start(const Root& root, uint64_t time_ms) {
+  uint64_t start_id = 0;
+  for (const KeptCheckpoint& kept : root.history.checkpoints) {
+    if (kept.time_ms + root.history_window_ms <= time_ms)
+      start_id = kept.checkpoint.id + (root.history_window_ms == 0 ? 1 : 0);
+  }
+  return start_id;
+}
+
+}  // namespace
 
 void HistoryAuditor::observe_segment(const Segment& segment) {
   const SegmentHeader& header = segment.header;
@@ -30,12 +42,12 @@ void HistoryAuditor::observe_checkpoint(const Root& root, const Catalog& catalog
 }
 
 void HistoryAuditor::observe_root(const Root& previous, const Root& root, uint64_t time_ms) {
+  window_start_id_ = std::max(window_start_id_, find_window_start(previous, time_ms));
   min_window_ms_ = std::min(min_window_ms_, root.history_window_ms);
   if (root.history == previous.history) return;
   const uint64_t window_ms = std::exchange(min_window_ms_, root.history_window_ms);
   const KeptCheckpoint* previous_oldest = previous.history.find_oldest_readable();
   if (previous_oldest == nullptr || window_ms == 0) return;
-  if (root.history.truncation_time_ms != previous.history.truncation_time_ms) return;
   const KeptCheckpoint* oldest = root.history.find_oldest_readable();
   if (oldest == nullptr || (*oldest != *previous_oldest && oldest->time_ms + window_ms > time_ms)) {
     verdict_.report_violation("history-window", "version {} of the root loses a part of the last {} ms", root.version,
@@ -48,11 +60,19 @@ bool HistoryAuditor::needs_object(const Root& root, const std::string& key) cons
   if (checkpoints.empty()) return false;
   const uint64_t first_sequence = checkpoints.front().checkpoint.point.next_slot.sequence;
   if (const auto entry = sequences_.find(key); entry != sequences_.end() && entry->second >= first_sequence) {
-    return !parse_log_key(key) || entry->second >= first_needed_sequence_;
+    return true;
   }
   return key == root.history.held_pack_list_key || std::ranges::any_of(checkpoints, [&](const KeptCheckpoint& kept) {
            return checkpoint_keys_.at(kept.checkpoint.id).contains(key);
          });
+}
+
+Root HistoryAuditor::remove_released_checkpoints(Root root, uint64_t time_ms) const {
+  const uint64_t start_id = std::max(window_start_id_, find_window_start(root, time_ms));
+  std::erase_if(root.history.checkpoints, [&](const KeptCheckpoint& kept) {
+    return was_store_full_ && (kept.is_retired() || kept.checkpoint.id < start_id);
+  });
+  return root;
 }
 
 Position HistoryAuditor::find_position(uint64_t time_ms) const {

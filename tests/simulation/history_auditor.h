@@ -20,13 +20,12 @@ class HistoryAuditor {
   // `catalog` is that of the root's new checkpoint.
   void observe_checkpoint(const Root& root, const Catalog& catalog);
   void observe_root(const Root& previous, const Root& root, uint64_t time_ms);
-  // A store that is too full for any root loses the log of its history first.
-  void allow_log_deletion(const Root& root) { first_needed_sequence_ = root.get_log_floor(); }
+  // From then on, the objects of checkpoints that have left the window may be deleted before a root says so.
+  void observe_full_store() { was_store_full_ = true; }
 
   [[nodiscard]] bool needs_object(const Root& root, const std::string& key) const;
-  [[nodiscard]] bool was_shortened(const Root& root) const {
-    return first_needed_sequence_ > 0 || root.history.truncation_time_ms != 0;
-  }
+  // Returns `root` without the checkpoints whose objects a full store may have released by `time_ms`.
+  [[nodiscard]] Root remove_released_checkpoints(Root root, uint64_t time_ms) const;
   // Of the last segment that was sent by then.
   [[nodiscard]] Position find_position(uint64_t time_ms) const;
 
@@ -35,8 +34,9 @@ class HistoryAuditor {
   std::map<std::string, uint64_t> sequences_;  // Of the segment with this key, or the one that attaches this pack.
   std::map<uint64_t, std::set<std::string>> checkpoint_keys_{{0, {}}};
   std::map<uint64_t, Position> positions_{{0, 0}};  // By time.
-  uint64_t first_needed_sequence_ = 0;
-  uint64_t min_window_ms_ = 0;  // Since the primary's last update of the root.
+  bool was_store_full_ = false;
+  uint64_t window_start_id_ = 0;  // The highest under the earlier roots.
+  uint64_t min_window_ms_ = 0;    // Since the primary's last update of the root.
 };
 
 }  // namespace fstore::simulation

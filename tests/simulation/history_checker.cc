@@ -188,6 +188,9 @@ class HistoryChecker {
     const Response& response = *event.response;
     if (const std::string_view code = response.get_error_code(); !code.empty()) {
       require_position(event, *position, committed_.find_position_before(response.arrival_time), "write-order");
+      if (code == "CONFLICT" && response.value.text.find("was discarded") != std::string::npos) {
+        return require_condition(event, store_.may_be_released(std::stoul(transaction.front().table)), "write-failure");
+      }
       return require_condition(event, model_.evaluate_transaction(transaction, *position) == code, "write-failure");
     }
     require_condition(event,

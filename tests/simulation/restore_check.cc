@@ -25,10 +25,13 @@ class RestoreCheck {
     if (random_.draw_chance(0.3)) target = {.time_ms = random_.draw_integer(oldest->time_ms, get_wall_time_ms())};
     prefix_ = draw_prefix(lease_position);
 
-    Result<TableRows> tables = co_await read_tables(root, find_kept_checkpoint(root, target, lease).value(), target);
+    const KeptCheckpoint kept = find_kept_checkpoint(root, target, lease).value();
+    const Root intact_root = auditor_.get_history().remove_released_checkpoints(root, get_wall_time_ms());
+    Result<TableRows> tables = co_await read_tables(root, kept, target);
     if (!tables) {
       const bool is_protected = model_.find_lease(lease, model_.get_position()) != nullptr &&
-                                !auditor_.get_history().was_shortened(auditor_.get_root());
+                                !auditor_.may_be_released(lease) &&
+                                std::ranges::count(intact_root.history.checkpoints, kept) > 0;
       if (is_protected) auditor_.get_verdict().report_violation("restore", "{}", tables.error().message);
       record_rare_branch("restore overtaken by the collector");
       co_return TableRows();

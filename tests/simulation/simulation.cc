@@ -150,7 +150,8 @@ class Simulation final : private BranchObserver {
  private:
   void observe_branch(std::string_view name) override {
     spdlog::debug("branch: {}", name);
-    if (name == "history deleted before the root allows it") store_.get_history().allow_log_deletion(store_.get_root());
+    if (name == "garbage collected on a full store") store_.get_history().observe_full_store();
+    if (name == "lease released without a log record") store_.allow_lease_release();
     auto entry = result_.branch_counts.find(name);
     if (entry == result_.branch_counts.end()) entry = result_.branch_counts.emplace(name, 0).first;
     ++entry->second;

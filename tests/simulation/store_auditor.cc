@@ -41,9 +41,22 @@ const std::set<PackId>* StoreAuditor::find_exported_packs(LeaseId lease) const {
   return entry != exported_packs_.end() ? &entry->second : nullptr;
 }
 
+void StoreAuditor::record_overdue_leases() {
+  for (const auto& [lease, position] : model_.list_leases(model_.get_position())) {
+    if (send_times_ms_[position] + lease.duration_ms < bucket_.get_executor().get_wall_time_ms())
+      releasable_leases_.insert(lease.id);
+  }
+}
+
+void StoreAuditor::allow_lease_release() {
+  record_overdue_leases();
+  released_leases_ = releasable_leases_;
+}
+
 bool StoreAuditor::is_pack_leased(PackId pack) const {
   return std::ranges::any_of(model_.list_leases(model_.get_position()), [&](const auto& version) {
     const Lease& lease = version.lease;
+    if (may_be_released(lease.id)) return false;
     if (const std::set<PackId>* packs = find_exported_packs(lease.id)) return packs->contains(pack);
     return lease.state == Lease::State::kImporting && is_import_pack(pack) && get_pack_import(pack) == lease.id;
   });
@@ -83,12 +96,23 @@ void StoreAuditor::commit_segment(const SharedBytes& body) {
     verdict_.report_violation("log-order", "{} follows position {}, expected {}", key, segment.header.previous_position,
                               model_.get_position());
   }
+  record_overdue_leases();
   for (const LogRecord& record : segment.records) {
+    for (const Operation& operation : record) {
+      if (operation.type != OperationType::kAttachPacks) continue;
+      for (const PackUsage& usage : decode_valid_value<std::vector<PackUsage>>(operation.value)) {
+        attachment_sequences_[get_pack_key(usage.pack)] = next_slot_.sequence;
+        if (!bucket_.get_object({get_pack_key(usage.pack)}))
+          verdict_.report_violation("lease", "{} attaches the deleted {}", key, get_pack_key(usage.pack));
+      }
+    }
     const Status status = model_.apply_record(record);
     if (!status) verdict_.report_violation("log-order", "{}: {}", key, status.error().message);
   }
   history_.observe_segment(segment);
   commit_times_.resize(model_.get_position() + 1, get_time());
+  const uint64_t time_ms = segment.header.time_ms;
+  send_times_ms_.resize(commit_times_.size(), time_ms != 0 ? time_ms : bucket_.get_executor().get_wall_time_ms());
   spdlog::debug("committed {} up to position {}", key, model_.get_position());
   needed_segments_[next_slot_.sequence++] = key;
   segment_ends_[next_slot_] = model_.get_position();
@@ -154,7 +178,11 @@ void StoreAuditor::observe_deletion(const std::string& key) {
   if (key == kRootKey || referenced_keys_.contains(key) || (slot && *slot >= root_.checkpoint.point.next_slot)) {
     verdict_.report_violation("deletion", "{} was deleted while the root needs it", key);
   }
-  if (history_.needs_object(root_, key)) {
+  if (attachment_sequences_.contains(key) && attachment_sequences_.at(key) >= root_.get_log_floor()) {
+    verdict_.report_violation("lease", "{} was deleted after the commit of its import", key);
+  }
+  if (history_.needs_object(history_.remove_released_checkpoints(root_, bucket_.get_executor().get_wall_time_ms()),
+                            key)) {
     verdict_.report_violation("history", "{} was deleted while the history needs it", key);
   }
   if (const std::optional<PackId> pack = parse_pack_key(key); pack && is_pack_leased(*pack)) {

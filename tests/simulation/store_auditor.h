@@ -29,6 +29,10 @@ class StoreAuditor {
   [[nodiscard]] std::optional<Position> find_checkpoint_position(uint64_t checkpoint_id) const;
   // True if the record at `position` ends a lease that had not changed for its duration.
   [[nodiscard]] bool is_due_expiry(Position position) const;
+  // A full store may release a lease without a log record, once its client ends it or it has passed its duration.
+  void observe_end_request(LeaseId lease) { releasable_leases_.insert(lease); }
+  void allow_lease_release();
+  [[nodiscard]] bool may_be_released(LeaseId lease) const { return released_leases_.contains(lease); }
   // Those of the first checkpoint that knew `lease`. Null until there is one.
   [[nodiscard]] const std::set<PackId>* find_exported_packs(LeaseId lease) const;
   // Of the primary of the term before the root's.
@@ -45,6 +49,7 @@ class StoreAuditor {
   void record_history_releases(const Root& previous);
   // True if the history has needed the object `key` within the last `max_age`.
   [[nodiscard]] bool was_in_history(const std::string& key, Duration max_age) const;
+  void record_overdue_leases();
   void observe_deletion(const std::string& key);
   [[nodiscard]] bool is_pack_leased(PackId pack) const;
   [[nodiscard]] TimePoint get_time() const { return bucket_.get_executor().get_time(); }
@@ -57,7 +62,11 @@ class StoreAuditor {
   HistoryAuditor history_{verdict_};
   history::PositionTimeline committed_positions_;
   std::vector<TimePoint> commit_times_{kDistantPast};  // By position.
+  std::vector<uint64_t> send_times_ms_{0};             // The same.
+  std::set<LeaseId> releasable_leases_;
+  std::set<LeaseId> released_leases_;
   std::map<LeaseId, std::set<PackId>> exported_packs_;
+  std::map<std::string, uint64_t> attachment_sequences_;  // By the key of an imported pack.
   LogSlot next_slot_;
   std::map<LogSlot, SharedBytes> uncommitted_objects_;
   std::map<LogSlot, Position> segment_ends_{{LogSlot(), 0}};  // By the slot after the segment.

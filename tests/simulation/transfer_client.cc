@@ -136,6 +136,8 @@ class TransferClient {
 
   // Returns the first reply that has a position, or null.
   Task<const Response*> send_until_answered(Request request) {
+    if (const Mutation& change = request.transaction.front(); change.key == "END")
+      store_.observe_end_request(std::stoul(change.table));
     for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
       Exchange& exchange = workload_.open_connection(workload_.choose_node(true)).send_request(request);
       co_await exchange.future.wait_until_ready(get_current_time() + kReplyTimeout);

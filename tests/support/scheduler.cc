@@ -7,7 +7,9 @@ namespace fstore {
 
 TimePoint VirtualExecutor::get_time() const { return scheduler_.get_time() + clock_offset_; }
 
-uint64_t VirtualExecutor::get_wall_time_ms() const { return to_milliseconds(scheduler_.get_time().time_since_epoch()); }
+uint64_t VirtualExecutor::get_wall_time_ms() const {
+  return to_milliseconds(scheduler_.get_time().time_since_epoch() + wall_clock_error_);
+}
 
 void VirtualExecutor::post(Callback callback) {
   if (!is_killed_) posted_.push_back(std::move(callback));

@@ -26,8 +26,9 @@ class VirtualExecutor final : public Executor {
       : scheduler_(scheduler), clock_offset_(clock_offset) {}
 
   [[nodiscard]] TimePoint get_time() const override;
-  // The same on all executors.
+  // The same on all executors, apart from set_wall_clock_error().
   [[nodiscard]] uint64_t get_wall_time_ms() const override;
+  void set_wall_clock_error(Duration error) { wall_clock_error_ = error; }
   void post(Callback callback) override;
   TimerId start_timer(TimePoint time, Callback callback) override;
   void cancel_timer(TimerId timer) override;
@@ -50,6 +51,7 @@ class VirtualExecutor final : public Executor {
 
   const Scheduler& scheduler_;
   Duration clock_offset_;
+  Duration wall_clock_error_{};
   std::deque<Callback> posted_;
   std::map<TimerId, Callback> timers_;
   uint64_t next_timer_serial_ = 1;

@@ -125,8 +125,12 @@ S3Result<ObjectResponse> make_object_response(const HttpRequestHead& head, const
   if (range && range->length == 0) {
     return make_s3_error(416, "InvalidRange", fmt::format("the object has only {} bytes", metadata.size));
   }
-  const std::string date = fmt::format("{:%a, %d %b %Y %H:%M:%S} GMT", fmt::gmtime(metadata.modification_time));
-  HttpResponse response{.headers = {{"etag", metadata.etag}, {"last-modified", date}}};
+  const auto format_date = [](std::time_t time) {
+    return fmt::format("{:%a, %d %b %Y %H:%M:%S} GMT", fmt::gmtime(time));
+  };
+  HttpResponse response{.headers = {{"date", format_date(std::time(nullptr))},
+                                    {"etag", metadata.etag},
+                                    {"last-modified", format_date(metadata.modification_time)}}};
   if (range) {
     response.status = 206;
     response.headers["content-range"] =

@@ -11,6 +11,7 @@
 #include "admin/cli/root_update.h"
 #include "admin/history/history_summary.h"
 #include "admin/history/schema_changes.h"
+#include "admin/history/window_change.h"
 #include "runtime/metrics/logging.h"
 #include "runtime/metrics/rounded_text.h"
 #include "storage/metadata/format_upgrade.h"
@@ -20,6 +21,8 @@ namespace {
 
 constexpr Duration kMinUpdateTimeout = 10s;
 constexpr Duration kRootPollInterval = 50ms;
+// A running primary applies a new window within this time.
+constexpr Duration kRemovalTimeout = 5s;
 
 struct HistoryArguments {
   ConnectionArguments connection;
@@ -28,27 +31,81 @@ struct HistoryArguments {
   bool prints_json = false;
 };
 
-// Every write after this can be restored.
-Status wait_for_history_start(DatabaseClient& database, Duration timeout) {
+// Returns false if the stored history does not satisfy `predicate` within `timeout`.
+Result<bool> wait_for_history(DatabaseClient& database, Duration timeout,
+                              absl::FunctionRef<bool(const KeptCheckpoint* oldest)> predicate) {
   for (const TimePoint deadline = BootClock::now() + timeout; BootClock::now() < deadline;) {
     const Result<Root> root = database.check_interrupt().and_then([&] { return database.read_root(); });
     FSTORE_RETURN_IF_ERROR(root);
-    if (root->history.find_oldest_readable() != nullptr) return {};
+    if (predicate(root->history.find_oldest_readable())) return true;
     std::this_thread::sleep_for(kRootPollInterval);
   }
+  return false;
+}
+
+// Every write after this can be restored.
+Status wait_for_history_start(DatabaseClient& database, Duration timeout) {
+  const Result<bool> has_started =
+      wait_for_history(database, timeout, [](const KeptCheckpoint* oldest) { return oldest != nullptr; });
+  FSTORE_RETURN_IF_ERROR(has_started);
+  if (*has_started) return {};
   return make_error(ErrorCode::kUnavailable,
                     "the window is set, but the primary kept no checkpoint within --retry-timeout");
 }
 
-Status set_window(DatabaseClient& database, Duration window) {
-  // Without a primary, as after a copy, write access to the store is all that can be checked.
-  Status rights = database.check_rights_once({"IMPORT.BEGIN"});
-  if (!rights && rights.error().code != ErrorCode::kUnavailable) return rights;
-  const Duration timeout = std::max(database.get_retry_timeout(), kMinUpdateTimeout);
+// Fails with kUnavailable if no primary answers.
+Status check_import_right(DatabaseClient& database) { return database.check_rights_once({"IMPORT.BEGIN"}); }
+
+// Afterwards, a longer window cannot bring back the history outside the stored one.
+Status remove_expired_history(DatabaseClient& database, Duration timeout) {
+  ObjectStore& store = database.get_store();
+  const Result<Root> root = database.read_root();
+  FSTORE_RETURN_IF_ERROR(root);
+  const uint64_t start_id = database.run_task(read_window_start(store, *root));
+  for (const TimePoint deadline = BootClock::now() + timeout; BootClock::now() < deadline;) {
+    const Result<bool> is_removed = wait_for_history(database, kRemovalTimeout, [&](const KeptCheckpoint* oldest) {
+      return oldest == nullptr || oldest->checkpoint.id >= start_id;
+    });
+    FSTORE_RETURN_IF_ERROR(is_removed);
+    if (*is_removed) return {};
+    if (!has_error_code(check_import_right(database), ErrorCode::kUnavailable)) continue;
+    const auto update = [&](RootTracker& roots) { return remove_history_without_primary(store, roots, start_id); };
+    return database.run_task(update_root_setting(store, "history", timeout, update));
+  }
+  return make_error(ErrorCode::kUnavailable,
+                    "the window is set, but the primary did not remove the older history within --retry-timeout");
+}
+
+Status store_window(DatabaseClient& database, Duration window, Duration timeout) {
+  ObjectStore& store = database.get_store();
   const auto update = [&](RootTracker& roots) { return set_history_window(roots, window); };
-  const Status status = database.run_task(update_root_setting(database.get_store(), "window", timeout, update));
-  if (status && !rights) spdlog::warn("the window applies once a primary runs: {}", rights.error().message);
-  return status && rights && window > 0s ? wait_for_history_start(database, timeout) : status;
+  const auto free_space = [&](RootTracker& roots, ErrorReporter& errors) {
+    return free_space_for_window(store, roots, errors, window);
+  };
+  Status status = database.run_task(update_root_setting(store, "window", timeout, update, free_space));
+  if (has_error_code(status, ErrorCode::kStoreFull)) {
+    status.error().message +=
+        "; repeat the command once the store has counted any deletions and the exports have ended, or choose a shorter "
+        "window";
+  }
+  return status;
+}
+
+Status set_window(DatabaseClient& database, Duration window) {
+  // Without a verified primary, as after a copy or on a full store, only access to the store can be checked.
+  Status rights = check_import_right(database);
+  const bool is_full = has_error_code(rights, ErrorCode::kStoreFull);
+  if (!rights && !is_full && rights.error().code != ErrorCode::kUnavailable) return rights;
+  const Duration timeout = std::max(database.get_retry_timeout(), kMinUpdateTimeout);
+  const Result<Root> previous = database.read_root();
+  FSTORE_RETURN_IF_ERROR(previous);
+  FSTORE_RETURN_IF_ERROR(store_window(database, window, timeout));
+  if (window <= std::chrono::milliseconds(previous->history_window_ms)) {
+    FSTORE_RETURN_IF_ERROR(remove_expired_history(database, timeout));
+  }
+  if (is_full) rights = check_import_right(database);
+  if (!rights) spdlog::warn("the window applies once a primary runs: {}", rights.error().message);
+  return rights && window > 0s ? wait_for_history_start(database, timeout) : Status();
 }
 
 void print_json_summary(const HistorySummary& summary) {

@@ -49,10 +49,11 @@ bool print_remainder(const purge::Remainder& remainder) {
   if (!remainder.imports.empty())
     fmt::print("left the packs of the open imports {}\n", fmt::join(remainder.imports, ", "));
   if (remainder.history) {
-    const auto& [oldest, expiry_time_ms] = *remainder.history;
-    fmt::print("the history still holds the purged rows, and every state since position {} ({}), until {}\n",
-               oldest.checkpoint.point.position, format_wall_time(oldest.time_ms), format_wall_time(expiry_time_ms));
-    fmt::print("they then leave the store automatically; fstore history --keep 0 discards the history now\n");
+    fmt::print("the history may hold purged rows until {} at the latest\n",
+               format_wall_time(remainder.history->expiry_time_ms));
+    fmt::print("each can be restored for {} from its deletion, and later leaves the store automatically\n",
+               format_duration(remainder.history->window));
+    fmt::print("fstore history --keep 0 discards the history now\n");
   } else if (remainder.keys.empty()) {
     fmt::print("the store no longer holds the purged rows\n");
   } else {

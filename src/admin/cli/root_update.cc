@@ -9,9 +9,8 @@
 namespace fstore {
 namespace {
 
-Task<Status> check_store_and_update(ObjectStore& store, ErrorReporter& errors, Duration timeout,
+Task<Status> check_store_and_update(ObjectStore& store, RootTracker& roots, ErrorReporter& errors, Duration timeout,
                                     absl::FunctionRef<Task<Status>(RootTracker&)> update) {
-  RootTracker roots(store, errors);
   StoreChecker checker(store, roots, errors, timeout, std::random_device()());
   co_await checker.run(true);
   if (checker.get_violation()) co_return tl::unexpected(*checker.get_violation());
@@ -21,14 +20,17 @@ Task<Status> check_store_and_update(ObjectStore& store, ErrorReporter& errors, D
 }  // namespace
 
 Task<Status> update_root_setting(ObjectStore& store, std::string_view setting_name, Duration timeout,
-                                 absl::FunctionRef<Task<Status>(RootTracker&)> update) {
+                                 absl::FunctionRef<Task<Status>(RootTracker&)> update, SpaceReclaimer free_space) {
   ErrorReporter errors;
+  RootTracker roots(store, errors);
   TaskGroup tasks;
-  Future<Status> updated = tasks.spawn(check_store_and_update(store, errors, timeout, update));
+  if (free_space) tasks.spawn(free_space(roots, errors));
+  Future<Status> updated = tasks.spawn(check_store_and_update(store, roots, errors, timeout, update));
   co_await updated.wait_until_ready(get_current_time() + timeout);
   if (updated.is_ready()) co_return updated.take_value();
-  co_return make_error(ErrorCode::kUnavailable, "timeout after {}; the {} may still change. {}",
-                       format_duration(timeout), setting_name, errors.get_recent_error(get_current_time()));
+  co_return make_error(errors.is_store_full() ? ErrorCode::kStoreFull : ErrorCode::kUnavailable,
+                       "timeout after {}; the {} may still change. {}", format_duration(timeout), setting_name,
+                       errors.get_recent_error(get_current_time()));
 }
 
 }  // namespace fstore

@@ -1,1 +1,1 @@
-fstore_add_library(admin_history fstore_bulk_load)
+fstore_add_library(admin_history fstore_bulk_load fstore_checkpoint)

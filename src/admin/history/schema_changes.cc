@@ -51,8 +51,8 @@ Status visit_table_changes(DatabaseClient& database, const TableChangeQuery& que
   for (const KeptCheckpoint& kept : std::views::reverse(root->history.checkpoints)) {
     if (kept.is_retired()) continue;
     const LogPoint& start = kept.checkpoint.point;
-    const bool may_have_changes =
-        (!end || end->schema_epoch != start.schema_epoch) && kept.time_ms <= query.until_ms.value_or(UINT64_MAX);
+    // `kept.time_ms` does not bound the times of the log after it, which can be much earlier. Replay stops by itself.
+    const bool may_have_changes = !end || end->schema_epoch != start.schema_epoch;
     std::optional<TableNameList> tables;
     if (may_have_changes && query.skips_transient_changes)
       tables = list_tables(database, root->rewind_to(kept), query.prefix);

@@ -52,7 +52,8 @@ class DeletionWaiter {
     const KeptCheckpoint* oldest = root_.history.find_oldest_readable();
     if (root_.history_window_ms > 0 && oldest != nullptr && oldest->checkpoint.id < summary_.clean_checkpoint_id) {
       const HistoryPolicy policy(root_.history_window_ms, get_wall_time_ms());
-      remainder.history = {*oldest, policy.get_expiry_time_ms(root_.history, summary_.clean_checkpoint_id)};
+      remainder.history = {std::chrono::milliseconds(root_.history_window_ms),
+                           policy.get_expiry_time_ms(root_.history, summary_.clean_checkpoint_id)};
       co_return remainder;
     }
     FSTORE_CO_RETURN_IF_ERROR(co_await list_old_packs(remainder.keys));
@@ -100,7 +101,12 @@ class DeletionWaiter {
       return *slot < first.point.next_slot && object.size != kEnvelopeBytes;
     }
     const std::optional<CheckpointName> name = parse_checkpoint_key(object.key);
-    return name && name->term > 0 && (name->id < first.id || name->term < first.point.next_slot.term);
+    if (!name || name->term == 0) return false;
+    if (name->id < first.id) return true;
+    // The first checkpoint of a copy is named with a term before that of its log.
+    const bool is_needed = (root_.retains_checkpoint(name->id) && root_.get_checkpoint_name(name->id) == *name) ||
+                           root_.history.holds_checkpoint_object(object.key);
+    return !is_needed && name->term < first.point.next_slot.term;
   }
 
   ObjectStore& store_;

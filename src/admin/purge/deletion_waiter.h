@@ -9,8 +9,8 @@ namespace fstore::purge {
 // What the store still has of the erased rows.
 struct Remainder {
   struct History {
-    KeptCheckpoint oldest;
-    uint64_t expiry_time_ms = 0;
+    Duration window;
+    uint64_t expiry_time_ms = 0;  // An upper bound. Rows that were deleted long before the purge expire earlier.
   };
 
   std::optional<History> history;  // If set, no deletion was awaited.

@@ -1,16 +1,38 @@
 #pragma once
 
+#include <set>
+
 #include "cluster/checkpoint/tenant_sizes.h"
 #include "cluster/checkpoint/write_credits.h"
+#include "runtime/base/mutex.h"
+#include "storage/format/lease.h"
 
 namespace fstore {
 
-// What the checkpointer tells the sequencer, which runs on another executor.
+// The leases whose end is sequenced but not committed. Thread-safe.
+class EndingLeases {
+ public:
+  void replace_leases(std::set<LeaseId> leases) {
+    const MutexLock lock(mutex_);
+    leases_ = std::move(leases);
+  }
+  [[nodiscard]] bool contains(LeaseId lease) const {
+    const MutexLock lock(mutex_);
+    return leases_.contains(lease);
+  }
+
+ private:
+  mutable Mutex mutex_;
+  std::set<LeaseId> leases_ ABSL_GUARDED_BY(mutex_);
+};
+
+// What the checkpointer and the sequencer, which run on different executors, tell each other.
 struct CheckpointFeedback {
   explicit CheckpointFeedback(const TenantRule& rule) : tenant_sizes(rule) {}
 
   WriteCredits credits;
   TenantSizes tenant_sizes;
+  EndingLeases ending_leases;
 };
 
 }  // namespace fstore

@@ -7,6 +7,7 @@
 #include "cluster/checkpoint/catalog_tables.h"
 #include "cluster/checkpoint/checkpoint_builder.h"
 #include "cluster/checkpoint/checkpoint_feedback.h"
+#include "cluster/checkpoint/full_store_collector.h"
 #include "cluster/checkpoint/history_keeper.h"
 #include "cluster/checkpoint/pack_selector.h"
 #include "cluster/checkpoint/purge_work.h"
@@ -23,7 +24,13 @@ class Checkpointer {
                uint64_t first_page_id, std::shared_ptr<CheckpointFeedback> feedback);
 
   // Called on the executor that runs it and, unless that is stopped, destroys it.
-  void start() { tasks_.spawn(run()); }
+  void start() {
+    tasks_.spawn(run());
+    tasks_.spawn(collect_garbage_when_store_is_full(
+        context_.store, context_.roots, context_.errors,
+        {.retention = options_.retention,
+         .is_lease_ending = std::bind_front(&EndingLeases::contains, &feedback_->ending_leases)}));
+  }
   // Called on the same executor.
   void submit_purge_request(PurgeRequest request, Promise<PurgeReply> reply);
 

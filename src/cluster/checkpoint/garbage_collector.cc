@@ -1,8 +1,10 @@
 #include "cluster/checkpoint/garbage_collector.h"
 
 #include <algorithm>
+#include <array>
 
 #include "runtime/base/coverage.h"
+#include "storage/metadata/import_markers.h"
 
 namespace fstore {
 namespace {
@@ -16,17 +18,15 @@ constexpr size_t kMaxPagesPerSweep = 4;
 constexpr size_t kMaxConcurrentDeletionCount = 32;
 // Listing the log pauses while this many deletions are queued.
 constexpr size_t kMaxQueuedDeletionCount = 65536;
-constexpr Duration kDeletionPollInterval = 100ms;
-// By then the space of all other garbage has been freed.
-constexpr int kRefusedRootRetentionCount = 2;
 // A trial of the store check is inconclusive if its object is collected, and takes seconds on some stores.
 constexpr Duration kMinStoreCheckRetention = 30s;
 
 }  // namespace
 
-GarbageCollector::GarbageCollector(const CheckpointContext& context, Duration retention, const Root& root,
+GarbageCollector::GarbageCollector(ObjectStore& store, ErrorReporter& errors, Duration retention, const Root& root,
                                    const Catalog& catalog, HeldPacks held_packs)
-    : context_(context),
+    : store_(store),
+      errors_(errors),
       retention_(retention),
       root_(root),
       held_packs_(std::move(held_packs)),
@@ -40,7 +40,6 @@ GarbageCollector::GarbageCollector(const CheckpointContext& context, Duration re
   }
   tasks_.spawn(find_garbage());
   tasks_.spawn(run_deletions());
-  tasks_.spawn(delete_history_while_root_is_refused());
 }
 
 void GarbageCollector::note_published_checkpoint(const Root& root, const Manifest& manifest, PackId next_pack) {
@@ -88,6 +87,13 @@ void GarbageCollector::note_abandoned_packs(PackId first_pack, PackId next_pack)
   for (PackId pack = first_pack; pack < next_pack; ++pack) schedule_deletion(get_pack_key(pack));
 }
 
+void GarbageCollector::note_discarded_import(LeaseId import) {
+  discarded_imports_.insert(import);
+  closed_import_prefixes_.push_back(get_pack_key_prefix(get_first_import_pack(import)));
+}
+
+void GarbageCollector::note_ended_export(LeaseId lease) { note_changed_leases(std::array{Lease{.id = lease}}); }
+
 void GarbageCollector::note_changed_leases(std::span<const Lease> leases) {
   for (const Lease& lease : leases) {
     if (holds_.is_import_open(lease.id) && lease.state != Lease::State::kImporting) {
@@ -114,10 +120,9 @@ LogSlot GarbageCollector::get_listed_log_end() const {
   return log_ranges_.empty() ? root_.get_oldest_log_slot() : log_ranges_.front().next_slot;
 }
 
-Task<> GarbageCollector::wait_for_expired_history() {
-  co_await sleep_until(due_times_.front().second);
-  while (get_next_due_time() <= get_current_time() && context_.errors.is_store_full())
-    co_await sleep_for(kDeletionPollInterval);
+bool GarbageCollector::is_import_closed(LeaseId import) const {
+  const bool has_begun = get_first_import_table(import) < root_.checkpoint.point.next_table_id;
+  return has_begun && !holds_.is_import_open(import);
 }
 
 bool GarbageCollector::is_garbage(const ObjectSummary& object) const {
@@ -127,11 +132,9 @@ bool GarbageCollector::is_garbage(const ObjectSummary& object) const {
   }
   if (const std::optional<PackId> pack = parse_pack_key(object.key)) {
     if (live_packs_.contains(*pack) || held_packs_.contains(*pack)) return false;
-    if (!is_import_pack(*pack)) return *pack < next_pack_;
-    const LeaseId import = get_pack_import(*pack);
-    const bool has_begun = get_first_import_table(import) < root_.checkpoint.point.next_table_id;
-    return has_begun && !holds_.is_import_open(import);
+    return is_import_pack(*pack) ? is_import_closed(get_pack_import(*pack)) : *pack < next_pack_;
   }
+  if (const std::optional<LeaseId> import = parse_import_marker_key(object.key)) return is_import_closed(*import);
   if (const std::optional<CheckpointName> name = parse_checkpoint_key(object.key)) {
     if (name->term == 0 && keeps_store_check_objects_) return false;
     if (name->term > root_.term || (name->term == root_.term && name->id > root_.checkpoint.id)) return false;
@@ -143,7 +146,7 @@ bool GarbageCollector::is_garbage(const ObjectSummary& object) const {
     const std::pair end(root_.term, keeps_store_check_objects_ ? 0 : root_.version);
     return *name < end && object.key != root_.history.held_pack_list_key;
   }
-  return is_challenge_key(object.key);
+  return !keeps_store_check_objects_ && is_challenge_key(object.key);
 }
 
 void GarbageCollector::schedule_deletion(std::string key) {
@@ -160,8 +163,13 @@ void GarbageCollector::schedule_deletion(std::string key, TimePoint due_time) {
 }
 
 void GarbageCollector::collect_listed_object(ObjectSummary object) {
+  const std::optional<PackId> pack = parse_pack_key(object.key);
+  // No export can need these.
+  if (pack && is_import_pack(*pack) && discarded_imports_.contains(get_pack_import(*pack))) {
+    return schedule_deletion(std::move(object.key));
+  }
   if (!is_garbage(object)) return;
-  if (const std::optional<PackId> pack = parse_pack_key(object.key)) {
+  if (pack) {
     release_pack(*pack, get_current_time() + retention_);
   } else if (const std::optional<LogSlot> slot = parse_log_key(object.key); slot && slot->term > 0) {
     schedule_deletion(std::move(object.key), get_due_time(root_.get_oldest_checkpoint().id));
@@ -197,7 +205,7 @@ Task<> GarbageCollector::find_garbage() {
       // The store may have rejected the token.
       if (!status && status.error().code != ErrorCode::kUnavailable) pack_token.reset();
     }
-    if (!status) context_.errors.report_error("listing garbage", status.error());
+    if (!status) errors_.report_error("listing garbage", status.error());
     co_await sleep_for(retention_ / kSweepsPerRetention);
   }
 }
@@ -208,7 +216,7 @@ Task<Status> GarbageCollector::sweep_log() {
   std::optional<std::string> continuation_token;
   for (bool has_old_slot = true; has_old_slot;) {
     if (deletions_.size() >= kMaxQueuedDeletionCount) co_return Status();
-    Result<ObjectListing> listing = co_await context_.store.list_objects("log/", continuation_token);
+    Result<ObjectListing> listing = co_await store_.list_objects("log/", continuation_token);
     FSTORE_CO_RETURN_IF_ERROR(listing);
     has_old_slot = std::ranges::any_of(listing->objects, [&](const ObjectSummary& object) {
       return parse_log_key(object.key) < get_listed_log_end();
@@ -223,35 +231,6 @@ Task<Status> GarbageCollector::sweep_log() {
   co_return status;
 }
 
-// A store can be too full even for the root that would shorten the history, or for a takeover. No node needs the log
-// below the floor, so the oldest of it goes first, and reading those positions fails until HistoryKeeper notices.
-Task<> GarbageCollector::delete_history_while_root_is_refused() {
-  constexpr Duration kPeriod = ErrorReporter::kFullStoreRetryPeriod;
-  std::optional<std::string> continuation_token;
-  for (TimePoint progress_time = get_current_time();;) {
-    const uint64_t version = context_.roots.get_newest_root()->version;
-    co_await sleep_for(kPeriod);
-    const TimePoint now = get_current_time();
-    if (root_.history.checkpoints.empty() || !context_.errors.is_store_full() ||
-        context_.roots.get_newest_root()->version != version) {
-      progress_time = now;
-      continuation_token.reset();
-    }
-    if (now - progress_time <= kRefusedRootRetentionCount * (retention_ + kPeriod)) continue;
-    Result<ObjectListing> listing = co_await context_.store.list_objects("log/", continuation_token);
-    if (!listing) continue;
-    record_rare_branch("history deleted before the root allows it");
-    std::ranges::sort(listing->objects, {}, &ObjectSummary::key);
-    for (ObjectSummary& object : listing->objects) {
-      const std::optional<LogSlot> slot = parse_log_key(object.key);
-      if (!slot || object.size == kEnvelopeBytes || *slot >= root_.checkpoint.point.next_slot) continue;
-      schedule_deletion(std::move(object.key), get_due_time(root_.checkpoint.id));
-    }
-    continuation_token = std::move(listing->continuation_token);
-    co_await wait_for_expired_history();
-  }
-}
-
 Task<Status> GarbageCollector::sweep_prefix(std::string prefix) {
   std::optional<std::string> continuation_token;
   co_return co_await sweep_pages(std::move(prefix), continuation_token, SIZE_MAX);
@@ -260,7 +239,7 @@ Task<Status> GarbageCollector::sweep_prefix(std::string prefix) {
 Task<Status> GarbageCollector::sweep_pages(std::string prefix, std::optional<std::string>& continuation_token,
                                            size_t max_page_count) {
   do {
-    Result<ObjectListing> listing = co_await context_.store.list_objects(prefix, continuation_token);
+    Result<ObjectListing> listing = co_await store_.list_objects(prefix, continuation_token);
     FSTORE_CO_RETURN_IF_ERROR(listing);
     for (ObjectSummary& object : listing->objects) collect_listed_object(std::move(object));
     continuation_token = std::move(listing->continuation_token);
@@ -288,10 +267,10 @@ Task<> GarbageCollector::run_deletions() {
 }
 
 Task<> GarbageCollector::delete_object(std::string key) {
-  const Status status = co_await context_.store.delete_object(key);
+  const Status status = co_await store_.delete_object(key);
   scheduled_keys_.erase(key);
   if (status) co_return record_rare_branch("object collected");
-  context_.errors.report_error("deleting garbage", status.error());
+  errors_.report_error("deleting garbage", status.error());
   schedule_deletion(std::move(key));
 }
 

@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_set.h>
 
+#include <algorithm>
 #include <deque>
 #include <string>
 
@@ -21,25 +22,31 @@ namespace fstore {
 class GarbageCollector {
  public:
   // `root` is or was stored, and `catalog` and `held_packs` are that root's. Starts at once.
+  GarbageCollector(ObjectStore& store, ErrorReporter& errors, Duration retention, const Root& root,
+                   const Catalog& catalog, HeldPacks held_packs);
   GarbageCollector(const CheckpointContext& context, Duration retention, const Root& root, const Catalog& catalog,
-                   HeldPacks held_packs = {});
+                   HeldPacks held_packs)
+      : GarbageCollector(context.store, context.errors, retention, root, catalog, std::move(held_packs)) {}
 
   // Called after this node wrote `root`. Its packs below `next_pack` are either in the catalog or garbage.
   void note_published_checkpoint(const Root& root, const Manifest& manifest, PackId next_pack);
   // The same for a root with the previous checkpoint.
   void note_stored_root(const Root& root);
+  // The packs below `next_pack` were written for the root's checkpoint or an earlier one.
+  void note_published_packs(PackId next_pack) { next_pack_ = std::max(next_pack_, next_pack); }
   // No root names the packs from `first_pack` up to `next_pack`, and none ever will.
   void note_abandoned_packs(PackId first_pack, PackId next_pack);
   void note_abandoned_object(std::string key) { schedule_deletion(std::move(key)); }
-  // For a candidate, before it suspends. Deleting the object of a store check makes the check start again, so with a
-  // retention shorter than a check, no candidate could take over. The next primary deletes these objects.
+  // These two anticipate a checkpoint. No record has attached the packs of `import`, and none ever will.
+  void note_discarded_import(LeaseId import);
+  void note_ended_export(LeaseId lease);
+  // For any collector but the primary's, before it suspends. Deleting the object of a store check makes the check start
+  // again, so with a retention shorter than a check, no candidate could take over. It also keeps the challenges.
   void keep_store_check_objects() { keeps_store_check_objects_ = true; }
   // The next sweep lists all packs.
   void request_pack_listing() { is_pack_listing_requested_ = true; }
 
   [[nodiscard]] const HeldPacks& get_held_packs() const { return held_packs_; }
-  // Resumes once the deletions that the history no longer postpones have been sent, or the store has space.
-  Task<> wait_for_expired_history();
 
  private:
   // Consecutive segments of one term. A history releases too many at once to queue their keys.
@@ -53,6 +60,7 @@ class GarbageCollector {
     TimePoint due_time;
   };
 
+  [[nodiscard]] bool is_import_closed(LeaseId import) const;
   [[nodiscard]] bool is_garbage(const ObjectSummary& object) const;
   void note_changed_leases(std::span<const Lease> leases);
   void release_pack(PackId pack, TimePoint due_time);
@@ -65,7 +73,6 @@ class GarbageCollector {
   void schedule_deletion(std::string key, TimePoint due_time);
   void collect_listed_object(ObjectSummary object);
   Task<Status> sweep_log();
-  Task<> delete_history_while_root_is_refused();
   Task<> find_garbage();
   Task<Status> sweep_prefix(std::string prefix);
   // Lists up to `max_page_count` pages from `continuation_token` on, which is empty at the start and at the end.
@@ -73,7 +80,8 @@ class GarbageCollector {
   Task<> run_deletions();
   Task<> delete_object(std::string key);
 
-  CheckpointContext context_;
+  ObjectStore& store_;
+  ErrorReporter& errors_;
   Duration retention_;
   Root root_;
   absl::btree_set<PackId> live_packs_;
@@ -82,6 +90,7 @@ class GarbageCollector {
   std::deque<std::pair<uint64_t, TimePoint>> due_times_;
   PackId next_pack_;
   LeaseHolds holds_;
+  absl::btree_set<LeaseId> discarded_imports_;
   bool keeps_store_check_objects_ = false;
   bool is_pack_listing_requested_ = false;
   std::vector<std::string> closed_import_prefixes_;  // To be listed.

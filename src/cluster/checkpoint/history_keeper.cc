@@ -1,18 +1,10 @@
 #include "cluster/checkpoint/history_keeper.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 
 #include "runtime/base/backoff.h"
-#include "runtime/base/coverage.h"
-#include "storage/metadata/history_reader.h"
 
 namespace fstore {
-namespace {
-constexpr int kMissingSegmentReadCount = 3;
-constexpr Duration kMissingSegmentRetryDelay = 200ms;
-}  // namespace
 
 HistoryKeeper::HistoryKeeper(const CheckpointContext& context, const CheckpointOptions& options, StoredRoot& root,
                              const Leases& leases, GarbageCollector& collector)
@@ -20,10 +12,10 @@ HistoryKeeper::HistoryKeeper(const CheckpointContext& context, const CheckpointO
       options_(options),
       root_(root),
       collector_(collector),
+      ages_(context.store, root.root, CheckpointAges::StoreClock::kRootModificationTime),
       next_pack_(make_pack_id(root.root.term, 0)) {
   for (const auto& [id, lease] : leases) note_lease(lease);
   tasks_.spawn(run());
-  tasks_.spawn(remove_checkpoints_without_log());
 }
 
 Task<Status> HistoryKeeper::publish_checkpoint(Root root, const Manifest& manifest, PackId next_pack) {
@@ -35,31 +27,8 @@ Task<Status> HistoryKeeper::publish_checkpoint(Root root, const Manifest& manife
 
 Task<> HistoryKeeper::run() {
   while (true) {
-    if (const auto& kept = root_.root.history.checkpoints; context_.errors.is_store_full() && !kept.empty()) {
-      if (!co_await run_exclusively(remove_checkpoints_up_to(kept.front().checkpoint.id))) co_return;
-      co_await collector_.wait_for_expired_history();
-      co_await sleep_for(ErrorReporter::kFullStoreRetryPeriod);
-      continue;
-    }
     if (has_error_code(co_await run_exclusively(apply_policy()), ErrorCode::kPreconditionFailed)) co_return;
     co_await sleep_for(std::min({options_.interval, options_.retention, ErrorReporter::kFullStoreRetryPeriod}));
-  }
-}
-
-// While the store was too full for a root, this node's collector or a candidate's may have deleted the oldest log.
-Task<> HistoryKeeper::remove_checkpoints_without_log() {
-  const auto skip_segment = [](const Segment&) { return Status(); };
-  // One "not found" may come from a proxy.
-  for (int missing_count = 0;; co_await sleep_for(missing_count > 0 ? kMissingSegmentRetryDelay : options_.retention)) {
-    const Root root = root_.root;
-    const LogPoint start = root.get_oldest_checkpoint().point;
-    Result<Position> position = start.position;
-    if (start.position < root.checkpoint.point.position) {
-      position = co_await replay_log(context_.store, root, start, {start.position + 1}, skip_segment);
-    }
-    missing_count = has_error_code(position, ErrorCode::kNotFound) ? missing_count + 1 : 0;
-    if (missing_count == 0 || missing_count % kMissingSegmentReadCount != 0) continue;
-    if (!co_await run_exclusively(remove_checkpoints_up_to(root.get_oldest_checkpoint().id))) co_return;
   }
 }
 
@@ -89,28 +58,12 @@ Task<Status> HistoryKeeper::try_publish_checkpoint(Root root, const Manifest& ma
 
 Task<Status> HistoryKeeper::apply_policy() {
   Root root = root_.root;
-  const HistoryPolicy policy(context_.roots.get_newest_root()->history_window_ms, get_wall_time_ms(),
-                             options_.kept_checkpoint_interval);
-  // A store that was full without any history needs all its space to recover.
-  const bool is_recovering =
-      root.history.checkpoints.empty() && get_current_time() - context_.errors.get_last_store_full_time() <
-                                              ErrorReporter::kFullStoreRetryPeriod + options_.retention;
-  if (policy.is_checkpoint_due(root) && !is_recovering) std::ignore = co_await keep_checkpoint(root, {}, next_pack_);
-  policy.remove_checkpoints(root.history, exports_);
+  const uint64_t window_ms = context_.roots.get_newest_root()->history_window_ms;
+  const HistoryPolicy policy(window_ms, get_wall_time_ms(), options_.kept_checkpoint_interval);
+  if (policy.is_checkpoint_due(root)) std::ignore = co_await keep_checkpoint(root, {}, next_pack_);
+  const uint64_t expired_id = ages_.find_newest_checkpoint(root.history, std::chrono::milliseconds(window_ms));
+  policy.remove_checkpoints(root.history, exports_, expired_id);
   if (root.history == root_.root.history) co_return Status();
-  co_return co_await store_history(std::move(root));
-}
-
-// Exports do not delay this. One that reads these checkpoints fails.
-Task<Status> HistoryKeeper::remove_checkpoints_up_to(uint64_t checkpoint_id) {
-  Root root = root_.root;
-  std::vector<KeptCheckpoint>& checkpoints = root.history.checkpoints;
-  std::erase_if(checkpoints, [&](const KeptCheckpoint& kept) { return kept.checkpoint.id <= checkpoint_id; });
-  if (checkpoints.empty()) root.history.held_pack_list_key.clear();
-  root.history.truncation_time_ms = get_wall_time_ms();
-  record_rare_branch("history shortened because the store is full");
-  spdlog::error("the store is full: deleting the history before position {}",
-                root.get_oldest_checkpoint().point.position);
   co_return co_await store_history(std::move(root));
 }
 
@@ -124,7 +77,7 @@ Task<Status> HistoryKeeper::keep_checkpoint(Root& root, std::span<const PackUsag
   std::string key;
   if (!list.packs.empty()) {
     key = get_held_pack_list_key(root.term, root_.root.version, written_list_count_++);
-    // It is not retried here, so that a full store can shorten the history between the attempts.
+    // It is not retried here, so that history can expire between the attempts on a full store.
     const Result<std::string> etag = co_await context_.store.put_object({key, share_bytes(encode_object(list))});
     if (!etag) {
       context_.errors.report_error("writing the history", etag.error());

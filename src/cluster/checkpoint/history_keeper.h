@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cluster/checkpoint/garbage_collector.h"
+#include "storage/metadata/checkpoint_ages.h"
 #include "storage/metadata/history_policy.h"
 
 namespace fstore {
@@ -22,12 +23,10 @@ class HistoryKeeper {
 
  private:
   Task<> run();
-  Task<> remove_checkpoints_without_log();
   // Runs `update`, which has not started, after the update in progress.
   Task<Status> run_exclusively(Task<Status> update);
   Task<Status> try_publish_checkpoint(Root root, const Manifest& manifest, PackId next_pack);
   Task<Status> apply_policy();
-  Task<Status> remove_checkpoints_up_to(uint64_t checkpoint_id);
   // Adds the newest checkpoint of `root` to its history. `changed_packs` are those that the collector has not seen.
   Task<Status> keep_checkpoint(Root& root, std::span<const PackUsage> changed_packs, PackId next_pack);
   Task<Status> store_history(Root root);
@@ -38,6 +37,7 @@ class HistoryKeeper {
   const CheckpointOptions& options_;
   StoredRoot& root_;
   GarbageCollector& collector_;
+  CheckpointAges ages_;
   PackId next_pack_;                  // At the newest checkpoint.
   absl::btree_set<LeaseId> exports_;  // The same.
   uint64_t written_list_count_ = 0;

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "cluster/checkpoint/full_store_collector.h"
 #include "cluster/membership/catalog_follower.h"
 #include "cluster/membership/miss_throttle.h"
 #include "cluster/primary/failure_detector.h"
@@ -261,8 +262,8 @@ Task<Result<Leadership>> Node::acquire_leadership() {
     co_return make_error(ErrorCode::kPreconditionFailed, "{} took over first", current->root.primary_address);
   }
   TaskGroup collection;
-  collection.spawn(collect_garbage_when_store_is_full({environment_.store, errors_, roots_, fetcher_, engine_},
-                                                      options_.primary.checkpoint.retention));
+  collection.spawn(
+      collect_garbage_when_store_is_full(environment_.store, roots_, errors_, {options_.primary.checkpoint.retention}));
   FSTORE_CO_RETURN_IF_ERROR(co_await store_checker_.wait_for_result());
   if (std::exchange(is_switchover_due_, false) && follower_ && roots_.get_newest_root()->term == current->root.term)
     co_await suspend_primary_writes(follower_->get_subscriber());
@@ -360,6 +361,7 @@ Future<WriteResult> Node::submit_write(ClientId client, Transaction transaction,
         if (primary_->is_store_full() && !std::ranges::all_of(transaction, is_allowed_when_full)) {
           return promise.set_value({WriteResult::Outcome::kUnavailable, 0, "the store is full"});
         }
+        promise = make_import_revocable(replica_, transaction, std::move(promise), control_tasks_);
         primary_->get_sequencer().submit_write(client, std::move(transaction), std::move(promise));
       });
   return future;

@@ -5,19 +5,27 @@
 #include <algorithm>
 #include <utility>
 
-#include "cluster/checkpoint/garbage_collector.h"
+#include "cluster/primary/lease_request.h"
 #include "runtime/base/coverage.h"
-#include "storage/metadata/stored_objects.h"
+#include "storage/metadata/import_markers.h"
 
 namespace fstore {
 namespace {
 
 constexpr Duration kRetryPeriod = ErrorReporter::kFullStoreRetryPeriod;
-// The history is shortened, and the space of that is available, within this time, unless the store refuses the root
-// too.
-constexpr Duration kHistoryDeletionPeriod = 5 * kRetryPeriod;
 // While space remains to be reclaimed, a checkpointer without writes publishes at least once in this many intervals.
 constexpr int kIdleIntervalCount = 3;
+
+Task<> reply_after_open_marker(Replica replica, Future<WriteResult> logged, Promise<WriteResult> reply) {
+  WriteResult result = co_await logged;
+  if (result.outcome == WriteResult::Outcome::kCommitted) {
+    if (const Status status = co_await write_open_marker(replica.store, result.new_lease); !status) {
+      replica.errors.report_error("opening an import", status.error());
+      result = {WriteResult::Outcome::kIndeterminate, 0, "the marker of the import could not be stored"};
+    }
+  }
+  reply.set_value(std::move(result));
+}
 
 }  // namespace
 
@@ -25,14 +33,7 @@ void FullStoreGate::update_state() {
   const TimePoint now = get_current_time();
   const std::shared_ptr<const Root> root = replica_.roots.get_newest_root();
   if (std::exchange(root_version_, root->version) != root->version) root_change_time_ = now;
-  const bool is_full = replica_.errors.is_store_full();
-  const DatabaseHistory& history = root->history;
-  const bool is_shortened =
-      std::exchange(truncation_time_ms_, history.truncation_time_ms) != history.truncation_time_ms;
-  if (is_shortened || (!is_full && !history.checkpoints.empty())) history_time_ = now;
-
-  if (is_full) {
-    if (now - history_time_ < kHistoryDeletionPeriod) return;
+  if (replica_.errors.is_store_full()) {
     if (std::exchange(is_closed_, true)) return;
     record_rare_branch("writes refused because the store is full");
     return spdlog::error("the store is full: refusing writes while garbage is collected");
@@ -45,22 +46,19 @@ void FullStoreGate::update_state() {
   if (!is_closed_) spdlog::info("the store has space again: accepting writes");
 }
 
-Task<> collect_garbage_when_store_is_full(CheckpointContext context, Duration retention) {
-  for (;; co_await sleep_for(kRetryPeriod)) {
-    if (!context.errors.is_store_full()) continue;
-    const std::shared_ptr<const Root> root = context.roots.get_newest_root();
-    const Result<Catalog> catalog = co_await read_catalog(context.store, *root);
-    if (!catalog) {
-      context.errors.report_error("reading the catalog", catalog.error());
-      continue;
-    }
-    record_rare_branch("candidate collects garbage");
-    GarbageCollector collector(context, retention, *root, *catalog,
-                               co_await recover_held_packs(context.store, *root, *catalog, context.errors));
-    collector.keep_store_check_objects();
-    // The claim of the next term turns the unpublished packs of this one into garbage.
-    while (context.roots.get_newest_root()->term == root->term) co_await sleep_for(kRetryPeriod);
+Promise<WriteResult> make_import_revocable(const Replica& replica, Transaction& transaction, Promise<WriteResult> reply,
+                                           TaskGroup& tasks) {
+  if (transaction.size() != 1 || transaction.front().type != Mutation::Type::kChangeLease) return reply;
+  auto request = decode_valid_value<LeaseRequest>(transaction.front().value);
+  if (request.action != LeaseRequest::Action::kBegin || request.lease.state != Lease::State::kImporting ||
+      replica.roots.get_newest_root()->stored_format < StoredFormat::k4) {
+    return reply;
   }
+  request.lease.max_held_pack = kRevocableImport;
+  transaction.front().value = encode_value(request);
+  Promise<WriteResult> logged;
+  tasks.spawn(reply_after_open_marker(replica, logged.get_future(), std::move(reply)));
+  return logged;
 }
 
 }  // namespace fstore

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "runtime/base/coverage.h"
 #include "storage/format/object_keys.h"
+#include "storage/metadata/import_markers.h"
 
 namespace fstore {
 
@@ -10,14 +12,18 @@ bool ImportPackChecker::attaches_packs(const Transaction& transaction) {
   return std::ranges::find(transaction, Mutation::Type::kAttachPacks, &Mutation::type) != transaction.end();
 }
 
-Task<Status> ImportPackChecker::check_packs(const Transaction& transaction, TimePoint deadline) {
+Task<Status> ImportPackChecker::check_packs(const Transaction& transaction, const Leases& leases, TimePoint deadline) {
   std::map<uint64_t, SharedStatus> checks;
   for (const Mutation& mutation : transaction) {
     if (mutation.type != Mutation::Type::kAttachPacks) continue;
     const auto [check, is_new] =
         checks_.emplace(compute_hash(mutation.value), std::make_shared<std::optional<Status>>());
     checks.insert(*check);
-    if (is_new) tasks_.spawn(run_check(decode_valid_value<std::vector<PackUsage>>(mutation.value), check->second));
+    if (!is_new) continue;
+    auto packs = decode_valid_value<std::vector<PackUsage>>(mutation.value);
+    const auto lease = packs.empty() ? leases.end() : leases.find(get_pack_import(packs.front().pack));
+    tasks_.spawn(
+        run_check(std::move(packs), lease != leases.end() && is_revocable_import(lease->second), check->second));
   }
   Status result;
   for (const auto& [hash, status] : checks) {
@@ -29,9 +35,24 @@ Task<Status> ImportPackChecker::check_packs(const Transaction& transaction, Time
   co_return result;
 }
 
-Task<> ImportPackChecker::run_check(std::vector<PackUsage> packs, SharedStatus status) {
-  *status = co_await find_packs(std::move(packs));
+Task<> ImportPackChecker::run_check(std::vector<PackUsage> packs, bool is_revocable, SharedStatus status) {
+  Status result;
+  if (is_revocable) result = co_await protect_packs(get_pack_import(packs.front().pack));
+  if (result) result = co_await find_packs(std::move(packs));
+  *status = std::move(result);
   check_finished_.notify_all();
+}
+
+Task<Status> ImportPackChecker::protect_packs(LeaseId import) {
+  const Status status = co_await prevent_revocation(store_, import);
+  if (status) co_return status;
+  if (status.error().code == ErrorCode::kNotFound) {
+    record_rare_branch("commit of a revoked import refused");
+    co_return make_error(ErrorCode::kNotFound,
+                         "import {} was discarded while the store was full; abort it and import again", import);
+  }
+  errors_.report_error("committing an import", status.error());
+  co_return make_error(ErrorCode::kUnavailable, "the commit of import {} could not be marked in the store", import);
 }
 
 // All of `packs` belong to one import.

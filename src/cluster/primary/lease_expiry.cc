@@ -38,4 +38,15 @@ Task<> expire_leases(const Engine& engine, Sequencer& sequencer) {
   }
 }
 
+Task<> publish_ending_leases(const Engine& engine, const Sequencer& sequencer, EndingLeases& ending_leases) {
+  for (;; co_await sleep_for(kPollInterval)) {
+    const std::shared_ptr<const Leases> leases = engine.get_leases();
+    std::set<LeaseId> ids;
+    for (const auto& [id, lease] : *leases) {
+      if (!sequencer.get_sequenced_leases().contains(id)) ids.insert(id);
+    }
+    ending_leases.replace_leases(std::move(ids));
+  }
+}
+
 }  // namespace fstore

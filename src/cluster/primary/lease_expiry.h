@@ -8,4 +8,6 @@ namespace fstore {
 // primary starts every period afresh.
 Task<> expire_leases(const Engine& engine, Sequencer& sequencer);
 
+Task<> publish_ending_leases(const Engine& engine, const Sequencer& sequencer, EndingLeases& ending_leases);
+
 }  // namespace fstore

@@ -35,7 +35,7 @@ Sequencer::Sequencer(const Replica& replica, LogWriter& writer, CheckpointFeedba
       tenants_(tenants),
       write_timeout_(options.write_timeout),
       reader_(replica.reclaimer),
-      pack_checker_(replica.store),
+      pack_checker_(replica.store, replica.errors),
       overlay_shares_(options.overlay_limit_bytes),
       log_capacity_(log_capacity) {
   const std::shared_ptr<const Snapshot> snapshot = replica_.engine.get_snapshot();
@@ -85,7 +85,7 @@ Task<Status> Sequencer::sequence_first_write(Client& client) {
   }
   Status packs;
   if (write.size.changes_schema && ImportPackChecker::attaches_packs(write.transaction)) {
-    packs = co_await pack_checker_.check_packs(write.transaction, write.request.deadline);
+    packs = co_await pack_checker_.check_packs(write.transaction, *schema_.leases, write.request.deadline);
     if (!packs && packs.error().code != ErrorCode::kNotFound) co_return packs;
   }
 

@@ -43,6 +43,7 @@ class Sequencer {
   [[nodiscard]] bool has_unanswered_writes() const { return unanswered_count_ > 0; }
   // The sum of TransactionSize::overlay_bytes over all records of the term.
   [[nodiscard]] uint64_t get_sequenced_bytes() const { return sequenced_bytes_; }
+  [[nodiscard]] const Leases& get_sequenced_leases() const { return *schema_.leases; }
   // Replies kReadOnly to the writes that are not in the log yet.
   void refuse_unsequenced_writes();
   // Replies to every write. The sequencer is not used afterwards.

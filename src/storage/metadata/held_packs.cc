@@ -7,6 +7,34 @@
 namespace fstore {
 namespace {
 
+// An object that the store cannot deliver must not stop the checkpoints.
+constexpr int kMaxReadAttemptCount = 3;
+
+Task<Result<Catalog>> read_catalog_without_tables(ObjectStore& store, Root root) {
+  Catalog catalog;
+  FSTORE_CO_RETURN_IF_ERROR(co_await visit_catalog_manifests(store, root, [&](Manifest manifest) {
+    manifest.tables.clear();
+    catalog.apply_manifest(std::move(manifest));
+  }));
+  co_return catalog;
+}
+
+// Dates each release at the first kept checkpoint that is readable and no longer has the pack. Otherwise purged rows
+// would stay for another window.
+Task<> find_release_checkpoints(ObjectStore& store, const Root& root, HeldPacks& packs) {
+  for (const KeptCheckpoint& kept : root.history.checkpoints) {
+    const Result<Catalog> catalog = co_await read_catalog_without_tables(store, root.rewind_to(kept));
+    if (!catalog) continue;
+    for (auto& [pack, released] : packs) {
+      const bool is_older =
+          is_import_pack(pack) ? catalog->is_import_closed(get_pack_import(pack)) : pack < kept.next_pack;
+      if (is_older && !catalog->packs.contains(pack))
+        released.checkpoint_id = std::min(released.checkpoint_id, kept.checkpoint.id);
+    }
+  }
+  absl::erase_if(packs, [&](const auto& entry) { return !root.history.holds_pack(entry.second); });
+}
+
 void add_pack_if_held(const ReleasedPack& released, const Root& root, const Catalog& catalog, HeldPacks& packs) {
   if (!catalog.packs.contains(released.pack) && root.history.holds_pack(released))
     packs.emplace(released.pack, released);
@@ -25,6 +53,7 @@ Task<Result<HeldPacks>> list_possibly_held_packs(ObjectStore& store, const Root&
     }
     continuation_token = std::move(listing->continuation_token);
   } while (continuation_token);
+  co_await find_release_checkpoints(store, root, packs);
   co_return packs;
 }
 
@@ -39,13 +68,10 @@ Task<Result<HeldPacks>> read_held_packs(ObjectStore& store, const Root& root, co
     for (const ReleasedPack& released : list->packs) add_pack_if_held(released, root, catalog, packs);
   }
   // A pack that was released after the list was written is held only if the newest kept checkpoint has it.
-  Catalog kept;
-  const Root kept_root = root.rewind_to(root.history.checkpoints.back());
-  FSTORE_CO_RETURN_IF_ERROR(co_await visit_catalog_manifests(store, kept_root, [&](Manifest manifest) {
-    manifest.tables.clear();
-    kept.apply_manifest(std::move(manifest));
-  }));
-  for (const auto& [pack, usage] : kept.packs) {
+  const Result<Catalog> kept =
+      co_await read_catalog_without_tables(store, root.rewind_to(root.history.checkpoints.back()));
+  FSTORE_CO_RETURN_IF_ERROR(kept);
+  for (const auto& [pack, usage] : kept->packs) {
     add_pack_if_held({pack, usage.total_bytes, root.checkpoint.id}, root, catalog, packs);
   }
   co_return packs;
@@ -53,10 +79,13 @@ Task<Result<HeldPacks>> read_held_packs(ObjectStore& store, const Root& root, co
 
 Task<HeldPacks> recover_held_packs(ObjectStore& store, const Root& root, const Catalog& catalog,
                                    ErrorReporter& errors) {
+  int attempt_count = 0;
   for (Backoff backoff;; co_await backoff.sleep()) {
     Result<HeldPacks> packs = co_await read_held_packs(store, root, catalog);
-    if (!packs) errors.report_error("reading the history", packs.error());
-    if (has_error_code(packs, ErrorCode::kNotFound) || has_error_code(packs, ErrorCode::kCorrupt)) {
+    if (packs) co_return std::move(*packs);
+    errors.report_error("reading the history", packs.error());
+    if (has_error_code(packs, ErrorCode::kNotFound) || has_error_code(packs, ErrorCode::kCorrupt) ||
+        ++attempt_count >= kMaxReadAttemptCount) {
       record_rare_branch("held packs recovered from a listing");
       packs = co_await list_possibly_held_packs(store, root, catalog);
     }

@@ -13,7 +13,7 @@ using HeldPacks = absl::btree_map<PackId, ReleasedPack>;
 // `catalog` has the packs of the newest checkpoint of `root`.
 Task<Result<HeldPacks>> read_held_packs(ObjectStore& store, const Root& root, const Catalog& catalog);
 
-// The same, with retries. If the history's metadata is damaged, the result is every stored pack that it may need.
+// The same, with retries. If the history's metadata is unreadable, the result is every stored pack that it may need.
 Task<HeldPacks> recover_held_packs(ObjectStore& store, const Root& root, const Catalog& catalog, ErrorReporter& errors);
 
 }  // namespace fstore

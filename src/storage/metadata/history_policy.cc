@@ -55,40 +55,60 @@ bool HistoryPolicy::is_checkpoint_due(const Root& root) const {
   return newest.checkpoint.id < root.checkpoint.id && get_distance(now_ms_, newest.time_ms) >= interval_ms_;
 }
 
-std::vector<KeptCheckpoint*> HistoryPolicy::list_unneeded_checkpoints(DatabaseHistory& history) const {
-  std::vector<KeptCheckpoint*> readable;
-  for (KeptCheckpoint& kept : history.checkpoints) {
-    if (!kept.is_retired()) readable.push_back(&kept);
-  }
-  if (window_ms_ == 0) return readable;
-
+uint64_t HistoryPolicy::find_window_start(const DatabaseHistory& history, uint64_t expired_id) const {
+  if (window_ms_ == 0) return UINT64_MAX;
   // The window starts in the log after this one. If an earlier primary's clock was wrong, a time in the past does not
   // remove the younger checkpoints before it, and one in the future goes with the checkpoints after it.
-  size_t needed_index = 0;
-  for (size_t index = 0; index < readable.size(); ++index) {
-    if (readable[index]->time_ms > now_ms_) continue;
-    if (get_age_ms(*readable[index]) < window_ms_) break;
-    needed_index = index;
+  uint64_t start_id = 0;
+  for (const KeptCheckpoint& kept : history.checkpoints) {
+    if (kept.is_retired() || kept.time_ms > now_ms_) continue;
+    if (get_age_ms(kept) < window_ms_ || kept.checkpoint.id > expired_id) break;
+    start_id = kept.checkpoint.id;
   }
-  std::vector<KeptCheckpoint*> unneeded(readable.begin(), readable.begin() + static_cast<ptrdiff_t>(needed_index));
-  for (size_t index = needed_index + 1; index + 1 < readable.size(); ++index) {
+  return start_id;
+}
+
+void HistoryPolicy::retire_close_checkpoints(DatabaseHistory& history, uint64_t start_id) const {
+  std::vector<KeptCheckpoint*> readable;
+  for (KeptCheckpoint& kept : history.checkpoints) {
+    if (!kept.is_retired() && kept.checkpoint.id >= start_id) readable.push_back(&kept);
+  }
+  for (size_t index = 1, needed_index = 0; index + 1 < readable.size(); ++index) {
     const KeptCheckpoint& next = *readable[index + 1];
     if (get_distance(next.time_ms, readable[needed_index]->time_ms) > get_max_gap_ms(get_age_ms(next))) {
       needed_index = index;
     } else {
       record_rare_branch("history thinned");
-      unneeded.push_back(readable[index]);
+      readable[index]->last_reader = kMaxLeaseId;
     }
   }
-  return unneeded;
 }
 
-void HistoryPolicy::remove_checkpoints(DatabaseHistory& history, const absl::btree_set<LeaseId>& exports) const {
+void HistoryPolicy::remove_checkpoints(DatabaseHistory& history, const absl::btree_set<LeaseId>& exports,
+                                       uint64_t expired_id) const {
+  const uint64_t start_id = find_window_start(history, expired_id);
+  retire_close_checkpoints(history, start_id);
+  remove_checkpoints_before(start_id, history, exports);
+}
+
+uint64_t HistoryPolicy::find_start_after_thinning(const DatabaseHistory& history, uint64_t start_id,
+                                                  uint64_t stored_window_ms) const {
+  if (window_ms_ == 0) return start_id;
+  // The widest gap that ends inside the window. It is capped at the window, so that one of seconds also frees space.
+  const uint64_t stored_interval_ms = HistoryPolicy(stored_window_ms, now_ms_).interval_ms_;
+  const uint64_t gap_ms = std::clamp(stored_interval_ms, window_ms_ / kMinGapsPerAge, window_ms_);
+  const auto first = std::ranges::find_if(history.checkpoints, [&](const KeptCheckpoint& kept) {
+    return !kept.is_retired() && get_age_ms(kept) < window_ms_ + gap_ms;
+  });
+  return first != history.checkpoints.end() ? std::min(first->checkpoint.id, start_id) : start_id;
+}
+
+void remove_checkpoints_before(uint64_t checkpoint_id, DatabaseHistory& history,
+                               const absl::btree_set<LeaseId>& exports) {
   std::vector<KeptCheckpoint>& checkpoints = history.checkpoints;
-  if (checkpoints.empty()) return;
-  for (KeptCheckpoint* kept : list_unneeded_checkpoints(history)) kept->last_reader = kMaxLeaseId;
   std::vector<KeptCheckpoint> remaining;
   for (KeptCheckpoint& kept : checkpoints) {
+    if (!kept.is_retired() && kept.checkpoint.id < checkpoint_id) kept.last_reader = kMaxLeaseId;
     if (kept.is_retired()) {
       kept.last_reader = find_last_reader(kept, exports, kept.last_reader);
       // The held pack list ends at the newest checkpoint, so that is the last to go.

@@ -17,10 +17,15 @@ struct HistoryStatus {
   Duration window{};
   Duration length{};  // The age of the oldest state.
   std::optional<Position> oldest_position;
-  bool is_shortened = false;  // By a full store, and it has not grown back to the window.
+  bool is_shortened = false;  // By a primary of version 0.3.0 on a full store, and it has not grown back.
 };
 
 HistoryStatus get_history_status(const Root& root, uint64_t now_ms);
+
+// Removes the checkpoints before `checkpoint_id`. One that an export in `exports` may be reading is retired instead,
+// until those exports have ended. A later export never prolongs that.
+void remove_checkpoints_before(uint64_t checkpoint_id, DatabaseHistory& history,
+                               const absl::btree_set<LeaseId>& exports);
 
 // All times are Unix times in milliseconds.
 class HistoryPolicy {
@@ -29,9 +34,15 @@ class HistoryPolicy {
 
   // True if the newest checkpoint of `root` should be added to its history.
   [[nodiscard]] bool is_checkpoint_due(const Root& root) const;
-  // Removes the checkpoints that the window does not need, and thins the others. One that an export in `exports` may be
-  // reading is retired instead, until those exports have ended. A later export never prolongs that.
-  void remove_checkpoints(DatabaseHistory& history, const absl::btree_set<LeaseId>& exports) const;
+  // Returns the id of the oldest checkpoint that the window needs, or UINT64_MAX for a window of 0. Wall clocks can be
+  // wrong, so it is at most `expired_id`: a checkpoint that is older than the window by CheckpointAges.
+  [[nodiscard]] uint64_t find_window_start(const DatabaseHistory& history, uint64_t expired_id) const;
+  // Removes the checkpoints before find_window_start(), and thins the others.
+  void remove_checkpoints(DatabaseHistory& history, const absl::btree_set<LeaseId>& exports, uint64_t expired_id) const;
+  // Returns the oldest checkpoint that can become the start of the window if a primary, whose window is still
+  // `stored_window_ms`, thins the checkpoint `start_id` from find_window_start().
+  [[nodiscard]] uint64_t find_start_after_thinning(const DatabaseHistory& history, uint64_t start_id,
+                                                   uint64_t stored_window_ms) const;
   // A time by which the history holds no state before the checkpoint `checkpoint_id`, which has been published,
   // provided that a primary runs and no export delays it.
   [[nodiscard]] uint64_t get_expiry_time_ms(const DatabaseHistory& history, uint64_t checkpoint_id) const;
@@ -39,7 +50,7 @@ class HistoryPolicy {
  private:
   [[nodiscard]] uint64_t get_age_ms(const KeptCheckpoint& kept) const;
   [[nodiscard]] uint64_t get_max_gap_ms(uint64_t age_ms) const;
-  [[nodiscard]] std::vector<KeptCheckpoint*> list_unneeded_checkpoints(DatabaseHistory& history) const;
+  void retire_close_checkpoints(DatabaseHistory& history, uint64_t start_id) const;
 
   uint64_t window_ms_;
   uint64_t now_ms_;

@@ -1,3 +1,4 @@
+#include "cluster/checkpoint/full_store_collector.h"
 #include "cluster/node/cluster_fixture.h"
 #include "storage/metadata/format_upgrade.h"
 #include "storage/metadata/history_reader.h"
@@ -48,7 +49,27 @@ class HistoryTest : public ClusterFixture {
     MemoryObjectStore store(get_bucket());
     ErrorReporter errors;
     RootTracker roots(store, errors);
-    ASSERT_TRUE(run_task(set_history_window(roots, window)));
+    ASSERT_TRUE(run_task(free_space_and_set_window(store, roots, errors, window)));
+  }
+
+  // As `fstore history --keep` does.
+  static Task<Status> free_space_and_set_window(ObjectStore& store, RootTracker& roots, ErrorReporter& errors,
+                                                Duration window) {
+    TaskGroup tasks;
+    tasks.spawn(collect_garbage_when_store_is_full(store, roots, errors, {1s, window}));
+    co_return co_await set_history_window(roots, window);
+  }
+
+  void set_wall_clock_error(size_t index, Duration error) {
+    for (const ExecutorRole role : {ExecutorRole::kControl, ExecutorRole::kCheckpoint})
+      get_node(index).get_executor(role).set_wall_clock_error(error);
+  }
+
+  // The store refuses every PUT until half of its bytes are deleted.
+  void exceed_capacity() {
+    wait_for_collection();
+    get_bucket().set_capacity(get_bucket().get_stored_bytes() / 2);
+    send_command(0, {"ROW.PUT", "t", "k", "1"});
   }
 
   void replace_primary(size_t index) {
@@ -128,48 +149,132 @@ TEST_F(HistoryTest, LostListOfHeldPacksCostsNeitherHistoryNorCheckpoints) {
   EXPECT_TRUE(check_history());
 }
 
-TEST_F(HistoryTest, FullStoreGivesUpHistoryAndRefusesNoWrite) {
+TEST_F(HistoryTest, LostListOfHeldPacksDoesNotPostponeTheirExpiry) {
   start_cluster();
+  overwrite_table(3 * kKeptInterval);
+  wait_for_collection();
+  const std::vector<std::string> old_keys = list_keys("packs/");
   overwrite_table(kWindow / 2);
-  EXPECT_FALSE(get_history().is_shortened);
-  get_bucket().set_capacity(get_bucket().get_stored_bytes() + 10 * kKiB);
-  for (int round = 0; round < 10; ++round) {
-    overwrite_table(kWindow / 5);
-    EXPECT_TRUE(get_history().is_shortened);
-    EXPECT_GT(get_history().length, kWindow / 4);
-    EXPECT_TRUE(check_history());
-  }
-  EXPECT_EQ(get_branch_count("writes refused because the store is full"), 0);
-  get_bucket().set_capacity(SIZE_MAX);
-  overwrite_table(kWindow);
-  EXPECT_FALSE(get_history().is_shortened);
+  get_node(0).crash();
+  get_bucket().delete_object(read_stored_root().history.held_pack_list_key);
+  wait_for_takeover(1);
+  overwrite_table(kWindow / 2 + 3 * kKeptInterval);
+  EXPECT_THAT(list_keys("packs/"), testing::Each(testing::Not(testing::AnyOfArray(old_keys))));
+  EXPECT_TRUE(check_history());
 }
 
-TEST_F(HistoryTest, WritesAreRefusedIfTheHistoryCannotBeShortened) {
+TEST_F(HistoryTest, UndeliverableListOfHeldPacksCostsNeitherHistoryNorCheckpoints) {
   start_cluster();
   overwrite_table(kWindow / 4);
-  get_bucket().set_capacity(0);
-  EXPECT_EQ(run_command(0, {"ROW.PUT", "t", "k", "1"}).get_error_code(), "INDETERMINATE");
-  EXPECT_THAT(run_command(0, {"ROW.PUT", "t", "k", "2"}).value.text, testing::HasSubstr("the store is full"));
+  get_node(0).crash();
+  inject_fault(1, StoreOperation::kGet, kHistoryKeyPrefix, StoreFault::kFailRequest);
+  wait_for_takeover(1);
+  overwrite_table(kRetention);
+  wait_for_collection();
+  EXPECT_EQ(get_history().oldest_position, 0);
+  EXPECT_TRUE(check_history());
 }
 
-TEST_F(HistoryTest, StoreWithoutSpaceForARootRecoversWithOrWithoutAPrimary) {
+TEST_F(HistoryTest, FalseNotFoundDeletesNoHistory) {
   start_cluster();
-  for (const bool has_primary : {true, false}) {
-    get_bucket().set_capacity(SIZE_MAX);
+  overwrite_table(kWindow / 4);
+  get_store(0).add_fault_rule(
+      {StoreOperation::kGet, list_keys("log/").front(), StoreFault::kFailRequest, ErrorCode::kNotFound});
+  overwrite_table(kWindow / 4);
+  EXPECT_EQ(get_history().oldest_position, 0);
+  EXPECT_TRUE(check_history());
+}
+
+TEST_F(HistoryTest, ClockThatIsAheadExpiresNothingInsideTheWindow) {
+  start_cluster();
+  overwrite_table(kWindow / 4);
+  set_wall_clock_error(0, 25h);
+  overwrite_table(kWindow / 4);
+  set_wall_clock_error(1, 50h);
+  replace_primary(0);
+  overwrite_table(kWindow / 4);
+  EXPECT_EQ(get_history().oldest_position, 0);
+  EXPECT_TRUE(check_history());
+  overwrite_table(kWindow / 2);
+  EXPECT_GT(get_history().oldest_position, 0);
+}
+
+TEST_F(HistoryTest, TimesOfAClockThatWasBehindExpireNothingInsideTheWindow) {
+  start_cluster();
+  set_wall_clock_error(0, -30min);
+  overwrite_table(kWindow);
+  const Position position = put_row("k", "1");
+  overwrite_table(kWindow / 2);
+  replace_primary(0);
+  overwrite_table(kWindow / 4);
+  EXPECT_LE(get_history().oldest_position, position);
+  EXPECT_TRUE(check_history());
+  overwrite_table(kWindow / 2);
+  EXPECT_GT(get_history().oldest_position, position);
+}
+
+TEST_F(HistoryTest, FullStoreRefusesWritesAndKeepsTheHistory) {
+  start_cluster();
+  overwrite_table(kWindow / 4);
+  wait_for_collection();
+  get_bucket().set_capacity(get_bucket().get_stored_bytes() + 60 * kKiB);
+  fill_table("t", kRowCount, 'b');
+  for (int round = 0; round < 2; ++round) {
+    run_for(kWindow / 4);
+    EXPECT_THAT(run_command(0, {"ROW.PUT", "t", "k", "2"}).value.text, testing::HasSubstr("the store is full"));
+    get_bucket().set_capacity(0);
+  }
+  get_bucket().set_capacity(SIZE_MAX);
+  run_for(2 * kRetention);
+  overwrite_table(kRetention);
+  EXPECT_EQ(get_history().oldest_position, 0);
+  EXPECT_TRUE(check_history());
+}
+
+// The parameter is whether a primary runs.
+class HistoryOnFullStoreTest : public HistoryTest, public testing::WithParamInterface<bool> {
+ protected:
+  void SetUp() override {
+    start_cluster();
     overwrite_table(kWindow / 2);
-    wait_for_collection();
-    get_bucket().set_capacity(get_bucket().get_stored_bytes() / 2);
-    send_command(0, {"ROW.PUT", "t", "k", "1"});
-    if (!has_primary) get_node(0).crash();
+    position_ = put_row("k", "0");
+    exceed_capacity();
+    if (!GetParam()) get_node(0).crash();
     run_for(10 * kRetention);
-    overwrite_table(kRetention);
-    EXPECT_TRUE(get_history().is_shortened);
     EXPECT_TRUE(check_history());
   }
-  restart_node(2);
-  EXPECT_EQ(scan_table(2, "t"), scan_table(1, "t"));
+
+  void expect_recovery() {
+    run_for(3 * kRetention);
+    overwrite_table(kRetention);
+    EXPECT_TRUE(check_history());
+    restart_node(2);
+    EXPECT_EQ(scan_table(2, "t"), scan_table(1, "t"));
+  }
+
+  Position position_ = 0;
+};
+
+TEST_P(HistoryOnFullStoreTest, WindowOfZeroFreesSpaceWithoutAPut) {
+  set_window(0s);
+  expect_recovery();
+  EXPECT_EQ(get_history().oldest_position, std::nullopt);
 }
+
+TEST_P(HistoryOnFullStoreTest, ShorterWindowFreesSpaceWithoutAPut) {
+  set_window(kWindow / 3);
+  EXPECT_LE(read_stored_root().get_oldest_checkpoint().point.position, position_);
+  expect_recovery();
+  EXPECT_GE(get_history().length, kWindow / 3);
+}
+
+TEST_P(HistoryOnFullStoreTest, ExpiredHistoryFreesSpaceWithoutAPut) {
+  run_for(kWindow);
+  expect_recovery();
+  EXPECT_GE(get_history().length, kWindow);
+}
+
+INSTANTIATE_TEST_SUITE_P(HasPrimary, HistoryOnFullStoreTest, testing::Bool());
 
 }  // namespace
 }  // namespace fstore::simulation

@@ -126,7 +126,7 @@ TEST_F(FullStoreTest, CandidateDeletesGarbageToFreeSpaceForItsTakeover) {
   get_node(0).crash();
   get_bucket().set_capacity(initial_bytes * 3 / 2);  // Deleting the log alone does not suffice.
   wait_for_takeover(1);
-  EXPECT_GT(get_branch_count("candidate collects garbage"), 0);
+  EXPECT_GT(get_branch_count("garbage collected on a full store"), 0);
   run_for(kRetention);
   put_row("k", "1");
   restart_node(2);
@@ -137,7 +137,7 @@ TEST_F(FullStoreTest, CollectingCandidateDoesNotStarveAStoreCheckThatOutlastsThe
   get_node(0).crash();
   get_bucket().set_capacity(get_bucket().get_stored_bytes());
   get_node(1).restart();
-  ASSERT_TRUE(run_until([&] { return get_branch_count("candidate collects garbage") > 0; }));
+  ASSERT_TRUE(run_until([&] { return get_branch_count("garbage collected on a full store") > 0; }));
   get_store(1).set_request_hook([](const StoreRequest& request, RequestBehavior& behavior) {
     if (request.key.starts_with("checkpoints/0000000000/")) behavior.request_latency = kRetention;
   });

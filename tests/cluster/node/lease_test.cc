@@ -205,5 +205,115 @@ TEST_F(LeaseTest, ExportHoldsPacksAcrossFailoverUntilItEnds) {
   EXPECT_THAT(list_keys("packs/"), SizeIs(exported.size()));
 }
 
+class FullStoreLeaseTest : public LeaseTest {
+ protected:
+  static constexpr size_t kRowCount = 5000;
+
+  TestImport upload_import(const std::string& lease_ms = "600000") {
+    TestImport import = begin_import(lease_ms);
+    import.write_table("a", make_rows(kRowCount));
+    wait_for_checkpoint();
+    return import;
+  }
+  // Leaves space for the log, but not for the next checkpoint.
+  void fill_store() {
+    wait_for_collection();
+    get_bucket().set_capacity(get_bucket().get_stored_bytes() + 300 * kKiB);
+    fill_table("t", 1000, 'c');
+    run_for(kRetention);
+    ASSERT_GT(get_branch_count("writes refused because the store is full"), 0);
+  }
+  void refuse_all_puts() { get_bucket().set_capacity(get_bucket().get_stored_bytes() * 3 / 4); }
+  std::string hold_packs_for_export(const std::string& lease_ms) {
+    fill_table("t", kRowCount, 'a');
+    wait_for_checkpoint();
+    std::string id = begin_lease("EXPORT.BEGIN", lease_ms);
+    wait_for_checkpoint();
+    commit_write({"TABLE.TRUNCATE", "t"});
+    wait_for_collection();
+    return id;
+  }
+  void expect_recovery() {
+    run_for(15 * kRetention);
+    ASSERT_NE(get_cluster().find_primary(), nullptr);
+    put_row("k", "1");
+    wait_for_checkpoint();
+  }
+};
+
+TEST_F(FullStoreLeaseTest, AbortedImportFreesSpaceWithoutACheckpoint) {
+  const TestImport import = upload_import();
+  begin_lease("EXPORT.BEGIN");  // As a restore has.
+  fill_store();
+  commit_write({"IMPORT.ABORT", std::to_string(import.get_id())});
+  expect_recovery();
+}
+
+TEST_F(FullStoreLeaseTest, EndedExportFreesSpaceWithoutACheckpoint) {
+  const std::string id = hold_packs_for_export("600000");
+  fill_store();
+  commit_write({"EXPORT.END", id});
+  expect_recovery();
+}
+
+TEST_F(FullStoreLeaseTest, AbortedImportFreesSpaceWithoutAPut) {
+  const TestImport import = upload_import();
+  refuse_all_puts();
+  send_command(0, {"IMPORT.ABORT", std::to_string(import.get_id())});
+  expect_recovery();
+}
+
+TEST_F(FullStoreLeaseTest, ExpiredExportFreesSpaceWithoutAPut) {
+  hold_packs_for_export("20000");
+  refuse_all_puts();
+  expect_recovery();
+}
+
+TEST_F(FullStoreLeaseTest, ExpiredImportFreesSpaceForATakeover) {
+  upload_import("20000");
+  refuse_all_puts();
+  get_node(0).crash();
+  expect_recovery();
+}
+
+TEST_F(FullStoreLeaseTest, OpenImportKeepsItsPacks) {
+  TestImport import = upload_import();
+  refuse_all_puts();
+  send_command(0, {"ROW.PUT", "t", "k", "1"});
+  run_for(15 * kRetention);
+  get_bucket().set_capacity(SIZE_MAX);
+  expect_recovery();
+  commit_write(make_commit(import));
+  EXPECT_THAT(scan_table(2, "a"), SizeIs(2 * kRowCount));
+}
+
+TEST_F(FullStoreLeaseTest, SuccessorDoesNotAttachPacksThatAreAboutToBeDeleted) {
+  TestImport import = upload_import();
+  refuse_all_puts();
+  inject_fault(0, StoreOperation::kDelete, "packs/", StoreFault::kHoldRequest);
+  send_command(0, {"IMPORT.ABORT", std::to_string(import.get_id())});
+  ASSERT_TRUE(run_until([&] { return get_store(0).get_held_request_count() > 0; }));
+  get_node(0).crash();
+  get_bucket().set_capacity(SIZE_MAX);
+  expect_recovery();
+  ASSERT_THAT(list_packs(import), SizeIs(1));
+  EXPECT_THAT(run_on_primary(make_commit(import)).value.text, HasSubstr("was discarded"));
+}
+
+TEST_F(FullStoreLeaseTest, CandidateKeepsThePacksOfACommitInFlight) {
+  TestImport import = upload_import("5000");
+  inject_fault(0, StoreOperation::kPut, "log/", StoreFault::kHoldRequest);
+  send_command(0, make_commit(import));
+  run_for(500ms);
+  refuse_all_puts();
+  get_node(0).crash();
+  run_for(15 * kRetention);
+  ASSERT_GT(get_branch_count("garbage collected on a full store"), 0);
+  get_bucket().set_capacity(SIZE_MAX);
+  remove_faults(0);
+  expect_recovery();
+  EXPECT_THAT(scan_table(2, "a"), SizeIs(2 * kRowCount));
+}
+
 }  // namespace
 }  // namespace fstore::simulation

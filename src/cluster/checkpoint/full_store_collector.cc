@@ -1,0 +1,192 @@
+#include "cluster/checkpoint/full_store_collector.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "cluster/checkpoint/garbage_collector.h"
+#include "runtime/base/coverage.h"
+#include "storage/metadata/checkpoint_ages.h"
+#include "storage/metadata/history_policy.h"
+#include "storage/metadata/history_reader.h"
+#include "storage/metadata/import_markers.h"
+#include "storage/metadata/stored_objects.h"
+
+namespace fstore {
+namespace {
+
+constexpr Duration kPollInterval = ErrorReporter::kFullStoreRetryPeriod;
+// A new collector restarts the retention, so one is replaced only after this many retention periods.
+constexpr int kMinRetentionCount = 2;
+
+// The collection from one stored root.
+class FullStoreCollector {
+ public:
+  FullStoreCollector(ObjectStore& store, RootTracker& roots, ErrorReporter& errors,
+                     const FullStoreCollectorOptions& options, const Root& root, const Catalog& catalog,
+                     PackId next_pack, HeldPacks held_packs)
+      : store_(store),
+        roots_(roots),
+        errors_(errors),
+        options_(options),
+        root_(root),
+        log_end_(root.checkpoint.point),
+        ages_(store, root, CheckpointAges::StoreClock::kResponseTime),
+        collector_(store, errors, options.retention, root, catalog, std::move(held_packs)) {
+    collector_.keep_store_check_objects();
+    collector_.note_published_packs(next_pack);
+    for (const auto& [id, lease] : catalog.leases) record_lease(lease, 0);
+  }
+
+  // Resumes when a collector of a newer root should take over, or the store has space.
+  Task<> run() {
+    const TimePoint min_end_time = get_current_time() + kMinRetentionCount * (options_.retention + kPollInterval);
+    for (;; co_await sleep_for(kPollInterval)) {
+      const Result<StoredRoot> stored = co_await roots_.read_root();
+      Status status = stored.map([](const StoredRoot&) {});
+      if (stored) {
+        const Root& root = stored->root;
+        // The claim of the next term turns the unpublished packs of this one into garbage.
+        if (root.term != root_.term || root.history_window_ms != root_.history_window_ms) co_return;
+        const bool is_full = errors_.is_store_full();
+        if (get_current_time() > min_end_time && (root.version != root_.version || !is_full)) co_return;
+        if (is_full) status = co_await release_leases();
+        if (is_full && root.version == root_.version) release_history();
+      }
+      if (!status) errors_.report_error("freeing space", status.error());
+    }
+  }
+
+ private:
+  struct OpenLease {
+    Lease lease;
+    uint64_t change_time_ms = 0;  // 0 if no segment has it.
+  };
+
+  void record_lease(const Lease& lease, uint64_t time_ms) {
+    if (lease.state == Lease::State::kImporting || lease.state == Lease::State::kExporting) {
+      leases_[lease.id] = {lease, time_ms};
+    } else if (lease.state == Lease::State::kImported) {
+      leases_.erase(lease.id);
+    } else if (leases_.contains(lease.id)) {
+      record_rare_branch("lease released before its checkpoint");
+      release_lease(lease.id);
+    }
+  }
+
+  void release_lease(LeaseId id) {
+    const bool is_import = leases_.extract(id).mapped().lease.state == Lease::State::kImporting;
+    is_import ? collector_.note_discarded_import(id) : collector_.note_ended_export(id);
+  }
+
+  Status record_segment(const Segment& segment) {
+    const SegmentHeader& header = segment.header;
+    for (const LogRecord& record : segment.records) {
+      for (const Operation& operation : record) {
+        if (operation.type != OperationType::kSetLease) continue;
+        record_lease(decode_valid_value<Lease>(operation.value),
+                     header.time_ms != 0 ? header.time_ms : get_wall_time_ms());
+      }
+    }
+    log_end_.next_slot = {header.slot.term, header.slot.sequence + 1};
+    log_end_.position += segment.records.size();
+    return {};
+  }
+
+  // A wrong clock can end a lease early here. Its import or export then fails without any effect.
+  Task<Status> release_leases() {
+    const Result<StoredObject> root = co_await store_.get_object({std::string(kRootKey)});
+    FSTORE_CO_RETURN_IF_ERROR(root);
+    const uint64_t now_ms = std::min(get_wall_time_ms(), root->response_time_ms.value_or(UINT64_MAX));
+    FSTORE_CO_RETURN_IF_ERROR(
+        co_await replay_log(store_, root_, log_end_, {}, std::bind_front(&FullStoreCollector::record_segment, this)));
+    std::vector<Lease> ended_leases;
+    for (auto& [id, open] : leases_) {
+      if (open.change_time_ms == 0)
+        open.change_time_ms = root->modification_time_ms.value_or(now_ms) + kStoreTimeResolutionMs;
+      if (now_ms > open.change_time_ms + open.lease.duration_ms ||
+          (options_.is_lease_ending && options_.is_lease_ending(id))) {
+        ended_leases.push_back(open.lease);
+      }
+    }
+    for (const Lease& lease : ended_leases) FSTORE_CO_RETURN_IF_ERROR(co_await revoke_lease(lease));
+    co_return Status();
+  }
+
+  Task<Status> revoke_lease(Lease lease) {
+    if (lease.state == Lease::State::kImporting) {
+      if (!is_revocable_import(lease)) co_return Status();
+      const Result<bool> is_revoked = co_await try_revoke_import(store_, lease.id);
+      FSTORE_CO_RETURN_IF_ERROR(is_revoked);
+      if (!*is_revoked) co_return Status();
+      const Result<StoredRoot> stored = co_await roots_.read_root();
+      FSTORE_CO_RETURN_IF_ERROR(stored);
+      if (stored->root.checkpoint.point != root_.checkpoint.point) co_return Status();
+      record_rare_branch("import revoked without a log record");
+    }
+    record_rare_branch("lease released without a log record");
+    spdlog::warn("the store is full: deleting the packs of lease {}, which was ended or not renewed", lease.id);
+    release_lease(lease.id);
+    co_return Status();
+  }
+
+  void release_history() {
+    absl::btree_set<LeaseId> exports;
+    for (const auto& [id, open] : leases_) {
+      if (open.lease.state == Lease::State::kExporting) exports.insert(id);
+    }
+    const Duration window = options_.history_window.value_or(std::chrono::milliseconds(root_.history_window_ms));
+    const HistoryPolicy policy(to_milliseconds(window), get_wall_time_ms());
+    DatabaseHistory& history = root_.history;
+    const uint64_t start_id = policy.find_window_start(history, ages_.find_newest_checkpoint(history, window));
+    const Checkpoint oldest = root_.get_oldest_checkpoint();
+    remove_checkpoints_before(policy.find_start_after_thinning(history, start_id, root_.history_window_ms), history,
+                              exports);
+    collector_.note_stored_root(root_);
+    if (root_.get_oldest_checkpoint() == oldest) return;
+    record_rare_branch("expired history released without a root");
+    spdlog::warn("the store is full: deleting the history before position {}, which is outside the window",
+                 root_.get_oldest_checkpoint().point.position);
+  }
+
+  ObjectStore& store_;
+  RootTracker& roots_;
+  ErrorReporter& errors_;
+  const FullStoreCollectorOptions& options_;
+  Root root_;  // Without the released history.
+  LogPoint log_end_;
+  std::map<LeaseId, OpenLease> leases_;  // At `log_end_`, without the released ones.
+  CheckpointAges ages_;
+  GarbageCollector collector_;
+};
+
+}  // namespace
+
+Task<> collect_garbage_when_store_is_full(ObjectStore& store, RootTracker& roots, ErrorReporter& errors,
+                                          FullStoreCollectorOptions options) {
+  for (;; co_await sleep_for(kPollInterval)) {
+    if (!errors.is_store_full()) continue;
+    const Result<StoredRoot> stored = co_await roots.read_root();
+    Catalog catalog;
+    PackId next_pack = 0;
+    Status status = stored.map([](const StoredRoot&) {});
+    const auto apply_manifest = [&](Manifest manifest) {
+      for (const PackUsage& usage : manifest.packs) {
+        if (!is_import_pack(usage.pack)) next_pack = std::max(next_pack, usage.pack + 1);
+      }
+      manifest.tables.clear();
+      catalog.apply_manifest(std::move(manifest));
+    };
+    if (stored) status = co_await visit_catalog_manifests(store, stored->root, apply_manifest);
+    if (!status) {
+      errors.report_error("reading the catalog", status.error());
+      continue;
+    }
+    record_rare_branch("garbage collected on a full store");
+    FullStoreCollector collector(store, roots, errors, options, stored->root, catalog, next_pack,
+                                 co_await recover_held_packs(store, stored->root, catalog, errors));
+    co_await collector.run();
+  }
+}
+
+}  // namespace fstore

@@ -1,0 +1,63 @@
+#include "storage/metadata/checkpoint_ages.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "runtime/base/backoff.h"
+
+namespace fstore {
+
+CheckpointAges::CheckpointAges(ObjectStore& store, const Root& root, StoreClock clock) : store_(store) {
+  std::map<uint64_t, std::string> keys;
+  // The age of a checkpoint decides only about those before it.
+  for (const KeptCheckpoint& kept : root.history.checkpoints | std::views::drop(1)) {
+    const CheckpointName name{kept.term_starts.back().term, kept.checkpoint.id};
+    keys[name.id] = name.id > kept.term_starts.front().id ? get_manifest_key(name) : get_catalog_shard_key(name, 0);
+  }
+  tasks_.spawn(read_modification_times(std::move(keys), clock));
+}
+
+uint64_t CheckpointAges::find_newest_checkpoint(const DatabaseHistory& history, Duration min_age) {
+  if (history.checkpoints.empty()) return 0;
+  publication_times_.erase(publication_times_.begin(),
+                           publication_times_.lower_bound(history.checkpoints.front().checkpoint.id));
+  const TimePoint now = get_current_time();
+  uint64_t newest_id = 0;
+  for (const KeptCheckpoint& kept : history.checkpoints) {
+    if (now - record_publication(kept.checkpoint.id, now) >= min_age) newest_id = kept.checkpoint.id;
+  }
+  return newest_id;
+}
+
+Task<> CheckpointAges::read_modification_times(std::map<uint64_t, std::string> keys, StoreClock clock) {
+  std::optional<uint64_t> store_time_ms;
+  TimePoint local_time;  // The store's clock had reached `store_time_ms` by then.
+  for (Backoff backoff(100ms, 1min);; co_await backoff.sleep()) {
+    if (!store_time_ms && !keys.empty()) {
+      const Result<StoredObject> root = co_await store_.get_object({std::string(kRootKey)});
+      local_time = get_current_time();
+      if (root) store_time_ms = root->modification_time_ms;
+      if (root && root->response_time_ms && clock == StoreClock::kResponseTime) store_time_ms = root->response_time_ms;
+    }
+    for (auto entry = keys.begin(); store_time_ms && entry != keys.end();) {
+      const Result<StoredObject> object = co_await store_.get_object({entry->second, ByteRange{0, 1}});
+      if (!object || !object->modification_time_ms) {
+        ++entry;
+        continue;
+      }
+      const uint64_t time_ms = std::min(*object->modification_time_ms + kStoreTimeResolutionMs, *store_time_ms);
+      record_publication(entry->first, local_time - std::chrono::milliseconds(*store_time_ms - time_ms));
+      entry = keys.erase(entry);
+    }
+    attempt_finished_.notify_all();
+    if (keys.empty()) co_return;
+  }
+}
+
+TimePoint CheckpointAges::record_publication(uint64_t checkpoint_id, TimePoint latest_time) {
+  TimePoint& time = publication_times_.try_emplace(checkpoint_id, latest_time).first->second;
+  time = std::min(time, latest_time);
+  return time;
+}
+
+}  // namespace fstore

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <map>
+
+#include "runtime/base/task_group.h"
+#include "storage/format/root.h"
+#include "storage/object_store/object_store.h"
+
+namespace fstore {
+
+// S3 truncates its times to seconds.
+inline constexpr uint64_t kStoreTimeResolutionMs = 1000;
+
+// Lower bounds for the ages of kept checkpoints that depend on no node's wall clock. The store's clock gives the age
+// at the time of construction, and the monotonic clock the time since.
+class CheckpointAges {
+ public:
+  // The source of the store's current time.
+  enum class StoreClock : uint8_t {
+    kRootModificationTime,  // For a root that has just been written. Unlike `Date`, no proxy replaces it.
+    kResponseTime,          // Falls back to the former if the store sends no `Date`.
+  };
+
+  // Starts at once to read the modification times of the checkpoints that `root` keeps.
+  CheckpointAges(ObjectStore& store, const Root& root, StoreClock clock);
+
+  // Resumes once each modification time has been requested. Failed requests are repeated afterwards.
+  Task<> wait_for_first_attempt() { co_await attempt_finished_.wait_for_change(0); }
+  // Returns the id of the newest checkpoint of `history` that was published at least `min_age` ago, or 0.
+  uint64_t find_newest_checkpoint(const DatabaseHistory& history, Duration min_age);
+
+ private:
+  Task<> read_modification_times(std::map<uint64_t, std::string> keys, StoreClock clock);
+  TimePoint record_publication(uint64_t checkpoint_id, TimePoint latest_time);
+
+  ObjectStore& store_;
+  std::map<uint64_t, TimePoint> publication_times_;  // Upper bounds, by checkpoint id.
+  Signal attempt_finished_;
+  TaskGroup tasks_;
+};
+
+}  // namespace fstore

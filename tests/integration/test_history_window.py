@@ -1,0 +1,120 @@
+"""History inside the window is deleted only by `fstore history --keep`, and then certainly."""
+
+import json
+import re
+from datetime import datetime, timedelta
+
+import pytest
+
+from harness.client import ErrorReply
+from harness.transfer import (
+    IMPORTED_PACK_PREFIX,
+    SHORT_RETENTION,
+    generate_tables,
+    read_tables,
+    run_command,
+    run_successfully,
+    start_command,
+    write_shuffled_file,
+    write_tables,
+)
+from harness.waiting import wait_until
+
+FULL_STORE = {"fault": "status_507", "methods": ["PUT"]}
+
+
+def start_with_overwritten_row(cluster, **options):
+    """Returns the primary, and a position at which the row had the value "old"."""
+    primary = cluster.start_primary(create_history="1h", **options)
+    client = primary.connect()
+    position = write_tables(client, {b"t": {b"k": b"old"}})
+    primary.wait_for_checkpoint(client.write("ROW.PUT", "t", "k", "new"))
+    return primary, position
+
+
+def get_write_error(primary):
+    with primary.connect() as client:
+        reply = client.call("ROW.PUT", "t", "k", "newest")
+    return str(reply) if isinstance(reply, ErrorReply) else ""
+
+
+@pytest.mark.page_store
+def test_full_store_refuses_writes_and_keeps_the_history(cluster):
+    primary, position = start_with_overwritten_row(cluster, **SHORT_RETENTION)
+    cluster.page_store.set_faults(FULL_STORE | {"key_contains": "packs/"})
+    wait_until(lambda: "the store is full" in get_write_error(primary), "the primary refuses writes")
+    cluster.page_store.wait_for_injections(20)
+    cluster.page_store.set_faults()
+    wait_until(lambda: not get_write_error(primary), "the primary accepts writes")
+    assert '"old"' in run_successfully(cluster, "export", position=position)
+
+
+@pytest.mark.page_store
+@pytest.mark.parametrize("has_primary", [True, False])
+@pytest.mark.parametrize("window", ["0", "1s"])
+def test_keep_frees_space_on_a_store_that_refuses_every_put(cluster, tmp_path, has_primary, window):
+    primary, position = start_with_overwritten_row(cluster, **SHORT_RETENTION)
+    tables = generate_tables("a:", [100])
+    path = write_shuffled_file(tmp_path / "rows.jsonl", tables)
+    run_successfully(cluster, "import", path)
+    old_keys = cluster.store.list_objects(IMPORTED_PACK_PREFIX).keys()
+    for _ in range(2):
+        run_successfully(cluster, "import", path, replace=True)
+        primary.wait_for_checkpoint(primary.connect().write("ROW.PUT", "t", "k", "newer"))
+    assert old_keys < cluster.store.list_objects(IMPORTED_PACK_PREFIX).keys()
+    cluster.page_store.set_faults(FULL_STORE)
+    if not has_primary:
+        primary.restart()
+
+    keep = start_command(cluster, "history", keep=window)
+    wait_until(lambda: old_keys.isdisjoint(cluster.store.list_objects("packs/")), "the replaced import is deleted")
+    cluster.page_store.set_faults()
+    assert keep.wait_for_exit() == 0
+    wait_until(lambda: not get_write_error(primary), "the primary accepts writes")
+    assert read_tables(primary.connect(), "a:") == tables
+    assert "history" in run_command(cluster, "export", position=position).stderr
+    run_successfully(cluster, "inspect", verify=True)
+
+
+@pytest.mark.parametrize("has_primary", [True, False])
+def test_longer_window_does_not_cancel_keep_zero(cluster, has_primary):
+    primary, position = start_with_overwritten_row(cluster, checkpoint_interval="1s")
+    if not has_primary:
+        primary.stop()
+    run_successfully(cluster, "history", keep="0")
+    run_successfully(cluster, "history", keep="24h")
+    if not has_primary:
+        primary.restart()
+        primary.wait_until_primary()
+    export = run_command(cluster, "export", position=position)
+    assert export.returncode == 1
+    assert re.search("before the history|has no history", export.stderr)
+    assert read_tables(primary.connect()) == {b"t": {b"k": b"new"}}
+
+
+def test_primary_that_was_cut_off_during_keep_zero_writes_checkpoints_again(cluster):
+    primary, _ = start_with_overwritten_row(cluster, use_proxies=True)
+    primary.store_proxy.block()
+    primary.peer_proxy.close()
+    run_successfully(cluster, "history", keep="0")
+    primary.store_proxy.heal()
+    wait_until(lambda: primary.get_info()["term"] > 2 and not get_write_error(primary), "the node takes over again")
+    primary.wait_for_checkpoint(primary.connect().write("ROW.PUT", "t", "k", "last"))
+
+
+def test_until_lists_a_change_that_is_older_than_the_kept_checkpoint_before_it(cluster):
+    primary = cluster.start_primary(create_history="20s", checkpoint_interval="1h")
+    client = primary.connect()
+    client.write("TABLE.CREATE", "t")
+    primary.wait_for_checkpoint(client.call("EXPORT.BEGIN")[0])  # A new lease causes a checkpoint.
+    position = client.write("TABLE.DROP", "t")
+
+    def list_kept_checkpoints():
+        return json.loads(run_successfully(cluster, "history", json=True))["checkpoints"]
+
+    wait_until(lambda: list_kept_checkpoints()[-1]["position"] == position - 1, "that checkpoint is kept")
+    run_successfully(cluster, "history", keep="1h")
+    changes = run_successfully(cluster, "history", prefix="t")
+    until = datetime.fromisoformat(changes.split()[0]) + timedelta(milliseconds=1)
+    assert f"position {position}  drop t" in changes
+    assert run_successfully(cluster, "history", prefix="t", until=until.isoformat()) == changes
