@@ -1,6 +1,7 @@
 import json
 import random
 import re
+import time
 
 import pytest
 
@@ -129,6 +130,28 @@ def test_history_is_reported_and_releases_the_rows_when_it_ends(cluster):
     assert MARKER.decode() in run_successfully(cluster, "export", position=position - 1, prefix="leaver:")
     run_successfully(cluster, "history", keep="0")
     wait_until(lambda: not search.search_store(cluster.store), "no object has the marker")
+
+
+def test_restarted_node_does_not_download_a_purged_import(cluster, tmp_path):
+    primary, follower = start_nodes(cluster, create_history="1h")
+    (tmp_path / "rows.jsonl").write_text(json.dumps({"table": "t", "key": "a", "value": MARKER.decode()}))
+    run_successfully(cluster, "import", tmp_path / "rows.jsonl")
+    search = expect_marker_everywhere(cluster)
+    primary.connect().write("TABLE.DROP", "t")
+    run_successfully(cluster, "purge")
+
+    follower.restart()
+    follower.wait_until_serving()
+    time.sleep(2)  # Eight listings of the imports.
+    assert search.search_files(cluster.directory / "caches") == []
+
+
+def test_recovered_copy_is_purged_before_its_first_write(cluster):
+    write_tables(cluster.start_primary(**SHORT_RETENTION).connect(), {b"t": {b"key": b"value"}})
+    url = f"{format_store_url(cluster.store_port)}-copy"
+    run_successfully(cluster, "copy", to=url)
+    cluster.start_primary(store=url, **SHORT_RETENTION)
+    assert "the store no longer holds" in run_successfully(cluster, "purge", store=url, timeout="15s")
 
 
 def test_unreachable_node_is_named_and_erased_later(cluster):

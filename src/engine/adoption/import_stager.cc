@@ -1,6 +1,6 @@
 #include "engine/adoption/import_stager.h"
 
-#include <map>
+#include <set>
 
 #include "storage/format/object_keys.h"
 
@@ -11,12 +11,16 @@ constexpr Duration kPollInterval = 250ms;
 // The listing of a large import takes many requests, so it gets only a share of the time.
 constexpr int kPauseFactor = 4;
 
-Task<Status> stage_import(LeaseId import, ObjectStore& store, DiskCache& disk) {
+// The store may still have the packs of a committed import after a purge has erased them from the disk, so only a
+// listing of an open import counts. The last packs become known with the commit.
+Task<Status> stage_import(LeaseId import, LeaseGetter& get_leases, ObjectStore& store, DiskCache& disk) {
   const std::string prefix = get_pack_key_prefix(get_first_import_pack(import));
   std::optional<std::string> continuation_token;
   do {
     Result<ObjectListing> listing = co_await store.list_objects(prefix, continuation_token);
     FSTORE_CO_RETURN_IF_ERROR(listing);
+    const std::shared_ptr<const Leases> leases = get_leases();
+    if (!leases->contains(import) || leases->at(import).state != Lease::State::kImporting) break;
     std::vector<PackUsage> packs;
     for (const ObjectSummary& object : listing->objects) {
       const std::optional<PackId> pack = parse_pack_key(object.key);
@@ -56,22 +60,22 @@ void report_attached_packs(const Snapshot& snapshot, std::optional<std::vector<u
 }  // namespace
 
 Task<> stage_imported_packs(LeaseGetter get_leases, ObjectStore& store, ErrorReporter& errors, DiskCache& disk) {
-  std::map<LeaseId, Lease::State> listed_states;
+  std::set<LeaseId> listed_imports;
   for (TimePoint start_time = get_current_time();;) {
     co_await sleep_for(kPollInterval + kPauseFactor * (get_current_time() - start_time));
     start_time = get_current_time();
     if (disk.get_statistics().capacity_bytes == 0) continue;
     const std::shared_ptr<const Leases> leases = get_leases();
-    std::erase_if(listed_states, [&](const auto& entry) {
-      if (leases->contains(entry.first)) return false;
-      disk.release_staged_packs(entry.first);
+    std::erase_if(listed_imports, [&](LeaseId import) {
+      if (leases->contains(import)) return false;
+      disk.release_staged_packs(import);
       return true;
     });
     for (const auto& [import, lease] : *leases) {
-      // A committed import is listed once more, for its last packs.
-      if (lease.state == Lease::State::kExporting || listed_states[import] == Lease::State::kImported) continue;
-      const Status status = co_await stage_import(import, store, disk);
-      status ? void(listed_states[import] = lease.state) : errors.report_error("listing an import", status.error());
+      if (lease.state != Lease::State::kImporting) continue;
+      listed_imports.insert(import);
+      const Status status = co_await stage_import(import, get_leases, store, disk);
+      if (!status) errors.report_error("listing an import", status.error());
     }
   }
 }

@@ -17,11 +17,17 @@ Task<Result<ObjectListing>> list_hot_sets(ObjectStore& store) {
   co_return listing;
 }
 
+Task<Result<HotSet>> read_without_nonce(ObjectStore& store, std::string key) {
+  Result<HotSet> hot_set = co_await read_object<HotSet>(store, {std::move(key)});
+  if (hot_set) std::erase_if(hot_set->keys, [](const SampledKey& sample) { return sample.table == kNoTable; });
+  co_return hot_set;
+}
+
 Task<Result<HotSet>> read_largest_hot_set(ObjectStore& store) {
   const Result<ObjectListing> listing = co_await list_hot_sets(store);
   FSTORE_CO_RETURN_IF_ERROR(listing);
   if (listing->objects.empty()) co_return HotSet();
-  co_return co_await read_object<HotSet>(store, {std::ranges::max(listing->objects, {}, &ObjectSummary::size).key});
+  co_return co_await read_without_nonce(store, std::ranges::max(listing->objects, {}, &ObjectSummary::size).key);
 }
 
 }  // namespace
@@ -45,8 +51,9 @@ std::string get_hot_set_key(std::string_view advertise_address) {
 }
 
 Task<HotSet> read_hot_set(ObjectStore& store, std::string key) {
-  Result<HotSet> hot_set = co_await read_object<HotSet>(store, {std::move(key)});
-  if (has_error_code(hot_set, ErrorCode::kNotFound)) hot_set = co_await read_largest_hot_set(store);
+  Result<HotSet> hot_set = co_await read_without_nonce(store, std::move(key));
+  if (hot_set ? hot_set->keys.empty() : hot_set.error().code == ErrorCode::kNotFound)
+    hot_set = co_await read_largest_hot_set(store);
   if (!hot_set) {
     spdlog::warn("prewarming without a saved hot set: {}", hot_set.error().message);
     co_return HotSet();

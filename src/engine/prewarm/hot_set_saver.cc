@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "runtime/base/pacer.h"
+#include "storage/metadata/etag_form.h"
 
 namespace fstore {
 namespace {
@@ -49,21 +50,46 @@ Task<> HotSetSaver::discard_samples() {
 }
 
 Task<Status> HotSetSaver::replace_hot_set() {
-  if (sampler_.get_sample_count() == 0) co_return Status();
-  const Status status = co_await save_hot_set();
+  Status status = co_await save_hot_set();
+  // Another PUT of this node has won. After kUnavailable, the purge repeats the erasure.
+  if (has_error_code(status, ErrorCode::kPreconditionFailed)) status = co_await save_hot_set();
+  if (has_error_code(status, ErrorCode::kPreconditionFailed)) status.error().code = ErrorCode::kUnavailable;
   co_return has_error_code(status, ErrorCode::kPermissionDenied) ? Status() : status;
 }
 
 Task<Status> HotSetSaver::save_hot_set() {
-  const SharedBytes body = co_await encode_hot_set();
-  FSTORE_CO_RETURN_IF_ERROR(co_await store_.put_object({prewarmer_.get_hot_set_key(), body}));
+  Result<std::string> etag = co_await read_or_create_etag();
+  if (has_error_code(etag, ErrorCode::kNotFound)) co_return Status();
+  FSTORE_CO_RETURN_IF_ERROR(etag);
+  PutRequest request{.key = prewarmer_.get_hot_set_key(), .if_match_etag = std::move(*etag)};
+  request.body = co_await encode_hot_set();
+  etag = co_await store_.put_object(request);
+  // Only a promotable node has checked which form the store accepts.
+  if (has_error_code(etag, ErrorCode::kPreconditionFailed) || has_error_code(etag, ErrorCode::kInvalidArgument)) {
+    request.if_match_etag = format_etag(request.if_match_etag.value_or(""), EtagForm::kUnquoted);
+    etag = co_await store_.put_object(request);
+  }
+  FSTORE_CO_RETURN_IF_ERROR(etag);
   co_return Status();
 }
 
+// Fails with kNotFound if there is neither an object nor a sample.
+Task<Result<std::string>> HotSetSaver::read_or_create_etag() {
+  const Result<StoredObject> object = co_await store_.get_object({prewarmer_.get_hot_set_key(), ByteRange{0, 1}});
+  if (!has_error_code(object, ErrorCode::kNotFound) || sampler_.get_sample_count() == 0) {
+    co_return object.map([](const StoredObject& stored) { return stored.etag; });
+  }
+  const HotSet empty_hot_set{{make_nonce()}};
+  co_return co_await store_.put_object(
+      {.key = prewarmer_.get_hot_set_key(), .body = share_bytes(encode_object(empty_hot_set)), .if_absent = true});
+}
+
+SampledKey HotSetSaver::make_nonce() { return {kNoTable, fmt::format("{}-{}", get_wall_time_ms(), nonce_count_++)}; }
+
 // Equivalent to encode_object() of a HotSet, in slices.
-Task<SharedBytes> HotSetSaver::encode_hot_set() const {
-  std::string elements;
-  size_t key_count = 0;
+Task<SharedBytes> HotSetSaver::encode_hot_set() {
+  std::string elements = encode_value(make_nonce());
+  size_t key_count = 1;
   Pacer pacer(slot_count_ / kSlotsPerStep, kEncodingPeriod);
   for (size_t index = 0; index < slot_count_; index += kSlotsPerStep) {
     if (pacer.count_step()) co_await pacer.end_slice();

@@ -6,6 +6,8 @@ namespace fstore {
 
 // Saves this node's sampled keys to the store, if it has served reads since it last did. A node that is still
 // prewarming knows less than its saved hot set, and does not replace it.
+//
+// A PUT with keys is conditional on content that never recurs, so a late one cannot undo a purge.
 class HotSetSaver {
  public:
   // Between checks. After a save, the node skips some of them.
@@ -18,17 +20,20 @@ class HotSetSaver {
   Task<> run();
   // No later save has a key that was read only before the call.
   Task<> discard_samples();
-  // Saves at once, unless the node has served no read or may not write the object.
+  // Saves at once, unless the node may not write the object, or has neither that nor any sample.
   Task<Status> replace_hot_set();
 
  private:
   Task<Status> save_hot_set();
-  [[nodiscard]] Task<SharedBytes> encode_hot_set() const;
+  Task<Result<std::string>> read_or_create_etag();
+  SampledKey make_nonce();
+  Task<SharedBytes> encode_hot_set();
 
   KeySampler& sampler_;
   ObjectStore& store_;
   const Prewarmer& prewarmer_;
   const size_t slot_count_;
+  uint64_t nonce_count_ = 0;
   TaskGroup saves_;
 };
 

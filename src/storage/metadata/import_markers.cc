@@ -24,8 +24,7 @@ Task<Status> write_marker(ObjectStore& store, std::string key) {
 Task<Result<bool>> find_listed_marker(ObjectStore& store, LeaseId import) {
   std::optional<std::string> continuation_token;
   do {
-    Result<ObjectListing> listing =
-        co_await store.list_objects(std::string(kHistoryKeyPrefix), continuation_token);
+    Result<ObjectListing> listing = co_await store.list_objects(std::string(kHistoryKeyPrefix), continuation_token);
     FSTORE_CO_RETURN_IF_ERROR(listing);
     const auto is_marker = [&](const ObjectSummary& object) { return parse_import_marker_key(object.key) == import; };
     if (std::ranges::any_of(listing->objects, is_marker)) co_return true;

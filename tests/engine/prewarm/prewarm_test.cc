@@ -34,9 +34,19 @@ class PrewarmTest : public ClusterFixture {
     }
     return pack_reads;
   }
+  void wait_for_hot_sets(size_t count) {
+    ASSERT_TRUE(run_until([&] { return list_keys(kHotSetKeyPrefix).size() == count; }));
+    run_for(2s);  // An object is created without keys.
+  }
+  std::string read_saved_hot_set() { return *get_bucket().get_object({list_keys(kHotSetKeyPrefix).at(0)})->body; }
+  void erase_caches() {
+    Node& node = get_node(kFollower).get_node();
+    while (!get_cluster().get_scheduler().wait_for_future(node.submit_purge_request({PurgeStep::kCache})).value().at(0))
+      run_for(1s);
+  }
   void save_hot_set() {
     for (int count = 0; count < 3; ++count) read_hot_rows();
-    ASSERT_TRUE(run_until([&] { return !list_keys(kHotSetKeyPrefix).empty(); }));
+    wait_for_hot_sets(1);
   }
 };
 
@@ -76,7 +86,7 @@ TEST_F(PrewarmTest, NodePrefersItsOwnHotSetAndOtherwiseUsesTheLargest) {
   start_with_rows(kMiB);
   read_hot_rows(1);
   read_row(2, make_key(3000));
-  ASSERT_TRUE(run_until([&] { return list_keys(kHotSetKeyPrefix).size() == 2; }));
+  wait_for_hot_sets(2);
   for (const size_t index : {2, 3}) {
     restart_node(index);
     ASSERT_TRUE(run_until([&] { return get_node(index).get_node().get_status().is_warm; }));
@@ -92,7 +102,7 @@ TEST_F(PrewarmTest, ScannedRangeIsWarmAfterARestart) {
   start_with_rows(2 * kMiB);
   const auto scan_rows = [&] { run_read(kFollower, {"ROW.SCAN", "t", "LIMIT", "100", "REV"}); };
   scan_rows();
-  ASSERT_TRUE(run_until([&] { return !list_keys(kHotSetKeyPrefix).empty(); }));
+  wait_for_hot_sets(1);
   restart_and_wait_until_warm();
   const auto& pack_reads = record_requests(kFollower, kGet, "packs/");
   scan_rows();
@@ -170,9 +180,32 @@ TEST_F(PrewarmTest, FollowerSavesOncePerMinuteAndNotWhenIdle) {
     read_row(kFollower, make_key(second));
     run_for(1s);
   }
-  EXPECT_EQ(saves.size(), 3);
+  EXPECT_EQ(saves.size(), 1 + 3);  // The first creates the object.
   run_for(10min);
-  EXPECT_EQ(saves.size(), 4);
+  EXPECT_EQ(saves.size(), 1 + 4);
+}
+
+TEST_F(PrewarmTest, LatePutDoesNotUndoAnErasure) {
+  start_with_rows(16 * kMiB);
+  for (int round = 0; round < 2; ++round) {  // Without and with an existing object.
+    inject_fault(kFollower, kPut, kHotSetKeyPrefix, StoreFault::kFailAndHold, 1);
+    read_row(kFollower, "purged-key");
+    ASSERT_TRUE(run_until([&] { return get_store(kFollower).get_held_request_count() > 0; }, 2min));
+    erase_caches();
+    remove_faults(kFollower);
+    run_for(100ms);
+    EXPECT_THAT(read_saved_hot_set(), Not(testing::HasSubstr("purged-key")));
+  }
+}
+
+TEST_F(PrewarmTest, ErasureWithoutSamplesReplacesTheHotSet) {
+  start_with_rows(16 * kMiB);
+  read_row(kFollower, "purged-key");
+  wait_for_hot_sets(1);
+  ASSERT_THAT(read_saved_hot_set(), testing::HasSubstr("purged-key"));
+  restart_and_wait_until_warm();
+  erase_caches();
+  EXPECT_THAT(read_saved_hot_set(), Not(testing::HasSubstr("purged-key")));
 }
 
 TEST_F(PrewarmTest, ReadOnlyCredentialsOnlyStopTheSaving) {
