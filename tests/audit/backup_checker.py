@@ -20,9 +20,7 @@ def has_overlap(intervals: Intervals, start_time: float, end_time: float) -> boo
     return any(start < end_time and start_time < end for start, end in intervals)
 
 
-def check_backup_tools(
-    operations: list[Operation], full_stores: Intervals, empty_windows: Intervals, verdict: Verdict
-) -> None:
+def check_backup_tools(operations: list[Operation], empty_windows: Intervals, verdict: Verdict) -> None:
     commits = [each for each in operations if each.is_committed]
     acknowledged = RunningMaximum((each.reply_time, each.position) for each in commits)
     negated_later_commits = RunningMaximum((-each.send_time, -(each.position or 0)) for each in commits)
@@ -32,14 +30,12 @@ def check_backup_tools(
             verdict.record_check(f"{operation.request.commands[0][1]}_erasure", not operation.result, operation, [])
         if not state or operation.request.is_forbidden:
             continue
-        # Only a full store may take a state from a tool that has started to read it.
-        may_be_lost = has_overlap(full_stores, state.time, operation.reply_time)
-        may_have_expired = may_be_lost or has_overlap(empty_windows, state.time, operation.reply_time)
+        may_have_expired = has_overlap(empty_windows, state.time, operation.reply_time)
         may_have_expired |= operation.reply_time + CLOCK_MARGIN_S >= state.time + WINDOW_S
         if operation.code == BEFORE_HISTORY:
             verdict.record_check("window", may_have_expired, operation, state)
         elif operation.code not in (CONNECTION_LOST, INTERRUPTED, "INDETERMINATE"):
-            verdict.record_check("window", operation.code == "OK" or may_be_lost, operation, state)
+            verdict.record_check("window", operation.code == "OK", operation, state)
         if operation.code != "OK":
             continue
 

@@ -9,14 +9,14 @@ from typing import Any
 from audit.backup_checker import WINDOW_S
 from audit.backups import RESTORED_GROUP, create_backup_tasks
 from audit.clients import IMPORT_GROUP, TaskFactory
-from audit.faults import RECOVERY_TIMEOUT_S, Audit, corrupt_directory, delete_directory
+from audit.faults import RECOVERY_TIMEOUT_S, RETENTION_S, Audit, corrupt_directory, delete_directory
 from audit.purges import PURGER, Directories, create_purge_tasks
 from harness.cluster import Node
 from harness.ports import LOOPBACK, format_address
 from harness.waiting import wait_until
 
-# A primary regards the store as full for a second after a refusal, and acts on that within another.
-FULL_STORE_PERIOD_S = 3
+# By then a node has noticed the full store, and deleted what it may.
+FULL_STORE_PERIOD_S = RETENTION_S + 3
 
 
 class BackupAudit(Audit):
@@ -61,14 +61,6 @@ class BackupAudit(Audit):
                     return False
         return True
 
-    def _fill_store(self) -> None:
-        start_time = time.monotonic()
-        super()._fill_store()
-        self._cluster.page_store.set_faults()
-        time.sleep(FULL_STORE_PERIOD_S)
-        self._set_window(WINDOW_S)
-        self._history.full_stores.append((start_time, time.monotonic()))
-
     def _discard_history(self) -> None:
         start_time = time.monotonic()
         self._set_window(0)
@@ -80,3 +72,25 @@ class BackupAudit(Audit):
         """With a window, the command returns once later writes can be restored."""
         result = self._environment.tools.run_tool("history", keep=f"{window_s}s")
         assert result.returncode == 0, result.stdout
+
+
+class FullStoreAudit(BackupAudit):
+    def _list_faults(self, is_long: bool) -> list[Callable[[], None]]:
+        return [self._refuse_packs, self._refuse_all_puts, self._kill_primary_on_full_store]
+
+    def _refuse_packs(self) -> None:
+        self._refuse_puts("packs/")
+        time.sleep(FULL_STORE_PERIOD_S)
+
+    def _refuse_all_puts(self) -> None:
+        self._refuse_puts("/")
+        time.sleep(FULL_STORE_PERIOD_S)
+
+    def _kill_primary_on_full_store(self) -> None:
+        primary = self._find_primary()
+        self._refuse_puts("/")
+        primary.restart()
+        time.sleep(FULL_STORE_PERIOD_S)
+
+    def _refuse_puts(self, key_part: str) -> None:
+        self._cluster.page_store.set_faults({"fault": "status_507", "methods": ["PUT"], "key_contains": key_part})

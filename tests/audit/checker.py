@@ -35,7 +35,6 @@ class History:
     router_ports: set[int] = field(default_factory=set)
     faults: list[tuple[float, float]] = field(default_factory=list)  # From the start of each to the recovery.
     switchovers: list[tuple[float, float]] = field(default_factory=list)  # The planned ones, without any other fault.
-    full_stores: list[tuple[float, float]] = field(default_factory=list)
     empty_windows: list[tuple[float, float]] = field(default_factory=list)  # After `fstore history --keep 0`.
 
 
@@ -70,7 +69,7 @@ class Checker:
         self._check_commit_order()
         self._check_checkpoints()
         history = self._history
-        check_backup_tools(history.operations, history.full_stores, history.empty_windows, self._verdict)
+        check_backup_tools(history.operations, history.empty_windows, self._verdict)
         check_results(history.operations, self._get_delivery_time, self._verdict)
         return self._verdict
 

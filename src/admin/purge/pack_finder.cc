@@ -39,7 +39,10 @@ Task<Result<WalkResult>> count_referenced_bytes(ObjectStore& store, const Catalo
 Task<Status> check_directory(ObjectStore& store, const Catalog& catalog, const absl::btree_set<TableId>& tables,
                              PackUsage usage, uint64_t object_bytes, uint32_t referenced_bytes,
                              std::vector<PackUsage>& output) {
-  if (object_bytes == 0) co_return Status();  // It was collected.
+  if (object_bytes == 0) {
+    output.push_back(usage);  // As for kNotFound below.
+    co_return Status();
+  }
   const std::string key = get_pack_key(usage.pack);
   if (object_bytes <= usage.total_bytes) co_return make_error(ErrorCode::kCorrupt, "object '{}' is truncated", key);
   const auto check = [&](const SharedBytes& bytes) {
@@ -53,7 +56,12 @@ Task<Status> check_directory(ObjectStore& store, const Catalog& catalog, const a
   };
   GetRequest request{key, ByteRange{usage.total_bytes, object_bytes - usage.total_bytes}};
   const Status status = co_await inspect::check_object(store, std::move(request), check);
-  if (status || status.error().code == ErrorCode::kNotFound) co_return Status();
+  if (status) co_return status;
+  // The reply may be false. If the pack has been collected, the primary has nothing to rewrite.
+  if (status.error().code == ErrorCode::kNotFound) {
+    output.push_back(usage);
+    co_return Status();
+  }
   co_return make_error(status.error().code, "the directory of '{}': {}", key, status.error().message);
 }
 

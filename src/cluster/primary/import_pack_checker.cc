@@ -49,7 +49,8 @@ Task<Status> ImportPackChecker::protect_packs(LeaseId import) {
   if (status.error().code == ErrorCode::kNotFound) {
     record_rare_branch("commit of a revoked import refused");
     co_return make_error(ErrorCode::kNotFound,
-                         "import {} was discarded while the store was full; abort it and import again", import);
+                         "import {} was discarded when its lease ended on a full store; abort it and import again",
+                         import);
   }
   errors_.report_error("committing an import", status.error());
   co_return make_error(ErrorCode::kUnavailable, "the commit of import {} could not be marked in the store", import);

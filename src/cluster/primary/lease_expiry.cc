@@ -1,31 +1,91 @@
 #include "cluster/primary/lease_expiry.h"
 
+#include <algorithm>
+
 #include "cluster/primary/lease_request.h"
 #include "runtime/base/coverage.h"
+#include "storage/metadata/stored_objects.h"
 
 namespace fstore {
 namespace {
 
 constexpr Duration kPollInterval = 250ms;
 constexpr ClientId kExpiryClient = UINT64_MAX;
+constexpr std::string_view kTimersKey = "leases";
+// The interval grows with the age of the term, so that even short terms pass on most of their time.
+constexpr Duration kMinSaveInterval = 500ms;
+constexpr Duration kMaxSaveInterval = 30s;
+constexpr int kSavesPerTermAge = 4;
 
 struct LeaseTimer {
   Lease lease;
-  TimePoint deadline;
+  TimePoint start_time;
 };
+using LeaseTimers = absl::btree_map<LeaseId, LeaseTimer>;
+
+// A hint. An entry stays a lower bound however old it is, and whichever primary has written it.
+struct StoredLeaseTimers {
+  static constexpr ObjectType kType = ObjectType::kLeaseTimers;
+
+  struct Entry {
+    Lease lease;
+    uint64_t elapsed_ms = 0;  // Since the lease got this value.
+
+    static void visit_fields(auto& self, auto& archive) { archive(self.lease, self.elapsed_ms); }
+  };
+  uint64_t database_id = 0;
+  std::vector<Entry> entries;
+
+  static void visit_fields(auto& self, auto& archive) { archive(self.database_id, self.entries); }
+};
+
+void continue_timers(const StoredLeaseTimers& stored, TimePoint term_start_time, LeaseTimers& timers) {
+  for (const auto& [lease, elapsed_ms] : stored.entries) {
+    const auto timer = timers.find(lease.id);
+    if (timer == timers.end() || timer->second.lease != lease) continue;
+    record_rare_branch("lease timer continued after a takeover");
+    timer->second.start_time = term_start_time - std::chrono::milliseconds(std::min(elapsed_ms, lease.duration_ms));
+  }
+}
+
+Task<> load_and_save_timers(ObjectStore& store, uint64_t database_id, LeaseTimers& timers) {
+  const TimePoint term_start_time = get_current_time();
+  const std::string key(kTimersKey);
+  const Result<StoredLeaseTimers> loaded = co_await read_object<StoredLeaseTimers>(store, {key});
+  if (loaded && loaded->database_id == database_id) continue_timers(*loaded, term_start_time, timers);
+  for (bool may_exist = !has_error_code(loaded, ErrorCode::kNotFound);;) {
+    co_await sleep_for(
+        std::clamp((get_current_time() - term_start_time) / kSavesPerTermAge, kMinSaveInterval, kMaxSaveInterval));
+    StoredLeaseTimers stored{database_id};
+    for (const auto& [id, timer] : timers) {
+      if (timer.lease.state == Lease::State::kImported) continue;  // It holds no pack.
+      stored.entries.push_back(
+          {timer.lease, static_cast<uint64_t>(to_milliseconds(get_current_time() - timer.start_time))});
+    }
+    if (!stored.entries.empty()) {
+      may_exist = true;
+      std::ignore = co_await store.put_object({key, share_bytes(encode_object(stored))});
+    } else if (may_exist) {
+      may_exist = !co_await store.delete_object(key);
+    }
+  }
+}
 
 }  // namespace
 
-Task<> expire_leases(const Engine& engine, Sequencer& sequencer) {
-  for (absl::btree_map<LeaseId, LeaseTimer> timers;; co_await sleep_for(kPollInterval)) {
-    const std::shared_ptr<const Leases> leases = engine.get_leases();
+Task<> expire_leases(Replica replica, Sequencer& sequencer) {
+  LeaseTimers timers;
+  TaskGroup tasks;
+  tasks.spawn(load_and_save_timers(replica.store, replica.roots.get_newest_root()->database_id, timers));
+  for (;; co_await sleep_for(kPollInterval)) {
+    const std::shared_ptr<const Leases> leases = replica.engine.get_leases();
     const TimePoint now = get_current_time();
     absl::erase_if(timers, [&](const auto& timer) { return !leases->contains(timer.first); });
     std::vector<Future<WriteResult>> results;
     for (const auto& [id, lease] : *leases) {
       LeaseTimer& timer = timers[id];
-      if (timer.lease != lease) timer = {lease, now + std::chrono::milliseconds(lease.duration_ms)};
-      if (now < timer.deadline) continue;
+      if (timer.lease != lease) timer = {lease, now};
+      if (now - timer.start_time < std::chrono::milliseconds(lease.duration_ms)) continue;
       record_rare_branch("lease expired");
       Promise<WriteResult> reply;
       results.push_back(reply.get_future());

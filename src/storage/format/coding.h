@@ -164,6 +164,8 @@ enum class ObjectType : uint8_t {
   kHeldPackList = 12,
   kNodes = 14,
   kCopyClaim = 15,
+  kLeaseTimers = 20,
+  kPendingErasure = 21,
   kHotPages = 255,  // Only on local disks.
 };
 

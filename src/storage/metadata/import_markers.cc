@@ -8,11 +8,10 @@
 namespace fstore {
 namespace {
 
-// Existing store policies let primaries write below kHistoryKeyPrefix, where term 0 has no other objects.
-constexpr std::string_view kDirectory = "history/0000000000/";
-
-std::string get_open_marker_key(LeaseId import) { return fmt::format("{}{:016}.open", kDirectory, import); }
-std::string get_commit_marker_key(LeaseId import) { return fmt::format("{}{:016}.commit", kDirectory, import); }
+// Existing store policies let primaries write below kHistoryKeyPrefix. The lease id takes the place of the term.
+std::string get_marker_directory(LeaseId import) { return fmt::format("{}{:010}/", kHistoryKeyPrefix, import); }
+std::string get_open_marker_key(LeaseId import) { return get_marker_directory(import) + "0000000000000000.open"; }
+std::string get_commit_marker_key(LeaseId import) { return get_marker_directory(import) + "0000000000000000.commit"; }
 
 Task<Status> write_marker(ObjectStore& store, std::string key) {
   FSTORE_CO_RETURN_IF_ERROR(co_await store.put_object(
@@ -24,7 +23,7 @@ Task<Status> write_marker(ObjectStore& store, std::string key) {
 Task<Result<bool>> find_listed_marker(ObjectStore& store, LeaseId import) {
   std::optional<std::string> continuation_token;
   do {
-    Result<ObjectListing> listing = co_await store.list_objects(std::string(kHistoryKeyPrefix), continuation_token);
+    Result<ObjectListing> listing = co_await store.list_objects(get_marker_directory(import), continuation_token);
     FSTORE_CO_RETURN_IF_ERROR(listing);
     const auto is_marker = [&](const ObjectSummary& object) { return parse_import_marker_key(object.key) == import; };
     if (std::ranges::any_of(listing->objects, is_marker)) co_return true;
@@ -36,9 +35,9 @@ Task<Result<bool>> find_listed_marker(ObjectStore& store, LeaseId import) {
 }  // namespace
 
 std::optional<LeaseId> parse_import_marker_key(std::string_view key) {
-  if (!key.starts_with(kDirectory)) return std::nullopt;
+  if (!key.starts_with(kHistoryKeyPrefix)) return std::nullopt;
   LeaseId import = 0;
-  std::from_chars(key.data() + kDirectory.size(), key.data() + key.size(), import);
+  std::from_chars(key.data() + kHistoryKeyPrefix.size(), key.data() + key.size(), import);
   if (key != get_open_marker_key(import) && key != get_commit_marker_key(import)) return std::nullopt;
   return import;
 }

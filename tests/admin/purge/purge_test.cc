@@ -81,6 +81,20 @@ TEST_F(PurgeTest, CostFollowsTheScope) {
   EXPECT_LE(run_purge().rewritten_pack_count, 2);
 }
 
+TEST_F(PurgeTest, FalseNotFoundSkipsNoPack) {
+  commit_write({"TABLE.CREATE", "dropped"});
+  fill_table("t", 200, 'a');
+  commit_write({"ROW.PUT", "dropped", "key", kMarker});
+  wait_for_merges();
+  commit_write({"TABLE.DROP", "dropped"});
+  wait_for_collection();
+  store_->add_fault_rule(
+      {StoreOperation::kGet, find_marked_keys().at(0), StoreFault::kFailRequest, ErrorCode::kNotFound});
+  purge_options_.table_prefix.reset();
+  run_purge();
+  EXPECT_THAT(find_marked_keys(), IsEmpty());
+}
+
 TEST_F(PurgeTest, ObeysItsRateAndContinuesAfterAFailover) {
   put_row(make_key(9000) + kMarker, "");
   write_table_with_garbage();

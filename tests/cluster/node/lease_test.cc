@@ -205,6 +205,17 @@ TEST_F(LeaseTest, ExportHoldsPacksAcrossFailoverUntilItEnds) {
   EXPECT_THAT(list_keys("packs/"), SizeIs(exported.size()));
 }
 
+TEST_F(LeaseTest, AbandonedLeaseExpiresDespiteFrequentFailovers) {
+  begin_lease("EXPORT.BEGIN", "20000");
+  for (size_t round = 1; round <= 5; ++round) {
+    run_for(6s);
+    if (round <= 3) EXPECT_THAT(*get_engine(2).get_leases(), SizeIs(1));
+    promote_node(round % 2);
+    restart_node(1 - round % 2);
+  }
+  EXPECT_THAT(*get_engine(2).get_leases(), IsEmpty());
+}
+
 class FullStoreLeaseTest : public LeaseTest {
  protected:
   static constexpr size_t kRowCount = 5000;
