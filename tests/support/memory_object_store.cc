@@ -26,7 +26,8 @@ Result<StoredObject> MemoryBucket::get_object(const GetRequest& request) const {
   const std::lock_guard lock(mutex_);
   const auto found = objects_.find(request.key);
   if (found == objects_.end()) return make_error(ErrorCode::kNotFound, "object {} does not exist", request.key);
-  const StoredObject& object = found->second;
+  StoredObject object = found->second;
+  object.response_time_ms = executor_.get_wall_time_ms();
   if (!request.range) return object;
   const auto [offset, length] = *request.range;
   if (length == 0) return make_error(ErrorCode::kInvalidArgument, "empty range of object {}", request.key);
@@ -34,7 +35,8 @@ Result<StoredObject> MemoryBucket::get_object(const GetRequest& request) const {
     return make_error(ErrorCode::kCorrupt, "the range of {} bytes at offset {} exceeds the {} bytes of object {}",
                       length, offset, object.body->size(), request.key);
   }
-  return StoredObject{share_bytes(object.body->substr(offset, length)), object.etag};
+  object.body = share_bytes(object.body->substr(request.range->offset, request.range->length));
+  return object;
 }
 
 Result<std::string> MemoryBucket::put_object(const PutRequest& request) {
@@ -50,7 +52,8 @@ Result<std::string> MemoryBucket::put_object(const PutRequest& request) {
   }
   stored_bytes_ += request.body->size() - (exists ? found->second.body->size() : 0);
   std::string etag = fmt::format("\"{:016x}\"", std::hash<std::string>()(*request.body));
-  const StoredObject previous = std::exchange(objects_[request.key], {request.body, etag});
+  const StoredObject previous =
+      std::exchange(objects_[request.key], {request.body, etag, executor_.get_wall_time_ms()});
   lock.unlock();
   if (observer_) observer_(request.key, previous.body, request.body);
   return etag;

@@ -18,8 +18,10 @@ Task<> free_space_for_window(ObjectStore& store, RootTracker& roots, ErrorReport
 Task<uint64_t> read_window_start(ObjectStore& store, Root root) {
   CheckpointAges ages(store, root, CheckpointAges::StoreClock::kResponseTime);
   if (root.history_window_ms > 0) co_await ages.wait_for_first_attempt();
-  const uint64_t expired_id =
-      ages.find_newest_checkpoint(root.history, std::chrono::milliseconds(root.history_window_ms));
+  // Both of the store's times are truncated. The result must include whatever free_space_for_window() has deleted.
+  const Duration min_age =
+      std::chrono::milliseconds(root.history_window_ms) - std::chrono::milliseconds(2 * kStoreTimeResolutionMs);
+  const uint64_t expired_id = ages.find_newest_checkpoint(root.history, min_age);
   co_return HistoryPolicy(root.history_window_ms, get_wall_time_ms()).find_window_start(root.history, expired_id);
 }
 

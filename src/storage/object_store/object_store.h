@@ -45,6 +45,9 @@ struct PutRequest {
 struct StoredObject {
   SharedBytes body;  // Not verified: the caller checks its own checksum.
   std::string etag;
+  // Unix times on the store's clock, from `Last-Modified` and `Date`.
+  std::optional<uint64_t> modification_time_ms;
+  std::optional<uint64_t> response_time_ms;
 };
 
 struct ObjectSummary {

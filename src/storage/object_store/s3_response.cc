@@ -1,5 +1,6 @@
 #include "storage/object_store/s3_response.h"
 
+#include <absl/time/time.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -60,6 +61,14 @@ Result<std::string> get_etag(const HttpResponse& response) {
   return std::string(etag);
 }
 
+std::optional<uint64_t> parse_time_header(const HttpResponse& response, std::string_view name) {
+  absl::Time time;
+  const std::string value(get_field(response.headers, name));
+  if (!absl::ParseTime("%a, %d %b %Y %H:%M:%S GMT", value, &time, nullptr) || time <= absl::UnixEpoch())
+    return std::nullopt;
+  return absl::ToUnixMillis(time);
+}
+
 Status check_range(const HttpResponse& response, ByteRange range, bool allows_short_range) {
   if (response.status != 206) {
     return make_error(ErrorCode::kInvalidArgument, "HTTP {}: the store ignored the Range header", response.status);
@@ -102,7 +111,10 @@ Result<StoredObject> parse_get_response(HttpResponse response, const std::option
   if (range) FSTORE_RETURN_IF_ERROR(check_range(response, *range, allows_short_range));
   auto etag = get_etag(response);
   FSTORE_RETURN_IF_ERROR(etag);
-  return StoredObject{.body = share_bytes(std::move(response.body)), .etag = std::move(*etag)};
+  return StoredObject{.body = share_bytes(std::move(response.body)),
+                      .etag = std::move(*etag),
+                      .modification_time_ms = parse_time_header(response, "last-modified"),
+                      .response_time_ms = parse_time_header(response, "date")};
 }
 
 Result<std::string> parse_put_response(const HttpResponse& response, bool has_if_match) {
