@@ -64,6 +64,8 @@ def classify_result(result: ToolResult, has_short_lease: bool) -> str:
     if -result.returncode in (signal.SIGKILL, signal.SIGTERM):
         return CONNECTION_LOST
     patterns = {"NOPERM": "NOPERM", BEFORE_HISTORY: "is before the history|has no history"}
+    if re.search(r" error .*PUT \S+: HTTP 507", result.stdout):  # A copy's destination is full too.
+        return INTERRUPTED
     if has_short_lease:
         patterns |= {"INDETERMINATE": "imported or none", INTERRUPTED: "after SIGTERM|lease|is not open"}
     codes = (code for code, pattern in patterns.items() if re.search(f" error .*({pattern})", result.stdout))

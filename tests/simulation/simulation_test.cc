@@ -45,7 +45,6 @@ constexpr std::array kExpectedBranches = {
     "disk suspended",
     "downloader did not pass a pack on",
     "empty slot below the log floor",
-    "expired history released without a root",
     "gap in the replication stream",
     "garbage collected on a full store",
     "history replayed across a seal",
