@@ -145,8 +145,18 @@ MUTATIONS: dict[str, list[Edit]] = {
     ],
     "history-window-start": [
         Edit(
-            "storage/metadata/history_policy.cc", "get_age_ms(*readable[index])", "get_age_ms(*readable[needed_index])"
+            "storage/metadata/history_policy.cc", "start_id = kept.checkpoint.id;", "start_id = kept.checkpoint.id + 1;"
         )
+    ],
+    "history-window-on-full-store": [
+        Edit(
+            "cluster/checkpoint/full_store_collector.cc",
+            "value_or(std::chrono::milliseconds(root_.history_window_ms))",
+            "value_or(0s)",
+        )
+    ],
+    "lease-duration-on-full-store": [
+        Edit("cluster/checkpoint/full_store_collector.cc", " + open.lease.duration_ms", "")
     ],
     "history-segments-behind-seal": [
         Edit("storage/metadata/history_reader.cc", "reads_.clear();", "reads_.pop_front();")

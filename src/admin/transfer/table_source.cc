@@ -69,7 +69,7 @@ Status TableSource::explain_error(Status status) const {
   if (!has_error_code(status, ErrorCode::kNotFound)) return status;
   return make_error(ErrorCode::kNotFound, "{}; the export's --lease may have passed without a renewal{}",
                     status.error().message,
-                    options_.target.is_past() ? ", or a full store has shortened the history" : "");
+                    options_.target.is_past() ? ", or the state left the window on a full store" : "");
 }
 
 }  // namespace fstore::transfer

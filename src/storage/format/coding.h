@@ -164,8 +164,8 @@ enum class ObjectType : uint8_t {
   kHeldPackList = 12,
   kNodes = 14,
   kCopyClaim = 15,
-  kLeaseTimers = 20,
-  kPendingErasure = 21,
+  kLeaseTimers = 253,
+  kPendingErasure = 254,
   kHotPages = 255,  // Only on local disks.
 };
 
