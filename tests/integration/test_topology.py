@@ -32,6 +32,8 @@ def test_topology_and_role_name_the_verified_nodes(cluster):
         "ready": 1,
         "draining": 0,
         "applied_position": position,
+        "write_timeout_ms": 10_000,
+        "snapshot_timeout_ms": 30_000,
         "primary_id": primary_id,
         "primary_address": primary.address.encode(),
         "followers": [],
@@ -39,6 +41,16 @@ def test_topology_and_role_name_the_verified_nodes(cluster):
     host = LOOPBACK.encode()
     assert writer.call("ROLE") == [b"master", position, [[host, b"%d" % follower.port, b"0"]]]
     assert reader.call("ROLE") == [b"slave", host, primary.port, b"connected", position]
+
+
+def test_recovering_node_reports_no_position(cluster):
+    cluster.start_primary().connect().write("TABLE.CREATE", "table")
+    follower = cluster.start_follower(use_proxies=True)
+    follower.store_proxy.block()
+    follower.restart()
+    follower.wait_for_info(state="recovering")
+    assert follower.get_info()["slave_repl_offset"] == "-1"
+    assert not {"applied_position", "staleness_ms"} & get_topology(follower.connect()).keys()
 
 
 def test_followers_are_listed_only_with_the_monitor_right(secure):

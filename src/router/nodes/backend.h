@@ -40,6 +40,7 @@ struct Backend : std::enable_shared_from_this<Backend> {
   Position position = 0;         // The node has at least this one.
   TimePoint receive_time = kDistantPast;
   TimePoint overload_time = kDistantPast;  // Of the last read that it refused for overload, or answered from a backlog.
+  TimePoint page_failure_time = kDistantPast;  // Of the last read that it refused for an unreadable page.
 
   // Maintained by the Balancer:
   Rank rank = Rank::kUnusable;

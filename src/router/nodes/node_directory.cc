@@ -1,6 +1,7 @@
 #include "router/nodes/node_directory.h"
 
 #include <algorithm>
+#include <set>
 
 #include "runtime/base/coverage.h"
 #include "runtime/metrics/logging.h"
@@ -16,20 +17,22 @@ constexpr Duration kEjectionDelayPerRead = 50us;
 constexpr Duration kSilentSupersessionDelay = 100ms;
 // The same if it still answers. In a planned switchover, it holds writes for up to 1 s before it refuses them.
 constexpr Duration kSupersessionDelay = 1500ms;
-// A verified process that neither answers nor is known to have ended counts as gone after this time.
-constexpr Duration kVerificationLifetime = 30s;
+// The choice of the database waits this long for seeds that have neither answered nor failed.
+constexpr Duration kSeedTimeout = 500ms;
 
 }  // namespace
 
 NodeDirectory::NodeDirectory(const RoutingOptions& options, StreamTransport& transport, Balancer& balancer,
-                             RouterCounters& counters, Callbacks callbacks)
+                             RouterCounters& counters, TrustRegistry& trust, Callbacks callbacks)
     : options_(options),
       transport_(transport),
       balancer_(balancer),
       counters_(counters),
+      trust_(trust),
       callbacks_(std::move(callbacks)) {
   for (const std::string& address : options.seed_addresses) find_or_add_backend(address).is_seed = true;
   tasks_.spawn(remove_absent_backends());
+  tasks_.spawn(watch_trust());
 }
 
 Position NodeDirectory::get_highest_position() const {
@@ -63,12 +66,13 @@ void NodeDirectory::receive_report(Backend& node, NodeReport report, bool is_tim
   Entry& entry = *entries_[node.index];
   if (report.node_id != node.report.node_id) {
     callbacks_.on_failure(node, Failure::kLost);
-    node.verified_id = 0;
+    trust_.record_exit(std::exchange(node.verified_id, 0));
     node.position = 0;
     node.is_ejected = false;
     Balancer::reset_node(node);
     entry.first_report_time = get_current_time();
   }
+  entry.has_probe_result = true;
   node.report = std::move(report);
   node.is_connected = true;
   node.is_silent = false;
@@ -76,54 +80,60 @@ void NodeDirectory::receive_report(Backend& node, NodeReport report, bool is_tim
   if (is_timely) node.is_ejected = false;
   Balancer::record_probe(node);
 
-  if (!node.is_verified() && node.is_seed && !is_linked(node)) try_trust_seed(node);
-  if (node.is_verified()) apply_verified_report(node);
+  verify_node(node, may_start_chain(node));
   verify_linked_nodes();
+  revoke_untrusted_nodes();
   if (node.is_verified()) {
     log_problem(node, {});
   } else if (get_current_time() - entry.first_report_time > kNodeTimeout) {
-    log_problem(node, node.report.database_id == database_id_ || node.report.term == 0
-                          ? "no verified node has proven that it uses the same store"
-                          : "it belongs to another database");
+    log_problem(node, describe_distrust(node.report));
   }
   update_ranks();
 }
 
+// The router's database is the one that more seeds belong to than to any other.
+bool NodeDirectory::may_start_chain(const Backend& node) const {
+  if (!node.is_seed || !trust_.get_database_id().empty()) return node.is_seed;
+  std::map<std::string_view, std::set<NodeId>> seed_ids;  // By database id.
+  for (const auto& seed : backends_) {
+    if (!entries_[seed->index]->has_probe_result && get_current_time() - start_time_ < kSeedTimeout) return false;
+    if (seed->is_connected && seed->report.term > 0) seed_ids[seed->report.database_id].insert(seed->report.node_id);
+  }
+  const size_t seed_count = seed_ids[node.report.database_id].size();
+  return std::ranges::count_if(seed_ids, [&](const auto& entry) { return entry.second.size() >= seed_count; }) == 1;
+}
+
+bool NodeDirectory::verify_node(Backend& node, bool may_start_chain) {
+  if (!trust_.record_report(node.report, may_start_chain)) return false;
+  node.verified_id = node.report.node_id;
+  apply_verified_report(node);
+  return true;
+}
+
 void NodeDirectory::verify_linked_nodes() {
-  while (true) {
-    const auto linked = std::ranges::find_if(
-        backends_, [&](const auto& node) { return node->is_connected && !node->is_verified() && is_linked(*node); });
-    if (linked == backends_.end()) return;
-    Backend& node = **linked;
-    node.verified_id = node.report.node_id;
-    apply_verified_report(node);
+  // A verified node can add backends, and link earlier ones.
+  for (size_t index = 0; index < backends_.size();) {
+    Backend& node = *backends_[index++];
+    if (node.is_connected && !node.is_verified() && verify_node(node, false)) index = 0;
   }
 }
 
-bool NodeDirectory::is_linked(const Backend& node) const {
-  return std::ranges::any_of(backends_, [&](const auto& other) {
-    return other->is_verified() &&
-           (other->verified_id == node.report.primary_id || other->verified_id == node.report.node_id ||
-            std::ranges::count(other->report.members, node.report.node_id, &NodeReport::Member::id) > 0);
-  });
+void NodeDirectory::revoke_untrusted_nodes() {
+  for (const auto& node : backends_) {
+    if (!node->is_verified() || trust_.is_trusted(node->report)) continue;
+    node->verified_id = 0;
+    callbacks_.on_failure(*node, Failure::kLost);
+  }
 }
 
-void NodeDirectory::try_trust_seed(Backend& seed) {
-  const NodeReport& report = seed.report;
-  if (report.term < std::max<Term>(term_, 1) || (!database_id_.empty() && report.database_id != database_id_)) return;
-  const auto may_be_running = [now = get_current_time()](const auto& node) {
-    return node->is_verified() && now - node->contact_time < kVerificationLifetime;
-  };
-  if (has_known_primary_ && std::ranges::any_of(backends_, may_be_running)) {
-    return record_rare_branch("router refused an unverified seed");
+std::string NodeDirectory::describe_distrust(const NodeReport& report) const {
+  const std::string database_id = trust_.get_database_id();
+  if (report.database_id == database_id || report.term == 0) {
+    return "no verified node has proven that it uses the same store";
   }
-  // Followers without a primary cannot be linked, so they are trusted side by side until a seed names one.
-  if (std::exchange(has_known_primary_, false) || report.primary_id != 0) {
-    for (const auto& node : backends_) {
-      if (std::exchange(node->verified_id, 0) != 0) callbacks_.on_failure(*node, Failure::kLost);
-    }
-  }
-  seed.verified_id = report.node_id;
+  if (!database_id.empty()) return "it belongs to another database";
+  return fmt::format("it belongs to the database {}, and as many seeds to another; correct --nodes",
+                     report.database_id);
 }
 
 void NodeDirectory::apply_verified_report(Backend& node) {
@@ -131,8 +141,6 @@ void NodeDirectory::apply_verified_report(Backend& node) {
   node.contact_time = get_current_time();
   node.position = std::max(node.position, report.position);
   node.has_served = node.has_served || report.is_serving;
-  database_id_ = report.database_id;
-  has_known_primary_ = has_known_primary_ || report.primary_id != 0;
   if (report.term > term_) {
     term_ = report.term;
     tasks_.spawn(announce_term());
@@ -166,7 +174,8 @@ void NodeDirectory::handle_silence(Backend& node, Duration duration) {
 void NodeDirectory::handle_probe_failure(Backend& node, const Error& error) {
   log_problem(node, error.message);
   const bool has_ended = error.code == ErrorCode::kNotFound;
-  if (has_ended) node.verified_id = 0;
+  if (has_ended) trust_.record_exit(std::exchange(node.verified_id, 0));
+  entries_[node.index]->has_probe_result = true;
   node.is_connected = false;
   update_ranks();
   // A node that stops closes its idle connections first, and still answers on the others.
@@ -176,6 +185,8 @@ void NodeDirectory::handle_probe_failure(Backend& node, const Error& error) {
 void NodeDirectory::update_ranks() {
   const bool had_usable_node = balancer_.has_usable_node();
   const Backend* previous_primary = std::exchange(primary_, nullptr);
+  if (had_usable_node) node_loss_time_ = get_current_time();
+  if (previous_primary != nullptr) primary_loss_time_ = get_current_time();
   for (auto entry = backends_.begin(); entry != backends_.end(); ++entry) {
     Backend& node = **entry;
     node.is_alias = std::any_of(backends_.begin(), entry, [&](const auto& earlier) {
@@ -213,6 +224,17 @@ Task<> NodeDirectory::announce_term() {
   co_await sleep_for(kSupersessionDelay - kSilentSupersessionDelay);
   if (term != term_) co_return;  // The writes of `term` get the same time.
   for (const auto& node : backends_) callbacks_.on_failure(*node, Failure::kSuperseded);
+}
+
+// Another thread can start a new chain.
+Task<> NodeDirectory::watch_trust() {
+  for (uint64_t generation = 0;;) {
+    co_await trust_.chain_started.wait_for_change(generation);
+    generation = trust_.chain_started.get_generation();
+    verify_linked_nodes();
+    revoke_untrusted_nodes();
+    update_ranks();
+  }
 }
 
 Task<> NodeDirectory::remove_absent_backends() {

@@ -4,6 +4,7 @@
 
 #include "router/nodes/balancer.h"
 #include "router/nodes/node_prober.h"
+#include "router/nodes/trust_registry.h"
 
 namespace fstore::router {
 
@@ -16,11 +17,7 @@ enum class Failure : uint8_t {
   kLoginRefused,  // Nothing was sent.
 };
 
-// Discovers the nodes, decides which of them belong to the database, and ejects silent ones.
-//
-// A copy of the database has the same database id, and may have a reused address and a higher term. So a process is
-// verified only if a verified one has proven through the store that both use the same, in either direction. The chain
-// starts at a seed, and starts again only once every verified process is gone.
+// Discovers the nodes, verifies those that the TrustRegistry accepts, and ejects silent ones.
 class NodeDirectory final : private NodeProber::Observer {
  public:
   struct Callbacks {
@@ -30,12 +27,15 @@ class NodeDirectory final : private NodeProber::Observer {
 
   // Starts on the current executor.
   NodeDirectory(const RoutingOptions& options, StreamTransport& transport, Balancer& balancer, RouterCounters& counters,
-                Callbacks callbacks);
+                TrustRegistry& trust, Callbacks callbacks);
 
   // Null unless the primary of the highest term answers and accepts writes.
   [[nodiscard]] Backend* get_primary() const { return primary_; }
   [[nodiscard]] Term get_term() const { return term_; }
-  [[nodiscard]] const std::string& get_database_id() const { return database_id_; }
+  [[nodiscard]] std::string get_database_id() const { return trust_.get_database_id(); }
+  // The last times at which there was a primary, and a node that serves reads. Meaningful while there is none.
+  [[nodiscard]] TimePoint get_primary_loss_time() const { return primary_loss_time_; }
+  [[nodiscard]] TimePoint get_node_loss_time() const { return node_loss_time_; }
   [[nodiscard]] Position get_highest_position() const;
   [[nodiscard]] const Backends& get_backends() const { return backends_; }
 
@@ -52,7 +52,8 @@ class NodeDirectory final : private NodeProber::Observer {
 
     NodeProber prober;
     std::string logged_problem;
-    TimePoint first_report_time;  // Of the present process.
+    TimePoint first_report_time;    // Of the present process.
+    bool has_probe_result = false;  // A report or a failure.
   };
 
   void receive_report(Backend& node, NodeReport report, bool is_timely) override;
@@ -60,26 +61,32 @@ class NodeDirectory final : private NodeProber::Observer {
   void handle_probe_failure(Backend& node, const Error& error) override;
 
   Backend& find_or_add_backend(const std::string& address);
+  [[nodiscard]] bool may_start_chain(const Backend& node) const;
+  // Returns whether `node` is verified.
+  bool verify_node(Backend& node, bool may_start_chain);
   void verify_linked_nodes();
-  [[nodiscard]] bool is_linked(const Backend& node) const;
-  void try_trust_seed(Backend& seed);
+  void revoke_untrusted_nodes();
+  [[nodiscard]] std::string describe_distrust(const NodeReport& report) const;
   void apply_verified_report(Backend& node);
   void update_ranks();
   void log_problem(const Backend& node, const std::string& problem);
   Task<> announce_term();
+  Task<> watch_trust();
   Task<> remove_absent_backends();
 
   const RoutingOptions& options_;
   StreamTransport& transport_;
   Balancer& balancer_;
   RouterCounters& counters_;
+  TrustRegistry& trust_;
   Callbacks callbacks_;
   Backends backends_;                            // The seeds come first.
   std::vector<std::unique_ptr<Entry>> entries_;  // By Backend::index. Null for a free index.
   Backend* primary_ = nullptr;
   Term term_ = 0;
-  std::string database_id_;
-  bool has_known_primary_ = false;  // A verified node has named one since the chain started.
+  TimePoint start_time_ = get_current_time();
+  TimePoint primary_loss_time_ = kDistantPast;
+  TimePoint node_loss_time_ = kDistantPast;
   TaskGroup tasks_;
 };
 

@@ -62,7 +62,7 @@ Task<Status> NodeProber::probe_until_failure() {
     if (is_report_due) {
       Result<NodeReport> report = parse_node_report(*reply);
       FSTORE_CO_RETURN_IF_ERROR(report);
-      report_time = send_time;
+      report->request_time = report_time = send_time;
       observer_.receive_report(node_, std::move(*report), round_trip_time <= silence_timeout_);
     } else if (node_.is_silent) {
       report_time = kDistantPast;

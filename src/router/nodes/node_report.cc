@@ -9,7 +9,9 @@ namespace {
 using client::Reply;
 using client::ReplyType;
 
-constexpr int64_t kMaxStalenessMilliseconds = std::chrono::years(1) / 1ms;
+Duration to_duration(int64_t milliseconds) {
+  return std::clamp<int64_t>(milliseconds, 0, std::chrono::years(1) / 1ms) * 1ms;
+}
 
 // Removes one value, with its elements, from the start of `values`.
 Reply take_value(Reply& values) {
@@ -49,7 +51,9 @@ Result<NodeReport> parse_node_report(std::string_view reply) {
     if (name == "ready") report.is_ready = integer != 0;
     if (name == "draining") report.is_draining = integer != 0;
     if (name == "applied_position") report.position = static_cast<Position>(integer);
-    if (name == "staleness_ms") report.staleness = std::clamp<int64_t>(integer, 0, kMaxStalenessMilliseconds) * 1ms;
+    if (name == "staleness_ms") report.staleness = to_duration(integer);
+    if (name == "write_timeout_ms") report.write_timeout = to_duration(integer);
+    if (name == "snapshot_timeout_ms") report.snapshot_timeout = to_duration(integer);
     if (name == "primary_id") report.primary_id = static_cast<NodeId>(integer);
     if (name == "primary_address") primary_address = text;
     if (name == "followers") add_followers(value.subspan(1), report);

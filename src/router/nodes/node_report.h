@@ -20,6 +20,10 @@ struct NodeReport {
     std::string address;
   };
 
+  // `position` includes every write that was acknowledged before this time. `staleness` is rounded down.
+  [[nodiscard]] TimePoint get_proof_time() const { return is_serving ? request_time - staleness - 1ms : kDistantPast; }
+
+  TimePoint request_time = kDistantPast;  // When the router sent TOPOLOGY.
   NodeId node_id = 0;
   std::string database_id;
   Term term = 0;
@@ -30,6 +34,9 @@ struct NodeReport {
   bool is_draining = false;
   Position position = 0;
   Duration staleness{};
+  // Version 0.3.0 does not report these two.
+  Duration write_timeout = 10s;
+  std::optional<Duration> snapshot_timeout;
   NodeId primary_id = 0;
   std::vector<Member> members;  // The nodes that are proven to use its store: its primary, and its followers.
 };

@@ -33,6 +33,10 @@ class Stream {
   // Copies only the bytes that cannot be sent at once.
   virtual void send_bytes(std::string_view bytes) = 0;
   [[nodiscard]] virtual size_t get_unsent_bytes() const = 0;
+  // The last unsent bytes, of which the peer cannot have received any.
+  [[nodiscard]] virtual size_t get_untransmitted_bytes() const { return get_unsent_bytes(); }
+  // True while the socket has sent bytes that the peer has not acknowledged.
+  [[nodiscard]] virtual bool has_unacknowledged_bytes() const { return false; }
   // While `is_receiving` is false, bytes stay in the socket, and the peer's sends eventually block.
   virtual void set_receiving(bool is_receiving) = 0;
   // Sends the end of the stream. Requires that no bytes are unsent.

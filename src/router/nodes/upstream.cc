@@ -7,13 +7,23 @@ namespace {
 
 // More than any node sends.
 constexpr size_t kMaxBufferedReplyBytes = 128 * kMiB;
+// A node takes a connection for open-loop only after more steps than these; see OpenLoopDetector.
+constexpr size_t kMinOpenLoopStepCount = 3;
+constexpr Duration kBacklogStepInterval = 10ms;
+constexpr Duration kOverloadMemoryDuration = 10s;
 
 bool is_timed(const Attempt& attempt) { return attempt.latency_class != LatencyClass::kUnbounded; }
 
 }  // namespace
 
 std::string& Upstream::add_attempt(const Attempt& attempt) {
+  const TimePoint now = pool_.get_time();
+  if (attempts_.empty() || now - backlog_step_time_ >= kBacklogStepInterval) {
+    backlog_step_count_ += attempts_.empty() ? 0 : 1;
+    backlog_step_time_ = now;
+  }
   append_element(attempts_, attempt);
+  attempts_.back().send_time = now;
   if (is_timed(attempt)) ++node_.outstanding_count;
   if (attempts_.size() == 1) pool_.start_waiting(*this);
   return output_;
@@ -22,11 +32,12 @@ std::string& Upstream::add_attempt(const Attempt& attempt) {
 void Upstream::flush_output() {
   if (!stream_ || output_.empty()) return;
   stream_->send_bytes(output_);
+  flushed_bytes_ += output_.size();
   clear_buffer(output_);
 }
 
-void Upstream::set_receiving(bool is_receiving, bool is_next) {
-  if (!is_receiving && !is_next) was_held_back_ = true;
+void Upstream::set_receiving(bool is_receiving) {
+  was_held_back_ = !is_receiving || (was_held_back_ && !attempts_.empty());
   if (std::exchange(is_receiving_, is_receiving) == is_receiving) return;
   if (stream_) stream_->set_receiving(is_receiving);
   pool_.start_waiting(*this);
@@ -36,11 +47,25 @@ void Upstream::release() {
   owner_ = nullptr;
   flush_output();
   if (is_closed_ || !is_reusable_ || is_logged_out_ || !stream_ || stream_->get_unsent_bytes() > 0) return close();
-  set_receiving(true, true);
+  if (may_have_overload_mark()) return close();
+  set_receiving(true);
   was_held_back_ = false;
   is_skipping_reply_ = true;
   if (!incomplete_reply_.empty()) clear_buffer(incomplete_reply_, 0);
-  if (attempts_.empty()) pool_.return_upstream(*this);
+  if (!attempts_.empty()) return;
+  backlog_step_count_ = 0;
+  has_received_error_ = false;
+  pool_.return_upstream(*this);
+}
+
+// An overloaded node refuses the reads of a connection that it has found to be open-loop, whoever uses it next.
+bool Upstream::may_have_overload_mark() const {
+  return backlog_step_count_ >= kMinOpenLoopStepCount &&
+         (has_received_error_ || pool_.get_time() - node_.overload_time < kOverloadMemoryDuration);
+}
+
+void Upstream::close_idle_siblings() {
+  UpstreamPool::close_idle_upstreams(*account_, &Upstream::start_time_, start_time_);
 }
 
 void Upstream::close() {
@@ -80,6 +105,7 @@ bool Upstream::receive_replies(std::string_view bytes, std::string& completed_re
       scanner_.start_reply(attempts_.front().reply_count);
       is_skipping_reply_ = owner_ == nullptr || !owner_->needs_reply(attempts_.front());
       is_error_reply_ = is_error(bytes);
+      has_received_error_ = has_received_error_ || is_error_reply_;
     }
     const std::optional<size_t> byte_count = scanner_.scan_bytes(bytes);
     if (!byte_count || incomplete_reply_.size() > kMaxBufferedReplyBytes) return false;
@@ -119,11 +145,16 @@ void Upstream::handle_end_of_stream(const Error* /*failure*/) {
 
 void Upstream::handle_sent_bytes() {
   pool_.update_time();
+  // A connection that transmits a large request is not silent.
+  if (!attempts_.empty() && !is_timed(attempts_.front())) start_time_ = pool_.get_time();
   if (owner_ != nullptr) owner_->resume_session();
 }
 
 void Upstream::fail(Failure failure) {
-  if (failure >= Failure::kLost) stream_.reset();
+  if (failure >= Failure::kLost) {
+    flushed_bytes_ = get_transmitted_offset();
+    stream_.reset();
+  }
   if (owner_ != nullptr) owner_->handle_failure(*this, failure);
   if (owner_ == nullptr && (failure == Failure::kTimeout || failure >= Failure::kLost)) close();
 }

@@ -12,11 +12,14 @@ struct Account;
 
 // One transmission of a request.
 struct Attempt {
-  uint64_t sequence = 0;        // Identifies the request within its session.
-  Duration staleness_margin{};  // By which MAXSTALE was lowered.
+  uint64_t sequence = 0;  // Identifies the request within its session.
+  TimePoint send_time{};  // Set by add_attempt().
+  // The reply will include every write that was acknowledged before this time.
+  TimePoint proof_time = kDistantPast;
   Duration wait_timeout{};
   uint32_t reply_count = 1;
   LatencyClass latency_class = LatencyClass::kUnbounded;
+  bool is_ping = false;  // It only tests the connection, before the request.
 };
 
 // A connection to a node. Replies are ordered, so one owner uses it alone until it releases it. It accepts requests
@@ -34,6 +37,9 @@ class Upstream final : private Stream::Handler {
     virtual void resume_session() = 0;
     // The first attempt is later than usual.
     virtual void handle_late_reply(Upstream& /*upstream*/) {}
+    // Called periodically once the connection has delivered nothing for `silence`, at least 1 s. The
+    // node may be working on the first attempt, or the connection may be lost without an error.
+    virtual void handle_silence(Upstream& upstream, Duration silence) = 0;
     // May release `upstream`, and must if it is closed. It sends no requests and releases no other upstream.
     virtual void handle_failure(Upstream& upstream, Failure failure) = 0;
   };
@@ -48,17 +54,21 @@ class Upstream final : private Stream::Handler {
   // A time before the node authenticated this connection.
   [[nodiscard]] TimePoint get_login_time() const { return login_time_; }
   [[nodiscard]] bool is_late() const { return is_late_; }
-  // True if a reply may have aged in the socket behind another connection's.
+  // True if a reply may have aged in the socket while the router did not receive.
   [[nodiscard]] bool was_held_back() const { return was_held_back_; }
   [[nodiscard]] size_t get_buffered_bytes() const {
     return output_.size() + incomplete_reply_.size() + (stream_ ? stream_->get_unsent_bytes() : 0);
+  }
+  // The number of bytes of all attempts so far. The node cannot have received those after get_transmitted_offset().
+  [[nodiscard]] uint64_t get_output_offset() const { return flushed_bytes_ + output_.size(); }
+  [[nodiscard]] uint64_t get_transmitted_offset() const {
+    return flushed_bytes_ - (stream_ ? stream_->get_untransmitted_bytes() : 0);
   }
 
   // The caller appends the encoded request to the result, and later calls flush_output().
   std::string& add_attempt(const Attempt& attempt);
   void flush_output();
-  // `is_next` is true if the client's next reply is on this connection.
-  void set_receiving(bool is_receiving, bool is_next);
+  void set_receiving(bool is_receiving);
 
   void set_owner(Owner& owner) { owner_ = &owner; }
   // While this is false, the node holds state for the owner, and release() closes the connection.
@@ -67,6 +77,8 @@ class Upstream final : private Stream::Handler {
   void release();
   // Instead of release(). The node then cancels the reads.
   void close();
+  // For a connection that is probably lost: closes those of its account that have been idle for as long.
+  void close_idle_siblings();
 
   // The argument of the last CLIENT TERM among the attempts. Until there is one, the stream's term is unknown.
   std::optional<Term> write_term;
@@ -74,6 +86,7 @@ class Upstream final : private Stream::Handler {
   // For the UpstreamPool.
   ListHook state_hook;
   ListHook account_hook;
+  ListHook waiting_hook;
 
  private:
   friend class UpstreamPool;
@@ -87,6 +100,7 @@ class Upstream final : private Stream::Handler {
   bool receive_replies(std::string_view bytes, std::string& completed_reply);
   void finish_attempt(std::string_view reply);
   void fail(Failure failure);
+  [[nodiscard]] bool may_have_overload_mark() const;
 
   UpstreamPool& pool_;
   std::shared_ptr<Account> account_;
@@ -97,6 +111,11 @@ class Upstream final : private Stream::Handler {
   // When the first attempt became the first, or the connection became idle.
   TimePoint start_time_;
   TimePoint login_time_ = kNoDeadline;
+  uint64_t flushed_bytes_ = 0;
+  // How often the owner has added attempts well after earlier ones that had no reply yet, and when it last did.
+  size_t backlog_step_count_ = 0;
+  TimePoint backlog_step_time_;
+  bool has_received_error_ = false;  // Since it was acquired.
   bool is_late_ = false;
   bool is_receiving_ = true;
   bool was_held_back_ = false;

@@ -13,8 +13,11 @@ constexpr Duration kReserveDuration = 20ms;
 constexpr Duration kMinCheckInterval = 200us;
 constexpr Duration kExpiryInterval = 100ms;
 constexpr Duration kIdleTimeout = 60s;
-// Beyond WAIT, and beyond the timeouts of a node. It ends a wait on a single connection that delivers nothing.
-constexpr Duration kReplyTimeout = 90s;
+constexpr Duration kMinReportedSilence = 1s;
+// In a full pool, a connection is replaced for another account or node whose request has waited this much longer.
+constexpr Duration kMaxWaitDifference = 50ms;
+// A node that has rejected a login gets no reads of that account for this long, if there is another.
+constexpr Duration kLoginRetryInterval = 5s;
 constexpr size_t kMaxExpiredCount = 16;  // Per interval, because closing a socket delays reads.
 
 Account::Connections& get_connections(Account& account, const Backend& node) {
@@ -65,6 +68,8 @@ Upstream& UpstreamPool::acquire_upstream(const std::shared_ptr<Account>& account
   } else {
     connections.waiting.push_back(upstream);
     ++connections.waiting_count;
+    upstream.start_time_ = now_;
+    waiting_.push_back(upstream);
   }
   if (connections.idle.empty()) open_connections(account, node);
   ++account->acquisition_count;
@@ -76,10 +81,12 @@ void UpstreamPool::update_reserves(Duration interval, size_t client_count) {
   for (const auto& entry : accounts_) {
     const std::shared_ptr<Account> account = entry.second.lock();
     if (!account) continue;
+    if (now_ - account->refusal_time > kLoginRetryInterval) account->refusing_nodes = 0;
     const size_t burst_count = std::exchange(account->acquisition_count, 0) * kReserveDuration / interval;
     account->reserve_count = std::min(burst_count, client_count) / std::max<size_t>(nodes.size(), 1);
     for (Backend* node : nodes) {
-      if (account->reserve_count > 0 && node->rank < Rank::kEjected) open_connections(account, *node);
+      const bool is_usable = node->rank < Rank::kEjected && (account->refusing_nodes & node->get_mask()) == 0;
+      if (account->reserve_count > 0 && is_usable) open_connections(account, *node);
     }
   }
 }
@@ -91,11 +98,11 @@ void UpstreamPool::fail_upstreams(const Backend& node, Failure failure) {
   }
 }
 
-void UpstreamPool::close_logins_before(Account& account, TimePoint time) {
+void UpstreamPool::close_idle_upstreams(Account& account, TimePoint Upstream::* field, TimePoint time) {
   for (const auto& connections : account.connections) {
     if (!connections) continue;
     for (Upstream* upstream : list_upstreams(connections->idle)) {
-      if (upstream->login_time_ < time) upstream->close();
+      if (upstream->*field < time) upstream->close();
     }
   }
 }
@@ -113,6 +120,24 @@ void UpstreamPool::start_waiting(Upstream& upstream) {
 }
 
 void UpstreamPool::return_upstream(Upstream& upstream) {
+  const Upstream* starved = find_starved_upstream(get_connections(*upstream.account_, upstream.node_));
+  if (starved == nullptr) return reuse_upstream(upstream);
+  upstream.close();
+  open_connections(starved->account_, starved->node_);
+}
+
+Upstream* UpstreamPool::find_starved_upstream(const Account::Connections& connections) {
+  if (stream_count_ < options_.max_upstream_count) return nullptr;
+  const TimePoint start_time = connections.waiting.empty() ? now_ : connections.waiting.front().start_time_;
+  for (Upstream& waiter : waiting_) {
+    if (waiter.start_time_ + kMaxWaitDifference > start_time) break;
+    const Account::Connections& others = get_connections(*waiter.account_, waiter.node_);
+    if (others.connecting_count < std::min(others.waiting_count, kMaxConnectingCount)) return &waiter;
+  }
+  return nullptr;
+}
+
+void UpstreamPool::reuse_upstream(Upstream& upstream) {
   Account::Connections& connections = get_connections(*upstream.account_, upstream.node_);
   if (connections.waiting.empty()) {
     upstream.start_time_ = now_;
@@ -123,6 +148,7 @@ void UpstreamPool::return_upstream(Upstream& upstream) {
   Upstream& successor = connections.waiting.front();
   connections.waiting.pop_front();
   --connections.waiting_count;
+  successor.waiting_hook.unlink();
   successor.attach_stream(std::move(upstream.stream_), std::exchange(upstream.login_time_, kNoDeadline));
   upstream.close();
 }
@@ -136,6 +162,7 @@ void UpstreamPool::remove_upstream(Upstream& upstream) {
     --get_connections(*upstream.account_, upstream.node_).waiting_count;
   }
   upstream.account_hook.unlink();
+  upstream.waiting_hook.unlink();
   upstream.state_hook.unlink();
   closed_upstreams_.splice(closed_upstreams_.end(), upstreams_, upstream.entry_);
   if (cleanup_timer_) return;
@@ -181,13 +208,17 @@ Task<> UpstreamPool::open_connection(std::shared_ptr<Account> account, std::shar
     ++connections.open_count;
     Upstream& upstream = create_upstream(account, *node);
     upstream.attach_stream(std::move(*stream), login_time);
-    return_upstream(upstream);
+    reuse_upstream(upstream);
     if (connections.open_count < account->reserve_count) open_connections(account, *node);
     co_return;
   }
   --stream_count_;
   connections.failure_time = now_;
   const bool is_refused = stream.error().code == ErrorCode::kPermissionDenied;
+  if (is_refused) {
+    account->refusing_nodes |= node->get_mask();
+    account->refusal_time = now_;
+  }
   for (Upstream* upstream : list_upstreams(connections.waiting)) {
     upstream->fail(is_refused ? Failure::kLoginRefused : Failure::kLost);
   }
@@ -255,15 +286,18 @@ void UpstreamPool::find_late_replies() {
 }
 
 Task<> UpstreamPool::expire_upstreams() {
-  for (TimePoint cleanup_time = now_;;) {
-    co_await sleep_for(kExpiryInterval);
-    update_time();
-    for (Upstream* upstream : list_upstreams(unwatched_)) check_unwatched_upstream(*upstream);
+  while (true) {
+    const TimePoint due_time = executor_.get_time() + kExpiryInterval;
+    co_await sleep_until(due_time);
+    // The time for which this thread was paused is no silence: replies may be waiting in its sockets.
+    const Duration delay = update_time() - due_time;
+    for (Upstream* upstream : list_upstreams(unwatched_)) {
+      if (delay > kExpiryInterval) upstream->start_time_ = std::min(upstream->start_time_ + delay, now_);
+      check_unwatched_upstream(*upstream);
+    }
     for (size_t count = 0; count < kMaxExpiredCount; ++count) {
       if (!idle_.empty() && now_ - idle_.front().start_time_ > kIdleTimeout) expire_idle_upstream(idle_.front());
     }
-    if (now_ - cleanup_time < kIdleTimeout) continue;
-    cleanup_time = now_;
     std::erase_if(accounts_, [](const auto& entry) { return entry.second.expired(); });
   }
 }
@@ -280,8 +314,9 @@ void UpstreamPool::check_unwatched_upstream(Upstream& upstream) {
   if (upstream.attempts_.empty()) return;
   if (!upstream.was_connected()) open_connections(upstream.account_, upstream.node_);
   const bool is_in_use = upstream.owner_ != nullptr && upstream.was_connected();
-  const Duration timeout = is_in_use ? upstream.attempts_.front().wait_timeout + kReplyTimeout : kNodeTimeout;
-  if (upstream.is_receiving_ && now_ - upstream.start_time_ > timeout) return upstream.fail(Failure::kLost);
+  const Duration silence = upstream.is_receiving_ ? now_ - upstream.start_time_ : Duration();
+  if (!is_in_use && silence > kNodeTimeout) return upstream.fail(Failure::kLost);
+  if (is_in_use && silence >= kMinReportedSilence) upstream.owner_->handle_silence(upstream, silence);
   // The budget may have had no token when the reply became late.
   if (upstream.is_late_ && upstream.owner_ != nullptr) upstream.owner_->handle_late_reply(upstream);
 }

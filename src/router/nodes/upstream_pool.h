@@ -24,8 +24,10 @@ struct Account {
   std::optional<std::string> login_command;  // Encoded, and empty for no user. Absent for the router's own user.
   Protocol protocol = Protocol::kResp2;
   std::vector<std::unique_ptr<Connections>> connections;  // By Backend::index.
-  size_t reserve_count = 0;      // The connections that it should have to each node, for a burst.
-  size_t acquisition_count = 0;  // Since `reserve_count` was set.
+  size_t reserve_count = 0;        // The connections that it should have to each node, for a burst.
+  size_t acquisition_count = 0;    // Since `reserve_count` was set.
+  BackendMask refusing_nodes = 0;  // They have rejected its login, the last one at `refusal_time`.
+  TimePoint refusal_time = kDistantPast;
 };
 
 // The connections of one router thread to the nodes. It opens them in the background, and notices late replies.
@@ -54,7 +56,9 @@ class UpstreamPool {
   void update_reserves(Duration interval, size_t client_count);
   void fail_upstreams(const Backend& node, Failure failure);
   // Closes the idle connections of `account` that logged in before `time`.
-  static void close_logins_before(Account& account, TimePoint time);
+  static void close_logins_before(Account& account, TimePoint time) {
+    close_idle_upstreams(account, &Upstream::login_time_, time);
+  }
 
  private:
   friend class Upstream;
@@ -63,6 +67,12 @@ class UpstreamPool {
   // Restarts the wait for the reply to the first attempt.
   void start_waiting(Upstream& upstream);
   void return_upstream(Upstream& upstream);
+  // Gives its stream to the next waiter of the same account and node, or makes it idle.
+  void reuse_upstream(Upstream& upstream);
+  // A waiter that can get a stream only if one of `connections` is closed, and has waited longer than theirs. Or null.
+  [[nodiscard]] Upstream* find_starved_upstream(const Account::Connections& connections);
+  // Those whose `field` is before `time`.
+  static void close_idle_upstreams(Account& account, TimePoint Upstream::* field, TimePoint time);
   void remove_upstream(Upstream& upstream);
 
   Upstream& create_upstream(const std::shared_ptr<Account>& account, Backend& node);
@@ -88,9 +98,10 @@ class UpstreamPool {
   size_t stream_count_ = 0;  // Includes those that are connecting.
 
   // Each open upstream is in one of these three.
-  UpstreamList idle_;       // The least recently used one is first.
-  UpstreamList watched_;    // The first attempt can become late.
-  UpstreamList unwatched_;  // It is late already, or cannot be.
+  UpstreamList idle_;                                         // The least recently used one is first.
+  UpstreamList watched_;                                      // The first attempt can become late.
+  UpstreamList unwatched_;                                    // It is late already, or cannot be.
+  IntrusiveList<Upstream, &Upstream::waiting_hook> waiting_;  // For a stream, of all accounts. The oldest is first.
   std::list<Upstream> upstreams_;
   std::list<Upstream> closed_upstreams_;  // Their methods may still be running.
   TimerId check_timer_{kNoDeadline};

@@ -1,5 +1,7 @@
 #include "router/process/node_connector.h"
 
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <poll.h>
 
 #include <cerrno>
@@ -8,6 +10,21 @@
 
 namespace fstore::router {
 namespace {
+
+constexpr Duration kLookupInterval = 100ms;
+constexpr Duration kResolverIdleTimeout = 5min;
+// Lets open_socket() report its own timeout.
+constexpr Duration kLookupTimeoutMargin = 100ms;
+
+// Keeps the state of an idle connection in a firewall, and ends a wait for a reply on a lost one after 20 s.
+void enable_keepalive(int descriptor) {
+  for (const auto& [level, name, value] : {std::array<int, 3>{SOL_SOCKET, SO_KEEPALIVE, 1},
+                                           {IPPROTO_TCP, TCP_KEEPIDLE, 10},
+                                           {IPPROTO_TCP, TCP_KEEPINTVL, 2},
+                                           {IPPROTO_TCP, TCP_KEEPCNT, 5}}) {
+    setsockopt(descriptor, level, name, &value, sizeof value);
+  }
+}
 
 class SocketWatcher final : private EventLoop::Watcher {
  public:
@@ -45,18 +62,17 @@ Result<bool> advance_connection(Socket& socket) {
 NodeConnector::NodeConnector(const NodeSecurity& security) : security_(security) {
   connect_loop_.enable_time_slicing();
   connect_loop_.start_thread("connect");
-  resolver_loop_.start_thread("resolver");
 }
 
-void NodeConnector::stop() {
-  resolver_loop_.stop();
-  connect_loop_.stop();
-}
+void NodeConnector::stop() { connect_loop_.stop(); }
 
 Task<Result<std::unique_ptr<Stream>>> NodeConnector::connect(std::string address, TimePoint deadline) {
   const Promise<Result<Socket>> promise;
   connect_loop_.post([this, address, deadline, promise] { tasks_.spawn(deliver_socket(address, deadline, promise)); });
-  Result<Socket> socket = co_await promise.get_future();
+  Future<Result<Socket>> future = promise.get_future();
+  co_await future.wait_until_ready(deadline + kLookupTimeoutMargin);
+  if (!future.is_ready()) co_return make_error(ErrorCode::kUnavailable, "timeout while resolving the host name");
+  Result<Socket> socket = future.take_value();
   FSTORE_CO_RETURN_IF_ERROR(socket);
   co_return std::make_unique<SocketStream>(dynamic_cast<EventLoop&>(Executor::get_current()), std::move(*socket));
 }
@@ -67,23 +83,27 @@ std::string NodeConnector::get_login_command() const {
   return command;
 }
 
+std::shared_ptr<HostResolver> NodeConnector::get_resolver(const std::string& address) {
+  const TimePoint now = get_current_time();
+  Resolver& entry = resolvers_[address];
+  if (!entry.resolver) entry.resolver = std::make_shared<HostResolver>(address, kLookupInterval);
+  entry.use_time = now;
+  std::erase_if(resolvers_, [&](const auto& other) { return now - other.second.use_time > kResolverIdleTimeout; });
+  return entry.resolver;
+}
+
 Task<> NodeConnector::deliver_socket(std::string address, TimePoint deadline, Promise<Result<Socket>> promise) {
   promise.set_value(co_await open_socket(address, deadline));
 }
 
 Task<Result<Socket>> NodeConnector::open_socket(const std::string& address, TimePoint deadline) {
-  Promise<Result<SocketAddress>> promise;
-  Future<Result<SocketAddress>> lookup = promise.get_future();
-  resolver_loop_.post([promise, address, deadline]() mutable {
-    if (get_current_time() < deadline) promise.set_value(resolve_address(address));
-  });
-  co_await lookup.wait_until_ready(deadline);
-  if (!lookup.is_ready()) co_return make_error(ErrorCode::kUnavailable, "timeout while resolving the host name");
-  const Result<SocketAddress> resolved = lookup.take_value();
+  const std::shared_ptr<HostResolver> resolver = get_resolver(address);
+  const Result<HostResolver::Addresses> resolved = co_await resolver->get_addresses();
   if (!resolved) co_return make_error(ErrorCode::kUnavailable, "{}", resolved.error().message);
 
-  Result<Socket> socket = security_.get_connector().open_socket(*resolved);
+  Result<Socket> socket = security_.get_connector().open_socket((*resolved)->front());
   FSTORE_CO_RETURN_IF_ERROR(socket);
+  enable_keepalive(socket->get_descriptor());
   for (SocketWatcher watcher(connect_loop_, socket->get_descriptor()); get_current_time() < deadline;) {
     const Result<bool> is_established = advance_connection(*socket);
     FSTORE_CO_RETURN_IF_ERROR(is_established);

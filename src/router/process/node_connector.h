@@ -1,7 +1,10 @@
 #pragma once
 
+#include <map>
+
 #include "router/nodes/stream.h"
 #include "runtime/base/task_group.h"
+#include "runtime/http/host_resolver.h"
 #include "server/auth/node_security.h"
 
 namespace fstore::router {
@@ -21,12 +24,19 @@ class NodeConnector final : public StreamTransport {
   void stop();
 
  private:
+  // A lookup blocks its thread, so each address has its own.
+  struct Resolver {
+    std::shared_ptr<HostResolver> resolver;
+    TimePoint use_time;
+  };
+
+  std::shared_ptr<HostResolver> get_resolver(const std::string& address);
   Task<> deliver_socket(std::string address, TimePoint deadline, Promise<Result<Socket>> promise);
   Task<Result<Socket>> open_socket(const std::string& address, TimePoint deadline);
 
   const NodeSecurity& security_;
   EventLoop connect_loop_;
-  EventLoop resolver_loop_;  // A lookup blocks its thread.
+  std::map<std::string, Resolver> resolvers_;  // By address. Used on connect_loop_.
   TaskGroup tasks_;
 };
 

@@ -7,7 +7,9 @@
 namespace fstore::router {
 namespace {
 
-// Above the default of --write-timeout.
+// A draining router forwards the requests that it has received for this long, and refuses the remaining ones.
+constexpr Duration kForwardingTimeout = 7s;
+// For the writes in flight after that. Above the default of --write-timeout.
 constexpr Duration kReplyFlushTimeout = 12s;
 constexpr Duration kDrainCheckInterval = 2ms;
 constexpr Duration kUtilizationWindow = 50ms;
@@ -89,12 +91,17 @@ Future<Status> RouterProcess::drain(std::optional<Duration> period) {
 Task<> RouterProcess::drain_clients(Duration period, Promise<Status> finished) {
   co_await sleep_for(period);
   listener_.reset();
-  for (size_t index = 0; index < loops_.size(); ++index) {
-    loops_[index].post([this, index] { routers_[index].drain_clients(); });
-  }
-  const TimePoint deadline = get_current_time() + kReplyFlushTimeout;
-  while (state_.client_count > 0 && get_current_time() < deadline) co_await sleep_for(kDrainCheckInterval);
+  co_await wait_for_clients(&Router::drain_clients, kForwardingTimeout);
+  co_await wait_for_clients(&Router::stop_forwarding, kReplyFlushTimeout);
   finished.set_value({});
+}
+
+Task<> RouterProcess::wait_for_clients(void (Router::*action)(), Duration timeout) {
+  for (size_t index = 0; index < loops_.size(); ++index) {
+    loops_[index].post([this, index, action] { (routers_[index].*action)(); });
+  }
+  const TimePoint deadline = get_current_time() + timeout;
+  while (state_.client_count > 0 && get_current_time() < deadline) co_await sleep_for(kDrainCheckInterval);
 }
 
 std::vector<Metric> RouterProcess::collect_metrics() { return describe_router(routers_.front().get_context()); }

@@ -14,7 +14,7 @@ struct RouterProcessOptions {
   Duration busy_poll_time{};
 };
 
-// The threads and sockets of `fstore router`. Each thread runs its own Router, and they share only counters.
+// The threads and sockets of `fstore router`. Each thread runs its own Router, and they share the ProcessState.
 class RouterProcess final : private MonitoringServer::Endpoints {
  public:
   RouterProcess(const RouterProcessOptions& options, const NodeSecurity& security, FileDescriptor listener,
@@ -35,6 +35,8 @@ class RouterProcess final : private MonitoringServer::Endpoints {
 
   void add_client(size_t thread_index, Socket socket);
   Task<> drain_clients(Duration period, Promise<Status> finished);
+  // Calls `action` on each router, and waits until all clients are closed or `timeout` has passed.
+  Task<> wait_for_clients(void (Router::*action)(), Duration timeout);
 
   ProcessState state_;
   EventLoop control_loop_;

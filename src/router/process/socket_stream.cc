@@ -1,5 +1,8 @@
 #include "router/process/socket_stream.h"
 
+#include <linux/sockios.h>
+#include <sys/ioctl.h>
+
 #include <array>
 
 #include "server/resp/input_buffer.h"
@@ -24,6 +27,16 @@ void SocketStream::send_bytes(std::string_view bytes) {
   if (sent_count_ >= get_unsent_bytes()) unsent_.erase(0, std::exchange(sent_count_, 0));
   unsent_ += bytes;
   update_events();
+}
+
+// With TLS, a part of the last slice can have been transmitted without being reported as sent.
+size_t SocketStream::get_untransmitted_bytes() const {
+  return get_unsent_bytes() - (socket_.uses_tls() ? std::min(get_unsent_bytes(), kSendSliceBytes) : 0);
+}
+
+bool SocketStream::has_unacknowledged_bytes() const {
+  int byte_count = 0;
+  return ioctl(socket_.get_descriptor(), SIOCOUTQ, &byte_count) == 0 && byte_count > 0;
 }
 
 void SocketStream::set_receiving(bool is_receiving) {

@@ -44,8 +44,12 @@ void BufferLimiter::reclaim_memory(TimePoint now) {
       set_byte_count(client, client.byte_count_, true, now);  // A long WAIT must not keep the turn.
     }
   }
-  // Many clients can each be a little above the size at which they stop growing.
-  while (byte_count_ - (large_clients_.empty() ? 0 : large_clients_.front().byte_count_) > 2 * limit_bytes_) {
+  // Many clients can each be a little above the size at which they stop growing. One request can exceed that bound
+  // alone, and may have passed on its turn while it waits for a node.
+  while (byte_count_ > 2 * limit_bytes_) {
+    size_t largest_bytes = 0;
+    for (const Client& client : large_clients_) largest_bytes = std::max(largest_bytes, client.byte_count_);
+    if (byte_count_ - largest_bytes <= 2 * limit_bytes_) return;
     find_largest_client()->evict_client();
   }
 }

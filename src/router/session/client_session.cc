@@ -14,6 +14,11 @@ constexpr size_t kMaxBacklogBytes = 256 * kKiB;
 constexpr size_t kMaxAnonymousInputBytes = 16 * kKiB;
 constexpr size_t kMaxRetainedArgumentCount = 4096;
 constexpr Duration kLingerTimeout = 1s;
+constexpr Duration kMaxLingerDuration = 30s;
+// The rest of a command usually follows at once, and EXEC with it, which saves the validation of the earlier ones.
+constexpr Duration kPartialCommandTimeout = 20ms;
+// Above the buffer limit, the session that has the turn starts requests up to this part of the limit.
+constexpr size_t kTurnBytesDivisor = 32;
 constexpr std::string_view kTlsHandshakePrefix = "\x16\x03";
 
 }  // namespace
@@ -28,10 +33,12 @@ ClientSession::ClientSession(RouterContext& router_context, Owner& owner, std::u
 ClientSession::~ClientSession() {
   client_entry->set_descriptor(-1);
   set_close_timer(std::nullopt);
+  if (partial_command_timer_) context.executor.cancel_timer(*partial_command_timer_);
 }
 
 void ClientSession::receive_bytes(std::string_view bytes) {
-  if (is_lingering_) return;
+  client_entry->record_activity(context.upstreams.update_time());
+  if (is_discarding_input()) return;
   if (input_.get_stream_offset() == 0 && input_.get_bytes().empty() && bytes.starts_with(kTlsHandshakePrefix)) {
     dispatcher_.close_session("ERR this port does not use TLS");
   }
@@ -39,8 +46,7 @@ void ClientSession::receive_bytes(std::string_view bytes) {
   if (const size_t size = input_.get_bytes().size(); size >= kReceiveBytes && input_.get_free_bytes() < bytes.size()) {
     input_.reallocate(size + size / 2 + bytes.size());
   }
-  input_.append_bytes(bytes, context.upstreams.update_time());
-  client_entry->record_activity(context.get_time());
+  input_.append_bytes(bytes, context.get_time());
   is_input_incomplete_ = false;
   advance();
 }
@@ -68,8 +74,13 @@ void ClientSession::advance() {
     dispatcher_.advance_requests();
   } while (start_requests());
   input_.retain_bytes();
+  if (const size_t size = input_.get_bytes().size();
+      size > 2 * kReceiveBytes && size < input_.get_capacity_bytes() / 2) {
+    input_.reallocate(size);
+  }
   dispatcher_.visit_upstreams([](Upstream& upstream) { upstream.flush_output(); });
   const bool had_capacity = is_input_incomplete_ || has_capacity();
+  const bool had_output_backlog = has_output_backlog();
   const size_t output_bytes = unsent_bytes_ + pipeline.flush_output(*stream_);
   unsent_bytes_ = stream_->get_unsent_bytes();
   BufferLimiter::record_transfer(*this, output_bytes - unsent_bytes_);
@@ -77,7 +88,7 @@ void ClientSession::advance() {
   const bool has_more_requests = !dispatcher_.is_closing() && !(is_input_closed_ && is_input_incomplete_);
   if (!has_more_requests && pipeline.is_empty() && unsent_bytes_ == 0) return finish_session();
   update_flow_control();
-  if (!had_capacity && has_capacity()) schedule_advance();
+  if ((!had_capacity && has_capacity()) || (had_output_backlog && !has_output_backlog())) schedule_advance();
   if (dispatcher_.is_authenticated() == close_timer_.has_value()) {
     set_close_timer(close_timer_ ? std::nullopt : std::optional(context.options.auth_timeout));
   }
@@ -89,10 +100,20 @@ bool ClientSession::start_requests() {
   while (!is_input_incomplete_ && !is_next_request_held_ && dispatcher_.can_start_request() &&
          !dispatcher_.is_closing() && has_capacity() && start_next_request()) {
   }
-  if (dispatcher_.is_in_transaction() && (input_.get_bytes().empty() || is_input_closed_) && is_input_incomplete_) {
-    dispatcher_.answer_queued_commands();
-  }
+  if (dispatcher_.is_in_transaction() && is_input_incomplete_) answer_queued_commands();
   return pipeline.get_end_sequence() != end_sequence;
+}
+
+void ClientSession::answer_queued_commands() {
+  if (input_.get_bytes().empty() || is_input_closed_) return dispatcher_.answer_queued_commands();
+  if (!context.buffers.can_grow(*this)) return;  // The rest may be waiting in the socket.
+  const TimePoint deadline = client_entry->get_activity_time() + kPartialCommandTimeout;
+  if (context.get_time() >= deadline) return dispatcher_.answer_queued_commands();
+  if (partial_command_timer_) return;
+  partial_command_timer_ = context.executor.start_timer(deadline, [this] {
+    partial_command_timer_.reset();
+    schedule_advance();
+  });
 }
 
 bool ClientSession::start_next_request() {
@@ -126,8 +147,8 @@ bool ClientSession::start_next_request() {
 bool ClientSession::has_capacity() const {
   const bool has_writes = dispatcher_.has_writes();
   if (context.buffers.is_exceeded() && !BufferLimiter::is_small(*this)) {
-    return context.buffers.can_grow(*this) && pipeline.is_empty() && unsent_bytes_ == 0 &&
-           pipeline.get_memory_bytes() < kMaxUnsentBytes;
+    const size_t turn_bytes = context.options.buffer_limit_bytes / kTurnBytesDivisor;
+    if (!context.buffers.can_grow(*this) || unsent_bytes_ > 0 || pipeline.get_memory_bytes() > turn_bytes) return false;
   }
   return unsent_bytes_ < kMaxUnsentBytes &&
          pipeline.get_request_count() < (has_writes ? kMaxWriteCount : kMaxReadCount) &&
@@ -135,11 +156,16 @@ bool ClientSession::has_capacity() const {
 }
 
 bool ClientSession::needs_input() const {
-  if (is_input_closed_ || dispatcher_.is_closing() || !context.buffers.can_grow(*this)) return false;
+  // A client that is blocked in sending would never read its last replies.
+  if (is_discarding_input()) return true;
+  if (!context.buffers.can_grow(*this)) return false;
   if (is_input_incomplete_ && (pipeline.is_empty() || dispatcher_.is_authenticated())) return true;
   // Many client libraries send a whole pipeline before they read a reply, and would deadlock with a low limit.
+  // The end of the input, which shortens a long wait, can be behind the backlog too.
+  const bool is_wait_long =
+      !pipeline.is_empty() && pipeline.get_requests().front()->is_wait_long && !context.buffers.is_exceeded();
   return dispatcher_.is_authenticated() &&
-         input_.get_bytes().size() < (unsent_bytes_ > 0 ? kMaxRequestBytes : kMaxBacklogBytes);
+         input_.get_bytes().size() < (unsent_bytes_ > 0 || is_wait_long ? kMaxRequestBytes : kMaxBacklogBytes);
 }
 
 void ClientSession::update_flow_control() {
@@ -147,23 +173,28 @@ void ClientSession::update_flow_control() {
   dispatcher_.visit_upstreams([&](const Upstream& upstream) { upstream_bytes += upstream.get_buffered_bytes(); });
   const size_t pipeline_bytes = pipeline.get_memory_bytes() + upstream_bytes;
   const uint64_t first_sequence = pipeline.get_first_sequence();
-  const bool has_finished_request = unsent_bytes_ == 0 && !dispatcher_.is_in_transaction() &&
-                                    std::exchange(accounted_sequence_, first_sequence) != first_sequence;
+  const bool has_finished_request = unsent_bytes_ == 0 &&
+                                    std::exchange(accounted_sequence_, first_sequence) != first_sequence &&
+                                    !dispatcher_.is_in_transaction();
   BufferLimiter& buffers = context.buffers;
   buffers.set_byte_count(*this,
                          input_.get_capacity_bytes() + dispatcher_.get_memory_bytes() + pipeline_bytes + unsent_bytes_,
                          has_finished_request, context.get_time());
 
   // The reply that the client gets next is admitted whatever the later ones hold, since only it can release them.
-  // That of a write is smaller than the request that it releases.
+  // That of a write is smaller than the request that it releases, and must not be lost with its connection.
   const bool has_writes = dispatcher_.has_writes();
-  const bool admits_next_reply = (has_writes || buffers.can_grow(*this)) && unsent_bytes_ < kMaxUnsentBytes;
+  const bool admits_next_reply = has_writes || (buffers.can_grow(*this) && unsent_bytes_ < kMaxUnsentBytes);
   const bool admits_later_replies = admits_next_reply && (has_writes || pipeline_bytes < kMaxReadBytes);
   dispatcher_.visit_upstreams([&](Upstream& upstream) {
     const bool is_next = upstream.get_attempts().empty() || upstream.get_attempts().front().sequence <= first_sequence;
-    upstream.set_receiving(is_next ? admits_next_reply : admits_later_replies, is_next);
+    upstream.set_receiving(is_next ? admits_next_reply : admits_later_replies);
   });
   stream_->set_receiving(needs_input());
+}
+
+bool ClientSession::has_output_backlog() const {
+  return stream_->get_unsent_bytes() > 0 || pipeline.get_output_bytes() > kReceiveBytes;
 }
 
 bool ClientSession::is_waiting_for_client() const {
@@ -187,7 +218,17 @@ void ClientSession::finish_session() {
   is_lingering_ = true;
   stream_->close_output();
   stream_->set_receiving(true);
-  set_close_timer(kLingerTimeout);
+  linger_until(context.get_time() + (dispatcher_.is_authenticated() ? kMaxLingerDuration : kLingerTimeout));
+}
+
+// Closes earlier once the client has stopped sending, and its kernel has all replies.
+void ClientSession::linger_until(TimePoint deadline) {
+  set_close_timer(std::nullopt);
+  close_timer_ = context.executor.start_timer(context.get_time() + kLingerTimeout, [this, deadline] {
+    const TimePoint now = context.upstreams.update_time();
+    const bool is_sending = now - client_entry->get_activity_time() < kLingerTimeout;
+    now < deadline && (is_sending || stream_->has_unacknowledged_bytes()) ? linger_until(deadline) : close();
+  });
 }
 
 void ClientSession::close() {

@@ -39,6 +39,7 @@ class ClientSession final : public SessionState, private Stream::Handler {
 
   void schedule_advance() override { owner_.schedule_session(*this); }
   void wait_for_node() override { owner_.wait_for_node(*this); }
+  [[nodiscard]] bool has_output_backlog() const override;
   [[nodiscard]] bool is_waiting_for_client() const override;
   void evict_client() override;
 
@@ -46,11 +47,14 @@ class ClientSession final : public SessionState, private Stream::Handler {
   bool start_requests();
   // Returns false if the input has no complete request, or the next one has to wait.
   bool start_next_request();
+  void answer_queued_commands();
+  [[nodiscard]] bool is_discarding_input() const { return is_input_closed_ || dispatcher_.is_closing(); }
   [[nodiscard]] bool has_capacity() const;
   [[nodiscard]] bool needs_input() const;
   void update_flow_control();
   void set_close_timer(std::optional<Duration> timeout);
   void finish_session();
+  void linger_until(TimePoint deadline);
   void close();
 
   Owner& owner_;
@@ -67,6 +71,7 @@ class ClientSession final : public SessionState, private Stream::Handler {
   bool has_peer_closed_ = false;
   bool is_lingering_ = false;
   std::optional<TimerId> close_timer_;
+  std::optional<TimerId> partial_command_timer_;
 };
 
 }  // namespace fstore::router

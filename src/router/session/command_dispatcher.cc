@@ -3,6 +3,8 @@
 #include "router/session/read_encoding.h"
 #include "router/session/router_info.h"
 #include "runtime/client/resp.h"
+#include "server/auth/password_hash.h"
+#include "server/auth/users_file.h"
 #include "server/session/authorization.h"
 
 namespace fstore::router {
@@ -18,6 +20,10 @@ CommandDispatcher::CommandDispatcher(SessionState& session)
 }
 
 bool CommandDispatcher::try_start_request(const Request& request, size_t following_count) {
+  if (prerequisite_error_ && !prerequisite_error_->empty()) {
+    pipeline_.add_local_reply(*std::exchange(prerequisite_error_, std::nullopt));
+    return true;
+  }
   if (transaction_) return try_continue_transaction(request);
   if (request.command == nullptr) return try_execute_locally(request);
   const Command& command = *request.command;
@@ -50,18 +56,33 @@ bool CommandDispatcher::try_start_read(const Request& request, size_t following_
   const RequestType type = snapshot_.is_in_snapshot()                         ? RequestType::kPinnedRead
                            : request.command->id == CommandId::kSnapshotBegin ? RequestType::kSnapshotBegin
                                                                               : RequestType::kRead;
+  const ReadOptions& options = request.read.options;
+  const bool is_pinned = type == RequestType::kPinnedRead;
+  const bool is_verbatim =
+      (is_pinned && !SnapshotForwarder::has_divided_wait(options)) ||
+      (request.read.type == ReadRequest::Type::kMultiGet && !has_room_for_options(request.arguments));
+  if (is_verbatim && !is_pinned && !std::exchange(prerequisite_error_, std::nullopt) &&
+      reads_.requires_barrier(options)) {
+    if (pipeline_.is_empty()) pass_barrier(request.read);
+    return false;
+  }
   RoutedRequest* read = try_add_request(type, request.read.arrival_time);
   if (read == nullptr) return false;
-  if (type == RequestType::kPinnedRead) {
-    client::append_command(read->bytes, request.arguments);
-    snapshot_.forward_read(*read);
-  } else {
-    store_read(request.arguments, request.read, session_.context.affinities, *read);
-    if (are_waits_shortened_) read->options.wait_timeout = std::min(read->options.wait_timeout, kDefaultWaitTimeout);
-    reads_.forward_request(*read, following_count);
-  }
+  read->is_verbatim = is_verbatim;
+  store_read(request.arguments, request.read, session_.context.affinities, *read);
+  if (are_waits_shortened_) read->options.wait_timeout = std::min(read->options.wait_timeout, kDefaultWaitTimeout);
+  is_pinned ? snapshot_.forward_read(*read) : reads_.forward_request(*read, following_count);
   pipeline_.update_memory(*read);
   return true;
+}
+
+void CommandDispatcher::pass_barrier(const ReadRequest& read) {
+  const auto arguments = std::to_array<std::string_view>({"TABLE.LIST", "LIMIT", "1", "BARRIER"});
+  RoutedRequest& barrier = *try_add_request(RequestType::kBarrier, read.arrival_time);
+  store_read(arguments, Request(arguments, read.arrival_time).read, session_.context.affinities, barrier);
+  if (!are_waits_shortened_) barrier.options.wait_timeout = std::min(read.options.wait_timeout, kMaxWaitTimeout);
+  reads_.forward_request(barrier);
+  pipeline_.update_memory(barrier);
 }
 
 // Also for EXEC.
@@ -84,14 +105,15 @@ bool CommandDispatcher::try_start_login(const Request& request) {
   if (!login) {
     reject_request(login.error().message, login.error().code == ErrorCode::kUnsupported ? "NOPROTO" : "ERR");
   } else if (login->password) {
-    RoutedRequest& verification = *try_add_request(RequestType::kLogin, request.read.arrival_time);
-    login->user ? client::append_command(verification.bytes, {"AUTH", *login->user, *login->password})
-                : client::append_command(verification.bytes, {"AUTH", *login->password});
-    // A node remembers a password once it has hashed it.
-    verification.affinity.hash = hash_name(login->user.value_or(""));
+    // The account keeps the command. A node treats all values beyond these limits alike.
+    const std::string user = login->user.value_or("").substr(0, kMaxUserNameBytes + 1);
+    login->password = login->password->substr(0, kMaxPasswordBytes + 1);
+    if (login->user) login->user.emplace(user);
+    std::string command;
+    login->user ? client::append_command(command, {"AUTH", user, *login->password})
+                : client::append_command(command, {"AUTH", *login->password});
     pending_login_ = std::make_unique<LoginRequest>(std::move(*login));
-    pipeline_.update_memory(verification);
-    reads_.forward_request(verification);
+    verify_login(std::move(command), user, request.read.arrival_time);
   } else if (!is_authenticated_) {
     reject_request("Authentication required; send HELLO version AUTH user password, or AUTH first.", "NOAUTH");
   } else {
@@ -100,7 +122,21 @@ bool CommandDispatcher::try_start_login(const Request& request) {
   return true;
 }
 
+void CommandDispatcher::verify_login(std::string command, std::string_view user, TimePoint arrival_time) {
+  RoutedRequest& verification = *try_add_request(RequestType::kLogin, arrival_time);
+  verification.bytes = std::move(command);
+  // A node remembers a password once it has hashed it.
+  verification.affinity.hash = hash_name(user);
+  pipeline_.update_memory(verification);
+  reads_.forward_request(verification);
+}
+
 bool CommandDispatcher::try_start_diagnostic_command(const Request& request) {
+  // Only a node knows whether the password has been revoked since the login.
+  if (session_.context.options.requires_login && !std::exchange(prerequisite_error_, std::nullopt)) {
+    if (pipeline_.is_empty()) verify_login(*session_.account->login_command, user_, request.read.arrival_time);
+    return false;
+  }
   RoutedRequest* diagnostic = try_add_request(RequestType::kDiagnostic, request.read.arrival_time);
   if (diagnostic == nullptr) return false;
   diagnostic->state = RequestState::kSent;
@@ -127,9 +163,9 @@ Task<> CommandDispatcher::complete_diagnostic_command(RoutedRequest& request, Fu
 bool CommandDispatcher::try_continue_transaction(const Request& request) {
   const Command* command = request.command;
   const bool is_write = command != nullptr && command->group == CommandGroup::kWrite;
-  const Status size = is_write ? transaction_->check_size(request.arguments) : Status();
+  const Status size = is_write ? transaction_->check_size(*command, request.arguments) : Status();
   if (is_write && size && !snapshot_.is_in_snapshot()) {
-    transaction_->add_command(request.arguments);
+    transaction_->add_command(*command, request.arguments);
     return true;
   }
   const bool is_exec = command != nullptr && command->id == CommandId::kExec;
@@ -201,7 +237,7 @@ bool CommandDispatcher::try_execute_locally(const Request& request) {
   } else if (command.id == CommandId::kInfo) {
     writer.write_text(format_router_info(context, request.arguments.subspan(1)));
   } else if (command.id == CommandId::kRole) {
-    write_router_role(context, writer);
+    write_router_role(context, session_.position, writer);
   } else {
     reject_request(fmt::format("{} applies to one node, and this is a router; send it to that node", command.name));
   }
@@ -222,6 +258,10 @@ void CommandDispatcher::close_session(std::string_view error) {
 }
 
 void CommandDispatcher::advance_requests() {
+  if (session_.context.is_stopping) {
+    reads_.close_upstreams();
+    snapshot_.close_upstream();
+  }
   if (type_ == RequestType::kWrite || writes_.get_upstream() != nullptr) writes_.forward_writes();
   reads_.forward_unsent_requests();
   while (!pipeline_.is_empty() && try_deliver_reply(*pipeline_.get_requests().front())) {
@@ -241,11 +281,18 @@ bool CommandDispatcher::try_deliver_reply(RoutedRequest& request) {
   }
   switch (request.type) {
     case RequestType::kSnapshotBegin:
-      if (request.summary.position) snapshot_.begin_snapshot(reads_.take_pinned_upstream());
-      [[fallthrough]];
     case RequestType::kRead:
     case RequestType::kPinnedRead:
-      return reads_.try_deliver_held_reply(request);
+      if (!reads_.prepare_held_reply(request)) return false;
+      if (request.type == RequestType::kSnapshotBegin && request.summary.position) {
+        snapshot_.begin_snapshot(reads_.take_pinned_upstream());
+      }
+      reads_.deliver_held_reply(request);
+      return true;
+    case RequestType::kBarrier:
+      if (request.summary.position) reads_.record_position(request);
+      prerequisite_error_ = request.summary.position ? "" : request.reply;
+      break;
     case RequestType::kWrite:
       writes_.deliver_held_reply(request);
       return true;
@@ -265,6 +312,13 @@ bool CommandDispatcher::try_deliver_reply(RoutedRequest& request) {
 
 void CommandDispatcher::finish_login(RoutedRequest& request) {
   const std::unique_ptr<LoginRequest> login = std::move(pending_login_);
+  if (!login) {  // It precedes CLIENT LIST or CLIENT KILL.
+    prerequisite_error_ = is_error(request.reply) ? request.reply : "";
+    if (!is_error(request.reply, "WRONGPASS")) return;
+    prerequisite_error_ = kNoAuthReply;
+    is_authenticated_ = false;
+    return;
+  }
   if (is_error(request.reply)) {
     session_.context.counters.failed_logins.increment();
     return pipeline_.append_output(request.reply);

@@ -30,8 +30,12 @@ class CommandDispatcher {
   // False while the requests in progress determine how or where the next one is executed.
   [[nodiscard]] bool can_start_request() const {
     if (held_rejection_) return false;
-    return pipeline_.is_empty() ||
-           (type_ == RequestType::kRead ? reads_.can_start_read() : type_ < RequestType::kSnapshotBegin);
+    if (pipeline_.is_empty()) return true;
+    if (type_ == RequestType::kPinnedRead) {
+      const RoutedRequest& last = *pipeline_.get_requests().back();
+      return last.type == RequestType::kLocal || last.is_verbatim;  // See SnapshotForwarder::has_divided_wait().
+    }
+    return type_ == RequestType::kRead ? reads_.can_start_read() : type_ < RequestType::kSnapshotBegin;
   }
   [[nodiscard]] bool has_writes() const { return !pipeline_.is_empty() && type_ == RequestType::kWrite; }
   [[nodiscard]] bool is_authenticated() const { return is_authenticated_; }
@@ -58,6 +62,10 @@ class CommandDispatcher {
   bool try_start_read(const Request& request, size_t following_count);
   bool try_start_write(const Request& request);
   bool try_start_login(const Request& request);
+  // `command` is an encoded AUTH of `user`. Requires an empty pipeline.
+  void verify_login(std::string command, std::string_view user, TimePoint arrival_time);
+  // Requires an empty pipeline.
+  void pass_barrier(const ReadRequest& read);
   bool try_start_diagnostic_command(const Request& request);
   Task<> complete_diagnostic_command(RoutedRequest& request, Future<DiagnosticReply> future);
   void publish_names() { session_.client_entry->set_names(client_.name, user_); }
@@ -82,6 +90,8 @@ class CommandDispatcher {
   std::unique_ptr<OpenTransaction> transaction_;
   std::unique_ptr<LoginRequest> pending_login_;
   std::unique_ptr<Request> held_rejection_;  // It follows commands of a transaction that have no reply yet.
+  // The outcome of the router's own request that the held one depends on. Empty for a success.
+  std::optional<std::string> prerequisite_error_;
   ClientState client_;
   std::string user_;
   std::unique_ptr<TaskGroup> diagnostic_task_;

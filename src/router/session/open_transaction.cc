@@ -20,16 +20,18 @@ size_t count_argument_bytes(Arguments arguments) {
 
 OpenTransaction::OpenTransaction() : bytes_(kMultiCommand), answered_bytes_(bytes_.size()) {}
 
-Status OpenTransaction::check_size(Arguments arguments) const {
+Status OpenTransaction::check_size(const Command& command, Arguments arguments) const {
   const size_t argument_bytes = argument_bytes_ + count_argument_bytes(arguments);
   if (argument_bytes > kMaxTransactionBytes)
     return make_size_error("transaction", argument_bytes, kMaxTransactionBytes);
-  if (command_count_ < kMaxMutationCount && bytes_.size() <= kMaxEncodedBytes) return {};
+  const size_t mutation_count = mutation_count_ + TransactionBuilder::count_mutations(command, arguments);
+  if (mutation_count <= kMaxMutationCount && bytes_.size() <= kMaxEncodedBytes) return {};
   return make_error(ErrorCode::kInvalidArgument, "transaction exceeds the limit of {} operations", kMaxMutationCount);
 }
 
-void OpenTransaction::add_command(Arguments arguments) {
+void OpenTransaction::add_command(const Command& command, Arguments arguments) {
   argument_bytes_ += count_argument_bytes(arguments);
+  mutation_count_ += TransactionBuilder::count_mutations(command, arguments);
   ++command_count_;
   client::append_command(bytes_, arguments);
 }

@@ -2,6 +2,7 @@
 
 #include "router/session/routed_request.h"
 #include "server/resp/request_parser.h"
+#include "server/session/commands.h"
 
 namespace fstore::router {
 
@@ -14,8 +15,8 @@ class OpenTransaction {
   OpenTransaction();
 
   // Fails beyond the limits of a transaction.
-  [[nodiscard]] Status check_size(Arguments arguments) const;
-  void add_command(Arguments arguments);
+  [[nodiscard]] Status check_size(const Command& command, Arguments arguments) const;
+  void add_command(const Command& command, Arguments arguments);
   // Requires that all commands have been answered.
   void abort();
 
@@ -35,6 +36,7 @@ class OpenTransaction {
   std::string bytes_;  // Starts with MULTI.
   size_t answered_bytes_;
   size_t argument_bytes_ = 0;
+  size_t mutation_count_ = 0;
   uint32_t command_count_ = 0;
   uint32_t answered_count_ = 0;
   bool is_aborted_ = false;

@@ -20,7 +20,8 @@ class Pipeline {
   [[nodiscard]] RoutedRequest* find_request(uint64_t sequence) const {
     return sequence < first_sequence_ ? nullptr : requests_[sequence - first_sequence_].get();
   }
-  [[nodiscard]] size_t get_memory_bytes() const { return request_bytes_ + output_.size() + borrowed_output_.size(); }
+  [[nodiscard]] size_t get_output_bytes() const { return output_.size() + borrowed_output_.size(); }
+  [[nodiscard]] size_t get_memory_bytes() const { return request_bytes_ + get_output_bytes(); }
 
   // The caller then fills RoutedRequest::bytes, and calls update_memory().
   RoutedRequest& add_request(RequestType type, TimePoint arrival_time);

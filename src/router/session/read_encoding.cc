@@ -1,10 +1,17 @@
 #include "router/session/read_encoding.h"
 
+#include <fmt/format.h>
+
 #include "runtime/client/resp.h"
 #include "server/session/commands.h"
 
 namespace fstore::router {
 namespace {
+
+// What append_read() adds, at most, with the array header.
+constexpr size_t kMaxOptionCount = 9;
+constexpr size_t kMaxOptionBytes = 256;
+constexpr size_t kArgumentFramingBytes = 5;  // Without the digits of the length.
 
 LatencyClass get_latency_class(const ReadRequest& read) {
   if (read.type == ReadRequest::Type::kGet) return LatencyClass::kGet;
@@ -26,6 +33,14 @@ bool is_any_keyword(std::string_view text, std::initializer_list<std::string_vie
 
 }  // namespace
 
+bool has_room_for_options(Arguments arguments) {
+  size_t byte_count = kMaxOptionBytes;
+  for (const std::string_view argument : arguments) {
+    byte_count += kArgumentFramingBytes + fmt::format_int(argument.size()).size() + argument.size();
+  }
+  return arguments.size() + kMaxOptionCount <= kMaxArgumentCount && byte_count <= kMaxRequestBytes;
+}
+
 void store_read(Arguments arguments, const ReadRequest& read, AffinityClassifier& affinities, RoutedRequest& request) {
   request.options = read.options;
   request.options.wait_timeout = std::min(read.options.wait_timeout, kMaxWaitTimeout);
@@ -34,6 +49,7 @@ void store_read(Arguments arguments, const ReadRequest& read, AffinityClassifier
   // Any node is as good as another for a read without a table.
   request.affinity = table.empty() ? Affinity{static_cast<uint64_t>(request.arrival_time.time_since_epoch().count())}
                                    : affinities.classify_read(table);
+  if (request.is_verbatim) return client::append_command(request.bytes, arguments);
   const auto copy_argument = [&](size_t index) {
     client::append_argument(request.bytes, arguments[index]);
     ++request.argument_count;
@@ -51,6 +67,10 @@ void store_read(Arguments arguments, const ReadRequest& read, AffinityClassifier
 }
 
 void append_read(const RoutedRequest& request, const ReadOptions& options, std::string& output) {
+  if (request.is_verbatim) {
+    output += request.bytes;
+    return;
+  }
   const bool has_wait = options.wait_timeout != kDefaultWaitTimeout;
   client::append_array_header(output, request.argument_count + 2 + (options.max_staleness ? 2 : 0) +
                                           (has_wait ? 2 : 0) + (options.token != 0 ? 2 : 0) +

@@ -5,9 +5,11 @@
 
 namespace fstore::router {
 
-// Copies what routing needs of `read`, which was parsed from `arguments`.
+// False if the router's options could take the command beyond the limits of a request.
+bool has_room_for_options(Arguments arguments);
+// Copies what routing needs of `read`, which was parsed from `arguments`. The caller has set `request.is_verbatim`.
 void store_read(Arguments arguments, const ReadRequest& read, AffinityClassifier& affinities, RoutedRequest& request);
-// Appends the command with `options` instead of the client's. `options.after` is set.
+// Appends the command with `options` instead of the client's, unless it is verbatim. `options.after` is set.
 void append_read(const RoutedRequest& request, const ReadOptions& options, std::string& output);
 
 }  // namespace fstore::router

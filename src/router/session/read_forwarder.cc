@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "router/session/read_encoding.h"
+#include "router/session/reply_freshness.h"
 #include "runtime/base/coverage.h"
 #include "storage/format/root.h"
 
@@ -17,6 +18,15 @@ constexpr size_t kMaxHedgedPipelineDepth = 16;
 constexpr uint8_t kMaxAttemptCount = 3;
 // A request that makes nodes fail must not reach all of them.
 constexpr uint8_t kMaxLossCount = 4;
+// A request that takes longer than the interval between brief pauses of the nodes must still finish.
+constexpr uint8_t kMaxEjectionCount = 2;
+constexpr uint8_t kMaxDiscardCount = 3;
+constexpr uint8_t kMaxPageFailureCount = 2;
+// Twice the default of --page-fetch-timeout.
+constexpr Duration kPageFailureDuration = 10s;
+// After a silence of this length beyond its WAIT, a request is also sent on another connection. The first attempt
+// continues, since it may be a long read. The first value is above the default of --page-fetch-timeout.
+constexpr std::array<Duration, 2> kSilenceTimeouts = {6s, 90s};
 // A node's newest proof can be this much older than it has reported, without any failure.
 constexpr Duration kStalenessVariation = 200ms;
 // A node counts as overloaded for this long after a refusal, or after a read that took kBacklogLatency. It has a
@@ -25,8 +35,11 @@ constexpr Duration kOverloadDuration = 2s;
 constexpr Duration kBacklogLatency = 500ms;
 
 bool is_read(const RoutedRequest& request) {
-  return request.type == RequestType::kRead || request.type == RequestType::kSnapshotBegin;
+  return request.type == RequestType::kRead || request.type == RequestType::kSnapshotBegin ||
+         request.type == RequestType::kBarrier;
 }
+
+bool is_page_failure(std::string_view reply) { return is_error(reply, "UNAVAILABLE a page could not be read"); }
 
 // By how much the node is expected to beat MAXSTALE. Negative if the read may have to wait for a proof.
 Duration get_staleness_slack(const RoutedRequest& request, const Backend& node) {
@@ -58,7 +71,8 @@ bool ReadForwarder::is_pipeline_recent() const {
 }
 
 void ReadForwarder::forward_request(RoutedRequest& request, size_t following_count) {
-  request.start_time = context_.get_time();
+  session_.waits.start_wait(request, context_.get_time());
+  if (context_.is_stopping) return session_.pipeline.hold_reply(request, kStoppingReply);
   if (is_read(request)) {
     context_.counters.reads.increment();
     context_.repeat_budget.record_request();
@@ -80,9 +94,12 @@ void ReadForwarder::forward_unsent_requests(Backend* node) {
     if (request->state != RequestState::kUnsent) continue;
     if (node == nullptr) node = balancer.find_alternative(request->affinity, request->tried_nodes);
     if (node == nullptr || node->is_ejected) node = balancer.find_alternative(request->affinity, 0);
-    if (node != nullptr) {
+    const TimePoint start_time = std::max(request->arrival_time, context_.directory.get_node_loss_time());
+    if (context_.is_stopping) {
+      session_.pipeline.hold_reply(*request, kStoppingReply);
+    } else if (node != nullptr) {
       send_request(*request, *node);
-    } else if (context_.get_time() >= request->arrival_time + request->options.wait_timeout) {
+    } else if (context_.get_time() >= start_time + request->options.wait_timeout) {
       session_.pipeline.hold_reply(*request, "-UNAVAILABLE the router reaches no node that serves reads\r\n");
     } else {
       has_unsent_request_ = true;
@@ -91,8 +108,8 @@ void ReadForwarder::forward_unsent_requests(Backend* node) {
   if (has_unsent_request_) session_.wait_for_node();
 }
 
-bool ReadForwarder::requires_barrier(const RoutedRequest& request) const {
-  return request.options.has_barrier || (!has_delivered_read_ && !request.options.after);
+bool ReadForwarder::requires_barrier(const ReadOptions& options) const {
+  return options.has_barrier || (!has_delivered_read_ && !options.after);
 }
 
 LatencyClass ReadForwarder::get_latency_class(const RoutedRequest& request, const Backend& node) const {
@@ -100,13 +117,24 @@ LatencyClass ReadForwarder::get_latency_class(const RoutedRequest& request, cons
   if (options.after > node.position && options.after > context_.directory.get_highest_position()) {
     return LatencyClass::kUnbounded;
   }
-  const bool needs_proof = options.is_latest || requires_barrier(request) ||
+  const bool needs_proof = options.is_latest || requires_barrier(options) ||
                            (options.max_staleness && get_staleness_slack(request, node) < 0s);
   return needs_proof ? LatencyClass::kProof : request.latency_class;
 }
 
 void ReadForwarder::send_request(RoutedRequest& request, Backend& node) {
-  Upstream& upstream = find_or_acquire_upstream(request, node);
+  const bool is_login_refused =
+      request.type != RequestType::kLogin && (session_.account->refusing_nodes & node.get_mask()) != 0;
+  Backend* alternative = is_login_refused ? find_alternative(request, 0) : nullptr;
+  add_attempt(request, find_or_acquire_upstream(request, alternative != nullptr ? *alternative : node));
+}
+
+Backend* ReadForwarder::find_alternative(const RoutedRequest& request, BackendMask excluded, Position position) const {
+  return context_.balancer.find_alternative(request.affinity, excluded | session_.account->refusing_nodes, position);
+}
+
+void ReadForwarder::add_attempt(RoutedRequest& request, Upstream& upstream) {
+  const Backend& node = upstream.get_node();
   request.state = RequestState::kSent;
   request.tried_nodes |= node.get_mask();
   ++request.attempt_count;
@@ -117,18 +145,14 @@ void ReadForwarder::send_request(RoutedRequest& request, Backend& node) {
   }
   ReadOptions options = request.options;
   // A copy must still see a token that it does not contain. Nodes that lack TOKEN never have such positions.
-  if (options.after > Position{0} && options.after < session_.position && session_.position >= kMinCopyPositionGap) {
+  if (options.token == 0 && options.after > Position{0} && options.after < session_.position &&
+      session_.position >= kMinCopyPositionGap) {
     options.token = *options.after;
   }
   options.after = std::max(options.after.value_or(0), session_.position);
-  options.has_barrier = requires_barrier(request);
-  const Duration remaining_wait = options.wait_timeout - (context_.get_time() - request.start_time);
-  options.wait_timeout = std::min(options.wait_timeout, std::max(remaining_wait, kDefaultWaitTimeout));
-  // The first request's reply is delivered on arrival. Any other can age behind a slower one.
-  if (options.max_staleness && request.sequence != session_.pipeline.get_first_sequence()) {
-    attempt.staleness_margin = std::clamp<Duration>(get_staleness_slack(request, node), 0s, *options.max_staleness / 4);
-    *options.max_staleness -= attempt.staleness_margin;
-  }
+  options.has_barrier = requires_barrier(request.options);
+  options.wait_timeout = ReadWaits::get_attempt_timeout(request, context_.get_time());
+  attempt.proof_time = std::max(session_.proof_time, node.report.get_proof_time());
   attempt.wait_timeout = options.wait_timeout;
   attempt.latency_class = get_latency_class(request, node);
   if (attempt.latency_class >= LatencyClass::kProof) unspread_end_sequence_ = request.sequence + 1;
@@ -144,6 +168,10 @@ Upstream& ReadForwarder::find_or_acquire_upstream(const RoutedRequest& request, 
            upstream->get_attempts().back().sequence < request.sequence;
   };
   if (auto* entry = std::ranges::find_if(upstreams_, can_append); entry != upstreams_.end()) return **entry;
+  return acquire_upstream(request, node);
+}
+
+Upstream& ReadForwarder::acquire_upstream(const RoutedRequest& request, Backend& node) {
   const auto& account = request.type == RequestType::kLogin ? context_.upstreams.get_login_account() : session_.account;
   return *upstreams_.emplace_back(&context_.upstreams.acquire_upstream(account, node, *this));
 }
@@ -164,7 +192,7 @@ void ReadForwarder::receive_reply(Upstream& upstream, const Attempt& attempt, st
   --request->attempt_count;
   if (request->state == RequestState::kAnswered) return;
   // An empty reply was skipped before the request had to be repeated.
-  if (reply.empty() || (is_error(reply) && try_suppress_error(*request, upstream, reply))) {
+  if (reply.empty() || (is_error(reply) && try_suppress_error(*request, upstream, attempt, reply))) {
     if (request->attempt_count > 0) return;
     request->state = RequestState::kUnsent;
     has_unsent_request_ = true;
@@ -181,20 +209,25 @@ void ReadForwarder::receive_reply(Upstream& upstream, const Attempt& attempt, st
     upstream.get_node().position = std::max(upstream.get_node().position, *request->summary.position);
     if (request->type == RequestType::kSnapshotBegin) pinned_upstream_ = &upstream;
   }
-  if (request->options.max_staleness) {
-    request->reply_deadline = upstream.was_held_back() ? kDistantPast : context_.get_time() + attempt.staleness_margin;
-  }
+  record_reply_freshness(upstream, attempt, context_.get_time(), *request);
   if (request->sequence == session_.pipeline.get_first_sequence() && request->type == RequestType::kRead &&
-      !is_error(reply) && is_deliverable(*request)) {
+      !is_error(reply) && is_deliverable(*request) && !must_wait_for_output(*request)) {
     return deliver_reply(*request, reply, true);
   }
   session_.pipeline.hold_reply(*request, reply);
 }
 
-bool ReadForwarder::try_suppress_error(RoutedRequest& request, Upstream& upstream, std::string_view reply) {
+bool ReadForwarder::try_suppress_error(RoutedRequest& request, Upstream& upstream, const Attempt& attempt,
+                                       std::string_view reply) {
   if (is_error(reply, "NOAUTH")) return session_.is_rejection_outdated(upstream);
-  const bool is_behind = is_error(reply, "BEHIND");
-  const bool has_waited = is_behind || is_error(reply, "STALE") || is_error(reply, "LOADING");
+  // One node's users file can be outdated.
+  if (request.type == RequestType::kLogin && is_error(reply, "WRONGPASS") && std::has_single_bit(request.tried_nodes)) {
+    Backend* alternative = context_.balancer.find_alternative(request.affinity, request.tried_nodes);
+    if (alternative == nullptr || !alternative->is_healthy()) return false;
+    send_request(request, *alternative);
+    return true;
+  }
+  const bool has_waited = ReadWaits::is_wait_refusal(reply);
   // Another node would give a tenant more than its limit.
   const bool is_overloaded = is_error(reply, "UNAVAILABLE") && !is_error(reply, "UNAVAILABLE tenant ");
   if (!is_read(request) || (!has_waited && !is_overloaded)) return false;
@@ -203,23 +236,46 @@ bool ReadForwarder::try_suppress_error(RoutedRequest& request, Upstream& upstrea
     Balancer::penalize_node(node);
     node.overload_time = context_.get_time();
   }
+  if (is_page_failure(reply)) node.page_failure_time = context_.get_time();
   if (request.attempt_count > 0) return true;
 
-  const Position position = is_behind ? std::max(request.options.after.value_or(0), session_.position) : 0;
-  Backend* alternative = context_.balancer.find_alternative(request.affinity, request.tried_nodes, position);
-  if (alternative == nullptr || !alternative->is_healthy()) return false;
-  // The router's own AFTER must not fail a read. Nor must its choice of a node that it avoids by now, unless the
-  // others are overloaded too.
-  const bool is_required =
-      is_behind || (!context_.balancer.is_active(node) && context_.balancer.is_active(*alternative) &&
-                    context_.get_time() - alternative->overload_time > kOverloadDuration);
-  if (!is_required && (!std::has_single_bit(request.tried_nodes) || !can_afford_repeat(request))) return false;
+  if (has_waited && session_.waits.try_continue_wait(request, reply, attempt.send_time, context_.get_time())) {
+    request.tried_nodes = 0;
+    return true;
+  }
+  Backend* alternative = find_node_after_refusal(request, node, reply);
+  if (alternative == nullptr) return false;
   if (has_waited && node.is_healthy()) request.options.wait_timeout = 0s;
   record_rare_branch("router repeated a refused read");
   context_.counters.refusal_repeats.increment();
   context_.repeat_budget.spend_token();
   send_request(request, *alternative);
   return true;
+}
+
+Backend* ReadForwarder::find_node_after_refusal(RoutedRequest& request, const Backend& node,
+                                                std::string_view reply) const {
+  // A node that cannot reach the store is not overloaded, so the budget does not apply.
+  if (is_page_failure(reply) && request.page_failure_count < kMaxPageFailureCount) {
+    ++request.page_failure_count;
+    BackendMask failing_nodes = 0;
+    for (const auto& other : context_.directory.get_backends()) {
+      if (context_.get_time() - other->page_failure_time < kPageFailureDuration) failing_nodes |= other->get_mask();
+    }
+    Backend* alternative = find_alternative(request, failing_nodes);
+    if (alternative != nullptr && alternative->is_healthy()) return alternative;
+  }
+  const bool is_behind = is_error(reply, "BEHIND");
+  const Position position = is_behind ? std::max(request.options.after.value_or(0), session_.position) : 0;
+  Backend* alternative = find_alternative(request, request.tried_nodes, position);
+  if (alternative == nullptr || !alternative->is_healthy()) return nullptr;
+  // The router's own AFTER must not fail a read. Nor must its choice of a node that it avoids by now, unless the
+  // others are overloaded too.
+  const bool is_required =
+      is_behind || (!context_.balancer.is_active(node) && context_.balancer.is_active(*alternative) &&
+                    context_.get_time() - alternative->overload_time > kOverloadDuration);
+  return is_required || (std::has_single_bit(request.tried_nodes) && can_afford_repeat(request)) ? alternative
+                                                                                                 : nullptr;
 }
 
 // A reply from another node can have a higher position, and all later reads must then be repeated too.
@@ -238,7 +294,7 @@ void ReadForwarder::handle_late_reply(Upstream& upstream) {
     RoutedRequest& request = *session_.pipeline.find_request(attempt.sequence);
     // Two late nodes usually have a common cause, which a third attempt would only add to.
     if (request.type != RequestType::kRead || (request.attempt_count > 1 && is_pipeline_recent())) return;
-    if (node == nullptr) node = context_.balancer.find_alternative(request.affinity, request.tried_nodes);
+    if (node == nullptr) node = find_alternative(request, request.tried_nodes);
     if (node == nullptr || !node->is_healthy() || !can_afford_repeat(request)) return;
     if (request.attempt_count >= kMaxAttemptCount || (request.tried_nodes & node->get_mask()) != 0) continue;
     record_rare_branch("router hedged a read");
@@ -249,16 +305,57 @@ void ReadForwarder::handle_late_reply(Upstream& upstream) {
   }
 }
 
+void ReadForwarder::handle_silence(Upstream& upstream, Duration silence) {
+  RoutedRequest* first = find_first_needed_request(upstream);
+  if (first == nullptr) return;
+  if (first->options.wait_timeout > kDefaultWaitTimeout && !std::exchange(first->is_wait_long, true)) {
+    session_.schedule_advance();
+  }
+  const uint8_t silence_count = first->silence_count;
+  if (silence_count == kSilenceTimeouts.size() ||
+      silence < upstream.get_attempts().front().wait_timeout + kSilenceTimeouts[silence_count]) {
+    return;
+  }
+  Backend* node = find_alternative(*first, first->tried_nodes);
+  if (node == nullptr || !node->is_healthy()) node = find_alternative(*first, 0);
+  if (node == nullptr) return;
+  upstream.close_idle_siblings();
+  Upstream& replacement = acquire_upstream(*first, *node);
+  for (const Attempt& attempt : upstream.get_attempts()) {
+    if (!needs_reply(attempt)) continue;
+    RoutedRequest& request = *session_.pipeline.find_request(attempt.sequence);
+    request.silence_count = std::max<uint8_t>(request.silence_count, silence_count + 1);
+    context_.counters.failure_repeats.increment();
+    add_attempt(request, replacement);
+  }
+  session_.schedule_advance();
+}
+
+RoutedRequest* ReadForwarder::find_first_needed_request(const Upstream& upstream) const {
+  for (const Attempt& attempt : upstream.get_attempts()) {
+    if (needs_reply(attempt)) return session_.pipeline.find_request(attempt.sequence);
+  }
+  return nullptr;
+}
+
 void ReadForwarder::handle_failure(Upstream& upstream, Failure failure) {
   if (failure == Failure::kSuperseded) return;
-  if (failure == Failure::kEjected && context_.balancer.find_alternative({}, 0)->is_ejected) return;
+  if (failure == Failure::kEjected) {
+    RoutedRequest* first = find_first_needed_request(upstream);
+    if (first == nullptr || first->ejection_count == kMaxEjectionCount ||
+        context_.balancer.find_alternative({}, 0)->is_ejected) {
+      return;
+    }
+    ++first->ejection_count;
+  }
   if (failure == Failure::kLost) Balancer::penalize_node(upstream.get_node());
   for (const Attempt& attempt : upstream.get_attempts()) {
     if (!needs_reply(attempt)) continue;
     RoutedRequest& request = *session_.pipeline.find_request(attempt.sequence);
     if (request.attempt_count > 1) continue;
     if (failure == Failure::kLoginRefused) {
-      session_.pipeline.hold_reply(request, kNoAuthReply);
+      // One node's users file can be outdated.
+      if (find_alternative(request, 0) == nullptr) session_.pipeline.hold_reply(request, kNoAuthReply);
     } else if (failure != Failure::kEjected && ++request.loss_count >= kMaxLossCount) {
       session_.pipeline.hold_reply(request, "-UNAVAILABLE the router lost several connections to nodes\r\n");
     } else {
@@ -275,9 +372,20 @@ bool ReadForwarder::is_deliverable(const RoutedRequest& request) const {
   return *request.summary.position >= session_.position && context_.get_time() <= request.reply_deadline;
 }
 
-bool ReadForwarder::try_deliver_held_reply(RoutedRequest& request) {
-  if (is_deliverable(request)) {
-    deliver_reply(request, request.reply, false);
+// The reply would age in the router after its last check.
+bool ReadForwarder::must_wait_for_output(const RoutedRequest& request) const {
+  return request.options.max_staleness && request.summary.position && session_.has_output_backlog();
+}
+
+bool ReadForwarder::prepare_held_reply(RoutedRequest& request) {
+  if (must_wait_for_output(request)) return false;
+  if (is_deliverable(request)) return true;
+  if (request.type == RequestType::kPinnedRead || ++request.discard_count == kMaxDiscardCount) {
+    pinned_upstream_ = nullptr;
+    session_.pipeline.hold_reply(request,
+                                 *std::exchange(request.summary, {}).position < session_.position
+                                     ? "-BEHIND no node has replied at the position of this connection\r\n"
+                                     : "-STALE the router cannot prove that the reply still satisfies MAXSTALE\r\n");
     return true;
   }
   record_rare_branch(*request.summary.position < session_.position ? "router repeated a read that went backward"
@@ -297,17 +405,23 @@ bool ReadForwarder::try_deliver_held_reply(RoutedRequest& request) {
   has_unsent_request_ = true;
   Backend* node = context_.balancer.find_alternative(request.affinity, 0, session_.position);
   forward_unsent_requests(node != nullptr && context_.balancer.is_active(*node) ? node : nullptr);
-  return request.state == RequestState::kAnswered && try_deliver_held_reply(request);
+  return request.state == RequestState::kAnswered;
+}
+
+void ReadForwarder::record_position(const RoutedRequest& request) {
+  session_.position = *request.summary.position;
+  session_.proof_time = std::max(session_.proof_time, request.proof_time);
+  has_delivered_read_ = true;
 }
 
 void ReadForwarder::deliver_reply(RoutedRequest& request, std::string_view reply, bool is_borrowed) {
   const auto [position, checkpoint_id, result_offset] = request.summary;
   Pipeline& pipeline = session_.pipeline;
   if (position) {
-    session_.position = *position;
-    has_delivered_read_ = true;
+    record_position(request);
   } else if (!is_error(reply, "ERR") && !is_error(reply, "NOPERM") && !is_error(reply, "NOAUTH")) {
     context_.counters.failed_reads.increment();
+    if (ReadWaits::is_wait_refusal(reply)) session_.waits.record_refusal(request, reply, context_.get_time());
   }
   // Nodes adopt a checkpoint at different times. One that an earlier reply named is not beyond this position, so this
   // state builds on it just as well, and the client sees no id decrease.
@@ -323,7 +437,8 @@ void ReadForwarder::deliver_reply(RoutedRequest& request, std::string_view reply
 
 void ReadForwarder::release_upstreams() {
   for (size_t index = upstreams_.size(); index-- > 0;) {
-    if (!has_needed_attempt(*upstreams_[index])) abandon_upstream(*upstreams_[index]);
+    Upstream& upstream = *upstreams_[index];
+    if (&upstream != pinned_upstream_ && !has_needed_attempt(upstream)) abandon_upstream(upstream);
   }
 }
 

@@ -22,8 +22,12 @@ class ReadForwarder final : private Upstream::Owner {
   // Sends the requests that have no attempt, by default to the best node, and refuses those that have waited too long
   // for one.
   void forward_unsent_requests(Backend* node = nullptr);
-  // `request` is the first of the pipeline, and a read with a held reply. Returns false if it is repeated instead.
-  bool try_deliver_held_reply(RoutedRequest& request);
+  // `request` is the first of the pipeline, and a read with a held reply. Returns false if it has to wait or is
+  // repeated. Otherwise the caller delivers the reply, which may have become an error.
+  [[nodiscard]] bool prepare_held_reply(RoutedRequest& request);
+  void deliver_held_reply(RoutedRequest& request) { deliver_reply(request, request.reply, false); }
+  // Later reads do not go back behind the reply to `request`.
+  void record_position(const RoutedRequest& request);
   // Releases the connections from which no reply is needed any more.
   void release_upstreams();
   // The connection that has served SNAPSHOT.BEGIN, or null. The caller becomes its owner.
@@ -32,6 +36,7 @@ class ReadForwarder final : private Upstream::Owner {
   void shorten_waits();
   void close_upstreams();
 
+  [[nodiscard]] bool requires_barrier(const ReadOptions& options) const;
   [[nodiscard]] std::span<Upstream* const> get_upstreams() const { return {upstreams_.data(), upstreams_.size()}; }
 
  private:
@@ -39,20 +44,30 @@ class ReadForwarder final : private Upstream::Owner {
   void receive_reply(Upstream& upstream, const Attempt& attempt, std::string_view reply) override;
   void resume_session() override { session_.advance(); }
   void handle_late_reply(Upstream& upstream) override;
+  void handle_silence(Upstream& upstream, Duration silence) override;
   void handle_failure(Upstream& upstream, Failure failure) override;
 
-  [[nodiscard]] bool requires_barrier(const RoutedRequest& request) const;
   [[nodiscard]] LatencyClass get_latency_class(const RoutedRequest& request, const Backend& node) const;
   [[nodiscard]] bool can_spread_reads(size_t request_count) const;
   [[nodiscard]] bool is_pipeline_recent() const;
   [[nodiscard]] bool can_afford_repeat(const RoutedRequest& request) const;
   [[nodiscard]] bool is_deliverable(const RoutedRequest& request) const;
+  [[nodiscard]] bool must_wait_for_output(const RoutedRequest& request) const;
+  // Like Balancer::find_alternative(), without the nodes that reject the session's login.
+  [[nodiscard]] Backend* find_alternative(const RoutedRequest& request, BackendMask excluded,
+                                          Position position = 0) const;
   [[nodiscard]] bool has_needed_attempt(const Upstream& upstream) const;
+  [[nodiscard]] RoutedRequest* find_first_needed_request(const Upstream& upstream) const;
 
   void send_request(RoutedRequest& request, Backend& node);
+  void add_attempt(RoutedRequest& request, Upstream& upstream);
+  Upstream& acquire_upstream(const RoutedRequest& request, Backend& node);
   Upstream& find_or_acquire_upstream(const RoutedRequest& request, Backend& node);
   // Returns true if the client does not get the error `reply`, because another attempt may succeed.
-  bool try_suppress_error(RoutedRequest& request, Upstream& upstream, std::string_view reply);
+  bool try_suppress_error(RoutedRequest& request, Upstream& upstream, const Attempt& attempt, std::string_view reply);
+  // The node on which to repeat a read that `node` has refused with `reply`, or null.
+  [[nodiscard]] Backend* find_node_after_refusal(RoutedRequest& request, const Backend& node,
+                                                 std::string_view reply) const;
   void deliver_reply(RoutedRequest& request, std::string_view reply, bool is_borrowed);
   void abandon_upstream(Upstream& upstream);
 

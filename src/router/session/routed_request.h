@@ -19,6 +19,7 @@ enum class RequestType : uint8_t {
   // Nothing else of the session is in progress during one of the following.
   kSnapshotBegin,
   kLogin,
+  kBarrier,  // A read of the router, which passes the first-read barrier for a verbatim one.
   kDiagnostic,
   kValidation,  // Queues commands of an open transaction on a node and discards them, to get their replies.
 };
@@ -33,22 +34,31 @@ struct RequestFields {
   uint32_t reply_count = 1;         // That the node sends.
   uint32_t acknowledged_count = 0;  // The first replies, which the client has got before.
   size_t memory_bytes = 0;
+  uint64_t end_offset = 0;  // Of a sent write, in the output of its upstream.
 
   // Of a request that any node can answer:
   LatencyClass latency_class = LatencyClass::kUnbounded;  // If it needs no wait.
   uint8_t attempt_count = 0;                              // Those whose replies are still expected.
   uint8_t loss_count = 0;
+  uint8_t ejection_count = 0;
+  uint8_t silence_count = 0;  // Further attempts because a connection was silent.
+  uint8_t page_failure_count = 0;
+  uint8_t discard_count = 0;  // Replies that went backward or were too old when it was the first request.
+  bool is_verbatim = false;   // `bytes` is the client's whole command, with its own options.
+  bool is_wait_long = false;  // It has waited for longer than the default of WAIT.
   uint32_t argument_count = 0;
   Affinity affinity;
   BackendMask tried_nodes = 0;
   ReadOptions options;
   TimePoint start_time;                    // When it entered the pipeline.
+  Duration wait_credit{};                  // The part of WAIT that it has spent behind a refused read.
+  TimePoint proof_time = kDistantPast;     // `reply` includes every write acknowledged before it.
   TimePoint reply_deadline = kNoDeadline;  // After it, `reply` no longer satisfies MAXSTALE.
   ReplySummary summary;
 };
 
 struct RoutedRequest : RequestFields {
-  std::string bytes;  // Encoded. A read has neither an array header nor the options that the router changes.
+  std::string bytes;  // Encoded. Unless it is verbatim, a read lacks its array header and the router's options.
   std::string reply;
 };
 

@@ -32,6 +32,11 @@ void Router::drain_clients() {
   for (auto entry = sessions_.begin(); entry != sessions_.end();) (entry++)->close_input();
 }
 
+void Router::stop_forwarding() {
+  context_.is_stopping = true;
+  for (ClientSession& session : sessions_) schedule_session(session);
+}
+
 void Router::schedule_session(ClientSession& session) {
   if (scheduled_sessions_.empty()) work_added_.notify_all();
   if (!session.scheduled_hook.is_linked()) scheduled_sessions_.push_back(session);

@@ -14,6 +14,8 @@ class Router final : private ClientSession::Owner {
   void add_client(std::unique_ptr<Stream> stream);
   // Each session, present or added later, answers the requests that it has received and closes.
   void drain_clients();
+  // Every request gets an error from now on, except the writes that a node may have received.
+  void stop_forwarding();
   // While it is true, pipelines are not divided among nodes, which saves system calls at the cost of affinity.
   void set_saturated(bool is_saturated) { context_.is_saturated = is_saturated; }
 

@@ -6,6 +6,7 @@
 #include "router/nodes/upstream_pool.h"
 #include "router/session/buffer_limiter.h"
 #include "router/session/pipeline.h"
+#include "router/session/read_waits.h"
 #include "server/session/diagnostic_commands.h"
 
 namespace fstore::router {
@@ -21,12 +22,14 @@ struct RouterOptions {
 struct ProcessState {
   Executor* diagnostic_executor = nullptr;  // For CLIENT LIST and CLIENT KILL. Null selects that of the caller.
   ClientRegistry clients;
+  TrustRegistry trust;
   std::deque<RouterCounters> counters;
   std::atomic<size_t> client_count = 0;
   std::atomic<uint64_t> next_client_id = 1;
   std::atomic<uint64_t> rejected_connection_count = 0;
   std::atomic<uint64_t> failed_handshake_count = 0;
   std::atomic<bool> is_draining = false;
+  std::atomic<Position> role_position = 0;  // The highest in any reply to ROLE.
 };
 
 struct RouterContext {
@@ -35,7 +38,7 @@ struct RouterContext {
                 std::function<void()> on_availability)
       : options(std::move(router_options)),
         process(process_state),
-        directory(options.routing, transport, balancer, counters,
+        directory(options.routing, transport, balancer, counters, process.trust,
                   {[this](Backend& node, Failure failure) { upstreams.fail_upstreams(node, failure); },
                    std::move(on_availability)}),
         upstreams(options.routing, transport, directory, balancer, counters) {}
@@ -54,6 +57,7 @@ struct RouterContext {
   BufferLimiter buffers{options.buffer_limit_bytes};
   RequestPool requests;
   bool is_saturated = false;                // The thread has no CPU time to spare.
+  bool is_stopping = false;                 // See Router::stop_forwarding().
   std::vector<std::string_view> arguments;  // Of the request that is being parsed.
 };
 
@@ -66,6 +70,8 @@ class SessionState : public BufferLimiter::Client {
   virtual void advance() = 0;
   // advance() is called again when a node becomes usable, and periodically.
   virtual void wait_for_node() = 0;
+  // True if a reply that is delivered now would wait in the router, behind earlier output.
+  [[nodiscard]] virtual bool has_output_backlog() const = 0;
 
   // For NOAUTH or Failure::kLoginRefused on `upstream`. Returns true if it says nothing about this session, because a
   // node has accepted the same password since that connection's login.
@@ -81,9 +87,12 @@ class SessionState : public BufferLimiter::Client {
   std::shared_ptr<ClientEntry> client_entry =
       context.process.clients.add_client(context.process.next_client_id++, context.executor.get_time());
   TimePoint login_time = kDistantPast;
-  Position position = 0;  // The highest in any delivered reply.
+  Position position = 0;                // The highest in any delivered reply.
+  TimePoint proof_time = kDistantPast;  // `position` includes every write acknowledged before it.
+  ReadWaits waits;
 };
 
 inline constexpr std::string_view kNoAuthReply = "-NOAUTH Authentication required.\r\n";
+inline constexpr std::string_view kStoppingReply = "-UNAVAILABLE the router is stopping\r\n";
 
 }  // namespace fstore::router

@@ -154,10 +154,15 @@ std::string format_router_info(const RouterContext& context, Arguments selection
   return text;
 }
 
-void write_router_role(const RouterContext& context, ReplyWriter writer) {
+void write_router_role(const RouterContext& context, Position min_position, ReplyWriter writer) {
+  const Position position = std::max(min_position, context.directory.get_highest_position());
+  Position previous_position = context.process.role_position;
+  while (previous_position < position &&
+         !context.process.role_position.compare_exchange_weak(previous_position, position)) {
+  }
   writer.write_array_header(3);
   writer.write_string("master");
-  writer.write_integer(context.directory.get_highest_position());
+  writer.write_integer(std::max(position, previous_position));
   writer.write_array_header(0);
 }
 

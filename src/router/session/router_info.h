@@ -13,7 +13,7 @@ bool is_router_ready(const RouterContext& context);
 std::vector<Metric> describe_router(const RouterContext& context);
 // The text of INFO with the sections in `selection`, or all if it is empty.
 std::string format_router_info(const RouterContext& context, Arguments selection);
-// The reply to ROLE. To a client, the router is a primary.
-void write_router_role(const RouterContext& context, ReplyWriter writer);
+// The reply to ROLE. To a client, the router is a primary. Its position is at least `min_position`.
+void write_router_role(const RouterContext& context, Position min_position, ReplyWriter writer);
 
 }  // namespace fstore::router

@@ -4,7 +4,7 @@
 
 namespace fstore::router {
 
-// Forwards the reads of a session's snapshot on the one connection that has it. They are never hedged or repeated.
+// Forwards the reads of a session's snapshot on the one connection that has it. They are never hedged.
 class SnapshotForwarder final : private Upstream::Owner {
  public:
   explicit SnapshotForwarder(SessionState& session) : session_(session) {}
@@ -12,6 +12,10 @@ class SnapshotForwarder final : private Upstream::Owner {
   // True from begin_snapshot() to end_snapshot(), even after the connection is lost.
   [[nodiscard]] bool is_in_snapshot() const { return is_in_snapshot_; }
   [[nodiscard]] Upstream* get_upstream() const { return upstream_; }
+
+  // True for a read whose long WAIT is divided among several attempts, so that it can still be shortened. No later read
+  // starts before it is answered.
+  [[nodiscard]] static bool has_divided_wait(const ReadOptions& options);
 
   // `upstream` has served SNAPSHOT.BEGIN. It is null if it has been lost since.
   void begin_snapshot(Upstream* upstream);
@@ -25,11 +29,18 @@ class SnapshotForwarder final : private Upstream::Owner {
   [[nodiscard]] bool needs_reply(const Attempt& /*attempt*/) const override { return true; }
   void receive_reply(Upstream& upstream, const Attempt& attempt, std::string_view reply) override;
   void resume_session() override { session_.advance(); }
+  void handle_silence(Upstream& upstream, Duration silence) override;
   void handle_failure(Upstream& upstream, Failure failure) override;
+
+  void send_read(RoutedRequest& request);
+  void expire_snapshot();
+  Task<> close_upstream_after(Duration timeout);
 
   SessionState& session_;
   Upstream* upstream_ = nullptr;
   bool is_in_snapshot_ = false;
+  bool has_timed_out_ = false;
+  std::unique_ptr<TaskGroup> expiry_task_;
 };
 
 }  // namespace fstore::router

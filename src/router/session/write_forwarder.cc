@@ -8,6 +8,11 @@ namespace {
 
 // It spans a failover with the default options.
 constexpr Duration kPrimaryTimeout = 3500ms;
+// Lets the primary's own reply after --write-timeout arrive.
+constexpr Duration kWriteTimeoutMargin = 500ms;
+// A node receives no more of a request while that waits for memory, for up to 30 s.
+constexpr Duration kTransmissionTimeout = 35s;
+constexpr uint8_t kMaxLossCount = 2;
 // Twice the interval at which a busy primary commits.
 constexpr Duration kSuspiciousSilence = 25ms;
 
@@ -30,16 +35,25 @@ void WriteForwarder::forward_writes() {
   next_sequence_ = std::max(next_sequence_, pipeline.get_first_sequence());
   for (; next_sequence_ < pipeline.get_end_sequence(); ++next_sequence_) {
     RoutedRequest& request = *pipeline.find_request(next_sequence_);
-    if (request.type != RequestType::kWrite || request.state != RequestState::kUnsent || try_send_write(request))
-      continue;
-    if (context_.get_time() < request.arrival_time + kPrimaryTimeout) return session_.wait_for_node();
-    const Backend* primary = context_.directory.get_primary();
-    is_order_lost_ = is_order_lost_ || (primary != nullptr && primary->report.term <= indeterminate_term_);
+    if (request.type != RequestType::kWrite || request.state != RequestState::kUnsent) continue;
+    if (!context_.is_stopping && try_send_write(request)) continue;
+    const std::optional<std::string_view> error = check_waiting_write(request);
+    if (!error) return session_.wait_for_node();
     context_.counters.unavailable_writes.increment();
-    fail_write(request, is_order_lost_
-                            ? "-UNAVAILABLE an earlier write of this connection may still commit; reconnect\r\n"
-                            : "-UNAVAILABLE the router reaches no primary\r\n");
+    fail_write(request, *error);
   }
+}
+
+std::optional<std::string_view> WriteForwarder::check_waiting_write(const RoutedRequest& request) {
+  if (context_.is_stopping) return kStoppingReply;
+  const Backend* primary = context_.directory.get_primary();
+  if (!outage_start_time_) {
+    outage_start_time_ = primary != nullptr ? context_.get_time() : context_.directory.get_primary_loss_time();
+  }
+  if (context_.get_time() < std::max(request.arrival_time, *outage_start_time_) + kPrimaryTimeout) return std::nullopt;
+  is_order_lost_ = is_order_lost_ || (primary != nullptr && primary->report.term <= indeterminate_term_);
+  return is_order_lost_ ? "-UNAVAILABLE an earlier write of this connection may still commit; reconnect\r\n"
+                        : "-UNAVAILABLE the router reaches no primary\r\n";
 }
 
 bool WriteForwarder::try_send_write(RoutedRequest& request) {
@@ -61,6 +75,7 @@ bool WriteForwarder::try_send_write(RoutedRequest& request) {
       upstream_->add_attempt({.sequence = request.sequence, .reply_count = request.reply_count + (sets_term ? 1 : 0)});
   if (sets_term) client::append_command(output, {"CLIENT", "TERM", std::to_string(upstream_term_)});
   output += request.bytes;
+  request.end_offset = upstream_->get_output_offset();
   request.state = RequestState::kSent;
   ++sent_count_;
   return true;
@@ -81,7 +96,7 @@ void WriteForwarder::receive_reply(Upstream& upstream, const Attempt& attempt, s
   request.summary = summarize_reply(result);
   Backend& node = upstream.get_node();
   node.position = std::max(node.position, request.summary.position.value_or(0));
-  if (is_role_refusal(result)) context_.directory.record_write_refusal(node);
+  is_role_refusal(result) ? context_.directory.record_write_refusal(node) : outage_start_time_.reset();
   if (is_role_refusal(result) || (is_error(result, "NOAUTH") && session_.is_rejection_outdated(upstream))) {
     request.state = RequestState::kRefused;
     ++refused_count_;
@@ -106,13 +121,33 @@ void WriteForwarder::resolve_refusals(RequestState state) {
   }
 }
 
+void WriteForwarder::handle_silence(Upstream& upstream, Duration silence) {
+  if (sent_count_ == 0) return;
+  const Backend& node = upstream.get_node();
+  const RoutedRequest& first = *session_.pipeline.find_request(upstream.get_attempts().front().sequence);
+  if (first.end_offset > upstream.get_transmitted_offset()) {
+    if (silence <= kTransmissionTimeout) return;
+    upstream.close_idle_siblings();
+    handle_failure(upstream, Failure::kLost);
+  } else if (silence > node.report.write_timeout + kWriteTimeoutMargin) {
+    upstream.close_idle_siblings();
+    handle_failure(upstream, Failure::kTimeout);
+  } else if (silence > kPrimaryTimeout && node.rank == Rank::kLagging && node.report.staleness > kNodeTimeout) {
+    // The primary has lost the store, and other nodes have not.
+    handle_failure(upstream, Failure::kTimeout);
+  }
+}
+
 void WriteForwarder::handle_failure(Upstream& upstream, Failure failure) {
   if (failure == Failure::kEjected && upstream.was_connected()) return;
   if (failure == Failure::kSuperseded && upstream_term_ >= context_.directory.get_term()) return;
+  // After a timeout the connection stays open: if its replies do arrive, later writes can no longer overtake.
+  const bool stays_open = failure == Failure::kTimeout && upstream.was_connected();
   for (const Attempt& attempt : upstream.get_attempts()) {
     if (!needs_reply(attempt)) continue;
     RoutedRequest& request = *session_.pipeline.find_request(attempt.sequence);
-    if (upstream.was_connected()) {
+    // A node executes nothing of a write whose end it never receives.
+    if (stays_open || request.end_offset <= upstream.get_transmitted_offset()) {
       record_rare_branch("router answered a write with INDETERMINATE");
       context_.counters.indeterminate_writes.increment();
       indeterminate_term_ = upstream_term_;
@@ -123,6 +158,9 @@ void WriteForwarder::handle_failure(Upstream& upstream, Failure failure) {
                               : "-INDETERMINATE the router lost its connection to the primary\r\n");
     } else if (failure == Failure::kLoginRefused) {
       fail_write(request, kNoAuthReply);
+    } else if (upstream.was_connected() && ++request.loss_count >= kMaxLossCount) {
+      context_.counters.unavailable_writes.increment();
+      fail_write(request, "-UNAVAILABLE the router lost several connections while sending the write\r\n");
     } else {
       request.state = RequestState::kUnsent;
       next_sequence_ = std::min(next_sequence_, request.sequence);
@@ -131,8 +169,7 @@ void WriteForwarder::handle_failure(Upstream& upstream, Failure failure) {
   sent_count_ = 0;
   if (!upstream.was_connected() && failure == Failure::kLost)
     context_.directory.record_write_refusal(upstream.get_node());
-  // After a timeout the connection stays open: if its replies do arrive, later writes can no longer overtake.
-  if (failure != Failure::kTimeout || !upstream.was_connected()) close_upstream();
+  if (!stays_open) close_upstream();
   session_.schedule_advance();
 }
 

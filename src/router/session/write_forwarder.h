@@ -27,9 +27,12 @@ class WriteForwarder final : private Upstream::Owner {
   [[nodiscard]] bool needs_reply(const Attempt& attempt) const override;
   void receive_reply(Upstream& upstream, const Attempt& attempt, std::string_view reply) override;
   void resume_session() override { session_.advance(); }
+  void handle_silence(Upstream& upstream, Duration silence) override;
   void handle_failure(Upstream& upstream, Failure failure) override;
 
   [[nodiscard]] bool try_send_write(RoutedRequest& request);
+  // The error for a write that cannot be sent, or nothing while it waits.
+  [[nodiscard]] std::optional<std::string_view> check_waiting_write(const RoutedRequest& request);
   void fail_write(RoutedRequest& request, std::string_view error);
   // Moves the refused writes to `state`.
   void resolve_refusals(RequestState state);
@@ -40,6 +43,8 @@ class WriteForwarder final : private Upstream::Owner {
   Term upstream_term_ = 0;
   // A write of this term that got INDETERMINATE may not have reached its node yet, and a later one could overtake it.
   Term indeterminate_term_ = 0;
+  // Since when the writes have found no primary that accepts them. Absent once one has.
+  std::optional<TimePoint> outage_start_time_;
   uint64_t next_sequence_ = 0;  // No earlier write is unsent.
   size_t sent_count_ = 0;
   size_t refused_count_ = 0;

@@ -23,7 +23,7 @@ Fields describe_master(const Topology& topology) {
     // Followers acknowledge no position.
     fields.emplace_back(fmt::format("slave{}", index), fmt::format("ip={},port={},state=online", host, port));
   }
-  fields.emplace_back("master_repl_offset", std::to_string(topology.condition.position));
+  fields.emplace_back("master_repl_offset", std::to_string(get_replication_offset(topology.condition)));
   return fields;
 }
 
@@ -33,7 +33,7 @@ Fields describe_replica(const NodeCondition& condition) {
           {"master_port", std::string(host.empty() ? "0" : port)},
           {"master_link_status", !host.empty() && condition.is_serving ? "up" : "down"},
           {"master_sync_in_progress", condition.is_serving ? "0" : "1"},
-          {"slave_repl_offset", std::to_string(condition.position)}};
+          {"slave_repl_offset", std::to_string(get_replication_offset(condition))}};
 }
 
 }  // namespace

@@ -20,11 +20,16 @@ std::pair<std::string_view, std::string_view> split_address(std::string_view add
   return {host.starts_with('[') ? host.substr(1, host.size() - 2) : host, address.substr(separator + 1)};
 }
 
+int64_t get_replication_offset(const NodeCondition& condition) {
+  return condition.is_serving ? static_cast<int64_t>(condition.position) : -1;
+}
+
 Task<Topology> collect_topology(SessionWorker& worker) {
   Promise<Topology> promise;
   worker.context.info.executor->post(
       [&context = worker.context, promise]() mutable { promise.set_value(get_topology(context)); });
   Topology topology = co_await promise.get_future();
+  topology.options = worker.context.options;
   if (topology.condition.is_serving) {
     // Read last, so that the reply has no lower position than a read that this thread has served meanwhile.
     const ReadSection section(worker.reads.reader);
@@ -40,11 +45,14 @@ void write_topology_reply(const Topology& topology, ReplyWriter writer) {
     writer.write_string(name);
     writer.write_integer(value);
   };
+  const auto write_duration = [&](std::string_view name, Duration value) {
+    write_number(name, static_cast<uint64_t>(to_milliseconds(std::max<Duration>(value, 0s))));
+  };
   const auto write_text = [&](std::string_view name, std::string_view value) {
     writer.write_string(name);
     writer.write_string(value);
   };
-  writer.write_map_header(13);
+  writer.write_map_header(condition.is_serving ? 15 : 13);
   write_number("node_id", status.node_id);
   write_text("database_id", fmt::format("{:016x}", status.database_id));
   write_number("term", status.term);
@@ -53,8 +61,12 @@ void write_topology_reply(const Topology& topology, ReplyWriter writer) {
   write_number("serving", condition.is_serving ? 1 : 0);
   write_number("ready", condition.is_ready() ? 1 : 0);
   write_number("draining", condition.is_draining ? 1 : 0);
-  write_number("applied_position", condition.position);
-  write_number("staleness_ms", static_cast<uint64_t>(to_milliseconds(std::max<Duration>(condition.staleness, 0s))));
+  if (condition.is_serving) {
+    write_number("applied_position", condition.position);
+    write_duration("staleness_ms", condition.staleness);
+  }
+  write_duration("write_timeout_ms", topology.options.write_timeout);
+  write_duration("snapshot_timeout_ms", topology.options.snapshot_timeout);
   write_number("primary_id", status.primary_id);
   write_text("primary_address", status.primary_address);
   writer.write_string("followers");
@@ -76,11 +88,11 @@ void write_role_reply(const Topology& topology, ReplyWriter writer) {
     writer.write_integer(parse_unsigned_integer("port", port).value_or(0));
     const std::string_view link_state = condition.is_serving ? "connected" : "sync";
     writer.write_string(host.empty() ? "connect" : link_state);
-    return condition.is_serving ? writer.write_integer(condition.position) : writer.write_signed_integer(-1);
+    return writer.write_signed_integer(get_replication_offset(condition));
   }
   writer.write_array_header(3);
   writer.write_string("master");
-  writer.write_integer(condition.position);
+  writer.write_signed_integer(get_replication_offset(condition));
   writer.write_array_header(topology.followers.size());
   for (const SubscriberInfo& follower : topology.followers) {
     const auto [host, port] = split_address(follower.address);

@@ -15,10 +15,14 @@ struct Topology {
   std::string zone;
   std::string address;                    // Advertised.
   std::vector<SubscriberInfo> followers;  // The connected ones. Only the primary has any.
+  SessionOptions options{};               // Set by collect_topology().
 };
 
 // Returns the host, without brackets, and the port. Both are empty if `address` is.
 std::pair<std::string_view, std::string_view> split_address(std::string_view address);
+
+// The position, or -1 while the node serves no reads.
+int64_t get_replication_offset(const NodeCondition& condition);
 
 // Called on `context.info.executor`.
 Topology get_topology(ServerState& context);

@@ -23,15 +23,14 @@ Result<int64_t> parse_signed_integer(std::string_view subject, std::string_view 
                     quote_text(text));
 }
 
-// At least.
-size_t count_mutations(const Command& command, Arguments arguments) {
+}  // namespace
+
+size_t TransactionBuilder::count_mutations(const Command& command, Arguments arguments) {
   if (command.id == CommandId::kRowPut) return arguments.size() / 2 - 1;
   if (command.id == CommandId::kRowDelete) return arguments.size() - 2;
   if (command.id == CommandId::kTableCreate || command.id == CommandId::kTableDrop) return arguments.size() - 1;
-  return 1;
+  return command.id == CommandId::kRowCompareAndSet ? 2 : 1;
 }
-
-}  // namespace
 
 size_t TransactionBuilder::estimate_memory_bytes(const Command& command, Arguments arguments) {
   const size_t mutation_count = count_mutations(command, arguments);

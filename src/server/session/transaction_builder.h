@@ -11,6 +11,8 @@ inline constexpr size_t kMaxMutationCount = size_t{1} << 20;
 // Translates write commands into the mutations of one transaction, and enforces the limits.
 class TransactionBuilder {
  public:
+  // The operations that add_command() adds, at least.
+  static size_t count_mutations(const Command& command, Arguments arguments);
   // What add_command() adds to get_memory_bytes(), at most.
   static size_t estimate_memory_bytes(const Command& command, Arguments arguments);
 

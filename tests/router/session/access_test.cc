@@ -77,6 +77,29 @@ TEST_F(RouterLoginTest, AnonymousClientIsLimitedInTimeAndInput) {
   EXPECT_FALSE(idle_client->is_open());
 }
 
+TEST_F(RouterLoginTest, RevokedPasswordCannotListOrKillClients) {
+  for (const char* command : {"CLIENT LIST", "CLIENT KILL USER acme"}) {
+    passwords_["acme"] = "one";
+    send_commands(fmt::format("AUTH acme one\n{}", command));
+    EXPECT_THAT(take_replies(), testing::MatchesRegex("\\+OK\r\n[$:].*"));
+    passwords_["acme"] = "changed";
+    send_commands(command);
+    EXPECT_EQ(take_replies(), kNoAuthReply);
+  }
+}
+
+TEST_F(RouterLoginTest, OneOutdatedUsersFileEndsNoLogin) {
+  for (const size_t index : {1, 2}) {
+    nodes_[index].rejects_logins = true;
+    client_ = connect_client();
+    send_commands("AUTH acme one");
+    EXPECT_EQ(take_replies(), "+OK\r\n");
+    for (int count = 0; count < 100; ++count) ASSERT_EQ(read_row(*client_), "acme");
+    nodes_[index].rejects_logins = false;
+    run_for(2min);
+  }
+}
+
 class RouterIdentityTest : public RouterTest {
  protected:
   // A promoted copy of the database takes the address of `node`.
@@ -88,7 +111,86 @@ class RouterIdentityTest : public RouterTest {
     node.primary_address = node.address;
     node.is_listening = true;
   }
+
+  void restart_node(FakeNode& node) {
+    kill_node(node);
+    run_for(200ms);
+    node.report.node_id += 100;
+    node.report.primary_id = 0;
+    node.report.members.clear();
+    node.is_listening = true;
+  }
+
+  [[nodiscard]] ptrdiff_t count_usable_nodes() const {
+    return std::ranges::count_if(get_context().directory.get_backends(), &Backend::is_usable);
+  }
 };
+
+TEST_F(RouterIdentityTest, UsesTheDatabaseOfMostSeedsAndRefusesATie) {
+  replace_with_copy(nodes_[0]);
+  nodes_[0].report.database_id = "other";
+  nodes_[2].is_listening = false;
+  start_router();
+  EXPECT_EQ(count_usable_nodes(), 0);
+  nodes_[2].is_listening = true;
+  run_for(1s);
+  EXPECT_EQ(count_usable_nodes(), 2);
+  EXPECT_EQ(get_context().directory.get_database_id(), "shop");
+}
+
+TEST_F(RouterIdentityTest, DropsAnUnlinkedFollowerOnceAPrimaryIsKnown) {
+  nodes_[0].is_listening = false;
+  nodes_[1].report.primary_id = nodes_[2].report.primary_id = 0;
+  start_router();
+  EXPECT_EQ(count_usable_nodes(), 2);
+  nodes_[1].report.primary_id = nodes_[0].report.node_id;
+  run_for(200ms);
+  EXPECT_EQ(count_usable_nodes(), 1);
+  EXPECT_TRUE(get_context().directory.get_backends()[1]->is_usable());
+}
+
+TEST_F(RouterIdentityTest, LinksFollowersThroughAnUnreachablePrimary) {
+  nodes_[0].is_paused = true;
+  start_router();
+  EXPECT_EQ(count_usable_nodes(), 2);
+}
+
+TEST_F(RouterIdentityTest, NodeThatServesNoReadsDoesNotBlockARestartedSeed) {
+  nodes_[2].report.is_serving = false;
+  start_router();
+  kill_node(nodes_[0]);
+  restart_node(nodes_[1]);
+  run_for(200ms);
+  read_first_row();
+}
+
+TEST_F(RouterIdentityTest, OnlyAFollowerWithTheStoreBlocksARestartedPrimary) {
+  start_router();
+  kill_node(nodes_[2]);
+  kill_node(nodes_[0]);
+  replace_with_copy(nodes_[0]);
+  run_for(1min);
+  EXPECT_EQ(get_context().directory.get_primary(), nullptr);
+  for (int seconds = 1; seconds <= 31; ++seconds) {
+    nodes_[1].report.staleness = seconds * 1s;
+    run_for(1s);
+  }
+  EXPECT_NE(get_context().directory.get_primary(), nullptr);
+  EXPECT_EQ(count_usable_nodes(), 1);
+}
+
+TEST_F(RouterIdentityTest, PositionInRoleSurvivesARestartOfAllNodes) {
+  start_router();
+  send_commands("ROLE");
+  const std::string reply = take_replies();
+  for (FakeNode& node : nodes_) restart_node(node);
+  set_position(0);
+  for (FakeNode& node : nodes_) restart_node(node);
+  run_for(1s);
+  client_ = connect_client();
+  send_commands("ROLE");
+  EXPECT_EQ(take_replies(), reply);
+}
 
 TEST_F(RouterIdentityTest, FindsAllNodesThroughOneFollower) {
   options_.routing.seed_addresses = {nodes_[2].address};

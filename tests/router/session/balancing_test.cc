@@ -337,5 +337,25 @@ TEST(ReplyScannerTest, FindsTheEndOfAReplyHoweverItIsSplit) {
   }
 }
 
+TEST_F(RouterTest, BusyClientsOfAFullPoolDoNotStarveOthers) {
+  options_.routing.max_upstream_count = 2;
+  start_router();
+  std::vector<std::shared_ptr<Peer>> writers;
+  while (writers.size() < 6) writers.push_back(connect_client());
+  on_request_ = [&](const Forwarded& request) {
+    executor_.start_timer(executor_.get_time() + 15ms, [request] {
+      request.connection->peer->send_bytes(request.text.starts_with("ROW.GET") ? make_row_reply(11) : ":10\r\n");
+    });
+  };
+  for (int step = 0; step < 100; ++step) {
+    for (const auto& writer : writers) {
+      if (step == 0 || !std::exchange(writer->input, {}).empty()) send_commands("ROW.PUT t k v", writer.get());
+    }
+    if (step == 10) send_commands("ROW.GET t k AFTER 11");
+    run_for(5ms);
+  }
+  EXPECT_EQ(take_replies(), make_row_reply(11));
+}
+
 }  // namespace
 }  // namespace fstore::router

@@ -29,8 +29,9 @@ TEST_F(RouterMemoryTest, LaterRepliesWaitInTheSocketAndTheNextOneIsAdmitted) {
 TEST_F(RouterMemoryTest, ReplyThatWaitedInTheSocketCountsAsStale) {
   const std::vector<Forwarded> reads = spread_reads("ROW.GET t k MAXSTALE 1000");
   send_reply(reads.back(), large_reply_);
+  set_position(11);
   run_for(2s);
-  for (size_t index = 0; index + 1 < reads.size(); ++index) send_reply(reads[index], make_row_reply(10));
+  for (size_t index = 0; index + 1 < reads.size(); ++index) send_reply(reads[index], "-NOPERM\r\n");
   EXPECT_LT(take_replies().size(), kKiB);
   EXPECT_EQ(take_request().text, reads.front().text);
 }
@@ -75,6 +76,29 @@ TEST_F(RouterMemoryTest, StalledClientsAreEvictedWhileSmallReadsContinue) {
   run_for(25s);
   EXPECT_EQ(take_replies().size(), large_reply_.size());
   EXPECT_TRUE(std::ranges::none_of(stalled_clients, &Peer::is_open));
+}
+
+TEST_F(RouterMemoryTest, PipelineAboveTheLimitHasManyWritesInFlight) {
+  client_->set_reading(false);
+  send_commands("ROW.GET t k");
+  send_reply(take_request(), large_reply_);
+  std::string commands;
+  while (commands.size() < 20 * kMiB) commands += "ROW.PUT t k " + std::string(500, 'v') + "\n";
+  send_commands(commands);
+  client_->set_reading(true);
+  run_for(0s);
+  EXPECT_TRUE(get_context().buffers.is_exceeded());
+  EXPECT_GT(take_requests().size(), 500);
+}
+
+TEST_F(RouterMemoryTest, RequestAboveTwiceTheLimitIsNotEvicted) {
+  send_commands("*4\r\n$7\r\nROW.PUT\r\n$1\r\nt\r\n$1\r\nk\r\n$41943040\r\n" + std::string(40 * kMiB, 'v') + "\r");
+  const Forwarded write = take_request();
+  run_for(4s);
+  connect_client()->send_bytes("*2\r\n$4\r\nECHO\r\n$1000000\r\n" + std::string(200 * kKiB, 'x'));
+  run_for(2s);
+  send_reply(write, ":11\r\n");
+  EXPECT_EQ(take_replies(), ":11\r\n");
 }
 
 TEST_F(RouterMemoryTest, ManySmallBuffersAreBounded) {

@@ -44,6 +44,13 @@ TEST_F(RouterReadTest, ForwardsTheClientsTokenToACopy) {
   EXPECT_THAT(take_requests(), IsEmpty());
 }
 
+TEST_F(RouterReadTest, KeepsTheTokenOptionOfTheClient) {
+  send_commands("ROW.GET t k");
+  send_reply(take_request(), make_row_reply(kMinCopyPositionGap));
+  send_commands("ROW.GET t k AFTER 1 TOKEN 4");
+  EXPECT_THAT(take_request().text, EndsWith("TOKEN 4"));
+}
+
 TEST_F(RouterReadTest, RepeatsAPipelinedReplyThatWouldGoBackward) {
   read_first_row();
   const std::vector<Forwarded> reads = spread_reads("ROW.GET t k");
@@ -107,20 +114,20 @@ TEST_F(RouterReadTest, ReadWaitsForEarlierWrites) {
   EXPECT_EQ(take_replies(), ":11\r\n+PONG\r\n");
 }
 
-TEST_F(RouterTest, RepeatsAReplyThatHasAgedPastItsMargin) {
+TEST_F(RouterTest, RepeatsAReplyThatHasAgedPastItsBound) {
   options_.routing.is_hedging_enabled = false;
   start_router();
   read_first_row();
-  for (const Duration delay : {250ms, 251ms}) {
+  for (const Duration delay : {899ms, 1000ms}) {
     const std::vector<Forwarded> reads = spread_reads("ROW.GET t k MAXSTALE 1000");
-    EXPECT_THAT(reads.front().text, EndsWith("MAXSTALE 1000"));
-    EXPECT_THAT(reads.back().text, EndsWith("MAXSTALE 750"));
-    send_reply(reads.back(), make_row_reply(10, "held"));
+    const Position position = nodes_[0].report.position;
+    send_reply(reads.back(), make_row_reply(position, "held"));
+    set_position(position + 1);
     run_for(delay);
-    for (size_t index = 0; index + 1 < reads.size(); ++index) send_reply(reads[index], make_row_reply(10));
-    EXPECT_EQ(take_replies().ends_with(make_row_reply(10, "held")), delay == 250ms);
+    for (size_t index = 0; index + 1 < reads.size(); ++index) send_reply(reads[index], make_row_reply(position));
+    EXPECT_EQ(take_replies().ends_with(make_row_reply(position, "held")), delay == 899ms);
   }
-  EXPECT_THAT(take_request().text, EndsWith("MAXSTALE 1000"));
+  EXPECT_THAT(take_request_texts(), testing::Contains(EndsWith("MAXSTALE 1000")));
 }
 
 TEST_F(RouterReadTest, CheckpointIdNeverDecreases) {

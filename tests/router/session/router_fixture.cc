@@ -129,6 +129,16 @@ void RouterTest::kill_node(FakeNode& node) {
   run_for(0s);
 }
 
+void RouterTest::set_position(Position position) {
+  for (FakeNode& node : nodes_) node.report.position = position;
+}
+
+void RouterTest::drop_pooled_connections() {
+  for (FakeNode& node : nodes_) {
+    for (FakeNode::Connection& connection : node.connections) connection.is_dropped = connection.report_count == 1;
+  }
+}
+
 void RouterTest::resume_node(FakeNode& node) {
   node.is_paused = false;
   for (FakeNode::Connection& connection : node.connections) execute_commands(node, connection);
@@ -182,7 +192,7 @@ Task<Result<std::unique_ptr<Stream>>> RouterTest::connect(std::string address, T
 }
 
 void RouterTest::execute_commands(FakeNode& node, FakeNode::Connection& connection) {
-  if (node.is_paused) return;
+  if (node.is_paused || connection.is_dropped) return;
   Peer& peer = *connection.peer;
   const std::string bytes = std::exchange(peer.input, {});
   std::vector<std::string_view> arguments;
@@ -190,6 +200,7 @@ void RouterTest::execute_commands(FakeNode& node, FakeNode::Connection& connecti
     const ParseResult parsed = RequestParser().parse_request(input, arguments);
     FSTORE_CHECK(parsed.outcome == ParseResult::Outcome::kRequest);
     input.remove_prefix(parsed.byte_count);
+    if (arguments[0] == "TOPOLOGY") ++connection.report_count;
     if (arguments[0] == "TOPOLOGY" && node.report_delay > 0s) {
       executor_.start_timer(executor_.get_time() + node.report_delay, [&] { peer.send_bytes(format_topology(node)); });
     } else if (arguments[0] == "TOPOLOGY") {
@@ -201,7 +212,7 @@ void RouterTest::execute_commands(FakeNode& node, FakeNode::Connection& connecti
       peer.send_bytes("+OK\r\n");
     } else if (arguments[0] == "AUTH") {
       ++node.login_count;
-      const bool is_accepted = passwords_[std::string(arguments[1])] == arguments[2];
+      const bool is_accepted = !node.rejects_logins && passwords_[std::string(arguments[1])] == arguments[2];
       if (is_accepted) connection.user = arguments[1];
       peer.send_bytes(is_accepted ? "+OK\r\n" : "-WRONGPASS\r\n");
     } else {

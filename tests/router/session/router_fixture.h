@@ -53,6 +53,8 @@ struct FakeNode {
     std::shared_ptr<Peer> peer;
     std::string user;
     std::string write_term;
+    size_t report_count = 0;
+    bool is_dropped = false;
   };
 
   std::string address;
@@ -63,6 +65,7 @@ struct FakeNode {
   Duration report_delay{};
   std::deque<Connection> connections;
   size_t login_count = 0;
+  bool rejects_logins = false;
 };
 
 // Any other command that a node has received.
@@ -86,6 +89,9 @@ class RouterTest : public testing::Test, private StreamTransport {
   FakeNode& add_follower();
   void set_primary(size_t index, Term term);
   void kill_node(FakeNode& node);
+  void set_position(Position position);
+  // The router's open connections, other than those of its probes, deliver no further request.
+  void drop_pooled_connections();
   void resume_node(FakeNode& node);
 
   // These two run the router until it is idle, without advancing the time. `commands` are inline, one per line.

@@ -150,6 +150,60 @@ TEST_F(RouterWriteTest, WriteNeverOvertakesAnIndeterminateOneInTheSameTerm) {
   EXPECT_FALSE(client_->is_open());
 }
 
+TEST_F(RouterWriteTest, WriteThatWasQueuedForLongWaitsForANewPrimary) {
+  send_commands("ROW.GET t k AFTER 11 WAIT 9000\nROW.PUT t k v");
+  const Forwarded read = take_request();
+  run_for(5s);
+  nodes_[0].report.is_draining = true;
+  run_for(200ms);
+  send_reply(read, make_row_reply(11));
+  run_for(2s);
+  set_primary(1, 2);
+  run_for(30ms);
+  EXPECT_EQ(take_request().text, "ROW.PUT t k v");
+}
+
+TEST_F(RouterWriteTest, RepliesToASlowReaderSurviveASwitchover) {
+  client_->set_reading(false);
+  std::string echo;
+  client::append_command(echo, {"ECHO", std::string(kMiB, 'x')});
+  send_commands("ROW.PUT t k 1\n" + echo + "ROW.PUT t k 2");
+  for (const Forwarded& write : take_requests()) send_reply(write, ":11\r\n");
+  set_primary(1, 2);
+  run_for(2s);
+  client_->set_reading(true);
+  run_for(0s);
+  EXPECT_TRUE(take_replies().ends_with("x\r\n:11\r\n"));
+}
+
+TEST_F(RouterWriteTest, WriteWhoseEndWasNotTransmittedIsRepeated) {
+  send_commands("ROW.PUT t k 1");
+  const Forwarded write = take_request();
+  send_reply(write, ":11\r\n");
+  write.connection->peer->set_reading(false);
+  send_commands("ROW.PUT t k 2");
+  set_primary(1, 2);
+  kill_node(nodes_[0]);
+  run_for(100ms);
+  EXPECT_EQ(take_replies(), ":11\r\n");
+  EXPECT_EQ(take_request().node, &nodes_[1]);
+}
+
+TEST_F(RouterWriteTest, WriteIsAnsweredWithinFourSecondsIfOnlyThePrimaryLosesTheStore) {
+  send_commands("ROW.PUT t k 1");
+  while (nodes_[0].report.staleness < 4s) {
+    run_for(100ms);
+    nodes_[0].report.staleness += 100ms;
+  }
+  EXPECT_THAT(take_replies(), StartsWith("-INDETERMINATE"));
+}
+
+TEST_F(RouterWriteTest, CommandOfATransactionIsAnsweredBeforeAPartialOne) {
+  client_->send_bytes("MULTI\nROW.PUT t a 1\nROW.PU");
+  run_for(100ms);
+  EXPECT_THAT(take_request_texts(), ElementsAre("MULTI", "ROW.PUT t a 1", "DISCARD"));
+}
+
 TEST_F(RouterWriteTest, DrainingPrimaryGetsNoWrites) {
   nodes_[0].report.is_draining = true;
   run_for(100ms);

@@ -1,0 +1,21 @@
+# The router delivered a reply older than its MAXSTALE
+
+**Found by.** An independent tester (a model) of the router.
+
+**Symptom.** While other clients left large replies unread, a pipelined read with `MAXSTALE 500` got a value that was 5 s old.
+
+**Cause.** The router counted a reply's age from its reception. It knew of a wait in the socket only behind another connection,
+not for memory. The same mistake hid a wait behind the client's unsent output, in a paused router, in a partition and in a
+snapshot.
+
+**Fix.** The router no longer estimates the wait. It proves the bound from the node's `TOPOLOGY` reports, and keeps a reply until
+the earlier output is in the socket. This replaces the margin by which it lowered `MAXSTALE`. Marking each kind of wait was
+rejected, since a partition is invisible.
+
+**Cost.** A reply within 50 ms of its request is accepted without that proof, because reports are 100 ms apart and cannot prove a
+small bound; it can be that much late, as on a direct connection. A slower read with a bound below about 300 ms is repeated or
+refused more often.
+
+**Test.** `RouterTimingTest.RepeatsAReplyThatAged*`, `RefusesAReadWhoseRepliesAreAlwaysTooOld` and
+`RefusesAnAgedReplyInASnapshot`. Two older tests expected the repetition of a reply that was still current; their nodes now
+advance.

@@ -1,0 +1,78 @@
+#include "router/nodes/trust_registry.h"
+
+#include <algorithm>
+
+#include "runtime/base/coverage.h"
+
+namespace fstore::router {
+namespace {
+
+// A trusted process cannot extend the chain if it has not answered, or had no proof of freshness, for this long.
+constexpr Duration kVerificationLifetime = 30s;
+// A process is forgotten once a primary reports, and no report has named it for this long.
+constexpr Duration kMentionLifetime = 24h;
+
+}  // namespace
+
+bool TrustRegistry::record_report(const NodeReport& report, bool may_start_chain) {
+  const MutexLock lock(mutex_);
+  const bool was_linked = is_linked(report);
+  if (!was_linked && !(may_start_chain && can_start_chain(report))) return false;
+  // Followers without a primary cannot be linked, so they are trusted side by side until a process names one.
+  if (has_known_primary_ ? !was_linked : report.primary_id != 0) {
+    processes_.clear();
+    has_known_primary_ = report.primary_id != 0;
+    chain_started.notify_all();
+  }
+  database_id_ = report.database_id;
+  term_ = std::max(term_, report.term);
+  const TimePoint now = get_current_time();
+  Process& process = processes_[report.node_id];
+  process.mention_time = now;
+  if (report.is_serving) {
+    process.contact_time = std::max(process.contact_time, report.request_time);
+    process.proof_time = std::max(process.proof_time, report.get_proof_time());
+  }
+  for (const NodeReport::Member& member : report.members) processes_[member.id].mention_time = now;
+  if (report.is_primary) {
+    std::erase_if(processes_, [&](const auto& entry) { return now - entry.second.mention_time > kMentionLifetime; });
+  }
+  return true;
+}
+
+void TrustRegistry::record_exit(NodeId node_id) {
+  const MutexLock lock(mutex_);
+  if (const auto entry = processes_.find(node_id); entry != processes_.end()) entry->second.contact_time = kDistantPast;
+}
+
+bool TrustRegistry::is_trusted(const NodeReport& report) const {
+  const MutexLock lock(mutex_);
+  return is_linked(report);
+}
+
+std::string TrustRegistry::get_database_id() const {
+  const MutexLock lock(mutex_);
+  return database_id_;
+}
+
+bool TrustRegistry::is_linked(const NodeReport& report) const {
+  return report.database_id == database_id_ &&
+         (processes_.contains(report.node_id) || processes_.contains(report.primary_id));
+}
+
+bool TrustRegistry::can_start_chain(const NodeReport& report) const {
+  if (report.term < std::max<Term>(term_, 1) || (!database_id_.empty() && report.database_id != database_id_)) {
+    return false;
+  }
+  const TimePoint min_time = get_current_time() - kVerificationLifetime;
+  // A process without the store cannot verify a new primary, so it says nothing against one.
+  const bool is_successor = report.term > term_ && report.get_proof_time() > min_time;
+  const auto can_extend_chain = [&](const auto& entry) {
+    return entry.second.contact_time > min_time && (!is_successor || entry.second.proof_time > min_time);
+  };
+  if (!has_known_primary_ || std::ranges::none_of(processes_, can_extend_chain)) return true;
+  record_rare_branch("router refused an unverified seed");
+  return false;
+}
+
+}  // namespace fstore::router

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <map>
+
+#include "router/nodes/node_report.h"
+#include "runtime/base/mutex.h"
+#include "runtime/base/signal.h"
+
+namespace fstore::router {
+
+// Decides which processes belong to the database, for all threads of a router. Thread-safe.
+//
+// A duplicate of the database can have the same database id, a reused address and a higher term. So a process is
+// trusted only if a trusted one has proven through the store that both use the same, in either direction. The chain
+// starts at a seed, and starts again only once no trusted process can extend it.
+class TrustRegistry {
+ public:
+  // Returns whether the sender of `report` is trusted. If so, the processes that it names are too.
+  bool record_report(const NodeReport& report, bool may_start_chain);
+  // The process `node_id` has ended.
+  void record_exit(NodeId node_id);
+
+  [[nodiscard]] bool is_trusted(const NodeReport& report) const;
+  // Empty until a chain has started, and constant afterwards.
+  [[nodiscard]] std::string get_database_id() const;
+
+  Signal chain_started;  // The processes of the previous chain are no longer trusted.
+
+ private:
+  struct Process {
+    TimePoint mention_time = kDistantPast;  // Of the last report by it or about it.
+    // Of its last report in which it served reads. kDistantPast once it has ended.
+    TimePoint contact_time = kDistantPast;
+    TimePoint proof_time = kDistantPast;
+  };
+
+  [[nodiscard]] bool is_linked(const NodeReport& report) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  [[nodiscard]] bool can_start_chain(const NodeReport& report) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+
+  mutable Mutex mutex_;
+  std::map<NodeId, Process> processes_ ABSL_GUARDED_BY(mutex_);
+  std::string database_id_ ABSL_GUARDED_BY(mutex_);
+  Term term_ ABSL_GUARDED_BY(mutex_) = 0;
+  bool has_known_primary_ ABSL_GUARDED_BY(mutex_) = false;  // A trusted process has named one since the chain started.
+};
+
+}  // namespace fstore::router

@@ -1,0 +1,58 @@
+#include "router/session/read_waits.h"
+
+#include <algorithm>
+
+namespace fstore::router {
+namespace {
+
+constexpr std::array<std::string_view, 3> kCauses = {"BEHIND", "STALE", "LOADING"};
+// A node that stops or is short of memory shortens a wait to kDefaultWaitTimeout. This allows for its clock's rate.
+constexpr Duration kWaitTolerance = 50ms;
+
+size_t find_cause_index(std::string_view reply) {
+  size_t index = 0;
+  while (index < kCauses.size() && !is_error(reply, kCauses[index])) ++index;
+  return index;
+}
+
+Duration get_remaining_wait(const RoutedRequest& request, TimePoint now) {
+  return request.options.wait_timeout - request.wait_credit - (now - request.start_time);
+}
+
+}  // namespace
+
+bool ReadWaits::is_wait_refusal(std::string_view reply) { return find_cause_index(reply) < kCauses.size(); }
+
+// A repetition gets up to kDefaultWaitTimeout, however late it is.
+Duration ReadWaits::get_attempt_timeout(const RoutedRequest& request, TimePoint now) {
+  const Duration timeout = std::max(get_remaining_wait(request, request.start_time), Duration());
+  return std::min(timeout, std::max(get_remaining_wait(request, now), kDefaultWaitTimeout));
+}
+
+// The cause of its own wait is not known yet, so it gets the largest credit. try_continue_wait() corrects that.
+void ReadWaits::start_wait(RoutedRequest& request, TimePoint now) const {
+  request.start_time = now;
+  for (const FailedWait& wait : failed_waits_) {
+    request.wait_credit = std::max(request.wait_credit, wait.get_credit(request));
+  }
+}
+
+bool ReadWaits::try_continue_wait(RoutedRequest& request, std::string_view reply, TimePoint send_time,
+                                  TimePoint now) const {
+  if (request.is_verbatim) return false;
+  const Duration credit = std::min(request.wait_credit, failed_waits_[find_cause_index(reply)].get_credit(request));
+  const bool had_other_cause = std::exchange(request.wait_credit, credit) > credit;
+  const Duration remaining_wait = get_remaining_wait(request, now);
+  if (had_other_cause) return remaining_wait > 0s;
+  return remaining_wait > kWaitTolerance && now - send_time >= kDefaultWaitTimeout - kWaitTolerance;
+}
+
+void ReadWaits::record_refusal(const RoutedRequest& request, std::string_view reply, TimePoint now) {
+  failed_waits_[find_cause_index(reply)] = {request.start_time - request.wait_credit, now};
+}
+
+Duration ReadWaits::FailedWait::get_credit(const RoutedRequest& request) const {
+  return std::max(Duration(), std::min(end_time, request.start_time) - std::max(request.arrival_time, start_time));
+}
+
+}  // namespace fstore::router

@@ -1,0 +1,41 @@
+"""Which database and which checkpoint the replies of a router name."""
+
+from test_identity import format_url
+
+from harness.client import WAIT
+from harness.router import spawn_router, start_router
+from harness.waiting import wait_until
+
+
+def test_all_threads_use_the_database_of_most_seeds(cluster):
+    seeds = [cluster.start_primary(), cluster.start_follower()]
+    seeds.insert(0, cluster.start_primary(store=format_url(cluster, "other")))
+    expected_id = seeds[1].get_info()["database_id"]
+    for _ in range(5):
+        router = spawn_router(cluster, [seed.address for seed in seeds], threads=4)
+        router.wait_for_info(ready=1)
+        for client in [router.connect() for _ in range(8)]:
+            assert wait_until(lambda c=client: c.get_info()["database_id"], "the thread has a database") == expected_id
+        router.kill()
+
+
+def test_checkpoint_id_of_a_failed_node_describes_the_state_of_another(cluster):
+    """The remaining follower cannot adopt that checkpoint, so its own id would be a lower one."""
+    primary, follower = cluster.start_primary(), cluster.start_follower(use_proxies=True)
+    router = start_router(cluster)
+    wait_until(lambda: follower.get_info()["primary_id"], "the follower has verified the primary")
+    follower.store_proxy.block()
+    follower.peer_proxy.block()
+    writer = primary.connect()
+    writer.write("TABLE.CREATE", "table")
+    position = writer.write("ROW.PUT", "table", "key", "value")
+    primary.wait_for_checkpoint(position)
+    read = ["ROW.GET", "table", "key", "AFTER", position, *WAIT]
+    direct_reply = follower.connect().read(*read)
+    client = router.connect()
+    reply = client.read(*read)
+    assert direct_reply.checkpoint_id < reply.checkpoint_id
+    assert primary.get_info()["checkpoint_position"] <= direct_reply.position
+    primary.kill()
+    follower.peer_proxy.heal()
+    assert client.read(*read) == reply == direct_reply._replace(checkpoint_id=reply.checkpoint_id)

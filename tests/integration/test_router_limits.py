@@ -1,0 +1,88 @@
+"""The router at the limits of requests, memory and time."""
+
+import os
+import signal
+
+from harness.client import WAIT, encode_command, get_error_code
+from harness.router import spawn_router, start_router
+from harness.security import wait_for_log
+from harness.waiting import wait_until
+
+MIB = 1 << 20
+MAX_REQUEST_BYTES = 64 * MIB
+
+
+def test_read_at_the_request_limit_is_served(cluster):
+    cluster.start_primary()
+    client = start_router(cluster).connect()
+    client.write("TABLE.CREATE", "t")
+    key_count = MAX_REQUEST_BYTES // 2016 - 1
+    command = ["ROW.MGET", key_count, *["t", b"k" * 2000] * key_count, *WAIT]
+    missing_bytes = MAX_REQUEST_BYTES - len(encode_command(command))
+    command[3] += b"k" * (missing_bytes // 2)
+    command[5] += b"k" * (missing_bytes - missing_bytes // 2)
+    assert len(encode_command(command)) == MAX_REQUEST_BYTES
+    client.write("ROW.PUT", "t", command[3], "value")
+    assert client.read(*command).result[0] == b"value"
+
+
+def test_transaction_over_the_operation_limit_gets_an_error_that_names_it(cluster):
+    cluster.start_primary()
+    client = start_router(cluster).connect()
+    deletion = ["ROW.DEL", "table", *range(600_000)]
+    assert [client.call("MULTI"), client.call(*deletion)] == ["OK", "QUEUED"]
+    assert "1048576 operations" in client.expect_error("ERR", *deletion).text
+    client.expect_error("EXECABORT", "EXEC")
+
+
+def test_large_passwords_are_not_kept(cluster):
+    cluster.start_primary()
+    router = start_router(cluster)
+    for index in range(100):
+        assert router.connect().call("AUTH", "default", str(index).ljust(4 * MIB)) == "OK"
+    assert router.get_peak_resident_bytes() < 300 * MIB
+
+
+def test_expired_snapshot_releases_its_connection(cluster):
+    cluster.start_primary(snapshot_timeout="500ms")
+    router = start_router(cluster)
+    client = router.connect()
+    client.read("SNAPSHOT.BEGIN", *WAIT)
+    wait_until(lambda: router.get_info()["upstreams_closed_total"] > 0, "the router closes the connection", 20)
+    client.expect_error("EXPIRED", "TABLE.LIST")
+    assert client.call("SNAPSHOT.END") == "OK"
+    client.read("TABLE.LIST", *WAIT)
+
+
+def test_stopping_router_answers_every_received_request(cluster):
+    cluster.start_store("s3")
+    primary = cluster.start_primary()
+    router = start_router(cluster)
+    client = router.connect()
+    client.write("TABLE.CREATE", "t")
+    pair_count = 1500
+    client.socket.sendall(b"ROW.INCRBY t k 1\nROW.GET t k\n" * pair_count)
+    replies = [client.receive() for _ in range(4)]
+    router.send_signal(signal.SIGTERM)
+    replies += [client.receive() for _ in range(2 * pair_count - 4)]
+    client.close()
+    assert router.wait_for_exit() == 0
+    codes = [get_error_code(reply) for reply in replies[::2]]
+    assert set(codes) == {None, "UNAVAILABLE"}
+    assert int(primary.connect().read_latest("ROW.GET", "t", "k")) == codes.count(None)
+
+
+def test_blocked_lookup_of_one_seed_delays_no_other_connection(cluster, monkeypatch):
+    """glibc opens HOSTALIASES, here a FIFO, before it queries a name server, and `attempts:0` prevents the query."""
+    primary = cluster.start_primary()
+    fifo_path = cluster.directory / "aliases"
+    monkeypatch.setenv("HOSTALIASES", str(fifo_path))
+    monkeypatch.setenv("RES_OPTIONS", "attempts:0")
+    router = spawn_router(cluster, [f"retired-node:{cluster.reserve_ports()}", primary.address])
+    try:
+        router.wait_for_info(has_primary=1)
+        os.mkfifo(fifo_path)
+        wait_for_log(router, "timeout while resolving")
+        router.connect().write("TABLE.CREATE", "table")
+    finally:
+        router.kill()
