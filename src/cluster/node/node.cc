@@ -175,7 +175,6 @@ Task<> Node::run_roles() {
     new_root->key_namespace = options_.new_database_key_namespace;
   }
   co_await open_database(environment_.store, roots_, errors_, std::move(new_root));
-  engine_.set_origins(roots_.get_newest_root()->origins);
   initial_term_ = roots_.get_newest_root()->term;
   if (options_.is_promotable()) control_tasks_.spawn(store_checker_.run(starts_as_primary));
   bool takes_over_at_once = starts_as_primary;
@@ -341,7 +340,7 @@ NodeStatus Node::get_status() const {
     }
     status.stored_format = root->stored_format;
     status.history = get_history_status(*root, environment_.control.get_wall_time_ms());
-    status.database_id = root->database_id;
+    status.database_id = root->get_public_id(environment_.store.get_location());
     status.newest_checkpoint_id = root->checkpoint.id;
   }
   return status;
