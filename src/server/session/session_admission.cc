@@ -50,8 +50,7 @@ CpuFlow SessionAdmission::select_flow(const Request* request, const Permissions&
 }
 
 void SessionAdmission::note_tenant(const Request* request, const Permissions& permissions) {
-  const std::string_view table = request != nullptr ? request->get_table() : "";
-  needs_tenant_ = table.empty() || !permissions.can_read(table);
+  needs_tenant_ = request == nullptr || request->get_table().empty() || !permissions.can_read(request->get_table());
   if (needs_tenant_) return;
   const TenantId tenant = get_tenant(*request);
   if (const TenantId previous = std::exchange(last_tenant_, tenant); previous != tenant && previous != kNoTenant) {
