@@ -41,6 +41,8 @@ FaultInjector::FaultInjector(Cluster& cluster, Workload& workload, const Cluster
                             &FaultInjector::degrade_store,
                             &FaultInjector::degrade_store,
                             &FaultInjector::cut_off_store,
+                            &FaultInjector::detach_store_drive,
+                            &FaultInjector::isolate_node,
                             &FaultInjector::revoke_store_access,
                             &FaultInjector::refuse_checkpoint_uploads,
                             &FaultInjector::corrupt_pack_reads,
@@ -246,6 +248,23 @@ Task<> FaultInjector::degrade_store(size_t index) {
 Task<> FaultInjector::cut_off_store(size_t index) {
   co_return store_faults_.add_window({.end_time = get_current_time() + draw_fault_duration(),
                                       .node_index = random_.draw_chance(0.7) ? std::optional(index) : std::nullopt});
+}
+
+// NoSuchBucket reaches the nodes as kUnavailable. Once in a seed, a false NoSuchKey for a log slot follows it.
+Task<> FaultInjector::detach_store_drive(size_t /*index*/) {
+  const TimePoint end_time = get_current_time() + random_.draw_duration(1ms, 1s);
+  store_faults_.add_window({.end_time = end_time});
+  co_await sleep_until(end_time);
+  if (std::exchange(has_denied_segment_, true)) co_return;
+  store_faults_.add_window({StoreFaultKind::kFalseNotFound, kNoDeadline, {}, StoreOperation::kGet, "log/", 0.3});
+}
+
+Task<> FaultInjector::isolate_node(size_t index) {
+  const Duration duration = random_.draw_duration(options_.failover_timeout, 8 * options_.failover_timeout);
+  spdlog::info("fault: node{} reaches only the store for {} ms", index, to_milliseconds(duration));
+  cluster_.isolate_node(index);
+  co_await sleep_for(duration);
+  cluster_.reconnect_node(index);
 }
 
 Task<> FaultInjector::revoke_store_access(size_t index) {

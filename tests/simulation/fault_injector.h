@@ -44,6 +44,8 @@ class FaultInjector {
   Task<> promote_nodes(size_t index);
   Task<> degrade_store(size_t index);
   Task<> cut_off_store(size_t index);
+  Task<> detach_store_drive(size_t index);
+  Task<> isolate_node(size_t index);
   Task<> revoke_store_access(size_t index);
   Task<> refuse_checkpoint_uploads(size_t index);
   Task<> corrupt_pack_reads(size_t index);
@@ -84,6 +86,7 @@ class FaultInjector {
   std::vector<size_t> requests_until_interruption_;  // By node; 0 if none is planned.
   std::vector<uint64_t> page_request_counts_;
   DiskBehavior healthy_disk_behavior_;
+  bool has_denied_segment_ = false;
   bool delays_next_seal_ = false;
   bool has_paused_ = false;
   bool is_active_ = false;

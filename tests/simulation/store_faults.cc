@@ -13,8 +13,8 @@ StoreFaults::StoreFaults(const Executor& clock, uint64_t seed)
     : clock_(clock), random_(seed), max_latency_(random_.draw_duration(1ms, 40ms)) {}
 
 void StoreFaults::add_window(StoreFaultWindow window) {
-  static constexpr std::array kKindNames = {"unavailable",      "lost reply",   "late effect",   "stalled request",
-                                            "stalled response", "corrupt body", "truncated body"};
+  static constexpr std::array kKindNames = {"unavailable",      "lost reply",   "late effect",    "stalled request",
+                                            "stalled response", "corrupt body", "truncated body", "false not found"};
   static constexpr std::array kOperationNames = {"GET", "PUT", "LIST", "DELETE"};
   spdlog::info("fault: {} for {} ms on {} {}* of node{} with probability {}",
                kKindNames[static_cast<size_t>(window.kind)], to_milliseconds(window.end_time - clock_.get_time()),
@@ -27,7 +27,7 @@ void StoreFaults::choose_behavior(size_t node_index, const StoreRequest& request
   behavior.request_latency = random_.draw_duration(max_latency_ / 16, max_latency_);
   behavior.response_latency = random_.draw_duration(max_latency_ / 16, max_latency_);
   windows_.remove_if([now = clock_.get_time()](const StoreFaultWindow& window) { return window.end_time <= now; });
-  for (const StoreFaultWindow& window : windows_) {
+  for (StoreFaultWindow& window : windows_) {
     if (window.node_index.value_or(node_index) == node_index &&
         window.operation.value_or(request.operation) == request.operation &&
         request.key.starts_with(window.key_prefix) && random_.draw_chance(window.probability)) {
@@ -42,7 +42,7 @@ void StoreFaults::record_delay(const RequestBehavior& behavior) {
                                                     std::max(behavior.response_latency, behavior.effect_delay));
 }
 
-void StoreFaults::apply_fault(const StoreFaultWindow& window, const StoreRequest& request, RequestBehavior& behavior) {
+void StoreFaults::apply_fault(StoreFaultWindow& window, const StoreRequest& request, RequestBehavior& behavior) {
   const Duration delay = random_.draw_duration(window.min_delay, window.max_delay);
   const bool is_conditional =
       request.operation == StoreOperation::kPut && (request.key == kRootKey || parse_log_key(request.key));
@@ -50,6 +50,11 @@ void StoreFaults::apply_fault(const StoreFaultWindow& window, const StoreRequest
     case StoreFaultKind::kUnavailable:
       behavior.fault = StoreFault::kFailRequest;
       behavior.error_code = ErrorCode::kUnavailable;
+      break;
+    case StoreFaultKind::kFalseNotFound:
+      behavior.fault = StoreFault::kFailRequest;
+      behavior.error_code = ErrorCode::kNotFound;
+      window.end_time = clock_.get_time();
       break;
     case StoreFaultKind::kLostReply:
       behavior.fault = StoreFault::kFailResponse;

@@ -17,7 +17,9 @@ enum class StoreFaultKind : uint8_t {
   kStalledResponse,
   kCorruptBody,
   kTruncatedBody,
+  kFalseNotFound,  // For one request only.
 };
+// Of the kinds that any request may suffer any number of times.
 inline constexpr size_t kStoreFaultKindCount = 7;
 
 // A period in which some requests suffer a fault.
@@ -46,7 +48,7 @@ class StoreFaults {
   [[nodiscard]] TimePoint get_completion_time() const { return completion_time_; }
 
  private:
-  void apply_fault(const StoreFaultWindow& window, const StoreRequest& request, RequestBehavior& behavior);
+  void apply_fault(StoreFaultWindow& window, const StoreRequest& request, RequestBehavior& behavior);
 
   const Executor& clock_;
   Random random_;

@@ -81,6 +81,8 @@ bool FailureDetector::has_primary_failed(const PrimaryContact& contact) {
   // The probes start one timeout later than the write.
   if (pending_write_age < store_timeout || write_prober_.get_success_duration() < store_timeout - timeout_)
     return false;
+  if (pending_write_age < kStoreTimeoutFactor * write_prober_.estimate_write_duration(heartbeat.pending_write_bytes))
+    return false;
   record_rare_branch("takeover from a primary that cannot write");
   return true;
 }

@@ -29,6 +29,10 @@ Duration WriteProber::get_success_duration() const {
   return get_current_time() - last_success_time_ < timeout_ ? last_success_time_ - first_success_time_ : Duration();
 }
 
+Duration WriteProber::estimate_write_duration(size_t byte_count) const {
+  return last_duration_ * static_cast<int>(1 + std::min(byte_count, kGiB) / kMaxProbeBytes);
+}
+
 Task<> WriteProber::run_probe(std::string key, size_t byte_count) {
   const TimePoint start_time = get_current_time();
   const Result<std::string> etag = co_await replica_.store.put_object(
@@ -37,6 +41,7 @@ Task<> WriteProber::run_probe(std::string key, size_t byte_count) {
   if (etag && now - start_time < timeout_) {
     if (now - last_success_time_ > kMaxGapFactor * timeout_) first_success_time_ = now;
     last_success_time_ = now;
+    last_duration_ = now - start_time;
   } else {
     first_success_time_ = last_success_time_ = kDistantPast;
   }

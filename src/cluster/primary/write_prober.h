@@ -23,6 +23,8 @@ class WriteProber {
   void start_probe(Target target, size_t byte_count);
   // The time from the first to the last of the probes that have succeeded in a row, or 0 if the last one is not recent.
   [[nodiscard]] Duration get_success_duration() const;
+  // For a PUT of `byte_count`, extrapolated from the last probe, whose size is limited.
+  [[nodiscard]] Duration estimate_write_duration(size_t byte_count) const;
 
  private:
   Task<> run_probe(std::string key, size_t byte_count);
@@ -32,6 +34,7 @@ class WriteProber {
   Duration timeout_;
   std::mt19937_64 random_;
   TimePoint first_success_time_ = kDistantPast;
+  Duration last_duration_{};
   TimePoint last_success_time_ = kDistantPast;
   TaskGroup tasks_;
 };

@@ -13,6 +13,7 @@ namespace {
 constexpr Duration kRestartPollInterval = 20ms;
 constexpr Duration kMaxRootAgeOverLimit = 100ms;
 constexpr size_t kMinWindow = 2;
+constexpr size_t kMaxWindow = 512;
 // Divided among the parallel requests. A segment that exceeds its share is read again when it is next.
 constexpr size_t kWindowBytes = 80 * kMiB;
 constexpr int kMaxCorruptReadCount = 3;
@@ -122,8 +123,10 @@ Task<Result<LogTailer::EmptySlot>> LogTailer::apply_segments(LogSlot slot, uint6
   TaskGroup tasks;
   const auto start_request = [&](uint64_t offset, size_t max_byte_count = SIZE_MAX) {
     const LogSlot requested{slot.term, slot.sequence + offset};
+    // The connections of Priority::kControl do not suffice for the largest window.
+    const Priority priority = offset < kInitialWindow ? Priority::kControl : Priority::kRead;
     return Request{get_current_time(),
-                   tasks.spawn(read_log_object(replica_.store, *root, requested, Priority::kControl, max_byte_count))};
+                   tasks.spawn(read_log_object(replica_.store, *root, requested, priority, max_byte_count))};
   };
   size_t segment_count = 0;
   size_t max_window = kMaxWindow;
@@ -140,7 +143,7 @@ Task<Result<LogTailer::EmptySlot>> LogTailer::apply_segments(LogSlot slot, uint6
     Result<StoredObject> object = co_await requests.front().object;
     if (has_error_code(object, ErrorCode::kInvalidArgument)) object = co_await start_request(0).object;
     if (has_error_code(object, ErrorCode::kNotFound)) {
-      if (end_sequence == UINT64_MAX) window_ = std::max(kMinWindow, 2 * segment_count);
+      if (end_sequence == UINT64_MAX) window_ = std::clamp(2 * segment_count, kMinWindow, kInitialWindow);
       EmptySlot empty{slot, requests.front().time};
       if (requests.size() > 1)
         empty.is_next_slot_empty = has_error_code(co_await requests[1].object, ErrorCode::kNotFound);

@@ -47,13 +47,13 @@ class LogTailer {
   Task<Result<EmptySlot>> apply_segments(LogSlot slot, uint64_t end_sequence = UINT64_MAX);
   [[nodiscard]] Status check_divergence(const Root& root) const;
 
-  static constexpr size_t kMaxWindow = 64;
+  static constexpr size_t kInitialWindow = 64;
 
   Replica replica_;
   Term started_term_ = 0;
   LogSearch search_ = LogSearch::kFull;  // Until the first success.
   LogSlot last_free_slot_;               // Avoids rereading the seals before it.
-  size_t window_ = kMaxWindow;           // Parallel requests; follows the number of segments found per call.
+  size_t window_ = kInitialWindow;       // Parallel requests; follows the number of segments found per call.
 };
 
 }  // namespace fstore
