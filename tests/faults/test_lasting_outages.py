@@ -5,6 +5,7 @@ import time
 import pytest
 
 from harness.client import WAIT
+from harness.store import BUCKET, PREFIX
 from harness.waiting import wait_until
 
 pytestmark = pytest.mark.page_store
@@ -32,6 +33,17 @@ def test_primary_without_read_access_is_replaced_while_a_client_writes(cluster):
         return follower.has_info(role="primary")
 
     wait_until(write_and_check_role, "the follower takes over")
+
+
+@pytest.mark.parametrize("path_prefix", ["/", f"/{BUCKET}/{PREFIX}/root"])
+def test_restarted_primary_without_write_access_follows_a_successor(cluster, path_prefix):
+    primary = cluster.start_primary(use_proxies=True)
+    follower = cluster.start_follower(promotable=True)
+    primary.kill()
+    primary.store_proxy.reject_requests("PUT", path_prefix)
+    primary.restart()
+    follower.wait_until_primary()
+    primary.wait_until_serving()
 
 
 def test_lagging_follower_skips_a_checkpointed_segment_that_the_store_cannot_deliver(cluster):

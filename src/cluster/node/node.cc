@@ -263,7 +263,17 @@ Task<Result<Leadership>> Node::acquire_leadership() {
   TaskGroup collection;
   collection.spawn(
       collect_garbage_when_store_is_full(environment_.store, roots_, errors_, {options_.primary.checkpoint.retention}));
-  FSTORE_CO_RETURN_IF_ERROR(co_await store_checker_.wait_for_result());
+  // The check does not finish while this node's PUTs fail, and it must then follow a node that can write.
+  Future<Status> check = collection.spawn(store_checker_.wait_for_result());
+  while (!check.is_ready()) {
+    co_await check.wait_until_ready(get_current_time() + options_.failover_timeout);
+    if (check.is_ready()) break;
+    if (const Result<StoredRoot> stored = co_await roots_.read_root();
+        stored && stored->root.term != current->root.term) {
+      co_return make_error(ErrorCode::kPreconditionFailed, "{} took over first", stored->root.primary_address);
+    }
+  }
+  FSTORE_CO_RETURN_IF_ERROR(check.take_value());
   if (std::exchange(is_switchover_due_, false) && follower_ && roots_.get_newest_root()->term == current->root.term)
     co_await suspend_primary_writes(follower_->get_subscriber());
   spdlog::info("taking over from term {}", current->root.term);
@@ -361,6 +371,10 @@ Future<WriteResult> Node::submit_write(ClientId client, Transaction transaction,
           return promise.set_value({WriteResult::Outcome::kUnavailable, 0, "the store is full"});
         }
         promise = make_import_revocable(replica_, transaction, std::move(promise), control_tasks_);
+        if (primary_->is_log_tail_full() && !std::ranges::all_of(transaction, is_allowed_when_full)) {
+          return promise.set_value(
+              {WriteResult::Outcome::kUnavailable, 0, "the log after the newest checkpoint is too long"});
+        }
         primary_->get_sequencer().submit_write(client, std::move(transaction), std::move(promise));
       });
   return future;

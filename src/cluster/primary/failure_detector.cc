@@ -45,8 +45,9 @@ bool FailureDetector::has_primary_failed(const PrimaryContact& contact) {
   const TimePoint proof_time = snapshot->freshness.servable.time;
   if (was_paused || is_primary_busy || now - proof_time > timeout_) store_failure_time_ = now;
 
+  // A restarted primary sends heartbeats for the next term even while it cannot claim that term.
   const bool has_received_heartbeat =
-      contact.heartbeat.term >= root->term && contact.heartbeat_time != kDistantPast &&
+      contact.heartbeat.term == root->term && contact.heartbeat_time != kDistantPast &&
       contact.heartbeat_time - std::max(progress_time_, contact.confirmed_heartbeat_time) <
           kUnverifiedFactor * timeout_;
   const TimePoint activity_time =

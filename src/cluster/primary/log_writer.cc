@@ -124,7 +124,7 @@ Task<> LogWriter::write_segment(LogSlot slot, InFlightSegment& segment) {
   }
   segment.is_durable = true;
   if (callbacks_.on_durable) callbacks_.on_durable(get_current_time() - segment.send_time);
-  if (!co_await callbacks_.confirm_term()) co_return callbacks_.on_fenced();
+  if (!co_await callbacks_.confirm_term(slot.sequence)) co_return callbacks_.on_fenced();
   segment.is_confirmed = true;
   if (!is_committing_) co_await commit_durable_prefix();
 }

@@ -32,9 +32,12 @@ class LogWriter {
     // For the header of a segment.
     absl::AnyInvocable<uint64_t()> get_time_ms = [] { return 0; };
     absl::AnyInvocable<StoredFormat()> get_stored_format = [] { return StoredFormat::k1; };
-    // Returns whether the term was current at some time after the call. A successor reads the log after it has claimed
-    // its term, and so finds every segment that was durable before such a call.
-    absl::AnyInvocable<Task<bool>()> confirm_term = []() -> Task<bool> { co_return true; };
+    // Returns whether the term was current at some time after the call, or ended after `sequence`.
+    // A successor reads the log after it has claimed its term, and so finds every segment that was durable before such
+    // a call.
+    absl::AnyInvocable<Task<bool>(uint64_t sequence)> confirm_term = [](uint64_t /*sequence*/) -> Task<bool> {
+      co_return true;
+    };
   };
 
   LogWriter(ObjectStore& store, ErrorReporter& errors, uint64_t database_id, LogSlot first_slot, Position position,

@@ -9,6 +9,9 @@
 namespace fstore {
 namespace {
 constexpr Duration kCutPollInterval = 10ms;
+constexpr Duration kSealTimeout = 3s;
+// A starting node reads this many in under 30 s with the latency of S3.
+constexpr uint64_t kMaxTailSegmentCount = 40'000;
 // A cut comes early when the active memtable takes this fraction of the overlay limit.
 constexpr size_t kEarlyCutDivisor = 4;
 // The same for the estimate that the shares of the overlay count, which can be far higher.
@@ -34,7 +37,8 @@ Primary::Primary(const Replica& replica, const PrimaryOptions& options, const Le
                [this](Duration duration) { publisher_.get_cache_coordinator().record_log_write(duration); },
                [this](std::shared_ptr<const Segment> segment) { return prepare_commit(std::move(segment)); },
                [this] { return get_segment_time_ms(*replica_.roots.get_newest_root()); },
-               [this] { return replica_.roots.get_newest_root()->stored_format; }, [this] { return confirm_term(); }}),
+               [this] { return replica_.roots.get_newest_root()->stored_format; },
+               [this](uint64_t sequence) { return confirm_term(sequence); }}),
       verifier_(replica, term_, writer_),
       feedback_(std::make_shared<CheckpointFeedback>(tenants.get_rule())),
       sequencer_(replica, writer_, *feedback_, tenants, log_capacity,
@@ -65,20 +69,42 @@ void Primary::submit_purge_request(PurgeRequest request, Promise<PurgeReply> rep
       });
 }
 
-Task<> Primary::wait_until_deposed() { co_await deposed_.wait_for_change(0); }
+bool Primary::is_log_tail_full() const {
+  return writer_.get_committed_sequence() >= replica_.roots.get_newest_root()->get_log_floor() + kMaxTailSegmentCount;
+}
+
+Task<> Primary::wait_until_deposed() {
+  co_await deposed_.wait_for_change(0);
+  if (publisher_.get_switchover_request_time() == kDistantPast || !sequencer_.has_unanswered_writes()) co_return;
+  write_suspension_.end_term();
+  const TimePoint deadline = get_current_time() + kSealTimeout;
+  TaskGroup tasks;
+  Future<uint64_t> seal = tasks.spawn(find_seal(replica_, {term_, writer_.get_committed_sequence()}));
+  co_await seal.wait_until_ready(deadline);
+  if (!seal.is_ready()) co_return;
+  record_rare_branch("writes in flight decided by the seal");
+  seal_sequence_ = seal.take_value();
+  seal_found_.notify_all();
+  while (writer_.get_committed_sequence() < seal_sequence_ && get_current_time() < deadline) {
+    co_await sleep_for(kCutPollInterval);
+  }
+}
 
 void Primary::step_down() {
-  sequencer_.abort_writes();
+  sequencer_.abort_writes(seal_sequence_);
   checkpoint_executor_.post([checkpointer = std::move(checkpointer_)]() mutable { checkpointer.reset(); });
 }
 
-Task<bool> Primary::confirm_term() {
+Task<bool> Primary::confirm_term(uint64_t sequence) {
   for (Backoff backoff;; co_await backoff.sleep()) {
     // It fails for the root of another database.
     const Result<StoredRoot> stored = co_await replica_.roots.read_root();
-    if (stored) co_return stored->root.term == term_;
+    if (stored && stored->root.term == term_) co_return true;
+    if (stored) break;
     replica_.errors.report_error("confirming the term", stored.error());
   }
+  co_await seal_found_.wait_for_change(0);
+  co_return sequence < seal_sequence_;
 }
 
 Task<> Primary::prepare_commit(std::shared_ptr<const Segment> segment) {
@@ -115,6 +141,7 @@ Task<> Primary::schedule_cuts() {
     const bool has_new_lease =
         snapshot->point.next_table_id / kImportTableCount > last_cut.next_table_id / kImportTableCount;
     if (now >= due_time || is_keepalive_due || has_new_lease ||
+        writer_.get_committed_sequence() >= last_cut.next_slot.sequence + kMaxTailSegmentCount / kEarlyCutDivisor ||
         sequencer_.get_sequenced_bytes() - cut_bytes >= options_.overlay_limit_bytes / kEstimatedEarlyCutDivisor ||
         snapshot->memtables.front()->get_byte_count() >= options_.overlay_limit_bytes / kEarlyCutDivisor) {
       writer_.request_cut();

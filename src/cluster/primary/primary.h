@@ -35,13 +35,15 @@ class Primary {
   // If true, only writes that release space should reach the sequencer.
   [[nodiscard]] bool is_store_full() const { return full_store_gate_.is_closed(); }
   void submit_purge_request(PurgeRequest request, Promise<PurgeReply> reply);
-  // Resumes when another node has taken over.
+  // If true, the log after the checkpoint has as many segments as a starting node can read in time.
+  [[nodiscard]] bool is_log_tail_full() const;
+  // Resumes when another node has taken over. After a planned switchover, it first learns which writes committed.
   Task<> wait_until_deposed();
   // Replies to all writes and stops the checkpointer. Only destruction may follow.
   void step_down();
 
  private:
-  Task<bool> confirm_term();
+  Task<bool> confirm_term(uint64_t sequence);
   Task<> prepare_commit(std::shared_ptr<const Segment> segment);
   void commit_segment(const Segment& segment);
   Task<> schedule_cuts();
@@ -55,6 +57,8 @@ class Primary {
   Executor& checkpoint_executor_;
   TimePoint last_commit_time_ = get_current_time();
   Signal deposed_;
+  uint64_t seal_sequence_ = UINT64_MAX;
+  Signal seal_found_;
   LogWriter writer_;
   TermVerifier verifier_;
   std::shared_ptr<CheckpointFeedback> feedback_;

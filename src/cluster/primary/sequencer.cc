@@ -322,9 +322,12 @@ void Sequencer::refuse_unsequenced_writes() {
   }
 }
 
-void Sequencer::abort_writes() {
+void Sequencer::abort_writes(uint64_t seal_sequence) {
   tasks_.cancel_all();
-  for (SequencedWrite& sequenced : sequenced_) abandon_sequenced_write(sequenced, "another node took over");
+  for (SequencedWrite& sequenced : sequenced_) {
+    if (sequenced.sequence >= seal_sequence) send_reply(sequenced.write.reply, {Outcome::kReadOnly});
+    abandon_sequenced_write(sequenced, "another node took over");
+  }
   refuse_unsequenced_writes();
 }
 

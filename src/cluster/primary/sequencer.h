@@ -46,8 +46,8 @@ class Sequencer {
   [[nodiscard]] const Leases& get_sequenced_leases() const { return *schema_.leases; }
   // Replies kReadOnly to the writes that are not in the log yet.
   void refuse_unsequenced_writes();
-  // Replies to every write. The sequencer is not used afterwards.
-  void abort_writes();
+  // Replies to every write. The sequencer is not used afterwards. No segment from `seal_sequence` on can commit.
+  void abort_writes(uint64_t seal_sequence);
 
  private:
   using Reply = std::optional<Promise<WriteResult>>;  // Empty once sent.

@@ -3,11 +3,13 @@
 #include <spdlog/spdlog.h>
 
 #include "runtime/base/coverage.h"
+#include "storage/metadata/log_slots.h"
 
 namespace fstore {
 namespace {
 
 constexpr Duration kPollInterval = 5ms;
+constexpr Duration kSealPollInterval = 10ms;
 // For a step that needs the store: committing the writes in flight, or claiming the next term.
 constexpr Duration kStoreStepTimeout = 3s;
 // For a step that needs only the other node.
@@ -24,12 +26,17 @@ void WriteSuspension::begin_shutdown() {
   if (!std::exchange(is_stopping_, true)) publisher_.get_switchover_signal().notify_all();
 }
 
+void WriteSuspension::end_term() {
+  has_term_ended_ = true;
+  sequencer_.refuse_unsequenced_writes();
+}
+
 bool WriteSuspension::is_requested() const {
   return get_current_time() - publisher_.get_switchover_request_time() < kStoreStepTimeout;
 }
 
 bool WriteSuspension::is_switchover_pending() const {
-  return is_requested() || (is_stopping_ && get_current_time() < offer_end_time_);
+  return has_term_ended_ || is_requested() || (is_stopping_ && get_current_time() < offer_end_time_);
 }
 
 Task<> WriteSuspension::run() {
@@ -45,6 +52,21 @@ Task<> WriteSuspension::run() {
     }
     record_rare_branch("writes resumed without a switchover");
     spdlog::warn("resuming writes: no follower has taken over");
+  }
+}
+
+Task<uint64_t> find_seal(const Replica& replica, LogSlot slot) {
+  while (true) {
+    const Result<StoredObject> object =
+        co_await read_log_object(replica.store, *replica.roots.get_newest_root(), slot, Priority::kControl);
+    if (object && decode_object<Seal>(*object->body)) {
+      const Result<StoredRoot> stored = co_await replica.roots.read_root();
+      if (stored && stored->root.get_oldest_log_slot().sequence <= slot.sequence) co_return slot.sequence;
+    } else if (object && decode_segment(object->body)) {
+      ++slot.sequence;
+      continue;
+    }
+    co_await sleep_for(kSealPollInterval);
   }
 }
 

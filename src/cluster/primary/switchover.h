@@ -15,8 +15,10 @@ class WriteSuspension {
 
   // Suspends writes for good, and asks the promotable followers to take over.
   void begin_shutdown();
+  // Suspends writes because a successor has claimed its term.
+  void end_term();
   // If true, no write may be submitted.
-  [[nodiscard]] bool is_active() const { return is_stopping_ || is_requested(); }
+  [[nodiscard]] bool is_active() const { return is_stopping_ || has_term_ended_ || is_requested(); }
   // True while writes are in flight, or a takeover is expected.
   [[nodiscard]] bool is_switchover_pending() const;
 
@@ -27,9 +29,14 @@ class WriteSuspension {
   Sequencer& sequencer_;
   LogPublisher& publisher_;
   bool is_stopping_ = false;
+  bool has_term_ended_ = false;
   TimePoint offer_end_time_ = kNoDeadline;  // Set once a stopping primary has answered its last write.
   TaskGroup tasks_;
 };
+
+// A candidate's claim can take effect after writes have resumed, so their outcome depends on its seal. Returns the
+// sequence of that seal, which is in `slot` or later. It does not resume if that slot may have been collected.
+Task<uint64_t> find_seal(const Replica& replica, LogSlot slot);
 
 // The candidate's part. Resumes when the primary has answered its last write. It gives up on a primary that is silent,
 // has been replaced, cannot commit its writes, or is of a version without switchovers.

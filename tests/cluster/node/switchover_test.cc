@@ -66,7 +66,10 @@ TEST_F(SwitchoverTest, PrimaryThatCannotCommitIsReplacedRegardless) {
   run_for(10ms);
   send_command(1, {"PROMOTE"});
   EXPECT_TRUE(run_until([&] { return get_node(1).is_primary(); }, 3600ms));
-  EXPECT_EQ(wait_for_reply(reply).get_error_code(), "INDETERMINATE");
+  EXPECT_EQ(wait_for_reply(reply).get_error_code(), "READONLY");
+  remove_faults(0);
+  run_for(1s);
+  EXPECT_THAT(scan_table(2, "t"), testing::IsEmpty());
 }
 
 TEST_F(SwitchoverTest, WritesResumeIfTheCandidateCannotClaimTheTerm) {
@@ -77,6 +80,55 @@ TEST_F(SwitchoverTest, WritesResumeIfTheCandidateCannotClaimTheTerm) {
   run_for(2s);
   for (int round = 0; round < 10; ++round, run_for(1s)) put_row("k", "accepted");
   EXPECT_EQ(read_stored_root().term, 1);
+}
+
+TEST_F(SwitchoverTest, ClaimThatTakesEffectAfterWritesResumedLeavesNoneIndeterminate) {
+  inject_fault(1, kPut, kRootKey, kHoldRequest);
+  send_command(1, {"PROMOTE"});
+  ASSERT_TRUE(run_until([&] { return get_branch_count("writes resumed without a switchover") > 0; }));
+  std::vector<Future<Response>> replies;
+  for (size_t index = 0; index < 1000; ++index, run_for(1ms)) {
+    if (index == 300) remove_faults(1);
+    replies.push_back(send_command(0, {"ROW.PUT", "t", make_key(index), "v"}));
+  }
+  wait_for_takeover(1);
+  std::vector<std::string> expected;
+  for (size_t index = 0; index < replies.size(); ++index) {
+    const Response response = wait_for_reply(replies[index]);
+    ASSERT_THAT(response.get_error_code(), testing::AnyOf("", "READONLY"));
+    if (response.get_error_code().empty()) expected.insert(expected.end(), {make_key(index), "v"});
+  }
+  EXPECT_EQ(scan_table(2, "t"), expected);
+}
+
+class TwoCandidateSwitchoverTest : public ClusterFixture, public testing::WithParamInterface<int> {};
+
+TEST_P(TwoCandidateSwitchoverTest, LosingCandidateDoesNotSuspendTheWinnersWrites) {
+  options_.roles[2] = StartupRole::kPromotableFollower;
+  start_cluster();
+  send_command(1, {"PROMOTE"});
+  run_for(std::chrono::milliseconds(GetParam()));
+  get_store(2).set_latency(GetParam() * 1ms);
+  send_command(2, {"PROMOTE"});
+  run_for(1500ms);
+  put_row("k", "1");
+}
+
+INSTANTIATE_TEST_SUITE_P(DelaysInMilliseconds, TwoCandidateSwitchoverTest, testing::Range(1, 30));
+
+using BusyCandidateSwitchoverTest = ClusterFixture;
+
+TEST_F(BusyCandidateSwitchoverTest, CandidateThatAppliesALargeSegmentWaitsForTheSuspension) {
+  start_cluster();
+  get_node(1).get_options().slices = {.cost = 100, .pause = 10ms};
+  restart_node(1);
+  run_for(1s);
+  fill_table("t", 10'000, 'a');
+  send_command(1, {"PROMOTE"});
+  run_for(500ms);
+  ASSERT_LT(get_snapshot(1)->point.position, get_snapshot(0)->point.position);
+  wait_for_takeover(1);
+  EXPECT_EQ(get_branch_count("primary suspended its writes"), 1);
 }
 
 }  // namespace
