@@ -28,7 +28,7 @@ class EndingLeases {
 
 // What the checkpointer and the sequencer, which run on different executors, tell each other.
 struct CheckpointFeedback {
-  explicit CheckpointFeedback(const TenantRule& rule) : tenant_sizes(rule) {}
+  explicit CheckpointFeedback(TenantRegistry& tenants) : tenant_sizes(tenants) {}
 
   WriteCredits credits;
   TenantSizes tenant_sizes;

@@ -104,6 +104,14 @@ void Checkpointer::update_tables(const Manifest& manifest) {
 
 void Checkpointer::update_backlog(const Manifest& manifest) {
   backlog_.apply_manifest(manifest);
+  Manifest forced;
+  for (const TableId table : feedback_->tenant_sizes.list_tables_to_merge()) {
+    std::optional<CatalogEntry> entry = backlog_.is_merge_forced(table) ? std::nullopt : tables_.find_entry(table);
+    if (!entry) continue;
+    backlog_.set_forced_run_count(table, entry->descriptor.runs.size());
+    forced.tables.push_back(std::move(*entry));
+  }
+  if (!forced.tables.empty()) backlog_.apply_manifest(forced);
   feedback_->credits.replace_credits(backlog_.compute_credits(), options_.layout.merge_threshold_bytes);
 }
 

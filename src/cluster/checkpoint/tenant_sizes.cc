@@ -21,15 +21,30 @@ void TenantSizes::apply_manifest(const Manifest& manifest, const CatalogTables& 
   std::ranges::for_each(manifest.dropped_tables, remove_table);
 }
 
+std::vector<TableId> TenantSizes::list_tables_to_merge() {
+  std::vector<TableId> tables;
+  if (!tenants_.limits_any_tenant(TenantLimit::kStoredBytes)) return tables;
+  for (auto entry = tables_with_runs_.begin(); entry != tables_with_runs_.end();) {
+    const TenantId tenant = entry->first;
+    const auto end = tables_with_runs_.upper_bound({tenant, UINT64_MAX});
+    if (get_byte_count(tenant) < tenants_.get_settings(tenant).get_limit(TenantLimit::kStoredBytes)) entry = end;
+    for (; entry != end; ++entry) tables.push_back(entry->second);
+  }
+  return tables;
+}
+
 void TenantSizes::clear_tenants() {
   is_complete_ = false;
+  tables_with_runs_.clear();
   const MutexLock lock(mutex_);
   byte_counts_.clear();
 }
 
 void TenantSizes::add_table(const CatalogEntry& table, int64_t sign) {
   const auto byte_count = static_cast<int64_t>(table.descriptor.base.byte_count + count_run_bytes(table.descriptor));
-  const TenantId tenant = get_tenant_id(rule_.get_tenant_name(table.name));
+  const TenantId tenant = get_tenant_id(tenants_.get_tenant_name(table.name));
+  if (!table.descriptor.runs.empty() && sign > 0) tables_with_runs_.emplace(tenant, table.id);
+  if (!table.descriptor.runs.empty() && sign < 0) tables_with_runs_.erase({tenant, table.id});
   const MutexLock lock(mutex_);
   const int64_t total_bytes = byte_counts_[tenant] += sign * byte_count;
   if (total_bytes == 0) byte_counts_.erase(tenant);

@@ -1,15 +1,17 @@
 #pragma once
 
-#include "admission/tenant_policy.h"
+#include <absl/container/btree_set.h>
+
+#include "admission/tenant_registry.h"
 #include "cluster/checkpoint/catalog_tables.h"
 #include "runtime/base/mutex.h"
 
 namespace fstore {
 
-// The bytes of each tenant's pages in the newest checkpoint, before compression. Thread-safe.
+// The bytes of each tenant's pages in the newest checkpoint, before compression. Its const methods are thread-safe.
 class TenantSizes {
  public:
-  explicit TenantSizes(const TenantRule& rule) : rule_(rule) {}
+  explicit TenantSizes(TenantRegistry& tenants) : tenants_(tenants) {}
 
   // False at first, and from clear_tenants() to mark_complete().
   [[nodiscard]] bool is_complete() const { return is_complete_; }
@@ -18,12 +20,16 @@ class TenantSizes {
   // `old_tables` are those before the manifest.
   void apply_manifest(const Manifest& manifest, const CatalogTables& old_tables);
   void clear_tenants();
+  // The tables with runs of the tenants that have reached `stored-bytes`. Their deleted rows count until they are
+  // merged, and without further puts that might never be due.
+  std::vector<TableId> list_tables_to_merge();
 
  private:
   void add_table(const CatalogEntry& table, int64_t sign);
 
-  const TenantRule rule_;
   std::atomic<bool> is_complete_ = false;
+  TenantView tenants_;
+  absl::btree_set<std::pair<TenantId, TableId>> tables_with_runs_;
   mutable Mutex mutex_;
   boost::unordered_flat_map<TenantId, int64_t> byte_counts_ ABSL_GUARDED_BY(mutex_);
 };

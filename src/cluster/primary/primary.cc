@@ -40,7 +40,7 @@ Primary::Primary(const Replica& replica, const PrimaryOptions& options, const Le
                [this] { return replica_.roots.get_newest_root()->stored_format; },
                [this](uint64_t sequence) { return confirm_term(sequence); }}),
       verifier_(replica, term_, writer_),
-      feedback_(std::make_shared<CheckpointFeedback>(tenants.get_rule())),
+      feedback_(std::make_shared<CheckpointFeedback>(tenants)),
       sequencer_(replica, writer_, *feedback_, tenants, log_capacity,
                  {options.write_timeout, options.overlay_limit_bytes}),
       full_store_gate_(replica, options.checkpoint),
