@@ -141,7 +141,9 @@ TEST_F(PurgeTest, NamesTheExportThatHoldsThePacks) {
 TEST_F(PurgeTest, FailsIfADamagedPackCannotBeRewritten) {
   write_table_with_garbage();
   const std::string key = list_keys("packs/")[5];
-  ASSERT_TRUE(get_bucket().put_object({key, share_bytes("x" + get_bucket().get_object({key})->body->substr(1))}));
+  std::string body = *get_bucket().get_object({key})->body;
+  std::fill_n(body.begin(), body.size() / 2, 'x');  // That includes live pages.
+  ASSERT_TRUE(get_bucket().put_object({key, share_bytes(std::move(body))}));
   purge_options_.timeout = 20s;
   const auto result = get_cluster().get_scheduler().wait_for_future(start_rewrite());
   ASSERT_FALSE(result);
