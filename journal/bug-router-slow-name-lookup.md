@@ -6,8 +6,9 @@
 
 **Cause.** One thread resolved every address.
 
-**Fix.** A lookup no longer waits for those of other addresses.
+**Fix.** The router shares the nodes' `AddressResolver`, which has four threads and needs none for a numeric address. A thread per
+address was tried first, but creating its event loop aborts the process if no descriptor is free.
 
-**Cost.** More threads.
+**Cost.** Three more threads. Four slow names at once still delay other names.
 
 **Test.** `test_blocked_lookup_of_one_seed_delays_no_other_connection`.

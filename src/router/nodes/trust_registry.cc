@@ -70,7 +70,7 @@ bool TrustRegistry::can_start_chain(const NodeReport& report) const {
   const auto can_extend_chain = [&](const auto& entry) {
     return entry.second.contact_time > min_time && (!is_successor || entry.second.proof_time > min_time);
   };
-  if (!has_known_primary_ || std::ranges::none_of(processes_, can_extend_chain)) return true;
+  if ((!has_known_primary_ && report.is_serving) || std::ranges::none_of(processes_, can_extend_chain)) return true;
   record_rare_branch("router refused an unverified seed");
   return false;
 }

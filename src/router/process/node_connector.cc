@@ -11,11 +11,6 @@
 namespace fstore::router {
 namespace {
 
-constexpr Duration kLookupInterval = 100ms;
-constexpr Duration kResolverIdleTimeout = 5min;
-// Lets open_socket() report its own timeout.
-constexpr Duration kLookupTimeoutMargin = 100ms;
-
 // Keeps the state of an idle connection in a firewall, and ends a wait for a reply on a lost one after 20 s.
 void enable_keepalive(int descriptor) {
   for (const auto& [level, name, value] : {std::array<int, 3>{SOL_SOCKET, SO_KEEPALIVE, 1},
@@ -69,10 +64,7 @@ void NodeConnector::stop() { connect_loop_.stop(); }
 Task<Result<std::unique_ptr<Stream>>> NodeConnector::connect(std::string address, TimePoint deadline) {
   const Promise<Result<Socket>> promise;
   connect_loop_.post([this, address, deadline, promise] { tasks_.spawn(deliver_socket(address, deadline, promise)); });
-  Future<Result<Socket>> future = promise.get_future();
-  co_await future.wait_until_ready(deadline + kLookupTimeoutMargin);
-  if (!future.is_ready()) co_return make_error(ErrorCode::kUnavailable, "timeout while resolving the host name");
-  Result<Socket> socket = future.take_value();
+  Result<Socket> socket = co_await promise.get_future();
   FSTORE_CO_RETURN_IF_ERROR(socket);
   co_return std::make_unique<SocketStream>(dynamic_cast<EventLoop&>(Executor::get_current()), std::move(*socket));
 }
@@ -83,25 +75,15 @@ std::string NodeConnector::get_login_command() const {
   return command;
 }
 
-std::shared_ptr<HostResolver> NodeConnector::get_resolver(const std::string& address) {
-  const TimePoint now = get_current_time();
-  Resolver& entry = resolvers_[address];
-  if (!entry.resolver) entry.resolver = std::make_shared<HostResolver>(address, kLookupInterval);
-  entry.use_time = now;
-  std::erase_if(resolvers_, [&](const auto& other) { return now - other.second.use_time > kResolverIdleTimeout; });
-  return entry.resolver;
-}
-
 Task<> NodeConnector::deliver_socket(std::string address, TimePoint deadline, Promise<Result<Socket>> promise) {
   promise.set_value(co_await open_socket(address, deadline));
 }
 
 Task<Result<Socket>> NodeConnector::open_socket(const std::string& address, TimePoint deadline) {
-  const std::shared_ptr<HostResolver> resolver = get_resolver(address);
-  const Result<HostResolver::Addresses> resolved = co_await resolver->get_addresses();
+  const Result<SocketAddress> resolved = co_await resolver_.look_up_address(address, deadline);
   if (!resolved) co_return make_error(ErrorCode::kUnavailable, "{}", resolved.error().message);
 
-  Result<Socket> socket = security_.get_connector().open_socket((*resolved)->front());
+  Result<Socket> socket = security_.get_connector().open_socket(*resolved);
   FSTORE_CO_RETURN_IF_ERROR(socket);
   enable_keepalive(socket->get_descriptor());
   for (SocketWatcher watcher(connect_loop_, socket->get_descriptor()); get_current_time() < deadline;) {

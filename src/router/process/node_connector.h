@@ -1,11 +1,9 @@
 #pragma once
 
-#include <map>
-
 #include "router/nodes/stream.h"
 #include "runtime/base/task_group.h"
-#include "runtime/http/host_resolver.h"
 #include "server/auth/node_security.h"
+#include "server/connection/address_resolver.h"
 
 namespace fstore::router {
 
@@ -20,23 +18,16 @@ class NodeConnector final : public StreamTransport {
   // Called on any EventLoop.
   Task<Result<std::unique_ptr<Stream>>> connect(std::string address, TimePoint deadline) override;
   [[nodiscard]] std::string get_login_command() const override;
-  // Joins the threads.
+  // No result is delivered afterwards.
   void stop();
 
  private:
-  // A lookup blocks its thread, so each address has its own.
-  struct Resolver {
-    std::shared_ptr<HostResolver> resolver;
-    TimePoint use_time;
-  };
-
-  std::shared_ptr<HostResolver> get_resolver(const std::string& address);
   Task<> deliver_socket(std::string address, TimePoint deadline, Promise<Result<Socket>> promise);
   Task<Result<Socket>> open_socket(const std::string& address, TimePoint deadline);
 
   const NodeSecurity& security_;
   EventLoop connect_loop_;
-  std::map<std::string, Resolver> resolvers_;  // By address. Used on connect_loop_.
+  AddressResolver resolver_;
   TaskGroup tasks_;
 };
 

@@ -58,7 +58,8 @@ RouterProcess::RouterProcess(const RouterProcessOptions& options, const NodeSecu
                     Listener::Options{options.thread_count, max_client_count, &security, options.router.auth_timeout,
                                       state_.rejected_connection_count, state_.failed_handshake_count,
                                       [this] { return state_.client_count.load(); },
-                                      [this](size_t index, Socket socket) { add_client(index, std::move(socket)); }});
+                                      [this](size_t index, Socket socket) { add_client(index, std::move(socket)); },
+                                      &state_.clients.get_anonymous_connections()});
   monitoring_.emplace(std::move(metrics_listener), loops_.front(), static_cast<Endpoints&>(*this));
   for (size_t index = 0; index < loops_.size(); ++index) loops_[index].start_thread(fmt::format("router-{}", index));
   control_loop_.start_thread("control");

@@ -145,16 +145,16 @@ bool CommandDispatcher::try_start_diagnostic_command(const Request& request) {
   // The router does not know a user's rights, so it sees only its own connections.
   DiagnosticCaller caller{client_, user_,
                           context.options.requires_login ? Permissions() : Permissions::get_unrestricted()};
-  const Future<DiagnosticReply> reply =
-      start_diagnostic_command({context.process.clients, nullptr, executor != nullptr ? *executor : context.executor},
-                               *request.command, request.arguments, std::move(caller));
+  Task<DiagnosticReply> reply =
+      run_diagnostic_command({context.process.clients, nullptr, executor != nullptr ? *executor : context.executor},
+                             *request.command, request.arguments, std::move(caller));
   diagnostic_task_ = std::make_unique<TaskGroup>();
-  diagnostic_task_->spawn(complete_diagnostic_command(*diagnostic, reply));
+  diagnostic_task_->spawn(complete_diagnostic_command(*diagnostic, std::move(reply)));
   return true;
 }
 
-Task<> CommandDispatcher::complete_diagnostic_command(RoutedRequest& request, Future<DiagnosticReply> future) {
-  const DiagnosticReply reply = co_await future;
+Task<> CommandDispatcher::complete_diagnostic_command(RoutedRequest& request, Task<DiagnosticReply> task) {
+  const DiagnosticReply reply = co_await std::move(task);
   pipeline_.hold_reply(request, reply.bytes);
   is_closing_ = is_closing_ || reply.closes_connection;
   session_.schedule_advance();

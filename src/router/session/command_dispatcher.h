@@ -67,7 +67,7 @@ class CommandDispatcher {
   // Requires an empty pipeline.
   void pass_barrier(const ReadRequest& read);
   bool try_start_diagnostic_command(const Request& request);
-  Task<> complete_diagnostic_command(RoutedRequest& request, Future<DiagnosticReply> future);
+  Task<> complete_diagnostic_command(RoutedRequest& request, Task<DiagnosticReply> task);
   void publish_names() { session_.client_entry->set_names(client_.name, user_); }
   bool try_continue_transaction(const Request& request);
   bool try_execute_locally(const Request& request);

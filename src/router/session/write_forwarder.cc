@@ -36,7 +36,7 @@ void WriteForwarder::forward_writes() {
   for (; next_sequence_ < pipeline.get_end_sequence(); ++next_sequence_) {
     RoutedRequest& request = *pipeline.find_request(next_sequence_);
     if (request.type != RequestType::kWrite || request.state != RequestState::kUnsent) continue;
-    if (!context_.is_stopping && try_send_write(request)) continue;
+    if (!context_.is_stopping && request.arrival_time >= timeout_time_ && try_send_write(request)) continue;
     const std::optional<std::string_view> error = check_waiting_write(request);
     if (!error) return session_.wait_for_node();
     context_.counters.unavailable_writes.increment();
@@ -46,6 +46,8 @@ void WriteForwarder::forward_writes() {
 
 std::optional<std::string_view> WriteForwarder::check_waiting_write(const RoutedRequest& request) {
   if (context_.is_stopping) return kStoppingReply;
+  // The primary would count the timeout of each write that is queued behind a read from the start.
+  if (request.arrival_time < timeout_time_) return "-UNAVAILABLE an earlier write of this pipeline has timed out\r\n";
   const Backend* primary = context_.directory.get_primary();
   if (!outage_start_time_) {
     outage_start_time_ = primary != nullptr ? context_.get_time() : context_.directory.get_primary_loss_time();
@@ -96,6 +98,9 @@ void WriteForwarder::receive_reply(Upstream& upstream, const Attempt& attempt, s
   request.summary = summarize_reply(result);
   Backend& node = upstream.get_node();
   node.position = std::max(node.position, request.summary.position.value_or(0));
+  if (is_error(result, "INDETERMINATE timeout") || is_error(result, "UNAVAILABLE timeout")) {
+    timeout_time_ = context_.get_time();
+  }
   is_role_refusal(result) ? context_.directory.record_write_refusal(node) : outage_start_time_.reset();
   if (is_role_refusal(result) || (is_error(result, "NOAUTH") && session_.is_rejection_outdated(upstream))) {
     request.state = RequestState::kRefused;

@@ -45,7 +45,8 @@ class WriteForwarder final : private Upstream::Owner {
   Term indeterminate_term_ = 0;
   // Since when the writes have found no primary that accepts them. Absent once one has.
   std::optional<TimePoint> outage_start_time_;
-  uint64_t next_sequence_ = 0;  // No earlier write is unsent.
+  TimePoint timeout_time_ = kDistantPast;  // When the primary last answered a write with its --write-timeout.
+  uint64_t next_sequence_ = 0;             // No earlier write is unsent.
   size_t sent_count_ = 0;
   size_t refused_count_ = 0;
   bool is_order_lost_ = false;

@@ -1,12 +1,16 @@
 #include "runtime/http/host_resolver.h"
 
 namespace fstore {
+namespace {
 
-HostResolver::HostResolver(std::string address, Duration lookup_interval)
-    : address_(std::move(address)),
-      lookup_interval_(lookup_interval),
-      result_(make_error(ErrorCode::kUnavailable, "'{}' is not resolved yet", address_)) {
-  loop_.start_thread("resolver");
+// The time to live of Amazon S3's records, which name different servers each time.
+constexpr Duration kLookupInterval = 5s;
+
+}  // namespace
+
+HostResolver::HostResolver(std::string address)
+    : address_(std::move(address)), result_(make_error(ErrorCode::kUnavailable, "'{}' is not resolved yet", address_)) {
+  loop_.start_thread("s3-resolver");
 }
 
 Task<Result<HostResolver::Addresses>> HostResolver::get_addresses() {
@@ -31,7 +35,7 @@ void HostResolver::look_up_addresses() {
     const MutexLock lock(mutex_);
     if (addresses) result_ = std::make_shared<const std::vector<SocketAddress>>(std::move(*addresses));
     if (!result_) result_ = tl::unexpected(addresses.error());
-    next_lookup_time_ = result_ ? loop_.get_time() + lookup_interval_ : kDistantPast;
+    next_lookup_time_ = result_ ? loop_.get_time() + kLookupInterval : kDistantPast;
   }
   lookup_finished_.notify_all();
 }

@@ -18,9 +18,7 @@ class HostResolver {
  public:
   using Addresses = std::shared_ptr<const std::vector<SocketAddress>>;  // Not empty.
 
-  // A result is used for `lookup_interval`. The default is the time to live of Amazon S3's records, which name
-  // different servers each time.
-  explicit HostResolver(std::string address, Duration lookup_interval = 5s);
+  explicit HostResolver(std::string address);
   ~HostResolver() { loop_.stop(); }
 
   Task<Result<Addresses>> get_addresses();
@@ -31,7 +29,6 @@ class HostResolver {
   void look_up_addresses();
 
   const std::string address_;
-  const Duration lookup_interval_;
   Mutex mutex_;
   Result<Addresses> result_ ABSL_GUARDED_BY(mutex_);
   TimePoint next_lookup_time_ ABSL_GUARDED_BY(mutex_) = kDistantPast;

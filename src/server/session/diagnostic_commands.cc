@@ -202,15 +202,6 @@ bool is_diagnostic_command(const Command& command, Arguments arguments) {
          (command.id == CommandId::kClient && (is_keyword(arguments[1], "LIST") || is_keyword(arguments[1], "KILL")));
 }
 
-Future<DiagnosticReply> start_diagnostic_command(DiagnosticContext context, const Command& command, Arguments arguments,
-                                                 DiagnosticCaller caller) {
-  Promise<DiagnosticReply> promise;
-  context.executor.post([promise, call = DiagnosticCommand(context, command, arguments, std::move(caller))]() mutable {
-    promise.set_value(call.execute());
-  });
-  return promise.get_future();
-}
-
 Task<DiagnosticReply> run_diagnostic_command(DiagnosticContext context, const Command& command, Arguments arguments,
                                              DiagnosticCaller caller) {
   // CLIENT KILL is the remedy for a flood of CLIENT LIST, so it does not wait behind one.

@@ -29,8 +29,5 @@ bool is_diagnostic_command(const Command& command, Arguments arguments);
 // Copies its parameters. The work grows with the number of clients, so it is not done on a thread that serves them.
 Task<DiagnosticReply> run_diagnostic_command(DiagnosticContext context, const Command& command, Arguments arguments,
                                              DiagnosticCaller caller);
-// The same, but it bypasses the ReportQueue.
-Future<DiagnosticReply> start_diagnostic_command(DiagnosticContext context, const Command& command, Arguments arguments,
-                                                 DiagnosticCaller caller);
 
 }  // namespace fstore

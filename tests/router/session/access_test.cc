@@ -161,7 +161,10 @@ TEST_F(RouterIdentityTest, NodeThatServesNoReadsDoesNotBlockARestartedSeed) {
   kill_node(nodes_[0]);
   restart_node(nodes_[1]);
   run_for(200ms);
-  read_first_row();
+  send_commands("ROW.GET t k");
+  run_for(1s);
+  send_reply(take_request(), make_row_reply(10));
+  EXPECT_EQ(take_replies(), make_row_reply(10));
 }
 
 TEST_F(RouterIdentityTest, OnlyAFollowerWithTheStoreBlocksARestartedPrimary) {

@@ -163,6 +163,17 @@ TEST_F(RouterWriteTest, WriteThatWasQueuedForLongWaitsForANewPrimary) {
   EXPECT_EQ(take_request().text, "ROW.PUT t k v");
 }
 
+TEST_F(RouterWriteTest, WriteBehindOneThatTimedOutDoesNotWaitAgain) {
+  send_commands("ROW.PUT t k 1\nROW.GET t k\nROW.PUT t k 2");
+  run_for(10s);
+  send_reply(take_request(), "-INDETERMINATE timeout while waiting for the store\r\n");
+  take_replies();
+  send_reply(take_request(), make_row_reply(10));
+  EXPECT_THAT(take_replies(), StartsWith(make_row_reply(10) + "-UNAVAILABLE"));
+  send_commands("ROW.PUT t k 3");
+  EXPECT_EQ(take_request().text, "ROW.PUT t k 3");
+}
+
 TEST_F(RouterWriteTest, RepliesToASlowReaderSurviveASwitchover) {
   client_->set_reading(false);
   std::string echo;
