@@ -9,4 +9,7 @@ with the same timeout.
 
 **Fix.** The time that an upload gets for its size doubles with each round of timeouts, across calls, until no upload has needed it for 5 s.
 
-**Test.** `S3ClientFaultTest.RepeatedUploadsThatShareASlowLinkComplete`.
+That alone fixed the log, but a round of packs lasts 38 s, so copies and checkpoints still failed. A transfer that progresses at over 4 KiB/s
+now has no deadline, in either direction.
+
+**Test.** `S3ClientFaultTest.RepeatedUploadsThatShareASlowLinkComplete` and `SlowDownloadThatProgressesIsNotAbandoned`.

@@ -36,7 +36,7 @@ MUTATIONS: dict[str, list[Edit]] = {
     "sealing": [
         Edit(
             "cluster/primary/takeover.cc",
-            "if (end.free_slot.term == term) co_return Leadership{std::move(*claimed), end, predecessor_address};",
+            "if (applied_slot.sequence > end.free_slot.sequence) continue;",
             "if (term > 0) co_return Leadership{*claimed, {end.time, end.position, {term, end.free_slot.sequence}}};",
         )
     ],
@@ -159,7 +159,7 @@ MUTATIONS: dict[str, list[Edit]] = {
         Edit("cluster/checkpoint/full_store_collector.cc", " + open.lease.duration_ms", "")
     ],
     "history-segments-behind-seal": [
-        Edit("storage/metadata/history_reader.cc", "reads_.clear();", "reads_.pop_front();")
+        Edit("storage/metadata/history_reader.cc", "return discard_reads();", "return reads_.pop_front();")
     ],
     "history-renamed-table": [Edit("storage/metadata/past_tables.cc", "skipped_tables_.insert(table);", "")],
 }

@@ -17,6 +17,8 @@ constexpr int kMaxRefusalCount = 6;
 constexpr Duration kInitialBackoff = 10ms;
 constexpr Duration kMaxBackoff = 1s;
 constexpr int kProgressChecksPerStallTimeout = 8;
+// A transfer that progresses is abandoned only below this rate, since many may share one link.
+constexpr uint64_t kMinBytesPerSecond = 4 * kKiB;
 // Slow downloads halve the limit once in this time. It grows by half in twice this time without them.
 constexpr Duration kDecreaseInterval = 500ms;
 // Uploads that share a slow link time out together and restart from their first byte. So the time that they get for
@@ -123,7 +125,7 @@ Task<> RequestRunner::run_call(Call& call) {
   }
 }
 
-Task<Result<HttpResponse>> RequestRunner::run_attempt(const Call& call, Duration& stall_timeout) {
+Task<Result<HttpResponse>> RequestRunner::run_attempt(Call& call, Duration& stall_timeout) {
   const S3Request& request = call.request;
   const TimePoint start_time = loop_.get_time();
   const auto hedge_delay = request.is_hedgeable ? hedging_.get_delay() : std::nullopt;
@@ -152,11 +154,12 @@ Task<Result<HttpResponse>> RequestRunner::run_attempt(const Call& call, Duration
         progress_time = now;
       }
     }
-    // The size of a download is unknown in advance, so its deadline is extended as bytes arrive.
-    const TimePoint deadline =
-        call.deadline + (request.body ? slowdown - 1 : 1) * get_transfer_time(transferred_size, kMiB);
-    if (now >=
-        std::min(deadline, progress_time + stall_timeout + (transferred_size > 0 ? slowdown : 1) * upload_time)) {
+    const TimePoint deadline = call.deadline + get_transfer_time(transferred_size, kMinBytesPerSecond);
+    // Socket buffers that filled slowly also drain slowly.
+    const Duration drain_time =
+        request.body && transferred_size > 0 ? slowdown * upload_time + (progress_time - start_time) : upload_time;
+    if (now >= std::min(deadline, progress_time + stall_timeout + drain_time)) {
+      call.deadline += progress_time - start_time;
       stall_timeout *= 2;
       if (request.body && transferred_size > 0) record_upload_slowdown(std::min(2 * slowdown, kMaxUploadSlowdown));
       // A NAT or load balancer that loses its state drops all connections silently, and each retry would take the next.

@@ -102,8 +102,9 @@ class RequestRunner {
   void start_worker();
   Task<> drain_queue();
   Task<> run_call(Call& call);
-  // `stall_timeout` is doubled if the attempt exceeds it.
-  Task<Result<HttpResponse>> run_attempt(const Call& call, Duration& stall_timeout);
+  // `stall_timeout` is doubled if the attempt exceeds it. Time with progress does not count towards the call's
+  // deadline.
+  Task<Result<HttpResponse>> run_attempt(Call& call, Duration& stall_timeout);
   std::unique_ptr<HttpTransfer> start_transfer(const S3Request& request, Signal& finished);
   // Multiplies the time that an upload gets for its size.
   [[nodiscard]] int get_upload_slowdown() const;

@@ -87,6 +87,15 @@ TEST_F(S3ClientFaultTest, RepeatedUploadsThatShareASlowLinkComplete) {
   EXPECT_EQ(remaining_count, 0);
 }
 
+TEST_F(S3ClientFaultTest, SlowDownloadThatProgressesIsNotAbandoned) {
+  ASSERT_TRUE(put_object("key", std::string(2 * kMiB, 'x')));
+  server_options_.total_bytes_per_second = 256 * kKiB;
+  client_options_.stall_timeout = 5s;
+  client_options_.request_timeout = 4s;
+  restart_server();
+  EXPECT_TRUE(get_object("key"));
+}
+
 TEST(ConcurrencyLimitTest, HalvesOncePerRoundOfStallsAndGrowsOnFastResponses) {
   ConcurrencyLimit limit({.min_count = 3, .initial_count = 12, .max_count = 12, .target_latency = 100ms});
   const TimePoint start_time = BootClock::now();
