@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"log"
 	"os"
+	"strings"
 	"time"
 
 	"gopkg.in/redis.v5"
@@ -59,6 +60,11 @@ func main() {
 		response := map[string]any{"reply": reply}
 		if err != nil {
 			response = map[string]any{"error": err.Error()}
+			// The library keeps a connection to the former primary if it was busy during the switchover.
+			if strings.HasPrefix(err.Error(), "READONLY") && os.Getenv("USE_LIBRARY_DEFAULTS") == "" {
+				client.Close()
+				client = createClient(os.Args[1], os.Args[2:])
+			}
 		}
 		if err := encoder.Encode(response); err != nil {
 			log.Fatal(err)

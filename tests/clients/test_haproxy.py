@@ -1,7 +1,10 @@
 import re
+import signal
 import socket
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 
 from harness.client import WAIT, Client
@@ -32,12 +35,12 @@ backend redis_master
 class Deployment:
     """Three nodes that can be the primary, behind the example's configuration with only its ports changed."""
 
-    def __init__(self, cluster):
+    def __init__(self, cluster, drain_period="3s"):
         require_program("haproxy")
         self.nodes = cluster.nodes
         ports = {port: cluster.reserve_ports() for port in [6379, 6380, 6381, 9401, 9402, 9403]}
         for index in range(3):
-            options = {"metrics_listen": format_address(ports[9401 + index]), "drain_period": "3s"}
+            options = {"metrics_listen": format_address(ports[9401 + index]), "drain_period": drain_period}
             options |= {"failover_timeout": "10s"}
             node = cluster.start_follower(promotable=True, **options) if index else cluster.start_primary(**options)
             ports[7401 + index] = node.port
@@ -56,12 +59,14 @@ class Deployment:
         return {
             (backend, str(index + 1))
             for index, node in enumerate(self.nodes)
-            for backend in (["primary", "redis_master"] if node.has_info(role="primary") else ["followers"])
+            for backend in (
+                ["primary", "primary_reads", "redis_master"] if node.has_info(role="primary") else ["followers"]
+            )
         }
 
     def wait_for_checks(self):
         wait_until(
-            lambda: len(servers := self.list_usable_servers()) == 4 and servers == self.list_expected_servers(),
+            lambda: len(servers := self.list_usable_servers()) == 5 and servers == self.list_expected_servers(),
             "HAProxy has one primary and two followers",
         )
 
@@ -104,3 +109,39 @@ def test_rolling_restart_fails_no_read(cluster):
     for values in (reader.result() for reader in readers):
         assert values == sorted(values)
         assert {1, 2, 3} <= set(values)
+
+
+def test_write_port_closes_the_connections_to_a_former_primary(cluster):
+    deployment = Deployment(cluster)
+    deployment.wait_for_checks()
+    with Client(deployment.write_port) as client:
+        client.write("TABLE.CREATE", "table")
+        assert cluster.nodes[1].connect().call("PROMOTE") == "OK"
+        with suppress(ConnectionResetError):
+            assert client.stream.read(1) == b""
+    deployment.wait_for_checks()
+    deployment.write("ROW.PUT", "table", "key", 1)
+
+
+def test_write_port_keeps_the_connections_to_a_draining_primary(cluster):
+    deployment = Deployment(cluster, drain_period="1h")
+    deployment.wait_for_checks()
+    with Client(deployment.write_port) as client:
+        client.write("TABLE.CREATE", "table")
+        cluster.nodes[0].send_signal(signal.SIGTERM)
+        backends = {("primary", "1"), ("primary_reads", "1")}
+        wait_until(lambda: not backends & deployment.list_usable_servers(), "HAProxy has removed the node")
+        assert client.read_latest("TABLE.LIST") == [b"table"]
+    for node in cluster.nodes:
+        node.kill()
+
+
+def test_primary_without_a_successor_drains_its_recent_connections(cluster):
+    primary = cluster.start_primary(drain_period="1h")
+    with Client(primary.port) as client:
+        client.write("TABLE.CREATE", "table")
+        primary.send_signal(signal.SIGTERM)
+        primary.wait_for_info(draining=1)
+        time.sleep(1)  # Without a drain period, the node exits within this time.
+        assert client.read_latest("TABLE.LIST") == [b"table"]
+    assert primary.wait_for_exit() == 0

@@ -6,6 +6,7 @@ import select
 import shutil
 import subprocess
 import sys
+import time
 from contextlib import closing
 from pathlib import Path
 
@@ -14,6 +15,7 @@ import pytest
 from harness.client import LATEST, ErrorReply
 from harness.requirements import require_program
 from harness.router import start_router
+from harness.store import format_store_url
 from harness.waiting import TIMEOUT_S, wait_until
 
 DIRECTORY = Path(__file__).parent
@@ -38,7 +40,10 @@ class Driver:
         self._popen.communicate()
 
     def send(self, *commands):
-        print(json.dumps([list(map(str, command)) for command in commands]), file=self._popen.stdin, flush=True)
+        self.send_unconverted(*(list(map(str, command)) for command in commands))
+
+    def send_unconverted(self, *commands):
+        print(json.dumps(commands), file=self._popen.stdin, flush=True)
 
     def receive(self):
         assert select.select([self._popen.stdout], [], [], TIMEOUT_S)[0], f"no response within {TIMEOUT_S} s"
@@ -129,3 +134,98 @@ def test_library_follows_the_primary_and_repeats_no_write(cluster, driver_comman
         second.kill()
         assert driver.wait_for_success(INCREMENT)[1] == 4
         assert driver.wait_for_success(["ROW.GET", "counters", "visits", "LATEST"])[2] == "4"
+
+
+def start_driver(cluster, driver_command, mode, *servers):
+    driver = Driver([*driver_command, mode, *(server.port for server in servers)], cluster.directory / "driver.log")
+    cluster.add_cleanup(driver.close)
+    return driver
+
+
+def start_nodes(cluster, **primary_options):
+    first = cluster.start_primary(failover_timeout="3s", **primary_options)
+    second = cluster.start_follower(promotable=True, failover_timeout="3s")
+    first.connect().write("TABLE.CREATE", "counters")
+    first.wait_for_info(connected_followers=1)
+    return first, second
+
+
+def parametrize_settings(library_defect):
+    defaults = pytest.param("defaults", marks=pytest.mark.xfail(reason=library_defect, strict=False))
+    return pytest.mark.parametrize("settings", ["documented", defaults], indirect=True)
+
+
+@pytest.fixture
+def settings(request, monkeypatch):
+    if request.param == "defaults":
+        monkeypatch.setenv("USE_LIBRARY_DEFAULTS", "1")
+
+
+@parametrize_settings("node-redis omits a command that it cannot encode")
+@pytest.mark.parametrize("driver_command", ["node_redis"], indirect=True)
+def test_transaction_with_a_number_argument_commits_all_commands(cluster, driver_command, settings):
+    client = cluster.start_primary().connect()
+    client.write("TABLE.CREATE", "counters")
+    driver = start_driver(cluster, driver_command, "router", start_router(cluster))
+    driver.send_unconverted(INCREMENT, ["ROW.PUT", "counters", "orders", "1"])
+    driver.receive()
+    wait_until(lambda: client.read_latest("ROW.GET", "counters", "orders"), "the transaction commits")
+    assert client.read_latest("ROW.GET", "counters", "visits") == b"1"
+
+
+@parametrize_settings("ioredis sends an unanswered write again")
+@pytest.mark.parametrize("driver_command", ["ioredis"], indirect=True)
+def test_write_with_a_lost_reply_commits_once(cluster, driver_command, settings):
+    cluster.start_primary().connect().write("TABLE.CREATE", "counters")
+    router = start_router(cluster)
+    driver = start_driver(cluster, driver_command, "router", router)
+    assert driver.wait_for_success(INCREMENT)[1] == 1
+    interrupt_increment(driver, cluster, router)
+    assert driver.wait_for_success(INCREMENT)[1] == 3
+
+
+@parametrize_settings("go-redis 5 closes only idle connections after a switchover")
+@pytest.mark.parametrize("driver_command", ["go_redis"], indirect=True)
+def test_connection_that_is_busy_during_a_switchover_is_replaced(cluster, driver_command, settings):
+    first, second = start_nodes(cluster)
+    driver = start_driver(cluster, driver_command, "sentinel", first, second)
+    position = driver.wait_for_success(INCREMENT)[0]
+    driver.send(["ROW.GET", "counters", "visits", "AFTER", position + 1000, "WAIT", 3000])
+    assert second.connect().call("PROMOTE") == "OK"
+    driver.receive()
+    first.wait_for_info(primary_address=second.address)
+    assert any(isinstance(driver.call(INCREMENT), list) for _ in range(10))
+
+
+@pytest.mark.parametrize("driver_command", ["node_redis"], indirect=True)
+def test_idle_client_leaves_a_primary_that_restarts_as_a_follower(cluster, driver_command):
+    first, second = start_nodes(cluster)
+    driver = start_driver(cluster, driver_command, "sentinel", first, second)
+    driver.wait_for_success(INCREMENT)
+    first.kill()
+    second.wait_until_primary()
+    first.restart()
+    first.wait_for_info(primary_address=second.address)
+    time.sleep(3)  # The library reconnects to the former primary within this time.
+    assert driver.wait_for_success(INCREMENT)[1] == 2
+
+
+@pytest.mark.parametrize("driver_command", ["redis_py", "ioredis", "node_redis"], indirect=True)
+def test_discovery_skips_a_paused_sentinel(cluster, driver_command):
+    first, second = start_nodes(cluster)
+    first.pause()
+    second.wait_until_primary()
+    assert start_driver(cluster, driver_command, "sentinel", first, second).wait_for_success(INCREMENT)[1] == 1
+
+
+def test_library_leaves_a_replaced_primary_that_has_lost_the_store(cluster, driver_command):
+    cluster.start_store()
+    store_proxy = cluster.start_proxy(cluster.store_port)
+    first, second = start_nodes(cluster, store=format_store_url(store_proxy.port))
+    driver = start_driver(cluster, driver_command, "sentinel", first, second)
+    driver.wait_for_success(INCREMENT)
+    store_proxy.block()
+    assert second.connect().call("PROMOTE") == "OK"
+    sentinel = first.connect()
+    wait_until(lambda: sentinel.call("SENTINEL", "MASTERS") == [], "the replaced primary names no primary")
+    assert driver.wait_for_success(INCREMENT)[1] == 2

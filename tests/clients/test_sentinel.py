@@ -149,3 +149,18 @@ def test_router_is_no_sentinel(cluster):
     client = start_router(cluster).connect()
     assert "this is a router" in client.expect_error("ERR", *GET_ADDRESS).text
     client.expect_error("ERR", "SUBSCRIBE", "+switch-master")
+
+
+def test_cache_only_node_is_no_replica(cluster, nodes):
+    primary, follower = nodes
+    cluster.spawn_node("follower", cache_only=True, cache_dir=cluster.directory / "cache", disk_cache="64MiB")
+    primary.wait_for_info(connected_followers=2)
+    assert redis.Sentinel([(LOOPBACK, primary.port)]).discover_slaves("fstore") == [(LOOPBACK, follower.port)]
+
+
+def test_primary_with_all_its_followers_names_itself_during_a_store_outage(cluster, nodes):
+    primary, _ = nodes
+    cluster.store.pause()
+    wait_until(lambda: primary.get_info()["staleness_ms"] > 6000, "the primary is stale")
+    assert primary.connect().call(*GET_ADDRESS) == [HOST, b"%d" % primary.port]
+    cluster.store.resume()

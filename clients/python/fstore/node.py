@@ -27,6 +27,10 @@ NODE_ERRORS = (UnavailableError, AuthenticationError)
 
 INFO_COMMAND: Command = ("INFO", "server", "snapshot")
 
+# These can wait for many store requests. Their timeout is MAX_RANGE_READ_S while the node answers other requests.
+RANGE_READS = ("ROW.COUNT", "ROW.SCAN")
+MAX_RANGE_READ_S = 600.0
+
 
 def parse_address(address: str) -> tuple[str, int]:
     host, _, port = address.strip().rpartition(":")
@@ -59,8 +63,9 @@ class DatabaseIdentity:
 class Connection:
     """A connection of redis-py that never reconnects, which would silently end a snapshot."""
 
-    def __init__(self, connection: Any) -> None:
+    def __init__(self, connection: Any, probe_node: Callable[[], None]) -> None:
         self._connection = connection
+        self._probe_node = probe_node
         self.process_id = os.getpid()
         self.is_open = True
         try:
@@ -82,6 +87,8 @@ class Connection:
         errors = []
         try:
             connection.send_packed_command(request)
+            if commands[0][0] in RANGE_READS:
+                self._wait_for_reply()
             for _ in commands:
                 try:
                     reply = connection.read_response()
@@ -91,12 +98,17 @@ class Connection:
             self.close()  # The next request would otherwise get this one's reply, as after KeyboardInterrupt.
             if isinstance(error, redis.RedisError):
                 raise convert_error(error, is_sent=True) from error
-            if isinstance(error, Error):  # A signal handler's own request has failed, which is no answer to this one.
+            if isinstance(error, Error):  # A probe or a signal handler's request has failed, not this one.
                 raise DisconnectedError(f"interrupted by {error!r}") from error
             raise
         if errors:
             raise errors[0]
         return reply
+
+    def _wait_for_reply(self) -> None:
+        deadline = time.monotonic() + MAX_RANGE_READ_S
+        while not self._connection.can_read(self._connection.socket_timeout / 4) and time.monotonic() < deadline:
+            self._probe_node()
 
     def is_closed_by_node(self) -> bool:
         try:
@@ -140,7 +152,7 @@ class Pool:
 
     def _open_connection(self) -> Connection:
         """Another database may have got the address since the last connection."""
-        connection = Connection(self._create_connection())
+        connection = Connection(self._create_connection(), self._probe_node)
         try:
             self._verify_node(parse_info(connection.execute([INFO_COMMAND])))
         except Error as error:
@@ -149,6 +161,14 @@ class Pool:
                 raise RefusalError(str(error)) from error  # The request itself has not been sent.
             raise
         return connection
+
+    def _probe_node(self) -> None:
+        """Raises an error unless the node answers on another connection."""
+        connection = self.acquire(detects_closure=True)
+        try:
+            connection.execute([("PING",)])
+        finally:
+            self.release(connection)
 
     def release(self, connection: Connection) -> None:
         if connection.is_open:
@@ -196,6 +216,7 @@ class Node:
         self.is_primary = False
         self.accepts_writes = False
         self.is_stale = False
+        self.is_unready_router = False
         self.primary_address = ""
         self.next_check_time = 0.0
 
@@ -222,6 +243,7 @@ class Node:
         self.is_primary = fields.get("role") == "primary"
         self.accepts_writes = fields.get("role") in ("primary", "router")
         self.is_stale = int(fields.get("staleness_ms", 0)) > STALE_PRIMARY_MS
+        self.is_unready_router = fields.get("role") == "router" and fields.get("ready") == "0"
         self.primary_address = fields.get("primary_address", "")
         self.primary_id = fields.get("primary_id", "")
         self.next_check_time = time.monotonic() + CHECK_INTERVAL_S

@@ -136,7 +136,7 @@ class Router:
 
         candidates = sorted(self._nodes.copy().values(), key=get_priority)
         checked_nodes = set()
-        stale_primary = None
+        fallback_node = None
         while candidates:
             node = candidates.pop()
             if node in checked_nodes:
@@ -144,8 +144,8 @@ class Router:
             checked_nodes.add(node)
             if not self._check_node(node, retry):
                 continue
-            if node.accepts_writes and node.is_stale:
-                stale_primary = stale_primary or node  # It gets the write unless another node knows a successor.
+            if node.accepts_writes and (node.is_stale or node.is_unready_router):
+                fallback_node = fallback_node or node  # It gets the write unless another node is a better choice.
                 continue
             if node.accepts_writes:
                 self._primary = node
@@ -156,8 +156,8 @@ class Router:
                 if named_node not in self._read_nodes:
                     named_node.expected_primary_id = node.primary_id
                 candidates.append(named_node)
-        self._primary = stale_primary
-        return stale_primary
+        self._primary = fallback_node
+        return fallback_node
 
     @staticmethod
     def _check_node(node: Node, retry: Retry) -> bool:

@@ -38,7 +38,8 @@ std::vector<SubscriberInfo> LogPublisher::list_subscribers() const {
   std::vector<SubscriberInfo> subscribers;
   for (const auto& subscriber : subscribers_) {
     if (!subscriber->is_streaming()) continue;
-    subscribers.push_back({subscriber->address, subscriber->hello.node_id, subscriber->hello.newest_stored_format});
+    subscribers.push_back({subscriber->address, subscriber->hello.node_id, subscriber->hello.newest_stored_format,
+                           subscriber->next_sequence == StartStream::kNoLog});
   }
   return subscribers;
 }

@@ -12,6 +12,7 @@ struct SubscriberInfo {
   std::string address;  // Advertised.
   NodeId node_id = 0;
   StoredFormat newest_stored_format = StoredFormat::k1;
+  bool is_cache_only = false;
 };
 
 }  // namespace fstore

@@ -22,6 +22,7 @@ struct InfoState {
     TimePoint last_seen_time;
     StoredFormat newest_stored_format = StoredFormat::k1;
     NodeId node_id = 0;
+    bool is_cache_only = false;
   };
 
   struct ReaderThread {

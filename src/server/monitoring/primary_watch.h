@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <string>
 
 #include "runtime/base/mutex.h"
@@ -27,7 +28,12 @@ class PrimaryWatch {
   }
   Signal& get_change_signal() { return changed_; }
 
+  // True while this node is a primary that may have a successor of which it cannot learn.
+  void set_may_be_replaced(bool value) { may_be_replaced_ = value; }
+  [[nodiscard]] bool may_be_replaced() const { return may_be_replaced_; }
+
  private:
+  std::atomic<bool> may_be_replaced_ = false;
   mutable Mutex mutex_;
   std::string address_ ABSL_GUARDED_BY(mutex_);
   Signal changed_;

@@ -75,7 +75,8 @@ void EventReporter::observe_followers(const std::vector<SubscriberInfo>& subscri
     // A candidate that only tests whether the primary answers subscribes without an address.
     if (address.empty() || address.size() > kMaxAddressBytes) continue;
     if (state_.followers.size() >= kMaxFollowerCount && !state_.followers.contains(address)) continue;
-    const InfoState::Follower follower{true, now, subscriber.newest_stored_format, subscriber.node_id};
+    const InfoState::Follower follower{true, now, subscriber.newest_stored_format, subscriber.node_id,
+                                       subscriber.is_cache_only};
     if (!std::exchange(state_.followers[address], follower).is_connected) {
       log_event(kInfo, "follower_connected", "a follower subscribed to the log", {{"address", address}});
     }
@@ -85,8 +86,11 @@ void EventReporter::observe_followers(const std::vector<SubscriberInfo>& subscri
       log_event(kInfo, "follower_disconnected", "a follower's stream ended", {{"address", address}});
     }
   }
-  std::erase_if(state_.followers,
-                [&](const auto& entry) { return now - entry.second.last_seen_time > kDisconnectedFollowerLifetime; });
+  // A follower that has taken over stays listed for as long as the store cannot report that.
+  const TimePoint proof_time = now - previous_.staleness;
+  std::erase_if(state_.followers, [&](const auto& entry) {
+    return proof_time - entry.second.last_seen_time > kDisconnectedFollowerLifetime;
+  });
 }
 
 }  // namespace fstore

@@ -10,6 +10,14 @@ constexpr Duration kSampleInterval = 100ms;
 constexpr Duration kControlTimeout = 30s;
 // Several refreshes have failed to help by then, but a restart may bring other credentials.
 constexpr Duration kRejectionTimeout = 10s;
+// Above the duration of a slow store request with its retry.
+constexpr Duration kMaxPrimaryStaleness = 5s;
+
+// A primary learns of its successor only from the store. Without the store, a lost follower is the only evidence.
+bool may_be_replaced(const NodeCondition& condition, const InfoState& state) {
+  return condition.status.is_primary && condition.staleness > kMaxPrimaryStaleness &&
+         std::ranges::any_of(state.followers, [](const auto& entry) { return !entry.second.is_connected; });
+}
 
 }  // namespace
 
@@ -54,6 +62,7 @@ Task<> Monitor::sample_node() {
     const NodeCondition condition = get_node_condition(context_);
     events_.observe_condition(condition);
     context_.primary_watch.observe_address(condition.status.primary_address);
+    context_.primary_watch.set_may_be_replaced(may_be_replaced(condition, context_.info));
     if (!subscribers->is_ready()) continue;
     control_reply_time_ = loop_.get_time();
     if (condition.status.is_primary) events_.observe_followers(subscribers->take_value(), control_reply_time_);
@@ -83,6 +92,7 @@ HttpResponse Monitor::answer_readiness(const HttpFields& query) {
   std::optional<bool> expects_primary;
   std::optional<uint64_t> max_staleness_ms;
   bool expects_warm = false;
+  int drain_status = 503;
   for (const auto& [name, value] : query) {
     if (name == "role" && (value == "primary" || value == "follower")) {
       expects_primary = value == "primary";
@@ -90,13 +100,16 @@ HttpResponse Monitor::answer_readiness(const HttpFields& query) {
       max_staleness_ms = parse_decimal(value);
     } else if (name == "warm" && value == "1") {
       expects_warm = true;
+    } else if (name == "drain_status" && value == "404") {
+      drain_status = 404;
     } else {
-      return make_text_response(400, "the parameters are role=primary|follower, warm=1 and max_staleness_ms=INTEGER");
+      return make_text_response(
+          400, "the parameters are role=primary|follower, warm=1, drain_status=404 and max_staleness_ms=INTEGER");
     }
   }
   const NodeCondition condition = get_node_condition(context_);
   const bool is_primary = condition.status.is_primary;
-  if (condition.is_draining) return make_text_response(503, "draining");
+  if (condition.is_draining) return make_text_response(drain_status, "draining");
   if (condition.status.is_cache_only) {
     return expects_warm && condition.status.is_warm ? make_text_response(200, "ready")
                                                     : make_text_response(503, "cache only");
@@ -104,6 +117,9 @@ HttpResponse Monitor::answer_readiness(const HttpFields& query) {
   if (!condition.is_serving) return make_text_response(503, "recovering");
   if (expects_primary && expects_primary != is_primary) {
     return make_text_response(503, is_primary ? "primary" : "follower");
+  }
+  if (expects_primary && may_be_replaced(condition, context_.info)) {
+    return make_text_response(503, "possibly replaced");
   }
   // No other node can take the writes while the primary is prewarming.
   if (expects_warm ? !condition.status.is_warm : !condition.is_ready() && !expects_primary.value_or(false)) {

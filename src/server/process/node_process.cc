@@ -24,6 +24,11 @@ void delete_unused_hot_pages(const std::filesystem::path& directory) {
   if (error) spdlog::warn("cannot delete the unused hot pages in {}: {}", directory.string(), error.message());
 }
 
+bool has_connection_since(const ClientRegistry& clients, TimePoint start_time) {
+  return std::ranges::any_of(clients.list_clients(),
+                             [&](const auto& client) { return client->get_connection_time() > start_time; });
+}
+
 }  // namespace
 
 NodeProcess::NodeProcess(const NodeProcessOptions& options, FileDescriptor listener, MetricsListener metrics_listener,
@@ -95,10 +100,13 @@ Task<> NodeProcess::drain_node_and_server(std::optional<Duration> requested_peri
   const Future<Status> handover = requested_period == 0s ? make_ready_future(Status()) : node_->hand_over_packs();
   const TimePoint end_time = get_current_time() + period;
   std::ignore = co_await node_->drain();
-  // No successor takes over while a primary runs. A takeover that was in flight may still make this node one.
+  // Without a successor, writes fail until the node has restarted. A primary therefore waits only for the connections
+  // that are younger than `period`. A follower that subscribes meanwhile still takes over.
   const auto keeps_serving = [&] {
     const bool is_handing_over = !handover.is_ready() && get_current_time() < handover_deadline;
-    return (get_current_time() < end_time || is_handing_over) && !node_->get_status().is_primary;
+    return (get_current_time() < end_time || is_handing_over) &&
+           (!node_->get_status().is_primary ||
+            has_connection_since(server_->get_context().clients, get_current_time() - period));
   };
   if (period > 0s && keeps_serving())
     spdlog::info("serving reads for the drain period of {} ms", to_milliseconds(period));

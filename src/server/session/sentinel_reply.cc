@@ -19,8 +19,10 @@ constexpr auto kQueries = std::to_array<std::pair<std::string_view, SentinelQuer
 // A follower has verified no other follower.
 std::vector<SubscriberInfo> list_replicas(const Topology& topology) {
   const NodeCondition& condition = topology.condition;
-  if (condition.status.is_primary || !condition.is_ready()) return topology.followers;
-  return {{topology.address, condition.status.node_id}};
+  if (!condition.status.is_primary && condition.is_ready()) return {{topology.address, condition.status.node_id}};
+  std::vector<SubscriberInfo> replicas = topology.followers;
+  std::erase_if(replicas, [](const SubscriberInfo& follower) { return follower.is_cache_only; });
+  return replicas;
 }
 
 void write_instance(std::string_view name, const std::string& role, const SubscriberInfo& node,
@@ -79,7 +81,8 @@ Result<SentinelQuery> parse_sentinel_query(Arguments arguments) {
 }
 
 void write_sentinel_reply(SentinelQuery query, const Topology& topology, ReplyWriter writer) {
-  const auto [host, port] = split_address(topology.condition.status.primary_address);
+  const std::string address = topology.may_be_replaced ? "" : topology.condition.status.primary_address;
+  const auto [host, port] = split_address(address);
   switch (query) {
     case kMasterAddress:
       if (host.empty()) return writer.write_nil();

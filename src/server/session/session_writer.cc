@@ -68,7 +68,11 @@ void SessionWriter::submit_write(TransactionBuilder& builder, std::optional<size
   Transaction transaction = builder.take_transaction();
   std::string tenant(
       worker_.tenants.get_tenant_name(transaction.empty() ? std::string_view() : transaction.front().table));
-  writes_.add_write(worker_.context.node.submit_write(client_.id, std::move(transaction), client_.write_term),
+  // Only READONLY makes a Sentinel client search for the primary. A client that names a term compares the nodes itself.
+  const bool is_redirected = client_.write_term == kAnyTerm && worker_.context.primary_watch.may_be_replaced();
+  writes_.add_write(is_redirected
+                        ? make_ready_future(WriteResult{WriteResult::Outcome::kReadOnly})
+                        : worker_.context.node.submit_write(client_.id, std::move(transaction), client_.write_term),
                     command_count, builder.get_memory_bytes(), std::move(tenant));
 }
 

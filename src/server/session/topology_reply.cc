@@ -7,8 +7,10 @@ namespace fstore {
 Topology get_topology(ServerState& context) {
   Topology topology{get_node_condition(context), context.info.zone, context.info.advertised_address};
   if (!topology.condition.status.is_primary) return topology;
+  topology.may_be_replaced = context.primary_watch.may_be_replaced();
   for (const auto& [address, follower] : context.info.followers) {
-    if (follower.is_connected) topology.followers.push_back({address, follower.node_id});
+    if (!follower.is_connected) continue;
+    topology.followers.push_back({address, follower.node_id, follower.newest_stored_format, follower.is_cache_only});
   }
   return topology;
 }

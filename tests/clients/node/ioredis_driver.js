@@ -1,5 +1,5 @@
 import Redis from "ioredis";
-import { addresses, isRouter, logError, serveRequests } from "./requests.js";
+import { addresses, isRouter, logError, serveRequests, usesDefaults } from "./requests.js";
 
 const sentinelOptions = {
   name: "fstore",
@@ -10,8 +10,7 @@ const sentinelOptions = {
 };
 const client = new Redis({
   ...(isRouter ? addresses[0] : sentinelOptions),
-  autoResendUnfulfilledCommands: false,
-  maxRetriesPerRequest: 0,
+  ...(!usesDefaults && { autoResendUnfulfilledCommands: false, maxRetriesPerRequest: 0 }),
   socketTimeout: 15000,
 }).on("error", logError);
 

@@ -1,13 +1,20 @@
 import { createClient, createSentinel } from "@redis/client";
-import { addresses, isRouter, logError, serveRequests } from "./requests.js";
+import { addresses, isRouter, logError, serveRequests, usesDefaults } from "./requests.js";
 
-const client = isRouter
-  ? createClient({ socket: addresses[0] })
-  : createSentinel({ name: "fstore", sentinelRootNodes: addresses, maxCommandRediscovers: 0 });
+const sentinelOptions = {
+  name: "fstore",
+  sentinelRootNodes: addresses,
+  maxCommandRediscovers: 0,
+  scanInterval: 5000,
+  sentinelClientOptions: { pingInterval: 500, socket: { socketTimeout: 2000 } },
+};
+const client = isRouter ? createClient({ socket: addresses[0] }) : createSentinel(sentinelOptions);
 await client.on("error", logError).connect();
 
+// The library would omit a command with an argument of another type from its transaction.
+const convertArgument = (value) => (usesDefaults || Buffer.isBuffer(value) ? value : value.toString());
 // The methods of a Sentinel client start with the argument isReadonly.
-const getArguments = (command) => (isRouter ? [command] : [false, command]);
+const getArguments = (command) => [...(isRouter ? [] : [false]), command.map(convertArgument)];
 
 await serveRequests(
   (command) => client.sendCommand(...getArguments(command)),

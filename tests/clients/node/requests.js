@@ -2,6 +2,8 @@
 import { createInterface } from "node:readline";
 
 export const isRouter = process.argv[2] === "router";
+// Omits the precautions of docs/clients.md.
+export const usesDefaults = "USE_LIBRARY_DEFAULTS" in process.env;
 export const addresses = process.argv.slice(3).map((port) => ({ host: "127.0.0.1", port: Number(port) }));
 
 export function logError(error) {

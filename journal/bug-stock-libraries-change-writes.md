@@ -1,0 +1,16 @@
+# Stock libraries repeat a write, or omit a command of a transaction (open)
+
+**Found by.** An independent tester (a model) of the clients. The repeated write was a documented limit.
+
+**Symptom.** With its defaults, ioredis commits one `ROW.INCRBY` twice after a lost reply. node-redis commits a transaction without the command that has a number as an argument.
+
+**Cause.** ioredis sends unanswered commands again on a new connection. `commandsToWrite()` of node-redis skips a command that it cannot encode, and sends `EXEC`.
+
+**Fix.** None is possible in the server. In both cases it receives exactly the bytes of a correct program: two clients that each increment once, or a shorter transaction.
+RESP has no request id, and `MULTI` no command count. A server that refused the defective sequence would refuse the correct one too. The documented settings now include
+the conversion of arguments for node-redis, and the test drivers use them.
+
+**Cost and limits.** An application that omits the settings is still affected.
+
+**Tests.** `test_write_with_a_lost_reply_commits_once` and `test_transaction_with_a_number_argument_commits_all_commands` in `tests/clients/test_libraries.py`.
+Each passes with the documented settings, and is expected to fail with the defaults.

@@ -1,0 +1,50 @@
+"""The Python client with routers that drain and nodes that are slow."""
+
+import random
+import signal
+import threading
+
+import pytest
+
+import fstore
+from harness.router import start_router
+from harness.waiting import TIMEOUT_S, wait_until
+
+
+def test_writes_leave_a_draining_router(cluster):
+    cluster.start_primary()
+    routers = [start_router(cluster, drain_period="1h") for _ in range(2)]
+    with fstore.Client([router.address for router in routers], read_timeout=TIMEOUT_S) as client:
+        session = client.create_session()
+        session.create_tables("table")
+        unused_router, used_router = sorted(routers, key=lambda router: router.get_info()["writes_total"])
+        used_router.send_signal(signal.SIGTERM)
+        wait_until(
+            lambda: session.put("table", "key", "value") and unused_router.get_info()["writes_total"] > 0,
+            "the ready router gets a write",
+        )
+    for router in routers:
+        router.kill()
+
+
+def test_range_read_exceeds_read_timeout_only_on_a_responsive_node(cluster):
+    primary = cluster.start_primary()
+    with fstore.Client(primary.address, read_timeout=TIMEOUT_S) as client:
+        session = client.create_session()
+        session.create_tables("table")
+        for index in range(40):
+            session.put_many("table", {f"{index}-{key}": random.Random(key).randbytes(500) for key in range(2000)})
+        primary.wait_for_checkpoint(session.position)
+    follower = cluster.start_follower(use_proxies=True, memory_cache="32MiB")
+    with fstore.Client(follower.address, wait=0, read_timeout=1.5, retry_timeout=0) as client:
+        session = client.create_session(session.token)
+        follower.store_proxy.block()
+        timer = threading.Timer(2, follower.store_proxy.heal)
+        timer.start()
+        try:
+            assert session.count_rows("table") == 80_000
+        finally:
+            timer.join()
+        follower.pause()
+        with pytest.raises(fstore.UnavailableError):
+            session.count_rows("table")
