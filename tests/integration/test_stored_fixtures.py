@@ -35,7 +35,7 @@ def verify_store(cluster):
 
 
 @pytest.mark.sanitizer
-@pytest.mark.parametrize("version", ["format-1", "format-2", "format-3", "release-0.3.0"])
+@pytest.mark.parametrize("version", ["format-1", "format-2", "format-3", "release-0.3.0", "format-4"])
 def test_stored_database_opens_whole(cluster, version):
     contents = json.loads((FIXTURES_DIRECTORY / version / "contents.json").read_text())
     objects_directory = FIXTURES_DIRECTORY / version / "objects"

@@ -1,0 +1,143 @@
+"""A prefix that another tool has duplicated does not pass for the original."""
+
+import json
+from contextlib import closing
+
+import pytest
+
+import fstore
+from harness.cluster import Cluster
+from harness.store import format_store_url
+from harness.transfer import read_tables, run_command, run_successfully, write_shuffled_file, write_tables
+from harness.waiting import wait_until
+
+TABLES = {b"orders": {b"1001": b"placed"}}
+
+
+def start_original(cluster, **options):
+    """Returns a primary whose store does not change until its next write, and its position."""
+    primary = cluster.start_primary(**options)
+    position = write_tables(primary.connect(), TABLES)
+    primary.wait_for_checkpoint(position)
+    return primary, position
+
+
+def read_objects(cluster):
+    """The root comes first, so that the objects which it names are listed."""
+    root = cluster.store.get_object("root")
+    return {key: body for key in cluster.store.list_objects() if (body := cluster.store.find_object(key))} | {
+        "root": root
+    }
+
+
+def duplicate_prefix(cluster):
+    for key, body in read_objects(cluster).items():
+        cluster.store.put_object(f"duplicate/{key}", body)
+    return format_store_url(cluster.store_port) + "/duplicate"
+
+
+@pytest.mark.parametrize("is_upgraded", [False, True])
+def test_duplicate_refuses_the_later_tokens_of_the_original(cluster, is_upgraded):
+    original, shared_token = start_original(cluster, **({"create_format": 2} if is_upgraded else {}))
+    run_successfully(cluster, "upgrade")
+    url = duplicate_prefix(cluster)
+    foreign_token = original.connect().write("ROW.PUT", "orders", "1001", "paid")
+    original.wait_for_checkpoint(foreign_token)
+    early_follower = cluster.start_follower(store=url)
+    database_id = early_follower.get_info()["database_id"]
+    primary = cluster.start_primary(store=url)
+    own_token = primary.connect().write("ROW.PUT", "orders", "2001", "placed")
+    primary.wait_for_checkpoint(own_token)
+    for node in [primary, early_follower, cluster.start_follower(store=url)]:
+        client = node.connect()
+        for token in [shared_token, own_token]:
+            assert client.read("ROW.GET", "orders", "1001", "AFTER", token, "WAIT", 60_000).result == b"placed"
+        client.expect_error("DIVERGED", "ROW.GET", "orders", "1001", "AFTER", foreign_token)
+        assert node.has_info(database_id=database_id)
+    assert not original.has_info(database_id=database_id)
+    assert original.has_info(role="primary", term=1)
+
+
+def test_duplicate_keeps_its_history_and_its_identity(cluster):
+    _, shared_position = start_original(cluster, create_history="1h")
+    url = duplicate_prefix(cluster)
+    primary = cluster.start_primary(store=url)
+    database_id = primary.get_info()["database_id"]
+    own_position = primary.connect().write("ROW.PUT", "orders", "1001", "shipped")
+    primary.kill()
+    primary.restart()
+    primary.wait_until_primary()
+    assert primary.has_info(database_id=database_id, applied_position=own_position)
+    wait_until(lambda: run_command(cluster, "status", store=url, interval="10ms").returncode == 0, "it is healthy")
+    assert json.loads(run_successfully(cluster, "inspect", store=url, json=True))["copied_position"] == shared_position
+
+    assert "no state at position" in run_command(cluster, "export", store=url, position=shared_position + 1).stderr
+    for position, value in [(shared_position, b"placed"), (own_position, b"shipped"), (own_position - 1, b"placed")]:
+        run_successfully(cluster, "restore", store=url, position=position, replace=True)
+        assert read_tables(primary.connect()) == {b"orders": {b"1001": value}}
+    run_successfully(cluster, "inspect", store=url, verify=True)
+    for _ in range(2):
+        run_successfully(cluster, "copy", store=url, to=url + "-backup")
+    assert "did not make from" in run_command(cluster, "copy", to=url + "-backup").stderr
+
+
+def test_python_client_refuses_a_duplicate_at_the_address_of_the_original(cluster):
+    original, _ = start_original(cluster)
+    url = duplicate_prefix(cluster)
+    with fstore.Client([original.address], retry_timeout=1) as client:
+        session = client.create_session()
+        session.put("orders", "1001", "paid")
+        original.kill()
+        duplicate = cluster.spawn_node("primary", store=url, listen=original.address)
+        duplicate.port = original.port
+        duplicate.wait_until_primary()
+        duplicate.connect().write("ROW.PUT", "orders", "2001", "placed")
+        with pytest.raises(fstore.UnavailableError, match="serves database"):
+            session.get("orders", "1001")
+
+
+@pytest.mark.xfail(
+    reason="the same bucket and prefix on another store look like another address of one store", strict=True
+)
+def test_duplicate_with_the_same_bucket_and_prefix_refuses_the_later_tokens_of_the_original(cluster, tmp_path):
+    original, _ = start_original(cluster)
+    (tmp_path / "other").mkdir()
+    with closing(Cluster(cluster.binary, tmp_path / "other")) as other:
+        store = other.start_store()
+        for key, body in read_objects(cluster).items():
+            store.put_object(key, body)
+        token = original.connect().write("ROW.PUT", "orders", "1001", "paid")
+        client = other.start_primary().connect()
+        client.write("ROW.PUT", "orders", "2001", "placed")
+        client.expect_error("DIVERGED", "ROW.GET", "orders", "1001", "AFTER", token)
+
+
+@pytest.mark.xfail(
+    reason="a disk trusts a pack by its id until a read finds a page that differs", strict=True, raises=AssertionError
+)
+def test_disk_cache_is_not_warm_with_the_packs_of_a_store_that_was_rolled_back(cluster, tmp_path):
+    primary, _ = start_original(cluster)
+    objects = read_objects(cluster)
+    follower = cluster.start_follower(cache_dir=tmp_path / "cache", disk_cache="64MiB", memory_cache="1MiB")
+
+    def import_value(value):
+        run_successfully(cluster, "import", write_shuffled_file(tmp_path / "rows.jsonl", {b"t": {b"key": value}}))
+        position = primary.get_info()["applied_position"]
+        primary.wait_for_checkpoint(position)
+        return position
+
+    follower.wait_for_checkpoint(import_value(b"old"))
+    wait_until(lambda: b"keyold" in (tmp_path / "cache/fstore-cache.packs").read_bytes(), "the disk has the pack")
+    assert follower.stop() == 0
+    primary.kill()
+    for key in cluster.store.list_objects():
+        cluster.store.delete_object(key)
+    for key, body in objects.items():
+        cluster.store.put_object(key, body)
+    primary.restart()
+    primary.wait_until_primary()
+    import_value(b"new")
+    follower.restart()
+    follower.wait_for_info(warm=1, cache_coverage_percent=100)
+    assert follower.connect().read_latest("ROW.GET", "t", "key") == b"new"
+    assert follower.get_info()["disk_cache_errors_total"] == 0
