@@ -14,4 +14,4 @@ Forgetting the subtree would have leaked its leaves, and hidden them from a purg
 **Cost.** A recount reads every interior page of the database once, and garbage is not deleted meanwhile. It cannot finish while a remaining table has an unreadable interior page. A pack whose directory is damaged is still not rewritten.
 
 **Tests.** `tests/faults/test_damaged_packs.py`, and `DamagedPackTest.DropReleases*` and `OutageOfPackReads*`. `DroppedTableWithUnreadableInteriorPageCausesNoIdleCheckpoints` asserted that the packs stay; it now has a second
-damaged table, which keeps the recount from finishing.
+damaged table, which keeps the recount from finishing. `PurgeTest.FailsIfADamagedPackCannotBeRewritten` damaged a garbage page, and now damages live ones too.

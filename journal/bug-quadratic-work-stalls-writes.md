@@ -14,4 +14,5 @@
 
 **Cost.** Schema changes under a prefix wait while its restore is validated.
 
-**Tests.** `LinearCostTest.MemtableFindsTableInConstantTime` and `SegmentCopiesTheLeasesOnce`, and `TransactionPreparationTest.DropsTheOtherTablesOfAPrefixInSlices`.
+**Tests.** `LinearCostTest.MemtableFindsTableInConstantTime` and `SegmentCopiesTheLeasesOnce`, `SimultaneousExpiryTest`, and `TransactionPreparationTest.DropsTheOtherTablesOfAPrefixInSlices`.
+The simulation's checker now accepts a record that ends several leases, if each was due.

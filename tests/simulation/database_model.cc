@@ -190,10 +190,15 @@ std::vector<DatabaseModel::LeaseVersion> DatabaseModel::list_leases(Position pos
   return leases;
 }
 
-const DatabaseModel::LeaseVersion* DatabaseModel::find_ended_lease(Position position) const {
-  const Transaction& effect = effects_.at(position - 1);
-  if (effect.size() != 1 || effect[0].type != Type::kChangeLease || effect[0].key != "END") return nullptr;
-  return find_lease(std::stoul(effect[0].table), position - 1);
+std::vector<DatabaseModel::LeaseVersion> DatabaseModel::list_ended_leases(Position position) const {
+  std::vector<LeaseVersion> versions;
+  for (const Mutation& mutation : effects_.at(position - 1)) {
+    const bool is_end = mutation.type == Type::kChangeLease && mutation.key == "END";
+    const LeaseVersion* version = is_end ? find_lease(std::stoul(mutation.table), position - 1) : nullptr;
+    if (version == nullptr) return {};
+    versions.push_back(*version);
+  }
+  return versions;
 }
 
 bool DatabaseModel::is_lease_change_valid(const Mutation& mutation, Position position) const {

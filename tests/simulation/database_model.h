@@ -47,8 +47,8 @@ class DatabaseModel {
   // Null before the lease begins and after it ends.
   [[nodiscard]] const LeaseVersion* find_lease(LeaseId lease, Position position) const;
   [[nodiscard]] std::vector<LeaseVersion> list_leases(Position position) const;
-  // The lease that the record at `position` ends, as it was until then. Null if the record does something else.
-  [[nodiscard]] const LeaseVersion* find_ended_lease(Position position) const;
+  // The leases that the record at `position` ends, as they were until then. Empty if the record does anything else.
+  [[nodiscard]] std::vector<LeaseVersion> list_ended_leases(Position position) const;
 
   // The error code with which `transaction` fails on the state at `position`, or "". The results of its increments are
   // appended to `incremented_values`.

@@ -31,9 +31,11 @@ std::optional<Position> StoreAuditor::find_checkpoint_position(uint64_t checkpoi
 }
 
 bool StoreAuditor::is_due_expiry(Position position) const {
-  const DatabaseModel::LeaseVersion* version = model_.find_ended_lease(position);
-  return version != nullptr && commit_times_[position] - commit_times_[version->position] >=
-                                   std::chrono::milliseconds(version->lease.duration_ms);
+  const std::vector<DatabaseModel::LeaseVersion> versions = model_.list_ended_leases(position);
+  return !versions.empty() && std::ranges::all_of(versions, [&](const DatabaseModel::LeaseVersion& version) {
+    return commit_times_[position] - commit_times_[version.position] >=
+           std::chrono::milliseconds(version.lease.duration_ms);
+  });
 }
 
 const std::set<PackId>* StoreAuditor::find_exported_packs(LeaseId lease) const {

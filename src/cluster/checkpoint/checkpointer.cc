@@ -51,6 +51,7 @@ Task<> Checkpointer::run() {
   co_await load_catalog();
   GarbageCollector collector(context_, options_.retention, root_.root, catalog_,
                              co_await recover_held_packs(context_.store, root_.root, catalog_, context_.errors));
+  collector.set_pause_predicate([this] { return recount_.is_running(); });
   HistoryKeeper history(context_, options_, root_, catalog_.leases, collector);
   while (true) {
     if (is_reclaiming_) {

@@ -15,6 +15,7 @@ constexpr int kSweepsPerRetention = 4;
 // sweeps, so that the requests per sweep do not grow with the database.
 constexpr int kSweepsPerPackListing = 40;
 constexpr size_t kMaxPagesPerSweep = 4;
+constexpr Duration kDeletionPollInterval = 100ms;
 constexpr size_t kMaxConcurrentDeletionCount = 32;
 // Listing the log pauses while this many deletions are queued.
 constexpr size_t kMaxQueuedDeletionCount = 65536;
@@ -253,6 +254,8 @@ Task<> GarbageCollector::run_deletions() {
     const TimePoint now = get_current_time();
     if (get_next_due_time() > now) {
       co_await deletion_scheduled_.wait(get_next_due_time());
+    } else if (is_paused_ && is_paused_()) {
+      co_await sleep_for(kDeletionPollInterval);
     } else if (!deletions_.empty() && deletions_.front().due_time <= now) {
       std::string key = std::move(deletions_.front().key);
       deletions_.pop_front();

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <functional>
 #include <string>
 
 #include "cluster/checkpoint/checkpoint_context.h"
@@ -43,6 +44,8 @@ class GarbageCollector {
   // For any collector but the primary's, before it suspends. Deleting the object of a store check makes the check start
   // again, so with a retention shorter than a check, no candidate could take over. It also keeps the challenges.
   void keep_store_check_objects() { keeps_store_check_objects_ = true; }
+  // Nothing is deleted while `predicate` returns true.
+  void set_pause_predicate(std::function<bool()> predicate) { is_paused_ = std::move(predicate); }
   // The next sweep lists all packs.
   void request_pack_listing() { is_pack_listing_requested_ = true; }
 
@@ -92,6 +95,7 @@ class GarbageCollector {
   LeaseHolds holds_;
   absl::btree_set<LeaseId> discarded_imports_;
   bool keeps_store_check_objects_ = false;
+  std::function<bool()> is_paused_;
   bool is_pack_listing_requested_ = false;
   std::vector<std::string> closed_import_prefixes_;  // To be listed.
   std::deque<Deletion> deletions_;                   // By due time.

@@ -10,6 +10,8 @@ namespace fstore {
 namespace {
 
 constexpr Duration kPollInterval = 250ms;
+// Of one transaction, which copies the leases once. It is validated in one step.
+constexpr size_t kMaxExpiryCount = 1024;
 constexpr ClientId kExpiryClient = UINT64_MAX;
 constexpr std::string_view kTimersKey = "leases";
 // The interval grows with the age of the term, so that even short terms pass on most of their time.
@@ -81,20 +83,21 @@ Task<> expire_leases(Replica replica, Sequencer& sequencer) {
     const std::shared_ptr<const Leases> leases = replica.engine.get_leases();
     const TimePoint now = get_current_time();
     absl::erase_if(timers, [&](const auto& timer) { return !leases->contains(timer.first); });
-    std::vector<Future<WriteResult>> results;
+    Transaction expiries;
     for (const auto& [id, lease] : *leases) {
       LeaseTimer& timer = timers[id];
       if (timer.lease != lease) timer = {lease, now};
-      if (now - timer.start_time < std::chrono::milliseconds(lease.duration_ms)) continue;
+      if (now - timer.start_time < std::chrono::milliseconds(lease.duration_ms) || expiries.size() == kMaxExpiryCount)
+        continue;
       record_rare_branch("lease expired");
-      Promise<WriteResult> reply;
-      results.push_back(reply.get_future());
       const LeaseRequest request{LeaseRequest::Action::kExpire, lease};
-      sequencer.submit_write(kExpiryClient, {{.type = Mutation::Type::kChangeLease, .value = encode_value(request)}},
-                             std::move(reply));
+      expiries.push_back({.type = Mutation::Type::kChangeLease, .value = encode_value(request)});
     }
-    // After a failure the lease is still there in the next round.
-    for (Future<WriteResult>& result : results) std::ignore = co_await result;
+    if (expiries.empty()) continue;
+    const Promise<WriteResult> reply;
+    sequencer.submit_write(kExpiryClient, std::move(expiries), reply);
+    // After a failure, such as a renewal of one lease, the others are still there in the next round.
+    std::ignore = co_await reply.get_future();
   }
 }
 

@@ -88,6 +88,29 @@ TEST_F(DamagedPackTest, DropReleasesThePagesBelowAnUndeliverablePageAndNoOthers)
   EXPECT_TRUE(run_until([&] { return list_keys("packs/").empty(); }, 2min));
 }
 
+TEST_F(DamagedPackTest, SlowRecountKeepsThePacksOfItsCheckpoint) {
+  start_cluster();
+  commit_write({"TABLE.CREATE", "intact", "small"});
+  std::map<std::string, std::string> root_pack_keys;
+  for (const std::string table : {"t", "intact", "small"}) {
+    fill_table(table, table == "small" ? 1 : 1000, 'a');
+    wait_for_checkpoint();
+    root_pack_keys[table] = list_keys("packs/").back();
+  }
+  get_bucket().delete_object(root_pack_keys["t"]);
+  make_packs_undeliverable({root_pack_keys["intact"]}, kHoldRequest);
+  commit_write({"TABLE.DROP", "t"});
+  run_for(15s);
+  ASSERT_GT(get_store(0).get_held_request_count(), 0);
+  commit_write({"TABLE.DROP", "small"});
+  run_for(5 * kRetention);
+  EXPECT_THAT(list_keys("packs/"), testing::Contains(root_pack_keys["small"]));
+  remove_faults(0);
+  run_for(5 * kRetention);
+  EXPECT_EQ(list_keys("packs/").size(), 2);
+  EXPECT_EQ(scan_table(0, "intact").size(), 2 * 1000);
+}
+
 TEST_F(DamagedPackTest, OutageOfPackReadsDuringADropLosesNoRowOfAnotherTable) {
   start_cluster();
   commit_write({"TABLE.CREATE", "intact"});
