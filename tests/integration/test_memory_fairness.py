@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from harness.client import encode_command, get_error_code
+from harness.waiting import wait_until
 
 MIB = 1 << 20
 
@@ -46,3 +47,23 @@ def test_long_pipelines_do_not_starve_a_large_request(cluster, limit, keys, row_
         finally:
             is_finished.set()
     assert all(future.result() > 0 for future in futures)
+
+
+def test_unanswered_small_writes_are_charged_for_their_memory(cluster):
+    primary = cluster.start_primary(client_buffer_limit="1GiB", write_timeout="80s")
+    primary.connect().write("TABLE.CREATE", "orders")
+    initial_info = primary.get_info()
+    if not initial_info.get("heap_allocated_bytes"):
+        pytest.skip("the allocator of this build reports no heap size")
+    cluster.page_store.set_faults({"fault": "stall", "methods": ["PUT"]})
+    connection_count, write_count = 40, 8000
+    for _ in range(connection_count):
+        primary.connect().socket.sendall(encode_command(["ROW.PUT", "orders", "k", "v"]) * write_count)
+    expected_count = initial_info["writes_total"] + connection_count * write_count
+    wait_until(lambda: primary.get_info()["writes_total"] == expected_count, "all writes are submitted")
+    info = primary.get_info()
+    uncommitted_log_bytes = 32 * MIB
+    assert (
+        info["heap_allocated_bytes"] - initial_info["heap_allocated_bytes"]
+        <= info["client_buffer_bytes"] + uncommitted_log_bytes
+    )

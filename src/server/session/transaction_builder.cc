@@ -10,6 +10,8 @@ namespace {
 
 // With its operation in the log record and its part of the reply to EXEC.
 constexpr size_t kMutationBytes = sizeof(Mutation) + 88;
+// Of each transaction: its entries in PendingWrites and in the sequencer, and the state of its Future.
+constexpr size_t kTransactionOverheadBytes = 512;
 // An import has one mutation for each table, whose encoding is smaller.
 constexpr size_t kImportExpansionFactor = 8;
 
@@ -39,7 +41,7 @@ size_t TransactionBuilder::estimate_memory_bytes(const Command& command, Argumen
   for (const std::string_view argument : arguments) byte_count += argument.size();
   if (command.id == CommandId::kImportCommit) byte_count *= kImportExpansionFactor;
   if (command.id == CommandId::kRowCompareAndSet) byte_count += arguments[1].size() + arguments[2].size();
-  return byte_count + (mutation_count + 1) * kMutationBytes;
+  return byte_count + (mutation_count + 1) * kMutationBytes + kTransactionOverheadBytes;
 }
 
 Status TransactionBuilder::add_command(const Command& command, Arguments arguments) {
@@ -51,7 +53,7 @@ Status TransactionBuilder::add_command(const Command& command, Arguments argumen
   const size_t mutation_count = mutations_.size() + count_mutations(command, arguments);
   if (mutation_count > kMaxMutationCount) return make_mutation_count_error();
   if (mutation_count > 2 * mutations_.capacity()) mutations_.reserve(mutation_count);
-  ++command_count_;
+  if (command_count_++ == 0) memory_bytes_ += kTransactionOverheadBytes;
   const std::string_view table = arguments.size() > 1 ? arguments[1] : "";
   switch (command.id) {
     case CommandId::kLeaseBegin:
