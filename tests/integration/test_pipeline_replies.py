@@ -4,9 +4,21 @@ import signal
 import time
 from contextlib import suppress
 
-from harness.client import encode_command
+from harness.client import encode_command, get_error_code
+from harness.waiting import wait_until
 
 WRITE_AND_READ = [["ROW.INCRBY", "stock", "item", 1], ["ROW.GET", "stock", "item", "AFTER", 0]]
+
+
+def test_writes_between_reads_share_one_timeout(cluster):
+    client = cluster.start_primary(write_timeout="2s", checkpoint_interval="1h").connect()
+    wait_until(lambda: get_error_code(client.call("TABLE.CREATE", "stock")) in (None, "EXISTS"), "the table exists")
+    cluster.page_store.set_faults({"fault": "stall", "methods": ["PUT"]})
+    codes = [get_error_code(reply) for reply in client.call_pipelined(WRITE_AND_READ * 4)]
+    # A write with a timeout of its own would enter the log, and so be INDETERMINATE too.
+    assert codes == ["INDETERMINATE", None] + ["UNAVAILABLE", None] * 3
+    cluster.page_store.set_faults()
+    wait_until(lambda: isinstance(client.call("ROW.PUT", "stock", "item", 0), int), "the connection writes again")
 
 
 def test_a_pipeline_of_successful_writes_may_outlast_the_timeout(cluster):

@@ -1,5 +1,7 @@
 """A tenant's limits hold for every form of request, and from the first write of a term."""
 
+import time
+
 from harness.client import get_error_code
 
 MIB = 1 << 20
@@ -24,3 +26,21 @@ def test_a_pipeline_observes_the_limit_on_read_bytes(cluster):
         client.write("ROW.PUT", table, "key", bytes(byte_count))
         replies = client.call_pipelined([["ROW.GET", table, "key", "AFTER", 0]] * 20)
         assert [get_error_code(reply) for reply in replies] == [None] + ["UNAVAILABLE"] * 19
+
+
+def test_a_new_primary_enforces_stored_bytes_from_its_first_write(cluster):
+    cluster.start_store("s3")
+    path = write_tenants_file(cluster, "shop stored-bytes=1KiB\n")
+    primary = cluster.start_primary(tenants_file=path)
+    follower = cluster.start_follower(tenants_file=path, promotable=True, failover_timeout="60s")
+    writer, administrator, client = primary.connect(), follower.connect(), follower.connect()
+    put = ["ROW.PUT", "shop:files", "key", bytes(4096)]
+    writer.write("TABLE.CREATE", "shop:files")
+    primary.wait_for_checkpoint(writer.write(*put))
+    writer.expect_error("UNAVAILABLE", *put)
+    administrator.send("PROMOTE")
+    deadline = time.monotonic() + 60
+    while "has reached its limit" not in str(reply := client.call(*put)):
+        assert get_error_code(reply) in ("READONLY", "UNAVAILABLE")
+        assert time.monotonic() < deadline
+    assert administrator.receive() == "OK"

@@ -356,13 +356,13 @@ NodeStatus Node::get_status() const {
   return status;
 }
 
-Future<WriteResult> Node::submit_write(ClientId client, Transaction transaction, Term term) {
+Future<WriteResult> Node::submit_write(ClientId client, Transaction transaction, Term term, TimePoint start_time) {
   Promise<WriteResult> promise;
   Future<WriteResult> future = promise.get_future();
   environment_.control.post(
-      [this, client, term, transaction = std::move(transaction), promise = std::move(promise)]() mutable {
+      [this, client, term, start_time, transaction = std::move(transaction), promise = std::move(promise)]() mutable {
         if (!primary_ || is_draining_ || primary_->get_write_suspension().is_active()) {
-          return control_tasks_.spawn(refuse_write(std::move(promise)));
+          return control_tasks_.spawn(refuse_write(std::move(promise), start_time));
         }
         if (term != kAnyTerm && term != primary_->get_term()) {
           return promise.set_value({WriteResult::Outcome::kReadOnly});
@@ -375,13 +375,13 @@ Future<WriteResult> Node::submit_write(ClientId client, Transaction transaction,
           return promise.set_value(
               {WriteResult::Outcome::kUnavailable, 0, "the log after the newest checkpoint is too long"});
         }
-        primary_->get_sequencer().submit_write(client, std::move(transaction), std::move(promise));
+        primary_->get_sequencer().submit_write(client, std::move(transaction), std::move(promise), start_time);
       });
   return future;
 }
 
-Task<> Node::refuse_write(Promise<WriteResult> promise) {
-  const TimePoint deadline = get_current_time() + std::min(kSuccessorTimeout, options_.primary.write_timeout / 2);
+Task<> Node::refuse_write(Promise<WriteResult> promise, TimePoint start_time) {
+  const TimePoint deadline = start_time + std::min(kSuccessorTimeout, options_.primary.write_timeout / 2);
   while (is_primary_about_to_be_known() && get_current_time() < deadline) {
     co_await primary_verifier_.get_change_signal().wait(deadline);
   }

@@ -91,7 +91,7 @@ class Node final : public NodeApi {
   TenantRegistry& get_tenants() override { return *options_.tenants; }
   [[nodiscard]] NodeStatus get_status() const override;
   void request_freshness(TimePoint time) override { freshness_.request_proof(time); }
-  Future<WriteResult> submit_write(ClientId client, Transaction transaction, Term term) override;
+  Future<WriteResult> submit_write(ClientId client, Transaction transaction, Term term, TimePoint start_time) override;
   Future<Status> promote() override;
   Future<ChallengeResponse> answer_challenge(Challenge challenge) override;
   Future<PurgeReply> submit_purge_request(PurgeRequest request) override;
@@ -120,7 +120,7 @@ class Node final : public NodeApi {
   Task<> run_challenge(Challenge challenge, Promise<ChallengeResponse> promise);
   Task<> record_verified_primaries();
   Task<> reclaim_memory();
-  Task<> refuse_write(Promise<WriteResult> promise);
+  Task<> refuse_write(Promise<WriteResult> promise, TimePoint start_time);
   [[nodiscard]] bool is_primary_about_to_be_known() const;
   [[nodiscard]] WriteResult get_write_refusal() const;
 

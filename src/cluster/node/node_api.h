@@ -71,8 +71,10 @@ class NodeApi {
   // cheap to repeat. The snapshot is published when the primary or the store has answered, and possibly never.
   virtual void request_freshness(TimePoint time) = 0;
 
-  // Completes within the write timeout. A primary refuses it unless `term` is its own or kAnyTerm.
-  virtual Future<WriteResult> submit_write(ClientId client, Transaction transaction, Term term) = 0;
+  // Completes within the write timeout, counted from `start_time`. A primary refuses it unless `term` is its own or
+  // kAnyTerm.
+  virtual Future<WriteResult> submit_write(ClientId client, Transaction transaction, Term term,
+                                           TimePoint start_time) = 0;
   // Completes when this node is the primary, or the attempt has failed.
   virtual Future<Status> promote() = 0;
   virtual Future<ChallengeResponse> answer_challenge(Challenge challenge) = 0;

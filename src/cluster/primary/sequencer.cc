@@ -12,6 +12,7 @@ using Outcome = WriteResult::Outcome;
 
 constexpr size_t kLogBytesPerCpuCost = 256;
 constexpr int kChecksPerTimeout = 20;
+constexpr Duration kTenantSizesPollInterval = 20ms;
 // A tenant overloads the checkpoints once this many writes wait for its share, one for this fraction of the timeout.
 constexpr size_t kOverloadWriteCount = 1024;
 constexpr int kOverloadTimeoutDivisor = 5;
@@ -48,13 +49,14 @@ Sequencer::Sequencer(const Replica& replica, LogWriter& writer, CheckpointFeedba
   tasks_.spawn(watch_waiting_writes());
 }
 
-void Sequencer::submit_write(ClientId client, Transaction transaction, Promise<WriteResult> reply) {
+void Sequencer::submit_write(ClientId client, Transaction transaction, Promise<WriteResult> reply,
+                             TimePoint start_time) {
   const auto named =
       std::ranges::find_if(transaction, [](const Mutation& mutation) { return !mutation.table.empty(); });
   const TenantId tenant =
       named != transaction.end() ? get_tenant_id(tenants_.get_tenant_name(named->table)) : kNoTenant;
   const RequestContext request{.priority = Priority::kRead,
-                               .deadline = get_current_time() + write_timeout_ - write_timeout_ / kChecksPerTimeout,
+                               .deadline = start_time + write_timeout_ - write_timeout_ / kChecksPerTimeout,
                                .tenant = tenant,
                                .weight = tenants_.get_settings(tenant).weight};
   const TransactionSize size = measure_transaction(transaction);
@@ -79,6 +81,13 @@ Task<> Sequencer::run_client(Client& client) {
 
 Task<Status> Sequencer::sequence_first_write(Client& client) {
   Write& write = client.writes.front();
+  if (!feedback_.tenant_sizes.is_complete() && needs_tenant_sizes(write.transaction, tenants_)) {
+    while (!feedback_.tenant_sizes.is_complete()) {
+      if (get_current_time() + kTenantSizesPollInterval >= write.request.deadline)
+        co_return make_refusal("timeout while reading the catalog, which the limit stored-bytes needs");
+      co_await sleep_for(kTenantSizesPollInterval);
+    }
+  }
   if (const auto reason =
           charge_tenant_limits(write.transaction, tenants_, feedback_.tenant_sizes, get_current_time())) {
     co_return make_refusal(*reason);

@@ -35,7 +35,9 @@ class Sequencer {
   Sequencer(const Replica& replica, LogWriter& writer, CheckpointFeedback& feedback, TenantRegistry& tenants,
             FairSemaphore& log_capacity, const SequencerOptions& options);
 
-  void submit_write(ClientId client, Transaction transaction, Promise<WriteResult> reply);
+  // The write timeout counts from `start_time`.
+  void submit_write(ClientId client, Transaction transaction, Promise<WriteResult> reply,
+                    TimePoint start_time = get_current_time());
   // The names after the segment `sequence`, which is the next to commit, or null if it changes no schema.
   [[nodiscard]] const TableNames* find_segment_names(uint64_t sequence) const;
   // Called after the engine has applied a committed segment.

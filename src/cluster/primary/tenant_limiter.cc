@@ -48,6 +48,14 @@ std::map<std::string_view, Usage> collect_usages(const Transaction& transaction,
 
 }  // namespace
 
+bool needs_tenant_sizes(const Transaction& transaction, TenantView& tenants) {
+  if (!tenants.limits_any_tenant(kStoredBytes)) return false;
+  return std::ranges::any_of(collect_usages(transaction, tenants), [&](auto& entry) {
+    return entry.second.get_amount(kStoredBytes) > 0 &&
+           tenants.get_settings(get_tenant_id(entry.first)).get_limit(kStoredBytes) != kUnlimited;
+  });
+}
+
 std::optional<std::string> charge_tenant_limits(const Transaction& transaction, TenantView& tenants,
                                                 const TenantSizes& sizes, TimePoint now) {
   if (std::ranges::none_of(kLimits, [&](TenantLimit limit) { return tenants.limits_any_tenant(limit); }))

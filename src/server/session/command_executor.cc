@@ -171,11 +171,11 @@ Wait CommandExecutor::execute_read(Request& request, FirstLookup& lookup, TimePo
 Wait CommandExecutor::execute_write(const Request& request) {
   const Command& command = *request.command;
   if (command.group == CommandGroup::kTransaction) {
-    reject_if_failed(writer_.execute_transaction_command(command, get_reply_writer()));
+    reject_if_failed(writer_.execute_transaction_command(command, request.read.arrival_time, get_reply_writer()));
   } else if (reader_.get_session().is_in_snapshot()) {
     reject_request(fmt::format("{} is not allowed inside a snapshot; send SNAPSHOT.END first", command.name));
   } else if (writer_.try_reserve_memory(command, request.arguments, get_memory_owner(request.get_table()))) {
-    reject_if_failed(writer_.execute_write(command, request.arguments, get_reply_writer()));
+    reject_if_failed(writer_.execute_write(command, request.arguments, request.read.arrival_time, get_reply_writer()));
   } else {
     return Wait::kWriteMemory;
   }

@@ -56,13 +56,18 @@ void write_command_results(const WriteResult& result, size_t command_count, Repl
 }  // namespace
 
 void PendingWrites::add_write(Future<WriteResult> result, std::optional<size_t> command_count, size_t byte_count,
-                              std::string tenant) {
+                              std::string tenant, TimePoint start_time) {
   if (!is_empty()) {
     writes_.back().byte_count += get_following_replies().size();
     byte_count_ += get_following_replies().size();
   }
-  writes_.push_back({std::move(result), command_count, byte_count, std::move(tenant), {}});
+  writes_.push_back({std::move(result), command_count, byte_count, std::move(tenant), start_time, {}});
   byte_count_ += byte_count;
+}
+
+TimePoint PendingWrites::get_start_time(TimePoint arrival_time) const {
+  return get_current_time() -
+         std::max(Duration::zero(), failure_end_time_ - std::max(arrival_time, failure_start_time_));
 }
 
 bool PendingWrites::is_full() const {
@@ -95,6 +100,9 @@ Position PendingWrites::move_oldest_reply(std::string& output, SessionWorker& wo
     }
   }
   counters.write_durations.record_duration(get_current_time() - write.submit_time);
+  const bool has_failed = result.outcome >= Outcome::kReadOnly && !is_exceeded_limit(result.detail);
+  failure_start_time_ = write.start_time;
+  failure_end_time_ = has_failed ? get_current_time() : kDistantPast;
   output.append(write.following_replies);
   discard_oldest_write();
   return result.outcome <= Outcome::kConflict ? result.position : 0;

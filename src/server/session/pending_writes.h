@@ -14,8 +14,12 @@ namespace fstore {
 class PendingWrites {
  public:
   // `command_count` is present for EXEC, whose reply repeats the position.
-  void add_write(Future<WriteResult> result, std::optional<size_t> command_count, size_t byte_count,
-                 std::string tenant);
+  void add_write(Future<WriteResult> result, std::optional<size_t> command_count, size_t byte_count, std::string tenant,
+                 TimePoint start_time);
+
+  // From when the timeout counts for a write that is submitted now. Its wait behind writes that have failed is
+  // included, so that a pipeline fails after one timeout. Its wait behind those that have committed is not.
+  [[nodiscard]] TimePoint get_start_time(TimePoint arrival_time) const;
 
   [[nodiscard]] bool is_empty() const { return writes_.empty(); }
   // The session then executes no further request.
@@ -38,12 +42,16 @@ class PendingWrites {
     std::optional<size_t> command_count;
     size_t byte_count;  // Includes the following replies, unless it is the newest write.
     std::string tenant;
+    TimePoint start_time;
     std::string following_replies;
     TimePoint submit_time = get_current_time();
   };
 
   std::list<Write> writes_;
   size_t byte_count_ = 0;
+  // Of the last answered write, if it has failed.
+  TimePoint failure_start_time_ = kDistantPast;
+  TimePoint failure_end_time_ = kDistantPast;
 };
 
 }  // namespace fstore

@@ -23,7 +23,8 @@ Task<bool> SessionWriter::wait_for_memory(MemoryOwner owner, TimePoint arrival_t
   return granted_.wait_to_grow(required_bytes_, owner, arrival_time, get_current_time() + kMemoryTimeout);
 }
 
-Status SessionWriter::execute_write(const Command& command, Arguments arguments, ReplyWriter writer) {
+Status SessionWriter::execute_write(const Command& command, Arguments arguments, TimePoint arrival_time,
+                                    ReplyWriter writer) {
   if (multi_ && command.id == CommandId::kLeaseBegin) {
     return make_error(ErrorCode::kInvalidArgument, "{} is not allowed inside MULTI", command.name);
   }
@@ -31,11 +32,11 @@ Status SessionWriter::execute_write(const Command& command, Arguments arguments,
   TransactionBuilder single_command;
   TransactionBuilder& builder = multi_ && !multi_->is_aborted ? multi_->builder : single_command;
   FSTORE_RETURN_IF_ERROR(builder.add_command(command, arguments));
-  multi_ ? writer.write_status("QUEUED") : submit_write(builder, std::nullopt);
+  multi_ ? writer.write_status("QUEUED") : submit_write(builder, std::nullopt, arrival_time);
   return {};
 }
 
-Status SessionWriter::execute_transaction_command(const Command& command, ReplyWriter writer) {
+Status SessionWriter::execute_transaction_command(const Command& command, TimePoint arrival_time, ReplyWriter writer) {
   if (command.id == CommandId::kMulti) {
     if (multi_) {
       writer.write_error("ERR MULTI calls can not be nested");  // As in Redis, the transaction stays valid.
@@ -54,7 +55,7 @@ Status SessionWriter::execute_transaction_command(const Command& command, ReplyW
   } else if (multi->builder.get_command_count() == 0) {
     writer.write_array_header(0);
   } else {
-    submit_write(multi->builder, multi->builder.get_command_count());
+    submit_write(multi->builder, multi->builder.get_command_count(), arrival_time);
   }
   return {};
 }
@@ -63,17 +64,19 @@ void SessionWriter::abort_transaction() {
   if (multi_) *multi_ = {.is_aborted = true};
 }
 
-void SessionWriter::submit_write(TransactionBuilder& builder, std::optional<size_t> command_count) {
+void SessionWriter::submit_write(TransactionBuilder& builder, std::optional<size_t> command_count,
+                                 TimePoint arrival_time) {
   worker_.counters.writes.increment();
   Transaction transaction = builder.take_transaction();
   std::string tenant(
       worker_.tenants.get_tenant_name(transaction.empty() ? std::string_view() : transaction.front().table));
   // Only READONLY makes a Sentinel client search for the primary. A client that names a term compares the nodes itself.
   const bool is_redirected = client_.write_term == kAnyTerm && worker_.context.primary_watch.may_be_replaced();
-  writes_.add_write(is_redirected
-                        ? make_ready_future(WriteResult{WriteResult::Outcome::kReadOnly})
-                        : worker_.context.node.submit_write(client_.id, std::move(transaction), client_.write_term),
-                    command_count, builder.get_memory_bytes(), std::move(tenant));
+  const TimePoint start_time = writes_.get_start_time(arrival_time);
+  writes_.add_write(is_redirected ? make_ready_future(WriteResult{WriteResult::Outcome::kReadOnly})
+                                  : worker_.context.node.submit_write(client_.id, std::move(transaction),
+                                                                      client_.write_term, start_time),
+                    command_count, builder.get_memory_bytes(), std::move(tenant), start_time);
 }
 
 size_t SessionWriter::get_memory_bytes() const {

@@ -22,8 +22,8 @@ class SessionWriter {
   [[nodiscard]] bool try_reserve_memory(const Command& command, Arguments arguments, MemoryOwner owner);
   Task<bool> wait_for_memory(MemoryOwner owner, TimePoint arrival_time);
   // For CommandGroup::kWrite and kTransaction. On failure they write nothing, and the caller rejects the request.
-  Status execute_write(const Command& command, Arguments arguments, ReplyWriter writer);
-  Status execute_transaction_command(const Command& command, ReplyWriter writer);
+  Status execute_write(const Command& command, Arguments arguments, TimePoint arrival_time, ReplyWriter writer);
+  Status execute_transaction_command(const Command& command, TimePoint arrival_time, ReplyWriter writer);
 
   [[nodiscard]] bool is_in_transaction() const { return multi_ != nullptr; }
   // Makes the EXEC of an open transaction fail.
@@ -49,7 +49,7 @@ class SessionWriter {
   };
 
   [[nodiscard]] size_t get_memory_bytes() const;
-  void submit_write(TransactionBuilder& builder, std::optional<size_t> command_count);
+  void submit_write(TransactionBuilder& builder, std::optional<size_t> command_count, TimePoint arrival_time);
 
   SessionWorker& worker_;
   const ClientState& client_;

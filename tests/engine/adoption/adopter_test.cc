@@ -148,8 +148,8 @@ class StarvedAdopterTest : public AdopterTest {
         transaction.push_back({Mutation::Type::kCreateTable, get_table_name(index)});
         transaction.push_back({Mutation::Type::kPutRow, get_table_name(index), "key", "value"});
       }
-      get_cluster().get_scheduler().wait_for_future(
-          get_node(0).get_node().submit_write(1, std::move(transaction), kAnyTerm));
+      get_cluster().get_scheduler().wait_for_future(get_node(0).get_node().submit_write(
+          1, std::move(transaction), kAnyTerm, get_node(0).get_node().get_control_executor().get_time()));
       wait_for_checkpoint();
     }
     get_node(1).get_executor(ExecutorRole::kAdoption).set_preemption([] { return 200ms; });

@@ -26,7 +26,8 @@ class FakeNode final : public NodeApi {
   TenantRegistry& get_tenants() override { return *tenants; }
   [[nodiscard]] NodeStatus get_status() const override { return status; }
   void request_freshness(TimePoint time) override { requested_time = std::max(requested_time, time); }
-  Future<WriteResult> submit_write(ClientId /*client*/, Transaction transaction, Term /*term*/) override {
+  Future<WriteResult> submit_write(ClientId /*client*/, Transaction transaction, Term /*term*/,
+                                   TimePoint /*start_time*/) override {
     return writes.emplace_back(std::move(transaction)).promise.get_future();
   }
   Future<Status> promote() override { return promotion.get_future(); }
