@@ -140,7 +140,7 @@ def test_sentinel_uses_tls_and_sends_no_event_to_a_deleted_user(cluster):
 
         assert secure.connect(follower.port, "admin").call("PROMOTE") == "OK"
         assert kept.receive()[:2] == [b"message", b"+switch-master"]
-        deleted.expect_error("NOAUTH", "PING")
+        assert deleted.stream.read(1) == b""
         assert sentinel.discover_master("fstore") == (LOOPBACK, follower.port)
 
 
