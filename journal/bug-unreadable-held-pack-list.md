@@ -3,7 +3,7 @@
 **Found by** independent testers (models) of failover and of the backup tools.
 
 **Symptom.** A new primary wrote no checkpoint while the store answered the GET of the list, or of the newest kept catalog, with an error. If the list
-was lost, purged rows stayed for up to another window.
+was lost, purged rows stayed for up to another window, and `fstore history` failed.
 
 **Cause.** Only "not found" and a checksum mismatch led to the listing of all packs. That dated the release of every pack at the takeover.
 
@@ -11,4 +11,4 @@ was lost, purged rows stayed for up to another window.
 
 **Cost.** Such a takeover reads all kept catalogs before its first checkpoint.
 
-**Tests.** `HistoryTest.UndeliverableListOfHeldPacks*` and `LostListOfHeldPacksDoesNotPostponeTheirExpiry`.
+**Tests.** `test_summary_does_not_need_the_list_of_held_packs`, `HistoryTest.UndeliverableListOfHeldPacks*` and `LostListOfHeldPacksDoesNotPostponeTheirExpiry`.

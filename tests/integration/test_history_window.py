@@ -102,6 +102,20 @@ def test_primary_that_was_cut_off_during_keep_zero_writes_checkpoints_again(clus
     primary.wait_for_checkpoint(primary.connect().write("ROW.PUT", "t", "k", "last"))
 
 
+def test_summary_does_not_need_the_list_of_held_packs(cluster, tmp_path):
+    primary, _ = start_with_overwritten_row(cluster, **SHORT_RETENTION)
+    path = write_shuffled_file(tmp_path / "rows.jsonl", generate_tables("a:", [100]))
+    for _ in range(3):
+        run_successfully(cluster, "import", path, replace=True)
+        primary.wait_for_checkpoint(primary.connect().write("ROW.PUT", "t", "k", "newer"))
+    primary.kill()
+    expected = run_successfully(cluster, "history", json=True)
+    for key in cluster.store.list_objects("history/"):
+        cluster.store.delete_object(key)
+    summary = run_successfully(cluster, "history", json=True, retry_timeout="5s")
+    assert json.loads(summary)["pack_count"] >= json.loads(expected)["pack_count"] > 0
+
+
 def test_until_lists_a_change_that_is_older_than_the_kept_checkpoint_before_it(cluster):
     primary = cluster.start_primary(create_history="20s", checkpoint_interval="1h")
     client = primary.connect()

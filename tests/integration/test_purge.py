@@ -172,6 +172,48 @@ def test_unreachable_node_is_named_and_erased_later(cluster):
     expect_no_marker(cluster, search)
 
 
+def replace_primary_and_purge(cluster):
+    """Returns the old primary, whose disk still has the marker, and the search for that."""
+    primary = cluster.start_primary(cache_dir=cluster.directory / "caches/primary", **SHORT_RETENTION)
+    name, _ = plant_merchant(primary)
+    search = expect_marker_everywhere(cluster, cache_count=1)
+    wait_until(lambda: cluster.store.list_objects("members"), "the primary stores the members")
+    primary.kill()
+    successor = cluster.start_primary(cache_dir=cluster.directory / "caches/successor", **SHORT_RETENTION)
+    time.sleep(2)  # It replaces the stored members.
+    successor.connect().write("TABLE.DROP", name)
+    result = run_command(cluster, "purge")
+    assert result.returncode == 3, result.stdout
+    assert f"not erased: node {primary.address}" in result.stdout
+    return primary, search
+
+
+def test_disk_that_returns_at_another_address_erases_itself(cluster):
+    _, search = replace_primary_and_purge(cluster)
+    cluster.start_follower(cache_dir=cluster.directory / "caches/primary", **SHORT_RETENTION)
+    wait_until(lambda: not search.search_files(cluster.directory / "caches"), "no cache file has the marker")
+    run_successfully(cluster, "purge", caches_only=True)
+
+
+def test_missing_disk_is_named_until_it_is_forgotten(cluster):
+    primary, _ = replace_primary_and_purge(cluster)
+    cluster.spawn_node("follower", listen=primary.address, **SHORT_RETENTION)
+    expected = f"not erased: an earlier disk cache of node {primary.address}"
+    wait_until(lambda: expected in run_command(cluster, "purge", caches_only=True).stdout, "the disk is named")
+    run_successfully(cluster, "purge", caches_only=True, forget=primary.address)
+    run_successfully(cluster, "purge")
+
+
+def test_members_of_a_cluster_that_no_longer_has_disks_do_not_fail_a_purge(cluster):
+    primary = cluster.start_primary(cache_dir=cluster.directory / "caches/primary", **SHORT_RETENTION)
+    wait_until(lambda: cluster.store.list_objects("members"), "the primary stores the members")
+    primary.kill()
+    for key in cluster.store.list_objects("nodes"):  # As after a primary of 0.3.0.
+        cluster.store.delete_object(key)
+    cluster.start_primary(**SHORT_RETENTION)
+    wait_until(lambda: run_command(cluster, "purge").returncode == 0, "a purge succeeds")
+
+
 def test_purge_survives_a_failover_and_can_be_repeated_after_a_kill(cluster):
     primary, follower = start_nodes(cluster)
     name, expected_tables = plant_merchant(primary)

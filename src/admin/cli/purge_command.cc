@@ -19,6 +19,7 @@ struct PurgeArguments {
   ConnectionArguments connection;
   purge::RewriteOptions options;
   std::vector<std::string> node_addresses;
+  std::set<std::string> forgotten_addresses;
   bool is_dropped_only = false;
   bool is_caches_only = false;
 };
@@ -32,6 +33,9 @@ std::string describe_invalid_address(const std::string& address) {
 bool print_cache_summary(const purge::CacheSummary& summary) {
   fmt::print("erased the caches of {} nodes: {}\n", summary.erased_nodes.size(), fmt::join(summary.erased_nodes, ", "));
   for (const auto& [address, reason] : summary.failed_nodes) fmt::print("not erased: node {}: {}\n", address, reason);
+  for (const std::string& address : summary.remaining_disk_addresses) {
+    if (!summary.failed_nodes.contains(address)) fmt::print("not erased: an earlier disk cache of node {}\n", address);
+  }
   if (summary.unknown_hot_set_count > 0) {
     fmt::print("deleted the hot sets of {} nodes that the primary does not list; their disks are not erased\n",
                summary.unknown_hot_set_count);
@@ -40,8 +44,11 @@ bool print_cache_summary(const purge::CacheSummary& summary) {
     fmt::print("not erased: {} disk caches that have not connected to this primary; name their nodes with --node\n",
                summary.unknown_member_count);
   }
-  if (summary.failed_nodes.empty() && summary.unknown_member_count == 0) return true;
-  fmt::print("once such a node runs, repeat with --caches-only; otherwise delete its --cache-dir\n");
+  if (summary.failed_nodes.empty() && summary.remaining_disk_addresses.empty() && summary.unknown_member_count == 0)
+    return true;
+  fmt::print(
+      "once such a node runs, repeat with --caches-only; otherwise delete its --cache-dir, and name it with "
+      "--forget\n");
   return false;
 }
 
@@ -74,7 +81,8 @@ Result<bool> run_purge(DatabaseClient& database, PurgeArguments arguments) {
   purge::NodePurger nodes(database, runner, arguments.node_addresses, options);
   if (arguments.is_caches_only) {
     return database.read_root()
-        .and_then([&](const Root& root) { return nodes.erase_caches(root.checkpoint.id); })
+        .and_then(
+            [&](const Root& root) { return nodes.erase_caches(root.checkpoint.id, arguments.forgotten_addresses); })
         .map(print_cache_summary);
   }
   FSTORE_RETURN_IF_ERROR(nodes.find_nodes());
@@ -88,7 +96,8 @@ Result<bool> run_purge(DatabaseClient& database, PurgeArguments arguments) {
       !prefix.empty() && rewrite->selected_table_count == 0) {
     fmt::print("no table's name starts with \"{}\", so only dropped tables are erased\n", prefix);
   }
-  const Result<bool> are_caches_erased = nodes.erase_caches(rewrite->clean_checkpoint_id).map(print_cache_summary);
+  const Result<bool> are_caches_erased =
+      nodes.erase_caches(rewrite->clean_checkpoint_id, arguments.forgotten_addresses).map(print_cache_summary);
   FSTORE_RETURN_IF_ERROR(are_caches_erased);
   return runner.run_task(purge::wait_for_deletions(database.get_store(), *rewrite, options))
       .map([&](const purge::Remainder& remainder) { return print_remainder(remainder) && *are_caches_erased; });
@@ -111,6 +120,10 @@ void add_purge_command(CLI::App& app, int& exit_code) {
       .add_flag("--caches-only", arguments->is_caches_only, "Only finish an earlier purge on the nodes that it missed")
       ->excludes("--prefix", "--dropped-only");
   command.add_option("--node", arguments->node_addresses, "Nodes to erase even if the primary does not list them")
+      ->type_name("HOST:PORT")
+      ->check(describe_invalid_address)
+      ->delimiter(',');
+  command.add_option("--forget", arguments->forgotten_addresses, "Nodes whose earlier disk caches no longer exist")
       ->type_name("HOST:PORT")
       ->check(describe_invalid_address)
       ->delimiter(',');

@@ -51,7 +51,10 @@ Task<Status> fill_summary(ObjectStore& store, HistorySummary& summary) {
   const Root& root = summary.root;
   const Result<Catalog> catalog = co_await read_catalog(store, root);
   FSTORE_CO_RETURN_IF_ERROR(catalog);
-  const Result<HeldPacks> packs = co_await read_held_packs(store, root, *catalog);
+  Result<HeldPacks> packs = co_await read_held_packs(store, root, *catalog);
+  if (has_error_code(packs, ErrorCode::kNotFound) || has_error_code(packs, ErrorCode::kCorrupt)) {
+    packs = co_await list_possibly_held_packs(store, root, *catalog);
+  }
   FSTORE_CO_RETURN_IF_ERROR(packs);
   summary.pack_count = packs->size();
   for (const auto& [pack, released] : *packs) summary.pack_bytes += released.total_bytes;

@@ -1,5 +1,6 @@
 #include "admin/purge/node_purger.h"
 
+#include <absl/strings/numbers.h>
 #include <spdlog/spdlog.h>
 
 #include <future>
@@ -36,6 +37,13 @@ Result<bool> poll_erasure(client::BlockingClient& connection, uint64_t checkpoin
   return is_finished;
 }
 
+std::optional<uint64_t> parse_disk_id(const monitoring::NodeSample& node) {
+  if (node.get_number("disk_cache_capacity_bytes") == 0) return 0;
+  uint64_t id = 0;
+  if (!absl::SimpleHexAtoi(node.get_text("cache_member_id").value_or(""), &id) || id == 0) return std::nullopt;
+  return id;
+}
+
 }  // namespace
 
 NodePurger::NodePurger(DatabaseClient& database, TaskRunner& runner, const std::vector<std::string>& addresses,
@@ -55,8 +63,11 @@ Status NodePurger::find_nodes() {
       return make_error(ErrorCode::kPermissionDenied, "finding the followers requires the right 'monitor'");
     }
     addresses_.insert(address);
-    diskless_addresses_.erase(address);
-    if (node.get_number("disk_cache_capacity_bytes") == 0) diskless_addresses_.insert(address);
+  }
+  const Result<StoredNodes> nodes = read_nodes();
+  FSTORE_RETURN_IF_ERROR(nodes);
+  for (const StoredNodes::Entry& node : nodes->entries) {
+    if (node.disk_id != 0) addresses_.insert(node.address);
   }
   return {};
 }
@@ -73,21 +84,28 @@ PurgeReply NodePurger::send_to_primary(const PurgeRequest& request) {
   return std::vector<bool>(reply.integers.begin(), reply.integers.end());
 }
 
-Result<CacheSummary> NodePurger::erase_caches(uint64_t checkpoint_id) {
+Result<CacheSummary> NodePurger::erase_caches(uint64_t checkpoint_id,
+                                              const std::set<std::string>& forgotten_addresses) {
   FSTORE_RETURN_IF_ERROR(find_nodes());
   const Result<EtagsByKey> old_etags = read_hot_set_etags();
   FSTORE_RETURN_IF_ERROR(old_etags);
   spdlog::info("erasing the caches of {} nodes, once their snapshots have expired", addresses_.size());
-  std::map<std::string, std::future<Status>> erasures;
+  std::map<std::string, std::future<Result<std::optional<uint64_t>>>> erasures;
   for (const std::string& address : addresses_) {
     erasures.emplace(address, std::async(std::launch::async, &NodePurger::erase_node, this, address, checkpoint_id));
   }
   CacheSummary summary;
+  ErasedDisks erased_disks;
   std::map<std::string, bool> is_erased;  // By the key of the node's hot set.
   for (auto& [address, erasure] : erasures) {
-    const Status status = erasure.get();
-    status ? summary.erased_nodes.push_back(address) : void(summary.failed_nodes[address] = status.error().message);
-    is_erased[get_hot_set_key(address)] = status.has_value();
+    const Result<std::optional<uint64_t>> disk_id = erasure.get();
+    is_erased[get_hot_set_key(address)] = disk_id.has_value();
+    if (disk_id) {
+      summary.erased_nodes.push_back(address);
+      erased_disks[address] = *disk_id;
+    } else {
+      summary.failed_nodes[address] = disk_id.error().message;
+    }
   }
 
   const Result<EtagsByKey> etags = read_hot_set_etags();
@@ -98,23 +116,86 @@ Result<CacheSummary> NodePurger::erase_caches(uint64_t checkpoint_id) {
     FSTORE_RETURN_IF_ERROR(
         database_.retry_request([&] { return database_.wait_for_future(database_.get_store().delete_object(key)); }));
   }
-  return count_unknown_members().map([&](size_t member_count) {
-    summary.unknown_member_count = member_count;
-    return summary;
+  Result<std::vector<uint64_t>> disk_ids = find_remaining_disks(erased_disks, forgotten_addresses, summary);
+  FSTORE_RETURN_IF_ERROR(disk_ids);
+  PendingErasure pending{checkpoint_id, {}, std::move(*disk_ids)};
+  for (const auto& [address, reason] : summary.failed_nodes) pending.addresses.push_back(address);
+  return store_pending_erasure(pending).map([&] { return summary; });
+}
+
+Status NodePurger::store_pending_erasure(const PendingErasure& pending) {
+  ObjectStore& store = database_.get_store();
+  const std::string key(kPendingErasureKey);
+  return database_.retry_request([&]() -> Status {
+    if (pending.addresses.empty() && pending.disk_ids.empty())
+      return database_.wait_for_future(store.delete_object(key));
+    return database_.wait_for_future(store.put_object({key, share_bytes(encode_object(pending))}))
+        .map([](const std::string&) {});
   });
 }
 
-// The stored list has no addresses, and a new primary knows only those of the nodes that have connected to it.
-Result<size_t> NodePurger::count_unknown_members() {
-  const Result<StoredMembers> members = database_.retry_request([&] {
-    return database_.run_task(read_object<StoredMembers>(database_.get_store(), {std::string(kMembersKey)}));
-  });
-  if (has_error_code(members, ErrorCode::kNotFound) || has_error_code(members, ErrorCode::kCorrupt)) return 0;
+Result<StoredNodes> NodePurger::read_nodes() {
+  return database_.retry_request([&] { return database_.run_task(read_stored_nodes(database_.get_store())); });
+}
+
+Result<std::vector<uint64_t>> NodePurger::find_remaining_disks(const ErasedDisks& erased_disks,
+                                                               const std::set<std::string>& forgotten_addresses,
+                                                               CacheSummary& summary) {
+  const Result<StoredNodes> nodes = read_nodes();
+  FSTORE_RETURN_IF_ERROR(nodes);
+  std::set<uint64_t> known_ids;
+  for (const auto& [address, id] : erased_disks) {
+    if (id) known_ids.insert(*id);
+    for (const StoredNodes::Entry& node : nodes->entries) {
+      if (!id && node.address == address) known_ids.insert(node.disk_id);
+    }
+  }
+  const std::set<uint64_t> erased_ids = known_ids;
+  std::vector<StoredNodes::Entry> obsolete_nodes;  // Their disks have been forgotten, or erased at another address.
+  std::vector<uint64_t> remaining_ids;
+  for (const StoredNodes::Entry& node : nodes->entries) {
+    known_ids.insert(node.disk_id);
+    const auto erased = erased_disks.find(node.address);
+    if (node.disk_id == 0 || (erased != erased_disks.end() && erased->second.value_or(node.disk_id) == node.disk_id))
+      continue;
+    if (erased_ids.contains(node.disk_id) || forgotten_addresses.contains(node.address)) {
+      obsolete_nodes.push_back(node);
+      summary.failed_nodes.erase(node.address);
+    } else {
+      remaining_ids.push_back(node.disk_id);
+      summary.remaining_disk_addresses.insert(node.address);
+    }
+  }
+  for (const std::string& address : forgotten_addresses) summary.failed_nodes.erase(address);
+  const auto remove_nodes = [&](StoredNodes& stored) {
+    std::erase_if(stored.entries,
+                  [&](const StoredNodes::Entry& node) { return std::ranges::count(obsolete_nodes, node) > 0; });
+  };
+  ObjectStore& store = database_.get_store();
+  if (!obsolete_nodes.empty()) {
+    FSTORE_RETURN_IF_ERROR(
+        database_.retry_request([&] { return database_.run_task(update_stored_nodes(store, remove_nodes)); }));
+  }
+
+  const Result<StoredMembers> members = database_.retry_request(
+      [&] { return database_.run_task(read_object<StoredMembers>(store, {std::string(kMembersKey)})); });
+  if (has_error_code(members, ErrorCode::kNotFound) || has_error_code(members, ErrorCode::kCorrupt))
+    return remaining_ids;
   FSTORE_RETURN_IF_ERROR(members);
-  return members->entries.size() - std::min(members->entries.size(), addresses_.size() - diskless_addresses_.size());
+  // Under a primary of 0.3.0, neither an erased node of that version nor a failed one has a known id.
+  const auto is_unlisted = [&](const auto& node) {
+    return std::ranges::count(nodes->entries, node.first, &StoredNodes::Entry::address) == 0;
+  };
+  const auto unidentified_count =
+      std::ranges::count_if(summary.failed_nodes, is_unlisted) +
+      std::ranges::count_if(erased_disks, [&](const auto& node) { return !node.second && is_unlisted(node); });
+  const auto unknown_count = std::ranges::count_if(
+      members->entries, [&](const StoredMembers::Entry& member) { return !known_ids.contains(member.id); });
+  summary.unknown_member_count = std::max<ptrdiff_t>(unknown_count - unidentified_count, 0);
+  return remaining_ids;
 }
 
-Status NodePurger::erase_node(const std::string& address, uint64_t checkpoint_id) {
+Result<std::optional<uint64_t>> NodePurger::erase_node(const std::string& address, uint64_t checkpoint_id) {
   const TimePoint deadline = BootClock::now() + options_.timeout;
   for (std::optional<TimePoint> error_time;; std::this_thread::sleep_for(options_.poll_interval)) {
     Result<client::BlockingClient> connection =
@@ -124,7 +205,7 @@ Status NodePurger::erase_node(const std::string& address, uint64_t checkpoint_id
     if (!result && !error_time) return tl::unexpected(result.error());
     for (; result; std::this_thread::sleep_for(options_.poll_interval)) {
       result = poll_erasure(*connection, checkpoint_id);
-      if (result == true) return {};
+      if (result == true) return parse_disk_id({connection->fetch_info()});
       if (BootClock::now() >= deadline)
         return make_error(ErrorCode::kUnavailable, "it did not finish within --timeout");
     }

@@ -7,13 +7,16 @@
 #include "admin/purge/database_rewriter.h"
 #include "admin/status/cluster_prober.h"
 #include "engine/prewarm/hot_set.h"
+#include "storage/metadata/pending_erasure.h"
+#include "storage/metadata/stored_nodes.h"
 
 namespace fstore::purge {
 
 struct CacheSummary {
   std::vector<std::string> erased_nodes;
   std::map<std::string, std::string> failed_nodes;  // The reason, by address.
-  size_t unknown_member_count = 0;                  // Of the shared cache, such as a primary that has failed.
+  std::set<std::string> remaining_disk_addresses;   // Where the disks that are not erased were last seen.
+  size_t unknown_member_count = 0;                  // Disks without an address, which only a primary of 0.3.0 has seen.
   size_t unknown_hot_set_count = 0;                 // Deleted ones that belong to no known node.
 };
 
@@ -27,20 +30,28 @@ class NodePurger {
   // Adds the nodes that the primary lists. Fails unless the user has the rights for a purge.
   Status find_nodes();
   Task<PurgeReply> call_primary(PurgeRequest request);
-  Result<CacheSummary> erase_caches(uint64_t checkpoint_id);
+  // The disks at `forgotten_addresses` that cannot be erased no longer exist, and leave the stored list of nodes.
+  Result<CacheSummary> erase_caches(uint64_t checkpoint_id, const std::set<std::string>& forgotten_addresses);
 
  private:
+  // The id of each erased node's disk, by address. It is 0 without a disk, and absent if the node does not report it.
+  using ErasedDisks = std::map<std::string, std::optional<uint64_t>>;
+
   PurgeReply send_to_primary(const PurgeRequest& request);
-  Status erase_node(const std::string& address, uint64_t checkpoint_id);
+  Result<std::optional<uint64_t>> erase_node(const std::string& address, uint64_t checkpoint_id);
   Result<EtagsByKey> read_hot_set_etags();
-  Result<size_t> count_unknown_members();
+  Result<StoredNodes> read_nodes();
+  // Adds the disks that are not erased to `summary`, and returns their ids.
+  Result<std::vector<uint64_t>> find_remaining_disks(const ErasedDisks& erased_disks,
+                                                     const std::set<std::string>& forgotten_addresses,
+                                                     CacheSummary& summary);
+  Status store_pending_erasure(const PendingErasure& pending);
 
   DatabaseClient& database_;
   RewriteOptions options_;
   monitoring::ClusterProber prober_;
   NodeVerifier verifier_;
   std::set<std::string> addresses_;
-  std::set<std::string> diskless_addresses_;
 };
 
 }  // namespace fstore::purge

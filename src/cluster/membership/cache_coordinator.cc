@@ -29,7 +29,7 @@ Task<> CacheCoordinator::run(MembershipOptions options) {
   }
   MemberRegistry& registry =
       registry_.emplace(std::move(options), stored.value_or(StoredMembers()), get_current_time());
-  tasks_.spawn(save_members());
+  tasks_.spawn(save_members(stored.value_or(StoredMembers())));
   while (true) {
     co_await sleep_for(kTickInterval);
     registry.advance_time(get_current_time());
@@ -43,8 +43,8 @@ Task<> CacheCoordinator::run(MembershipOptions options) {
 }
 
 // A deposed primary can overwrite its successor's list. That costs fills at most, after yet another takeover.
-Task<> CacheCoordinator::save_members() {
-  for (StoredMembers saved; registry_;) {
+Task<> CacheCoordinator::save_members(StoredMembers saved) {
+  while (registry_) {
     co_await sleep_for(kSaveInterval);
     const StoredMembers members = registry_->make_stored_members();
     if (members == saved) continue;

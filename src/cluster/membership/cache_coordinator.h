@@ -43,7 +43,7 @@ class CacheCoordinator {
 
  private:
   Task<> run(MembershipOptions options);
-  Task<> save_members();
+  Task<> save_members(StoredMembers saved);
   void release_departed_members();
 
   ObjectStore& store_;

@@ -1,8 +1,20 @@
 #include "cluster/node/cache_eraser.h"
 
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "runtime/base/backoff.h"
 #include "runtime/base/coverage.h"
+#include "storage/metadata/pending_erasure.h"
+#include "storage/metadata/stored_objects.h"
 
 namespace fstore {
+namespace {
+// The first polls are frequent, because a node learns its disk's id only after its start.
+constexpr Duration kMinPollInterval = 1s;
+constexpr Duration kMaxPollInterval = 30s;
+}  // namespace
 
 PurgeReply CacheEraser::poll_erasure(uint64_t checkpoint_id) {
   if (erasure_ && erasure_->is_ready()) {
@@ -10,12 +22,28 @@ PurgeReply CacheEraser::poll_erasure(uint64_t checkpoint_id) {
     erasure_.reset();
     if (erasure_checkpoint_id_ >= checkpoint_id) return status.map([] { return std::vector{true}; });
   }
-  if (const std::optional<uint64_t> adopted_id = get_checkpoint_id_();
-      !erasure_ && adopted_id && *adopted_id >= checkpoint_id) {
-    erasure_checkpoint_id_ = *adopted_id;
-    erasure_ = tasks_.spawn(erase_caches());
-  }
+  start_erasure(checkpoint_id);
   return std::vector{false};
+}
+
+Task<> CacheEraser::run_missed_erasures(ObjectStore& store, std::string address, const PlacementHolder& placement) {
+  for (Backoff backoff(kMinPollInterval, kMaxPollInterval);;) {
+    co_await backoff.sleep();
+    const Result<PendingErasure> pending =
+        co_await read_object<PendingErasure>(store, {std::string(kPendingErasureKey)});
+    if (!pending || erased_checkpoint_id_ >= pending->checkpoint_id) continue;
+    if (std::ranges::count(pending->addresses, address) > 0 ||
+        std::ranges::count(pending->disk_ids, placement.get_placement()->get_own_id()) > 0) {
+      start_erasure(pending->checkpoint_id);
+    }
+  }
+}
+
+void CacheEraser::start_erasure(uint64_t checkpoint_id) {
+  const std::optional<uint64_t> adopted_id = get_checkpoint_id_();
+  if ((erasure_ && !erasure_->is_ready()) || !adopted_id || *adopted_id < checkpoint_id) return;
+  erasure_checkpoint_id_ = *adopted_id;
+  erasure_ = tasks_.spawn(erase_caches());
 }
 
 Task<Status> CacheEraser::erase_caches() {
@@ -28,7 +56,10 @@ Task<Status> CacheEraser::erase_caches() {
   if (disk_ != nullptr) FSTORE_CO_RETURN_IF_ERROR(co_await disk_->erase_released_packs(release_time));
   if (hot_page_saver_ != nullptr) FSTORE_CO_RETURN_IF_ERROR(co_await hot_page_saver_->erase_pages());
   record_rare_branch("caches erased for a purge");
-  co_return co_await hot_set_saver_.replace_hot_set();
+  FSTORE_CO_RETURN_IF_ERROR(co_await hot_set_saver_.replace_hot_set());
+  erased_checkpoint_id_ = erasure_checkpoint_id_;
+  spdlog::info("erased the caches for a purge, at checkpoint {}", erasure_checkpoint_id_);
+  co_return Status();
 }
 
 }  // namespace fstore

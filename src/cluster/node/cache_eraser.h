@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "cache/disk/disk_cache.h"
+#include "cache/peer/placement.h"
 #include "cluster/checkpoint/purge_request.h"
 #include "engine/prewarm/hot_page_saver.h"
 #include "engine/prewarm/hot_set_saver.h"
@@ -26,8 +27,12 @@ class CacheEraser {
 
   // Starts an erasure unless one for `checkpoint_id` or a later one is running or unreported.
   PurgeReply poll_erasure(uint64_t checkpoint_id);
+  // Erases the caches whenever a purge has left a PendingErasure for the node at `address`, or for its disk.
+  Task<> run_missed_erasures(ObjectStore& store, std::string address, const PlacementHolder& placement);
 
  private:
+  // Does nothing while an erasure is running, or before the node has `checkpoint_id`.
+  void start_erasure(uint64_t checkpoint_id);
   Task<Status> erase_caches();
 
   DiskCache* disk_;
@@ -37,6 +42,7 @@ class CacheEraser {
   CheckpointGetter get_checkpoint_id_;
   std::optional<Future<Status>> erasure_;
   uint64_t erasure_checkpoint_id_ = 0;
+  std::optional<uint64_t> erased_checkpoint_id_;  // Of the last erasure that succeeded.
   TaskGroup tasks_;
 };
 

@@ -125,6 +125,9 @@ void Node::start() {
   });
   peer_source_.start();
   shared_cache_.start();
+  environment_.warm.post([this] {
+    warm_tasks_.spawn(cache_eraser_.run_missed_erasures(environment_.store, options_.advertise_address, placement_));
+  });
   if (replica_.is_cache_only) {
     FSTORE_CHECK(disk_cache_ != nullptr);
     return environment_.warm.post([this] {

@@ -40,6 +40,8 @@ void add_pack_if_held(const ReleasedPack& released, const Root& root, const Cata
     packs.emplace(released.pack, released);
 }
 
+}  // namespace
+
 Task<Result<HeldPacks>> list_possibly_held_packs(ObjectStore& store, const Root& root, const Catalog& catalog) {
   HeldPacks packs;
   std::optional<std::string> continuation_token;
@@ -56,8 +58,6 @@ Task<Result<HeldPacks>> list_possibly_held_packs(ObjectStore& store, const Root&
   co_await find_release_checkpoints(store, root, packs);
   co_return packs;
 }
-
-}  // namespace
 
 Task<Result<HeldPacks>> read_held_packs(ObjectStore& store, const Root& root, const Catalog& catalog) {
   HeldPacks packs;

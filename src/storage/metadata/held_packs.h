@@ -13,7 +13,10 @@ using HeldPacks = absl::btree_map<PackId, ReleasedPack>;
 // `catalog` has the packs of the newest checkpoint of `root`.
 Task<Result<HeldPacks>> read_held_packs(ObjectStore& store, const Root& root, const Catalog& catalog);
 
-// The same, with retries. If the history's metadata is unreadable, the result is every stored pack that it may need.
+// The same without the stored list. Where a kept catalog is unreadable, it has every stored pack that may be needed.
+Task<Result<HeldPacks>> list_possibly_held_packs(ObjectStore& store, const Root& root, const Catalog& catalog);
+
+// Uses the first of these two that succeeds, with retries.
 Task<HeldPacks> recover_held_packs(ObjectStore& store, const Root& root, const Catalog& catalog, ErrorReporter& errors);
 
 }  // namespace fstore

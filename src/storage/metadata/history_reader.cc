@@ -146,6 +146,18 @@ Result<KeptCheckpoint> find_kept_checkpoint(const Root& root, const HistoryTarge
     if (target.position ? kept.checkpoint.point.position > *target.position : kept.time_ms > target.time_ms) break;
     newest = &kept;
   }
+  // Replay would stop at the first segment of a primary whose clock was ahead.
+  for (const KeptCheckpoint& kept : root.history.checkpoints) {
+    if (target.position || newest == nullptr || &kept <= newest || kept.is_retired() || !kept.precedes_lease(lease))
+      continue;
+    if (kept.time_ms < oldest->time_ms || kept.time_ms > target.time_ms) continue;
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "{} is ambiguous: the primaries' clocks reached it after position {} and again after position {}; "
+        "use a position",
+        format_wall_time(target.time_ms.value_or(0)), newest->checkpoint.point.position,
+        kept.checkpoint.point.position);
+  }
   if (newest != nullptr) return *newest;
   return make_error(
       ErrorCode::kInvalidArgument, "{} is before the history, which starts at position {} and {}",

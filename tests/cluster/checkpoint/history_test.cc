@@ -199,6 +199,18 @@ TEST_F(HistoryTest, ClockThatIsAheadExpiresNothingInsideTheWindow) {
   EXPECT_GT(get_history().oldest_position, 0);
 }
 
+TEST_F(HistoryTest, TimeAfterAClockThatWasAheadSelectsNoEarlierState) {
+  start_cluster();
+  for (const Duration error : {0h, 25h, 0h}) {
+    set_wall_clock_error(0, error);
+    overwrite_table(2 * kKeptInterval);
+  }
+  const uint64_t time_ms = get_cluster().get_executor().get_wall_time_ms();
+  const Result<KeptCheckpoint> kept = find_kept_checkpoint(read_stored_root(), {.time_ms = time_ms});
+  ASSERT_FALSE(kept);
+  EXPECT_THAT(kept.error().message, testing::HasSubstr("is ambiguous"));
+}
+
 TEST_F(HistoryTest, TimesOfAClockThatWasBehindExpireNothingInsideTheWindow) {
   start_cluster();
   set_wall_clock_error(0, -30min);
@@ -241,6 +253,7 @@ class HistoryOnFullStoreTest : public HistoryTest, public testing::WithParamInte
     exceed_capacity();
     if (!GetParam()) get_node(0).crash();
     run_for(10 * kRetention);
+    EXPECT_EQ(read_stored_root().get_oldest_checkpoint().id, 0);
     EXPECT_TRUE(check_history());
   }
 
