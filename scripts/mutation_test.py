@@ -134,7 +134,7 @@ MUTATIONS: dict[str, list[Edit]] = {
         Edit("storage/metadata/held_packs.cc", "manifest.tables.clear();", "manifest.packs.clear();")
     ],
     "history-export-lease": [
-        Edit("cluster/checkpoint/history_keeper.cc", "(root.history, exports_)", "(root.history, {})")
+        Edit("cluster/checkpoint/history_keeper.cc", "(root.history, exports_,", "(root.history, {},")
     ],
     "history-root-before-deletion": [
         Edit(
