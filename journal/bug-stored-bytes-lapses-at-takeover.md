@@ -9,6 +9,8 @@ that.
 
 **Fix.** Until the sizes are complete, a write waits if it can add rows to a tenant with that limit.
 
+That alone still let one put through: the old primary had counted a checkpoint that it never published. Growth now counts once it is published.
+
 **Cost.** After a takeover, these writes wait for the catalog, within their timeout.
 
 **Test.** `test_a_new_primary_enforces_stored_bytes_from_its_first_write`.

@@ -3,6 +3,7 @@
 import time
 
 from harness.client import get_error_code
+from harness.waiting import wait_until
 
 MIB = 1 << 20
 
@@ -36,8 +37,9 @@ def test_a_new_primary_enforces_stored_bytes_from_its_first_write(cluster):
     writer, administrator, client = primary.connect(), follower.connect(), follower.connect()
     put = ["ROW.PUT", "shop:files", "key", bytes(4096)]
     writer.write("TABLE.CREATE", "shop:files")
-    primary.wait_for_checkpoint(writer.write(*put))
-    writer.expect_error("UNAVAILABLE", *put)
+    # A checkpoint that is built, but not yet published, is unknown to the successor.
+    cluster.page_store.set_faults({"fault": "stall", "delay_ms": 300, "methods": ["PUT"]})
+    wait_until(lambda: "stored-bytes" in str(writer.call(*put)), "the tenant is at its limit")
     administrator.send("PROMOTE")
     deadline = time.monotonic() + 60
     while "has reached its limit" not in str(reply := client.call(*put)):

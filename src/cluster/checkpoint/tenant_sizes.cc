@@ -4,13 +4,21 @@
 
 namespace fstore {
 
-uint64_t TenantSizes::get_byte_count(TenantId tenant) const {
+uint64_t TenantSizes::get_byte_count(TenantId tenant, uint64_t published_checkpoint_id) const {
   const MutexLock lock(mutex_);
   const auto entry = byte_counts_.find(tenant);
-  return entry != byte_counts_.end() ? entry->second : 0;
+  if (entry == byte_counts_.end()) return 0;
+  const auto change = last_changes_.find(tenant);
+  if (change == last_changes_.end() || last_checkpoint_id_ <= published_checkpoint_id) return entry->second;
+  return entry->second - std::max<int64_t>(change->second, 0);
 }
 
 void TenantSizes::apply_manifest(const Manifest& manifest, const CatalogTables& old_tables) {
+  {
+    const MutexLock lock(mutex_);
+    last_checkpoint_id_ = manifest.checkpoint.id;
+    last_changes_.clear();
+  }
   const auto remove_table = [&](TableId table) {
     if (const std::optional<CatalogEntry> entry = old_tables.find_entry(table)) add_table(*entry, -1);
   };
@@ -46,6 +54,7 @@ void TenantSizes::add_table(const CatalogEntry& table, int64_t sign) {
   if (!table.descriptor.runs.empty() && sign > 0) tables_with_runs_.emplace(tenant, table.id);
   if (!table.descriptor.runs.empty() && sign < 0) tables_with_runs_.erase({tenant, table.id});
   const MutexLock lock(mutex_);
+  last_changes_[tenant] += sign * byte_count;
   const int64_t total_bytes = byte_counts_[tenant] += sign * byte_count;
   if (total_bytes == 0) byte_counts_.erase(tenant);
 }

@@ -16,7 +16,8 @@ class TenantSizes {
   // False at first, and from clear_tenants() to mark_complete().
   [[nodiscard]] bool is_complete() const { return is_complete_; }
   void mark_complete() { is_complete_ = true; }
-  [[nodiscard]] uint64_t get_byte_count(TenantId tenant) const;
+  // Omits the growth in a checkpoint after `published_checkpoint_id`, which a successor would not see.
+  [[nodiscard]] uint64_t get_byte_count(TenantId tenant, uint64_t published_checkpoint_id = UINT64_MAX) const;
   // `old_tables` are those before the manifest.
   void apply_manifest(const Manifest& manifest, const CatalogTables& old_tables);
   void clear_tenants();
@@ -32,6 +33,9 @@ class TenantSizes {
   absl::btree_set<std::pair<TenantId, TableId>> tables_with_runs_;
   mutable Mutex mutex_;
   boost::unordered_flat_map<TenantId, int64_t> byte_counts_ ABSL_GUARDED_BY(mutex_);
+  // These two are of the last manifest.
+  uint64_t last_checkpoint_id_ ABSL_GUARDED_BY(mutex_) = 0;
+  boost::unordered_flat_map<TenantId, int64_t> last_changes_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace fstore

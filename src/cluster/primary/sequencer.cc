@@ -88,8 +88,8 @@ Task<Status> Sequencer::sequence_first_write(Client& client) {
       co_await sleep_for(kTenantSizesPollInterval);
     }
   }
-  if (const auto reason =
-          charge_tenant_limits(write.transaction, tenants_, feedback_.tenant_sizes, get_current_time())) {
+  if (const auto reason = charge_tenant_limits(write.transaction, tenants_, feedback_.tenant_sizes,
+                                               replica_.roots.get_newest_root()->checkpoint.id, get_current_time())) {
     co_return make_refusal(*reason);
   }
   Status packs;

@@ -57,7 +57,8 @@ bool needs_tenant_sizes(const Transaction& transaction, TenantView& tenants) {
 }
 
 std::optional<std::string> charge_tenant_limits(const Transaction& transaction, TenantView& tenants,
-                                                const TenantSizes& sizes, TimePoint now) {
+                                                const TenantSizes& sizes, uint64_t published_checkpoint_id,
+                                                TimePoint now) {
   if (std::ranges::none_of(kLimits, [&](TenantLimit limit) { return tenants.limits_any_tenant(limit); }))
     return std::nullopt;
   std::map<std::string_view, Usage> usages = collect_usages(transaction, tenants);
@@ -65,7 +66,7 @@ std::optional<std::string> charge_tenant_limits(const Transaction& transaction, 
   for (auto& [name, usage] : usages) {
     const TenantId tenant = get_tenant_id(name);
     const TenantSettings settings = tenants.get_settings(tenant);
-    const uint64_t stored_bytes = usage.is_replaced ? 0 : sizes.get_byte_count(tenant);
+    const uint64_t stored_bytes = usage.is_replaced ? 0 : sizes.get_byte_count(tenant, published_checkpoint_id);
     for (const TenantLimit limit : kLimits) {
       if (usage.get_amount(limit) == 0) continue;
       const bool is_within_limit = limit == kStoredBytes ? stored_bytes < settings.get_limit(limit)

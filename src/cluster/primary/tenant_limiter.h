@@ -12,6 +12,7 @@ bool needs_tenant_sizes(const Transaction& transaction, TenantView& tenants);
 // Counts `transaction` against the rate limits of each tenant that it writes to. If one of them has reached a limit, it
 // counts nothing and returns the reason for a refusal. The limit on stored bytes refuses only what can add rows.
 std::optional<std::string> charge_tenant_limits(const Transaction& transaction, TenantView& tenants,
-                                                const TenantSizes& sizes, TimePoint now);
+                                                const TenantSizes& sizes, uint64_t published_checkpoint_id,
+                                                TimePoint now);
 
 }  // namespace fstore
