@@ -3,7 +3,6 @@
 import math
 from collections import defaultdict
 from dataclasses import dataclass, field
-from itertools import pairwise
 
 from audit.backup_checker import check_backup_tools
 from audit.history import ANY_NODE, CONNECTION_LOST, REJECTION_CODES, Operation
@@ -49,7 +48,6 @@ class Checker:
             for each in operations
             if each.is_committed or each.request.kind == "import"
         )
-        self._switchovers = [interval for interval in history.switchovers if self._is_store_timely(*interval)]
         self._node_positions, self._node_checkpoints = {}, {}
         for port in {each.node_port for each in operations}:
             replies = [each for each in operations if each.node_port == port]
@@ -72,14 +70,6 @@ class Checker:
         check_backup_tools(history.operations, history.empty_windows, self._verdict)
         check_results(history.operations, self._get_delivery_time, self._verdict)
         return self._verdict
-
-    def _is_store_timely(self, start_time: float, end_time: float) -> bool:
-        """False if the log stalled for a write timeout, which fails writes with or without a switchover."""
-        replies = [each for each in self._history.operations if start_time <= each.reply_time <= end_time]
-        times = [start_time, *sorted(each.reply_time for each in replies if each.is_committed), end_time]
-        return all(later - earlier < WRITE_TIMEOUT_S for earlier, later in pairwise(times)) and not any(
-            each.result == f"{each.code} timeout while waiting for the store" for each in replies
-        )
 
     def _is_routed(self, operation: Operation) -> bool:
         return operation.node_port in self._history.router_ports
@@ -115,7 +105,9 @@ class Checker:
         """No write is indeterminate, and a router's clients see only a delay."""
         if operation.request.kind != "write":
             return
-        if any(start <= operation.send_time and operation.reply_time <= end for start, end in self._switchovers):
+        if any(
+            start <= operation.send_time and operation.reply_time <= end for start, end in self._history.switchovers
+        ):
             codes = ["INDETERMINATE", *(["UNAVAILABLE", "LOADING", CONNECTION_LOST] * self._is_routed(operation))]
             self._verdict.record_check("switchover", operation.code not in codes, operation, f"none of {codes}")
 

@@ -1,5 +1,6 @@
 """The store loses a log object, denies that one exists, or ignores the condition of a PUT."""
 
+import time
 from contextlib import closing
 
 import pytest
@@ -209,6 +210,56 @@ def test_primary_restores_a_root_that_a_late_update_of_an_earlier_term_replaced(
     follower.wait_for_checkpoint(client.write("ROW.PUT", "t", "after", "value"))
     assert successor.has_info(role="primary", term=2)
     assert count_rows(cluster.start_follower()) == 3
+
+
+def test_deposed_primary_does_not_restore_its_root(cluster):
+    cluster.start_primary().kill()
+    old_root = cluster.store.get_object("root")
+    deposed = cluster.start_primary()
+    deposed.wait_for_checkpoint(deposed.connect().write("TABLE.CREATE", "t"))
+    deposed.pause()
+    successor = cluster.start_primary()
+    successor.connect().write("ROW.PUT", "t", "key", "value")
+    successor.kill()
+    cluster.store.put_object("root", old_root)
+    deposed.resume()
+    wait_until(lambda: not deposed.is_running() or "restored" in deposed.read_log(), "it reacts to the root")
+    assert cluster.store.get_object("root") == old_root
+    assert deposed.wait_for_exit() == 1
+
+
+def test_resumed_follower_proves_no_freshness_before_adjacent_lost_segments(cluster):
+    primary = cluster.start_primary(**NO_CHECKPOINTS, use_proxies=True)
+    primary.peer_proxy.block()
+    follower = cluster.start_follower()
+    follower.pause()
+    write_rows(primary, 40)
+    primary.kill()
+    for key in list_first_term(cluster)[5:7]:
+        cluster.store.delete_object(key)
+    time.sleep(1)
+    follower.resume()
+    follower.connect().expect_error("STALE", "ROW.COUNT", "t", "LATEST")
+
+
+def test_resumed_follower_does_not_continue_lost_last_segments_in_the_history(cluster):
+    primary = cluster.start_primary(create_history="1h")
+    follower = cluster.start_follower()
+    follower.wait_for_checkpoint(primary.connect().write("TABLE.CREATE", "kept"))
+    primary.kill()
+    # The next two terms both start with an empty segment, so their positions agree.
+    primary = cluster.start_primary(**NO_CHECKPOINTS)
+    primary.connect().write("TABLE.CREATE", "lost")
+    assert follower.connect().read_latest("TABLE.LIST") == [b"kept", b"lost"]
+    primary.kill()
+    follower.pause()
+    for key in cluster.store.list_objects("log/0000000002/"):
+        cluster.store.delete_object(key)
+    successor = cluster.start_primary()
+    successor.connect().write("TABLE.CREATE", "t")
+    successor.wait_for_checkpoint(successor.connect().write("ROW.PUT", "t", "key", "value"))
+    follower.resume()
+    assert follower.connect().read_latest("TABLE.LIST") == [b"kept", b"t"]
 
 
 def test_terms_are_not_reused_after_the_root_was_rolled_back(cluster):

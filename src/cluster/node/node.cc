@@ -236,6 +236,8 @@ Task<> Node::wait_for_takeover_reason(const Follower& follower) {
 }
 
 Task<Status> Node::prepare_takeover() {
+  TaskGroup announcement;
+  if (follower_ && preparation_status_) announcement.spawn(announce_successor(follower_->get_subscriber()));
   const std::shared_ptr<const Snapshot> snapshot = engine_.get_snapshot();
   if (!snapshot || get_current_time() - snapshot->freshness.servable.time > options_.failover_timeout) {
     co_await tailer_.catch_up();

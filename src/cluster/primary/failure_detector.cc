@@ -92,8 +92,8 @@ Task<> FailureDetector::send_liveness_request(LogSlot slot) {
   const TimePoint start_time = get_current_time();
   answer_time_ = kNoDeadline;
   co_await request_liveness(replica_.store, slot);
-  // The answer takes a GET and a PUT.
-  answer_time_ = get_current_time() + 2 * (get_current_time() - start_time) + timeout_ / 2;
+  // The answer takes a GET and a PUT. A longer request has met an outage.
+  answer_time_ = get_current_time() + 2 * std::min(get_current_time() - start_time, timeout_) + timeout_ / 2;
 }
 
 bool FailureDetector::has_checkpointer_failed(const PrimaryContact& contact, const Root& root) {

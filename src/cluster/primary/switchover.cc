@@ -12,6 +12,7 @@ constexpr Duration kPollInterval = 5ms;
 constexpr Duration kSealPollInterval = 10ms;
 // For a step that needs the store: committing the writes in flight, or claiming the next term.
 constexpr Duration kStoreStepTimeout = 3s;
+constexpr Duration kPreparationTimeout = 10s;
 // For a step that needs only the other node.
 constexpr Duration kReplyTimeout = 4 * kHeartbeatInterval;
 
@@ -85,6 +86,14 @@ Task<> suspend_primary_writes(LogSubscriber& subscriber) {
   }
   if (contact.suspension_time > start_time) co_return record_rare_branch("primary suspended its writes");
   spdlog::warn("the primary has not suspended its writes, so those in flight may be indeterminate");
+}
+
+Task<> announce_successor(LogSubscriber& subscriber) {
+  const TimePoint deadline = get_current_time() + kPreparationTimeout;
+  while (is_primary_stopping(subscriber.get_contact(), subscriber.get_term()) && get_current_time() < deadline) {
+    subscriber.request_switchover();
+    co_await sleep_for(kHeartbeatInterval);
+  }
 }
 
 bool is_primary_stopping(const PrimaryContact& contact, Term term) {

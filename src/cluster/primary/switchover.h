@@ -41,6 +41,8 @@ Task<uint64_t> find_seal(const Replica& replica, LogSlot slot);
 // The candidate's part. Resumes when the primary has answered its last write. It gives up on a primary that is silent,
 // has been replaced, cannot commit its writes, or is of a version without switchovers.
 Task<> suspend_primary_writes(LogSubscriber& subscriber);
+// Keeps a stopping primary waiting, for a limited time, while the candidate prepares its takeover.
+Task<> announce_successor(LogSubscriber& subscriber);
 // True if the primary of `term` is waiting for a follower to take over.
 bool is_primary_stopping(const PrimaryContact& contact, Term term);
 

@@ -12,6 +12,9 @@ namespace {
 
 constexpr Duration kRestartPollInterval = 20ms;
 constexpr Duration kMaxRootAgeOverLimit = 100ms;
+// The adjacent slots suffice while the log is polled, since few segments are written and lost between two polls.
+constexpr Duration kMaxPollGap = 1s;
+constexpr Duration kFullSearchInterval = 5s;
 constexpr size_t kMinWindow = 2;
 constexpr size_t kMaxWindow = 512;
 // Divided among the parallel requests. A segment that exceeds its share is read again when it is next.
@@ -80,10 +83,13 @@ Task<Result<LogEnd>> LogTailer::find_log_end() {
   FSTORE_CO_RETURN_IF_ERROR(empty);
   const uint64_t sequence = empty->slot.sequence;
 
+  const TimePoint now = get_current_time();
+  const bool is_polling = now - last_proof_time_ < kMaxPollGap && now - last_full_search_time_ < kFullSearchInterval;
+  const LogSearch search = is_polling ? LogSearch::kAdjacent : LogSearch::kFull;
   TaskGroup tasks;
   const auto check_end = [&](const Root& root) {
     return check_log_end(replica_.store, root, empty->slot, replica_.engine.get_snapshot()->point.position, root.term,
-                         search_);
+                         search);
   };
   // The proof holds as of the first "not found" if either that or the second is true.
   Future<Result<EmptySlot>> second_pass =
@@ -107,7 +113,8 @@ Task<Result<LogEnd>> LogTailer::find_log_end() {
     co_return make_error(ErrorCode::kCorrupt, "object '{}' is missing, although term {} has started",
                          get_log_key(empty->slot), started_term);
   }
-  search_ = LogSearch::kAdjacent;
+  last_proof_time_ = empty->request_time;
+  if (search == LogSearch::kFull) last_full_search_time_ = now;
   last_free_slot_ = std::max(last_free_slot_, empty->slot);
   co_return LogEnd{empty->request_time, replica_.engine.get_snapshot()->point.position, empty->slot, stored->root.term};
 }

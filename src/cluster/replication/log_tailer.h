@@ -51,9 +51,10 @@ class LogTailer {
 
   Replica replica_;
   Term started_term_ = 0;
-  LogSearch search_ = LogSearch::kFull;  // Until the first success.
-  LogSlot last_free_slot_;               // Avoids rereading the seals before it.
-  size_t window_ = kInitialWindow;       // Parallel requests; follows the number of segments found per call.
+  TimePoint last_proof_time_ = kDistantPast;
+  TimePoint last_full_search_time_ = kDistantPast;
+  LogSlot last_free_slot_;          // Avoids rereading the seals before it.
+  size_t window_ = kInitialWindow;  // Parallel requests; follows the number of segments found per call.
 };
 
 }  // namespace fstore

@@ -107,6 +107,10 @@ class LogEndCheck {
         slots.push_back({term, slot_.sequence + distance});
       }
     }
+    for (uint64_t distance = 2 * max_distance; distance <= kMaxSegmentsInFlight; distance *= 2) {
+      slots.push_back({slot_.term, slot_.sequence + distance});
+    }
+    std::ranges::sort(slots);
     return slots;
   }
 
@@ -135,19 +139,19 @@ Task<Result<StoredObject>> read_log_object(ObjectStore& store, const Root& root,
     co_return co_await read;
   }
 
-  const bool is_above_floor = slot.sequence > root.get_log_floor();
+  const bool may_be_collected = slot < root.get_oldest_log_slot();
   const LogSlot next_term_slot{slot.term + 1, slot.sequence};
   std::optional<Future<Result<StoredObject>>> probe;
   if (root.term > slot.term) probe = start_probe(store, next_term_slot, priority);
   Result<StoredObject> object = co_await read;
   const bool is_segment = object && !decode_object<Seal>(std::string_view(*object->body).substr(0, kEnvelopeBytes + 1));
-  if (!is_segment && (!probe || !has_error_code(object, ErrorCode::kNotFound))) co_return object;
+  if (!is_segment && (!probe || may_be_collected || !has_error_code(object, ErrorCode::kNotFound))) co_return object;
   if (!probe) probe = start_probe(store, next_term_slot, priority);
   const Result<SlotContent> content = classify_probe(co_await *probe);
   FSTORE_CO_RETURN_IF_ERROR(content);
   if (*content == SlotContent::kEmpty) co_return object;
 
-  if (is_above_floor) {
+  if (slot.sequence > 0) {
     const LogSlot previous_slot{slot.term + 1, slot.sequence - 1};
     const Result<SlotContent> previous = classify_probe(co_await start_probe(store, previous_slot, priority));
     FSTORE_CO_RETURN_IF_ERROR(previous);

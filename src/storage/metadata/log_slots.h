@@ -18,7 +18,7 @@ Task<Result<StoredObject>> read_log_object(ObjectStore& store, const Root& root,
                                            size_t max_byte_count = SIZE_MAX);
 
 enum class LogSearch : uint8_t {
-  kAdjacent,  // Reads further slots only if an adjacent one is filled. For polling.
+  kAdjacent,  // Reads six slots, and the others only if one of them is filled. For polling.
   kFull,      // About 70 parallel GETs for each term.
 };
 

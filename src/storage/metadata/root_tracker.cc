@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <array>
 
 #include "runtime/base/backoff.h"
 #include "runtime/base/coverage.h"
@@ -93,6 +94,13 @@ Task<> RootTracker::restore_root(Term stored_term, std::string stored_etag) {
   // If the seal is gone too, the whole store was rolled back, and lacks the objects that the newest root names.
   if (!co_await store_.get_object({get_log_key({first_slot.term - 1, first_slot.sequence}), {}, Priority::kControl})) {
     co_return;
+  }
+  // This node may have been deposed unnoticed. The next term then has a segment, a seal or a checkpoint.
+  const Term next_term = first_slot.term + 1;
+  const std::array keys = {get_log_key({next_term, 0}), get_manifest_key({next_term, 0})};
+  for (const std::string& key : keys) {
+    const Result<ObjectListing> listing = co_await store_.list_objects(key.substr(0, key.rfind('/') + 1), std::nullopt);
+    if (!listing || !listing->objects.empty() || listing->continuation_token) co_return;
   }
   const std::shared_ptr<const Root> root = get_newest_root();
   if (root->term != first_slot.term) co_return;

@@ -21,10 +21,8 @@ constexpr int kProgressChecksPerStallTimeout = 8;
 constexpr uint64_t kMinBytesPerSecond = 4 * kKiB;
 // Slow downloads halve the limit once in this time. It grows by half in twice this time without them.
 constexpr Duration kDecreaseInterval = 500ms;
-// Uploads that share a slow link time out together and restart from their first byte. So the time that they get for
-// their size doubles across calls, until no upload has needed it for kUploadSlowdownPeriod.
-constexpr int kMaxUploadSlowdown = 4096;
-constexpr Duration kUploadSlowdownPeriod = 5s;
+constexpr size_t kMinLargeUploadBytes = 32 * kKiB;
+constexpr Duration kSlowUploadPeriod = 5s;
 
 Duration get_transfer_time(uint64_t size, uint64_t bytes_per_second) {
   return 1us * (size * 1'000'000 / bytes_per_second);
@@ -95,13 +93,18 @@ Task<> RequestRunner::drain_queue() {
 
 Task<> RequestRunner::run_call(Call& call) {
   S3Request& request = call.request;
-  Duration stall_timeout = request.waits_for_reply ? options_.request_timeout : options_.stall_timeout;
+  // The store sends nothing while it makes an upload durable, for a time that grows with the size.
+  Duration stall_timeout = (request.waits_for_reply ? options_.request_timeout : options_.stall_timeout) +
+                           get_transfer_time(get_body_size(request), 4 * kMiB);
   call.deadline += get_transfer_time(get_body_size(request), kMiB);
 
   Backoff backoff(kInitialBackoff, kMaxBackoff);
   for (int attempt_count = 1;; ++attempt_count) {
     options_.authorizer.authorize_request(request.head, request.body.get());
-    auto response = co_await run_attempt(call, stall_timeout);
+    Task<Result<HttpResponse>> attempt = get_body_size(request) >= kMinLargeUploadBytes
+                                             ? run_large_upload(call, stall_timeout)
+                                             : run_attempt(call, stall_timeout);
+    auto response = co_await attempt;
     const bool awaits_credentials = response && options_.authorizer.observe_response(*response, loop_.get_time());
     const bool is_bucket_missing = response && reports_missing_bucket(*response);
     const Status status = response ? call.try_complete(std::move(*response)) : tl::unexpected(response.error());
@@ -132,9 +135,6 @@ Task<Result<HttpResponse>> RequestRunner::run_attempt(Call& call, Duration& stal
   TimePoint hedge_time = hedge_delay ? start_time + *hedge_delay : kNoDeadline;
   TimePoint progress_time = start_time;
   uint64_t transferred_size = 0;
-  // The store sends nothing while socket buffers drain and it makes an upload durable.
-  const Duration upload_time = get_transfer_time(get_body_size(request), 4 * kMiB);
-  const int slowdown = get_upload_slowdown();
 
   Signal finished;
   std::vector<std::unique_ptr<HttpTransfer>> transfers;
@@ -145,10 +145,7 @@ Task<Result<HttpResponse>> RequestRunner::run_attempt(Call& call, Duration& stal
     const TimePoint now = loop_.get_time();
     for (const auto& transfer : transfers) {
       if (options_.is_limited_by_downloads) check_download(*transfer);
-      if (transfer->is_finished()) {
-        if (request.body && now - start_time > options_.stall_timeout + upload_time) record_upload_slowdown(slowdown);
-        co_return finish_transfer(request, *transfer, start_time);
-      }
+      if (transfer->is_finished()) co_return finish_transfer(request, *transfer, start_time);
       if (const uint64_t size = transfer->get_transferred_size(); size > transferred_size) {
         transferred_size = size;
         progress_time = now;
@@ -157,11 +154,10 @@ Task<Result<HttpResponse>> RequestRunner::run_attempt(Call& call, Duration& stal
     const TimePoint deadline = call.deadline + get_transfer_time(transferred_size, kMinBytesPerSecond);
     // Socket buffers that filled slowly also drain slowly.
     const Duration drain_time =
-        request.body && transferred_size > 0 ? slowdown * upload_time + (progress_time - start_time) : upload_time;
+        request.body ? std::min(progress_time - start_time, options_.request_timeout) : Duration();
     if (now >= std::min(deadline, progress_time + stall_timeout + drain_time)) {
       call.deadline += progress_time - start_time;
       stall_timeout *= 2;
-      if (request.body && transferred_size > 0) record_upload_slowdown(std::min(2 * slowdown, kMaxUploadSlowdown));
       // A NAT or load balancer that loses its state drops all connections silently, and each retry would take the next.
       client_.expire_idle_connections(progress_time);
       co_return make_error(ErrorCode::kUnavailable, "timed out after {} ms and {} body bytes",
@@ -180,13 +176,39 @@ std::unique_ptr<HttpTransfer> RequestRunner::start_transfer(const S3Request& req
   return std::make_unique<HttpTransfer>(client_, request.head, request.body, request.max_response_size, finished);
 }
 
-int RequestRunner::get_upload_slowdown() const {
-  return loop_.get_time() - slow_upload_time_ < kUploadSlowdownPeriod ? upload_slowdown_ : 1;
-}
-
-void RequestRunner::record_upload_slowdown(int slowdown) {
-  upload_slowdown_ = std::max(get_upload_slowdown(), slowdown);
-  slow_upload_time_ = loop_.get_time();
+// Uploads that share a slow link show no progress while buffers drain, time out together, and restart from their first
+// byte. So after a timeout, attempts get the whole request timeout, and if that does not suffice, fewer run at once. A
+// longer timeout would prolong an outage in which requests get no reply.
+Task<Result<HttpResponse>> RequestRunner::run_large_upload(Call& call, Duration& stall_timeout) {
+  const Duration max_timeout = options_.request_timeout + get_transfer_time(get_body_size(call.request), kMiB);
+  while (upload_count_ >= upload_limit_) {
+    co_await upload_finished_.wait();
+    call.deadline = std::max(call.deadline, upload_success_time_ + max_timeout);
+    if (loop_.get_time() >= call.deadline)
+      co_return make_error(ErrorCode::kUnavailable, "timed out behind other uploads");
+  }
+  const TimePoint start_time = loop_.get_time();
+  const size_t concurrent_count = ++upload_count_;
+  const Duration timeout =
+      start_time - slow_upload_time_ < kSlowUploadPeriod ? max_timeout : std::min(stall_timeout, max_timeout);
+  Duration next_timeout = timeout;
+  Result<HttpResponse> response = co_await run_attempt(call, next_timeout);
+  const TimePoint now = loop_.get_time();
+  if (now - start_time >= stall_timeout) slow_upload_time_ = now;
+  if (next_timeout != timeout) {
+    stall_timeout = next_timeout;
+    slow_upload_time_ = now;
+    if (timeout == max_timeout && start_time >= upload_decrease_time_) {
+      upload_limit_ = std::max<size_t>(std::max(concurrent_count, upload_count_) / 2, 1);
+      upload_decrease_time_ = now;
+    }
+  } else if (response) {
+    upload_success_time_ = now;
+    if (now - start_time < max_timeout / 2) ++upload_limit_;
+  }
+  --upload_count_;
+  upload_finished_.notify_all();
+  co_return response;
 }
 
 void RequestRunner::check_download(const HttpTransfer& transfer) {

@@ -105,10 +105,9 @@ class RequestRunner {
   // `stall_timeout` is doubled if the attempt exceeds it. Time with progress does not count towards the call's
   // deadline.
   Task<Result<HttpResponse>> run_attempt(Call& call, Duration& stall_timeout);
+  // Replaces run_attempt() for an upload whose duration depends on the link.
+  Task<Result<HttpResponse>> run_large_upload(Call& call, Duration& stall_timeout);
   std::unique_ptr<HttpTransfer> start_transfer(const S3Request& request, Signal& finished);
-  // Multiplies the time that an upload gets for its size.
-  [[nodiscard]] int get_upload_slowdown() const;
-  void record_upload_slowdown(int slowdown);
   void check_download(const HttpTransfer& transfer);
   Result<HttpResponse> finish_transfer(const S3Request& request, HttpTransfer& transfer, TimePoint start_time);
 
@@ -129,7 +128,12 @@ class RequestRunner {
   ConcurrencyLimit concurrency_;
   DownloadMonitor downloads_;
   TimePoint next_increase_time_ = kDistantPast;  // With is_limited_by_downloads.
-  int upload_slowdown_ = 1;
+  // Of the large uploads.
+  size_t upload_count_ = 0;
+  size_t upload_limit_ = options_.concurrency.max_count;
+  Signal upload_finished_;
+  TimePoint upload_decrease_time_ = kDistantPast;
+  TimePoint upload_success_time_ = kDistantPast;
   TimePoint slow_upload_time_ = kDistantPast;
   std::deque<std::unique_ptr<Call>> queue_;
   TaskGroup workers_;

@@ -101,20 +101,39 @@ TEST_F(SwitchoverTest, ClaimThatTakesEffectAfterWritesResumedLeavesNoneIndetermi
   EXPECT_EQ(scan_table(2, "t"), expected);
 }
 
-class TwoCandidateSwitchoverTest : public ClusterFixture, public testing::WithParamInterface<int> {};
-
-TEST_P(TwoCandidateSwitchoverTest, LosingCandidateDoesNotSuspendTheWinnersWrites) {
-  options_.roles[2] = StartupRole::kPromotableFollower;
-  start_cluster();
-  send_command(1, {"PROMOTE"});
-  run_for(std::chrono::milliseconds(GetParam()));
-  get_store(2).set_latency(GetParam() * 1ms);
-  send_command(2, {"PROMOTE"});
-  run_for(1500ms);
-  put_row("k", "1");
+TEST_F(SwitchoverTest, StoppingPrimaryWaitsWhileItsSuccessorReadsTheCatalog) {
+  wait_for_checkpoint();
+  inject_fault(1, kGet, "checkpoints/", kHoldRequest);
+  const Future<Status> drained = get_node(0).get_node().drain();
+  EXPECT_FALSE(run_until([&] { return drained.is_ready(); }, 5s));
+  remove_faults(1);
+  wait_for_takeover(1);
 }
 
-INSTANTIATE_TEST_SUITE_P(DelaysInMilliseconds, TwoCandidateSwitchoverTest, testing::Range(1, 30));
+TEST_F(SwitchoverTest, StoreStallDoesNotDelayALaterTakeover) {
+  inject_fault(1, kPut, "", kHoldRequest);
+  get_node(0).crash();
+  run_for(9s);
+  remove_faults(1);
+  EXPECT_TRUE(run_until([&] { return get_node(1).is_primary(); }, 5s));
+}
+
+using TwoCandidateSwitchoverTest = ClusterFixture;
+
+TEST_F(TwoCandidateSwitchoverTest, LosingCandidateDoesNotSuspendTheWinnersWrites) {
+  options_.roles[2] = StartupRole::kPromotableFollower;
+  start_cluster();
+  run_for(1s);
+  inject_fault(2, kGet, kRootKey, kHoldResponse, 1);
+  send_command(2, {"PROMOTE"});
+  run_for(100ms);
+  send_command(1, {"PROMOTE"});
+  wait_for_takeover(1);
+  run_for(1s);
+  remove_faults(2);
+  run_for(100ms);
+  put_row("k", "1");
+}
 
 using BusyCandidateSwitchoverTest = ClusterFixture;
 

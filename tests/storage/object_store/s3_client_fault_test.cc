@@ -96,6 +96,17 @@ TEST_F(S3ClientFaultTest, SlowDownloadThatProgressesIsNotAbandoned) {
   EXPECT_TRUE(get_object("key"));
 }
 
+// Timeouts that doubled with each call would exceed the limit of wait_for_value().
+TEST_F(S3ClientFaultTest, UploadsWithoutReplyKeepTheirTimeout) {
+  client_options_.stall_timeout = 20ms;
+  client_options_.request_timeout = 100ms;
+  reopen_client();
+  set_fault_rule(R"({"fault":"stall"})");
+  for (int round = 0; round < 15; ++round) {
+    ASSERT_TRUE(has_error(put_object("key", std::string(128 * kKiB, 'x')), ErrorCode::kUnavailable, "timed out"));
+  }
+}
+
 TEST(ConcurrencyLimitTest, HalvesOncePerRoundOfStallsAndGrowsOnFastResponses) {
   ConcurrencyLimit limit({.min_count = 3, .initial_count = 12, .max_count = 12, .target_latency = 100ms});
   const TimePoint start_time = BootClock::now();
