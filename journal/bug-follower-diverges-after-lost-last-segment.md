@@ -13,4 +13,7 @@ restarts from the new term's checkpoint if that is ahead, and otherwise exits.
 
 **Cost.** After a takeover, each follower reads the store once before it uses the stream.
 
+**Review.** An independent reviewer (a model) found that the check was skipped below the log floor, where a history keeps the next term's
+segments. It now applies there too (`test_resumed_follower_does_not_continue_*`).
+
 **Test.** `test_follower_does_not_combine_lost_last_segments_with_the_next_term` in `tests/faults/test_log_damage.py`.

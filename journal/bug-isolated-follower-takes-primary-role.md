@@ -14,4 +14,7 @@ follower has probed it in the last 0.4 s. An isolated primary stays silent, and 
 
 **Cost.** Five GETs a second on an idle primary with followers.
 
+**Review.** An independent reviewer (a model) found that a request that met an outage delayed the takeover by twice that outage. The
+allowance is now bounded (`SwitchoverTest.StoreStallDoesNotDelayALaterTakeover`).
+
 **Test.** `test_follower_that_reaches_only_the_store_does_not_depose_an_idle_primary` in `tests/faults/test_lasting_outages.py`.

@@ -16,5 +16,8 @@ with the same term and another nonce ends the node, so two winners of one claim 
 of that root have been collected, no node starts. A rollback within one term still ends the nodes, as the manual promises for a rolled-back
 store.
 
+**Review.** An independent reviewer (a model) found that a primary that had been deposed unnoticed restored its own root, and proved freshness.
+It now first lists the next term's objects (`test_deposed_primary_does_not_restore_its_root`).
+
 **Test.** `test_primary_restores_a_root_*` and `test_terms_are_not_reused_*` in `tests/faults/test_log_damage.py`,
 `RootTest.SecondClaimOfTheSameTermIsFatal`.

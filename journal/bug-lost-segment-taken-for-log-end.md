@@ -7,7 +7,7 @@ reused the positions. `fstore copy` exited with 0 and rolled a good backup back.
 
 **Cause.** The tailer, the takeover and the replay each ended at the first empty slot. Only `inspect --verify` looked further.
 
-**Fix.** All of them call `check_log_end()`. It reads the next 64 slots and those at powers of two up to 4,096, in up to four terms. A seal,
+**Fix.** All of them call `check_log_end()`. It reads the next 64 slots and every 16th up to 512, then powers of two, in up to four terms. A seal,
 an object of a later term, or a segment that was sent after the empty slot was stored proves the loss. In stored format 4 a segment records
 how many before it were in flight, so one later segment suffices where format 3 needs 32. A candidate reads the log before it claims a term,
 which leaves the role to a follower that has the segment in memory. The error names the object, and the position that `fstore copy` can
@@ -15,7 +15,11 @@ recover, now also without a history.
 
 **Rejected.** A listing: a term with a day of history has 7 million objects in one directory, and every failover would depend on listing it.
 
-**Cost.** One more round of about 70 parallel GETs for each seal and each start.
+**Cost.** One more round of about 100 parallel GETs for each seal and each start.
+
+**Review.** An independent reviewer (a model) found that a polling follower, which read only the adjacent slot, missed two lost segments, and that
+powers of two alone missed 50 intact segments after 66 lost ones. Polling now reads six slots, with a full search after a gap and every 5 s. Fewer than
+16 intact segments after over 64 consecutive lost ones can still be missed; that case is marked as expected to fail.
 
 **Not detectable.** The loss of a segment after whose storing nothing else was written: the store then equals one in which that PUT never
 arrived.

@@ -12,4 +12,7 @@ had discarded its own.
 
 **Cost.** A takeover is longer by one read of the catalog. If the primary has failed too, there is none until the object is put back.
 
+**Review.** An independent reviewer (a model) found that a stopping primary gave up after 0.4 s of that read. The candidate now announces
+itself meanwhile (`SwitchoverTest.StoppingPrimaryWaitsWhile*`).
+
 **Test.** `test_follower_does_not_take_over_while_a_manifest_is_lost` in `tests/faults/test_log_damage.py`.

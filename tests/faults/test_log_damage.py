@@ -46,7 +46,18 @@ def wait_for_error_or_service(node, text):
     wait_until(lambda: text in node.read_log() or node.has_info(state="serving"), f"{node} serves or logs {text}")
 
 
-@pytest.mark.parametrize(("stored_format", "lost_count", "later_count"), [(4, 1, 1), (4, 40, 1), (3, 1, 32)])
+@pytest.mark.parametrize(
+    ("stored_format", "lost_count", "later_count"),
+    [
+        (4, 1, 1),
+        (4, 40, 1),
+        (4, 66, 16),
+        (3, 1, 32),
+        pytest.param(
+            4, 66, 1, marks=pytest.mark.xfail(reason="the search reads every 16th slot beyond 64", strict=True)
+        ),
+    ],
+)
 def test_restart_after_lost_segments_waits_until_they_are_put_back(cluster, stored_format, lost_count, later_count):
     primary = cluster.start_primary(**NO_CHECKPOINTS, create_format=stored_format)
     write_rows(primary, 4 + lost_count + later_count)

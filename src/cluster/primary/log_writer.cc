@@ -105,16 +105,18 @@ Task<> LogWriter::write_segment(LogSlot slot, InFlightSegment& segment) {
     const Result<std::string> etag = co_await store_.put_object(
         {.key = key, .body = segment.bytes, .if_absent = true, .priority = Priority::kControl});
     if (etag) break;
-    if (etag.error().code != ErrorCode::kPreconditionFailed) {
-      errors_.report_error("writing the log", etag.error());
-      continue;
-    }
-    // The slot holds either a seal or our own attempt whose reply was lost.
-    const Result<StoredObject> occupant = co_await store_.get_object({key, {}, Priority::kControl});
-    if (occupant && *occupant->body == *segment.bytes) {
+    const bool is_filled = etag.error().code == ErrorCode::kPreconditionFailed;
+    if (!is_filled) errors_.report_error("writing the log", etag.error());
+    // An attempt whose reply was lost is recognized by its checksum, which spares a slow link another transfer.
+    const ByteRange checksum_range{segment.bytes->size() - sizeof(uint64_t), sizeof(uint64_t)};
+    const Result<StoredObject> checksum = co_await store_.get_object({key, checksum_range, Priority::kControl});
+    if (checksum && *checksum->body == std::string_view(*segment.bytes).substr(checksum_range.offset)) {
       record_rare_branch("segment confirmed by reading it back");
       break;
     }
+    if (!is_filled) continue;
+    const Result<StoredObject> occupant = co_await store_.get_object({key, {}, Priority::kControl});
+    if (occupant && *occupant->body == *segment.bytes) break;
     if (occupant && decode_object<Seal>(*occupant->body)) {
       record_rare_branch("log writer met a seal");
       co_return callbacks_.on_fenced();

@@ -8,9 +8,11 @@
 namespace fstore {
 namespace {
 
-// Each slot up to this distance is read, and beyond it those at powers of two.
+// Each slot up to the first distance is read, every kSearchStride-th up to the second, and then those at powers of two.
 constexpr uint64_t kDenseSearchDistance = 2 * kMaxSegmentsInFlight;
-constexpr uint64_t kMaxSearchDistance = 4096;
+constexpr uint64_t kStridedSearchDistance = 512;
+constexpr uint64_t kSearchStride = 16;
+constexpr uint64_t kMaxSearchDistance = 32768;
 constexpr Term kMaxSearchedTermCount = 4;
 constexpr int kMaxCorruptReadCount = 6;
 
@@ -39,6 +41,11 @@ tl::unexpected<Error> make_divergence_error(LogSlot slot, LogSlot other) {
                     "object '{}' shows that term {} ended before sequence {}, up to which its segments were read; the "
                     "store has lost or overwritten an object",
                     get_log_key(other), slot.term, slot.sequence);
+}
+
+uint64_t get_search_stride(uint64_t distance) {
+  if (distance < kDenseSearchDistance) return 1;
+  return distance < kStridedSearchDistance ? kSearchStride : distance;
 }
 
 class LogEndCheck {
@@ -102,8 +109,7 @@ class LogEndCheck {
       for (uint64_t distance = earlier_count; distance > 0; --distance)
         slots.push_back({term, slot_.sequence - distance});
       if (term > slot_.term + 1) slots.push_back({term, slot_.sequence});
-      for (uint64_t distance = 1; distance <= max_distance;
-           distance += distance < kDenseSearchDistance ? 1 : distance) {
+      for (uint64_t distance = 1; distance <= max_distance; distance += get_search_stride(distance)) {
         slots.push_back({term, slot_.sequence + distance});
       }
     }

@@ -19,7 +19,7 @@ Task<Result<StoredObject>> read_log_object(ObjectStore& store, const Root& root,
 
 enum class LogSearch : uint8_t {
   kAdjacent,  // Reads six slots, and the others only if one of them is filled. For polling.
-  kFull,      // About 70 parallel GETs for each term.
+  kFull,      // About 100 parallel GETs for each term.
 };
 
 // `slot` was found empty. Fails with kCorrupt if objects of the terms up to `last_term` show that the log does not end
