@@ -29,13 +29,18 @@ def test_topology_does_not_wait_for_queued_client_lists(cluster):
     *listing_clients, prober = clients = [primary.connect() for _ in range(600)]
     for client in clients:
         assert client.call("PING") == "PONG"
-    primary.pause()
-    for client in listing_clients:
-        client.send("CLIENT", "LIST")
-    prober.socket.sendall(encode_command(["TOPOLOGY"]) + encode_command(["CLIENT", "SETNAME", "has-topology"]))
-    primary.resume()
-    # The name shows which lists were produced after the reply to the later request.
-    assert sum(b"has-topology" in client.receive() for client in listing_clients) > 20
+
+    def count_overtaken_lists(name):
+        primary.pause()
+        for client in listing_clients:
+            client.send("CLIENT", "LIST")
+        prober.socket.sendall(encode_command(["TOPOLOGY"]) + encode_command(["CLIENT", "SETNAME", name]))
+        primary.resume()
+        # The name shows which lists were produced after the reply to the later request.
+        return sum(name in client.receive() for client in listing_clients)
+
+    # In one round, all lists may be finished while the reader thread is preempted.
+    assert any(count_overtaken_lists(b"round-%d" % index) > 20 for index in range(8))
 
 
 def log_in(port, user):
