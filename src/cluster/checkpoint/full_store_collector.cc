@@ -114,8 +114,9 @@ class FullStoreCollector {
   }
 
   Task<Status> revoke_lease(Lease lease) {
+    if (lease.state == Lease::State::kImporting && !is_revocable_import(lease)) co_return Status();
+    record_rare_branch("lease released without a log record");
     if (lease.state == Lease::State::kImporting) {
-      if (!is_revocable_import(lease)) co_return Status();
       const Result<bool> is_revoked = co_await try_revoke_import(store_, lease.id);
       FSTORE_CO_RETURN_IF_ERROR(is_revoked);
       if (!*is_revoked) co_return Status();
@@ -124,7 +125,6 @@ class FullStoreCollector {
       if (stored->root.checkpoint.point != root_.checkpoint.point) co_return Status();
       record_rare_branch("import revoked without a log record");
     }
-    record_rare_branch("lease released without a log record");
     spdlog::warn("the store is full: deleting the packs of lease {}, which was ended or not renewed", lease.id);
     release_lease(lease.id);
     co_return Status();

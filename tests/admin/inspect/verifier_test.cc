@@ -5,6 +5,7 @@
 
 #include "admin/inspect/catalog_walker.h"
 #include "cluster/node/cluster_fixture.h"
+#include "storage/metadata/import_markers.h"
 #include "support/test_import.h"
 
 namespace fstore::simulation {
@@ -52,7 +53,10 @@ class VerifierTest : public ClusterFixture {
   // The objects of challenges hold no data.
   std::vector<std::string> list_database_keys() {
     std::vector<std::string> keys = list_keys("");
-    std::erase_if(keys, [](const std::string& key) { return key.starts_with(kChallengeKeyPrefix); });
+    // Nothing uses the content of the first two, and a damaged copy of the lease timers is ignored.
+    std::erase_if(keys, [](const std::string& key) {
+      return key.starts_with(kChallengeKeyPrefix) || parse_import_marker_key(key) || key == "leases";
+    });
     return keys;
   }
   Catalog read_stored_catalog() { return run_task(inspect::read_newest_catalog(*store_)).value(); }
