@@ -20,7 +20,9 @@ covers takes a second, small GET to read.
 **Not covered.** If the seal is replaced before the successor's first segment exists, the store equals one whose candidate died before
 sealing, where the segment may be acknowledged. A reader must then apply it, and can show that unacknowledged write until it [detects the
 divergence](bug-follower-diverges-after-lost-last-segment.md). If the store ignores the conditions on both the seal and the root, the old
-primary sees no trace of its successor.
+primary sees neither fence.
+
+So it also looks for the successor's first segment before each commit, which covers that case for as long as that segment is stored.
 
 **Test.** `test_deposed_primary_that_replaces_the_seal_commits_nothing` and `test_primary_acknowledges_no_write_into_a_replaced_database` in
 `tests/faults/test_log_damage.py`.

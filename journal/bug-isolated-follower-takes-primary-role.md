@@ -17,4 +17,6 @@ follower has probed it in the last 0.4 s. An isolated primary stays silent, and 
 **Review.** An independent reviewer (a model) found that a request that met an outage delayed the takeover by twice that outage. The
 allowance is now bounded (`SwitchoverTest.StoreStallDoesNotDelayALaterTakeover`).
 
+**Open.** With only two nodes, an isolated primary still takes the role back from an idle successor. That test is marked as expected to fail.
+
 **Test.** `test_follower_that_reaches_only_the_store_does_not_depose_an_idle_primary` in `tests/faults/test_lasting_outages.py`.

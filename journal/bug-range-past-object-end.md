@@ -10,4 +10,5 @@ shorter reply corrupt, and the scrubber blamed the disk. The mock store accepted
 **Fix.** Such a request sets `allows_short_range`. The mock rejects it otherwise, like the client. An unreadable directory no longer counts
 against the disk's copy.
 
-**Test.** `StoreContractTest.*` runs on the mock, the page store and, through `tests/faults/test_store_contract.py`, MinIO.
+**Test.** `PackTrailerTest.CopyWithoutATrailer*` fails on the corrected mock without the fix.
+`StoreContractTest.*` runs on the mock, the page store and, through `tests/faults/test_store_contract.py`, MinIO.

@@ -21,6 +21,17 @@ def test_follower_that_reaches_only_the_store_does_not_depose_an_idle_primary(cl
     assert primary.has_info(role="primary", term=1)
 
 
+@pytest.mark.xfail(reason="without a third node, neither knows which is isolated", strict=False)
+def test_isolated_primary_does_not_take_the_role_back_from_the_only_other_node(cluster):
+    isolated = cluster.start_primary(use_proxies=True, failover_timeout="500ms")
+    successor = cluster.start_follower(use_proxies=True, promotable=True, failover_timeout="500ms")
+    for node in cluster.nodes:
+        node.peer_proxy.block()
+    wait_until(lambda: successor.get_info()["term"] > 1, "the follower takes over")
+    time.sleep(5)
+    assert isolated.has_info(role="follower")
+
+
 def test_primary_without_read_access_is_replaced_while_a_client_writes(cluster):
     primary = cluster.start_primary(use_proxies=True)
     follower = cluster.start_follower(promotable=True)

@@ -82,6 +82,23 @@ def test_restart_after_lost_segments_waits_until_they_are_put_back(cluster, stor
     assert count_rows(primary) == 4 + lost_count + later_count
 
 
+@pytest.mark.parametrize("stored_format", [3, 4])
+def test_damaged_segment_after_an_empty_slot_blocks_a_start_only_if_it_could_prove_a_loss(cluster, stored_format):
+    primary = cluster.start_primary(**NO_CHECKPOINTS, create_format=stored_format)
+    write_rows(primary, 3)
+    primary.kill()
+    empty_key, damaged_key = list_first_term(cluster)[-2:]
+    cluster.store.delete_object(empty_key)
+    cluster.store.put_object(damaged_key, cluster.store.get_object(damaged_key)[:-1])
+    primary.restart()
+    if stored_format == 4:
+        wait_for_error_or_service(primary, damaged_key)
+        assert primary.has_info(state="recovering")
+        cluster.store.delete_object(damaged_key)
+    primary.wait_until_primary()
+    assert count_rows(primary) == 1
+
+
 @pytest.mark.parametrize("history", ["0", "1h"])
 def test_copy_names_a_lost_segment_and_the_position_that_it_can_copy(cluster, backup, history):
     primary = cluster.start_primary(**NO_CHECKPOINTS, create_history=history)
@@ -196,6 +213,20 @@ def test_deposed_primary_that_replaces_the_seal_commits_nothing(cluster, backup,
     assert client.read_latest("ROW.SCAN", "t", "KEYSONLY") == expected_keys
 
 
+def test_deposed_primary_commits_nothing_after_both_the_root_and_the_seal_are_replaced(cluster):
+    deposed = cluster.start_primary(**NO_CHECKPOINTS)
+    write_rows(deposed, 0)
+    deposed.pause()
+    old_root = cluster.store.get_object("root")
+    successor = cluster.start_primary(**NO_CHECKPOINTS)
+    successor.connect().write("ROW.PUT", "t", "successor", "value")
+    successor.kill()
+    cluster.store.put_object("root", old_root)
+    cluster.page_store.set_faults({"fault": "ignore_if_none_match", "key_contains": "/log/"})
+    deposed.resume()
+    deposed.connect().expect_error("INDETERMINATE", "ROW.PUT", "t", "deposed", "value")
+
+
 def test_primary_acknowledges_no_write_into_a_replaced_database(cluster):
     old_primary = cluster.start_primary(**NO_CHECKPOINTS, use_proxies=True, write_timeout="3s")
     write_rows(old_primary, 5)
@@ -271,6 +302,17 @@ def test_resumed_follower_does_not_continue_lost_last_segments_in_the_history(cl
     successor.wait_for_checkpoint(successor.connect().write("ROW.PUT", "t", "key", "value"))
     follower.resume()
     assert follower.connect().read_latest("TABLE.LIST") == [b"kept", b"t"]
+
+
+@pytest.mark.xfail(reason="the root is the only object that names the current checkpoint", strict=True)
+def test_node_starts_after_the_root_was_rolled_back_to_a_collected_checkpoint(cluster):
+    primary = cluster.start_primary(retention="300ms", snapshot_timeout="100ms")
+    old_root = cluster.store.get_object("root")
+    primary.wait_for_checkpoint(primary.connect().write("TABLE.CREATE", "t"))
+    wait_until(lambda: not list_first_term(cluster), "the log is collected")
+    primary.kill()
+    cluster.store.put_object("root", old_root)
+    assert cluster.start_follower().connect().read_latest("TABLE.LIST") == [b"t"]
 
 
 def test_terms_are_not_reused_after_the_root_was_rolled_back(cluster):

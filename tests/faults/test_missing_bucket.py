@@ -29,5 +29,6 @@ def test_starting_node_exits_and_writes_nothing(cluster, command):
     node = cluster.spawn_node(command)
     assert node.wait_for_exit() == 1
     assert "NoSuchBucket" in node.read_log()
+    assert "create the bucket" in node.read_log()
     cluster.page_store.set_faults()
     assert cluster.store.list_objects() == {}

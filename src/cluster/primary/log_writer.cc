@@ -126,7 +126,11 @@ Task<> LogWriter::write_segment(LogSlot slot, InFlightSegment& segment) {
   }
   segment.is_durable = true;
   if (callbacks_.on_durable) callbacks_.on_durable(get_current_time() - segment.send_time);
-  if (!co_await callbacks_.confirm_term(slot.sequence)) co_return callbacks_.on_fenced();
+  // A store that ignores conditions can also roll the root back. The successor's first segment then remains as
+  // evidence.
+  Future<Result<StoredObject>> successor =
+      store_.get_object({get_log_key({slot.term + 1, slot.sequence}), ByteRange{0, 1}, Priority::kControl});
+  if (!co_await callbacks_.confirm_term(slot.sequence) || co_await successor) co_return callbacks_.on_fenced();
   segment.is_confirmed = true;
   if (!is_committing_) co_await commit_durable_prefix();
 }

@@ -54,6 +54,7 @@ class LogEndCheck {
       : store_(store),
         slot_(slot),
         database_id_(root.database_id),
+        stored_format_(root.stored_format),
         // Collected slots may hold false seals, and the current term has no seal.
         min_sequence_(root.term > slot.term ? std::min(root.get_log_floor(), slot.sequence) : slot.sequence),
         last_term_(std::clamp(last_term, slot.term, slot.term + kMaxSearchedTermCount - 1)) {}
@@ -83,6 +84,7 @@ class LogEndCheck {
     for (const auto& [other, content] : filled_slots) {
       if (proves_slot_written(slot_, other, content == SlotContent::kSeal ? 0 : kUnknownInFlightCount)) co_return other;
     }
+    if (stored_format_ < StoredFormat::k4) co_return std::nullopt;
     // The last segment was sent when the most was known to be stored.
     const LogSlot last_slot = filled_slots.back().slot;
     for (int read_count = 1;; ++read_count) {
@@ -95,7 +97,10 @@ class LogEndCheck {
         co_return is_proof ? std::optional(last_slot) : std::nullopt;
       }
       if (read_count == kMaxCorruptReadCount) {
-        co_return make_error(segment.error().code, "object '{}': {}", get_log_key(last_slot), segment.error().message);
+        co_return make_error(segment.error().code,
+                             "object '{}': {}; it would show whether the missing '{}' was committed; put it back, or "
+                             "delete it to decide without it",
+                             get_log_key(last_slot), segment.error().message, get_log_key(slot_));
       }
     }
   }
@@ -123,6 +128,7 @@ class LogEndCheck {
   ObjectStore& store_;
   LogSlot slot_;
   uint64_t database_id_;
+  StoredFormat stored_format_;
   uint64_t min_sequence_;
   Term last_term_;
 };

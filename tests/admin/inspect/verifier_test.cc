@@ -174,6 +174,15 @@ TEST_F(VerifierTest, LossOfAnyNeededObjectIsFound) {
   }
 }
 
+TEST_F(VerifierTest, SegmentThatWasNeverStoredIsOnlyANote) {
+  inject_fault(0, StoreOperation::kPut, "log/", StoreFault::kHoldRequest, 1);
+  for (size_t index = 0; index < 40; ++index, run_for(20ms)) send_command(0, {"ROW.PUT", "t", "key", "value"});
+  for (size_t index = 0; index < 3; ++index) get_node(index).crash();
+  const Verification result = verify();
+  EXPECT_THAT(list_damage(result), IsEmpty());
+  EXPECT_THAT(result.findings.notes, ElementsAre(HasSubstr("31 later segments")));
+}
+
 // Its segments do not record how many were in flight.
 class ThirdFormatVerifierTest : public VerifierTest {
  protected:

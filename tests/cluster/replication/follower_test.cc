@@ -237,11 +237,11 @@ TEST_F(FollowerTest, SlowStoreDoesNotMakeAStreamingFollowerDownloadTheLog) {
   start_cluster();
   size_t download_count = 0;
   for (const size_t index : {0, 2}) {
-    get_store(index).set_request_hook([&](const StoreRequest& request, RequestBehavior& behavior) {
+    get_store(index).set_request_hook([&, index](const StoreRequest& request, RequestBehavior& behavior) {
       if (request.operation != StoreOperation::kGet) return;
       behavior.request_latency = 100ms;
       behavior.response_latency = 700ms;
-      if (request.key.starts_with("log/")) ++download_count;
+      if (index == 2 && request.key.starts_with("log/")) ++download_count;
     });
   }
   constexpr size_t kWriteCount = 1000;
