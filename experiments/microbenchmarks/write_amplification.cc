@@ -61,8 +61,9 @@ class ShopWriter {
             std::string(values_.generate_value(row.table))};
   }
   void commit_transaction(Transaction transaction) {
+    Node& node = cluster_.get_node(0).get_node();
     const Future<WriteResult> result =
-        cluster_.get_node(0).get_node().submit_write(1, std::move(transaction), kAnyTerm);
+        node.submit_write(1, std::move(transaction), kAnyTerm, node.get_control_executor().get_time());
     FSTORE_CHECK(cluster_.get_scheduler().wait_for_future(result).outcome == WriteResult::Outcome::kCommitted);
   }
   void print_space() {
