@@ -11,6 +11,7 @@
 #include "cache/peer/member.h"
 #include "cluster/replication/message_types.h"
 #include "runtime/base/executor.h"
+#include "runtime/net/transport.h"
 #include "storage/format/types.h"
 
 namespace fstore {
@@ -50,11 +51,18 @@ struct HoldingsUpdate : MemberProgress {
   static constexpr MessageType kType = MessageType::kHoldingsUpdate;
   PackIdList added;
   PackIdList removed;
+  bool is_continued = false;  // The next message has more of this update. Version 0.3.0 applies each part by itself.
 
   static void visit_fields(auto& self, auto& archive) {
-    archive(self.member_id, self.state, self.is_filling, self.added, self.removed, self.finished_pack);
+    archive(self.member_id, self.state, self.is_filling, self.added, self.removed, self.finished_pack,
+            self.is_continued);
   }
 };
+
+// Splits an update that exceeds the message limit of a peer's channel.
+void send_holdings_update(Channel& channel, HoldingsUpdate update);
+// Joins the parts. `idle_timeout` applies to each.
+Task<Result<HoldingsUpdate>> receive_holdings_update(Channel& channel, Duration idle_timeout);
 
 // The member's copy failed verification. The member checks that itself.
 struct DamagedPackReport {

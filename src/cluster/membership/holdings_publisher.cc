@@ -73,8 +73,8 @@ Task<> HoldingsPublisher::send_updates(Channel& channel, const Duration& interva
       std::vector<PackId> removed;
       for (const auto& [pack, is_held] : std::exchange(*unsent, {})) (is_held ? added : removed).push_back(pack);
       std::ranges::sort(added);
-      channel.send_message(encode_message(HoldingsUpdate{progress_, PackIdList::from_sorted(std::exchange(added, {})),
-                                                         PackIdList::from_sorted(std::move(removed))}));
+      send_holdings_update(channel, {progress_, PackIdList::from_sorted(std::exchange(added, {})),
+                                     PackIdList::from_sorted(std::move(removed))});
     }
     co_await sleep_for(interval / kMaxUpdatesPerInterval);
     while (unsent->empty() && get_current_time() < next_update_time) {

@@ -80,9 +80,8 @@ Task<Status> PeerWatcher::receive_updates(Peer& peer, MemberId id, PeerConnector
       interval = get_update_interval();
       peer.channel->send_message(encode_message(UpdateInterval{static_cast<uint32_t>(to_milliseconds(interval))}));
     }
-    const Result<SharedBytes> message = co_await peer.channel->receive_message(kSilentIntervalCount * interval);
-    FSTORE_CO_RETURN_IF_ERROR(message);
-    const Result<HoldingsUpdate> update = decode_message<HoldingsUpdate>(**message);
+    const Result<HoldingsUpdate> update =
+        co_await receive_holdings_update(*peer.channel, kSilentIntervalCount * interval);
     FSTORE_CO_RETURN_IF_ERROR(update);
     if (update->member_id != id || lacks_holder_slot()) {
       co_return make_error(ErrorCode::kUnavailable, "cannot follow member {:016x}", update->member_id);
