@@ -1,11 +1,15 @@
 """A follower whose block device completes no request keeps serving its clients and adopting checkpoints."""
 
+import mmap
+import os
 import random
+import time
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness.client import Argument
+from harness.client import Argument, Client
 from harness.cluster import Cluster, Node
 from harness.pausable_disk import PausableDisk, can_mount_pausable_disk, mount_pausable_disk
 from harness.waiting import wait_until
@@ -84,3 +88,20 @@ def test_peer_replaces_a_hung_disk(disk, cluster):
             read_rows_on_every_thread(node, generator)
     assert follower.get_info()["reads_peer_total"] > 0
     assert [node.get_info()["reads_store_miss_total"] for node in [follower, peer]] == [0, 0]
+
+
+@pytest.mark.xfail(reason="io_submit blocks a reader thread while the device's queue is full", strict=False)
+def test_hung_disk_whose_queue_another_program_fills_blocks_no_thread(disk, cluster):
+    request_count, stride_bytes = 300, 64 << 10
+    path = disk.directory / "other-program"
+    path.write_bytes(b"x" * request_count * stride_bytes)
+    load_rows(cluster.start_primary())
+    follower = start_filled_follower(cluster, disk.directory)
+    with open(os.open(path, os.O_RDONLY | os.O_DIRECT), "rb") as file, ThreadPoolExecutor(request_count) as pool:
+        os.fsync(file)
+        with disk.pause(), Client(follower.port, timeout_s=5) as client:
+            for index in range(request_count):
+                pool.submit(os.preadv, file.fileno(), [mmap.mmap(-1, mmap.PAGESIZE)], index * stride_bytes)
+            time.sleep(1)  # The requests reach the queue.
+            for index in range(0, ROW_COUNT, 1000):
+                assert client.read("ROW.GET", "table", index).result == make_value(index)

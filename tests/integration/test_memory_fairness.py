@@ -67,3 +67,15 @@ def test_unanswered_small_writes_are_charged_for_their_memory(cluster):
         info["heap_allocated_bytes"] - initial_info["heap_allocated_bytes"]
         <= info["client_buffer_bytes"] + uncommitted_log_bytes
     )
+
+
+@pytest.mark.xfail(reason="--write-timeout does not cover a write's wait for client memory", strict=False)
+def test_write_that_waits_for_memory_gets_a_reply_within_the_write_timeout(cluster):
+    primary = cluster.start_primary(client_buffer_limit="128MiB", write_timeout="1s")
+    holder, writer = primary.connect(), primary.connect()
+    holder.write("TABLE.CREATE", "files")
+    request = ["ROW.PUT", "files", "video", bytes(16 * MIB)]
+    assert holder.call_pipelined([["MULTI"], *[request] * 3]) == ["OK", *["QUEUED"] * 3]
+    writer.socket.settimeout(4)
+    reply = writer.call(*request)
+    assert isinstance(reply, int) or get_error_code(reply) in ("UNAVAILABLE", "INDETERMINATE")
