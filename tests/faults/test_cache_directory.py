@@ -89,6 +89,33 @@ def test_empty_old_corrupt_and_deleted_directory(scenario):
             wait_for_new_disk_hits(follower)
 
 
+@pytest.mark.parametrize("deleted_name", ["", "fstore-cache.packs", "fstore-cache.directory"])
+def test_running_follower_recreates_deleted_files(cluster, deleted_name):
+    primary = cluster.start_primary()
+    load_table(primary, "a")
+    directory = cluster.directory / "cache"
+    follower = cluster.start_follower(cache_dir=directory, disk_cache="1GiB")
+    fill_disk_cache(follower)
+    expected_paths = sorted(directory.rglob("*"))
+    assert directory / "fstore-hot-pages/fstore-cache.packs" in expected_paths
+    follower.wait_for_info(warm=1, disk_cache_coverage_percent=100)
+    written_bytes = follower.get_info()["disk_cache_bytes_written_total"]
+
+    if deleted_name:
+        (directory / deleted_name).unlink()
+    else:
+        shutil.rmtree(directory)
+    wait_until(lambda: sorted(directory.rglob("*")) == expected_paths, "the files exist again")
+    wait_for_counter(follower, "disk_cache_errors_total")
+    wait_for_counter(follower, "disk_cache_bytes_written_total", 2 * written_bytes)
+    follower.wait_for_info(disk_cache_coverage_percent=100)
+
+    follower.restart()
+    follower.wait_for_info(warm=1)
+    assert compute_table_digests(follower) == compute_table_digests(primary)
+    assert follower.has_info(disk_cache_bytes_written_total=0, disk_cache_coverage_percent=100)
+
+
 def test_full_file_system(scenario):
     directory = scenario.cluster.directory / "cache"
     scenario.round_count = 1

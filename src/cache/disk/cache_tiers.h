@@ -26,6 +26,8 @@ class CacheTiers {
   // `peer_deadline`. Fails if the store does not deliver a pack to this node.
   virtual Future<Status> add_checkpoints(uint64_t base_checkpoint_id, std::vector<PackUsage> changes,
                                          TimePoint peer_deadline) = 0;
+  // The checkpoint of the last of those two calls is installed. Until then, the packs that they released do not expire.
+  virtual void finish_adoption() = 0;
   // `packs` are all that the log has attached since the adopted checkpoint. They are as live as the catalog's.
   virtual void set_attached_packs(std::vector<PackUsage> packs) = 0;
 };

@@ -26,17 +26,20 @@ void DiskCache::start(uint64_t database_id) {
 Task<> DiskCache::run(uint64_t database_id) {
   co_await file_.open_files(database_id, open_attempted_);
   open_time_ = get_current_time();
+  tasks_.spawn(file_.monitor_files());
   tasks_.spawn(scrubber_.run());
   co_await filler_.run();
 }
 
 void DiskCache::replace_catalog(std::span<const PackUsage> packs) {
+  tracker_.begin_adoption();
   tracker_.replace_catalog(packs);
   filler_.observe_change(/*restarts_fill=*/true);
 }
 
 Task<Status> DiskCache::add_checkpoints(uint64_t base_checkpoint_id, std::vector<PackUsage> changes) {
   if (std::exchange(base_checkpoint_id_, base_checkpoint_id) != base_checkpoint_id) tracker_.finish_new_packs();
+  tracker_.begin_adoption();
   tracker_.apply_changes(changes);
   filler_.observe_change(/*restarts_fill=*/false);
   co_return co_await filler_.wait_for_new_packs();

@@ -32,6 +32,7 @@ class DiskCache {
   // These are called on the executor. See CacheTiers.
   void replace_catalog(std::span<const PackUsage> packs);
   Task<Status> add_checkpoints(uint64_t base_checkpoint_id, std::vector<PackUsage> changes);
+  void finish_adoption() { tracker_.finish_adoption(); }
   // Changes that no checkpoint has yet.
   void apply_changes(std::span<const PackUsage> changes);
   // The supplier's roles have changed, of some packs or of all.

@@ -50,6 +50,9 @@ class DiskDevice {
 
   // Shortens files that exceed the limits. It may be repeated after a failure; the other methods need a success.
   virtual Future<Result<Contents>> open_files(uint64_t max_data_bytes, uint64_t max_index_bytes) = 0;
+  // Returns true if it has replaced a file that was deleted while open. The contents are then lost, but the data file
+  // keeps its size. The caller polls it.
+  virtual Future<Result<bool>> recreate_deleted_files() { return make_ready_future(Result<bool>(false)); }
   // Extends the data file with allocated space.
   virtual Future<Status> grow_data(uint64_t old_byte_count, uint64_t new_byte_count) = 0;
   // `bytes` is part of `owner`. `offset` is a multiple of kMaxAlignment, and the write is padded to one.

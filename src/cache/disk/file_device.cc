@@ -17,9 +17,23 @@ namespace {
 // Submitting a longer read would occupy a reader's thread with the page faults of its buffer.
 constexpr size_t kMaxAsynchronousReadBytes = 256 * kKiB;
 constexpr Duration kMaxWritePause = 1ms;
+// A recursive deletion of the directory would fail if a file reappeared before its end.
+constexpr Duration kRecreationDelay = 500ms;
 
 tl::unexpected<Error> make_file_error(std::string_view operation, int error_number) {
   return make_error(ErrorCode::kUnavailable, "cannot {}: {}", operation, describe_errno(error_number));
+}
+
+Status create_cache_directory(const std::filesystem::path& directory) {
+  std::error_code error;
+  std::filesystem::create_directories(directory, error);
+  if (error) return make_file_error("create the directory " + directory.string(), error.value());
+  return {};
+}
+
+bool is_deleted(const FileDescriptor& file) {
+  struct stat status{};
+  return fstat(file.get(), &status) == 0 && status.st_nlink == 0;
 }
 
 // Returns the size of the file, after truncating it to at most `max_size`.
@@ -117,10 +131,7 @@ Future<Result<DiskDevice::Contents>> FileDevice::open_files(uint64_t max_data_by
 }
 
 Result<DiskDevice::Contents> FileDevice::open_files_blocking(uint64_t max_data_bytes, uint64_t max_index_bytes) {
-  std::error_code error;
-  std::filesystem::create_directories(directory_, error);
-  if (error) return make_file_error("create the directory " + directory_.string(), error.value());
-
+  FSTORE_RETURN_IF_ERROR(create_cache_directory(directory_));
   FileDescriptor index_file;
   FileDescriptor data_file;
   const Result<uint64_t> index_bytes = open_locked_file(directory_ / kIndexFileName, max_index_bytes, index_file);
@@ -143,6 +154,35 @@ Result<DiskDevice::Contents> FileDevice::open_files_blocking(uint64_t max_data_b
   index_file_ = std::move(index_file);
   data_file_ = std::move(data_file);
   return contents;
+}
+
+Future<Result<bool>> FileDevice::recreate_deleted_files() {
+  return run_on_write_thread([this]() -> Result<bool> {
+    if (!is_deleted(index_file_) && !is_deleted(data_file_)) return false;
+    deletion_time_ = std::min(deletion_time_, BootClock::now());
+    if (BootClock::now() - deletion_time_ < kRecreationDelay) return false;
+    FSTORE_RETURN_IF_ERROR(create_cache_directory(directory_));
+    if (is_deleted(index_file_))
+      FSTORE_RETURN_IF_ERROR(recreate_file(kIndexFileName, index_file_, /*is_direct=*/false));
+    if (is_deleted(data_file_)) FSTORE_RETURN_IF_ERROR(recreate_file(kDataFileName, data_file_, is_direct_));
+    deletion_time_ = kNoDeadline;
+    return true;
+  });
+}
+
+// Other threads use the descriptor meanwhile, so it keeps its number.
+Status FileDevice::recreate_file(std::string_view name, const FileDescriptor& file, bool is_direct) const {
+  FileDescriptor new_file;
+  FSTORE_RETURN_IF_ERROR(open_locked_file(directory_ / name, /*max_size=*/0, new_file));
+  if (is_direct) enable_direct_io(new_file);
+  struct stat status{};
+  if (fstat(file.get(), &status) != 0 || ftruncate(new_file.get(), status.st_size) != 0 ||
+      dup3(new_file.get(), file.get(), O_CLOEXEC) < 0) {
+    return make_file_error(fmt::format("recreate {}", name), errno);
+  }
+  // The deleted file's space is free only now. If this fails, each write allocates its own blocks or reports the error.
+  std::ignore = fallocate(file.get(), 0, 0, status.st_size);
+  return {};
 }
 
 // A write that extends the file or allocates blocks would keep the readers from the inode's lock.

@@ -25,6 +25,7 @@ class FileDevice final : public DiskDevice {
   void attach_loop(EventLoop& loop, size_t depth);
 
   Future<Result<Contents>> open_files(uint64_t max_data_bytes, uint64_t max_index_bytes) override;
+  Future<Result<bool>> recreate_deleted_files() override;
   Future<Status> grow_data(uint64_t old_byte_count, uint64_t new_byte_count) override;
   Future<Status> write_data(uint64_t offset, std::string_view bytes, SharedBytes owner) override;
   Future<Status> write_index(uint64_t offset, std::string bytes) override;
@@ -36,6 +37,7 @@ class FileDevice final : public DiskDevice {
   template <typename Operation>
   auto run_on_write_thread(Operation operation);
   Result<Contents> open_files_blocking(uint64_t max_data_bytes, uint64_t max_index_bytes);
+  Status recreate_file(std::string_view name, const FileDescriptor& file, bool is_direct) const;
   Status write_data_blocking(uint64_t offset, std::string_view bytes);
   // Of the calling executor, or null.
   [[nodiscard]] AioQueue* find_queue() const;
@@ -45,6 +47,7 @@ class FileDevice final : public DiskDevice {
   FileDescriptor data_file_;
   FileDescriptor index_file_;
   bool is_direct_ = false;
+  TimePoint deletion_time_ = kNoDeadline;  // When a file was first found deleted. Used on the write thread.
   BlockQueueLimits limits_;
   boost::unordered_flat_map<const Executor*, std::unique_ptr<AioQueue>> queues_;
   std::atomic<bool> has_recent_read_ = false;  // Since the last write started.

@@ -41,6 +41,12 @@ boost::icl::discrete_interval<uint64_t> make_interval(uint64_t offset, uint64_t 
   return boost::icl::interval<uint64_t>::right_open(offset, offset + length);
 }
 
+std::vector<PackId> list_shard_packs(const PackIndex& index, size_t shard_index) {
+  std::vector<PackId> packs;
+  index.visit_shard(shard_index, [&](PackId pack, const PackState& /*state*/) { packs.push_back(pack); });
+  return packs;
+}
+
 struct UsedExtent {
   uint32_t first_block;
   uint32_t block_count;
@@ -83,6 +89,23 @@ Task<> PackFile::open_files(uint64_t database_id, Signal& attempted) {
     spdlog::info("disk cache: found {} MiB in {} ms", index_.get_totals().stored_bytes / kMiB,
                  to_milliseconds(get_current_time() - start_time));
     co_return attempted.notify_all();
+  }
+}
+
+Task<> PackFile::monitor_files() {
+  while (true) {
+    co_await sleep_for(kRetryInterval);
+    const Result<bool> is_recreated = co_await device_.recreate_deleted_files();
+    if (is_recreated == false) continue;
+    const std::string outcome = is_recreated ? "they are created and filled again" : is_recreated.error().message;
+    health_.report_error({ErrorCode::kUnavailable, "the files were deleted: " + outcome});
+    if (!is_recreated) continue;
+    ++recreation_count_;
+    write_member_record();
+    for (size_t shard_index = 0; shard_index < PackIndex::kShardCount; ++shard_index) {
+      for (const PackId pack : list_shard_packs(index_, shard_index)) remove_pack(pack);
+      co_await yield_to_executor();
+    }
   }
 }
 
@@ -162,8 +185,12 @@ std::optional<uint32_t> PackFile::allocate_record() {
 void PackFile::set_member_id(uint64_t id) {
   if (member_id_.exchange(id) == id) return;
   if (!member_record_index_) member_record_index_ = allocate_record();
+  write_member_record();
+}
+
+void PackFile::write_member_record() {
   if (member_record_index_)
-    device_.write_index(*member_record_index_ * sizeof(Record), encode_record({id, database_id_}));
+    device_.write_index(*member_record_index_ * sizeof(Record), encode_record({member_id_, database_id_}));
 }
 
 Task<bool> PackFile::grow_file(uint64_t min_byte_count) {
@@ -201,6 +228,7 @@ void PackFile::erase_record(uint32_t record_index) {
 }
 
 Task<Status> PackFile::write_pack(PackId pack, Allocation allocation, SharedBytes bytes) {
+  const uint64_t recreation_count = recreation_count_;
   Future<Status> padding = make_ready_future(Status());
   for (uint64_t offset = 0; offset < bytes->size();) {
     std::optional<ByteRange> part;
@@ -218,7 +246,10 @@ Task<Status> PackFile::write_pack(PackId pack, Allocation allocation, SharedByte
   }
   FSTORE_CO_RETURN_IF_ERROR(co_await padding);
   const Record record{pack, database_id_, static_cast<uint32_t>(bytes->size()), allocation.extents};
-  co_return co_await device_.write_index(allocation.record_index * sizeof(Record), encode_record(record));
+  FSTORE_CO_RETURN_IF_ERROR(
+      co_await device_.write_index(allocation.record_index * sizeof(Record), encode_record(record)));
+  if (recreation_count == recreation_count_) co_return Status();
+  co_return make_error(ErrorCode::kUnavailable, "the files were deleted while a pack was written");
 }
 
 void PackFile::remove_pack(PackId pack) {
@@ -244,9 +275,7 @@ Task<Status> PackFile::erase_removed_packs() {
     offset += length;
   }
   for (size_t shard_index = 0; has_stale_padding_ && shard_index < PackIndex::kShardCount; ++shard_index) {
-    std::vector<PackId> packs;
-    index_.visit_shard(shard_index, [&](PackId pack, const PackState& /*state*/) { packs.push_back(pack); });
-    for (const PackId pack : packs) {
+    for (const PackId pack : list_shard_packs(index_, shard_index)) {
       const PackState state = index_.find_pack(pack).value_or(PackState());
       FSTORE_CO_RETURN_IF_ERROR(co_await erase_padding(state.extents, state.stored_bytes));
     }

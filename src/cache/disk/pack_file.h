@@ -25,6 +25,8 @@ class PackFile {
 
   // Retries until the files open, and adds the packs of this database to the index.
   Task<> open_files(uint64_t database_id, Signal& attempted);
+  // Polls for files that were deleted while open, creates them again, and removes all packs so that they are refilled.
+  Task<> monitor_files();
 
   // Extends the data file if the pack does not fit otherwise. One call at a time.
   Task<std::optional<Allocation>> allocate_pack(uint64_t byte_count);
@@ -52,6 +54,7 @@ class PackFile {
  private:
   void load_records(std::string_view bytes);
   std::optional<uint32_t> allocate_record();
+  void write_member_record();
   void erase_record(uint32_t record_index);
   Task<bool> grow_file(uint64_t min_byte_count);
   Future<Status> write_zeros(uint64_t offset, uint64_t length);
@@ -65,6 +68,7 @@ class PackFile {
   const uint32_t max_record_count_;
   std::atomic<uint32_t> usable_block_count_ = max_block_count_;
   uint64_t database_id_ = 0;
+  uint64_t recreation_count_ = 0;
   uint32_t block_count_ = 0;
   uint32_t record_count_ = 0;
   std::vector<uint32_t> free_records_;

@@ -54,8 +54,7 @@ Task<> PackFiller::run() {
       totals.unfilled_bytes <= std::min<uint64_t>(options_.buffer_bytes, totals.stored_bytes / kCatchUpDivisor);
   while (true) {
     const uint64_t generation = changed_.get_generation();
-    while (tracker_.remove_released_pack(get_current_time() - options_.release_delay)) {
-    }
+    tracker_.remove_expired_packs(options_.release_delay);
     if (index_.take_miss_flag()) miss_time_ = get_current_time();
     if (file_.is_file_system_full()) co_await file_.retry_growth();
     if (get_current_time() >= next_ranking_time_) rank_packs();

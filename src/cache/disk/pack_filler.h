@@ -14,7 +14,7 @@
 namespace fstore {
 
 struct FillOptions {
-  // A released pack stays readable for this long, unless its space is needed.
+  // A released pack stays readable for this long after the adoption, unless its space is needed.
   Duration release_delay = 60s;
   // The memory of the packs that are being fetched or written, at least one pack's. New packs do not wait for running
   // backfills, and can then exceed it by half.

@@ -1,6 +1,7 @@
 #include "cache/disk/pack_tracker.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace fstore {
 
@@ -68,7 +69,8 @@ void PackTracker::release_pack(PackId pack) {
   new_packs_.erase(pack);
   index_.edit_pack(pack, [&](PackState& state) {
     if (std::exchange(state.use, Use::kReleased) == Use::kReleased || !state.is_stored()) return;
-    release_queue_.emplace_back(pack, release_times_[pack] = get_current_time());
+    const TimePoint now = release_times_[pack] = get_current_time();
+    release_queue_.push_back({pack, now, is_adopting_ ? kNoDeadline : now});
   });
 }
 
@@ -84,16 +86,33 @@ void PackTracker::release_packs(absl::FunctionRef<bool(PackId, const PackState&)
 }
 
 bool PackTracker::remove_released_pack(TimePoint max_release_time) {
-  while (!release_queue_.empty() && release_queue_.front().second <= max_release_time) {
-    const auto [pack, time] = release_queue_.front();
-    release_queue_.pop_front();
-    const auto entry = release_times_.find(pack);
-    if (entry == release_times_.end() || entry->second != time) continue;
-    release_times_.erase(entry);
-    file_.remove_pack(pack);
-    return true;
+  while (!release_queue_.empty() && release_queue_.front().time <= max_release_time) {
+    if (pop_release()) return true;
   }
   return false;
+}
+
+void PackTracker::finish_adoption() {
+  is_adopting_ = false;
+  for (Release& release : std::views::reverse(release_queue_)) {
+    if (release.unused_time != kNoDeadline) break;
+    release.unused_time = get_current_time();
+  }
+}
+
+void PackTracker::remove_expired_packs(Duration release_delay) {
+  const TimePoint max_unused_time = get_current_time() - release_delay;
+  while (!release_queue_.empty() && release_queue_.front().unused_time <= max_unused_time) pop_release();
+}
+
+bool PackTracker::pop_release() {
+  const Release release = release_queue_.front();
+  release_queue_.pop_front();
+  const auto entry = release_times_.find(release.pack);
+  if (entry == release_times_.end() || entry->second != release.time) return false;
+  release_times_.erase(entry);
+  file_.remove_pack(release.pack);
+  return true;
 }
 
 void PackTracker::finish_new_pack(PackId pack) {

@@ -30,6 +30,12 @@ class PackTracker {
   void release_packs(absl::FunctionRef<bool(PackId, const PackState&)> predicate);
   // Removes the pack that was released first, unless that was after `max_release_time`.
   bool remove_released_pack(TimePoint max_release_time);
+  // The installed checkpoint may need a pack that is released between these calls, so it is unused only from the
+  // second.
+  void begin_adoption() { is_adopting_ = true; }
+  void finish_adoption();
+  // Removes the released packs that have been unused for `release_delay`.
+  void remove_expired_packs(Duration release_delay);
 
   // Those in PackState::Use::kNew.
   [[nodiscard]] std::vector<PackId> list_new_packs() const { return {new_packs_.begin(), new_packs_.end()}; }
@@ -41,16 +47,25 @@ class PackTracker {
   [[nodiscard]] bool has_catalog() const { return has_catalog_; }
 
  private:
+  struct Release {
+    PackId pack = 0;
+    TimePoint time;
+    TimePoint unused_time;  // kNoDeadline until the adoption finishes.
+  };
+
+  // Returns false, and removes no pack, if the first element of release_queue_ does not count.
+  bool pop_release();
   void set_pack_use(const PackUsage& usage, PackState::Use use);
 
   const PackSupplier& supplier_;
   PackIndex& index_;
   PackFile& file_;
   std::atomic<bool> has_catalog_ = false;
+  bool is_adopting_ = false;
   std::set<PackId> new_packs_;
   std::set<PackId> unowned_new_packs_;
   std::map<PackId, TimePoint> release_times_;
-  std::deque<std::pair<PackId, TimePoint>> release_queue_;  // An element counts if release_times_ has it too.
+  std::deque<Release> release_queue_;  // An element counts if release_times_ has it too.
 };
 
 }  // namespace fstore

@@ -20,6 +20,8 @@ Task<Status> advance_catalog(ObjectStore& store, CacheTiers& tiers, Leases& leas
     }
     Future<Status> filled = tiers.add_checkpoints(*checkpoint_id, collect_pack_changes(*manifests), kDistantPast);
     co_await filled.wait_until_ready(get_current_time() + kFillTimeout);
+    // Otherwise the peers cannot adopt either, and still read the released packs. A later checkpoint makes them expire.
+    if (filled.is_ready() && filled.take_value()) tiers.finish_adoption();
     co_return Status();
   }
   tiers.get_disk()->start(root.database_id);
@@ -27,6 +29,7 @@ Task<Status> advance_catalog(ObjectStore& store, CacheTiers& tiers, Leases& leas
   FSTORE_CO_RETURN_IF_ERROR(catalog);
   leases = catalog->leases;
   tiers.replace_catalog(list_packs(*catalog));
+  tiers.finish_adoption();
   tiers.set_attached_packs({});
   co_return Status();
 }

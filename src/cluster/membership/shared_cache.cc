@@ -130,6 +130,10 @@ Future<Status> SharedCache::add_checkpoints(uint64_t base_checkpoint_id, std::ve
   return start_warm_task(live_packs_.add_checkpoints(base_checkpoint_id, std::move(changes), peer_deadline));
 }
 
+void SharedCache::finish_adoption() {
+  if (disk_) warm_.post([this] { disk_->finish_adoption(); });
+}
+
 void SharedCache::set_attached_packs(std::vector<PackUsage> packs) {
   warm_.post([this, packs = std::move(packs)]() mutable { live_packs_.set_attached_packs(std::move(packs)); });
 }

@@ -34,6 +34,7 @@ class SharedCache final : public CacheTiers {
   void replace_catalog(std::vector<PackUsage> packs) override;
   Future<Status> add_checkpoints(uint64_t base_checkpoint_id, std::vector<PackUsage> changes,
                                  TimePoint peer_deadline) override;
+  void finish_adoption() override;
   void set_attached_packs(std::vector<PackUsage> packs) override;
 
   // Tells the peers that this node is stopping. Completes once they have the packs of which it holds the only copy, or

@@ -53,6 +53,7 @@ Task<> Adopter::run() {
     if (const bool is_idle = !root || is_adopted(engine_.get_snapshot()); is_idle) {
       co_await roots_.get_change_signal().wait_for_change(generation);
     } else if (const Status status = co_await advance_to_checkpoint(*root); status) {
+      tiers_.finish_adoption();
       backoff.reset();
       warming_deadline_.reset();
     } else {

@@ -15,6 +15,7 @@ constexpr size_t kMemoryDivisor = 4;
 constexpr uint64_t kDiskDivisor = 32;
 constexpr size_t kReadsPerExecutor = 4;
 constexpr Duration kChunkTimeout = 100ms;
+constexpr Duration kDeletionCheckInterval = 1s;
 constexpr size_t kChunksPerYield = 64;
 // More than a chunk or a page needs besides the pages' bytes.
 constexpr size_t kOverheadBytes = 48;
@@ -160,11 +161,23 @@ Task<Status> HotPageFile::write_chunk(std::vector<PagePointer> pages) {
   co_return co_await device_.write_data(index * chunk_bytes_, *bytes, bytes);
 }
 
-Task<Status> HotPageFile::erase_pages() {
+Task<> HotPageFile::recreate_deleted_file() {
+  if (get_current_time() < next_deletion_check_time_) co_return;
+  next_deletion_check_time_ = get_current_time() + kDeletionCheckInterval;
+  // After an error, the deleted file stays in use until the next check.
+  const Result<bool> is_recreated = co_await device_.recreate_deleted_files();
+  if (is_recreated.value_or(false)) clear_pages();
+}
+
+void HotPageFile::clear_pages() {
   pending_pages_.clear();
   pending_bytes_ = next_sequence_ = 0;
   page_hashes_.clear();
   std::ranges::fill(chunk_pages_, std::vector<size_t>());
+}
+
+Task<Status> HotPageFile::erase_pages() {
+  clear_pages();
   const SharedBytes zeros = share_bytes(std::string(chunk_bytes_, '\0'));
   for (uint64_t offset = 0; offset < file_bytes_; offset += chunk_bytes_) {
     FSTORE_CO_RETURN_IF_ERROR(co_await device_.write_data(offset, *zeros, zeros));

@@ -34,11 +34,14 @@ class HotPageFile {
 
   [[nodiscard]] bool contains_page(const PageKey& key) const { return page_hashes_.contains(hash_value(key)); }
   [[nodiscard]] bool is_full() const { return next_sequence_ >= chunk_pages_.size(); }
-  // These two do not overlap. A page is written once its chunk is full, and displaces the oldest ones.
+  // These three do not overlap. A page is written once its chunk is full, and displaces the oldest ones.
   Task<Status> append_page(PagePointer page);
   Task<Status> erase_pages();
+  // Starts an empty file if the open one was deleted. Checks that at most once a second.
+  Task<> recreate_deleted_file();
 
  private:
+  void clear_pages();
   Task<> load_chunks_concurrently(Promise<Status> promise);
   Task<> load_chunks();
   void restore_chunk(size_t index, std::string_view bytes);
@@ -49,6 +52,7 @@ class HotPageFile {
   PageCache& cache_;
   Executor& helper_;
   uint64_t file_bytes_ = 0;
+  TimePoint next_deletion_check_time_ = kDistantPast;
   // For each chunk, the hashes of its pages' keys. While loading, an element belongs to the executor that reads it.
   std::vector<std::vector<size_t>> chunk_pages_;
   std::vector<uint64_t> loaded_end_sequences_;

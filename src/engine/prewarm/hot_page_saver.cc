@@ -32,6 +32,7 @@ Task<> HotPageSaver::run() {
     Status status;
     if (!is_open) status = co_await file_.load_pages();
     is_open = status.has_value();
+    if (is_open) co_await file_.recreate_deleted_file();
     if (is_open && !erasures.empty()) {
       status = co_await file_.erase_pages();
     } else if (is_open && has_work) {

@@ -72,6 +72,12 @@ class DiskFixture : public testing::Test {
   void replace_catalog() {
     const Executor::Scope scope(process_->executor);
     get_cache().replace_catalog(catalog_);
+    finish_adoption();
+  }
+
+  void finish_adoption() {
+    const Executor::Scope scope(process_->executor);
+    get_cache().finish_adoption();
   }
 
   void start_and_fill(uint64_t database_id = 1) {
@@ -93,7 +99,9 @@ class DiskFixture : public testing::Test {
   }
 
   Status add_checkpoint(std::vector<PackUsage> changes) {
-    return scheduler_.wait_for_future(start_checkpoint(checkpoint_id_++, std::move(changes)));
+    Status status = scheduler_.wait_for_future(start_checkpoint(checkpoint_id_++, std::move(changes)));
+    if (status) finish_adoption();
+    return status;
   }
 
   // The result is true if every page arrived, and is the one that its reference names.

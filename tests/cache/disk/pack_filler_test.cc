@@ -68,6 +68,20 @@ TEST_F(PackFillerTest, ReleasedPackServesOldSnapshotsUntilTheReleaseDelay) {
   EXPECT_EQ(get_statistics().used_bytes, kDiskBlockBytes);
 }
 
+TEST_F(PackFillerTest, ReleaseDelayStartsWhenTheAdoptionFinishes) {
+  add_packs(3);
+  start_and_fill();
+  ASSERT_TRUE(add_checkpoint({{1}}));
+  ASSERT_TRUE(scheduler_.wait_for_future(start_checkpoint(1, {{2}})));
+  scheduler_.run_for(3 * options_.fill.release_delay);
+  EXPECT_FALSE(has_pack(1));
+  finish_adoption();
+  scheduler_.run_for(options_.fill.release_delay - 1s);
+  EXPECT_EQ(read_pack(2), 0);
+  scheduler_.run_for(2s);
+  EXPECT_FALSE(has_pack(2));
+}
+
 TEST_F(PackFillerTest, OldestReleasedPackMakesSpaceFirst) {
   options_.capacity_bytes = get_capacity_bytes(3);
   add_packs(3);
