@@ -37,7 +37,7 @@ class FileDevice final : public DiskDevice {
   template <typename Operation>
   auto run_on_write_thread(Operation operation);
   Result<Contents> open_files_blocking(uint64_t max_data_bytes, uint64_t max_index_bytes);
-  Status recreate_file(std::string_view name, const FileDescriptor& file, bool is_direct) const;
+  [[nodiscard]] Status recreate_file(std::string_view name, const FileDescriptor& file, bool is_direct) const;
   Status write_data_blocking(uint64_t offset, std::string_view bytes);
   // Of the calling executor, or null.
   [[nodiscard]] AioQueue* find_queue() const;
