@@ -26,7 +26,8 @@ FaultInjector::FaultInjector(Cluster& cluster, Workload& workload, const Cluster
       preemption_probability_(random_.draw_value({0.0, 0.001, 0.02})),
       takeover_fault_probability_(random_.draw_value({0.0, 0.2, 0.6})),
       requests_until_interruption_(options.roles.size()),
-      page_request_counts_(options.roles.size()) {
+      page_request_counts_(options.roles.size()),
+      log_put_counts_(options.roles.size()) {
   // Omitting kinds lets each run go deeper into the others.
   for (const Fault fault : {&FaultInjector::crash_node,
                             &FaultInjector::crash_node,
@@ -75,12 +76,15 @@ FaultInjector::FaultInjector(Cluster& cluster, Workload& workload, const Cluster
       cluster.get_node(index).attach_hot_page_disk({.capacity_bytes = 32 * kKiB, .chunk_bytes = 4 * kKiB});
       cluster.get_node(index).get_disk()->get_behavior() = healthy_disk_behavior_;
     }
-    cluster.get_node(index).get_store().set_request_hook(
-        [this, index](const StoreRequest& request, RequestBehavior& behavior) {
-          if (request.priority == Priority::kRead) ++page_request_counts_[index];
-          store_faults_.choose_behavior(index, request, behavior);
-          if (is_active_) intercept_request(index, request, behavior);
-        });
+    cluster.get_node(index).get_store().set_request_hook([this, index](const StoreRequest& request,
+                                                                       RequestBehavior& behavior) {
+      if (request.priority == Priority::kRead) ++page_request_counts_[index];
+      if (request.operation == StoreOperation::kPut && parse_log_key(request.key).value_or(LogSlot{0, 0}).term > 0) {
+        ++log_put_counts_[index];
+      }
+      store_faults_.choose_behavior(index, request, behavior);
+      if (is_active_) intercept_request(index, request, behavior);
+    });
   }
 }
 
@@ -467,7 +471,9 @@ Task<> FaultInjector::interrupt_takeover(size_t index, Duration duration, bool m
 // As delay_seal_past_collection(), whose seal rarely lands before the faults stop, and with a write that the candidate
 // would commit if it trusted that seal.
 Task<> FaultInjector::write_after_late_seal() {
-  constexpr Duration kClaimTime = 400ms;  // Until the candidate has sent its seal.
+  constexpr Duration kClaimTime = 400ms;
+  constexpr Duration kSealTimeout = 3s;
+  constexpr Duration kSealPollInterval = 100ms;
   std::optional<size_t> primary;
   std::optional<size_t> candidate;
   for (size_t index = 0; index < cluster_.get_nodes().size(); ++index) {
@@ -481,12 +487,17 @@ Task<> FaultInjector::write_after_late_seal() {
   };
   const CheckpointOptions& checkpoint = options_.primary.checkpoint;
   const Duration delay = 3s + checkpoint.interval + 2 * checkpoint.retention;
-  store_faults_.add_window({StoreFaultKind::kStalledRequest, get_current_time() + kClaimTime, candidate,
-                            StoreOperation::kPut, "log/", 1, delay, delay});
-  TaskGroup isolations;
-  isolations.spawn(isolate_from_root(*primary, 2 * kClaimTime));
   workload_.open_connection(*candidate).send_request({Request::Type::kPromote});
-  co_await sleep_for(kClaimTime);
+  const TimePoint deadline = get_current_time() + kSealTimeout;
+  // The candidate's first PUT in the log is its seal.
+  for (const uint64_t put_count = log_put_counts_[*candidate];
+       log_put_counts_[*candidate] == put_count && get_current_time() < deadline;) {
+    store_faults_.add_window({StoreFaultKind::kStalledRequest, get_current_time() + kSealPollInterval, candidate,
+                              StoreOperation::kPut, "log/", 1, delay, delay});
+    co_await isolate_from_root(*primary, kSealPollInterval);
+  }
+  TaskGroup isolations;
+  isolations.spawn(isolate_from_root(*primary, kClaimTime));
   isolations.spawn(isolate_from_root(*candidate, delay + kClaimTime));
   create_table(*primary, "fills-the-slot");
   co_await sleep_for(2 * kClaimTime);

@@ -85,6 +85,7 @@ class FaultInjector {
   double takeover_fault_probability_;
   std::vector<size_t> requests_until_interruption_;  // By node; 0 if none is planned.
   std::vector<uint64_t> page_request_counts_;
+  std::vector<uint64_t> log_put_counts_;  // For each node, without its write probes.
   DiskBehavior healthy_disk_behavior_;
   bool has_denied_segment_ = false;
   bool delays_next_seal_ = false;
