@@ -97,7 +97,7 @@ def test_hung_disk_whose_queue_another_program_fills_blocks_no_thread(disk, clus
     path.write_bytes(b"x" * request_count * stride_bytes)
     load_rows(cluster.start_primary())
     follower = start_filled_follower(cluster, disk.directory)
-    with open(os.open(path, os.O_RDONLY | os.O_DIRECT), "rb") as file, ThreadPoolExecutor(request_count) as pool:
+    with os.fdopen(os.open(path, os.O_RDONLY | os.O_DIRECT), "rb") as file, ThreadPoolExecutor(request_count) as pool:
         os.fsync(file)
         with disk.pause(), Client(follower.port, timeout_s=5) as client:
             for index in range(request_count):
