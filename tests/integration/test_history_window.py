@@ -7,6 +7,7 @@ from datetime import datetime, timedelta
 import pytest
 
 from harness.client import ErrorReply
+from harness.store import PREFIX, format_store_url
 from harness.transfer import (
     IMPORTED_PACK_PREFIX,
     SHORT_RETENTION,
@@ -132,3 +133,18 @@ def test_until_lists_a_change_that_is_older_than_the_kept_checkpoint_before_it(c
     until = datetime.fromisoformat(changes.split()[0]) + timedelta(milliseconds=1)
     assert f"position {position}  drop t" in changes
     assert run_successfully(cluster, "history", prefix="t", until=until.isoformat()) == changes
+
+
+@pytest.mark.page_store
+def test_aborted_import_is_deleted_from_a_duplicate_whose_first_checkpoint_does_not_fit(cluster, tmp_path):
+    primary, _ = start_with_overwritten_row(cluster, **SHORT_RETENTION)
+    path = write_shuffled_file(tmp_path / "rows.jsonl", generate_tables("a:", [100]))
+    import_id = run_successfully(cluster, "import", path, stage=True).strip()
+    primary.stop()
+    cluster.store.copy_objects(cluster.store.list_objects(), f"{PREFIX}/duplicate")
+    cluster.page_store.set_faults(FULL_STORE | {"key_contains": "checkpoints/0000000002/"})
+    primary = cluster.start_primary(store=f"{format_store_url(cluster.store_port)}/duplicate", **SHORT_RETENTION)
+    primary.connect().write("TABLE.TRUNCATE", "t")
+    cluster.page_store.wait_for_injections(25)  # The collector has read that record by then.
+    primary.connect().write("IMPORT.ABORT", import_id)
+    wait_until(lambda: not cluster.store.list_objects(f"duplicate/{IMPORTED_PACK_PREFIX}"), "the packs are deleted")

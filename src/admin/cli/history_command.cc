@@ -85,7 +85,8 @@ Status store_window(DatabaseClient& database, Duration window, Duration timeout)
   Status status = database.run_task(update_root_setting(store, "window", timeout, update, free_space));
   if (has_error_code(status, ErrorCode::kStoreFull)) {
     status.error().message +=
-        "; repeat the command once the store has counted any deletions and the exports have ended, or choose a shorter "
+        "; the older history may already be deleted. Repeat the command once the store has counted any deletions and "
+        "the exports have ended, or choose a shorter "
         "window";
   }
   return status;

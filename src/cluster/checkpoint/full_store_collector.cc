@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "cluster/checkpoint/first_segment.h"
 #include "cluster/checkpoint/garbage_collector.h"
 #include "runtime/base/coverage.h"
 #include "storage/metadata/checkpoint_ages.h"
@@ -40,6 +41,7 @@ class FullStoreCollector {
 
   // Resumes when a collector of a newer root should take over, or the store has space.
   Task<> run() {
+    const TimePoint retention_end_time = get_current_time() + options_.retention;
     const TimePoint min_end_time = get_current_time() + kMinRetentionCount * (options_.retention + kPollInterval);
     for (;; co_await sleep_for(kPollInterval)) {
       const Result<StoredRoot> stored = co_await roots_.read_root();
@@ -51,7 +53,9 @@ class FullStoreCollector {
         const bool is_full = errors_.is_store_full();
         if (get_current_time() > min_end_time && (root.version != root_.version || !is_full)) co_return;
         if (is_full) status = co_await release_leases();
-        if (is_full && root.version == root_.version) release_history();
+        if (is_full && root.version == root_.version && get_current_time() >= retention_end_time) {
+          if (const Status released = co_await release_history(); !released) status = released;
+        }
       }
       if (!status) errors_.report_error("freeing space", status.error());
     }
@@ -89,7 +93,7 @@ class FullStoreCollector {
       }
     }
     log_end_.next_slot = {header.slot.term, header.slot.sequence + 1};
-    log_end_.position += segment.records.size();
+    log_end_.position = header.previous_position + segment.records.size();
     return {};
   }
 
@@ -130,23 +134,40 @@ class FullStoreCollector {
     co_return Status();
   }
 
-  void release_history() {
+  Task<Status> delete_first_segment(LogSlot slot) {
+    const Result<std::string> key = co_await find_first_segment(store_, slot);
+    if (has_error_code(key, ErrorCode::kNotFound)) co_return Status();
+    FSTORE_CO_RETURN_IF_ERROR(key);
+    // No checksum covers the type that was read, and a seal must never be deleted. Only a segment has this byte.
+    FSTORE_CO_RETURN_IF_ERROR(co_await store_.get_object({*key, ByteRange{kEnvelopeBytes, 1}}));
+    co_return co_await store_.delete_object(*key);
+  }
+
+  Task<Status> release_history() {
     absl::btree_set<LeaseId> exports;
     for (const auto& [id, open] : leases_) {
       if (open.lease.state == Lease::State::kExporting) exports.insert(id);
     }
     const Duration window = options_.history_window.value_or(std::chrono::milliseconds(root_.history_window_ms));
     const HistoryPolicy policy(to_milliseconds(window), get_wall_time_ms());
-    DatabaseHistory& history = root_.history;
+    Root root = root_;
+    DatabaseHistory& history = root.history;
     const uint64_t start_id = policy.find_window_start(history, ages_.find_newest_checkpoint(history, window));
     const Checkpoint oldest = root_.get_oldest_checkpoint();
     remove_checkpoints_before(policy.find_start_after_thinning(history, start_id, root_.history_window_ms), history,
                               exports);
+    for (const KeptCheckpoint& kept : root_.history.checkpoints) {
+      if (kept.checkpoint.point.next_slot.sequence >= root.get_oldest_log_slot().sequence) break;
+      const Status status = co_await delete_first_segment(kept.checkpoint.point.next_slot);
+      if (!status && status.error().code != ErrorCode::kCorrupt) co_return status;
+    }
+    root_ = std::move(root);
     collector_.note_stored_root(root_);
-    if (root_.get_oldest_checkpoint() == oldest) return;
+    if (root_.get_oldest_checkpoint() == oldest) co_return Status();
     record_rare_branch("expired history released without a root");
     spdlog::warn("the store is full: deleting the history before position {}, which is outside the window",
                  root_.get_oldest_checkpoint().point.position);
+    co_return Status();
   }
 
   ObjectStore& store_;

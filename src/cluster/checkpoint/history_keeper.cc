@@ -1,7 +1,10 @@
 #include "cluster/checkpoint/history_keeper.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
+#include "cluster/checkpoint/first_segment.h"
 #include "runtime/base/backoff.h"
 
 namespace fstore {
@@ -16,6 +19,7 @@ HistoryKeeper::HistoryKeeper(const CheckpointContext& context, const CheckpointO
       next_pack_(make_pack_id(root.root.term, 0)) {
   for (const auto& [id, lease] : leases) note_lease(lease);
   tasks_.spawn(run());
+  tasks_.spawn(watch_newest_checkpoint());
 }
 
 Task<Status> HistoryKeeper::publish_checkpoint(Root root, const Manifest& manifest, PackId next_pack) {
@@ -27,9 +31,48 @@ Task<Status> HistoryKeeper::publish_checkpoint(Root root, const Manifest& manife
 
 Task<> HistoryKeeper::run() {
   while (true) {
-    if (has_error_code(co_await run_exclusively(apply_policy()), ErrorCode::kPreconditionFailed)) co_return;
+    uint64_t thinning_start_id = UINT64_MAX;
+    if (is_thinning_due_) thinning_start_id = co_await find_oldest_intact_checkpoint();
+    const Status status = co_await run_exclusively(apply_policy(thinning_start_id, get_current_time()));
+    if (has_error_code(status, ErrorCode::kPreconditionFailed)) co_return;
     co_await sleep_for(std::min({options_.interval, options_.retention, ErrorReporter::kFullStoreRetryPeriod}));
   }
+}
+
+// `fstore history --keep` may delete it on a full store and then fail to store the window, unnoticed by an idle
+// primary.
+Task<> HistoryKeeper::watch_newest_checkpoint() {
+  for (;; co_await sleep_for(ErrorReporter::kFullStoreRetryPeriod)) {
+    const std::vector<KeptCheckpoint>& checkpoints = root_.root.history.checkpoints;
+    if (!checkpoints.empty()) std::ignore = co_await probe_checkpoint(checkpoints.back().checkpoint);
+  }
+}
+
+Task<Status> HistoryKeeper::probe_checkpoint(Checkpoint checkpoint) {
+  if (checkpoint.id < intact_id_ || checkpoint.point.next_slot.sequence >= root_.root.get_log_floor())
+    co_return Status();
+  const Result<std::string> key = co_await find_first_segment(context_.store, checkpoint.point.next_slot);
+  if (!has_error_code(key, ErrorCode::kNotFound)) co_return key.map([](const std::string&) {});
+  if (checkpoint.id >= root_.root.get_oldest_checkpoint().id) {
+    spdlog::warn("the history lacks the log after position {}", checkpoint.point.position);
+  }
+  intact_id_ = std::max(intact_id_, checkpoint.id + 1);
+  co_return Status();
+}
+
+Task<uint64_t> HistoryKeeper::find_oldest_intact_checkpoint() {
+  for (const std::vector<KeptCheckpoint> checkpoints = root_.root.history.checkpoints;
+       const KeptCheckpoint& kept : checkpoints) {
+    if (kept.is_retired()) continue;
+    const Status status = co_await probe_checkpoint(kept.checkpoint);
+    if (status && kept.checkpoint.id >= intact_id_) co_return kept.checkpoint.id;
+  }
+  co_return UINT64_MAX;
+}
+
+bool HistoryKeeper::lacks_intact_checkpoint(const Root& root) const {
+  return root.history.find_oldest_readable() != nullptr &&
+         root.history.checkpoints.back().checkpoint.id < std::min(intact_id_, root.checkpoint.id);
 }
 
 Task<Status> HistoryKeeper::run_exclusively(Task<Status> update) {
@@ -46,7 +89,7 @@ Task<Status> HistoryKeeper::try_publish_checkpoint(Root root, const Manifest& ma
   // Otherwise the import's packs could be released before any kept checkpoint has them. The next primary could then
   // not tell them from those of an aborted import.
   const bool has_import = std::ranges::count(manifest.leases, Lease::State::kImported, &Lease::state) > 0;
-  if (has_import && root.history.find_oldest_readable() != nullptr) {
+  if ((has_import && root.history.find_oldest_readable() != nullptr) || lacks_intact_checkpoint(root)) {
     FSTORE_CO_RETURN_IF_ERROR(co_await keep_checkpoint(root, manifest.packs, next_pack));
   }
   FSTORE_CO_RETURN_IF_ERROR(co_await store_root(std::move(root)));
@@ -56,13 +99,23 @@ Task<Status> HistoryKeeper::try_publish_checkpoint(Root root, const Manifest& ma
   co_return Status();
 }
 
-Task<Status> HistoryKeeper::apply_policy() {
+Task<Status> HistoryKeeper::apply_policy(uint64_t thinning_start_id, TimePoint probe_time) {
   Root root = root_.root;
   const uint64_t window_ms = context_.roots.get_newest_root()->history_window_ms;
   const HistoryPolicy policy(window_ms, get_wall_time_ms(), options_.kept_checkpoint_interval);
-  if (policy.is_checkpoint_due(root)) std::ignore = co_await keep_checkpoint(root, {}, next_pack_);
+  if (policy.is_checkpoint_due(root) || lacks_intact_checkpoint(root)) {
+    std::ignore = co_await keep_checkpoint(root, {}, next_pack_);
+  }
   const uint64_t expired_id = ages_.find_newest_checkpoint(root.history, std::chrono::milliseconds(window_ms));
-  policy.remove_checkpoints(root.history, exports_, expired_id);
+  const auto remove_checkpoints = [&](uint64_t intact_id) {
+    DatabaseHistory history = root.history;
+    policy.remove_checkpoints(history, exports_, expired_id, intact_id);
+    return history;
+  };
+  // The probe is outdated if this update has waited for a refused one.
+  const bool is_probe_recent = get_current_time() - probe_time < ErrorReporter::kFullStoreRetryPeriod;
+  root.history = remove_checkpoints(is_probe_recent ? thinning_start_id : UINT64_MAX);
+  is_thinning_due_ = remove_checkpoints(intact_id_) != root.history;
   if (root.history == root_.root.history) co_return Status();
   co_return co_await store_history(std::move(root));
 }

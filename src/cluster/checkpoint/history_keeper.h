@@ -23,10 +23,16 @@ class HistoryKeeper {
 
  private:
   Task<> run();
+  Task<> watch_newest_checkpoint();
+  // Advances `intact_id_` past `checkpoint` if its first segment is missing. That never removes anything.
+  Task<Status> probe_checkpoint(Checkpoint checkpoint);
+  // Thinning makes positions depend on an earlier checkpoint, so it starts at the one with this id.
+  Task<uint64_t> find_oldest_intact_checkpoint();
+  [[nodiscard]] bool lacks_intact_checkpoint(const Root& root) const;
   // Runs `update`, which has not started, after the update in progress.
   Task<Status> run_exclusively(Task<Status> update);
   Task<Status> try_publish_checkpoint(Root root, const Manifest& manifest, PackId next_pack);
-  Task<Status> apply_policy();
+  Task<Status> apply_policy(uint64_t thinning_start_id, TimePoint probe_time);
   // Adds the newest checkpoint of `root` to its history. `changed_packs` are those that the collector has not seen.
   Task<Status> keep_checkpoint(Root& root, std::span<const PackUsage> changed_packs, PackId next_pack);
   Task<Status> store_history(Root root);
@@ -40,7 +46,9 @@ class HistoryKeeper {
   CheckpointAges ages_;
   PackId next_pack_;                  // At the newest checkpoint.
   absl::btree_set<LeaseId> exports_;  // The same.
+  uint64_t intact_id_ = 0;            // The objects of earlier checkpoints may have been deleted on a full store.
   uint64_t written_list_count_ = 0;
+  bool is_thinning_due_ = false;
   bool is_updating_ = false;
   Signal update_finished_;
   TaskGroup tasks_;

@@ -85,9 +85,9 @@ void HistoryPolicy::retire_close_checkpoints(DatabaseHistory& history, uint64_t 
 }
 
 void HistoryPolicy::remove_checkpoints(DatabaseHistory& history, const absl::btree_set<LeaseId>& exports,
-                                       uint64_t expired_id) const {
+                                       uint64_t expired_id, uint64_t intact_id) const {
   const uint64_t start_id = find_window_start(history, expired_id);
-  retire_close_checkpoints(history, start_id);
+  retire_close_checkpoints(history, std::max(start_id, intact_id));
   remove_checkpoints_before(start_id, history, exports);
 }
 

@@ -37,8 +37,9 @@ class HistoryPolicy {
   // Returns the id of the oldest checkpoint that the window needs, or UINT64_MAX for a window of 0. Wall clocks can be
   // wrong, so it is at most `expired_id`: a checkpoint that is older than the window by CheckpointAges.
   [[nodiscard]] uint64_t find_window_start(const DatabaseHistory& history, uint64_t expired_id) const;
-  // Removes the checkpoints before find_window_start(), and thins the others.
-  void remove_checkpoints(DatabaseHistory& history, const absl::btree_set<LeaseId>& exports, uint64_t expired_id) const;
+  // Removes the checkpoints before find_window_start(), and thins those from `intact_id` on.
+  void remove_checkpoints(DatabaseHistory& history, const absl::btree_set<LeaseId>& exports, uint64_t expired_id,
+                          uint64_t intact_id = 0) const;
   // Returns the oldest checkpoint that can become the start of the window if a primary, whose window is still
   // `stored_window_ms`, thins the checkpoint `start_id` from find_window_start().
   [[nodiscard]] uint64_t find_start_after_thinning(const DatabaseHistory& history, uint64_t start_id,

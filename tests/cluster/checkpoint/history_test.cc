@@ -243,6 +243,35 @@ TEST_F(HistoryTest, FullStoreRefusesWritesAndKeepsTheHistory) {
   EXPECT_TRUE(check_history());
 }
 
+TEST_F(HistoryTest, InterruptedShorteningOnAFullStoreCostsNoLaterPosition) {
+  options_.node.new_database_history_window = 1h;
+  options_.node.primary.checkpoint.kept_checkpoint_interval = 30s;
+  start_cluster();
+  overwrite_table(10s);
+  wait_for_collection();
+  get_bucket().set_capacity(0);
+  MemoryObjectStore store(get_bucket());
+  {
+    const Executor::Scope scope(get_cluster().get_executor());
+    ErrorReporter errors;
+    RootTracker roots(store, errors);
+    TaskGroup tool;
+    tool.spawn(free_space_and_set_window(store, roots, errors, 0s));
+    run_for(5s);
+  }
+  ASSERT_FALSE(check_history());
+  get_bucket().set_capacity(SIZE_MAX);
+  run_for(kRetention);
+  const HistoryTarget target{put_row("k", "later")};
+  for (const Duration duration : {2s, 400s}) {
+    overwrite_table(duration);
+    const Root root = read_stored_root();
+    const LogPoint start = find_kept_checkpoint(root, target)->checkpoint.point;
+    EXPECT_TRUE(run_task(replay_log(store, root, start, target, [](const Segment&) { return Status(); })));
+  }
+  EXPECT_GT(get_branch_count("history thinned"), 0);
+}
+
 // The parameter is whether a primary runs.
 class HistoryOnFullStoreTest : public HistoryTest, public testing::WithParamInterface<bool> {
  protected:
