@@ -16,6 +16,11 @@ rejected, since a partition is invisible.
 small bound; it can be that much late, as on a direct connection. A slower read with a bound below about 300 ms is repeated or
 refused more often.
 
+**Overload.** The first version used only a node's newest report, and repeated the whole pipeline of every aged reply. At 110,000 reads/s on four
+busy CPUs that doubled the requests, and 285,000 reads succeeded instead of 697,000. Now the recent reports of all nodes count, and a reply that is too
+old on arrival gets `STALE` unless the budget covers the repetition. With 60,000 reads/s and a slow follower, 2% of the reads of one run got `STALE`;
+with 24,000, none did. These are single runs on a loaded machine.
+
 **Test.** `RouterTimingTest.RepeatsAReplyThatAged*`, `RefusesAReadWhoseRepliesAreAlwaysTooOld` and
 `RefusesAnAgedReplyInASnapshot`. Two older tests expected the repetition of a reply that was still current; their nodes now
 advance.

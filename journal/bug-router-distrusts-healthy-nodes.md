@@ -11,6 +11,8 @@ were linked only through a primary that had answered the router.
 **Fix.** Only a process that serves reads blocks a new chain, and against a higher term only while it has had a proof of freshness
 in the last 30 s. A primary that a trusted follower has verified links its other followers.
 
+A first attempt let a cache-only seed restart the chain at each report. Only a process that serves reads may now displace one that does.
+
 **Cost.** With an isolated follower, the outage still lasts 30 s, as with a paused one.
 
 **Test.** `NodeThatServesNoReadsDoesNotBlockARestartedSeed`, `OnlyAFollowerWithTheStoreBlocksARestartedPrimary`,

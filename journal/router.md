@@ -136,5 +136,5 @@ queueing. In a profile with pipelines on a loaded machine, three quarters of the
 - The router of `fstore cluster` first took the port below `--base-port`, which belonged to whatever ran beside it.
 - The history checker attributed a routed read to the follower that its session was configured for, and applied that node's rules.
   Two overloaded runs failed a check before this was fixed. Their messages were not kept, so the cause is inferred. Three later rounds of every
-  fault at 60,000 reads/s on two overloaded followers (54b642b) passed all checks.
+  fault at 60,000 reads/s on two overloaded followers (54b642b) passed all checks, and so did one with 0.4.0.
 - The first runs offered 40,000 reads/s to each of four followers on one device, which saturates at about 80,000 reads/s. Direct connections failed too.

@@ -1,5 +1,6 @@
 """Which database and which checkpoint the replies of a router name."""
 
+import pytest
 from test_identity import format_url
 
 from harness.client import WAIT
@@ -39,3 +40,14 @@ def test_checkpoint_id_of_a_failed_node_describes_the_state_of_another(cluster):
     primary.kill()
     follower.peer_proxy.heal()
     assert client.read(*read) == reply == direct_reply._replace(checkpoint_id=reply.checkpoint_id)
+
+
+@pytest.mark.xfail(reason="trust starts only at a seed", strict=True)
+def test_follows_a_restart_of_all_nodes_after_its_seeds_are_retired(cluster):
+    primary, seed = cluster.start_primary(), cluster.start_follower()
+    router = spawn_router(cluster, [seed.address])
+    router.wait_for_info(healthy_nodes=2, has_primary=1)
+    seed.kill()
+    primary.restart()
+    primary.wait_until_primary()
+    wait_until(lambda: router.get_info()["term"] > 1, "the router uses the restarted primary", 5)

@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "router/nodes/node_report.h"
+#include "router/nodes/proof_history.h"
 #include "runtime/base/signal.h"
 
 namespace fstore::router {
@@ -40,6 +40,7 @@ struct Backend : std::enable_shared_from_this<Backend> {
   Position position = 0;         // The node has at least this one.
   TimePoint receive_time = kDistantPast;
   TimePoint overload_time = kDistantPast;  // Of the last read that it refused for overload, or answered from a backlog.
+  TimePoint refusal_time = kDistantPast;   // Of its last UNAVAILABLE, needed or not.
   TimePoint page_failure_time = kDistantPast;  // Of the last read that it refused for an unreadable page.
 
   // Maintained by the Balancer:
@@ -62,6 +63,7 @@ struct Backend : std::enable_shared_from_this<Backend> {
   bool has_served = false;         // A verified process at this address has served reads.
   NodeId verified_id = 0;          // 0 once that process is known to have ended.
   NodeReport report;
+  ProofHistory proofs;
   TimePoint contact_time = kDistantPast;  // Of the last report of a verified process.
   TimePoint mention_time = kDistantPast;  // When a verified node last named this address.
 };

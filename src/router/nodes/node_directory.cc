@@ -68,11 +68,13 @@ void NodeDirectory::receive_report(Backend& node, NodeReport report, bool is_tim
     callbacks_.on_failure(node, Failure::kLost);
     trust_.record_exit(std::exchange(node.verified_id, 0));
     node.position = 0;
+    node.proofs = {};
     node.is_ejected = false;
     Balancer::reset_node(node);
     entry.first_report_time = get_current_time();
   }
   entry.has_probe_result = true;
+  node.proofs.add_report(report);
   node.report = std::move(report);
   node.is_connected = true;
   node.is_silent = false;

@@ -54,14 +54,13 @@ void Upstream::release() {
   if (!incomplete_reply_.empty()) clear_buffer(incomplete_reply_, 0);
   if (!attempts_.empty()) return;
   backlog_step_count_ = 0;
-  has_received_error_ = false;
   pool_.return_upstream(*this);
 }
 
 // An overloaded node refuses the reads of a connection that it has found to be open-loop, whoever uses it next.
 bool Upstream::may_have_overload_mark() const {
   return backlog_step_count_ >= kMinOpenLoopStepCount &&
-         (has_received_error_ || pool_.get_time() - node_.overload_time < kOverloadMemoryDuration);
+         pool_.get_time() - node_.refusal_time < kOverloadMemoryDuration;
 }
 
 void Upstream::close_idle_siblings() {
@@ -105,7 +104,7 @@ bool Upstream::receive_replies(std::string_view bytes, std::string& completed_re
       scanner_.start_reply(attempts_.front().reply_count);
       is_skipping_reply_ = owner_ == nullptr || !owner_->needs_reply(attempts_.front());
       is_error_reply_ = is_error(bytes);
-      has_received_error_ = has_received_error_ || is_error_reply_;
+      if (is_error(bytes, "UNAVAILABLE")) node_.refusal_time = node_.receive_time;
     }
     const std::optional<size_t> byte_count = scanner_.scan_bytes(bytes);
     if (!byte_count || incomplete_reply_.size() > kMaxBufferedReplyBytes) return false;

@@ -115,7 +115,6 @@ class Upstream final : private Stream::Handler {
   // How often the owner has added attempts well after earlier ones that had no reply yet, and when it last did.
   size_t backlog_step_count_ = 0;
   TimePoint backlog_step_time_;
-  bool has_received_error_ = false;  // Since it was acquired.
   bool is_late_ = false;
   bool is_receiving_ = true;
   bool was_held_back_ = false;

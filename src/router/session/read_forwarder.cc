@@ -209,7 +209,7 @@ void ReadForwarder::receive_reply(Upstream& upstream, const Attempt& attempt, st
     upstream.get_node().position = std::max(upstream.get_node().position, *request->summary.position);
     if (request->type == RequestType::kSnapshotBegin) pinned_upstream_ = &upstream;
   }
-  record_reply_freshness(upstream, attempt, context_.get_time(), *request);
+  record_reply_freshness(context_.directory.get_backends(), upstream, attempt, context_.get_time(), *request);
   if (request->sequence == session_.pipeline.get_first_sequence() && request->type == RequestType::kRead &&
       !is_error(reply) && is_deliverable(*request) && !must_wait_for_output(*request)) {
     return deliver_reply(*request, reply, true);
@@ -380,7 +380,10 @@ bool ReadForwarder::must_wait_for_output(const RoutedRequest& request) const {
 bool ReadForwarder::prepare_held_reply(RoutedRequest& request) {
   if (must_wait_for_output(request)) return false;
   if (is_deliverable(request)) return true;
-  if (request.type == RequestType::kPinnedRead || ++request.discard_count == kMaxDiscardCount) {
+  // Replies age in transit under overload, which the repetition of a whole pipeline would multiply.
+  const bool is_unaffordable =
+      request.was_stale_on_arrival && *request.summary.position >= session_.position && !can_afford_repeat(request);
+  if (request.type == RequestType::kPinnedRead || is_unaffordable || ++request.discard_count == kMaxDiscardCount) {
     pinned_upstream_ = nullptr;
     session_.pipeline.hold_reply(request,
                                  *std::exchange(request.summary, {}).position < session_.position

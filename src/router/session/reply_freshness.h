@@ -11,6 +11,7 @@
 namespace fstore::router {
 
 // Sets `proof_time` and `reply_deadline` of `request`, whose `summary` is that of the reply to `attempt`.
-void record_reply_freshness(const Upstream& upstream, const Attempt& attempt, TimePoint now, RoutedRequest& request);
+void record_reply_freshness(const Backends& nodes, const Upstream& upstream, const Attempt& attempt, TimePoint now,
+                            RoutedRequest& request);
 
 }  // namespace fstore::router

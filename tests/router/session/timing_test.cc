@@ -73,6 +73,15 @@ TEST_F(RouterTimingTest, DeliversASlowReplyThatIsCurrent) {
   EXPECT_EQ(take_replies(), make_row_reply(10));
 }
 
+TEST_F(RouterTimingTest, DeliversASlowReplyThatALaterReportHasOvertaken) {
+  send_commands("ROW.GET t k MAXSTALE 500");
+  run_for(2s);
+  set_position(11);
+  run_for(200ms);
+  send_reply(take_request(), make_row_reply(10));
+  EXPECT_EQ(take_replies(), make_row_reply(10));
+}
+
 TEST_F(RouterTimingTest, RefusesAReadWhoseRepliesAreAlwaysTooOld) {
   send_commands("ROW.GET t k MAXSTALE 500");
   for (Position position = 10; position < 13; ++position) {
@@ -81,6 +90,17 @@ TEST_F(RouterTimingTest, RefusesAReadWhoseRepliesAreAlwaysTooOld) {
     send_reply(take_request(), make_row_reply(position));
   }
   EXPECT_THAT(take_replies(), StartsWith("-STALE"));
+}
+
+TEST_F(RouterTimingTest, ReplyThatAgedInTransitRepeatsNoPipelineBeyondTheBudget) {
+  std::string commands = "ROW.GET t k MAXSTALE 500";
+  for (int count = 0; count < 1000; ++count) commands += "\nROW.GET t k";
+  send_commands(commands);
+  set_position(11);
+  run_for(600ms);
+  send_reply(take_requests().front(), make_row_reply(10));
+  EXPECT_THAT(take_replies(), StartsWith("-STALE"));
+  EXPECT_THAT(take_requests(), IsEmpty());
 }
 
 TEST_F(RouterTimingTest, RefusesAnAgedReplyInASnapshot) {
@@ -208,7 +228,9 @@ TEST_F(RouterTimingTest, ConnectionThatANodeMayHaveMarkedIsNotReused) {
     run_for(200ms);
   }
   const std::vector<Forwarded> reads = take_requests();
-  for (const Forwarded& read : reads) send_reply(read, make_row_reply(10));
+  for (const Forwarded& read : reads) {
+    send_reply(read, &read == &reads.back() ? "-UNAVAILABLE the node is overloaded\r\n" : make_row_reply(10));
+  }
   EXPECT_FALSE(reads.front().connection->peer->is_open());
 }
 
