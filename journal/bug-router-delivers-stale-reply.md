@@ -21,6 +21,9 @@ busy CPUs that doubled the requests, and 285,000 reads succeeded instead of 697,
 old on arrival gets `STALE` unless the budget covers the repetition. With 60,000 reads/s and a slow follower, 2% of the reads of one run got `STALE`;
 with 24,000, none did. These are single runs on a loaded machine.
 
+**Pipelines.** A reviewer (a model) found that 1,000 reads of 1 ms with `MAXSTALE 100` took 120,000 attempts, since the 50 ms counted from the request.
+They now also count from the previous reply, unless the router has a backlog in that socket or a silence has just ended.
+
 **Test.** `RouterTimingTest.RepeatsAReplyThatAged*`, `RefusesAReadWhoseRepliesAreAlwaysTooOld` and
 `RefusesAnAgedReplyInASnapshot`. Two older tests expected the repetition of a reply that was still current; their nodes now
 advance.

@@ -12,8 +12,8 @@ sent on another connection after 6 s, and the first attempt continues. In a snap
 connection. Each of these also closes the connections that have been idle as long. All have TCP keepalive. `TCP_USER_TIMEOUT` was
 rejected: it also ends a connection under backpressure.
 
-**Cost.** A long read can run up to three times at once. A write that waits for memory on the node for longer than its timeout is
-`INDETERMINATE`. A read in a snapshot is limited to 10 minutes, and a get to 10 s.
+**Cost.** A long read can run up to three times at once. A read in a snapshot is limited to 10 minutes, and a get to 10 s. A write of over 16 KiB gets 30 s
+more, because a reviewer (a model) showed that it may only be waiting for the node's memory. A smaller one that waits that long is `INDETERMINATE`.
 
 **Test.** `WriteOnASilentConnectionIsAnsweredAfterTheWriteTimeout`, `ReadLeavesSilentPooledConnections`,
 `SnapshotOnASilentConnectionExpires`, `LongReadFinishes`.

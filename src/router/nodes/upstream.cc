@@ -1,6 +1,7 @@
 #include "router/nodes/upstream.h"
 
 #include "router/nodes/upstream_pool.h"
+#include "server/resp/input_buffer.h"
 
 namespace fstore::router {
 namespace {
@@ -11,6 +12,9 @@ constexpr size_t kMaxBufferedReplyBytes = 128 * kMiB;
 constexpr size_t kMinOpenLoopStepCount = 3;
 constexpr Duration kBacklogStepInterval = 10ms;
 constexpr Duration kOverloadMemoryDuration = 10s;
+constexpr Duration kMaxPromptLatency = 50ms;
+// The replies that a partition or a pause has delayed arrive within this time after the first of them.
+constexpr Duration kBurstDuration = 10ms;
 
 bool is_timed(const Attempt& attempt) { return attempt.latency_class != LatencyClass::kUnbounded; }
 
@@ -34,6 +38,10 @@ void Upstream::flush_output() {
   stream_->send_bytes(output_);
   flushed_bytes_ += output_.size();
   clear_buffer(output_);
+}
+
+bool Upstream::is_reply_prompt(const Attempt& attempt) const {
+  return !was_held_back_ && pool_.get_time() - std::max(attempt.send_time, steady_time_) <= kMaxPromptLatency;
 }
 
 void Upstream::set_receiving(bool is_receiving) {
@@ -85,9 +93,12 @@ void Upstream::attach_stream(std::unique_ptr<Stream> stream, TimePoint login_tim
 }
 
 void Upstream::receive_bytes(std::string_view bytes) {
-  node_.receive_time = pool_.update_time();
+  const TimePoint now = node_.receive_time = pool_.update_time();
+  const TimePoint send_time = attempts_.empty() ? now : attempts_.front().send_time;
+  if (now - std::max(std::exchange(receive_time_, now), send_time) > kMaxPromptLatency) gap_end_time_ = now;
   std::string completed_reply;
   const bool is_valid = receive_replies(bytes, completed_reply);
+  if (bytes.size() < kReceiveBytes / 4 * 3 && now >= gap_end_time_ + kBurstDuration) steady_time_ = now;
   Owner* owner = owner_;
   if (!is_valid) {
     fail(Failure::kLost);

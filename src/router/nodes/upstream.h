@@ -56,6 +56,9 @@ class Upstream final : private Stream::Handler {
   [[nodiscard]] bool is_late() const { return is_late_; }
   // True if a reply may have aged in the socket while the router did not receive.
   [[nodiscard]] bool was_held_back() const { return was_held_back_; }
+  // For the reply to `attempt`, when it is received. True if it has only been in transit, as on a direct connection: it
+  // has closely followed its request, or the earlier replies of a steady flow that the router keeps up with.
+  [[nodiscard]] bool is_reply_prompt(const Attempt& attempt) const;
   [[nodiscard]] size_t get_buffered_bytes() const {
     return output_.size() + incomplete_reply_.size() + (stream_ ? stream_->get_unsent_bytes() : 0);
   }
@@ -111,6 +114,9 @@ class Upstream final : private Stream::Handler {
   // When the first attempt became the first, or the connection became idle.
   TimePoint start_time_;
   TimePoint login_time_ = kNoDeadline;
+  TimePoint receive_time_ = kDistantPast;
+  TimePoint gap_end_time_ = kDistantPast;  // When bytes last arrived after a silence.
+  TimePoint steady_time_ = kDistantPast;   // When the socket was last emptied, other than just after a silence.
   uint64_t flushed_bytes_ = 0;
   // How often the owner has added attempts well after earlier ones that had no reply yet, and when it last did.
   size_t backlog_step_count_ = 0;

@@ -395,6 +395,7 @@ bool ReadForwarder::prepare_held_reply(RoutedRequest& request) {
                                                                    : "router repeated a read that became stale");
   // The new reply can have a higher position than the later ones. So they are repeated with it, on one connection, or
   // each repetition could cause another.
+  if (session_.pipeline.get_request_count() > kMaxSpreadRequestCount) close_upstreams();  // Cancels them on the node.
   while (!upstreams_.empty()) abandon_upstream(*upstreams_.back());
   for (const auto& read : session_.pipeline.get_requests()) {
     if (read->state == RequestState::kAnswered && !read->summary.position) continue;

@@ -1,12 +1,6 @@
 #include "router/session/reply_freshness.h"
 
 namespace fstore::router {
-namespace {
-
-// A reply that arrives this soon after its request has only been in transit, as on a direct connection.
-constexpr Duration kMaxPromptLatency = 50ms;
-
-}  // namespace
 
 void record_reply_freshness(const Backends& nodes, const Upstream& upstream, const Attempt& attempt, TimePoint now,
                             RoutedRequest& request) {
@@ -20,7 +14,7 @@ void record_reply_freshness(const Backends& nodes, const Upstream& upstream, con
     request.proof_time = std::max(request.proof_time, node->proofs.find_proof_time(*request.summary.position));
   }
   if (!request.options.max_staleness) return;
-  const bool is_prompt = !upstream.was_held_back() && now - attempt.send_time <= kMaxPromptLatency;
+  const bool is_prompt = upstream.is_reply_prompt(attempt);
   request.reply_deadline =
       std::max(request.proof_time + *request.options.max_staleness, is_prompt ? now : kDistantPast);
   request.was_stale_on_arrival = request.reply_deadline < now && !upstream.was_held_back();

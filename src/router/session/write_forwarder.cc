@@ -10,8 +10,9 @@ namespace {
 constexpr Duration kPrimaryTimeout = 3500ms;
 // Lets the primary's own reply after --write-timeout arrive.
 constexpr Duration kWriteTimeoutMargin = 500ms;
-// A node receives no more of a request while that waits for memory, for up to 30 s.
-constexpr Duration kTransmissionTimeout = 35s;
+// A large request can wait this long for a node's memory, before its --write-timeout starts.
+constexpr Duration kMemoryWaitTimeout = 30s;
+constexpr size_t kMaxSmallWriteBytes = 16 * kKiB;
 constexpr uint8_t kMaxLossCount = 2;
 // Twice the interval at which a busy primary commits.
 constexpr Duration kSuspiciousSilence = 25ms;
@@ -130,13 +131,10 @@ void WriteForwarder::handle_silence(Upstream& upstream, Duration silence) {
   if (sent_count_ == 0) return;
   const Backend& node = upstream.get_node();
   const RoutedRequest& first = *session_.pipeline.find_request(upstream.get_attempts().front().sequence);
-  if (first.end_offset > upstream.get_transmitted_offset()) {
-    if (silence <= kTransmissionTimeout) return;
+  const Duration memory_timeout = first.bytes.size() > kMaxSmallWriteBytes ? kMemoryWaitTimeout : 0s;
+  if (silence > memory_timeout + node.report.write_timeout + kWriteTimeoutMargin) {
     upstream.close_idle_siblings();
-    handle_failure(upstream, Failure::kLost);
-  } else if (silence > node.report.write_timeout + kWriteTimeoutMargin) {
-    upstream.close_idle_siblings();
-    handle_failure(upstream, Failure::kTimeout);
+    handle_failure(upstream, first.end_offset > upstream.get_transmitted_offset() ? Failure::kLost : Failure::kTimeout);
   } else if (silence > kPrimaryTimeout && node.rank == Rank::kLagging && node.report.staleness > kNodeTimeout) {
     // The primary has lost the store, and other nodes have not.
     handle_failure(upstream, Failure::kTimeout);

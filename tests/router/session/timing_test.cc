@@ -103,6 +103,24 @@ TEST_F(RouterTimingTest, ReplyThatAgedInTransitRepeatsNoPipelineBeyondTheBudget)
   EXPECT_THAT(take_requests(), IsEmpty());
 }
 
+TEST_F(RouterTimingTest, SteadyRepliesNeedNoProofUntilASilence) {
+  std::string commands;
+  for (int count = 0; count < 1000; ++count) commands += "ROW.GET t k MAXSTALE 20\n";
+  send_commands(commands);
+  const Forwarded read = take_requests().front();
+  set_position(11);
+  for (int count = 0; count < 300; ++count) {
+    run_for(1ms);
+    send_reply(read, make_row_reply(10));
+    ASSERT_EQ(take_replies(), make_row_reply(10));
+  }
+  run_for(100ms);
+  for (int count = 0; count < 3; ++count) {
+    send_reply(read, make_row_reply(10));
+    EXPECT_THAT(take_replies(), StartsWith("-STALE"));
+  }
+}
+
 TEST_F(RouterTimingTest, RefusesAnAgedReplyInASnapshot) {
   begin_snapshot();
   set_position(11);
@@ -117,6 +135,14 @@ TEST_F(RouterTimingTest, RefusesAnAgedReplyInASnapshot) {
 TEST_F(RouterTimingTest, WriteOnASilentConnectionIsAnsweredAfterTheWriteTimeout) {
   send_commands("ROW.PUT t k v");
   run_for(10s);
+  EXPECT_EQ(take_replies(), "");
+  run_for(1s);
+  EXPECT_THAT(take_replies(), StartsWith("-INDETERMINATE"));
+}
+
+TEST_F(RouterTimingTest, LargeWriteMayWaitForTheMemoryOfTheNode) {
+  send_commands("ROW.PUT t k " + std::string(32 * kKiB, 'v'));
+  run_for(40s);
   EXPECT_EQ(take_replies(), "");
   run_for(1s);
   EXPECT_THAT(take_replies(), StartsWith("-INDETERMINATE"));
