@@ -148,3 +148,29 @@ def test_aborted_import_is_deleted_from_a_duplicate_whose_first_checkpoint_does_
     cluster.page_store.wait_for_injections(25)  # The collector has read that record by then.
     primary.connect().write("IMPORT.ABORT", import_id)
     wait_until(lambda: not cluster.store.list_objects(f"duplicate/{IMPORTED_PACK_PREFIX}"), "the packs are deleted")
+
+
+@pytest.mark.page_store
+def test_keep_needs_its_right_on_a_full_store(secure):
+    secure.start_primary(create_history="1h")
+    secure.set_rights("shop1", "monitor")
+    options = secure.get_client_options("shop1")
+    wait_until(
+        lambda: "right 'import'" in run_command(secure.cluster, "history", keep="1h", **options).stderr, "a refusal"
+    )
+    secure.cluster.page_store.set_faults(FULL_STORE)
+    assert "NOPERM" in run_command(secure.cluster, "history", keep="0", retry_timeout="1s", **options).stderr
+
+
+@pytest.mark.page_store
+@pytest.mark.parametrize(
+    "stored_format",
+    [4, pytest.param(3, marks=pytest.mark.xfail(reason="a primary of 0.3.0 could still commit it", strict=False))],
+)
+def test_expired_import_is_deleted_from_a_store_that_refuses_every_put(cluster, tmp_path, stored_format):
+    cluster.start_primary(create_format=stored_format, **SHORT_RETENTION)
+    path = write_shuffled_file(tmp_path / "rows.jsonl", generate_tables("a:", [100]))
+    run_successfully(cluster, "import", path, stage=True, lease="5s")
+    cluster.page_store.set_faults(FULL_STORE)
+    timeout_s = 12 if stored_format == 3 else 60
+    wait_until(lambda: not cluster.store.list_objects(IMPORTED_PACK_PREFIX), "the packs are deleted", timeout_s)

@@ -123,11 +123,20 @@ Status DatabaseClient::check_rights_once(const std::vector<std::string_view>& co
   client::append_command(commands, {"MULTI"});
   client::append_command(commands, command);
   client::append_command(commands, {"DISCARD"});
-  const Result<std::vector<PrimaryReply>> replies = call_primary_once(commands, 3);
+  Result<std::vector<PrimaryReply>> replies = call_primary_once(commands, 3);
+  Status verification = replies.map([](const auto&) {});
+  // A full store has no space for the challenge. A refusal counts even so.
+  if (has_error_code(replies, ErrorCode::kStoreFull)) {
+    const auto connect = [&](const Root& root) {
+      return client::BlockingClient::connect(root.primary_address, kReplyTimeout, options_.connector);
+    };
+    if (auto connection = read_root_once().and_then(connect)) replies = exchange_commands(*connection, commands, 3);
+    if (!replies) return verification;
+  }
   FSTORE_RETURN_IF_ERROR(replies);
   const std::string& error = (*replies)[1].error;
   if (error.starts_with("NOPERM")) return make_error(ErrorCode::kPermissionDenied, "the primary replied {}", error);
-  return {};
+  return verification;
 }
 
 Result<std::string> DatabaseClient::find_primary_address() {
