@@ -257,7 +257,7 @@ def test_running_restore_outlasts_the_window_and_an_interrupted_one_leaves_nothi
 
     cluster.page_store.set_faults({"fault": "stall", "methods": ["GET"], "key_contains": "log/"})
     restore = start_command(cluster, "restore", position=position)
-    cluster.page_store.wait_for_injections(1)
+    cluster.page_store.wait_for_injections(4)  # The restore reads four segments at once, and the primary one.
     setter = start_command(cluster, "history", keep="1s")
     wait_until(lambda: client.get_info()["history_oldest_position"] > position, "the position leaves the window")
     cluster.store.put_object("challenges/0000000000000001", b"")
