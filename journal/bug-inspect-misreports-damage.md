@@ -8,7 +8,7 @@
 | `--tables`, `--checkpoints` and `--diff` exited with 3 after a pause. | They took any missing object for damage. | They read the root again, and start over if it no longer retains the checkpoint. |
 | A missing shard of an older catalog could go unnoticed. | Shards were counted in a listing. | The highest listed index gives the count, and the root is read again afterwards. |
 | `--verify` exited with 0 although a pack of the history was lost. | A pack that left the catalog during the run counted as collected, and as checked for the history. | The history skips only the packs that were read or reported. |
-| On MinIO, `--verify` exited with 1 at the first damaged pack. | MinIO answers with 503 or closes the connection, which was taken for an outage. | It is damage if it persists while the store rejects a range after that object's end. Comparing with a GET of the root was tried first, and would have called a throttled `packs/` damaged. |
+| On MinIO, `--verify` exited with 1 at the first damaged pack. | MinIO answers with 503 or closes the connection, which was taken for an outage. | It is damage if it persists, [even for short ranges](bug-verification-reports-interrupted-transfers.md), while the store rejects a range after that object's end. Comparing with a GET of the root was tried first, and would have called a throttled `packs/` damaged. |
 | On a recovered copy, `--tables --checkpoint` and `--diff` omitted the copied tables. | They built on an empty checkpoint 0, but a copy's first manifest is empty. | A copy has no checkpoint 0. |
 
 No object records the shard count of a catalog that is neither the root's nor kept by the history. The loss of its last shard stays

@@ -1,5 +1,7 @@
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
+#include <unistd.h>
 
 #include <CLI/CLI.hpp>
 #include <csignal>
@@ -37,6 +39,13 @@ namespace fstore {
 namespace {
 
 constexpr int kUsageExitCode = 2;
+
+// Otherwise, a socket or a file would take the number of a closed standard stream. Using the stream fails with EBADF.
+void reserve_standard_descriptors() {
+  for (const int descriptor : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    if (fcntl(descriptor, F_GETFD) < 0) (void)open("/dev/null", descriptor == STDIN_FILENO ? O_WRONLY : O_RDONLY);
+  }
+}
 
 // A node holds one descriptor per client, and the usual soft limit is 1024.
 void raise_descriptor_limit() {
@@ -96,6 +105,7 @@ int run_command_line(int argument_count, char** arguments) {
 int main(int argc, char** argv) try {
   (void)std::signal(SIGPIPE, SIG_IGN);
   (void)std::signal(SIGXFSZ, SIG_IGN);  // A write beyond RLIMIT_FSIZE then fails like one to a full disk.
+  fstore::reserve_standard_descriptors();
   fstore::raise_descriptor_limit();
   fstore::configure_logging();
   return fstore::run_command_line(argc, argv);

@@ -1,10 +1,12 @@
 """A copy that was reported complete stays whole and never goes backward, and a run spares other databases."""
 
+import random
+
 import pytest
 
 from harness.request_gate import start_request_gate
 from harness.store import format_store_url
-from harness.transfer import read_tables, run_command, run_successfully, start_command, write_tables
+from harness.transfer import SHORT_RETENTION, read_tables, run_command, run_successfully, start_command, write_tables
 
 pytestmark = pytest.mark.page_store
 
@@ -155,3 +157,53 @@ def test_run_frees_the_space_of_an_unfinished_run_before_it_writes_packs(cluster
     gates[1].release_requests()
     assert run.wait_for_exit() == 0
     assert read_copy(cluster, url) == OLD_TABLES | NEW_TABLES
+
+
+def check_purge_after_interrupted_run(cluster, first_binary, method, path_part):
+    secret = random.Random(1).randbytes(64)
+    client = cluster.start_primary(create_format=3, create_history="1h").connect()
+    url, gate = format_backup_url(cluster.store_port), start_request_gate(cluster)
+    position = write_tables(client, OLD_TABLES | {b"erased": {b"key": secret}})
+    binary, cluster.binary = cluster.binary, first_binary
+    run_successfully(cluster, "copy", to=url)
+    cluster.binary = binary
+    gate.hold_from(method, path_part)
+    run = start_command(cluster, "copy", to=format_backup_url(gate.port), position=position)
+    gate.wait_until_holding()
+    run.kill()
+
+    cluster.start_primary(store=url, **SHORT_RETENTION).connect().write("TABLE.DROP", "erased")
+    run_successfully(cluster, "history", store=url, keep="0")
+    assert "the store no longer holds the purged rows" in run_successfully(cluster, "purge", store=url)
+    assert [key for key in cluster.store.list_objects("backup/packs/") if secret in cluster.store.get_object(key)] == []
+    assert read_copy(cluster, url) == OLD_TABLES
+
+
+@pytest.mark.parametrize(("method", "path_part"), [("PUT", "/root"), ("DELETE", "/")])
+def test_purge_deletes_the_objects_of_an_interrupted_run(cluster, binary, method, path_part):
+    check_purge_after_interrupted_run(cluster, binary, method, path_part)
+
+
+@pytest.mark.released
+@pytest.mark.parametrize("compatible_binary", ["0.3.0"], indirect=True)
+@pytest.mark.parametrize(("method", "path_part"), [("PUT", "/root"), ("DELETE", "/")])
+def test_purge_deletes_the_objects_of_an_interrupted_run_to_a_released_backup(
+    cluster, compatible_binary, method, path_part
+):
+    check_purge_after_interrupted_run(cluster, compatible_binary, method, path_part)
+
+
+@pytest.mark.released
+@pytest.mark.parametrize("compatible_binary", ["0.3.0"], indirect=True)
+def test_copy_alternates_between_two_released_backups(cluster, binary, compatible_binary):
+    cluster.binary = compatible_binary
+    client = cluster.start_primary(checkpoint_interval="1h", create_history="1h").connect()
+    url = format_backup_url(cluster.store_port)
+    client.write("TABLE.CREATE", "t")
+    for name in "ab":
+        run_successfully(cluster, "copy", to=f"{url}-{name}", position=client.write("ROW.PUT", "t", "key", name))
+    cluster.binary = binary
+    for name in "ab":
+        run_successfully(cluster, "copy", store=f"{url}-{name}", to=url)
+        assert read_copy(cluster, url) == {b"t": {b"key": name.encode()}}
+    assert "wrote 0 packs" in run_successfully(cluster, "copy", store=f"{url}-b", to=url)

@@ -1,10 +1,12 @@
 """The positions, damaged objects and health that the tools print are true after faults."""
 
 import json
+import random
 
 import pytest
 
 from harness.proxy import Direction
+from harness.request_gate import start_request_gate
 from harness.store import format_store_url
 from harness.transfer import (
     IMPORTED_PACK_PREFIX,
@@ -160,6 +162,18 @@ def test_verification_reports_packs_that_the_store_does_not_deliver(cluster):
     assert {table for finding in json.loads(result.stdout)["damage"] for table in finding["tables"]} == {"a", "b"}
 
 
+@pytest.mark.heavy
+def test_verification_does_not_report_interrupted_transfers_as_damage(cluster):
+    primary = cluster.start_primary(checkpoint_interval="50ms")
+    rows = {b"%d" % index: random.Random(index).randbytes(1000) for index in range(300)}
+    primary.wait_for_checkpoint(write_tables(primary.connect(), {b"t": rows}))
+    primary.kill()
+    gate = start_request_gate(cluster)
+    gate.max_body_size = 100_000
+    result = run_command(cluster, "inspect", store=format_store_url(gate.port), verify=True)
+    assert (result.returncode, "damaged:" in result.stdout) == (1, False), result.stdout
+
+
 def test_no_checkpoint_of_a_recovered_copy_is_shown_without_the_copied_tables(cluster):
     write_tables(cluster.start_primary(checkpoint_interval="50ms").connect(), {b"a": {}, b"b": {b"key": b"value"}})
     url = format_store_url(cluster.store_port) + "-copy"
@@ -202,19 +216,22 @@ def read_node_states(cluster):
     return result.returncode, {node["address"]: node["state"] for node in json.loads(result.stdout)["nodes"]}
 
 
+def wait_until_nodes_are_stored(cluster, addresses):
+    def are_all_nodes_stored():
+        lists = b"".join(
+            cluster.store.get_object(key) for key in cluster.store.list_objects() if key.startswith("nodes")
+        )
+        return all(address.encode() in lists for address in addresses)
+
+    wait_until(are_all_nodes_stored, "the primary has stored the list of nodes")
+
+
 def test_status_shows_the_nodes_that_failed_before_a_failover(cluster):
     primary = cluster.start_primary()
     successor, follower = cluster.start_follower(promotable=True), cluster.start_follower()
     states = {node.address: "serving" for node in (primary, successor, follower)}
     wait_until(lambda: read_node_states(cluster) == (0, states), "the cluster is healthy")
-
-    def are_all_nodes_stored():
-        lists = b"".join(
-            cluster.store.get_object(key) for key in cluster.store.list_objects() if key.startswith("nodes")
-        )
-        return all(address.encode() in lists for address in states)
-
-    wait_until(are_all_nodes_stored, "the primary has stored the list of nodes")
+    wait_until_nodes_are_stored(cluster, states)
     follower.kill()
     primary.kill()
     successor.wait_until_primary()
@@ -223,3 +240,14 @@ def test_status_shows_the_nodes_that_failed_before_a_failover(cluster):
     follower.restart()
     primary.restart()
     wait_until(lambda: read_node_states(cluster) == (0, states), "the cluster is healthy again")
+
+
+@pytest.mark.released
+def test_status_ignores_the_stored_nodes_under_a_released_primary(cluster, binary, compatible_binary):
+    primary = cluster.start_primary(create_format=2)
+    wait_until_nodes_are_stored(cluster, [primary.address])
+    primary.kill()
+    cluster.binary = compatible_binary
+    successor = cluster.start_primary()
+    cluster.binary = binary
+    wait_until(lambda: read_node_states(cluster) == (0, {successor.address: "serving"}), "the cluster is healthy", 30)

@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from harness.process import build_environment
+from harness.process import build_environment, run_program
 from harness.transfer import (
     IMPORTED_PACK_PREFIX,
     SHORT_RETENTION,
@@ -213,3 +213,10 @@ def test_one_signal_ends_an_import_of_a_fifo_without_a_writer(cluster, tmp_path)
     wait_until(lambda: "began import" in importer.read_log(), "the import opens its input")
     assert importer.stop() == 1
     assert "interrupted" in importer.read_log()
+
+
+@pytest.mark.parametrize(("command", "redirection"), [("export", ">&-"), ("import", "<&-")])
+def test_a_closed_standard_stream_fails_the_transfer(cluster, command, redirection):
+    write_tables(cluster.start_primary().connect(), ONE_ROW)
+    result = run_program("sh", "-c", f'exec "$@" {redirection}', "sh", *format_command(cluster, command))
+    assert (result.returncode, "Bad file descriptor" in result.stderr) == (1, True), result.stderr

@@ -18,6 +18,7 @@ class RequestGate(ThreadingHTTPServer):
         self.port = port
         self.target_port = target_port
         self.damaged_key: str | None = None  # As on MinIO, its GETs end without a reply until a PUT replaces it.
+        self.max_body_size: int | None = None  # The connection ends after this many bytes of a longer reply.
         self._condition = threading.Condition()
         self._trigger: tuple[str, str] | None = None
         self._is_holding = False
@@ -91,7 +92,8 @@ class GateRequestHandler(BaseHTTPRequestHandler):
         for name, value in response.getheaders():
             self.send_header(name, value)
         self.end_headers()
-        self.wfile.write(response_body)
+        if self.wfile.write(response_body[: self.server.max_body_size]) < len(response_body):
+            raise ConnectionResetError
 
     do_GET = do_PUT = do_DELETE = forward_request  # noqa: N815
 

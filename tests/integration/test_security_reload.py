@@ -49,3 +49,26 @@ def test_a_subscriber_can_authenticate_again(secure):
     wait_until(lambda: get_error_code(client.call("PING")) == "NOAUTH", "the password is revoked")
     assert client.call("AUTH", "shop1", "new-password") == "OK"
     assert client.call("PING") == [b"pong", b""]
+
+
+def test_an_expired_extra_certificate_blocks_a_renewal_only_while_the_previous_chain_is_valid(secure):
+    valid_text = secure.certificate.path.read_text()
+    expired_text = secure.authority.issue_certificate("expired", remaining_days=-1).path.read_text()
+    primary = secure.start_primary()
+    secure.certificate.path.write_text(valid_text + expired_text)
+    wait_for_log(primary, "has expired")
+    assert secure.get_info(primary)["security_files_valid"] == 0
+    primary.kill()
+
+    primary = secure.spawn_node("primary")
+    secure.wait_for_info(primary, state="serving")
+
+    def get_serial_number():
+        with secure.connect(primary.port) as client:
+            return client.socket.getpeercert()["serialNumber"]
+
+    serial_number = get_serial_number()
+    renewed = secure.authority.issue_certificate("renewed", remaining_days=2)
+    secure.certificate.path.write_text(renewed.path.read_text() + expired_text)
+    shutil.copy(renewed.key_path, secure.certificate.key_path)
+    wait_until(lambda: get_serial_number() != serial_number, "the renewed certificate is in use", timeout_s=30)

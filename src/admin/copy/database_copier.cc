@@ -8,6 +8,7 @@
 #include "admin/bulk_load/progress_log.h"
 #include "admin/copy/log_merger.h"
 #include "runtime/base/scheduling.h"
+#include "storage/format/coding.h"
 #include "storage/metadata/stored_objects.h"
 
 namespace fstore::copy {
@@ -73,6 +74,10 @@ class DatabaseCopier {
   Status claim_prefix() {
     Root source = root_;
     source.database_id = root_.get_public_id(source_.get_store().get_location());
+    // The backups that 0.3.0 began all have the key namespace 0, and different packs with equal ids.
+    if (source.key_namespace.id == 0 && !source.origins.empty()) {
+      source.key_namespace = KeyNamespace::from_random_bits(compute_hash(source_.get_store().get_location()));
+    }
     FSTORE_RETURN_IF_ERROR(
         output_.run_task(destination_.claim_prefix(std::move(source), catalog_.checkpoint, options_.target.is_past())));
     return output_.run_task(destination_.delete_abandoned_packs(catalog_));

@@ -10,18 +10,39 @@ namespace {
 
 constexpr int kMaxUnavailableCount = 3;
 constexpr Duration kWarningInterval = 10s;
+constexpr uint64_t kOffsetAfterAnyObject = uint64_t{1} << 40;
+constexpr uint64_t kProbeRangeBytes = 64 * kKiB;
 
 Task<> keep_first_error(Task<Status> task, Status& first_error) {
   Status status = co_await task;
   if (first_error) first_error = std::move(status);
 }
 
+Task<bool> rejects_range_after_end(ObjectStore& store, std::string key) {
+  constexpr ByteRange kRangeAfterEnd{kOffsetAfterAnyObject, 1};
+  const Result<StoredObject> probe = co_await store.get_object({std::move(key), kRangeAfterEnd});
+  co_return has_error_code(probe, ErrorCode::kCorrupt);
+}
+
+// Reads the bytes of `request` in short ranges, which also pass a network that interrupts long transfers.
+Task<bool> has_undeliverable_range(ObjectStore& store, GetRequest request) {
+  const ByteRange whole = request.range.value_or(ByteRange{0, kOffsetAfterAnyObject});
+  request.allows_short_range = true;
+  for (uint64_t offset = 0; offset < whole.length; offset += kProbeRangeBytes) {
+    request.range = ByteRange{whole.offset + offset, std::min(kProbeRangeBytes, whole.length - offset)};
+    const Result<StoredObject> part = co_await store.get_object(request);
+    if (!part || part->body->size() < kProbeRangeBytes) co_return has_error_code(part, ErrorCode::kUnavailable);
+  }
+  co_return false;
+}
+
 // A store with checksums of its own, such as MinIO, answers the GET of a damaged object with a 503 or a closed
 // connection. Unlike in an outage or under throttling, it still rejects a range after the end of that object.
-Task<Status> classify_failed_delivery(ObjectStore& store, std::string key, Error error) {
-  constexpr ByteRange kRangeAfterEnd{uint64_t{1} << 40, 1};
-  const Result<StoredObject> probe = co_await store.get_object({std::move(key), kRangeAfterEnd});
-  if (!has_error_code(probe, ErrorCode::kCorrupt)) co_return tl::unexpected(std::move(error));
+Task<Status> classify_failed_delivery(ObjectStore& store, GetRequest request, Error error) {
+  bool is_damaged = co_await rejects_range_after_end(store, request.key);
+  if (is_damaged) is_damaged = co_await has_undeliverable_range(store, request);
+  if (is_damaged) is_damaged = co_await rejects_range_after_end(store, request.key);  // An outage may have begun.
+  if (!is_damaged) co_return tl::unexpected(std::move(error));
   co_return make_error(ErrorCode::kCorrupt, "the store has the object, but does not deliver it: {}", error.message);
 }
 
@@ -69,7 +90,7 @@ Task<Status> check_object(ObjectStore& store, GetRequest request, Checker check)
     const bool is_transient =
         has_error_code(status, ErrorCode::kCorrupt) || has_error_code(status, ErrorCode::kUnavailable);
     if (attempt >= max_attempt_count && has_error_code(status, ErrorCode::kUnavailable)) {
-      status = co_await classify_failed_delivery(store, request.key, status.error());
+      status = co_await classify_failed_delivery(store, request, status.error());
       // An outage may have ended just before the probe.
       if (has_error_code(status, ErrorCode::kCorrupt) && !std::exchange(has_probed, true)) continue;
     }

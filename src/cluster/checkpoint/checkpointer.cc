@@ -109,6 +109,7 @@ void Checkpointer::update_backlog(const Manifest& manifest) {
   for (const TableId table : feedback_->tenant_sizes.list_tables_to_merge()) {
     std::optional<CatalogEntry> entry = backlog_.is_merge_forced(table) ? std::nullopt : tables_.find_entry(table);
     if (!entry) continue;
+    purge_.note_finished_merge(table);
     backlog_.set_forced_run_count(table, entry->descriptor.runs.size());
     forced.tables.push_back(std::move(*entry));
   }

@@ -43,21 +43,25 @@ std::vector<bool> PurgeWork::force_merges(const PurgeRequest& request) {
   Manifest unfinished;
   for (const TableId table : request.ids) {
     std::optional<CatalogEntry> entry = tables_.find_entry(table);
-    uint64_t& checkpoint_id = merge_checkpoint_ids_[table];
-    if (entry && checkpoint_id < request.checkpoint_id) {
-      checkpoint_id = root_.checkpoint.id;
+    ForcedMerge& merge = merges_[table];
+    if (entry && merge.checkpoint_id < request.checkpoint_id) {
+      merge = {.checkpoint_id = root_.checkpoint.id};
       backlog_.set_forced_run_count(table, entry->descriptor.runs.size());
     }
-    if (entry && backlog_.is_merge_forced(table)) {
+    if (entry && !merge.is_finished && backlog_.is_merge_forced(table)) {
       record_rare_branch("merge forced by a purge");
       unfinished.tables.push_back(std::move(*entry));
     } else {
-      merge_checkpoint_ids_.erase(table);
+      merges_.erase(table);
     }
-    is_finished.push_back(!merge_checkpoint_ids_.contains(table));
+    is_finished.push_back(!merges_.contains(table));
   }
   backlog_.apply_manifest(unfinished);
   return is_finished;
+}
+
+void PurgeWork::note_finished_merge(TableId table) {
+  if (const auto merge = merges_.find(table); merge != merges_.end()) merge->second.is_finished = true;
 }
 
 void PurgeWork::add_packs(std::vector<PackUsage>& batch, const std::set<PackId>& excluded_packs, size_t max_bytes) {

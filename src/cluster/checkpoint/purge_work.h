@@ -25,7 +25,9 @@ class PurgeWork {
   // Returns false if there was no request.
   bool answer_requests(GarbageCollector& collector);
   // The backlog was cleared, and a checkpoint with merges may have been abandoned.
-  void restart_merges() { merge_checkpoint_ids_.clear(); }
+  void restart_merges() { merges_.clear(); }
+  // Called before the backlog forces a further merge of `table`, for which the purge must not wait.
+  void note_finished_merge(TableId table);
 
   // Adds requested packs to `batch` until it has `max_bytes`, and at least one.
   void add_packs(std::vector<PackUsage>& batch, const std::set<PackId>& excluded_packs, size_t max_bytes);
@@ -39,6 +41,11 @@ class PurgeWork {
   [[nodiscard]] bool is_idle() const { return packs_.empty() && !needs_checkpoint(); }
 
  private:
+  struct ForcedMerge {
+    uint64_t checkpoint_id = 0;  // At which it was forced.
+    bool is_finished = false;
+  };
+
   std::vector<bool> answer_request(const PurgeRequest& request, GarbageCollector& collector);
   std::vector<bool> force_merges(const PurgeRequest& request);
 
@@ -47,7 +54,7 @@ class PurgeWork {
   const CatalogTables& tables_;
   MergeBacklog& backlog_;
   std::deque<std::pair<PurgeRequest, Promise<PurgeReply>>> requests_;
-  std::map<TableId, uint64_t> merge_checkpoint_ids_;  // At which each unreported merge was forced.
+  std::map<TableId, ForcedMerge> merges_;  // Those whose end is not reported yet.
   std::set<PackId> packs_;
   uint64_t min_retained_id_ = 0;
 };

@@ -17,7 +17,7 @@ constexpr Duration kRetryInterval = 1s;
 std::string read_version(const std::vector<std::string>& paths) {
   std::string version;
   for (const std::string& path : paths) {
-    struct stat status{};
+    struct stat status {};
     stat(path.c_str(), &status);
     version += fmt::format("{} {} {} {} {};", status.st_dev, status.st_ino, status.st_size, status.st_ctim.tv_sec,
                            status.st_ctim.tv_nsec);
@@ -101,7 +101,7 @@ Status NodeSecurity::load_certificate() {
   const Result<TlsContext> context =
       TlsContext::create_for_server(options_.tls_certificate_path, options_.tls_key_path);
   FSTORE_RETURN_IF_ERROR(context);
-  FSTORE_RETURN_IF_ERROR(tolerate_at_start(check_chain_validity(options_.tls_certificate_path)));
+  FSTORE_RETURN_IF_ERROR(tolerate_at_start(check_chain_validity(options_.tls_certificate_path, get_tls_context())));
   const MutexLock lock(mutex_);
   tls_context_ = *context;
   return {};
