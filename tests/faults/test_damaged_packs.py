@@ -85,3 +85,21 @@ def test_purge_rewrites_a_pack_with_a_damaged_directory(cluster):
 
     run_successfully(cluster, "purge", "--dropped-only", timeout="5s")
     assert_database_is_intact(cluster, {b"kept": {b"key": value}})
+
+
+@pytest.mark.xfail(reason="a recount has to read every interior page of the remaining tables", strict=True)
+def test_dropped_damaged_table_is_released_while_another_table_is_damaged(cluster):
+    primary = cluster.start_primary(**SHORT_RETENTION)
+    primary.wait_for_checkpoint(write_tables(primary.connect(), generate_tables("dropped:", [200])))
+    dropped_sizes = cluster.store.list_objects("packs/")
+    primary.wait_for_checkpoint(write_tables(primary.connect(), generate_tables("kept:", [200])))
+    primary.kill()
+    kept_sizes = dict(cluster.store.list_objects("packs/").items() - dropped_sizes.items())
+    for sizes in (dropped_sizes, kept_sizes):
+        cluster.store.delete_object(min(sizes, key=sizes.get))
+    primary.restart()
+    primary.wait_until_primary()
+    primary.connect().write("TABLE.DROP", "dropped:0")
+    wait_until(
+        lambda: dropped_sizes.keys().isdisjoint(cluster.store.list_objects("packs/")), "its packs are deleted", 10
+    )

@@ -7,6 +7,7 @@ import pytest
 from harness.request_gate import start_request_gate
 from harness.store import format_store_url
 from harness.transfer import SHORT_RETENTION, read_tables, run_command, run_successfully, start_command, write_tables
+from harness.waiting import wait_until
 
 pytestmark = pytest.mark.page_store
 
@@ -159,18 +160,23 @@ def test_run_frees_the_space_of_an_unfinished_run_before_it_writes_packs(cluster
     assert read_copy(cluster, url) == OLD_TABLES | NEW_TABLES
 
 
-def check_purge_after_interrupted_run(cluster, first_binary, method, path_part):
-    secret = random.Random(1).randbytes(64)
-    client = cluster.start_primary(create_format=3, create_history="1h").connect()
-    url, gate = format_backup_url(cluster.store_port), start_request_gate(cluster)
-    position = write_tables(client, OLD_TABLES | {b"erased": {b"key": secret}})
-    binary, cluster.binary = cluster.binary, first_binary
-    run_successfully(cluster, "copy", to=url)
-    cluster.binary = binary
+def interrupt_run(cluster, position, method, path_part):
+    gate = start_request_gate(cluster)
     gate.hold_from(method, path_part)
     run = start_command(cluster, "copy", to=format_backup_url(gate.port), position=position)
     gate.wait_until_holding()
     run.kill()
+
+
+def check_purge_after_interrupted_run(cluster, first_binary, method, path_part):
+    secret = random.Random(1).randbytes(64)
+    client = cluster.start_primary(create_format=3, create_history="1h").connect()
+    url = format_backup_url(cluster.store_port)
+    position = write_tables(client, OLD_TABLES | {b"erased": {b"key": secret}})
+    binary, cluster.binary = cluster.binary, first_binary
+    run_successfully(cluster, "copy", to=url)
+    cluster.binary = binary
+    interrupt_run(cluster, position, method, path_part)
 
     cluster.start_primary(store=url, **SHORT_RETENTION).connect().write("TABLE.DROP", "erased")
     run_successfully(cluster, "history", store=url, keep="0")
@@ -207,3 +213,15 @@ def test_copy_alternates_between_two_released_backups(cluster, binary, compatibl
         run_successfully(cluster, "copy", store=f"{url}-{name}", to=url)
         assert read_copy(cluster, url) == {b"t": {b"key": name.encode()}}
     assert "wrote 0 packs" in run_successfully(cluster, "copy", store=f"{url}-b", to=url)
+
+
+@pytest.mark.xfail(reason="only fstore purge deletes the objects of other key namespaces", strict=True)
+def test_primary_collects_the_packs_of_an_interrupted_run(cluster):
+    position = write_tables(cluster.start_primary(create_history="1h").connect(), OLD_TABLES)
+    url = format_backup_url(cluster.store_port)
+    run_successfully(cluster, "copy", to=url)
+    keys = cluster.store.list_objects("backup/packs/").keys()
+    interrupt_run(cluster, position, "PUT", "/root")
+    remnant_keys = cluster.store.list_objects("backup/packs/").keys() - keys
+    cluster.start_primary(store=url, **SHORT_RETENTION)
+    wait_until(lambda: remnant_keys.isdisjoint(cluster.store.list_objects("backup/packs/")), "the packs are deleted", 5)

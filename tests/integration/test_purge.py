@@ -233,6 +233,7 @@ def test_purge_survives_a_failover_and_can_be_repeated_after_a_kill(cluster):
     assert "the store no longer holds the purged rows" in result.stdout, result.stderr
     assert result.returncode == 3
     assert f"not erased: node {primary.address}:" in result.stdout
+    assert result.stdout.count("not erased:") == 1
     assert search.search_store(cluster.store) == []
     assert read_tables(follower.connect()) == expected_tables
 

@@ -2,6 +2,8 @@
 
 import time
 
+import pytest
+
 from harness.client import get_error_code
 from harness.waiting import wait_until
 
@@ -29,7 +31,8 @@ def test_a_pipeline_observes_the_limit_on_read_bytes(cluster):
         assert [get_error_code(reply) for reply in replies] == [None] + ["UNAVAILABLE"] * 19
 
 
-def test_a_new_primary_enforces_stored_bytes_from_its_first_write(cluster):
+@pytest.mark.parametrize("delays_publication", [False, True])
+def test_a_new_primary_enforces_stored_bytes_from_its_first_write(cluster, delays_publication):
     cluster.start_store("s3")
     path = write_tenants_file(cluster, "shop stored-bytes=1KiB\n")
     primary = cluster.start_primary(tenants_file=path)
@@ -37,9 +40,13 @@ def test_a_new_primary_enforces_stored_bytes_from_its_first_write(cluster):
     writer, administrator, client = primary.connect(), follower.connect(), follower.connect()
     put = ["ROW.PUT", "shop:files", "key", bytes(4096)]
     writer.write("TABLE.CREATE", "shop:files")
-    # A checkpoint that is built, but not yet published, is unknown to the successor.
-    cluster.page_store.set_faults({"fault": "stall", "delay_ms": 300, "methods": ["PUT"]})
-    wait_until(lambda: "stored-bytes" in str(writer.call(*put)), "the tenant is at its limit")
+    if delays_publication:
+        # A checkpoint that is built, but not yet published, is unknown to the successor.
+        cluster.page_store.set_faults({"fault": "stall", "delay_ms": 300, "methods": ["PUT"]})
+        wait_until(lambda: "stored-bytes" in str(writer.call(*put)), "the tenant is at its limit")
+    else:
+        primary.wait_for_checkpoint(writer.write(*put))
+        writer.expect_error("UNAVAILABLE", *put)
     administrator.send("PROMOTE")
     deadline = time.monotonic() + 60
     while "has reached its limit" not in str(reply := client.call(*put)):

@@ -121,6 +121,8 @@ class CsvParser final : public RecordParser {
 
   [[nodiscard]] bool repeats_header(Cells cells) const {
     if (has_nulls() && has_one_column()) return false;
+    // A list of words may have the column's name in another letter case.
+    if (header_.cells.size() == 1) return trim_column_name(cells.front()) == trim_column_name(header_.cells.front());
     const auto is_key_name = [&](const std::string& cell) {
       // The case of a letter changes its length in UTF-8 at most by this factor.
       const std::string_view name = trim_column_name(cell);
