@@ -17,7 +17,7 @@ constexpr Duration kRetryInterval = 1s;
 std::string read_version(const std::vector<std::string>& paths) {
   std::string version;
   for (const std::string& path : paths) {
-    struct stat status {};
+    struct stat status{};
     stat(path.c_str(), &status);
     version += fmt::format("{} {} {} {} {};", status.st_dev, status.st_ino, status.st_size, status.st_ctim.tv_sec,
                            status.st_ctim.tv_nsec);
