@@ -60,7 +60,8 @@ def test_cached_rows_follow_writes_snapshots_and_restarts_from_a_checkpoint(clus
         proxy.block()
         proxy.drop_connections()
     primary.wait_for_checkpoint(write_rows(primary, HOT_KEYS, 2))
-    log_keys = list(cluster.store.list_log_keys().values())[-1]
+    # The log is empty if the retention period has already passed.
+    log_keys = next(reversed(cluster.store.list_log_keys().values()), set())
     position = write_rows(primary, ["other"], 2)
     wait_until(lambda: log_keys.isdisjoint(cluster.store.list_objects("log/")), "the log is collected")
     for proxy in proxies:

@@ -11,6 +11,8 @@ from datetime import datetime, timedelta, timezone
 
 import pytest
 
+from harness.request_gate import start_request_gate
+from harness.store import format_store_url
 from harness.transfer import (
     IMPORTED_PACK_PREFIX,
     SHORT_RETENTION,
@@ -255,14 +257,15 @@ def test_running_restore_outlasts_the_window_and_an_interrupted_one_leaves_nothi
     assert read_tables(client) == {}
     wait_until(lambda: not cluster.store.list_objects(IMPORTED_PACK_PREFIX), "its uploads are collected")
 
-    cluster.page_store.set_faults({"fault": "stall", "methods": ["GET"], "key_contains": "log/"})
-    restore = start_command(cluster, "restore", position=position)
-    cluster.page_store.wait_for_injections(4)  # The restore reads four segments at once, and the primary one.
+    gate = start_request_gate(cluster)  # A fault rule of the store would also match the primary's reads of the log.
+    gate.hold_from("GET", "/log/")
+    restore = start_command(cluster, "restore", position=position, store=format_store_url(gate.port))
+    gate.wait_until_holding()
     setter = start_command(cluster, "history", keep="1s")
     wait_until(lambda: client.get_info()["history_oldest_position"] > position, "the position leaves the window")
     cluster.store.put_object("challenges/0000000000000001", b"")
     wait_until(lambda: not cluster.store.list_objects("challenges/"), "the garbage so far is collected")
-    cluster.page_store.set_faults()
+    gate.release_requests()
     assert [restore.wait_for_exit(), setter.wait_for_exit()] == [0, 0]
     assert read_tables(client) == tables
     wait_until(lambda: not cluster.store.list_objects("log/"), "the log is collected")
