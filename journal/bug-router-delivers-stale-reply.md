@@ -22,8 +22,10 @@ old on arrival gets `STALE` unless the budget covers the repetition. With 60,000
 with 24,000, none did. These are single runs on a loaded machine.
 
 **Pipelines.** A reviewer (a model) found that 1,000 reads of 1 ms with `MAXSTALE 100` took 120,000 attempts, since the 50 ms counted from the request.
-They now also count from the previous reply, unless the router has a backlog in that socket or a silence has just ended.
+They now also count from the previous reply, unless the router has a backlog in that socket or the connection has been silent for 50 ms since the request.
+At first only the 10 ms after a silence were excluded. The same reviewer found that on a slow link, most replies that a partition had delayed by 2 s arrive later than that.
+So after one slow read, the rest of a pipeline with a small bound is repeated or refused more often.
 
-**Test.** `RouterTimingTest.RepeatsAReplyThatAged*`, `RefusesAReadWhoseRepliesAreAlwaysTooOld` and
+**Test.** `RouterTimingTest.RepeatsAReplyThatAged*`, `RefusesAReadWhoseRepliesAreAlwaysTooOld`, `RepliesThatArriveSteadilyAfterAPartitionNeedAProof` and
 `RefusesAnAgedReplyInASnapshot`. Two older tests expected the repetition of a reply that was still current; their nodes now
 advance.

@@ -13,8 +13,6 @@ constexpr size_t kMinOpenLoopStepCount = 3;
 constexpr Duration kBacklogStepInterval = 10ms;
 constexpr Duration kOverloadMemoryDuration = 10s;
 constexpr Duration kMaxPromptLatency = 50ms;
-// The replies that a partition or a pause has delayed arrive within this time after the first of them.
-constexpr Duration kBurstDuration = 10ms;
 
 bool is_timed(const Attempt& attempt) { return attempt.latency_class != LatencyClass::kUnbounded; }
 
@@ -41,7 +39,10 @@ void Upstream::flush_output() {
 }
 
 bool Upstream::is_reply_prompt(const Attempt& attempt) const {
-  return !was_held_back_ && pool_.get_time() - std::max(attempt.send_time, steady_time_) <= kMaxPromptLatency;
+  // A partition or a pause can have delayed the reply to any attempt that was outstanding during the silence.
+  const bool spans_silence = attempt.send_time < gap_end_time_;
+  const TimePoint start_time = spans_silence ? attempt.send_time : std::max(attempt.send_time, steady_time_);
+  return !was_held_back_ && pool_.get_time() - start_time <= kMaxPromptLatency;
 }
 
 void Upstream::set_receiving(bool is_receiving) {
@@ -98,7 +99,7 @@ void Upstream::receive_bytes(std::string_view bytes) {
   if (now - std::max(std::exchange(receive_time_, now), send_time) > kMaxPromptLatency) gap_end_time_ = now;
   std::string completed_reply;
   const bool is_valid = receive_replies(bytes, completed_reply);
-  if (bytes.size() < kReceiveBytes / 4 * 3 && now >= gap_end_time_ + kBurstDuration) steady_time_ = now;
+  if (bytes.size() < kReceiveBytes / 4 * 3) steady_time_ = now;
   Owner* owner = owner_;
   if (!is_valid) {
     fail(Failure::kLost);

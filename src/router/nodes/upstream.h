@@ -116,7 +116,7 @@ class Upstream final : private Stream::Handler {
   TimePoint login_time_ = kNoDeadline;
   TimePoint receive_time_ = kDistantPast;
   TimePoint gap_end_time_ = kDistantPast;  // When bytes last arrived after a silence.
-  TimePoint steady_time_ = kDistantPast;   // When the socket was last emptied, other than just after a silence.
+  TimePoint steady_time_ = kDistantPast;   // When the socket was last emptied.
   uint64_t flushed_bytes_ = 0;
   // How often the owner has added attempts well after earlier ones that had no reply yet, and when it last did.
   size_t backlog_step_count_ = 0;

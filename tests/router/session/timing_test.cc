@@ -121,6 +121,22 @@ TEST_F(RouterTimingTest, SteadyRepliesNeedNoProofUntilASilence) {
   }
 }
 
+TEST_F(RouterTimingTest, RepliesThatArriveSteadilyAfterAPartitionNeedAProof) {
+  std::string commands;
+  for (int count = 0; count < 1000; ++count) commands += "ROW.GET t k MAXSTALE 20\n";
+  send_commands(commands);
+  const Forwarded read = take_requests().front();
+  set_position(11);
+  send_reply(read, make_row_reply(10));
+  ASSERT_EQ(take_replies(), make_row_reply(10));
+  run_for(100ms);
+  for (int count = 0; count < 100; ++count) {
+    run_for(1ms);
+    send_reply(read, make_row_reply(10));
+    ASSERT_THAT(take_replies(), StartsWith("-STALE")) << "reply " << count;
+  }
+}
+
 TEST_F(RouterTimingTest, RefusesAnAgedReplyInASnapshot) {
   begin_snapshot();
   set_position(11);
