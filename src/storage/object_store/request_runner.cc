@@ -229,7 +229,8 @@ Result<HttpResponse> RequestRunner::finish_transfer(const S3Request& request, Ht
                                                     TimePoint start_time) {
   auto response = transfer.take_response();
   if (!response) return response;
-  bytes_read_ += response->body.size();
+  // An error document, such as that for an empty log slot, is not stored data, and its size depends on the store.
+  if (response->status < 300) bytes_read_ += response->body.size();
   bytes_written_ += get_body_size(request);
   if (response->status == 503 || response->status == 429) ++throttled_count_;
   if (response->status >= 500) return response;

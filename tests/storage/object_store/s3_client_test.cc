@@ -40,6 +40,7 @@ TEST_F(S3ClientTest, RoundTripsBodiesOfAnySize) {
   EXPECT_EQ(traffic.bytes_written, total_size);
   ASSERT_TRUE(wait_for_value(client_->delete_object("key")));
   EXPECT_TRUE(has_error(get_object("key"), ErrorCode::kNotFound));
+  EXPECT_EQ(client_->get_traffic().bytes_read, total_size);
 }
 
 TEST_F(S3ClientTest, ServesMoreConcurrentRangesThanConnections) {
