@@ -15,10 +15,11 @@ recover, now also without a history.
 
 **Rejected.** A listing: a term with a day of history has 7 million objects in one directory, and every failover would depend on listing it.
 
-**Cost.** One more round of about 100 parallel GETs for each seal and each start.
+**Cost.** About 100 GETs at a start, after 2 s without a proof, and every 5 s while a node without a stream finds the log idle. A full search before
+each seal and after every slow poll was tried first: on busy CPUs its connections stretched a planned switchover to 5.8 s, which the router audit found.
 
 **Review.** An independent reviewer (a model) found that a polling follower, which read only the adjacent slot, missed two lost segments, and that
-powers of two alone missed 50 intact segments after 66 lost ones. Polling now reads six slots, with a full search after a gap and every 5 s. Fewer than
+powers of two alone missed 50 intact segments after 66 lost ones. Polling now reads six slots. Fewer than
 16 intact segments after over 64 consecutive lost ones can still be missed; that case is marked as expected to fail.
 
 **Not detectable.** The loss of a segment after whose storing nothing else was written: the store then equals one in which that PUT never

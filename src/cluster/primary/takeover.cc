@@ -94,15 +94,6 @@ Task<Result<Leadership>> take_over(const Replica& replica, LogTailer& tailer, St
       co_await backoff.sleep();
     }
 
-    if (const Status status = co_await check_log_end(replica.store, claimed->root, end.free_slot, end.position,
-                                                     term - 1, LogSearch::kFull);
-        !status) {
-      replica.errors.report_error("sealing the log", status.error());
-      mark_seal_pending();
-      co_await backoff.sleep();
-      continue;
-    }
-
     mark_seal_pending();
     const Result<std::string> etag = co_await replica.store.put_object(
         {.key = get_log_key(end.free_slot), .body = seal, .if_absent = true, .priority = Priority::kControl});

@@ -12,8 +12,7 @@ namespace {
 
 constexpr Duration kRestartPollInterval = 20ms;
 constexpr Duration kMaxRootAgeOverLimit = 100ms;
-// The adjacent slots suffice while the log is polled, since few segments are written and lost between two polls.
-constexpr Duration kMaxPollGap = 1s;
+constexpr Duration kMaxPollGap = 2s;
 constexpr Duration kFullSearchInterval = 5s;
 constexpr size_t kMinWindow = 2;
 constexpr size_t kMaxWindow = 512;
@@ -73,6 +72,17 @@ Status LogTailer::check_divergence(const Root& root) const {
   return error;
 }
 
+// A node that was current a moment ago has missed few segments, so it searches further only when the log stands still.
+// Searches during a takeover would delay it, and unlimited ones would keep a slow store slow.
+LogSearch LogTailer::choose_search(LogSlot empty_slot) const {
+  const TimePoint now = get_current_time();
+  if (now - last_full_search_time_ < kFullSearchInterval) return LogSearch::kAdjacent;
+  const TimePoint proof_time = std::max(last_proof_time_, replica_.engine.get_snapshot()->freshness.servable.time);
+  const bool has_stopped = empty_slot == last_free_slot_ && empty_slot.term == replica_.roots.get_newest_root()->term &&
+                           empty_slot == replica_.engine.get_snapshot()->point.next_slot;
+  return has_stopped || now - proof_time >= kMaxPollGap ? LogSearch::kFull : LogSearch::kAdjacent;
+}
+
 Task<Result<LogEnd>> LogTailer::find_log_end() {
   LogSlot slot = replica_.engine.get_snapshot()->point.next_slot;
   if (slot.sequence == last_free_slot_.sequence) slot = std::max(slot, last_free_slot_);
@@ -83,9 +93,8 @@ Task<Result<LogEnd>> LogTailer::find_log_end() {
   FSTORE_CO_RETURN_IF_ERROR(empty);
   const uint64_t sequence = empty->slot.sequence;
 
-  const TimePoint now = get_current_time();
-  const bool is_polling = now - last_proof_time_ < kMaxPollGap && now - last_full_search_time_ < kFullSearchInterval;
-  const LogSearch search = is_polling ? LogSearch::kAdjacent : LogSearch::kFull;
+  const bool was_damaged = damaged_sequence_ >= earlier_root->get_log_floor();
+  const LogSearch search = was_damaged ? LogSearch::kFull : choose_search(empty->slot);
   TaskGroup tasks;
   const auto check_end = [&](const Root& root) {
     return check_log_end(replica_.store, root, empty->slot, replica_.engine.get_snapshot()->point.position, root.term,
@@ -105,7 +114,14 @@ Task<Result<LogEnd>> LogTailer::find_log_end() {
     co_return make_error(ErrorCode::kPreconditionFailed, "sequence {} is below the log floor", sequence);
   }
   FSTORE_CO_RETURN_IF_ERROR(co_await second_pass);
-  FSTORE_CO_RETURN_IF_ERROR(co_await end_status);
+  const Status status = co_await end_status;
+  if (has_error_code(status, ErrorCode::kCorrupt)) damaged_sequence_ = sequence;
+  FSTORE_CO_RETURN_IF_ERROR(status);
+  // The check also passes if the slot is filled meanwhile, as while an operator puts several objects back.
+  if (was_damaged && std::exchange(repaired_end_, empty->slot) != empty->slot) {
+    co_return make_error(ErrorCode::kPreconditionFailed, "the end of the repaired log is not confirmed");
+  }
+  if (was_damaged) damaged_sequence_.reset();
   if (stored->root.term > std::max(earlier_root->term, empty->slot.term)) {
     co_return make_error(ErrorCode::kPreconditionFailed, "the slots of term {} have not been read", stored->root.term);
   }
@@ -113,8 +129,8 @@ Task<Result<LogEnd>> LogTailer::find_log_end() {
     co_return make_error(ErrorCode::kCorrupt, "object '{}' is missing, although term {} has started",
                          get_log_key(empty->slot), started_term);
   }
-  last_proof_time_ = empty->request_time;
-  if (search == LogSearch::kFull) last_full_search_time_ = now;
+  last_proof_time_ = get_current_time();
+  if (search == LogSearch::kFull) last_full_search_time_ = last_proof_time_;
   last_free_slot_ = std::max(last_free_slot_, empty->slot);
   co_return LogEnd{empty->request_time, replica_.engine.get_snapshot()->point.position, empty->slot, stored->root.term};
 }

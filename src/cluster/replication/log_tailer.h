@@ -42,6 +42,7 @@ class LogTailer {
     bool is_next_slot_empty = false;
   };
 
+  [[nodiscard]] LogSearch choose_search(LogSlot empty_slot) const;
   Task<Result<LogEnd>> find_log_end();
   // Stops at an empty slot, or at `end_sequence`.
   Task<Result<EmptySlot>> apply_segments(LogSlot slot, uint64_t end_sequence = UINT64_MAX);
@@ -51,6 +52,8 @@ class LogTailer {
 
   Replica replica_;
   Term started_term_ = 0;
+  std::optional<uint64_t> damaged_sequence_;  // Where check_log_end() last failed.
+  std::optional<LogSlot> repaired_end_;
   TimePoint last_proof_time_ = kDistantPast;
   TimePoint last_full_search_time_ = kDistantPast;
   LogSlot last_free_slot_;          // Avoids rereading the seals before it.
