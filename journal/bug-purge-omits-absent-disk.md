@@ -10,8 +10,10 @@ replaced an old `members`, which failed every purge.
 **Fix.** The tool contacts every node that the stored list of nodes has with a disk, and names each disk until one with that id is erased, at any address, or `--forget` says that it no longer exists. It
 leaves the missed nodes and disks in the object `erasure`. Every node polls that, and erases its caches when it is listed. A primary replaces `members` whenever it differs.
 
-**Cost.** Removing a node with a disk now takes one `--forget`. Each node sends one GET every 30 s. A listed node erases its caches after every restart until a purge has confirmed it.
+An empty disk derives its member id from its address, which at first hid the disk that it replaced. Its disk id therefore adds a random nonce, which the index file stores.
 
-**Limits.** An empty disk derives its id from its address, so one that replaces another at the same address counts as the same. A disk whose node no primary of this version has heard from is not listed.
+**Cost.** Removing or replacing a disk, or deleting its directory, now takes one `--forget`. Each node sends one GET every 30 s. A listed node erases its caches after every restart until a purge has confirmed it.
 
-**Tests.** `test_disk_that_returns_at_another_address_erases_itself`, `test_missing_disk_is_named_until_it_is_forgotten` and `test_members_of_a_cluster_that_no_longer_has_disks_do_not_fail_a_purge`.
+**Limit.** A disk whose node no primary of this version has heard from is not listed.
+
+**Tests.** `test_purge_replaced_disk.py`, `test_disk_that_returns_at_another_address_erases_itself`, `test_missing_disk_is_named_until_it_is_forgotten` and `test_members_of_a_cluster_that_no_longer_has_disks_do_not_fail_a_purge`.

@@ -38,10 +38,18 @@ Result<bool> poll_erasure(client::BlockingClient& connection, uint64_t checkpoin
 }
 
 std::optional<uint64_t> parse_disk_id(const monitoring::NodeSample& node) {
-  if (node.get_number("disk_cache_capacity_bytes") == 0) return 0;
   uint64_t id = 0;
-  if (!absl::SimpleHexAtoi(node.get_text("cache_member_id").value_or(""), &id) || id == 0) return std::nullopt;
+  if (!absl::SimpleHexAtoi(node.get_text("cache_disk_id").value_or(""), &id)) return std::nullopt;
   return id;
+}
+
+// A node that has just started learns the id from the primary.
+std::optional<uint64_t> wait_for_disk_id(client::BlockingClient& connection, Duration poll_interval) {
+  for (const TimePoint deadline = BootClock::now() + kNodeTimeout;; std::this_thread::sleep_for(poll_interval)) {
+    const monitoring::NodeSample node{connection.fetch_info()};
+    if (!node.info || node.get_number("disk_cache_capacity_bytes") == 0) return 0;
+    if (const std::optional<uint64_t> id = parse_disk_id(node); id != 0 || BootClock::now() >= deadline) return id;
+  }
 }
 
 }  // namespace
@@ -189,8 +197,10 @@ Result<std::vector<uint64_t>> NodePurger::find_remaining_disks(const ErasedDisks
   const auto unidentified_count =
       std::ranges::count_if(summary.failed_nodes, is_unlisted) +
       std::ranges::count_if(erased_disks, [&](const auto& node) { return !node.second && is_unlisted(node); });
-  const auto unknown_count = std::ranges::count_if(
-      members->entries, [&](const StoredMembers::Entry& member) { return !known_ids.contains(member.id); });
+  const auto unknown_count = std::ranges::count_if(members->entries, [&](const StoredMembers::Entry& member) {
+    // A disk id has the high half of its member id.
+    return std::ranges::none_of(known_ids, [&](uint64_t id) { return id >> 32 == member.id >> 32; });
+  });
   summary.unknown_member_count = std::max<ptrdiff_t>(unknown_count - unidentified_count, 0);
   return remaining_ids;
 }
@@ -205,7 +215,7 @@ Result<std::optional<uint64_t>> NodePurger::erase_node(const std::string& addres
     if (!result && !error_time) return tl::unexpected(result.error());
     for (; result; std::this_thread::sleep_for(options_.poll_interval)) {
       result = poll_erasure(*connection, checkpoint_id);
-      if (result == true) return parse_disk_id({connection->fetch_info()});
+      if (result == true) return wait_for_disk_id(*connection, options_.poll_interval);
       if (BootClock::now() >= deadline)
         return make_error(ErrorCode::kUnavailable, "it did not finish within --timeout");
     }

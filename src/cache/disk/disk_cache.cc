@@ -106,7 +106,8 @@ Task<Status> DiskCache::erase_released_packs(TimePoint max_release_time) {
   co_return co_await file_.erase_removed_packs();
 }
 
-void DiskCache::set_member_id(uint64_t id) {
+void DiskCache::set_member_id(uint64_t id, uint32_t new_disk_nonce) {
+  if (!file_.get_disk_nonce()) file_.set_disk_nonce(new_disk_nonce);
   executor_.post([this, id] { file_.set_member_id(id); });
 }
 
@@ -135,6 +136,7 @@ DiskCacheStatistics DiskCache::get_statistics() const {
       .is_file_system_full = file_.is_file_system_full(),
       .is_suspended = health_.is_suspended,
       .last_error = health_.get_last_error()};
+  statistics.disk_nonce = file_.get_disk_nonce();
   source_.add_statistics(statistics);
   return statistics;
 }

@@ -57,7 +57,8 @@ class DiskCache {
 
   // The id that the files hold, or 0. Both require that they are open.
   [[nodiscard]] uint64_t get_member_id() const { return file_.get_member_id(); }
-  void set_member_id(uint64_t id);
+  // `new_disk_nonce` is used if the files have no id yet.
+  void set_member_id(uint64_t id, uint32_t new_disk_nonce);
 
  private:
   Task<> run(uint64_t database_id);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <optional>
 
 #include "admission/queue_statistics.h"
 
@@ -31,7 +32,13 @@ struct DiskCacheStatistics {
     if (capacity_bytes == 0) return 0;
     return live_bytes == 0 ? 100 : 100 * covered_bytes / live_bytes;
   }
+  // Unlike the member id, it differs between a disk and the empty one that replaces it, in the low 32 bits. It is 0
+  // until both are known.
+  [[nodiscard]] uint64_t get_disk_id(uint64_t member_id) const {
+    return member_id != 0 && disk_nonce ? member_id ^ *disk_nonce : 0;
+  }
 
+  std::optional<uint32_t> disk_nonce;  // Random, or 0 for the files of an earlier version.
   uint64_t capacity_bytes = 0;  // 0 while the cache is unusable, and the file's size while the file system is full.
   uint64_t used_bytes = 0;
   uint64_t live_bytes = 0;     // Of the database.

@@ -151,6 +151,7 @@ void PackFile::load_records(std::string_view bytes) {
         record.database_id == database_id_) {
       member_record_index_ = index;
       member_id_ = record.pack;
+      disk_nonce_ = record.byte_count;
       continue;
     }
     record.checksum != 0 ? erase_record(index) : free_records_.push_back(index);
@@ -190,7 +191,8 @@ void PackFile::set_member_id(uint64_t id) {
 
 void PackFile::write_member_record() {
   if (member_record_index_)
-    device_.write_index(*member_record_index_ * sizeof(Record), encode_record({member_id_, database_id_}));
+    device_.write_index(*member_record_index_ * sizeof(Record),
+                        encode_record({member_id_, database_id_, get_disk_nonce().value_or(0)}));
 }
 
 Task<bool> PackFile::grow_file(uint64_t min_byte_count) {

@@ -45,6 +45,12 @@ class PackFile {
 
   // Thread-safe, like the next four. 0 if the files hold none.
   [[nodiscard]] uint64_t get_member_id() const { return member_id_; }
+  // These two are thread-safe.
+  [[nodiscard]] std::optional<uint32_t> get_disk_nonce() const {
+    const uint64_t nonce = disk_nonce_;
+    return nonce <= UINT32_MAX ? std::optional(static_cast<uint32_t>(nonce)) : std::nullopt;
+  }
+  void set_disk_nonce(uint32_t nonce) { disk_nonce_ = nonce; }
   [[nodiscard]] uint64_t get_data_capacity_bytes() const { return max_block_count_ * kDiskBlockBytes; }
   [[nodiscard]] bool is_file_system_full() const { return usable_block_count_ < max_block_count_; }
   // Less than the data capacity while the file system is full.
@@ -79,6 +85,7 @@ class PackFile {
   TimePoint next_growth_time_ = kDistantPast;
   std::optional<uint32_t> member_record_index_;
   std::atomic<uint64_t> member_id_ = 0;
+  std::atomic<uint64_t> disk_nonce_ = UINT64_MAX;  // Stored as the byte count of the member id's record.
   std::atomic<uint64_t> written_bytes_ = 0;
 };
 

@@ -53,7 +53,9 @@ Task<> CacheCoordinator::save_members(StoredMembers saved) {
 }
 
 void CacheCoordinator::Session::handle_message(const Announcement& announcement) {
-  coordinator_.node_recorder_.record_node(announcement.member.address, announcement.member.id);
+  const bool has_disk_id = announcement.disk_id != Announcement::kOmittedDiskId;
+  coordinator_.node_recorder_.record_node(announcement.member.address,
+                                          has_disk_id ? announcement.disk_id : announcement.member.id);
   if (!coordinator_.registry_) return;
   MemberRegistry& registry = *coordinator_.registry_;
   const Member& member = announcement.member;

@@ -51,7 +51,7 @@ void Membership::choose_member_id(DiskCache& disk) {
   } else {
     return;
   }
-  disk.set_member_id(member_id_ ^ zone_mask);
+  disk.set_member_id(member_id_ ^ zone_mask, static_cast<uint32_t>(random_()));
 }
 
 void Membership::send_announcement(DiskCache* disk) {
@@ -66,6 +66,7 @@ void Membership::send_announcement(DiskCache* disk) {
     member.fill_ppm = static_cast<uint32_t>(kMillion * statistics.get_filled_fraction());
     member.is_filled = member.fill_ppm >= kMinFilledPpm;
     member.is_filling = !disk->is_filled();
+    announcement.disk_id = statistics.get_disk_id(member_id_);
     announcement.database_bytes = statistics.database_bytes;
   }
   send_message_(encode_message(announcement));

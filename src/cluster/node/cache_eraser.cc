@@ -32,8 +32,9 @@ Task<> CacheEraser::run_missed_erasures(ObjectStore& store, std::string address,
     const Result<PendingErasure> pending =
         co_await read_object<PendingErasure>(store, {std::string(kPendingErasureKey)});
     if (!pending || erased_checkpoint_id_ >= pending->checkpoint_id) continue;
-    if (std::ranges::count(pending->addresses, address) > 0 ||
-        std::ranges::count(pending->disk_ids, placement.get_placement()->get_own_id()) > 0) {
+    const uint64_t disk_id =
+        disk_ == nullptr ? 0 : disk_->get_statistics().get_disk_id(placement.get_placement()->get_own_id());
+    if (std::ranges::count(pending->addresses, address) > 0 || std::ranges::count(pending->disk_ids, disk_id) > 0) {
       start_erasure(pending->checkpoint_id);
     }
   }

@@ -18,13 +18,15 @@ inline constexpr Duration kAnnouncementInterval = 250ms;
 // Every node sends it at kAnnouncementInterval. The reply is a MemberList, unless the node has the current one.
 struct Announcement {
   static constexpr MessageType kType = MessageType::kAnnouncement;
-  Member member;                      // Its id is 0 if the node has no usable disk.
-  uint64_t requested_copy_count = 0;  // 0 means as many as fit.
-  uint64_t database_bytes = 0;        // Of all live packs.
-  uint64_t list_version = 0;          // The last one received on this stream.
+  static constexpr uint64_t kOmittedDiskId = UINT64_MAX;  // By version 0.3.0, whose disk id is its member id.
+  Member member;                                          // Its id is 0 if the node has no usable disk.
+  uint64_t requested_copy_count = 0;                      // 0 means as many as fit.
+  uint64_t database_bytes = 0;                            // Of all live packs.
+  uint64_t list_version = 0;                              // The last one received on this stream.
+  uint64_t disk_id = kOmittedDiskId;                      // See DiskCacheStatistics::get_disk_id().
 
   static void visit_fields(auto& self, auto& archive) {
-    archive(self.member, self.requested_copy_count, self.database_bytes, self.list_version);
+    archive(self.member, self.requested_copy_count, self.database_bytes, self.list_version, self.disk_id);
   }
 };
 

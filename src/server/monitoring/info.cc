@@ -353,7 +353,7 @@ InfoSection describe_coverage(const DiskCacheStatistics& statistics, const Place
   section.add_number("cache_coverage_percent", statistics.get_coverage_percent(),
                      "The share of the live bytes that this node can read without the store, rounded down.");
   const std::span<const Member> members = placement.get_members();
-  section.add_text("cache_member_id", fmt::format("{:016x}", placement.get_own_id()));
+  section.add_text("cache_disk_id", fmt::format("{:016x}", statistics.get_disk_id(placement.get_own_id())));
   section.add_number("cache_members", members.size(), "Nodes of this zone that have a disk cache.");
   section.add_number("cache_members_connected", std::ranges::count_if(members, &Member::is_connected),
                      "Those that are connected to the primary.");

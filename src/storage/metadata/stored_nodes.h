@@ -17,7 +17,7 @@ struct StoredNodes {
 
   struct Entry {
     std::string address;     // Advertised.
-    uint64_t disk_id = 0;    // The member id of its disk cache, or 0 without one.
+    uint64_t disk_id = 0;    // The id of its disk cache, or 0 without one.
     bool is_absent = false;  // For longer than NodeRecorder::kAbsenceTimeout. Only a node with a disk stays listed.
 
     bool operator==(const Entry&) const = default;
