@@ -3,10 +3,12 @@
 import random
 import signal
 import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 import fstore
+from harness.ports import format_address
 from harness.router import start_router
 from harness.waiting import TIMEOUT_S, wait_until
 
@@ -48,3 +50,16 @@ def test_range_read_exceeds_read_timeout_only_on_a_responsive_node(cluster):
         follower.pause()
         with pytest.raises(fstore.UnavailableError):
             session.count_rows("table")
+
+
+def test_range_read_leaves_an_idle_connection_that_the_network_has_dropped(cluster, monkeypatch):
+    monkeypatch.setattr(fstore.node, "CHECK_INTERVAL_S", TIMEOUT_S)
+    proxy = cluster.start_proxy(cluster.start_primary().port)
+    with fstore.Client(format_address(proxy.port)) as client, ThreadPoolExecutor(1) as executor:
+        session = client.create_session()
+        session.create_tables("table")
+        proxy.drop_connections()
+        try:
+            assert executor.submit(session.count_rows, "table").result(TIMEOUT_S / 3) == 0
+        finally:
+            proxy.close()

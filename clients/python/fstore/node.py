@@ -76,6 +76,8 @@ class Connection:
     def execute(self, commands: Sequence[Command]) -> Any:
         """Pipelines `commands`. Returns the last reply, or raises the first error."""
         connection = self._connection
+        if commands[0][0] in RANGE_READS:
+            commands = [("PING",), *commands]  # Its reply shows that the connection has carried the request.
         try:
             request = (
                 connection.pack_command(*commands[0]) if len(commands) == 1 else connection.pack_commands(commands)
@@ -87,9 +89,9 @@ class Connection:
         errors = []
         try:
             connection.send_packed_command(request)
-            if commands[0][0] in RANGE_READS:
-                self._wait_for_reply()
-            for _ in commands:
+            for command in commands:
+                if command[0] in RANGE_READS:
+                    self._wait_for_reply()
                 try:
                     reply = connection.read_response()
                 except redis.ResponseError as error:
