@@ -1,0 +1,21 @@
+# What the fixes of 0.4.0 cost
+
+Commit 08db15d against 99848ad (0.3.0), in three alternating runs each on an otherwise idle machine with 32 AMD EPYC vCPUs. Two followers
+had all data in memory, on latency profile `s3`, without a history. No request failed, and no checked answer was wrong.
+
+```sh
+export FSTORE_FOLLOWERS=2
+bench/run_cached.sh --data-size 512MiB --duration 30s
+bench/run_cached.sh --data-size 512MiB --duration 10s --pipeline 16 --write-rate 0 --schema-change-rate 0 --check-stride 16
+```
+
+| Measure | 0.3.0 | 08db15d | Ratio of medians |
+| --- | --- | --- | --- |
+| Read p99 at 80,000 reads/s, ms | 0.146, 0.136, 0.110 | 0.174, 0.122, 0.158 | 1.16 |
+| Pipelined gets, millions/s | 2.00, 2.29, 2.21 | 2.04, 2.25, 2.05 | 0.93 |
+| Write median at 10,000 writes/s, ms | 68.7, 69.2, 67.1 | 110.1, 107.5, 108.0 | **1.57** |
+| Write p99, ms | 158, 188, 152 | 210, 201, 192 | **1.27** |
+| p99 of the sessions that change nodes and use `LATEST`, ms | 85, 98, 87 | 110, 120, 120 | **1.38** |
+
+The ranges of the first two rows overlap. Writes now wait for the GETs that confirm the term, and `LATEST` reads and first reads wait for those
+commits. The fixes were measured only together. Reads from SSD and through the router were not measured.
