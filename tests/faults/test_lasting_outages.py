@@ -5,7 +5,8 @@ import time
 import pytest
 
 from harness.client import WAIT
-from harness.store import BUCKET, PREFIX
+from harness.store import BUCKET, PREFIX, format_store_url
+from harness.transfer import generate_tables, write_tables
 from harness.waiting import wait_until
 
 pytestmark = pytest.mark.page_store
@@ -44,6 +45,34 @@ def test_primary_without_read_access_is_replaced_while_a_client_writes(cluster):
         return follower.has_info(role="primary")
 
     wait_until(write_and_check_role, "the follower takes over")
+
+
+@pytest.mark.xfail(reason="failed GETs of packs cause no failover", strict=False)
+def test_primary_that_cannot_read_packs_is_replaced(cluster):
+    first = cluster.start_primary()
+    first.wait_for_checkpoint(write_tables(first.connect(), generate_tables("t", [100])))
+    first.kill()
+    store_proxy = cluster.start_proxy(cluster.store_port)
+    store_proxy.reject_requests("GET", f"/{BUCKET}/{PREFIX}/packs/")
+    client = cluster.start_primary(store=format_store_url(store_proxy.port), page_fetch_timeout="1s").connect()
+    follower = cluster.start_follower(promotable=True)
+    deadline = time.monotonic() + 12
+    while not follower.has_info(role="primary"):
+        reply = client.call("ROW.GET", "t0", "key0")
+        assert time.monotonic() < deadline, f"no takeover, and ROW.GET replies {reply!r:.200}"
+        time.sleep(0.1)
+
+
+@pytest.mark.xfail(reason="a primary learns of its successor only from the store", strict=False)
+def test_replaced_primary_without_the_store_does_not_report_master(cluster):
+    replaced = cluster.start_primary(use_proxies=True)
+    successor = cluster.start_follower(promotable=True)
+    client = replaced.connect()
+    wait_until(lambda: client.call("ROLE")[2], "the follower is subscribed")
+    replaced.store_proxy.block()
+    assert successor.connect().call("PROMOTE") == "OK"
+    wait_until(lambda: client.call("SENTINEL", "MASTERS") == [], "the replaced primary names no primary", 15)
+    assert client.call("ROLE")[0] != b"master"
 
 
 @pytest.mark.parametrize("path_prefix", ["/", f"/{BUCKET}/{PREFIX}/root"])

@@ -139,6 +139,18 @@ def test_one_false_not_found_proves_no_freshness(cluster):
         assert reader.read("ROW.GET", "t", "key", "LATEST", *WAIT).position == position
 
 
+@pytest.mark.xfail(reason="repeated NoSuchKey replies are the only evidence of the end of the log", strict=False)
+def test_persistent_false_not_found_proves_no_freshness(cluster):
+    primary = cluster.start_primary(**NO_CHECKPOINTS, use_proxies=True)
+    write_rows(primary, 0)
+    primary.peer_proxy.block()
+    reader = cluster.start_follower().connect()
+    cluster.page_store.set_faults(NO_SUCH_KEY | {"key_contains": "/log/"})
+    position = primary.connect().write("ROW.PUT", "t", "key", "value")
+    reply = reader.call("ROW.GET", "t", "key", "LATEST", "WAIT", 5000)
+    assert get_error_code(reply) == "STALE" or reply[0] == position
+
+
 @pytest.mark.parametrize("is_lost", [True, False])
 def test_follower_that_applied_a_damaged_segment_takes_over_from_a_restarted_primary(cluster, is_lost):
     primary = cluster.start_primary(**NO_CHECKPOINTS)
@@ -282,6 +294,25 @@ def test_resumed_follower_proves_no_freshness_before_adjacent_lost_segments(clus
     time.sleep(1)
     follower.resume()
     follower.connect().expect_error("STALE", "ROW.COUNT", "t", "LATEST")
+
+
+@pytest.mark.xfail(reason="within 2 s of a proof of freshness, a follower reads only 6 slots", strict=False)
+def test_recently_current_follower_proves_no_freshness_before_many_lost_segments(cluster):
+    primary = cluster.start_primary(**NO_CHECKPOINTS, use_proxies=True)
+    primary.peer_proxy.block()
+    follower = cluster.start_follower()
+    list_first_term(cluster)  # Creates the S3 client, which is slow, before the pause.
+    reader = follower.connect()
+    for _ in range(3):  # An idle log causes a full search, and the next one is due 5 s later.
+        reader.read_latest("TABLE.LIST")
+    follower.pause()
+    write_rows(primary, 44)
+    primary.kill()
+    for key in list_first_term(cluster)[:40]:
+        cluster.store.delete_object(key)
+    reader.send("TABLE.LIST", "LATEST", "WAIT", 3000)
+    follower.resume()
+    assert get_error_code(reader.receive()) == "STALE"
 
 
 def test_resumed_follower_does_not_continue_lost_last_segments_in_the_history(cluster):

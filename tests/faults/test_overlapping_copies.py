@@ -160,6 +160,23 @@ def test_run_frees_the_space_of_an_unfinished_run_before_it_writes_packs(cluster
     assert read_copy(cluster, url) == OLD_TABLES | NEW_TABLES
 
 
+@pytest.mark.xfail(reason="without a root to rewrite, a run cannot delete earlier packs safely", strict=False)
+def test_run_succeeds_after_an_unfinished_first_run_has_filled_the_destination(cluster):
+    client, gate = cluster.start_primary(create_history="1h").connect(), start_request_gate(cluster)
+    interrupt_run(cluster, write_tables(client, OLD_TABLES), "PUT", "/root")
+    remnant_keys = cluster.store.list_objects("backup/packs/").keys()
+    client.write("TABLE.DROP", "old")
+    write_tables(client, NEW_TABLES)
+    gate.hold_from("PUT", "/packs/")
+    run = start_command(cluster, "copy", to=format_backup_url(gate.port), retry_timeout="2s")
+    gate.wait_until_holding()
+    if remnant_keys & cluster.store.list_objects("backup/packs/").keys():  # There is space for one run's packs.
+        cluster.page_store.set_faults({"fault": "status_507", "methods": ["PUT"], "key_contains": "backup/packs/"})
+    gate.release_requests()
+    assert run.wait_for_exit() == 0, run.read_log()
+    assert read_copy(cluster, format_backup_url(cluster.store_port)) == NEW_TABLES
+
+
 def interrupt_run(cluster, position, method, path_part):
     gate = start_request_gate(cluster)
     gate.hold_from(method, path_part)

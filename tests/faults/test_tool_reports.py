@@ -52,6 +52,21 @@ def test_a_commit_whose_reply_was_lost_can_be_undone(cluster, tmp_path, command)
     assert "old" in run_successfully(cluster, "export", prefix="acme:", position=report.split()[-1])
 
 
+@pytest.mark.xfail(reason="a lease does not record the position of its commit", strict=False)
+def test_a_repeated_commit_can_be_undone(cluster, tmp_path):
+    primary = cluster.start_primary(create_history="1h")
+    client = primary.connect()
+    old_tables = {b"acme:t": {b"key": b"old"}}
+    write_tables(client, old_tables)
+    path = write_shuffled_file(tmp_path / "input", {b"acme:t": {b"key": b"new"}})
+    import_id = run_successfully(cluster, "import", path, stage=True).strip()
+    run_successfully(cluster, "import", commit=import_id, replace=True)
+    primary.wait_for_checkpoint(client.write("TABLE.CREATE", "other:t"))
+    report = run_successfully(cluster, "import", commit=import_id, replace=True)
+    run_successfully(cluster, "restore", prefix="acme:", position=int(report.split()[-1]) - 1, replace=True)
+    assert read_tables(client, "acme:") == old_tables, report
+
+
 def test_a_restore_into_an_empty_prefix_can_be_undone(cluster):
     client = cluster.start_primary(create_history="1h", checkpoint_interval="50ms").connect()
     tables = {b"acme:t": {b"key": b"value"}}

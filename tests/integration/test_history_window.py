@@ -77,6 +77,21 @@ def test_keep_frees_space_on_a_store_that_refuses_every_put(cluster, tmp_path, h
     run_successfully(cluster, "inspect", verify=True)
 
 
+@pytest.mark.page_store
+@pytest.mark.xfail(reason="the root still lists the checkpoints that --keep has deleted", strict=False)
+def test_history_lists_no_deleted_position_after_an_interrupted_keep(cluster):
+    primary, _ = start_with_overwritten_row(cluster, **SHORT_RETENTION)
+    log_keys = sorted(cluster.store.list_objects("log/"))
+    cluster.page_store.set_faults(FULL_STORE)
+    keep = start_command(cluster, "history", keep="0")
+    wait_until(lambda: log_keys[0] not in cluster.store.list_objects("log/"), "the oldest segment is deleted")
+    keep.kill()
+    cluster.page_store.set_faults()
+    wait_until(lambda: not get_write_error(primary), "the primary accepts writes")
+    oldest_position = json.loads(run_successfully(cluster, "history", json=True))["checkpoints"][0]["position"]
+    run_successfully(cluster, "export", position=oldest_position + 1, retry_timeout="3s")
+
+
 @pytest.mark.parametrize("has_primary", [True, False])
 def test_longer_window_does_not_cancel_keep_zero(cluster, has_primary):
     primary, position = start_with_overwritten_row(cluster, checkpoint_interval="1s")
@@ -174,3 +189,13 @@ def test_expired_import_is_deleted_from_a_store_that_refuses_every_put(cluster, 
     cluster.page_store.set_faults(FULL_STORE)
     timeout_s = 12 if stored_format == 3 else 60
     wait_until(lambda: not cluster.store.list_objects(IMPORTED_PACK_PREFIX), "the packs are deleted", timeout_s)
+
+
+@pytest.mark.page_store
+@pytest.mark.xfail(reason="an abort needs a PUT", strict=False)
+def test_abort_succeeds_on_a_store_that_refuses_every_put(cluster, tmp_path):
+    cluster.start_primary(**SHORT_RETENTION, write_timeout="3s")
+    path = write_shuffled_file(tmp_path / "rows.jsonl", generate_tables("a:", [100]))
+    import_id = run_successfully(cluster, "import", path, stage=True).strip()
+    cluster.page_store.set_faults(FULL_STORE)
+    run_successfully(cluster, "import", abort=import_id, retry_timeout="5s")

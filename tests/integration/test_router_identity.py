@@ -42,6 +42,33 @@ def test_checkpoint_id_of_a_failed_node_describes_the_state_of_another(cluster):
     assert client.read(*read) == reply == direct_reply._replace(checkpoint_id=reply.checkpoint_id)
 
 
+@pytest.mark.xfail(reason="the router raises checkpoint_id so that it never decreases on a connection", strict=False)
+def test_reply_names_a_checkpoint_that_the_serving_node_has_adopted(cluster):
+    primary, follower = cluster.start_primary(), cluster.start_follower(use_proxies=True)
+    client = start_router(cluster).connect()
+    wait_until(lambda: follower.get_info()["primary_id"], "the follower has verified the primary")
+    follower.store_proxy.block()
+    follower.peer_proxy.block()
+    position = primary.connect().write("TABLE.CREATE", "table")
+    primary.wait_for_checkpoint(position)
+    read = ["ROW.GET", "table", "key", "AFTER", position, *WAIT]
+    adopted_id = follower.connect().read(*read).checkpoint_id
+    client.read(*read)
+    primary.kill()
+    follower.peer_proxy.heal()
+    assert client.read(*read).checkpoint_id == adopted_id
+
+
+@pytest.mark.xfail(reason="a trusted follower blocks a new chain of trust for 30 s after its last proof", strict=False)
+def test_uses_a_restarted_primary_while_the_only_follower_has_lost_the_store(cluster):
+    primary, follower = cluster.start_primary(), cluster.start_follower(use_proxies=True)
+    router = start_router(cluster)
+    follower.store_proxy.block()
+    primary.restart()
+    primary.wait_until_primary()
+    wait_until(lambda: router.has_info(term=2, has_primary=1), "the router uses the restarted primary", 8)
+
+
 @pytest.mark.xfail(reason="trust starts only at a seed", strict=True)
 def test_follows_a_restart_of_all_nodes_after_its_seeds_are_retired(cluster):
     primary, seed = cluster.start_primary(), cluster.start_follower()
