@@ -133,9 +133,7 @@ MUTATIONS: dict[str, list[Edit]] = {
     "history-newest-catalog": [
         Edit("storage/metadata/held_packs.cc", "manifest.tables.clear();", "manifest.packs.clear();")
     ],
-    "history-export-lease": [
-        Edit("cluster/checkpoint/history_keeper.cc", "(root.history, exports_,", "(root.history, {},")
-    ],
+    "history-export-lease": [Edit("cluster/checkpoint/history_keeper.cc", "(history, exports_,", "(history, {},")],
     "history-root-before-deletion": [
         Edit(
             "cluster/checkpoint/history_keeper.cc",
@@ -168,8 +166,9 @@ READS = "router/session/read_forwarder.cc"
 WRITES = "router/session/write_forwarder.cc"
 DISPATCHER = "router/session/command_dispatcher.cc"
 SESSION = "router/session/client_session.cc"
-DIRECTORY = "router/nodes/node_directory.cc"
+TRUST = "router/nodes/trust_registry.cc"
 POOL = "router/nodes/upstream_pool.cc"
+TRANSMITTED_CONDITION = "stays_open || request.end_offset <= upstream.get_transmitted_offset()"
 # Each must fail a test of router_test.
 ROUTER_MUTATIONS: dict[str, list[Edit]] = {
     "router-after": [
@@ -179,8 +178,8 @@ ROUTER_MUTATIONS: dict[str, list[Edit]] = {
     "router-write-position": [Edit(WRITES, "session_.position = std::max(", "std::ignore = std::max(")],
     "router-copy-token": [Edit(READS, "options.token = *options.after;", "")],
     "router-checkpoint-order": [Edit(READS, "checkpoint_id_ = std::max(checkpoint_id_, checkpoint_id);", "")],
-    "router-reply-order": [Edit(READS, "*request.summary.position >= session_.position &&", "")],
-    "router-barrier": [Edit(READS, "options.has_barrier = requires_barrier(request);", "")],
+    "router-reply-order": [Edit(READS, "return *request.summary.position >= session_.position &&", "return")],
+    "router-barrier": [Edit(READS, "options.has_barrier = requires_barrier(request.options);", "")],
     "router-barrier-until-delivery": [
         Edit(READS, "  attempt.wait_timeout =", "has_delivered_read_ = true; attempt.wait_timeout =")
     ],
@@ -196,26 +195,21 @@ ROUTER_MUTATIONS: dict[str, list[Edit]] = {
         )
     ],
     "router-indeterminate-loss": [
-        Edit(
-            WRITES,
-            "    if (upstream.was_connected()) {",
-            "if (upstream.was_connected() && failure != Failure::kLost) {",
-        )
+        Edit(WRITES, TRANSMITTED_CONDITION, f"({TRANSMITTED_CONDITION}) && failure != Failure::kLost")
     ],
     "router-indeterminate-timeout": [
-        Edit(
-            WRITES,
-            "    if (upstream.was_connected()) {",
-            "if (upstream.was_connected() && failure != Failure::kTimeout) {",
-        )
+        Edit(WRITES, TRANSMITTED_CONDITION, f"({TRANSMITTED_CONDITION}) && failure != Failure::kTimeout")
     ],
     "router-indeterminate-term": [Edit(WRITES, " && upstream_term_ >= context_.directory.get_term()", "")],
     "router-no-overtaking": [Edit(WRITES, "indeterminate_term_ = upstream_term_;", "")],
     "router-write-term": [Edit(WRITES, "std::to_string(upstream_term_)", '"0"')],
-    "router-staleness-margin": [Edit(READS, "*options.max_staleness -= attempt.staleness_margin;", "")],
+    # A reply's age counts from its reception, so the node's staleness and the wait in the router add up.
+    "router-staleness-margin": [
+        Edit("router/session/reply_freshness.cc", "request.proof_time + *request", "now + *request")
+    ],
     "router-staleness-deadline": [Edit(READS, " && context_.get_time() <= request.reply_deadline", "")],
     "router-staleness-in-socket": [
-        Edit("router/nodes/upstream.cc", "was_held_back_ = true;", "was_held_back_ = false;")
+        Edit("router/nodes/upstream.cc", "!was_held_back_ && pool_.get_time()", "was_held_back_ || pool_.get_time()")
     ],
     "router-snapshot-hedging": [Edit(READS, "request.type != RequestType::kRead ||", "!is_read(request) ||")],
     "router-snapshot-connection": [
@@ -241,13 +235,13 @@ ROUTER_MUTATIONS: dict[str, list[Edit]] = {
         )
     ],
     "router-noauth": [Edit(READS, "return session_.is_rejection_outdated(upstream);", "return true;")],
-    "router-noperm": [Edit(READS, 'is_behind || is_error(reply, "STALE")', 'is_behind || is_error(reply, "NOPERM")')],
+    "router-noperm": [Edit(READS, "const bool has_waited =", 'const bool has_waited = is_error(reply, "NOPERM") ||')],
     "router-tenant-limit": [Edit(READS, '"UNAVAILABLE tenant "', '"NONE"')],
     "router-node-id": [Edit(POOL, "report->node_id != node.verified_id", "report->node_id == 0")],
-    "router-verified-successor": [Edit(DIRECTORY, "if (has_known_primary_ &&", "if (report.term <= term_ &&")],
-    "router-database-id": [Edit(DIRECTORY, "report.database_id != database_id_", "report.database_id.empty()")],
+    "router-verified-successor": [Edit(TRUST, "(!has_known_primary_ && report.is_serving)", "report.term > term_")],
+    "router-database-id": [Edit(TRUST, "report.database_id != database_id_", "report.database_id.empty()")],
     "router-client-buffer": [Edit(SESSION, "pipeline_bytes < kMaxReadBytes", "pipeline_bytes < SIZE_MAX")],
-    "router-total-buffer": [Edit(SESSION, "(has_writes || buffers.can_grow(*this)) &&", "")],
+    "router-total-buffer": [Edit(SESSION, "(buffers.can_grow(*this) && unsent_bytes_", "(unsent_bytes_")],
     "router-oldest-reply": [
         Edit(SESSION, "is_next ? admits_next_reply : admits_later_replies", "admits_later_replies")
     ],
