@@ -30,6 +30,7 @@ RESTORED_GROUP = GROUPS[1]
 LONG_LEASE_S = 20  # It outlasts every fault.
 MAX_INTERRUPT_DELAY_S = 1.5
 FOREIGN_POSITION = 1 << 43  # Above all of the source's, and below all of a copy's.
+FULL_DESTINATION_ERROR = re.compile(r" error .*PUT \S+/(backup|restored-\d+)/\S+: HTTP 507")
 
 
 def call_until_decided(connect: Any, *command: Argument) -> Any:
@@ -64,7 +65,8 @@ def classify_result(result: ToolResult, has_short_lease: bool) -> str:
     if -result.returncode in (signal.SIGKILL, signal.SIGTERM):
         return CONNECTION_LOST
     patterns = {"NOPERM": "NOPERM", BEFORE_HISTORY: "is before the history|has no history"}
-    if re.search(r" error .*PUT \S+: HTTP 507", result.stdout):  # A copy's destination is full too.
+    # A copy fails at once if its destination is full. Every other PUT is retried for longer than any fault lasts.
+    if (result.args, result.returncode) == ("copy", 1) and FULL_DESTINATION_ERROR.search(result.stdout):
         return INTERRUPTED
     if has_short_lease:
         patterns |= {"INDETERMINATE": "imported or none", INTERRUPTED: "after SIGTERM|lease|is not open"}

@@ -67,10 +67,20 @@ bool HistoryAuditor::needs_object(const Root& root, const std::string& key) cons
          });
 }
 
-Root HistoryAuditor::remove_released_checkpoints(Root root, uint64_t time_ms) const {
+void HistoryAuditor::observe_export(LeaseId lease, const Root& root, uint64_t time_ms) {
+  const uint64_t start_id = std::max(window_start_id_, find_window_start(root, time_ms));
+  export_start_ids_.try_emplace(lease, was_store_full_ ? start_id : 0);
+}
+
+Root HistoryAuditor::remove_released_checkpoints(Root root, uint64_t time_ms,
+                                                 const std::set<LeaseId>& live_exports) const {
   const uint64_t start_id = std::max(window_start_id_, find_window_start(root, time_ms));
   std::erase_if(root.history.checkpoints, [&](const KeptCheckpoint& kept) {
-    return was_store_full_ && (kept.is_retired() || kept.checkpoint.id < start_id);
+    const bool is_held = std::ranges::any_of(live_exports, [&](LeaseId lease) {
+      return kept.precedes_lease(lease) && lease <= kept.last_reader &&
+             kept.checkpoint.id >= export_start_ids_.at(lease);
+    });
+    return was_store_full_ && !is_held && (kept.is_retired() || kept.checkpoint.id < start_id);
   });
   return root;
 }

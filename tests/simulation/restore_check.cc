@@ -26,7 +26,7 @@ class RestoreCheck {
     prefix_ = draw_prefix(lease_position);
 
     const KeptCheckpoint kept = find_kept_checkpoint(root, target, lease).value();
-    const Root intact_root = auditor_.get_history().remove_released_checkpoints(root, get_wall_time_ms());
+    const Root intact_root = auditor_.get_intact_root();
     Result<TableRows> tables = co_await read_tables(root, kept, target);
     if (!tables) {
       const bool is_protected = model_.find_lease(lease, model_.get_position()) != nullptr &&

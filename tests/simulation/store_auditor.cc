@@ -55,6 +55,18 @@ void StoreAuditor::allow_lease_release() {
   released_leases_ = releasable_leases_;
 }
 
+std::set<LeaseId> StoreAuditor::list_live_exports() const {
+  std::set<LeaseId> exports;
+  for (const auto& [lease, position] : model_.list_leases(model_.get_position())) {
+    if (lease.state == Lease::State::kExporting && !may_be_released(lease.id)) exports.insert(lease.id);
+  }
+  return exports;
+}
+
+Root StoreAuditor::get_intact_root() const {
+  return history_.remove_released_checkpoints(root_, bucket_.get_executor().get_wall_time_ms(), list_live_exports());
+}
+
 bool StoreAuditor::is_pack_leased(PackId pack) const {
   return std::ranges::any_of(model_.list_leases(model_.get_position()), [&](const auto& version) {
     const Lease& lease = version.lease;
@@ -112,6 +124,9 @@ void StoreAuditor::commit_segment(const SharedBytes& body) {
     if (!status) verdict_.report_violation("log-order", "{}: {}", key, status.error().message);
   }
   history_.observe_segment(segment);
+  for (const LeaseId lease : list_live_exports()) {
+    history_.observe_export(lease, root_, bucket_.get_executor().get_wall_time_ms());
+  }
   commit_times_.resize(model_.get_position() + 1, get_time());
   const uint64_t time_ms = segment.header.time_ms;
   send_times_ms_.resize(commit_times_.size(), time_ms != 0 ? time_ms : bucket_.get_executor().get_wall_time_ms());
@@ -183,8 +198,7 @@ void StoreAuditor::observe_deletion(const std::string& key) {
   if (attachment_sequences_.contains(key) && attachment_sequences_.at(key) >= root_.get_log_floor()) {
     verdict_.report_violation("lease", "{} was deleted after the commit of its import", key);
   }
-  if (history_.needs_object(history_.remove_released_checkpoints(root_, bucket_.get_executor().get_wall_time_ms()),
-                            key)) {
+  if (history_.needs_object(get_intact_root(), key)) {
     verdict_.report_violation("history", "{} was deleted while the history needs it", key);
   }
   if (const std::optional<PackId> pack = parse_pack_key(key); pack && is_pack_leased(*pack)) {

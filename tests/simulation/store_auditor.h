@@ -22,6 +22,8 @@ class StoreAuditor {
   DatabaseModel& get_model() { return model_; }
   [[nodiscard]] const history::PositionTimeline& get_committed_positions() const { return committed_positions_; }
   [[nodiscard]] const Root& get_root() const { return root_; }
+  // Returns the root without the checkpoints that a full store may have released.
+  [[nodiscard]] Root get_intact_root() const;
   [[nodiscard]] const HistoryAuditor& get_history() const { return history_; }
   HistoryAuditor& get_history() { return history_; }
   Verdict& get_verdict() { return verdict_; }
@@ -51,6 +53,7 @@ class StoreAuditor {
   [[nodiscard]] bool was_in_history(const std::string& key, Duration max_age) const;
   void record_overdue_leases();
   void observe_deletion(const std::string& key);
+  [[nodiscard]] std::set<LeaseId> list_live_exports() const;
   [[nodiscard]] bool is_pack_leased(PackId pack) const;
   [[nodiscard]] TimePoint get_time() const { return bucket_.get_executor().get_time(); }
 
