@@ -17,5 +17,5 @@ bench/run_cached.sh --data-size 512MiB --duration 10s --pipeline 16 --write-rate
 | Write p99, ms | 158, 188, 152 | 210, 201, 192 | **1.27** |
 | p99 of the sessions that change nodes and use `LATEST`, ms | 85, 98, 87 | 110, 120, 120 | **1.38** |
 
-The ranges of the first two rows overlap. Writes now wait for the GETs that confirm the term, and `LATEST` reads and first reads wait for those
+The ranges of the first two rows overlap. Writes now wait for the GETs that confirm the term, and first reads probably wait for those
 commits. The fixes were measured only together. Reads from SSD and through the router were not measured.
