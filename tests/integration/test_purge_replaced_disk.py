@@ -1,22 +1,95 @@
+"""`fstore purge` names every disk cache that it has not erased."""
+
+import shutil
+import time
+
+import pytest
+
 from harness.erasure import MarkerSearch
-from harness.transfer import SHORT_RETENTION, run_command
+from harness.transfer import SHORT_RETENTION, run_command, start_command
 from harness.waiting import wait_until
 
 MARKER = b"Zq7xK9vW2mJ4pR8tYb5N"
+NO_SUCH_KEY = {"fault": "status", "status": 404, "code": "NoSuchKey", "methods": ["GET"]}
 
 
-def test_purge_names_a_disk_that_another_has_replaced_at_the_same_address(cluster):
-    client = cluster.start_primary(**SHORT_RETENTION).connect()
+def start_follower_with_row(cluster, **primary_options):
+    """Returns a client of the primary, and a follower whose directory `old-cache` holds the row."""
+    client = cluster.start_primary(**SHORT_RETENTION, **primary_options).connect()
     old_directory, search = cluster.directory / "old-cache", MarkerSearch(MARKER)
     follower = cluster.start_follower(cache_dir=old_directory, disk_cache="16MiB", **SHORT_RETENTION)
     client.write("TABLE.CREATE", "orders")
     client.write("ROW.PUT", "orders", "key", MARKER)
     wait_until(lambda: search.search_files(old_directory), "the disk holds the row")
     wait_until(lambda: client.get_info()["cache_members"] == 1, "the primary knows the disk")
+    return client, follower
+
+
+def restart_with_empty_disk(cluster, follower):
     follower.arguments[follower.arguments.index("--cache-dir") + 1] = str(cluster.directory / "new-cache")
     follower.restart()
     follower.wait_until_serving()
+
+
+def test_purge_names_a_disk_that_another_has_replaced_at_the_same_address(cluster):
+    client, follower = start_follower_with_row(cluster)
+    restart_with_empty_disk(cluster, follower)
     client.write("TABLE.DROP", "orders")
     result = run_command(cluster, "purge")
     assert result.returncode == 3, result.stdout
     assert f"not erased: an earlier disk cache of node {follower.address}" in result.stdout
+
+
+@pytest.mark.xfail(reason="one NoSuchKey makes the list of nodes empty", strict=False)
+@pytest.mark.page_store
+def test_purge_names_a_replaced_disk_after_one_false_not_found(cluster):
+    client, follower = start_follower_with_row(cluster)
+    restart_with_empty_disk(cluster, follower)
+    client.write("TABLE.DROP", "orders")
+    purge = start_command(cluster, "purge")
+    wait_until(lambda: "erasing the caches" in purge.read_log(), "the erasure starts")
+    cluster.page_store.set_faults(NO_SUCH_KEY | {"key_contains": "/nodes", "count": 1})
+    assert purge.wait_for_exit() == 3, purge.read_log()
+
+
+@pytest.mark.xfail(reason="a clone has the disk id of its original", strict=False)
+@pytest.mark.parametrize("has_node_option", [False, True])
+def test_purge_names_a_stopped_node_whose_disk_was_cloned(cluster, has_node_option):
+    client, follower = start_follower_with_row(cluster)
+    follower.stop()
+    shutil.copytree(cluster.directory / "old-cache", cluster.directory / "new-cache")
+    cluster.start_follower(cache_dir=cluster.directory / "new-cache", disk_cache="16MiB", **SHORT_RETENTION)
+    time.sleep(3)  # The primary records the clone.
+    client.write("TABLE.DROP", "orders")
+    result = run_command(cluster, "purge", **({"node": follower.address} if has_node_option else {}))
+    assert result.returncode == 3, result.stdout
+    assert f"not erased: node {follower.address}" in result.stdout
+
+
+@pytest.mark.xfail(reason="a node without a disk id confirms every disk of its address", strict=False)
+@pytest.mark.released
+def test_purge_names_a_replaced_disk_of_a_released_node(cluster, third_release_binary):
+    client, follower = start_follower_with_row(cluster, create_format=3)
+    follower.arguments[0] = str(third_release_binary)
+    restart_with_empty_disk(cluster, follower)
+    wait_until(lambda: follower.get_info()["cache_members_connected"] == 1, "the primary knows the new disk")
+    client.write("TABLE.DROP", "orders")
+    result = run_command(cluster, "purge")
+    assert result.returncode == 3, result.stdout
+    assert f"not erased: an earlier disk cache of node {follower.address}" in result.stdout
+    assert run_command(cluster, "purge", caches_only=True, forget=follower.address).returncode == 0
+
+
+@pytest.mark.xfail(reason="0.3.0 announces the member id, which the primary records as a second disk", strict=False)
+@pytest.mark.released
+def test_purge_succeeds_after_a_rollback_and_an_upgrade_on_the_same_disk(cluster, binary, third_release_binary):
+    client, follower = start_follower_with_row(cluster, create_format=3)
+    for path in (third_release_binary, binary):
+        follower.arguments[0] = str(path)
+        follower.restart()
+        follower.wait_until_serving()
+        time.sleep(1.5)  # The primary records the disk.
+    client.write("TABLE.DROP", "orders")
+    result = run_command(cluster, "purge")
+    assert not MarkerSearch(MARKER).search_files(cluster.directory / "old-cache")
+    assert result.returncode == 0, result.stdout
