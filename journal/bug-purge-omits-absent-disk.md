@@ -7,7 +7,7 @@
 **Cause.** The tool knew the primary's recent followers, and counted the entries of `members`. Both lists exist for cache placement and forget absent nodes. Conversely, a primary without any member never
 replaced an old `members`, which failed every purge.
 
-**Fix.** The tool contacts every node that the stored list of nodes has with a disk, and names each disk until one with that id is erased, at any address, or `--forget` says that it no longer exists. It
+**Fix.** The tool contacts every node that the stored list of nodes has with a disk, and names each disk until one with that id is erased, or `--forget` says that it no longer exists. It
 leaves the missed nodes and disks in the object `erasure`. Every node polls that, and erases its caches when it is listed. A primary replaces `members` whenever it differs.
 
 An empty disk derives its member id from its address, which at first hid the disk that it replaced. Its disk id therefore adds a random nonce, which the index file stores.

@@ -189,9 +189,14 @@ def replace_primary_and_purge(cluster):
 
 
 def test_disk_that_returns_at_another_address_erases_itself(cluster):
-    _, search = replace_primary_and_purge(cluster)
+    primary, search = replace_primary_and_purge(cluster)
     cluster.start_follower(cache_dir=cluster.directory / "caches/primary", **SHORT_RETENTION)
     wait_until(lambda: not search.search_files(cluster.directory / "caches"), "no cache file has the marker")
+    result = run_command(cluster, "purge", caches_only=True)  # The tool cannot distinguish a moved disk from a clone.
+    assert result.returncode == 3, result.stdout
+    assert f"not erased: node {primary.address}" in result.stdout
+    assert result.stdout.count("not erased:") == 1
+    run_successfully(cluster, "purge", caches_only=True, forget=primary.address)
     run_successfully(cluster, "purge", caches_only=True)
 
 

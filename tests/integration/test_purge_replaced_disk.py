@@ -40,7 +40,6 @@ def test_purge_names_a_disk_that_another_has_replaced_at_the_same_address(cluste
     assert f"not erased: an earlier disk cache of node {follower.address}" in result.stdout
 
 
-@pytest.mark.xfail(reason="one NoSuchKey makes the list of nodes empty", strict=False)
 @pytest.mark.page_store
 def test_purge_names_a_replaced_disk_after_one_false_not_found(cluster):
     client, follower = start_follower_with_row(cluster)
@@ -52,7 +51,6 @@ def test_purge_names_a_replaced_disk_after_one_false_not_found(cluster):
     assert purge.wait_for_exit() == 3, purge.read_log()
 
 
-@pytest.mark.xfail(reason="a clone has the disk id of its original", strict=False)
 @pytest.mark.parametrize("has_node_option", [False, True])
 def test_purge_names_a_stopped_node_whose_disk_was_cloned(cluster, has_node_option):
     client, follower = start_follower_with_row(cluster)
@@ -66,7 +64,6 @@ def test_purge_names_a_stopped_node_whose_disk_was_cloned(cluster, has_node_opti
     assert f"not erased: node {follower.address}" in result.stdout
 
 
-@pytest.mark.xfail(reason="a node without a disk id confirms every disk of its address", strict=False)
 @pytest.mark.released
 def test_purge_names_a_replaced_disk_of_a_released_node(cluster, third_release_binary):
     client, follower = start_follower_with_row(cluster, create_format=3)
@@ -93,3 +90,27 @@ def test_purge_succeeds_after_a_rollback_and_an_upgrade_on_the_same_disk(cluster
     result = run_command(cluster, "purge")
     assert not MarkerSearch(MARKER).search_files(cluster.directory / "old-cache")
     assert result.returncode == 0, result.stdout
+
+
+@pytest.mark.xfail(reason="a missing object is an empty list of nodes", strict=False)
+def test_purge_names_a_replaced_disk_after_the_store_has_lost_the_list_of_nodes(cluster):
+    client, follower = start_follower_with_row(cluster)
+    restart_with_empty_disk(cluster, follower)
+    for key in cluster.store.list_objects("nodes"):
+        cluster.store.delete_object(key)
+    client.write("TABLE.DROP", "orders")
+    result = run_command(cluster, "purge")
+    assert result.returncode != 0, result.stdout
+
+
+def test_purge_names_a_disk_that_was_cloned_and_then_removed(cluster):
+    client, follower = start_follower_with_row(cluster)
+    follower.stop()
+    shutil.copytree(cluster.directory / "old-cache", cluster.directory / "clone")
+    cluster.start_follower(cache_dir=cluster.directory / "clone", disk_cache="16MiB", **SHORT_RETENTION)
+    time.sleep(3)  # The primary records the clone.
+    cluster.spawn_node("follower", listen=follower.address, **SHORT_RETENTION)
+    wait_until(lambda: client.get_info()["connected_followers"] == 2, "a node without a disk has the address")
+    client.write("TABLE.DROP", "orders")
+    result = run_command(cluster, "purge")
+    assert result.returncode == 3, result.stdout

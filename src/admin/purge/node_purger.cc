@@ -143,7 +143,14 @@ Status NodePurger::store_pending_erasure(const PendingErasure& pending) {
 }
 
 Result<StoredNodes> NodePurger::read_nodes() {
-  return database_.retry_request([&] { return database_.run_task(read_stored_nodes(database_.get_store())); });
+  return database_.retry_request([&]() -> Result<StoredNodes> {
+    Result<StoredNodes> nodes = database_.run_task(read_stored_nodes(database_.get_store()));
+    FSTORE_RETURN_IF_ERROR(nodes);
+    if (has_read_nodes_ && nodes->entries.empty())
+      return make_error(ErrorCode::kUnavailable, "object '{}' is missing, although this purge has read it", kNodesKey);
+    has_read_nodes_ = !nodes->entries.empty();
+    return nodes;
+  });
 }
 
 Result<std::vector<uint64_t>> NodePurger::find_remaining_disks(const ErasedDisks& erased_disks,
@@ -151,22 +158,32 @@ Result<std::vector<uint64_t>> NodePurger::find_remaining_disks(const ErasedDisks
                                                                CacheSummary& summary) {
   const Result<StoredNodes> nodes = read_nodes();
   FSTORE_RETURN_IF_ERROR(nodes);
+  const auto is_erased = [&](const StoredNodes::Entry& node) {
+    const auto erased = erased_disks.find(node.address);
+    if (erased == erased_disks.end()) return false;
+    if (erased->second) return erased->second == node.disk_id;
+    // A node of 0.3.0 does not report which of the disks of its address it uses.
+    return std::ranges::count_if(nodes->entries, [&](const StoredNodes::Entry& other) {
+             return other.address == node.address && other.disk_id != 0;
+           }) == 1;
+  };
   std::set<uint64_t> known_ids;
   for (const auto& [address, id] : erased_disks) {
     if (id) known_ids.insert(*id);
-    for (const StoredNodes::Entry& node : nodes->entries) {
-      if (!id && node.address == address) known_ids.insert(node.disk_id);
-    }
+  }
+  for (const StoredNodes::Entry& node : nodes->entries) {
+    if (is_erased(node)) known_ids.insert(node.disk_id);
   }
   const std::set<uint64_t> erased_ids = known_ids;
   std::vector<StoredNodes::Entry> obsolete_nodes;  // Their disks have been forgotten, or erased at another address.
   std::vector<uint64_t> remaining_ids;
   for (const StoredNodes::Entry& node : nodes->entries) {
     known_ids.insert(node.disk_id);
-    const auto erased = erased_disks.find(node.address);
-    if (node.disk_id == 0 || (erased != erased_disks.end() && erased->second.value_or(node.disk_id) == node.disk_id))
-      continue;
-    if (erased_ids.contains(node.disk_id) || forgotten_addresses.contains(node.address)) {
+    if (node.disk_id == 0 || is_erased(node)) continue;
+    // A clone has the id of its original, so an erasure at another address proves nothing about an unreachable node.
+    const bool has_moved =
+        erased_disks.contains(node.address) && erased_disks.at(node.address) != 0 && erased_ids.contains(node.disk_id);
+    if (has_moved || forgotten_addresses.contains(node.address)) {
       obsolete_nodes.push_back(node);
       summary.failed_nodes.erase(node.address);
     } else {
