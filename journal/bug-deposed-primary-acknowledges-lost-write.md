@@ -23,6 +23,8 @@ divergence](bug-follower-diverges-after-lost-last-segment.md). If the store igno
 primary sees neither fence.
 
 So it also looks for the successor's first segment before each commit, which covers that case for as long as that segment is stored.
+An independent reviewer (a model) found that an error of that GET counted as absence. It is now repeated until the store answers, so commits wait while
+it fails (`tests/faults/test_log_fencing_and_repair.py`).
 
 **Test.** `test_deposed_primary_that_replaces_the_seal_commits_nothing` and `test_primary_acknowledges_no_write_into_a_replaced_database` in
 `tests/faults/test_log_damage.py`.

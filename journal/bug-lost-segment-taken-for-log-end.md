@@ -15,8 +15,13 @@ recover, now also without a history.
 
 **Rejected.** A listing: a term with a day of history has 7 million objects in one directory, and every failover would depend on listing it.
 
-**Cost.** About 100 GETs at a start, after 2 s without a proof, and every 5 s while a node without a stream finds the log idle. A full search before
+**Cost.** About 100 GETs at a start, before each seal of a failover, after 2 s without a proof, and every 5 s while a node without a stream finds the log idle. A full search before
 each seal and after every slow poll was tried first: on busy CPUs its connections stretched a planned switchover to 5.8 s, which the router audit found.
+A planned switchover therefore asks the suspended primary for its last position, which takes one read of the root, and searches only without a timely answer.
+
+**Regressions.** For a while no takeover searched fully, and an independent reviewer (a model) showed that a failover then sealed 3 lost segments before
+an intact one, or 33 before 100. The same change made a follower without a stream wait for an idle log after a repair. It now also continues once it has
+passed the last segment that the search found. `tests/faults/test_log_fencing_and_repair.py` has both tests.
 
 **Review.** An independent reviewer (a model) found that a polling follower, which read only the adjacent slot, missed two lost segments, and that
 powers of two alone missed 50 intact segments after 66 lost ones. Polling now reads six slots. Fewer than

@@ -279,12 +279,13 @@ Task<Result<Leadership>> Node::acquire_leadership() {
     }
   }
   FSTORE_CO_RETURN_IF_ERROR(check.take_value());
+  std::optional<ReportedLogEnd> reported_end;
   if (std::exchange(is_switchover_due_, false) && follower_ && roots_.get_newest_root()->term == current->root.term)
-    co_await suspend_primary_writes(follower_->get_subscriber());
+    reported_end = co_await suspend_primary_writes(follower_->get_subscriber());
   spdlog::info("taking over from term {}", current->root.term);
   publisher_.emplace(replica_, responder_, current->root.term + 1, options_.membership);
   Result<Leadership> leadership = co_await take_over(replica_, tailer_, *current, options_.advertise_address, random_(),
-                                                     publisher_->get_pending_seal());
+                                                     publisher_->get_pending_seal(), reported_end);
   // A checkpoint of the current primary also makes the attempt fail, but leaves the term unchanged.
   if (!leadership && roots_.get_newest_root()->term != current->root.term) yield_to_successor();
   co_return leadership;

@@ -128,9 +128,16 @@ Task<> LogWriter::write_segment(LogSlot slot, InFlightSegment& segment) {
   if (callbacks_.on_durable) callbacks_.on_durable(get_current_time() - segment.send_time);
   // A store that ignores conditions can also roll the root back. The successor's first segment then remains as
   // evidence.
-  Future<Result<StoredObject>> successor =
-      store_.get_object({get_log_key({slot.term + 1, slot.sequence}), ByteRange{0, 1}, Priority::kControl});
-  if (!co_await callbacks_.confirm_term(slot.sequence) || co_await successor) co_return callbacks_.on_fenced();
+  const GetRequest probe{get_log_key({slot.term + 1, slot.sequence}), ByteRange{0, 1}, Priority::kControl};
+  Future<Result<StoredObject>> first_probe = store_.get_object(probe);
+  if (!co_await callbacks_.confirm_term(slot.sequence)) co_return callbacks_.on_fenced();
+  Result<StoredObject> successor = co_await first_probe;
+  for (Backoff backoff; !has_error_code(successor, ErrorCode::kNotFound);) {
+    if (successor) co_return callbacks_.on_fenced();
+    errors_.report_error("confirming the term", successor.error());
+    co_await backoff.sleep();
+    successor = co_await store_.get_object(probe);
+  }
   segment.is_confirmed = true;
   if (!is_committing_) co_await commit_durable_prefix();
 }

@@ -15,6 +15,23 @@ constexpr Duration kStoreStepTimeout = 3s;
 constexpr Duration kPreparationTimeout = 10s;
 // For a step that needs only the other node.
 constexpr Duration kReplyTimeout = 4 * kHeartbeatInterval;
+constexpr Duration kLogEndTimeout = 1s;
+
+// The request precedes the probe on the stream, and extends the suspension by kStoreStepTimeout.
+Task<std::optional<ReportedLogEnd>> request_log_end(LogSubscriber& subscriber, Term term) {
+  const PrimaryContact& contact = subscriber.get_contact();
+  const TimePoint start_time = get_current_time();
+  subscriber.request_switchover();
+  subscriber.request_probe();
+  while (contact.is_connected && subscriber.get_term() == term && get_current_time() - start_time < kLogEndTimeout) {
+    if (contact.answered_probe_time >= start_time) {
+      co_return ReportedLogEnd{term, contact.sent_position, start_time + kStoreStepTimeout};
+    }
+    co_await sleep_for(kPollInterval);
+    if (subscriber.get_term() == term) subscriber.request_switchover();
+  }
+  co_return std::nullopt;
+}
 
 }  // namespace
 
@@ -71,7 +88,7 @@ Task<uint64_t> find_seal(const Replica& replica, LogSlot slot) {
   }
 }
 
-Task<> suspend_primary_writes(LogSubscriber& subscriber) {
+Task<std::optional<ReportedLogEnd>> suspend_primary_writes(LogSubscriber& subscriber) {
   const Term term = subscriber.get_term();
   const PrimaryContact& contact = subscriber.get_contact();
   const TimePoint start_time = get_current_time();
@@ -81,11 +98,15 @@ Task<> suspend_primary_writes(LogSubscriber& subscriber) {
            now - kReplyTimeout < std::max(start_time, contact.wait_start_time);
   };
   for (; contact.suspension_time <= start_time && can_primary_answer(); co_await sleep_for(kPollInterval)) {
-    if (subscriber.get_term() != term) co_return;
+    if (subscriber.get_term() != term) co_return std::nullopt;
     subscriber.request_switchover();
   }
-  if (contact.suspension_time > start_time) co_return record_rare_branch("primary suspended its writes");
+  if (contact.suspension_time > start_time) {
+    record_rare_branch("primary suspended its writes");
+    co_return co_await request_log_end(subscriber, term);
+  }
   spdlog::warn("the primary has not suspended its writes, so those in flight may be indeterminate");
+  co_return std::nullopt;
 }
 
 Task<> announce_successor(LogSubscriber& subscriber) {

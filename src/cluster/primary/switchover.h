@@ -4,6 +4,7 @@
 
 #include "cluster/primary/log_publisher.h"
 #include "cluster/primary/sequencer.h"
+#include "cluster/primary/takeover.h"
 #include "cluster/replication/log_subscriber.h"
 
 namespace fstore {
@@ -40,7 +41,8 @@ Task<uint64_t> find_seal(const Replica& replica, LogSlot slot);
 
 // The candidate's part. Resumes when the primary has answered its last write. It gives up on a primary that is silent,
 // has been replaced, cannot commit its writes, or is of a version without switchovers.
-Task<> suspend_primary_writes(LogSubscriber& subscriber);
+// Returns the end of the log, if the primary has reported it.
+Task<std::optional<ReportedLogEnd>> suspend_primary_writes(LogSubscriber& subscriber);
 // Keeps a stopping primary waiting, for a limited time, while the candidate prepares its takeover.
 Task<> announce_successor(LogSubscriber& subscriber);
 // True if the primary of `term` is waiting for a follower to take over.

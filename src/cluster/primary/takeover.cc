@@ -48,7 +48,8 @@ Task<Result<Leadership>> write_position_gap(const Replica& replica, LogTailer& t
 }  // namespace
 
 Task<Result<Leadership>> take_over(const Replica& replica, LogTailer& tailer, StoredRoot current, std::string address,
-                                   uint64_t nonce, std::optional<PendingLogWrite>& pending_seal) {
+                                   uint64_t nonce, std::optional<PendingLogWrite>& pending_seal,
+                                   std::optional<ReportedLogEnd> reported_end) {
   Root claim = current.root;
   const Term term = ++claim.term;
   const std::string predecessor_address = std::exchange(claim.primary_address, std::move(address));
@@ -62,6 +63,10 @@ Task<Result<Leadership>> take_over(const Replica& replica, LogTailer& tailer, St
   Result<StoredRoot> claimed = co_await replica.roots.replace_root(std::move(current), std::move(claim));
   if (!claimed) record_rare_branch("candidate lost the root update");
   FSTORE_CO_RETURN_IF_ERROR(claimed);
+  // After the claim, the old primary acknowledges only segments that precede the seal.
+  if (reported_end && (reported_end->term + 1 != term || get_current_time() >= reported_end->expiry_time)) {
+    reported_end.reset();
+  }
 
   const SharedBytes seal = share_bytes(encode_object(Seal()));
   Backoff backoff;
@@ -92,6 +97,15 @@ Task<Result<Leadership>> take_over(const Replica& replica, LogTailer& tailer, St
           "sealing the log", {ErrorCode::kUnavailable, fmt::format("a PUT found '{}' filled, and a GET found it free",
                                                                    get_log_key(end.free_slot))});
       co_await backoff.sleep();
+    }
+
+    if (!reported_end || end.position < reported_end->position) {
+      if (const Status status = co_await tailer.verify_log_end(end); !status) {
+        replica.errors.report_error("sealing the log", status.error());
+        mark_seal_pending();
+        co_await backoff.sleep();
+        continue;
+      }
     }
 
     mark_seal_pending();

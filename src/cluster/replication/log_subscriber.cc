@@ -183,6 +183,8 @@ void LogSubscriber::handle_message(Stream& stream, const WritesSuspended& suspen
 
 void LogSubscriber::handle_message(Stream& stream, const ProbeReply& reply) {
   if (!stream.is_verified) return;
+  contact_.answered_probe_time = get_freshness(reply).servable.time;
+  contact_.sent_position = reply.sent_position;
   tailer_.note_started_term(stream.term);
   if (tailer_.has_reached_term(stream.term)) replica_.engine.certify_freshness(get_freshness(reply));
 }

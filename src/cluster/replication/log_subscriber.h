@@ -24,6 +24,8 @@ struct PrimaryContact {
   bool supports_switchover = false;
   TimePoint suspension_time = kDistantPast;
   WritesSuspended suspension;
+  TimePoint answered_probe_time = kDistantPast;  // When the last answered probe was sent.
+  Position sent_position = 0;                    // From its reply.
 };
 
 // The follower's end of the replication stream. It stays connected to whichever primary the root names. Once that is
@@ -41,6 +43,7 @@ class LogSubscriber {
   [[nodiscard]] Term get_term() const { return replica_.roots.get_newest_root()->term; }
   // Does nothing without a stream from a verified primary.
   void request_switchover();
+  void request_probe() { replica_.freshness.request_proof(get_current_time()); }
 
  private:
   struct DetachCoordinator {

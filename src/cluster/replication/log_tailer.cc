@@ -50,6 +50,22 @@ Task<LogEnd> LogTailer::catch_up(absl::AnyInvocable<void()> on_failure) {
   }
 }
 
+Task<Status> LogTailer::verify_log_end(LogEnd end) {
+  return check_empty_slot(replica_.roots.get_newest_root(), end.free_slot, end.position, LogSearch::kFull);
+}
+
+Task<Status> LogTailer::check_empty_slot(std::shared_ptr<const Root> root, LogSlot slot, Position position,
+                                         LogSearch search) {
+  uint64_t last_filled_sequence = UINT64_MAX;
+  const Status status =
+      co_await check_log_end(replica_.store, *root, slot, position, root->term, search, &last_filled_sequence);
+  if (has_error_code(status, ErrorCode::kCorrupt)) {
+    damaged_sequence_ = slot.sequence;
+    last_filled_sequence_ = last_filled_sequence;
+  }
+  co_return status;
+}
+
 bool LogTailer::has_reached_term(Term term) const {
   const std::shared_ptr<const Snapshot> snapshot = replica_.engine.get_snapshot();
   const LogPoint point = snapshot ? snapshot->point : replica_.roots.get_newest_root()->checkpoint.point;
@@ -78,8 +94,12 @@ LogSearch LogTailer::choose_search(LogSlot empty_slot) const {
   const TimePoint now = get_current_time();
   if (now - last_full_search_time_ < kFullSearchInterval) return LogSearch::kAdjacent;
   const TimePoint proof_time = std::max(last_proof_time_, replica_.engine.get_snapshot()->freshness.servable.time);
-  const bool has_stopped = empty_slot == last_free_slot_ && empty_slot.term == replica_.roots.get_newest_root()->term &&
-                           empty_slot == replica_.engine.get_snapshot()->point.next_slot;
+  const Term term = replica_.roots.get_newest_root()->term;
+  const bool is_idle = empty_slot.term == term && empty_slot == replica_.engine.get_snapshot()->point.next_slot;
+  // The candidate may have found a lost segment.
+  const bool is_seal_overdue =
+      empty_slot.term < term && term == proof_term_ && now - first_proof_time_ >= kFullSearchInterval;
+  const bool has_stopped = empty_slot == last_free_slot_ && (is_idle || is_seal_overdue);
   return has_stopped || now - proof_time >= kMaxPollGap ? LogSearch::kFull : LogSearch::kAdjacent;
 }
 
@@ -96,14 +116,11 @@ Task<Result<LogEnd>> LogTailer::find_log_end() {
   const bool was_damaged = damaged_sequence_ >= earlier_root->get_log_floor();
   const LogSearch search = was_damaged ? LogSearch::kFull : choose_search(empty->slot);
   TaskGroup tasks;
-  const auto check_end = [&](const Root& root) {
-    return check_log_end(replica_.store, root, empty->slot, replica_.engine.get_snapshot()->point.position, root.term,
-                         search);
-  };
   // The proof holds as of the first "not found" if either that or the second is true.
   Future<Result<EmptySlot>> second_pass =
       tasks.spawn(apply_segments(empty->slot, empty->is_next_slot_empty ? sequence + 1 : UINT64_MAX));
-  Future<Status> end_status = tasks.spawn(check_end(*earlier_root));
+  Future<Status> end_status =
+      tasks.spawn(check_empty_slot(earlier_root, empty->slot, replica_.engine.get_snapshot()->point.position, search));
   const Result<StoredRoot> stored = co_await replica_.roots.read_root();
   FSTORE_CO_RETURN_IF_ERROR(stored);
   FSTORE_CO_RETURN_IF_ERROR(check_divergence(stored->root));
@@ -114,11 +131,9 @@ Task<Result<LogEnd>> LogTailer::find_log_end() {
     co_return make_error(ErrorCode::kPreconditionFailed, "sequence {} is below the log floor", sequence);
   }
   FSTORE_CO_RETURN_IF_ERROR(co_await second_pass);
-  const Status status = co_await end_status;
-  if (has_error_code(status, ErrorCode::kCorrupt)) damaged_sequence_ = sequence;
-  FSTORE_CO_RETURN_IF_ERROR(status);
+  FSTORE_CO_RETURN_IF_ERROR(co_await end_status);
   // The check also passes if the slot is filled meanwhile, as while an operator puts several objects back.
-  if (was_damaged && std::exchange(repaired_end_, empty->slot) != empty->slot) {
+  if (was_damaged && sequence <= last_filled_sequence_ && std::exchange(repaired_end_, empty->slot) != empty->slot) {
     co_return make_error(ErrorCode::kPreconditionFailed, "the end of the repaired log is not confirmed");
   }
   if (was_damaged) damaged_sequence_.reset();
@@ -130,6 +145,7 @@ Task<Result<LogEnd>> LogTailer::find_log_end() {
                          get_log_key(empty->slot), started_term);
   }
   last_proof_time_ = get_current_time();
+  if (std::exchange(proof_term_, stored->root.term) != stored->root.term) first_proof_time_ = last_proof_time_;
   if (search == LogSearch::kFull) last_full_search_time_ = last_proof_time_;
   last_free_slot_ = std::max(last_free_slot_, empty->slot);
   co_return LogEnd{empty->request_time, replica_.engine.get_snapshot()->point.position, empty->slot, stored->root.term};

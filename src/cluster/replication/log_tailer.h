@@ -30,6 +30,8 @@ class LogTailer {
   // Retries until it succeeds. Calls may overlap. Requires that a root has been seen. `on_failure` may
   // be null.
   Task<LogEnd> catch_up(absl::AnyInvocable<void()> on_failure = nullptr);
+  // Searches fully for lost segments at `end`. If it finds one, catch_up() does not succeed until the log is repaired.
+  Task<Status> verify_log_end(LogEnd end);
   // True once the store has shown that the applied log continues in `term`.
   [[nodiscard]] bool has_reached_term(Term term) const;
   // The primary of `term` has completed its takeover, so the log does not end in an earlier term.
@@ -44,6 +46,8 @@ class LogTailer {
 
   [[nodiscard]] LogSearch choose_search(LogSlot empty_slot) const;
   Task<Result<LogEnd>> find_log_end();
+  // Calls check_log_end(), and records the damage that it finds.
+  Task<Status> check_empty_slot(std::shared_ptr<const Root> root, LogSlot slot, Position position, LogSearch search);
   // Stops at an empty slot, or at `end_sequence`.
   Task<Result<EmptySlot>> apply_segments(LogSlot slot, uint64_t end_sequence = UINT64_MAX);
   [[nodiscard]] Status check_divergence(const Root& root) const;
@@ -52,8 +56,11 @@ class LogTailer {
 
   Replica replica_;
   Term started_term_ = 0;
-  std::optional<uint64_t> damaged_sequence_;  // Where check_log_end() last failed.
+  std::optional<uint64_t> damaged_sequence_;    // Where check_log_end() last failed.
+  uint64_t last_filled_sequence_ = UINT64_MAX;  // The highest that it found after the lost segment, if any.
   std::optional<LogSlot> repaired_end_;
+  Term proof_term_ = 0;                        // The root's term at the last proof.
+  TimePoint first_proof_time_ = kDistantPast;  // Of `proof_term_`.
   TimePoint last_proof_time_ = kDistantPast;
   TimePoint last_full_search_time_ = kDistantPast;
   LogSlot last_free_slot_;          // Avoids rereading the seals before it.

@@ -173,7 +173,7 @@ Task<Result<StoredObject>> read_log_object(ObjectStore& store, const Root& root,
 }
 
 Task<Status> check_log_end(ObjectStore& store, const Root& root, LogSlot slot, Position position, Term last_term,
-                           LogSearch search) {
+                           LogSearch search, uint64_t* last_filled_sequence) {
   LogEndCheck check(store, root, slot, last_term);
   for (uint64_t distance = search == LogSearch::kFull ? kMaxSearchDistance : 1;; distance = kMaxSearchDistance) {
     const Result<std::vector<FilledSlot>> filled_slots = co_await check.find_later_slots(distance);
@@ -190,6 +190,10 @@ Task<Status> check_log_end(ObjectStore& store, const Root& root, LogSlot slot, P
     FSTORE_CO_RETURN_IF_ERROR(content);
     if (*content != SlotContent::kEmpty) co_return Status();
     if (later_slot) {
+      if (last_filled_sequence != nullptr) {
+        const auto get_sequence = [](const FilledSlot& filled) { return filled.slot.sequence; };
+        *last_filled_sequence = get_sequence(std::ranges::max(*filled_slots, {}, get_sequence));
+      }
       co_return make_error(ErrorCode::kCorrupt,
                            "object '{}' is missing, although '{}' was written after it; put it back, or recover the "
                            "state before it with fstore copy --position {}",

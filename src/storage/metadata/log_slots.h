@@ -24,8 +24,9 @@ enum class LogSearch : uint8_t {
 
 // `slot` was found empty. Fails with kCorrupt if objects of the terms up to `last_term` show that the log does not end
 // there: its object was lost, or its term ended earlier. The slot may also have been collected, so the caller compares
-// it with the floor of a newer root. `position` is that of the log before `slot`.
+// it with the floor of a newer root. `position` is that of the log before `slot`. If the object was lost,
+// `last_filled_sequence` receives the highest sequence that was found after it.
 Task<Status> check_log_end(ObjectStore& store, const Root& root, LogSlot slot, Position position, Term last_term,
-                           LogSearch search);
+                           LogSearch search, uint64_t* last_filled_sequence = nullptr);
 
 }  // namespace fstore

@@ -236,12 +236,14 @@ TEST_F(FollowerTest, SlowSubscriberHasBoundedSendQueueAndDelaysNoWrite) {
 TEST_F(FollowerTest, SlowStoreDoesNotMakeAStreamingFollowerDownloadTheLog) {
   start_cluster();
   size_t download_count = 0;
+  size_t probe_count = 0;  // The primary's GETs in the next term, one for each segment.
   for (const size_t index : {0, 2}) {
     get_store(index).set_request_hook([&, index](const StoreRequest& request, RequestBehavior& behavior) {
       if (request.operation != StoreOperation::kGet) return;
       behavior.request_latency = 100ms;
       behavior.response_latency = 700ms;
-      if (index == 2 && request.key.starts_with("log/")) ++download_count;
+      if (!request.key.starts_with("log/")) return;
+      ++(index == 0 && request.key.starts_with("log/0000000002/") ? probe_count : download_count);
     });
   }
   constexpr size_t kWriteCount = 1000;
@@ -252,6 +254,7 @@ TEST_F(FollowerTest, SlowStoreDoesNotMakeAStreamingFollowerDownloadTheLog) {
   }
   for (const Future<Response>& reply : replies) ASSERT_EQ(wait_for_reply(reply).get_error_code(), "");
   EXPECT_LT(download_count, kWriteCount / 5);
+  EXPECT_LT(probe_count, kWriteCount + kWriteCount / 10);
   for (const size_t index : {0, 2}) get_store(index).set_request_hook({});
 }
 
