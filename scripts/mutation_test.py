@@ -235,7 +235,7 @@ ROUTER_MUTATIONS: dict[str, list[Edit]] = {
         )
     ],
     "router-noauth": [Edit(READS, "return session_.is_rejection_outdated(upstream);", "return true;")],
-    "router-noperm": [Edit(READS, "const bool has_waited =", 'const bool has_waited = is_error(reply, "NOPERM") ||')],
+    "router-noperm": [Edit(READS, "&& !is_overloaded)", '&& !is_overloaded && !is_error(reply, "NOPERM"))')],
     "router-tenant-limit": [Edit(READS, '"UNAVAILABLE tenant "', '"NONE"')],
     "router-node-id": [Edit(POOL, "report->node_id != node.verified_id", "report->node_id == 0")],
     "router-verified-successor": [Edit(TRUST, "(!has_known_primary_ && report.is_serving)", "report.term > term_")],
