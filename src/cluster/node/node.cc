@@ -376,7 +376,8 @@ Future<WriteResult> Node::submit_write(ClientId client, Transaction transaction,
         if (primary_->is_store_full() && !std::ranges::all_of(transaction, is_allowed_when_full)) {
           return promise.set_value({WriteResult::Outcome::kUnavailable, 0, "the store is full"});
         }
-        promise = make_import_revocable(replica_, transaction, std::move(promise), control_tasks_);
+        promise = make_import_revocable(replica_, transaction, std::move(promise),
+                                        start_time + options_.primary.write_timeout, control_tasks_);
         if (primary_->is_log_tail_full() && !std::ranges::all_of(transaction, is_allowed_when_full)) {
           return promise.set_value(
               {WriteResult::Outcome::kUnavailable, 0, "the log after the newest checkpoint is too long"});

@@ -16,10 +16,17 @@ constexpr Duration kRetryPeriod = ErrorReporter::kFullStoreRetryPeriod;
 // While space remains to be reclaimed, a checkpointer without writes publishes at least once in this many intervals.
 constexpr int kIdleIntervalCount = 3;
 
-Task<> reply_after_open_marker(Replica replica, Future<WriteResult> logged, Promise<WriteResult> reply) {
+Task<> reply_after_open_marker(Replica replica, Future<WriteResult> logged, Promise<WriteResult> reply,
+                               TimePoint deadline) {
   WriteResult result = co_await logged;
   if (result.outcome == WriteResult::Outcome::kCommitted) {
-    if (const Status status = co_await write_open_marker(replica.store, result.new_lease); !status) {
+    TaskGroup tasks;
+    Future<Status> marker = tasks.spawn(write_open_marker(replica.store, result.new_lease));
+    co_await marker.wait_until_ready(deadline);
+    const Status status = marker.is_ready()
+                              ? marker.take_value()
+                              : make_error(ErrorCode::kUnavailable, "timeout while storing the open marker");
+    if (!status) {
       replica.errors.report_error("opening an import", status.error());
       result = {WriteResult::Outcome::kIndeterminate, 0, "the marker of the import could not be stored"};
     }
@@ -47,7 +54,7 @@ void FullStoreGate::update_state() {
 }
 
 Promise<WriteResult> make_import_revocable(const Replica& replica, Transaction& transaction, Promise<WriteResult> reply,
-                                           TaskGroup& tasks) {
+                                           TimePoint deadline, TaskGroup& tasks) {
   if (transaction.size() != 1 || transaction.front().type != Mutation::Type::kChangeLease) return reply;
   auto request = decode_valid_value<LeaseRequest>(transaction.front().value);
   if (request.action != LeaseRequest::Action::kBegin || request.lease.state != Lease::State::kImporting ||
@@ -57,7 +64,7 @@ Promise<WriteResult> make_import_revocable(const Replica& replica, Transaction& 
   request.lease.max_held_pack = kRevocableImport;
   transaction.front().value = encode_value(request);
   Promise<WriteResult> logged;
-  tasks.spawn(reply_after_open_marker(replica, logged.get_future(), std::move(reply)));
+  tasks.spawn(reply_after_open_marker(replica, logged.get_future(), std::move(reply), deadline));
   return logged;
 }
 

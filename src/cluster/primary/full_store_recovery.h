@@ -30,7 +30,8 @@ class FullStoreGate {
 
 // If `transaction` begins an import, makes that revocable on a full store: see storage/metadata/import_markers.h.
 // Returns the promise for the sequencer. A task in `tasks` passes its value to `reply` once the marker is stored.
+// The outcome is indeterminate if the marker is not stored by `deadline`.
 Promise<WriteResult> make_import_revocable(const Replica& replica, Transaction& transaction, Promise<WriteResult> reply,
-                                           TaskGroup& tasks);
+                                           TimePoint deadline, TaskGroup& tasks);
 
 }  // namespace fstore

@@ -101,14 +101,22 @@ Task<> expire_leases(Replica replica, Sequencer& sequencer) {
   }
 }
 
-Task<> publish_ending_leases(const Engine& engine, const Sequencer& sequencer, EndingLeases& ending_leases) {
+Task<> publish_ending_leases(Replica replica, Term term, const Sequencer& sequencer, EndingLeases& ending_leases) {
   for (;; co_await sleep_for(kPollInterval)) {
-    const std::shared_ptr<const Leases> leases = engine.get_leases();
+    if (!replica.errors.is_store_full()) continue;
+    const std::shared_ptr<const Leases> leases = replica.engine.get_leases();
     std::set<LeaseId> ids;
     for (const auto& [id, lease] : *leases) {
       if (!sequencer.get_sequenced_leases().contains(id)) ids.insert(id);
     }
-    ending_leases.replace_leases(std::move(ids));
+    if (std::ranges::all_of(ids, [&](LeaseId id) { return ending_leases.contains(id); })) continue;
+    // A deposed sequencer lacks its successor's leases and renewals, so the root must be read after `ids` is computed.
+    const Result<StoredRoot> stored = co_await replica.roots.read_root();
+    if (!stored) {
+      replica.errors.report_error("confirming the term", stored.error());
+    } else if (stored->root.term == term) {
+      ending_leases.replace_leases(std::move(ids));
+    }
   }
 }
 

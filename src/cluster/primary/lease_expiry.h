@@ -8,6 +8,7 @@ namespace fstore {
 // run counts. A primary saves its timers in the store, and its successor continues them.
 Task<> expire_leases(Replica replica, Sequencer& sequencer);
 
-Task<> publish_ending_leases(const Engine& engine, const Sequencer& sequencer, EndingLeases& ending_leases);
+// While the store is full, publishes the leases whose end `sequencer` has sequenced before any takeover from `term`.
+Task<> publish_ending_leases(Replica replica, Term term, const Sequencer& sequencer, EndingLeases& ending_leases);
 
 }  // namespace fstore

@@ -55,7 +55,7 @@ Primary::Primary(const Replica& replica, const PrimaryOptions& options, const Le
   tasks_.spawn(schedule_cuts());
   tasks_.spawn(answer_liveness_requests(replica_.store, term_, writer_, publisher_));
   tasks_.spawn(expire_leases(replica_, sequencer_));
-  tasks_.spawn(publish_ending_leases(replica_.engine, sequencer_, feedback_->ending_leases));
+  tasks_.spawn(publish_ending_leases(replica_, term_, sequencer_, feedback_->ending_leases));
   tasks_.spawn(replica_.freshness.send_probes([this](const Probe& probe) {
     verifier_.answer_probe(
         probe, [this](const ProbeReply& reply) { replica_.engine.certify_freshness(get_freshness(reply)); });

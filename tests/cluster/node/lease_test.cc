@@ -216,6 +216,16 @@ TEST_F(LeaseTest, AbandonedLeaseExpiresDespiteFrequentFailovers) {
   EXPECT_THAT(*get_engine(2).get_leases(), IsEmpty());
 }
 
+TEST_F(LeaseTest, ImportBeginRepliesWithinWriteTimeoutIfMarkerPutStalls) {
+  inject_fault(0, StoreOperation::kPut, kHistoryKeyPrefix, StoreFault::kHoldRequest);
+  const Future<Response> reply = send_command(0, {"IMPORT.BEGIN"});
+  run_for(2 * options_.node.primary.write_timeout);
+  remove_faults(0);
+  const Response response = wait_for_reply(reply);
+  EXPECT_THAT(response.value.text, HasSubstr("the marker of the import could not be stored"));
+  EXPECT_LE(response.reply_time - response.arrival_time, options_.node.primary.write_timeout);
+}
+
 class FullStoreLeaseTest : public LeaseTest {
  protected:
   static constexpr size_t kRowCount = 5000;
@@ -309,6 +319,32 @@ TEST_F(FullStoreLeaseTest, SuccessorDoesNotAttachPacksThatAreAboutToBeDeleted) {
   expect_recovery();
   ASSERT_THAT(list_packs(import), SizeIs(1));
   EXPECT_THAT(run_on_primary(make_commit(import)).value.text, HasSubstr("was discarded"));
+}
+
+TEST_F(FullStoreLeaseTest, DeposedPrimaryDoesNotRevokeImportThatItsSuccessorRenews) {
+  TestImport import = begin_import("5000");
+  import.write_table("a", make_rows(100));
+  run_for(1500ms);
+  // With a write in flight and an unreadable seal, node 0 keeps its sequencer for 3 s after the switchover.
+  inject_fault(0, StoreOperation::kPut, "log/", StoreFault::kFailRequest);
+  inject_fault(0, StoreOperation::kGet, kFirstTermLog, StoreFault::kFailRequest);
+  send_command(0, {"ROW.PUT", "t", "k", "1"});
+  run_for(10ms);
+  promote_node(1);
+  begin_lease("EXPORT.BEGIN");  // Triggers a checkpoint, so the collector does not read the log of term 1.
+  wait_for_checkpoint();
+  ASSERT_EQ(get_branch_count("lease expired"), 0);
+  get_store(0).clear_fault_rules();
+  get_store(0).add_fault_rule(
+      {StoreOperation::kPut, "log/", StoreFault::kFailRequest, ErrorCode::kStoreFull, SIZE_MAX});
+  for (size_t round = 0; round < 10; ++round) {
+    commit_write({"IMPORT.RENEW", std::to_string(import.get_id())});
+    run_for(500ms);
+  }
+  ASSERT_GT(get_branch_count("garbage collected on a full store"), 0);
+  ASSERT_GT(get_branch_count("lease expired"), 0);
+  commit_write(make_commit(import));
+  EXPECT_THAT(scan_table(2, "a"), SizeIs(200));
 }
 
 TEST_F(FullStoreLeaseTest, CandidateKeepsThePacksOfACommitInFlight) {
