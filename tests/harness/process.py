@@ -2,7 +2,9 @@ import os
 import re
 import signal
 import subprocess
+import time
 from collections.abc import Mapping, Sequence
+from contextlib import suppress
 from pathlib import Path
 
 from harness.waiting import TIMEOUT_S
@@ -94,7 +96,17 @@ class Process:
         self.popen.send_signal(signal_number)
 
     def pause(self) -> None:
+        """Returns once a thread has handled SIGSTOP. Until then, all the others keep running."""
         self.popen.send_signal(signal.SIGSTOP)
+        deadline = time.monotonic() + TIMEOUT_S
+        while self.is_running() and not self._has_stopped_thread():
+            assert time.monotonic() < deadline, f"{self.name} did not stop within {TIMEOUT_S:g} s"
+            time.sleep(0.0005)
+
+    def _has_stopped_thread(self) -> bool:
+        with suppress(OSError):  # A thread has exited.
+            return any(") T " in (task / "stat").read_text() for task in Path(f"/proc/{self.popen.pid}/task").iterdir())
+        return False
 
     def resume(self) -> None:
         self.popen.send_signal(signal.SIGCONT)
