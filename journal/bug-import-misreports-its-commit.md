@@ -10,3 +10,9 @@
 | `--abort A B` left B open if A was committed. | It returned at the first committed import. | It aborts the others and names those that are committed. |
 
 **Tests.** One for each in `tests/faults/test_transfer_completeness.py`.
+
+**The position of a repeated commit.** A repeated `--commit` or a resumed import printed "at or before" the end of the log, so restoring the position
+before that undid nothing. A lease does not record its commit's position. The tool now bisects the kept checkpoints for the last one in which the import is
+open, and reads the log from there. Storing the position in the lease was rejected, because it would change the write path and help only in format 4. Without a
+history there is nothing to undo, and the text stays. `test_a_repeated_commit_can_be_undone` and `test_repeated_commits_print_the_position_of_the_first` in
+`tests/faults/test_tool_reports.py` show it.

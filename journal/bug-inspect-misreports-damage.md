@@ -11,8 +11,10 @@
 | On MinIO, `--verify` exited with 1 at the first damaged pack. | MinIO answers with 503 or closes the connection, which was taken for an outage. | It is damage if it persists, [even for short ranges](bug-verification-reports-interrupted-transfers.md), while the store rejects a range after that object's end. Comparing with a GET of the root was tried first, and would have called a throttled `packs/` damaged. |
 | On a recovered copy, `--tables --checkpoint` and `--diff` omitted the copied tables. | They built on an empty checkpoint 0, but a copy's first manifest is empty. | A copy has no checkpoint 0. |
 
-No object records the shard count of a catalog that is neither the root's nor kept by the history. The loss of its last shard stays
-unnoticed; only `--tables --checkpoint` and `--diff` read it.
+No object records the shard count of a catalog that is neither the root's nor kept by the history. After the loss of its last shard,
+`--tables --checkpoint` listed 16,384 of 17,000 tables. All shards but the last are full, so these reports now use such a catalog only if its last
+listed shard is not full. That costs one GET for each, and ignores an intact one with an exact multiple of 16,384 entries. Nothing else reads such a catalog, and
+`--verify` does not report that loss.
 
 **Tests.** `test_verification_*`, `test_a_collected_manifest_*` and `test_no_checkpoint_of_a_recovered_copy_*` in
 `tests/faults/test_tool_reports.py`.

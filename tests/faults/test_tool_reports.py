@@ -52,7 +52,6 @@ def test_a_commit_whose_reply_was_lost_can_be_undone(cluster, tmp_path, command)
     assert "old" in run_successfully(cluster, "export", prefix="acme:", position=report.split()[-1])
 
 
-@pytest.mark.xfail(reason="a lease does not record the position of its commit", strict=False)
 def test_a_repeated_commit_can_be_undone(cluster, tmp_path):
     primary = cluster.start_primary(create_history="1h")
     client = primary.connect()
@@ -65,6 +64,21 @@ def test_a_repeated_commit_can_be_undone(cluster, tmp_path):
     report = run_successfully(cluster, "import", commit=import_id, replace=True)
     run_successfully(cluster, "restore", prefix="acme:", position=int(report.split()[-1]) - 1, replace=True)
     assert read_tables(client, "acme:") == old_tables, report
+
+
+def test_repeated_commits_print_the_position_of_the_first(cluster, tmp_path):
+    primary = cluster.start_primary(create_history="1h", checkpoint_interval="50ms")
+    client = primary.connect()
+    reports = {}
+    for name in [b"a", b"b", b"c", b"d", b"e"]:
+        path = write_shuffled_file(tmp_path / "input", {name: {b"key": b"value"}})
+        import_id = run_successfully(cluster, "import", path, stage=True).strip()
+        primary.wait_for_checkpoint(client.write("TABLE.CREATE", name))
+        reports[import_id] = run_successfully(cluster, "import", commit=import_id, replace=True)
+    for import_id, report in reports.items():
+        repeated_report = run_successfully(cluster, "import", commit=import_id, replace=True)
+        assert repeated_report.split()[-3:] == report.split()[-3:]
+    assert "at or before position" in run_successfully(cluster, "import", "--commit", *reports, replace=True)
 
 
 def test_a_restore_into_an_empty_prefix_can_be_undone(cluster):
@@ -208,22 +222,30 @@ def test_no_checkpoint_of_a_recovered_copy_is_shown_without_the_copied_tables(cl
         assert [table["name"] for table in report["tables"]] == ["a", "b"]
 
 
-@pytest.mark.xfail(reason="no object records the number of shards of an older catalog", strict=False)
-def test_verification_reports_the_lost_last_shard_of_an_older_catalog(cluster):
-    primary = cluster.start_primary(checkpoint_interval="50ms")
+@pytest.mark.parametrize("table_count", [1, 17_000])
+def test_no_checkpoint_omits_tables_after_an_older_catalog_has_lost_its_last_shard(cluster, table_count):
+    primary = cluster.start_primary(checkpoint_interval="50ms", retention="1h")
     client = primary.connect()
+    names = [f"t{index}" for index in range(table_count)]
 
-    def write_and_list_older_catalogs():
-        primary.wait_for_checkpoint(client.write("TABLE.TRUNCATE", "t"))
-        return sorted(key for key in cluster.store.list_objects("checkpoints/") if "catalog" in key)[:-1]
+    def write_and_list_shards():
+        primary.wait_for_checkpoint(client.call_transaction(*(["TABLE.TRUNCATE", name] for name in names))[-1])
+        return sorted(key for key in cluster.store.list_objects("checkpoints/") if "catalog" in key)
 
-    client.write("TABLE.CREATE", "t")
-    key = wait_until(write_and_list_older_catalogs, "a second catalog is written")[0]
-    for _ in range(3):  # A later root names it.
-        write_and_list_older_catalogs()
+    def count_catalogs():
+        return sum(key.endswith("-0") for key in write_and_list_shards())
+
+    client.write("TABLE.CREATE", *names)
+    wait_until(lambda: count_catalogs() >= 3, "the root names a later catalog than the first")
+    shards = write_and_list_shards()
     primary.kill()
-    cluster.store.delete_object(key)
-    assert run_command(cluster, "inspect", verify=True).returncode == 3
+    cluster.store.delete_object([key for key in shards if key.startswith(shards[0].removesuffix("0"))][-1])
+    report = json.loads(run_successfully(cluster, "inspect", checkpoints=True, json=True))
+    assert report["checkpoints"][-1]["is_available"]
+    for checkpoint in report["checkpoints"]:
+        if checkpoint["is_available"] and checkpoint["position"] > 0:
+            text = run_successfully(cluster, "inspect", tables=True, checkpoint=checkpoint["id"], json=True)
+            assert len(json.loads(text)["tables"]) == table_count, checkpoint
 
 
 def read_node_states(cluster):

@@ -158,8 +158,12 @@ def test_staged_imports_commit_together_or_not_at_all(shared_cluster, import_tex
 
     writer.write("TABLE.CREATE", name + "b")
     assert "EXISTS" in run_command(shared_cluster, "import", "--commit", first, second).stderr
-    for expected_text in ["tables at position", "at or before position"]:
-        assert expected_text in run_successfully(shared_cluster, "import", "--commit", first, second, replace=True)
+    report, repeated_report = (
+        run_successfully(shared_cluster, "import", "--commit", first, second, replace=True) for _ in range(2)
+    )
+    assert "tables at position" in report
+    # Without a history, the position of a commit is known only until the next checkpoint.
+    assert repeated_report.split()[-3:] == report.split()[-3:] or "at or before position" in repeated_report
     assert read_tables(writer, name) == {(name + suffix).encode(): {b"k": b"v"} for suffix in "ab"}
     assert run_command(shared_cluster, "import", "--commit", first, overlapping, replace=True).returncode == 1
     assert "already committed" in run_command(shared_cluster, "import", "--abort", first).stderr

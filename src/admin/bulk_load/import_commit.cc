@@ -6,6 +6,7 @@
 
 #include "admin/bulk_load/lease_keeper.h"
 #include "runtime/client/resp.h"
+#include "storage/metadata/stored_objects.h"
 
 namespace fstore {
 namespace {
@@ -53,28 +54,43 @@ Result<ImportCommit> find_earlier_commit(DatabaseClient& database, std::span<con
   return ImportCommit{position, true};
 }
 
-// Returns the position at which `import` was committed, if that is after the checkpoint of `root`.
-std::optional<Position> find_commit_position(DatabaseClient& database, const Root& root, LeaseId import,
-                                             Position end_position) {
-  if (end_position <= root.checkpoint.point.position) return std::nullopt;
+// Returns the newest readable checkpoint of `root` that precedes the end of `import`.
+Result<LogPoint> find_checkpoint_before_commit(DatabaseClient& database, const Root& root, LeaseId import) {
+  std::vector<KeptCheckpoint> checkpoints = root.history.checkpoints;
+  std::erase_if(checkpoints, [](const KeptCheckpoint& kept) { return kept.is_retired(); });
+  checkpoints.push_back(root.make_kept_checkpoint(0, 0));
+  const auto first_closed = std::ranges::partition_point(checkpoints, [&](const KeptCheckpoint& kept) {
+    if (kept.precedes_lease(import)) return true;
+    // An unreadable catalog only makes the search start earlier.
+    const Result<Catalog> catalog = database.run_task(read_catalog(database.get_store(), root.rewind_to(kept)));
+    return catalog && !catalog->is_import_closed(import);
+  });
+  if (first_closed == checkpoints.begin()) return make_error(ErrorCode::kNotFound, "it is before the history");
+  return std::prev(first_closed)->checkpoint.point;
+}
+
+// Returns the position of the record that committed all `imports`, which is at most `end_position`.
+Result<Position> find_commit_position(DatabaseClient& database, const Root& root,
+                                      std::span<const FinishedImport> imports, Position end_position) {
+  const Result<LogPoint> start = find_checkpoint_before_commit(database, root, imports.front().id);
+  FSTORE_RETURN_IF_ERROR(start);
   const auto is_commit = [&](const Operation& operation) {
     if (operation.type != OperationType::kSetLease) return false;
     const auto lease = decode_valid_value<Lease>(operation.value);
-    return lease.id == import && lease.state == Lease::State::kImported;
+    return lease.state == Lease::State::kImported && std::ranges::count(imports, lease.id, &FinishedImport::id) > 0;
   };
-  std::optional<Position> commit_position;
-  const auto search_segment = [&](const Segment& segment) {
-    for (size_t index = 0; index < segment.records.size() && !commit_position; ++index) {
-      if (std::ranges::any_of(segment.records[index], is_commit))
-        commit_position = segment.header.previous_position + index + 1;
+  Result<Position> commit_position = make_error(ErrorCode::kNotFound, "no single record commits all of the imports");
+  const auto search_segment = [&](const Segment& segment) -> Status {
+    for (size_t index = 0; index < segment.records.size(); ++index) {
+      if (std::ranges::count_if(segment.records[index], is_commit) != std::ssize(imports)) continue;
+      commit_position = segment.header.previous_position + index + 1;
+      return make_error(ErrorCode::kPreconditionFailed, "the commit is found");  // Ends the replay.
     }
     return database.check_interrupt();
   };
-  const Result<Position> result = database.run_task(replay_log(
-      database.get_store(), root, root.checkpoint.point, {end_position}, search_segment, database.get_retry_limit()));
-  if (!result && !commit_position)
-    spdlog::warn("cannot search the log for the commit of import {}: {}", import, result.error().message);
-  return commit_position;
+  const Result<Position> result = database.run_task(
+      replay_log(database.get_store(), root, *start, {end_position}, search_segment, database.get_retry_limit()));
+  return commit_position || result ? commit_position : result;
 }
 
 }  // namespace
@@ -90,11 +106,8 @@ Result<ImportCommit> commit_imports(DatabaseClient& database, std::span<const Fi
   }
   const Result<Root> root = database.read_root();
   FSTORE_RETURN_IF_ERROR(root);
-  size_t attempt_count = 0;
-  const Result<std::vector<PrimaryReply>> replies = database.retry_request([&] {
-    ++attempt_count;
-    return database.call_primary_once(commands, imports.size() + 2);
-  });
+  const Result<std::vector<PrimaryReply>> replies =
+      database.retry_request([&] { return database.call_primary_once(commands, imports.size() + 2); });
   if (!replies) return make_unknown_outcome_error(replies.error());
   const auto refusal = std::ranges::find_if(*replies, [](const PrimaryReply& reply) { return !reply.error.empty(); });
   const PrimaryReply& reply = refusal != replies->end() ? *refusal : replies->back();
@@ -102,10 +115,12 @@ Result<ImportCommit> commit_imports(DatabaseClient& database, std::span<const Fi
   FSTORE_RETURN_IF_ERROR(status);
   if (status->state == LeaseState::kOpen) return ImportCommit{status->position};
   Result<ImportCommit> commit = find_earlier_commit(database, imports, *status, reply.error);
-  if (!commit || attempt_count == 1) return commit;
+  FSTORE_RETURN_IF_ERROR(commit);
   // The refusal has the end of the log, but undoing the commit takes its own position.
-  const std::optional<Position> position = find_commit_position(database, *root, imports.front().id, commit->position);
-  return position ? ImportCommit{*position} : *commit;
+  const Result<Position> position = find_commit_position(database, *root, imports, commit->position);
+  if (position) return ImportCommit{*position};
+  spdlog::warn("cannot find the position of the commit of import {}: {}", imports.front().id, position.error().message);
+  return commit;
 }
 
 }  // namespace fstore

@@ -13,7 +13,6 @@ using inspect::retry_while_unavailable;
 // Each generation of copies has its own range of terms and of table ids. Runs use the upper half of the source's terms.
 constexpr uint64_t kTermRange = uint64_t{1} << 22;
 constexpr TableId kTableIdRange = kTermRange * kImportTableCount;
-constexpr size_t kShardEntryCount = 16384;
 constexpr size_t kConcurrency = 32;
 constexpr size_t kDeletionsPerClaimCheck = 8 * kConcurrency;
 constexpr Duration kDamageTimeout = 10s;
@@ -313,7 +312,7 @@ Task<Result<Root>> Destination::publish_catalog(Catalog catalog) {
 Task<Status> Destination::write_checkpoint(const Catalog& catalog, Root& root) {
   const CheckpointName name = root.get_checkpoint_name(root.checkpoint.id);
   std::vector<PutRequest> objects;
-  for (const Manifest& shard : catalog.split_into_shards(kShardEntryCount)) {
+  for (const Manifest& shard : catalog.split_into_shards(kCatalogShardEntryCount)) {
     objects.push_back({get_catalog_shard_key(name, root.catalog_shard_count++), share_bytes(encode_object(shard))});
   }
   // Every retained checkpoint has these two. No node has a state before this one, to which it could apply them.

@@ -33,11 +33,25 @@ struct History {
   [[nodiscard]] uint64_t get_first_id() const { return shard_counts.begin()->first; }
 };
 
+// Only the root's catalog has a recorded number of shards. An older one may have lost its end, unless its last listed
+// shard is not full.
+Task<Status> omit_truncated_catalogs(ObjectStore& store, const Root& root, std::map<uint64_t, uint32_t>& shard_counts) {
+  for (auto entry = shard_counts.begin(); entry != shard_counts.end() && entry->first != root.catalog_checkpoint_id;) {
+    const std::string key = get_catalog_shard_key(root.get_checkpoint_name(entry->first), entry->second - 1);
+    const Result<Manifest> shard = co_await retry_while_corrupt([&] { return read_object<Manifest>(store, {key}); });
+    if (!shard && !is_damage(shard.error())) co_return tl::unexpected(shard.error());
+    const bool is_last = shard && shard->tables.size() + shard->packs.size() < kCatalogShardEntryCount;
+    entry = is_last ? std::next(entry) : shard_counts.erase(entry);
+  }
+  co_return Status();
+}
+
 Task<Result<History>> read_history(ObjectStore& store) {
   Result<Root> root = co_await read_root(store);
   FSTORE_CO_RETURN_IF_ERROR(root);
   Result<std::map<uint64_t, uint32_t>> shard_counts = co_await list_full_catalogs(store, *root);
   FSTORE_CO_RETURN_IF_ERROR(shard_counts);
+  FSTORE_CO_RETURN_IF_ERROR(co_await omit_truncated_catalogs(store, *root, *shard_counts));
   // The first checkpoint of a copy has its tables only in its full catalog.
   const bool began_empty = root->origins.empty() || root->origins.back().first_term == 1;
   if (began_empty && root->checkpoint_terms.size() == root->checkpoint.id) shard_counts->emplace(0, 0);

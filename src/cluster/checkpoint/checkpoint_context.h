@@ -2,6 +2,7 @@
 
 #include "cache/fetch/page_fetcher.h"
 #include "engine/core/engine.h"
+#include "storage/format/catalog.h"
 #include "storage/metadata/history_policy.h"
 #include "storage/metadata/root_tracker.h"
 
@@ -23,7 +24,7 @@ struct CheckpointOptions {
   // Bounds the memory of rewriting: up to three batches of sparse packs are held at a time, each with the size of this
   // many packs, both as stored and decompressed.
   size_t max_rewritten_pack_count = 64;
-  size_t catalog_shard_entry_count = 16384;
+  size_t catalog_shard_entry_count = kCatalogShardEntryCount;
   // A follower that is further behind reads the full catalog instead of the manifests.
   size_t min_retained_manifest_count = 32;
   // Writes to a table wait while its overdue runs exceed its share of this.

@@ -9,6 +9,9 @@
 
 namespace fstore {
 
+// Tables and packs in each shard of a full catalog, and at most in its last.
+inline constexpr size_t kCatalogShardEntryCount = 16384;
+
 // The metadata that results from a sequence of manifests: complete if the sequence starts at a full catalog,
 // otherwise the union of their changes.
 struct Catalog {
