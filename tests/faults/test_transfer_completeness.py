@@ -81,6 +81,16 @@ def test_a_redirected_export_that_ends_at_a_record_boundary_is_refused(
     assert path.read_text() == earlier_text + expected_text + "later"
 
 
+@pytest.mark.parametrize("output_path", ["-", "/dev/stdout", "/dev/fd/1", "/proc/self/fd/1"])
+def test_an_export_to_a_named_descriptor_appends_to_its_file(cluster, tmp_path, start_redirected, output_path):
+    write_tables(cluster.start_primary().connect(), ONE_ROW)
+    path = tmp_path / "output"
+    path.write_text("earlier\n")
+    with path.open("ab") as output:
+        assert start_redirected("export", "--output", output_path, stdout=output).wait(TIMEOUT_S) == 0
+    assert path.read_text() == "earlier\n" + run_successfully(cluster, "export")
+
+
 def test_an_import_reports_the_file_size_limit(cluster, tmp_path, start_redirected):
     cluster.start_primary()
     path = write_shuffled_file(tmp_path / "input", generate_tables("t", [200]))

@@ -1,10 +1,13 @@
 #include "admin/transfer/export_output.h"
 
+#include <absl/strings/numbers.h>
 #include <poll.h>
+#include <sys/param.h>
 
 #include <cerrno>
 #include <climits>
 #include <filesystem>
+#include <optional>
 #include <random>
 
 #include "admin/transfer/file.h"
@@ -149,12 +152,27 @@ Result<File> open_stream(const std::string& path, const std::atomic<bool>& is_in
   return make_error(ErrorCode::kUnavailable, "interrupted");
 }
 
+// Returns the open descriptor that `path` names, as /dev/stdout does. Its file belongs to the caller, who may append to
+// it.
+std::optional<int> find_descriptor(fs::path path) {
+  if (path.empty() || path == "-") return STDOUT_FILENO;
+  std::error_code error;
+  for (int link_count = 0; link_count < MAXSYMLINKS && fs::is_symlink(path, error); ++link_count) {
+    const fs::path directory = fs::absolute(path, error).parent_path();
+    int descriptor = 0;
+    if (fs::equivalent(directory, "/proc/self/fd", error) && absl::SimpleAtoi(path.filename().string(), &descriptor))
+      return descriptor;
+    path = directory / fs::read_symlink(path, error);
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 Result<std::unique_ptr<ExportOutput>> ExportOutput::open_output(const std::string& path,
                                                                 const std::atomic<bool>& is_interrupted) {
-  if (path.empty() || path == "-") {
-    File file(FileDescriptor(dup(STDOUT_FILENO)), "standard output");
+  if (const std::optional<int> descriptor = find_descriptor(path)) {
+    File file(FileDescriptor(dup(*descriptor)), *descriptor == STDOUT_FILENO ? "standard output" : path);
     if (file.is_regular()) return std::make_unique<RedirectedOutput>(std::move(file));
     return std::make_unique<StreamOutput>(std::move(file), is_interrupted);
   }
