@@ -1,7 +1,10 @@
 """The Python client with routers that drain and nodes that are slow."""
 
+import ctypes
 import random
 import signal
+import socket
+import struct
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
@@ -63,3 +66,28 @@ def test_range_read_leaves_an_idle_connection_that_the_network_has_dropped(clust
             assert executor.submit(session.count_rows, "table").result(TIMEOUT_S / 3) == 0
         finally:
             proxy.close()
+
+
+def discard_incoming_packets(connection):
+    so_attach_filter, bpf_return = 26, 6
+    program = ctypes.create_string_buffer(struct.pack("HBBI", bpf_return, 0, 0, 0))
+    connection.setsockopt(socket.SOL_SOCKET, so_attach_filter, struct.pack("HP", 1, ctypes.addressof(program)))
+
+
+def test_range_read_leaves_a_connection_that_the_network_drops_during_the_read(cluster, monkeypatch):
+    primary = cluster.start_primary()
+    writer = primary.connect()
+    position = writer.write("TABLE.CREATE", "table")
+    wait_for_reply = fstore.node.Connection._wait_for_reply
+
+    def drop_connection_and_wait(connection):
+        monkeypatch.setattr(fstore.node.Connection, "_wait_for_reply", wait_for_reply)
+        discard_incoming_packets(connection._connection._sock)
+        writer.write("ROW.PUT", "table", "key", "value")  # The read waits for this position.
+        wait_for_reply(connection)
+        pytest.fail("the read waited for MAX_RANGE_READ_S")
+
+    monkeypatch.setattr(fstore.node.Connection, "_wait_for_reply", drop_connection_and_wait)
+    monkeypatch.setattr(fstore.node, "MAX_RANGE_READ_S", TIMEOUT_S)
+    with fstore.Client(primary.address, wait=2, read_timeout=1, retry_timeout=TIMEOUT_S) as client:
+        assert client.create_session(str(position + 1)).count_rows("table") == 1

@@ -9,7 +9,7 @@ from typing import Any, Self
 import redis
 
 from fstore.commands import Command
-from fstore.node import DatabaseIdentity, Node, parse_address
+from fstore.node import DatabaseIdentity, Node, make_reader_options, parse_address
 from fstore.router import Router
 from fstore.session import Session
 
@@ -60,7 +60,7 @@ class Client:
         def create_node(address: str) -> Node:
             host, port = parse_address(address)
             create_connection = partial(connection_class, host=host, port=port, **options)
-            create_reader = partial(create_connection, socket_timeout=wait + read_timeout)
+            create_reader = partial(create_connection, **make_reader_options(wait + read_timeout))
             return Node(address, database, create_reader, partial(create_connection, socket_timeout=write_timeout))
 
         self._router = Router([address.strip() for address in address_list], create_node, retry_timeout)

@@ -1,6 +1,8 @@
 """The connections to one node, and its last observed state."""
 
+import math
 import os
+import socket
 import threading
 import time
 from collections import deque
@@ -30,6 +32,7 @@ INFO_COMMAND: Command = ("INFO", "server", "snapshot")
 # These can wait for many store requests. Their timeout is MAX_RANGE_READ_S while the node answers other requests.
 RANGE_READS = ("ROW.COUNT", "ROW.SCAN")
 MAX_RANGE_READ_S = 600.0
+KEEPALIVE_PROBE_COUNT = 3
 
 
 def parse_address(address: str) -> tuple[str, int]:
@@ -37,6 +40,14 @@ def parse_address(address: str) -> tuple[str, int]:
     if not host or "/" in host or not port.isdecimal() or not 0 < int(port) < 65536:
         raise ValueError(f"address {address!r} is not HOST:PORT")
     return host.strip("[]"), int(port)
+
+
+def make_reader_options(timeout_s: float) -> dict[str, Any]:
+    """For redis-py. Only TCP keepalive can tell a long range read from a connection that the network has dropped."""
+    interval_s = math.ceil(min(timeout_s, MAX_RANGE_READ_S) / KEEPALIVE_PROBE_COUNT)
+    values = {"TCP_KEEPIDLE": interval_s, "TCP_KEEPINTVL": interval_s, "TCP_KEEPCNT": KEEPALIVE_PROBE_COUNT}
+    options = {getattr(socket, name): value for name, value in values.items() if hasattr(socket, name)}
+    return {"socket_timeout": timeout_s, "socket_keepalive": True, "socket_keepalive_options": options}
 
 
 def parse_info(reply: bytes) -> dict[str, str]:
