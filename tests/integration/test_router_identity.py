@@ -59,7 +59,6 @@ def test_reply_names_a_checkpoint_that_the_serving_node_has_adopted(cluster):
     assert client.read(*read).checkpoint_id == adopted_id
 
 
-@pytest.mark.xfail(reason="a trusted follower blocks a new chain of trust for 30 s after its last proof", strict=False)
 def test_uses_a_restarted_primary_while_the_only_follower_has_lost_the_store(cluster):
     primary, follower = cluster.start_primary(), cluster.start_follower(use_proxies=True)
     router = start_router(cluster)

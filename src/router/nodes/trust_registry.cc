@@ -9,6 +9,8 @@ namespace {
 
 // A trusted process cannot extend the chain if it has not answered, or had no proof of freshness, for this long.
 constexpr Duration kVerificationLifetime = 30s;
+// A process that reports a higher staleness cannot verify the successor of a primary that has ended.
+constexpr Duration kMaxVerifierStaleness = 3s;
 // A process is forgotten once a primary reports, and no report has named it for this long.
 constexpr Duration kMentionLifetime = 24h;
 
@@ -26,9 +28,11 @@ bool TrustRegistry::record_report(const NodeReport& report, bool may_start_chain
   }
   database_id_ = report.database_id;
   term_ = std::max(term_, report.term);
+  if (report.is_primary && report.term == term_) primary_id_ = report.node_id;
   const TimePoint now = get_current_time();
   Process& process = processes_[report.node_id];
   process.mention_time = now;
+  process.has_ended = false;
   if (report.is_serving) {
     process.contact_time = std::max(process.contact_time, report.request_time);
     process.proof_time = std::max(process.proof_time, report.get_proof_time());
@@ -42,7 +46,10 @@ bool TrustRegistry::record_report(const NodeReport& report, bool may_start_chain
 
 void TrustRegistry::record_exit(NodeId node_id) {
   const MutexLock lock(mutex_);
-  if (const auto entry = processes_.find(node_id); entry != processes_.end()) entry->second.contact_time = kDistantPast;
+  if (const auto entry = processes_.find(node_id); entry != processes_.end()) {
+    entry->second.contact_time = kDistantPast;
+    entry->second.has_ended = true;
+  }
 }
 
 bool TrustRegistry::is_trusted(const NodeReport& report) const {
@@ -64,10 +71,15 @@ bool TrustRegistry::can_start_chain(const NodeReport& report) const {
   if (report.term < std::max<Term>(term_, 1) || (!database_id_.empty() && report.database_id != database_id_)) {
     return false;
   }
-  const TimePoint min_time = get_current_time() - kVerificationLifetime;
+  const TimePoint now = get_current_time();
+  const TimePoint min_time = now - kVerificationLifetime;
+  const auto primary = processes_.find(primary_id_);
+  const bool replaces_primary = report.is_primary && primary != processes_.end() && primary->second.has_ended;
   // A process without the store cannot verify a new primary, so it says nothing against one.
   const bool is_successor = report.term > term_ && report.get_proof_time() > min_time;
   const auto can_extend_chain = [&](const auto& entry) {
+    const Duration staleness = entry.second.contact_time - entry.second.proof_time;
+    if (is_successor && replaces_primary && staleness > kMaxVerifierStaleness) return false;
     return entry.second.contact_time > min_time && (!is_successor || entry.second.proof_time > min_time);
   };
   if ((!has_known_primary_ && report.is_serving) || std::ranges::none_of(processes_, can_extend_chain)) return true;

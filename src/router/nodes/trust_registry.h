@@ -32,6 +32,7 @@ class TrustRegistry {
     // Of its last report in which it served reads. kDistantPast once it has ended.
     TimePoint contact_time = kDistantPast;
     TimePoint proof_time = kDistantPast;
+    bool has_ended = false;
   };
 
   [[nodiscard]] bool is_linked(const NodeReport& report) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
@@ -41,6 +42,7 @@ class TrustRegistry {
   std::map<NodeId, Process> processes_ ABSL_GUARDED_BY(mutex_);
   std::string database_id_ ABSL_GUARDED_BY(mutex_);
   Term term_ ABSL_GUARDED_BY(mutex_) = 0;
+  NodeId primary_id_ ABSL_GUARDED_BY(mutex_) = 0;           // The last trusted one that has reported.
   bool has_known_primary_ ABSL_GUARDED_BY(mutex_) = false;  // A trusted process has named one since the chain started.
 };
 
