@@ -26,6 +26,12 @@ They now also count from the previous reply, unless the router has a backlog in 
 At first only the 10 ms after a silence were excluded. The same reviewer found that on a slow link, most replies that a partition had delayed by 2 s arrive later than that.
 So after one slow read, the rest of a pipeline with a small bound is repeated or refused more often.
 
-**Test.** `RouterTimingTest.RepeatsAReplyThatAged*`, `RefusesAReadWhoseRepliesAreAlwaysTooOld`, `RepliesThatArriveSteadilyAfterAPartitionNeedAProof` and
+**Slow links.** Another reviewer (a model) got `MAXSTALE 500` replies that were 3.9 s stale, after they had queued on a link of 1 MB/s without any silence. A steady flow
+now exempts only bounds below 350 ms, which reports cannot always prove. Those need a proof of 350 ms, and no node may have reported a higher position for longer than the bound or 50 ms.
+The router asks for reports every 10 ms meanwhile, so such a reply can be late by that interval and a report's transit time, and is never over 350 ms stale.
+The cost is those reports, and `STALE` for the rest of a pipeline that is too long for its link.
+
+**Test.** `test_router_slow_link.py`, `RouterTimingTest.SteadyReplies*`,
+`RouterTimingTest.RepeatsAReplyThatAged*`, `RefusesAReadWhoseRepliesAreAlwaysTooOld`, `RepliesThatArriveSteadilyAfterAPartitionNeedAProof` and
 `RefusesAnAgedReplyInASnapshot`. Two older tests expected the repetition of a reply that was still current; their nodes now
 advance.

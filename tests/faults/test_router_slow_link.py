@@ -5,8 +5,6 @@ import threading
 import time
 from contextlib import suppress
 
-import pytest
-
 from harness.client import ErrorReply, encode_command
 from harness.ports import LOOPBACK, format_address
 from harness.router import spawn_router
@@ -39,7 +37,6 @@ def start_paced_proxy(cluster, port, target_port, delay_s):
     threading.Thread(target=accept_connections, daemon=True).start()
 
 
-@pytest.mark.xfail(reason="a steady flow counts as prompt without limit", strict=False)
 def test_routed_replies_meet_max_staleness_on_a_slow_link(cluster):
     proxy_port = cluster.reserve_ports()
     primary = cluster.start_primary(advertise=format_address(proxy_port))

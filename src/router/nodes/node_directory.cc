@@ -74,7 +74,7 @@ void NodeDirectory::receive_report(Backend& node, NodeReport report, bool is_tim
     entry.first_report_time = get_current_time();
   }
   entry.has_probe_result = true;
-  node.proofs.add_report(report);
+  node.proofs.add_report(report, get_current_time());
   node.report = std::move(report);
   node.is_connected = true;
   node.is_silent = false;

@@ -10,23 +10,40 @@ namespace fstore::router {
 // position.
 class ProofHistory {
  public:
-  void add_report(const NodeReport& report) {
-    if (!proofs_.empty() && proofs_.front().first == report.position) proofs_.pop_front();
-    proofs_.push_front({report.position, report.get_proof_time()});
+  void add_report(const NodeReport& report, TimePoint now) {
+    if (proofs_.empty() || proofs_.front().position != report.position) {
+      proofs_.push_front({.position = report.position, .first_report_time = now});
+    }
+    proofs_.front().proof_time = report.get_proof_time();
   }
 
   // A time before which every acknowledged write is included in `position`.
   [[nodiscard]] TimePoint find_proof_time(Position position) const {
-    for (const auto& [proven_position, time] : proofs_) {
-      if (proven_position <= position) return time;
+    for (const Proof& proof : proofs_) {
+      if (proof.position <= position) return proof.proof_time;
     }
     return kDistantPast;
   }
 
+  // True if a position above `position` was reported before `time`.
+  [[nodiscard]] bool was_superseded_before(Position position, TimePoint time) const {
+    for (const Proof& proof : proofs_) {
+      if (proof.position <= position) break;
+      if (proof.first_report_time < time) return true;
+    }
+    return false;
+  }
+
  private:
+  struct Proof {
+    Position position = 0;
+    TimePoint first_report_time;
+    TimePoint proof_time = kDistantPast;
+  };
+
   static constexpr size_t kCapacity = 128;
 
-  boost::circular_buffer<std::pair<Position, TimePoint>> proofs_{kCapacity};  // The newest is first.
+  boost::circular_buffer<Proof> proofs_{kCapacity};  // The newest is first.
 };
 
 }  // namespace fstore::router

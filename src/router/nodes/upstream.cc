@@ -12,7 +12,6 @@ constexpr size_t kMaxBufferedReplyBytes = 128 * kMiB;
 constexpr size_t kMinOpenLoopStepCount = 3;
 constexpr Duration kBacklogStepInterval = 10ms;
 constexpr Duration kOverloadMemoryDuration = 10s;
-constexpr Duration kMaxPromptLatency = 50ms;
 
 bool is_timed(const Attempt& attempt) { return attempt.latency_class != LatencyClass::kUnbounded; }
 
@@ -39,10 +38,13 @@ void Upstream::flush_output() {
 }
 
 bool Upstream::is_reply_prompt(const Attempt& attempt) const {
+  return !was_held_back_ && pool_.get_time() - attempt.send_time <= kMaxPromptLatency;
+}
+
+bool Upstream::is_flow_steady(const Attempt& attempt) const {
   // A partition or a pause can have delayed the reply to any attempt that was outstanding during the silence.
   const bool spans_silence = attempt.send_time < gap_end_time_;
-  const TimePoint start_time = spans_silence ? attempt.send_time : std::max(attempt.send_time, steady_time_);
-  return !was_held_back_ && pool_.get_time() - start_time <= kMaxPromptLatency;
+  return !was_held_back_ && !spans_silence && pool_.get_time() - steady_time_ <= kMaxPromptLatency;
 }
 
 void Upstream::set_receiving(bool is_receiving) {

@@ -10,6 +10,8 @@ namespace fstore::router {
 class UpstreamPool;
 struct Account;
 
+inline constexpr Duration kMaxPromptLatency = 50ms;
+
 // One transmission of a request.
 struct Attempt {
   uint64_t sequence = 0;  // Identifies the request within its session.
@@ -56,9 +58,11 @@ class Upstream final : private Stream::Handler {
   [[nodiscard]] bool is_late() const { return is_late_; }
   // True if a reply may have aged in the socket while the router did not receive.
   [[nodiscard]] bool was_held_back() const { return was_held_back_; }
-  // For the reply to `attempt`, when it is received. True if it has only been in transit, as on a direct connection: it
-  // has closely followed its request, or the earlier replies of a steady flow that the router keeps up with.
+  // For the reply to `attempt`, when it is received. True if it has followed its request within kMaxPromptLatency.
   [[nodiscard]] bool is_reply_prompt(const Attempt& attempt) const;
+  // True if replies have arrived without a silence since `attempt` was sent, and the socket has no backlog. They may
+  // still have queued on the link.
+  [[nodiscard]] bool is_flow_steady(const Attempt& attempt) const;
   [[nodiscard]] size_t get_buffered_bytes() const {
     return output_.size() + incomplete_reply_.size() + (stream_ ? stream_->get_unsent_bytes() : 0);
   }

@@ -209,7 +209,7 @@ void ReadForwarder::receive_reply(Upstream& upstream, const Attempt& attempt, st
     upstream.get_node().position = std::max(upstream.get_node().position, *request->summary.position);
     if (request->type == RequestType::kSnapshotBegin) pinned_upstream_ = &upstream;
   }
-  record_reply_freshness(context_.directory.get_backends(), upstream, attempt, context_.get_time(), *request);
+  record_reply_freshness(context_.directory, upstream, attempt, context_.get_time(), *request);
   if (request->sequence == session_.pipeline.get_first_sequence() && request->type == RequestType::kRead &&
       !is_error(reply) && is_deliverable(*request) && !must_wait_for_output(*request)) {
     return deliver_reply(*request, reply, true);

@@ -1,22 +1,46 @@
 #include "router/session/reply_freshness.h"
 
-namespace fstore::router {
+#include <algorithm>
 
-void record_reply_freshness(const Backends& nodes, const Upstream& upstream, const Attempt& attempt, TimePoint now,
+namespace fstore::router {
+namespace {
+
+// The age that a healthy node's reported proof can reach: its staleness, the report interval and the transit time.
+constexpr Duration kMinProvableStaleness = 350ms;
+
+// The reports of a slow node are late too. Those of others count if a primary links them to the same store.
+bool shares_store(const Backend& node, const Upstream& upstream) {
+  return &node == &upstream.get_node() || (node.is_verified() && node.report.primary_id != 0);
+}
+
+}  // namespace
+
+void record_reply_freshness(NodeDirectory& directory, const Upstream& upstream, const Attempt& attempt, TimePoint now,
                             RoutedRequest& request) {
   // The reads of a snapshot inherit the proof of SNAPSHOT.BEGIN.
   if (!request.summary.position || (!request.options.max_staleness && request.type != RequestType::kSnapshotBegin))
     return;
   request.proof_time = std::max(attempt.proof_time, request.options.is_latest ? attempt.send_time : kDistantPast);
-  // The reports of a slow node are late too. Those of others count if a primary links them to the same store.
-  for (const auto& node : nodes) {
-    if (node.get() != &upstream.get_node() && (!node->is_verified() || node->report.primary_id == 0)) continue;
-    request.proof_time = std::max(request.proof_time, node->proofs.find_proof_time(*request.summary.position));
+  const Position position = *request.summary.position;
+  for (const auto& node : directory.get_backends()) {
+    if (!shares_store(*node, upstream)) continue;
+    request.proof_time = std::max(request.proof_time, node->proofs.find_proof_time(position));
   }
   if (!request.options.max_staleness) return;
+  const Duration max_staleness = *request.options.max_staleness;
   const bool is_prompt = upstream.is_reply_prompt(attempt);
-  request.reply_deadline =
-      std::max(request.proof_time + *request.options.max_staleness, is_prompt ? now : kDistantPast);
+  request.reply_deadline = std::max(request.proof_time + max_staleness, is_prompt ? now : kDistantPast);
+  if (!is_prompt && max_staleness < kMinProvableStaleness && upstream.is_flow_steady(attempt)) {
+    directory.request_reports();  // The report interval limits how soon a bound is refuted.
+    const auto refutes_bound = [&](const auto& node) {
+      return shares_store(*node, upstream) &&
+             node->proofs.was_superseded_before(position, now - std::max(max_staleness, kMaxPromptLatency));
+    };
+    if (request.reply_deadline < now && now <= request.proof_time + kMinProvableStaleness &&
+        std::ranges::none_of(directory.get_backends(), refutes_bound)) {
+      request.reply_deadline = now;
+    }
+  }
   request.was_stale_on_arrival = request.reply_deadline < now && !upstream.was_held_back();
 }
 

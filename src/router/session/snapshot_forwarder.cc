@@ -94,7 +94,7 @@ void SnapshotForwarder::receive_reply(Upstream& upstream, const Attempt& attempt
     return send_read(request);
   }
   request.summary = summarize_reply(reply);
-  record_reply_freshness(session_.context.directory.get_backends(), upstream, attempt, now, request);
+  record_reply_freshness(session_.context.directory, upstream, attempt, now, request);
   session_.pipeline.hold_reply(request, reply);
 }
 

@@ -108,15 +108,16 @@ TEST_F(RouterTimingTest, SteadyRepliesNeedNoProofUntilASilence) {
   for (int count = 0; count < 1000; ++count) commands += "ROW.GET t k MAXSTALE 20\n";
   send_commands(commands);
   const Forwarded read = take_requests().front();
-  set_position(11);
-  for (int count = 0; count < 300; ++count) {
+  for (FakeNode& node : nodes_) node.report.staleness = 150ms;
+  for (Position position = 10; position < 610; ++position) {
+    set_position(position + 1);
     run_for(1ms);
-    send_reply(read, make_row_reply(10));
-    ASSERT_EQ(take_replies(), make_row_reply(10));
+    send_reply(read, make_row_reply(position));
+    ASSERT_EQ(take_replies(), make_row_reply(position));
   }
   run_for(100ms);
   for (int count = 0; count < 3; ++count) {
-    send_reply(read, make_row_reply(10));
+    send_reply(read, make_row_reply(610));
     EXPECT_THAT(take_replies(), StartsWith("-STALE"));
   }
 }
@@ -135,6 +136,38 @@ TEST_F(RouterTimingTest, RepliesThatArriveSteadilyAfterAPartitionNeedAProof) {
     send_reply(read, make_row_reply(10));
     ASSERT_THAT(take_replies(), StartsWith("-STALE")) << "reply " << count;
   }
+}
+
+TEST_F(RouterTimingTest, SteadyRepliesAreDeliveredUntilReportsRefuteASmallBound) {
+  std::string commands;
+  for (int count = 0; count < 1000; ++count) commands += "ROW.GET t k MAXSTALE 60\n";
+  send_commands(commands);
+  const Forwarded read = take_requests().front();
+  const auto forward_reply = [&] {
+    run_for(5ms);
+    send_reply(read, make_row_reply(10));
+    return take_replies();
+  };
+  for (int count = 0; count < 200; ++count) ASSERT_EQ(forward_reply(), make_row_reply(10)) << "reply " << count;
+  set_position(11);
+  // MAXSTALE plus the short report interval.
+  for (int count = 0; count < 70 / 5; ++count) forward_reply();
+  EXPECT_THAT(forward_reply(), StartsWith("-STALE"));
+}
+
+TEST_F(RouterTimingTest, SteadyRepliesAreRefusedWithoutARecentProof) {
+  std::string commands;
+  for (int count = 0; count < 1000; ++count) commands += "ROW.GET t k MAXSTALE 60\n";
+  send_commands(commands);
+  const Forwarded read = take_requests().front();
+  std::string reply;
+  for (int count = 0; count < 360; ++count) {
+    for (FakeNode& node : nodes_) node.report.staleness += 1ms;
+    run_for(1ms);
+    send_reply(read, make_row_reply(10));
+    reply = take_replies();
+  }
+  EXPECT_THAT(reply, StartsWith("-STALE"));
 }
 
 TEST_F(RouterTimingTest, RefusesAnAgedReplyInASnapshot) {
