@@ -12,6 +12,7 @@ use TypeError;
  * The reads and writes of one web request. They never go back behind $position, which the application keeps between
  * the requests of a user. Every method throws RedisException, with the server's error or that of the connection.
  * DIVERGED means that the database lacks a write which the user has seen. Set $position to 0 to go on without it.
+ * COMMITTED means that the transaction has committed, but that its result may be truncated. Do not repeat it.
  */
 final class Session
 {
@@ -83,10 +84,7 @@ final class Session
                 // After a reconnection, phpredis would send the remaining commands without MULTI.
                 $this->redis->setOption(Redis::OPT_MAX_RETRIES, 0);
             }
-            // phpredis accepts the first digits of an integer if the connection ends there.
-            if (self::endsWithInteger($reply)) {
-                $this->executeCommand(['ECHO', '']);
-            }
+            $this->checkLastInteger($reply, $command === ['EXEC']);
             return $reply;
         } catch (Throwable $error) {
             if (preg_match('/^\w+ position=(\d+)/', $error->getMessage(), $match)) {
@@ -99,6 +97,28 @@ final class Session
             throw $error;
         } finally {
             $this->redis->setOption(Redis::OPT_MAX_RETRIES, $maxRetries);
+        }
+    }
+
+    /** phpredis accepts the first digits of an integer if the connection ends there. */
+    private function checkLastInteger(array $reply, bool $isCommit): void
+    {
+        if (!self::endsWithInteger($reply)) {
+            return;
+        }
+        $position = is_array($reply[0]) ? $reply[0][0] : $reply[0];
+        if ($isCommit && count($reply) > 1 && end($reply) === $position) {
+            return; // All commands of a transaction report the same position.
+        }
+        try {
+            $this->executeCommand(['ECHO', '']);
+        } catch (RedisException $error) {
+            // An error reply, such as NOAUTH, also follows the whole integer.
+            if (!preg_match('/^[A-Z]{2,} /', $error->getMessage())) {
+                $message = "COMMITTED position=$position the connection ended, possibly inside the reply's last integer";
+                $this->redis->close();
+                throw $isCommit ? new RedisException($message, 0, $error) : $error;
+            }
         }
     }
 

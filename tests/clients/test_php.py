@@ -160,6 +160,37 @@ def test_transaction_without_a_reply_takes_at_most_one_read_timeout(cluster, fau
         assert output.result() == ["failed"]
 
 
+@pytest.mark.parametrize(
+    ("exec_reply", "echo_reply", "expected_output"),
+    [
+        (b"*2\r\n*2\r\n:12\r\n:5\r\n:12\r\n", None, "[[12,5],12] 12"),
+        (b"*2\r\n:12\r\n*2\r\n:12\r\n:5\r\n", b"-NOAUTH the password has changed\r\n", "[12,[12,5]] 12"),
+        (b"*2\r\n:12\r\n*2\r\n:12\r\n:5", None, "COMMITTED 12"),
+        (b"*2\r\n:12\r\n:1", None, "COMMITTED 12"),
+    ],
+)
+def test_committed_transaction_is_not_reported_as_failed(cluster, exec_reply, echo_reply, expected_output):
+    program = """
+        try {
+            echo json_encode($session->executeTransaction(['ROW.DEL', 'table', 'a'], ['ROW.DEL', 'table', 'b']));
+        } catch (RedisException $error) {
+            echo strtok($error->getMessage(), ' ');
+        }
+        echo " $session->position";
+    """
+    port = cluster.reserve_ports()
+    with ThreadPoolExecutor(1) as executor:
+        with socket.create_server((LOOPBACK, port)) as listener:
+            output = executor.submit(run_with_session, port, program)
+            connection, _ = listener.accept()
+        with connection:
+            connection.settimeout(TIMEOUT_S)
+            for reply in filter(None, [b"+OK\r\n", b"+QUEUED\r\n", b"+QUEUED\r\n", exec_reply, echo_reply]):
+                connection.recv(1000)
+                connection.sendall(reply)
+        assert output.result() == expected_output.split()
+
+
 def read_interrupted_reply(cluster, reply_start, interrupt):
     """Returns the output of a read from a mock that sends `reply_start`, calls `interrupt` and disconnects."""
     program = """
