@@ -7,10 +7,17 @@
 | A node is stopped, and another runs on a copy of its cache directory | The clone has the disk id of the original, which counted as moved | An unreachable node is named until `--forget` |
 | A disk is replaced, and the store answers one GET of `nodes` with a false `NoSuchKey` | A missing object was an empty list | The tool repeats the GET if it has read the object before |
 | A node restarts as 0.3.0 with an empty disk | A node without a disk id confirmed every disk of its address | It confirms a disk only if its address has no other |
+| The store loses `nodes` | A missing object was an empty list | The primary reads the object every 10 s, and restores it from memory. The tool waits for that, or fails |
+| The store accepts only unquoted entity tags (found by a tester of the operator's tools) | Every update of `nodes` failed silently | A refused update is repeated with the unquoted tag |
+| A node cannot delete the hot pages of an earlier configuration (found by reading the code) | It only warned, and no erasure covers them | It does not start |
 
 **Cost.** A disk that has moved to another address takes one `--forget` for the old address. So does a node that runs 0.3.0 on a disk cache that a later version created.
 
-**Open,** each with a test that is expected to fail. A replaced disk is not named after the store has lost `nodes`. After a rollback to 0.3.0 and another upgrade,
-the tool names a disk that does not exist.
+**Open,** each with a test that is expected to fail.
+
+- If `nodes` is lost and the primary stops before it has restored it, nothing records a replaced disk. The store then equals that of a cluster which never had the disk.
+- A node that stopped under a primary of 0.3.0 is only in `members`, which has no addresses and forgets it. No fix has been attempted.
+- After a rollback to 0.3.0 and another upgrade, the tool names a disk that does not exist. 0.3.0 announces only its member id, which an empty disk derives from the address. The
+  announcements are therefore the same if 0.3.0 ran on a second disk, which must be named.
 
 **Tests.** `test_purge_replaced_disk.py`.

@@ -1,11 +1,14 @@
 """`fstore purge` names every disk cache that it has not erased."""
 
+import os
 import shutil
+import subprocess
 import time
 
 import pytest
 
 from harness.erasure import MarkerSearch
+from harness.store import format_store_url
 from harness.transfer import SHORT_RETENTION, run_command, start_command
 from harness.waiting import wait_until
 
@@ -92,7 +95,6 @@ def test_purge_succeeds_after_a_rollback_and_an_upgrade_on_the_same_disk(cluster
     assert result.returncode == 0, result.stdout
 
 
-@pytest.mark.xfail(reason="a missing object is an empty list of nodes", strict=False)
 def test_purge_names_a_replaced_disk_after_the_store_has_lost_the_list_of_nodes(cluster):
     client, follower = start_follower_with_row(cluster)
     restart_with_empty_disk(cluster, follower)
@@ -100,7 +102,23 @@ def test_purge_names_a_replaced_disk_after_the_store_has_lost_the_list_of_nodes(
         cluster.store.delete_object(key)
     client.write("TABLE.DROP", "orders")
     result = run_command(cluster, "purge")
-    assert result.returncode != 0, result.stdout
+    assert result.returncode == 3, result.stdout
+    assert f"not erased: an earlier disk cache of node {follower.address}" in result.stdout
+
+
+@pytest.mark.xfail(reason="only the object and the previous primary's memory listed the disk", strict=False)
+def test_purge_names_a_replaced_disk_after_the_list_of_nodes_was_lost_between_two_primaries(cluster):
+    primary = cluster.start_primary(**SHORT_RETENTION)
+    follower = cluster.start_follower(cache_dir=cluster.directory / "old-cache", disk_cache="16MiB", **SHORT_RETENTION)
+    wait_until(lambda: primary.get_info()["cache_members"] == 1, "the primary knows the disk")
+    restart_with_empty_disk(cluster, follower)
+    primary.kill()
+    (key,) = cluster.store.list_objects("nodes")
+    cluster.store.delete_object(key)
+    primary.restart()
+    primary.wait_until_primary()
+    wait_until(lambda: primary.get_info()["connected_followers"] == 1, "the follower reconnects")
+    assert run_command(cluster, "purge").returncode == 3
 
 
 def test_purge_names_a_disk_that_was_cloned_and_then_removed(cluster):
@@ -114,3 +132,49 @@ def test_purge_names_a_disk_that_was_cloned_and_then_removed(cluster):
     client.write("TABLE.DROP", "orders")
     result = run_command(cluster, "purge")
     assert result.returncode == 3, result.stdout
+
+
+@pytest.mark.page_store
+def test_purge_names_a_replaced_disk_on_a_store_that_accepts_only_unquoted_etags(cluster):
+    cluster.start_store()
+    cluster.page_store.set_faults({"fault": "reject_quoted_etag"})
+    client, follower = start_follower_with_row(cluster)
+    restart_with_empty_disk(cluster, follower)
+    client.write("TABLE.DROP", "orders")
+    result = run_command(cluster, "purge")
+    assert result.returncode == 3, result.stdout
+    assert f"not erased: an earlier disk cache of node {follower.address}" in result.stdout
+
+
+def test_node_does_not_start_with_unused_hot_pages_that_it_cannot_delete(cluster):
+    """A purge would report its disk cache as erased."""
+    cluster.start_primary()
+    directory = cluster.directory / "cache" / "fstore-hot-pages"
+    directory.mkdir(parents=True)
+    (directory / "fstore-cache.packs").write_bytes(MARKER)
+    directory.chmod(0o555)
+    # Without this capability, the mode applies to root too.
+    command = ["setpriv", "--bounding-set=-dac_override", "--inh-caps=-dac_override"] if os.geteuid() == 0 else []
+    command += [cluster.binary, "follower", "--store", format_store_url(cluster.store_port), "--cache-only"]
+    command += [f"--listen=127.0.0.1:{cluster.reserve_ports()}", "--cache-dir", directory.parent, "--disk-cache=16MiB"]
+    result = subprocess.run(command, capture_output=True, text=True, timeout=20, check=False)
+    directory.chmod(0o755)
+    assert result.returncode == 1, result.stderr
+    assert "cannot delete the unused hot pages" in result.stderr
+
+
+@pytest.mark.xfail(reason="a primary of 0.3.0 records no addresses of disks", strict=False)
+@pytest.mark.released
+def test_purge_names_a_disk_whose_node_stopped_before_the_upgrade(cluster, binary, third_release_binary):
+    cluster.binary, options = third_release_binary, SHORT_RETENTION | {"disk_cache": "16MiB"}
+    primary = cluster.start_primary(create_format=3, **SHORT_RETENTION)
+    follower = cluster.start_follower(cache_dir=cluster.directory / "old-cache", **options)
+    (key,) = wait_until(lambda: cluster.store.list_objects("members"), "the primary stores the members")
+    follower.stop()
+    cluster.binary, primary.arguments[0] = binary, str(binary)
+    primary.arguments += ["--cache-dir", str(cluster.directory / "new-cache"), "--disk-cache", "16MiB"]
+    old_members = cluster.store.get_object(key)
+    primary.restart()
+    primary.wait_until_primary()
+    wait_until(lambda: cluster.store.get_object(key) != old_members, "the primary replaces the members")
+    assert run_command(cluster, "purge").returncode == 3

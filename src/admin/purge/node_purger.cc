@@ -15,6 +15,8 @@ namespace {
 constexpr Duration kNodeTimeout = 10s;
 // A node that has answered gets this long to restart, or to recover from an error.
 constexpr Duration kRecoveryTimeout = 30s;
+// Every primary that supports this stored format writes the object `nodes`.
+constexpr StoredFormat kFirstFormatWithStoredNodes = StoredFormat::k4;
 
 std::string encode_request(const PurgeRequest& request) {
   const std::vector<std::string> arguments = make_purge_command(request);
@@ -66,10 +68,13 @@ Status NodePurger::find_nodes() {
   FSTORE_RETURN_IF_ERROR(send_to_primary({PurgeStep::kCatalog, 0}));
   const monitoring::ClusterSample sample = prober_.take_sample();
   FSTORE_RETURN_IF_ERROR(sample.root);
+  if (sample.root->stored_format >= kFirstFormatWithStoredNodes) requires_stored_nodes_ = true;
   for (const auto& [address, node] : sample.nodes) {
     if (address == sample.root->primary_address && node.info && !node.get_number("term")) {
       return make_error(ErrorCode::kPermissionDenied, "finding the followers requires the right 'monitor'");
     }
+    // A primary of 0.3.0 neither reports this field nor stores the list.
+    if (address == sample.root->primary_address && parse_disk_id(node)) requires_stored_nodes_ = true;
     addresses_.insert(address);
   }
   const Result<StoredNodes> nodes = read_nodes();
@@ -146,9 +151,10 @@ Result<StoredNodes> NodePurger::read_nodes() {
   return database_.retry_request([&]() -> Result<StoredNodes> {
     Result<StoredNodes> nodes = database_.run_task(read_stored_nodes(database_.get_store()));
     FSTORE_RETURN_IF_ERROR(nodes);
-    if (has_read_nodes_ && nodes->entries.empty())
-      return make_error(ErrorCode::kUnavailable, "object '{}' is missing, although this purge has read it", kNodesKey);
-    has_read_nodes_ = !nodes->entries.empty();
+    if (requires_stored_nodes_ && nodes->entries.empty())
+      return make_error(ErrorCode::kUnavailable, "object '{}' is missing, and the primary has not written it",
+                        kNodesKey);
+    requires_stored_nodes_ = !nodes->entries.empty();
     return nodes;
   });
 }

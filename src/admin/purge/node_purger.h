@@ -52,7 +52,7 @@ class NodePurger {
   monitoring::ClusterProber prober_;
   NodeVerifier verifier_;
   std::set<std::string> addresses_;
-  bool has_read_nodes_ = false;  // Whether read_nodes() has returned an entry.
+  bool requires_stored_nodes_ = false;  // Whether read_nodes() has returned an entry.
 };
 
 }  // namespace fstore::purge

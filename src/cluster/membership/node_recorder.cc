@@ -6,6 +6,7 @@ namespace fstore {
 namespace {
 
 constexpr Duration kCheckInterval = 1s;
+constexpr Duration kVerificationInterval = 10s;  // Between reads that detect a lost or damaged object.
 // An operator may have removed the entry of a node that was silent for this long.
 constexpr Duration kReturnDelay = 2s;
 constexpr size_t kMaxAddressBytes = 261;  // The longest host name, a colon and a port.
@@ -26,15 +27,24 @@ void NodeRecorder::record_node(const std::string& address, uint64_t disk_id) {
 
 Task<> NodeRecorder::save_changes() {
   Backoff backoff(100ms, 10s);
+  TimePoint verification_time = get_current_time() + kVerificationInterval;
   for (StoredNodes saved;;) {
     if (!has_arrival_) co_await node_arrived_.wait(get_current_time() + kCheckInterval);
     std::erase_if(announcement_times_,
                   [](const auto& entry) { return get_current_time() - entry.second > kAbsenceTimeout; });
+    if (get_current_time() >= verification_time && !saved.entries.empty()) {
+      verification_time = get_current_time() + kVerificationInterval;
+      const Result<StoredNodes> current = co_await read_stored_nodes(store_);
+      if (current == StoredNodes() || has_error_code(current, ErrorCode::kCorrupt)) has_arrival_ = true;
+    }
     StoredNodes expected = saved;
     merge_into(expected);
     if (!std::exchange(has_arrival_, false) && expected == saved) continue;
-    Result<StoredNodes> stored =
-        co_await update_stored_nodes(store_, [this](StoredNodes& nodes) { merge_into(nodes); });
+    const auto update_nodes = [&](StoredNodes& nodes) {
+      if (nodes.entries.empty()) nodes = saved;  // The object is lost or damaged.
+      merge_into(nodes);
+    };
+    Result<StoredNodes> stored = co_await update_stored_nodes(store_, update_nodes);
     if (stored) {
       saved = std::move(*stored);
       backoff.reset();

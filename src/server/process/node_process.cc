@@ -21,7 +21,8 @@ void delete_unused_hot_pages(const std::filesystem::path& directory) {
   std::error_code error;
   if (!std::filesystem::exists(directory, error)) return;
   std::filesystem::remove_all(directory, error);
-  if (error) spdlog::warn("cannot delete the unused hot pages in {}: {}", directory.string(), error.message());
+  if (error)
+    throw std::system_error(error, fmt::format("cannot delete the unused hot pages in {}", directory.string()));
 }
 
 bool has_connection_since(const ClientRegistry& clients, TimePoint start_time) {

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "storage/metadata/etag_form.h"
 #include "storage/metadata/stored_objects.h"
 
 namespace fstore {
@@ -45,6 +46,10 @@ Task<Result<StoredNodes>> update_stored_nodes(ObjectStore& store, absl::Function
   if (stored == nodes) co_return nodes;
   request.body = share_bytes(encode_object(nodes));
   Result<std::string> etag = co_await store.put_object(request);
+  if (request.if_match_etag && has_error_code(etag, ErrorCode::kPreconditionFailed)) {
+    request.if_match_etag = format_etag(*request.if_match_etag, EtagForm::kUnquoted);
+    etag = co_await store.put_object(request);
+  }
   if (has_error_code(etag, ErrorCode::kPreconditionFailed)) etag.error().code = ErrorCode::kUnavailable;
   FSTORE_CO_RETURN_IF_ERROR(etag);
   co_return nodes;
