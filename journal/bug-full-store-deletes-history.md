@@ -22,6 +22,8 @@ the root changed.
 **Limits.** On a store that refuses the root, deletion precedes the root that records it.
 
 - If `--keep` is killed or times out in between, the root lists checkpoints whose objects are gone until the command is repeated. Reading them fails with an error.
+  `fstore history` listed them too, which an independent tester (a model) found. It now omits the oldest checkpoints whose first segments are deleted, for two GETs each
+  (`test_history_lists_no_deleted_position_after_an_interrupted_keep`).
   The same holds for expired checkpoints if the window is raised before any primary has stored a root.
 - The spared gap is capped at the new window, or a window of seconds would free nothing. With a window below 5 minutes, a concurrent thinning can thus make
   the states of that one window unreadable.

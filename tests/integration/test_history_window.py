@@ -78,7 +78,6 @@ def test_keep_frees_space_on_a_store_that_refuses_every_put(cluster, tmp_path, h
 
 
 @pytest.mark.page_store
-@pytest.mark.xfail(reason="the root still lists the checkpoints that --keep has deleted", strict=False)
 def test_history_lists_no_deleted_position_after_an_interrupted_keep(cluster):
     primary, _ = start_with_overwritten_row(cluster, **SHORT_RETENTION)
     log_keys = sorted(cluster.store.list_objects("log/"))
@@ -88,8 +87,11 @@ def test_history_lists_no_deleted_position_after_an_interrupted_keep(cluster):
     keep.kill()
     cluster.page_store.set_faults()
     wait_until(lambda: not get_write_error(primary), "the primary accepts writes")
-    oldest_position = json.loads(run_successfully(cluster, "history", json=True))["checkpoints"][0]["position"]
-    run_successfully(cluster, "export", position=oldest_position + 1, retry_timeout="3s")
+    checkpoints = wait_until(
+        lambda: json.loads(run_successfully(cluster, "history", json=True))["checkpoints"], "a checkpoint is listed"
+    )
+    primary.connect().write("ROW.PUT", "t", "k", "last")
+    run_successfully(cluster, "export", position=checkpoints[0]["position"] + 1, retry_timeout="3s")
 
 
 @pytest.mark.parametrize("has_primary", [True, False])

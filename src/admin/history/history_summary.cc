@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/checkpoint/first_segment.h"
 #include "runtime/base/task_group.h"
 #include "storage/metadata/held_packs.h"
 #include "storage/metadata/history_reader.h"
@@ -47,6 +48,26 @@ Task<Status> measure_log(ObjectStore& store, HistorySummary& summary) {
   co_return Status();
 }
 
+// On a full store, the collector deletes checkpoints before a root records that, starting with their first segments.
+Task<Status> remove_deleted_checkpoints(ObjectStore& store, Root& root) {
+  std::vector<KeptCheckpoint>& checkpoints = root.history.checkpoints;
+  for (auto kept = checkpoints.begin(); kept != checkpoints.end();) {
+    const LogSlot slot = kept->checkpoint.point.next_slot;
+    if (slot.sequence >= root.get_log_floor()) break;
+    Result<std::string> key = co_await find_first_segment(store, slot);
+    // A "not found" may be false.
+    if (has_error_code(key, ErrorCode::kNotFound)) key = co_await find_first_segment(store, slot);
+    if (has_error_code(key, ErrorCode::kNotFound)) {
+      kept = checkpoints.erase(kept);
+      continue;
+    }
+    if (!has_error_code(key, ErrorCode::kCorrupt)) FSTORE_CO_RETURN_IF_ERROR(key);
+    if (!kept->is_retired()) break;
+    ++kept;
+  }
+  co_return Status();
+}
+
 Task<Status> fill_summary(ObjectStore& store, HistorySummary& summary) {
   const Root& root = summary.root;
   const Result<Catalog> catalog = co_await read_catalog(store, root);
@@ -62,7 +83,8 @@ Task<Status> fill_summary(ObjectStore& store, HistorySummary& summary) {
       co_await replay_log(store, root, root.checkpoint.point, {}, [](const Segment&) { return Status(); });
   FSTORE_CO_RETURN_IF_ERROR(end_position);
   summary.end_position = *end_position;
-  co_return co_await measure_log(store, summary);
+  FSTORE_CO_RETURN_IF_ERROR(co_await measure_log(store, summary));
+  co_return co_await remove_deleted_checkpoints(store, summary.root);
 }
 
 }  // namespace
