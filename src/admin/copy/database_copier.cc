@@ -30,7 +30,15 @@ class DatabaseCopier {
     FSTORE_RETURN_IF_ERROR(root);
     root_ = std::move(*root);
     // Before the claim, so that a user without the right leaves nothing behind.
-    FSTORE_RETURN_IF_ERROR(takes_lease ? pin_catalog() : read_unpinned_catalog());
+    if (const Status pinned = takes_lease ? pin_catalog() : Status(); !pinned) {
+      // The node may have restarted as a follower, or be unable to store the checkpoint that has the lease.
+      const Error& error = pinned.error();
+      if (error.code != ErrorCode::kUnavailable && error.code != ErrorCode::kStoreFull) return tl::unexpected(error);
+      FSTORE_RETURN_IF_ERROR(source_.check_interrupt());
+      spdlog::info("copying without a lease: {}", error.message);
+      takes_lease = false;
+    }
+    if (!takes_lease) FSTORE_RETURN_IF_ERROR(read_unpinned_catalog());
     FSTORE_RETURN_IF_ERROR(options_.target.is_past() || !takes_lease ? claim_prefix_and_add_log() : claim_prefix());
     const Result<PackCopySummary> packs = copy_all_packs();
     FSTORE_RETURN_IF_ERROR(packs);

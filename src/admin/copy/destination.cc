@@ -45,6 +45,10 @@ DatabasePosition find_last_write(const Root& root, Position position) {
   return write;
 }
 
+DatabasePosition find_initial_write(const Root& root) {
+  return find_last_write(root, root.origins.empty() ? 0 : root.origins.back().first_position);
+}
+
 Task<Status> write_and_compare(ObjectStore& store, const std::string& key, const SharedBytes& body) {
   FSTORE_CO_RETURN_IF_ERROR(co_await store.put_object({key, body}));
   const Result<StoredObject> stored = co_await store.get_object({key});
@@ -63,7 +67,9 @@ Task<Status> write_verified_object(ObjectStore& store, std::string key, SharedBy
 Task<Status> Destination::claim_prefix(Root source, Checkpoint checkpoint, bool allows_earlier_position) {
   source_ = std::move(source);
   allows_earlier_position_ = allows_earlier_position;
-  const DatabasePosition write = find_last_write(source_, checkpoint.point.position);
+  DatabasePosition write{source_.database_id, checkpoint.point.position};
+  // A copy that has had a primary is a database of its own, even at its first position.
+  if (source_.primary_address.empty()) write = find_last_write(source_, write.position);
   writer_id_ = write.database_id;
   // Each run that updates a backup writes checkpoint 1, in a higher term.
   const bool is_source_backup = source_.primary_address.empty() && !source_.origins.empty();
@@ -82,8 +88,7 @@ Task<Status> Destination::check_root() {
   if (has_error_code(root, ErrorCode::kNotFound)) co_return Status();
   if (has_error_code(root, ErrorCode::kCorrupt)) co_return make_refusal("holds an invalid {}", root.error().message);
   FSTORE_CO_RETURN_IF_ERROR(root);
-  const DatabasePosition write =
-      find_last_write(*root, root->origins.empty() ? 0 : root->origins.back().first_position);
+  const DatabasePosition write = find_initial_write(*root);
   if (root->origins.empty() ||
       (root->origins.back().database_id != source_.database_id && write.database_id != writer_id_) ||
       root->database_id == source_.database_id) {
@@ -134,8 +139,11 @@ Task<Status> Destination::write_claim() {
   } else if (previous.error().code != ErrorCode::kNotFound) {
     co_return tl::unexpected(previous.error());
   }
+  // A run that started before the source had a primary has recorded `initial`.
+  const DatabasePosition initial = find_initial_write(source_);
   if (previous && !previous_root_ && previous->source_database_id != source_.database_id &&
-      previous->source_database_id != writer_id_) {
+      previous->source_database_id != writer_id_ &&
+      (previous->source_database_id != initial.database_id || previous->state.position != initial.position)) {
     co_return make_refusal("holds an unfinished copy of database {:016x}", previous->source_database_id);
   }
   if (!previous && !previous_root_) {

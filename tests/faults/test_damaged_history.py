@@ -1,0 +1,67 @@
+"""A lost or undeliverable object must not affect the states and tools that do not need it."""
+
+import json
+import time
+
+import pytest
+
+from harness.store import format_store_url
+from harness.transfer import IMPORTED_PACK_PREFIX, SHORT_RETENTION, run_successfully, write_shuffled_file
+from harness.waiting import wait_until
+
+UNDELIVERABLE = {"fault": "status_503", "methods": ["GET"]}
+
+
+def import_table(cluster, name):
+    """Waits until the history keeps the checkpoint that commits the import."""
+    path = write_shuffled_file(cluster.directory / "rows.jsonl", {name: {b"key": b"value"}})
+    position = int(run_successfully(cluster, "import", path).split()[-1])
+
+    def is_kept():
+        return json.loads(run_successfully(cluster, "history", json=True))["checkpoints"][-1]["position"] >= position
+
+    wait_until(is_kept, "the checkpoint is kept")
+
+
+@pytest.mark.xfail(reason="thinning probes only the first segment after a kept checkpoint", strict=False)
+def test_position_after_a_lost_segment_stays_restorable(cluster):
+    primary = cluster.start_primary(create_history="1h", **SHORT_RETENTION)
+    client = primary.connect()
+    client.write("TABLE.CREATE", "orders")
+    for index in range(5):
+        primary.wait_for_checkpoint(client.write("ROW.PUT", "orders", index, "value"))
+    cluster.store.delete_object(sorted(cluster.store.list_objects("log/"))[3])
+    import_table(cluster, b"first")
+    position = client.write("ROW.PUT", "orders", "later", "value")
+    import_table(cluster, b"second")
+    time.sleep(3)  # The primary thins the history.
+    run_successfully(cluster, "export", position=position, retry_timeout="2s")
+
+
+@pytest.mark.xfail(reason="the copy has every pack of the kept checkpoint before --position", strict=False)
+def test_copy_of_a_position_needs_no_pack_of_a_dropped_table(cluster):
+    client = cluster.start_primary(create_history="1h").connect()
+    import_table(cluster, b"damaged")
+    for key in cluster.store.list_objects(IMPORTED_PACK_PREFIX):
+        cluster.store.delete_object(key)
+    position = client.write("TABLE.DROP", "damaged")
+    url = format_store_url(cluster.store_port) + "-backup"
+    run_successfully(cluster, "copy", to=url, position=position, retry_timeout="2s")
+
+
+@pytest.mark.page_store
+@pytest.mark.xfail(reason="replacing the claim needs its entity tag", strict=False)
+def test_copy_replaces_an_undeliverable_claim(cluster):
+    cluster.start_primary()
+    url = format_store_url(cluster.store_port) + "-backup"
+    run_successfully(cluster, "copy", to=url)
+    cluster.page_store.set_faults(UNDELIVERABLE | {"key_contains": "backup/copy"})
+    run_successfully(cluster, "copy", to=url, retry_timeout="2s")
+
+
+@pytest.mark.page_store
+@pytest.mark.xfail(reason="the object may list a disk cache that is not erased", strict=False)
+def test_purge_succeeds_with_an_undeliverable_list_of_members(cluster):
+    cluster.start_primary(**SHORT_RETENTION)
+    cluster.page_store.set_faults(UNDELIVERABLE | {"key_contains": "/members"})
+    run_successfully(cluster, "purge", retry_timeout="2s")
