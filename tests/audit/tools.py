@@ -63,9 +63,6 @@ class Tools:
         ) as process:
             try:
                 note = self._interrupt_process(process, interruption) if interruption else ""
-                # It waits for abandoned leases, and each failover starts their duration again.
-                while command == "purge" and process.poll() is None and not self.stop_path.exists():
-                    time.sleep(0.1)
                 output = process.communicate(timeout=TIMEOUT_S)[0].rstrip() + note
             except subprocess.TimeoutExpired as error:
                 raise AssertionError(f"fstore {command} did not end in {TIMEOUT_S} s: {error.output!r}") from None
