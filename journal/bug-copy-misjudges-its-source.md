@@ -7,12 +7,12 @@
 | `--position` with the first position of a staging copy replaced the production backup | That state counted as one of the origin | It does so only until the copy has had a primary |
 | An unfinished copy of a backup was refused once a primary had started on that backup | The claim named the origin | A claim of the source's initial state is accepted |
 | The copy failed if the former primary ran as a follower, or could store no checkpoint | A reply to `PING` made the lease mandatory | Without a usable lease after `--retry-timeout`, it copies without one |
+| `history --keep 0` failed if the former primary ran as a follower | It waited for any node that answered | It also asks for the `ROLE` |
 
 **Cost.** The last case first waits for `--retry-timeout`. A copy without a lease fails if the collector overtakes it.
 
 **Open,** from the same tester, each with a test that is expected to fail, there or in `test_damaged_history.py`. No fix has been attempted.
 
-- `history --keep 0` takes a follower at the root's address for the primary.
-- Thinning probes only first segments, so it removes the kept checkpoint after another lost segment.
+- Thinning probes only first segments, so it removes the kept checkpoint after another lost segment. Probing all takes 24,000 GETs per 5 minutes of a busy log.
 - `--position` copies the packs of tables that were dropped since the kept checkpoint.
 - An object `copy` or `members` that the store cannot deliver fails every copy or purge.

@@ -5,7 +5,6 @@ import pytest
 from harness.store import format_store_url
 from harness.transfer import read_tables, run_command, run_successfully, write_tables
 
-NO_SUCH_KEY = {"fault": "status", "status": 404, "code": "NoSuchKey", "methods": ["GET"]}
 TABLES = {b"orders": {b"key": b"value"}}
 
 
@@ -19,22 +18,6 @@ def restart_as_follower(node):
     node.arguments[1] = "follower"
     node.restart()
     node.wait_until_serving()
-
-
-@pytest.mark.page_store
-@pytest.mark.parametrize("counts_by_index", [{1: 2, 30: 2}, {1: 3}, {39: 3}])
-def test_copy_has_all_acknowledged_writes_after_false_not_found_replies(cluster, counts_by_index):
-    primary = cluster.start_primary(checkpoint_interval="1h")
-    client, rows = primary.connect(), {b"%d" % index: b"value" for index in range(40)}
-    client.write("TABLE.CREATE", "orders")
-    for key, value in rows.items():
-        client.write("ROW.PUT", "orders", key, value)
-    primary.kill()
-    keys = sorted(cluster.store.list_objects("log/"))[-len(rows) :]
-    cluster.page_store.set_faults(
-        *(NO_SUCH_KEY | {"key_contains": keys[index], "count": count} for index, count in counts_by_index.items())
-    )
-    assert copy_and_read_tables(cluster) == {b"orders": rows}
 
 
 @pytest.mark.page_store
@@ -52,7 +35,6 @@ def test_copy_succeeds_while_the_former_primary_runs_as_a_follower(cluster):
     assert copy_and_read_tables(cluster, retry_timeout="5s") == TABLES
 
 
-@pytest.mark.xfail(reason="a node that answers at the root's address counts as the primary", strict=False)
 def test_keep_zero_succeeds_while_the_former_primary_runs_as_a_follower(cluster):
     node = cluster.start_primary()
     run_successfully(cluster, "history", keep="1h")

@@ -56,6 +56,14 @@ Status wait_for_history_start(DatabaseClient& database, Duration timeout) {
 // Fails with kUnavailable if no primary answers.
 Status check_import_right(DatabaseClient& database) { return database.check_rights_once({"IMPORT.BEGIN"}); }
 
+// True if the node at the root's primary address has restarted as a follower.
+bool is_recorded_primary_follower(DatabaseClient& database) {
+  std::string command;
+  client::append_command(command, {"ROLE"});
+  const Result<std::vector<PrimaryReply>> replies = database.call_primary_once(command, 1);
+  return replies && !replies->front().strings.empty() && replies->front().strings.front() != "master";
+}
+
 // Afterwards, a longer window cannot bring back the history outside the stored one.
 Status remove_expired_history(DatabaseClient& database, Duration timeout) {
   ObjectStore& store = database.get_store();
@@ -68,7 +76,10 @@ Status remove_expired_history(DatabaseClient& database, Duration timeout) {
     });
     FSTORE_RETURN_IF_ERROR(is_removed);
     if (*is_removed) return {};
-    if (!has_error_code(check_import_right(database), ErrorCode::kUnavailable)) continue;
+    if (!has_error_code(check_import_right(database), ErrorCode::kUnavailable) &&
+        !is_recorded_primary_follower(database)) {
+      continue;
+    }
     const auto update = [&](RootTracker& roots) { return remove_history_without_primary(store, roots, start_id); };
     return database.run_task(update_root_setting(store, "history", timeout, update));
   }
