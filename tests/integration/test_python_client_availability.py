@@ -7,6 +7,7 @@ import socket
 import struct
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
 import pytest
 
@@ -91,3 +92,27 @@ def test_range_read_leaves_a_connection_that_the_network_drops_during_the_read(c
     monkeypatch.setattr(fstore.node, "MAX_RANGE_READ_S", TIMEOUT_S)
     with fstore.Client(primary.address, wait=2, read_timeout=1, retry_timeout=TIMEOUT_S) as client:
         assert client.create_session(str(position + 1)).count_rows("table") == 1
+
+
+@pytest.mark.page_store
+@pytest.mark.parametrize("fault", ["router_connection_loss", "dropped_idle_connections"])
+def test_pooled_connections_fail_no_write_after_an_indeterminate_one(cluster, fault):
+    primary = cluster.start_primary()
+    proxy = cluster.start_proxy(start_router(cluster).port)
+    with fstore.Client(format_address(proxy.port), write_timeout=5) as client, ThreadPoolExecutor(8) as executor:
+        session = client.create_session()
+        session.create_tables("table")
+        cluster.page_store.set_faults({"fault": "stall", "methods": ["PUT"], "key_contains": "log/"})
+        writes = [executor.submit(session.put, "table", "key", "old") for _ in range(8)]
+        primary.wait_for_info(writes_total=9)
+        if fault == "router_connection_loss":
+            primary.connect().call("CLIENT", "KILL", "USER", "default")
+        cluster.page_store.set_faults()
+        for write in writes:
+            write.exception()
+        if fault == "dropped_idle_connections":
+            proxy.drop_connections()
+            with suppress(fstore.IndeterminateError):
+                session.put("table", "key", "old")
+        session.put("table", "key", "new")
+        assert session.get("table", "key") == b"new"

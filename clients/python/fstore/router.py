@@ -115,6 +115,7 @@ class Router:
                     self._primary = None
                     node.record_failure(time.monotonic() - start_time)
                     if is_sent and isinstance(error, DisconnectedError | IndeterminateError):
+                        node.write_pool.close_idle_connections()  # They probably share the cause.
                         raise IndeterminateError(f"the write may have committed; {node.address}: {error}") from error
                     retry.record_error(node.address, error)
             retry.wait()
