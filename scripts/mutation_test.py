@@ -205,7 +205,7 @@ ROUTER_MUTATIONS: dict[str, list[Edit]] = {
     "router-write-term": [Edit(WRITES, "std::to_string(upstream_term_)", '"0"')],
     # A reply's age counts from its reception, so the node's staleness and the wait in the router add up.
     "router-staleness-margin": [
-        Edit("router/session/reply_freshness.cc", "request.proof_time + *request", "now + *request")
+        Edit("router/session/reply_freshness.cc", "request.proof_time + max_staleness", "now + max_staleness")
     ],
     "router-staleness-deadline": [Edit(READS, " && context_.get_time() <= request.reply_deadline", "")],
     "router-staleness-in-socket": [
