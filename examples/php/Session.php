@@ -13,6 +13,7 @@ use TypeError;
  * the requests of a user. Every method throws RedisException, with the server's error or that of the connection.
  * DIVERGED means that the database lacks a write which the user has seen. Set $position to 0 to go on without it.
  * COMMITTED means that the transaction has committed, but that its result may be truncated. Do not repeat it.
+ * If the error has no position, $position includes the transaction only after the session's next read or write.
  */
 final class Session
 {
@@ -20,6 +21,8 @@ final class Session
 
     /** The last $position that the database itself has reported. */
     private int $verifiedPosition = 0;
+    /** True if a transaction has committed at an unknown position, which may exceed $position. */
+    private bool $needsBarrier = false;
 
     public function __construct(private readonly Redis $redis, public int $position = 0)
     {
@@ -29,7 +32,7 @@ final class Session
     public function executeRead(string|int ...$command): mixed
     {
         // AFTER, even AFTER 0, saves the request to the store that a connection's first read otherwise takes.
-        $command = [...$command, 'AFTER', $this->position];
+        $command = [...$command, 'AFTER', $this->position, ...($this->needsBarrier ? ['BARRIER'] : [])];
         try {
             $reply = $this->executeCommands($command);
         } catch (RedisException $error) {
@@ -43,6 +46,7 @@ final class Session
             $reply = $this->executeCommands($command);
         }
         $this->advancePosition($reply[0]);
+        $this->needsBarrier = false;
         return $reply[2];
     }
 
@@ -87,7 +91,7 @@ final class Session
             $this->checkLastInteger($reply, $command === ['EXEC']);
             return $reply;
         } catch (Throwable $error) {
-            if (preg_match('/^\w+ position=(\d+)/', $error->getMessage(), $match)) {
+            if (preg_match('/^\w+ position=(\d+) /', $error->getMessage(), $match)) {
                 $this->advancePosition((int) $match[1]);
             } else {
                 // This discards an open transaction. After a timeout phpredis keeps the socket, and would return the
@@ -107,18 +111,24 @@ final class Session
             return;
         }
         $position = is_array($reply[0]) ? $reply[0][0] : $reply[0];
-        if ($isCommit && count($reply) > 1 && end($reply) === $position) {
+        $isPositionLast = $reply === [$position];
+        if ($isCommit && !$isPositionLast && end($reply) === $position) {
             return; // All commands of a transaction report the same position.
         }
         try {
             $this->executeCommand(['ECHO', '']);
         } catch (RedisException $error) {
             // An error reply, such as NOAUTH, also follows the whole integer.
-            if (!preg_match('/^[A-Z]{2,} /', $error->getMessage())) {
-                $message = "COMMITTED position=$position the connection ended, possibly inside the reply's last integer";
-                $this->redis->close();
-                throw $isCommit ? new RedisException($message, 0, $error) : $error;
+            if (preg_match('/^[A-Z]{2,} /', $error->getMessage())) {
+                return;
             }
+            if (!$isCommit) {
+                throw $error;
+            }
+            $this->redis->close();
+            $this->needsBarrier = $this->needsBarrier || $isPositionLast;
+            $prefix = $isPositionLast ? 'COMMITTED' : "COMMITTED position=$position";
+            throw new RedisException("$prefix the connection ended, possibly inside the reply's last integer", 0, $error);
         }
     }
 

@@ -191,6 +191,33 @@ def test_committed_transaction_is_not_reported_as_failed(cluster, exec_reply, ec
         assert output.result() == expected_output.split()
 
 
+@pytest.mark.parametrize("exec_reply", [b"*1\r\n:1234", b"-CONFLICT position=1234"])
+def test_truncated_position_is_not_adopted(cluster, exec_reply):
+    program = """
+        try {
+            $session->executeTransaction(['ROW.DEL', 'table', 'a']);
+        } catch (RedisException $error) {
+            echo preg_match('/^COMMITTED position=/', $error->getMessage()), " $session->position ";
+        }
+        $redis->connect('%s', %d);
+        $session->executeRead('ROW.GET', 'table', 'a');
+        echo $session->position;
+    """
+    port = cluster.reserve_ports()
+    with ThreadPoolExecutor(1) as executor, socket.create_server((LOOPBACK, port)) as listener:
+        listener.settimeout(TIMEOUT_S)
+        output = executor.submit(run_with_session, port, program % (LOOPBACK, port))
+        with listener.accept()[0] as connection:
+            for reply in [b"+OK\r\n", b"+QUEUED\r\n", exec_reply]:
+                connection.recv(1000)
+                connection.sendall(reply)
+        with listener.accept()[0] as connection:
+            request = connection.recv(1000)
+            connection.sendall(b"*3\r\n:123456\r\n:1\r\n$-1\r\n")
+        assert output.result() == ["0", "0", "123456"]
+    assert (b"BARRIER" in request) == exec_reply.startswith(b"*")
+
+
 def read_interrupted_reply(cluster, reply_start, interrupt):
     """Returns the output of a read from a mock that sends `reply_start`, calls `interrupt` and disconnects."""
     program = """
