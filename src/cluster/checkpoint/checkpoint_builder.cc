@@ -124,10 +124,9 @@ class CheckpointBuilder::TableWriter {
   Task<> write_merge_step(TableDescriptor& descriptor, MergeBacklog& backlog) {
     const std::unique_ptr<MergeBacklog::Step> step = backlog.take_loaded_step(table_, descriptor);
     if (!step) co_return;
-    // Only interior pages that were relocated since the step was loaded can be missing.
-    if (!co_await load_inputs(step->loader, [&] { return step->merge.load_inputs(descriptor); })) {
-      co_return backlog.remove_table(table_);
-    }
+    // Only interior pages that were relocated since the step was loaded can be missing. The backlog then loads it
+    // again.
+    if (!co_await load_inputs(step->loader, [&] { return step->merge.load_inputs(descriptor); })) co_return;
     co_await builder_.packs_.wait_for_capacity();
     step->merge.write_pages(descriptor, step_sink_);
     const MergeProgress& progress = step->merge.get_progress();

@@ -43,7 +43,7 @@ class MergeBacklog {
 
   // These four are for the builder of a checkpoint. The first is called when a table loses its oldest run.
   void remove_table(TableId table);
-  // Null unless the table's step is loaded. It is followed by one of the other three.
+  // Null unless the table's step is loaded. The step is repeated unless one of the other three follows.
   std::unique_ptr<Step> take_loaded_step(TableId table, const TableDescriptor& current);
   void set_progress(TableId table, const MergeProgress& progress) { entries_.at(table).progress = progress; }
   void finish_oldest_run(TableId table);
