@@ -71,20 +71,28 @@ def test_purge_rewrites_a_pack_with_a_damaged_garbage_page(cluster):
     assert_database_is_intact(cluster, {b"updated": {b"key": b"new"}, b"kept": {b"key": kept_value}})
 
 
-@pytest.mark.xfail(reason="only a pack's directory names the tables whose pages have to be moved", strict=True)
-def test_purge_rewrites_a_pack_with_a_damaged_directory(cluster):
+@pytest.mark.parametrize("scope", [["--dropped-only"], ["--prefix", "kept"], []])
+@pytest.mark.parametrize("damage", ["corrupt", "truncated"])
+def test_purge_rewrites_a_pack_with_a_damaged_directory(cluster, damage, scope):
+    generator = random.Random(1)
+    secret = generator.randbytes(32)
+    tables = {b"kept%d" % index: {b"%d" % row: generator.randbytes(2000) for row in range(50)} for index in range(3)}
     primary = cluster.start_primary(**SHORT_RETENTION)
     client = primary.connect()
-    value = random.Random(1).randbytes(2000)
-    client.write("TABLE.CREATE", "kept", "dropped")
-    client.call_transaction(("ROW.PUT", "kept", "key", value), ("ROW.PUT", "dropped", "key", "secret"))
-    primary.wait_for_checkpoint(client.read("ROW.GET", "kept", "key").position)
-    (key,) = cluster.store.list_objects("packs/")
-    flip_bit(cluster.store, key, -1)
+    client.write("TABLE.CREATE", *tables, "dropped")
+    writes = [("ROW.PUT", table, *row) for table, rows in tables.items() for row in rows.items()]
+    client.call_transaction(*writes, ("ROW.PUT", "dropped", "key", secret))
+    primary.wait_for_checkpoint(client.read("ROW.GET", "dropped", "key").position)
+    (key,) = (key for key in cluster.store.list_objects("packs/") if secret in cluster.store.get_object(key))
+    if damage == "corrupt":
+        flip_bit(cluster.store, key, -1)
+    else:
+        cluster.store.put_object(key, cluster.store.get_object(key)[:-10])
     primary.wait_for_checkpoint(client.write("TABLE.DROP", "dropped"))
 
-    run_successfully(cluster, "purge", "--dropped-only", timeout="5s")
-    assert_database_is_intact(cluster, {b"kept": {b"key": value}})
+    run_successfully(cluster, "purge", *scope, timeout="30s")
+    assert MarkerSearch(secret).search_store(cluster.store) == []
+    assert_database_is_intact(cluster, tables)
 
 
 @pytest.mark.xfail(reason="a recount has to read every interior page of the remaining tables", strict=True)

@@ -39,12 +39,11 @@ Task<Result<WalkResult>> count_referenced_bytes(ObjectStore& store, const Catalo
 Task<Status> check_directory(ObjectStore& store, const Catalog& catalog, const absl::btree_set<TableId>& tables,
                              PackUsage usage, uint64_t object_bytes, uint32_t referenced_bytes,
                              std::vector<PackUsage>& output) {
-  if (object_bytes == 0) {
-    output.push_back(usage);  // As for kNotFound below.
+  if (object_bytes <= usage.total_bytes) {
+    output.push_back(usage);  // As for damage below.
     co_return Status();
   }
   const std::string key = get_pack_key(usage.pack);
-  if (object_bytes <= usage.total_bytes) co_return make_error(ErrorCode::kCorrupt, "object '{}' is truncated", key);
   const auto check = [&](const SharedBytes& bytes) {
     return decode_object<PackDirectory>(*bytes).map([&](const PackDirectory& directory) {
       uint64_t stored_bytes = 0;
@@ -57,8 +56,8 @@ Task<Status> check_directory(ObjectStore& store, const Catalog& catalog, const a
   GetRequest request{key, ByteRange{usage.total_bytes, object_bytes - usage.total_bytes}};
   const Status status = co_await inspect::check_object(store, std::move(request), check);
   if (status) co_return status;
-  // The reply may be false. If the pack has been collected, the primary has nothing to rewrite.
-  if (status.error().code == ErrorCode::kNotFound) {
+  // The pack may hold anything. The primary needs no directory, and has nothing to rewrite if the pack was collected.
+  if (inspect::is_damage(status.error())) {
     output.push_back(usage);
     co_return Status();
   }

@@ -170,7 +170,7 @@ void Checkpointer::start_reading_sparse_packs(const SparsePacks& current_batch) 
   while (pack_history_.size() > 1 && pack_history_[1].first <= now - options_.retention / 2) pack_history_.pop_front();
   if (sparse_packs_) return;
   if (now - unreadable_packs_reset_time_ > options_.retention) {
-    unreadable_packs_.clear();
+    purge_.cancel_pack_requests(std::exchange(unreadable_packs_, {}));
     unreadable_packs_reset_time_ = now;
   }
   std::set<PackId> excluded_packs = unreadable_packs_;
@@ -183,7 +183,8 @@ void Checkpointer::start_reading_sparse_packs(const SparsePacks& current_batch) 
   // A full store has no space for the pages of dense packs.
   if (!is_reclaiming_) purge_.add_packs(chosen, excluded_packs, kMinRewrittenPackCount * options_.pack_bytes);
   // The remainder counts towards the number of packs that a batch holds.
-  for (auto usage = chosen.begin(); packs.size() < chosen.size(); ++usage) packs.push_back({*usage});
+  for (auto usage = chosen.begin(); packs.size() < chosen.size(); ++usage)
+    packs.push_back({*usage, purge_.is_pack_requested(usage->pack)});
   if (!packs.empty()) sparse_packs_ = tasks_.spawn(load_sparse_packs(std::move(packs)));
 }
 
@@ -193,7 +194,7 @@ Task<SparsePacks> Checkpointer::load_sparse_packs(std::vector<SparsePack> packs)
   const size_t max_plain_bytes =
       std::max(kMinRewrittenPackCount, options_.max_rewritten_pack_count) * options_.pack_bytes;
   SparsePacks sparse_packs =
-      co_await read_sparse_packs(context_, tables_, std::move(packs), max_plain_bytes, unreadable_packs_);
+      co_await read_sparse_packs(context_, reader_, tables_, std::move(packs), max_plain_bytes, unreadable_packs_);
   TaskGroup tasks;
   Pacer pacer(sparse_packs.pages.size(), {});
   for (const auto& [table, pages] : sparse_packs.pages) {

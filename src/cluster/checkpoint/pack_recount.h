@@ -34,7 +34,6 @@ class PackRecount {
 
  private:
   Task<> run_recount(ByteCounts byte_counts, CatalogTables tables);
-  Task<Status> subtract_referenced_bytes(const CatalogTables& tables, ByteCounts& byte_counts);
 
   CheckpointContext context_;
   const CheckpointOptions& options_;

@@ -31,6 +31,11 @@ class PurgeWork {
 
   // Adds requested packs to `batch` until it has `max_bytes`, and at least one.
   void add_packs(std::vector<PackUsage>& batch, const std::set<PackId>& excluded_packs, size_t max_bytes);
+  [[nodiscard]] bool is_pack_requested(PackId pack) const { return packs_.contains(pack); }
+  // A running purge repeats its requests, so only one that has ended causes no further attempt.
+  void cancel_pack_requests(const std::set<PackId>& packs) {
+    for (const PackId pack : packs) packs_.erase(pack);
+  }
   // Roots should retain no checkpoint before this one.
   [[nodiscard]] uint64_t get_min_retained_id() const { return min_retained_id_; }
   void raise_min_retained_id(uint64_t checkpoint_id) { min_retained_id_ = std::max(min_retained_id_, checkpoint_id); }

@@ -5,6 +5,7 @@
 #include <set>
 #include <vector>
 
+#include "cluster/checkpoint/background_reader.h"
 #include "cluster/checkpoint/catalog_tables.h"
 #include "cluster/checkpoint/checkpoint_context.h"
 #include "engine/table/table_relocation.h"
@@ -12,10 +13,18 @@
 
 namespace fstore {
 
+struct TablePage {
+  TableId table = 0;
+  PageReference reference;
+};
+
 // A pack that is being emptied. If its pages compress well, that takes several checkpoints.
 struct SparsePack {
   PackUsage usage;
-  SharedBytes body;                    // Null until it is read.
+  bool is_purged = false;  // Then a damaged directory is worth a walk of all tables.
+  SharedBytes body;        // Null until it is read.
+  std::shared_ptr<const std::vector<TablePage>>
+      pages;                           // By offset, with at least the live ones. Null until they are listed.
   uint32_t end_offset = 0;             // The pages before it are verified, and are in this batch or an earlier one.
   std::set<uint32_t> damaged_offsets;  // Of the pages that failed. They stay, and keep the pack only if they are live.
 
@@ -36,8 +45,8 @@ struct SparsePacks {
 // Takes the pages of `packs` that belong to `tables`, until they total `max_plain_bytes` decompressed: the memory of
 // their keys and parents depends on that size, not on the stored one. A pack that cannot be read is left out, and added
 // to `unreadable_packs`.
-Task<SparsePacks> read_sparse_packs(const CheckpointContext& context, const CatalogTables& tables,
-                                    std::vector<SparsePack> packs, size_t max_plain_bytes,
+Task<SparsePacks> read_sparse_packs(const CheckpointContext& context, BackgroundReader& reader,
+                                    const CatalogTables& tables, std::vector<SparsePack> packs, size_t max_plain_bytes,
                                     std::set<PackId>& unreadable_packs);
 
 }  // namespace fstore
