@@ -288,3 +288,21 @@ def test_status_ignores_the_stored_nodes_under_a_released_primary(cluster, binar
     successor = cluster.start_primary()
     cluster.binary = binary
     wait_until(lambda: read_node_states(cluster) == (0, {successor.address: "serving"}), "the cluster is healthy", 30)
+
+
+@pytest.mark.xfail(reason="no object records the number of shards of an older catalog", strict=False)
+def test_verification_reports_the_lost_last_shard_of_an_older_catalog(cluster):
+    primary = cluster.start_primary(checkpoint_interval="50ms")
+    client = primary.connect()
+
+    def write_and_list_older_catalogs():
+        primary.wait_for_checkpoint(client.write("TABLE.TRUNCATE", "t"))
+        return sorted(key for key in cluster.store.list_objects("checkpoints/") if "catalog" in key)[:-1]
+
+    client.write("TABLE.CREATE", "t")
+    key = wait_until(write_and_list_older_catalogs, "a second catalog is written")[0]
+    for _ in range(3):  # A later root names it.
+        write_and_list_older_catalogs()
+    primary.kill()
+    cluster.store.delete_object(key)
+    assert run_command(cluster, "inspect", verify=True).returncode == 3
