@@ -1,17 +1,21 @@
-# The router names a checkpoint that the serving node has not adopted
+# The router named a checkpoint that the serving node had not adopted
 
 **Found by.** A review (by a model) of the manual.
 
-**Symptom.** A follower without the store follows the log through the stream and adopts nothing. After the primary fails, its
-routed replies carry the higher `checkpoint_id` of an earlier reply.
+**Symptom.** A follower without the store follows the log through the stream and adopts nothing. After the primary failed, its
+routed replies carried the higher `checkpoint_id` of an earlier reply. So did those of any follower that adopted a little later than another.
 
-**Cause.** The router raises the id, so that it never decreases on a connection.
+**Cause.** The router rewrote the id, so that it never decreased on a connection.
 
-**Fix.** None is possible without breaking another promise. In that situation no live node has the checkpoint, so the router can
-pass on the node's id, which decreases; refuse reads that the node can serve; or raise the id. The raised id is no wrong answer:
-that checkpoint is not beyond the reply's position, and the result is exactly that checkpoint plus the log up to the position.
+**Fix.** Replies are passed on unchanged. One with a lower id is discarded, like one with a lower position. The router learns each node's
+checkpoint from its replies and from `TOPOLOGY`, and sends a read to a node that has adopted the connection's checkpoint. If there is none,
+the read waits for its `WAIT` and gets `BEHIND`. Nodes of 0.3.0 do not report the id, and are tried again after 250 ms.
 
-**Cost.** The id says nothing about one node's adoption; its `INFO` does.
+An earlier analysis had kept the rewriting, because the alternatives are an id that decreases and a refusal.
 
-**Test.** `test_checkpoint_id_of_a_failed_node_describes_the_state_of_another` reproduces it, and compares the reply with that of
-the node that had adopted the checkpoint.
+**Cost.** Between the adoptions of two followers, connections that have seen the newer checkpoint leave the slower one, and lose their affinity.
+If every node with that checkpoint fails while the others cannot reach the store, those connections get `BEHIND` until the store returns; new
+connections are served. If a store outage begins between two adoptions, they can use only the caches of the nodes that have adopted.
+
+**Test.** `test_reply_names_a_checkpoint_that_the_serving_node_has_adopted`, `RouterCheckpointTest`. The former had expected the follower's lower id on the
+same connection, which the audit and the simulation reject. It now requires a refusal there, and that id on a new connection.

@@ -177,7 +177,7 @@ ROUTER_MUTATIONS: dict[str, list[Edit]] = {
     "router-error-position": [Edit("router/nodes/reply_scanner.cc", "return {take_number(text, '=')};", "return {};")],
     "router-write-position": [Edit(WRITES, "session_.position = std::max(", "std::ignore = std::max(")],
     "router-copy-token": [Edit(READS, "options.token = *options.after;", "")],
-    "router-checkpoint-order": [Edit(READS, "checkpoint_id_ = std::max(checkpoint_id_, checkpoint_id);", "")],
+    "router-checkpoint-order": [Edit(READS, "checkpoint_id_ = checkpoint_id.value_or(checkpoint_id_);", "")],
     "router-reply-order": [Edit(READS, "return *request.summary.position >= session_.position &&", "return")],
     "router-barrier": [Edit(READS, "options.has_barrier = requires_barrier(request.options);", "")],
     "router-barrier-until-delivery": [

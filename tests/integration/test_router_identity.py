@@ -3,7 +3,7 @@
 import pytest
 from test_identity import format_url
 
-from harness.client import WAIT
+from harness.client import WAIT, get_error_code
 from harness.router import spawn_router, start_router
 from harness.waiting import wait_until
 
@@ -20,43 +20,26 @@ def test_all_threads_use_the_database_of_most_seeds(cluster):
         router.kill()
 
 
-def test_checkpoint_id_of_a_failed_node_describes_the_state_of_another(cluster):
-    """The remaining follower cannot adopt that checkpoint, so its own id would be a lower one."""
+def test_reply_names_a_checkpoint_that_the_serving_node_has_adopted(cluster):
+    """The id must not decrease either, so the follower can serve this connection only after its adoption."""
     primary, follower = cluster.start_primary(), cluster.start_follower(use_proxies=True)
     router = start_router(cluster)
-    wait_until(lambda: follower.get_info()["primary_id"], "the follower has verified the primary")
-    follower.store_proxy.block()
-    follower.peer_proxy.block()
-    writer = primary.connect()
-    writer.write("TABLE.CREATE", "table")
-    position = writer.write("ROW.PUT", "table", "key", "value")
-    primary.wait_for_checkpoint(position)
-    read = ["ROW.GET", "table", "key", "AFTER", position, *WAIT]
-    direct_reply = follower.connect().read(*read)
     client = router.connect()
-    reply = client.read(*read)
-    assert direct_reply.checkpoint_id < reply.checkpoint_id
-    assert primary.get_info()["checkpoint_position"] <= direct_reply.position
-    primary.kill()
-    follower.peer_proxy.heal()
-    assert client.read(*read) == reply == direct_reply._replace(checkpoint_id=reply.checkpoint_id)
-
-
-@pytest.mark.xfail(reason="the router raises checkpoint_id so that it never decreases on a connection", strict=False)
-def test_reply_names_a_checkpoint_that_the_serving_node_has_adopted(cluster):
-    primary, follower = cluster.start_primary(), cluster.start_follower(use_proxies=True)
-    client = start_router(cluster).connect()
     wait_until(lambda: follower.get_info()["primary_id"], "the follower has verified the primary")
     follower.store_proxy.block()
     follower.peer_proxy.block()
     position = primary.connect().write("TABLE.CREATE", "table")
     primary.wait_for_checkpoint(position)
-    read = ["ROW.GET", "table", "key", "AFTER", position, *WAIT]
-    adopted_id = follower.connect().read(*read).checkpoint_id
-    client.read(*read)
+    read = ["ROW.GET", "table", "key", "AFTER", position]
+    adopted_id = follower.connect().read(*read, *WAIT).checkpoint_id
+    newest_id = client.read(*read, *WAIT).checkpoint_id
+    assert adopted_id < newest_id
     primary.kill()
     follower.peer_proxy.heal()
-    assert client.read(*read).checkpoint_id == adopted_id
+    assert router.connect().read(*read, *WAIT).checkpoint_id == adopted_id
+    assert get_error_code(client.call(*read)) == "BEHIND"
+    follower.store_proxy.heal()
+    assert newest_id <= client.read(*read, *WAIT).checkpoint_id <= follower.get_info()["checkpoint_id"]
 
 
 def test_uses_a_restarted_primary_while_the_only_follower_has_lost_the_store(cluster):

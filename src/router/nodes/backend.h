@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <memory>
 #include <string>
@@ -34,10 +35,17 @@ struct Backend : std::enable_shared_from_this<Backend> {
   [[nodiscard]] bool is_verified() const { return verified_id != 0 && verified_id == report.node_id; }
   [[nodiscard]] bool is_usable() const { return is_connected && is_verified() && !is_alias; }
   [[nodiscard]] bool is_healthy() const { return rank <= Rank::kPrimary; }
+  // For the id in a reply or a report.
+  void record_checkpoint(uint64_t id, TimePoint now) {
+    checkpoint_id = std::max(checkpoint_id, id);
+    checkpoint_time = now;
+  }
 
   // Updated with each request:
   size_t outstanding_count = 0;  // Requests of a timed class that this node has not answered, needed or not.
   Position position = 0;         // The node has at least this one.
+  uint64_t checkpoint_id = 0;    // The node has adopted at least this one.
+  TimePoint checkpoint_time = kDistantPast;  // Of the last record_checkpoint().
   TimePoint receive_time = kDistantPast;
   TimePoint overload_time = kDistantPast;  // Of the last read that it refused for overload, or answered from a backlog.
   TimePoint refusal_time = kDistantPast;   // Of its last UNAVAILABLE, needed or not.

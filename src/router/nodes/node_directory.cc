@@ -68,6 +68,8 @@ void NodeDirectory::receive_report(Backend& node, NodeReport report, bool is_tim
     callbacks_.on_failure(node, Failure::kLost);
     trust_.record_exit(std::exchange(node.verified_id, 0));
     node.position = 0;
+    node.checkpoint_id = 0;
+    node.checkpoint_time = kDistantPast;
     node.proofs = {};
     node.is_ejected = false;
     Balancer::reset_node(node);
@@ -142,6 +144,7 @@ void NodeDirectory::apply_verified_report(Backend& node) {
   const NodeReport& report = node.report;
   node.contact_time = get_current_time();
   node.position = std::max(node.position, report.position);
+  if (report.checkpoint_id) node.record_checkpoint(*report.checkpoint_id, node.contact_time);
   node.has_served = node.has_served || report.is_serving;
   if (report.term > term_) {
     term_ = report.term;

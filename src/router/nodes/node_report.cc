@@ -51,6 +51,7 @@ Result<NodeReport> parse_node_report(std::string_view reply) {
     if (name == "ready") report.is_ready = integer != 0;
     if (name == "draining") report.is_draining = integer != 0;
     if (name == "applied_position") report.position = static_cast<Position>(integer);
+    if (name == "checkpoint_id") report.checkpoint_id = static_cast<uint64_t>(integer);
     if (name == "staleness_ms") report.staleness = to_duration(integer);
     if (name == "write_timeout_ms") report.write_timeout = to_duration(integer);
     if (name == "snapshot_timeout_ms") report.snapshot_timeout = to_duration(integer);

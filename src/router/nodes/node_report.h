@@ -34,7 +34,8 @@ struct NodeReport {
   bool is_draining = false;
   Position position = 0;
   Duration staleness{};
-  // Version 0.3.0 does not report these two.
+  // Version 0.3.0 does not report these three.
+  std::optional<uint64_t> checkpoint_id{};
   Duration write_timeout = 10s;
   std::optional<Duration> snapshot_timeout;
   NodeId primary_id = 0;

@@ -80,12 +80,7 @@ ReplySummary summarize_reply(std::string_view reply) {
   // The first element of the reply to EXEC can be an array too.
   while (take_number(text, '*')) {
   }
-  ReplySummary summary{take_number(text, ':')};
-  if (const std::optional<uint64_t> checkpoint_id = take_number(text, ':')) {
-    summary.checkpoint_id = *checkpoint_id;
-    summary.result_offset = reply.size() - text.size();
-  }
-  return summary;
+  return {take_number(text, ':'), take_number(text, ':')};
 }
 
 std::string_view skip_lines(std::string_view text, size_t line_count) {

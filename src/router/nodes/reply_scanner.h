@@ -30,10 +30,8 @@ class ReplyScanner {
 };
 
 struct ReplySummary {
-  std::optional<Position> position;  // Of a read, a write, a transaction, NOTABLE, EXISTS or CONFLICT.
-  // Of an array that starts with two integers: the second one, and the offset of what follows it.
-  uint64_t checkpoint_id = 0;
-  size_t result_offset = 0;
+  std::optional<Position> position;         // Of a read, a write, a transaction, NOTABLE, EXISTS or CONFLICT.
+  std::optional<uint64_t> checkpoint_id{};  // Of an array that starts with two integers: the second one.
 };
 
 // `reply` is one complete value, here and below.

@@ -33,6 +33,8 @@ constexpr Duration kStalenessVariation = 200ms;
 // backlog for seconds before it refuses any.
 constexpr Duration kOverloadDuration = 2s;
 constexpr Duration kBacklogLatency = 500ms;
+// Longer than the interval between reports. Those of version 0.3.0 have no checkpoint id, so it is tried again.
+constexpr Duration kCheckpointIdLifetime = 250ms;
 
 bool is_read(const RoutedRequest& request) {
   return request.type == RequestType::kRead || request.type == RequestType::kSnapshotBegin ||
@@ -82,6 +84,10 @@ void ReadForwarder::forward_request(RoutedRequest& request, size_t following_cou
   if (node == nullptr || can_spread_reads(session_.pipeline.get_request_count())) {
     node = context_.balancer.choose_node(request.affinity);
   }
+  if (node != nullptr && lacks_checkpoint(request, *node)) {
+    context_.directory.request_reports();  // It may have adopted the checkpoint since.
+    node = find_node_with_checkpoint(request, node);
+  }
   if (node != nullptr) return send_request(request, *node);
   has_unsent_request_ = true;
 }
@@ -94,9 +100,13 @@ void ReadForwarder::forward_unsent_requests(Backend* node) {
     if (request->state != RequestState::kUnsent) continue;
     if (node == nullptr) node = balancer.find_alternative(request->affinity, request->tried_nodes);
     if (node == nullptr || node->is_ejected) node = balancer.find_alternative(request->affinity, 0);
+    Backend* node_with_checkpoint = find_node_with_checkpoint(*request, node);
+    if (node_with_checkpoint != nullptr) node = node_with_checkpoint;
     const TimePoint start_time = std::max(request->arrival_time, context_.directory.get_node_loss_time());
     if (context_.is_stopping) {
       session_.pipeline.hold_reply(*request, kStoppingReply);
+    } else if (node != node_with_checkpoint && !ReadWaits::has_wait_expired(*request, context_.get_time())) {
+      has_unsent_request_ = true;
     } else if (node != nullptr) {
       send_request(*request, *node);
     } else if (context_.get_time() >= start_time + request->options.wait_timeout) {
@@ -131,6 +141,25 @@ void ReadForwarder::send_request(RoutedRequest& request, Backend& node) {
 
 Backend* ReadForwarder::find_alternative(const RoutedRequest& request, BackendMask excluded, Position position) const {
   return context_.balancer.find_alternative(request.affinity, excluded | session_.account->refusing_nodes, position);
+}
+
+bool ReadForwarder::lacks_checkpoint(const RoutedRequest& request, const Backend& node) const {
+  return node.checkpoint_id < checkpoint_id_ && is_read(request) &&
+         context_.get_time() - node.checkpoint_time < kCheckpointIdLifetime;
+}
+
+BackendMask ReadForwarder::get_nodes_without_checkpoint(const RoutedRequest& request) const {
+  BackendMask nodes = 0;
+  for (const auto& node : context_.directory.get_backends()) {
+    if (lacks_checkpoint(request, *node)) nodes |= node->get_mask();
+  }
+  return nodes;
+}
+
+Backend* ReadForwarder::find_node_with_checkpoint(const RoutedRequest& request, Backend* node) const {
+  if (node == nullptr || !lacks_checkpoint(request, *node)) return node;
+  Backend* alternative = find_alternative(request, get_nodes_without_checkpoint(request));
+  return alternative != nullptr && !alternative->is_ejected ? alternative : nullptr;
 }
 
 void ReadForwarder::add_attempt(RoutedRequest& request, Upstream& upstream) {
@@ -209,6 +238,7 @@ void ReadForwarder::receive_reply(Upstream& upstream, const Attempt& attempt, st
     upstream.get_node().position = std::max(upstream.get_node().position, *request->summary.position);
     if (request->type == RequestType::kSnapshotBegin) pinned_upstream_ = &upstream;
   }
+  if (const auto id = request->summary.checkpoint_id) upstream.get_node().record_checkpoint(*id, context_.get_time());
   record_reply_freshness(context_.directory, upstream, attempt, context_.get_time(), *request);
   if (request->sequence == session_.pipeline.get_first_sequence() && request->type == RequestType::kRead &&
       !is_error(reply) && is_deliverable(*request) && !must_wait_for_output(*request)) {
@@ -255,6 +285,7 @@ bool ReadForwarder::try_suppress_error(RoutedRequest& request, Upstream& upstrea
 
 Backend* ReadForwarder::find_node_after_refusal(RoutedRequest& request, const Backend& node,
                                                 std::string_view reply) const {
+  const BackendMask outdated_nodes = get_nodes_without_checkpoint(request);
   // A node that cannot reach the store is not overloaded, so the budget does not apply.
   if (is_page_failure(reply) && request.page_failure_count < kMaxPageFailureCount) {
     ++request.page_failure_count;
@@ -262,12 +293,12 @@ Backend* ReadForwarder::find_node_after_refusal(RoutedRequest& request, const Ba
     for (const auto& other : context_.directory.get_backends()) {
       if (context_.get_time() - other->page_failure_time < kPageFailureDuration) failing_nodes |= other->get_mask();
     }
-    Backend* alternative = find_alternative(request, failing_nodes);
+    Backend* alternative = find_alternative(request, failing_nodes | outdated_nodes);
     if (alternative != nullptr && alternative->is_healthy()) return alternative;
   }
   const bool is_behind = is_error(reply, "BEHIND");
   const Position position = is_behind ? std::max(request.options.after.value_or(0), session_.position) : 0;
-  Backend* alternative = find_alternative(request, request.tried_nodes, position);
+  Backend* alternative = find_alternative(request, request.tried_nodes | outdated_nodes, position);
   if (alternative == nullptr || !alternative->is_healthy()) return nullptr;
   // The router's own AFTER must not fail a read. Nor must its choice of a node that it avoids by now, unless the
   // others are overloaded too.
@@ -294,7 +325,7 @@ void ReadForwarder::handle_late_reply(Upstream& upstream) {
     RoutedRequest& request = *session_.pipeline.find_request(attempt.sequence);
     // Two late nodes usually have a common cause, which a third attempt would only add to.
     if (request.type != RequestType::kRead || (request.attempt_count > 1 && is_pipeline_recent())) return;
-    if (node == nullptr) node = find_alternative(request, request.tried_nodes);
+    if (node == nullptr) node = find_alternative(request, request.tried_nodes | get_nodes_without_checkpoint(request));
     if (node == nullptr || !node->is_healthy() || !can_afford_repeat(request)) return;
     if (request.attempt_count >= kMaxAttemptCount || (request.tried_nodes & node->get_mask()) != 0) continue;
     record_rare_branch("router hedged a read");
@@ -369,7 +400,12 @@ void ReadForwarder::handle_failure(Upstream& upstream, Failure failure) {
 
 bool ReadForwarder::is_deliverable(const RoutedRequest& request) const {
   if (!request.summary.position) return true;
-  return *request.summary.position >= session_.position && context_.get_time() <= request.reply_deadline;
+  return *request.summary.position >= session_.position && context_.get_time() <= request.reply_deadline &&
+         !has_outdated_checkpoint(request);
+}
+
+bool ReadForwarder::has_outdated_checkpoint(const RoutedRequest& request) const {
+  return request.summary.checkpoint_id.value_or(checkpoint_id_) < checkpoint_id_;
 }
 
 // The reply would age in the router after its last check.
@@ -377,22 +413,36 @@ bool ReadForwarder::must_wait_for_output(const RoutedRequest& request) const {
   return request.options.max_staleness && request.summary.position && session_.has_output_backlog();
 }
 
-bool ReadForwarder::prepare_held_reply(RoutedRequest& request) {
-  if (must_wait_for_output(request)) return false;
-  if (is_deliverable(request)) return true;
+std::optional<std::string_view> ReadForwarder::check_discarded_reply(RoutedRequest& request) {
+  if (has_outdated_checkpoint(request) && request.type != RequestType::kPinnedRead) {
+    if (!ReadWaits::has_wait_expired(request, context_.get_time())) return std::nullopt;
+    const bool has_candidate = find_node_with_checkpoint(request, find_alternative(request, 0)) != nullptr;
+    if (has_candidate && ++request.discard_count < kMaxDiscardCount) return std::nullopt;
+    return "-BEHIND no reachable node has adopted the checkpoint of this connection\r\n";
+  }
   // Replies age in transit under overload, which the repetition of a whole pipeline would multiply.
   const bool is_unaffordable =
       request.was_stale_on_arrival && *request.summary.position >= session_.position && !can_afford_repeat(request);
-  if (request.type == RequestType::kPinnedRead || is_unaffordable || ++request.discard_count == kMaxDiscardCount) {
+  if (request.type != RequestType::kPinnedRead && !is_unaffordable && ++request.discard_count < kMaxDiscardCount) {
+    return std::nullopt;
+  }
+  return *request.summary.position < session_.position
+             ? "-BEHIND no node has replied at the position of this connection\r\n"
+             : "-STALE the router cannot prove that the reply still satisfies MAXSTALE\r\n";
+}
+
+bool ReadForwarder::prepare_held_reply(RoutedRequest& request) {
+  if (must_wait_for_output(request)) return false;
+  if (is_deliverable(request)) return true;
+  if (const std::optional<std::string_view> error = check_discarded_reply(request)) {
     pinned_upstream_ = nullptr;
-    session_.pipeline.hold_reply(request,
-                                 *std::exchange(request.summary, {}).position < session_.position
-                                     ? "-BEHIND no node has replied at the position of this connection\r\n"
-                                     : "-STALE the router cannot prove that the reply still satisfies MAXSTALE\r\n");
+    request.summary = {};
+    session_.pipeline.hold_reply(request, *error);
     return true;
   }
-  record_rare_branch(*request.summary.position < session_.position ? "router repeated a read that went backward"
-                                                                   : "router repeated a read that became stale");
+  record_rare_branch(*request.summary.position < session_.position || has_outdated_checkpoint(request)
+                         ? "router repeated a read that went backward"
+                         : "router repeated a read that became stale");
   // The new reply can have a higher position than the later ones. So they are repeated with it, on one connection, or
   // each repetition could cause another.
   if (session_.pipeline.get_request_count() > kMaxSpreadRequestCount) close_upstreams();  // Cancels them on the node.
@@ -419,7 +469,7 @@ void ReadForwarder::record_position(const RoutedRequest& request) {
 }
 
 void ReadForwarder::deliver_reply(RoutedRequest& request, std::string_view reply, bool is_borrowed) {
-  const auto [position, checkpoint_id, result_offset] = request.summary;
+  const auto [position, checkpoint_id] = request.summary;
   Pipeline& pipeline = session_.pipeline;
   if (position) {
     record_position(request);
@@ -427,13 +477,7 @@ void ReadForwarder::deliver_reply(RoutedRequest& request, std::string_view reply
     context_.counters.failed_reads.increment();
     if (ReadWaits::is_wait_refusal(reply)) session_.waits.record_refusal(request, reply, context_.get_time());
   }
-  // Nodes adopt a checkpoint at different times. One that an earlier reply named is not beyond this position, so this
-  // state builds on it just as well, and the client sees no id decrease.
-  if (result_offset != 0 && checkpoint_id < checkpoint_id_) {
-    pipeline.append_output(fmt::format("*3\r\n:{}\r\n:{}\r\n", *position, checkpoint_id_));
-    reply.remove_prefix(result_offset);
-  }
-  checkpoint_id_ = std::max(checkpoint_id_, checkpoint_id);
+  checkpoint_id_ = checkpoint_id.value_or(checkpoint_id_);
   is_borrowed ? pipeline.append_borrowed_output(reply) : pipeline.append_output(reply);
   context_.counters.read_durations.record_duration(context_.get_time() - request.arrival_time);
   pipeline.remove_first_request();

@@ -8,9 +8,9 @@ namespace fstore::router {
 
 // Forwards the requests of one session that any node can answer any number of times, and hedges and repeats them.
 //
-// Invariant: a read's reply is delivered only if, at that moment, its position is not below that of any earlier reply
-// of the session, and its MAXSTALE still holds. Until a read has been delivered, each one without the client's own
-// AFTER passes the first-read barrier.
+// Invariant: a read's reply is delivered only if, at that moment, neither its position nor its checkpoint id is below
+// that of any earlier reply of the session, and its MAXSTALE still holds. Until a read has been delivered, each one
+// without the client's own AFTER passes the first-read barrier.
 class ReadForwarder final : private Upstream::Owner {
  public:
   explicit ReadForwarder(SessionState& session) : session_(session), context_(session.context) {}
@@ -56,6 +56,14 @@ class ReadForwarder final : private Upstream::Owner {
   // Like Balancer::find_alternative(), without the nodes that reject the session's login.
   [[nodiscard]] Backend* find_alternative(const RoutedRequest& request, BackendMask excluded,
                                           Position position = 0) const;
+  // True if `node` has recently named a lower checkpoint id than the reply to `request` needs.
+  [[nodiscard]] bool lacks_checkpoint(const RoutedRequest& request, const Backend& node) const;
+  [[nodiscard]] BackendMask get_nodes_without_checkpoint(const RoutedRequest& request) const;
+  // `node`, or another one if it lacks the session's checkpoint. Null if all that are not ejected lack it.
+  [[nodiscard]] Backend* find_node_with_checkpoint(const RoutedRequest& request, Backend* node) const;
+  [[nodiscard]] bool has_outdated_checkpoint(const RoutedRequest& request) const;
+  // For a reply that is not deliverable. The error for the client, or nothing if the read is repeated.
+  [[nodiscard]] std::optional<std::string_view> check_discarded_reply(RoutedRequest& request);
   [[nodiscard]] bool has_needed_attempt(const Upstream& upstream) const;
   [[nodiscard]] RoutedRequest* find_first_needed_request(const Upstream& upstream) const;
 

@@ -23,6 +23,10 @@ Duration get_remaining_wait(const RoutedRequest& request, TimePoint now) {
 
 bool ReadWaits::is_wait_refusal(std::string_view reply) { return find_cause_index(reply) < kCauses.size(); }
 
+bool ReadWaits::has_wait_expired(const RoutedRequest& request, TimePoint now) {
+  return get_remaining_wait(request, now) <= 0s;
+}
+
 // A repetition gets up to kDefaultWaitTimeout, however late it is.
 Duration ReadWaits::get_attempt_timeout(const RoutedRequest& request, TimePoint now) {
   const Duration timeout = std::max(get_remaining_wait(request, request.start_time), Duration());

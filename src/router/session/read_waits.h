@@ -12,6 +12,7 @@ class ReadWaits {
  public:
   // True if `reply` ends a wait for a position, a proof of freshness or a node's recovery.
   [[nodiscard]] static bool is_wait_refusal(std::string_view reply);
+  [[nodiscard]] static bool has_wait_expired(const RoutedRequest& request, TimePoint now);
   // The WAIT of the next attempt of `request`.
   [[nodiscard]] static Duration get_attempt_timeout(const RoutedRequest& request, TimePoint now);
 

@@ -54,7 +54,7 @@ void write_topology_reply(const Topology& topology, ReplyWriter writer) {
     writer.write_string(name);
     writer.write_string(value);
   };
-  writer.write_map_header(condition.is_serving ? 15 : 13);
+  writer.write_map_header(condition.is_serving ? 16 : 13);
   write_number("node_id", status.node_id);
   write_text("database_id", fmt::format("{:016x}", status.database_id));
   write_number("term", status.term);
@@ -65,6 +65,7 @@ void write_topology_reply(const Topology& topology, ReplyWriter writer) {
   write_number("draining", condition.is_draining ? 1 : 0);
   if (condition.is_serving) {
     write_number("applied_position", condition.position);
+    write_number("checkpoint_id", condition.checkpoint.id);
     write_duration("staleness_ms", condition.staleness);
   }
   write_duration("write_timeout_ms", topology.options.write_timeout);

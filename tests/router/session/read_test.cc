@@ -130,13 +130,62 @@ TEST_F(RouterTest, RepeatsAReplyThatHasAgedPastItsBound) {
   EXPECT_THAT(take_request_texts(), testing::Contains(EndsWith("MAXSTALE 1000")));
 }
 
-TEST_F(RouterReadTest, CheckpointIdNeverDecreases) {
-  for (const uint64_t checkpoint_id : {100, 99}) {
-    send_commands("ROW.GET t k");
-    send_reply(take_request(), make_row_reply(10, "v", checkpoint_id));
+// The client has got checkpoint 100 from node 1. The nodes answer each read with their `checkpoint_ids_`.
+class RouterCheckpointTest : public RouterTest, public testing::WithParamInterface<bool> {
+ protected:
+  RouterCheckpointTest() {
+    for (size_t index = 0; index < nodes_.size(); ++index) set_checkpoint(index, index == 1 ? 100 : 99);
+    start_router();
+    on_request_ = [this](const Forwarded& request) {
+      ++attempt_count_;
+      request.connection->peer->send_bytes(make_row_reply(10, "v", checkpoint_ids_[request.node->address]));
+    };
+    for (int index = 0; take_replies() != make_row_reply(10, "v", 100); ++index) {
+      send_commands(fmt::format("ROW.GET t{} k", index));
+    }
+    attempt_count_ = 0;
+  }
+
+  // Without the parameter, the nodes report no checkpoint id, like version 0.3.0.
+  void set_checkpoint(size_t index, uint64_t checkpoint_id) {
+    checkpoint_ids_[nodes_[index].address] = checkpoint_id;
+    if (GetParam()) nodes_[index].report.checkpoint_id = checkpoint_id;
+  }
+
+  std::map<std::string, uint64_t> checkpoint_ids_;  // By address.
+  size_t attempt_count_ = 0;
+};
+
+TEST_P(RouterCheckpointTest, ReadsGoToANodeThatHasAdoptedTheCheckpoint) {
+  for (int index = 0; index < 100; ++index) {
+    send_commands(fmt::format("ROW.GET t{} k WAIT 0", index));
     EXPECT_EQ(take_replies(), make_row_reply(10, "v", 100));
   }
+  EXPECT_LE(attempt_count_, GetParam() ? 100 : 101);
 }
+
+TEST_P(RouterCheckpointTest, ReadWaitsForTheAdoption) {
+  kill_node(nodes_[1]);
+  send_commands("ROW.GET t k");
+  run_for(500ms);
+  EXPECT_EQ(take_replies(), "");
+  set_checkpoint(2, 101);
+  run_for(GetParam() ? 30ms : 300ms);
+  EXPECT_EQ(take_replies(), make_row_reply(10, "v", 101));
+}
+
+TEST_P(RouterCheckpointTest, PipelineIsRefusedAfterOneWaitIfNoNodeAdoptsTheCheckpoint) {
+  kill_node(nodes_[1]);
+  send_commands("ROW.GET t a\nROW.GET t b");
+  run_for(990ms);
+  EXPECT_EQ(take_replies(), "");
+  run_for(30ms);
+  const std::string error = "-BEHIND no reachable node has adopted the checkpoint of this connection\r\n";
+  EXPECT_EQ(take_replies(), error + error);
+  EXPECT_LE(attempt_count_, GetParam() ? 2 : 24);
+}
+
+INSTANTIATE_TEST_SUITE_P(Reports, RouterCheckpointTest, testing::Bool());
 
 TEST_F(RouterReadTest, RepeatsARefusalForOverloadOnce) {
   send_commands("ROW.GET t k");
