@@ -105,11 +105,10 @@ void ReadForwarder::forward_unsent_requests(Backend* node) {
     const TimePoint start_time = std::max(request->arrival_time, context_.directory.get_node_loss_time());
     if (context_.is_stopping) {
       session_.pipeline.hold_reply(*request, kStoppingReply);
-    } else if (node != node_with_checkpoint && !ReadWaits::has_wait_expired(*request, context_.get_time())) {
-      has_unsent_request_ = true;
-    } else if (node != nullptr) {
+    } else if (node != nullptr &&
+               (node == node_with_checkpoint || ReadWaits::has_wait_expired(*request, context_.get_time()))) {
       send_request(*request, *node);
-    } else if (context_.get_time() >= start_time + request->options.wait_timeout) {
+    } else if (node == nullptr && context_.get_time() >= start_time + request->options.wait_timeout) {
       session_.pipeline.hold_reply(*request, "-UNAVAILABLE the router reaches no node that serves reads\r\n");
     } else {
       has_unsent_request_ = true;
