@@ -1,6 +1,7 @@
 """One tenant's use of --client-buffer-limit does not stop the requests of another."""
 
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -69,7 +70,6 @@ def test_unanswered_small_writes_are_charged_for_their_memory(cluster):
     )
 
 
-@pytest.mark.xfail(reason="--write-timeout does not cover a write's wait for client memory", strict=False)
 def test_write_that_waits_for_memory_gets_a_reply_within_the_write_timeout(cluster):
     primary = cluster.start_primary(client_buffer_limit="128MiB", write_timeout="1s")
     holder, writer = primary.connect(), primary.connect()
@@ -79,3 +79,38 @@ def test_write_that_waits_for_memory_gets_a_reply_within_the_write_timeout(clust
     writer.socket.settimeout(4)
     reply = writer.call(*request)
     assert isinstance(reply, int) or get_error_code(reply) in ("UNAVAILABLE", "INDETERMINATE")
+
+
+def start_primary_without_free_memory(cluster, write_timeout):
+    """Returns the primary and a connection whose open transaction holds the memory for large requests."""
+    primary = cluster.start_primary(client_buffer_limit="128MiB", write_timeout=write_timeout)
+    holder = primary.connect()
+    holder.write("TABLE.CREATE", "files")
+    request = ["ROW.PUT", "files", "video", bytes(16 * MIB)]
+    assert holder.call_pipelined([["MULTI"], *[request] * 3]) == ["OK", *["QUEUED"] * 3]
+    return primary, holder
+
+
+@pytest.mark.parametrize("value_bytes", [100_000, MIB])
+def test_write_that_is_refused_for_memory_aborts_its_transaction(cluster, value_bytes):
+    primary, _holder = start_primary_without_free_memory(cluster, "1s")
+    small_write = ["ROW.PUT", "files", "small", 1]
+    # These rows need over 256 KiB as mutations, even if the request itself needs no grant.
+    large_write = ["ROW.PUT", "files", "large", bytes(value_bytes), *["key", ""] * 1500]
+    replies = primary.connect().call_pipelined([["MULTI"], small_write, large_write, small_write, ["EXEC"]])
+    assert replies[:2] + replies[3:4] == ["OK", "QUEUED", "QUEUED"]
+    assert [get_error_code(reply) for reply in replies[2::2]] == ["UNAVAILABLE", "EXECABORT"]
+    assert primary.connect().read_latest("ROW.COUNT", "files") == 0
+
+
+def test_wait_for_memory_and_wait_for_the_store_share_the_write_timeout(cluster):
+    primary, holder = start_primary_without_free_memory(cluster, "4s")
+    writer = primary.connect()
+    cluster.store.pause()
+    with ThreadPoolExecutor(1) as executor:
+        start_time = time.monotonic()
+        reply = executor.submit(writer.call, "ROW.PUT", "files", "photo", bytes(MIB))
+        time.sleep(2.5)
+        holder.close()
+        assert get_error_code(reply.result()) in ("UNAVAILABLE", "INDETERMINATE")
+        assert time.monotonic() - start_time < 5.5

@@ -100,9 +100,8 @@ Position PendingWrites::move_oldest_reply(std::string& output, SessionWorker& wo
     }
   }
   counters.write_durations.record_duration(get_current_time() - write.submit_time);
-  const bool has_failed = result.outcome >= Outcome::kReadOnly && !is_exceeded_limit(result.detail);
-  failure_start_time_ = write.start_time;
-  failure_end_time_ = has_failed ? get_current_time() : kDistantPast;
+  failure_end_time_ = kDistantPast;
+  if (result.outcome >= Outcome::kReadOnly && !is_exceeded_limit(result.detail)) record_failure(write.start_time);
   output.append(write.following_replies);
   discard_oldest_write();
   return result.outcome <= Outcome::kConflict ? result.position : 0;

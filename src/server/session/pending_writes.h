@@ -20,6 +20,11 @@ class PendingWrites {
   // From when the timeout counts for a write that is submitted now. Its wait behind writes that have failed is
   // included, so that a pipeline fails after one timeout. Its wait behind those that have committed is not.
   [[nodiscard]] TimePoint get_start_time(TimePoint arrival_time) const;
+  // A write whose timeout counted from `start_time` has failed now.
+  void record_failure(TimePoint start_time) {
+    failure_start_time_ = start_time;
+    failure_end_time_ = get_current_time();
+  }
 
   [[nodiscard]] bool is_empty() const { return writes_.empty(); }
   // The session then executes no further request.

@@ -72,13 +72,13 @@ std::optional<Request> RequestQueue::peek_request(std::vector<std::string_view>&
   return request;
 }
 
-std::string RequestQueue::peek_first_argument() const {
+std::string RequestQueue::peek_argument(size_t index) const {
   const std::string_view bytes = input_.get_bytes().substr(0, 2 * kMaxTableNameBytes);
   const size_t header_bytes = bytes.find('\r');
   if (!bytes.starts_with('*') || header_bytes == std::string_view::npos) return {};
-  const std::string request = "*2" + std::string(bytes.substr(header_bytes));
+  const std::string request = fmt::format("*{}{}", index + 1, bytes.substr(header_bytes));
   std::vector<std::string_view> arguments;
-  return std::string(RequestParser().parse_request(request, arguments).outcome == Outcome::kRequest ? arguments[1]
+  return std::string(RequestParser().parse_request(request, arguments).outcome == Outcome::kRequest ? arguments[index]
                                                                                                     : "");
 }
 
@@ -92,20 +92,20 @@ void RequestQueue::remove_first_request() {
   deferred_.pop_front();
 }
 
-Task<> RequestQueue::defer_large_request(MemoryOwner owner) {
+Task<bool> RequestQueue::defer_large_request(MemoryOwner owner, TimePoint deadline) {
   const auto [outcome, byte_count, error, argument_count] = *large_request_;
   const TimePoint arrival_time = input_.get_arrival_time(byte_count);
   const size_t copied_bytes = std::min(byte_count, input_.get_bytes().size() - byte_count + kReceiveBytes);
   const size_t required_bytes =
       sizeof(DeferredRequest) + argument_count * sizeof(std::string_view) + copied_bytes + byte_count;
   MemoryReservation memory(pool_);
-  const bool is_reserved =
-      memory.try_grow(required_bytes, owner) ||
-      co_await memory.wait_to_grow(required_bytes, owner, arrival_time, get_current_time() + kMemoryTimeout);
+  const bool is_reserved = memory.try_grow(required_bytes, owner) ||
+                           co_await memory.wait_to_grow(required_bytes, owner, arrival_time, deadline);
   large_request_.reset();
   if (!is_reserved) {
     input_.consume_bytes(byte_count);
-    co_return defer_memory_refusal(arrival_time);
+    defer_memory_refusal(arrival_time);
+    co_return false;
   }
   std::string bytes = input_.take_bytes(byte_count);
   // The request has taken over the allocation of the input, and the rest of the input has a new one.
@@ -115,17 +115,18 @@ Task<> RequestQueue::defer_large_request(MemoryOwner owner) {
   }
   deferred_bytes_ += byte_count;
   deferred_.emplace_back(std::move(bytes), argument_count, arrival_time, std::move(memory));
+  co_return true;
 }
 
-Task<bool> RequestQueue::grow_input(MemoryOwner owner) {
+Task<bool> RequestQueue::grow_input(MemoryOwner owner, TimePoint deadline) {
   // A value of a power of two bytes fits with the other arguments of its request.
   const size_t input_bytes = input_.get_bytes().size();
   const size_t capacity_bytes =
       std::min(std::bit_ceil(input_bytes + input_bytes / 8), kMaxRequestBytes) + 2 * kReceiveBytes;
   MemoryReservation memory(pool_);
   if (!memory.try_grow(capacity_bytes, owner) &&
-      !co_await memory.wait_to_grow(capacity_bytes, owner, input_.get_arrival_time(1),
-                                    get_current_time() + kMemoryTimeout, MemoryReservation::Purpose::kInput)) {
+      !co_await memory.wait_to_grow(capacity_bytes, owner, input_.get_arrival_time(1), deadline,
+                                    MemoryReservation::Purpose::kInput)) {
     co_return false;
   }
   if (has_input_capacity()) co_return true;  // The session has executed requests meanwhile.

@@ -48,15 +48,16 @@ class RequestQueue {
   ParseStop parse_requests(RequestBatch& batch, size_t max_count = kMaxBatchSize);
   // The next request, which stays in the queue. Nothing if it is incomplete, large or not in the array format.
   [[nodiscard]] std::optional<Request> peek_request(std::vector<std::string_view>& arguments) const;
-  // The argument after the command name of the first unparsed request, which may be incomplete. Empty unless it could
-  // be a table name.
-  [[nodiscard]] std::string peek_first_argument() const;
+  // The command name (`index` 0) or the next argument (1) of the first unparsed request, which may be incomplete. Empty
+  // if it is too long for a table name.
+  [[nodiscard]] std::string peek_argument(size_t index) const;
 
   std::list<DeferredRequest>& get_deferred_requests() { return deferred_; }
   DeferredRequest& defer_request(const Request& request);
   void remove_first_request();
-  // After kLargeRequest, when no request is deferred. Defers it, or a refusal if it gets no memory in time.
-  Task<> defer_large_request(MemoryOwner owner);
+  // After kLargeRequest, when no request is deferred. Defers it, or defers a refusal and returns false if it gets no
+  // memory until `deadline`.
+  Task<bool> defer_large_request(MemoryOwner owner, TimePoint deadline);
 
   // True if the bytes of one more receive call need no reservation, or have one.
   [[nodiscard]] bool has_input_capacity() const {
@@ -68,8 +69,8 @@ class RequestQueue {
   }
   // Frees the unused capacity of a large input. No batch may still refer to the input.
   void shrink_input();
-  // Returns false after a timeout.
-  Task<bool> grow_input(MemoryOwner owner);
+  // Returns false at `deadline`.
+  Task<bool> grow_input(MemoryOwner owner, TimePoint deadline);
   // For an incomplete request that has got no memory, when none is deferred: defers a refusal, and skips its input.
   void refuse_incomplete_request();
 

@@ -23,8 +23,11 @@ constexpr size_t kMaxSocketBufferBytes = 16 * kMiB;
 constexpr size_t kMaxPrefetchCount = 128;
 constexpr size_t kMaxPrefetchInputBytes = 32 * kKiB;
 constexpr size_t kMinBatchedBacklogCount = 3;
-// A backlog whose memory other requests have awaited for this long is refused, well before they time out.
-constexpr Duration kMaxBlockingDuration = kMemoryTimeout / 3;
+// A backlog whose memory other requests have awaited for this long is refused, before a waiting write times out.
+constexpr Duration kMaxBlockingDuration = 5s;
+// A backlog renews its wait for input memory this often per write timeout, since a write may have become its first
+// request.
+constexpr int kInputWaitsPerTimeout = 8;
 // A longer interval between two checks means that memory was not short meanwhile.
 constexpr Duration kMaxBlockingCheckInterval = 1s;
 
@@ -322,6 +325,7 @@ void Session::record_work(const Request& request, size_t reply_bytes, PendingRea
     log_slow_read(worker_, {request, read}, get_client_entry(), request_end_time_, now);
   }
   request_end_time_ = now;
+  executor_.get_writer().reset_memory_wait();
 }
 
 void Session::finish_deferred_request(size_t reply_bytes, Turn& turn) {
@@ -377,7 +381,7 @@ Task<> Session::continue_execution() {
         receive_input_();
     }
     while (blocker_ == Blocker::kCapacity && is_at_capacity()) co_await capacity_changed_.wait();
-    if (blocker_ == Blocker::kLargeRequest) co_await requests_.defer_large_request(get_input_owner());
+    if (blocker_ == Blocker::kLargeRequest) co_await defer_large_request();
     const std::optional<size_t> reply_bytes =
         blocker_ == Blocker::kRequest ? co_await executor_.wait(wait_, requests_.get_deferred_requests().front())
                                       : std::nullopt;
@@ -514,16 +518,43 @@ void Session::reserve_input() {
 
 Task<> Session::grow_input() {
   is_growing_input_ = true;
-  const uint64_t stream_offset = requests_.get_input().get_stream_offset();
-  const bool has_grown = co_await requests_.grow_input(get_input_owner());
+  const InputBuffer& input = requests_.get_input();
+  const uint64_t stream_offset = input.get_stream_offset();
+  const TimePoint start_time = get_current_time();
+  const bool has_backlog = blocker_ != Blocker::kNone;
+  const bool has_grown = co_await requests_.grow_input(
+      get_input_owner(),
+      has_backlog ? start_time + worker_.context.options.write_timeout / kInputWaitsPerTimeout : get_memory_deadline());
   is_growing_input_ = false;
-  if (!has_grown && blocker_ == Blocker::kNone && requests_.get_input().get_stream_offset() == stream_offset) {
+  // Such a request is too long to be MULTI, whose refusal would let the following writes commit one by one.
+  const bool is_request_waiting = blocker_ == Blocker::kNone && input.get_bytes().size() >= kReceiveBytes;
+  const bool is_refused =
+      is_request_waiting && !has_grown && !has_backlog && input.get_stream_offset() == stream_offset;
+  if (is_request_waiting) {
+    executor_.get_writer().record_memory_wait(std::max(start_time, request_end_time_), input.get_arrival_time(1),
+                                              is_refused);
+  }
+  if (is_refused) {
     requests_.refuse_incomplete_request();
     finish_receive({.turn = admission_.start_turn(worker_.executor.get_time()), .input_bytes = 1});
   }
   reserve_input();
   co_await yield_to_executor();  // The owner may be the caller.
   on_change_();
+}
+
+Task<> Session::defer_large_request() {
+  const TimePoint start_time = get_current_time();
+  const TimePoint arrival_time = requests_.get_oldest_arrival_time();
+  const bool is_granted = co_await requests_.defer_large_request(get_input_owner(), get_memory_deadline());
+  executor_.get_writer().record_memory_wait(start_time, arrival_time, !is_granted);
+}
+
+TimePoint Session::get_memory_deadline() const {
+  const Command* command = find_command(requests_.peek_argument(0));
+  return command != nullptr && command->group == CommandGroup::kWrite
+             ? executor_.get_writer().get_memory_deadline(requests_.get_oldest_arrival_time())
+             : get_current_time() + kMemoryTimeout;
 }
 
 }  // namespace fstore

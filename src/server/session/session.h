@@ -136,11 +136,12 @@ class Session {
            executor_.is_movable();
   }
   [[nodiscard]] bool needs_input() const;
-  [[nodiscard]] MemoryOwner get_input_owner() const {
-    return executor_.get_memory_owner(requests_.peek_first_argument());
-  }
+  [[nodiscard]] MemoryOwner get_input_owner() const { return executor_.get_memory_owner(requests_.peek_argument(1)); }
   void reserve_input();
   Task<> grow_input();
+  Task<> defer_large_request();
+  // For the first unparsed request, when none is deferred.
+  [[nodiscard]] TimePoint get_memory_deadline() const;
   [[nodiscard]] bool is_at_capacity() const {
     return replies_.is_full() || executor_.get_writer().get_pending_writes().is_full() ||
            (executor_.has_pending_writes() && is_over_memory_limit());

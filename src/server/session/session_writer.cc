@@ -20,7 +20,21 @@ bool SessionWriter::try_reserve_memory(const Command& command, Arguments argumen
 }
 
 Task<bool> SessionWriter::wait_for_memory(MemoryOwner owner, TimePoint arrival_time) {
-  return granted_.wait_to_grow(required_bytes_, owner, arrival_time, get_current_time() + kMemoryTimeout);
+  const TimePoint wait_start_time = get_current_time();
+  const bool is_granted =
+      co_await granted_.wait_to_grow(required_bytes_, owner, arrival_time, get_memory_deadline(arrival_time));
+  record_memory_wait(wait_start_time, arrival_time, !is_granted);
+  co_return is_granted;
+}
+
+// The last quarter of the timeout is left for the commit, so that a late grant does not make the write indeterminate.
+TimePoint SessionWriter::get_memory_deadline(TimePoint arrival_time) const {
+  return get_start_time(arrival_time) + std::min(kMemoryTimeout, worker_.context.options.write_timeout / 4 * 3);
+}
+
+void SessionWriter::record_memory_wait(TimePoint wait_start_time, TimePoint arrival_time, bool is_refused) {
+  memory_wait_duration_ += get_current_time() - wait_start_time;
+  if (is_refused) writes_.record_failure(get_start_time(arrival_time));
 }
 
 Status SessionWriter::execute_write(const Command& command, Arguments arguments, TimePoint arrival_time,
@@ -72,7 +86,7 @@ void SessionWriter::submit_write(TransactionBuilder& builder, std::optional<size
       worker_.tenants.get_tenant_name(transaction.empty() ? std::string_view() : transaction.front().table));
   // Only READONLY makes a Sentinel client search for the primary. A client that names a term compares the nodes itself.
   const bool is_redirected = client_.write_term == kAnyTerm && worker_.context.primary_watch.may_be_replaced();
-  const TimePoint start_time = writes_.get_start_time(arrival_time);
+  const TimePoint start_time = get_start_time(arrival_time);
   writes_.add_write(is_redirected ? make_ready_future(WriteResult{WriteResult::Outcome::kReadOnly})
                                   : worker_.context.node.submit_write(client_.id, std::move(transaction),
                                                                       client_.write_term, start_time),

@@ -21,6 +21,12 @@ class SessionWriter {
   // Precedes execute_write(). After a failure, wait_for_memory() lets the next call succeed, unless it times out.
   [[nodiscard]] bool try_reserve_memory(const Command& command, Arguments arguments, MemoryOwner owner);
   Task<bool> wait_for_memory(MemoryOwner owner, TimePoint arrival_time);
+  // Until when the next request may wait for memory, if it is a write. All its waits count toward the write timeout.
+  [[nodiscard]] TimePoint get_memory_deadline(TimePoint arrival_time) const;
+  // The next request has waited for memory since `wait_start_time`, and is refused if `is_refused`.
+  void record_memory_wait(TimePoint wait_start_time, TimePoint arrival_time, bool is_refused);
+  // After each request of the session.
+  void reset_memory_wait() { memory_wait_duration_ = {}; }
   // For CommandGroup::kWrite and kTransaction. On failure they write nothing, and the caller rejects the request.
   Status execute_write(const Command& command, Arguments arguments, TimePoint arrival_time, ReplyWriter writer);
   Status execute_transaction_command(const Command& command, TimePoint arrival_time, ReplyWriter writer);
@@ -49,6 +55,9 @@ class SessionWriter {
   };
 
   [[nodiscard]] size_t get_memory_bytes() const;
+  [[nodiscard]] TimePoint get_start_time(TimePoint arrival_time) const {
+    return writes_.get_start_time(arrival_time) - memory_wait_duration_;
+  }
   void submit_write(TransactionBuilder& builder, std::optional<size_t> command_count, TimePoint arrival_time);
 
   SessionWorker& worker_;
@@ -58,6 +67,7 @@ class SessionWriter {
   MemoryReservation memory_;
   size_t required_bytes_ = 0;                        // By the command that waits for memory.
   MemoryReservation granted_{worker_.reads.memory};  // For that command.
+  Duration memory_wait_duration_{};                  // Of the next request.
 };
 
 }  // namespace fstore
