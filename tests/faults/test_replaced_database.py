@@ -1,5 +1,7 @@
 """A process that outlives its database changes nothing of the database that has the prefix next."""
 
+import time
+
 import pytest
 
 from harness.request_gate import start_request_gate
@@ -45,6 +47,34 @@ def test_late_deletions_spare_the_database_that_was_restored_from_a_copy(cluster
     run_successfully(cluster, "copy", store=backup_url, to=format_store_url(cluster.store_port))
     gate.release_requests()
     assert old_primary.wait_for_exit() == 1
+    assert_database_has(cluster, OLD_TABLES)
+
+
+@pytest.mark.parametrize("has_successor", [False, True])
+def test_paused_primary_deletes_nothing_from_a_store_that_was_rolled_back(cluster, has_successor):
+    old_primary = cluster.start_primary(create_history="0s", retention="2s", snapshot_timeout="100ms")
+    old_primary.wait_for_checkpoint(write_tables(old_primary.connect(), OLD_TABLES))
+    old_primary.pause()
+    objects = {key: cluster.store.get_object(key) for key in cluster.store.list_objects()}
+    old_primary.resume()
+    old_primary.wait_for_checkpoint(old_primary.connect().write("TABLE.DROP", "old"))
+    old_primary.pause()
+
+    delete_all_objects(cluster)
+    for key, body in objects.items():
+        cluster.store.put_object(key, body)
+    if has_successor:  # Its root has a later term and a higher version, like that of any successor.
+        successor = cluster.start_primary()
+        client = successor.connect()
+        for command in ["TABLE.CREATE", "TABLE.DROP"] * 3:
+            successor.wait_for_checkpoint(client.write(command, "other"))
+    time.sleep(2.5)  # The deletions are now due.
+    old_primary.resume()
+    if has_successor:
+        old_primary.wait_for_info(role="follower")
+        old_primary.kill()
+    else:
+        assert old_primary.wait_for_exit() == 1
     assert_database_has(cluster, OLD_TABLES)
 
 

@@ -33,7 +33,7 @@ class FullStoreCollector {
         root_(root),
         log_end_(root.checkpoint.point),
         ages_(store, root, CheckpointAges::StoreClock::kResponseTime),
-        collector_(store, errors, options.retention, root, catalog, std::move(held_packs)) {
+        collector_(store, roots, errors, options.retention, root, catalog, std::move(held_packs)) {
     collector_.keep_store_check_objects();
     collector_.note_published_packs(next_pack);
     for (const auto& [id, lease] : catalog.leases) record_lease(lease, 0);
@@ -140,6 +140,7 @@ class FullStoreCollector {
     FSTORE_CO_RETURN_IF_ERROR(key);
     // No checksum covers the type that was read, and a seal must never be deleted. Only a segment has this byte.
     FSTORE_CO_RETURN_IF_ERROR(co_await store_.get_object({*key, ByteRange{kEnvelopeBytes, 1}}));
+    FSTORE_CO_RETURN_IF_ERROR(co_await collector_.confirm_root());
     co_return co_await store_.delete_object(*key);
   }
 

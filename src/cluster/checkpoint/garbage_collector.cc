@@ -16,6 +16,8 @@ constexpr int kSweepsPerRetention = 4;
 constexpr int kSweepsPerPackListing = 40;
 constexpr size_t kMaxPagesPerSweep = 4;
 constexpr Duration kDeletionPollInterval = 100ms;
+// A read of the root permits deletions for this long, plus the store's latency.
+constexpr Duration kConfirmationPeriod = 500ms;
 constexpr size_t kMaxConcurrentDeletionCount = 32;
 // Listing the log pauses while this many deletions are queued.
 constexpr size_t kMaxQueuedDeletionCount = 65536;
@@ -24,9 +26,10 @@ constexpr Duration kMinStoreCheckRetention = 30s;
 
 }  // namespace
 
-GarbageCollector::GarbageCollector(ObjectStore& store, ErrorReporter& errors, Duration retention, const Root& root,
-                                   const Catalog& catalog, HeldPacks held_packs)
+GarbageCollector::GarbageCollector(ObjectStore& store, RootTracker& roots, ErrorReporter& errors, Duration retention,
+                                   const Root& root, const Catalog& catalog, HeldPacks held_packs)
     : store_(store),
+      roots_(roots),
       errors_(errors),
       retention_(retention),
       root_(root),
@@ -248,6 +251,25 @@ Task<Status> GarbageCollector::sweep_pages(std::string prefix, std::optional<std
   co_return Status();
 }
 
+Task<Status> GarbageCollector::confirm_root() {
+  while (get_current_time() >= confirmation_expiry_time_) {
+    const TimePoint start_time = get_current_time();
+    // It fails for a root that is older than one that this process has seen.
+    const Result<StoredRoot> stored = co_await roots_.read_root();
+    FSTORE_CO_RETURN_IF_ERROR(stored);
+    // A later term may descend from an older root.
+    if (stored->root.term != root_.term) {
+      co_return make_error(ErrorCode::kPreconditionFailed, "the root has term {}, not {}", stored->root.term,
+                           root_.term);
+    }
+    // The process may have been paused during a single slow read.
+    const Duration duration = get_current_time() - start_time;
+    const Duration latency = std::min(duration, std::exchange(root_read_duration_, duration));
+    confirmation_expiry_time_ = start_time + kConfirmationPeriod + 2 * latency;
+  }
+  co_return Status();
+}
+
 Task<> GarbageCollector::run_deletions() {
   while (true) {
     co_await requests_.wait_for_task_count(kMaxConcurrentDeletionCount - 1);
@@ -255,6 +277,12 @@ Task<> GarbageCollector::run_deletions() {
     if (get_next_due_time() > now) {
       co_await deletion_scheduled_.wait(get_next_due_time());
     } else if (is_paused_ && is_paused_()) {
+      co_await sleep_for(kDeletionPollInterval);
+    } else if (now >= confirmation_expiry_time_) {
+      const Status status = co_await confirm_root();
+      if (status) continue;
+      if (status.error().code == ErrorCode::kPreconditionFailed) co_return;
+      errors_.report_error("confirming the root before deleting garbage", status.error());
       co_await sleep_for(kDeletionPollInterval);
     } else if (!deletions_.empty() && deletions_.front().due_time <= now) {
       std::string key = std::move(deletions_.front().key);

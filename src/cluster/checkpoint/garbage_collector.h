@@ -19,15 +19,17 @@ namespace fstore {
 //
 // It decides only from roots that were stored, and never touches a later term's objects. Every later root
 // descends from those, and nothing unreferenced is ever referenced again, so a deposed primary's deletions are safe.
+// That does not hold on a store that was rolled back, so it deletes only while a recent read of the root has its term.
 // Readers hold no leases: names are never reused, so one that is too late gets "not found", never other data.
 class GarbageCollector {
  public:
   // `root` is or was stored, and `catalog` and `held_packs` are that root's. Starts at once.
-  GarbageCollector(ObjectStore& store, ErrorReporter& errors, Duration retention, const Root& root,
+  GarbageCollector(ObjectStore& store, RootTracker& roots, ErrorReporter& errors, Duration retention, const Root& root,
                    const Catalog& catalog, HeldPacks held_packs);
   GarbageCollector(const CheckpointContext& context, Duration retention, const Root& root, const Catalog& catalog,
                    HeldPacks held_packs)
-      : GarbageCollector(context.store, context.errors, retention, root, catalog, std::move(held_packs)) {}
+      : GarbageCollector(context.store, context.roots, context.errors, retention, root, catalog,
+                         std::move(held_packs)) {}
 
   // Called after this node wrote `root`. Its packs below `next_pack` are either in the catalog or garbage.
   void note_published_checkpoint(const Root& root, const Manifest& manifest, PackId next_pack);
@@ -48,6 +50,8 @@ class GarbageCollector {
   void set_pause_predicate(std::function<bool()> predicate) { is_paused_ = std::move(predicate); }
   // The next sweep lists all packs.
   void request_pack_listing() { is_pack_listing_requested_ = true; }
+  // Succeeds if a DELETE may be sent before the caller suspends. It reads the root unless a read is recent.
+  Task<Status> confirm_root();
 
   [[nodiscard]] const HeldPacks& get_held_packs() const { return held_packs_; }
 
@@ -84,6 +88,7 @@ class GarbageCollector {
   Task<> delete_object(std::string key);
 
   ObjectStore& store_;
+  RootTracker& roots_;
   ErrorReporter& errors_;
   Duration retention_;
   Root root_;
@@ -102,6 +107,8 @@ class GarbageCollector {
   absl::btree_set<std::string> scheduled_keys_;
   std::deque<LogRange> log_ranges_;  // To be deleted, oldest first.
   std::optional<std::string> log_token_;
+  TimePoint confirmation_expiry_time_ = kDistantPast;
+  Duration root_read_duration_{};  // Of the last confirmation.
   Signal deletion_scheduled_;
   TaskGroup requests_;
   TaskGroup tasks_;
