@@ -13,6 +13,6 @@
 
 **Open,** from the same tester, each with a test that is expected to fail, there or in `test_damaged_history.py`. No fix has been attempted.
 
-- Thinning probes only first segments, so it removes the kept checkpoint after another lost segment. Probing all takes 24,000 GETs per 5 minutes of a busy log.
+- Thinning after a lost segment has since been [fixed](bug-thinning-after-lost-segment.md).
 - `--position` copies the packs of tables that were dropped since the kept checkpoint.
 - An object `copy` or `members` that the store cannot deliver fails every copy or purge.

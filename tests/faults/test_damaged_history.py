@@ -23,7 +23,6 @@ def import_table(cluster, name):
     wait_until(is_kept, "the checkpoint is kept")
 
 
-@pytest.mark.xfail(reason="thinning probes only the first segment after a kept checkpoint", strict=False)
 def test_position_after_a_lost_segment_stays_restorable(cluster):
     primary = cluster.start_primary(create_history="1h", **SHORT_RETENTION)
     client = primary.connect()

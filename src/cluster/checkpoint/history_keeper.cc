@@ -16,6 +16,7 @@ HistoryKeeper::HistoryKeeper(const CheckpointContext& context, const CheckpointO
       root_(root),
       collector_(collector),
       ages_(context.store, root.root, CheckpointAges::StoreClock::kRootModificationTime),
+      verifier_(context.store, root.root, collector),
       next_pack_(make_pack_id(root.root.term, 0)) {
   for (const auto& [id, lease] : leases) note_lease(lease);
   tasks_.spawn(run());
@@ -107,15 +108,20 @@ Task<Status> HistoryKeeper::apply_policy(uint64_t thinning_start_id, TimePoint p
     std::ignore = co_await keep_checkpoint(root, {}, next_pack_);
   }
   const uint64_t expired_id = ages_.find_newest_checkpoint(root.history, std::chrono::milliseconds(window_ms));
-  const auto remove_checkpoints = [&](uint64_t intact_id) {
+  const auto remove_checkpoints = [&](uint64_t intact_id, absl::FunctionRef<bool(uint64_t)> may_thin) {
     DatabaseHistory history = root.history;
-    policy.remove_checkpoints(history, exports_, expired_id, intact_id);
+    policy.remove_checkpoints(history, exports_, expired_id, intact_id, may_thin);
     return history;
   };
   // The probe is outdated if this update has waited for a refused one.
   const bool is_probe_recent = get_current_time() - probe_time < ErrorReporter::kFullStoreRetryPeriod;
-  root.history = remove_checkpoints(is_probe_recent ? thinning_start_id : UINT64_MAX);
-  is_thinning_due_ = remove_checkpoints(intact_id_) != root.history;
+  const absl::btree_set<uint64_t> verified_ids = verifier_.take_verified_ids();
+  root.history = remove_checkpoints(is_probe_recent ? thinning_start_id : UINT64_MAX,
+                                    [&](uint64_t id) { return verified_ids.contains(id); });
+  absl::btree_set<uint64_t> candidate_ids;
+  remove_checkpoints(intact_id_, [&](uint64_t id) { return candidate_ids.insert(id).second; });
+  is_thinning_due_ = !candidate_ids.empty();
+  verifier_.set_candidates(std::move(candidate_ids));
   if (root.history == root_.root.history) co_return Status();
   co_return co_await store_history(std::move(root));
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cluster/checkpoint/garbage_collector.h"
+#include "cluster/checkpoint/thinning_verifier.h"
 #include "storage/metadata/checkpoint_ages.h"
 #include "storage/metadata/history_policy.h"
 
@@ -44,6 +45,7 @@ class HistoryKeeper {
   StoredRoot& root_;
   GarbageCollector& collector_;
   CheckpointAges ages_;
+  ThinningVerifier verifier_;
   PackId next_pack_;                  // At the newest checkpoint.
   absl::btree_set<LeaseId> exports_;  // The same.
   uint64_t intact_id_ = 0;            // The objects of earlier checkpoints may have been deleted on a full store.

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <absl/container/btree_set.h>
+#include <absl/functional/function_ref.h>
 
 #include "runtime/base/executor.h"
 #include "storage/format/root.h"
@@ -37,9 +38,10 @@ class HistoryPolicy {
   // Returns the id of the oldest checkpoint that the window needs, or UINT64_MAX for a window of 0. Wall clocks can be
   // wrong, so it is at most `expired_id`: a checkpoint that is older than the window by CheckpointAges.
   [[nodiscard]] uint64_t find_window_start(const DatabaseHistory& history, uint64_t expired_id) const;
-  // Removes the checkpoints before find_window_start(), and thins those from `intact_id` on.
+  // Removes the checkpoints before find_window_start(), and thins those from `intact_id` on. It calls `may_thin`
+  // with the id of each checkpoint that thinning would remove.
   void remove_checkpoints(DatabaseHistory& history, const absl::btree_set<LeaseId>& exports, uint64_t expired_id,
-                          uint64_t intact_id = 0) const;
+                          uint64_t intact_id, absl::FunctionRef<bool(uint64_t)> may_thin) const;
   // Returns the oldest checkpoint that can become the start of the window if a primary, whose window is still
   // `stored_window_ms`, thins the checkpoint `start_id` from find_window_start().
   [[nodiscard]] uint64_t find_start_after_thinning(const DatabaseHistory& history, uint64_t start_id,
@@ -51,7 +53,8 @@ class HistoryPolicy {
  private:
   [[nodiscard]] uint64_t get_age_ms(const KeptCheckpoint& kept) const;
   [[nodiscard]] uint64_t get_max_gap_ms(uint64_t age_ms) const;
-  void retire_close_checkpoints(DatabaseHistory& history, uint64_t start_id) const;
+  void retire_close_checkpoints(DatabaseHistory& history, uint64_t start_id,
+                                absl::FunctionRef<bool(uint64_t)> may_thin) const;
 
   uint64_t window_ms_;
   uint64_t now_ms_;

@@ -272,6 +272,46 @@ TEST_F(HistoryTest, InterruptedShorteningOnAFullStoreCostsNoLaterPosition) {
   EXPECT_GT(get_branch_count("history thinned"), 0);
 }
 
+enum class DamagedObject : uint8_t { kLostSegment, kCorruptSegment, kCorruptCatalog, kLostPack };
+
+class DamagedHistoryTest : public HistoryTest, public testing::WithParamInterface<DamagedObject> {};
+
+TEST_P(DamagedHistoryTest, CheckpointAfterTheDamageIsThinnedOnlyAfterARepair) {
+  options_.node.new_database_history_window = 24h;
+  start_cluster();
+  overwrite_table(3 * kKeptInterval + 5s);
+  const Root root = read_stored_root();
+  const KeptCheckpoint& previous = root.history.checkpoints.at(2);
+  const KeptCheckpoint& next = root.history.checkpoints.at(3);
+  MemoryObjectStore store(get_bucket());
+  std::string key = get_log_key({root.term, next.checkpoint.point.next_slot.sequence - 1});
+  if (GetParam() == DamagedObject::kCorruptCatalog) {
+    ASSERT_NE(previous.term_starts.front(), next.term_starts.front());
+    key = get_catalog_shard_key(previous.term_starts.front(), 0);
+  } else if (GetParam() == DamagedObject::kLostPack) {
+    key = get_pack_key(run_task(read_catalog(store, root.rewind_to(previous)))->packs.rbegin()->first);
+  }
+  const SharedBytes body = get_bucket().get_object({key})->body;
+  get_bucket().delete_object(key);
+  if (GetParam() == DamagedObject::kCorruptSegment || GetParam() == DamagedObject::kCorruptCatalog) {
+    std::string bytes(*body);
+    bytes[bytes.size() / 2] ^= 1;
+    ASSERT_TRUE(get_bucket().put_object({key, share_bytes(std::move(bytes))}));
+  }
+
+  const auto is_next_kept = [&] { return std::ranges::count(read_stored_root().history.checkpoints, next) > 0; };
+  overwrite_table(200s);
+  EXPECT_TRUE(is_next_kept());
+  EXPECT_GT(get_branch_count("history thinned"), 0);
+  ASSERT_TRUE(get_bucket().put_object({key, body}));
+  run_for(400s);
+  EXPECT_FALSE(is_next_kept());
+}
+
+INSTANTIATE_TEST_SUITE_P(Objects, DamagedHistoryTest,
+                         testing::Values(DamagedObject::kLostSegment, DamagedObject::kCorruptSegment,
+                                         DamagedObject::kCorruptCatalog, DamagedObject::kLostPack));
+
 // The parameter is whether a primary runs.
 class HistoryOnFullStoreTest : public HistoryTest, public testing::WithParamInterface<bool> {
  protected:
