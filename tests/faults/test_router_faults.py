@@ -39,6 +39,24 @@ def test_no_read_fails_while_one_follower_does(cluster, pytestconfig):
     assert router.stop() == 0
 
 
+def test_waiting_read_leaves_a_follower_that_is_partitioned(cluster):
+    """The follower still answers the router, but reaches neither the primary nor the store."""
+    primary = cluster.start_primary(use_proxies=True)
+    follower = cluster.start_follower(use_proxies=True)
+    router = spawn_router(cluster, [primary.address, follower.address])
+    router.wait_for_info(has_primary=1, healthy_nodes=2)
+    writer, client = primary.connect(), router.connect()
+    position = writer.write("TABLE.CREATE", "table")
+    client.send("ROW.GET", "table", "key", "AFTER", position + 1, "WAIT", 3_600_000)
+    router.wait_for_info(read_attempts_total=1)
+    primary.peer_proxy.block()
+    follower.store_proxy.block()
+    writer.write("ROW.PUT", "table", "key", "value")
+    router.wait_for_info(read_attempts_total=2)
+    assert client.receive()[2] == b"value"
+    assert router.get_info()["reads_repeated_refusal_total"] == 0
+
+
 @pytest.mark.parametrize("fault", ["kill", "pause"])
 def test_writes_follow_a_failover(cluster, pytestconfig, fault):
     primary = cluster.start_primary()

@@ -50,6 +50,8 @@ struct Backend : std::enable_shared_from_this<Backend> {
   TimePoint overload_time = kDistantPast;  // Of the last read that it refused for overload, or answered from a backlog.
   TimePoint refusal_time = kDistantPast;   // Of its last UNAVAILABLE, needed or not.
   TimePoint page_failure_time = kDistantPast;  // Of the last read that it refused for an unreadable page.
+  // By LatencyClass: when a connection to it was last found stalled on such a read.
+  std::array<TimePoint, kTimedClassCount> stall_times = {kDistantPast, kDistantPast, kDistantPast, kDistantPast};
 
   // Maintained by the Balancer:
   Rank rank = Rank::kUnusable;

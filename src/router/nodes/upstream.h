@@ -39,6 +39,8 @@ class Upstream final : private Stream::Handler {
     virtual void resume_session() = 0;
     // The first attempt is later than usual.
     virtual void handle_late_reply(Upstream& /*upstream*/) {}
+    // Called periodically once the connection has delivered nothing for 250 ms.
+    virtual void handle_stall(Upstream& /*upstream*/) {}
     // Called periodically once the connection has delivered nothing for `silence`, at least 1 s. The
     // node may be working on the first attempt, or the connection may be lost without an error.
     virtual void handle_silence(Upstream& upstream, Duration silence) = 0;

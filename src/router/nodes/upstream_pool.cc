@@ -13,6 +13,7 @@ constexpr Duration kReserveDuration = 20ms;
 constexpr Duration kMinCheckInterval = 200us;
 constexpr Duration kExpiryInterval = 100ms;
 constexpr Duration kIdleTimeout = 60s;
+constexpr Duration kMinStallDuration = 250ms;
 constexpr Duration kMinReportedSilence = 1s;
 // In a full pool, a connection is replaced for another account or node whose request has waited this much longer.
 constexpr Duration kMaxWaitDifference = 50ms;
@@ -316,6 +317,7 @@ void UpstreamPool::check_unwatched_upstream(Upstream& upstream) {
   const bool is_in_use = upstream.owner_ != nullptr && upstream.was_connected();
   const Duration silence = upstream.is_receiving_ ? now_ - upstream.start_time_ : Duration();
   if (!is_in_use && silence > kNodeTimeout) return upstream.fail(Failure::kLost);
+  if (is_in_use && silence >= kMinStallDuration) upstream.owner_->handle_stall(upstream);
   if (is_in_use && silence >= kMinReportedSilence) upstream.owner_->handle_silence(upstream, silence);
   // The budget may have had no token when the reply became late.
   if (upstream.is_late_ && upstream.owner_ != nullptr) upstream.owner_->handle_late_reply(upstream);

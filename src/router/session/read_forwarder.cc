@@ -335,6 +335,36 @@ void ReadForwarder::handle_late_reply(Upstream& upstream) {
   }
 }
 
+// Hedges depend on the budget and on the pipeline's depth, and never apply to a wait for a future position. That is too
+// little to hide a node that answers its probes, but has lost the log or the store.
+void ReadForwarder::handle_stall(Upstream& upstream) {
+  const RoutedRequest* first = find_first_needed_request(upstream);
+  if (!context_.options.routing.is_hedging_enabled || first == nullptr || !is_read(*first)) return;
+  Backend& node = upstream.get_node();
+  const auto class_index = static_cast<size_t>(get_latency_class(*first, node));
+  if (class_index < kTimedClassCount) node.stall_times[class_index] = context_.get_time();
+  Backend* alternative = find_alternative(*first, node.get_mask() | get_nodes_without_checkpoint(*first));
+  if (alternative == nullptr || !alternative->is_healthy() || first->attempt_count >= kMaxAttemptCount) return;
+  if (!is_only_on_lagging_nodes(*first)) {
+    if (class_index == kTimedClassCount || first->type != RequestType::kRead || first->attempt_count > 1) return;
+    // A cause that the nodes share, such as an overload, is not multiplied.
+    const TimePoint time = std::max(alternative->stall_times[class_index], alternative->overload_time);
+    if (context_.get_time() - time <= kOverloadDuration ||
+        2 * alternative->outstanding_count > node.outstanding_count) {
+      return;
+    }
+  }
+  record_rare_branch("router repeated a stalled read");
+  repeat_attempts(upstream, *first, *alternative);
+}
+
+bool ReadForwarder::is_only_on_lagging_nodes(const RoutedRequest& request) const {
+  return std::ranges::none_of(upstreams_, [&](const Upstream* upstream) {
+    return upstream->get_node().rank != Rank::kLagging &&
+           std::ranges::binary_search(upstream->get_attempts(), request.sequence, {}, &Attempt::sequence);
+  });
+}
+
 void ReadForwarder::handle_silence(Upstream& upstream, Duration silence) {
   RoutedRequest* first = find_first_needed_request(upstream);
   if (first == nullptr) return;
@@ -350,13 +380,20 @@ void ReadForwarder::handle_silence(Upstream& upstream, Duration silence) {
   if (node == nullptr || !node->is_healthy()) node = find_alternative(*first, 0);
   if (node == nullptr) return;
   upstream.close_idle_siblings();
-  Upstream& replacement = acquire_upstream(*first, *node);
   for (const Attempt& attempt : upstream.get_attempts()) {
     if (!needs_reply(attempt)) continue;
     RoutedRequest& request = *session_.pipeline.find_request(attempt.sequence);
     request.silence_count = std::max<uint8_t>(request.silence_count, silence_count + 1);
+  }
+  repeat_attempts(upstream, *first, *node);
+}
+
+void ReadForwarder::repeat_attempts(const Upstream& upstream, const RoutedRequest& first, Backend& node) {
+  Upstream& replacement = acquire_upstream(first, node);
+  for (const Attempt& attempt : upstream.get_attempts()) {
+    if (!needs_reply(attempt)) continue;
     context_.counters.failure_repeats.increment();
-    add_attempt(request, replacement);
+    add_attempt(*session_.pipeline.find_request(attempt.sequence), replacement);
   }
   session_.schedule_advance();
 }

@@ -44,6 +44,7 @@ class ReadForwarder final : private Upstream::Owner {
   void receive_reply(Upstream& upstream, const Attempt& attempt, std::string_view reply) override;
   void resume_session() override { session_.advance(); }
   void handle_late_reply(Upstream& upstream) override;
+  void handle_stall(Upstream& upstream) override;
   void handle_silence(Upstream& upstream, Duration silence) override;
   void handle_failure(Upstream& upstream, Failure failure) override;
 
@@ -64,11 +65,14 @@ class ReadForwarder final : private Upstream::Owner {
   [[nodiscard]] bool has_outdated_checkpoint(const RoutedRequest& request) const;
   // For a reply that is not deliverable. The error for the client, or nothing if the read is repeated.
   [[nodiscard]] std::optional<std::string_view> check_discarded_reply(RoutedRequest& request);
+  [[nodiscard]] bool is_only_on_lagging_nodes(const RoutedRequest& request) const;
   [[nodiscard]] bool has_needed_attempt(const Upstream& upstream) const;
   [[nodiscard]] RoutedRequest* find_first_needed_request(const Upstream& upstream) const;
 
   void send_request(RoutedRequest& request, Backend& node);
   void add_attempt(RoutedRequest& request, Upstream& upstream);
+  // Also sends the requests of `upstream` on a further connection to `node`. The earlier attempts continue.
+  void repeat_attempts(const Upstream& upstream, const RoutedRequest& first, Backend& node);
   Upstream& acquire_upstream(const RoutedRequest& request, Backend& node);
   Upstream& find_or_acquire_upstream(const RoutedRequest& request, Backend& node);
   // Returns true if the client does not get the error `reply`, because another attempt may succeed.

@@ -187,6 +187,38 @@ TEST_P(RouterCheckpointTest, PipelineIsRefusedAfterOneWaitIfNoNodeAdoptsTheCheck
 
 INSTANTIATE_TEST_SUITE_P(Reports, RouterCheckpointTest, testing::Bool());
 
+TEST_F(RouterReadTest, WaitLeavesAFollowerThatStartsToLag) {
+  read_first_row();
+  for (const std::string command : {"ROW.GET t k", "SNAPSHOT.BEGIN"}) {
+    send_commands(command + " AFTER 99 WAIT 60000");
+    const Forwarded read = take_request();
+    run_for(2s);
+    EXPECT_THAT(take_requests(), IsEmpty());
+    read.node->report.staleness = 1s;
+    run_for(2s);
+    const Forwarded repeat = take_request();
+    EXPECT_NE(repeat.node, read.node);
+    send_reply(repeat, make_row_reply(10));
+    EXPECT_EQ(take_replies(), make_row_reply(10));
+    read.node->report.staleness = 0s;
+    run_for(1s);
+  }
+}
+
+TEST_F(RouterReadTest, DeepPipelineLeavesAFollowerThatAnswersOnlyProbes) {
+  read_first_row();
+  on_request_ = [&](const Forwarded& read) {
+    if (read.node != &nodes_[1]) read.connection->peer->send_bytes(make_row_reply(10));
+  };
+  for (int table_index = 0; table_index < 16; ++table_index) {
+    std::string commands;
+    for (int count = 0; count < 500; ++count) commands += fmt::format("ROW.GET t{} k\n", table_index);
+    send_commands(commands);
+    run_for(400ms);
+    ASSERT_EQ(take_replies().size(), 500 * make_row_reply(10).size());
+  }
+}
+
 TEST_F(RouterReadTest, RepeatsARefusalForOverloadOnce) {
   send_commands("ROW.GET t k");
   const Forwarded read = take_request();
