@@ -7,14 +7,24 @@ an acknowledged write. On MinIO, a drive that was absent for milliseconds did th
 
 **Cause.** One GET proved the end of the log.
 
-**Fix.** The tailer reads the slot again beside its read of the root, and applies the log up to a second empty slot. A replay ends at the
-third empty reply. `NoSuchBucket` is [an error](bug-missing-bucket-taken-for-absence.md).
+**First fix.** The tailer read the slot twice, and a replay ended at the third empty reply. Independent testers (models) then made `fstore copy` omit
+acknowledged writes with three false replies, and a follower serve stale reads under persistent ones. `NoSuchBucket` is [an error](bug-missing-bucket-taken-for-absence.md).
 
-**Rejected.** Two empty replies for the same slot, which a busy log never gives. A full second pass was tried, and made followers on a slow
-store download most of the log.
+**Fix.** After an empty slot, every reader lists `log/` from there (`LogListing`), and reads on while the listing has the slot or an object that was written only
+after it. A slot that is listed and denied is an outage. One that is unlisted, proven written and denied again is [lost](bug-lost-segment-taken-for-log-end.md).
+This replaces the repeated reads and both searches. The first listing limits the reader, so it ends while a primary writes, even if listings are no snapshots.
 
-**Cost.** A follower without a stream makes about twice as many GETs. A store that keeps denying the last segment cannot be told from one
-that lacks it.
+**Cost.** One LIST instead of seven or more GETs for each proof from the store; S3 bills it like 12 GETs. Without listings there is no takeover. MinIO needs about 0.6 s
+for each million objects of the term, so a listing may take 60 s, and a stalled attempt is not abandoned. Measured on MinIO with 50 writes/s on four
+shared CPUs, one run each, with hard links in place of the old segments:
 
-**Test.** `test_one_false_not_found_proves_no_freshness` and `test_copy_includes_a_segment_that_the_store_denies_once` in
-`tests/faults/test_log_damage.py`.
+| Objects | `LATEST` without a stream, before and after | `MAXSTALE 1000 WAIT 0` served | Failover |
+| --- | --- | --- | --- |
+| Few | 6 ms, 3 ms | 100%, 100% | 1.6 s, 1.7 s |
+| 100,000 | 4 ms, 74 ms | 100%, 100% | 1.8 s, 1.9 s |
+| 1,000,000 | 7 ms, 1.2 s | 100%, 78% | 1.8 s, 3.7 s |
+
+**Not detectable.** A last segment that the store denies in both GETs and listings.
+
+**Test.** `test_copy_has_all_acknowledged_writes_after_false_not_found_replies`, `test_copy_fails_while_the_store_denies_a_listed_segment`,
+`test_persistent_false_not_found_proves_no_freshness` and `test_takeover_completes_if_listings_are_slow` in `tests/faults/test_log_damage.py`.

@@ -48,15 +48,7 @@ def wait_for_error_or_service(node, text):
 
 @pytest.mark.parametrize(
     ("stored_format", "lost_count", "later_count"),
-    [
-        (4, 1, 1),
-        (4, 40, 1),
-        (4, 66, 16),
-        (3, 1, 32),
-        pytest.param(
-            4, 66, 1, marks=pytest.mark.xfail(reason="the search reads every 16th slot beyond 64", strict=True)
-        ),
-    ],
+    [(4, 1, 1), (4, 40, 1), (4, 66, 16), (3, 1, 32), (4, 66, 1)],
 )
 def test_restart_after_lost_segments_waits_until_they_are_put_back(cluster, stored_format, lost_count, later_count):
     primary = cluster.start_primary(**NO_CHECKPOINTS, create_format=stored_format)
@@ -124,6 +116,54 @@ def test_copy_includes_a_segment_that_the_store_denies_once(cluster, backup):
     assert count_rows(backup.start_follower()) == 3
 
 
+@pytest.mark.parametrize("counts_by_index", [{1: 2, 30: 2}, {1: 3}, {39: 3}])
+def test_copy_has_all_acknowledged_writes_after_false_not_found_replies(cluster, backup, counts_by_index):
+    primary = cluster.start_primary(**NO_CHECKPOINTS)
+    write_rows(primary, 40)
+    primary.kill()
+    keys = list_first_term(cluster)[-40:]
+    cluster.page_store.set_faults(
+        *(NO_SUCH_KEY | {"key_contains": keys[index], "count": count} for index, count in counts_by_index.items())
+    )
+    run_successfully(cluster, "copy", to=format_store_url(backup.store_port))
+    assert count_rows(backup.start_follower()) == 40
+
+
+def test_copy_fails_while_the_store_denies_a_listed_segment(cluster, backup):
+    primary = cluster.start_primary(**NO_CHECKPOINTS)
+    write_rows(primary, 3)
+    primary.kill()
+    key = list_first_term(cluster)[-1]
+    cluster.page_store.set_faults(NO_SUCH_KEY | {"key_contains": key})
+    result = run_command(cluster, "copy", to=format_store_url(backup.store_port), retry_timeout="1s")
+    assert result.returncode == 1
+    assert key in result.stderr
+
+
+@pytest.mark.parametrize("index", [5, -1])
+def test_follower_that_applied_an_undeliverable_segment_takes_over(cluster, index):
+    primary = cluster.start_primary(**NO_CHECKPOINTS)
+    follower = cluster.start_follower(promotable=True)
+    write_rows(primary, 20)
+    assert count_rows(follower) == 20
+    key = list_first_term(cluster)[index]
+    cluster.page_store.set_faults({"fault": "status_503", "methods": ["GET"], "key_contains": key})
+    primary.kill()
+    follower.wait_until_primary()
+    follower.wait_for_checkpoint(follower.connect().write("ROW.PUT", "t", "key", "value"))
+    assert count_rows(cluster.start_follower()) == 21
+
+
+def test_takeover_completes_if_listings_are_slow(cluster):
+    primary = cluster.start_primary(**NO_CHECKPOINTS)
+    follower = cluster.start_follower(promotable=True)
+    write_rows(primary, 3)
+    assert count_rows(follower) == 3
+    cluster.page_store.set_faults({"fault": "stall", "methods": ["LIST"], "key_contains": "/log/", "delay_ms": 6000})
+    primary.kill()
+    wait_until(lambda: follower.has_info(role="primary"), "the follower takes over", timeout_s=90)
+
+
 def test_one_false_not_found_proves_no_freshness(cluster):
     primary = cluster.start_primary(**NO_CHECKPOINTS, use_proxies=True)
     write_rows(primary, 0)
@@ -139,7 +179,6 @@ def test_one_false_not_found_proves_no_freshness(cluster):
         assert reader.read("ROW.GET", "t", "key", "LATEST", *WAIT).position == position
 
 
-@pytest.mark.xfail(reason="repeated NoSuchKey replies are the only evidence of the end of the log", strict=False)
 def test_persistent_false_not_found_proves_no_freshness(cluster):
     primary = cluster.start_primary(**NO_CHECKPOINTS, use_proxies=True)
     write_rows(primary, 0)
@@ -296,14 +335,13 @@ def test_resumed_follower_proves_no_freshness_before_adjacent_lost_segments(clus
     follower.connect().expect_error("STALE", "ROW.COUNT", "t", "LATEST")
 
 
-@pytest.mark.xfail(reason="within 2 s of a proof of freshness, a follower reads only 6 slots", strict=False)
 def test_recently_current_follower_proves_no_freshness_before_many_lost_segments(cluster):
     primary = cluster.start_primary(**NO_CHECKPOINTS, use_proxies=True)
     primary.peer_proxy.block()
     follower = cluster.start_follower()
     list_first_term(cluster)  # Creates the S3 client, which is slow, before the pause.
     reader = follower.connect()
-    for _ in range(3):  # An idle log causes a full search, and the next one is due 5 s later.
+    for _ in range(3):
         reader.read_latest("TABLE.LIST")
     follower.pause()
     write_rows(primary, 44)

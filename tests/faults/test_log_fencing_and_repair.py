@@ -65,7 +65,7 @@ def lose_unread_segments(cluster, lost_count, later_count, **follower_options):
     primary = cluster.start_primary(**NO_CHECKPOINTS, use_proxies=True)
     client = primary.connect()
     follower = cluster.start_follower(**follower_options)
-    time.sleep(0.3)  # The full search at the start suppresses further ones for kFullSearchInterval (5 s).
+    time.sleep(0.3)  # The follower completes its first read of the log.
     client.write("TABLE.CREATE", "t")
     assert follower.connect().read_latest("ROW.COUNT", "t") == 0
     follower.pause()
@@ -96,7 +96,6 @@ def test_takeover_waits_until_lost_segments_are_put_back(cluster, lost_count, la
     assert follower.connect().read_latest("ROW.COUNT", "t") == lost_count + later_count
 
 
-@pytest.mark.xfail(reason="between full searches, a follower reads only 6 slots", strict=False)
 @pytest.mark.parametrize(("lost_count", "later_count"), [(33, 100), (3, 1)])
 def test_latest_read_includes_acknowledged_writes_or_is_refused(cluster, lost_count, later_count):
     follower, _ = lose_unread_segments(cluster, lost_count, later_count)

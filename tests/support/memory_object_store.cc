@@ -189,14 +189,18 @@ Future<Result<std::string>> MemoryObjectStore::put_object(PutRequest request) {
                                      [&bucket = bucket_, request] { return bucket.put_object(request); });
 }
 
-Future<Result<ObjectListing>> MemoryObjectStore::list_objects(std::string prefix,
-                                                              std::optional<std::string> continuation_token) {
-  return submit_request<ObjectListing>({StoreOperation::kList, prefix}, [&bucket = bucket_, prefix, continuation_token,
-                                                                         key_namespace = get_key_namespace()] {
-    ObjectListing listing = bucket.list_objects(prefix, continuation_token);
-    listing.select_namespace(key_namespace);
-    return listing;
-  });
+Future<Result<ObjectListing>> MemoryObjectStore::list_page(ListRequest request) {
+  // A token is the lowest key of its page.
+  if (request.start_after && !request.continuation_token) {
+    request.continuation_token = get_key_namespace().qualify_key(*request.start_after) + '\0';
+  }
+  return submit_request<ObjectListing>({StoreOperation::kList, request.prefix, std::nullopt, request.priority},
+                                       [&bucket = bucket_, request, key_namespace = get_key_namespace()] {
+                                         ObjectListing listing =
+                                             bucket.list_objects(request.prefix, request.continuation_token);
+                                         listing.select_namespace(key_namespace);
+                                         return listing;
+                                       });
 }
 
 Future<Status> MemoryObjectStore::delete_object(std::string key) {

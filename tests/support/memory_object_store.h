@@ -107,8 +107,7 @@ class MemoryObjectStore final : public ObjectStore {
 
   Future<Result<StoredObject>> get_object(GetRequest request) override;
   Future<Result<std::string>> put_object(PutRequest request) override;
-  Future<Result<ObjectListing>> list_objects(std::string prefix,
-                                             std::optional<std::string> continuation_token) override;
+  Future<Result<ObjectListing>> list_page(ListRequest request) override;
   Future<Status> delete_object(std::string key) override;
   [[nodiscard]] StoreTraffic get_traffic() const override;
 

@@ -78,12 +78,14 @@ class LogReader {
       const Result<Segment> segment = co_await reads.front();
       reads.pop_front();
       if (has_error_code(segment, ErrorCode::kNotFound) && !is_known_to_be_written(slot)) {
-        const Status end = co_await check_log_end(store_, root_, slot, tail_.end_position, slot.term, LogSearch::kFull);
-        if (end) {
+        const Result<LogListing> listing = co_await LogListing::list_from(store_, root_, slot);
+        if (!listing && !is_damage(listing.error())) co_return tl::unexpected(listing.error());
+        // A running primary may have filled the slot since the first listing.
+        if (listing &&
+            (!listing->is_written(slot) || listing->is_listed(slot) || co_await read_log_slot(store_, slot))) {
           note_free_slot(slot);
           break;
         }
-        if (!is_damage(end.error())) co_return tl::unexpected(end.error());
       }
       const Status status = segment.and_then([&](const Segment& valid) { return add_segment(slot, valid); });
       FSTORE_CO_RETURN_IF_ERROR(findings_.record_check(get_log_key(slot), status));

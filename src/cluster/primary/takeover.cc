@@ -76,7 +76,7 @@ Task<Result<Leadership>> take_over(const Replica& replica, LogTailer& tailer, St
   };
   while (true) {
     // It passes the seals written so far and then reads the root.
-    const LogEnd end = co_await tailer.catch_up(mark_seal_pending);
+    const LogEnd end = co_await tailer.catch_up(mark_seal_pending, reported_end);
     if (end.root_term != term) {
       record_rare_branch("candidate superseded while sealing");
       co_return make_error(ErrorCode::kPreconditionFailed, "another node took over in term {}", end.root_term);
@@ -97,15 +97,6 @@ Task<Result<Leadership>> take_over(const Replica& replica, LogTailer& tailer, St
           "sealing the log", {ErrorCode::kUnavailable, fmt::format("a PUT found '{}' filled, and a GET found it free",
                                                                    get_log_key(end.free_slot))});
       co_await backoff.sleep();
-    }
-
-    if (!reported_end || end.position < reported_end->position) {
-      if (const Status status = co_await tailer.verify_log_end(end); !status) {
-        replica.errors.report_error("sealing the log", status.error());
-        mark_seal_pending();
-        co_await backoff.sleep();
-        continue;
-      }
     }
 
     mark_seal_pending();

@@ -14,13 +14,6 @@ struct Leadership {
   std::string predecessor_address;
 };
 
-// A suspended primary's report: it acknowledges no write after `position` before `expiry_time`.
-struct ReportedLogEnd {
-  Term term = 0;
-  Position position = 0;
-  TimePoint expiry_time;
-};
-
 // Makes this node the primary of the term after that of `current`. Safety depends on no timeout:
 //
 // 1. Writing the term into the root stops the old primary from publishing checkpoints and releasing garbage.
@@ -29,8 +22,8 @@ struct ReportedLogEnd {
 //
 // Store errors are retried. Fails with kPreconditionFailed if another node updates the root first or takes over.
 // `pending_seal` is set from the first attempt to write a seal until its slot is filled, and after a failed
-// read of the log, so that other nodes replace a candidate that cannot proceed. Each seal follows a full search for
-// lost segments, unless `reported_end` still held at the claim and the log has been applied up to it.
+// read of the log, so that other nodes replace a candidate that cannot proceed. Each seal follows a listing of
+// the log, unless `reported_end` still held at the claim and the log has been applied up to it.
 Task<Result<Leadership>> take_over(const Replica& replica, LogTailer& tailer, StoredRoot current, std::string address,
                                    uint64_t nonce, std::optional<PendingLogWrite>& pending_seal,
                                    std::optional<ReportedLogEnd> reported_end);

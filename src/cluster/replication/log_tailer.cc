@@ -12,8 +12,6 @@ namespace {
 
 constexpr Duration kRestartPollInterval = 20ms;
 constexpr Duration kMaxRootAgeOverLimit = 100ms;
-constexpr Duration kMaxPollGap = 2s;
-constexpr Duration kFullSearchInterval = 5s;
 constexpr size_t kMinWindow = 2;
 constexpr size_t kMaxWindow = 512;
 // Divided among the parallel requests. A segment that exceeds its share is read again when it is next.
@@ -22,14 +20,14 @@ constexpr int kMaxCorruptReadCount = 3;
 
 }  // namespace
 
-Task<LogEnd> LogTailer::catch_up(absl::AnyInvocable<void()> on_failure) {
+Task<LogEnd> LogTailer::catch_up(absl::AnyInvocable<void()> on_failure, std::optional<ReportedLogEnd> reported_end) {
   for (Signal& published = replica_.engine.get_publication_signal(); published.get_generation() == 0;) {
     co_await published.wait_for_change(0);
   }
   Backoff backoff;
   std::optional<uint64_t> failed_sequence;
   while (true) {
-    const Result<LogEnd> end = co_await find_log_end();
+    const Result<LogEnd> end = co_await find_log_end(reported_end);
     if (end) co_return *end;
     if (end.error().code == ErrorCode::kPreconditionFailed) {
       co_await sleep_for(kRestartPollInterval);
@@ -48,22 +46,6 @@ Task<LogEnd> LogTailer::catch_up(absl::AnyInvocable<void()> on_failure) {
     }
     co_await backoff.sleep();
   }
-}
-
-Task<Status> LogTailer::verify_log_end(LogEnd end) {
-  return check_empty_slot(replica_.roots.get_newest_root(), end.free_slot, end.position, LogSearch::kFull);
-}
-
-Task<Status> LogTailer::check_empty_slot(std::shared_ptr<const Root> root, LogSlot slot, Position position,
-                                         LogSearch search) {
-  uint64_t last_filled_sequence = UINT64_MAX;
-  const Status status =
-      co_await check_log_end(replica_.store, *root, slot, position, root->term, search, &last_filled_sequence);
-  if (has_error_code(status, ErrorCode::kCorrupt)) {
-    damaged_sequence_ = slot.sequence;
-    last_filled_sequence_ = last_filled_sequence;
-  }
-  co_return status;
 }
 
 bool LogTailer::has_reached_term(Term term) const {
@@ -88,22 +70,7 @@ Status LogTailer::check_divergence(const Root& root) const {
   return error;
 }
 
-// A node that was current a moment ago has missed few segments, so it searches further only when the log stands still.
-// Searches during a takeover would delay it, and unlimited ones would keep a slow store slow.
-LogSearch LogTailer::choose_search(LogSlot empty_slot) const {
-  const TimePoint now = get_current_time();
-  if (now - last_full_search_time_ < kFullSearchInterval) return LogSearch::kAdjacent;
-  const TimePoint proof_time = std::max(last_proof_time_, replica_.engine.get_snapshot()->freshness.servable.time);
-  const Term term = replica_.roots.get_newest_root()->term;
-  const bool is_idle = empty_slot.term == term && empty_slot == replica_.engine.get_snapshot()->point.next_slot;
-  // The candidate may have found a lost segment.
-  const bool is_seal_overdue =
-      empty_slot.term < term && term == proof_term_ && now - first_proof_time_ >= kFullSearchInterval;
-  const bool has_stopped = empty_slot == last_free_slot_ && (is_idle || is_seal_overdue);
-  return has_stopped || now - proof_time >= kMaxPollGap ? LogSearch::kFull : LogSearch::kAdjacent;
-}
-
-Task<Result<LogEnd>> LogTailer::find_log_end() {
+Task<Result<LogEnd>> LogTailer::find_log_end(std::optional<ReportedLogEnd> reported_end) {
   LogSlot slot = replica_.engine.get_snapshot()->point.next_slot;
   if (slot.sequence == last_free_slot_.sequence) slot = std::max(slot, last_free_slot_);
   const std::shared_ptr<const Root> earlier_root = replica_.roots.get_newest_root();
@@ -113,14 +80,12 @@ Task<Result<LogEnd>> LogTailer::find_log_end() {
   FSTORE_CO_RETURN_IF_ERROR(empty);
   const uint64_t sequence = empty->slot.sequence;
 
-  const bool was_damaged = damaged_sequence_ >= earlier_root->get_log_floor();
-  const LogSearch search = was_damaged ? LogSearch::kFull : choose_search(empty->slot);
+  const bool is_reported_end = reported_end && reported_end->term == empty->slot.term &&
+                               replica_.engine.get_snapshot()->point.position >= reported_end->position;
   TaskGroup tasks;
-  // The proof holds as of the first "not found" if either that or the second is true.
-  Future<Result<EmptySlot>> second_pass =
-      tasks.spawn(apply_segments(empty->slot, empty->is_next_slot_empty ? sequence + 1 : UINT64_MAX));
-  Future<Status> end_status =
-      tasks.spawn(check_empty_slot(earlier_root, empty->slot, replica_.engine.get_snapshot()->point.position, search));
+  // The proof holds as of the "not found" if either that or the listing is right.
+  Future<Status> listed_status = is_reported_end ? make_ready_future<Status>(Status())
+                                                 : tasks.spawn(apply_listed_segments(earlier_root, empty->slot));
   const Result<StoredRoot> stored = co_await replica_.roots.read_root();
   FSTORE_CO_RETURN_IF_ERROR(stored);
   FSTORE_CO_RETURN_IF_ERROR(check_divergence(stored->root));
@@ -130,28 +95,31 @@ Task<Result<LogEnd>> LogTailer::find_log_end() {
     if (sequence < earlier_root->get_log_floor()) replica_.adopter.report_missing_segment(sequence);
     co_return make_error(ErrorCode::kPreconditionFailed, "sequence {} is below the log floor", sequence);
   }
-  FSTORE_CO_RETURN_IF_ERROR(co_await second_pass);
-  FSTORE_CO_RETURN_IF_ERROR(co_await end_status);
-  // The check also passes if the slot is filled meanwhile, as while an operator puts several objects back.
-  if (was_damaged && sequence <= last_filled_sequence_ && std::exchange(repaired_end_, empty->slot) != empty->slot) {
-    co_return make_error(ErrorCode::kPreconditionFailed, "the end of the repaired log is not confirmed");
-  }
-  if (was_damaged) damaged_sequence_.reset();
   if (stored->root.term > std::max(earlier_root->term, empty->slot.term)) {
     co_return make_error(ErrorCode::kPreconditionFailed, "the slots of term {} have not been read", stored->root.term);
   }
+  FSTORE_CO_RETURN_IF_ERROR(co_await listed_status);
   if (empty->slot.term < started_term) {
     co_return make_error(ErrorCode::kCorrupt, "object '{}' is missing, although term {} has started",
                          get_log_key(empty->slot), started_term);
   }
-  last_proof_time_ = get_current_time();
-  if (std::exchange(proof_term_, stored->root.term) != stored->root.term) first_proof_time_ = last_proof_time_;
-  if (search == LogSearch::kFull) last_full_search_time_ = last_proof_time_;
   last_free_slot_ = std::max(last_free_slot_, empty->slot);
   co_return LogEnd{empty->request_time, replica_.engine.get_snapshot()->point.position, empty->slot, stored->root.term};
 }
 
-Task<Result<LogTailer::EmptySlot>> LogTailer::apply_segments(LogSlot slot, uint64_t end_sequence) {
+Task<Status> LogTailer::apply_listed_segments(std::shared_ptr<const Root> root, LogSlot slot) {
+  const Result<LogListing> listing = co_await LogListing::list_from(replica_.store, *root, slot);
+  FSTORE_CO_RETURN_IF_ERROR(listing);
+  const Result<EmptySlot> end = co_await apply_segments(slot, &*listing);
+  FSTORE_CO_RETURN_IF_ERROR(end);
+  if (listing->is_written(end->slot)) {
+    co_return listing->make_missing_error(end->slot, replica_.engine.get_snapshot()->point.position);
+  }
+  if (listing->is_truncated()) co_return make_error(ErrorCode::kPreconditionFailed, "the listing is truncated");
+  co_return Status();
+}
+
+Task<Result<LogTailer::EmptySlot>> LogTailer::apply_segments(LogSlot slot, const LogListing* listing) {
   const std::shared_ptr<const Root> root = replica_.roots.get_newest_root();
   FSTORE_CO_RETURN_IF_ERROR(check_divergence(*root));
   struct Request {
@@ -167,6 +135,9 @@ Task<Result<LogTailer::EmptySlot>> LogTailer::apply_segments(LogSlot slot, uint6
     return Request{get_current_time(),
                    tasks.spawn(read_log_object(replica_.store, *root, requested, priority, max_byte_count))};
   };
+  const auto is_required = [&](uint64_t offset) {
+    return listing == nullptr || listing->is_written({slot.term, slot.sequence + offset});
+  };
   size_t segment_count = 0;
   size_t max_window = kMaxWindow;
   int corrupt_read_count = 0;
@@ -175,18 +146,15 @@ Task<Result<LogTailer::EmptySlot>> LogTailer::apply_segments(LogSlot slot, uint6
     // Segments that the stream has delivered meanwhile are not downloaded.
     const LogSlot applied_slot = replica_.engine.get_snapshot()->point.next_slot;
     if (requests.empty() && applied_slot.sequence > slot.sequence) slot = applied_slot;
-    if (slot.sequence >= end_sequence) co_return EmptySlot{slot};
-    while (requests.size() < std::min(window, end_sequence - slot.sequence) &&
+    if (!is_required(0)) co_return EmptySlot{slot};
+    while (requests.size() < window && is_required(requests.size()) &&
            slot.sequence + requests.size() >= applied_slot.sequence)
       requests.push_back(start_request(requests.size(), requests.empty() ? SIZE_MAX : kWindowBytes / window));
     Result<StoredObject> object = co_await requests.front().object;
     if (has_error_code(object, ErrorCode::kInvalidArgument)) object = co_await start_request(0).object;
     if (has_error_code(object, ErrorCode::kNotFound)) {
-      if (end_sequence == UINT64_MAX) window_ = std::clamp(2 * segment_count, kMinWindow, kInitialWindow);
-      EmptySlot empty{slot, requests.front().time};
-      if (requests.size() > 1)
-        empty.is_next_slot_empty = has_error_code(co_await requests[1].object, ErrorCode::kNotFound);
-      co_return empty;
+      if (listing == nullptr) window_ = std::clamp(2 * segment_count, kMinWindow, kInitialWindow);
+      co_return EmptySlot{slot, requests.front().time};
     }
     FSTORE_CO_RETURN_IF_ERROR(object);
 

@@ -21,9 +21,10 @@ constexpr size_t kReadAheadBytes = 128 * kMiB;
 // The count follows the sizes so far. This bounds the memory if segments suddenly grow; only a large record exceeds it.
 constexpr size_t kOrdinarySegmentBytes = kMiB + kMiB / 4;
 constexpr int kMaxCorruptReadCount = 6;
-// A "not found" may be false, so the log ends only at the last of this many. They may be for different slots, or replay
-// would never end while a primary writes.
-constexpr int kMinEmptyReadCount = 3;
+
+tl::unexpected<Error> make_collected_error(LogSlot slot) {
+  return make_error(ErrorCode::kNotFound, "the store no longer has the segment '{}'", get_log_key(slot));
+}
 
 // Reads the slots of the log in order.
 class LogCursor {
@@ -33,8 +34,41 @@ class LogCursor {
 
   [[nodiscard]] LogSlot get_slot() const { return slot_; }
 
-  // Reads the object in the current slot and moves to the next. A seal is returned as a segment without bytes.
-  Task<Result<Segment>> read_next() {
+  // Reads the object in the current slot, which follows `position`, and moves to the next. A seal is returned as a
+  // segment without bytes, and the end of the log as nullopt.
+  Task<Result<std::optional<Segment>>> read_next(Position position) {
+    // While a primary writes, the first complete listing limits the replay.
+    if (is_at_listed_end()) co_return std::nullopt;
+    const TimePoint deadline = get_current_time() + retry_limit_.timeout;
+    Backoff backoff;
+    bool is_proved_by_new_listing = false;
+    while (true) {
+      Result<Segment> segment = co_await read_slot();
+      if (!has_error_code(segment, ErrorCode::kNotFound)) co_return segment;
+      discard_reads();
+      if (std::exchange(is_proved_by_new_listing, false)) {
+        if (slot_.sequence < root_.get_log_floor() && !listing_->is_listed(slot_))
+          co_return make_collected_error(slot_);
+        const tl::unexpected<Error> error = listing_->make_missing_error(slot_, position);
+        if (error.value().code == ErrorCode::kCorrupt || is_interrupted() || get_current_time() >= deadline) {
+          co_return error;
+        }
+        co_await backoff.sleep();
+        continue;
+      }
+      FSTORE_CO_RETURN_IF_ERROR(co_await list_log(deadline));
+      if (is_at_listed_end()) co_return std::nullopt;
+      is_proved_by_new_listing = true;
+    }
+  }
+
+ private:
+  [[nodiscard]] bool is_at_listed_end() const {
+    return slot_.sequence >= root_.get_log_floor() && listing_ && !listing_->is_truncated() &&
+           !listing_->is_written(slot_);
+  }
+
+  Task<Result<Segment>> read_slot() {
     const size_t max_byte_count = std::max(kOrdinarySegmentBytes, 2 * kReadAheadBytes / read_ahead_count_);
     while (reads_.size() < read_ahead_count_) reads_.push_back(start_read(reads_.size(), max_byte_count));
     Result<StoredObject> object = co_await reads_.front();
@@ -70,17 +104,18 @@ class LogCursor {
     read_ahead_count_ = kMinReadAheadCount;
   }
 
-  // The current slot is empty, and follows `position`.
-  Task<Status> check_end(Position position) {
-    const TimePoint deadline = get_current_time() + retry_limit_.timeout;
+  Task<Status> list_log(TimePoint deadline) {
     for (Backoff backoff;; co_await backoff.sleep()) {
-      Status status = co_await check_log_end(store_, root_, slot_, position, root_.term, LogSearch::kFull);
-      if (!has_error_code(status, ErrorCode::kUnavailable) || get_current_time() >= deadline || is_interrupted())
-        co_return status;
+      Result<LogListing> listing = co_await LogListing::list_from(store_, root_, slot_);
+      if (listing) {
+        listing_ = std::move(*listing);
+        co_return Status();
+      }
+      if (listing.error().code != ErrorCode::kUnavailable || get_current_time() >= deadline || is_interrupted())
+        co_return tl::unexpected(listing.error());
     }
   }
 
- private:
   [[nodiscard]] bool is_interrupted() const {
     return retry_limit_.is_interrupted != nullptr && *retry_limit_.is_interrupted;
   }
@@ -112,12 +147,9 @@ class LogCursor {
   RetryLimit retry_limit_;
   size_t read_ahead_count_ = kMinReadAheadCount;
   std::deque<Future<Result<StoredObject>>> reads_;  // Of `slot_` and the slots after it.
+  std::optional<LogListing> listing_;
   TaskGroup tasks_;
 };
-
-tl::unexpected<Error> make_collected_error(LogSlot slot) {
-  return make_error(ErrorCode::kNotFound, "the store no longer has the segment '{}'", get_log_key(slot));
-}
 
 // An empty or sealed slot counts only if a later root shows that it has not been collected.
 Task<Status> confirm_slot(ObjectStore& store, LogSlot slot) {
@@ -168,24 +200,21 @@ Result<KeptCheckpoint> find_kept_checkpoint(const Root& root, const HistoryTarge
 Task<Result<Position>> replay_log(ObjectStore& store, const Root& root, LogPoint start, HistoryTarget target,
                                   SegmentVisitor visit, RetryLimit retry_limit) {
   LogCursor cursor(store, root, start.next_slot, retry_limit);
-  int empty_read_count = 0;
   Position position = start.position;
   for (LogSlot end_slot = start.next_slot; position != target.position;) {
     const LogSlot slot = cursor.get_slot();
-    Result<Segment> segment = co_await cursor.read_next();
-    if (has_error_code(segment, ErrorCode::kNotFound)) {
-      cursor.discard_reads();
-      if (++empty_read_count < kMinEmptyReadCount) continue;
-      if (slot.sequence < root.get_log_floor()) co_return make_collected_error(slot);
-      const Status end_status = co_await cursor.check_end(position);
+    Result<std::optional<Segment>> next = co_await cursor.read_next(position);
+    // Garbage collection also leaves an empty slot, with or without later objects.
+    if (next ? !*next : next.error().code == ErrorCode::kCorrupt) {
       FSTORE_CO_RETURN_IF_ERROR(co_await confirm_slot(store, end_slot));
-      FSTORE_CO_RETURN_IF_ERROR(end_status);
+    }
+    FSTORE_CO_RETURN_IF_ERROR(next);
+    std::optional<Segment>& segment = *next;
+    if (!segment) {
       if (!target.position) break;
       co_return make_error(ErrorCode::kInvalidArgument, "position {} is after the end of the log, position {}",
                            *target.position, position);
     }
-    FSTORE_CO_RETURN_IF_ERROR(segment);
-    if (slot.sequence < root.get_log_floor()) empty_read_count = 0;
     if (!segment->bytes) {
       record_rare_branch("history replayed across a seal");
       continue;

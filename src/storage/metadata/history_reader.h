@@ -43,8 +43,9 @@ using SegmentVisitor = absl::AnyInvocable<Status(const Segment&)>;
 // The `records` of the last one end at the target, although its `bytes` may have more. `start` is the point of a kept
 // checkpoint of `root`, or of its newest.
 //
-// It follows seals, never listings. Fails with kNotFound if a segment may have been collected, with kCorrupt if
-// the store has lost one, and with kInvalidArgument if the log ends before the target's position.
+// It follows seals, and a LogListing decides where the log ends. Fails with kNotFound if a segment may have been
+// collected, with kCorrupt if the store has lost one, and with kInvalidArgument if the log ends before the target's
+// position.
 Task<Result<Position>> replay_log(ObjectStore& store, const Root& root, LogPoint start, HistoryTarget target,
                                   SegmentVisitor visit, RetryLimit retry_limit = {});
 

@@ -1,27 +1,17 @@
 #include "storage/metadata/log_slots.h"
 
 #include <algorithm>
-#include <vector>
 
 #include "storage/format/object_keys.h"
 
 namespace fstore {
 namespace {
 
-// Each slot up to the first distance is read, every kSearchStride-th up to the second, and then those at powers of two.
-constexpr uint64_t kDenseSearchDistance = 2 * kMaxSegmentsInFlight;
-constexpr uint64_t kStridedSearchDistance = 512;
-constexpr uint64_t kSearchStride = 16;
-constexpr uint64_t kMaxSearchDistance = 32768;
-constexpr Term kMaxSearchedTermCount = 4;
+// No further page is requested after this many objects. A history can have millions.
+constexpr size_t kMaxListedCount = 1000;
 constexpr int kMaxCorruptReadCount = 6;
 
 enum class SlotContent : uint8_t { kEmpty, kSeal, kSegment };
-
-struct FilledSlot {
-  LogSlot slot;
-  SlotContent content;
-};
 
 Future<Result<StoredObject>> start_probe(ObjectStore& store, LogSlot slot, Priority priority) {
   return store.get_object({.key = get_log_key(slot),
@@ -43,95 +33,12 @@ tl::unexpected<Error> make_divergence_error(LogSlot slot, LogSlot other) {
                     get_log_key(other), slot.term, slot.sequence);
 }
 
-uint64_t get_search_stride(uint64_t distance) {
-  if (distance < kDenseSearchDistance) return 1;
-  return distance < kStridedSearchDistance ? kSearchStride : distance;
+// Returns a key between that of `slot` and those of all earlier slots.
+std::string get_preceding_key(LogSlot slot) {
+  if (slot.sequence > 0) return get_log_key({slot.term, slot.sequence - 1});
+  const std::string key = get_log_key(slot);
+  return key.substr(0, key.rfind('/') + 1);
 }
-
-class LogEndCheck {
- public:
-  LogEndCheck(ObjectStore& store, const Root& root, LogSlot slot, Term last_term)
-      : store_(store),
-        slot_(slot),
-        database_id_(root.database_id),
-        stored_format_(root.stored_format),
-        // Collected slots may hold false seals, and the current term has no seal.
-        min_sequence_(root.term > slot.term ? std::min(root.get_log_floor(), slot.sequence) : slot.sequence),
-        last_term_(std::clamp(last_term, slot.term, slot.term + kMaxSearchedTermCount - 1)) {}
-
-  // Returns the filled slots after `slot_`, in order.
-  Task<Result<std::vector<FilledSlot>>> find_later_slots(uint64_t max_distance) {
-    std::vector<std::pair<LogSlot, Future<Result<StoredObject>>>> probes;
-    for (const LogSlot other : list_nearby_slots(max_distance)) {
-      probes.emplace_back(other, start_probe(store_, other, Priority::kControl));
-    }
-    std::vector<FilledSlot> filled_slots;
-    for (auto& [other, probe] : probes) {
-      const Result<SlotContent> content = classify_probe(co_await probe);
-      FSTORE_CO_RETURN_IF_ERROR(content);
-      if (*content == SlotContent::kEmpty) continue;
-      if (other.sequence >= slot_.sequence) {
-        filled_slots.push_back({other, *content});
-      } else if (other.term > slot_.term || *content == SlotContent::kSeal) {
-        co_return make_divergence_error(slot_, other);
-      }
-    }
-    co_return filled_slots;
-  }
-
-  // Returns one of `filled_slots` that was written only after `slot_`.
-  Task<Result<std::optional<LogSlot>>> find_proof(const std::vector<FilledSlot>& filled_slots) {
-    for (const auto& [other, content] : filled_slots) {
-      if (proves_slot_written(slot_, other, content == SlotContent::kSeal ? 0 : kUnknownInFlightCount)) co_return other;
-    }
-    if (stored_format_ < StoredFormat::k4) co_return std::nullopt;
-    // The last segment was sent when the most was known to be stored.
-    const LogSlot last_slot = filled_slots.back().slot;
-    for (int read_count = 1;; ++read_count) {
-      const Result<StoredObject> object = co_await store_.get_object({get_log_key(last_slot), {}, Priority::kControl});
-      FSTORE_CO_RETURN_IF_ERROR(object);
-      const Result<Segment> segment = decode_segment(object->body);
-      if (segment) {
-        const bool is_proof = segment->header.database_id == database_id_ &&
-                              proves_slot_written(slot_, last_slot, segment->header.in_flight_count);
-        co_return is_proof ? std::optional(last_slot) : std::nullopt;
-      }
-      if (read_count == kMaxCorruptReadCount) {
-        co_return make_error(segment.error().code,
-                             "object '{}': {}; it would show whether the missing '{}' was committed; put it back, or "
-                             "delete it to decide without it",
-                             get_log_key(last_slot), segment.error().message, get_log_key(slot_));
-      }
-    }
-  }
-
- private:
-  [[nodiscard]] std::vector<LogSlot> list_nearby_slots(uint64_t max_distance) const {
-    const uint64_t earlier_count =
-        std::min({max_distance, uint64_t{kMaxSegmentsInFlight}, slot_.sequence - min_sequence_});
-    std::vector<LogSlot> slots;
-    for (Term term = slot_.term; term <= last_term_; ++term) {
-      for (uint64_t distance = earlier_count; distance > 0; --distance)
-        slots.push_back({term, slot_.sequence - distance});
-      if (term > slot_.term + 1) slots.push_back({term, slot_.sequence});
-      for (uint64_t distance = 1; distance <= max_distance; distance += get_search_stride(distance)) {
-        slots.push_back({term, slot_.sequence + distance});
-      }
-    }
-    for (uint64_t distance = 2 * max_distance; distance <= kMaxSegmentsInFlight; distance *= 2) {
-      slots.push_back({slot_.term, slot_.sequence + distance});
-    }
-    std::ranges::sort(slots);
-    return slots;
-  }
-
-  ObjectStore& store_;
-  LogSlot slot_;
-  uint64_t database_id_;
-  StoredFormat stored_format_;
-  uint64_t min_sequence_;
-  Term last_term_;
-};
 
 }  // namespace
 
@@ -172,32 +79,91 @@ Task<Result<StoredObject>> read_log_object(ObjectStore& store, const Root& root,
   co_return StoredObject{.body = share_bytes(encode_object(Seal()))};
 }
 
-Task<Status> check_log_end(ObjectStore& store, const Root& root, LogSlot slot, Position position, Term last_term,
-                           LogSearch search, uint64_t* last_filled_sequence) {
-  LogEndCheck check(store, root, slot, last_term);
-  for (uint64_t distance = search == LogSearch::kFull ? kMaxSearchDistance : 1;; distance = kMaxSearchDistance) {
-    const Result<std::vector<FilledSlot>> filled_slots = co_await check.find_later_slots(distance);
-    FSTORE_CO_RETURN_IF_ERROR(filled_slots);
-    if (filled_slots->empty()) co_return Status();
-    Result<std::optional<LogSlot>> proof;
-    if (distance == kMaxSearchDistance) proof = co_await check.find_proof(*filled_slots);
-    FSTORE_CO_RETURN_IF_ERROR(proof);
-    const std::optional<LogSlot> later_slot = *proof;
-    if (distance == kMaxSearchDistance && !later_slot) co_return Status();
-
-    // A running primary or a candidate may have filled the slot since the caller read it.
-    const Result<SlotContent> content = classify_probe(co_await start_probe(store, slot, Priority::kControl));
-    FSTORE_CO_RETURN_IF_ERROR(content);
-    if (*content != SlotContent::kEmpty) co_return Status();
-    if (later_slot) {
-      if (last_filled_sequence != nullptr) {
-        const auto get_sequence = [](const FilledSlot& filled) { return filled.slot.sequence; };
-        *last_filled_sequence = get_sequence(std::ranges::max(*filled_slots, {}, get_sequence));
+Task<Result<LogListing>> LogListing::list_from(ObjectStore& store, const Root& root, LogSlot slot) {
+  LogListing listing(root.term);
+  const uint64_t database_id = root.database_id;
+  const bool has_in_flight_counts = root.stored_format >= StoredFormat::k4;
+  // Collected slots may hold false seals, and the current term has no seal.
+  const uint64_t min_sequence = root.term > slot.term ? std::min(root.get_log_floor(), slot.sequence) : slot.sequence;
+  const uint64_t earlier_count = std::min<uint64_t>(kMaxSegmentsInFlight, slot.sequence - min_sequence);
+  ListRequest request{.prefix = "log/",
+                      .start_after = get_preceding_key({slot.term, slot.sequence - earlier_count}),
+                      .priority = Priority::kControl};
+  do {
+    Result<ObjectListing> page = co_await store.list_page(request);
+    FSTORE_CO_RETURN_IF_ERROR(page);
+    for (const ObjectSummary& object : page->objects) {
+      const std::optional<LogSlot> other = parse_log_key(object.key);
+      if (!other || other->term < slot.term || other->sequence < min_sequence) continue;
+      const bool is_seal = object.size == kEnvelopeBytes;
+      if (other->sequence >= slot.sequence) {
+        listing.in_flight_counts_.emplace(*other, is_seal ? 0 : kUnknownInFlightCount);
+        if (is_seal) listing.seals_.insert(*other);
+      } else if (other->term <= listing.root_term_ && (other->term > slot.term || is_seal)) {
+        co_return make_divergence_error(slot, *other);
       }
-      co_return make_error(ErrorCode::kCorrupt,
-                           "object '{}' is missing, although '{}' was written after it; put it back, or recover the "
-                           "state before it with fstore copy --position {}",
-                           get_log_key(slot), get_log_key(*later_slot), position);
+    }
+    request.continuation_token = std::move(page->continuation_token);
+  } while (request.continuation_token && listing.in_flight_counts_.size() < kMaxListedCount);
+
+  const LogSlot free_slot = listing.find_free_slot(slot);
+  listing.is_truncated_ = request.continuation_token && listing.in_flight_counts_.rbegin()->first.term <=
+                                                            std::max(listing.root_term_, free_slot.term);
+  if (has_in_flight_counts && !listing.is_truncated_) {
+    FSTORE_CO_RETURN_IF_ERROR(co_await listing.read_in_flight_count(store, database_id, free_slot));
+  }
+  co_return listing;
+}
+
+tl::unexpected<Error> LogListing::make_missing_error(LogSlot slot, Position position) const {
+  const LogSlot proof = find_proof(slot).value_or(slot);
+  // read_log_object() takes an object of the next term with this sequence for the seal.
+  if (proof == slot || proof == LogSlot{slot.term + 1, slot.sequence}) {
+    return make_error(ErrorCode::kUnavailable, "the store lists '{}', but answers its GET with \"not found\"",
+                      get_log_key(proof));
+  }
+  return make_error(ErrorCode::kCorrupt,
+                    "object '{}' is missing, although '{}' was written after it; put it back, or recover the "
+                    "state before it with fstore copy --position {}",
+                    get_log_key(slot), get_log_key(proof), position);
+}
+
+std::optional<LogSlot> LogListing::find_proof(LogSlot slot) const {
+  const Term last_term = std::max(root_term_, slot.term);
+  for (auto entry = in_flight_counts_.lower_bound(slot); entry != in_flight_counts_.end(); ++entry) {
+    const auto& [other, in_flight_count] = *entry;
+    if (other.term > last_term) break;
+    if (other == slot || proves_slot_written(slot, other, in_flight_count)) return other;
+  }
+  return std::nullopt;
+}
+
+LogSlot LogListing::find_free_slot(LogSlot slot) const {
+  while (is_written(slot)) {
+    seals_.contains(slot) || is_listed({slot.term + 1, slot.sequence}) ? ++slot.term : ++slot.sequence;
+  }
+  return slot;
+}
+
+Task<Status> LogListing::read_in_flight_count(ObjectStore& store, uint64_t database_id, LogSlot free_slot) {
+  const auto term_end = in_flight_counts_.lower_bound({free_slot.term + 1, 0});
+  if (in_flight_counts_.lower_bound(free_slot) == term_end) co_return Status();
+  // The last segment was sent when the most was known to be stored.
+  auto& [last_slot, in_flight_count] = *std::prev(term_end);
+  for (int read_count = 1;; ++read_count) {
+    const Result<StoredObject> object = co_await store.get_object({get_log_key(last_slot), {}, Priority::kControl});
+    if (has_error_code(object, ErrorCode::kNotFound)) co_return make_missing_error(last_slot, 0);
+    FSTORE_CO_RETURN_IF_ERROR(object);
+    const Result<Segment> segment = decode_segment(object->body);
+    if (segment) {
+      if (segment->header.database_id == database_id) in_flight_count = segment->header.in_flight_count;
+      co_return Status();
+    }
+    if (read_count == kMaxCorruptReadCount) {
+      co_return make_error(segment.error().code,
+                           "object '{}': {}; it would show whether the missing '{}' was committed; put it back, or "
+                           "delete it to decide without it",
+                           get_log_key(last_slot), segment.error().message, get_log_key(free_slot));
     }
   }
 }

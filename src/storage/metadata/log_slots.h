@@ -1,6 +1,9 @@
 // What a log slot holds, for every reader of the log, on a store that may have lost an object or overwritten a seal.
-// It uses no listing: with a history, the log of one term has millions of objects.
 #pragma once
+
+#include <map>
+#include <optional>
+#include <set>
 
 #include "storage/format/log_segment.h"
 #include "storage/format/root.h"
@@ -17,16 +20,37 @@ bool proves_slot_written(LogSlot slot, LogSlot other, uint64_t in_flight_count);
 Task<Result<StoredObject>> read_log_object(ObjectStore& store, const Root& root, LogSlot slot, Priority priority,
                                            size_t max_byte_count = SIZE_MAX);
 
-enum class LogSearch : uint8_t {
-  kAdjacent,  // Reads six slots, and the others only if one of them is filled. For polling.
-  kFull,      // About 100 parallel GETs for each term.
-};
+// Decides where the log ends. A "not found" cannot: it may be false, or the effect of a lost object.
+//
+// A reader that meets an empty slot lists the log from there, and reads on while is_written() holds. It then has every
+// segment that was committed before the listing began, unless the listing is truncated. A listing is no snapshot, so it
+// may show an object without earlier ones that were stored meanwhile.
+class LogListing {
+ public:
+  // Fails with kCorrupt if the listing shows that the term of `slot` ended before it. `slot` may have been collected,
+  // so the caller compares it with the floor of a newer root. `root` is used only until the first suspension.
+  static Task<Result<LogListing>> list_from(ObjectStore& store, const Root& root, LogSlot slot);
 
-// `slot` was found empty. Fails with kCorrupt if objects of the terms up to `last_term` show that the log does not end
-// there: its object was lost, or its term ended earlier. The slot may also have been collected, so the caller compares
-// it with the floor of a newer root. `position` is that of the log before `slot`. If the object was lost,
-// `last_filled_sequence` receives the highest sequence that was found after it.
-Task<Status> check_log_end(ObjectStore& store, const Root& root, LogSlot slot, Position position, Term last_term,
-                           LogSearch search, uint64_t* last_filled_sequence = nullptr);
+  [[nodiscard]] bool is_truncated() const { return is_truncated_; }
+  [[nodiscard]] bool is_listed(LogSlot slot) const { return in_flight_counts_.contains(slot); }
+  [[nodiscard]] bool is_written(LogSlot slot) const { return find_proof(slot).has_value(); }
+  // For a written `slot` whose GET, sent after the listing, answered "not found". The error is kUnavailable if the
+  // slot is listed, and otherwise kCorrupt. `position` is that of the log before `slot`.
+  [[nodiscard]] tl::unexpected<Error> make_missing_error(LogSlot slot, Position position) const;
+
+ private:
+  explicit LogListing(Term root_term) : root_term_(root_term) {}
+
+  // Returns `slot` if it is listed, or an object that was written only after it.
+  [[nodiscard]] std::optional<LogSlot> find_proof(LogSlot slot) const;
+  [[nodiscard]] LogSlot find_free_slot(LogSlot slot) const;
+  // Reads the `in_flight_count` of the last segment that follows `free_slot` in its term, if there is one.
+  Task<Status> read_in_flight_count(ObjectStore& store, uint64_t database_id, LogSlot free_slot);
+
+  Term root_term_;
+  std::map<LogSlot, uint64_t> in_flight_counts_;  // Of the listed objects; see proves_slot_written().
+  std::set<LogSlot> seals_;
+  bool is_truncated_ = false;
+};
 
 }  // namespace fstore

@@ -42,6 +42,13 @@ struct PutRequest {
   bool waits_for_reply = false;
 };
 
+struct ListRequest {
+  std::string prefix;  // Empty, or ends in '/'.
+  std::optional<std::string> continuation_token;
+  std::optional<std::string> start_after;  // Only greater keys are listed.
+  Priority priority = Priority::kBackground;
+};
+
 struct StoredObject {
   SharedBytes body;  // Not verified: the caller checks its own checksum.
   std::string etag;
@@ -88,9 +95,11 @@ class ObjectStore {
   virtual Future<Result<StoredObject>> get_object(GetRequest request) = 0;
   // Returns the new ETag.
   virtual Future<Result<std::string>> put_object(PutRequest request) = 0;
-  // Returns one page, in unspecified order. `prefix` is empty or ends in '/'.
-  virtual Future<Result<ObjectListing>> list_objects(std::string prefix,
-                                                     std::optional<std::string> continuation_token) = 0;
+  // The order within a page is unspecified. Later pages have greater keys.
+  virtual Future<Result<ObjectListing>> list_page(ListRequest request) = 0;
+  Future<Result<ObjectListing>> list_objects(std::string prefix, std::optional<std::string> continuation_token) {
+    return list_page({std::move(prefix), std::move(continuation_token)});
+  }
   // Succeeds if the object does not exist.
   virtual Future<Status> delete_object(std::string key) = 0;
 

@@ -23,6 +23,7 @@ constexpr uint64_t kMinBytesPerSecond = 4 * kKiB;
 constexpr Duration kDecreaseInterval = 500ms;
 constexpr size_t kMinLargeUploadBytes = 32 * kKiB;
 constexpr Duration kSlowUploadPeriod = 5s;
+constexpr int kSlowReplyTimeoutFactor = 6;
 
 Duration get_transfer_time(uint64_t size, uint64_t bytes_per_second) {
   return 1us * (size * 1'000'000 / bytes_per_second);
@@ -97,6 +98,7 @@ Task<> RequestRunner::run_call(Call& call) {
   Duration stall_timeout = (request.waits_for_reply ? options_.request_timeout : options_.stall_timeout) +
                            get_transfer_time(get_body_size(request), 4 * kMiB);
   call.deadline += get_transfer_time(get_body_size(request), kMiB);
+  if (request.may_reply_slowly) call.deadline += (kSlowReplyTimeoutFactor - 1) * options_.request_timeout;
 
   Backoff backoff(kInitialBackoff, kMaxBackoff);
   for (int attempt_count = 1;; ++attempt_count) {
@@ -156,10 +158,14 @@ Task<Result<HttpResponse>> RequestRunner::run_attempt(Call& call, Duration& stal
     const Duration drain_time =
         request.body ? std::min(progress_time - start_time, options_.request_timeout) : Duration();
     if (now >= std::min(deadline, progress_time + stall_timeout + drain_time)) {
-      call.deadline += progress_time - start_time;
       stall_timeout *= 2;
       // A NAT or load balancer that loses its state drops all connections silently, and each retry would take the next.
       client_.expire_idle_connections(progress_time);
+      if (request.may_reply_slowly && transferred_size == 0 && now < deadline) {
+        transfers.push_back(start_transfer(request, finished));
+        continue;
+      }
+      call.deadline += progress_time - start_time;
       co_return make_error(ErrorCode::kUnavailable, "timed out after {} ms and {} body bytes",
                            to_milliseconds(now - start_time), transferred_size);
     }

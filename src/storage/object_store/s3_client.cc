@@ -126,13 +126,17 @@ class S3Client final : public ObjectStore {
                                      });
   }
 
-  Future<Result<ObjectListing>> list_objects(std::string prefix,
-                                             std::optional<std::string> continuation_token) override {
+  Future<Result<ObjectListing>> list_page(ListRequest request) override {
     S3Request list = make_request("GET", "");
-    list.head.query = {{"list-type", "2"}, {"encoding-type", "url"}, {"prefix", url_.prefix + prefix}};
-    if (continuation_token) list.head.query["continuation-token"] = *continuation_token;
+    list.head.query = {{"list-type", "2"}, {"encoding-type", "url"}, {"prefix", url_.prefix + request.prefix}};
+    if (request.continuation_token) {
+      list.head.query["continuation-token"] = *request.continuation_token;
+    } else if (request.start_after) {
+      list.head.query["start-after"] = get_full_key(*request.start_after);
+    }
     list.max_response_size = kMaxListingSize;
-    return select_runner(Priority::kBackground)
+    list.may_reply_slowly = request.priority != Priority::kBackground;
+    return select_runner(request.priority)
         .submit_request<ObjectListing>(std::move(list),
                                        [this, key_namespace = get_key_namespace()](const HttpResponse& response) {
                                          Result<ObjectListing> listing = parse_list_response(response, url_.prefix);

@@ -26,8 +26,8 @@ class DeviatingStore final : public ObjectStore {
     if (change_put) change_put(request);
     return client.put_object(request);
   }
-  Future<Result<ObjectListing>> list_objects(std::string prefix, std::optional<std::string> token) override {
-    ObjectListing listing = bucket_.list_objects(prefix, token);
+  Future<Result<ObjectListing>> list_page(ListRequest request) override {
+    ObjectListing listing = bucket_.list_objects(request.prefix, request.continuation_token);
     for (ObjectSummary& object : listing.objects) object.size += listed_overhead_bytes;
     return make_ready_future<Result<ObjectListing>>(listing);
   }
