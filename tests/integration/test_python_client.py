@@ -8,6 +8,7 @@ import pytest
 
 import fstore
 from harness.ports import format_address
+from harness.router import start_router
 from harness.waiting import TIMEOUT_S
 
 
@@ -172,3 +173,20 @@ def test_unavailable_error_names_the_cause_of_each_node(cluster, follower):
         client.create_session(str(2**52)).get("table", "key")
     assert f"{follower.address}: BEHIND" in str(caught.value)
     assert re.search(f"{unused_address}: [^;]*refused", str(caught.value))
+
+
+@pytest.mark.heavy
+@pytest.mark.parametrize("uses_router", [False, True])
+def test_transaction_near_both_limits_commits(cluster, uses_router):
+    """The replies to the deletions fill the socket, and the encoded increments exceed what a server then receives."""
+    command_count = 520_000
+    primary = cluster.start_primary(memory_cache="4GiB")
+    with fstore.Client([(start_router(cluster) if uses_router else primary).address]) as client:
+        session = client.create_session()
+        session.create_tables("t")
+        with session.open_transaction() as transaction:
+            for index in range(command_count):
+                transaction.delete("t", b"%06d" % index)
+            for index in range(command_count):
+                transaction.increment("t", b"%0105d" % index, 1, minimum=0, maximum=9)
+        assert session.get("t", b"%0105d" % (command_count - 1)) == b"1"

@@ -34,6 +34,9 @@ RANGE_READS = ("ROW.COUNT", "ROW.SCAN")
 MAX_RANGE_READ_S = 600.0
 KEEPALIVE_PROBE_COUNT = 3
 
+# Commands sent before their replies are read. A server stops receiving from a client that leaves too many unread.
+MAX_BATCH_COMMAND_COUNT = 4096
+
 
 def parse_address(address: str) -> tuple[str, int]:
     host, _, port = address.strip().rpartition(":")
@@ -89,24 +92,30 @@ class Connection:
         connection = self._connection
         if commands[0][0] in RANGE_READS:
             commands = [("PING",), *commands]  # Its reply shows that the connection has carried the request.
+        batches = [
+            commands[index : index + MAX_BATCH_COMMAND_COUNT]
+            for index in range(0, len(commands), MAX_BATCH_COMMAND_COUNT)
+        ]
         try:
-            request = (
-                connection.pack_command(*commands[0]) if len(commands) == 1 else connection.pack_commands(commands)
-            )
+            requests = [
+                connection.pack_command(*batch[0]) if len(batch) == 1 else connection.pack_commands(batch)
+                for batch in batches
+            ]
         except redis.DataError as error:
             raise TypeError("table names, keys and values must be bytes or str") from error
         if not self.is_open:
             raise RefusalError("the connection is closed")
         errors = []
         try:
-            connection.send_packed_command(request)
-            for command in commands:
-                if command[0] in RANGE_READS:
-                    self._wait_for_reply()
-                try:
-                    reply = connection.read_response()
-                except redis.ResponseError as error:
-                    errors.append(convert_error(error, is_sent=True))
+            for batch, request in zip(batches, requests, strict=True):
+                connection.send_packed_command(request)
+                for command in batch:
+                    if command[0] in RANGE_READS:
+                        self._wait_for_reply()
+                    try:
+                        reply = connection.read_response()
+                    except redis.ResponseError as error:
+                        errors.append(convert_error(error, is_sent=True))
         except BaseException as error:
             self.close()  # The next request would otherwise get this one's reply, as after KeyboardInterrupt.
             if isinstance(error, redis.RedisError):
