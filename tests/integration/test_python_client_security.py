@@ -3,8 +3,10 @@
 import pytest
 
 import fstore
+from harness.client import get_error_code
+from harness.process import run_program
 from harness.security import Authority, get_password
-from harness.waiting import TIMEOUT_S
+from harness.waiting import TIMEOUT_S, wait_until
 
 
 def create_client(secure, nodes, **options):
@@ -56,3 +58,26 @@ def test_node_with_a_certificate_for_another_host_is_avoided(secure):
         session = client.create_session()
         session.create_tables("shop1:orders")
         assert [session.get("shop1:orders", "key") for _ in range(4)] == [None] * 4
+
+
+@pytest.mark.parametrize("is_password_changed", [False, True])
+def test_new_connection_decides_after_a_login_has_ended(secure, binary, is_password_changed):
+    primary = secure.start_primary()
+    other_connection = secure.connect(primary.port, "shop1")
+    with create_client(secure, [primary]) as client:
+        session = client.create_session()
+        session.create_tables("shop1:orders")
+        assert session.get("shop1:orders", "key") is None
+
+        password = "another-password-of-shop1" if is_password_changed else get_password("shop1")
+        arguments = ["user", "set", "shop1", "--users-file", secure.users_path, "--rights", "write=shop1:*"]
+        assert run_program(binary, *arguments, standard_input=password + "\n").returncode == 0
+        wait_until(lambda: get_error_code(other_connection.call("PING")) == "NOAUTH", "the login ends")
+        if is_password_changed:
+            with pytest.raises(fstore.AuthenticationError):
+                session.put("shop1:orders", "key", "value")
+            with pytest.raises(fstore.AuthenticationError):
+                session.get("shop1:orders", "key")
+        else:
+            session.put("shop1:orders", "key", "value")
+            assert session.get("shop1:orders", "key") == b"value"

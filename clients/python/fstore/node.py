@@ -82,6 +82,8 @@ class Connection:
         self._probe_node = probe_node
         self.process_id = os.getpid()
         self.is_open = True
+        self.is_reused = False
+        self.is_logged_out = False
         try:
             connection.connect()
         except redis.RedisError as error:
@@ -118,6 +120,9 @@ class Connection:
                         errors.append(convert_error(error, is_sent=True))
         except BaseException as error:
             self.close()  # The next request would otherwise get this one's reply, as after KeyboardInterrupt.
+            if isinstance(error, redis.AuthenticationError) and self.is_reused:
+                self.is_logged_out = True  # Only a new connection shows whether the password is still valid.
+                raise RefusalError(f"the connection's login has ended: {error}") from error
             if isinstance(error, redis.RedisError):
                 raise convert_error(error, is_sent=True) from error
             if isinstance(error, Error):  # A probe or a signal handler's request has failed, not this one.
@@ -194,7 +199,10 @@ class Pool:
 
     def release(self, connection: Connection) -> None:
         if connection.is_open:
+            connection.is_reused = True
             self._idle.append(connection)
+        elif connection.is_logged_out:
+            self.close_idle_connections()
 
     def execute(self, commands: Sequence[Command], detects_closure: bool = False) -> Any:
         thread_id = threading.get_ident()
