@@ -19,3 +19,19 @@ The application has to replace the client, or use a router.
 
 **Tests.** `test_write_port_*` in `tests/clients/test_haproxy.py`; `test_idle_client_leaves_*`, `test_discovery_skips_a_paused_sentinel` and
 `test_connection_that_is_busy_*` (expected to fail with the defaults) in `tests/clients/test_libraries.py`.
+
+## Open: go-redis 5, and HAProxy's write port during a drain
+
+Both clients leave a former primary only when the connection ends, and three promises forbid ending it: a connection stays usable after an error,
+a planned switchover leaves no write indeterminate, and a rolling restart behind HAProxy fails no read. A node cannot tell these clients from
+those that rely on the promises.
+
+| Attempt | Result |
+| --- | --- |
+| Close a connection that predates the change of primary after it has ignored three `READONLY` replies | Built. The tests of both cases passed. Removed, because it breaks all three promises for a program of 0.3.0 that repeats its writes. |
+| `/readyz` answers 503 instead of 404 once a draining node is replaced | Not built. HAProxy would end the reads that `test_write_port_keeps_the_connections_to_a_draining_primary` requires. |
+| A `READONLY` longer than go-redis's line buffer, which makes only that library drop the connection | Not built. By its source, a pipeline keeps the connection if its first error was an ordinary one, and would then return the wrong replies. |
+| Repeat `+switch-master` | Not built. The library closes only connections that are idle at that moment, so a busy pool stays. |
+| A setting of go-redis 5 | `FailoverOptions` has no dialer and no maximum age, and every refused write renews the idle time. The documented new client after `READONLY` works. |
+
+Forwarding writes to the successor would keep all promises; the router does that. `test_writer_leaves_a_draining_primary` is expected to fail.

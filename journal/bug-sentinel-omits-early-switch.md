@@ -1,14 +1,16 @@
-# A node can omit `+switch-master` just after its start
+# A node omitted `+switch-master` just after its start
 
 **Found by** a run of `.ci/run` in a fresh clone.
 
 **Symptom.** Under TSan, a subscriber of `test_subscribers_learn_of_a_new_primary` once got no message. The follower had been promoted 70 ms
 after it had first reached the primary.
 
-**Cause.** By the logs and the code: only the monitor's sample, every 100 ms, updates `PrimaryWatch`. It never saw the old primary, and a
-subscriber gets no message for the first address.
+**Cause.** Only the monitor's sample, every 100 ms, updated `PrimaryWatch`, and only with a verified address. A subscriber gets no message for the
+first address, so the same happened whenever the node had never reached the old primary.
 
-**Fix.** None yet. Updating the watch wherever a reply names the primary, in `get_topology()`, has not been tried.
+**Fix.** A subscription and every reply that names the primary update the watch too, ordered by term. Until the first verification, the
+old address is the one that the root records. A message's new address is still always verified.
 
-**Test.** That test's original timing is now marked as expected to fail, although it mostly passes. A second form, with the same assertions,
-first waits 1 s and must pass.
+**Cost.** None measured.
+
+**Tests.** That test, with its original timing again, and `test_subscriber_learns_of_the_successor_of_a_primary_that_the_node_never_reached`.

@@ -7,7 +7,9 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 
-from harness.client import WAIT, Client
+import pytest
+
+from harness.client import WAIT, Client, get_error_code
 from harness.ports import LOOPBACK, format_address
 from harness.process import Process
 from harness.requirements import require_program
@@ -134,6 +136,24 @@ def test_write_port_keeps_the_connections_to_a_draining_primary(cluster):
         assert client.read_latest("TABLE.LIST") == [b"table"]
     for node in cluster.nodes:
         node.kill()
+
+
+@pytest.mark.xfail(reason="a draining node keeps the connections of the write port for their reads", strict=False)
+def test_writer_leaves_a_draining_primary(cluster):
+    deployment = Deployment(cluster, drain_period="1h")
+    deployment.wait_for_checks()
+    with Client(deployment.write_port) as client:
+        client.write("TABLE.CREATE", "table")
+        cluster.nodes[0].send_signal(signal.SIGTERM)
+        cluster.nodes[0].wait_for_info(role="follower")
+        time.sleep(2)
+        error_codes = []
+        with suppress(ConnectionError):
+            for _ in range(10):
+                error_codes.append(get_error_code(client.call("ROW.PUT", "table", "key", 1)))
+    for node in cluster.nodes:
+        node.kill()
+    assert error_codes != ["READONLY"] * 10
 
 
 def test_primary_without_a_successor_drains_its_recent_connections(cluster):

@@ -2,7 +2,6 @@
 
 import re
 import signal
-import time
 from contextlib import closing
 
 import pytest
@@ -92,16 +91,8 @@ def test_follower_without_a_primary_names_none(cluster):
 
 @pytest.mark.sanitizer
 @pytest.mark.parametrize("protocol", [2, 3])
-@pytest.mark.parametrize(
-    "delay_s",
-    [
-        1,
-        pytest.param(0, marks=pytest.mark.xfail(reason="a node samples its primary every 100 ms", raises=TimeoutError)),
-    ],
-)
-def test_subscribers_learn_of_a_new_primary(nodes, protocol, delay_s):
+def test_subscribers_learn_of_a_new_primary(nodes, protocol):
     primary, follower = nodes
-    time.sleep(delay_s)
     subscribers = [node.connect() for node in nodes]
     for subscriber in subscribers:
         subscriber.call("HELLO", protocol)
@@ -173,3 +164,14 @@ def test_primary_with_all_its_followers_names_itself_during_a_store_outage(clust
     wait_until(lambda: primary.get_info()["staleness_ms"] > 6000, "the primary is stale")
     assert primary.connect().call(*GET_ADDRESS) == [HOST, b"%d" % primary.port]
     cluster.store.resume()
+
+
+def test_subscriber_learns_of_the_successor_of_a_primary_that_the_node_never_reached(cluster):
+    primary = cluster.start_primary()
+    primary.pause()
+    follower = cluster.start_follower(promotable=True, failover_timeout="1h")
+    subscriber = follower.connect()
+    subscriber.call("SUBSCRIBE", "+switch-master")
+    primary.kill()
+    assert follower.connect().call("PROMOTE") == "OK"
+    assert subscriber.receive()[2].decode() == f"fstore {LOOPBACK} {primary.port} {LOOPBACK} {follower.port}"

@@ -65,17 +65,33 @@ def test_anonymous_connections_give_way_at_max_clients(secure, uses_tls):
     assert first_client.call("ECHO", "open") == b"open"
 
 
-@pytest.mark.xfail(
-    reason="wrong passwords fill the scrypt queue, which a chosen password's first login needs", strict=False
+@pytest.mark.parametrize(
+    ("flood_host", "name_count"),
+    [
+        ("127.0.0.1", 1),
+        ("127.0.0.2", 200),
+        pytest.param(
+            "127.0.0.1", 200, marks=pytest.mark.xfail(reason="all names of one host take turns", strict=False)
+        ),
+    ],
 )
-def test_wrong_passwords_do_not_block_a_first_login(secure):
+def test_wrong_passwords_do_not_block_a_first_login(secure, flood_host, name_count):
     secure.user_lines["shop1"] = format_user_line("shop1", "write=shop1:*", log2_cost=15)
     secure.write_users_file()
     secure.cluster.start_store()
     node = secure.cluster.spawn_node("primary", users_file=secure.users_path, threads=1)
     wait_until(lambda: log_in(node.port, "admin"), "the node listens")
-    *failing_clients, client = [node.connect() for _ in range(200)]
-    for index, failing_client in enumerate(failing_clients):
-        failing_client.send("AUTH", "shop2", f"wrong-{index}")
-    select.select([failing_client.socket for failing_client in failing_clients], [], [], 30)  # For the first refusal.
-    assert client.call("AUTH", "shop1", get_password("shop1")) == "OK"
+    client = node.connect()
+    with ExitStack() as resources:
+        connections = [
+            resources.enter_context(socket.create_connection((LOOPBACK, node.port), 30, (flood_host, 0)))
+            for _ in range(199)
+        ]
+        for index, connection in enumerate(connections):
+            connection.sendall(encode_command(["AUTH", f"shop{2 + index % name_count}", f"wrong-{index}"]))
+        while connections:  # Until the queue is full.
+            connection = select.select(connections, [], [], 30)[0][0]
+            connections.remove(connection)
+            if connection.recv(100).startswith(b"-UNAVAILABLE"):
+                break
+        assert client.call("AUTH", "shop1", get_password("shop1")) == "OK"

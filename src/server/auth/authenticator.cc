@@ -1,6 +1,7 @@
 #include "server/auth/authenticator.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/hash/hash.h>
 #include <spdlog/spdlog.h>
 
 #include "runtime/base/mutex.h"
@@ -9,6 +10,12 @@
 namespace fstore {
 namespace {
 constexpr Duration kWarningInterval = 10s;
+// A host guesses if it sends more distinct passwords for a name than one per interval, beyond a burst.
+constexpr Duration kGuessInterval = 100ms;
+constexpr Duration kGuessBurstDuration = 20 * kGuessInterval;
+// Bounded, so that a guesser cannot keep out the user behind the same router or proxy.
+constexpr Duration kGuessDelay = 1s;
+constexpr Duration kMaxGuessLifetime = kGuessBurstDuration + 2 * kGuessDelay;
 }  // namespace
 
 struct User::Password {
@@ -44,7 +51,11 @@ struct Authenticator::Directory {
 };
 
 struct Authenticator::Attempt {
-  UserPointer user;  // Set before the notification, if the password is right.
+  AttemptKey key;
+  std::string password;
+  // These two are set before the notification.
+  UserPointer user;  // If the password is right.
+  bool is_refused = false;
   Signal finished;
 };
 
@@ -80,19 +91,28 @@ void Authenticator::replace_users(std::vector<UserEntry> entries) {
   }
 }
 
-Task<Result<UserPointer>> Authenticator::authenticate_user(std::string_view name, std::string_view password) {
+Task<Result<UserPointer>> Authenticator::authenticate_user(std::string_view host, std::string_view name,
+                                                           std::string_view password) {
   if (name.size() > kMaxUserNameBytes || password.size() > kMaxPasswordBytes) co_return make_denial(name);
   std::shared_ptr<Attempt> attempt;
-  {
+  for (bool needs_delay = get_guess_expiry_time(host, name).load() > get_current_time() + kGuessBurstDuration;
+       !attempt;) {
     const std::shared_ptr<const Directory> directory = get_directory();
     const UserPointer user = directory->find_user(name);
     const Digest digest = (user ? user->password->hash : directory->dummy_hash).compute_fast_digest(password);
-    if (user && user->password->is_verified(digest)) co_return user;
+    // A generated password cannot be guessed. For a chosen one, the absence of a prompt reply would reveal a wrong
+    // guess.
+    if (user && (!needs_delay || !user->password->hash.cost) && user->password->is_verified(digest)) co_return user;
     if (!directory->dummy_hash.cost) co_return make_denial(name);
-    attempt = start_attempt({std::string(name), digest}, password);
+    if (std::exchange(needs_delay, false)) {
+      co_await sleep_for(kGuessDelay);
+    } else {
+      attempt = start_attempt(host, {std::string(name), digest}, password);
+    }
   }
-  if (!attempt) co_return make_error(ErrorCode::kUnavailable, "too many passwords await verification; retry");
   co_await attempt->finished.wait_for_change(0);
+  if (attempt->is_refused)
+    co_return make_error(ErrorCode::kUnavailable, "too many passwords await verification; retry");
   if (!attempt->user) co_return make_denial(name);
   co_return attempt->user;
 }
@@ -117,30 +137,50 @@ std::shared_ptr<const Authenticator::Directory> Authenticator::get_directory() c
   return directory_;
 }
 
-std::shared_ptr<Authenticator::Attempt> Authenticator::start_attempt(const AttemptKey& key, std::string_view password) {
+std::atomic<TimePoint>& Authenticator::get_guess_expiry_time(std::string_view host, std::string_view name) {
+  return guess_expiry_times_[absl::HashOf(host, name) % guess_expiry_times_.size()];
+}
+
+std::shared_ptr<Authenticator::Attempt> Authenticator::start_attempt(std::string_view host, const AttemptKey& key,
+                                                                     std::string_view password) {
   const MutexLock lock(mutex_);
   if (const auto entry = attempts_.find(key); entry != attempts_.end()) return entry->second;
-  if (attempts_.size() >= kMaxPendingHashCount) return nullptr;
+  const TimePoint now = get_current_time();
+  std::atomic<TimePoint>& expiry_time = get_guess_expiry_time(host, key.first);
+  expiry_time = std::min(std::max(expiry_time.load(), now) + kGuessInterval, now + kMaxGuessLifetime);
   std::shared_ptr<Attempt> attempt = attempts_[key] = std::make_shared<Attempt>();
-  hashing_executors_[next_executor_index_++ % hashing_executors_.size()]->post(
-      [this, key, attempt, password = std::string(password)] { run_attempt(key, password, *attempt); });
+  attempt->key = key;
+  attempt->password = password;
+  queue_.push_item(host, key.first, attempt);
+  if (attempts_.size() <= kMaxPendingHashCount) {
+    hashing_executors_[next_executor_index_++ % hashing_executors_.size()]->post([this] { run_next_attempt(); });
+    return attempt;
+  }
+  const std::shared_ptr<Attempt> refused = queue_.pop_excess_item();
+  attempts_.erase(refused->key);
+  refused->is_refused = true;
+  refused->finished.notify_all();
   return attempt;
 }
 
 // Runs even if its clients have disconnected, so that their next attempt succeeds at once.
-void Authenticator::run_attempt(const AttemptKey& key, std::string_view password, Attempt& attempt) {
+void Authenticator::run_next_attempt() {
+  MutexLock queue_lock(mutex_);
+  const std::shared_ptr<Attempt> attempt = queue_.pop_next_item();
+  queue_lock.unlock();
   const std::shared_ptr<const Directory> directory = get_directory();
-  const UserPointer user = directory->find_user(key.first);
+  const UserPointer user = directory->find_user(attempt->key.first);
+  const std::string_view password = attempt->password;
   if (!user || !user->password->hash.cost) std::ignore = directory->dummy_hash.verify_password(password);
   if (user && user->password->hash.verify_password(password)) {
     user->password->set_verified(user->password->hash.compute_fast_digest(password));
-    attempt.user = user;
+    attempt->user = user;
   }
   {
     const MutexLock lock(mutex_);
-    attempts_.erase(key);
+    attempts_.erase(attempt->key);
   }
-  attempt.finished.notify_all();
+  attempt->finished.notify_all();
 }
 
 }  // namespace fstore

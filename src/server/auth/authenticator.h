@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <map>
 #include <memory>
@@ -8,6 +9,7 @@
 #include "runtime/base/executor.h"
 #include "runtime/base/mutex.h"
 #include "runtime/base/task.h"
+#include "server/auth/hash_queue.h"
 #include "server/auth/users_file.h"
 
 namespace fstore {
@@ -28,7 +30,7 @@ using UserPointer = std::shared_ptr<const User>;
 //
 // A generated password, and a chosen one that has been verified before, is accepted after one SHA-256. Every other
 // attempt, also for an unknown name, costs one scrypt on a hashing executor, so its duration does not reveal whether
-// the user exists.
+// the user exists. While a host guesses the password of a name, its attempts with that name are checked after a delay.
 class Authenticator {
  public:
   // Distinct attempts that may wait for scrypt. Concurrent attempts with the same name and password count as one.
@@ -41,8 +43,8 @@ class Authenticator {
   void replace_users(std::vector<UserEntry> entries);
 
   // Fails with kPermissionDenied for a wrong name or password, and with kUnavailable if too many attempts are pending.
-  // The arguments must outlive the task.
-  Task<Result<UserPointer>> authenticate_user(std::string_view name, std::string_view password);
+  // `host` is the client's. The arguments must outlive the task.
+  Task<Result<UserPointer>> authenticate_user(std::string_view host, std::string_view name, std::string_view password);
   // The current version of `user`, or null if it has been deleted or has another password.
   [[nodiscard]] UserPointer find_current_version(const User& user) const;
 
@@ -52,16 +54,20 @@ class Authenticator {
   using AttemptKey = std::pair<std::string, Digest>;
 
   [[nodiscard]] std::shared_ptr<const Directory> get_directory() const;
-  // Returns null if too many are pending.
-  std::shared_ptr<Attempt> start_attempt(const AttemptKey& key, std::string_view password);
+  // If too many are pending, one is refused, which may be this one.
+  std::shared_ptr<Attempt> start_attempt(std::string_view host, const AttemptKey& key, std::string_view password);
+  // When the recent attempts of `host` with `name` will be forgotten. Several pairs share an element.
+  std::atomic<TimePoint>& get_guess_expiry_time(std::string_view host, std::string_view name);
   // Also logs it, at a limited rate.
   tl::unexpected<Error> make_denial(std::string_view name);
-  void run_attempt(const AttemptKey& key, std::string_view password, Attempt& attempt);
+  void run_next_attempt();
 
   const std::vector<Executor*> hashing_executors_;
   mutable Mutex mutex_;
   std::shared_ptr<const Directory> directory_ ABSL_GUARDED_BY(mutex_);
   std::map<AttemptKey, std::shared_ptr<Attempt>> attempts_ ABSL_GUARDED_BY(mutex_);
+  HashQueue<std::shared_ptr<Attempt>> queue_ ABSL_GUARDED_BY(mutex_);  // The attempts that have not started.
+  std::array<std::atomic<TimePoint>, 4096> guess_expiry_times_{};      // Changed under the mutex.
   size_t next_executor_index_ ABSL_GUARDED_BY(mutex_) = 0;
   std::atomic<TimePoint> last_warning_time_ = kDistantPast;
 };

@@ -3,25 +3,29 @@
 #include <atomic>
 #include <string>
 
+#include "cluster/node/node_api.h"
 #include "runtime/base/mutex.h"
 #include "runtime/base/signal.h"
 
 namespace fstore {
 
-// The address of the last primary that the node has verified. Thread-safe.
+// The address of the last primary that the node has verified, or of the recorded one until then. Thread-safe.
 class PrimaryWatch {
  public:
-  // Ignores an empty `address`.
-  void observe_address(const std::string& address) {
+  // Called periodically, and before a client learns of the primary or subscribes, so that no later change is missed.
+  void observe_status(const NodeStatus& status) {
     {
       const MutexLock lock(mutex_);
-      if (address.empty() || address == address_) return;
+      const std::string& address = address_.empty() ? status.recorded_primary_address : status.primary_address;
+      if (address.empty() || status.term < term_) return;
+      term_ = status.term;
+      if (address == address_) return;
       address_ = address;
     }
     changed_.notify_all();
   }
 
-  // Empty before the first verification.
+  // Empty until the root names a primary.
   [[nodiscard]] std::string get_address() const {
     const MutexLock lock(mutex_);
     return address_;
@@ -35,6 +39,7 @@ class PrimaryWatch {
  private:
   std::atomic<bool> may_be_replaced_ = false;
   mutable Mutex mutex_;
+  uint64_t term_ ABSL_GUARDED_BY(mutex_) = 0;
   std::string address_ ABSL_GUARDED_BY(mutex_);
   Signal changed_;
 };

@@ -61,7 +61,7 @@ Task<> Monitor::sample_node() {
     co_await subscribers->wait_until_ready(loop_.get_time() + kSampleInterval);
     const NodeCondition condition = get_node_condition(context_);
     events_.observe_condition(condition);
-    context_.primary_watch.observe_address(condition.status.primary_address);
+    context_.primary_watch.observe_status(condition.status);
     context_.primary_watch.set_may_be_replaced(may_be_replaced(condition, context_.info));
     if (!subscribers->is_ready()) continue;
     control_reply_time_ = loop_.get_time();

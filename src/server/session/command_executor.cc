@@ -265,6 +265,7 @@ Wait CommandExecutor::execute_sentinel(Arguments arguments) {
 // No such command waits, so a message never interrupts a reply.
 Wait CommandExecutor::execute_subscriber_command(const Request& request) {
   if (!subscriber_) {
+    worker_.context.primary_watch.observe_status(worker_.context.node.get_status());
     subscriber_ = std::make_unique<SentinelSubscriber>(worker_.context.primary_watch, client_.protocol,
                                                        [this](std::string_view bytes) { deliver_messages(bytes); });
   }
@@ -304,7 +305,9 @@ void CommandExecutor::close_session(std::string_view reason, std::string_view co
 
 Task<> CommandExecutor::complete_login(LoginRequest request) {
   const std::string name = std::move(request.user).value_or(kDefaultUser);
-  Result<UserPointer> user = co_await worker_.context.options.authenticator->authenticate_user(name, *request.password);
+  const std::string address = client_entry_->get_identity().address;
+  Result<UserPointer> user = co_await worker_.context.options.authenticator->authenticate_user(
+      split_address(address).first, name, *request.password);
   if (user) {
     login_.set_user(std::move(*user));
     accept_login_request(request, worker_.context.node.get_status().is_primary, client_, get_reply_buffer());

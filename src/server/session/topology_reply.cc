@@ -6,6 +6,7 @@ namespace fstore {
 
 Topology get_topology(ServerState& context) {
   Topology topology{get_node_condition(context), context.info.zone, context.info.advertised_address};
+  context.primary_watch.observe_status(topology.condition.status);
   if (!topology.condition.status.is_primary) return topology;
   topology.may_be_replaced = context.primary_watch.may_be_replaced();
   for (const auto& [address, follower] : context.info.followers) {

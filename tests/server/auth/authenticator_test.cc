@@ -18,13 +18,13 @@ class AuthenticatorTest : public testing::Test {
     authenticator.replace_users(entries);
   }
 
-  Attempt start_login(std::string name, std::string password) {
-    Attempt attempt = tasks.spawn(authenticate_user(std::move(name), std::move(password)));
+  Attempt start_login(std::string name, std::string password, std::string host = "host") {
+    Attempt attempt = tasks.spawn(authenticate_user(std::move(host), std::move(name), std::move(password)));
     scheduler.run_for(0s);
     return attempt;
   }
-  Task<Result<UserPointer>> authenticate_user(std::string name, std::string password) {
-    co_return co_await authenticator.authenticate_user(name, password);
+  Task<Result<UserPointer>> authenticate_user(std::string host, std::string name, std::string password) {
+    co_return co_await authenticator.authenticate_user(host, name, password);
   }
   void run_hashes() {
     hashing_executor.resume();
@@ -70,12 +70,55 @@ TEST_F(AuthenticatorTest, EqualAttemptsShareAHashAndDistinctOnesAreBounded) {
   for (size_t count = 1; count < Authenticator::kMaxPendingHashCount; ++count) {
     EXPECT_FALSE(start_login("chosen", std::to_string(count)).is_ready());
   }
-  for (const char* name : {"chosen", "generated", "unknown"}) {
-    EXPECT_TRUE(has_error_code(start_login(name, "wrong").take_value(), ErrorCode::kUnavailable));
-  }
+  scheduler.run_for(5s);
+  EXPECT_TRUE(has_error_code(start_login("chosen", "wrong").take_value(), ErrorCode::kUnavailable));
   EXPECT_TRUE(start_login("generated", "right").take_value());
   run_hashes();
   for (Attempt& attempt : attempts) ASSERT_TRUE(attempt.take_value());
+}
+
+TEST_F(AuthenticatorTest, FullQueueRefusesKnownAndUnknownNamesAlike) {
+  for (size_t count = 0; count < Authenticator::kMaxPendingHashCount; ++count)
+    start_login(std::to_string(count), "wrong");
+  for (const char* name : {"chosen", "generated", "unknown"}) {
+    EXPECT_TRUE(has_error_code(start_login(name, "wrong").take_value(), ErrorCode::kUnavailable));
+  }
+}
+
+TEST_F(AuthenticatorTest, FloodOfAnotherHostDoesNotBlockAFirstLogin) {
+  for (int count = 0; count < 1000; ++count) start_login(std::to_string(count), "wrong", "flooding host");
+  Attempt attempt = start_login("chosen", "right");
+  for (int count = 0; count < 1000; ++count) start_login("chosen", std::to_string(count), "flooding host");
+  scheduler.run_for(5s);
+  run_hashes();
+  EXPECT_TRUE(attempt.take_value());
+}
+
+TEST_F(AuthenticatorTest, GuessingDelaysOnlyTheChosenPasswordsOfThatHostAndName) {
+  start_login("chosen", "right");
+  run_hashes();
+  for (int count = 0; count < 1000; ++count)
+    start_login(count % 2 == 0 ? "chosen" : "generated", std::to_string(count));
+  EXPECT_TRUE(start_login("generated", "right").take_value());
+  // Each other host shares the guesser's counter with a probability of 1 in 2,048.
+  EXPECT_TRUE(std::ranges::any_of(std::array{"a", "b", "c"},
+                                  [&](const char* host) { return start_login("chosen", "right", host).is_ready(); }));
+  Attempt guess = start_login("chosen", "right");
+  scheduler.run_for(999ms);
+  EXPECT_FALSE(guess.is_ready());
+  scheduler.run_for(1ms);
+  EXPECT_TRUE(guess.take_value());
+  scheduler.run_for(5s);
+  EXPECT_TRUE(start_login("chosen", "right").is_ready());
+}
+
+TEST(HashQueue, HostsAndTheirNamesTakeTurns) {
+  HashQueue<int> queue;
+  for (const int item : {1, 2, 3}) queue.push_item("first", "a", item);
+  queue.push_item("first", "b", 4);
+  queue.push_item("second", "a", 5);
+  EXPECT_EQ(queue.pop_excess_item(), 3);
+  for (const int item : {1, 5, 4, 2}) EXPECT_EQ(queue.pop_next_item(), item);
 }
 
 TEST_F(AuthenticatorTest, PendingAttemptIsCheckedAgainstTheNewPassword) {
