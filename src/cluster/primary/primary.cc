@@ -52,6 +52,7 @@ Primary::Primary(const Replica& replica, const PrimaryOptions& options, const Le
   if (!predecessor_address_.empty()) writer_.request_segment();
   checkpoint_executor_.post([checkpointer = checkpointer_.get()] { checkpointer->start(); });
   tasks_.spawn(watch_term());
+  tasks_.spawn(replica_.roots.repair_damaged_roots());
   tasks_.spawn(schedule_cuts());
   tasks_.spawn(answer_liveness_requests(replica_.store, term_, writer_, publisher_));
   tasks_.spawn(expire_leases(replica_, sequencer_));

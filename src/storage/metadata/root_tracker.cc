@@ -7,6 +7,7 @@
 
 #include "runtime/base/backoff.h"
 #include "runtime/base/coverage.h"
+#include "storage/format/log_segment.h"
 #include "storage/metadata/stored_objects.h"
 
 namespace fstore {
@@ -15,6 +16,10 @@ namespace {
 // A "not found" may come from a proxy or a restarting store, and a root of an earlier term is about to be restored by
 // the primary. Neither ends the node unless this many consecutive reads find it, which take about 3 s.
 constexpr int kMaxRegressedReadCount = 12;
+// A root is repaired once no read of it has succeeded for this long.
+constexpr Duration kRepairDelay = 1s;
+// Above the number of updates that a damaged root can hide without any object of the next term.
+constexpr uint64_t kRepairVersionStep = 1000;
 
 // Fails if `current`, read after `known` was stored, shows that the store has lost data.
 Status check_root_succession(const Root& known, const Result<Root>& current) {
@@ -74,8 +79,9 @@ Task<Result<StoredRoot>> RootTracker::read_root() {
   }
   FSTORE_CO_RETURN_IF_ERROR(root);
   last_read_time_ = get_current_time();
-  observe_root(*root);
-  co_return StoredRoot{std::move(*root), std::move(etag)};
+  StoredRoot stored{std::move(*root), std::move(etag)};
+  observe_stored_root(stored);
+  co_return stored;
 }
 
 void RootTracker::begin_own_term(LogSlot first_slot) {
@@ -88,6 +94,84 @@ LogSlot RootTracker::get_own_first_slot() const {
   return own_first_slot_;
 }
 
+Task<bool> RootTracker::is_next_term_empty(Term term) {
+  // A term that has started has a segment, a seal or a checkpoint.
+  const std::array keys = {get_log_key({term + 1, 0}), get_manifest_key({term + 1, 0})};
+  for (const std::string& key : keys) {
+    const Result<ObjectListing> listing = co_await store_.list_objects(key.substr(0, key.rfind('/') + 1), std::nullopt);
+    if (!listing || !listing->objects.empty() || listing->continuation_token) co_return false;
+  }
+  co_return true;
+}
+
+Task<bool> RootTracker::has_objects_of(const Root& root) {
+  if (root.checkpoint.id == 0) {
+    const Result<StoredObject> object =
+        co_await store_.get_object({get_log_key(get_own_first_slot()), {}, Priority::kControl});
+    const Result<Segment> segment = object.and_then([](const auto& stored) { return decode_segment(stored.body); });
+    co_return segment.has_value() && segment->header.database_id == root.database_id;
+  }
+  const Result<Manifest> manifest = co_await read_object<Manifest>(
+      store_, {get_manifest_key(root.get_checkpoint_name(root.checkpoint.id)), {}, Priority::kControl});
+  co_return manifest.has_value() && manifest->checkpoint == root.checkpoint;
+}
+
+Task<Result<std::string>> RootTracker::put_root(const Root& root, const std::string& expected_etag) {
+  co_return co_await store_.put_object({.key = std::string(kRootKey),
+                                        .body = share_bytes(encode_object(root)),
+                                        .if_match_etag = format_etag(expected_etag, etag_form_),
+                                        .priority = Priority::kControl});
+}
+
+Task<> RootTracker::repair_damaged_roots() {
+  while (true) {
+    co_await sleep_for(kRepairDelay);
+    const TimePoint read_time = last_read_time_;
+    if (get_current_time() - read_time < kRepairDelay) continue;
+    std::string etag;
+    const Result<Root> root =
+        co_await read_object<Root>(store_, {std::string(kRootKey), {}, Priority::kControl}, &etag);
+    const bool is_corrupt = has_error_code(root, ErrorCode::kCorrupt);
+    if (!is_corrupt && !has_error_code(root, ErrorCode::kUnavailable)) continue;
+    const std::shared_ptr<const Root> known = get_newest_root();
+    if (co_await has_objects_of(*known) && co_await is_next_term_empty(known->term) &&
+        last_read_time_.load() == read_time) {
+      co_await repair_root(is_corrupt ? std::move(etag) : std::string());
+    }
+  }
+}
+
+Task<> RootTracker::repair_root(std::string damaged_etag) {
+  std::shared_ptr<const StoredRoot> stored;
+  Root root;
+  {
+    const MutexLock lock(mutex_);
+    if (newest_->term != own_first_slot_.term) co_return;
+    stored = last_stored_;
+    // Followers may have seen an update whose outcome this node has not learned.
+    root = last_sent_->version > newest_->version ? *last_sent_ : *newest_;
+  }
+  if (damaged_etag.empty() || damaged_etag == stored->etag) {
+    // The condition proves that no other node has updated the root. A pending update replaces the root by itself.
+    if (root.version == stored->root.version && co_await put_root(root, stored->etag)) {
+      spdlog::error("the root was unreadable; rewrote version {}", root.version);
+    }
+    co_return;
+  }
+  // Damage in transit hides an intact update by another node or a tool, and rarely repeats byte for byte.
+  const GetRequest request{std::string(kRootKey), {}, Priority::kControl};
+  const Result<StoredObject> first = co_await store_.get_object(request);
+  const Result<StoredObject> second = co_await store_.get_object(request);
+  if (!first || !second || *first->body != *second->body || decode_object<Root>(*first->body)) co_return;
+  // The damaged object may have been a claim of the next term. This root follows that too, and has no primary.
+  root.term += 2;
+  root.version += kRepairVersionStep;
+  Result<std::string> etag = co_await put_root(root, damaged_etag);
+  if (!etag) co_return;
+  spdlog::error("the root was overwritten with a damaged object; restored it in term {}", root.term);
+  observe_stored_root({std::move(root), std::move(*etag)});
+}
+
 Task<> RootTracker::restore_root(Term stored_term, std::string stored_etag) {
   const LogSlot first_slot = get_own_first_slot();
   if (first_slot.term != get_newest_root()->term) co_return;
@@ -95,19 +179,10 @@ Task<> RootTracker::restore_root(Term stored_term, std::string stored_etag) {
   if (!co_await store_.get_object({get_log_key({first_slot.term - 1, first_slot.sequence}), {}, Priority::kControl})) {
     co_return;
   }
-  // This node may have been deposed unnoticed. The next term then has a segment, a seal or a checkpoint.
-  const Term next_term = first_slot.term + 1;
-  const std::array keys = {get_log_key({next_term, 0}), get_manifest_key({next_term, 0})};
-  for (const std::string& key : keys) {
-    const Result<ObjectListing> listing = co_await store_.list_objects(key.substr(0, key.rfind('/') + 1), std::nullopt);
-    if (!listing || !listing->objects.empty() || listing->continuation_token) co_return;
-  }
+  if (!co_await is_next_term_empty(first_slot.term)) co_return;
   const std::shared_ptr<const Root> root = get_newest_root();
   if (root->term != first_slot.term) co_return;
-  const Result<std::string> etag = co_await store_.put_object({.key = std::string(kRootKey),
-                                                               .body = share_bytes(encode_object(*root)),
-                                                               .if_match_etag = format_etag(stored_etag, etag_form_),
-                                                               .priority = Priority::kControl});
+  const Result<std::string> etag = co_await put_root(*root, stored_etag);
   if (!etag) co_return;
   spdlog::error("the store replaced the root of term {} with one of term {}; restored version {}", root->term,
                 stored_term, root->version);
@@ -122,14 +197,15 @@ Task<Result<StoredRoot>> RootTracker::replace_root(StoredRoot expected, Root roo
     root.stored_format = std::max(root.stored_format, expected.root.stored_format);
     if (root.stored_format >= StoredFormat::k4 && root.location.empty()) root.location = store_.get_location();
     if (!sets_window) root.history_window_ms = expected.root.history_window_ms;
-    const SharedBytes body = share_bytes(encode_object(root));
-    Result<std::string> etag = co_await store_.put_object({.key = std::string(kRootKey),
-                                                           .body = body,
-                                                           .if_match_etag = format_etag(expected.etag, etag_form_),
-                                                           .priority = Priority::kControl});
+    {
+      const MutexLock lock(mutex_);
+      last_sent_ = std::make_shared<const Root>(root);
+    }
+    Result<std::string> etag = co_await put_root(root, expected.etag);
     if (etag) {
-      observe_root(root);
-      co_return StoredRoot{std::move(root), std::move(*etag)};
+      StoredRoot stored{std::move(root), std::move(*etag)};
+      observe_stored_root(stored);
+      co_return stored;
     }
     if (etag.error().code != ErrorCode::kPreconditionFailed) errors_.report_error("updating the root", etag.error());
 
@@ -158,6 +234,17 @@ Task<Result<StoredRoot>> RootTracker::replace_root(StoredRoot expected, Root roo
     record_rare_branch("root update repeated after the format was raised");
     expected = std::move(*actual);
   }
+}
+
+void RootTracker::observe_stored_root(const StoredRoot& stored) {
+  {
+    const MutexLock lock(mutex_);
+    if (!last_stored_ || stored.root.version > last_stored_->root.version ||
+        (stored.root.version == last_stored_->root.version && stored.etag != last_stored_->etag)) {
+      last_stored_ = std::make_shared<const StoredRoot>(stored);
+    }
+  }
+  observe_root(stored.root);
 }
 
 void RootTracker::observe_root(const Root& root) {

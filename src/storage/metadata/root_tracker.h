@@ -41,15 +41,27 @@ class RootTracker {
   // This node has become the primary of the term of `first_slot`. If a store that fails to enforce If-Match applies a
   // late update of an earlier term, read_root() then restores the newest root.
   void begin_own_term(LogSlot first_slot);
+  // For the primary, throughout its term. Rewrites a root that is damaged, or that the store cannot deliver.
+  Task<> repair_damaged_roots();
 
  private:
   [[nodiscard]] LogSlot get_own_first_slot() const;
+  void observe_stored_root(const StoredRoot& stored);
+  // False if this node may have been deposed unnoticed.
+  Task<bool> is_next_term_empty(Term term);
+  // False if the prefix may hold something else by now.
+  Task<bool> has_objects_of(const Root& root);
+  Task<Result<std::string>> put_root(const Root& root, const std::string& expected_etag);
+  // `damaged_etag` is empty if the store has delivered nothing.
+  Task<> repair_root(std::string damaged_etag);
   Task<> restore_root(Term stored_term, std::string stored_etag);
 
   ObjectStore& store_;
   ErrorReporter& errors_;
   mutable Mutex mutex_;
   std::shared_ptr<const Root> newest_ ABSL_GUARDED_BY(mutex_);
+  std::shared_ptr<const StoredRoot> last_stored_ ABSL_GUARDED_BY(mutex_);  // The newest one with a known ETag.
+  std::shared_ptr<const Root> last_sent_ ABSL_GUARDED_BY(mutex_);          // By replace_root().
   LogSlot own_first_slot_ ABSL_GUARDED_BY(mutex_){0, 0};
   std::atomic<TimePoint> last_read_time_ = kDistantPast;
   std::atomic<EtagForm> etag_form_ = EtagForm::kAsReturned;

@@ -12,17 +12,17 @@
 namespace fstore {
 
 // Reads and decodes an object. One that fails its checksum is read again, since the damage may be in transit.
-// The first root that is read binds `store` to its database.
+// The first root that is read binds `store` to its database. `etag` is also set for a damaged object.
 template <typename T>
 Task<Result<T>> read_object(ObjectStore& store, GetRequest request, std::string* etag = nullptr,
                             int max_attempt_count = 3) {
   for (int attempt = 1;; ++attempt) {
     const Result<StoredObject> stored = co_await store.get_object(request);
     FSTORE_CO_RETURN_IF_ERROR(stored);
+    if (etag != nullptr) *etag = stored->etag;
     Result<T> object = decode_object<T>(*stored->body);
     if (object) {
       if constexpr (std::same_as<T, Root>) store.bind_database(object->database_id, object->key_namespace);
-      if (etag != nullptr) *etag = stored->etag;
       co_return object;
     }
     if (object.error().code != ErrorCode::kCorrupt || attempt == max_attempt_count) {

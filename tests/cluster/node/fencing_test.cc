@@ -3,11 +3,8 @@
 namespace fstore::simulation {
 namespace {
 
-using testing::Each;
 using testing::ElementsAre;
-using testing::HasSubstr;
 using testing::IsEmpty;
-using testing::Not;
 using enum StoreOperation;
 using enum StoreFault;
 
@@ -82,8 +79,7 @@ TEST_F(FencingTest, ResumedPrimaryCollectsNothingThatItsSuccessorNeeds) {
   const auto& deleted_keys = record_requests(0, kDelete, "");
   get_node(0).resume_executor(ExecutorRole::kCheckpoint);
   run_for(15 * kRetention);  // Includes a listing of the packs.
-  EXPECT_THAT(deleted_keys, Not(IsEmpty()));
-  EXPECT_THAT(deleted_keys, Each(HasSubstr("/0000000001/")));
+  EXPECT_THAT(deleted_keys, IsEmpty());
   EXPECT_EQ(list_keys(""), expected_keys);
   restart_node(2);
   EXPECT_EQ(scan_table(2, "unchanged").size(), 200);
