@@ -8,6 +8,7 @@ and the session's next read could miss the write. A `CONFLICT` that ended inside
 **Cause.** The position of such a transaction is the reply's last integer, which phpredis returns truncated.
 
 **Fix.** That `COMMITTED` has no position, and the session's next read passes `BARRIER`. An error's position counts only if a space follows it.
+A reply that ends after `*`, for which a later tester got a `TypeError`, is a `RedisException`.
 
 **Cost.** One request to the store for that read. A web request that ends before it keeps the earlier position, as after `INDETERMINATE`.
 

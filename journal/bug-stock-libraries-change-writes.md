@@ -14,3 +14,7 @@ the conversion of arguments for node-redis, and the test drivers use them.
 
 **Tests.** `test_write_with_a_lost_reply_commits_once` and `test_transaction_with_a_number_argument_commits_all_commands` in `tests/clients/test_libraries.py`.
 Each passes with the documented settings, and is expected to fail with the defaults.
+
+**go-redis 5 also returns another command's reply,** as a later tester found. `Pipelined()` judges its connection by the first error, so after `NOTABLE` and a read timeout it pools the connection with
+replies outstanding. The server cannot see a client's timeout. The documented `Dialer` closes the connection at any read error. `FailoverOptions` has no dialer, so with Sentinel only `TxPipelined()` is safe.
+`test_read_after_a_pipeline_timeout_returns_its_own_row` passes with that setting, and is expected to fail without it.

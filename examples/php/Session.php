@@ -83,10 +83,11 @@ final class Session
     {
         $maxRetries = $this->redis->getOption(Redis::OPT_MAX_RETRIES);
         try {
-            foreach ($commands as $command) {
+            foreach ($commands as $index => $command) {
+                // After a reconnection, phpredis would send the remaining commands without MULTI, or wait without a
+                // timeout for the rest of a value. The reply to MULTI has none.
+                $this->redis->setOption(Redis::OPT_MAX_RETRIES, $index === 0 && $command === ['MULTI'] ? $maxRetries : 0);
                 $reply = $this->executeCommand($command);
-                // After a reconnection, phpredis would send the remaining commands without MULTI.
-                $this->redis->setOption(Redis::OPT_MAX_RETRIES, 0);
             }
             $this->checkLastInteger($reply, $command === ['EXEC']);
             return $reply;
@@ -136,8 +137,11 @@ final class Session
     {
         $this->redis->clearLastError();
         $reply = $this->redis->rawCommand(...$command);
-        // phpredis throws some errors, and returns false for others.
-        return $reply !== false ? $reply : throw new RedisException($this->redis->getLastError() ?? 'no reply');
+        // phpredis throws some errors, and returns false for others, or null if the reply ends after its first byte.
+        if ($reply === false || $reply === null) {
+            throw new RedisException($this->redis->getLastError() ?? 'no reply');
+        }
+        return $reply;
     }
 
     private static function endsWithInteger(mixed $reply): bool

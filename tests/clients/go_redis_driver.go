@@ -4,6 +4,7 @@ package main
 import (
 	"encoding/json"
 	"log"
+	"net"
 	"os"
 	"strings"
 	"time"
@@ -13,6 +14,17 @@ import (
 
 const readTimeout = 15 * time.Second
 
+// The library judges a connection by a pipeline's first error, and would reuse it after a later timeout.
+type closingConnection struct{ net.Conn }
+
+func (connection closingConnection) Read(buffer []byte) (int, error) {
+	byteCount, err := connection.Conn.Read(buffer)
+	if err != nil {
+		connection.Close()
+	}
+	return byteCount, err
+}
+
 // This version repeats no command by default. Versions 8 and 9 need MaxRetries: -1.
 func createClient(mode string, ports []string) *redis.Client {
 	var addresses []string
@@ -20,7 +32,14 @@ func createClient(mode string, ports []string) *redis.Client {
 		addresses = append(addresses, "127.0.0.1:"+port)
 	}
 	if mode == "router" {
-		return redis.NewClient(&redis.Options{Addr: addresses[0], ReadTimeout: readTimeout})
+		options := redis.Options{Addr: addresses[0], ReadTimeout: readTimeout}
+		if os.Getenv("USE_LIBRARY_DEFAULTS") == "" {
+			options.Dialer = func() (net.Conn, error) {
+				connection, err := net.DialTimeout("tcp", addresses[0], 5*time.Second)
+				return closingConnection{connection}, err
+			}
+		}
+		return redis.NewClient(&options)
 	}
 	return redis.NewFailoverClient(
 		&redis.FailoverOptions{MasterName: "fstore", SentinelAddrs: addresses, ReadTimeout: readTimeout})
@@ -32,7 +51,11 @@ func executeCommands(client *redis.Client, arguments [][]any) (any, error) {
 		err := client.Process(command)
 		return command.Val(), err
 	}
-	commands, err := client.TxPipelined(func(transaction *redis.Pipeline) error {
+	execute := client.TxPipelined
+	if arguments[0][0] == "PIPELINE" { // The other commands then form no transaction.
+		execute, arguments = client.Pipelined, arguments[1:]
+	}
+	commands, err := execute(func(transaction *redis.Pipeline) error {
 		for _, command := range arguments {
 			if err := transaction.Process(redis.NewCmd(command...)); err != nil {
 				return err

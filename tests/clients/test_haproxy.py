@@ -165,3 +165,13 @@ def test_primary_without_a_successor_drains_its_recent_connections(cluster):
         time.sleep(1)  # Without a drain period, the node exits within this time.
         assert client.read_latest("TABLE.LIST") == [b"table"]
     assert primary.wait_for_exit() == 0
+
+
+def test_primary_without_a_successor_accepts_connections_until_haproxy_has_noticed(cluster):
+    primary = cluster.start_primary(drain_period="1h")
+    time.sleep(0.5)  # The harness's connections are closed.
+    primary.send_signal(signal.SIGTERM)
+    time.sleep(0.5)  # The interval of the example's checks.
+    with Client(primary.port) as client:
+        assert client.read_latest("TABLE.LIST") == []
+    assert primary.wait_for_exit() == 0

@@ -184,6 +184,18 @@ def test_write_with_a_lost_reply_commits_once(cluster, driver_command, settings)
     assert driver.wait_for_success(INCREMENT)[1] == 3
 
 
+@parametrize_settings("go-redis 5 reuses a connection whose pipeline has timed out after an error reply")
+@pytest.mark.parametrize("driver_command", ["go_redis"], indirect=True)
+def test_read_after_a_pipeline_timeout_returns_its_own_row(cluster, driver_command, settings):
+    primary = cluster.start_primary()
+    position = primary.connect().call_transaction(["TABLE.CREATE", "users"], ["ROW.PUT", "users", "a", 1, "b", 2])[0]
+    driver = start_driver(cluster, driver_command, "router", start_router(cluster))
+    late_read = ["ROW.GET", "users", "a", "AFTER", position + 1000, "WAIT", 60_000]
+    assert driver.call(["PIPELINE"], ["ROW.GET", "missing", "a"], late_read).code == "NOTABLE"
+    primary.connect().call_pipelined([["ROW.PUT", "users", "c", 3]] * 1000)
+    assert driver.wait_for_success(["ROW.GET", "users", "b"])[2] == "2"
+
+
 @parametrize_settings("go-redis 5 closes only idle connections after a switchover")
 @pytest.mark.parametrize("driver_command", ["go_redis"], indirect=True)
 def test_connection_that_is_busy_during_a_switchover_is_replaced(cluster, driver_command, settings):

@@ -191,7 +191,7 @@ def test_committed_transaction_is_not_reported_as_failed(cluster, exec_reply, ec
         assert output.result() == expected_output.split()
 
 
-@pytest.mark.parametrize("exec_reply", [b"*1\r\n:1234", b"-CONFLICT position=1234"])
+@pytest.mark.parametrize("exec_reply", [b"*1\r\n:1234", b"-CONFLICT position=1234", b"*"])
 def test_truncated_position_is_not_adopted(cluster, exec_reply):
     program = """
         try {
@@ -215,7 +215,7 @@ def test_truncated_position_is_not_adopted(cluster, exec_reply):
             request = connection.recv(1000)
             connection.sendall(b"*3\r\n:123456\r\n:1\r\n$-1\r\n")
         assert output.result() == ["0", "0", "123456"]
-    assert (b"BARRIER" in request) == exec_reply.startswith(b"*")
+    assert (b"BARRIER" in request) == exec_reply.startswith(b"*1")
 
 
 def read_interrupted_reply(cluster, reply_start, interrupt):
@@ -252,6 +252,25 @@ def test_integer_that_a_timeout_interrupts_is_not_returned(cluster):
             connection.sendall(b"34\r\n")
 
     assert read_interrupted_reply(cluster, b":12", finish_reply_late) == ["failed"]
+
+
+@pytest.mark.parametrize("reply_start", [b"$12\r", b"$12\r\n"])
+def test_read_does_not_reconnect_inside_its_reply(cluster, reply_start):
+    program = """
+        $redis->setOption(Redis::OPT_READ_TIMEOUT, 1);
+        try {
+            $session->executeRead('ROW.GET', 'table', 'key');
+        } catch (RedisException) {
+            echo 'failed';
+        }
+    """
+    port = cluster.reserve_ports()
+    with ThreadPoolExecutor(1) as executor, socket.create_server((LOOPBACK, port)) as listener:
+        output = executor.submit(run_with_session, port, program)
+        with listener.accept()[0] as connection:
+            connection.recv(1000)
+            connection.sendall(b"*3\r\n:1\r\n:1\r\n" + reply_start)
+        assert output.result(20) == ["failed"]
 
 
 @pytest.mark.xfail(reason="phpredis 5.3.7 ignores its read timeout inside a value", raises=TimeoutError)

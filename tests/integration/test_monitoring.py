@@ -224,9 +224,12 @@ def test_no_drain_period_for_a_primary_an_unwatched_follower_or_sigint(cluster):
     primary, _ = start_watched_node(cluster, cluster.start_primary, drain_period="1h")
     unwatched = cluster.start_follower(metrics_listen=Endpoint(cluster).address)
     interrupted, _ = start_watched_node(cluster, cluster.start_follower, drain_period="1h")
-    for node, signal_number in [(unwatched, signal.SIGTERM), (interrupted, signal.SIGINT), (primary, signal.SIGTERM)]:
+    for node, signal_number in [(unwatched, signal.SIGTERM), (interrupted, signal.SIGINT)]:
         assert node.stop(signal_number) == 0
         assert "drain period" not in node.read_log()
+    start_time = time.monotonic()
+    assert primary.stop() == 0
+    assert time.monotonic() - start_time < 10  # It waits only 2 s for the load balancer.
 
 
 @pytest.mark.page_store

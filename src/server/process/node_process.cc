@@ -10,6 +10,8 @@ namespace {
 constexpr Duration kReplyFlushTimeout = 2s;
 // Below the 30 s after which systemd and Kubernetes kill the process.
 constexpr Duration kHandoverTimeout = 20s;
+// A load balancer opens connections to a node until its checks of /readyz have failed.
+constexpr Duration kLoadBalancerDelay = 2s;
 constexpr Duration kRolePollInterval = 10ms;
 // The reads that one thread may have in the device. A reader waits behind those of the background threads.
 constexpr size_t kReaderDiskDepth = 64;
@@ -100,13 +102,15 @@ Task<> NodeProcess::drain_node_and_server(std::optional<Duration> requested_peri
   const TimePoint handover_deadline = get_current_time() + kHandoverTimeout;
   const Future<Status> handover = requested_period == 0s ? make_ready_future(Status()) : node_->hand_over_packs();
   const TimePoint end_time = get_current_time() + period;
+  const TimePoint removal_time = get_current_time() + kLoadBalancerDelay;
   std::ignore = co_await node_->drain();
-  // Without a successor, writes fail until the node has restarted. A primary therefore waits only for the connections
-  // that are younger than `period`. A follower that subscribes meanwhile still takes over.
+  // Without a successor, writes fail until the node has restarted. A primary therefore waits only for its removal
+  // from the load balancer and for the connections that are younger than `period`. A follower that subscribes meanwhile
+  // still takes over.
   const auto keeps_serving = [&] {
     const bool is_handing_over = !handover.is_ready() && get_current_time() < handover_deadline;
     return (get_current_time() < end_time || is_handing_over) &&
-           (!node_->get_status().is_primary ||
+           (!node_->get_status().is_primary || get_current_time() < removal_time ||
             has_connection_since(server_->get_context().clients, get_current_time() - period));
   };
   if (period > 0s && keeps_serving())
