@@ -268,7 +268,8 @@ bool ReadForwarder::try_suppress_error(RoutedRequest& request, Upstream& upstrea
   if (is_page_failure(reply)) node.page_failure_time = context_.get_time();
   if (request.attempt_count > 0) return true;
 
-  if (has_waited && session_.waits.try_continue_wait(request, reply, attempt.send_time, context_.get_time())) {
+  if (has_waited && session_.waits.try_continue_wait(request, reply, attempt.send_time, node.report.get_proof_time(),
+                                                     context_.get_time())) {
     request.tried_nodes = 0;
     return true;
   }

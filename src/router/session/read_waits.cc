@@ -8,6 +8,8 @@ namespace {
 constexpr std::array<std::string_view, 3> kCauses = {"BEHIND", "STALE", "LOADING"};
 // A node that stops or is short of memory shortens a wait to kDefaultWaitTimeout. This allows for its clock's rate.
 constexpr Duration kWaitTolerance = 50ms;
+// A node whose reported proof of freshness is older may be unable to get another.
+constexpr Duration kMaxProofAge = 500ms;
 
 size_t find_cause_index(std::string_view reply) {
   size_t index = 0;
@@ -42,9 +44,14 @@ void ReadWaits::start_wait(RoutedRequest& request, TimePoint now) const {
 }
 
 bool ReadWaits::try_continue_wait(RoutedRequest& request, std::string_view reply, TimePoint send_time,
-                                  TimePoint now) const {
+                                  TimePoint proof_time, TimePoint now) const {
   if (request.is_verbatim) return false;
-  const Duration credit = std::min(request.wait_credit, failed_waits_[find_cause_index(reply)].get_credit(request));
+  const FailedWait& failed_wait = failed_waits_[find_cause_index(reply)];
+  // A node that had received the whole pipeline would have got this read's proof during the earlier wait.
+  const std::optional<Duration> bound = request.options.max_staleness;
+  const bool expects_proof =
+      is_error(reply, "STALE") && now - proof_time <= kMaxProofAge && (!bound || bound > failed_wait.max_staleness);
+  const Duration credit = expects_proof ? Duration() : std::min(request.wait_credit, failed_wait.get_credit(request));
   const bool had_other_cause = std::exchange(request.wait_credit, credit) > credit;
   const Duration remaining_wait = get_remaining_wait(request, now);
   if (had_other_cause) return remaining_wait > 0s;
@@ -52,7 +59,8 @@ bool ReadWaits::try_continue_wait(RoutedRequest& request, std::string_view reply
 }
 
 void ReadWaits::record_refusal(const RoutedRequest& request, std::string_view reply, TimePoint now) {
-  failed_waits_[find_cause_index(reply)] = {request.start_time - request.wait_credit, now};
+  failed_waits_[find_cause_index(reply)] = {request.start_time - request.wait_credit, now,
+                                            request.options.max_staleness};
 }
 
 Duration ReadWaits::FailedWait::get_credit(const RoutedRequest& request) const {

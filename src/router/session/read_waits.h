@@ -19,9 +19,9 @@ class ReadWaits {
   // Sets `start_time` and `wait_credit` of a new `request`.
   void start_wait(RoutedRequest& request, TimePoint now) const;
   // For a wait refusal of the attempt that was sent at `send_time`. Returns true if `request` should be sent again,
-  // because the node has waited for less than it is entitled to.
+  // because the node has waited for less than it is entitled to. `proof_time` is that of the node's last report.
   [[nodiscard]] bool try_continue_wait(RoutedRequest& request, std::string_view reply, TimePoint send_time,
-                                       TimePoint now) const;
+                                       TimePoint proof_time, TimePoint now) const;
   // The client gets the wait refusal `reply`.
   void record_refusal(const RoutedRequest& request, std::string_view reply, TimePoint now);
 
@@ -31,6 +31,7 @@ class ReadWaits {
 
     TimePoint start_time = kDistantPast;
     TimePoint end_time = kDistantPast;
+    std::optional<Duration> max_staleness{};
   };
 
   std::array<FailedWait, 3> failed_waits_;  // The last one for BEHIND, STALE and LOADING.

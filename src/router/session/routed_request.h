@@ -34,7 +34,8 @@ struct RequestFields {
   uint32_t reply_count = 1;         // That the node sends.
   uint32_t acknowledged_count = 0;  // The first replies, which the client has got before.
   size_t memory_bytes = 0;
-  uint64_t end_offset = 0;  // Of a sent write, in the output of its upstream.
+  uint64_t end_offset = 0;                  // Of a sent write, in the output of its upstream.
+  TimePoint outage_deadline = kNoDeadline;  // Of a write that has found no primary that accepts it.
 
   // Of a request that any node can answer:
   LatencyClass latency_class = LatencyClass::kUnbounded;  // If it needs no wait.

@@ -89,7 +89,8 @@ void SnapshotForwarder::receive_reply(Upstream& upstream, const Attempt& attempt
   if (attempt.is_ping) return;
   RoutedRequest& request = *session_.pipeline.find_request(attempt.sequence);
   const TimePoint now = session_.context.get_time();
-  if (is_error(reply, "STALE") && session_.waits.try_continue_wait(request, reply, attempt.send_time, now)) {
+  if (is_error(reply, "STALE") &&
+      session_.waits.try_continue_wait(request, reply, attempt.send_time, kDistantPast, now)) {
     request.is_wait_long = true;
     return send_read(request);
   }

@@ -10,7 +10,7 @@ namespace {
 constexpr Duration kPrimaryTimeout = 3500ms;
 // Lets the primary's own reply after --write-timeout arrive.
 constexpr Duration kWriteTimeoutMargin = 500ms;
-// A large request can wait this long for a node's memory, before its --write-timeout starts.
+// On version 0.3.0, a large request can wait this long for memory before its --write-timeout starts.
 constexpr Duration kMemoryWaitTimeout = 30s;
 constexpr size_t kMaxSmallWriteBytes = 16 * kKiB;
 constexpr uint8_t kMaxLossCount = 2;
@@ -20,6 +20,8 @@ constexpr Duration kSuspiciousSilence = 25ms;
 bool is_role_refusal(std::string_view reply) {
   return is_error(reply, "READONLY") || is_error(reply, "LOADING") || is_error(reply, "UNAVAILABLE the primary is ");
 }
+
+bool is_large_write(const RoutedRequest& request) { return request.bytes.size() > kMaxSmallWriteBytes; }
 
 }  // namespace
 
@@ -45,7 +47,7 @@ void WriteForwarder::forward_writes() {
   }
 }
 
-std::optional<std::string_view> WriteForwarder::check_waiting_write(const RoutedRequest& request) {
+std::optional<std::string_view> WriteForwarder::check_waiting_write(RoutedRequest& request) {
   if (context_.is_stopping) return kStoppingReply;
   // The primary would count the timeout of each write that is queued behind a read from the start.
   if (request.arrival_time < timeout_time_) return "-UNAVAILABLE an earlier write of this pipeline has timed out\r\n";
@@ -53,7 +55,8 @@ std::optional<std::string_view> WriteForwarder::check_waiting_write(const Routed
   if (!outage_start_time_) {
     outage_start_time_ = primary != nullptr ? context_.get_time() : context_.directory.get_primary_loss_time();
   }
-  if (context_.get_time() < std::max(request.arrival_time, *outage_start_time_) + kPrimaryTimeout) return std::nullopt;
+  request.outage_deadline = std::max(request.arrival_time, *outage_start_time_) + kPrimaryTimeout;
+  if (context_.get_time() < request.outage_deadline) return std::nullopt;
   is_order_lost_ = is_order_lost_ || (primary != nullptr && primary->report.term <= indeterminate_term_);
   return is_order_lost_ ? "-UNAVAILABLE an earlier write of this connection may still commit; reconnect\r\n"
                         : "-UNAVAILABLE the router reaches no primary\r\n";
@@ -102,13 +105,27 @@ void WriteForwarder::receive_reply(Upstream& upstream, const Attempt& attempt, s
   if (is_error(result, "INDETERMINATE timeout") || is_error(result, "UNAVAILABLE timeout")) {
     timeout_time_ = context_.get_time();
   }
-  is_role_refusal(result) ? context_.directory.record_write_refusal(node) : outage_start_time_.reset();
+  if (is_role_refusal(result)) {
+    record_outage(attempt, request);
+    context_.directory.record_write_refusal(node);
+  } else {
+    outage_start_time_.reset();
+  }
+  reply_time_ = context_.get_time();
   if (is_role_refusal(result) || (is_error(result, "NOAUTH") && session_.is_rejection_outdated(upstream))) {
     request.state = RequestState::kRefused;
     ++refused_count_;
   } else if (request.summary.position || is_error(result, "INDETERMINATE")) {
     resolve_refusals(RequestState::kAnswered);
   }
+}
+
+// The time for which the node has held the write is part of the outage. That of a large write may be its transfer.
+void WriteForwarder::record_outage(const Attempt& attempt, RoutedRequest& request) {
+  if (!outage_start_time_) {
+    outage_start_time_ = is_large_write(request) ? context_.get_time() : std::max(attempt.send_time, reply_time_);
+  }
+  request.outage_deadline = std::max(request.arrival_time, *outage_start_time_) + kPrimaryTimeout;
 }
 
 void WriteForwarder::resolve_refusals(RequestState state) {
@@ -127,11 +144,19 @@ void WriteForwarder::resolve_refusals(RequestState state) {
   }
 }
 
+// A write that has waited for a primary does not get another --write-timeout on top of that.
+void WriteForwarder::handle_stall(Upstream& upstream) {
+  if (sent_count_ == 0 || !outage_start_time_) return;
+  const RoutedRequest& first = *session_.pipeline.find_request(upstream.get_attempts().front().sequence);
+  if (!is_large_write(first) && context_.get_time() >= first.outage_deadline)
+    handle_failure(upstream, Failure::kTimeout);
+}
+
 void WriteForwarder::handle_silence(Upstream& upstream, Duration silence) {
   if (sent_count_ == 0) return;
   const Backend& node = upstream.get_node();
   const RoutedRequest& first = *session_.pipeline.find_request(upstream.get_attempts().front().sequence);
-  const Duration memory_timeout = first.bytes.size() > kMaxSmallWriteBytes ? kMemoryWaitTimeout : 0s;
+  const Duration memory_timeout = is_large_write(first) ? kMemoryWaitTimeout : 0s;
   if (silence > memory_timeout + node.report.write_timeout + kWriteTimeoutMargin) {
     upstream.close_idle_siblings();
     handle_failure(upstream, first.end_offset > upstream.get_transmitted_offset() ? Failure::kLost : Failure::kTimeout);
@@ -146,6 +171,7 @@ void WriteForwarder::handle_failure(Upstream& upstream, Failure failure) {
   if (failure == Failure::kSuperseded && upstream_term_ >= context_.directory.get_term()) return;
   // After a timeout the connection stays open: if its replies do arrive, later writes can no longer overtake.
   const bool stays_open = failure == Failure::kTimeout && upstream.was_connected();
+  if (stays_open && sent_count_ > 0) timeout_time_ = context_.get_time();
   for (const Attempt& attempt : upstream.get_attempts()) {
     if (!needs_reply(attempt)) continue;
     RoutedRequest& request = *session_.pipeline.find_request(attempt.sequence);
@@ -165,6 +191,7 @@ void WriteForwarder::handle_failure(Upstream& upstream, Failure failure) {
       context_.counters.unavailable_writes.increment();
       fail_write(request, "-UNAVAILABLE the router lost several connections while sending the write\r\n");
     } else {
+      if (!upstream.was_connected()) record_outage(attempt, request);
       request.state = RequestState::kUnsent;
       next_sequence_ = std::min(next_sequence_, request.sequence);
     }

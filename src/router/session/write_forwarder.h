@@ -27,12 +27,15 @@ class WriteForwarder final : private Upstream::Owner {
   [[nodiscard]] bool needs_reply(const Attempt& attempt) const override;
   void receive_reply(Upstream& upstream, const Attempt& attempt, std::string_view reply) override;
   void resume_session() override { session_.advance(); }
+  void handle_stall(Upstream& upstream) override;
   void handle_silence(Upstream& upstream, Duration silence) override;
   void handle_failure(Upstream& upstream, Failure failure) override;
 
   [[nodiscard]] bool try_send_write(RoutedRequest& request);
   // The error for a write that cannot be sent, or nothing while it waits.
-  [[nodiscard]] std::optional<std::string_view> check_waiting_write(const RoutedRequest& request);
+  [[nodiscard]] std::optional<std::string_view> check_waiting_write(RoutedRequest& request);
+  // `attempt` of `request` was refused or not transmitted.
+  void record_outage(const Attempt& attempt, RoutedRequest& request);
   void fail_write(RoutedRequest& request, std::string_view error);
   // Moves the refused writes to `state`.
   void resolve_refusals(RequestState state);
@@ -45,7 +48,8 @@ class WriteForwarder final : private Upstream::Owner {
   Term indeterminate_term_ = 0;
   // Since when the writes have found no primary that accepts them. Absent once one has.
   std::optional<TimePoint> outage_start_time_;
-  TimePoint timeout_time_ = kDistantPast;  // When the primary last answered a write with its --write-timeout.
+  TimePoint timeout_time_ = kDistantPast;  // When a write last timed out, on the primary or in the router.
+  TimePoint reply_time_ = kDistantPast;    // Of the primary's last reply.
   uint64_t next_sequence_ = 0;             // No earlier write is unsent.
   size_t sent_count_ = 0;
   size_t refused_count_ = 0;

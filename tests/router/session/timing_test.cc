@@ -260,6 +260,22 @@ TEST_F(RouterTimingTest, PipelineWaitsOnceForEachCause) {
   EXPECT_THAT(take_request().text, EndsWith("WAIT 200"));
 }
 
+TEST_F(RouterTimingTest, ReadAfterAnUnprovableBoundWaitsOnlyIfItsProofIsLikely) {
+  for (const auto& [option, staleness, is_repeated] :
+       {std::tuple{"LATEST", 0s, true}, {"MAXSTALE 50", 0s, true}, {"MAXSTALE 2", 0s, false}, {"LATEST", 1s, false}}) {
+    for (FakeNode& node : nodes_) node.report.staleness = staleness;
+    send_commands(fmt::format("ROW.GET t a MAXSTALE 2 WAIT 200\nROW.PUT t k v\nROW.GET t b {} WAIT 200", option));
+    run_for(200ms);
+    bool has_waited_again = false;
+    for (std::vector<Forwarded> requests; !(requests = take_requests()).empty();) {
+      const Forwarded& request = requests.front();
+      has_waited_again |= request.text.starts_with("ROW.GET t b") && request.text.ends_with("WAIT 200");
+      send_reply(request, request.text.starts_with("ROW.PUT") ? ":10\r\n" : "-STALE\r\n");
+    }
+    EXPECT_EQ(has_waited_again, is_repeated) << option;
+  }
+}
+
 TEST_F(RouterTimingTest, EndOfInputBehindABacklogShortensAWait) {
   std::string commands = "ROW.GET t k AFTER 99 WAIT 3600000\n";
   while (commands.size() < kMiB) commands += "ROW.PUT t k v\n";

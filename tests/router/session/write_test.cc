@@ -16,6 +16,39 @@ class RouterWriteTest : public RouterTest {
   RouterWriteTest() { start_router(); }
 };
 
+TEST_F(RouterWriteTest, WriteThatHasWaitedForAPrimaryIsAnsweredWithinFourSeconds) {
+  kill_node(nodes_[0]);
+  send_commands("ROW.PUT t k v");
+  run_for(2s);
+  set_primary(1, 2);
+  run_for(1400ms);
+  EXPECT_EQ(take_request().node, &nodes_[1]);
+  EXPECT_EQ(take_replies(), "");
+  run_for(300ms);
+  EXPECT_THAT(take_replies(), StartsWith("-INDETERMINATE"));
+}
+
+TEST_F(RouterWriteTest, TimeBeforeARefusalCountsTowardTheWaitForAPrimary) {
+  send_commands("ROW.PUT t k v");
+  run_for(1s);
+  nodes_[0].report.is_draining = true;
+  send_reply(take_request(), kRefusal);
+  run_for(2400ms);
+  EXPECT_EQ(take_replies(), "");
+  run_for(200ms);
+  EXPECT_THAT(take_replies(), StartsWith("-UNAVAILABLE"));
+}
+
+TEST_F(RouterWriteTest, WriteBehindAReadDoesNotWaitAgainAfterTheRoutersTimeout) {
+  read_first_row();
+  send_commands("ROW.PUT t k 1\nROW.GET t k\nROW.PUT t k 2");
+  take_request();
+  nodes_[0].report.staleness = 4s;
+  on_request_ = [](const Forwarded& read) { read.connection->peer->send_bytes(make_row_reply(10)); };
+  run_for(3700ms);
+  EXPECT_THAT(take_replies(), MatchesRegex("-INDETERMINATE.*-UNAVAILABLE an earlier write of this pipeline.*"));
+}
+
 TEST_F(RouterWriteTest, BindsEachWriteToTheTermOfThePrimary) {
   for (const Term term : {1, 1, 3, 3}) {
     set_primary(0, term);

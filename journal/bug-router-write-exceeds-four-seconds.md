@@ -1,0 +1,16 @@
+# A routed write was answered later than 4 s after the primary's failure
+
+**Found by.** The audit, once its limit for routed writes was the manual's 4 s instead of 7 s, and an independent tester (a model) of the clients.
+
+**Symptom.** Writes took 4.0 to 4.4 s in a failover. In a pipeline of a write, a read and a write to a primary without the store, the last took 7.1 s.
+
+**Cause.** Timeouts added up. The wait for a primary began only after the old one had held and refused the write. A write that had waited then got a whole
+`--write-timeout` on the new one. And a write behind one that the router had timed out waited for a primary again.
+
+**Fix.** One deadline of 3.5 s covers the refused attempt, the wait and the repetition. The router's own timeout fails the queued writes, as the primary's does.
+
+**Cost.** A repeated write that the new primary has not answered by then, and for 250 ms, is `INDETERMINATE`, although it may commit a moment later. A write
+of over 16 KiB keeps the whole `--write-timeout`, since the router cannot tell its transfer and validation from a failure.
+
+**Test.** The router audit, `WriteThatHasWaitedForAPrimaryIsAnsweredWithinFourSeconds`, `TimeBeforeARefusalCountsTowardTheWaitForAPrimary`,
+`WriteBehindAReadDoesNotWaitAgainAfterTheRoutersTimeout`.
