@@ -1,6 +1,5 @@
 """Which database and which checkpoint the replies of a router name."""
 
-import pytest
 from test_identity import format_url
 
 from harness.client import WAIT, get_error_code
@@ -51,7 +50,17 @@ def test_uses_a_restarted_primary_while_the_only_follower_has_lost_the_store(clu
     wait_until(lambda: router.has_info(term=2, has_primary=1), "the router uses the restarted primary", 8)
 
 
-@pytest.mark.xfail(reason="trust starts only at a seed", strict=True)
+def test_uses_a_restarted_primary_that_the_only_follower_cannot_reach(cluster):
+    primary, follower = cluster.start_primary(use_proxies=True), cluster.start_follower()
+    router = spawn_router(cluster, [primary.address, follower.address])
+    router.wait_for_info(has_primary=1, healthy_nodes=2)
+    primary.peer_proxy.block()  # Only the follower depends on the advertised address.
+    primary.restart()
+    primary.wait_until_primary()
+    router.wait_for_info(term=2, has_primary=1, healthy_nodes=2)
+    router.connect().write("TABLE.CREATE", "table")
+
+
 def test_follows_a_restart_of_all_nodes_after_its_seeds_are_retired(cluster):
     primary, seed = cluster.start_primary(), cluster.start_follower()
     router = spawn_router(cluster, [seed.address])
@@ -60,3 +69,4 @@ def test_follows_a_restart_of_all_nodes_after_its_seeds_are_retired(cluster):
     primary.restart()
     primary.wait_until_primary()
     wait_until(lambda: router.get_info()["term"] > 1, "the router uses the restarted primary", 5)
+    router.connect().write("TABLE.CREATE", "table")

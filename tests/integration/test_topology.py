@@ -26,7 +26,9 @@ def test_topology_and_role_name_the_verified_nodes(cluster):
     assert topology == {
         "node_id": follower_id,
         "database_id": get_topology(writer)["database_id"],
+        "store_id": get_topology(writer)["store_id"],
         "term": 1,
+        "claim_id": get_topology(writer)["claim_id"],
         "role": b"follower",
         "zone": b"west",
         "serving": 1,

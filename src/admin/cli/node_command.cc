@@ -17,6 +17,7 @@
 #include "runtime/base/address.h"
 #include "runtime/metrics/logging.h"
 #include "server/process/node_process.h"
+#include "storage/format/coding.h"
 
 namespace fstore {
 namespace {
@@ -266,6 +267,7 @@ void add_node_command(CLI::App& command, StartupRole role, int& exit_code) {
   command.callback([&exit_code, &command, arguments] {
     arguments->options.node.min_retention = arguments->options.server.session.snapshot_timeout;
     arguments->options.server.session.write_timeout = arguments->options.node.primary.write_timeout;
+    arguments->options.server.session.store_id = compute_hash(arguments->options.store.url);
     arguments->has_disk_capacity = command.count("--disk-cache") > 0;
     arguments->has_drain_period = command.count("--drain-period") > 0;
     if (command.count("--client-buffer-limit") == 0) {

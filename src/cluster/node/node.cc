@@ -347,6 +347,7 @@ NodeStatus Node::get_status() const {
   status.is_cache_only = replica_.is_cache_only;
   if (const std::shared_ptr<const Root> root = roots_.get_newest_root()) {
     status.term = root->term;
+    status.claim_id = root->primary_nonce;
     status.recorded_primary_address = root->primary_address;
     if (const std::optional<NodeId> primary_id = primary_verifier_.find_confirmed_primary(root->term)) {
       status.primary_address = root->primary_address;

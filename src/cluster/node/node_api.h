@@ -40,6 +40,7 @@ struct NodeStatus {
   std::string last_store_error;  // Empty while the node reaches the store.
   StoreTraffic store_traffic;
   uint64_t database_id = 0;
+  uint64_t claim_id = 0;                 // Root::primary_nonce of `term`.
   uint64_t newest_checkpoint_id = 0;     // Published, but not necessarily adopted.
   std::string recorded_primary_address;  // In the root. Another database may be using it.
   StoredFormat stored_format = StoredFormat::k1;

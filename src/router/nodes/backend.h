@@ -72,6 +72,7 @@ struct Backend : std::enable_shared_from_this<Backend> {
   bool has_refused_write = false;  // Since `report`.
   bool has_served = false;         // A verified process at this address has served reads.
   NodeId verified_id = 0;          // 0 once that process is known to have ended.
+  uint64_t verified_store_id = 0;  // Of the last verified process at this address.
   NodeReport report;
   ProofHistory proofs;
   TimePoint contact_time = kDistantPast;  // Of the last report of a verified process.

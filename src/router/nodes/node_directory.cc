@@ -97,6 +97,8 @@ void NodeDirectory::receive_report(Backend& node, NodeReport report, bool is_tim
 
 // The router's database is the one that more seeds belong to than to any other.
 bool NodeDirectory::may_start_chain(const Backend& node) const {
+  // The seeds may have been retired. The same address and the same --store identify a restarted node.
+  if (node.verified_store_id != 0 && node.verified_store_id == node.report.store_id) return true;
   if (!node.is_seed || !trust_.get_database_id().empty()) return node.is_seed;
   std::map<std::string_view, std::set<NodeId>> seed_ids;  // By database id.
   for (const auto& seed : backends_) {
@@ -143,6 +145,7 @@ std::string NodeDirectory::describe_distrust(const NodeReport& report) const {
 void NodeDirectory::apply_verified_report(Backend& node) {
   const NodeReport& report = node.report;
   node.contact_time = get_current_time();
+  node.verified_store_id = report.store_id;
   node.position = std::max(node.position, report.position);
   if (report.checkpoint_id) node.record_checkpoint(*report.checkpoint_id, node.contact_time);
   node.has_served = node.has_served || report.is_serving;

@@ -1,5 +1,7 @@
 #include "router/nodes/node_report.h"
 
+#include <absl/strings/numbers.h>
+
 #include "runtime/client/resp.h"
 #include "server/resp/reply_writer.h"
 
@@ -11,6 +13,12 @@ using client::ReplyType;
 
 Duration to_duration(int64_t milliseconds) {
   return std::clamp<int64_t>(milliseconds, 0, std::chrono::years(1) / 1ms) * 1ms;
+}
+
+// Returns 0 if `text` is no id.
+uint64_t parse_hexadecimal_id(std::string_view text) {
+  uint64_t id = 0;
+  return absl::SimpleHexAtoi({text.data(), text.size()}, &id) ? id : 0;
 }
 
 // Removes one value, with its elements, from the start of `values`.
@@ -44,6 +52,8 @@ Result<NodeReport> parse_node_report(std::string_view reply) {
     const auto [type, integer, text] = value.front();
     if (name == "node_id") report.node_id = static_cast<NodeId>(integer);
     if (name == "database_id") report.database_id = text;
+    if (name == "store_id") report.store_id = parse_hexadecimal_id(text);
+    if (name == "claim_id") report.claim_id = parse_hexadecimal_id(text);
     if (name == "term") report.term = static_cast<Term>(integer);
     if (name == "role") report.is_primary = text == "primary";
     if (name == "zone") report.zone = text;

@@ -23,10 +23,12 @@ bool TrustRegistry::record_report(const NodeReport& report, bool may_start_chain
   // Followers without a primary cannot be linked, so they are trusted side by side until a process names one.
   if (has_known_primary_ ? !was_linked : report.primary_id != 0) {
     processes_.clear();
+    claim_id_ = 0;
     has_known_primary_ = report.primary_id != 0;
     chain_started.notify_all();
   }
   database_id_ = report.database_id;
+  if (report.term > term_ || (report.term == term_ && claim_id_ == 0)) claim_id_ = report.claim_id;
   term_ = std::max(term_, report.term);
   if (report.is_primary && report.term == term_) primary_id_ = report.node_id;
   const TimePoint now = get_current_time();
@@ -63,8 +65,12 @@ std::string TrustRegistry::get_database_id() const {
 }
 
 bool TrustRegistry::is_linked(const NodeReport& report) const {
+  // A follower that cannot reach a new primary still reads its claim. A chain without a primary may be that of a
+  // duplicate, whose root has a claim from the original.
+  const bool has_claimed_root =
+      has_known_primary_ && report.is_primary && report.term == term_ && claim_id_ != 0 && report.claim_id == claim_id_;
   return report.database_id == database_id_ &&
-         (processes_.contains(report.node_id) || processes_.contains(report.primary_id));
+         (has_claimed_root || processes_.contains(report.node_id) || processes_.contains(report.primary_id));
 }
 
 bool TrustRegistry::can_start_chain(const NodeReport& report) const {

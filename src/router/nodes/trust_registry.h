@@ -12,7 +12,7 @@ namespace fstore::router {
 //
 // A duplicate of the database can have the same database id, a reused address and a higher term. So a process is
 // trusted only if a trusted one has proven through the store that both use the same, in either direction. The chain
-// starts at a seed, and starts again only once no trusted process can extend it.
+// starts at a seed. It starts again, there or at a restarted node, only once no trusted process can extend it.
 class TrustRegistry {
  public:
   // Returns whether the sender of `report` is trusted. If so, the processes that it names are too.
@@ -42,7 +42,8 @@ class TrustRegistry {
   std::map<NodeId, Process> processes_ ABSL_GUARDED_BY(mutex_);
   std::string database_id_ ABSL_GUARDED_BY(mutex_);
   Term term_ ABSL_GUARDED_BY(mutex_) = 0;
-  NodeId primary_id_ ABSL_GUARDED_BY(mutex_) = 0;           // The last trusted one that has reported.
+  uint64_t claim_id_ ABSL_GUARDED_BY(mutex_) = 0;  // Of `term_`, as a process of this chain has read it from the root.
+  NodeId primary_id_ ABSL_GUARDED_BY(mutex_) = 0;  // The last trusted one that has reported.
   bool has_known_primary_ ABSL_GUARDED_BY(mutex_) = false;  // A trusted process has named one since the chain started.
 };
 

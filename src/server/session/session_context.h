@@ -18,6 +18,7 @@ struct SessionOptions {
   Duration snapshot_timeout = 30s;
   Duration page_fetch_timeout = 5s;
   Duration write_timeout = 10s;  // Of the primary, for TOPOLOGY.
+  uint64_t store_id = 0;         // A hash of --store, for TOPOLOGY. 0 if unknown.
   Duration slow_log_threshold = 5ms;
   Authenticator* authenticator = nullptr;  // Null lets every client do everything.
   Duration auth_timeout = 10s;             // For the TLS handshake, and again for AUTH.

@@ -55,10 +55,12 @@ void write_topology_reply(const Topology& topology, ReplyWriter writer) {
     writer.write_string(name);
     writer.write_string(value);
   };
-  writer.write_map_header(condition.is_serving ? 16 : 13);
+  writer.write_map_header(condition.is_serving ? 18 : 15);
   write_number("node_id", status.node_id);
   write_text("database_id", fmt::format("{:016x}", status.database_id));
+  write_text("store_id", fmt::format("{:016x}", topology.options.store_id));
   write_number("term", status.term);
+  write_text("claim_id", fmt::format("{:016x}", status.claim_id));
   write_text("role", status.is_primary ? "primary" : "follower");
   write_text("zone", topology.zone);
   write_number("serving", condition.is_serving ? 1 : 0);

@@ -182,6 +182,45 @@ TEST_F(RouterIdentityTest, OnlyAFollowerWithTheStoreBlocksARestartedPrimary) {
   EXPECT_EQ(count_usable_nodes(), 1);
 }
 
+TEST_F(RouterIdentityTest, TrustsThePrimaryWhoseClaimAFollowerHasRead) {
+  start_router();
+  kill_node(nodes_[0]);
+  replace_with_copy(nodes_[0]);
+  nodes_[0].report.claim_id = 1;
+  nodes_[1].report.primary_id = 0;
+  for (const uint64_t claim_id : {2, 1}) {
+    nodes_[1].report.term = ++nodes_[0].report.term;
+    nodes_[1].report.claim_id = claim_id;
+    run_for(1s);
+    EXPECT_EQ(count_usable_nodes(), claim_id == 1 ? 3 : 2);
+  }
+}
+
+TEST_F(RouterIdentityTest, ClaimInTheRootOfADuplicateLinksNoPrimary) {
+  kill_node(nodes_[0]);
+  kill_node(nodes_[2]);
+  nodes_[0].report.members.clear();
+  nodes_[1].report.primary_id = 0;
+  nodes_[0].report.claim_id = nodes_[1].report.claim_id = 1;
+  start_router();
+  nodes_[0].is_listening = true;
+  run_for(1s);
+  EXPECT_EQ(count_usable_nodes(), 1);
+}
+
+TEST_F(RouterIdentityTest, WithoutSeedsTrustStartsOnlyAtAnAddressWithItsFormerStore) {
+  options_.routing.seed_addresses = {nodes_[1].address};
+  nodes_[0].report.store_id = 1;
+  start_router();
+  for (FakeNode& node : nodes_) kill_node(node);
+  replace_with_copy(nodes_[0]);
+  for (const uint64_t store_id : {0, 2, 1}) {
+    nodes_[0].report.store_id = store_id;
+    run_for(1min);
+    EXPECT_EQ(count_usable_nodes(), store_id == 1 ? 1 : 0);
+  }
+}
+
 TEST_F(RouterIdentityTest, PositionInRoleSurvivesARestartOfAllNodes) {
   start_router();
   send_commands("ROLE");
