@@ -13,11 +13,6 @@
 
 **Cost.** A disk that has moved to another address takes one `--forget` for the old address. So does a node that runs 0.3.0 on a disk cache that a later version created.
 
-**Open,** each with a test that is expected to fail.
-
-- If `nodes` is lost and the primary stops before it has restored it, nothing records a replaced disk. The store then equals that of a cluster which never had the disk.
-- A node that stopped under a primary of 0.3.0 is only in `members`, which has no addresses and forgets it. No fix has been attempted.
-- After a rollback to 0.3.0 and another upgrade, the tool names a disk that does not exist. 0.3.0 announces only its member id, which an empty disk derives from the address. The
-  announcements are therefore the same if 0.3.0 ran on a second disk, which must be named.
+Three further cases have since been [fixed](bug-purge-loses-track-of-disks.md).
 
 **Tests.** `test_purge_replaced_disk.py`.

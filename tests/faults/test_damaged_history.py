@@ -59,7 +59,6 @@ def test_copy_replaces_an_undeliverable_claim(cluster):
 
 
 @pytest.mark.page_store
-@pytest.mark.xfail(reason="the object may list a disk cache that is not erased", strict=False)
 def test_purge_succeeds_with_an_undeliverable_list_of_members(cluster):
     cluster.start_primary(**SHORT_RETENTION)
     cluster.page_store.set_faults(UNDELIVERABLE | {"key_contains": "/members"})

@@ -209,14 +209,19 @@ def test_missing_disk_is_named_until_it_is_forgotten(cluster):
     run_successfully(cluster, "purge")
 
 
-def test_members_of_a_cluster_that_no_longer_has_disks_do_not_fail_a_purge(cluster):
+def test_members_of_a_cluster_that_no_longer_has_disks_are_named_until_they_are_forgotten(cluster):
     primary = cluster.start_primary(cache_dir=cluster.directory / "caches/primary", **SHORT_RETENTION)
     wait_until(lambda: cluster.store.list_objects("members"), "the primary stores the members")
     primary.kill()
-    for key in cluster.store.list_objects("nodes"):  # As after a primary of 0.3.0.
+    # As after a primary of 0.3.0.
+    for key in cluster.store.list_objects("nodes") | cluster.store.list_objects("backup-nodes"):
         cluster.store.delete_object(key)
     cluster.start_primary(**SHORT_RETENTION)
-    wait_until(lambda: run_command(cluster, "purge").returncode == 0, "a purge succeeds")
+    result = run_command(cluster, "purge")
+    assert result.returncode == 3, result.stdout
+    (disk_id,) = re.findall("not erased: disk cache ([0-9a-f]+)", result.stdout)
+    run_successfully(cluster, "purge", caches_only=True, forget=disk_id)
+    run_successfully(cluster, "purge")
 
 
 def test_purge_survives_a_failover_and_can_be_repeated_after_a_kill(cluster):

@@ -1,6 +1,7 @@
 """`fstore purge` names every disk cache that it has not erased."""
 
 import os
+import re
 import shutil
 import subprocess
 import time
@@ -80,7 +81,6 @@ def test_purge_names_a_replaced_disk_of_a_released_node(cluster, third_release_b
     assert run_command(cluster, "purge", caches_only=True, forget=follower.address).returncode == 0
 
 
-@pytest.mark.xfail(reason="0.3.0 announces the member id, which the primary records as a second disk", strict=False)
 @pytest.mark.released
 def test_purge_succeeds_after_a_rollback_and_an_upgrade_on_the_same_disk(cluster, binary, third_release_binary):
     client, follower = start_follower_with_row(cluster, create_format=3)
@@ -95,6 +95,17 @@ def test_purge_succeeds_after_a_rollback_and_an_upgrade_on_the_same_disk(cluster
     assert result.returncode == 0, result.stdout
 
 
+@pytest.mark.xfail(reason="0.3.0 announces the same on this disk as on an empty one", strict=False)
+@pytest.mark.released
+def test_purge_succeeds_while_a_node_is_rolled_back_on_the_same_disk(cluster, third_release_binary):
+    _, follower = start_follower_with_row(cluster, create_format=3)
+    follower.arguments[0] = str(third_release_binary)
+    follower.restart()
+    follower.wait_until_serving()
+    time.sleep(1.5)  # The primary records the disk.
+    assert run_command(cluster, "purge").returncode == 0
+
+
 def test_purge_names_a_replaced_disk_after_the_store_has_lost_the_list_of_nodes(cluster):
     client, follower = start_follower_with_row(cluster)
     restart_with_empty_disk(cluster, follower)
@@ -106,7 +117,6 @@ def test_purge_names_a_replaced_disk_after_the_store_has_lost_the_list_of_nodes(
     assert f"not erased: an earlier disk cache of node {follower.address}" in result.stdout
 
 
-@pytest.mark.xfail(reason="only the object and the previous primary's memory listed the disk", strict=False)
 def test_purge_names_a_replaced_disk_after_the_list_of_nodes_was_lost_between_two_primaries(cluster):
     primary = cluster.start_primary(**SHORT_RETENTION)
     follower = cluster.start_follower(cache_dir=cluster.directory / "old-cache", disk_cache="16MiB", **SHORT_RETENTION)
@@ -118,7 +128,9 @@ def test_purge_names_a_replaced_disk_after_the_list_of_nodes_was_lost_between_tw
     primary.restart()
     primary.wait_until_primary()
     wait_until(lambda: primary.get_info()["connected_followers"] == 1, "the follower reconnects")
-    assert run_command(cluster, "purge").returncode == 3
+    result = run_command(cluster, "purge")
+    assert result.returncode == 3, result.stdout
+    assert f"not erased: an earlier disk cache of node {follower.address}" in result.stdout
 
 
 def test_purge_names_a_disk_that_was_cloned_and_then_removed(cluster):
@@ -163,7 +175,6 @@ def test_node_does_not_start_with_unused_hot_pages_that_it_cannot_delete(cluster
     assert "cannot delete the unused hot pages" in result.stderr
 
 
-@pytest.mark.xfail(reason="a primary of 0.3.0 records no addresses of disks", strict=False)
 @pytest.mark.released
 def test_purge_names_a_disk_whose_node_stopped_before_the_upgrade(cluster, binary, third_release_binary):
     cluster.binary, options = third_release_binary, SHORT_RETENTION | {"disk_cache": "16MiB"}
@@ -177,4 +188,23 @@ def test_purge_names_a_disk_whose_node_stopped_before_the_upgrade(cluster, binar
     primary.restart()
     primary.wait_until_primary()
     wait_until(lambda: cluster.store.get_object(key) != old_members, "the primary replaces the members")
-    assert run_command(cluster, "purge").returncode == 3
+    result = run_command(cluster, "purge")
+    assert result.returncode == 3, result.stdout
+    (disk_id,) = re.findall("not erased: disk cache ([0-9a-f]+)", result.stdout)
+    assert run_command(cluster, "purge", caches_only=True, forget=disk_id).returncode == 0
+
+
+@pytest.mark.released
+def test_purge_succeeds_after_an_upgrade_of_nodes_that_keep_their_disks(cluster, binary, third_release_binary):
+    cluster.binary = third_release_binary
+    primary = cluster.start_primary(create_format=3, **SHORT_RETENTION)
+    follower = cluster.start_follower(cache_dir=cluster.directory / "old-cache", disk_cache="16MiB", **SHORT_RETENTION)
+    wait_until(lambda: cluster.store.list_objects("members"), "the primary stores the members")
+    cluster.binary = binary
+    for node in (follower, primary):
+        node.arguments[0] = str(binary)
+        node.restart()
+        node.wait_until_serving()
+    wait_until(lambda: primary.get_info()["cache_members_connected"] == 1, "the follower reconnects")
+    result = run_command(cluster, "purge")
+    assert result.returncode == 0, result.stdout

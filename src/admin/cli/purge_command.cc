@@ -30,12 +30,19 @@ std::string describe_invalid_address(const std::string& address) {
   return std::regex_match(address, std::regex(".+:[0-9]+")) ? "" : fmt::format("'{}' is not HOST:PORT", address);
 }
 
+std::string describe_invalid_disk_name(const std::string& name) {
+  return std::regex_match(name, std::regex("[0-9a-f]{16}")) ? "" : describe_invalid_address(name);
+}
+
 // These two return false if the operator has to act.
 bool print_cache_summary(const purge::CacheSummary& summary) {
   fmt::print("erased the caches of {} nodes: {}\n", summary.erased_nodes.size(), fmt::join(summary.erased_nodes, ", "));
   for (const auto& [address, reason] : summary.failed_nodes) fmt::print("not erased: node {}: {}\n", address, reason);
   for (const std::string& address : summary.remaining_disk_addresses) {
     if (!summary.failed_nodes.contains(address)) fmt::print("not erased: an earlier disk cache of node {}\n", address);
+  }
+  for (const std::string& name : summary.remaining_disk_names) {
+    fmt::print("not erased: disk cache {}, whose node has not connected since version 0.3.0 was the primary\n", name);
   }
   if (summary.unknown_hot_set_count > 0) {
     fmt::print("deleted the hot sets of {} nodes that the primary does not list; their disks are not erased\n",
@@ -45,7 +52,8 @@ bool print_cache_summary(const purge::CacheSummary& summary) {
     fmt::print("not erased: {} disk caches that have not connected to this primary; name their nodes with --node\n",
                summary.unknown_member_count);
   }
-  if (summary.failed_nodes.empty() && summary.remaining_disk_addresses.empty() && summary.unknown_member_count == 0)
+  if (summary.failed_nodes.empty() && summary.remaining_disk_addresses.empty() &&
+      summary.remaining_disk_names.empty() && summary.unknown_member_count == 0)
     return true;
   fmt::print(
       "once such a node runs, repeat with --caches-only; otherwise delete its --cache-dir, and name it with "
@@ -128,9 +136,11 @@ void add_purge_command(CLI::App& app, int& exit_code) {
       ->type_name("HOST:PORT")
       ->check(describe_invalid_address)
       ->delimiter(',');
-  command.add_option("--forget", arguments->forgotten_addresses, "Nodes whose earlier disk caches no longer exist")
-      ->type_name("HOST:PORT")
-      ->check(describe_invalid_address)
+  command
+      .add_option("--forget", arguments->forgotten_addresses,
+                  "Nodes whose earlier disk caches no longer exist, or ids of such caches")
+      ->type_name("HOST:PORT|ID")
+      ->check(describe_invalid_disk_name)
       ->delimiter(',');
   add_size_option(command, "--rate", options.bytes_per_second, "Bytes to rewrite per second", kKiB);
   add_duration_option(command, "--timeout", options.timeout, "Time to wait for a step that makes no progress", 1s);

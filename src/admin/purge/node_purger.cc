@@ -68,19 +68,20 @@ Status NodePurger::find_nodes() {
   FSTORE_RETURN_IF_ERROR(send_to_primary({PurgeStep::kCatalog, 0}));
   const monitoring::ClusterSample sample = prober_.take_sample();
   FSTORE_RETURN_IF_ERROR(sample.root);
-  if (sample.root->stored_format >= kFirstFormatWithStoredNodes) requires_stored_nodes_ = true;
+  is_primary_recording_nodes_ = sample.root->stored_format >= kFirstFormatWithStoredNodes;
   for (const auto& [address, node] : sample.nodes) {
     if (address == sample.root->primary_address && node.info && !node.get_number("term")) {
       return make_error(ErrorCode::kPermissionDenied, "finding the followers requires the right 'monitor'");
     }
     // A primary of 0.3.0 neither reports this field nor stores the list.
-    if (address == sample.root->primary_address && parse_disk_id(node)) requires_stored_nodes_ = true;
+    if (address == sample.root->primary_address && parse_disk_id(node)) is_primary_recording_nodes_ = true;
     addresses_.insert(address);
   }
+  if (is_primary_recording_nodes_) requires_stored_nodes_ = true;
   const Result<StoredNodes> nodes = read_nodes();
   FSTORE_RETURN_IF_ERROR(nodes);
   for (const StoredNodes::Entry& node : nodes->entries) {
-    if (node.disk_id != 0) addresses_.insert(node.address);
+    if (node.disk_id != 0 && !node.address.empty()) addresses_.insert(node.address);
   }
   return {};
 }
@@ -173,59 +174,73 @@ Result<std::vector<uint64_t>> NodePurger::find_remaining_disks(const ErasedDisks
              return other.address == node.address && other.disk_id != 0;
            }) == 1;
   };
-  std::set<uint64_t> known_ids;
+  std::set<uint64_t> erased_ids;
   for (const auto& [address, id] : erased_disks) {
-    if (id) known_ids.insert(*id);
+    if (id) erased_ids.insert(*id);
   }
   for (const StoredNodes::Entry& node : nodes->entries) {
-    if (is_erased(node)) known_ids.insert(node.disk_id);
+    if (is_erased(node)) erased_ids.insert(node.disk_id);
   }
-  const std::set<uint64_t> erased_ids = known_ids;
   std::vector<StoredNodes::Entry> obsolete_nodes;  // Their disks have been forgotten, or erased at another address.
   std::vector<uint64_t> remaining_ids;
   for (const StoredNodes::Entry& node : nodes->entries) {
-    known_ids.insert(node.disk_id);
     if (node.disk_id == 0 || is_erased(node)) continue;
     // A clone has the id of its original, so an erasure at another address proves nothing about an unreachable node.
     const bool has_moved =
-        erased_disks.contains(node.address) && erased_disks.at(node.address) != 0 && erased_ids.contains(node.disk_id);
-    if (has_moved || forgotten_addresses.contains(node.address)) {
+        (node.address.empty() || (erased_disks.contains(node.address) && erased_disks.at(node.address) != 0)) &&
+        erased_ids.contains(node.disk_id);
+    const std::string name = node.address.empty() ? fmt::format("{:016x}", node.disk_id) : node.address;
+    if (has_moved || forgotten_addresses.contains(name)) {
       obsolete_nodes.push_back(node);
       summary.failed_nodes.erase(node.address);
     } else {
       remaining_ids.push_back(node.disk_id);
-      summary.remaining_disk_addresses.insert(node.address);
+      (node.address.empty() ? summary.remaining_disk_names : summary.remaining_disk_addresses).insert(name);
     }
   }
   for (const std::string& address : forgotten_addresses) summary.failed_nodes.erase(address);
   const auto remove_nodes = [&](StoredNodes& stored) {
-    std::erase_if(stored.entries,
-                  [&](const StoredNodes::Entry& node) { return std::ranges::count(obsolete_nodes, node) > 0; });
+    for (const StoredNodes::Entry& obsolete : obsolete_nodes) {
+      const auto is_obsolete = [&](const StoredNodes::Entry& node) {
+        return node.address == obsolete.address && node.disk_id == obsolete.disk_id;
+      };
+      if (std::erase_if(stored.entries, is_obsolete) > 0) stored.forgotten_disk_ids.push_back(obsolete.disk_id);
+    }
   };
   ObjectStore& store = database_.get_store();
   if (!obsolete_nodes.empty()) {
     FSTORE_RETURN_IF_ERROR(
         database_.retry_request([&] { return database_.run_task(update_stored_nodes(store, remove_nodes)); }));
   }
+  const Result<size_t> unknown_count = count_unknown_members(*nodes, erased_disks, summary);
+  FSTORE_RETURN_IF_ERROR(unknown_count);
+  summary.unknown_member_count = *unknown_count;
+  return remaining_ids;
+}
 
-  const Result<StoredMembers> members = database_.retry_request(
-      [&] { return database_.run_task(read_object<StoredMembers>(store, {std::string(kMembersKey)})); });
-  if (has_error_code(members, ErrorCode::kNotFound) || has_error_code(members, ErrorCode::kCorrupt))
-    return remaining_ids;
+Result<size_t> NodePurger::count_unknown_members(const StoredNodes& nodes, const ErasedDisks& erased_disks,
+                                                 const CacheSummary& summary) {
+  const Result<StoredMembers> members = database_.retry_request([&]() -> Result<StoredMembers> {
+    Result<StoredMembers> stored =
+        database_.run_task(read_object<StoredMembers>(database_.get_store(), {std::string(kMembersKey)}));
+    if (!stored && is_primary_recording_nodes_ && nodes.includes_members) return StoredMembers();
+    return stored;
+  });
+  if (has_error_code(members, ErrorCode::kNotFound) || has_error_code(members, ErrorCode::kCorrupt)) return 0;
   FSTORE_RETURN_IF_ERROR(members);
   // Under a primary of 0.3.0, neither an erased node of that version nor a failed one has a known id.
   const auto is_unlisted = [&](const auto& node) {
-    return std::ranges::count(nodes->entries, node.first, &StoredNodes::Entry::address) == 0;
+    return std::ranges::count(nodes.entries, node.first, &StoredNodes::Entry::address) == 0;
   };
   const auto unidentified_count =
       std::ranges::count_if(summary.failed_nodes, is_unlisted) +
       std::ranges::count_if(erased_disks, [&](const auto& node) { return !node.second && is_unlisted(node); });
   const auto unknown_count = std::ranges::count_if(members->entries, [&](const StoredMembers::Entry& member) {
-    // A disk id has the high half of its member id.
-    return std::ranges::none_of(known_ids, [&](uint64_t id) { return id >> 32 == member.id >> 32; });
+    return !nodes.has_member(member.id) && std::ranges::none_of(erased_disks, [&](const auto& node) {
+      return node.second && is_disk_of_member(*node.second, member.id);
+    });
   });
-  summary.unknown_member_count = std::max<ptrdiff_t>(unknown_count - unidentified_count, 0);
-  return remaining_ids;
+  return std::max<ptrdiff_t>(unknown_count - unidentified_count, 0);
 }
 
 Result<std::optional<uint64_t>> NodePurger::erase_node(const std::string& address, uint64_t checkpoint_id) {

@@ -16,6 +16,7 @@ struct CacheSummary {
   std::vector<std::string> erased_nodes;
   std::map<std::string, std::string> failed_nodes;  // The reason, by address.
   std::set<std::string> remaining_disk_addresses;   // Where the disks that are not erased were last seen.
+  std::set<std::string> remaining_disk_names;       // The ids of those that have no address.
   size_t unknown_member_count = 0;                  // Disks without an address, which only a primary of 0.3.0 has seen.
   size_t unknown_hot_set_count = 0;                 // Deleted ones that belong to no known node.
 };
@@ -31,6 +32,7 @@ class NodePurger {
   Status find_nodes();
   Task<PurgeReply> call_primary(PurgeRequest request);
   // The disks at `forgotten_addresses` that cannot be erased no longer exist, and leave the stored list of nodes.
+  // For a disk without an address, the set has its id.
   Result<CacheSummary> erase_caches(uint64_t checkpoint_id, const std::set<std::string>& forgotten_addresses);
 
  private:
@@ -45,6 +47,8 @@ class NodePurger {
   Result<std::vector<uint64_t>> find_remaining_disks(const ErasedDisks& erased_disks,
                                                      const std::set<std::string>& forgotten_addresses,
                                                      CacheSummary& summary);
+  Result<size_t> count_unknown_members(const StoredNodes& nodes, const ErasedDisks& erased_disks,
+                                       const CacheSummary& summary);
   Status store_pending_erasure(const PendingErasure& pending);
 
   DatabaseClient& database_;
@@ -52,6 +56,7 @@ class NodePurger {
   monitoring::ClusterProber prober_;
   NodeVerifier verifier_;
   std::set<std::string> addresses_;
+  bool is_primary_recording_nodes_ = false;
   bool requires_stored_nodes_ = false;  // Whether read_nodes() has returned an entry.
 };
 

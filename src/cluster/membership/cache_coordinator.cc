@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "runtime/base/backoff.h"
 #include "storage/format/object_keys.h"
 #include "storage/metadata/stored_objects.h"
 
@@ -13,11 +14,13 @@ constexpr Duration kSaveInterval = 1s;
 
 }  // namespace
 
-CacheCoordinator::CacheCoordinator(const MembershipOptions& options, ObjectStore& store)
-    : store_(store), scheduler_([this](MemberId member, const DownloadReply& reply) {
+CacheCoordinator::CacheCoordinator(const MembershipOptions& options, ObjectStore& store, StoredFormat stored_format)
+    : store_(store),
+      scheduler_([this](MemberId member, const DownloadReply& reply) {
         const auto session = sessions_.find(member);
         if (session != sessions_.end()) session->second->send_message_(encode_message(reply));
-      }) {
+      }),
+      node_recorder_(store, stored_format < StoredFormat::k4) {
   tasks_.spawn(run(options));
 }
 
@@ -29,7 +32,9 @@ Task<> CacheCoordinator::run(MembershipOptions options) {
   }
   MemberRegistry& registry =
       registry_.emplace(std::move(options), stored.value_or(StoredMembers()), get_current_time());
-  tasks_.spawn(save_members(stored.value_or(StoredMembers())));
+  tasks_.spawn(record_stored_members(stored));
+  const bool is_known = stored || stored.error().code == ErrorCode::kNotFound;
+  tasks_.spawn(save_members(is_known ? std::optional(stored.value_or(StoredMembers())) : std::nullopt));
   while (true) {
     co_await sleep_for(kTickInterval);
     registry.advance_time(get_current_time());
@@ -42,20 +47,29 @@ Task<> CacheCoordinator::run(MembershipOptions options) {
   }
 }
 
+Task<> CacheCoordinator::record_stored_members(Result<StoredMembers> stored) {
+  // The first error may be a false "not found".
+  for (Backoff backoff(100ms, 10s); !stored; co_await backoff.sleep()) {
+    stored = co_await read_object<StoredMembers>(store_, {std::string(kMembersKey)});
+    if (stored || stored.error().code == ErrorCode::kNotFound || stored.error().code == ErrorCode::kCorrupt) break;
+  }
+  std::vector<MemberId> ids;
+  for (const StoredMembers::Entry& member : stored.value_or(StoredMembers()).entries) ids.push_back(member.id);
+  node_recorder_.record_stored_members(std::move(ids));
+}
+
 // A deposed primary can overwrite its successor's list. That costs fills at most, after yet another takeover.
-Task<> CacheCoordinator::save_members(StoredMembers saved) {
+Task<> CacheCoordinator::save_members(std::optional<StoredMembers> saved) {
   while (registry_) {
     co_await sleep_for(kSaveInterval);
     const StoredMembers members = registry_->make_stored_members();
-    if (members == saved) continue;
+    if (members == saved || !node_recorder_.is_complete()) continue;
     if (co_await store_.put_object({std::string(kMembersKey), share_bytes(encode_object(members))})) saved = members;
   }
 }
 
 void CacheCoordinator::Session::handle_message(const Announcement& announcement) {
-  const bool has_disk_id = announcement.disk_id != Announcement::kOmittedDiskId;
-  coordinator_.node_recorder_.record_node(announcement.member.address,
-                                          has_disk_id ? announcement.disk_id : announcement.member.id);
+  coordinator_.node_recorder_.record_node(announcement);
   if (!coordinator_.registry_) return;
   MemberRegistry& registry = *coordinator_.registry_;
   const Member& member = announcement.member;

@@ -4,6 +4,7 @@
 #include "cluster/membership/member_registry.h"
 #include "cluster/membership/node_recorder.h"
 #include "runtime/base/task_group.h"
+#include "storage/format/root.h"
 #include "storage/object_store/object_store.h"
 
 namespace fstore {
@@ -37,13 +38,14 @@ class CacheCoordinator {
   };
 
   // Starts at once.
-  CacheCoordinator(const MembershipOptions& options, ObjectStore& store);
+  CacheCoordinator(const MembershipOptions& options, ObjectStore& store, StoredFormat stored_format);
 
   void record_log_write(Duration duration) { scheduler_.get_budget().record_log_write(duration); }
 
  private:
   Task<> run(MembershipOptions options);
-  Task<> save_members(StoredMembers saved);
+  Task<> record_stored_members(Result<StoredMembers> stored);
+  Task<> save_members(std::optional<StoredMembers> saved);
   void release_departed_members();
 
   ObjectStore& store_;
@@ -52,7 +54,7 @@ class CacheCoordinator {
   // Their downloads are reassigned at the next tick, because a session may be destroyed outside the executor.
   std::vector<MemberId> departed_members_;
   DownloadScheduler scheduler_;
-  NodeRecorder node_recorder_{store_};
+  NodeRecorder node_recorder_;
   TaskGroup tasks_;
 };
 

@@ -67,6 +67,7 @@ void Membership::send_announcement(DiskCache* disk) {
     member.is_filled = member.fill_ppm >= kMinFilledPpm;
     member.is_filling = !disk->is_filled();
     announcement.disk_id = statistics.get_disk_id(member_id_);
+    announcement.was_disk_used_by_earlier_version = !statistics.has_version_marker;
     announcement.database_bytes = statistics.database_bytes;
   }
   send_message_(encode_message(announcement));

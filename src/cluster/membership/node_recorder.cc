@@ -14,54 +14,95 @@ constexpr size_t kMaxRecentNodeCount = 4096;
 
 }  // namespace
 
-NodeRecorder::NodeRecorder(ObjectStore& store) : store_(store) { tasks_.spawn(save_changes()); }
+NodeRecorder::NodeRecorder(ObjectStore& store, bool may_follow_earlier_version)
+    : store_(store), may_follow_earlier_version_(may_follow_earlier_version) {
+  tasks_.spawn(save_changes());
+}
 
-void NodeRecorder::record_node(const std::string& address, uint64_t disk_id) {
-  if (address.empty() || address.size() > kMaxAddressBytes) return;
-  if (announcement_times_.size() >= kMaxRecentNodeCount && !announcement_times_.contains({address, disk_id})) return;
-  TimePoint& time = announcement_times_.try_emplace({address, disk_id}, kDistantPast).first->second;
-  if (std::exchange(time, get_current_time()) > get_current_time() - kReturnDelay) return;
-  has_arrival_ = true;
-  node_arrived_.notify_all();
+void NodeRecorder::record_node(const Announcement& announcement) {
+  const Member& member = announcement.member;
+  const uint64_t disk_id = announcement.disk_id != Announcement::kOmittedDiskId ? announcement.disk_id : member.id;
+  if (member.address.empty() || member.address.size() > kMaxAddressBytes) return;
+  if (recent_nodes_.size() >= kMaxRecentNodeCount && !recent_nodes_.contains({member.address, disk_id})) return;
+  const bool replaces_member_id = announcement.was_disk_used_by_earlier_version && disk_id != 0 && disk_id != member.id;
+  const bool is_replacement = replaces_member_id && recent_nodes_.erase({member.address, member.id}) > 0;
+  const RecentNode new_node{.member_id = disk_id != 0 ? member.id : 0, .had_data = member.covered_bytes > 0};
+  RecentNode& node = recent_nodes_.try_emplace({member.address, disk_id}, new_node).first->second;
+  node.replaces_member_id = replaces_member_id;
+  const TimePoint now = get_current_time();
+  if (std::exchange(node.announcement_time, now) > now - kReturnDelay && !is_replacement) return;
+  node.arrival_number = change_count_ + 1;
+  note_change();
+}
+
+void NodeRecorder::record_stored_members(std::vector<MemberId> member_ids) {
+  stored_member_ids_ = std::move(member_ids);
+  note_change();
+}
+
+void NodeRecorder::note_change() {
+  ++change_count_;
+  changed_.notify_all();
 }
 
 Task<> NodeRecorder::save_changes() {
   Backoff backoff(100ms, 10s);
-  TimePoint verification_time = get_current_time() + kVerificationInterval;
-  for (StoredNodes saved;;) {
-    if (!has_arrival_) co_await node_arrived_.wait(get_current_time() + kCheckInterval);
-    std::erase_if(announcement_times_,
-                  [](const auto& entry) { return get_current_time() - entry.second > kAbsenceTimeout; });
-    if (get_current_time() >= verification_time && !saved.entries.empty()) {
-      verification_time = get_current_time() + kVerificationInterval;
-      const Result<StoredNodes> current = co_await read_stored_nodes(store_);
-      if (current == StoredNodes() || has_error_code(current, ErrorCode::kCorrupt)) has_arrival_ = true;
-    }
-    StoredNodes expected = saved;
+  for (TimePoint verification_time = kNoDeadline;;) {
+    if (saved_change_count_ == change_count_) co_await changed_.wait(get_current_time() + kCheckInterval);
+    std::erase_if(recent_nodes_, [](const auto& entry) {
+      return get_current_time() - entry.second.announcement_time > kAbsenceTimeout;
+    });
+    StoredNodes expected = saved_;
     merge_into(expected);
-    if (!std::exchange(has_arrival_, false) && expected == saved) continue;
+    if (saved_change_count_ == change_count_ && expected == saved_ && get_current_time() < verification_time) continue;
+    uint64_t merged_change_count = 0;
+    bool are_members_merged = false;
     const auto update_nodes = [&](StoredNodes& nodes) {
-      if (nodes.entries.empty()) nodes = saved;  // The object is lost or damaged.
+      if (nodes == StoredNodes()) nodes = saved_;  // Both copies are lost or damaged.
+      if (!are_members_saved_) add_stored_members(nodes);
       merge_into(nodes);
+      merged_change_count = change_count_;
+      are_members_merged = stored_member_ids_.has_value();
     };
     Result<StoredNodes> stored = co_await update_stored_nodes(store_, update_nodes);
     if (stored) {
-      saved = std::move(*stored);
+      saved_ = std::move(*stored);
+      saved_change_count_ = merged_change_count;
+      are_members_saved_ = are_members_merged;
+      verification_time = get_current_time() + kVerificationInterval;
       backoff.reset();
     } else {
-      has_arrival_ = true;
       co_await backoff.sleep();
     }
   }
 }
 
+void NodeRecorder::add_stored_members(StoredNodes& nodes) const {
+  nodes.includes_members = stored_member_ids_ || (nodes.includes_members && !may_follow_earlier_version_);
+  if (!stored_member_ids_) return;
+  for (const MemberId id : *stored_member_ids_) {
+    if (!nodes.has_member(id)) nodes.entries.push_back({"", id, true});
+  }
+  std::erase_if(nodes.forgotten_disk_ids, [&](uint64_t disk_id) {
+    return std::ranges::none_of(*stored_member_ids_, [&](MemberId id) { return is_disk_of_member(disk_id, id); });
+  });
+}
+
 void NodeRecorder::merge_into(StoredNodes& nodes) const {
+  const TimePoint now = get_current_time();
   std::map<std::pair<std::string, uint64_t>, bool> are_absent;
   for (StoredNodes::Entry& entry : std::exchange(nodes.entries, {})) {
-    are_absent[{std::move(entry.address), entry.disk_id}] =
-        entry.is_absent || get_current_time() - start_time_ > kAbsenceTimeout;
+    are_absent[{std::move(entry.address), entry.disk_id}] = entry.is_absent || now - start_time_ > kAbsenceTimeout;
   }
-  for (const auto& [node, time] : announcement_times_) are_absent[node] = false;
+  for (const auto& [key, node] : recent_nodes_) {
+    const bool is_silent = node.announcement_time <= now - kReturnDelay;
+    if (is_silent && node.arrival_number <= saved_change_count_ && !are_absent.contains(key)) continue;  // Forgotten.
+    are_absent[key] = false;
+    const std::pair member_key(key.first, node.member_id);
+    // An empty disk derives its member id from the address, like the one that it replaces.
+    if (are_absent.erase({"", node.member_id}) > 0 && !node.had_data) are_absent.try_emplace(member_key, true);
+    if (node.replaces_member_id && !recent_nodes_.contains(member_key)) are_absent.erase(member_key);
+  }
   for (const auto& [node, is_absent] : are_absent) {
     const auto& [address, disk_id] = node;
     // A node announces itself before it has opened its disk. That entry sorts first.

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "cluster/replication/cache_messages.h"
 #include "runtime/base/task_group.h"
 #include "storage/metadata/stored_nodes.h"
 
@@ -13,20 +14,40 @@ class NodeRecorder {
   // It counts from the start of the term for a node that has not announced itself since.
   static constexpr Duration kAbsenceTimeout = 5min;
 
-  // Starts at once.
-  explicit NodeRecorder(ObjectStore& store);
+  // Starts at once. `may_follow_earlier_version` is false if the stored format excludes a primary of 0.3.0.
+  NodeRecorder(ObjectStore& store, bool may_follow_earlier_version);
 
-  void record_node(const std::string& address, uint64_t disk_id);
+  void record_node(const Announcement& announcement);
+  // `member_ids` are those in the object `members` at the start of the term.
+  void record_stored_members(std::vector<MemberId> member_ids);
+  // True if the stored list has every disk that has announced itself or is in `members`, which may then be replaced.
+  [[nodiscard]] bool is_complete() const { return saved_.includes_members && saved_change_count_ == change_count_; }
 
  private:
+  struct RecentNode {
+    MemberId member_id = 0;
+    // Its disk is the one that version 0.3.0 has announced under `member_id`.
+    bool replaces_member_id = false;
+    bool had_data = false;        // When it first announced itself.
+    uint64_t arrival_number = 0;  // The value of `change_count_` after it last arrived.
+    TimePoint announcement_time = kDistantPast;
+  };
+
+  void note_change();
   Task<> save_changes();
+  void add_stored_members(StoredNodes& nodes) const;
   void merge_into(StoredNodes& nodes) const;
 
   ObjectStore& store_;
   const TimePoint start_time_ = get_current_time();
-  std::map<std::pair<std::string, uint64_t>, TimePoint> announcement_times_;  // By address and disk id.
-  bool has_arrival_ = false;  // A node that the stored list may lack has announced itself.
-  Signal node_arrived_;
+  const bool may_follow_earlier_version_;
+  std::map<std::pair<std::string, uint64_t>, RecentNode> recent_nodes_;  // By address and disk id.
+  std::optional<std::vector<MemberId>> stored_member_ids_;
+  bool are_members_saved_ = false;  // Whether `saved_` includes `stored_member_ids_`.
+  StoredNodes saved_;
+  uint64_t change_count_ = 0;  // Of changes that the stored list may lack.
+  uint64_t saved_change_count_ = 0;
+  Signal changed_;
   TaskGroup tasks_;
 };
 

@@ -19,7 +19,10 @@ bool LogPublisher::Subscriber::has_capacity() const { return channel->get_unsent
 
 LogPublisher::LogPublisher(const Replica& replica, ChallengeResponder& responder, Term term,
                            const MembershipOptions& membership)
-    : replica_(replica), responder_(responder), term_(term), coordinator_(membership, replica.store) {
+    : replica_(replica),
+      responder_(responder),
+      term_(term),
+      coordinator_(membership, replica.store, replica.roots.get_newest_root()->stored_format) {
   tasks_.spawn(send_heartbeats());
   tasks_.spawn(send_roots());
 }

@@ -24,9 +24,11 @@ struct Announcement {
   uint64_t database_bytes = 0;                            // Of all live packs.
   uint64_t list_version = 0;                              // The last one received on this stream.
   uint64_t disk_id = kOmittedDiskId;                      // See DiskCacheStatistics::get_disk_id().
+  bool was_disk_used_by_earlier_version = false;          // It was then announced by its member id.
 
   static void visit_fields(auto& self, auto& archive) {
-    archive(self.member, self.requested_copy_count, self.database_bytes, self.list_version, self.disk_id);
+    archive(self.member, self.requested_copy_count, self.database_bytes, self.list_version, self.disk_id,
+            self.was_disk_used_by_earlier_version);
   }
 };
 

@@ -19,6 +19,7 @@ inline constexpr std::string_view kHotSetKey = "hot-set";
 inline constexpr std::string_view kMembersKey = "members";
 // Also replaced in place: see storage/metadata/stored_nodes.h.
 inline constexpr std::string_view kNodesKey = "nodes";
+inline constexpr std::string_view kNodesBackupKey = "backup-nodes";
 // The objects below it are needed for one exchange: see storage/metadata/store_challenge.h.
 inline constexpr std::string_view kChallengeKeyPrefix = "challenges/";
 inline constexpr std::string_view kHistoryKeyPrefix = "history/";
