@@ -12,12 +12,21 @@ from such a root reuses a term, or seals without end.
 rollback of the whole store. Other nodes wait about 3 s for that. A candidate that finds log objects in its term claims the next one. A root
 with the same term and another nonce ends the node, so two winners of one claim cannot both commit.
 
-**Not covered.** No writer can stop a PUT that is already in the network. If it arrives while no later primary runs, and after the objects
-of that root have been collected, no node starts. A rollback within one term still ends the nodes, as the manual promises for a rolled-back
-store.
+**Without a later primary.** No writer can stop a PUT that is already in the network. If it arrived after the objects of that root had been collected, nodes
+did not start, or served that old state. Two changes cover this:
+
+- In format 4, the collector stores a backup of the root under a new name before it deletes anything that the previous backup needs. A starting node that finds a backup
+  newer than the root waits 3 s for a running primary, stores the backup in the next term, and replays the log from there. Rebuilding a root from the manifests
+  was rejected: they record neither the history nor whether they were published.
+- In every format, a starting node, `fstore copy` and `fstore inspect` refuse a root if a later manifest includes a segment that is missing.
+
+The restored root reuses checkpoint ids, so a running node now also exits if a root gives its newest checkpoint to another term. The cost is one small PUT in each retention
+period and for each change of the history, and two listings at a start, beside the reading of the catalog.
+
+**Not covered.** Below format 4, or if a full store has refused the backup, nodes refuse to start. A rollback within one term still ends the running nodes, and a restart recovers.
 
 **Review.** An independent reviewer (a model) found that a primary that had been deposed unnoticed restored its own root, and proved freshness.
 It now first lists the next term's objects (`test_deposed_primary_does_not_restore_its_root`).
 
 **Test.** `test_primary_restores_a_root_*` and `test_terms_are_not_reused_*` in `tests/faults/test_log_damage.py`,
-`RootTest.SecondClaimOfTheSameTermIsFatal`.
+`tests/faults/test_root_damage.py`, `RootTest.SecondClaimOfTheSameTermIsFatal`.

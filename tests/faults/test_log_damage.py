@@ -373,7 +373,6 @@ def test_resumed_follower_does_not_continue_lost_last_segments_in_the_history(cl
     assert follower.connect().read_latest("TABLE.LIST") == [b"kept", b"t"]
 
 
-@pytest.mark.xfail(reason="the root is the only object that names the current checkpoint", strict=True)
 def test_node_starts_after_the_root_was_rolled_back_to_a_collected_checkpoint(cluster):
     primary = cluster.start_primary(retention="300ms", snapshot_timeout="100ms")
     old_root = cluster.store.get_object("root")

@@ -70,11 +70,7 @@ def test_paused_primary_deletes_nothing_from_a_store_that_was_rolled_back(cluste
             successor.wait_for_checkpoint(client.write(command, "other"))
     time.sleep(2.5)  # The deletions are now due.
     old_primary.resume()
-    if has_successor:
-        old_primary.wait_for_info(role="follower")
-        old_primary.kill()
-    else:
-        assert old_primary.wait_for_exit() == 1
+    assert old_primary.wait_for_exit() == 1
     assert_database_has(cluster, OLD_TABLES)
 
 

@@ -6,10 +6,12 @@ import pytest
 
 from harness.request_gate import start_request_gate
 from harness.store import format_store_url
-from harness.transfer import run_successfully
+from harness.transfer import SHORT_RETENTION, run_command, run_successfully
 from harness.waiting import wait_until
 
 pytestmark = pytest.mark.page_store
+
+SEAL_BYTES = 14
 
 
 def wait_until_writable(node):
@@ -38,14 +40,14 @@ def test_primary_rewrites_a_root_that_the_store_cannot_deliver(cluster):
     assert_store_has_keys(cluster, [b"after", b"before"])
 
 
-@pytest.mark.parametrize("has_checkpoint", [False, True])
-def test_primary_restores_a_root_that_was_overwritten_with_a_damaged_object(cluster, has_checkpoint):
+@pytest.mark.parametrize(("has_checkpoint", "size"), [(False, -1), (True, -1), (True, 0)])
+def test_primary_restores_a_root_that_was_overwritten_with_a_damaged_object(cluster, has_checkpoint, size):
     primary = cluster.start_primary(**({} if has_checkpoint else {"checkpoint_interval": "1h"}))
     follower = cluster.start_follower()
     position = write_first_row(primary)
     if has_checkpoint:
         follower.wait_for_checkpoint(position)
-    cluster.store.put_object("root", cluster.store.get_object("root")[:-1])
+    cluster.store.put_object("root", cluster.store.get_object("root")[:size])
     wait_until_writable(primary)
     assert follower.connect().read_latest("ROW.GET", "t", "after") == b"value"
     assert_store_has_keys(cluster, [b"after", b"before"])
@@ -78,3 +80,53 @@ def test_primary_does_not_write_its_root_into_a_prefix_with_other_objects(cluste
     primary.resume()
     time.sleep(3)
     assert cluster.store.get_object("root") == b"of another program"
+
+
+def roll_back_root_after_collection(cluster, term_count, **options):
+    """The database then has the keys `before`, and one for each term."""
+    primary = cluster.start_primary(**SHORT_RETENTION, **options)
+    old_root = cluster.store.get_object("root")
+    write_first_row(primary)
+    for term in range(1, term_count + 1):
+        if term > 1:
+            primary.restart()
+            primary.wait_until_primary()
+        primary.wait_for_checkpoint(primary.connect().write("ROW.PUT", "t", term, "value"))
+    wait_until(
+        lambda: max(cluster.store.list_objects("log/").values(), default=0) <= SEAL_BYTES, "the log is collected"
+    )
+    primary.kill()
+    cluster.store.put_object("root", old_root)
+
+
+@pytest.mark.parametrize("term_count", [1, 3])
+def test_primary_recovers_every_write_after_the_root_was_rolled_back(cluster, term_count):
+    roll_back_root_after_collection(cluster, term_count, create_history="0s")
+    primary = cluster.start_primary()
+    wait_until_writable(primary)
+    assert_store_has_keys(cluster, [b"%d" % (index + 1) for index in range(term_count)] + [b"after", b"before"])
+
+
+def test_nothing_uses_an_outdated_root_that_has_no_backup(cluster):
+    roll_back_root_after_collection(cluster, 1, create_format=3, create_history="0s")
+    result = run_command(cluster, "copy", to=format_store_url(cluster.store_port) + "-copy", retry_timeout="1s")
+    assert result.returncode == 1
+    assert "rolled the root back" in result.stderr
+    assert "rolled the root back" in run_command(cluster, "inspect", verify=True).stdout
+    for node in [cluster.spawn_node("primary"), cluster.spawn_node("follower")]:
+        wait_until(lambda node=node: "rolled the root back" in node.read_log(), "the node names the cause")
+        node.connect().expect_error("LOADING", "TABLE.LIST")
+
+
+def test_only_the_newest_backups_of_the_root_stay(cluster):
+    primary = cluster.start_primary(create_history="0s", **SHORT_RETENTION)
+    write_first_row(primary)
+    keys = set()
+
+    def write_and_list_backups():
+        primary.connect().write("ROW.PUT", "t", "key", "value")
+        keys.update(cluster.store.list_objects("history/"))
+        return len(keys) >= 4
+
+    wait_until(write_and_list_backups, "several backups are written")
+    wait_until(lambda: len(cluster.store.list_objects("history/")) == 1, "one backup remains")

@@ -1,6 +1,7 @@
 #include "simulation/store_auditor.h"
 
 #include "runtime/base/coverage.h"
+#include "storage/metadata/root_backup.h"
 
 namespace fstore::simulation {
 namespace {
@@ -78,13 +79,17 @@ bool StoreAuditor::is_pack_leased(PackId pack) const {
 
 void StoreAuditor::observe_change(const std::string& key, const SharedBytes& previous, const SharedBytes& current) {
   if (!current) return observe_deletion(key);
-  if (key == kRootKey) return observe_root(*current);
+  // A primary that cannot read the root writes the same bytes again.
+  if (key == kRootKey && (!previous || *previous != *current)) return observe_root(*current);
   if (!is_immutable(key)) return;
   spdlog::debug("stored {}{}", key, is_seal(*current) ? " (seal)" : "");
   const std::optional<CheckpointName> name = parse_checkpoint_key(key);
   if (name && name->term == 0) return;  // StoreChecker replaces its objects.
   if (previous && *previous != *current) verdict_.report_violation("immutable-object", "{} was overwritten", key);
   if (const std::optional<LogSlot> slot = parse_log_key(key)) observe_log_object(*slot, current);
+  if (parse_root_backup_key(key) && key > root_backup_key_) {
+    release_times_[std::exchange(root_backup_key_, key)] = get_time();
+  }
 }
 
 void StoreAuditor::observe_log_object(LogSlot slot, const SharedBytes& body) {
@@ -192,7 +197,8 @@ bool StoreAuditor::was_in_history(const std::string& key, Duration max_age) cons
 void StoreAuditor::observe_deletion(const std::string& key) {
   spdlog::debug("deleted {}", key);
   const std::optional<LogSlot> slot = parse_log_key(key);
-  if (key == kRootKey || referenced_keys_.contains(key) || (slot && *slot >= root_.checkpoint.point.next_slot)) {
+  if (key == kRootKey || key == root_backup_key_ || referenced_keys_.contains(key) ||
+      (slot && *slot >= root_.checkpoint.point.next_slot)) {
     verdict_.report_violation("deletion", "{} was deleted while the root needs it", key);
   }
   if (attachment_sequences_.contains(key) && attachment_sequences_.at(key) >= root_.get_log_floor()) {
@@ -232,7 +238,7 @@ std::optional<std::string> StoreAuditor::find_garbage(bool is_predecessor_down) 
   for (const std::string& key : bucket_.get_keys()) {
     if (!is_immutable(key) || referenced_keys_.contains(key)) continue;
     // The history of an idle database shrinks to its newest checkpoint. Idle cuts add only metadata to it.
-    if (key == root_.history.held_pack_list_key) continue;
+    if (key == root_.history.held_pack_list_key || key == root_backup_key_) continue;
     if (is_cutting && !parse_pack_key(key) && was_in_history(key, max_age)) continue;
     // An older full catalog goes with the manifest of its checkpoint.
     const std::optional<CheckpointName> name = parse_checkpoint_key(key);

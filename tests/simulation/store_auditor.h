@@ -75,6 +75,7 @@ class StoreAuditor {
   std::map<LogSlot, Position> segment_ends_{{LogSlot(), 0}};  // By the slot after the segment.
   std::map<uint64_t, std::string> needed_segments_;           // By sequence, from the log floor.
   Root root_;
+  std::string root_backup_key_;                    // The newest one.
   std::vector<Position> checkpoint_positions_{0};  // By id.
   std::set<std::string> referenced_keys_;
   std::map<std::string, TimePoint> release_times_;

@@ -9,6 +9,7 @@
 #include "admin/copy/log_merger.h"
 #include "runtime/base/scheduling.h"
 #include "storage/format/coding.h"
+#include "storage/metadata/root_backup.h"
 #include "storage/metadata/stored_objects.h"
 
 namespace fstore::copy {
@@ -74,6 +75,9 @@ class DatabaseCopier {
       const Result<KeptCheckpoint> kept = find_kept_checkpoint(root_, options_.target);
       FSTORE_RETURN_IF_ERROR(kept);
       base = root_.rewind_to(*kept);
+    } else {
+      FSTORE_RETURN_IF_ERROR(
+          source_.retry_request([&] { return source_.run_task(check_root_not_outdated(source_.get_store(), root_)); }));
     }
     return source_.retry_request([&] { return source_.run_task(read_catalog(source_.get_store(), base)); })
         .map([&](Catalog catalog) { catalog_ = std::move(catalog); });

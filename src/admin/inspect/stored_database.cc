@@ -3,6 +3,7 @@
 #include <absl/strings/numbers.h>
 
 #include "engine/prewarm/hot_set.h"
+#include "storage/metadata/root_backup.h"
 #include "storage/metadata/stored_nodes.h"
 #include "storage/metadata/stored_objects.h"
 
@@ -85,6 +86,10 @@ Task<Result<std::optional<StoredDatabase>>> read_database_at(ObjectStore& store,
   Result<LogTail> log = co_await read_tail(store, root, findings);
   FSTORE_CO_RETURN_IF_ERROR(log);
   if (!catalog) co_return std::nullopt;
+  if (findings.damaged_objects.empty()) {
+    FSTORE_CO_RETURN_IF_ERROR(
+        findings.record_check(std::string(kRootKey), co_await check_root_not_outdated(store, root)));
+  }
   co_return StoredDatabase{std::move(root), std::move(*catalog), std::move(*log)};
 }
 

@@ -145,6 +145,7 @@ bool GarbageCollector::is_garbage(const ObjectSummary& object) const {
     if (root_.history.holds_checkpoint_object(object.key)) return false;
     return !root_.retains_checkpoint(name->id) || root_.get_checkpoint_name(name->id).term != name->term;
   }
+  if (const std::optional<RootBackupName> name = parse_root_backup_key(object.key)) return *name < newest_backup_name_;
   if (const auto name = parse_held_pack_list_key(object.key)) {
     // Only the primary knows that it is not about to name an earlier list of its term.
     const std::pair end(root_.term, keeps_store_check_objects_ ? 0 : root_.version);
@@ -171,6 +172,9 @@ void GarbageCollector::collect_listed_object(ObjectSummary object) {
   // No export can need these.
   if (pack && is_import_pack(*pack) && discarded_imports_.contains(get_pack_import(*pack))) {
     return schedule_deletion(std::move(object.key));
+  }
+  if (const auto name = parse_root_backup_key(object.key); name && name->first <= root_.term) {
+    newest_backup_name_ = std::max(newest_backup_name_, *name);
   }
   if (!is_garbage(object)) return;
   if (pack) {
@@ -270,6 +274,26 @@ Task<Status> GarbageCollector::confirm_root() {
   co_return Status();
 }
 
+bool GarbageCollector::is_root_backup_due() const {
+  if (keeps_store_check_objects_ || root_.stored_format < StoredFormat::k4 || errors_.is_store_full()) return false;
+  if (!backed_up_root_) return true;
+  // What later checkpoints release stays for the retention time. What the history releases does not.
+  return backed_up_root_->history != root_.history ||
+         (backed_up_root_->checkpoint != root_.checkpoint && get_current_time() - backup_time_ >= retention_);
+}
+
+// A failure must not stop the deletions: only they can free a full store.
+Task<> GarbageCollector::write_root_backup() {
+  backed_up_root_ = root_;
+  backup_time_ = get_current_time();
+  const RootBackupName name(root_.term, root_.version);
+  const Result<std::string> etag =
+      co_await store_.put_object({get_root_backup_key(name), share_bytes(encode_object(root_))});
+  if (!etag && etag.error().code != ErrorCode::kStoreFull) {
+    errors_.report_error("writing a backup of the root", etag.error());
+  }
+}
+
 Task<> GarbageCollector::run_deletions() {
   while (true) {
     co_await requests_.wait_for_task_count(kMaxConcurrentDeletionCount - 1);
@@ -284,6 +308,8 @@ Task<> GarbageCollector::run_deletions() {
       if (status.error().code == ErrorCode::kPreconditionFailed) co_return;
       errors_.report_error("confirming the root before deleting garbage", status.error());
       co_await sleep_for(kDeletionPollInterval);
+    } else if (is_root_backup_due()) {
+      co_await write_root_backup();
     } else if (!deletions_.empty() && deletions_.front().due_time <= now) {
       std::string key = std::move(deletions_.front().key);
       deletions_.pop_front();

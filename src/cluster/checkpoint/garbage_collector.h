@@ -11,6 +11,7 @@
 #include "cluster/checkpoint/lease_holds.h"
 #include "runtime/base/task_group.h"
 #include "storage/metadata/held_packs.h"
+#include "storage/metadata/root_backup.h"
 
 namespace fstore {
 
@@ -84,6 +85,9 @@ class GarbageCollector {
   Task<Status> sweep_prefix(std::string prefix);
   // Lists up to `max_page_count` pages from `continuation_token` on, which is empty at the start and at the end.
   Task<Status> sweep_pages(std::string prefix, std::optional<std::string>& continuation_token, size_t max_page_count);
+  // True if an object that is due for deletion may be needed by the last backup of the root.
+  [[nodiscard]] bool is_root_backup_due() const;
+  Task<> write_root_backup();
   Task<> run_deletions();
   Task<> delete_object(std::string key);
 
@@ -108,7 +112,10 @@ class GarbageCollector {
   std::deque<LogRange> log_ranges_;  // To be deleted, oldest first.
   std::optional<std::string> log_token_;
   TimePoint confirmation_expiry_time_ = kDistantPast;
-  Duration root_read_duration_{};  // Of the last confirmation.
+  Duration root_read_duration_{};       // Of the last confirmation.
+  std::optional<Root> backed_up_root_;  // Of the last attempt.
+  TimePoint backup_time_ = kDistantPast;
+  RootBackupName newest_backup_name_;  // Of those that have been listed.
   Signal deletion_scheduled_;
   TaskGroup requests_;
   TaskGroup tasks_;

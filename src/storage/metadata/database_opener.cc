@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "runtime/base/backoff.h"
+#include "storage/metadata/root_backup.h"
 
 namespace fstore {
 namespace {
@@ -55,9 +56,13 @@ Task<> open_database(ObjectStore& store, RootTracker& roots, ErrorReporter& erro
   int empty_listing_count = 0;
   while (true) {
     const Result<StoredRoot> root = co_await roots.read_root();
-    if (root) co_return errors.set_key_namespace(root->root.key_namespace);
-    Error error = root.error();
-    if (error.code == ErrorCode::kNotFound) {
+    Error error = root ? Error() : root.error();
+    if (root) {
+      errors.set_key_namespace(root->root.key_namespace);
+      const Status status = co_await restore_outdated_root(store, roots, root->root);
+      if (status) co_return;
+      error = status.error();
+    } else if (error.code == ErrorCode::kNotFound) {
       const Status status = co_await initialize_prefix(store, roots, new_root, empty_listing_count);
       if (status) continue;
       error = status.error();

@@ -29,7 +29,12 @@ Status check_root_succession(const Root& known, const Result<Root>& current) {
   }
   if (!current) return {};
   const bool has_same_primary = current->term == known.term && current->primary_nonce == known.primary_nonce;
-  if (current->database_id == known.database_id && current->version >= known.version &&
+  // The successors of an outdated root reuse the ids of later checkpoints.
+  const uint64_t id = known.checkpoint.id;
+  const bool has_known_checkpoint =
+      current->checkpoint.id >= id && (!current->retains_checkpoint(id) || !known.retains_checkpoint(id) ||
+                                       current->get_checkpoint_name(id) == known.get_checkpoint_name(id));
+  if (current->database_id == known.database_id && current->version >= known.version && has_known_checkpoint &&
       (has_same_primary || current->term > known.term)) {
     return {};
   }
@@ -39,6 +44,18 @@ Status check_root_succession(const Root& known, const Result<Root>& current) {
       "after version {} of database {:016x} (term {}, primary '{}')",
       current->version, current->database_id, current->term, current->primary_address, known.version, known.database_id,
       known.term, known.primary_address);
+}
+
+// True if the root is damaged, and a read of its second half has the same bytes.
+Task<bool> is_damage_stored(ObjectStore& store) {
+  GetRequest request{.key = std::string(kRootKey), .priority = Priority::kControl, .allows_short_range = true};
+  const Result<StoredObject> whole = co_await store.get_object(request);
+  if (!whole || decode_object<Root>(*whole->body)) co_return false;
+  const size_t size = whole->body->size();
+  request.range = ByteRange{size / 2, size + 1};
+  const Result<StoredObject> half = co_await store.get_object(request);
+  if (size == 0) co_return has_error_code(half, ErrorCode::kCorrupt);
+  co_return half.has_value() && *half->body == whole->body->substr(size / 2);
 }
 
 bool is_equal_apart_from_settings(const Root& first, Root second) {
@@ -153,21 +170,18 @@ Task<> RootTracker::repair_root(std::string damaged_etag) {
   }
   if (damaged_etag.empty() || damaged_etag == stored->etag) {
     // The condition proves that no other node has updated the root. A pending update replaces the root by itself.
-    if (root.version == stored->root.version && co_await put_root(root, stored->etag)) {
-      spdlog::error("the root was unreadable; rewrote version {}", root.version);
-    }
-    co_return;
+    if (root.version != stored->root.version) co_return;
+    const Result<std::string> etag = co_await put_root(root, stored->etag);
+    if (!etag) co_return errors_.report_error("repairing the root", etag.error());
+    co_return spdlog::error("the root was unreadable; rewrote version {}", root.version);
   }
-  // Damage in transit hides an intact update by another node or a tool, and rarely repeats byte for byte.
-  const GetRequest request{std::string(kRootKey), {}, Priority::kControl};
-  const Result<StoredObject> first = co_await store_.get_object(request);
-  const Result<StoredObject> second = co_await store_.get_object(request);
-  if (!first || !second || *first->body != *second->body || decode_object<Root>(*first->body)) co_return;
+  // Damage in transit may hide an intact update by another node or a tool.
+  if (!co_await is_damage_stored(store_)) co_return;
   // The damaged object may have been a claim of the next term. This root follows that too, and has no primary.
   root.term += 2;
   root.version += kRepairVersionStep;
   Result<std::string> etag = co_await put_root(root, damaged_etag);
-  if (!etag) co_return;
+  if (!etag) co_return errors_.report_error("repairing the root", etag.error());
   spdlog::error("the root was overwritten with a damaged object; restored it in term {}", root.term);
   observe_stored_root({std::move(root), std::move(*etag)});
 }

@@ -6,6 +6,7 @@
 #include "admin/inspect/catalog_walker.h"
 #include "cluster/node/cluster_fixture.h"
 #include "storage/metadata/import_markers.h"
+#include "storage/metadata/root_backup.h"
 #include "support/test_import.h"
 
 namespace fstore::simulation {
@@ -53,9 +54,10 @@ class VerifierTest : public ClusterFixture {
   // The objects of challenges hold no data.
   std::vector<std::string> list_database_keys() {
     std::vector<std::string> keys = list_keys("");
-    // Nothing uses the content of the first two, and a damaged copy of the lease timers is ignored.
+    // Nothing uses the content of the first two, and damaged lease timers or backups of the root are ignored.
     std::erase_if(keys, [](const std::string& key) {
-      return key.starts_with(kChallengeKeyPrefix) || parse_import_marker_key(key) || key == "leases";
+      return key.starts_with(kChallengeKeyPrefix) || parse_import_marker_key(key) || key == "leases" ||
+             parse_root_backup_key(key);
     });
     return keys;
   }

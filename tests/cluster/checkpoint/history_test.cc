@@ -117,8 +117,10 @@ TEST_F(HistoryTest, RemovingTheWindowReleasesEverythingWithoutWrites) {
   wait_for_collection();
   set_window(0s);
   run_for(2 * kRetention);
-  EXPECT_EQ(count_stored_bytes("packs/") + count_stored_bytes(kHistoryKeyPrefix), 0);
+  EXPECT_EQ(count_stored_bytes("packs/"), 0);
   EXPECT_EQ(count_stored_bytes("log/"), kEnvelopeBytes);
+  run_for(kRetention);  // The previous backup of the root was needed until the deletions began.
+  EXPECT_THAT(list_keys(kHistoryKeyPrefix), testing::ElementsAre(testing::EndsWith(".root")));
 }
 
 TEST_F(HistoryTest, DeposedPrimaryWithoutAHistoryDeletesNoneOfItsSuccessors) {
