@@ -17,4 +17,4 @@
 **Rejected.** Recording the pending deletions in the claim, and refusing until they are done: a killed run looks like a suspended one, and would block all later runs.
 
 **Cost.** A run that goes back copies every pack again. A store that refuses even the small PUTs of the claim and the root still needs space from an
-operator, as does an unfinished first copy: without a root to rewrite, nothing can be deleted safely.
+operator.

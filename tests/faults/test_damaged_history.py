@@ -49,7 +49,6 @@ def test_copy_of_a_position_needs_no_pack_of_a_dropped_table(cluster):
 
 
 @pytest.mark.page_store
-@pytest.mark.xfail(reason="replacing the claim needs its entity tag", strict=False)
 def test_copy_replaces_an_undeliverable_claim(cluster):
     cluster.start_primary()
     url = format_store_url(cluster.store_port) + "-backup"

@@ -125,12 +125,12 @@ def test_run_replaces_a_damaged_claim(cluster):
     assert "wrote 0 packs" in run_successfully(cluster, "copy", to=url)
 
 
-@pytest.mark.parametrize("directory", ["packs", "checkpoints"])
-def test_run_replaces_an_object_that_the_store_cannot_deliver(cluster, directory):
+@pytest.mark.parametrize("prefix", ["packs/", "checkpoints/", "copy"])
+def test_run_replaces_an_object_that_the_store_cannot_deliver(cluster, prefix):
     write_tables(cluster.start_primary().connect(), OLD_TABLES)
     url, gate = format_backup_url(cluster.store_port), start_request_gate(cluster)
     run_successfully(cluster, "copy", to=url)
-    gate.damaged_key = min(cluster.store.list_objects(f"backup/{directory}/"))
+    gate.damaged_key = min(cluster.store.list_objects(f"backup/{prefix}"))
     run_successfully(cluster, "copy", to=format_backup_url(gate.port), verify_all=True, retry_timeout="1s")
     assert read_copy(cluster, format_backup_url(gate.port)) == OLD_TABLES
 
@@ -160,7 +160,6 @@ def test_run_frees_the_space_of_an_unfinished_run_before_it_writes_packs(cluster
     assert read_copy(cluster, url) == OLD_TABLES | NEW_TABLES
 
 
-@pytest.mark.xfail(reason="without a root to rewrite, a run cannot delete earlier packs safely", strict=False)
 def test_run_succeeds_after_an_unfinished_first_run_has_filled_the_destination(cluster):
     client, gate = cluster.start_primary(create_history="1h").connect(), start_request_gate(cluster)
     interrupt_run(cluster, write_tables(client, OLD_TABLES), "PUT", "/root")
@@ -175,6 +174,60 @@ def test_run_succeeds_after_an_unfinished_first_run_has_filled_the_destination(c
     gate.release_requests()
     assert run.wait_for_exit() == 0, run.read_log()
     assert read_copy(cluster, format_backup_url(cluster.store_port)) == NEW_TABLES
+
+
+def test_late_root_of_an_unfinished_first_run_is_refused_once_its_packs_are_deleted(cluster):
+    client = cluster.start_primary().connect()
+    url, gates = format_backup_url(cluster.store_port), [start_request_gate(cluster) for _ in range(2)]
+    write_tables(client, OLD_TABLES)
+    gates[0].hold_from("PUT", "/root")
+    first_run = start_command(cluster, "copy", to=format_backup_url(gates[0].port))
+    gates[0].wait_until_holding()
+    client.write("TABLE.DROP", "old")
+    write_tables(client, NEW_TABLES)
+    gates[1].hold_from("PUT", "/packs/")
+    second_run = start_command(cluster, "copy", to=format_backup_url(gates[1].port))
+    gates[1].wait_until_holding()
+    second_run.kill()
+    assert cluster.store.list_objects("backup/packs/") == {}
+    gates[0].release_requests()
+    assert first_run.wait_for_exit() == 1
+    assert cluster.spawn_node("primary", store=url).wait_for_exit() == 1
+    run_successfully(cluster, "copy", to=url)
+    assert read_copy(cluster, url) == NEW_TABLES
+
+
+def test_late_checkpoint_of_a_run_whose_claim_is_lost_spares_the_next_backup(cluster):
+    client, gate = cluster.start_primary().connect(), start_request_gate(cluster)
+    url = format_backup_url(cluster.store_port)
+    write_tables(client, OLD_TABLES)
+    run_successfully(cluster, "copy", to=url)
+    gate.hold_from("PUT", "/checkpoints/")
+    earlier_run = start_command(cluster, "copy", to=format_backup_url(gate.port))
+    gate.wait_until_holding()
+    cluster.store.delete_object("backup/copy")
+    write_tables(client, NEW_TABLES)
+    run_successfully(cluster, "copy", to=url)
+    gate.release_requests()
+    assert earlier_run.wait_for_exit() == 1
+    assert read_copy(cluster, url) == OLD_TABLES | NEW_TABLES
+
+
+def test_history_command_on_a_full_backup_spares_the_objects_of_a_running_copy(cluster):
+    client, gate = cluster.start_primary().connect(), start_request_gate(cluster)
+    url = format_backup_url(cluster.store_port)
+    write_tables(client, OLD_TABLES)
+    run_successfully(cluster, "copy", to=url)
+    write_tables(client, NEW_TABLES)
+    gate.hold_from("PUT", "/root")
+    run = start_command(cluster, "copy", to=format_backup_url(gate.port))
+    gate.wait_until_holding()
+    cluster.page_store.set_faults({"fault": "status_507", "methods": ["PUT"], "key_contains": "backup/"})
+    assert run_command(cluster, "history", store=url, keep="0", retry_timeout="5s").returncode == 1
+    cluster.page_store.set_faults()
+    gate.release_requests()
+    assert run.wait_for_exit() == 0, run.read_log()
+    assert read_copy(cluster, url) == OLD_TABLES | NEW_TABLES
 
 
 def interrupt_run(cluster, position, method, path_part):

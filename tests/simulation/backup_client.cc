@@ -137,7 +137,9 @@ Task<> BackupClient::run_copies() {
 
 void BackupClient::audit_copy() {
   const Result<StoredObject> object = copy_bucket_.get_object({std::string(kRootKey)});
-  if (!object) return;
+  // A placeholder may only precede the first root.
+  if (!object || (!has_copy_root_ && decode_object<CopyClaim>(*object->body))) return;
+  has_copy_root_ = true;
   const auto keys =
       CheckpointAuditor(copy_bucket_, store_.get_model()).audit_root(decode_object<Root>(*object->body).value());
   if (!keys) verdict_.report_violation("copy", "{}", keys.error().message);

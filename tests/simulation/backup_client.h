@@ -30,6 +30,7 @@ class BackupClient {
   Random random_;
   MemoryObjectStore source_;
   MemoryBucket copy_bucket_;
+  bool has_copy_root_ = false;
   MemoryObjectStore destination_;
   TaskGroup tasks_;
 };

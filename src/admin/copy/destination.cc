@@ -16,6 +16,8 @@ constexpr TableId kTableIdRange = kTermRange * kImportTableCount;
 constexpr size_t kConcurrency = 32;
 constexpr size_t kDeletionsPerClaimCheck = 8 * kConcurrency;
 constexpr Duration kDamageTimeout = 10s;
+// Above the number of unfinished runs that a lost claim may have counted.
+constexpr uint64_t kUnknownRunCount = 1024;
 
 uint64_t get_next_range(uint64_t value, uint64_t range) { return (value / range + 1) * range; }
 
@@ -86,7 +88,12 @@ Task<Status> Destination::check_root() {
   std::string etag;
   Result<Root> root = co_await read_with_etag<Root>(store_, kRootKey, etag);
   if (has_error_code(root, ErrorCode::kNotFound)) co_return Status();
-  if (has_error_code(root, ErrorCode::kCorrupt)) co_return make_refusal("holds an invalid {}", root.error().message);
+  if (has_error_code(root, ErrorCode::kCorrupt)) {
+    const Result<CopyClaim> placeholder = co_await read_with_etag<CopyClaim>(store_, kRootKey, etag);
+    if (has_error_code(placeholder, ErrorCode::kCorrupt))
+      co_return make_refusal("holds an invalid {}", root.error().message);
+    co_return placeholder.map([&](const CopyClaim&) { root_etag_ = std::move(etag); });
+  }
   FSTORE_CO_RETURN_IF_ERROR(root);
   const DatabasePosition write = find_initial_write(*root);
   if (root->origins.empty() ||
@@ -123,9 +130,22 @@ KeyNamespace Destination::choose_key_namespace(const Result<CopyClaim>& previous
   return KeyNamespace::from_random_bits(random_());
 }
 
+Task<Result<CopyClaim>> Destination::read_previous_claim(std::string& etag) {
+  const auto read = [&] { return read_with_etag<CopyClaim>(store_, kCopyClaimKey, etag); };
+  Result<CopyClaim> claim = co_await retry_while_unavailable(std::min(retry_timeout_, kDamageTimeout), read);
+  if (!has_error_code(claim, ErrorCode::kUnavailable) || !previous_root_) co_return claim;
+  FSTORE_CO_RETURN_IF_ERROR(co_await check_root());
+  claim = co_await read();
+  if (!has_error_code(claim, ErrorCode::kUnavailable)) co_return claim;
+  was_claim_undeliverable_ = true;
+  // Replacing it takes its entity tag. A late deletion only fails a run, whereas a late PUT could revive an old claim.
+  FSTORE_CO_RETURN_IF_ERROR(co_await store_.delete_object(std::string(kCopyClaimKey)));
+  co_return make_error(ErrorCode::kNotFound, "object '{}' was undeliverable", kCopyClaimKey);
+}
+
 Task<Status> Destination::write_claim() {
   std::string etag;
-  const Result<CopyClaim> previous = co_await read_with_etag<CopyClaim>(store_, kCopyClaimKey, etag);
+  const Result<CopyClaim> previous = co_await read_previous_claim(etag);
   std::optional<std::string> expected_etag;
   if (previous) {
     expected_etag = etag;
@@ -157,15 +177,28 @@ Task<Status> Destination::write_claim() {
   key_namespace_ = choose_key_namespace(previous);
   uint64_t run_count = previous ? previous->run_count : 0;
   if (previous_root_) run_count = std::max(run_count, previous_root_->checkpoint_terms.back() % (kTermRange / 2));
+  // A suspended run may still write the names of its term.
+  if (!previous && previous_root_) run_count += kUnknownRunCount + random_() % kUnknownRunCount;
   const CopyClaim claim{writer_id_, run_count + 1, random_(), /*has_state=*/true, state_, key_namespace_};
   own_term_ =
       static_cast<Term>(get_next_range(source_.term, kTermRange) - kTermRange / 2 + claim.run_count % (kTermRange / 2));
   claim_ = share_bytes(encode_object(claim));
-  FSTORE_CO_RETURN_IF_ERROR(co_await replace_object(std::string(kCopyClaimKey), expected_etag, claim_));
-  co_return Status();
+  co_return (co_await replace_object(std::string(kCopyClaimKey), expected_etag, claim_)).map([&](std::string new_etag) {
+    claim_etag_ = std::move(new_etag);
+  });
+}
+
+// The store may not deliver the new claim either. Like a read of it, this succeeds only while GETs do.
+Task<Status> Destination::rewrite_claim() const {
+  FSTORE_CO_RETURN_IF_ERROR(co_await store_.get_object({std::string(kRootKey)}));
+  co_return (co_await replace_object(std::string(kCopyClaimKey), claim_etag_, claim_)).map([&](std::string etag) {
+    claim_etag_ = std::move(etag);
+  });
 }
 
 Task<Status> Destination::check_claim() const {
+  if (was_claim_undeliverable_)
+    co_return co_await retry_while_unavailable(retry_timeout_, [&] { return rewrite_claim(); });
   std::string etag;
   const Result<CopyClaim> claim = co_await retry_while_unavailable(
       retry_timeout_, [&] { return read_with_etag<CopyClaim>(store_, kCopyClaimKey, etag); });
@@ -271,16 +304,16 @@ Result<Root> Destination::make_root(const Checkpoint& source_checkpoint) {
 }
 
 Task<Status> Destination::delete_abandoned_packs(const Catalog& catalog) {
-  if (!previous_root_) co_return Status();
-  Root& root = *previous_root_;
+  const std::optional<KeyNamespace> previous_namespace =
+      previous_root_ ? std::optional(previous_root_->key_namespace) : std::nullopt;
   std::vector<std::string> keys;
   std::erase_if(unneeded_keys_, [&](const std::string& stored_key) {
     const auto [key_namespace, key] = KeyNamespace::split_key(stored_key);
-    const bool is_abandoned = key_namespace != root.key_namespace && parse_pack_key(key);
+    const bool is_abandoned = key_namespace != previous_namespace && parse_pack_key(key);
     if (is_abandoned) keys.push_back(stored_key);
     return is_abandoned;
   });
-  if (has_previous_catalog_ || root.key_namespace != key_namespace_) {
+  if (has_previous_catalog_ || previous_namespace != key_namespace_) {
     absl::erase_if(pack_sizes_, [&](const auto& entry) {
       const bool is_abandoned = !previous_packs_.contains(entry.first) && !catalog.packs.contains(entry.first) &&
                                 get_pack_term(entry.first) != own_term_;
@@ -292,8 +325,8 @@ Task<Status> Destination::delete_abandoned_packs(const Catalog& catalog) {
 
   // The run that wrote them may have sent its root already. A new version makes that request fail.
   FSTORE_CO_RETURN_IF_ERROR(co_await check_claim());
-  ++root.version;
-  const SharedBytes body = share_bytes(encode_object(root));
+  if (previous_root_) ++previous_root_->version;
+  const SharedBytes body = previous_root_ ? share_bytes(encode_object(*previous_root_)) : claim_;
   const Result<std::string> etag = co_await retry_while_unavailable(
       retry_timeout_, [&] { return replace_object(std::string(kRootKey), root_etag_, body); });
   FSTORE_CO_RETURN_IF_ERROR(etag);
@@ -334,7 +367,7 @@ Task<Status> Destination::write_checkpoint(const Catalog& catalog, Root& root) {
 }
 
 Task<Result<std::string>> Destination::replace_object(std::string key, std::optional<std::string> etag,
-                                                      SharedBytes body) {
+                                                      SharedBytes body) const {
   Result<std::string> result;
   for (const EtagForm form : {EtagForm::kAsReturned, EtagForm::kUnquoted}) {
     PutRequest request{.key = key, .body = body, .if_absent = !etag};

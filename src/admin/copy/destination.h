@@ -7,6 +7,9 @@
 // A deletion can arrive arbitrarily late, so no run may need a name that an earlier one deletes. A pack never returns
 // to the source's catalog, so that holds while each run copies a later state than the one before it. Any other run
 // takes a new key namespace, and copies every pack.
+//
+// A run rewrites the root before it deletes the packs of an unfinished one, whose own root may be in flight. If there
+// is no root, it stores its claim under that name, as a placeholder on which no node starts.
 #pragma once
 
 #include <optional>
@@ -44,6 +47,8 @@ class Destination {
 
   // Frees the space of unfinished runs: deletes the packs that neither the previous copy nor `catalog` has.
   Task<Status> delete_abandoned_packs(const Catalog& catalog);
+  // Leaves a pack that this state has in the source, and a later run may therefore need, to the next run.
+  void keep_pack(PackId pack) { pack_sizes_.erase(pack); }
   // Makes `catalog`, whose packs are stored, the content of a new database, and returns its root.
   Task<Result<Root>> publish_catalog(Catalog catalog);
   // Called after that. Returns the number of deleted objects.
@@ -51,10 +56,13 @@ class Destination {
 
  private:
   Task<Status> check_root();
+  // Deletes the claim, and fails with kNotFound, if the store delivers the root but not the claim.
+  Task<Result<CopyClaim>> read_previous_claim(std::string& etag);
   Task<Status> write_claim();
   [[nodiscard]] Status check_position(Position previous_position) const;
   KeyNamespace choose_key_namespace(const Result<CopyClaim>& previous);
   [[nodiscard]] Task<Status> check_claim() const;
+  [[nodiscard]] Task<Status> rewrite_claim() const;
   template <typename T>
   Task<Result<T>> read_or_detect_damage(absl::FunctionRef<Task<Result<T>>(Duration)> read) const;
   [[nodiscard]] bool is_written_by_primary(std::string_view key) const;
@@ -63,7 +71,7 @@ class Destination {
   [[nodiscard]] Result<Root> make_root(const Checkpoint& source_checkpoint);
   Task<Status> write_checkpoint(const Catalog& catalog, Root& root);
   // `etag` is absent if the object must not exist. Returns the new one.
-  Task<Result<std::string>> replace_object(std::string key, std::optional<std::string> etag, SharedBytes body);
+  Task<Result<std::string>> replace_object(std::string key, std::optional<std::string> etag, SharedBytes body) const;
 
   ObjectStore& store_;
   Duration retry_timeout_;
@@ -77,6 +85,8 @@ class Destination {
   std::optional<Root> previous_root_;
   std::optional<std::string> root_etag_;
   SharedBytes claim_;
+  mutable std::string claim_etag_;
+  bool was_claim_undeliverable_ = false;
   Term own_term_ = 0;
   bool has_previous_catalog_ = false;
   absl::btree_map<PackId, PackUsage> previous_packs_;

@@ -189,6 +189,8 @@ Task<> collect_garbage_when_store_is_full(ObjectStore& store, RootTracker& roots
   for (;; co_await sleep_for(kPollInterval)) {
     if (!errors.is_store_full()) continue;
     const Result<StoredRoot> stored = co_await roots.read_root();
+    // Until a backup has a primary, `fstore copy` may be adding objects that its next root will name.
+    if (stored && !stored->root.origins.empty() && stored->root.primary_address.empty()) continue;
     Catalog catalog;
     PackId next_pack = 0;
     Status status = stored.map([](const StoredRoot&) {});
