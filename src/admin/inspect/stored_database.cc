@@ -24,7 +24,8 @@ bool may_be_collected(const std::string& key, const Root& root) {
 }
 
 Status check_content(const std::string& key, std::string_view bytes, const Root& root) {
-  if (key == kNodesKey) return decode_object<StoredNodes>(bytes).map([](const StoredNodes&) {});
+  if (key == kNodesKey || key == kNodesBackupKey)
+    return decode_object<StoredNodes>(bytes).map([](const StoredNodes&) {});
   if (key.starts_with(kHotSetKeyPrefix)) return decode_object<HotSet>(bytes).map([](const HotSet&) {});
   if (key.starts_with(kHistoryKeyPrefix)) return decode_object<HeldPackList>(bytes).map([](const HeldPackList&) {});
   const std::optional<CheckpointName> name = parse_checkpoint_key(key);
@@ -43,7 +44,8 @@ Task<Status> check_metadata_object(ObjectStore& store, std::string key, const Ro
     findings.byte_count += bytes->size();
     return check_content(key, *bytes, root);
   });
-  const bool is_optional = key == kHotSetKey || key == kNodesKey || key.starts_with(kHotSetKeyPrefix);
+  const bool is_optional =
+      key == kHotSetKey || key == kNodesKey || key == kNodesBackupKey || key.starts_with(kHotSetKeyPrefix);
   if (is_optional && has_error_code(status, ErrorCode::kNotFound)) co_return Status();
   ++findings.object_count;
   co_return findings.record_check(key, status);
@@ -52,7 +54,7 @@ Task<Status> check_metadata_object(ObjectStore& store, std::string key, const Ro
 Task<Status> check_retained_objects(ObjectStore& store, const Root& root, Findings& findings) {
   const Result<std::map<uint64_t, uint32_t>> catalogs = co_await list_full_catalogs(store, root);
   FSTORE_CO_RETURN_IF_ERROR(catalogs);
-  std::vector<std::string> keys{std::string(kHotSetKey), std::string(kNodesKey)};
+  std::vector<std::string> keys{std::string(kHotSetKey), std::string(kNodesKey), std::string(kNodesBackupKey)};
   const Result<ObjectSizes> hot_sets = co_await list_all_objects(store, std::string(kHotSetKeyPrefix));
   FSTORE_CO_RETURN_IF_ERROR(hot_sets);
   for (const auto& [key, size] : *hot_sets) {

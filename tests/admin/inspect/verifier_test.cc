@@ -163,7 +163,7 @@ TEST_F(VerifierTest, LossOfAnyNeededObjectIsFound) {
   build_database();
   for (const std::string& key : list_database_keys()) {
     // Only a segment or seal after it can reveal the loss of a segment.
-    if (key == kHotSetKey || key == kNodesKey || key.starts_with("log/0000000003/")) continue;
+    if (key == kHotSetKey || key == kNodesKey || key == kNodesBackupKey || key.starts_with("log/0000000003/")) continue;
     if (key.find(".catalog-") != std::string::npos &&
         parse_checkpoint_key(key)->id != read_stored_root().catalog_checkpoint_id)
       continue;
