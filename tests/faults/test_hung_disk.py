@@ -90,7 +90,6 @@ def test_peer_replaces_a_hung_disk(disk, cluster):
     assert [node.get_info()["reads_store_miss_total"] for node in [follower, peer]] == [0, 0]
 
 
-@pytest.mark.xfail(reason="io_submit blocks a reader thread while the device's queue is full", strict=False)
 def test_hung_disk_whose_queue_another_program_fills_blocks_no_thread(disk, cluster):
     request_count, stride_bytes = 300, 64 << 10
     path = disk.directory / "other-program"

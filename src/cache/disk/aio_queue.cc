@@ -15,6 +15,7 @@ AioQueue::AioQueue(EventLoop& loop, size_t depth, Fallback fallback)
   // Edge-triggered: each completion produces an event, so the eventfd never has to be read.
   loop_.watch(completions_.get(), EPOLLIN | EPOLLET, *this);
   loop_.add_poller(*this);
+  submission_thread_.start_thread("disk-submit");
 }
 
 Result<std::unique_ptr<AioQueue>> AioQueue::create(EventLoop& loop, size_t depth, Fallback fallback) {
@@ -26,6 +27,7 @@ Result<std::unique_ptr<AioQueue>> AioQueue::create(EventLoop& loop, size_t depth
 }
 
 AioQueue::~AioQueue() {
+  submission_thread_.stop();
   loop_.remove_poller(*this);
   loop_.unwatch(completions_.get());
   if (const auto count = static_cast<long>(submitted_count_))
@@ -43,23 +45,24 @@ void AioQueue::start_read(int descriptor, DiskRead& read) {
 
 bool AioQueue::poll() {
   const bool has_finished_reads = finish_reads();
-  if (!batch_.empty()) submit_reads();
+  if (!batch_.empty())
+    submission_thread_.post([this, batch = std::exchange(batch_, {})]() mutable { submit_reads(batch); });
   return has_finished_reads;
 }
 
-void AioQueue::submit_reads() {
-  batch_pointers_.clear();
-  for (iocb& control : batch_) batch_pointers_.push_back(&control);
-  for (size_t index = 0; index < batch_.size();) {
-    const int count = io_submit(context_, static_cast<long>(batch_.size() - index), &batch_pointers_[index]);
+void AioQueue::submit_reads(std::span<iocb> batch) {
+  std::vector<iocb*> pointers;
+  for (iocb& control : batch) pointers.push_back(&control);
+  submitted_count_ += batch.size();
+  for (size_t index = 0; index < batch.size();) {
+    const int count = io_submit(context_, static_cast<long>(batch.size() - index), &pointers[index]);
     if (count > 0) {
       index += static_cast<size_t>(count);
-      submitted_count_ += static_cast<size_t>(count);
     } else {
-      fallback_(*static_cast<DiskRead*>(batch_[index++].data));
+      --submitted_count_;
+      loop_.post([this, read = static_cast<DiskRead*>(batch[index++].data)] { fallback_(*read); });
     }
   }
-  batch_.clear();
 }
 
 bool AioQueue::finish_reads() {

@@ -9,8 +9,9 @@
 
 namespace fstore {
 
-// The direct reads of one event loop, through Linux AIO. The loop submits what one of its iterations has requested with
-// one system call, and takes the completions from the kernel's ring without any, so no other thread is woken.
+// The direct reads of one event loop, through Linux AIO. What one of its iterations has requested is submitted with one
+// system call. That sleeps while the device's queue is full, in spite of RWF_NOWAIT, so it runs on another thread. The
+// loop takes the completions from the kernel's ring without any system call.
 class AioQueue final : private EventLoop::Watcher, private EventLoop::Poller {
  public:
   // Takes a read that the kernel could not start without blocking the loop.
@@ -29,7 +30,8 @@ class AioQueue final : private EventLoop::Watcher, private EventLoop::Poller {
   AioQueue(EventLoop& loop, size_t depth, Fallback fallback);
   bool poll() override;
   void handle_events(uint32_t /*events*/) override { finish_reads(); }
-  void submit_reads();
+  // Runs on submission_thread_.
+  void submit_reads(std::span<iocb> batch);
   // Returns false if none has completed.
   bool finish_reads();
   std::span<const io_event> take_events();
@@ -39,9 +41,9 @@ class AioQueue final : private EventLoop::Watcher, private EventLoop::Poller {
   io_context_t context_ = nullptr;
   FileDescriptor completions_;
   std::vector<iocb> batch_;
-  std::vector<iocb*> batch_pointers_;
   std::vector<io_event> events_;
-  size_t submitted_count_ = 0;
+  std::atomic<size_t> submitted_count_ = 0;
+  EventLoop submission_thread_;
 };
 
 }  // namespace fstore

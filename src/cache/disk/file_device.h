@@ -20,8 +20,8 @@ class FileDevice final : public DiskDevice {
   // Called after the attached loops have stopped. Drops the queued operations.
   ~FileDevice() override;
 
-  // Lets `loop`, which is not running yet, submit up to `depth` reads itself. Other executors' reads use threads, as
-  // all do where the kernel refuses AIO.
+  // Lets `loop`, which is not running yet, have up to `depth` asynchronous reads. Other executors' reads use threads,
+  // as all do where the kernel refuses AIO.
   void attach_loop(EventLoop& loop, size_t depth);
 
   Future<Result<Contents>> open_files(uint64_t max_data_bytes, uint64_t max_index_bytes) override;
