@@ -7,8 +7,9 @@
 **Cause.** `OPT_MAX_RETRIES` was 0 only after the first command. phpredis reconnected inside the reply, and waited for the value on the new connection, where it
 [ignores its timeout](bug-php-damaged-reply.md).
 
-**Fix.** Only the opening `MULTI` may reconnect.
+**Fix.** Only `MULTI`, and a `SELECT 0` before each read, may reconnect. The first fix had no such command, and a tester of it (a model) found that a
+worker's reads then failed for good after a restart of the server.
 
-**Cost.** A read on a connection that was closed while idle throws `Connection lost`, and the application has to call `connect()`. It had to before, if the server was down at that moment.
+**Cost.** One more round trip for each read.
 
-**Test.** `test_read_does_not_reconnect_inside_its_reply` in `tests/clients/test_php.py`.
+**Test.** `test_read_does_not_reconnect_inside_its_reply` and `test_read_replaces_a_connection_that_was_closed_while_idle` in `tests/clients/test_php.py`.

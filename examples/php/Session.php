@@ -18,6 +18,8 @@ use TypeError;
 final class Session
 {
     private const CHEAP_READ = ['TABLE.LIST', 'LIMIT', 1];
+    /** Precedes a read, which must not reconnect, and so replaces a connection that was closed while idle. */
+    private const CONNECTION_CHECK = ['SELECT', 0];
 
     /** The last $position that the database itself has reported. */
     private int $verifiedPosition = 0;
@@ -34,16 +36,16 @@ final class Session
         // AFTER, even AFTER 0, saves the request to the store that a connection's first read otherwise takes.
         $command = [...$command, 'AFTER', $this->position, ...($this->needsBarrier ? ['BARRIER'] : [])];
         try {
-            $reply = $this->executeCommands($command);
+            $reply = $this->executeCommands(self::CONNECTION_CHECK, $command);
         } catch (RedisException $error) {
             if (!str_starts_with($error->getMessage(), 'BEHIND ')) {
                 throw $error;
             }
             // A read with BARRIER has every position that this database has ever reported.
-            if ($this->executeCommands([...self::CHEAP_READ, 'BARRIER'])[0] < $this->position) {
+            if ($this->executeCommands(self::CONNECTION_CHECK, [...self::CHEAP_READ, 'BARRIER'])[0] < $this->position) {
                 throw new RedisException("DIVERGED this database lacks the write at position $this->position");
             }
-            $reply = $this->executeCommands($command);
+            $reply = $this->executeCommands(self::CONNECTION_CHECK, $command);
         }
         $this->advancePosition($reply[0]);
         $this->needsBarrier = false;
@@ -83,11 +85,11 @@ final class Session
     {
         $maxRetries = $this->redis->getOption(Redis::OPT_MAX_RETRIES);
         try {
-            foreach ($commands as $index => $command) {
-                // After a reconnection, phpredis would send the remaining commands without MULTI, or wait without a
-                // timeout for the rest of a value. The reply to MULTI has none.
-                $this->redis->setOption(Redis::OPT_MAX_RETRIES, $index === 0 && $command === ['MULTI'] ? $maxRetries : 0);
+            foreach ($commands as $command) {
                 $reply = $this->executeCommand($command);
+                // After a reconnection, phpredis would send the remaining commands without MULTI, or wait without a
+                // timeout for the rest of a value.
+                $this->redis->setOption(Redis::OPT_MAX_RETRIES, 0);
             }
             $this->checkLastInteger($reply, $command === ['EXEC']);
             return $reply;

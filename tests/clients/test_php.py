@@ -70,6 +70,12 @@ def run_with_session(port, program):
     return run_program("php", "-r", prologue + program).stdout.split()
 
 
+def receive_read(connection):
+    assert b"SELECT" in connection.recv(1000)
+    connection.sendall(b"+OK\r\n")
+    return connection.recv(1000)
+
+
 def start_server(cluster, port, arguments, environment):
     cluster.own_process(Process(arguments, cluster.directory / f"server-{port}.log", environment))
     wait_until(lambda: is_listening(port), f"{arguments[0]} listens")
@@ -212,7 +218,7 @@ def test_truncated_position_is_not_adopted(cluster, exec_reply):
                 connection.recv(1000)
                 connection.sendall(reply)
         with listener.accept()[0] as connection:
-            request = connection.recv(1000)
+            request = receive_read(connection)
             connection.sendall(b"*3\r\n:123456\r\n:1\r\n$-1\r\n")
         assert output.result() == ["0", "0", "123456"]
     assert (b"BARRIER" in request) == exec_reply.startswith(b"*1")
@@ -235,7 +241,7 @@ def read_interrupted_reply(cluster, reply_start, interrupt):
             connection, _ = listener.accept()
         with connection:
             connection.settimeout(10)
-            connection.recv(1000)
+            receive_read(connection)
             connection.sendall(b"*3\r\n:1\r\n:1\r\n" + reply_start)
             interrupt(connection)
         return output.result()
@@ -268,7 +274,7 @@ def test_read_does_not_reconnect_inside_its_reply(cluster, reply_start):
     with ThreadPoolExecutor(1) as executor, socket.create_server((LOOPBACK, port)) as listener:
         output = executor.submit(run_with_session, port, program)
         with listener.accept()[0] as connection:
-            connection.recv(1000)
+            receive_read(connection)
             connection.sendall(b"*3\r\n:1\r\n:1\r\n" + reply_start)
         assert output.result(20) == ["failed"]
 
@@ -319,3 +325,18 @@ def test_failed_exec_has_the_same_outcome_as_on_redis(cluster, tmp_path):
     primary = cluster.start_primary()
     primary.connect().write("TABLE.CREATE", "table")
     assert get_outcome(primary.port, "ROW.CAS table key ABSENT PUT new", "ROW.PUT table key old") == redis_outcome
+
+
+def test_read_replaces_a_connection_that_was_closed_while_idle(cluster):
+    primary = cluster.start_primary()
+    primary.connect().call_transaction(["TABLE.CREATE", "table"], ["ROW.PUT", "table", "key", "value"])
+    for server in [primary, start_router(cluster)]:
+        program = f"""
+            $id = $redis->rawCommand('CLIENT', 'ID');
+            $other = new Redis();
+            $other->connect('{LOOPBACK}', {server.port});
+            echo $other->rawCommand('CLIENT', 'KILL', 'ID', $id), ' ';
+            usleep(500000);
+            echo $session->executeRead('ROW.GET', 'table', 'key', 'LATEST');
+        """
+        assert run_with_session(server.port, program) == ["1", "value"]
