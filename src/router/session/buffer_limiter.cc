@@ -17,9 +17,13 @@ void BufferLimiter::set_byte_count(Client& client, size_t byte_count, bool has_f
   const bool is_large = byte_count > kMaxSmallBytes;
   const bool moves = !was_large || !is_large || has_finished_request;
   if (moves) {
-    client.limiter_hook.unlink();
     client.progress_time_ = now;
     client.transferred_bytes_ = 0;
+  }
+  // A client that finishes small writes while it waits for the turn keeps its position in the queue.
+  const bool waits_for_turn = was_exceeded && was_large && is_large && !had_turn;
+  if (moves && !waits_for_turn) {
+    client.limiter_hook.unlink();
     if (byte_count > 0) (is_large ? large_clients_ : small_clients_).push_back(client);
   }
   if (!was_exceeded || (is_exceeded() && !(had_turn && moves))) return;

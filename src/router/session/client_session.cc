@@ -19,6 +19,8 @@ constexpr Duration kMaxLingerDuration = 30s;
 constexpr Duration kPartialCommandTimeout = 20ms;
 // Above the buffer limit, the session that has the turn starts requests up to this part of the limit.
 constexpr size_t kTurnBytesDivisor = 32;
+// The other sessions start writes of up to this size, which need no memory for a reply, and have a timeout.
+constexpr size_t kMaxBytesWithoutTurn = 16 * kKiB;
 constexpr std::string_view kTlsHandshakePrefix = "\x16\x03";
 
 }  // namespace
@@ -132,10 +134,12 @@ bool ClientSession::start_next_request() {
   const TimePoint arrival_time = input_.get_arrival_time(parsed.byte_count);
   if (parsed.outcome == Outcome::kRequest) {
     const size_t following_count = bytes.size() / parsed.byte_count - 1;
-    is_next_request_held_ = !dispatcher_.try_start_request(Request(context.arguments, arrival_time), following_count);
+    const Request request(context.arguments, arrival_time);
+    needs_turn_ = !context.buffers.can_grow(*this) && !is_small_write(request, parsed.byte_count);
+    is_next_request_held_ = !needs_turn_ && !dispatcher_.try_start_request(request, following_count);
     parser_.release_memory();
     if (context.arguments.capacity() > kMaxRetainedArgumentCount) context.arguments = std::vector<std::string_view>();
-    if (is_next_request_held_) return false;
+    if (needs_turn_ || is_next_request_held_) return false;
   } else if (parsed.outcome != Outcome::kSkipped) {
     dispatcher_.reject_input(parsed.error, parsed.outcome == Outcome::kMalformed);
   }
@@ -144,11 +148,18 @@ bool ClientSession::start_next_request() {
   return true;
 }
 
+bool ClientSession::is_small_write(const Request& request, size_t byte_count) const {
+  return request.command != nullptr &&
+         (request.command->group == CommandGroup::kWrite || request.command->group == CommandGroup::kTransaction) &&
+         dispatcher_.get_memory_bytes() + byte_count <= kMaxBytesWithoutTurn;
+}
+
 bool ClientSession::has_capacity() const {
   const bool has_writes = dispatcher_.has_writes();
   if (context.buffers.is_exceeded() && !BufferLimiter::is_small(*this)) {
-    const size_t turn_bytes = context.options.buffer_limit_bytes / kTurnBytesDivisor;
-    if (!context.buffers.can_grow(*this) || unsent_bytes_ > 0 || pipeline.get_memory_bytes() > turn_bytes) return false;
+    const bool has_turn = context.buffers.can_grow(*this);
+    const size_t max_bytes = has_turn ? context.options.buffer_limit_bytes / kTurnBytesDivisor : kMaxBytesWithoutTurn;
+    if ((needs_turn_ && !has_turn) || unsent_bytes_ > 0 || pipeline.get_memory_bytes() > max_bytes) return false;
   }
   return unsent_bytes_ < kMaxUnsentBytes &&
          pipeline.get_request_count() < (has_writes ? kMaxWriteCount : kMaxReadCount) &&

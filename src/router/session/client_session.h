@@ -50,6 +50,7 @@ class ClientSession final : public SessionState, private Stream::Handler {
   void answer_queued_commands();
   [[nodiscard]] bool is_discarding_input() const { return is_input_closed_ || dispatcher_.is_closing(); }
   [[nodiscard]] bool has_capacity() const;
+  [[nodiscard]] bool is_small_write(const Request& request, size_t byte_count) const;
   [[nodiscard]] bool needs_input() const;
   void update_flow_control();
   void set_close_timer(std::optional<Duration> timeout);
@@ -67,6 +68,7 @@ class ClientSession final : public SessionState, private Stream::Handler {
   size_t unsent_bytes_ = 0;            // Of the stream, when it was last asked.
   bool is_input_incomplete_ = true;    // The input has no complete request.
   bool is_next_request_held_ = false;  // It waits until the pipeline is empty.
+  bool needs_turn_ = false;            // The next request starts only if BufferLimiter::can_grow().
   bool is_input_closed_ = false;
   bool has_peer_closed_ = false;
   bool is_lingering_ = false;

@@ -78,6 +78,21 @@ TEST_F(RouterMemoryTest, StalledClientsAreEvictedWhileSmallReadsContinue) {
   EXPECT_TRUE(std::ranges::none_of(stalled_clients, &Peer::is_open));
 }
 
+TEST_F(RouterMemoryTest, SmallWritesOfALargeBacklogDoNotWaitForTheTurn) {
+  const std::shared_ptr<Peer> stalled_client = connect_client();
+  stalled_client->send_bytes("*2\r\n$4\r\nECHO\r\n$60000000\r\n" + std::string(kMiB, 'x'));
+  run_for(0s);
+  std::string commands = "ROW.GET t k\n";
+  for (int count = 0; count < 200; ++count) commands += "ROW.PUT t k " + std::string(kKiB, 'v') + "\n";
+  send_commands(commands);
+  stalled_client->send_bytes(std::string(20 * kMiB, 'x'));
+  run_for(0s);
+  ASSERT_TRUE(get_context().buffers.is_exceeded());
+  on_request_ = [](const Forwarded& write) { write.connection->peer->send_bytes(":11\r\n"); };
+  send_reply(take_request(), make_row_reply(10));
+  EXPECT_EQ(take_replies().size(), make_row_reply(10).size() + 200 * std::string_view(":11\r\n").size());
+}
+
 TEST_F(RouterMemoryTest, PipelineAboveTheLimitHasManyWritesInFlight) {
   client_->set_reading(false);
   send_commands("ROW.GET t k");
