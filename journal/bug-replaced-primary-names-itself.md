@@ -10,8 +10,13 @@
 `READONLY primary=unknown`, which moves established connections too. Staleness alone is not enough: in an outage of the whole store, clients must still find
 the primary for cached reads. Routers compare terms, so their writes are unaffected.
 
+An independent tester (a model) then found that `ROLE`, `HELLO` and Redis's fields of `INFO` still said `master`, and that a primary which never had a follower, or
+had forgotten a lost one after 5 minutes, kept naming itself. These replies now show a replica without a master. A stale primary without followers names no primary either, but its
+writes still wait for the store, as the manual promises for an outage. A lost follower counts until the next proof.
+
 **Cost and limits.** If a follower fails during a store outage or in the 5 minutes before it, direct writes are refused from the fifth second instead of waiting for the store.
-`ROLE` and `INFO` still report the former role. A follower that has lost the store too, and stays subscribed, still names the former primary.
+Sentinel does not find a single node from the fifth second of an outage. `TOPOLOGY` and `INFO`'s own `role` still report the former role, with its term.
+If all its followers have lost the store too and stay subscribed, the former primary sees exactly an outage of the whole store, and they all still name it.
 
 **Tests.** `test_library_leaves_a_replaced_primary_that_has_lost_the_store` in `tests/clients/test_libraries.py`, and
-`test_primary_with_all_its_followers_names_itself_during_a_store_outage` in `tests/clients/test_sentinel.py`.
+`test_primary_with_all_its_followers_names_itself_during_a_store_outage` and `test_replaced_primary_that_never_had_a_follower_does_not_report_master` in `tests/clients/test_sentinel.py`.

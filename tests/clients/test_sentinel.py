@@ -175,3 +175,16 @@ def test_subscriber_learns_of_the_successor_of_a_primary_that_the_node_never_rea
     primary.kill()
     assert follower.connect().call("PROMOTE") == "OK"
     assert subscriber.receive()[2].decode() == f"fstore {LOOPBACK} {primary.port} {LOOPBACK} {follower.port}"
+
+
+@pytest.mark.page_store
+def test_replaced_primary_that_never_had_a_follower_does_not_report_master(cluster):
+    replaced = cluster.start_primary(use_proxies=True)
+    client = replaced.connect()
+    replaced.store_proxy.block()
+    replaced.peer_proxy.block()
+    cluster.start_primary()
+    wait_until(lambda: client.call(*GET_ADDRESS) is None, "the replaced primary names no primary", 15)
+    assert client.call("ROLE")[:4] == [b"slave", b"", 0, b"connect"]
+    assert b"replica" in client.call("HELLO", 2)
+    assert b"role:slave" in client.call("INFO", "replication")

@@ -2,11 +2,13 @@
 
 import json
 import re
+import time
 from datetime import datetime, timedelta
 
 import pytest
 
 from harness.client import ErrorReply
+from harness.request_gate import start_request_gate
 from harness.store import PREFIX, format_store_url
 from harness.transfer import (
     IMPORTED_PACK_PREFIX,
@@ -201,3 +203,26 @@ def test_abort_succeeds_on_a_store_that_refuses_every_put(cluster, tmp_path):
     import_id = run_successfully(cluster, "import", path, stage=True).strip()
     cluster.page_store.set_faults(FULL_STORE)
     run_successfully(cluster, "import", abort=import_id, retry_timeout="5s")
+
+
+@pytest.mark.page_store
+def test_shorter_window_does_not_depose_a_candidate_that_has_just_claimed_its_term(cluster):
+    primary = cluster.start_primary(create_history="1h")
+    primary.wait_for_checkpoint(primary.connect().write("TABLE.CREATE", "t"))
+    primary.kill()
+    old_root = cluster.store.get_object("root")
+    tool_gate, node_gate = start_request_gate(cluster), start_request_gate(cluster)
+    tool = start_command(cluster, "history", store=format_store_url(tool_gate.port), keep="0s")
+    wait_until(lambda: cluster.store.get_object("root") != old_root, "the window is stored")
+    tool_gate.hold_from("PUT", "/root")
+    tool_gate.wait_until_holding()
+    node_gate.hold_from("PUT", "/log/0000000001/")
+    successor = cluster.spawn_node("primary", store=format_store_url(node_gate.port))
+    node_gate.wait_until_holding()
+    tool_gate.release_requests()
+    time.sleep(1)
+    node_gate.release_requests()
+    assert tool.wait_for_exit() == 0
+    successor.wait_until_primary()
+    assert successor.has_info(term=2)
+    assert json.loads(run_successfully(cluster, "history", json=True))["checkpoints"] == []

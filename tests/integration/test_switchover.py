@@ -8,6 +8,9 @@ from itertools import count
 import pytest
 
 from harness.client import Client, get_error_code
+from harness.request_gate import start_request_gate
+from harness.store import format_store_url
+from harness.waiting import wait_until
 
 WRITER_COUNT = 16
 
@@ -52,3 +55,20 @@ def test_switchover_commits_or_refuses_every_write(cluster, trigger):
     candidate.wait_until_primary()
     stored_keys = candidate.connect().read_latest("ROW.SCAN", "orders", "LIMIT", 100_000)[::2]
     assert stored_keys == [key for keys, _ in results for key in keys]
+
+
+@pytest.mark.page_store
+def test_node_that_gets_sigterm_during_its_takeover_hands_over(cluster):
+    primary = cluster.start_primary()
+    gate = start_request_gate(cluster)
+    candidate = cluster.start_follower(store=format_store_url(gate.port), promotable=True, drain_period="60s")
+    standby = cluster.start_follower(promotable=True, failover_timeout="60s")
+    primary.kill()
+    gate.hold_from("PUT", "/root")
+    gate.wait_until_holding()
+    candidate.send_signal(signal.SIGTERM)
+    wait_until(lambda: "drain period" in candidate.read_log(), "the candidate drains")
+    assert candidate.connect().call("PING") == "PONG"
+    gate.release_requests()
+    wait_until(lambda: standby.has_info(role="primary"), "the standby takes over", 20)
+    candidate.kill()

@@ -70,7 +70,10 @@ Status remove_expired_history(DatabaseClient& database, Duration timeout) {
   const Result<Root> root = database.read_root();
   FSTORE_RETURN_IF_ERROR(root);
   const uint64_t start_id = database.run_task(read_window_start(store, *root));
-  for (const TimePoint deadline = BootClock::now() + timeout; BootClock::now() < deadline;) {
+  bool has_met_takeover = false;
+  for (TimePoint deadline = BootClock::now() + timeout; BootClock::now() < deadline;) {
+    const Result<Root> earlier_root = database.read_root();
+    FSTORE_RETURN_IF_ERROR(earlier_root);
     const Result<bool> is_removed = wait_for_history(database, kRemovalTimeout, [&](const KeptCheckpoint* oldest) {
       return oldest == nullptr || oldest->checkpoint.id >= start_id;
     });
@@ -80,8 +83,13 @@ Status remove_expired_history(DatabaseClient& database, Duration timeout) {
         !is_recorded_primary_follower(database)) {
       continue;
     }
-    const auto update = [&](RootTracker& roots) { return remove_history_without_primary(store, roots, start_id); };
-    return database.run_task(update_root_setting(store, "history", timeout, update));
+    const auto update = [&](RootTracker& roots) {
+      return remove_history_without_primary(store, roots, start_id, earlier_root->term);
+    };
+    Status status = database.run_task(update_root_setting(store, "history", timeout, update));
+    if (!has_error_code(status, ErrorCode::kPreconditionFailed)) return status;
+    // The new primary gets a whole period of its own.
+    if (!std::exchange(has_met_takeover, true)) deadline = std::max(deadline, BootClock::now() + kRemovalTimeout);
   }
   return make_error(ErrorCode::kUnavailable,
                     "the window is set, but the primary did not remove the older history within --retry-timeout");

@@ -25,7 +25,7 @@ Task<uint64_t> read_window_start(ObjectStore& store, Root root) {
   co_return HistoryPolicy(root.history_window_ms, get_wall_time_ms()).find_window_start(root.history, expired_id);
 }
 
-Task<Status> remove_history_without_primary(ObjectStore& store, RootTracker& roots, uint64_t checkpoint_id) {
+Task<Status> remove_history_without_primary(ObjectStore& store, RootTracker& roots, uint64_t checkpoint_id, Term term) {
   while (true) {
     Result<StoredRoot> current = co_await roots.read_root();
     FSTORE_CO_RETURN_IF_ERROR(current);
@@ -38,6 +38,9 @@ Task<Status> remove_history_without_primary(ObjectStore& store, RootTracker& roo
     }
     remove_checkpoints_before(checkpoint_id, root.history, exports);
     if (root.history == current->root.history) co_return Status();
+    if (root.term != term) {
+      co_return make_error(ErrorCode::kPreconditionFailed, "{} took over in term {}", root.primary_address, root.term);
+    }
     ++root.term;
     if (co_await roots.replace_root(std::move(*current), std::move(root))) co_return Status();
   }

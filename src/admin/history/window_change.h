@@ -12,7 +12,7 @@ Task<> free_space_for_window(ObjectStore& store, RootTracker& roots, ErrorReport
 Task<uint64_t> read_window_start(ObjectStore& store, Root root);
 
 // Removes the checkpoints before `checkpoint_id` from the stored history. A primary accepts no such change of its root,
-// so this also ends the term, as the claim of a candidate does.
-Task<Status> remove_history_without_primary(ObjectStore& store, RootTracker& roots, uint64_t checkpoint_id);
+// so this also ends `term`, as the claim of a candidate does. Fails with kPreconditionFailed if a later term has begun.
+Task<Status> remove_history_without_primary(ObjectStore& store, RootTracker& roots, uint64_t checkpoint_id, Term term);
 
 }  // namespace fstore

@@ -310,6 +310,8 @@ Task<> Node::serve_as_primary(Leadership leadership) {
   }
   Primary& primary = primary_.emplace(replica_, options, leadership, *publisher_, *options_.tenants, log_capacity_,
                                       environment_.checkpoint, random_());
+  // The signal came during the takeover. A follower succeeds only a primary that announces its shutdown.
+  if (is_draining_) primary.get_write_suspension().begin_shutdown();
   const LocalCoordinatorLink link(publisher_->get_cache_coordinator(), shared_cache_.get_coordinator_client());
   role_changed_.notify_all();
   spdlog::info("primary of term {} from position {}", term, leadership.log_end.position);

@@ -13,10 +13,17 @@ constexpr Duration kRejectionTimeout = 10s;
 // Above the duration of a slow store request with its retry.
 constexpr Duration kMaxPrimaryStaleness = 5s;
 
-// A primary learns of its successor only from the store. Without the store, a lost follower is the only evidence.
-bool may_be_replaced(const NodeCondition& condition, const InfoState& state) {
-  return condition.status.is_primary && condition.staleness > kMaxPrimaryStaleness &&
-         std::ranges::any_of(state.followers, [](const auto& entry) { return !entry.second.is_connected; });
+// A primary learns of its successor only from the store. Without the store, followers that stay are the only evidence
+// that it has none.
+ReplacementRisk assess_replacement_risk(const NodeCondition& condition, const ServerState& context) {
+  const InfoState& state = context.info;
+  if (!condition.status.is_primary || condition.staleness <= kMaxPrimaryStaleness) return ReplacementRisk::kNone;
+  // The list forgets a lost follower after some minutes.
+  if (context.primary_watch.has_lost_follower()) return ReplacementRisk::kLostFollower;
+  if (state.followers.empty()) return ReplacementRisk::kNoFollower;
+  const bool has_lost_follower =
+      std::ranges::any_of(state.followers, [](const auto& entry) { return !entry.second.is_connected; });
+  return has_lost_follower ? ReplacementRisk::kLostFollower : ReplacementRisk::kNone;
 }
 
 }  // namespace
@@ -62,7 +69,7 @@ Task<> Monitor::sample_node() {
     const NodeCondition condition = get_node_condition(context_);
     events_.observe_condition(condition);
     context_.primary_watch.observe_status(condition.status);
-    context_.primary_watch.set_may_be_replaced(may_be_replaced(condition, context_.info));
+    context_.primary_watch.set_replacement_risk(assess_replacement_risk(condition, context_));
     if (!subscribers->is_ready()) continue;
     control_reply_time_ = loop_.get_time();
     if (condition.status.is_primary) events_.observe_followers(subscribers->take_value(), control_reply_time_);
@@ -118,7 +125,7 @@ HttpResponse Monitor::answer_readiness(const HttpFields& query) {
   if (expects_primary && expects_primary != is_primary) {
     return make_text_response(503, is_primary ? "primary" : "follower");
   }
-  if (expects_primary && may_be_replaced(condition, context_.info)) {
+  if (expects_primary && assess_replacement_risk(condition, context_) != ReplacementRisk::kNone) {
     return make_text_response(503, "possibly replaced");
   }
   // No other node can take the writes while the primary is prewarming.

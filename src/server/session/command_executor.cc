@@ -12,6 +12,10 @@ using Wait = CommandExecutor::Wait;
 
 constexpr const char* kDefaultUser = "default";
 
+bool is_redis_master(const ServerState& context) {
+  return context.node.get_status().is_primary && !context.primary_watch.may_be_replaced();
+}
+
 }  // namespace
 
 CommandExecutor::CommandExecutor(SessionWorker& worker, ReplyQueue& replies, Callback on_change,
@@ -201,7 +205,7 @@ Wait CommandExecutor::execute_login(const Request& request) {
     // As in Redis without a password, the default user accepts any password and no other user exists.
     reject_request("invalid username-password pair or user is disabled; this node has no --users-file.", "WRONGPASS");
   } else {
-    accept_login_request(*login, worker_.context.node.get_status().is_primary, client_, get_reply_buffer());
+    accept_login_request(*login, is_redis_master(worker_.context), client_, get_reply_buffer());
     publish_names();
   }
   return Wait::kNone;
@@ -310,7 +314,7 @@ Task<> CommandExecutor::complete_login(LoginRequest request) {
       split_address(address).first, name, *request.password);
   if (user) {
     login_.set_user(std::move(*user));
-    accept_login_request(request, worker_.context.node.get_status().is_primary, client_, get_reply_buffer());
+    accept_login_request(request, is_redis_master(worker_.context), client_, get_reply_buffer());
     co_return publish_names();
   }
   worker_.counters.failed_logins.increment();

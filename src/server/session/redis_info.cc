@@ -39,7 +39,7 @@ Fields describe_replica(const NodeCondition& condition) {
 }  // namespace
 
 void add_redis_fields(const Topology& topology, bool has_server_section, std::vector<InfoSection>& sections) {
-  const NodeCondition& condition = topology.condition;
+  const NodeCondition condition = get_redis_condition(topology);
   get_fields("Server", sections).emplace_back("redis_version", std::string(kRedisVersion));
   get_fields("Server", sections).emplace_back("redis_mode", "standalone");
   get_fields("Persistence", sections).emplace_back("loading", condition.is_serving ? "0" : "1");

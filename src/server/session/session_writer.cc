@@ -85,7 +85,7 @@ void SessionWriter::submit_write(TransactionBuilder& builder, std::optional<size
   std::string tenant(
       worker_.tenants.get_tenant_name(transaction.empty() ? std::string_view() : transaction.front().table));
   // Only READONLY makes a Sentinel client search for the primary. A client that names a term compares the nodes itself.
-  const bool is_redirected = client_.write_term == kAnyTerm && worker_.context.primary_watch.may_be_replaced();
+  const bool is_redirected = client_.write_term == kAnyTerm && worker_.context.primary_watch.has_lost_follower();
   const TimePoint start_time = get_start_time(arrival_time);
   writes_.add_write(is_redirected ? make_ready_future(WriteResult{WriteResult::Outcome::kReadOnly})
                                   : worker_.context.node.submit_write(client_.id, std::move(transaction),

@@ -16,6 +16,15 @@ Topology get_topology(ServerState& context) {
   return topology;
 }
 
+NodeCondition get_redis_condition(const Topology& topology) {
+  NodeCondition condition = topology.condition;
+  if (topology.may_be_replaced) {
+    condition.status.is_primary = false;
+    condition.status.primary_address.clear();
+  }
+  return condition;
+}
+
 std::pair<std::string_view, std::string_view> split_address(std::string_view address) {
   const size_t separator = address.rfind(':');
   if (separator == std::string_view::npos) return {address, {}};
@@ -85,7 +94,7 @@ void write_topology_reply(const Topology& topology, ReplyWriter writer) {
 }
 
 void write_role_reply(const Topology& topology, ReplyWriter writer) {
-  const NodeCondition& condition = topology.condition;
+  const NodeCondition condition = get_redis_condition(topology);
   if (!condition.status.is_primary) {
     const auto [host, port] = split_address(condition.status.primary_address);
     writer.write_array_header(5);

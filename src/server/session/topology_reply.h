@@ -27,6 +27,8 @@ int64_t get_replication_offset(const NodeCondition& condition);
 
 // Called on `context.info.executor`.
 Topology get_topology(ServerState& context);
+// Redis's replies have no term, so a primary that may have been replaced appears in them as a replica without a master.
+NodeCondition get_redis_condition(const Topology& topology);
 // Runs on the worker's executor, and suspends while the monitor collects the fields.
 Task<Topology> collect_topology(SessionWorker& worker);
 
