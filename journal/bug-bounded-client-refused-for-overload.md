@@ -13,3 +13,12 @@ client. Conversely, bursts of over 64 KiB fill the socket's buffers just as one 
 down instead: `test_open_loop_client_with_large_bursts_is_refused` is an expected failure. Telling these apart needs a deadline from the client.
 
 **Test.** `WindowThatFillsGraduallyIsClosedLoopOnceItIsFull`.
+
+## Open: large bursts
+
+**Attempt.** With a backlog limit of 1 MiB instead of 64 KiB, the detector sees bursts of 80 KiB as steps. The expected failure passed, and 10 s of bursts at five times the capacity were
+answered in 10 s, with 92% refused. But the same build refused one pipeline that arrives in pieces of 80 KiB every 20 ms, as it does on a link with that window and round trip:
+`test_pipeline_in_one_piece_is_not_refused_on_a_slow_link` failed. The change was removed.
+
+**Why no limit works.** For any limit, the bursts of an open-loop client and some single pipeline reach the node as the same bytes at the same times, and differ only in whether they end.
+The pipeline must never be refused. A higher limit only raises the link speed below which it is. The bursty client loses nothing, and TCP slows it down.

@@ -124,3 +124,22 @@ def test_closed_loop_clients_saturate_the_node_without_refusals(follower, send_r
             assert [reply[2] for reply in replies] == [EXPECTED_ROWS] * (3 * depth)
         assert {reply[2] for reply in bulk_replies.result()} == {b"value"}
     assert follower.get_info()["reads_shed_total"] == 0
+
+
+def test_pipeline_in_one_piece_is_not_refused_on_a_slow_link(follower):
+    """It arrives like the bursts of an open-loop client, as with a TCP window of 80 KiB and a round trip of 20 ms."""
+    client = follower.connect()
+    scan_count = (80 << 10) // len(encode_command(COSTLY_SCAN))
+
+    def send_pipeline():
+        for _ in range(100):
+            client.socket.sendall(encode_command(COSTLY_SCAN) * scan_count)
+            time.sleep(0.02)
+
+    refused = Event()
+    with ThreadPoolExecutor(2) as pool:
+        pool.submit(send_pipeline)
+        pool.submit(receive_until_pong, client, refused)
+        is_refused = refused.wait(8)
+        client.socket.shutdown(socket.SHUT_RDWR)  # It ends both threads.
+    assert not is_refused
