@@ -47,7 +47,6 @@ def test_primary_without_read_access_is_replaced_while_a_client_writes(cluster):
     wait_until(write_and_check_role, "the follower takes over")
 
 
-@pytest.mark.xfail(reason="failed GETs of packs cause no failover", strict=False)
 def test_primary_that_cannot_read_packs_is_replaced(cluster):
     first = cluster.start_primary()
     first.wait_for_checkpoint(write_tables(first.connect(), generate_tables("t", [100])))

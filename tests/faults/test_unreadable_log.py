@@ -2,8 +2,6 @@
 
 import time
 
-import pytest
-
 from harness.client import ErrorReply
 from harness.request_gate import start_request_gate
 from harness.store import format_store_url
@@ -11,7 +9,6 @@ from harness.store import format_store_url
 RECOVERY_TIMEOUT_S = 20
 
 
-@pytest.mark.xfail(reason="heartbeats omit a durable segment whose successor probe fails", strict=False)
 def test_writes_resume_if_the_primary_cannot_read_the_log(cluster):
     cluster.start_store()
     gate = start_request_gate(cluster)

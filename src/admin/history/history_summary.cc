@@ -6,6 +6,7 @@
 #include "runtime/base/task_group.h"
 #include "storage/metadata/held_packs.h"
 #include "storage/metadata/history_reader.h"
+#include "storage/metadata/log_slots.h"
 #include "storage/metadata/stored_objects.h"
 
 namespace fstore {
@@ -40,12 +41,24 @@ Task<Status> measure_log(ObjectStore& store, HistorySummary& summary) {
   while (sizes.size() < sample_count) {
     sizes.push_back(tasks.spawn(read_segment_size(store, summary.root, get_sequence(sizes.size()))));
   }
+  uint64_t last_size = 0;  // Stands for a segment that the store cannot deliver.
   for (uint64_t index = 0; index < sample_count; ++index) {
     const Result<uint64_t> size = co_await sizes[index];
-    FSTORE_CO_RETURN_IF_ERROR(size);
-    summary.log_bytes += *size * (get_sequence(index + 1) - get_sequence(index));
+    if (!has_error_code(size, ErrorCode::kUnavailable)) FSTORE_CO_RETURN_IF_ERROR(size);
+    last_size = size.value_or(last_size);
+    summary.log_bytes += last_size * (get_sequence(index + 1) - get_sequence(index));
   }
   co_return Status();
+}
+
+Task<Result<bool>> has_first_segment(ObjectStore& store, const Root& root, LogSlot slot) {
+  const Result<std::string> key = co_await find_first_segment(store, slot);
+  if (key || key.error().code == ErrorCode::kCorrupt) co_return true;
+  // A "not found" may be false, and the store may list a segment that it cannot deliver.
+  const Result<LogListing> listing = co_await LogListing::list_from(store, root, slot);
+  FSTORE_CO_RETURN_IF_ERROR(listing);
+  while (listing->is_seal(slot)) ++slot.term;
+  co_return listing->is_listed(slot);
 }
 
 // On a full store, the collector deletes checkpoints before a root records that, starting with their first segments.
@@ -54,14 +67,12 @@ Task<Status> remove_deleted_checkpoints(ObjectStore& store, Root& root) {
   for (auto kept = checkpoints.begin(); kept != checkpoints.end();) {
     const LogSlot slot = kept->checkpoint.point.next_slot;
     if (slot.sequence >= root.get_log_floor()) break;
-    Result<std::string> key = co_await find_first_segment(store, slot);
-    // A "not found" may be false.
-    if (has_error_code(key, ErrorCode::kNotFound)) key = co_await find_first_segment(store, slot);
-    if (has_error_code(key, ErrorCode::kNotFound)) {
+    const Result<bool> is_stored = co_await has_first_segment(store, root, slot);
+    FSTORE_CO_RETURN_IF_ERROR(is_stored);
+    if (!*is_stored) {
       kept = checkpoints.erase(kept);
       continue;
     }
-    if (!has_error_code(key, ErrorCode::kCorrupt)) FSTORE_CO_RETURN_IF_ERROR(key);
     if (!kept->is_retired()) break;
     ++kept;
   }

@@ -27,6 +27,10 @@ constexpr Duration kFullStorePollInterval = 1s;  // A refused PUT is repeated wi
 constexpr int kFullStoreRetentionCount = 2;
 // Longer than an adoption waits for pages.
 constexpr Duration kAdoptionTimeout = 25s;
+// A verification of the stored catalog is followed by this multiple of its duration, within these limits.
+constexpr int kVerificationPauseFactor = 100;
+constexpr Duration kMinVerificationPause = 25s;
+constexpr Duration kMaxVerificationPause = 5min;
 
 }  // namespace
 
@@ -49,6 +53,7 @@ void Checkpointer::submit_purge_request(PurgeRequest request, Promise<PurgeReply
 Task<> Checkpointer::run() {
   backlog_.start();
   co_await load_catalog();
+  verification_time_ = get_current_time() + kMinVerificationPause;
   GarbageCollector collector(context_, options_.retention, root_.root, catalog_,
                              co_await recover_held_packs(context_.store, root_.root, catalog_, context_.errors));
   collector.set_pause_predicate([this] { return recount_.is_running(); });
@@ -141,6 +146,7 @@ Task<Checkpointer::Memtables> Checkpointer::wait_for_work(GarbageCollector& coll
         !backlog_.list_loaded_tables().empty() || purge_.needs_checkpoint()) {
       co_return find_new_memtables();
     }
+    if (get_current_time() >= verification_time_) tasks_.spawn(verify_stored_catalog());
     update_backlog({});  // A table that has turned out to be unreadable loses its limit.
   }
 }
@@ -155,6 +161,23 @@ void Checkpointer::supersede_unadopted_manifests() {
     purge_.raise_min_retained_id(root_.root.checkpoint.id + 1);
     adoption_deadline_ = get_current_time() + kAdoptionTimeout;
   }
+}
+
+// Running nodes do not read an adopted manifest again, and with few writes no full catalog replaces a damaged one.
+Task<> Checkpointer::verify_stored_catalog() {
+  verification_time_ = kNoDeadline;
+  const TimePoint start_time = get_current_time();
+  const Root root = root_.root;
+  const Status status = co_await visit_catalog_manifests(context_.store, root, [](const Manifest& /*manifest*/) {});
+  const TimePoint now = get_current_time();
+  // An outage is no damage.
+  if (!status && co_await context_.store.get_object({std::string(kRootKey)}) &&
+      root.catalog_checkpoint_id == root_.root.catalog_checkpoint_id) {
+    context_.errors.report_error("verifying the catalog", status.error());
+    purge_.raise_min_retained_id(root_.root.checkpoint.id + 1);
+  }
+  verification_time_ =
+      now + std::clamp(kVerificationPauseFactor * (now - start_time), kMinVerificationPause, kMaxVerificationPause);
 }
 
 Checkpointer::Memtables Checkpointer::find_new_memtables() const {

@@ -47,6 +47,7 @@ class Checkpointer {
   void update_backlog(const Manifest& manifest);
   Task<Memtables> wait_for_work(GarbageCollector& collector);
   void supersede_unadopted_manifests();
+  Task<> verify_stored_catalog();
   [[nodiscard]] Memtables find_new_memtables() const;
   // `current_batch` is that of the checkpoint that is about to be built.
   void start_reading_sparse_packs(const SparsePacks& current_batch = {});
@@ -84,8 +85,9 @@ class Checkpointer {
   std::optional<Future<SparsePacks>> sparse_packs_;
   uint64_t awaited_checkpoint_id_ = 0;  // This node should have adopted it by `adoption_deadline_`.
   TimePoint adoption_deadline_ = kNoDeadline;
-  bool had_log_ = true;         // The last checkpoint.
-  bool is_reclaiming_ = false;  // The log waits until no sparse pack is left.
+  TimePoint verification_time_ = kNoDeadline;  // Of the stored catalog, once no work arrives.
+  bool had_log_ = true;                        // The last checkpoint.
+  bool is_reclaiming_ = false;                 // The log waits until no sparse pack is left.
   TaskGroup tasks_;
 };
 

@@ -14,6 +14,7 @@ constexpr int kStoreTimeoutFactor = 3;
 constexpr int kUnverifiedFactor = 30;
 // Writes go on meanwhile, so this is long, but shorter than the time in which the shop workload fills the overlay.
 constexpr int kUploadStallFactor = 10;
+constexpr int kReadProbesPerTimeout = 4;
 constexpr Term kMaxUploadStallDoublingCount = 5;
 }  // namespace
 
@@ -66,7 +67,7 @@ bool FailureDetector::has_primary_failed(const PrimaryContact& contact) {
   if (now - activity_time >= timeout) return proof_time >= std::max(activity_time + timeout / 2, answer_time_);
 
   if (!has_received_heartbeat) return false;
-  if (has_checkpointer_failed(contact, *root)) return true;
+  if (has_checkpointer_failed(contact, *root) || have_reads_failed(contact, root->term)) return true;
   const Heartbeat& heartbeat = contact.heartbeat;
   const Duration pending_write_age = std::chrono::milliseconds(heartbeat.pending_write_ms);
   if (pending_write_age >= timeout_)
@@ -94,6 +95,40 @@ Task<> FailureDetector::send_liveness_request(LogSlot slot) {
   co_await request_liveness(replica_.store, slot);
   // The answer takes a GET and a PUT. A longer request has met an outage.
   answer_time_ = get_current_time() + 2 * std::min(get_current_time() - start_time, timeout_) + timeout_ / 2;
+}
+
+bool FailureDetector::have_reads_failed(const PrimaryContact& contact, Term term) {
+  const TimePoint now = get_current_time();
+  for (const auto& [directory, report] : contact.read_failures) {
+    if (report.term != term || now - report.report_time > 3 * kHeartbeatInterval) continue;
+    const ReadFailure& failure = report.failure;
+    ReadProbe& probe = read_probes_[directory];
+    // An object that nobody can read is probed only while the primary still tries.
+    if (probe.tasks.get_task_count() == 0 && failure.last_time > probe.failure_time) {
+      probe.tasks.spawn(run_read_probe(probe, {failure.key, failure.range, Priority::kControl}));
+    }
+    // Failures from before the probes may be those of an outage that has ended.
+    if (now - probe.last_success_time < 2 * timeout_ &&
+        failure.last_time - std::max(failure.first_time, probe.first_success_time) >= kStoreTimeoutFactor * timeout_) {
+      record_rare_branch("takeover from a primary that cannot read one directory");
+      return true;
+    }
+  }
+  return false;
+}
+
+Task<> FailureDetector::run_read_probe(ReadProbe& probe, GetRequest request) {
+  const TimePoint start_time = get_current_time();
+  const Result<StoredObject> object = co_await replica_.store.get_object(std::move(request));
+  const TimePoint now = get_current_time();
+  if ((object || object.error().code == ErrorCode::kNotFound) && now - start_time < timeout_) {
+    if (now - probe.last_success_time >= 2 * timeout_) probe.first_success_time = now;
+    probe.last_success_time = now;
+  } else {
+    probe.last_success_time = kDistantPast;
+    probe.failure_time = start_time;
+  }
+  co_await sleep_for(timeout_ / kReadProbesPerTimeout);
 }
 
 bool FailureDetector::has_checkpointer_failed(const PrimaryContact& contact, const Root& root) {

@@ -10,7 +10,7 @@ namespace fstore {
 // The primary counts as failed when it shows no activity, by heartbeat or by writing to the store, for the
 // timeout, even on a liveness request; or when it cannot read the store, or cannot write the log, for three timeouts
 // during which this node can; or when it cannot write its checkpoint for ten timeouts, during half of which this node
-// can write such an object.
+// can write such an object. Reads of the log, of checkpoints and of packs each count on their own.
 class FailureDetector {
  public:
   static constexpr Duration kCheckInterval = 25ms;
@@ -22,6 +22,15 @@ class FailureDetector {
   bool has_primary_failed(const PrimaryContact& contact);
 
  private:
+  struct ReadProbe {
+    TimePoint first_success_time = kNoDeadline;  // Of consecutive ones.
+    TimePoint last_success_time = kDistantPast;
+    TimePoint failure_time = kDistantPast;
+    TaskGroup tasks;
+  };
+
+  bool have_reads_failed(const PrimaryContact& contact, Term term);
+  Task<> run_read_probe(ReadProbe& probe, GetRequest request);
   bool has_checkpointer_failed(const PrimaryContact& contact, const Root& root);
   Task<> send_liveness_request(LogSlot slot);
 
@@ -37,6 +46,7 @@ class FailureDetector {
   TimePoint answer_time_ = kNoDeadline;    // By when a healthy primary has answered it.
   WriteProber write_prober_;
   WriteProber upload_prober_;
+  std::map<std::string, ReadProbe> read_probes_;  // By top-level directory.
   TaskGroup liveness_request_;
 };
 

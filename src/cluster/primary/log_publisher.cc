@@ -10,6 +10,9 @@ constexpr size_t kMaxRecentSegmentCount = 4096;
 constexpr size_t kMaxUnsentBytes = 16 * kMiB;
 constexpr Duration kSubscriberTimeout = 5s;
 constexpr Duration kMinReportedUploadStall = 3s;
+constexpr Duration kMinReportedReadFailure = 500ms;
+// Longer than an attempt that gets no reply.
+constexpr Duration kMaxReportedReadFailureAge = 30s;
 
 uint64_t get_age_ms(TimePoint time) { return std::max<int64_t>(0, to_milliseconds(get_current_time() - time)); }
 
@@ -130,6 +133,7 @@ Task<> LogPublisher::send_heartbeats() {
       send_updates(*subscriber);
     }
     report_upload_stall();
+    report_read_failures();
   }
 }
 
@@ -139,6 +143,19 @@ void LogPublisher::report_upload_stall() {
   const StalledUpload message{term_, static_cast<uint64_t>(to_milliseconds(stall->duration)), stall->byte_count,
                               stall->is_pack};
   for (const auto& subscriber : subscribers_) subscriber->send_message(message);
+}
+
+void LogPublisher::report_read_failures() {
+  for (const ReadFailure& failure : replica_.store.list_read_failures()) {
+    if (!FailedRead::is_reportable(failure.key) || failure.last_time - failure.first_time < kMinReportedReadFailure ||
+        get_current_time() - failure.last_time > kMaxReportedReadFailureAge) {
+      continue;
+    }
+    const auto [offset, length] = failure.range.value_or(ByteRange());
+    const FailedRead message{
+        term_, failure.key, offset, length, get_age_ms(failure.first_time), get_age_ms(failure.last_time)};
+    for (const auto& subscriber : subscribers_) subscriber->send_message(message);
+  }
 }
 
 Task<> LogPublisher::send_roots() {

@@ -74,6 +74,7 @@ class LogPublisher {
   Task<> answer_challenge(Subscriber& subscriber, Challenge challenge);
   Task<> send_heartbeats();
   void report_upload_stall();
+  void report_read_failures();
   Task<> send_roots();
   [[nodiscard]] Heartbeat make_heartbeat() const;
   void send_updates(Subscriber& subscriber);

@@ -175,6 +175,15 @@ void LogSubscriber::handle_message(Stream& /*stream*/, const StalledUpload& uplo
   contact_.stalled_upload = upload;
 }
 
+void LogSubscriber::handle_message(Stream& stream, const FailedRead& read) {
+  if (!stream.is_verified || !FailedRead::is_reportable(read.key)) return;
+  const TimePoint now = get_current_time();
+  ReadFailure failure{read.key, std::nullopt, now - std::chrono::milliseconds(read.first_age_ms),
+                      now - std::chrono::milliseconds(read.last_age_ms)};
+  if (read.length > 0) failure.range = {read.offset, read.length};
+  contact_.read_failures[std::string(get_top_directory(read.key))] = {read.term, now, std::move(failure)};
+}
+
 void LogSubscriber::handle_message(Stream& stream, const WritesSuspended& suspension) {
   if (!stream.is_verified) return;
   contact_.suspension_time = get_current_time();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <string>
 
 #include "cluster/replication/log_tailer.h"
@@ -8,6 +9,12 @@
 #include "runtime/net/transport.h"
 
 namespace fstore {
+
+struct ReportedReadFailure {
+  Term term = 0;
+  TimePoint report_time;
+  ReadFailure failure;  // On this node's clock.
+};
 
 // What a follower has received from the primary.
 struct PrimaryContact {
@@ -20,6 +27,7 @@ struct PrimaryContact {
   TimePoint wait_start_time = kDistantPast;
   TimePoint stalled_upload_time = kDistantPast;
   StalledUpload stalled_upload;
+  std::map<std::string, ReportedReadFailure> read_failures;  // By top-level directory.
   TimePoint refusal_time = kDistantPast;  // When the current primary answered, but credentials or TLS failed.
   bool supports_switchover = false;
   TimePoint suspension_time = kDistantPast;
@@ -73,6 +81,7 @@ class LogSubscriber {
   void handle_message(Stream& stream, const Heartbeat& heartbeat);
   void handle_message(Stream& stream, const ProbeReply& reply);
   void handle_message(Stream& stream, const StalledUpload& upload);
+  void handle_message(Stream& stream, const FailedRead& read);
   void handle_message(Stream& stream, const WritesSuspended& suspension);
   static void handle_message(Stream& stream, const ChallengeReply& reply);
   static void handle_message(Stream& stream, const MemberList& list);

@@ -16,6 +16,7 @@ enum class MessageType : uint8_t {
   kStartStream = 24,
   kSwitchoverRequest = 25,
   kWritesSuspended = 26,
+  kFailedRead = 30,
   kAnnouncement = 40,
   kMemberList = 41,
   kDownloadRequest = 42,

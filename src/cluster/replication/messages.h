@@ -14,6 +14,7 @@
 
 #include "cluster/replication/cache_messages.h"
 #include "runtime/base/executor.h"
+#include "storage/format/object_keys.h"
 #include "storage/format/stored_format.h"
 #include "storage/format/types.h"
 #include "storage/metadata/store_challenge.h"
@@ -97,6 +98,25 @@ struct StalledUpload {
   }
 };
 
+// Sent with each heartbeat for a directory of the store in which all recent GETs of the primary have failed.
+struct FailedRead {
+  static constexpr MessageType kType = MessageType::kFailedRead;
+  Term term = 0;
+  std::string key;  // Of the last attempt, as is the range.
+  uint64_t offset = 0;
+  uint64_t length = 0;  // 0 for the whole object.
+  // Since the first and the last attempt started.
+  uint64_t first_age_ms = 0;
+  uint64_t last_age_ms = 0;
+
+  static bool is_reportable(std::string_view key) {
+    return parse_log_key(key) || parse_pack_key(key) || parse_checkpoint_key(key);
+  }
+  static void visit_fields(auto& self, auto& archive) {
+    archive(self.term, self.key, self.offset, self.length, self.first_age_ms, self.last_age_ms);
+  }
+};
+
 struct Probe {
   static constexpr MessageType kType = MessageType::kProbe;
   uint64_t send_time = 0;  // On the follower's clock. The primary only echoes it.
@@ -135,7 +155,7 @@ struct WritesSuspended {
 // By sender.
 using FollowerMessages = MessageSet<Probe, Hello, ChallengeRequest, StartStream, SwitchoverRequest, Announcement,
                                     DownloadRequest, DownloadReport>;
-using PrimaryMessages =
-    MessageSet<Heartbeat, ProbeReply, StalledUpload, ChallengeReply, WritesSuspended, MemberList, DownloadReply>;
+using PrimaryMessages = MessageSet<Heartbeat, ProbeReply, StalledUpload, FailedRead, ChallengeReply, WritesSuspended,
+                                   MemberList, DownloadReply>;
 
 }  // namespace fstore

@@ -33,6 +33,7 @@ class LogListing {
 
   [[nodiscard]] bool is_truncated() const { return is_truncated_; }
   [[nodiscard]] bool is_listed(LogSlot slot) const { return in_flight_counts_.contains(slot); }
+  [[nodiscard]] bool is_seal(LogSlot slot) const { return seals_.contains(slot); }
   [[nodiscard]] bool is_written(LogSlot slot) const { return find_proof(slot).has_value(); }
   // For a written `slot` whose GET, sent after the listing, answered "not found". The error is kUnavailable if the
   // slot is listed, and otherwise kCorrupt. `position` is that of the log before `slot`.

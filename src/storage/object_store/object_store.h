@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "runtime/base/bytes.h"
@@ -70,6 +71,18 @@ struct ObjectListing {
   void select_namespace(KeyNamespace key_namespace);
 };
 
+// Includes the '/', and is empty for a `key` without one.
+inline std::string_view get_top_directory(std::string_view key) { return key.substr(0, key.find('/') + 1); }
+
+// The consecutive failed attempts of GETs in one top-level directory.
+struct ReadFailure {
+  std::string key;  // Of the last attempt, as is `range`.
+  std::optional<ByteRange> range;
+  // When the first and the last attempt started.
+  TimePoint first_time = kNoDeadline;
+  TimePoint last_time = kDistantPast;
+};
+
 struct StoreTraffic {
   uint64_t request_count = 0;
   uint64_t put_count = 0;
@@ -106,6 +119,7 @@ class ObjectStore {
   [[nodiscard]] virtual StoreTraffic get_traffic() const = 0;
   // The replies by which the store has asked for fewer requests, even if a retry succeeded. It is cheap to call.
   [[nodiscard]] virtual uint64_t get_throttled_count() const { return 0; }
+  [[nodiscard]] virtual std::vector<ReadFailure> list_read_failures() const { return {}; }
   // The bucket and the prefix. It omits the host, since one store can have many addresses.
   [[nodiscard]] virtual std::string get_location() const { return {}; }
 

@@ -24,6 +24,8 @@ constexpr Duration kDecreaseInterval = 500ms;
 constexpr size_t kMinLargeUploadBytes = 32 * kKiB;
 constexpr Duration kSlowUploadPeriod = 5s;
 constexpr int kSlowReplyTimeoutFactor = 6;
+constexpr int kComparisonsPerStallTimeout = 3;
+constexpr uint64_t kMinSecondDownloadSpeedup = 4;
 
 Duration get_transfer_time(uint64_t size, uint64_t bytes_per_second) {
   return 1us * (size * 1'000'000 / bytes_per_second);
@@ -106,11 +108,17 @@ Task<> RequestRunner::run_call(Call& call) {
     Task<Result<HttpResponse>> attempt = get_body_size(request) >= kMinLargeUploadBytes
                                              ? run_large_upload(call, stall_timeout)
                                              : run_attempt(call, stall_timeout);
+    const TimePoint start_time = loop_.get_time();
     auto response = co_await attempt;
     const bool awaits_credentials = response && options_.authorizer.observe_response(*response, loop_.get_time());
     const bool is_bucket_missing = response && reports_missing_bucket(*response);
     const Status status = response ? call.try_complete(std::move(*response)) : tl::unexpected(response.error());
     if (status || has_error_code(status, ErrorCode::kNotFound)) *options_.has_seen_bucket = true;
+    if (request.tracked_get) {
+      options_.read_failures->record_attempt(
+          *request.tracked_get, start_time,
+          !has_error_code(status, ErrorCode::kUnavailable) && !has_error_code(status, ErrorCode::kPermissionDenied));
+    }
     if (status) co_return;
 
     const auto& [code, cause] = status.error();
@@ -136,14 +144,16 @@ Task<Result<HttpResponse>> RequestRunner::run_attempt(Call& call, Duration& stal
   const auto hedge_delay = request.is_hedgeable ? hedging_.get_delay() : std::nullopt;
   TimePoint hedge_time = hedge_delay ? start_time + *hedge_delay : kNoDeadline;
   TimePoint progress_time = start_time;
+  TimePoint comparison_time = request.body ? kNoDeadline : start_time + options_.stall_timeout;
   uint64_t transferred_size = 0;
 
   Signal finished;
+  uint64_t generation = 0;
   std::vector<std::unique_ptr<HttpTransfer>> transfers;
   transfers.push_back(start_transfer(request, finished));
   while (true) {
     const TimePoint check_time = loop_.get_time() + stall_timeout / kProgressChecksPerStallTimeout;
-    co_await finished.wait_for_change(0, std::min(hedge_time, check_time));
+    co_await finished.wait_for_change(generation, std::min(hedge_time, check_time));
     const TimePoint now = loop_.get_time();
     for (const auto& transfer : transfers) {
       if (options_.is_limited_by_downloads) check_download(*transfer);
@@ -173,6 +183,33 @@ Task<Result<HttpResponse>> RequestRunner::run_attempt(Call& call, Duration& stal
       hedge_time = kNoDeadline;
       if (transferred_size == 0 && hedging_.try_acquire_hedge()) transfers.push_back(start_transfer(request, finished));
     }
+    if (progress_time == now && now >= std::max(comparison_time, next_comparison_time_)) {
+      comparison_time = now + (now - start_time);
+      co_await try_second_download(request, transfers, finished);
+      // A discarded second download may have finished.
+      if (std::ranges::none_of(transfers, &HttpTransfer::is_finished)) generation = finished.get_generation();
+    }
+  }
+}
+
+// A download on one bad connection progresses, and so would end only after minutes.
+Task<> RequestRunner::try_second_download(const S3Request& request,
+                                          std::vector<std::unique_ptr<HttpTransfer>>& transfers, Signal& finished) {
+  const auto get_total_size = [&] {
+    uint64_t size = 0;
+    for (const auto& transfer : transfers) size += transfer->get_transferred_size();
+    return size;
+  };
+  const uint64_t start_size = get_total_size();
+  const TimePoint end_time = loop_.get_time() + options_.stall_timeout / kComparisonsPerStallTimeout;
+  next_comparison_time_ = loop_.get_time() + options_.stall_timeout;
+  const uint64_t generation = finished.get_generation();
+  std::unique_ptr<HttpTransfer> second = start_transfer(request, finished);
+  co_await finished.wait_for_change(generation, end_time);
+  // One that has finished with fewer bytes than the first has failed.
+  if (second->get_transferred_size() >
+      (second->is_finished() ? start_size : kMinSecondDownloadSpeedup * (get_total_size() - start_size))) {
+    transfers.push_back(std::move(second));
   }
 }
 

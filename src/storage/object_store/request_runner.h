@@ -7,6 +7,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "runtime/base/event_loop.h"
 #include "runtime/base/task_group.h"
@@ -15,6 +16,7 @@
 #include "storage/object_store/download_monitor.h"
 #include "storage/object_store/hedging_policy.h"
 #include "storage/object_store/object_store.h"
+#include "storage/object_store/read_failure_tracker.h"
 #include "storage/object_store/request_authorizer.h"
 
 namespace fstore {
@@ -28,6 +30,7 @@ struct S3Request {
   // A correct store may send nothing for many seconds, as MinIO does while it reads the whole directory of a listing.
   // A stalled transfer then continues beside its repetition, and the request timeout is longer.
   bool may_reply_slowly = false;
+  std::optional<GetRequest> tracked_get;  // For the ReadFailureTracker.
 };
 
 struct RequestRunnerOptions {
@@ -38,6 +41,7 @@ struct RequestRunnerOptions {
   bool retries_refusals = false;  // See S3Options.
   // Shared by the runners of one client.
   std::shared_ptr<std::atomic<bool>> has_seen_bucket = std::make_shared<std::atomic<bool>>();
+  std::shared_ptr<ReadFailureTracker> read_failures = std::make_shared<ReadFailureTracker>();
   ConcurrencyLimit::Options concurrency;
   // Otherwise the limit is fixed. Latency and stalls never lower it, because a slow store needs the concurrency.
   bool is_limited_by_downloads = false;
@@ -110,6 +114,9 @@ class RequestRunner {
   Task<Result<HttpResponse>> run_attempt(Call& call, Duration& stall_timeout);
   // Replaces run_attempt() for an upload whose duration depends on the link.
   Task<Result<HttpResponse>> run_large_upload(Call& call, Duration& stall_timeout);
+  // Compares a long download with a second one for a short time, and appends that to `transfers` if it is much faster.
+  Task<> try_second_download(const S3Request& request, std::vector<std::unique_ptr<HttpTransfer>>& transfers,
+                             Signal& finished);
   std::unique_ptr<HttpTransfer> start_transfer(const S3Request& request, Signal& finished);
   void check_download(const HttpTransfer& transfer);
   Result<HttpResponse> finish_transfer(const S3Request& request, HttpTransfer& transfer, TimePoint start_time);
@@ -130,7 +137,8 @@ class RequestRunner {
   HedgingPolicy hedging_;
   ConcurrencyLimit concurrency_;
   DownloadMonitor downloads_;
-  TimePoint next_increase_time_ = kDistantPast;  // With is_limited_by_downloads.
+  TimePoint next_increase_time_ = kDistantPast;    // With is_limited_by_downloads.
+  TimePoint next_comparison_time_ = kDistantPast;  // One at a time adds little to a congested link.
   // Of the large uploads.
   size_t upload_count_ = 0;
   size_t upload_limit_ = options_.concurrency.max_count;

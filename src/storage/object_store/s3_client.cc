@@ -77,6 +77,7 @@ class S3Client final : public ObjectStore {
         RequestRunnerOptions runner_options =
             make_runner_options(options, endpoint, http, static_cast<Priority>(priority));
         runner_options.has_seen_bucket = has_seen_bucket;
+        runner_options.read_failures = read_failures_;
         runners_[priority].emplace_back(std::move(runner_options));
       }
     }
@@ -96,12 +97,13 @@ class S3Client final : public ObjectStore {
       get.max_response_size = std::max(length, kMaxErrorBodySize);
       get.is_hedgeable = get.is_hedgeable && length <= kMaxHedgedRangeSize;
     }
-    return select_runner(request.priority)
-        .submit_request<StoredObject>(
-            std::move(get),
-            [range = request.range, allows_short_range = request.allows_short_range](HttpResponse response) {
-              return parse_get_response(std::move(response), range, allows_short_range);
-            });
+    const auto parse_response = [range = request.range,
+                                 allows_short_range = request.allows_short_range](HttpResponse response) {
+      return parse_get_response(std::move(response), range, allows_short_range);
+    };
+    RequestRunner& runner = select_runner(request.priority);
+    get.tracked_get = std::move(request);
+    return runner.submit_request<StoredObject>(std::move(get), parse_response);
   }
 
   Future<Result<std::string>> put_object(PutRequest request) override {
@@ -167,6 +169,8 @@ class S3Client final : public ObjectStore {
     return count;
   }
 
+  [[nodiscard]] std::vector<ReadFailure> list_read_failures() const override { return read_failures_->list_failures(); }
+
   [[nodiscard]] std::string get_location() const override { return url_.bucket + "/" + url_.prefix; }
 
  private:
@@ -186,6 +190,7 @@ class S3Client final : public ObjectStore {
   S3Url url_;
   std::shared_ptr<CredentialSource> credentials_;
   bool use_hedging_;
+  std::shared_ptr<ReadFailureTracker> read_failures_ = std::make_shared<ReadFailureTracker>();
   std::array<std::deque<RequestRunner>, kPriorityLimits.size()> runners_;
 };
 
