@@ -23,7 +23,10 @@ did not start, or served that old state. Two changes cover this:
 The restored root reuses checkpoint ids, so a running node now also exits if a root gives its newest checkpoint to another term. The cost is one small PUT in each retention
 period and for each change of the history, and two listings at a start, beside the reading of the catalog.
 
-**Not covered.** Below format 4, or if a full store has refused the backup, nodes refuse to start. A rollback within one term still ends the running nodes, and a restart recovers.
+An independent reviewer (a model) found that a backup was restored although later ones had failed: the check ignored manifests below the raised term. It now runs on the
+backup first, and starts at the term of the root's checkpoint.
+
+**Not covered.** Below format 4, or if the store has refused the latest backups, nodes refuse to start. A rollback within one term still ends the running nodes, and a restart recovers.
 
 **Review.** An independent reviewer (a model) found that a primary that had been deposed unnoticed restored its own root, and proved freshness.
 It now first lists the next term's objects (`test_deposed_primary_does_not_restore_its_root`).

@@ -130,3 +130,21 @@ def test_only_the_newest_backups_of_the_root_stay(cluster):
 
     wait_until(write_and_list_backups, "several backups are written")
     wait_until(lambda: len(cluster.store.list_objects("history/")) == 1, "one backup remains")
+
+
+@pytest.mark.parametrize("fault", ["status_503", "status_507"])
+def test_outdated_backup_of_the_root_is_not_restored(cluster, fault):
+    primary = cluster.start_primary(create_history="0s", **SHORT_RETENTION)
+    old_root = cluster.store.get_object("root")
+    write_first_row(primary)
+    wait_until(lambda: cluster.store.list_objects("history/"), "a backup is written")
+    cluster.page_store.set_faults({"fault": fault, "methods": ["PUT"], "key_contains": ".root"})
+    primary.wait_for_checkpoint(primary.connect().write("ROW.PUT", "t", "after", "value"))
+    wait_until(lambda: not cluster.store.list_objects("log/"), "the log is collected")
+    primary.kill()
+    cluster.page_store.set_faults()
+    cluster.store.put_object("root", old_root)
+    node = cluster.spawn_node("primary")
+    wait_until(lambda: "rolled the root back" in node.read_log(), "the node names the cause")
+    node.connect().expect_error("LOADING", "TABLE.LIST")
+    assert cluster.store.get_object("root") == old_root

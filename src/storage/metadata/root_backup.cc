@@ -40,6 +40,39 @@ Task<Result<std::optional<RootBackupName>>> find_newer_backup(ObjectStore& store
   co_return newest > root_name ? newest : std::nullopt;
 }
 
+// `root` is the stored root of `stored_version`, or a backup that would replace it.
+Task<Status> check_log_not_collected(ObjectStore& store, const Root& root, uint64_t stored_version) {
+  // A claim raises the term of an outdated root too.
+  const Term term = root.checkpoint_terms.empty() ? 1 : root.checkpoint_terms.back();
+  const auto objects = co_await list_objects_after(store, "checkpoints/", get_manifest_key({term, root.checkpoint.id}));
+  FSTORE_CO_RETURN_IF_ERROR(objects);
+  std::string key;
+  for (const ObjectSummary& object : *objects) {
+    const std::optional<CheckpointName> name = parse_checkpoint_key(object.key);
+    if (name && name->term >= term && name->id > root.checkpoint.id && object.key == get_manifest_key(*name)) {
+      key = std::max(key, object.key);
+    }
+  }
+  if (key.empty()) co_return Status();
+
+  const Result<Manifest> manifest = co_await read_object<Manifest>(store, {key, {}, Priority::kControl});
+  // It may never have been published, and its loss must then not stop anything.
+  if (!manifest || manifest->checkpoint.point.next_slot.sequence <= root.get_log_floor()) co_return Status();
+  // A checkpoint includes only committed segments, which stay until it is published.
+  const LogSlot slot = manifest->checkpoint.point.next_slot;
+  const std::string segment_key = get_log_key({slot.term, slot.sequence - 1});
+  const Result<StoredObject> segment = co_await store.get_object({segment_key, ByteRange{0, 1}, Priority::kControl});
+  if (!has_error_code(segment, ErrorCode::kNotFound)) co_return Status();
+  const Result<Root> stored = co_await read_object<Root>(store, {std::string(kRootKey), {}, Priority::kControl});
+  FSTORE_CO_RETURN_IF_ERROR(stored);
+  if (stored->version != stored_version) co_return Status();
+  co_return make_error(ErrorCode::kCorrupt,
+                       "the root names checkpoint {} at position {}, but '{}' has position {} and '{}' is missing: the "
+                       "store has rolled the root back or lost that segment; put either back, or use a backup",
+                       root.checkpoint.id, root.checkpoint.point.position, key, manifest->checkpoint.point.position,
+                       segment_key);
+}
+
 Task<Status> restore_backup(ObjectStore& store, RootTracker& roots, RootBackupName name) {
   Result<StoredRoot> stored;
   for (const Duration delay : {Duration(), kRestoreDelay}) {
@@ -57,6 +90,8 @@ Task<Status> restore_backup(ObjectStore& store, RootTracker& roots, RootBackupNa
     co_return co_await check_root_not_outdated(store, root);
   }
   FSTORE_CO_RETURN_IF_ERROR(status);
+  // Later backups may have failed.
+  FSTORE_CO_RETURN_IF_ERROR(co_await check_log_not_collected(store, *backup, root.version));
   // Its primary, should it still run, has published later roots, and must not continue from this one.
   ++backup->term;
   backup->version = std::max(backup->version, root.version) + 1;
@@ -73,7 +108,7 @@ Task<Status> restore_backup(ObjectStore& store, RootTracker& roots, RootBackupNa
   spdlog::error("the store had rolled the root back to version {} of term {}; restored version {} of term {}",
                 root.version, root.term, name.second, name.first);
   roots.observe_root(*backup);
-  co_return co_await check_root_not_outdated(store, *backup);
+  co_return Status();
 }
 
 }  // namespace
@@ -89,35 +124,7 @@ std::optional<RootBackupName> parse_root_backup_key(std::string_view key) {
 }
 
 Task<Status> check_root_not_outdated(ObjectStore& store, Root root) {
-  const auto objects =
-      co_await list_objects_after(store, "checkpoints/", get_manifest_key({root.term, root.checkpoint.id}));
-  FSTORE_CO_RETURN_IF_ERROR(objects);
-  std::string key;
-  for (const ObjectSummary& object : *objects) {
-    const std::optional<CheckpointName> name = parse_checkpoint_key(object.key);
-    if (name && name->term >= std::max<Term>(root.term, 1) && name->id > root.checkpoint.id &&
-        object.key == get_manifest_key(*name)) {
-      key = std::max(key, object.key);
-    }
-  }
-  if (key.empty()) co_return Status();
-
-  const Result<Manifest> manifest = co_await read_object<Manifest>(store, {key, {}, Priority::kControl});
-  // It may never have been published, and its loss must then not stop anything.
-  if (!manifest || manifest->checkpoint.point.next_slot.sequence <= root.get_log_floor()) co_return Status();
-  // A checkpoint includes only committed segments, which stay until it is published.
-  const LogSlot slot = manifest->checkpoint.point.next_slot;
-  const std::string segment_key = get_log_key({slot.term, slot.sequence - 1});
-  const Result<StoredObject> segment = co_await store.get_object({segment_key, ByteRange{0, 1}, Priority::kControl});
-  if (!has_error_code(segment, ErrorCode::kNotFound)) co_return Status();
-  const Result<Root> stored = co_await read_object<Root>(store, {std::string(kRootKey), {}, Priority::kControl});
-  FSTORE_CO_RETURN_IF_ERROR(stored);
-  if (stored->version != root.version) co_return Status();
-  co_return make_error(ErrorCode::kCorrupt,
-                       "the root names checkpoint {} at position {}, but '{}' has position {} and '{}' is missing: the "
-                       "store has rolled the root back or lost that segment; put either back, or use a backup",
-                       root.checkpoint.id, root.checkpoint.point.position, key, manifest->checkpoint.point.position,
-                       segment_key);
+  co_return co_await check_log_not_collected(store, root, root.version);
 }
 
 Task<Status> restore_outdated_root(ObjectStore& store, RootTracker& roots, Root root) {
