@@ -38,6 +38,7 @@ Task<> CheckpointAges::read_modification_times(std::map<uint64_t, std::string> k
       local_time = get_current_time();
       if (root) store_time_ms = root->modification_time_ms;
       if (root && root->response_time_ms && clock == StoreClock::kResponseTime) store_time_ms = root->response_time_ms;
+      if (store_time_ms) store_time_ms = std::min(*store_time_ms, store_.get_max_clock_time_ms(local_time));
     }
     for (auto entry = keys.begin(); store_time_ms && entry != keys.end();) {
       const Result<StoredObject> object = co_await store_.get_object({entry->second, ByteRange{0, 1}});

@@ -8,11 +8,9 @@
 
 namespace fstore {
 
-// S3 truncates its times to seconds.
-inline constexpr uint64_t kStoreTimeResolutionMs = 1000;
-
 // Lower bounds for the ages of kept checkpoints that depend on no node's wall clock. The store's clock gives the age
-// at the time of construction, and the monotonic clock the time since.
+// at the time of construction, and the monotonic clock the time since. Forward steps of the store's clock during the
+// lifetime of this process do not count.
 class CheckpointAges {
  public:
   // The source of the store's current time.

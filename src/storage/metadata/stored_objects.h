@@ -17,12 +17,16 @@ template <typename T>
 Task<Result<T>> read_object(ObjectStore& store, GetRequest request, std::string* etag = nullptr,
                             int max_attempt_count = 3) {
   for (int attempt = 1;; ++attempt) {
+    const TimePoint request_time = get_current_time();
     const Result<StoredObject> stored = co_await store.get_object(request);
     FSTORE_CO_RETURN_IF_ERROR(stored);
     if (etag != nullptr) *etag = stored->etag;
     Result<T> object = decode_object<T>(*stored->body);
     if (object) {
-      if constexpr (std::same_as<T, Root>) store.bind_database(object->database_id, object->key_namespace);
+      if constexpr (std::same_as<T, Root>) {
+        store.bind_database(object->database_id, object->key_namespace);
+        if (stored->response_time_ms) store.record_response_time(*stored->response_time_ms, request_time);
+      }
       co_return object;
     }
     if (object.error().code != ErrorCode::kCorrupt || attempt == max_attempt_count) {

@@ -50,6 +50,9 @@ struct ListRequest {
   Priority priority = Priority::kBackground;
 };
 
+// S3 truncates its times to seconds.
+inline constexpr uint64_t kStoreTimeResolutionMs = 1000;
+
 struct StoredObject {
   SharedBytes body;  // Not verified: the caller checks its own checksum.
   std::string etag;
@@ -130,10 +133,16 @@ class ObjectStore {
   void set_key_namespace(KeyNamespace key_namespace) { key_namespace_id_ = key_namespace.id; }
   [[nodiscard]] KeyNamespace get_key_namespace() const { return {key_namespace_id_}; }
 
+  // Records the `Date` of the response to a request that started at `request_time`.
+  void record_response_time(uint64_t response_time_ms, TimePoint request_time);
+  // An upper bound of the store's clock at `time`, without the forward steps since the first recorded response.
+  [[nodiscard]] uint64_t get_max_clock_time_ms(TimePoint time) const;
+
  private:
   mutable Mutex binding_mutex_;
   std::optional<uint64_t> database_id_ ABSL_GUARDED_BY(binding_mutex_);
   std::atomic<uint64_t> key_namespace_id_ = 0;
+  std::atomic<int64_t> min_clock_offset_ms_ = INT64_MAX;  // The store's clock minus the monotonic clock.
 };
 
 }  // namespace fstore
