@@ -34,7 +34,6 @@ GarbageCollector::GarbageCollector(ObjectStore& store, RootTracker& roots, Error
       retention_(retention),
       root_(root),
       held_packs_(std::move(held_packs)),
-      due_times_{{root.checkpoint.id, get_current_time() + retention}},
       next_pack_(make_pack_id(root.term, 0)),
       holds_(catalog.leases) {
   for (const auto& [pack, usage] : catalog.packs) live_packs_.insert(live_packs_.end(), pack);
@@ -47,9 +46,6 @@ GarbageCollector::GarbageCollector(ObjectStore& store, RootTracker& roots, Error
 }
 
 void GarbageCollector::note_published_checkpoint(const Root& root, const Manifest& manifest, PackId next_pack) {
-  const TimePoint now = get_current_time();
-  due_times_.emplace_back(root.checkpoint.id, now + retention_);
-  while (due_times_.size() > 1 && due_times_[1].second <= now) due_times_.pop_front();
   note_stored_root(root);
   next_pack_ = next_pack;
   note_changed_leases(manifest.leases);
@@ -63,7 +59,7 @@ void GarbageCollector::note_published_checkpoint(const Root& root, const Manifes
         record_rare_branch("pack held for the history");
         held_packs_.emplace(usage.pack, released);
       } else {
-        release_pack(usage.pack, now + retention_);
+        release_pack(usage.pack);
       }
     }
   }
@@ -74,14 +70,13 @@ void GarbageCollector::note_stored_root(const Root& root) {
   // The range has no seal: that is above a term's segments. A listing finds the segments of earlier terms.
   const LogSlot end_slot = root.get_oldest_log_slot();
   if (const uint64_t sequence = previous.get_oldest_log_slot().sequence; sequence < end_slot.sequence) {
-    log_ranges_.push_back(
-        {{end_slot.term, sequence}, end_slot.sequence, get_due_time(root.get_oldest_checkpoint().id)});
+    log_ranges_.push_back({{end_slot.term, sequence}, end_slot.sequence, get_current_time() + retention_});
     deletion_scheduled_.notify_all();
   }
   if (previous.history == root.history) return;
   absl::erase_if(held_packs_, [&](const auto& entry) {
     if (root.history.holds_pack(entry.second)) return false;
-    release_pack(entry.first, get_due_time(entry.second.checkpoint_id));
+    release_pack(entry.first);
     return true;
   });
 }
@@ -107,12 +102,8 @@ void GarbageCollector::note_changed_leases(std::span<const Lease> leases) {
   }
 }
 
-void GarbageCollector::release_pack(PackId pack, TimePoint due_time) {
-  if (!holds_.try_hold_pack(pack)) schedule_deletion(get_pack_key(pack), due_time);
-}
-
-TimePoint GarbageCollector::get_due_time(uint64_t checkpoint_id) const {
-  return std::ranges::lower_bound(due_times_, checkpoint_id, {}, &std::pair<uint64_t, TimePoint>::first)->second;
+void GarbageCollector::release_pack(PackId pack) {
+  if (!holds_.try_hold_pack(pack)) schedule_deletion(get_pack_key(pack));
 }
 
 TimePoint GarbageCollector::get_next_due_time() const {
@@ -157,10 +148,7 @@ bool GarbageCollector::is_garbage(const ObjectSummary& object) const {
 void GarbageCollector::schedule_deletion(std::string key) {
   const std::optional<CheckpointName> name = parse_checkpoint_key(key);
   const Duration delay = name && name->term == 0 ? std::max(retention_, kMinStoreCheckRetention) : retention_;
-  schedule_deletion(std::move(key), get_current_time() + delay);
-}
-
-void GarbageCollector::schedule_deletion(std::string key, TimePoint due_time) {
+  const TimePoint due_time = get_current_time() + delay;
   if (!scheduled_keys_.insert(key).second) return;
   if (due_time < get_next_due_time()) deletion_scheduled_.notify_all();
   deletions_.insert(std::ranges::upper_bound(deletions_, due_time, {}, &Deletion::due_time),
@@ -178,9 +166,7 @@ void GarbageCollector::collect_listed_object(ObjectSummary object) {
   }
   if (!is_garbage(object)) return;
   if (pack) {
-    release_pack(*pack, get_current_time() + retention_);
-  } else if (const std::optional<LogSlot> slot = parse_log_key(object.key); slot && slot->term > 0) {
-    schedule_deletion(std::move(object.key), get_due_time(root_.get_oldest_checkpoint().id));
+    release_pack(*pack);
   } else {
     schedule_deletion(std::move(object.key));
   }

@@ -71,14 +71,11 @@ class GarbageCollector {
   [[nodiscard]] bool is_import_closed(LeaseId import) const;
   [[nodiscard]] bool is_garbage(const ObjectSummary& object) const;
   void note_changed_leases(std::span<const Lease> leases);
-  void release_pack(PackId pack, TimePoint due_time);
-  // When the retention time ends for the objects that this checkpoint or an earlier one has released.
-  [[nodiscard]] TimePoint get_due_time(uint64_t checkpoint_id) const;
+  void release_pack(PackId pack);
   [[nodiscard]] TimePoint get_next_due_time() const;
   // Listings delete only the segments before this one.
   [[nodiscard]] LogSlot get_listed_log_end() const;
   void schedule_deletion(std::string key);
-  void schedule_deletion(std::string key, TimePoint due_time);
   void collect_listed_object(ObjectSummary object);
   Task<Status> sweep_log();
   Task<> find_garbage();
@@ -98,8 +95,6 @@ class GarbageCollector {
   Root root_;
   absl::btree_set<PackId> live_packs_;
   HeldPacks held_packs_;
-  // The ids of the checkpoints of the last retention period and of the one before them, with their get_due_time().
-  std::deque<std::pair<uint64_t, TimePoint>> due_times_;
   PackId next_pack_;
   LeaseHolds holds_;
   absl::btree_set<LeaseId> discarded_imports_;

@@ -1,0 +1,15 @@
+# A duplicate that was made within `--retention` had a damaged history
+
+**Found by** an independent tester (a model) of the tools.
+
+**Symptom.** If a kept checkpoint was thinned or expired while an S3 tool duplicated a running database, `export --position` failed on the duplicate, even for its own new positions, and
+`inspect --verify` exited with 3.
+
+**Cause.** The collector counted the retention of the history's packs and log from the checkpoint that had replaced them. It therefore deleted them as soon as the root no longer
+named the kept checkpoint, while a reader of the previous root still needed them.
+
+**Fix.** The special case is gone: every object stays for one retention period after the root that releases it.
+
+**Cost.** Expired history leaves the store one `--retention` later.
+
+**Test.** `HistoryTest.ObjectsStayForTheRetentionAfterTheLastRootThatNeedsThem`.
