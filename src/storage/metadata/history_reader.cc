@@ -8,6 +8,7 @@
 #include "runtime/base/backoff.h"
 #include "runtime/base/coverage.h"
 #include "runtime/base/task_group.h"
+#include "storage/metadata/history_policy.h"
 #include "storage/metadata/log_slots.h"
 #include "storage/metadata/stored_objects.h"
 
@@ -159,6 +160,31 @@ Task<Status> confirm_slot(ObjectStore& store, LogSlot slot) {
   co_return Status();
 }
 
+tl::unexpected<Error> make_ambiguity_error(uint64_t time_ms, Position first_position, Position second_position) {
+  return make_error(ErrorCode::kInvalidArgument,
+                    "{} is ambiguous: the primaries' clocks reached it after position {} and again after position {}; "
+                    "use a position",
+                    format_wall_time(time_ms), first_position, second_position);
+}
+
+// Fails if a clock went back to `time_ms` after `stop`, the segment before `cursor`. The kept checkpoints show the
+// errors that exceed their interval, so the log is read only that far. Damage after the target must not prevent its
+// recovery, so an unreadable segment ends the search.
+Task<Status> check_time_is_unique(LogCursor& cursor, SegmentHeader stop, uint64_t time_ms) {
+  for (Position position = stop.previous_position;;) {
+    const Result<std::optional<Segment>> next = co_await cursor.read_next(position);
+    if (!next || !*next) co_return Status();
+    const Segment& segment = **next;
+    if (!segment.bytes) continue;
+    const SegmentHeader& header = segment.header;
+    if (header.time_ms > stop.time_ms + to_milliseconds(kKeptCheckpointInterval)) co_return Status();
+    if (header.time_ms <= time_ms && !segment.records.empty()) {
+      co_return make_ambiguity_error(time_ms, stop.previous_position, header.previous_position);
+    }
+    position = header.previous_position + segment.records.size();
+  }
+}
+
 }  // namespace
 
 std::string format_wall_time(uint64_t time_ms) {
@@ -183,12 +209,8 @@ Result<KeptCheckpoint> find_kept_checkpoint(const Root& root, const HistoryTarge
     if (target.position || newest == nullptr || &kept <= newest || kept.is_retired() || !kept.precedes_lease(lease))
       continue;
     if (kept.time_ms < oldest->time_ms || kept.time_ms > target.time_ms) continue;
-    return make_error(
-        ErrorCode::kInvalidArgument,
-        "{} is ambiguous: the primaries' clocks reached it after position {} and again after position {}; "
-        "use a position",
-        format_wall_time(target.time_ms.value_or(0)), newest->checkpoint.point.position,
-        kept.checkpoint.point.position);
+    return make_ambiguity_error(target.time_ms.value_or(0), newest->checkpoint.point.position,
+                                kept.checkpoint.point.position);
   }
   if (newest != nullptr) return *newest;
   return make_error(
@@ -225,7 +247,10 @@ Task<Result<Position>> replay_log(ObjectStore& store, const Root& root, LogPoint
       co_return make_error(ErrorCode::kCorrupt, "object '{}' does not follow position {} of database {:016x}",
                            get_log_key(slot), position, root.database_id);
     }
-    if (target.time_ms && header.time_ms > *target.time_ms) break;
+    if (target.time_ms && header.time_ms > *target.time_ms) {
+      if (!target.position) FSTORE_CO_RETURN_IF_ERROR(co_await check_time_is_unique(cursor, header, *target.time_ms));
+      break;
+    }
     if (target.position && *target.position < header.previous_position) {
       co_return make_error(
           ErrorCode::kInvalidArgument,

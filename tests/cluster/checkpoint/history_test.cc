@@ -32,9 +32,9 @@ class HistoryTest : public ClusterFixture {
   }
 
   // Fails unless the store has every object that the root's history needs.
-  Status check_history() {
+  Status check_history() { return check_history(read_stored_root()); }
+  Status check_history(const Root& root) {
     MemoryObjectStore store(get_bucket(), 1us);
-    const Root root = read_stored_root();
     for (const KeptCheckpoint& kept : root.history.checkpoints) {
       const Result<Catalog> catalog = run_task(read_catalog(store, root.rewind_to(kept)));
       FSTORE_RETURN_IF_ERROR(catalog);
@@ -211,6 +211,39 @@ TEST_F(HistoryTest, TimeAfterAClockThatWasAheadSelectsNoEarlierState) {
   const Result<KeptCheckpoint> kept = find_kept_checkpoint(read_stored_root(), {.time_ms = time_ms});
   ASSERT_FALSE(kept);
   EXPECT_THAT(kept.error().message, testing::HasSubstr("is ambiguous"));
+}
+
+TEST_F(HistoryTest, TimeAfterAClockErrorBetweenTwoKeptCheckpointsSelectsNoEarlierState) {
+  start_cluster();
+  overwrite_table(1s);
+  const auto replay_until = [&](uint64_t time_ms) {
+    MemoryObjectStore store(get_bucket(), 1us);
+    const Root root = read_stored_root();
+    const LogPoint start = find_kept_checkpoint(root, {.time_ms = time_ms})->checkpoint.point;
+    return run_task(replay_log(store, root, start, {.time_ms = time_ms}, [](const Segment&) { return Status(); }));
+  };
+  std::vector<std::pair<Position, uint64_t>> writes;  // With the correct time after each.
+  for (const Duration error : {0s, 4s, 0s}) {
+    set_wall_clock_error(0, error);
+    const Position position = put_row("k", "v");
+    writes.emplace_back(position, get_cluster().get_executor().get_wall_time_ms());
+    run_for(100ms);
+  }
+  const Result<Position> ambiguous = replay_until(writes.back().second);
+  ASSERT_FALSE(ambiguous);
+  EXPECT_THAT(ambiguous.error().message, testing::HasSubstr("is ambiguous"));
+  EXPECT_EQ(replay_until(writes.front().second).value(), writes.front().first);
+}
+
+TEST_F(HistoryTest, ObjectsStayForTheRetentionAfterTheLastRootThatNeedsThem) {
+  start_cluster();
+  overwrite_table(kWindow);
+  for (int round = 0; round < 40; ++round) {
+    const Root root = read_stored_root();
+    overwrite_table(options_.node.primary.checkpoint.retention / 2);
+    const Status status = check_history(root);
+    ASSERT_TRUE(status) << status.error().message;
+  }
 }
 
 TEST_F(HistoryTest, TimesOfAClockThatWasBehindExpireNothingInsideTheWindow) {
