@@ -11,8 +11,5 @@
 
 **Cost.** The last case first waits for `--retry-timeout`. A copy without a lease fails if the collector overtakes it.
 
-**Open,** from the same tester, each with a test that is expected to fail, there or in `test_damaged_history.py`. No fix has been attempted.
-
-- Thinning after a lost segment has since been [fixed](bug-thinning-after-lost-segment.md).
-- `--position` copies the packs of tables that were dropped since the kept checkpoint.
-- An object `copy` or `members` that the store cannot deliver fails every copy or purge.
+The same tester found [thinning after a lost segment](bug-thinning-after-lost-segment.md), [an undeliverable claim](bug-copy-blocked-by-earlier-run.md) and
+[unneeded objects that failed a copy](bug-copy-needs-unneeded-objects.md).

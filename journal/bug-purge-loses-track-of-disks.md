@@ -11,7 +11,11 @@
 | A forgotten disk was listed again | The primary restored `nodes` from an old copy in memory, and added every node of the last 5 minutes | It restores from `backup-nodes`, and adds only nodes that are running or have arrived since its last update |
 
 **Cost.** One more GET per 10 s, one more PUT per change of the nodes, and 64 bytes in each disk cache, beyond its capacity: taking a pack's record failed a simulation seed with a disk of one block. A disk that was retired in the last 5 minutes of a
-primary of 0.3.0 takes one `--forget`. So does a disk that this version created under such a primary, if the database has no packs: it looks like a replacement.
+primary of 0.3.0 takes one `--forget`. So does a disk that this version created under such a primary, if its node restarts before the primary is upgraded: it looks like a replacement.
+
+**Failed attempts,** both found by an independent tester (a model) of this change (`test_purge_forgets_released_disk.py`). The merge also removed the entry of a disk that 0.3.0 had used
+before the new one existed; now only an entry that appeared later is merged. A returning disk with data counted as the one in `members`, although an empty disk can fill
+without a primary; now its node must have been listed by a primary of 0.3.0.
 
 **Limits.** These follow from what 0.3.0 stores and announces.
 

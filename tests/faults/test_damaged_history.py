@@ -6,7 +6,15 @@ import time
 import pytest
 
 from harness.store import format_store_url
-from harness.transfer import IMPORTED_PACK_PREFIX, SHORT_RETENTION, run_successfully, write_shuffled_file
+from harness.transfer import (
+    IMPORTED_PACK_PREFIX,
+    SHORT_RETENTION,
+    generate_tables,
+    read_tables,
+    run_successfully,
+    write_shuffled_file,
+    write_tables,
+)
 from harness.waiting import wait_until
 
 UNDELIVERABLE = {"fault": "status_503", "methods": ["GET"]}
@@ -37,7 +45,6 @@ def test_position_after_a_lost_segment_stays_restorable(cluster):
     run_successfully(cluster, "export", position=position, retry_timeout="2s")
 
 
-@pytest.mark.xfail(reason="the copy has every pack of the kept checkpoint before --position", strict=False)
 def test_copy_of_a_position_needs_no_pack_of_a_dropped_table(cluster):
     client = cluster.start_primary(create_history="1h").connect()
     import_table(cluster, b"damaged")
@@ -46,6 +53,40 @@ def test_copy_of_a_position_needs_no_pack_of_a_dropped_table(cluster):
     position = client.write("TABLE.DROP", "damaged")
     url = format_store_url(cluster.store_port) + "-backup"
     run_successfully(cluster, "copy", to=url, position=position, retry_timeout="2s")
+
+
+def test_copy_without_the_lost_pack_of_a_dropped_table_has_all_other_rows(cluster):
+    primary = cluster.start_primary(create_history="1h")
+    client, tables = primary.connect(), generate_tables("kept:", [3000, 1])
+    primary.wait_for_checkpoint(write_tables(client, tables | generate_tables("shared:", [500])))
+    import_table(cluster, b"damaged")
+    for key in cluster.store.list_objects(IMPORTED_PACK_PREFIX):
+        cluster.store.delete_object(key)
+    for name in [b"damaged", *generate_tables("shared:", [500])]:
+        client.write("TABLE.DROP", name)
+    changed_name = next(iter(tables))
+    tables[changed_name][b"later"] = b"value"
+    position = client.write("ROW.PUT", changed_name, "later", "value")
+    url = format_store_url(cluster.store_port) + "-backup"
+    for _ in range(2):
+        run_successfully(cluster, "copy", to=url, position=position, retry_timeout="2s")
+        run_successfully(cluster, "inspect", store=url, verify=True)
+    assert read_tables(cluster.start_primary(store=url).connect()) == tables
+
+
+def test_copy_of_a_position_after_the_newest_checkpoint_needs_no_earlier_segment(cluster):
+    primary = cluster.start_primary(create_history="1h")
+    client = primary.connect()
+    client.write("TABLE.CREATE", "orders")
+    position = client.write("ROW.PUT", "orders", "key", "checkpointed")
+    primary.wait_for_checkpoint(position)
+    primary.kill()
+    for key in cluster.store.list_objects("log/"):
+        if b"checkpointed" in cluster.store.get_object(key):
+            cluster.store.delete_object(key)
+    url = format_store_url(cluster.store_port) + "-backup"
+    run_successfully(cluster, "copy", to=url, position=position)
+    assert read_tables(cluster.start_primary(store=url).connect()) == {b"orders": {b"key": b"checkpointed"}}
 
 
 @pytest.mark.page_store

@@ -196,13 +196,24 @@ def test_expired_import_is_deleted_from_a_store_that_refuses_every_put(cluster, 
 
 
 @pytest.mark.page_store
-@pytest.mark.xfail(reason="an abort needs a PUT", strict=False)
 def test_abort_succeeds_on_a_store_that_refuses_every_put(cluster, tmp_path):
     cluster.start_primary(**SHORT_RETENTION, write_timeout="3s")
     path = write_shuffled_file(tmp_path / "rows.jsonl", generate_tables("a:", [100]))
     import_id = run_successfully(cluster, "import", path, stage=True).strip()
     cluster.page_store.set_faults(FULL_STORE)
     run_successfully(cluster, "import", abort=import_id, retry_timeout="5s")
+    wait_until(lambda: not cluster.store.list_objects(IMPORTED_PACK_PREFIX), "the packs are deleted")
+    cluster.page_store.set_faults()
+    assert run_command(cluster, "import", commit=import_id).returncode == 1
+
+
+@pytest.mark.page_store
+def test_abort_fails_on_a_store_that_refuses_every_put_if_the_import_has_no_markers(cluster, tmp_path):
+    cluster.start_primary(create_format=3, **SHORT_RETENTION, write_timeout="1s")
+    path = write_shuffled_file(tmp_path / "rows.jsonl", generate_tables("a:", [100]))
+    import_id = run_successfully(cluster, "import", path, stage=True).strip()
+    cluster.page_store.set_faults(FULL_STORE)
+    assert run_command(cluster, "import", abort=import_id, retry_timeout="2s").returncode == 1
 
 
 @pytest.mark.page_store

@@ -6,6 +6,7 @@
 
 #include "admin/bulk_load/pinned_database.h"
 #include "admin/bulk_load/progress_log.h"
+#include "admin/copy/dropped_packs.h"
 #include "admin/copy/log_merger.h"
 #include "runtime/base/scheduling.h"
 #include "storage/format/coding.h"
@@ -16,6 +17,8 @@ namespace fstore::copy {
 namespace {
 
 constexpr size_t kMaxVerifierThreadCount = 8;
+
+bool is_unreadable(const Error& error) { return inspect::is_damage(error) || error.code == ErrorCode::kUnavailable; }
 
 // One attempt.
 class DatabaseCopier {
@@ -41,7 +44,8 @@ class DatabaseCopier {
     }
     if (!takes_lease) FSTORE_RETURN_IF_ERROR(read_unpinned_catalog());
     FSTORE_RETURN_IF_ERROR(options_.target.is_past() || !takes_lease ? claim_prefix_and_add_log() : claim_prefix());
-    const Result<PackCopySummary> packs = copy_all_packs();
+    Result<PackCopySummary> packs = copy_all_packs();
+    if (!packs && is_unreadable(packs.error()) && omit_dropped_tables(packs.error())) packs = copy_all_packs();
     FSTORE_RETURN_IF_ERROR(packs);
     pinned_.reset();
 
@@ -79,8 +83,31 @@ class DatabaseCopier {
       FSTORE_RETURN_IF_ERROR(
           source_.retry_request([&] { return source_.run_task(check_root_not_outdated(source_.get_store(), root_)); }));
     }
+    const Status status = load_catalog(base);
+    return !status && can_use_newest_checkpoint(base.checkpoint, status.error()) ? load_catalog(root_) : status;
+  }
+
+  Status load_catalog(const Root& base) {
     return source_.retry_request([&] { return source_.run_task(read_catalog(source_.get_store(), base)); })
         .map([&](Catalog catalog) { catalog_ = std::move(catalog); });
+  }
+
+  // The kept checkpoint `failed` comes first, since it also recovers a database whose newest checkpoint is damaged.
+  [[nodiscard]] bool can_use_newest_checkpoint(const Checkpoint& failed, const Error& error) const {
+    return is_unreadable(error) && failed.id < root_.checkpoint.id &&
+           options_.target.position >= root_.checkpoint.point.position;
+  }
+
+  // Returns true if the catalog has lost packs, one of which may have caused `error`.
+  bool omit_dropped_tables(const Error& error) {
+    if (catalog_.unreleased_subtrees.empty() || !check_progress()) return false;
+    const Term own_term = get_pack_term(destination_.get_first_own_pack());
+    const Result<std::vector<PackId>> packs = source_.retry_request(
+        [&] { return source_.run_task(release_dropped_tables(source_.get_store(), catalog_, own_term)); });
+    if (!packs || packs->empty()) return false;
+    spdlog::warn("{}; copying again without the {} packs of dropped tables", error.message, packs->size());
+    for (const PackId pack : *packs) destination_.keep_pack(pack);
+    return true;
   }
 
   Status claim_prefix() {
@@ -100,8 +127,11 @@ class DatabaseCopier {
     Result<transfer::File> file = transfer::File::create_temporary(options_.temporary_directory);
     FSTORE_RETURN_IF_ERROR(file);
     transfer::ChangeSorter sorter(std::move(*file));
-    FSTORE_RETURN_IF_ERROR(
-        sort_log(source_, root_, options_.target, catalog_, sorter, [&] { return check_progress(); }));
+    const Status sorted = sort_log(source_, root_, options_.target, catalog_, sorter, [&] { return check_progress(); });
+    if (!sorted && can_use_newest_checkpoint(catalog_.checkpoint, sorted.error())) {
+      return load_catalog(root_).and_then([&] { return claim_prefix_and_add_log(); });
+    }
+    FSTORE_RETURN_IF_ERROR(sorted);
     FSTORE_RETURN_IF_ERROR(claim_prefix());
     PackIdRange pack_ids{destination_.get_first_own_pack(), destination_.get_first_own_pack() + UINT32_MAX};
     PackUploader uploader(output_, pack_ids, options_.concurrency * PackUploader::kPackBytes);

@@ -1,12 +1,15 @@
 #include "admin/transfer/staged_import.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <set>
 
 #include "admin/bulk_load/lease_keeper.h"
 #include "admin/transfer/text.h"
+#include "storage/metadata/history_reader.h"
+#include "storage/metadata/import_markers.h"
 #include "storage/metadata/stored_objects.h"
 
 namespace fstore::transfer {
@@ -43,6 +46,43 @@ Status check_disjoint_tables(std::span<const FinishedImport> imports) {
   return {};
 }
 
+// Aborts an import without any PUT, which a full store refuses for the log and for the primary's challenge. The lease
+// stays until it expires. Returns false, and deletes no pack, if a commit is possible or has happened.
+Task<Result<bool>> discard_import(ObjectStore& store, LeaseId id) {
+  Result<bool> is_revoked = co_await is_import_revoked(store, id, 0);
+  if (is_revoked == false) is_revoked = co_await try_revoke_import(store, id, 0);
+  if (is_revoked != true) co_return is_revoked;
+  // An import also lacks its markers in an older stored format, and after a commit.
+  const Result<Root> root = co_await read_object<Root>(store, {std::string(kRootKey)});
+  FSTORE_CO_RETURN_IF_ERROR(root);
+  Result<Catalog> catalog = co_await read_catalog(store, *root);
+  FSTORE_CO_RETURN_IF_ERROR(catalog);
+  const auto apply_leases = [&](const Segment& segment) {
+    for (const LogRecord& record : segment.records) {
+      for (const Operation& operation : record) {
+        if (operation.type == OperationType::kSetLease)
+          apply_lease(decode_valid_value<Lease>(operation.value), catalog->leases);
+      }
+    }
+    return Status();
+  };
+  FSTORE_CO_RETURN_IF_ERROR(co_await replay_log(store, *root, root->checkpoint.point, {}, apply_leases));
+  if (!catalog->leases.contains(id) || !is_revocable_import(catalog->leases.at(id))) co_return false;
+  std::optional<std::string> continuation_token;
+  do {
+    Result<ObjectListing> listing =
+        co_await store.list_objects(get_pack_key_prefix(get_first_import_pack(id)), continuation_token);
+    FSTORE_CO_RETURN_IF_ERROR(listing);
+    std::vector<Future<Status>> deletions;
+    for (const ObjectSummary& object : listing->objects) {
+      if (parse_pack_key(object.key)) deletions.push_back(store.delete_object(object.key));
+    }
+    for (Future<Status>& deletion : deletions) FSTORE_CO_RETURN_IF_ERROR(co_await deletion);
+    continuation_token = std::move(listing->continuation_token);
+  } while (continuation_token);
+  co_return true;
+}
+
 }  // namespace
 
 Status stage_import(DatabaseClient& database, const FinishedImport& import) {
@@ -76,6 +116,11 @@ Status abort_imports(DatabaseClient& database, std::span<const LeaseId> ids) {
   std::vector<LeaseId> committed_ids;
   for (const LeaseId id : ids) {
     const Result<LeaseStatus> status = end_lease(database, LeaseKind::kImport, id);
+    if (has_error_code(status, ErrorCode::kStoreFull) || has_error_code(status, ErrorCode::kUnavailable)) {
+      const Result<bool> is_discarded = database.run_task(discard_import(database.get_store(), id));
+      if (is_discarded == true) continue;
+      if (!is_discarded) spdlog::warn("discarding import {} without the primary: {}", id, is_discarded.error().message);
+    }
     FSTORE_RETURN_IF_ERROR(status);
     if (status->state == LeaseState::kCommitted) committed_ids.push_back(id);
   }

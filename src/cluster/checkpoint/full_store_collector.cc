@@ -108,8 +108,7 @@ class FullStoreCollector {
     for (auto& [id, open] : leases_) {
       if (open.change_time_ms == 0)
         open.change_time_ms = root->modification_time_ms.value_or(now_ms) + kStoreTimeResolutionMs;
-      if (now_ms > open.change_time_ms + open.lease.duration_ms ||
-          (options_.is_lease_ending && options_.is_lease_ending(id))) {
+      if (now_ms > open.change_time_ms + open.lease.duration_ms || is_lease_ending(id)) {
         ended_leases.push_back(open.lease);
       }
     }
@@ -117,11 +116,16 @@ class FullStoreCollector {
     co_return Status();
   }
 
+  [[nodiscard]] bool is_lease_ending(LeaseId id) const {
+    return options_.is_lease_ending && options_.is_lease_ending(id);
+  }
+
   Task<Status> revoke_lease(Lease lease) {
     if (lease.state == Lease::State::kImporting && !is_revocable_import(lease)) co_return Status();
     record_rare_branch("lease released without a log record");
     if (lease.state == Lease::State::kImporting) {
-      const Result<bool> is_revoked = co_await try_revoke_import(store_, lease.id);
+      const Term last_ignored_term = is_lease_ending(lease.id) ? roots_.get_own_first_slot().term : 0;
+      const Result<bool> is_revoked = co_await try_revoke_import(store_, lease.id, last_ignored_term);
       FSTORE_CO_RETURN_IF_ERROR(is_revoked);
       if (!*is_revoked) co_return Status();
       const Result<StoredRoot> stored = co_await roots_.read_root();

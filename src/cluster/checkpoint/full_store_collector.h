@@ -11,7 +11,7 @@ struct FullStoreCollectorOptions {
   Duration retention{};
   // Set by an operator who is about to store this window. Otherwise that of the root applies.
   std::optional<Duration> history_window;
-  // On the primary: true if the end of the lease is sequenced, even if the store refuses its segment.
+  // On the primary: true if the end of the lease is sequenced without a commit, even if the store refuses its segment.
   std::function<bool(LeaseId)> is_lease_ending;
 };
 

@@ -77,7 +77,9 @@ void CacheCoordinator::Session::handle_message(const Announcement& announcement)
   if (member.id != 0 && registry.record_announcement(announcement, get_current_time())) set_member(member.id);
   zone_ = member.zone;
   if (registry.is_settled(get_current_time()) && announcement.list_version != registry.get_version()) {
-    send_message_(encode_message(registry.make_list(zone_)));
+    MemberList list = registry.make_list(zone_);
+    list.records_disk_ids = true;
+    send_message_(encode_message(list));
   }
 }
 

@@ -24,9 +24,9 @@ void NodeRecorder::record_node(const Announcement& announcement) {
   const uint64_t disk_id = announcement.disk_id != Announcement::kOmittedDiskId ? announcement.disk_id : member.id;
   if (member.address.empty() || member.address.size() > kMaxAddressBytes) return;
   if (recent_nodes_.size() >= kMaxRecentNodeCount && !recent_nodes_.contains({member.address, disk_id})) return;
-  const bool replaces_member_id = announcement.was_disk_used_by_earlier_version && disk_id != 0 && disk_id != member.id;
+  const bool replaces_member_id = announcement.was_disk_seen_by_earlier_version && disk_id != 0 && disk_id != member.id;
   const bool is_replacement = replaces_member_id && recent_nodes_.erase({member.address, member.id}) > 0;
-  const RecentNode new_node{.member_id = disk_id != 0 ? member.id : 0, .had_data = member.covered_bytes > 0};
+  const RecentNode new_node{.member_id = disk_id != 0 ? member.id : 0};
   RecentNode& node = recent_nodes_.try_emplace({member.address, disk_id}, new_node).first->second;
   node.replaces_member_id = replaces_member_id;
   const TimePoint now = get_current_time();
@@ -90,25 +90,40 @@ void NodeRecorder::add_stored_members(StoredNodes& nodes) const {
 
 void NodeRecorder::merge_into(StoredNodes& nodes) const {
   const TimePoint now = get_current_time();
-  std::map<std::pair<std::string, uint64_t>, bool> are_absent;
+  std::map<std::pair<std::string, uint64_t>, StoredNodes::Entry> entries;
   for (StoredNodes::Entry& entry : std::exchange(nodes.entries, {})) {
-    are_absent[{std::move(entry.address), entry.disk_id}] = entry.is_absent || now - start_time_ > kAbsenceTimeout;
+    entry.is_absent = entry.is_absent || now - start_time_ > kAbsenceTimeout;
+    entries[{entry.address, entry.disk_id}] = entry;
   }
+  const auto listed_entries = entries;
   for (const auto& [key, node] : recent_nodes_) {
+    const auto& [address, disk_id] = key;
     const bool is_silent = node.announcement_time <= now - kReturnDelay;
-    if (is_silent && node.arrival_number <= saved_change_count_ && !are_absent.contains(key)) continue;  // Forgotten.
-    are_absent[key] = false;
-    const std::pair member_key(key.first, node.member_id);
+    if (is_silent && node.arrival_number <= saved_change_count_ && !entries.contains(key)) continue;  // Forgotten.
+    const auto is_same_member = [&](const auto& other) {
+      return other.second.address == address && is_disk_of_member(other.second.disk_id, disk_id);
+    };
+    const auto [entry, is_new] = entries.try_emplace(key, StoredNodes::Entry{address, disk_id});
+    entry->second.is_absent = false;
+    if (is_new && disk_id != 0 && disk_id == node.member_id) {
+      entry->second.may_be_alias = std::ranges::any_of(listed_entries, is_same_member);
+    }
+    const std::pair member_key(address, node.member_id);
     // An empty disk derives its member id from the address, like the one that it replaces.
-    if (are_absent.erase({"", node.member_id}) > 0 && !node.had_data) are_absent.try_emplace(member_key, true);
-    if (node.replaces_member_id && !recent_nodes_.contains(member_key)) are_absent.erase(member_key);
+    if (entries.erase({"", node.member_id}) > 0 && !node.replaces_member_id) {
+      entries.try_emplace(member_key, StoredNodes::Entry{address, node.member_id, true});
+    }
+    const auto alias = entries.find(member_key);
+    if (node.replaces_member_id && !recent_nodes_.contains(member_key) && alias != entries.end() &&
+        alias->second.may_be_alias) {
+      entries.erase(alias);
+    }
   }
-  for (const auto& [node, is_absent] : are_absent) {
-    const auto& [address, disk_id] = node;
+  for (const auto& [key, entry] : entries) {
     // A node announces itself before it has opened its disk. That entry sorts first.
-    if (!is_absent && !nodes.entries.empty() && nodes.entries.back() == StoredNodes::Entry{address})
+    if (!entry.is_absent && !nodes.entries.empty() && nodes.entries.back() == StoredNodes::Entry{entry.address})
       nodes.entries.pop_back();
-    if (!is_absent || disk_id != 0) nodes.entries.push_back({address, disk_id, is_absent});
+    if (!entry.is_absent || entry.disk_id != 0) nodes.entries.push_back(entry);
   }
 }
 

@@ -26,9 +26,8 @@ class NodeRecorder {
  private:
   struct RecentNode {
     MemberId member_id = 0;
-    // Its disk is the one that version 0.3.0 has announced under `member_id`.
+    // Version 0.3.0 has known its disk under `member_id`.
     bool replaces_member_id = false;
-    bool had_data = false;        // When it first announced itself.
     uint64_t arrival_number = 0;  // The value of `change_count_` after it last arrived.
     TimePoint announcement_time = kDistantPast;
   };

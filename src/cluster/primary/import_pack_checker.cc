@@ -44,7 +44,7 @@ Task<> ImportPackChecker::run_check(std::vector<PackUsage> packs, bool is_revoca
 }
 
 Task<Status> ImportPackChecker::protect_packs(LeaseId import) {
-  const Status status = co_await prevent_revocation(store_, import);
+  const Status status = co_await prevent_revocation(store_, import, term_);
   if (status) co_return status;
   if (status.error().code == ErrorCode::kNotFound) {
     record_rare_branch("commit of a revoked import refused");

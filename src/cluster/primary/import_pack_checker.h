@@ -14,7 +14,8 @@ namespace fstore {
 // prefix, and attaching them would then replace a table by one that cannot be read.
 class ImportPackChecker {
  public:
-  ImportPackChecker(ObjectStore& store, ErrorReporter& errors) : store_(store), errors_(errors) {}
+  ImportPackChecker(ObjectStore& store, ErrorReporter& errors, Term term)
+      : store_(store), errors_(errors), term_(term) {}
 
   static bool attaches_packs(const Transaction& transaction);
 
@@ -32,6 +33,7 @@ class ImportPackChecker {
 
   ObjectStore& store_;
   ErrorReporter& errors_;
+  Term term_;
   std::map<uint64_t, SharedStatus> checks_;  // By the hash of the list of packs, until the result is used.
   Signal check_finished_;
   TaskGroup tasks_;

@@ -107,7 +107,7 @@ Task<> publish_ending_leases(Replica replica, Term term, const Sequencer& sequen
     const std::shared_ptr<const Leases> leases = replica.engine.get_leases();
     std::set<LeaseId> ids;
     for (const auto& [id, lease] : *leases) {
-      if (!sequencer.get_sequenced_leases().contains(id)) ids.insert(id);
+      if (lease.state != Lease::State::kImported && !sequencer.get_sequenced_leases().contains(id)) ids.insert(id);
     }
     if (std::ranges::all_of(ids, [&](LeaseId id) { return ending_leases.contains(id); })) continue;
     // A deposed sequencer lacks its successor's leases and renewals, so the root must be read after `ids` is computed.

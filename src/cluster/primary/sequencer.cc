@@ -36,7 +36,7 @@ Sequencer::Sequencer(const Replica& replica, LogWriter& writer, CheckpointFeedba
       tenants_(tenants),
       write_timeout_(options.write_timeout),
       reader_(replica.reclaimer),
-      pack_checker_(replica.store, replica.errors),
+      pack_checker_(replica.store, replica.errors, replica.roots.get_own_first_slot().term),
       overlay_shares_(options.overlay_limit_bytes),
       log_capacity_(log_capacity) {
   const std::shared_ptr<const Snapshot> snapshot = replica_.engine.get_snapshot();

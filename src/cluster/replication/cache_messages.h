@@ -24,11 +24,11 @@ struct Announcement {
   uint64_t database_bytes = 0;                            // Of all live packs.
   uint64_t list_version = 0;                              // The last one received on this stream.
   uint64_t disk_id = kOmittedDiskId;                      // See DiskCacheStatistics::get_disk_id().
-  bool was_disk_used_by_earlier_version = false;          // It was then announced by its member id.
+  bool was_disk_seen_by_earlier_version = false;          // As its node or its primary, which knew only its member id.
 
   static void visit_fields(auto& self, auto& archive) {
     archive(self.member, self.requested_copy_count, self.database_bytes, self.list_version, self.disk_id,
-            self.was_disk_used_by_earlier_version);
+            self.was_disk_seen_by_earlier_version);
   }
 };
 
@@ -41,9 +41,11 @@ struct MemberList {
   // In all zones together, at least two members and most of the connected ones are filling and not filled yet.
   bool is_fleet_cold = false;
   uint64_t requested_copy_count = 0;  // `copy_count` is lower if the disks are too small or too few.
+  bool records_disk_ids = false;      // Omitted by version 0.3.0.
 
   static void visit_fields(auto& self, auto& archive) {
-    archive(self.version, self.members, self.copy_count, self.is_fleet_cold, self.requested_copy_count);
+    archive(self.version, self.members, self.copy_count, self.is_fleet_cold, self.requested_copy_count,
+            self.records_disk_ids);
   }
 };
 

@@ -61,6 +61,7 @@ Task<Status> HotSetSaver::save_hot_set() {
   Result<std::string> etag = co_await read_or_create_etag();
   if (has_error_code(etag, ErrorCode::kNotFound)) co_return Status();
   FSTORE_CO_RETURN_IF_ERROR(etag);
+  has_stored_object_ = true;
   PutRequest request{.key = prewarmer_.get_hot_set_key(), .if_match_etag = std::move(*etag)};
   request.body = co_await encode_hot_set();
   etag = co_await store_.put_object(request);
@@ -76,6 +77,9 @@ Task<Status> HotSetSaver::save_hot_set() {
 // Fails with kNotFound if there is neither an object nor a sample.
 Task<Result<std::string>> HotSetSaver::read_or_create_etag() {
   const Result<StoredObject> object = co_await store_.get_object({prewarmer_.get_hot_set_key(), ByteRange{0, 1}});
+  // A purge deletes the object of a node that it cannot reach, whose samples may have purged keys.
+  if (has_error_code(object, ErrorCode::kNotFound) && std::exchange(has_stored_object_, false))
+    sampler_.clear_samples();
   if (!has_error_code(object, ErrorCode::kNotFound) || sampler_.get_sample_count() == 0) {
     co_return object.map([](const StoredObject& stored) { return stored.etag; });
   }

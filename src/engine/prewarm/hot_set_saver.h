@@ -34,6 +34,7 @@ class HotSetSaver {
   const Prewarmer& prewarmer_;
   const size_t slot_count_;
   uint64_t nonce_count_ = 0;
+  bool has_stored_object_ = false;  // As of the last save.
   TaskGroup saves_;
 };
 

@@ -8,10 +8,14 @@
 namespace fstore {
 namespace {
 
+constexpr int kListingCount = 3;
+
 // Existing store policies let primaries write below kHistoryKeyPrefix. The lease id takes the place of the term.
 std::string get_marker_directory(LeaseId import) { return fmt::format("{}{:010}/", kHistoryKeyPrefix, import); }
 std::string get_open_marker_key(LeaseId import) { return get_marker_directory(import) + "0000000000000000.open"; }
-std::string get_commit_marker_key(LeaseId import) { return get_marker_directory(import) + "0000000000000000.commit"; }
+std::string get_commit_marker_key(LeaseId import, Term term) {
+  return fmt::format("{}{:016}.commit", get_marker_directory(import), term);
+}
 
 Task<Status> write_marker(ObjectStore& store, std::string key) {
   FSTORE_CO_RETURN_IF_ERROR(co_await store.put_object(
@@ -19,13 +23,31 @@ Task<Status> write_marker(ObjectStore& store, std::string key) {
   co_return Status();
 }
 
-// Returns true if the store lists either marker.
-Task<Result<bool>> find_listed_marker(ObjectStore& store, LeaseId import) {
+struct Marker {
+  LeaseId import = 0;
+  std::optional<Term> commit_term;  // Absent for the open marker.
+};
+
+std::optional<Marker> parse_marker_key(std::string_view key) {
+  if (!key.starts_with(kHistoryKeyPrefix)) return std::nullopt;
+  LeaseId import = 0;
+  std::from_chars(key.data() + kHistoryKeyPrefix.size(), key.data() + key.size(), import);
+  if (key == get_open_marker_key(import)) return Marker{import};
+  Term term = 0;
+  std::from_chars(key.data() + key.rfind('/') + 1, key.data() + key.size(), term);
+  return key == get_commit_marker_key(import, term) ? std::optional(Marker{import, term}) : std::nullopt;
+}
+
+// Returns true if the store lists the open marker, or the commit marker of a later term than `last_ignored_term`.
+Task<Result<bool>> find_listed_marker(ObjectStore& store, LeaseId import, Term last_ignored_term) {
   std::optional<std::string> continuation_token;
   do {
     Result<ObjectListing> listing = co_await store.list_objects(get_marker_directory(import), continuation_token);
     FSTORE_CO_RETURN_IF_ERROR(listing);
-    const auto is_marker = [&](const ObjectSummary& object) { return parse_import_marker_key(object.key) == import; };
+    const auto is_marker = [&](const ObjectSummary& object) {
+      const std::optional<Marker> marker = parse_marker_key(object.key);
+      return marker && (!marker->commit_term || *marker->commit_term > last_ignored_term);
+    };
     if (std::ranges::any_of(listing->objects, is_marker)) co_return true;
     continuation_token = std::move(listing->continuation_token);
   } while (continuation_token);
@@ -35,36 +57,38 @@ Task<Result<bool>> find_listed_marker(ObjectStore& store, LeaseId import) {
 }  // namespace
 
 std::optional<LeaseId> parse_import_marker_key(std::string_view key) {
-  if (!key.starts_with(kHistoryKeyPrefix)) return std::nullopt;
-  LeaseId import = 0;
-  std::from_chars(key.data() + kHistoryKeyPrefix.size(), key.data() + key.size(), import);
-  if (key != get_open_marker_key(import) && key != get_commit_marker_key(import)) return std::nullopt;
-  return import;
+  const std::optional<Marker> marker = parse_marker_key(key);
+  return marker ? std::optional(marker->import) : std::nullopt;
 }
 
 Task<Status> write_open_marker(ObjectStore& store, LeaseId import) {
   return write_marker(store, get_open_marker_key(import));
 }
 
-Task<Status> prevent_revocation(ObjectStore& store, LeaseId import) {
-  FSTORE_CO_RETURN_IF_ERROR(co_await write_marker(store, get_commit_marker_key(import)));
+Task<Status> prevent_revocation(ObjectStore& store, LeaseId import, Term term) {
+  FSTORE_CO_RETURN_IF_ERROR(co_await write_marker(store, get_commit_marker_key(import, term)));
   FSTORE_CO_RETURN_IF_ERROR(co_await store.get_object({get_open_marker_key(import), {}, Priority::kControl}));
   co_return Status();
 }
 
-Task<Result<bool>> try_revoke_import(ObjectStore& store, LeaseId import) {
+Task<Result<bool>> try_revoke_import(ObjectStore& store, LeaseId import, Term last_ignored_term) {
   // A pack proves that the open marker has been written, and so will not appear after its deletion.
   const Result<ObjectListing> packs =
       co_await store.list_objects(get_pack_key_prefix(get_first_import_pack(import)), std::nullopt);
   FSTORE_CO_RETURN_IF_ERROR(packs);
   if (packs->objects.empty()) co_return false;
   FSTORE_CO_RETURN_IF_ERROR(co_await store.delete_object(get_open_marker_key(import)));
-  const Result<StoredObject> marker = co_await store.get_object({get_commit_marker_key(import)});
-  if (!has_error_code(marker, ErrorCode::kNotFound)) co_return marker.map([](const StoredObject&) { return false; });
-  // One "not found" can be false.
-  const Result<bool> is_listed = co_await find_listed_marker(store, import);
-  FSTORE_CO_RETURN_IF_ERROR(is_listed);
-  co_return !*is_listed;
+  co_return co_await is_import_revoked(store, import, last_ignored_term);
+}
+
+Task<Result<bool>> is_import_revoked(ObjectStore& store, LeaseId import, Term last_ignored_term) {
+  // The later ones start after the open marker was found absent. One empty listing can be false.
+  for (int listing_count = 0; listing_count < kListingCount; ++listing_count) {
+    const Result<bool> is_listed = co_await find_listed_marker(store, import, last_ignored_term);
+    FSTORE_CO_RETURN_IF_ERROR(is_listed);
+    if (*is_listed) co_return false;
+  }
+  co_return true;
 }
 
 }  // namespace fstore

@@ -4,6 +4,9 @@
 // The primary writes an open marker once, before it tells the importer the id. A commit writes a commit marker and then
 // requires the open marker. A revocation deletes the open marker and then requires the commit marker to be absent.
 // At most one of the two succeeds, in whichever processes they run and however long those are paused.
+//
+// Each term has its own commit marker. A primary that has sequenced the end of the lease knows that no commit of its
+// term or an earlier one takes effect, and ignores their markers.
 #pragma once
 
 #include "storage/format/lease.h"
@@ -22,9 +25,11 @@ std::optional<LeaseId> parse_import_marker_key(std::string_view key);
 
 Task<Status> write_open_marker(ObjectStore& store, LeaseId import);
 // After it has succeeded, the import cannot be revoked. Fails with kNotFound if it may have been.
-Task<Status> prevent_revocation(ObjectStore& store, LeaseId import);
+Task<Status> prevent_revocation(ObjectStore& store, LeaseId import, Term term);
 // Returns true if no commit of the import can succeed. The markers are collected once a checkpoint has closed the
 // import, so the caller must confirm afterwards that none has.
-Task<Result<bool>> try_revoke_import(ObjectStore& store, LeaseId import);
+Task<Result<bool>> try_revoke_import(ObjectStore& store, LeaseId import, Term last_ignored_term);
+// The same for an observer, which deletes nothing.
+Task<Result<bool>> is_import_revoked(ObjectStore& store, LeaseId import, Term last_ignored_term);
 
 }  // namespace fstore

@@ -43,9 +43,10 @@ class RootTracker {
   void begin_own_term(LogSlot first_slot);
   // For the primary, throughout its term. Rewrites a root that is damaged, or that the store cannot deliver.
   Task<> repair_damaged_roots();
+  // Of the last begin_own_term().
+  [[nodiscard]] LogSlot get_own_first_slot() const;
 
  private:
-  [[nodiscard]] LogSlot get_own_first_slot() const;
   void observe_stored_root(const StoredRoot& stored);
   // False if this node may have been deposed unnoticed.
   Task<bool> is_next_term_empty(Term term);

@@ -19,9 +19,13 @@ struct StoredNodes {
     std::string address;     // Advertised. Empty for a disk that only the object `members` has listed.
     uint64_t disk_id = 0;    // The id of its disk cache, or 0 without one.
     bool is_absent = false;  // For longer than NodeRecorder::kAbsenceTimeout. Only a node with a disk stays listed.
+    // Version 0.3.0 first announced this id when another disk of the same member was listed, which it may have used.
+    bool may_be_alias = false;
 
     bool operator==(const Entry&) const = default;
-    static void visit_fields(auto& self, auto& archive) { archive(self.address, self.disk_id, self.is_absent); }
+    static void visit_fields(auto& self, auto& archive) {
+      archive(self.address, self.disk_id, self.is_absent, self.may_be_alias);
+    }
   };
   std::vector<Entry> entries;  // No two have the same address and disk id.
   // The disks that `members` may still list after an operator has forgotten them.

@@ -284,6 +284,29 @@ TEST_F(FullStoreLeaseTest, AbortedImportFreesSpaceWithoutAPut) {
   expect_recovery();
 }
 
+TEST_F(FullStoreLeaseTest, ImportThatExpiresAfterARefusedCommitFreesSpaceWithoutAPut) {
+  TestImport import = upload_import("20000");
+  commit_write({"TABLE.CREATE", "a"});
+  ASSERT_EQ(run_on_primary(make_commit(import)).get_error_code(), "EXISTS");
+  refuse_all_puts();
+  expect_recovery();
+}
+
+TEST_F(FullStoreLeaseTest, PrimaryKeepsThePacksOfItsRefusedCommitSegment) {
+  TestImport import = upload_import("5000");
+  inject_fault(0, StoreOperation::kPut, "log/", StoreFault::kHoldRequest);
+  send_command(0, make_commit(import));
+  run_for(500ms);
+  refuse_all_puts();
+  remove_faults(0);
+  send_command(0, {"IMPORT.ABORT", std::to_string(import.get_id())});
+  run_for(15 * kRetention);
+  ASSERT_GT(get_branch_count("garbage collected on a full store"), 0);
+  get_bucket().set_capacity(SIZE_MAX);
+  expect_recovery();
+  EXPECT_THAT(scan_table(2, "a"), SizeIs(2 * kRowCount));
+}
+
 TEST_F(FullStoreLeaseTest, ExpiredExportFreesSpaceWithoutAPut) {
   hold_packs_for_export("20000");
   refuse_all_puts();

@@ -185,6 +185,20 @@ TEST_F(PrewarmTest, FollowerSavesOncePerMinuteAndNotWhenIdle) {
   EXPECT_EQ(saves.size(), 1 + 4);
 }
 
+TEST_F(PrewarmTest, NodeDiscardsItsSamplesOnceItsHotSetIsDeleted) {
+  start_with_rows(16 * kMiB);
+  read_row(kFollower, "purged-key");
+  run_for(2 * HotSetSaver::kInterval);
+  ASSERT_THAT(read_saved_hot_set(), testing::HasSubstr("purged-key"));
+  for (const std::string& key : list_keys(kHotSetKeyPrefix)) get_bucket().delete_object(key);
+  for (int round = 0; round < 3; ++round) {
+    read_row(kFollower, "other-key");
+    run_for(4 * HotSetSaver::kInterval);
+  }
+  EXPECT_THAT(read_saved_hot_set(),
+              testing::AllOf(testing::HasSubstr("other-key"), Not(testing::HasSubstr("purged-key"))));
+}
+
 TEST_F(PrewarmTest, LatePutDoesNotUndoAnErasure) {
   start_with_rows(16 * kMiB);
   for (int round = 0; round < 2; ++round) {  // Without and with an existing object.
