@@ -17,5 +17,10 @@ An earlier analysis had kept the rewriting, because the alternatives are an id t
 If every node with that checkpoint fails while the others cannot reach the store, those connections get `BEHIND` until the store returns; new
 connections are served. If a store outage begins between two adoptions, they can use only the caches of the nodes that have adopted.
 
+**Open.** An independent tester (a model) of the router showed that last cost: 16 of 24 reads of rows that another follower had cached got `UNAVAILABLE`
+(`test_router_store_outage.py`, expected to fail). The router cannot fix it. The only node with the row has the older checkpoint and cannot adopt without the store,
+so the reply would have a lower id or a rewritten one. The same tester found that a read was repeated only on a failing node that had the checkpoint; it
+now waits up to 1 s for another node to adopt.
+
 **Test.** `test_reply_names_a_checkpoint_that_the_serving_node_has_adopted`, `RouterCheckpointTest`. The former had expected the follower's lower id on the
 same connection, which the audit and the simulation reject. It now requires a refusal there, and that id on a new connection.

@@ -9,7 +9,11 @@
 
 **Fix.** One deadline of 3.5 s covers the refused attempt, the wait and the repetition. The router's own timeout fails the queued writes, as the primary's does.
 
-**Cost.** A repeated write that the new primary has not answered by then, and for 250 ms, is `INDETERMINATE`, although it may commit a moment later. A write
+The first version applied that deadline in a planned switchover too. An independent tester (a model) of the router showed that on a slow store this made writes
+`INDETERMINATE`. Unless the old primary has ended or become silent, the repetition now has the rest of `--write-timeout`
+(`SlowPlannedSwitchoverLeavesTheSuccessorTheWriteTimeout`).
+
+**Cost.** After a failure, a repeated write that the new primary has not answered by then, and for 250 ms, is `INDETERMINATE`, although it may commit a moment later. A write
 of over 16 KiB keeps the whole `--write-timeout`, since the router cannot tell its transfer and validation from a failure.
 
 **Test.** The router audit, `WriteThatHasWaitedForAPrimaryIsAnsweredWithinFourSeconds`, `TimeBeforeARefusalCountsTowardTheWaitForAPrimary`,

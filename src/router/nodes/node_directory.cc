@@ -75,6 +75,7 @@ void NodeDirectory::receive_report(Backend& node, NodeReport report, bool is_tim
     Balancer::reset_node(node);
     entry.first_report_time = get_current_time();
   }
+  if (report.node_id == failed_primary_id_) failed_primary_id_ = 0;
   entry.has_probe_result = true;
   node.proofs.add_report(report, get_current_time());
   node.report = std::move(report);
@@ -204,6 +205,10 @@ void NodeDirectory::update_ranks() {
         !node.is_silent && !node.has_refused_write) {
       primary_ = &node;
     }
+  }
+  if (previous_primary != nullptr && primary_ != previous_primary) {
+    const bool has_failed = !previous_primary->is_connected || previous_primary->is_silent;
+    failed_primary_id_ = has_failed ? previous_primary->report.node_id : 0;
   }
   balancer_.rank_backends(backends_, get_current_time());
   if ((primary_ != nullptr && primary_ != previous_primary) || (!had_usable_node && balancer_.has_usable_node())) {

@@ -31,6 +31,8 @@ class NodeDirectory final : private NodeProber::Observer {
 
   // Null unless the primary of the highest term answers and accepts writes.
   [[nodiscard]] Backend* get_primary() const { return primary_; }
+  // True if the previous primary ended or became silent without handing over, and has not answered since.
+  [[nodiscard]] bool has_primary_failed() const { return failed_primary_id_ != 0; }
   [[nodiscard]] Term get_term() const { return term_; }
   [[nodiscard]] std::string get_database_id() const { return trust_.get_database_id(); }
   // The last times at which there was a primary, and a node that serves reads. Meaningful while there is none.
@@ -83,6 +85,7 @@ class NodeDirectory final : private NodeProber::Observer {
   Backends backends_;                            // The seeds come first.
   std::vector<std::unique_ptr<Entry>> entries_;  // By Backend::index. Null for a free index.
   Backend* primary_ = nullptr;
+  NodeId failed_primary_id_ = 0;
   Term term_ = 0;
   TimePoint start_time_ = get_current_time();
   TimePoint primary_loss_time_ = kDistantPast;

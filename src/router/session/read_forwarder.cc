@@ -156,9 +156,20 @@ BackendMask ReadForwarder::get_nodes_without_checkpoint(const RoutedRequest& req
 }
 
 Backend* ReadForwarder::find_node_with_checkpoint(const RoutedRequest& request, Backend* node) const {
-  if (node == nullptr || !lacks_checkpoint(request, *node)) return node;
-  Backend* alternative = find_alternative(request, get_nodes_without_checkpoint(request));
-  return alternative != nullptr && !alternative->is_ejected ? alternative : nullptr;
+  if (node == nullptr) return nullptr;
+  const bool is_outdated = lacks_checkpoint(request, *node);
+  if (!is_outdated && (request.lost_nodes & node->get_mask()) == 0) return node;
+  const BackendMask outdated_nodes = get_nodes_without_checkpoint(request);
+  Backend* alternative = find_alternative(request, outdated_nodes | request.lost_nodes);
+  if (alternative != nullptr && !alternative->is_ejected) return alternative;
+  // The first node to adopt a checkpoint may be a failing one, on which the read would reach kMaxLossCount.
+  const TimePoint now = context_.get_time();
+  if (outdated_nodes != 0 && now - request.start_time < kDefaultWaitTimeout &&
+      !ReadWaits::has_wait_expired(request, now)) {
+    return nullptr;
+  }
+  alternative = is_outdated ? find_alternative(request, outdated_nodes) : node;
+  return alternative != nullptr && (!is_outdated || !alternative->is_ejected) ? alternative : nullptr;
 }
 
 void ReadForwarder::add_attempt(RoutedRequest& request, Upstream& upstream) {
@@ -420,6 +431,7 @@ void ReadForwarder::handle_failure(Upstream& upstream, Failure failure) {
   for (const Attempt& attempt : upstream.get_attempts()) {
     if (!needs_reply(attempt)) continue;
     RoutedRequest& request = *session_.pipeline.find_request(attempt.sequence);
+    if (failure == Failure::kLost) request.lost_nodes |= upstream.get_node().get_mask();
     if (request.attempt_count > 1) continue;
     if (failure == Failure::kLoginRefused) {
       // One node's users file can be outdated.

@@ -60,7 +60,7 @@ class ReadForwarder final : private Upstream::Owner {
   // True if `node` has recently named a lower checkpoint id than the reply to `request` needs.
   [[nodiscard]] bool lacks_checkpoint(const RoutedRequest& request, const Backend& node) const;
   [[nodiscard]] BackendMask get_nodes_without_checkpoint(const RoutedRequest& request) const;
-  // `node`, or another one if it lacks the session's checkpoint. Null if all that are not ejected lack it.
+  // `node`, or another one if it lacks the session's checkpoint or has lost `request`. Null if `request` has to wait.
   [[nodiscard]] Backend* find_node_with_checkpoint(const RoutedRequest& request, Backend* node) const;
   [[nodiscard]] bool has_outdated_checkpoint(const RoutedRequest& request) const;
   // For a reply that is not deliverable. The error for the client, or nothing if the read is repeated.

@@ -51,6 +51,7 @@ struct RequestFields {
   uint32_t argument_count = 0;
   Affinity affinity;
   BackendMask tried_nodes = 0;
+  BackendMask lost_nodes = 0;  // Those of `tried_nodes` whose connection was lost.
   ReadOptions options;
   TimePoint start_time;                    // When it entered the pipeline.
   Duration wait_credit{};                  // The part of WAIT that it has spent behind a refused read.

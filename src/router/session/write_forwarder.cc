@@ -144,12 +144,17 @@ void WriteForwarder::resolve_refusals(RequestState state) {
   }
 }
 
-// A write that has waited for a primary does not get another --write-timeout on top of that.
+// The wait for a primary counts toward --write-timeout. After a failure, kPrimaryTimeout also limits the repetition,
+// but in a planned switchover that would make a write indeterminate.
 void WriteForwarder::handle_stall(Upstream& upstream) {
   if (sent_count_ == 0 || !outage_start_time_) return;
   const RoutedRequest& first = *session_.pipeline.find_request(upstream.get_attempts().front().sequence);
-  if (!is_large_write(first) && context_.get_time() >= first.outage_deadline)
+  const Duration write_timeout = upstream.get_node().report.write_timeout + kWriteTimeoutMargin;
+  const Duration extension =
+      context_.directory.has_primary_failed() ? 0s : std::max<Duration>(write_timeout - kPrimaryTimeout, 0s);
+  if (!is_large_write(first) && context_.get_time() - extension >= first.outage_deadline) {
     handle_failure(upstream, Failure::kTimeout);
+  }
 }
 
 void WriteForwarder::handle_silence(Upstream& upstream, Duration silence) {

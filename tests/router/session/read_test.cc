@@ -164,6 +164,21 @@ TEST_P(RouterCheckpointTest, ReadsGoToANodeThatHasAdoptedTheCheckpoint) {
   EXPECT_LE(attempt_count_, GetParam() ? 100 : 101);
 }
 
+TEST_P(RouterCheckpointTest, ReadIsNotRepeatedOnlyOnAFailingNodeThatHasTheCheckpoint) {
+  on_request_ = [this, answer_read = on_request_](const Forwarded& request) {
+    request.node == &nodes_[1] ? request.connection->peer->close_output() : answer_read(request);
+  };
+  send_commands("ROW.GET t k");
+  run_for(100ms);
+  set_checkpoint(0, 100);
+  run_for(300ms);
+  EXPECT_EQ(take_replies(), make_row_reply(10, "v", 100));
+  for (int index = 0; index < 20; ++index) {
+    send_commands(fmt::format("ROW.GET t{} k", index));
+    EXPECT_EQ(take_replies(), make_row_reply(10, "v", 100));
+  }
+}
+
 TEST_P(RouterCheckpointTest, ReadWaitsForTheAdoption) {
   kill_node(nodes_[1]);
   send_commands("ROW.GET t k");

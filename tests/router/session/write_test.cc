@@ -28,6 +28,19 @@ TEST_F(RouterWriteTest, WriteThatHasWaitedForAPrimaryIsAnsweredWithinFourSeconds
   EXPECT_THAT(take_replies(), StartsWith("-INDETERMINATE"));
 }
 
+TEST_F(RouterWriteTest, SlowPlannedSwitchoverLeavesTheSuccessorTheWriteTimeout) {
+  send_commands("ROW.PUT t k v");
+  nodes_[0].report.is_draining = true;
+  send_reply(take_request(), kRefusal);
+  run_for(1s);
+  kill_node(nodes_[0]);
+  run_for(2s);
+  set_primary(1, 2);
+  run_for(7s);
+  send_reply(take_request(), ":11\r\n");
+  EXPECT_EQ(take_replies(), ":11\r\n");
+}
+
 TEST_F(RouterWriteTest, TimeBeforeARefusalCountsTowardTheWaitForAPrimary) {
   send_commands("ROW.PUT t k v");
   run_for(1s);
