@@ -3,13 +3,11 @@
 import os
 import re
 import shutil
-import subprocess
 import time
 
 import pytest
 
 from harness.erasure import MarkerSearch
-from harness.store import format_store_url
 from harness.transfer import SHORT_RETENTION, run_command, start_command
 from harness.waiting import wait_until
 
@@ -158,21 +156,28 @@ def test_purge_names_a_replaced_disk_on_a_store_that_accepts_only_unquoted_etags
     assert f"not erased: an earlier disk cache of node {follower.address}" in result.stdout
 
 
-def test_node_does_not_start_with_unused_hot_pages_that_it_cannot_delete(cluster):
-    """A purge would report its disk cache as erased."""
-    cluster.start_primary()
-    directory = cluster.directory / "cache" / "fstore-hot-pages"
-    directory.mkdir(parents=True)
+def test_node_serves_but_is_not_erased_with_unused_hot_pages_that_it_cannot_delete(cluster):
+    client, follower = start_follower_with_row(cluster)
+    follower.kill()
+    directory = cluster.directory / "old-cache" / "fstore-hot-pages"
+    directory.mkdir()
     (directory / "fstore-cache.packs").write_bytes(MARKER)
     directory.chmod(0o555)
-    # Without this capability, the mode applies to root too.
-    command = ["setpriv", "--bounding-set=-dac_override", "--inh-caps=-dac_override"] if os.geteuid() == 0 else []
-    command += [cluster.binary, "follower", "--store", format_store_url(cluster.store_port), "--cache-only"]
-    command += [f"--listen=127.0.0.1:{cluster.reserve_ports()}", "--cache-dir", directory.parent, "--disk-cache=16MiB"]
-    result = subprocess.run(command, capture_output=True, text=True, timeout=20, check=False)
+    cluster.add_cleanup(lambda: directory.exists() and directory.chmod(0o755))
+    if os.geteuid() == 0:  # Without this capability, the mode applies to root too.
+        follower.arguments[:0] = ["setpriv", "--bounding-set=-dac_override", "--inh-caps=-dac_override"]
+    follower.restart()
+    follower.wait_until_serving()
+    client.write("TABLE.DROP", "orders")
+    result = run_command(cluster, "purge", timeout="15s")
+    assert result.returncode == 3, result.stdout
+    assert "cannot delete the unused hot pages" in result.stdout
+
     directory.chmod(0o755)
-    assert result.returncode == 1, result.stderr
-    assert "cannot delete the unused hot pages" in result.stderr
+    follower.restart()
+    follower.wait_until_serving()
+    assert run_command(cluster, "purge", "--caches-only").returncode == 0
+    assert MarkerSearch(MARKER).search_files(directory.parent) == []
 
 
 @pytest.mark.released

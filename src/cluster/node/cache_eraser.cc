@@ -58,6 +58,7 @@ Task<Status> CacheEraser::erase_caches() {
   if (hot_page_saver_ != nullptr) FSTORE_CO_RETURN_IF_ERROR(co_await hot_page_saver_->erase_pages());
   record_rare_branch("caches erased for a purge");
   FSTORE_CO_RETURN_IF_ERROR(co_await hot_set_saver_.replace_hot_set());
+  FSTORE_CO_RETURN_IF_ERROR(unused_hot_page_status_);
   erased_checkpoint_id_ = erasure_checkpoint_id_;
   spdlog::info("erased the caches for a purge, at checkpoint {}", erasure_checkpoint_id_);
   co_return Status();

@@ -18,11 +18,12 @@ class CacheEraser {
 
   // `disk` and `hot_page_saver` may be null. `release_delay` is the time for which snapshots may read a released pack.
   CacheEraser(DiskCache* disk, Duration release_delay, HotSetSaver& hot_set_saver, HotPageSaver* hot_page_saver,
-              CheckpointGetter get_checkpoint_id)
+              Status unused_hot_page_status, CheckpointGetter get_checkpoint_id)
       : disk_(disk),
         release_delay_(release_delay),
         hot_set_saver_(hot_set_saver),
         hot_page_saver_(hot_page_saver),
+        unused_hot_page_status_(std::move(unused_hot_page_status)),
         get_checkpoint_id_(std::move(get_checkpoint_id)) {}
 
   // Starts an erasure unless one for `checkpoint_id` or a later one is running or unreported.
@@ -39,6 +40,7 @@ class CacheEraser {
   Duration release_delay_;
   HotSetSaver& hot_set_saver_;
   HotPageSaver* hot_page_saver_;
+  Status unused_hot_page_status_;
   CheckpointGetter get_checkpoint_id_;
   std::optional<Future<Status>> erasure_;
   uint64_t erasure_checkpoint_id_ = 0;

@@ -104,6 +104,7 @@ Node::Node(NodeOptions options, const NodeEnvironment& environment)
                           : std::make_unique<HotPageSaver>(engine_, cache_, *environment.hot_page_disk,
                                                            environment.hot_pages, environment.fetch)),
       cache_eraser_(disk_cache_, make_disk_options(options_).fill.release_delay, hot_set_saver_, hot_page_saver_.get(),
+                    environment.unused_hot_page_status,
                     [this] {
                       const std::shared_ptr<const Snapshot> snapshot = engine_.get_snapshot();
                       return snapshot ? snapshot->checkpoint.id : cached_checkpoint_id_;

@@ -66,6 +66,7 @@ struct NodeEnvironment {
   std::vector<Executor*> readers;  // Client sessions, and the page reads of peers.
   DiskDevice* hot_page_disk = nullptr;
   HotPageOptions hot_pages;
+  Status unused_hot_page_status;  // An error if those of an earlier process could not be deleted.
 };
 
 // One member of the cluster, without its client connections. It starts no threads. It is destroyed after its

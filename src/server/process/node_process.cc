@@ -19,12 +19,15 @@ constexpr size_t kBackgroundDiskDepth = 4;
 constexpr std::string_view kHotPageDirectoryName = "fstore-hot-pages";
 
 // A process with other options may have left them, and no purge would reach them.
-void delete_unused_hot_pages(const std::filesystem::path& directory) {
+Status delete_unused_hot_pages(const std::filesystem::path& directory) {
   std::error_code error;
-  if (!std::filesystem::exists(directory, error)) return;
+  if (!std::filesystem::exists(directory, error)) return {};
   std::filesystem::remove_all(directory, error);
-  if (error)
-    throw std::system_error(error, fmt::format("cannot delete the unused hot pages in {}", directory.string()));
+  if (!error) return {};
+  const std::string message =
+      fmt::format("cannot delete the unused hot pages in {}: {}", directory.string(), error.message());
+  spdlog::warn("{}; a purge cannot erase this node until a restart deletes them", message);
+  return make_error(ErrorCode::kPermissionDenied, "{}", message);
 }
 
 bool has_connection_since(const ClientRegistry& clients, TimePoint start_time) {
@@ -42,12 +45,13 @@ NodeProcess::NodeProcess(const NodeProcessOptions& options, FileDescriptor liste
       heap_(open_jemalloc_heap()) {
   const HotPageOptions hot_pages{
       HotPageOptions::choose_capacity(options.node.memory_cache_bytes, options.node.disk_cache.capacity_bytes)};
+  Status unused_hot_page_status;
   if (!options.cache_directory.empty()) {
     const auto hot_page_directory = std::filesystem::path(options.cache_directory) / kHotPageDirectoryName;
     if (hot_pages.capacity_bytes > 0 && options.node.role != StartupRole::kCacheOnly) {
       hot_page_disk_ = std::make_unique<FileDevice>(hot_page_directory);
     } else {
-      delete_unused_hot_pages(hot_page_directory);
+      unused_hot_page_status = delete_unused_hot_pages(hot_page_directory);
     }
     disk_ = std::make_unique<FileDevice>(options.cache_directory);
     for (EventLoop& loop : reader_loops_) disk_->attach_loop(loop, kReaderDiskDepth);
@@ -57,9 +61,9 @@ NodeProcess::NodeProcess(const NodeProcessOptions& options, FileDescriptor liste
   std::vector<Executor*> readers;
   readers.reserve(reader_loops_.size());
   for (EventLoop& loop : reader_loops_) readers.push_back(&loop);
-  node_.emplace(options.node,
-                NodeEnvironment{*store_, transport_, control_loop_, fetch_loop_, adoption_loop_, checkpoint_loop_,
-                                warm_loop_, disk_.get(), heap_.get(), readers, hot_page_disk_.get(), hot_pages});
+  node_.emplace(options.node, NodeEnvironment{*store_, transport_, control_loop_, fetch_loop_, adoption_loop_,
+                                              checkpoint_loop_, warm_loop_, disk_.get(), heap_.get(), readers,
+                                              hot_page_disk_.get(), hot_pages, unused_hot_page_status});
   server_.emplace(*node_, std::move(listener), control_loop_, reader_loops_, options.server);
   server_->get_context().info.security = options.server.security;
   monitor_.emplace(server_->get_context(), reader_loops_, options.node, std::move(metrics_listener));
