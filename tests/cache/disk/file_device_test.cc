@@ -127,7 +127,12 @@ TEST_P(FileDeviceTest, StopsWithAbandonedReadsInFlight) {
   });
   started.get_future().wait();
   loop_.stop();
-  EXPECT_EQ(submit_call_count > 0, GetParam() == Kernel::kNormal || GetParam() == Kernel::kRefusesSubmissions);
+  const bool uses_aio = GetParam() == Kernel::kNormal || GetParam() == Kernel::kRefusesSubmissions;
+  // Another thread submits the reads.
+  for (int attempt = 0; uses_aio && submit_call_count == 0 && attempt < 100'000; ++attempt) {
+    std::this_thread::sleep_for(100us);
+  }
+  EXPECT_EQ(submit_call_count > 0, uses_aio);
 }
 
 TEST_P(FileDeviceTest, SecondProcessCannotOpenOrTruncateTheFiles) {
