@@ -13,6 +13,7 @@ WRITE_TIMEOUT_S = 2
 SNAPSHOT_TIMEOUT_S = 2
 # Allows for the scheduling delays of a loaded machine. The longest store outage exceeds the sum.
 WRITE_TIMEOUT_MARGIN_S = 5
+ROUTED_WRITE_TIMEOUT_S = 4  # What docs/router.md promises after a failure of the primary.
 MAX_POSITION = 2**53 - 1
 ALLOWED_CODES = {
     "read": {"OK", "NOTABLE", "BEHIND", "STALE", "LOADING", "UNAVAILABLE", "EXPIRED"},
@@ -195,8 +196,11 @@ class Checker:
                     for port, start, end in self._history.pauses
                     if port == operation.node_port
                 )
-                is_timely = operation.reply_time - start_time - paused_s <= WRITE_TIMEOUT_S + WRITE_TIMEOUT_MARGIN_S
-                self._verdict.record_check("write_timeout", is_timely, operation, f"a reply in {WRITE_TIMEOUT_S} s")
+                limit_s = WRITE_TIMEOUT_S + WRITE_TIMEOUT_MARGIN_S
+                if self._is_routed(operation):
+                    limit_s = ROUTED_WRITE_TIMEOUT_S
+                is_timely = operation.reply_time - start_time - paused_s <= limit_s
+                self._verdict.record_check("write_timeout", is_timely, operation, f"a reply in {limit_s} s")
 
     def _check_commit_order(self) -> None:
         positions = set()

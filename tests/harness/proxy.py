@@ -1,5 +1,6 @@
 import asyncio
 import enum
+import functools
 import socket
 import ssl
 import threading
@@ -13,6 +14,14 @@ class Direction(enum.Flag):
     REQUESTS = enum.auto()  # From the side that connected.
     REPLIES = enum.auto()
     BOTH = REQUESTS | REPLIES
+
+
+@functools.cache
+def get_event_loop() -> asyncio.AbstractEventLoop:
+    """All proxies share one thread. With one each, contention for the interpreter lock saturates them under load."""
+    loop = asyncio.new_event_loop()
+    threading.Thread(target=loop.run_forever, daemon=True).start()
+    return loop
 
 
 class Proxy:
@@ -36,8 +45,8 @@ class Proxy:
         self._is_closed = threading.Event()
         self._healed = asyncio.Event()
         listener = socket.create_server((LOOPBACK, port), backlog=1024)
-        self._thread = threading.Thread(target=asyncio.run, args=[self._serve(listener)], daemon=True)
-        self._thread.start()
+        self._connections: set[asyncio.Task[None]] = set()
+        self._result = asyncio.run_coroutine_threadsafe(self._serve(listener), get_event_loop())
 
     def block(self, directions: Direction = Direction.BOTH) -> None:
         self._blocked = directions
@@ -64,7 +73,7 @@ class Proxy:
 
     def close(self) -> None:
         self._is_closed.set()
-        self._thread.join()
+        self._result.result()
 
     async def _serve(self, listener: socket.socket) -> None:
         server = await asyncio.start_server(self._handle_connection, sock=listener, backlog=1024, ssl=self._tls_context)
@@ -73,8 +82,15 @@ class Proxy:
             if not self._blocked:
                 self._healed.set()
         server.close()
+        for connection in self._connections:
+            connection.cancel()
+        await asyncio.gather(*self._connections, return_exceptions=True)
 
     async def _handle_connection(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        task = asyncio.current_task()
+        assert task is not None
+        self._connections.add(task)
+        task.add_done_callback(self._connections.discard)
         with suppress(OSError, asyncio.CancelledError):
             try:
                 if self._refuses_new_connections:
