@@ -21,10 +21,19 @@ shared CPUs, one run each, with hard links in place of the old segments:
 | Objects | `LATEST` without a stream, before and after | `MAXSTALE 1000 WAIT 0` served | Failover |
 | --- | --- | --- | --- |
 | Few | 6 ms, 3 ms | 100%, 100% | 1.6 s, 1.7 s |
-| 100,000 | 4 ms, 74 ms | 100%, 100% | 1.8 s, 1.9 s |
-| 1,000,000 | 7 ms, 1.2 s | 100%, 78% | 1.8 s, 3.7 s |
+| 100,000 | 4 ms, 74 ms | 100%, 100% | 1.8 s, 1.7 s |
+| 1,000,000 | 7 ms, 1.1 s | 100%, 77% | 1.8 s, 2.5 s |
+
+**Regressions.** An independent reviewer (a model) found three.
+
+- With listings of 0.9 s or more, a primary without the store was never replaced, since the failure detector required proofs younger than its timeout. The tailer now
+  goes on polling during a listing, the detector accepts those polls unless the last listing failed, and a slow listing causes no pause. The claim still waits for a listing.
+- Before stored format 4, a late segment of a replaced database could prove a loss, and block every start. Such a proof is now read, and its database compared
+  (`test_late_segment_of_a_replaced_database_proves_no_loss`).
+- Open: if over 1,000 segments are written during each listing, all are truncated, and a follower without its stream gets no proof. That took listings of 8 s at 147 writes/s.
+  Further pages fall behind in the same way, and accepting a truncated listing would trust one "not found" again. A listing that starts ahead of the log has not been tried.
 
 **Not detectable.** A last segment that the store denies in both GETs and listings.
 
 **Test.** `test_copy_has_all_acknowledged_writes_after_false_not_found_replies`, `test_copy_fails_while_the_store_denies_a_listed_segment`,
-`test_persistent_false_not_found_proves_no_freshness` and `test_takeover_completes_if_listings_are_slow` in `tests/faults/test_log_damage.py`.
+and `test_persistent_false_not_found_proves_no_freshness` in `tests/faults/test_log_damage.py`, and `tests/faults/test_slow_listings.py`.

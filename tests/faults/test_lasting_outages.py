@@ -62,7 +62,6 @@ def test_primary_that_cannot_read_packs_is_replaced(cluster):
         time.sleep(0.1)
 
 
-@pytest.mark.xfail(reason="a primary learns of its successor only from the store", strict=False)
 def test_replaced_primary_without_the_store_does_not_report_master(cluster):
     replaced = cluster.start_primary(use_proxies=True)
     successor = cluster.start_follower(promotable=True)

@@ -154,14 +154,21 @@ def test_follower_that_applied_an_undeliverable_segment_takes_over(cluster, inde
     assert count_rows(cluster.start_follower()) == 21
 
 
-def test_takeover_completes_if_listings_are_slow(cluster):
-    primary = cluster.start_primary(**NO_CHECKPOINTS)
-    follower = cluster.start_follower(promotable=True)
+def test_late_segment_of_a_replaced_database_proves_no_loss(cluster):
+    replaced = cluster.start_primary(**NO_CHECKPOINTS, create_format=3)
+    write_rows(replaced, 80)
+    replaced.kill()
+    late_objects = {key: cluster.store.get_object(key) for key in list_first_term(cluster)[-3:]}
+    for key in cluster.store.list_objects():
+        cluster.store.delete_object(key)
+    primary = cluster.start_primary(**NO_CHECKPOINTS, create_format=3)
     write_rows(primary, 3)
-    assert count_rows(follower) == 3
-    cluster.page_store.set_faults({"fault": "stall", "methods": ["LIST"], "key_contains": "/log/", "delay_ms": 6000})
-    primary.kill()
-    wait_until(lambda: follower.has_info(role="primary"), "the follower takes over", timeout_s=90)
+    for key, body in late_objects.items():
+        cluster.store.put_object(key, body)
+    primary.restart()
+    wait_for_error_or_service(primary, "is missing")
+    assert "is missing" not in primary.read_log()
+    assert count_rows(primary) == 3
 
 
 def test_one_false_not_found_proves_no_freshness(cluster):

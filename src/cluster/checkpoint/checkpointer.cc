@@ -146,7 +146,11 @@ Task<Checkpointer::Memtables> Checkpointer::wait_for_work(GarbageCollector& coll
         !backlog_.list_loaded_tables().empty() || purge_.needs_checkpoint()) {
       co_return find_new_memtables();
     }
-    if (get_current_time() >= verification_time_) tasks_.spawn(verify_stored_catalog());
+    // An unadopted manifest is left to supersede_unadopted_manifests().
+    if (get_current_time() >= verification_time_ &&
+        context_.engine.get_snapshot()->checkpoint.id == root_.root.checkpoint.id) {
+      tasks_.spawn(verify_stored_catalog());
+    }
     update_backlog({});  // A table that has turned out to be unreadable loses its limit.
   }
 }

@@ -43,7 +43,7 @@ bool FailureDetector::has_primary_failed(const PrimaryContact& contact) {
     progress_time_ = now;
   root_version_ = root->version;
   log_sequence_ = sequence;
-  const TimePoint proof_time = snapshot->freshness.servable.time;
+  const TimePoint proof_time = std::max(snapshot->freshness.servable.time, replica_.freshness.get_poll_time());
   if (was_paused || is_primary_busy || now - proof_time > timeout_) store_failure_time_ = now;
 
   // A restarted primary sends heartbeats for the next term even while it cannot claim that term.

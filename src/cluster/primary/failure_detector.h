@@ -41,7 +41,7 @@ class FailureDetector {
   uint64_t log_sequence_ = 0;
   TimePoint check_time_;
   TimePoint progress_time_;                // When the root or the log last advanced.
-  TimePoint store_failure_time_;           // When this node last lacked a recent proof of freshness.
+  TimePoint store_failure_time_;           // When this node last had not found the end of the log recently.
   std::optional<LogSlot> requested_slot_;  // Of the last liveness request.
   TimePoint answer_time_ = kNoDeadline;    // By when a healthy primary has answered it.
   WriteProber write_prober_;

@@ -65,7 +65,9 @@ Task<> Follower::fall_back_to_store() {
       replica_.engine.certify_freshness(log_end.get_freshness());
     }
     replica_.errors.mark_started();
-    if (const Duration age = get_current_time() - proof_time; age > kMaxStreamProofAge) {
+    // A slow listing alone does not count: a pause would interrupt the polls on which a takeover depends.
+    if (const Duration age = get_current_time() - std::max(proof_time, replica_.freshness.get_poll_time());
+        age > kMaxStreamProofAge) {
       pause_end_time = get_current_time() + std::min(kSlowProofPauseFactor * age, kMaxSlowProofPause);
     }
     co_await replica_.freshness.wait_until_due(proof_time);

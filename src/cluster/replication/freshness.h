@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 
 #include "cluster/replication/messages.h"
@@ -22,7 +23,14 @@ class FreshnessSchedule {
   // Calls `send_probe` whenever a proof is due, without waiting for replies.
   Task<> send_probes(absl::AnyInvocable<void(const Probe&)> send_probe);
 
+  // When GETs last found the end of the log, unless the last listing has failed. That proves no freshness, but does not
+  // depend on how long a listing takes.
+  [[nodiscard]] TimePoint get_poll_time() const { return poll_time_; }
+  void record_poll(TimePoint time) { poll_time_ = std::max(poll_time_, time); }
+  void clear_poll_time() { poll_time_ = kDistantPast; }
+
  private:
+  TimePoint poll_time_ = kDistantPast;
   std::atomic<TimePoint> requested_time_ = kDistantPast;
   Signal requested_;
 };

@@ -12,6 +12,7 @@ namespace {
 
 constexpr Duration kRestartPollInterval = 20ms;
 constexpr Duration kMaxRootAgeOverLimit = 100ms;
+constexpr Duration kPollIntervalDuringListing = 200ms;
 constexpr size_t kMinWindow = 2;
 constexpr size_t kMaxWindow = 512;
 // Divided among the parallel requests. A segment that exceeds its share is read again when it is next.
@@ -71,21 +72,43 @@ Status LogTailer::check_divergence(const Root& root) const {
 }
 
 Task<Result<LogEnd>> LogTailer::find_log_end(std::optional<ReportedLogEnd> reported_end) {
-  LogSlot slot = replica_.engine.get_snapshot()->point.next_slot;
-  if (slot.sequence == last_free_slot_.sequence) slot = std::max(slot, last_free_slot_);
   const std::shared_ptr<const Root> earlier_root = replica_.roots.get_newest_root();
   const Term started_term = started_term_;
-
-  const Result<EmptySlot> empty = co_await apply_segments(slot);
+  const Result<EmptySlot> empty = co_await find_empty_slot();
   FSTORE_CO_RETURN_IF_ERROR(empty);
-  const uint64_t sequence = empty->slot.sequence;
 
-  const bool is_reported_end = reported_end && reported_end->term == empty->slot.term &&
-                               replica_.engine.get_snapshot()->point.position >= reported_end->position;
   TaskGroup tasks;
   // The proof holds as of the "not found" if either that or the listing is right.
-  Future<Status> listed_status = is_reported_end ? make_ready_future<Status>(Status())
-                                                 : tasks.spawn(apply_listed_segments(earlier_root, empty->slot));
+  std::optional<Future<Result<LogListing>>> listing;
+  if (!reported_end || reported_end->term != empty->slot.term ||
+      replica_.engine.get_snapshot()->point.position < reported_end->position) {
+    listing = tasks.spawn(LogListing::list_from(replica_.store, *earlier_root, empty->slot));
+  }
+  const Result<Term> root_term = co_await confirm_empty_slot(*empty, earlier_root);
+  FSTORE_CO_RETURN_IF_ERROR(root_term);
+  Status status;
+  if (listing) {
+    FSTORE_CO_RETURN_IF_ERROR(co_await wait_for_listing(*listing, empty->slot.term));
+    status = co_await apply_listed_segments(listing->take_value(), empty->slot);
+  }
+  if (status && empty->slot.term < started_term) {
+    status = make_error(ErrorCode::kCorrupt, "object '{}' is missing, although term {} has started",
+                        get_log_key(empty->slot), started_term);
+  }
+  has_listing_failed_ = !status && status.error().code != ErrorCode::kPreconditionFailed;
+  if (has_listing_failed_) replica_.freshness.clear_poll_time();
+  FSTORE_CO_RETURN_IF_ERROR(status);
+  last_free_slot_ = std::max(last_free_slot_, empty->slot);
+  co_return LogEnd{empty->request_time, replica_.engine.get_snapshot()->point.position, empty->slot, *root_term};
+}
+
+Task<Result<LogTailer::EmptySlot>> LogTailer::find_empty_slot() {
+  const LogSlot slot = replica_.engine.get_snapshot()->point.next_slot;
+  return apply_segments(slot.sequence == last_free_slot_.sequence ? std::max(slot, last_free_slot_) : slot);
+}
+
+Task<Result<Term>> LogTailer::confirm_empty_slot(EmptySlot empty, std::shared_ptr<const Root> earlier_root) {
+  const uint64_t sequence = empty.slot.sequence;
   const Result<StoredRoot> stored = co_await replica_.roots.read_root();
   FSTORE_CO_RETURN_IF_ERROR(stored);
   FSTORE_CO_RETURN_IF_ERROR(check_divergence(stored->root));
@@ -95,20 +118,25 @@ Task<Result<LogEnd>> LogTailer::find_log_end(std::optional<ReportedLogEnd> repor
     if (sequence < earlier_root->get_log_floor()) replica_.adopter.report_missing_segment(sequence);
     co_return make_error(ErrorCode::kPreconditionFailed, "sequence {} is below the log floor", sequence);
   }
-  if (stored->root.term > std::max(earlier_root->term, empty->slot.term)) {
+  if (stored->root.term > std::max(earlier_root->term, empty.slot.term)) {
     co_return make_error(ErrorCode::kPreconditionFailed, "the slots of term {} have not been read", stored->root.term);
   }
-  FSTORE_CO_RETURN_IF_ERROR(co_await listed_status);
-  if (empty->slot.term < started_term) {
-    co_return make_error(ErrorCode::kCorrupt, "object '{}' is missing, although term {} has started",
-                         get_log_key(empty->slot), started_term);
-  }
-  last_free_slot_ = std::max(last_free_slot_, empty->slot);
-  co_return LogEnd{empty->request_time, replica_.engine.get_snapshot()->point.position, empty->slot, stored->root.term};
+  if (!has_listing_failed_) replica_.freshness.record_poll(empty.request_time);
+  co_return stored->root.term;
 }
 
-Task<Status> LogTailer::apply_listed_segments(std::shared_ptr<const Root> root, LogSlot slot) {
-  const Result<LogListing> listing = co_await LogListing::list_from(replica_.store, *root, slot);
+Task<Status> LogTailer::wait_for_listing(Future<Result<LogListing>>& listing, Term term) {
+  while (true) {
+    co_await listing.wait_until_ready(get_current_time() + kPollIntervalDuringListing);
+    if (listing.is_ready()) co_return Status();
+    const std::shared_ptr<const Root> earlier_root = replica_.roots.get_newest_root();
+    const Result<EmptySlot> empty = co_await find_empty_slot();
+    if (!empty || !co_await confirm_empty_slot(*empty, earlier_root) || empty->slot.term <= term) continue;
+    co_return make_error(ErrorCode::kPreconditionFailed, "the log continues in term {}", empty->slot.term);
+  }
+}
+
+Task<Status> LogTailer::apply_listed_segments(Result<LogListing> listing, LogSlot slot) {
   FSTORE_CO_RETURN_IF_ERROR(listing);
   const Result<EmptySlot> end = co_await apply_segments(slot, &*listing);
   FSTORE_CO_RETURN_IF_ERROR(end);

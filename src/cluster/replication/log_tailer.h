@@ -50,7 +50,12 @@ class LogTailer {
   };
 
   Task<Result<LogEnd>> find_log_end(std::optional<ReportedLogEnd> reported_end);
-  Task<Status> apply_listed_segments(std::shared_ptr<const Root> root, LogSlot slot);
+  Task<Result<EmptySlot>> find_empty_slot();
+  // Reads the root after `empty` was found, and returns its term. `earlier_root` was known before that.
+  Task<Result<Term>> confirm_empty_slot(EmptySlot empty, std::shared_ptr<const Root> earlier_root);
+  // Goes on reading the log meanwhile. Fails if that reaches a later term than `term`, whose listing is faster.
+  Task<Status> wait_for_listing(Future<Result<LogListing>>& listing, Term term);
+  Task<Status> apply_listed_segments(Result<LogListing> listing, LogSlot slot);
   // Stops at an empty slot, or at the first that `listing` does not show written. `listing` may be null.
   Task<Result<EmptySlot>> apply_segments(LogSlot slot, const LogListing* listing = nullptr);
   [[nodiscard]] Status check_divergence(const Root& root) const;
@@ -59,6 +64,7 @@ class LogTailer {
 
   Replica replica_;
   Term started_term_ = 0;
+  bool has_listing_failed_ = false;
   LogSlot last_free_slot_;          // Avoids rereading the seals before it.
   size_t window_ = kInitialWindow;  // Parallel requests; follows the number of segments found per call.
 };

@@ -106,9 +106,11 @@ Task<Result<LogListing>> LogListing::list_from(ObjectStore& store, const Root& r
     request.continuation_token = std::move(page->continuation_token);
   } while (request.continuation_token && listing.in_flight_counts_.size() < kMaxListedCount);
 
+  const Term last_term = listing.in_flight_counts_.empty() ? 0 : listing.in_flight_counts_.rbegin()->first.term;
+  if (!request.continuation_token && store.get_key_namespace().id == 0)
+    co_await listing.remove_foreign_proofs(store, database_id, slot);
   const LogSlot free_slot = listing.find_free_slot(slot);
-  listing.is_truncated_ = request.continuation_token && listing.in_flight_counts_.rbegin()->first.term <=
-                                                            std::max(listing.root_term_, free_slot.term);
+  listing.is_truncated_ = request.continuation_token && last_term <= std::max(listing.root_term_, free_slot.term);
   if (has_in_flight_counts && !listing.is_truncated_) {
     FSTORE_CO_RETURN_IF_ERROR(co_await listing.read_in_flight_count(store, database_id, free_slot));
   }
@@ -138,11 +140,30 @@ std::optional<LogSlot> LogListing::find_proof(LogSlot slot) const {
   return std::nullopt;
 }
 
-LogSlot LogListing::find_free_slot(LogSlot slot) const {
-  while (is_written(slot)) {
-    seals_.contains(slot) || is_listed({slot.term + 1, slot.sequence}) ? ++slot.term : ++slot.sequence;
-  }
+LogSlot LogListing::find_unlisted_slot(LogSlot slot) const {
+  while (is_listed(slot)) slot = get_next_slot(slot);
   return slot;
+}
+
+LogSlot LogListing::find_free_slot(LogSlot slot) const {
+  while (is_written(slot)) slot = get_next_slot(slot);
+  return slot;
+}
+
+LogSlot LogListing::get_next_slot(LogSlot slot) const {
+  const LogSlot next_term_slot{slot.term + 1, slot.sequence};
+  return is_seal(slot) || is_listed(next_term_slot) ? next_term_slot : LogSlot{slot.term, slot.sequence + 1};
+}
+
+Task<> LogListing::remove_foreign_proofs(ObjectStore& store, uint64_t database_id, LogSlot slot) {
+  const LogSlot unlisted_slot = find_unlisted_slot(slot);
+  while (const std::optional<LogSlot> proof = find_proof(unlisted_slot)) {
+    const Result<StoredObject> object = co_await store.get_object({get_log_key(*proof), {}, Priority::kControl});
+    if (!object) co_return;
+    const Result<Segment> segment = decode_segment(object->body);
+    if (!segment || segment->header.database_id == database_id) co_return;
+    in_flight_counts_.erase(*proof);
+  }
 }
 
 Task<Status> LogListing::read_in_flight_count(ObjectStore& store, uint64_t database_id, LogSlot free_slot) {

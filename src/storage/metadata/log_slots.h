@@ -44,7 +44,12 @@ class LogListing {
 
   // Returns `slot` if it is listed, or an object that was written only after it.
   [[nodiscard]] std::optional<LogSlot> find_proof(LogSlot slot) const;
+  // Both follow the log from `slot`.
+  [[nodiscard]] LogSlot find_unlisted_slot(LogSlot slot) const;
   [[nodiscard]] LogSlot find_free_slot(LogSlot slot) const;
+  [[nodiscard]] LogSlot get_next_slot(LogSlot slot) const;
+  // Databases without a key namespace share their names, so a late segment of a replaced one could prove a loss.
+  Task<> remove_foreign_proofs(ObjectStore& store, uint64_t database_id, LogSlot slot);
   // Reads the `in_flight_count` of the last segment that follows `free_slot` in its term, if there is one.
   Task<Status> read_in_flight_count(ObjectStore& store, uint64_t database_id, LogSlot free_slot);
 

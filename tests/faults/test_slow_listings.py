@@ -1,0 +1,78 @@
+"""The store lists the log slowly, as MinIO does with a long history, or not at all."""
+
+import threading
+import time
+
+import pytest
+
+from harness.ports import format_address
+from harness.waiting import wait_until
+
+pytestmark = pytest.mark.page_store
+
+LOG_LISTINGS = {"methods": ["LIST"], "key_contains": "/log/"}
+
+
+def delay_log_listings(cluster, delay_ms):
+    cluster.page_store.set_faults(LOG_LISTINGS | {"fault": "stall", "delay_ms": delay_ms})
+
+
+@pytest.mark.parametrize("listing_delay_ms", [900, 2000])
+@pytest.mark.parametrize("fault", ["partition", "rejected_puts"])
+def test_primary_without_store_is_replaced(cluster, fault, listing_delay_ms):
+    primary = cluster.start_primary(use_proxies=True)
+    follower = cluster.start_follower(promotable=True)
+    client = primary.connect()
+    follower.wait_for_checkpoint(client.write("TABLE.CREATE", "t"))
+    time.sleep(2)
+    delay_log_listings(cluster, listing_delay_ms)
+    if fault == "partition":
+        primary.store_proxy.block()
+    else:
+        primary.store_proxy.reject_requests("PUT")
+    client.send("ROW.PUT", "t", "key", "value")
+    wait_until(lambda: follower.has_info(role="primary"), "the follower takes over", timeout_s=70)
+
+
+def test_one_of_three_candidates_replaces_a_killed_primary(cluster):
+    primary = cluster.start_primary()
+    followers = [cluster.start_follower(promotable=True) for _ in range(3)]
+    followers[0].wait_for_checkpoint(primary.connect().write("TABLE.CREATE", "t"))
+    delay_log_listings(cluster, 6000)  # Longer than any one attempt of another request.
+    primary.kill()
+    wait_until(lambda: any(node.has_info(role="primary") for node in followers), "a follower takes over", timeout_s=70)
+    time.sleep(8)
+    assert [node.get_info()["term"] for node in followers] == [2, 2, 2]
+
+
+def test_follower_claims_no_term_while_listings_fail(cluster):
+    primary = cluster.start_primary()
+    follower = cluster.start_follower(promotable=True)
+    follower.wait_for_checkpoint(primary.connect().write("TABLE.CREATE", "t"))
+    cluster.page_store.set_faults(LOG_LISTINGS | {"fault": "status_503"})
+    primary.kill()
+    time.sleep(8)
+    assert follower.has_info(term=1)
+    cluster.page_store.set_faults()
+    follower.wait_until_primary()
+
+
+@pytest.mark.xfail(reason="a truncated listing proves no end of the log", strict=False)
+def test_follower_starts_from_the_store_while_each_listing_is_truncated(cluster):
+    client = cluster.start_primary(advertise=format_address(cluster.reserve_ports())).connect()
+    client.write("TABLE.CREATE", "t")
+    is_stopped = threading.Event()
+
+    def write_rows():
+        while not is_stopped.is_set():
+            client.write("ROW.PUT", "t", "key", "value")
+
+    writer = threading.Thread(target=write_rows)
+    writer.start()
+    delay_log_listings(cluster, 8000)
+    try:
+        follower = cluster.spawn_node("follower")
+        wait_until(lambda: follower.has_info(state="serving"), "the follower serves", timeout_s=30)
+    finally:
+        is_stopped.set()
+        writer.join()
