@@ -285,7 +285,6 @@ def test_copy_alternates_between_two_released_backups(cluster, binary, compatibl
     assert "wrote 0 packs" in run_successfully(cluster, "copy", store=f"{url}-b", to=url)
 
 
-@pytest.mark.xfail(reason="only fstore purge deletes the objects of other key namespaces", strict=True)
 def test_primary_collects_the_packs_of_an_interrupted_run(cluster):
     position = write_tables(cluster.start_primary(create_history="1h").connect(), OLD_TABLES)
     url = format_backup_url(cluster.store_port)
@@ -295,3 +294,4 @@ def test_primary_collects_the_packs_of_an_interrupted_run(cluster):
     remnant_keys = cluster.store.list_objects("backup/packs/").keys() - keys
     cluster.start_primary(store=url, **SHORT_RETENTION)
     wait_until(lambda: remnant_keys.isdisjoint(cluster.store.list_objects("backup/packs/")), "the packs are deleted", 5)
+    assert read_copy(cluster, url) == OLD_TABLES
