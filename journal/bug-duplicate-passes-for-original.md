@@ -28,4 +28,15 @@ with an empty segment, so the original's later tokens get `DIVERGED`. A follower
 After a rollback, new packs also reuse ids. A disk cache that is kept then counts its old packs as coverage, and passes them to peers, until a read fails its checksum
 and the pack is fetched again. No answer is wrong. Random pack serials would prevent that, but the collector derives ages from them, and an import's size limit needs all of them.
 
+**A failed attempt: a gap at every cold start.** Since the bytes are the same, whatever protects a rolled-back store must also happen at an ordinary restart. In the attempt, a
+candidate that had never seen a primary stored a random gap of about 2^34 positions in the root after its seal, and skipped it with an empty segment. The root kept 64 such gaps.
+The duplicate on another store then refused the original's token, and 292 of 296 tests of restarts, copies and faults had their usual result. It was not kept:
+
+- A node cannot tell a lost position from one that was never issued. After an ordinary restart, `AFTER N+1` got `DIVERGED` where it had waited for the next write, which
+  failed the audit of the guarantees. Serving such a position instead is the bug itself, so every fix by positions has this effect.
+- The log could no longer be read from an older root, which lacks the gap. That broke the recovery from [a late root update](bug-late-root-update-rolls-back.md). A segment that
+  describes its own gap would solve this.
+
+A fix therefore needs either that change of `AFTER`, or tokens that name their term, which changes every client.
+
 **Tests.** `tests/integration/test_duplicated_prefix.py`, where both remaining cases are expected to fail, and `test_follower_of_a_replicated_prefix_does_not_follow_the_original`.

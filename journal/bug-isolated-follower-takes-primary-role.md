@@ -18,5 +18,8 @@ follower has probed it in the last 0.4 s. An isolated primary stays silent, and 
 allowance is now bounded (`SwitchoverTest.StoreStallDoesNotDelayALaterTakeover`).
 
 **Open.** With only two nodes, an isolated primary still takes the role back from an idle successor. That test is marked as expected to fail.
+While no client sends anything, both nodes observe the same whichever of them is isolated: the store answers, and the other node does not. So any rule gives the role to the wrong node in one of
+the two cases. Letting the successor answer liveness requests only exchanges them. Client activity could decide, but local probes also reach an isolated node, and routers and Sentinel clients
+send no writes to a follower. No such rule has been tried.
 
 **Test.** `test_follower_that_reaches_only_the_store_does_not_depose_an_idle_primary` in `tests/faults/test_lasting_outages.py`.

@@ -24,7 +24,7 @@ The restored root reuses checkpoint ids, so a running node now also exits if a r
 period and for each change of the history, and two listings at a start, beside the reading of the catalog.
 
 An independent reviewer (a model) found that a backup was restored although later ones had failed: the check ignored manifests below the raised term. It now runs on the
-backup first, and starts at the term of the root's checkpoint.
+backup first, and starts at the term of the root's checkpoint. A follower that may not write the root waits instead of exiting.
 
 **Not covered.** Below format 4, or if the store has refused the latest backups, nodes refuse to start. A rollback within one term still ends the running nodes, and a restart recovers.
 

@@ -13,7 +13,11 @@ rule, also for the segments that they delete directly.
 
 **Cost.** At most two GETs a second while objects are being deleted. Nothing is deleted while the root is unreadable.
 
-**Not covered.** Up to 32 DELETEs that the collector had already issued can arrive after the rollback. A restored object has the same name and ETag, so no condition
+**Review.** An independent reviewer (a model) paused a primary between two attempts of a DELETE, and the next attempt removed a restored pack. The store client now
+repeats a DELETE only for 2 s. An independent tester (a model) found that a paused primary ignored a later term whose root had reached exactly its own version, and
+stayed the primary. That root is now fatal (`RootTest.LaterTermWithTheSameVersionIsFatal`).
+
+**Not covered.** Up to 32 DELETEs that the collector had already issued, but that were queued or in the network, can arrive after the rollback. A restored object has the same name and ETag, so no condition
 can protect it. Nodes must therefore be stopped before a rollback.
 
 **Test.** `test_paused_primary_deletes_nothing_from_a_store_that_was_rolled_back` in `tests/faults/test_replaced_database.py`.

@@ -50,15 +50,20 @@ def test_late_deletions_spare_the_database_that_was_restored_from_a_copy(cluster
     assert_database_has(cluster, OLD_TABLES)
 
 
-@pytest.mark.parametrize("has_successor", [False, True])
-def test_paused_primary_deletes_nothing_from_a_store_that_was_rolled_back(cluster, has_successor):
+@pytest.mark.parametrize(("has_successor", "is_throttled"), [(False, False), (True, False), (False, True)])
+def test_paused_primary_deletes_nothing_from_a_store_that_was_rolled_back(cluster, has_successor, is_throttled):
     old_primary = cluster.start_primary(create_history="0s", retention="2s", snapshot_timeout="100ms")
     old_primary.wait_for_checkpoint(write_tables(old_primary.connect(), OLD_TABLES))
     old_primary.pause()
     objects = {key: cluster.store.get_object(key) for key in cluster.store.list_objects()}
     old_primary.resume()
     old_primary.wait_for_checkpoint(old_primary.connect().write("TABLE.DROP", "old"))
+    if is_throttled:  # The pause comes between two attempts of a DELETE.
+        cluster.page_store.set_faults({"fault": "status_503", "methods": ["DELETE"], "key_contains": "/packs/"})
+        cluster.page_store.wait_for_injections(3)
     old_primary.pause()
+    time.sleep(0.5)  # The store answers the requests that it has received.
+    cluster.page_store.set_faults()
 
     delete_all_objects(cluster)
     for key, body in objects.items():

@@ -148,3 +148,15 @@ def test_outdated_backup_of_the_root_is_not_restored(cluster, fault):
     wait_until(lambda: "rolled the root back" in node.read_log(), "the node names the cause")
     node.connect().expect_error("LOADING", "TABLE.LIST")
     assert cluster.store.get_object("root") == old_root
+
+
+def test_follower_that_may_not_write_the_root_waits_for_another_node_to_restore_it(cluster):
+    roll_back_root_after_collection(cluster, 1, create_history="0s")
+    cluster.page_store.set_faults(
+        {"fault": "status", "status": 403, "code": "AccessDenied", "methods": ["PUT"], "key_contains": "/root"}
+    )
+    follower = cluster.spawn_node("follower")
+    wait_until(lambda: "AccessDenied" in follower.read_log(), "the store refuses the follower")
+    cluster.page_store.set_faults()
+    cluster.start_primary()
+    follower.wait_until_serving()

@@ -104,7 +104,9 @@ Task<Status> restore_backup(ObjectStore& store, RootTracker& roots, RootBackupNa
     if (!has_error_code(status, ErrorCode::kPreconditionFailed) && !has_error_code(status, ErrorCode::kInvalidArgument))
       break;
   }
-  FSTORE_CO_RETURN_IF_ERROR(status);
+  // A follower may lack the right, and then waits for another node.
+  if (!status)
+    co_return make_error(ErrorCode::kUnavailable, "restoring a backup of the root: {}", status.error().message);
   spdlog::error("the store had rolled the root back to version {} of term {}; restored version {} of term {}",
                 root.version, root.term, name.second, name.first);
   roots.observe_root(*backup);

@@ -35,7 +35,7 @@ Status check_root_succession(const Root& known, const Result<Root>& current) {
       current->checkpoint.id >= id && (!current->retains_checkpoint(id) || !known.retains_checkpoint(id) ||
                                        current->get_checkpoint_name(id) == known.get_checkpoint_name(id));
   if (current->database_id == known.database_id && current->version >= known.version && has_known_checkpoint &&
-      (has_same_primary || current->term > known.term)) {
+      (has_same_primary || (current->term > known.term && current->version > known.version))) {
     return {};
   }
   return make_error(

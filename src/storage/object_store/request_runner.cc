@@ -16,6 +16,8 @@ constexpr int kMaxAttemptCount = 10;
 constexpr int kMaxRefusalCount = 6;
 constexpr Duration kInitialBackoff = 10ms;
 constexpr Duration kMaxBackoff = 1s;
+// The reason for a deletion may no longer hold after a pause of the process, so later attempts are left to the caller.
+constexpr Duration kDeletionRetryPeriod = 2s;
 constexpr int kProgressChecksPerStallTimeout = 8;
 // A transfer that progresses is abandoned only below this rate, since many may share one link.
 constexpr uint64_t kMinBytesPerSecond = 4 * kKiB;
@@ -102,6 +104,7 @@ Task<> RequestRunner::run_call(Call& call) {
   call.deadline += get_transfer_time(get_body_size(request), kMiB);
   if (request.may_reply_slowly) call.deadline += (kSlowReplyTimeoutFactor - 1) * options_.request_timeout;
 
+  const TimePoint deletion_deadline = loop_.get_time() + kDeletionRetryPeriod;
   Backoff backoff(kInitialBackoff, kMaxBackoff);
   for (int attempt_count = 1;; ++attempt_count) {
     options_.authorizer.authorize_request(request.head, request.body.get());
@@ -135,6 +138,9 @@ Task<> RequestRunner::run_call(Call& call) {
     }
     spdlog::debug("retrying {} {:?}: {}", request.head.method, request.head.path, cause);
     co_await sleep_for(delay);
+    if (request.head.method == "DELETE" && loop_.get_time() > deletion_deadline) {
+      co_return fail_call(call, code, fmt::format("{} (attempt {})", cause, attempt_count));
+    }
   }
 }
 

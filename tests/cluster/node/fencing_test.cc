@@ -77,8 +77,10 @@ TEST_F(FencingTest, ResumedPrimaryCollectsNothingThatItsSuccessorNeeds) {
   const std::vector<std::string> expected_keys = list_keys("");
 
   const auto& deleted_keys = record_requests(0, kDelete, "");
+  const auto& root_reads = record_requests(0, kGet, kRootKey);
   get_node(0).resume_executor(ExecutorRole::kCheckpoint);
   run_for(15 * kRetention);  // Includes a listing of the packs.
+  EXPECT_THAT(root_reads, testing::SizeIs(1)) << "the collector reads the root once a deletion is due";
   EXPECT_THAT(deleted_keys, IsEmpty());
   EXPECT_EQ(list_keys(""), expected_keys);
   restart_node(2);

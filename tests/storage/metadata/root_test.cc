@@ -209,6 +209,14 @@ TEST_F(RootTest, PrefixThatAppearsEmptyOnceIsNotInitialized) {
   EXPECT_EQ(first_.store.get_traffic().put_count, 0);
 }
 
+TEST_F(RootTest, LaterTermWithTheSameVersionIsFatal) {
+  Root claim = scheduler_.wait_for_future(start_claim(first_, create_root(), 1))->root;
+  ++claim.term;
+  put_object(kRootKey, encode_object(claim));
+  ASSERT_FALSE(read_root(first_));
+  EXPECT_THAT(wait_for_fatal_error(), HasSubstr("rolled back"));
+}
+
 TEST_F(RootTest, SecondClaimOfTheSameTermIsFatal) {
   Root claim = scheduler_.wait_for_future(start_claim(first_, create_root(), 1))->root;
   claim.primary_nonce = 2;
