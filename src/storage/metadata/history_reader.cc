@@ -167,10 +167,12 @@ tl::unexpected<Error> make_ambiguity_error(uint64_t time_ms, Position first_posi
                     format_wall_time(time_ms), first_position, second_position);
 }
 
-// Fails if a clock went back to `time_ms` after `stop`, the segment before `cursor`. The kept checkpoints show the
-// errors that exceed their interval, so the log is read only that far. Damage after the target must not prevent its
-// recovery, so an unreadable segment ends the search.
-Task<Status> check_time_is_unique(LogCursor& cursor, SegmentHeader stop, uint64_t time_ms) {
+// Fails if a clock went back behind `stop`, the segment before `cursor`, which may then precede `time_ms`. The kept
+// checkpoints show the errors that exceed their interval, so the log is read only that far. Damage after the target
+// must not prevent its recovery, so an unreadable segment ends the search.
+Task<Status> check_time_is_unique(LogCursor& cursor, const Root& root, SegmentHeader stop, uint64_t time_ms) {
+  const KeptCheckpoint* oldest = root.history.find_oldest_readable();
+  const uint64_t min_time_ms = oldest != nullptr ? oldest->time_ms : 0;  // An earlier time is certainly wrong.
   for (Position position = stop.previous_position;;) {
     const Result<std::optional<Segment>> next = co_await cursor.read_next(position);
     if (!next || !*next) co_return Status();
@@ -178,7 +180,7 @@ Task<Status> check_time_is_unique(LogCursor& cursor, SegmentHeader stop, uint64_
     if (!segment.bytes) continue;
     const SegmentHeader& header = segment.header;
     if (header.time_ms > stop.time_ms + to_milliseconds(kKeptCheckpointInterval)) co_return Status();
-    if (header.time_ms <= time_ms && !segment.records.empty()) {
+    if (header.time_ms < stop.time_ms && header.time_ms >= min_time_ms) {
       co_return make_ambiguity_error(time_ms, stop.previous_position, header.previous_position);
     }
     position = header.previous_position + segment.records.size();
@@ -248,7 +250,10 @@ Task<Result<Position>> replay_log(ObjectStore& store, const Root& root, LogPoint
                            get_log_key(slot), position, root.database_id);
     }
     if (target.time_ms && header.time_ms > *target.time_ms) {
-      if (!target.position) FSTORE_CO_RETURN_IF_ERROR(co_await check_time_is_unique(cursor, header, *target.time_ms));
+      // A caller that gives both replays many parts of the log, most of which begin long after the time.
+      if (!target.position || header.time_ms <= *target.time_ms + to_milliseconds(kKeptCheckpointInterval)) {
+        FSTORE_CO_RETURN_IF_ERROR(co_await check_time_is_unique(cursor, root, header, *target.time_ms));
+      }
       break;
     }
     if (target.position && *target.position < header.previous_position) {

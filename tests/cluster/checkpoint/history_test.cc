@@ -216,11 +216,11 @@ TEST_F(HistoryTest, TimeAfterAClockThatWasAheadSelectsNoEarlierState) {
 TEST_F(HistoryTest, TimeAfterAClockErrorBetweenTwoKeptCheckpointsSelectsNoEarlierState) {
   start_cluster();
   overwrite_table(1s);
-  const auto replay_until = [&](uint64_t time_ms) {
+  const auto replay_until = [&](HistoryTarget target) {
     MemoryObjectStore store(get_bucket(), 1us);
     const Root root = read_stored_root();
-    const LogPoint start = find_kept_checkpoint(root, {.time_ms = time_ms})->checkpoint.point;
-    return run_task(replay_log(store, root, start, {.time_ms = time_ms}, [](const Segment&) { return Status(); }));
+    const LogPoint start = find_kept_checkpoint(root, {.time_ms = target.time_ms})->checkpoint.point;
+    return run_task(replay_log(store, root, start, target, [](const Segment&) { return Status(); }));
   };
   std::vector<std::pair<Position, uint64_t>> writes;  // With the correct time after each.
   for (const Duration error : {0s, 4s, 0s}) {
@@ -229,10 +229,30 @@ TEST_F(HistoryTest, TimeAfterAClockErrorBetweenTwoKeptCheckpointsSelectsNoEarlie
     writes.emplace_back(position, get_cluster().get_executor().get_wall_time_ms());
     run_for(100ms);
   }
-  const Result<Position> ambiguous = replay_until(writes.back().second);
-  ASSERT_FALSE(ambiguous);
-  EXPECT_THAT(ambiguous.error().message, testing::HasSubstr("is ambiguous"));
-  EXPECT_EQ(replay_until(writes.front().second).value(), writes.front().first);
+  for (const HistoryTarget target : {HistoryTarget{.time_ms = writes[1].second},
+                                     {.time_ms = writes[2].second},
+                                     {writes[2].first, writes[2].second}}) {
+    const Result<Position> ambiguous = replay_until(target);
+    ASSERT_FALSE(ambiguous);
+    EXPECT_THAT(ambiguous.error().message, testing::HasSubstr("is ambiguous"));
+  }
+}
+
+TEST_F(HistoryTest, TimeBeforeAClockThatIsBehindTheHistoryIsNotAmbiguous) {
+  start_cluster();
+  overwrite_table(1s);
+  const Position position = put_row("k", "1");
+  const uint64_t time_ms = get_cluster().get_executor().get_wall_time_ms();
+  for (const Duration error : {0h, -1h}) {
+    run_for(100ms);
+    set_wall_clock_error(0, error);
+    put_row("k", "2");
+  }
+  MemoryObjectStore store(get_bucket(), 1us);
+  const Root root = read_stored_root();
+  const auto skip_segment = [](const Segment&) { return Status(); };
+  const LogPoint start = root.get_oldest_checkpoint().point;
+  EXPECT_EQ(run_task(replay_log(store, root, start, {.time_ms = time_ms}, skip_segment)).value_or(0), position);
 }
 
 TEST_F(HistoryTest, ObjectsStayForTheRetentionAfterTheLastRootThatNeedsThem) {
