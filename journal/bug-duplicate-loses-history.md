@@ -10,6 +10,9 @@ named the kept checkpoint, while a reader of the previous root still needed them
 
 **Fix.** The special case is gone: every object stays for one retention period after the root that releases it.
 
+The first version also counted that period anew for each listed segment. Since only 65,536 deletions are queued, the log of earlier terms then left the store at that many segments per
+period, as an independent tester (a model) showed. The collector now remembers when each part of the log was released.
+
 **Cost.** Expired history leaves the store one `--retention` later.
 
-**Test.** `HistoryTest.ObjectsStayForTheRetentionAfterTheLastRootThatNeedsThem`.
+**Test.** `HistoryTest.ObjectsStayForTheRetentionAfterTheLastRootThatNeedsThem` and `GarbageCollectorTest.ListedSegmentWhoseRetentionHasEndedIsDeletedAtOnce`.

@@ -34,6 +34,7 @@ GarbageCollector::GarbageCollector(ObjectStore& store, RootTracker& roots, Error
       retention_(retention),
       root_(root),
       held_packs_(std::move(held_packs)),
+      log_due_times_{{root.get_oldest_log_slot(), get_current_time() + retention}},
       next_pack_(make_pack_id(root.term, 0)),
       holds_(catalog.leases) {
   for (const auto& [pack, usage] : catalog.packs) live_packs_.insert(live_packs_.end(), pack);
@@ -73,6 +74,9 @@ void GarbageCollector::note_stored_root(const Root& root) {
     log_ranges_.push_back({{end_slot.term, sequence}, end_slot.sequence, get_current_time() + retention_});
     deletion_scheduled_.notify_all();
   }
+  const TimePoint now = get_current_time();
+  if (end_slot > log_due_times_.back().first) log_due_times_.emplace_back(end_slot, now + retention_);
+  while (log_due_times_.size() > 1 && log_due_times_[1].second <= now) log_due_times_.pop_front();
   if (previous.history == root.history) return;
   absl::erase_if(held_packs_, [&](const auto& entry) {
     if (root.history.holds_pack(entry.second)) return false;
@@ -148,7 +152,10 @@ bool GarbageCollector::is_garbage(const ObjectSummary& object) const {
 void GarbageCollector::schedule_deletion(std::string key) {
   const std::optional<CheckpointName> name = parse_checkpoint_key(key);
   const Duration delay = name && name->term == 0 ? std::max(retention_, kMinStoreCheckRetention) : retention_;
-  const TimePoint due_time = get_current_time() + delay;
+  schedule_deletion(std::move(key), get_current_time() + delay);
+}
+
+void GarbageCollector::schedule_deletion(std::string key, TimePoint due_time) {
   if (!scheduled_keys_.insert(key).second) return;
   if (due_time < get_next_due_time()) deletion_scheduled_.notify_all();
   deletions_.insert(std::ranges::upper_bound(deletions_, due_time, {}, &Deletion::due_time),
@@ -167,6 +174,11 @@ void GarbageCollector::collect_listed_object(ObjectSummary object) {
   if (!is_garbage(object)) return;
   if (pack) {
     release_pack(*pack);
+  } else if (const std::optional<LogSlot> slot = parse_log_key(object.key); slot && slot->term > 0) {
+    // The queue is bounded, so a retention period for each listed segment would limit the rate of deletions.
+    const auto entry = std::ranges::upper_bound(log_due_times_, *slot, {}, &std::pair<LogSlot, TimePoint>::first);
+    schedule_deletion(std::move(object.key),
+                      entry != log_due_times_.end() ? entry->second : get_current_time() + retention_);
   } else {
     schedule_deletion(std::move(object.key));
   }

@@ -76,6 +76,7 @@ class GarbageCollector {
   // Listings delete only the segments before this one.
   [[nodiscard]] LogSlot get_listed_log_end() const;
   void schedule_deletion(std::string key);
+  void schedule_deletion(std::string key, TimePoint due_time);
   void collect_listed_object(ObjectSummary object);
   Task<Status> sweep_log();
   Task<> find_garbage();
@@ -95,6 +96,8 @@ class GarbageCollector {
   Root root_;
   absl::btree_set<PackId> live_packs_;
   HeldPacks held_packs_;
+  // The segments before each slot may be deleted from its time on. Both increase.
+  std::deque<std::pair<LogSlot, TimePoint>> log_due_times_;
   PackId next_pack_;
   LeaseHolds holds_;
   absl::btree_set<LeaseId> discarded_imports_;

@@ -47,6 +47,18 @@ TEST_F(GarbageCollectorTest, DeletesOldLogManifestsAndPacksOnlyAfterRetention) {
   expect_cold_start_reads_table("t", scan_table(0, "t"));
 }
 
+TEST_F(GarbageCollectorTest, ListedSegmentWhoseRetentionHasEndedIsDeletedAtOnce) {
+  start_cluster();
+  fill_table("t", 100, 'a');
+  wait_for_checkpoint();
+  const std::string key = list_keys("log/").front();
+  const SharedBytes body = get_bucket().get_object({key})->body;
+  wait_for_collection();
+  ASSERT_TRUE(get_bucket().put_object({key, body}));
+  run_for(kRetention / 2);
+  EXPECT_THAT(list_keys(key), IsEmpty());
+}
+
 TEST_F(GarbageCollectorTest, DeletesLogOneRetentionAfterItsCheckpointWithoutListing) {
   start_cluster();
   fill_table("t", 100, 'a');
