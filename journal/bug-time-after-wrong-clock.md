@@ -12,6 +12,6 @@ after the first later segment, for up to 5 minutes of log, and refuses the time 
 tester showed that this omitted the write with the wrong time. Times before the whole history are ignored, since they are certainly wrong. An unreadable segment ends that search, so that damage after the time does not
 prevent its recovery. Positions are unaffected.
 
-**Cost.** Such times need `--position`. A replay by time reads up to 5 minutes more of the log.
+**Cost.** Such times need `--position`. A replay by time reads up to 5 minutes more of the log, and waits for `--retry-timeout` if the store does not deliver a segment there.
 
 **Test.** `HistoryTest.TimeAfterAClockThatWasAheadSelectsNoEarlierState` and `TimeAfterAClockErrorBetweenTwoKeptCheckpointsSelectsNoEarlierState`.
