@@ -22,5 +22,9 @@ connections are served. If a store outage begins between two adoptions, they can
 so the reply would have a lower id or a rewritten one. The same tester found that a read was repeated only on a failing node that had the checkpoint; it
 now waits up to 1 s for another node to adopt.
 
+**Also open,** found by an independent tester (a model) of the roles; no fix was built. A root that is restored from its backup has a lower checkpoint id than clients
+have seen. An open routed connection then gets `BEHIND` until the ids catch up or it reconnects (`test_restored_root_checkpoint_id.py`, expected to fail). The fix belongs in the
+restoration, which must not reuse ids.
+
 **Test.** `test_reply_names_a_checkpoint_that_the_serving_node_has_adopted`, `RouterCheckpointTest`. The former had expected the follower's lower id on the
 same connection, which the audit and the simulation reject. It now requires a refusal there, and that id on a new connection.
