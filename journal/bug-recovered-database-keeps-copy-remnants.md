@@ -1,16 +1,12 @@
-# A recovered database kept the packs of an interrupted copy
+# Open: a recovered database keeps the packs of an interrupted copy
 
 **Found by** an independent tester (a model) who reviewed the changes since 0.3.0.
 
-**Symptom.** A primary was started on a backup after a run of `fstore copy --position` had been killed. That run's packs stayed until a purge.
+**Symptom.** A primary was started on a backup after a run of `fstore copy --position` had been killed. That run's packs stay until a purge.
 
 **Cause.** They are in another key namespace, which the garbage collector does not list.
 
-**Fix.** The primary of a copy runs the purge's deletion after one retention period, and repeats it until it finds nothing. It reads the root before each 32 deletions, so a deposed
-primary deletes nothing of a later database in the prefix. A duplicate is left to the purge: the tool that made it may have overwritten another database's root.
+**Failed attempt.** The primary of a copy ran the purge's deletion after one retention period, and read the root before each 32 deletions. Another independent tester (a model) made it delete
+the packs of a database that an S3 tool was copying over its prefix, with the root last. Nothing in the store tells those objects from the remnants, and lost data is worse than a leak, so it was reverted.
 
-**Cost.** One further listing of the packs in each term of a database that began as a copy.
-
-**Limit.** What a suspended run writes after the last listing stays until the next term or purge.
-
-**Test.** `test_primary_collects_the_packs_of_an_interrupted_run`.
+**Tests.** `test_primary_collects_the_packs_of_an_interrupted_run`, expected to fail, and `test_primary_of_a_copy_spares_the_objects_of_a_later_database`.

@@ -1,6 +1,7 @@
 """A copy that was reported complete stays whole and never goes backward, and a run spares other databases."""
 
 import random
+import time
 
 import pytest
 
@@ -285,6 +286,7 @@ def test_copy_alternates_between_two_released_backups(cluster, binary, compatibl
     assert "wrote 0 packs" in run_successfully(cluster, "copy", store=f"{url}-b", to=url)
 
 
+@pytest.mark.xfail(reason="only fstore purge deletes the objects of other key namespaces", strict=True)
 def test_primary_collects_the_packs_of_an_interrupted_run(cluster):
     position = write_tables(cluster.start_primary(create_history="1h").connect(), OLD_TABLES)
     url = format_backup_url(cluster.store_port)
@@ -294,4 +296,20 @@ def test_primary_collects_the_packs_of_an_interrupted_run(cluster):
     remnant_keys = cluster.store.list_objects("backup/packs/").keys() - keys
     cluster.start_primary(store=url, **SHORT_RETENTION)
     wait_until(lambda: remnant_keys.isdisjoint(cluster.store.list_objects("backup/packs/")), "the packs are deleted", 5)
-    assert read_copy(cluster, url) == OLD_TABLES
+
+
+def test_primary_of_a_copy_spares_the_objects_of_a_later_database(cluster):
+    source = cluster.start_primary()
+    source.wait_for_checkpoint(write_tables(source.connect(), OLD_TABLES))
+    url = format_store_url(cluster.store_port) + "-target"
+    run_successfully(cluster, "copy", to=url)
+    old_primary = cluster.start_primary(store=url, retention="3s", snapshot_timeout="1s")
+    old_primary.pause()
+    source.kill()
+    # An S3 tool copies in key order, so the root is last.
+    cluster.store.copy_objects(cluster.store.list_objects().keys() - {"root"}, "database-target")
+    old_primary.resume()
+    time.sleep(5)  # Over one retention period.
+    old_primary.kill()
+    cluster.store.copy_objects(["root"], "database-target")
+    run_successfully(cluster, "inspect", store=url, verify=True)

@@ -194,13 +194,13 @@ Future<Result<ObjectListing>> MemoryObjectStore::list_page(ListRequest request) 
   if (request.start_after && !request.continuation_token) {
     request.continuation_token = get_key_namespace().qualify_key(*request.start_after) + '\0';
   }
-  return submit_request<ObjectListing>(
-      {StoreOperation::kList, request.prefix, std::nullopt, request.priority},
-      [&bucket = bucket_, request, key_namespace = request.lists_stored_keys ? KeyNamespace() : get_key_namespace()] {
-        ObjectListing listing = bucket.list_objects(request.prefix, request.continuation_token);
-        listing.select_namespace(key_namespace);
-        return listing;
-      });
+  return submit_request<ObjectListing>({StoreOperation::kList, request.prefix, std::nullopt, request.priority},
+                                       [&bucket = bucket_, request, key_namespace = get_key_namespace()] {
+                                         ObjectListing listing =
+                                             bucket.list_objects(request.prefix, request.continuation_token);
+                                         listing.select_namespace(key_namespace);
+                                         return listing;
+                                       });
 }
 
 Future<Status> MemoryObjectStore::delete_object(std::string key) {

@@ -7,10 +7,9 @@
 
 #include "admin/cli/database_options.h"
 #include "admin/cli/options.h"
-#include "admin/inspect/store_access.h"
+#include "admin/purge/copy_remnants.h"
 #include "admin/purge/deletion_waiter.h"
 #include "admin/purge/node_purger.h"
-#include "storage/metadata/copy_remnants.h"
 
 namespace fstore {
 namespace {
@@ -109,8 +108,8 @@ Result<bool> run_purge(DatabaseClient& database, PurgeArguments arguments) {
   const Result<bool> are_caches_erased =
       nodes.erase_caches(rewrite->clean_checkpoint_id, arguments.forgotten_addresses).map(print_cache_summary);
   FSTORE_RETURN_IF_ERROR(are_caches_erased);
-  const Result<size_t> remnant_count = runner.run_task(
-      inspect::retry_while_unavailable(options.timeout, [&] { return delete_copy_remnants(database.get_store()); }));
+  const Result<size_t> remnant_count =
+      runner.run_task(purge::delete_copy_remnants(database.get_store(), options.timeout));
   FSTORE_RETURN_IF_ERROR(remnant_count);
   if (*remnant_count > 0) fmt::print("deleted {} objects of interrupted runs of fstore copy\n", *remnant_count);
   return runner.run_task(purge::wait_for_deletions(database.get_store(), *rewrite, options))

@@ -12,7 +12,6 @@
 #include "cluster/checkpoint/pack_selector.h"
 #include "cluster/checkpoint/purge_work.h"
 #include "runtime/base/pacer.h"
-#include "storage/metadata/copy_remnants.h"
 
 namespace fstore {
 
@@ -27,7 +26,6 @@ class Checkpointer {
   // Called on the executor that runs it and, unless that is stopped, destroys it.
   void start() {
     tasks_.spawn(run());
-    tasks_.spawn(collect_copy_remnants(context_.store, context_.roots, context_.errors, options_.retention));
     tasks_.spawn(collect_garbage_when_store_is_full(
         context_.store, context_.roots, context_.errors,
         {.retention = options_.retention,

@@ -51,7 +51,6 @@ std::pair<KeyNamespace, std::string> KeyNamespace::split_key(std::string stored_
 }
 
 std::string KeyNamespace::qualify_key(std::string key) const {
-  if (key.starts_with(kStoredKeyMark)) return key.substr(1);
   if (id == 0 || key == "root" || key == "copy" || key == "hot-set") return key;
   if (key.find('/') == std::string::npos) return key + "." + std::to_string(id);
   return qualify_keys_in_text(std::move(key));

@@ -7,9 +7,6 @@
 
 namespace fstore {
 
-// A key that starts with this is followed by a stored key, of any namespace.
-inline constexpr char kStoredKeyMark = '/';
-
 // A random number in the stored names of a database's objects. Two databases that use one prefix in turn share no
 // name, so no request of the earlier one can overwrite or delete an object of the later one, however late it arrives.
 //

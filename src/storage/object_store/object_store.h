@@ -48,7 +48,6 @@ struct ListRequest {
   std::optional<std::string> continuation_token;
   std::optional<std::string> start_after;  // Only greater keys are listed.
   Priority priority = Priority::kBackground;
-  bool lists_stored_keys = false;  // Of all key namespaces.
 };
 
 // S3 truncates its times to seconds.

@@ -139,13 +139,12 @@ class S3Client final : public ObjectStore {
     list.max_response_size = kMaxListingSize;
     list.may_reply_slowly = request.priority != Priority::kBackground;
     return select_runner(request.priority)
-        .submit_request<ObjectListing>(
-            std::move(list), [this, key_namespace = request.lists_stored_keys ? KeyNamespace() : get_key_namespace()](
-                                 const HttpResponse& response) {
-              Result<ObjectListing> listing = parse_list_response(response, url_.prefix);
-              if (listing) listing->select_namespace(key_namespace);
-              return listing;
-            });
+        .submit_request<ObjectListing>(std::move(list),
+                                       [this, key_namespace = get_key_namespace()](const HttpResponse& response) {
+                                         Result<ObjectListing> listing = parse_list_response(response, url_.prefix);
+                                         if (listing) listing->select_namespace(key_namespace);
+                                         return listing;
+                                       });
   }
 
   Future<Status> delete_object(std::string key) override {
