@@ -18,4 +18,7 @@ bench/run_cached.sh --data-size 512MiB --duration 10s --pipeline 16 --write-rate
 | p99 of the sessions that change nodes and use `LATEST`, ms | 85, 98, 87 | 110, 120, 120 | **1.38** |
 
 The ranges of the first two rows overlap. Writes now wait for the GETs that confirm the term, and first reads probably wait for those
-commits. The fixes were measured only together. Reads from SSD and through the router were not measured.
+commits. The fixes were measured only together. Reads through the router were not measured.
+
+Two later fixes were measured alone: [the thread that submits disk reads](bug-shared-hung-device.md) raises the p99 from SSD from 0.59 to 0.82 ms and lowers the throughput by 8%, and
+[the listing of the log](bug-false-not-found-ends-log.md) slows failovers and proofs from the store on MinIO with a long history.

@@ -250,8 +250,12 @@ Task<Result<Position>> replay_log(ObjectStore& store, const Root& root, LogPoint
                            get_log_key(slot), position, root.database_id);
     }
     if (target.time_ms && header.time_ms > *target.time_ms) {
-      // A caller that gives both replays many parts of the log, most of which begin long after the time.
-      if (!target.position || header.time_ms <= *target.time_ms + to_milliseconds(kKeptCheckpointInterval)) {
+      // A search of the history replays many parts of the log, most of which begin long after the time.
+      const auto is_late_start = [&](const KeptCheckpoint& kept) {
+        return kept.checkpoint.point == start &&
+               kept.time_ms > *target.time_ms + to_milliseconds(kKeptCheckpointInterval);
+      };
+      if (std::ranges::none_of(root.history.checkpoints, is_late_start)) {
         FSTORE_CO_RETURN_IF_ERROR(co_await check_time_is_unique(cursor, root, header, *target.time_ms));
       }
       break;

@@ -223,8 +223,9 @@ TEST_F(HistoryTest, TimeAfterAClockErrorBetweenTwoKeptCheckpointsSelectsNoEarlie
     return run_task(replay_log(store, root, start, target, [](const Segment&) { return Status(); }));
   };
   std::vector<std::pair<Position, uint64_t>> writes;  // With the correct time after each.
-  for (const Duration error : {0s, 4s, 0s}) {
-    set_wall_clock_error(0, error);
+  for (const Duration error : {0h, 1h, 0h}) {
+    // The checkpoints' clock stays correct, as it does if an error is shorter than their interval.
+    get_node(0).get_executor(ExecutorRole::kControl).set_wall_clock_error(error);
     const Position position = put_row("k", "v");
     writes.emplace_back(position, get_cluster().get_executor().get_wall_time_ms());
     run_for(100ms);
