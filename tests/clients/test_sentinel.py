@@ -166,6 +166,19 @@ def test_primary_with_all_its_followers_names_itself_during_a_store_outage(clust
     cluster.store.resume()
 
 
+@pytest.mark.xfail(reason="the primary cannot tell this partition from an outage of the store", strict=False)
+def test_replaced_primary_whose_followers_have_all_lost_the_store_does_not_name_itself(cluster):
+    replaced = cluster.start_primary(use_proxies=True)
+    follower = cluster.start_follower(use_proxies=True)
+    replaced.wait_for_info(connected_followers=1)
+    replaced.peer_proxy.refuse_new_connections()
+    for node in (replaced, follower):
+        node.store_proxy.block()
+    cluster.start_primary().connect().write("TABLE.CREATE", "t")
+    wait_until(lambda: replaced.get_info()["staleness_ms"] > 8000, "the replaced primary is stale")
+    assert replaced.connect().call(*GET_ADDRESS) is None
+
+
 def test_subscriber_learns_of_the_successor_of_a_primary_that_the_node_never_reached(cluster):
     primary = cluster.start_primary()
     primary.pause()

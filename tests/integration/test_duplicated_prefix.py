@@ -112,6 +112,21 @@ def test_duplicate_with_the_same_bucket_and_prefix_refuses_the_later_tokens_of_t
         client.expect_error("DIVERGED", "ROW.GET", "orders", "1001", "AFTER", token)
 
 
+@pytest.mark.xfail(reason="no object shows that the store was rolled back", strict=True)
+def test_store_that_was_rolled_back_refuses_the_tokens_of_lost_writes(cluster):
+    primary, _ = start_original(cluster)
+    objects = read_objects(cluster)
+    token = primary.connect().write("ROW.PUT", "orders", "1001", "paid")
+    primary.kill()
+    for key in cluster.store.list_objects():
+        cluster.store.delete_object(key)
+    for key, body in objects.items():
+        cluster.store.put_object(key, body)
+    client = cluster.start_primary().connect()
+    client.write("ROW.PUT", "orders", "2001", "placed")
+    client.expect_error("DIVERGED", "ROW.GET", "orders", "1001", "AFTER", token)
+
+
 @pytest.mark.xfail(
     reason="a disk trusts a pack by its id until a read finds a page that differs", strict=True, raises=AssertionError
 )

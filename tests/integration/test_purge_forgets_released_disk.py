@@ -78,6 +78,21 @@ def test_disk_that_is_replaced_in_an_offline_upgrade_is_named(
     assert_old_disk_is_named(cluster, primary)
 
 
+@pytest.mark.xfail(reason="0.3.0 gives all disks at one address the same member id", strict=False)
+def test_disk_that_was_replaced_under_a_released_primary_is_named(cluster, binary, third_release_binary):
+    cluster.start_store()
+    cluster.binary = third_release_binary
+    primary = cluster.start_primary(**SHORT_RETENTION)
+    cluster.binary = binary
+    follower = start_released_follower(cluster, primary, third_release_binary)
+    restart_node(follower, third_release_binary, cluster.directory / "new-cache")
+    wait_until(lambda: MarkerSearch(MARKER).search_files(cluster.directory / "new-cache"), "the new disk holds the row")
+    restart_node(follower, binary)
+    restart_node(primary, binary)
+    primary.wait_until_primary()
+    assert_old_disk_is_named(cluster, primary)
+
+
 def test_disk_that_was_added_under_a_released_primary_is_not_named(cluster, binary, third_release_binary):
     cluster.start_store()
     cluster.binary = third_release_binary
