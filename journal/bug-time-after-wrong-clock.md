@@ -14,4 +14,4 @@ prevent its recovery. Positions are unaffected.
 
 **Cost.** Such times need `--position`. A replay by time reads up to 5 minutes more of the log, and waits for `--retry-timeout` if the store does not deliver a segment there.
 
-**Test.** `HistoryTest.TimeAfterAClockThatWasAheadSelectsNoEarlierState` and `TimeAfterAClockErrorBetweenTwoKeptCheckpointsSelectsNoEarlierState`.
+**Test.** `HistoryTest.TimeAfterAClockThatWasAheadSelectsNoEarlierState` and `ClockErrorTest.TimeAfterAClockErrorBetweenTwoKeptCheckpointsSelectsNoEarlierState`.

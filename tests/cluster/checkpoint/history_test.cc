@@ -213,7 +213,10 @@ TEST_F(HistoryTest, TimeAfterAClockThatWasAheadSelectsNoEarlierState) {
   EXPECT_THAT(kept.error().message, testing::HasSubstr("is ambiguous"));
 }
 
-TEST_F(HistoryTest, TimeAfterAClockErrorBetweenTwoKeptCheckpointsSelectsNoEarlierState) {
+class ClockErrorTest : public HistoryTest, public testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(Seconds, ClockErrorTest, testing::Values(4, 3600));
+
+TEST_P(ClockErrorTest, TimeAfterAClockErrorBetweenTwoKeptCheckpointsSelectsNoEarlierState) {
   start_cluster();
   overwrite_table(1s);
   const auto replay_until = [&](HistoryTarget target) {
@@ -223,7 +226,7 @@ TEST_F(HistoryTest, TimeAfterAClockErrorBetweenTwoKeptCheckpointsSelectsNoEarlie
     return run_task(replay_log(store, root, start, target, [](const Segment&) { return Status(); }));
   };
   std::vector<std::pair<Position, uint64_t>> writes;  // With the correct time after each.
-  for (const Duration error : {0h, 1h, 0h}) {
+  for (const Duration error : {0s, std::chrono::seconds(GetParam()), 0s}) {
     // The checkpoints' clock stays correct, as it does if an error is shorter than their interval.
     get_node(0).get_executor(ExecutorRole::kControl).set_wall_clock_error(error);
     const Position position = put_row("k", "v");
