@@ -22,3 +22,4 @@ Keeping the term in the second case was rejected: a candidate may already have c
 independent reviewer (a model) found. Only an unconditional PUT works then, and a deposed primary's would roll the root back.
 
 **Test.** The first four tests of `tests/faults/test_root_damage.py`.
+`tests/faults/test_root_repair_limits.py` and `test_primary_rewrites_a_root_with_truncated_metadata` are expected to fail.

@@ -39,4 +39,4 @@ The duplicate on another store then refused the original's token, and 292 of 296
 
 A fix therefore needs either that change of `AFTER`, or tokens that name their term, which changes every client.
 
-**Tests.** `tests/integration/test_duplicated_prefix.py`, where both remaining cases are expected to fail, and `test_follower_of_a_replicated_prefix_does_not_follow_the_original`.
+**Tests.** `tests/integration/test_duplicated_prefix.py`, where the remaining cases are expected to fail, and `test_follower_of_a_replicated_prefix_does_not_follow_the_original`.

@@ -21,3 +21,4 @@ stayed the primary. That root is now fatal (`RootTest.LaterTermWithTheSameVersio
 can protect it. Nodes must therefore be stopped before a rollback.
 
 **Test.** `test_paused_primary_deletes_nothing_from_a_store_that_was_rolled_back` in `tests/faults/test_replaced_database.py`.
+`test_late_deletions_spare_a_store_that_was_rolled_back` is expected to fail.

@@ -25,3 +25,4 @@ without a primary; now its node must have been listed by a primary of 0.3.0.
 
 **Tests.** `test_purge_replaced_disk.py`, `test_purge_succeeds_with_an_undeliverable_list_of_members` and `NodeRecorderTest`.
 `test_members_of_a_cluster_that_no_longer_has_disks_*` expected exit status 0 for such an absent disk, and now expects it only after `--forget`.
+`test_disk_that_was_replaced_under_a_released_primary_is_named` and `test_purge_succeeds_while_a_node_is_rolled_back_on_the_same_disk` are expected to fail.

@@ -16,4 +16,4 @@ An empty disk derives its member id from its address, which at first hid the dis
 
 **Limit.** A disk whose node no primary of this version has heard from is not listed.
 
-**Tests.** `test_purge_replaced_disk.py`, `test_disk_that_returns_at_another_address_erases_itself`, `test_missing_disk_is_named_until_it_is_forgotten` and `test_members_of_a_cluster_that_no_longer_has_disks_do_not_fail_a_purge`.
+**Tests.** `test_purge_replaced_disk.py`, `test_disk_that_returns_at_another_address_erases_itself`, `test_missing_disk_is_named_until_it_is_forgotten` and `test_members_of_a_cluster_that_no_longer_has_disks_are_named_until_they_are_forgotten`.

@@ -20,3 +20,4 @@ If all its followers have lost the store too and stay subscribed, the former pri
 
 **Tests.** `test_library_leaves_a_replaced_primary_that_has_lost_the_store` in `tests/clients/test_libraries.py`, and
 `test_primary_with_all_its_followers_names_itself_during_a_store_outage` and `test_replaced_primary_that_never_had_a_follower_does_not_report_master` in `tests/clients/test_sentinel.py`.
+`test_replaced_primary_whose_followers_have_all_lost_the_store_does_not_name_itself` is expected to fail.
