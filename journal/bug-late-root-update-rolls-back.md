@@ -26,10 +26,20 @@ period and for each change of the history, and two listings at a start, beside t
 An independent reviewer (a model) found that a backup was restored although later ones had failed: the check ignored manifests below the raised term. It now runs on the
 backup first, and starts at the term of the root's checkpoint. A follower that may not write the root waits instead of exiting.
 
-**Not covered.** Below format 4, or if the store has refused the latest backups, nodes refuse to start. A rollback within one term still ends the running nodes, and a restart recovers.
+**Two more gaps, both of which lost data.** An independent tester (a model) of failovers found them.
+
+- Only a start checked the root. The sender of the late update, if it still ran, took over in a used term on the old state, and acknowledged writes.
+  A takeover now runs the same check after its claim, beside the sealing. Before the claim would not do: the claim can be the late update. Since claims raise
+  the term of an outdated root, a backup is also newer if its checkpoint is. A failed check is retried and reported as a pending seal, so that another candidate
+  can replace the node; it never exits, since the 404 may be false. The cost is two listings in each takeover, planned ones included.
+- With a history, the log outlives the packs, so the probe of one segment passed, and the next primary collected the only packs of a table. If a later manifest exists,
+  the check now also probes the packs that it releases, or all packs of the root if it is two or more checkpoints ahead. A root of format 3 is now also replaced
+  by a backup from after the upgrade. The cost: a lost pack blocks a start if an unpublished manifest releases it.
+
+**Not covered.** Below format 4, or if the store has refused the latest backups, nodes refuse to start or take over (`test_primary_recovers_from_an_outdated_root_that_has_no_backup`, xfail). A rollback within one term still ends the running nodes, and a restart recovers.
 
 **Review.** An independent reviewer (a model) found that a primary that had been deposed unnoticed restored its own root, and proved freshness.
 It now first lists the next term's objects (`test_deposed_primary_does_not_restore_its_root`).
 
 **Test.** `test_primary_restores_a_root_*` and `test_terms_are_not_reused_*` in `tests/faults/test_log_damage.py`,
-`tests/faults/test_root_damage.py`, `RootTest.SecondClaimOfTheSameTermIsFatal`.
+`tests/faults/test_root_damage.py`, `tests/faults/test_takeover_of_outdated_root.py`, `tests/faults/test_outdated_root_with_history.py`, `RootTest.SecondClaimOfTheSameTermIsFatal`.

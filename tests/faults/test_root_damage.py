@@ -118,6 +118,15 @@ def test_nothing_uses_an_outdated_root_that_has_no_backup(cluster):
         node.connect().expect_error("LOADING", "TABLE.LIST")
 
 
+@pytest.mark.xfail(reason="below format 4, no backup of the root exists")
+def test_primary_recovers_from_an_outdated_root_that_has_no_backup(cluster):
+    roll_back_root_after_collection(cluster, 1, create_format=3, create_history="0s")
+    node = cluster.spawn_node("primary")
+    wait_until(lambda: "rolled the root back" in node.read_log() or "primary of term" in node.read_log(), "it decides")
+    assert "primary of term" in node.read_log()
+    assert_store_has_keys(cluster, [b"1", b"before"])
+
+
 def test_only_the_newest_backups_of_the_root_stay(cluster):
     primary = cluster.start_primary(create_history="0s", **SHORT_RETENTION)
     write_first_row(primary)

@@ -2,8 +2,12 @@
 
 #include <spdlog/spdlog.h>
 
+#include <functional>
+
 #include "runtime/base/backoff.h"
 #include "runtime/base/coverage.h"
+#include "runtime/base/task_group.h"
+#include "storage/metadata/root_backup.h"
 
 namespace fstore {
 namespace {
@@ -45,6 +49,23 @@ Task<Result<Leadership>> write_position_gap(const Replica& replica, LogTailer& t
   co_return leadership;
 }
 
+// The store may have rolled the root back before `claim`, or have applied `claim` over a later root. Returns once that
+// is ruled out, or the root has another term. A missing object may be a false 404, so no failure ends the node.
+Task<Status> verify_claim(const Replica& replica, Root claim, std::function<void()> on_failure) {
+  for (Backoff backoff; replica.roots.get_newest_root()->term == claim.term;) {
+    const Status status = co_await restore_outdated_root(replica.store, replica.roots, claim);
+    if (status) break;
+    replica.errors.report_error("checking that the root is current", status.error());
+    on_failure();
+    co_await backoff.sleep();
+    if (const Result<StoredRoot> stored = co_await replica.roots.read_root();
+        stored && stored->root.term == claim.term) {
+      claim = stored->root;
+    }
+  }
+  co_return Status();
+}
+
 }  // namespace
 
 Task<Result<Leadership>> take_over(const Replica& replica, LogTailer& tailer, StoredRoot current, std::string address,
@@ -55,7 +76,8 @@ Task<Result<Leadership>> take_over(const Replica& replica, LogTailer& tailer, St
   const std::string predecessor_address = std::exchange(claim.primary_address, std::move(address));
   claim.primary_nonce = nonce;
   const std::string location = replica.store.get_location();
-  if (claim.is_duplicate_at(location)) {
+  const bool is_duplicate = claim.is_duplicate_at(location);
+  if (is_duplicate) {
     const LogEnd end = co_await tailer.catch_up();
     FSTORE_CO_RETURN_IF_ERROR(separate_from_original(claim, location, end.position, nonce));
   }
@@ -74,6 +96,10 @@ Task<Result<Leadership>> take_over(const Replica& replica, LogTailer& tailer, St
   const auto mark_seal_pending = [&] {
     if (!pending_seal) pending_seal = {get_current_time(), seal->size()};
   };
+  TaskGroup tasks;
+  // A duplicate may have received a later manifest of its original without the log.
+  std::optional<Future<Status>> verification;
+  if (!is_duplicate) verification = tasks.spawn(verify_claim(replica, claimed->root, mark_seal_pending));
   while (true) {
     // It passes the seals written so far and then reads the root.
     const LogEnd end = co_await tailer.catch_up(mark_seal_pending, reported_end);
@@ -89,6 +115,10 @@ Task<Result<Leadership>> take_over(const Replica& replica, LogTailer& tailer, St
     }
     if (applied_slot.sequence > end.free_slot.sequence) continue;
     if (end.free_slot.term == term) {
+      if (verification) FSTORE_CO_RETURN_IF_ERROR(co_await *verification);
+      if (const Term root_term = replica.roots.get_newest_root()->term; root_term != term) {
+        co_return make_error(ErrorCode::kPreconditionFailed, "another node took over in term {}", root_term);
+      }
       replica.roots.begin_own_term(end.free_slot);
       co_return co_await write_position_gap(replica, tailer, {std::move(*claimed), end, predecessor_address});
     }
