@@ -7,7 +7,7 @@ import pytest
 
 from harness.request_gate import start_request_gate
 from harness.store import BUCKET, PREFIX, format_store_url
-from harness.transfer import run_successfully
+from harness.transfer import generate_tables, run_successfully, write_tables
 from harness.waiting import wait_until
 
 pytestmark = pytest.mark.page_store
@@ -106,3 +106,24 @@ def test_history_is_summarized_although_its_oldest_segment_is_undeliverable(clus
     cluster.page_store.set_faults(UNDELIVERABLE | {"key_contains": key})
     actual = json.loads(run_successfully(cluster, "history", json=True, retry_timeout="2s"))
     assert actual["checkpoints"] == expected["checkpoints"]
+
+
+@pytest.mark.page_store
+def test_two_outages_of_the_whole_store_cause_no_takeover(cluster):
+    """The primary reads no pack between them, so it reports one long failure."""
+    primary = cluster.start_primary(memory_cache="2MiB")
+    primary.wait_for_checkpoint(write_tables(primary.connect(), generate_tables("t", [3000, 3000])))
+    primary.restart()
+    primary.wait_until_primary()
+    cluster.start_follower(promotable=True)
+    primary.wait_for_info(connected_followers=1)
+    term = primary.get_info()["term"]
+    client = primary.connect()
+    for table, outage_s, pause_s in [("t0", 3.75, 8), ("t1", 0.5, 4)]:
+        cluster.page_store.set_faults({"fault": "status_503"})
+        client.send("ROW.SCAN", table, "LIMIT", 3000, "AFTER", 0)
+        time.sleep(outage_s)
+        cluster.page_store.set_faults()
+        client.receive()
+        time.sleep(pause_s)
+        assert primary.has_info(role="primary", term=term)

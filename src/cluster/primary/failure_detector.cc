@@ -103,13 +103,18 @@ bool FailureDetector::have_reads_failed(const PrimaryContact& contact, Term term
     if (report.term != term || now - report.report_time > 3 * kHeartbeatInterval) continue;
     const ReadFailure& failure = report.failure;
     ReadProbe& probe = read_probes_[directory];
+    // A primary that reads nothing between two outages of the store reports them as one failure.
+    if (failure.last_time - kStoreTimeoutFactor * timeout_ >= probe.last_reported_time)
+      probe.first_reported_time = failure.last_time;
+    probe.last_reported_time = failure.last_time;
     // An object that nobody can read is probed only while the primary still tries.
     if (probe.tasks.get_task_count() == 0 && failure.last_time > probe.failure_time) {
       probe.tasks.spawn(run_read_probe(probe, {failure.key, failure.range, Priority::kControl}));
     }
     // Failures from before the probes may be those of an outage that has ended.
     if (now - probe.last_success_time < 2 * timeout_ &&
-        failure.last_time - std::max(failure.first_time, probe.first_success_time) >= kStoreTimeoutFactor * timeout_) {
+        failure.last_time - std::max({failure.first_time, probe.first_reported_time, probe.first_success_time}) >=
+            kStoreTimeoutFactor * timeout_) {
       record_rare_branch("takeover from a primary that cannot read one directory");
       return true;
     }

@@ -26,6 +26,9 @@ class FailureDetector {
     TimePoint first_success_time = kNoDeadline;  // Of consecutive ones.
     TimePoint last_success_time = kDistantPast;
     TimePoint failure_time = kDistantPast;
+    // The primary's failures since the last pause between them.
+    TimePoint first_reported_time = kDistantPast;
+    TimePoint last_reported_time = kDistantPast;
     TaskGroup tasks;
   };
 
