@@ -36,6 +36,10 @@ backup first, and starts at the term of the root's checkpoint. A follower that m
   the check now also probes the packs that it releases, or all packs of the root if it is two or more checkpoints ahead. A root of format 3 is now also replaced
   by a backup from after the upgrade. The cost: a lost pack blocks a start if an unpublished manifest releases it.
 
+**Open: checkpoint ids fall.** The same tester showed that open routed connections get `BEHIND` after a restoration (`test_restored_root_checkpoint_id.py`, xfail).
+No fix was built. Skipping ids breaks the chain of manifests, whose ids are consecutive. Applying the later manifests to the backup needs the last one,
+which may be unpublished and incomplete, and the history's record of the packs that they release; a mistake there deletes data.
+
 **Not covered.** Below format 4, or if the store has refused the latest backups, nodes refuse to start or take over (`test_primary_recovers_from_an_outdated_root_that_has_no_backup`, xfail). A rollback within one term still ends the running nodes, and a restart recovers.
 
 **Review.** An independent reviewer (a model) found that a primary that had been deposed unnoticed restored its own root, and proved freshness.
