@@ -18,3 +18,4 @@ of over 16 KiB keeps the whole `--write-timeout`, since the router cannot tell i
 
 **Test.** The router audit, `WriteThatHasWaitedForAPrimaryIsAnsweredWithinFourSeconds`, `TimeBeforeARefusalCountsTowardTheWaitForAPrimary`,
 `WriteBehindAReadDoesNotWaitAgainAfterTheRoutersTimeout`.
+`test_large_write_is_answered_within_four_seconds_of_the_failure_of_the_primary` is expected to fail: that case is open.

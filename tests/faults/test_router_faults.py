@@ -1,5 +1,7 @@
 """The router under a checked workload, while nodes fail."""
 
+import time
+
 import pytest
 
 from harness.client import get_error_code
@@ -103,3 +105,24 @@ def test_delayed_write_does_not_follow_a_later_one_when_its_node_is_the_primary_
     client.write("ROW.PUT", "orders", "other", "")
     assert client.read_latest("ROW.GET", "orders", "key") == b"second"
     client.expect_error("ERR", "CLIENT", "TERM", 1)
+
+
+@pytest.mark.page_store
+@pytest.mark.xfail(reason="a write of over 16 KiB keeps the whole --write-timeout on the successor", strict=False)
+def test_large_write_is_answered_within_four_seconds_of_the_failure_of_the_primary(cluster):
+    primary = cluster.start_primary()
+    successor = cluster.start_follower(promotable=True, failover_timeout="1h")
+    router = start_router(cluster)
+    client = router.connect()
+    client.write("TABLE.CREATE", "t")
+    # The takeover and the write each wait for one such PUT.
+    cluster.page_store.set_faults(
+        {"fault": "stall", "methods": ["PUT"], "key_contains": "/log/0000000002/", "delay_ms": 2500}
+    )
+    primary.kill()
+    failure_time = time.monotonic()
+    router.wait_for_info(has_primary=0)
+    client.send("ROW.PUT", "t", "key", bytes(32 << 10))
+    successor.connect().send("PROMOTE")
+    reply = client.receive()
+    assert time.monotonic() - failure_time < 4, reply
