@@ -3,18 +3,20 @@
 #include <algorithm>
 
 namespace fstore::simulation {
-namespace {
 
-uint64_t find_window_start(const Root& root, uint64_t time_ms) {
+uint64_t HistoryAuditor::find_window_start(const Root& root, uint64_t time_ms) const {
   uint64_t start_id = 0;
   for (const KeptCheckpoint& kept : root.history.checkpoints) {
     if (kept.time_ms + root.history_window_ms <= time_ms)
       start_id = kept.checkpoint.id + (root.history_window_ms == 0 ? 1 : 0);
   }
+  // The newest checkpoint starts the window even if no root has kept it.
+  if (root.stored_format >= StoredFormat::k4 && checkpoint_time_ms_ + root.history_window_ms <= time_ms &&
+      !root.history.checkpoints.empty() && start_id == root.history.checkpoints.back().checkpoint.id) {
+    return root.checkpoint.id;
+  }
   return start_id;
 }
-
-}  // namespace
 
 void HistoryAuditor::observe_segment(const Segment& segment) {
   const SegmentHeader& header = segment.header;
@@ -43,6 +45,7 @@ void HistoryAuditor::observe_checkpoint(const Root& root, const Catalog& catalog
 
 void HistoryAuditor::observe_root(const Root& previous, const Root& root, uint64_t time_ms) {
   window_start_id_ = std::max(window_start_id_, find_window_start(previous, time_ms));
+  if (root.checkpoint != previous.checkpoint) checkpoint_time_ms_ = time_ms;
   min_window_ms_ = std::min(min_window_ms_, root.history_window_ms);
   if (root.history == previous.history) return;
   const uint64_t window_ms = std::exchange(min_window_ms_, root.history_window_ms);

@@ -34,14 +34,17 @@ class HistoryAuditor {
   [[nodiscard]] Position find_position(uint64_t time_ms) const;
 
  private:
+  [[nodiscard]] uint64_t find_window_start(const Root& root, uint64_t time_ms) const;
+
   Verdict& verdict_;
   std::map<std::string, uint64_t> sequences_;  // Of the segment with this key, or the one that attaches this pack.
   std::map<uint64_t, std::set<std::string>> checkpoint_keys_{{0, {}}};
   std::map<uint64_t, Position> positions_{{0, 0}};  // By time.
   std::map<LeaseId, uint64_t> export_start_ids_;    // The oldest checkpoint that was certainly intact at its start.
   bool was_store_full_ = false;
-  uint64_t window_start_id_ = 0;  // The highest under the earlier roots.
-  uint64_t min_window_ms_ = 0;    // Since the primary's last update of the root.
+  uint64_t window_start_id_ = 0;     // The highest under the earlier roots.
+  uint64_t checkpoint_time_ms_ = 0;  // When the newest checkpoint was published.
+  uint64_t min_window_ms_ = 0;       // Since the primary's last update of the root.
 };
 
 }  // namespace fstore::simulation

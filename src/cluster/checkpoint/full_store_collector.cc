@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "cluster/checkpoint/checkpoint_expiry.h"
 #include "cluster/checkpoint/first_segment.h"
 #include "cluster/checkpoint/garbage_collector.h"
 #include "runtime/base/coverage.h"
@@ -157,7 +158,12 @@ class FullStoreCollector {
     const HistoryPolicy policy(to_milliseconds(window), get_wall_time_ms());
     Root root = root_;
     DatabaseHistory& history = root.history;
-    const uint64_t start_id = policy.find_window_start(history, ages_.find_newest_checkpoint(history, window));
+    uint64_t start_id = policy.find_window_start(history, ages_.find_newest_checkpoint(history, window));
+    // The primary drops the deleted checkpoints from its next root only if they are outside the stored window.
+    if (!options_.history_window && !history.checkpoints.empty() &&
+        start_id == history.checkpoints.back().checkpoint.id && start_id < root.checkpoint.id) {
+      if (co_await is_log_floor_outside_window(store_, root, window)) start_id = root.checkpoint.id;
+    }
     const Checkpoint oldest = root_.get_oldest_checkpoint();
     remove_checkpoints_before(policy.find_start_after_thinning(history, start_id, root_.history_window_ms), history,
                               exports);

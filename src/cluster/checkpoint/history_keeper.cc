@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "cluster/checkpoint/checkpoint_expiry.h"
 #include "cluster/checkpoint/first_segment.h"
 #include "runtime/base/backoff.h"
 
@@ -86,6 +87,7 @@ Task<Status> HistoryKeeper::run_exclusively(Task<Status> update) {
 }
 
 Task<Status> HistoryKeeper::try_publish_checkpoint(Root root, const Manifest& manifest, PackId next_pack) {
+  FSTORE_CO_RETURN_IF_ERROR(co_await keep_due_checkpoint());
   root.history = root_.root.history;
   // Otherwise the import's packs could be released before any kept checkpoint has them. The next primary could then
   // not tell them from those of an aborted import.
@@ -98,6 +100,18 @@ Task<Status> HistoryKeeper::try_publish_checkpoint(Root root, const Manifest& ma
   for (const Lease& lease : manifest.leases) note_lease(lease);
   collector_.note_published_checkpoint(root_.root, manifest, next_pack);
   co_return Status();
+}
+
+Task<Status> HistoryKeeper::keep_due_checkpoint() {
+  Root root = root_.root;
+  const HistoryPolicy policy(context_.roots.get_newest_root()->history_window_ms, get_wall_time_ms(),
+                             options_.kept_checkpoint_interval);
+  if (root.history.find_oldest_readable() == nullptr) co_return Status();
+  const bool is_required = lacks_intact_checkpoint(root);
+  if (!is_required && !policy.is_checkpoint_due(root)) co_return Status();
+  const Status status = co_await keep_checkpoint(root, {}, next_pack_);
+  if (status) co_return co_await store_history(std::move(root));
+  co_return is_required || context_.errors.is_store_full() ? status : Status();
 }
 
 Task<Status> HistoryKeeper::apply_policy(uint64_t thinning_start_id, TimePoint probe_time) {
@@ -145,8 +159,25 @@ Task<Status> HistoryKeeper::keep_checkpoint(Root& root, std::span<const PackUsag
     }
   }
   root.history.held_pack_list_key = std::move(key);
-  root.history.checkpoints.push_back(root.make_kept_checkpoint(get_wall_time_ms(), next_pack));
+  const uint64_t time_ms = co_await choose_kept_time_ms(root);
+  root.history.checkpoints.push_back(root.make_kept_checkpoint(time_ms, next_pack));
   co_return Status();
+}
+
+Task<uint64_t> HistoryKeeper::choose_kept_time_ms(const Root& root) {
+  const uint64_t now_ms = get_wall_time_ms();
+  const uint64_t window_ms = context_.roots.get_newest_root()->history_window_ms;
+  const uint64_t id = root.checkpoint.id;
+  if (root.history.find_oldest_readable() == nullptr || root.history.checkpoints.back().time_ms + window_ms >= now_ms ||
+      !root.retains_checkpoint(id)) {
+    co_return now_ms;
+  }
+  const Duration window = std::chrono::milliseconds(window_ms);
+  const Result<bool> is_outside =
+      co_await is_object_outside_window(context_.store, get_manifest_key(root.get_checkpoint_name(id)), window);
+  if (!is_outside.value_or(false)) co_return now_ms;
+  ages_.record_publication(id, get_current_time() - window);
+  co_return get_wall_time_ms() - window_ms;
 }
 
 Task<Status> HistoryKeeper::store_history(Root root) {

@@ -33,9 +33,14 @@ class HistoryKeeper {
   // Runs `update`, which has not started, after the update in progress.
   Task<Status> run_exclusively(Task<Status> update);
   Task<Status> try_publish_checkpoint(Root root, const Manifest& manifest, PackId next_pack);
+  // Keeps the stored checkpoint before the next replaces it. A full store may have deleted all kept ones before it.
+  Task<Status> keep_due_checkpoint();
   Task<Status> apply_policy(uint64_t thinning_start_id, TimePoint probe_time);
   // Adds the newest checkpoint of `root` to its history. `changed_packs` are those that the collector has not seen.
   Task<Status> keep_checkpoint(Root& root, std::span<const PackUsage> changed_packs, PackId next_pack);
+  // The `time_ms` for keeping the newest checkpoint of `root`. If a full store has delayed that by the window, it is
+  // the start of the window, so that the earlier checkpoints, which may be deleted, expire at once.
+  Task<uint64_t> choose_kept_time_ms(const Root& root);
   Task<Status> store_history(Root root);
   Task<Status> store_root(Root root);
   void note_lease(const Lease& lease);

@@ -26,10 +26,11 @@ class CheckpointAges {
   Task<> wait_for_first_attempt() { co_await attempt_finished_.wait_for_change(0); }
   // Returns the id of the newest checkpoint of `history` that was published at least `min_age` ago, or 0.
   uint64_t find_newest_checkpoint(const DatabaseHistory& history, Duration min_age);
+  // Returns the earliest `latest_time` that has been recorded for `checkpoint_id`.
+  TimePoint record_publication(uint64_t checkpoint_id, TimePoint latest_time);
 
  private:
   Task<> read_modification_times(std::map<uint64_t, std::string> keys, StoreClock clock);
-  TimePoint record_publication(uint64_t checkpoint_id, TimePoint latest_time);
 
   ObjectStore& store_;
   std::map<uint64_t, TimePoint> publication_times_;  // Upper bounds, by checkpoint id.

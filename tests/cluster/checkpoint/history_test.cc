@@ -331,6 +331,36 @@ TEST_F(HistoryTest, InterruptedShorteningOnAFullStoreCostsNoLaterPosition) {
   EXPECT_GT(get_branch_count("history thinned"), 0);
 }
 
+TEST_F(HistoryTest, ExpiryOfTheNewestKeptCheckpointOnAFullStoreCostsNoLaterPosition) {
+  start_cluster();
+  overwrite_table(kKeptInterval + 2s);
+  inject_fault(0, StoreOperation::kPut, kHistoryKeyPrefix, StoreFault::kFailRequest);
+  overwrite_table(3s);
+  wait_for_collection();
+  get_bucket().set_capacity(0);
+  send_command(0, {"ROW.PUT", "t", "k", "1"});
+  const std::string key = get_log_key(read_stored_root().history.checkpoints.back().checkpoint.point.next_slot);
+  run_for(kWindow - 4 * kRetention);
+  EXPECT_THAT(list_keys("log/"), testing::Contains(key));
+  run_for(kWindow / 2);
+  EXPECT_THAT(list_keys("log/"), testing::Not(testing::Contains(key)));
+
+  const HistoryTarget target{read_stored_root().checkpoint.point.position};
+  get_bucket().set_capacity(SIZE_MAX);
+  run_for(2 * kRetention);
+  put_row("k", "2");
+  run_for(kRetention);
+  get_store(0).clear_fault_rules();
+  overwrite_table(2 * kRetention);
+  MemoryObjectStore store(get_bucket());
+  const Root root = read_stored_root();
+  const KeptCheckpoint kept = find_kept_checkpoint(root, target).value();
+  EXPECT_EQ(kept.checkpoint.point.position, target.position);
+  EXPECT_TRUE(check_history());
+  EXPECT_TRUE(
+      run_task(replay_log(store, root, kept.checkpoint.point, target, [](const Segment&) { return Status(); })));
+}
+
 enum class DamagedObject : uint8_t { kLostSegment, kCorruptSegment, kCorruptCatalog, kLostPack };
 
 class DamagedHistoryTest : public HistoryTest, public testing::WithParamInterface<DamagedObject> {};

@@ -1,0 +1,66 @@
+"""A store that refuses every PUT frees the log after the newest kept checkpoint once that has left the window."""
+
+import time
+
+import pytest
+
+from harness.transfer import SHORT_RETENTION, run_command, run_successfully, start_command
+from harness.waiting import wait_until
+
+FULL_STORE = {"fault": "status_507", "methods": ["PUT"]}
+WINDOW_S = 12
+
+pytestmark = pytest.mark.page_store
+
+
+def fill_store(cluster, window, refused_key="", **options):
+    """Returns the primary, a connection with a pending write, and the keys of the checkpointed segments."""
+    primary = cluster.start_primary(create_history=window, **SHORT_RETENTION, **options)
+    writer = primary.connect()
+    writer.write("TABLE.CREATE", "t")
+    primary.wait_for_checkpoint(writer.write("ROW.PUT", "t", "k", "checkpointed"))
+    log_keys = {key for key, size in cluster.store.list_objects("log/").items() if size > 14}
+    cluster.page_store.set_faults(FULL_STORE | ({"key_contains": refused_key} if refused_key else {}))
+    writer.send("ROW.PUT", "t", "k", "pending")
+    return primary, writer, log_keys
+
+
+def assert_later_positions_are_restorable(cluster, primary):
+    writer = primary.connect()
+    wait_until(lambda: isinstance(writer.call("ROW.PUT", "t", "k", "first"), int), "the primary accepts writes")
+    position = writer.write("ROW.PUT", "t", "k", "second")
+    primary.wait_for_checkpoint(writer.write("ROW.PUT", "t", "k", "third"))
+    assert '"second"' in run_successfully(cluster, "export", position=position)
+    wait_until(lambda: run_command(cluster, "inspect", verify=True).returncode == 0, "no object is missing", 5)
+
+
+@pytest.mark.parametrize(
+    ("refused_key", "has_primary", "stored_format"),
+    [
+        ("", True, 4),
+        ("", False, 4),
+        ("root", True, 4),
+        pytest.param("", True, 3, marks=pytest.mark.xfail(reason="a primary of 0.3.0 could follow", strict=False)),
+    ],
+)
+def test_log_is_deleted_after_the_window(cluster, refused_key, has_primary, stored_format):
+    primary, _writer, log_keys = fill_store(cluster, f"{WINDOW_S}s", refused_key, create_format=stored_format)
+    fill_time = time.monotonic()
+    last_key = max(log_keys)
+    if not has_primary:
+        primary.restart()
+    wait_until(lambda: last_key not in cluster.store.list_objects("log/"), "the log is deleted", 3 * WINDOW_S)
+    assert time.monotonic() - fill_time > WINDOW_S - 2
+    cluster.page_store.set_faults()
+    assert_later_positions_are_restorable(cluster, primary)
+
+
+@pytest.mark.xfail(reason="only the stored window expires the newest kept checkpoint", strict=False)
+def test_short_window_deletes_the_log_after_the_newest_kept_checkpoint(cluster):
+    primary, _writer, log_keys = fill_store(cluster, "1h")
+    keep = start_command(cluster, "history", keep="1s")
+    wait_until(lambda: log_keys.isdisjoint(cluster.store.list_objects("log/")), "the log is deleted", 15)
+    cluster.page_store.set_faults()
+    assert keep.wait_for_exit() == 0
+    run_successfully(cluster, "history", keep="1h")
+    assert_later_positions_are_restorable(cluster, primary)
