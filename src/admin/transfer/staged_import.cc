@@ -117,7 +117,8 @@ Status abort_imports(DatabaseClient& database, std::span<const LeaseId> ids) {
   for (const LeaseId id : ids) {
     const Result<LeaseStatus> status = end_lease(database, LeaseKind::kImport, id);
     if (has_error_code(status, ErrorCode::kStoreFull) || has_error_code(status, ErrorCode::kUnavailable)) {
-      const Result<bool> is_discarded = database.run_task(discard_import(database.get_store(), id));
+      const Result<bool> is_discarded =
+          database.retry_request([&] { return database.run_task(discard_import(database.get_store(), id)); });
       if (is_discarded == true) continue;
       if (!is_discarded) spdlog::warn("discarding import {} without the primary: {}", id, is_discarded.error().message);
     }
