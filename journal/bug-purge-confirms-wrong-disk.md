@@ -9,7 +9,7 @@
 | A node restarts as 0.3.0 with an empty disk | A node without a disk id confirmed every disk of its address | It confirms a disk only if its address has no other |
 | The store loses `nodes` | A missing object was an empty list | The primary reads the object every 10 s, and restores it from memory. The tool waits for that, or fails |
 | The store accepts only unquoted entity tags (found by a tester of the operator's tools) | Every update of `nodes` failed silently | A refused update is repeated with the unquoted tag |
-| A node cannot delete the hot pages of an earlier configuration (found by reading the code) | It only warned, and no erasure covers them | Its erasures fail until a restart deletes them. At first it did not start, which an independent tester (a model) showed to break the promise for a read-only `--cache-dir` |
+| A node cannot delete the hot pages of an earlier configuration (found by reading the code) | It only warned, and no erasure covers them | Its erasures fail until a restart deletes them, also if the directory was inaccessible at the start. At first it did not start, which an independent tester (a model) showed to break the promise for a read-only `--cache-dir` |
 
 **Cost.** A disk that has moved to another address takes one `--forget` for the old address. So does a node that runs 0.3.0 on a disk cache that a later version created.
 

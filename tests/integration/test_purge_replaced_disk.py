@@ -156,7 +156,8 @@ def test_purge_names_a_replaced_disk_on_a_store_that_accepts_only_unquoted_etags
     assert f"not erased: an earlier disk cache of node {follower.address}" in result.stdout
 
 
-def test_node_serves_but_is_not_erased_with_unused_hot_pages_that_it_cannot_delete(cluster):
+@pytest.mark.parametrize("is_cache_accessible", [True, False])
+def test_node_serves_but_is_not_erased_with_unused_hot_pages_that_it_cannot_delete(cluster, is_cache_accessible):
     client, follower = start_follower_with_row(cluster)
     follower.kill()
     directory = cluster.directory / "old-cache" / "fstore-hot-pages"
@@ -164,10 +165,16 @@ def test_node_serves_but_is_not_erased_with_unused_hot_pages_that_it_cannot_dele
     (directory / "fstore-cache.packs").write_bytes(MARKER)
     directory.chmod(0o555)
     cluster.add_cleanup(lambda: directory.exists() and directory.chmod(0o755))
-    if os.geteuid() == 0:  # Without this capability, the mode applies to root too.
-        follower.arguments[:0] = ["setpriv", "--bounding-set=-dac_override", "--inh-caps=-dac_override"]
+    directory.parent.chmod(0o755 if is_cache_accessible else 0o000)
+    if os.geteuid() == 0:  # Without these capabilities, the modes apply to root too.
+        capabilities = "-dac_override,-dac_read_search"
+        follower.arguments[:0] = ["setpriv", f"--bounding-set={capabilities}", f"--inh-caps={capabilities}"]
     follower.restart()
     follower.wait_until_serving()
+    directory.parent.chmod(0o755)
+    wait_until(
+        lambda: client.get_info()["cache_members"] == 1 and follower.get_info()["disk_cache_bytes"], "it has its disk"
+    )
     client.write("TABLE.DROP", "orders")
     result = run_command(cluster, "purge", timeout="15s")
     assert result.returncode == 3, result.stdout

@@ -21,8 +21,7 @@ constexpr std::string_view kHotPageDirectoryName = "fstore-hot-pages";
 // A process with other options may have left them, and no purge would reach them.
 Status delete_unused_hot_pages(const std::filesystem::path& directory) {
   std::error_code error;
-  if (!std::filesystem::exists(directory, error)) return {};
-  std::filesystem::remove_all(directory, error);
+  if (std::filesystem::exists(directory, error)) std::filesystem::remove_all(directory, error);
   if (!error) return {};
   const std::string message =
       fmt::format("cannot delete the unused hot pages in {}: {}", directory.string(), error.message());
