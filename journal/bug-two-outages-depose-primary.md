@@ -6,7 +6,8 @@
 
 **Cause.** Only a successful read ends a reported failure. The follower took both outages for one failure, during which its own probes had succeeded.
 
-**Fix.** A pause of three failover timeouts between the primary's failures restarts the period.
+**Fix.** A pause of three failover timeouts between the primary's failures restarts the period. The pause counts from the end of an attempt. At first it counted from its start, and another
+independent tester (a model) showed that a primary whose GETs hang was then never replaced (`tests/faults/test_hanging_directory_reads.py`).
 
 **Cost.** A primary that cannot read a directory is replaced only while it keeps trying.
 

@@ -104,9 +104,13 @@ bool FailureDetector::have_reads_failed(const PrimaryContact& contact, Term term
     const ReadFailure& failure = report.failure;
     ReadProbe& probe = read_probes_[directory];
     // A primary that reads nothing between two outages of the store reports them as one failure.
-    if (failure.last_time - kStoreTimeoutFactor * timeout_ >= probe.last_reported_time)
-      probe.first_reported_time = failure.last_time;
-    probe.last_reported_time = failure.last_time;
+    // The time of a failure is the start of its attempt, which may have hung until it was reported.
+    if (failure.last_time - kHeartbeatInterval > probe.last_reported_time) {
+      if (failure.last_time - kStoreTimeoutFactor * timeout_ >= probe.attempt_end_time)
+        probe.first_reported_time = failure.last_time;
+      probe.last_reported_time = failure.last_time;
+      probe.attempt_end_time = report.report_time;
+    }
     // An object that nobody can read is probed only while the primary still tries.
     if (probe.tasks.get_task_count() == 0 && failure.last_time > probe.failure_time) {
       probe.tasks.spawn(run_read_probe(probe, {failure.key, failure.range, Priority::kControl}));

@@ -29,6 +29,7 @@ class FailureDetector {
     // The primary's failures since the last pause between them.
     TimePoint first_reported_time = kDistantPast;
     TimePoint last_reported_time = kDistantPast;
+    TimePoint attempt_end_time = kDistantPast;  // When the last one was first reported.
     TaskGroup tasks;
   };
 
