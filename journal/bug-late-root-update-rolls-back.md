@@ -40,6 +40,9 @@ backup first, and starts at the term of the root's checkpoint. A follower that m
 No fix was built. Skipping ids breaks the chain of manifests, whose ids are consecutive. Applying the later manifests to the backup needs the last one,
 which may be unpublished and incomplete, and the history's record of the packs that they release; a mistake there deletes data.
 
+**Open, caused by the probes of packs.** A lost pack that an unpublished manifest releases looks like a collected one, so no node starts or takes over
+(`tests/faults/test_lost_pack_blocks_takeover.py`, xfail). No fix was attempted; one could ignore the packs that only dropped tables use. The probes stay, because the loss of a table was worse.
+
 **Not covered.** Below format 4, or if the store has refused the latest backups, nodes refuse to start or take over (`test_primary_recovers_from_an_outdated_root_that_has_no_backup`, xfail). A rollback within one term still ends the running nodes, and a restart recovers.
 
 **Review.** An independent reviewer (a model) found that a primary that had been deposed unnoticed restored its own root, and proved freshness.
