@@ -10,12 +10,13 @@ reconnects returns no replies.
 
 **Fix.** `Session.php` uses no pipeline, and sends `ECHO` on the same connection after a reply that ends with an integer. It first also
 discarded every reply that outlasted the timeout, on the guess that a value would be damaged too. With a timeout of 1 s, a value that
-stalled for 1.5 s was intact and one that stalled for 2.5 s threw, so that check was removed.
+stalled for 1.5 s was intact and one that stalled for 2.5 s threw, so that check was removed, [wrongly](bug-php-timeout-corrupts-reply.md).
 
 **Open.** The blocked read is a loop inside the extension, which PHP code cannot interrupt. An example with its own socket would avoid it,
 but could not use the application's `Redis` object and its TLS settings. Tried against a mock that sends 3,000 of 4,000 bytes, and still blocked after 6 s: `pcntl_alarm()`
 with a handler that throws, `set_time_limit()`, `OPT_TCP_KEEPALIVE` and `default_socket_timeout`. `get_resources()` could yield the extension's stream, but not
-tell which `Redis` object, and so which user, it belongs to.
+tell which `Redis` object, and so which user, it belongs to. The
+stream whose `ftell()` changes with a command would identify it, but a `pconnect()` stream is listed only in the web request that opened it (tried with `php -S`).
 
 **Test.** The two tests `test_integer_that_*_is_not_returned` in `tests/clients/test_php.py`. `test_read_times_out_inside_a_value` is
 expected to fail.

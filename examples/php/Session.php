@@ -25,6 +25,8 @@ final class Session
     private int $verifiedPosition = 0;
     /** True if a transaction has committed at an unknown position, which may exceed $position. */
     private bool $needsBarrier = false;
+    /** True if the last command may have left an open transaction or a part of its reply on the connection. */
+    private bool $needsClose = false;
 
     public function __construct(private readonly Redis $redis, public int $position = 0)
     {
@@ -99,11 +101,15 @@ final class Session
             } else {
                 // This discards an open transaction. After a timeout phpredis keeps the socket, and would return the
                 // late reply for the next command.
-                $this->redis->close();
+                $this->needsClose = true;
             }
             throw $error;
         } finally {
             $this->redis->setOption(Redis::OPT_MAX_RETRIES, $maxRetries);
+            // Only here, because close() first reconnects if the connection is closed, which can throw.
+            if ($this->needsClose) {
+                $this->redis->close();
+            }
         }
     }
 
@@ -128,7 +134,7 @@ final class Session
             if (!$isCommit) {
                 throw $error;
             }
-            $this->redis->close();
+            $this->needsClose = true;
             $this->needsBarrier = $this->needsBarrier || $isPositionLast;
             $prefix = $isPositionLast ? 'COMMITTED' : "COMMITTED position=$position";
             throw new RedisException("$prefix the connection ended, possibly inside the reply's last integer", 0, $error);
@@ -138,12 +144,34 @@ final class Session
     private function executeCommand(array $command): mixed
     {
         $this->redis->clearLastError();
-        $reply = $this->redis->rawCommand(...$command);
+        $startTimeNs = hrtime(true);
+        $timeoutNs = $this->getReadTimeoutNs();
+        try {
+            $reply = $this->redis->rawCommand(...$command);
+        } finally {
+            // After a timeout inside a reply, phpredis continues to parse it, and returns wrong lengths and bytes.
+            $hasTimedOut = hrtime(true) - $startTimeNs >= $timeoutNs;
+            $this->needsClose = $hasTimedOut;
+        }
         // phpredis throws some errors, and returns false for others, or null if the reply ends after its first byte.
         if ($reply === false || $reply === null) {
             throw new RedisException($this->redis->getLastError() ?? 'no reply');
         }
+        if ($hasTimedOut && $command === ['EXEC']) {
+            $this->needsBarrier = true;
+            throw new RedisException('COMMITTED the reply was incomplete at the read timeout');
+        }
+        if ($hasTimedOut) {
+            throw new RedisException('the reply was incomplete at the read timeout');
+        }
         return $reply;
+    }
+
+    /** Returns INF if there is no timeout. PHP rounds the timeout of a socket down to milliseconds. */
+    private function getReadTimeoutNs(): float
+    {
+        $seconds = $this->redis->getOption(Redis::OPT_READ_TIMEOUT) ?: (int) ini_get('default_socket_timeout');
+        return $seconds > 0 ? (ceil($seconds * 1e3) - 1) * 1e6 : INF;
     }
 
     private static function endsWithInteger(mixed $reply): bool

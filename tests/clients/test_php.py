@@ -260,6 +260,61 @@ def test_integer_that_a_timeout_interrupts_is_not_returned(cluster):
     assert read_interrupted_reply(cluster, b":12", finish_reply_late) == ["failed"]
 
 
+@pytest.mark.parametrize(
+    ("reply_start", "reply_end", "silence_s"),
+    [
+        (b"*2\r\n$10\r\n01234", b"56789\r\n$3\r\nabc\r\n", 2.5),
+        (b"$1", b"0\r\n0123456789\r\n", 1.5),
+        (b"$-", b"1\r\n", 1.5),
+        (b"*1", b"0\r\n" + b"$1\r\na\r\n" * 10, 1.5),
+    ],
+    ids=["value", "value_length", "nil", "array_length"],
+)
+def test_reply_that_a_timeout_interrupts_is_not_returned(cluster, reply_start, reply_end, silence_s):
+    def finish_reply_late(connection):
+        time.sleep(silence_s)
+        with suppress(ConnectionError):
+            connection.sendall(reply_end)
+            connection.recv(1)
+
+    assert read_interrupted_reply(cluster, reply_start, finish_reply_late) == ["failed"]
+
+
+@pytest.mark.parametrize(
+    ("reply_start", "reply_end", "expected_code"),
+    [(b"*1", b"\r\n:7\r\n", "COMMITTED"), (b"-NOTABLE position=7 no table 'shop", b":orders'\r\n", "NOTABLE")],
+    ids=["commit", "error"],
+)
+def test_timeout_inside_the_reply_of_exec_closes_the_connection(cluster, reply_start, reply_end, expected_code):
+    program = """
+        $redis->setOption(Redis::OPT_READ_TIMEOUT, 1);
+        try {
+            $session->executeTransaction(['ROW.PUT', 'shop:orders', 'key', 1]);
+        } catch (RedisException $error) {
+            echo strtok($error->getMessage(), ' '), ' ';
+        }
+        $redis->setOption(Redis::OPT_READ_TIMEOUT, 10);
+        echo $session->executeRead('ROW.GET', 'table', 'key');
+    """
+    port = cluster.reserve_ports()
+    with ThreadPoolExecutor(1) as executor, socket.create_server((LOOPBACK, port)) as listener:
+        listener.settimeout(TIMEOUT_S)
+        output = executor.submit(run_with_session, port, program)
+        with listener.accept()[0] as connection:
+            for reply in [b"+OK\r\n", b"+QUEUED\r\n", reply_start]:
+                connection.recv(1000)
+                connection.sendall(reply)
+            time.sleep(1.5)
+            with suppress(ConnectionError):
+                connection.sendall(reply_end)
+                assert connection.recv(1000) == b""
+        with listener.accept()[0] as connection:
+            request = receive_read(connection)
+            connection.sendall(b"*3\r\n:7\r\n:1\r\n$5\r\nvalue\r\n")
+        assert output.result() == [expected_code, "value"]
+    assert (b"BARRIER" in request) == (expected_code == "COMMITTED")
+
+
 @pytest.mark.parametrize("reply_start", [b"$12\r", b"$12\r\n"])
 def test_read_does_not_reconnect_inside_its_reply(cluster, reply_start):
     program = """
