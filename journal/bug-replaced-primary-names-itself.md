@@ -16,8 +16,14 @@ writes still wait for the store, as the manual promises for an outage. A lost fo
 
 **Cost and limits.** If a follower fails during a store outage or in the 5 minutes before it, direct writes are refused from the fifth second instead of waiting for the store.
 Sentinel does not find a single node from the fifth second of an outage. `TOPOLOGY` and `INFO`'s own `role` still report the former role, with its term.
-If all its followers have lost the store too and stay subscribed, the former primary sees exactly an outage of the whole store, and they all still name it.
+
+**Followers without the store.** If all its followers have lost the store too and stay subscribed, the former primary sees an outage of the whole store. A node that starts meanwhile cannot verify it, so it
+never counted as a follower, and its takeover went unnoticed. Now every subscriber that reads a later term sends `SuccessorReport` before it leaves, and the primary forwards that. A node that is 5 s
+stale and has a report newer than its last proof names no primary. A false report, from a copy of the prefix, ends with the next proof.
+
+**Open.** If no node with the store is subscribed to it, no message distinguishes the partition from an outage. Naming no primary in every outage would cut Sentinel clients off from cached reads.
 
 **Tests.** `test_library_leaves_a_replaced_primary_that_has_lost_the_store` in `tests/clients/test_libraries.py`, and
 `test_primary_with_all_its_followers_names_itself_during_a_store_outage` and `test_replaced_primary_that_never_had_a_follower_does_not_report_master` in `tests/clients/test_sentinel.py`.
+`test_primary_that_is_replaced_by_a_node_which_could_not_verify_it_does_not_name_itself` covers the report.
 `test_replaced_primary_whose_followers_have_all_lost_the_store_does_not_name_itself` is expected to fail.

@@ -166,6 +166,27 @@ def test_primary_with_all_its_followers_names_itself_during_a_store_outage(clust
     cluster.store.resume()
 
 
+def test_primary_that_is_replaced_by_a_node_which_could_not_verify_it_does_not_name_itself(cluster):
+    replaced = cluster.start_primary(use_proxies=True)
+    follower = cluster.start_follower(use_proxies=True)
+    replaced.wait_for_info(connected_followers=1)
+    for node in (replaced, follower):
+        node.store_proxy.block()
+    successor = cluster.spawn_node("follower", promotable=True)
+    successor.wait_until_primary()
+    client = replaced.connect()
+    wait_until(lambda: client.call(*GET_ADDRESS) is None, "the replaced primary names no primary", 15)
+    assert replaced.has_info(connected_followers=1)
+    client.expect_error("READONLY", "TABLE.CREATE", "t")
+    wait_until(lambda: follower.connect().call(*GET_ADDRESS) is None, "its follower names no primary")
+    for node in (replaced, follower):
+        node.store_proxy.heal()
+    for client in (replaced.connect(), follower.connect()):
+        wait_until(
+            lambda client=client: client.call(*GET_ADDRESS) == [HOST, b"%d" % successor.port], "it names the successor"
+        )
+
+
 @pytest.mark.xfail(reason="the primary cannot tell this partition from an outage of the store", strict=False)
 def test_replaced_primary_whose_followers_have_all_lost_the_store_does_not_name_itself(cluster):
     replaced = cluster.start_primary(use_proxies=True)

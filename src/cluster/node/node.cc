@@ -347,6 +347,7 @@ NodeStatus Node::get_status() const {
   status.placement = placement_.get_placement();
   status.log_queue = log_capacity_.get_statistics();
   status.is_loading_hot_pages = hot_page_saver_ && hot_page_saver_->is_loading(environment_.control.get_time());
+  status.successor_report_time = freshness_.get_successor_report_time();
   status.is_cache_only = replica_.is_cache_only;
   if (const std::shared_ptr<const Root> root = roots_.get_newest_root()) {
     status.term = root->term;

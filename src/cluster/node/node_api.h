@@ -54,6 +54,7 @@ struct NodeStatus {
   NodeId node_id = 0;
   NodeId primary_id = 0;      // Of the node at `primary_address`, or 0.
   std::string primary_error;  // Why `primary_address` is empty.
+  TimePoint successor_report_time = kDistantPast;
 };
 
 // What client sessions use of a node. Thread-safe, except where noted.

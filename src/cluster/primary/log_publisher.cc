@@ -120,6 +120,13 @@ void LogPublisher::handle_message(Subscriber& subscriber, const SwitchoverReques
   switchover_requested_.notify_all();
 }
 
+// The sender need not be streaming: it cannot verify a primary that has lost the store.
+void LogPublisher::handle_message(Subscriber& /*subscriber*/, const SuccessorReport& report) {
+  if (report.term <= term_) return;
+  replica_.freshness.record_successor_report();
+  for (const auto& subscriber : subscribers_) subscriber->send_message(report);
+}
+
 void LogPublisher::announce_suspended_writes(bool is_stopping) {
   for (const auto& subscriber : subscribers_) subscriber->send_message(WritesSuspended{term_, is_stopping});
 }

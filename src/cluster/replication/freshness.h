@@ -29,7 +29,12 @@ class FreshnessSchedule {
   void record_poll(TimePoint time) { poll_time_ = std::max(poll_time_, time); }
   void clear_poll_time() { poll_time_ = kDistantPast; }
 
+  // Thread-safe. When another node last reported a successor of the primary. A later proof refutes the report.
+  [[nodiscard]] TimePoint get_successor_report_time() const { return successor_report_time_; }
+  void record_successor_report() { successor_report_time_ = get_current_time(); }
+
  private:
+  std::atomic<TimePoint> successor_report_time_ = kDistantPast;
   TimePoint poll_time_ = kDistantPast;
   std::atomic<TimePoint> requested_time_ = kDistantPast;
   Signal requested_;

@@ -27,6 +27,8 @@ Task<> LogSubscriber::run() {
     const std::shared_ptr<const Root> root = replica_.roots.get_newest_root();
     if (root->term != term) {
       term = root->term;
+      if (stream_ != nullptr && stream_->primary.accepts_message(SuccessorReport::kType))
+        stream_->channel.send_message(encode_message(SuccessorReport{term}));
       connection.cancel_all();
       contact_.is_connected = false;
       contact_.refusal_time = kDistantPast;
@@ -188,6 +190,10 @@ void LogSubscriber::handle_message(Stream& stream, const WritesSuspended& suspen
   if (!stream.is_verified) return;
   contact_.suspension_time = get_current_time();
   contact_.suspension = suspension;
+}
+
+void LogSubscriber::handle_message(Stream& stream, const SuccessorReport& /*report*/) {
+  if (stream.is_verified) replica_.freshness.record_successor_report();
 }
 
 void LogSubscriber::handle_message(Stream& stream, const ProbeReply& reply) {

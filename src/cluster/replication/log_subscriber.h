@@ -83,6 +83,7 @@ class LogSubscriber {
   void handle_message(Stream& stream, const StalledUpload& upload);
   void handle_message(Stream& stream, const FailedRead& read);
   void handle_message(Stream& stream, const WritesSuspended& suspension);
+  void handle_message(Stream& stream, const SuccessorReport& report);
   static void handle_message(Stream& stream, const ChallengeReply& reply);
   static void handle_message(Stream& stream, const MemberList& list);
   static void handle_message(Stream& stream, const DownloadReply& reply);

@@ -17,6 +17,7 @@ enum class MessageType : uint8_t {
   kSwitchoverRequest = 25,
   kWritesSuspended = 26,
   kFailedRead = 30,
+  kSuccessorReport = 31,
   kAnnouncement = 40,
   kMemberList = 41,
   kDownloadRequest = 42,

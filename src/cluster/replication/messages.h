@@ -152,10 +152,19 @@ struct WritesSuspended {
   static void visit_fields(auto& self, auto& archive) { archive(self.term, self.is_stopping); }
 };
 
+// A follower's last message if it has read a later term in the root. The primary may have lost the store, like its
+// other followers, to which it forwards the message.
+struct SuccessorReport {
+  static constexpr MessageType kType = MessageType::kSuccessorReport;
+  Term term = 0;
+
+  static void visit_fields(auto& self, auto& archive) { archive(self.term); }
+};
+
 // By sender.
-using FollowerMessages = MessageSet<Probe, Hello, ChallengeRequest, StartStream, SwitchoverRequest, Announcement,
-                                    DownloadRequest, DownloadReport>;
+using FollowerMessages = MessageSet<Probe, Hello, ChallengeRequest, StartStream, SwitchoverRequest, SuccessorReport,
+                                    Announcement, DownloadRequest, DownloadReport>;
 using PrimaryMessages = MessageSet<Heartbeat, ProbeReply, StalledUpload, FailedRead, ChallengeReply, WritesSuspended,
-                                   MemberList, DownloadReply>;
+                                   SuccessorReport, MemberList, DownloadReply>;
 
 }  // namespace fstore

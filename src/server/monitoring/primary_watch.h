@@ -36,7 +36,7 @@ class PrimaryWatch {
   Signal& get_change_signal() { return changed_; }
 
   void set_replacement_risk(ReplacementRisk risk) { replacement_risk_ = risk; }
-  // True while this node is a primary that may have a successor of which it cannot learn.
+  // True while this node is, or follows, a primary that may have a successor of which it cannot learn.
   [[nodiscard]] bool may_be_replaced() const { return replacement_risk_ != ReplacementRisk::kNone; }
   [[nodiscard]] bool has_lost_follower() const { return replacement_risk_ == ReplacementRisk::kLostFollower; }
 

@@ -13,11 +13,14 @@ constexpr Duration kRejectionTimeout = 10s;
 // Above the duration of a slow store request with its retry.
 constexpr Duration kMaxPrimaryStaleness = 5s;
 
-// A primary learns of its successor only from the store. Without the store, followers that stay are the only evidence
+// Only the store proves that a primary has a successor. Without the store, followers that stay are the only evidence
 // that it has none.
 ReplacementRisk assess_replacement_risk(const NodeCondition& condition, const ServerState& context) {
   const InfoState& state = context.info;
-  if (!condition.status.is_primary || condition.staleness <= kMaxPrimaryStaleness) return ReplacementRisk::kNone;
+  if (condition.staleness <= kMaxPrimaryStaleness) return ReplacementRisk::kNone;
+  if (condition.status.successor_report_time > get_current_time() - condition.staleness)
+    return ReplacementRisk::kLostFollower;
+  if (!condition.status.is_primary) return ReplacementRisk::kNone;
   // The list forgets a lost follower after some minutes.
   if (context.primary_watch.has_lost_follower()) return ReplacementRisk::kLostFollower;
   if (state.followers.empty()) return ReplacementRisk::kNoFollower;
@@ -125,7 +128,7 @@ HttpResponse Monitor::answer_readiness(const HttpFields& query) {
   if (expects_primary && expects_primary != is_primary) {
     return make_text_response(503, is_primary ? "primary" : "follower");
   }
-  if (expects_primary && assess_replacement_risk(condition, context_) != ReplacementRisk::kNone) {
+  if (expects_primary == true && assess_replacement_risk(condition, context_) != ReplacementRisk::kNone) {
     return make_text_response(503, "possibly replaced");
   }
   // No other node can take the writes while the primary is prewarming.

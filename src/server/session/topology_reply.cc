@@ -7,8 +7,8 @@ namespace fstore {
 Topology get_topology(ServerState& context) {
   Topology topology{get_node_condition(context), context.info.zone, context.info.advertised_address};
   context.primary_watch.observe_status(topology.condition.status);
-  if (!topology.condition.status.is_primary) return topology;
   topology.may_be_replaced = context.primary_watch.may_be_replaced();
+  if (!topology.condition.status.is_primary) return topology;
   for (const auto& [address, follower] : context.info.followers) {
     if (!follower.is_connected) continue;
     topology.followers.push_back({address, follower.node_id, follower.newest_stored_format, follower.is_cache_only});
