@@ -14,7 +14,8 @@ An unconditional PUT of the claim was rejected: a late duplicate could revive th
 
 **Limits.** Without a root, nothing shows whose copy an unreadable claim belongs to, so the run fails until `--to` is emptied. A store that refuses even the PUT of the claim needs space from an operator.
 
-**Open.** Another independent tester (a model) of the tools truncated the claim's `xl.meta` on MinIO's drive. MinIO then answers the DELETE with 500, so every run fails.
-The unconditional PUT was rejected above, and no other fix was attempted. `test_copy_replaces_a_claim_with_truncated_metadata` is expected to fail.
+**Unreadable metadata.** Another independent tester (a model) of the tools truncated the claim's `xl.meta` on MinIO's drive. MinIO then answers the DELETE with 500, so every run failed.
+After a failed DELETE, the run now stores an empty object without a condition, and deletes that. A late duplicate of this PUT revives nothing: it fails the current run, and the
+next one replaces the damaged claim. `test_copy_replaces_a_claim_with_truncated_metadata` shows it.
 
 **Tests.** `test_copy_replaces_an_undeliverable_claim`, `test_run_succeeds_after_an_unfinished_first_run_*`, `test_late_root_of_an_unfinished_first_run_*` and `test_late_checkpoint_of_a_run_whose_claim_is_lost_*`.

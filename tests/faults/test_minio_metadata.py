@@ -34,7 +34,6 @@ def test_primary_rewrites_a_root_with_truncated_metadata(cluster):
     wait_until(lambda: isinstance(primary.connect().call("ROW.PUT", "t", "key", "value"), int), "a write commits", 12)
 
 
-@pytest.mark.xfail(reason="the run cannot replace a claim whose metadata MinIO cannot read", strict=False)
 def test_copy_replaces_a_claim_with_truncated_metadata(cluster):
     write_tables(cluster.start_primary().connect(), {b"orders": {b"key": b"value"}})
     backup_url = format_store_url(cluster.store_port) + "-backup"
@@ -42,3 +41,4 @@ def test_copy_replaces_a_claim_with_truncated_metadata(cluster):
     truncate_metadata(cluster, f"{PREFIX}-backup/copy")
     result = run_command(cluster, "copy", to=backup_url, retry_timeout="4s")
     assert result.returncode == 0, result.stderr
+    run_successfully(cluster, "inspect", store=backup_url, verify=True)

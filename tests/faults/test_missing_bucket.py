@@ -2,6 +2,7 @@
 
 import pytest
 
+from harness.transfer import SHORT_RETENTION, run_successfully
 from harness.waiting import wait_until
 
 pytestmark = pytest.mark.page_store
@@ -32,3 +33,12 @@ def test_starting_node_exits_and_writes_nothing(cluster, command):
     assert "create the bucket" in node.read_log()
     cluster.page_store.set_faults()
     assert cluster.store.list_objects() == {}
+
+
+def test_purge_repeats_a_deletion_after_a_missing_bucket(cluster):
+    cluster.start_primary(**SHORT_RETENTION).connect().write("TABLE.CREATE", "t")
+    cluster.store.put_object("hot-set", b"a purged key")
+    cluster.page_store.set_faults(NO_SUCH_BUCKET | {"methods": ["DELETE"], "key_contains": "hot-set", "count": 2})
+    run_successfully(cluster, "purge")
+    assert cluster.store.find_object("hot-set") is None
+    cluster.page_store.wait_for_injections(2)

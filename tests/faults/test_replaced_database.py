@@ -138,6 +138,49 @@ def test_import_spares_the_recreated_database(cluster, tmp_path, options):
     assert_database_has(cluster, NEW_TABLES)
 
 
+def test_restore_spares_the_recreated_database(cluster, tmp_path):
+    old_primary = cluster.start_primary(create_history="1h")
+    position = write_tables(old_primary.connect(), OLD_TABLES)
+    gate = start_request_gate(cluster)
+    gate.hold_from("PUT", IMPORTED_PACK_PREFIX)
+    options = {"store": format_store_url(gate.port), "prefix": "old", "position": position, "replace": True}
+    restore = start_command(cluster, "restore", **options)
+    gate.wait_until_holding()
+    old_primary.kill()
+
+    delete_all_objects(cluster)
+    cluster.start_primary()
+    # Lease ids start at 1 again, and the restore has used two.
+    for _ in range(2):
+        run_successfully(cluster, "import", write_shuffled_file(tmp_path / "new.jsonl", NEW_TABLES), replace=True)
+    gate.release_requests()
+    assert_database_has(cluster, NEW_TABLES)
+    assert restore.wait_for_exit() == 1
+
+
+def test_late_deletion_of_a_hot_set_spares_the_recreated_database(cluster):
+    def start_database():
+        primary = cluster.start_primary(**SHORT_RETENTION)
+        primary.wait_for_checkpoint(write_tables(primary.connect(), OLD_TABLES))
+        key_namespace = min(cluster.store.list_objects("checkpoints/")).split("/")[2].partition(".")[0][:-16]
+        key = f"hot-sets/{key_namespace}0123456789abcdef"
+        cluster.store.put_object(key, b"of a removed node")
+        return primary, key
+
+    old_primary, _ = start_database()
+    gate = start_request_gate(cluster)
+    gate.hold_from("DELETE", "/hot-sets/")
+    purge = start_command(cluster, "purge", store=format_store_url(gate.port))
+    gate.wait_until_holding()
+    purge.kill()
+    old_primary.kill()
+
+    delete_all_objects(cluster)
+    _, key = start_database()
+    gate.release_requests()
+    assert cluster.store.find_object(key)
+
+
 @pytest.mark.parametrize("directory", ["hot-sets", "challenges"])
 def test_purge_and_garbage_collection_spare_a_copy_in_a_directory_of_the_source(cluster, directory):
     primary = cluster.start_primary(create_history="0s", **SHORT_RETENTION)

@@ -60,6 +60,17 @@ Task<Status> write_and_compare(ObjectStore& store, const std::string& key, const
                        store.get_key_namespace().qualify_key(key));
 }
 
+// MinIO deletes an object with unreadable metadata only after an unconditional PUT has replaced it. An empty object is
+// no valid claim, so a late duplicate of that PUT has the effect of a late deletion.
+Task<Status> delete_undeliverable_claim(ObjectStore& store) {
+  const std::string key(kCopyClaimKey);
+  const Status status = co_await store.delete_object(key);
+  if (!has_error_code(status, ErrorCode::kUnavailable)) co_return status;
+  const SharedBytes empty_body = share_bytes(std::string());
+  FSTORE_CO_RETURN_IF_ERROR(co_await store.put_object({key, empty_body}));
+  co_return co_await store.delete_object(key);
+}
+
 }  // namespace
 
 Task<Status> write_verified_object(ObjectStore& store, std::string key, SharedBytes body, Duration retry_timeout) {
@@ -139,7 +150,7 @@ Task<Result<CopyClaim>> Destination::read_previous_claim(std::string& etag) {
   if (!has_error_code(claim, ErrorCode::kUnavailable)) co_return claim;
   was_claim_undeliverable_ = true;
   // Replacing it takes its entity tag. A late deletion only fails a run, whereas a late PUT could revive an old claim.
-  FSTORE_CO_RETURN_IF_ERROR(co_await store_.delete_object(std::string(kCopyClaimKey)));
+  FSTORE_CO_RETURN_IF_ERROR(co_await delete_undeliverable_claim(store_));
   co_return make_error(ErrorCode::kNotFound, "object '{}' was undeliverable", kCopyClaimKey);
 }
 
