@@ -13,9 +13,10 @@ The first version applied that deadline in a planned switchover too. An independ
 `INDETERMINATE`. Unless the old primary has ended or become silent, the repetition now has the rest of `--write-timeout`
 (`SlowPlannedSwitchoverLeavesTheSuccessorTheWriteTimeout`).
 
-**Cost.** After a failure, a repeated write that the new primary has not answered by then, and for 250 ms, is `INDETERMINATE`, although it may commit a moment later. A write
-of over 16 KiB keeps the whole `--write-timeout`, since the router cannot tell its transfer and validation from a failure.
+**Cost.** After a failure, a repeated write that the new primary has not answered by then, and for 250 ms, is `INDETERMINATE`, although it may commit a moment later. That includes
+a large write that is only being validated. Writes of over 16 KiB were first exempt for that reason, and so missed the 4 s. Transmitted bytes restart the 250 ms, like replies,
+so a transfer that is making progress is not cut short.
 
 **Test.** The router audit, `WriteThatHasWaitedForAPrimaryIsAnsweredWithinFourSeconds`, `TimeBeforeARefusalCountsTowardTheWaitForAPrimary`,
 `WriteBehindAReadDoesNotWaitAgainAfterTheRoutersTimeout`.
-`test_large_write_is_answered_within_four_seconds_of_the_failure_of_the_primary` is expected to fail: that case is open.
+`test_large_write_is_answered_within_four_seconds_of_the_failure_of_the_primary` and `LargeWriteThatHasWaitedForAPrimaryIsAnsweredWithinFourSeconds` cover large writes.

@@ -108,7 +108,6 @@ def test_delayed_write_does_not_follow_a_later_one_when_its_node_is_the_primary_
 
 
 @pytest.mark.page_store
-@pytest.mark.xfail(reason="a write of over 16 KiB keeps the whole --write-timeout on the successor", strict=False)
 def test_large_write_is_answered_within_four_seconds_of_the_failure_of_the_primary(cluster):
     primary = cluster.start_primary()
     successor = cluster.start_follower(promotable=True, failover_timeout="1h")

@@ -152,9 +152,7 @@ void WriteForwarder::handle_stall(Upstream& upstream) {
   const Duration write_timeout = upstream.get_node().report.write_timeout + kWriteTimeoutMargin;
   const Duration extension =
       context_.directory.has_primary_failed() ? 0s : std::max<Duration>(write_timeout - kPrimaryTimeout, 0s);
-  if (!is_large_write(first) && context_.get_time() - extension >= first.outage_deadline) {
-    handle_failure(upstream, Failure::kTimeout);
-  }
+  if (context_.get_time() - extension >= first.outage_deadline) handle_failure(upstream, Failure::kTimeout);
 }
 
 void WriteForwarder::handle_silence(Upstream& upstream, Duration silence) {

@@ -28,6 +28,23 @@ TEST_F(RouterWriteTest, WriteThatHasWaitedForAPrimaryIsAnsweredWithinFourSeconds
   EXPECT_THAT(take_replies(), StartsWith("-INDETERMINATE"));
 }
 
+TEST_F(RouterWriteTest, LargeWriteThatHasWaitedForAPrimaryIsAnsweredWithinFourSeconds) {
+  kill_node(nodes_[0]);
+  send_commands("ROW.PUT t k " + std::string(32 * kKiB, 'v'));
+  run_for(2s);
+  set_primary(1, 2);
+  run_for(1400ms);
+  const Forwarded write = take_request();
+  EXPECT_EQ(take_replies(), "");
+  run_for(300ms);
+  EXPECT_THAT(take_replies(), StartsWith("-INDETERMINATE"));
+
+  send_commands("ROW.PUT t k next");
+  EXPECT_THAT(take_requests(), IsEmpty());
+  send_reply(write, ":11\r\n");
+  EXPECT_EQ(take_request().text, "ROW.PUT t k next");
+}
+
 TEST_F(RouterWriteTest, SlowPlannedSwitchoverLeavesTheSuccessorTheWriteTimeout) {
   send_commands("ROW.PUT t k v");
   nodes_[0].report.is_draining = true;
