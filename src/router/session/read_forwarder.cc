@@ -84,6 +84,7 @@ void ReadForwarder::forward_request(RoutedRequest& request, size_t following_cou
   if (node == nullptr || can_spread_reads(session_.pipeline.get_request_count())) {
     node = context_.balancer.choose_node(request.affinity);
   }
+  node = avoid_login_refusal(request, node);
   if (node != nullptr && lacks_checkpoint(request, *node)) {
     context_.directory.request_reports();  // It may have adopted the checkpoint since.
     node = find_node_with_checkpoint(request, node);
@@ -100,6 +101,7 @@ void ReadForwarder::forward_unsent_requests(Backend* node) {
     if (request->state != RequestState::kUnsent) continue;
     if (node == nullptr) node = balancer.find_alternative(request->affinity, request->tried_nodes);
     if (node == nullptr || node->is_ejected) node = balancer.find_alternative(request->affinity, 0);
+    node = avoid_login_refusal(*request, node);
     Backend* node_with_checkpoint = find_node_with_checkpoint(*request, node);
     if (node_with_checkpoint != nullptr) node = node_with_checkpoint;
     const TimePoint start_time = std::max(request->arrival_time, context_.directory.get_node_loss_time());
@@ -132,10 +134,14 @@ LatencyClass ReadForwarder::get_latency_class(const RoutedRequest& request, cons
 }
 
 void ReadForwarder::send_request(RoutedRequest& request, Backend& node) {
-  const bool is_login_refused =
-      request.type != RequestType::kLogin && (session_.account->refusing_nodes & node.get_mask()) != 0;
+  add_attempt(request, find_or_acquire_upstream(request, node));
+}
+
+Backend* ReadForwarder::avoid_login_refusal(const RoutedRequest& request, Backend* node) const {
+  const bool is_login_refused = node != nullptr && request.type != RequestType::kLogin &&
+                                (session_.account->refusing_nodes & node->get_mask()) != 0;
   Backend* alternative = is_login_refused ? find_alternative(request, 0) : nullptr;
-  add_attempt(request, find_or_acquire_upstream(request, alternative != nullptr ? *alternative : node));
+  return alternative != nullptr ? alternative : node;
 }
 
 Backend* ReadForwarder::find_alternative(const RoutedRequest& request, BackendMask excluded, Position position) const {

@@ -57,6 +57,8 @@ class ReadForwarder final : private Upstream::Owner {
   // Like Balancer::find_alternative(), without the nodes that reject the session's login.
   [[nodiscard]] Backend* find_alternative(const RoutedRequest& request, BackendMask excluded,
                                           Position position = 0) const;
+  // `node`, which may be null, unless it rejects the session's login and another one does not.
+  [[nodiscard]] Backend* avoid_login_refusal(const RoutedRequest& request, Backend* node) const;
   // True if `node` has recently named a lower checkpoint id than the reply to `request` needs.
   [[nodiscard]] bool lacks_checkpoint(const RoutedRequest& request, const Backend& node) const;
   [[nodiscard]] BackendMask get_nodes_without_checkpoint(const RoutedRequest& request) const;

@@ -100,6 +100,34 @@ TEST_F(RouterLoginTest, OneOutdatedUsersFileEndsNoLogin) {
   }
 }
 
+TEST_F(RouterLoginTest, ReadWaitsIfOnlyANodeThatRejectsTheLoginHasTheCheckpoint) {
+  send_commands("AUTH acme one\nROW.GET t k");
+  const Forwarded first = take_request();
+  send_reply(first, make_row_reply(10, "v", 100));
+  take_replies();
+  for (FakeNode& node : nodes_) node.report.checkpoint_id = 99;
+  FakeNode& rejecting_node = add_follower();
+  rejecting_node.rejects_logins = true;
+  rejecting_node.report.checkpoint_id = 100;
+  kill_node(*first.node);
+  run_for(2s);
+
+  for (int index = 0; index < 20; ++index) {
+    send_commands(fmt::format("ROW.GET t{} k WAIT 50", index));
+    size_t attempt_count = 0;
+    for (int elapsed_ms = 0; elapsed_ms < 100; ++elapsed_ms) {
+      for (const Forwarded& read : take_requests()) {
+        ++attempt_count;
+        send_reply(read, make_row_reply(10, "v", 99));
+      }
+      run_for(1ms);
+    }
+    ASSERT_LE(attempt_count, 1);
+    ASSERT_THAT(take_replies(), StartsWith("-BEHIND"));
+  }
+  EXPECT_GT(rejecting_node.login_count, 0);
+}
+
 class RouterIdentityTest : public RouterTest {
  protected:
   // A promoted copy of the database takes the address of `node`.
