@@ -208,6 +208,25 @@ def test_abort_succeeds_on_a_store_that_refuses_every_put(cluster, tmp_path):
 
 
 @pytest.mark.page_store
+def test_refused_abort_leaves_the_import_committable(cluster, tmp_path):
+    primary = cluster.start_primary(write_timeout="1s")
+    tables = generate_tables("a:", [100])
+    path = write_shuffled_file(tmp_path / "rows.jsonl", tables)
+    import_id = run_successfully(cluster, "import", path, stage=True).strip()
+    # This commit leaves its marker, so that only the primary can abort the import.
+    cluster.page_store.set_faults({"fault": "status_503", "methods": ["LIST"], "key_contains": IMPORTED_PACK_PREFIX})
+    assert run_command(cluster, "import", commit=import_id, retry_timeout="2s").returncode == 1
+    wait_until(lambda: any(key.endswith(".commit") for key in cluster.store.list_objects()), "the marker is stored")
+    primary.kill()
+    cluster.page_store.set_faults(FULL_STORE)
+    assert run_command(cluster, "import", abort=import_id, retry_timeout="2s").returncode == 1
+    cluster.page_store.set_faults()
+    client = cluster.start_primary().connect()
+    run_successfully(cluster, "import", commit=import_id)
+    assert read_tables(client) == tables
+
+
+@pytest.mark.page_store
 def test_abort_fails_on_a_store_that_refuses_every_put_if_the_import_has_no_markers(cluster, tmp_path):
     cluster.start_primary(create_format=3, **SHORT_RETENTION, write_timeout="1s")
     path = write_shuffled_file(tmp_path / "rows.jsonl", generate_tables("a:", [100]))

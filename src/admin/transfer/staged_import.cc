@@ -49,6 +49,10 @@ Status check_disjoint_tables(std::span<const FinishedImport> imports) {
 // Aborts an import without any PUT, which a full store refuses for the log and for the primary's challenge. The lease
 // stays until it expires. Returns false, and deletes no pack, if a commit is possible or has happened.
 Task<Result<bool>> discard_import(ObjectStore& store, LeaseId id) {
+  // The revocation would fail, but only after it has made every later commit fail too.
+  const Result<bool> was_commit_attempted = co_await has_commit_marker(store, id);
+  FSTORE_CO_RETURN_IF_ERROR(was_commit_attempted);
+  if (*was_commit_attempted) co_return false;
   Result<bool> is_revoked = co_await is_import_revoked(store, id, 0);
   if (is_revoked == false) is_revoked = co_await try_revoke_import(store, id, 0);
   if (is_revoked != true) co_return is_revoked;

@@ -38,15 +38,17 @@ std::optional<Marker> parse_marker_key(std::string_view key) {
   return key == get_commit_marker_key(import, term) ? std::optional(Marker{import, term}) : std::nullopt;
 }
 
-// Returns true if the store lists the open marker, or the commit marker of a later term than `last_ignored_term`.
-Task<Result<bool>> find_listed_marker(ObjectStore& store, LeaseId import, Term last_ignored_term) {
+// Returns true if the store lists the commit marker of a later term than `last_ignored_term`, or with
+// `counts_open_marker` the open marker.
+Task<Result<bool>> find_listed_marker(ObjectStore& store, LeaseId import, Term last_ignored_term,
+                                      bool counts_open_marker) {
   std::optional<std::string> continuation_token;
   do {
     Result<ObjectListing> listing = co_await store.list_objects(get_marker_directory(import), continuation_token);
     FSTORE_CO_RETURN_IF_ERROR(listing);
     const auto is_marker = [&](const ObjectSummary& object) {
       const std::optional<Marker> marker = parse_marker_key(object.key);
-      return marker && (!marker->commit_term || *marker->commit_term > last_ignored_term);
+      return marker && (marker->commit_term ? *marker->commit_term > last_ignored_term : counts_open_marker);
     };
     if (std::ranges::any_of(listing->objects, is_marker)) co_return true;
     continuation_token = std::move(listing->continuation_token);
@@ -71,6 +73,10 @@ Task<Status> prevent_revocation(ObjectStore& store, LeaseId import, Term term) {
   co_return Status();
 }
 
+Task<Result<bool>> has_commit_marker(ObjectStore& store, LeaseId import) {
+  return find_listed_marker(store, import, 0, false);
+}
+
 Task<Result<bool>> try_revoke_import(ObjectStore& store, LeaseId import, Term last_ignored_term) {
   // A pack proves that the open marker has been written, and so will not appear after its deletion.
   const Result<ObjectListing> packs =
@@ -84,7 +90,7 @@ Task<Result<bool>> try_revoke_import(ObjectStore& store, LeaseId import, Term la
 Task<Result<bool>> is_import_revoked(ObjectStore& store, LeaseId import, Term last_ignored_term) {
   // The later ones start after the open marker was found absent. One empty listing can be false.
   for (int listing_count = 0; listing_count < kListingCount; ++listing_count) {
-    const Result<bool> is_listed = co_await find_listed_marker(store, import, last_ignored_term);
+    const Result<bool> is_listed = co_await find_listed_marker(store, import, last_ignored_term, true);
     FSTORE_CO_RETURN_IF_ERROR(is_listed);
     if (*is_listed) co_return false;
   }

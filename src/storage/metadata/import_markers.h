@@ -26,6 +26,8 @@ std::optional<LeaseId> parse_import_marker_key(std::string_view key);
 Task<Status> write_open_marker(ObjectStore& store, LeaseId import);
 // After it has succeeded, the import cannot be revoked. Fails with kNotFound if it may have been.
 Task<Status> prevent_revocation(ObjectStore& store, LeaseId import, Term term);
+// Returns true if a commit has been attempted in any term. False proves nothing.
+Task<Result<bool>> has_commit_marker(ObjectStore& store, LeaseId import);
 // Returns true if no commit of the import can succeed. The markers are collected once a checkpoint has closed the
 // import, so the caller must confirm afterwards that none has.
 Task<Result<bool>> try_revoke_import(ObjectStore& store, LeaseId import, Term last_ignored_term);
