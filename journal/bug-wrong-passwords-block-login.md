@@ -13,6 +13,9 @@ While a host sends over 10 distinct passwords a second for one name, after a bur
 **Cost.** A user with a chosen password waits 1 s for each login while it is being guessed from the same host, which behind a router is any client.
 
 **Open.** A flood with many names from the user's own host or router still fills the queue. Preferring the names that exist would reveal them by the delay.
+No other order helps: the user's attempt differs from the others only in that its name exists and its password is right, and a cheaper test of the password than scrypt would also serve
+whoever steals the users file. A flood can also name only users that exist. Among n such attempts the user therefore waits for n/2 hashes on average, so a longer queue only turns the refusal into a delay
+that the flood chooses. One shared hash for all unknown names would reveal, by its duration, how many names of a batch exist.
 A guesser gets one guess a second for each connection. A bound that is independent of the connections would keep out a user whose password is remembered.
 
 **Tests.** `test_wrong_passwords_do_not_block_a_first_login`, of which the case of many names from one host is expected to fail, and
