@@ -22,3 +22,5 @@ commits. The fixes were measured only together. Reads through the router were no
 
 Two later fixes were measured alone: [the thread that submits disk reads](bug-shared-hung-device.md) raises the p99 from SSD from 0.59 to 0.82 ms and lowers the throughput by 8%, and
 [the listing of the log](bug-false-not-found-ends-log.md) slows failovers and proofs from the store on MinIO with a long history.
+
+A [large routed write](bug-router-write-exceeds-four-seconds.md) that spans a failover is `INDETERMINATE` after 4 s, although it may commit later.
