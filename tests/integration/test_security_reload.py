@@ -2,6 +2,7 @@
 
 import resource
 import shutil
+import time
 
 from harness.client import get_error_code
 from harness.security import format_user_line, get_password, wait_for_log
@@ -18,6 +19,18 @@ def test_a_failed_reload_is_repeated(secure):
     wait_for_log(primary, "keeping the previous users")
     resource.prlimit(process_id, resource.RLIMIT_NOFILE, limits)
     wait_until(lambda: get_error_code(client.call("PING")) == "NOAUTH", "the user is deleted", timeout_s=30)
+
+
+def test_a_users_file_that_is_replaced_continually_is_reloaded(secure):
+    client = secure.connect(secure.start_primary().port, "shop1")
+    del secure.user_lines["shop1"]
+    temporary_path = secure.users_path.with_suffix(".new")
+    deadline = time.monotonic() + 15
+    while get_error_code(client.call("PING")) != "NOAUTH":
+        assert time.monotonic() < deadline, "the deleted user is still valid"
+        temporary_path.write_text("".join(secure.user_lines.values()))
+        temporary_path.rename(secure.users_path)
+        time.sleep(0.01)
 
 
 def test_a_certificate_that_is_not_yet_valid_is_ignored(secure):

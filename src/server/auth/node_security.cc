@@ -1,5 +1,6 @@
 #include "server/auth/node_security.h"
 
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
@@ -23,6 +24,14 @@ std::string read_version(const std::vector<std::string>& paths) {
                            status.st_ctim.tv_nsec);
   }
   return version;
+}
+
+// `file` is still open, so no other file has its inode number.
+bool was_file_replaced(const FileDescriptor& file, const std::string& path) {
+  struct stat previous{};
+  struct stat current{};
+  return fstat(file.get(), &previous) == 0 && stat(path.c_str(), &current) == 0 &&
+         (previous.st_dev != current.st_dev || previous.st_ino != current.st_ino);
 }
 
 }  // namespace
@@ -143,10 +152,20 @@ void NodeSecurity::reload_source(Source& source, bool logs_failure) {
 }
 
 // A version is loaded once two polls have seen it, so that a file is not read while it is being written in place.
+// A file that is replaced between all polls is not being written in place.
 void NodeSecurity::poll_sources() {
   for (Source& source : sources_) {
     const std::string version = read_version(source.paths);
-    if (std::exchange(source.polled_version, version) != version) continue;
+    const std::vector<FileDescriptor> files = std::exchange(source.polled_files, {});
+    bool is_complete = std::exchange(source.polled_version, version) == version;
+    for (size_t index = 0; index < files.size(); ++index) {
+      is_complete = is_complete || was_file_replaced(files[index], source.paths[index]);
+    }
+    if (!is_complete) {
+      for (const std::string& path : source.paths)
+        source.polled_files.emplace_back(open(path.c_str(), O_PATH | O_CLOEXEC));
+      continue;
+    }
     if (version != source.loaded_version) {
       reload_source(source);
     } else if (!source.is_valid && reload_loop_.get_time() - source.load_time >= kRetryInterval) {

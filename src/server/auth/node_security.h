@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "runtime/base/event_loop.h"
+#include "runtime/base/file_descriptor.h"
 #include "runtime/base/mutex.h"
 #include "runtime/client/connector.h"
 #include "runtime/net/tls_context.h"
@@ -60,6 +61,7 @@ class NodeSecurity {
     std::function<Status()> load;
     std::string loaded_version;  // Of the last attempt.
     std::string polled_version;
+    std::vector<FileDescriptor> polled_files;  // Those of a `polled_version` that is not loaded.
     bool is_valid = true;
     TimePoint load_time;
   };
