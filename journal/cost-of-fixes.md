@@ -24,3 +24,5 @@ Two later fixes were measured alone: [the thread that submits disk reads](bug-sh
 [the listing of the log](bug-false-not-found-ends-log.md) slows failovers and proofs from the store on MinIO with a long history.
 
 A [large routed write](bug-router-write-exceeds-four-seconds.md) that spans a failover is `INDETERMINATE` after 4 s, although it may commit later.
+
+A load balancer that reads only the status of `/readyz` removes [cold followers](bug-cold-fleet-is-ready.md) that refuse reads, possibly all at once, for about 10 s at a time.
