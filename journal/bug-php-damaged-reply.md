@@ -17,6 +17,8 @@ but could not use the application's `Redis` object and its TLS settings. Tried a
 with a handler that throws, `set_time_limit()`, `OPT_TCP_KEEPALIVE` and `default_socket_timeout`. `get_resources()` could yield the extension's stream, but not
 tell which `Redis` object, and so which user, it belongs to. The
 stream whose `ftell()` changes with a command would identify it, but a `pconnect()` stream is listed only in the web request that opened it (tried with `php -S`).
+Each timeout after the first makes the loop expect one more byte, so it stays blocked in a reply's last value after the silence ends. A pipelined `ECHO` could supply those bytes. That was rejected
+without a trial, since a pipeline makes every lost connection cost a read timeout.
 
 **Test.** The two tests `test_integer_that_*_is_not_returned` in `tests/clients/test_php.py`. `test_read_times_out_inside_a_value` is
 expected to fail.

@@ -1,6 +1,6 @@
 # The PHP example returned wrong values after a read timeout inside a reply
 
-**Found by** a developer (a model), who read phpredis's loop for values while trying to [bound it](bug-php-damaged-reply.md).
+**Found by** a developer (a model), who read phpredis's loop for values while trying to [bound it](bug-php-damaged-reply.md), and by an independent tester (a model) of the clients.
 
 **Symptom.** A connection was silent inside a reply for longer than the read timeout, and then went on. `["0123456789", "abc"]` was returned as
 `["012356789\r"]`, a missing row as `""`, and ten rows as none. A commit returned no position. The rest of an error stayed on the connection.
