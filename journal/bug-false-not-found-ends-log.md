@@ -30,8 +30,7 @@ shared CPUs, one run each, with hard links in place of the old segments:
   goes on polling during a listing, the detector accepts those polls unless the last listing failed, and a slow listing causes no pause. The claim still waits for a listing.
 - Before stored format 4, a late segment of a replaced database could prove a loss, and block every start. Such a proof is now read, and its database compared
   (`test_late_segment_of_a_replaced_database_proves_no_loss`).
-- Open: if over 1,000 segments are written during each listing, all are truncated, and a follower without its stream gets no proof. That took listings of 8 s at 147 writes/s.
-  Further pages fall behind in the same way, and accepting a truncated listing would trust one "not found" again. A listing that starts ahead of the log has not been tried.
+- If over 1,000 segments were written during each listing, [no reader found the end](bug-log-outgrows-listings.md).
 
 **Not detectable.** A last segment that the store denies in both GETs and listings.
 

@@ -1,11 +1,13 @@
 """The store lists the log slowly, as MinIO does with a long history, or not at all."""
 
+import contextlib
 import threading
 import time
 
 import pytest
 
 from harness.ports import format_address
+from harness.transfer import run_successfully
 from harness.waiting import wait_until
 
 pytestmark = pytest.mark.page_store
@@ -57,10 +59,9 @@ def test_follower_claims_no_term_while_listings_fail(cluster):
     follower.wait_until_primary()
 
 
-@pytest.mark.xfail(reason="a truncated listing proves no end of the log", strict=False)
-def test_follower_starts_from_the_store_while_each_listing_is_truncated(cluster):
-    client = cluster.start_primary(advertise=format_address(cluster.reserve_ports())).connect()
-    client.write("TABLE.CREATE", "t")
+@contextlib.contextmanager
+def write_continuously(client):
+    """Writes one segment after another, which is over 1,000 in 8 s."""
     is_stopped = threading.Event()
 
     def write_rows():
@@ -69,10 +70,25 @@ def test_follower_starts_from_the_store_while_each_listing_is_truncated(cluster)
 
     writer = threading.Thread(target=write_rows)
     writer.start()
-    delay_log_listings(cluster, 8000)
     try:
-        follower = cluster.spawn_node("follower")
-        wait_until(lambda: follower.has_info(state="serving"), "the follower serves", timeout_s=30)
+        yield
     finally:
         is_stopped.set()
         writer.join()
+
+
+def test_follower_starts_from_the_store_while_each_listing_is_truncated(cluster):
+    client = cluster.start_primary(advertise=format_address(cluster.reserve_ports())).connect()
+    client.write("TABLE.CREATE", "t")
+    with write_continuously(client):
+        delay_log_listings(cluster, 8000)
+        follower = cluster.spawn_node("follower")
+        wait_until(lambda: follower.has_info(state="serving"), "the follower serves", timeout_s=90)
+
+
+def test_history_finds_the_end_of_the_log_while_each_listing_is_truncated(cluster):
+    client = cluster.start_primary(create_history="1h").connect()
+    client.write("TABLE.CREATE", "t")
+    with write_continuously(client):
+        delay_log_listings(cluster, 8000)
+        run_successfully(cluster, "history")

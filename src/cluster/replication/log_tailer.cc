@@ -27,8 +27,9 @@ Task<LogEnd> LogTailer::catch_up(absl::AnyInvocable<void()> on_failure, std::opt
   }
   Backoff backoff;
   std::optional<uint64_t> failed_sequence;
+  std::optional<LogListing> last_listing;
   while (true) {
-    const Result<LogEnd> end = co_await find_log_end(reported_end);
+    const Result<LogEnd> end = co_await find_log_end(reported_end, last_listing);
     if (end) co_return *end;
     if (end.error().code == ErrorCode::kPreconditionFailed) {
       co_await sleep_for(kRestartPollInterval);
@@ -71,7 +72,8 @@ Status LogTailer::check_divergence(const Root& root) const {
   return error;
 }
 
-Task<Result<LogEnd>> LogTailer::find_log_end(std::optional<ReportedLogEnd> reported_end) {
+Task<Result<LogEnd>> LogTailer::find_log_end(std::optional<ReportedLogEnd> reported_end,
+                                             std::optional<LogListing>& last_listing) {
   const std::shared_ptr<const Root> earlier_root = replica_.roots.get_newest_root();
   const Term started_term = started_term_;
   const Result<EmptySlot> empty = co_await find_empty_slot();
@@ -82,14 +84,16 @@ Task<Result<LogEnd>> LogTailer::find_log_end(std::optional<ReportedLogEnd> repor
   std::optional<Future<Result<LogListing>>> listing;
   if (!reported_end || reported_end->term != empty->slot.term ||
       replica_.engine.get_snapshot()->point.position < reported_end->position) {
-    listing = tasks.spawn(LogListing::list_from(replica_.store, *earlier_root, empty->slot));
+    listing = tasks.spawn(
+        LogListing::list_from(replica_.store, *earlier_root, empty->slot, last_listing ? &*last_listing : nullptr));
   }
   const Result<Term> root_term = co_await confirm_empty_slot(*empty, earlier_root);
   FSTORE_CO_RETURN_IF_ERROR(root_term);
   Status status;
   if (listing) {
     FSTORE_CO_RETURN_IF_ERROR(co_await wait_for_listing(*listing, empty->slot.term));
-    status = co_await apply_listed_segments(listing->take_value(), empty->slot);
+    status = listing->take_value().map([&](LogListing value) { last_listing = std::move(value); });
+    if (status) status = co_await apply_listed_segments(*last_listing, empty->slot);
   }
   if (status && empty->slot.term < started_term) {
     status = make_error(ErrorCode::kCorrupt, "object '{}' is missing, although term {} has started",
@@ -129,21 +133,38 @@ Task<Status> LogTailer::wait_for_listing(Future<Result<LogListing>>& listing, Te
   while (true) {
     co_await listing.wait_until_ready(get_current_time() + kPollIntervalDuringListing);
     if (listing.is_ready()) co_return Status();
-    const std::shared_ptr<const Root> earlier_root = replica_.roots.get_newest_root();
-    const Result<EmptySlot> empty = co_await find_empty_slot();
-    if (!empty || !co_await confirm_empty_slot(*empty, earlier_root) || empty->slot.term <= term) continue;
-    co_return make_error(ErrorCode::kPreconditionFailed, "the log continues in term {}", empty->slot.term);
+    FSTORE_CO_RETURN_IF_ERROR(co_await poll_log(term));
   }
 }
 
-Task<Status> LogTailer::apply_listed_segments(Result<LogListing> listing, LogSlot slot) {
-  FSTORE_CO_RETURN_IF_ERROR(listing);
-  const Result<EmptySlot> end = co_await apply_segments(slot, &*listing);
-  FSTORE_CO_RETURN_IF_ERROR(end);
-  if (listing->is_written(end->slot)) {
-    co_return listing->make_missing_error(end->slot, replica_.engine.get_snapshot()->point.position);
+Task<Status> LogTailer::wait_for_skipped_slots(const LogListing& listing, Term term) {
+  while (true) {
+    const LogSlot slot = replica_.engine.get_snapshot()->point.next_slot;
+    if (!listing.is_skipped(slot)) co_return Status();
+    if (!listing.should_wait_at(slot)) {
+      co_return make_error(ErrorCode::kPreconditionFailed, "the listing starts after sequence {}", slot.sequence);
+    }
+    co_await sleep_for(kPollIntervalDuringListing);
+    FSTORE_CO_RETURN_IF_ERROR(co_await poll_log(term));
   }
-  if (listing->is_truncated()) co_return make_error(ErrorCode::kPreconditionFailed, "the listing is truncated");
+}
+
+Task<Status> LogTailer::poll_log(Term term) {
+  const std::shared_ptr<const Root> earlier_root = replica_.roots.get_newest_root();
+  const Result<EmptySlot> empty = co_await find_empty_slot();
+  if (!empty || !co_await confirm_empty_slot(*empty, earlier_root) || empty->slot.term <= term) co_return Status();
+  co_return make_error(ErrorCode::kPreconditionFailed, "the log continues in term {}", empty->slot.term);
+}
+
+Task<Status> LogTailer::apply_listed_segments(const LogListing& listing, LogSlot slot) {
+  FSTORE_CO_RETURN_IF_ERROR(co_await wait_for_skipped_slots(listing, slot.term));
+  const Result<EmptySlot> end = co_await apply_segments(slot, &listing);
+  FSTORE_CO_RETURN_IF_ERROR(end);
+  if (listing.is_written(end->slot)) {
+    co_return listing.make_missing_error(end->slot, replica_.engine.get_snapshot()->point.position);
+  }
+  if (!listing.is_complete_from(end->slot))
+    co_return make_error(ErrorCode::kPreconditionFailed, "the listing is truncated");
   co_return Status();
 }
 

@@ -49,13 +49,18 @@ class LogTailer {
     TimePoint request_time;
   };
 
-  Task<Result<LogEnd>> find_log_end(std::optional<ReportedLogEnd> reported_end);
+  // `last_listing` is passed from each attempt to the next.
+  Task<Result<LogEnd>> find_log_end(std::optional<ReportedLogEnd> reported_end,
+                                    std::optional<LogListing>& last_listing);
   Task<Result<EmptySlot>> find_empty_slot();
   // Reads the root after `empty` was found, and returns its term. `earlier_root` was known before that.
   Task<Result<Term>> confirm_empty_slot(EmptySlot empty, std::shared_ptr<const Root> earlier_root);
-  // Goes on reading the log meanwhile. Fails if that reaches a later term than `term`, whose listing is faster.
+  // Both go on reading the log meanwhile, and fail like poll_log().
   Task<Status> wait_for_listing(Future<Result<LogListing>>& listing, Term term);
-  Task<Status> apply_listed_segments(Result<LogListing> listing, LogSlot slot);
+  Task<Status> wait_for_skipped_slots(const LogListing& listing, Term term);
+  // Fails only if it reaches a later term than `term`, whose listing is faster.
+  Task<Status> poll_log(Term term);
+  Task<Status> apply_listed_segments(const LogListing& listing, LogSlot slot);
   // Stops at an empty slot, or at the first that `listing` does not show written. `listing` may be null.
   Task<Result<EmptySlot>> apply_segments(LogSlot slot, const LogListing* listing = nullptr);
   [[nodiscard]] Status check_divergence(const Root& root) const;

@@ -22,6 +22,7 @@ constexpr size_t kReadAheadBytes = 128 * kMiB;
 // The count follows the sizes so far. This bounds the memory if segments suddenly grow; only a large record exceeds it.
 constexpr size_t kOrdinarySegmentBytes = kMiB + kMiB / 4;
 constexpr int kMaxCorruptReadCount = 6;
+constexpr Duration kSkippedSlotPollInterval = 200ms;
 
 tl::unexpected<Error> make_collected_error(LogSlot slot) {
   return make_error(ErrorCode::kNotFound, "the store no longer has the segment '{}'", get_log_key(slot));
@@ -57,15 +58,19 @@ class LogCursor {
         co_await backoff.sleep();
         continue;
       }
+      if (listing_ && listing_->should_wait_at(slot_) && !is_interrupted()) {
+        co_await sleep_for(kSkippedSlotPollInterval);
+        continue;
+      }
       FSTORE_CO_RETURN_IF_ERROR(co_await list_log(deadline));
       if (is_at_listed_end()) co_return std::nullopt;
-      is_proved_by_new_listing = true;
+      is_proved_by_new_listing = !listing_->is_skipped(slot_);
     }
   }
 
  private:
   [[nodiscard]] bool is_at_listed_end() const {
-    return slot_.sequence >= root_.get_log_floor() && listing_ && !listing_->is_truncated() &&
+    return slot_.sequence >= root_.get_log_floor() && listing_ && listing_->is_complete_from(slot_) &&
            !listing_->is_written(slot_);
   }
 
@@ -107,7 +112,8 @@ class LogCursor {
 
   Task<Status> list_log(TimePoint deadline) {
     for (Backoff backoff;; co_await backoff.sleep()) {
-      Result<LogListing> listing = co_await LogListing::list_from(store_, root_, slot_);
+      Result<LogListing> listing =
+          co_await LogListing::list_from(store_, root_, slot_, listing_ ? &*listing_ : nullptr);
       if (listing) {
         listing_ = std::move(*listing);
         co_return Status();

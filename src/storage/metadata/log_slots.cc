@@ -79,8 +79,15 @@ Task<Result<StoredObject>> read_log_object(ObjectStore& store, const Root& root,
   co_return StoredObject{.body = share_bytes(encode_object(Seal()))};
 }
 
-Task<Result<LogListing>> LogListing::list_from(ObjectStore& store, const Root& root, LogSlot slot) {
-  LogListing listing(root.term);
+Task<Result<LogListing>> LogListing::list_from(ObjectStore& store, const Root& root, LogSlot slot,
+                                               const LogListing* previous) {
+  LogListing listing(root.term, slot.sequence);
+  // An earlier term no longer grows, and its seal must not be skipped.
+  if (previous != nullptr && previous->is_truncated_ && slot.term >= root.term &&
+      slot.sequence >= root.get_log_floor()) {
+    listing.skip_expected_slots(*previous);
+    slot.sequence += listing.skipped_count_;
+  }
   const uint64_t database_id = root.database_id;
   const bool has_in_flight_counts = root.stored_format >= StoredFormat::k4;
   // Collected slots may hold false seals, and the current term has no seal.
@@ -115,6 +122,13 @@ Task<Result<LogListing>> LogListing::list_from(ObjectStore& store, const Root& r
     FSTORE_CO_RETURN_IF_ERROR(co_await listing.read_in_flight_count(store, database_id, free_slot));
   }
   co_return listing;
+}
+
+// The listing completes if the log grows at between half and 1.5 times its rate since `previous` began.
+void LogListing::skip_expected_slots(const LogListing& previous) {
+  if (requested_sequence_ < previous.requested_sequence_ + kMaxListedCount / 2) return;
+  skipped_count_ = (requested_sequence_ - previous.requested_sequence_) * 3 / 2;
+  wait_deadline_ = start_time_ + 3 * (start_time_ - previous.start_time_);
 }
 
 tl::unexpected<Error> LogListing::make_missing_error(LogSlot slot, Position position) const {

@@ -23,15 +23,26 @@ Task<Result<StoredObject>> read_log_object(ObjectStore& store, const Root& root,
 // Decides where the log ends. A "not found" cannot: it may be false, or the effect of a lost object.
 //
 // A reader that meets an empty slot lists the log from there, and reads on while is_written() holds. It then has every
-// segment that was committed before the listing began, unless the listing is truncated. A listing is no snapshot, so it
-// may show an object without earlier ones that were stored meanwhile.
+// segment that was committed before the listing began, if is_complete_from() holds for its slot. A listing is no
+// snapshot, so it may show an object without earlier ones that were stored meanwhile.
 class LogListing {
  public:
   // Fails with kCorrupt if the listing shows that the term of `slot` ended before it. `slot` may have been collected,
   // so the caller compares it with the floor of a newer root. `root` is used only until the first suspension.
-  static Task<Result<LogListing>> list_from(ObjectStore& store, const Root& root, LogSlot slot);
+  //
+  // So is `previous`, the reader's last listing. If that was truncated, this one skips more slots than are expected
+  // to be filled while it runs. It proves nothing until the reader has read those.
+  static Task<Result<LogListing>> list_from(ObjectStore& store, const Root& root, LogSlot slot,
+                                            const LogListing* previous = nullptr);
 
-  [[nodiscard]] bool is_truncated() const { return is_truncated_; }
+  [[nodiscard]] bool is_skipped(LogSlot slot) const {
+    return skipped_count_ > 0 && slot.sequence < requested_sequence_ + skipped_count_;
+  }
+  // Whether a reader at the empty `slot` should read it again later, instead of listing again.
+  [[nodiscard]] bool should_wait_at(LogSlot slot) const {
+    return !is_truncated_ && is_skipped(slot) && get_current_time() < wait_deadline_;
+  }
+  [[nodiscard]] bool is_complete_from(LogSlot slot) const { return !is_truncated_ && !is_skipped(slot); }
   [[nodiscard]] bool is_listed(LogSlot slot) const { return in_flight_counts_.contains(slot); }
   [[nodiscard]] bool is_seal(LogSlot slot) const { return seals_.contains(slot); }
   [[nodiscard]] bool is_written(LogSlot slot) const { return find_proof(slot).has_value(); }
@@ -40,8 +51,10 @@ class LogListing {
   [[nodiscard]] tl::unexpected<Error> make_missing_error(LogSlot slot, Position position) const;
 
  private:
-  explicit LogListing(Term root_term) : root_term_(root_term) {}
+  LogListing(Term root_term, uint64_t requested_sequence)
+      : root_term_(root_term), requested_sequence_(requested_sequence) {}
 
+  void skip_expected_slots(const LogListing& previous);
   // Returns `slot` if it is listed, or an object that was written only after it.
   [[nodiscard]] std::optional<LogSlot> find_proof(LogSlot slot) const;
   // Both follow the log from `slot`.
@@ -54,6 +67,10 @@ class LogListing {
   Task<Status> read_in_flight_count(ObjectStore& store, uint64_t database_id, LogSlot free_slot);
 
   Term root_term_;
+  uint64_t requested_sequence_;
+  TimePoint start_time_ = get_current_time();
+  TimePoint wait_deadline_ = kDistantPast;
+  uint64_t skipped_count_ = 0;                    // Slots from `requested_sequence_` on.
   std::map<LogSlot, uint64_t> in_flight_counts_;  // Of the listed objects; see proves_slot_written().
   std::set<LogSlot> seals_;
   bool is_truncated_ = false;

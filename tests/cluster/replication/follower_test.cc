@@ -197,6 +197,26 @@ TEST_F(FollowerTest, IdleDatabaseStaysFreshWithAndWithoutPrimary) {
   EXPECT_EQ(run_read(1, read), "STALE");
 }
 
+TEST_F(FollowerTest, ListingAheadOfTheLogDoesNotConfirmAFalseNotFound) {
+  options_.roles = {StartupRole::kPrimary, StartupRole::kFollower};
+  options_.node.primary.checkpoint.interval = 1h;
+  start_cluster();
+  run_for(1s);
+  get_node(1).crash();
+  for (int value = 1; value <= 1300; ++value) put_row("k", std::to_string(value));
+  get_node(0).crash();
+  const std::vector<std::string> keys = list_keys(kFirstTermLog);
+  ASSERT_LT(read_stored_root().get_log_floor(), 10);
+  // The first causes a truncated listing, so the listing for the second starts after the end of the log.
+  get_store(1).add_fault_rule({StoreOperation::kGet, keys[10], StoreFault::kFailRequest, ErrorCode::kNotFound, 1});
+  get_store(1).add_fault_rule({StoreOperation::kGet, keys[1200], StoreFault::kFailRequest, ErrorCode::kNotFound});
+  get_node(1).restart();
+  EXPECT_FALSE(run_until([&] { return get_node(1).is_serving(); }, 30s));
+  remove_faults(1);
+  ASSERT_TRUE(run_until([&] { return get_node(1).is_serving(); }));
+  EXPECT_EQ(read_row(1, "k"), R"("1300")");
+}
+
 // A subscriber that keeps probing and reads nothing.
 class StalledChannel final : public Channel {
  public:
