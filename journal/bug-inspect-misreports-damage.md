@@ -13,8 +13,8 @@
 
 No object records the shard count of a catalog that is neither the root's nor kept by the history. After the loss of its last shard,
 `--tables --checkpoint` listed 16,384 of 17,000 tables. All shards but the last are full, so these reports now use such a catalog only if its last
-listed shard is not full. That costs one GET for each, and ignores an intact one with an exact multiple of 16,384 entries. Nothing else reads such a catalog, and
-`--verify` does not report that loss.
+listed shard is not full. That costs one GET for each, and ignores an intact one with an exact multiple of 16,384 entries. Nothing else reads such a catalog.
+`--verify` [reports that loss](bug-verification-misses-last-shard.md) from stored format 4 on.
 
 **Tests.** `test_verification_*`, `test_a_collected_manifest_*` and `test_no_checkpoint_of_a_recovered_copy_*` in
 `tests/faults/test_tool_reports.py`.

@@ -290,9 +290,12 @@ def test_status_ignores_the_stored_nodes_under_a_released_primary(cluster, binar
     wait_until(lambda: read_node_states(cluster) == (0, {successor.address: "serving"}), "the cluster is healthy", 30)
 
 
-@pytest.mark.xfail(reason="no object records the number of shards of an older catalog", strict=False)
-def test_verification_reports_the_lost_last_shard_of_an_older_catalog(cluster):
-    primary = cluster.start_primary(checkpoint_interval="50ms")
+@pytest.mark.parametrize(
+    "stored_format",
+    [4, pytest.param(3, marks=pytest.mark.xfail(reason="no object records an older catalog", strict=False))],
+)
+def test_verification_reports_the_lost_last_shard_of_an_older_catalog(cluster, stored_format):
+    primary = cluster.start_primary(checkpoint_interval="50ms", create_format=stored_format)
     client = primary.connect()
 
     def write_and_list_older_catalogs():
@@ -304,5 +307,8 @@ def test_verification_reports_the_lost_last_shard_of_an_older_catalog(cluster):
     for _ in range(3):  # A later root names it.
         write_and_list_older_catalogs()
     primary.kill()
+    assert run_command(cluster, "inspect", verify=True).returncode == 0
     cluster.store.delete_object(key)
-    assert run_command(cluster, "inspect", verify=True).returncode == 3
+    result = run_command(cluster, "inspect", verify=True)
+    assert result.returncode == 3
+    assert key in result.stdout

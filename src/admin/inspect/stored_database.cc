@@ -12,6 +12,8 @@ namespace {
 
 constexpr size_t kConcurrency = 32;
 
+using ShardCounts = std::map<uint64_t, uint32_t>;  // By checkpoint id.
+
 bool is_retained(const Root& root, CheckpointName name) {
   return root.retains_checkpoint(name.id) && root.get_checkpoint_name(name.id).term == name.term;
 }
@@ -23,7 +25,8 @@ bool may_be_collected(const std::string& key, const Root& root) {
   return name && !is_retained(root, *name);
 }
 
-Status check_content(const std::string& key, std::string_view bytes, const Root& root) {
+// Adds a manifest's completed catalog to `recorded_catalogs`.
+Status check_content(const std::string& key, std::string_view bytes, const Root& root, ShardCounts& recorded_catalogs) {
   if (key == kNodesKey || key == kNodesBackupKey)
     return decode_object<StoredNodes>(bytes).map([](const StoredNodes&) {});
   if (key.starts_with(kHotSetKeyPrefix)) return decode_object<HotSet>(bytes).map([](const HotSet&) {});
@@ -34,15 +37,20 @@ Status check_content(const std::string& key, std::string_view bytes, const Root&
   const Result<Manifest> manifest = decode_object<Manifest>(bytes);
   FSTORE_RETURN_IF_ERROR(manifest);
   const Checkpoint& checkpoint = manifest->checkpoint;
-  if (checkpoint.id == name->id && (name->id != root.checkpoint.id || checkpoint == root.checkpoint)) return {};
+  if (checkpoint.id == name->id && (name->id != root.checkpoint.id || checkpoint == root.checkpoint)) {
+    const auto [id, shard_count] = manifest->completed_catalog;
+    if (root.retains_checkpoint(id)) recorded_catalogs[id] = shard_count;
+    return {};
+  }
   return make_error(ErrorCode::kCorrupt, "it holds another checkpoint: id {} at position {}", checkpoint.id,
                     checkpoint.point.position);
 }
 
-Task<Status> check_metadata_object(ObjectStore& store, std::string key, const Root& root, Findings& findings) {
+Task<Status> check_metadata_object(ObjectStore& store, std::string key, const Root& root, Findings& findings,
+                                   ShardCounts& recorded_catalogs) {
   const Status status = co_await check_object(store, {key}, [&](const SharedBytes& bytes) {
     findings.byte_count += bytes->size();
-    return check_content(key, *bytes, root);
+    return check_content(key, *bytes, root, recorded_catalogs);
   });
   const bool is_optional =
       key == kHotSetKey || key == kNodesKey || key == kNodesBackupKey || key.starts_with(kHotSetKeyPrefix);
@@ -52,7 +60,7 @@ Task<Status> check_metadata_object(ObjectStore& store, std::string key, const Ro
 }
 
 Task<Status> check_retained_objects(ObjectStore& store, const Root& root, Findings& findings) {
-  const Result<std::map<uint64_t, uint32_t>> catalogs = co_await list_full_catalogs(store, root);
+  Result<ShardCounts> catalogs = co_await list_full_catalogs(store, root);
   FSTORE_CO_RETURN_IF_ERROR(catalogs);
   std::vector<std::string> keys{std::string(kHotSetKey), std::string(kNodesKey), std::string(kNodesBackupKey)};
   const Result<ObjectSizes> hot_sets = co_await list_all_objects(store, std::string(kHotSetKeyPrefix));
@@ -68,9 +76,19 @@ Task<Status> check_retained_objects(ObjectStore& store, const Root& root, Findin
       keys.push_back(get_catalog_shard_key(name, index));
     }
   }
-  co_return co_await run_concurrently(keys.size(), kConcurrency, [&](size_t index) {
-    return check_metadata_object(store, keys[index], root, findings);
-  });
+  ShardCounts recorded_catalogs;
+  const auto check_key = [&](size_t index) {
+    return check_metadata_object(store, keys[index], root, findings, recorded_catalogs);
+  };
+  FSTORE_CO_RETURN_IF_ERROR(co_await run_concurrently(keys.size(), kConcurrency, check_key));
+
+  keys.clear();  // The shards after the last listed one follow.
+  for (const auto& [id, shard_count] : recorded_catalogs) {
+    for (uint32_t index = (*catalogs)[id]; index < shard_count; ++index) {
+      keys.push_back(get_catalog_shard_key(root.get_checkpoint_name(id), index));
+    }
+  }
+  co_return co_await run_concurrently(keys.size(), kConcurrency, check_key);
 }
 
 Task<Result<std::optional<StoredDatabase>>> read_database_at(ObjectStore& store, Root root, MetadataScope scope,

@@ -273,7 +273,7 @@ Task<Status> Checkpointer::publish_checkpoint(Memtables memtables, GarbageCollec
     co_await abandon_checkpoint(first_pack, collector);
     co_return Status();
   }
-  const CheckpointBuilder::Output output = built.take_value();
+  CheckpointBuilder::Output output = built.take_value();
   pack_selector_->record_checkpoint(only_relocates && !output.manifest.packs.empty());
   // What is still live in these packs lies below an unreadable page. They must not displace the other candidates.
   for (const PackId pack : rewritten_packs) {
@@ -290,16 +290,17 @@ Task<Status> Checkpointer::publish_checkpoint(Memtables memtables, GarbageCollec
   root.checkpoint = catalog_.checkpoint;
   root.checkpoint_terms.push_back(root.term);
   const CheckpointName name{root.term, root.checkpoint.id};
-  TaskGroup uploads;
-  start_upload(get_manifest_key(name), encode_object(output.manifest), uploads);
-  start_upload(get_page_list_key(name), encode_object(output.pages), uploads);
-
   if (full_catalog_ && full_catalog_->is_ready()) {
     const FullCatalog full_catalog = full_catalog_->take_value();
     full_catalog_.reset();
     root.catalog_checkpoint_id = full_catalog.checkpoint_id;
     root.catalog_shard_count = full_catalog.shard_count;
+    if (options_.layout.format >= StoredFormat::k4) output.manifest.completed_catalog = full_catalog;
   }
+  TaskGroup uploads;
+  start_upload(get_manifest_key(name), encode_object(output.manifest), uploads);
+  start_upload(get_page_list_key(name), encode_object(output.pages), uploads);
+
   const size_t retained_count =
       std::max(std::min(options_.min_retained_manifest_count, root.checkpoint.id - purge_.get_min_retained_id() + 1),
                root.checkpoint.id - root.catalog_checkpoint_id + 1);
@@ -377,8 +378,7 @@ bool Checkpointer::is_full_catalog_due() const {
 
 // Runs beside the following checkpoints, one shard at a time, and delays none of them. The first root after it has
 // finished names it; until then, roots retain every checkpoint since the previous full catalog, and so this one.
-Task<Checkpointer::FullCatalog> Checkpointer::write_full_catalog(CheckpointName name, CatalogTables tables,
-                                                                 Catalog catalog) {
+Task<FullCatalog> Checkpointer::write_full_catalog(CheckpointName name, CatalogTables tables, Catalog catalog) {
   TaskGroup uploads;
   uint32_t shard_count = 0;
   const auto get_next_key = [&] { return get_catalog_shard_key(name, shard_count++); };

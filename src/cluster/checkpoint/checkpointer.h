@@ -36,10 +36,6 @@ class Checkpointer {
 
  private:
   using Memtables = std::vector<std::shared_ptr<const Memtable>>;
-  struct FullCatalog {
-    uint64_t checkpoint_id;
-    uint32_t shard_count;
-  };
 
   Task<> run();
   Task<> load_catalog();

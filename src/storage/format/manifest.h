@@ -75,10 +75,18 @@ struct Checkpoint {
   static void visit_fields(auto& self, auto& archive) { archive(self.id, self.point); }
 };
 
+struct FullCatalog {
+  uint64_t checkpoint_id = 0;
+  uint32_t shard_count = 0;
+
+  static void visit_fields(auto& self, auto& archive) { archive(self.checkpoint_id, self.shard_count); }
+};
+
 // What a checkpoint changed since the previous one. A shard of the full catalog has the same format, and lists part
 // of the changes since the empty database.
 struct Manifest {
   static constexpr ObjectType kType = ObjectType::kManifest;
+  static constexpr uint8_t kNewestVersion = 2;
   Checkpoint checkpoint;
   std::vector<CatalogEntry> tables;
   std::vector<TableId> dropped_tables;
@@ -86,9 +94,13 @@ struct Manifest {
   // Complete, not a difference: the pages of dropped tables that still count as live.
   std::vector<Subtree> unreleased_subtrees;
   std::vector<Lease> leases;
+  // From stored format 4 on, the full catalog that this checkpoint's root is the first to name. Otherwise it is empty.
+  FullCatalog completed_catalog;
 
+  [[nodiscard]] uint8_t get_version() const { return completed_catalog.shard_count > 0 ? 2 : 1; }
   static void visit_fields(auto& self, auto& archive) {
     archive(self.checkpoint, self.tables, self.dropped_tables, self.packs, self.unreleased_subtrees, self.leases);
+    if (archive.get_version() >= 2) archive(self.completed_catalog);
   }
 };
 
