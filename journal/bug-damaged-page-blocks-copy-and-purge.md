@@ -13,8 +13,7 @@ Forgetting the subtree would have leaked its leaves, and hidden them from a purg
 
 **Cost.** A recount reads every interior page of the database once, and garbage is not deleted meanwhile.
 
-**Open.** A recount cannot finish while a remaining table has an unreadable interior page. The packs' directories would show which packs have no page of that table, but releasing only those is
-not safe: if the dropped table's page becomes readable again, its release subtracts the same bytes twice. Keeping the rest live for good would hide those pages from a purge.
+**Later.** A recount could not finish while [a remaining table was damaged too](bug-second-damaged-table-blocks-purge.md).
 
 **Tests.** `tests/faults/test_damaged_packs.py`, and `DamagedPackTest.DropReleases*` and `OutageOfPackReads*`. `DroppedTableWithUnreadableInteriorPageCausesNoIdleCheckpoints` asserted that the packs stay; it now has a second
 damaged table, which keeps the recount from finishing. `PurgeTest.FailsIfADamagedPackCannotBeRewritten` damaged a garbage page, and now damages live ones too.

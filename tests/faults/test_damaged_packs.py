@@ -95,7 +95,6 @@ def test_purge_rewrites_a_pack_with_a_damaged_directory(cluster, damage, scope):
     assert_database_is_intact(cluster, tables)
 
 
-@pytest.mark.xfail(reason="a recount has to read every interior page of the remaining tables", strict=True)
 def test_dropped_damaged_table_is_released_while_another_table_is_damaged(cluster):
     primary = cluster.start_primary(**SHORT_RETENTION)
     primary.wait_for_checkpoint(write_tables(primary.connect(), generate_tables("dropped:", [200])))
@@ -111,3 +110,22 @@ def test_dropped_damaged_table_is_released_while_another_table_is_damaged(cluste
     wait_until(
         lambda: dropped_sizes.keys().isdisjoint(cluster.store.list_objects("packs/")), "its packs are deleted", 10
     )
+    run_successfully(cluster, "purge", "--dropped-only", timeout="30s")
+    assert list(cluster.store.list_objects("packs/")) == [max(kept_sizes, key=kept_sizes.get)]
+
+
+@pytest.mark.xfail(reason="the pages below an unreadable page cannot be moved to another pack", strict=True)
+def test_purge_of_a_table_that_shares_a_pack_with_the_leaves_of_a_damaged_table(cluster):
+    primary = cluster.start_primary(**SHORT_RETENTION)
+    client = primary.connect()
+    tables = generate_tables("t", [200, 200])
+    client.write("TABLE.CREATE", *tables)
+    client.call_transaction(*(("ROW.PUT", table, *row) for table, rows in tables.items() for row in rows.items()))
+    primary.wait_for_checkpoint(client.read("TABLE.LIST").position)
+    primary.kill()
+    sizes = cluster.store.list_objects("packs/")
+    cluster.store.delete_object(min(sizes, key=sizes.get))
+    primary.restart()
+    primary.wait_until_primary()
+    primary.connect().write("TABLE.DROP", "t0")
+    run_successfully(cluster, "purge", "--dropped-only", timeout="10s")

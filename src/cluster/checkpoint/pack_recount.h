@@ -13,6 +13,9 @@ namespace fstore {
 // It walks the interior pages of all tables of one checkpoint, beside the following checkpoints. The live bytes that
 // they do not reference are those of that checkpoint's unreleased subtrees. Such pages never move, so the result stays
 // valid as long as no checkpoint releases a part of those subtrees. It is exact whether or not anything is damaged.
+//
+// If a remaining table has an unreadable page too, the packs' directories tell whose the unreferenced bytes are. The
+// recount fails if they may be of both in one pack.
 class PackRecount {
  public:
   using ByteCounts = absl::btree_map<PackId, uint32_t>;
@@ -33,7 +36,7 @@ class PackRecount {
   std::optional<ByteCounts> take_result();
 
  private:
-  Task<> run_recount(ByteCounts byte_counts, CatalogTables tables);
+  Task<> run_recount(Catalog catalog, CatalogTables tables);
 
   CheckpointContext context_;
   const CheckpointOptions& options_;

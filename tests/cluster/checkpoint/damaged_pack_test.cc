@@ -40,6 +40,15 @@ class DamagedPackTest : public ClusterFixture {
     EXPECT_EQ(snapshot->handles.find(*snapshot->names.find_table("t"))->descriptor.runs.size(), 1);
     EXPECT_EQ(scan_table(0, "t").size(), 2 * 1000);
   }
+  // Its drop releases all packs only if their live bytes are exact.
+  void expect_kept_table_recovers() {
+    remove_faults(0);
+    run_for(2min);
+    restart_node(1);
+    EXPECT_EQ(scan_table(1, "kept").size(), 2 * 1000);
+    commit_write({"TABLE.DROP", "kept"});
+    EXPECT_TRUE(run_until([&] { return list_keys("packs/").empty(); }, 2min));
+  }
 };
 
 TEST_F(DamagedPackTest, RunWhoseReadsFailDelaysOneCheckpoint) {
@@ -86,6 +95,37 @@ TEST_F(DamagedPackTest, DropReleasesThePagesBelowAnUndeliverablePageAndNoOthers)
   EXPECT_EQ(scan_table(1, "intact").size(), 2 * 10);
   commit_write({"TABLE.DROP", "intact"});
   EXPECT_TRUE(run_until([&] { return list_keys("packs/").empty(); }, 2min));
+}
+
+TEST_F(DamagedPackTest, RecountKeepsThePagesBelowAnUndeliverablePageOfARemainingTable) {
+  start_cluster();
+  commit_write({"TABLE.CREATE", "kept"});
+  for (const char* table : {"t", "kept"}) {
+    fill_table(table, 1000, 'a');
+    wait_for_checkpoint();
+  }
+  const std::vector<std::string> keys = list_keys("packs/");  // The leaves and the root of each table.
+  ASSERT_EQ(keys.size(), 4);
+  make_packs_undeliverable({keys[1], keys[3]}, kFailRequest);
+  commit_write({"TABLE.DROP", "t"});
+  run_for(2min);
+  EXPECT_THAT(list_keys("packs/"), testing::ElementsAre(keys[2], keys[3]));
+  expect_kept_table_recovers();
+}
+
+TEST_F(DamagedPackTest, RecountReleasesNothingIfTwoDamagedTablesShareAPack) {
+  start_cluster();
+  commit_write({"TABLE.CREATE", "kept"});
+  wait_for_checkpoint();
+  for (const char* table : {"t", "kept"}) fill_table(table, 1000, 'a');
+  wait_for_checkpoint();
+  const std::vector<std::string> keys = list_keys("packs/");
+  ASSERT_EQ(keys.size(), 2);
+  make_packs_undeliverable({keys.back()}, kFailRequest);
+  commit_write({"TABLE.DROP", "t"});
+  run_for(2min);
+  EXPECT_EQ(list_keys("packs/"), keys);
+  expect_kept_table_recovers();
 }
 
 TEST_F(DamagedPackTest, SlowRecountKeepsThePacksOfItsCheckpoint) {
