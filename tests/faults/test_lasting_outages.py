@@ -47,12 +47,13 @@ def test_primary_without_read_access_is_replaced_while_a_client_writes(cluster):
     wait_until(write_and_check_role, "the follower takes over")
 
 
-def test_primary_that_cannot_read_packs_is_replaced(cluster):
+@pytest.mark.parametrize("status", [None, 400])
+def test_primary_that_cannot_read_packs_is_replaced(cluster, status):
     first = cluster.start_primary()
     first.wait_for_checkpoint(write_tables(first.connect(), generate_tables("t", [100])))
     first.kill()
     store_proxy = cluster.start_proxy(cluster.store_port)
-    store_proxy.reject_requests("GET", f"/{BUCKET}/{PREFIX}/packs/")
+    store_proxy.reject_requests("GET", f"/{BUCKET}/{PREFIX}/packs/", status)
     client = cluster.start_primary(store=format_store_url(store_proxy.port), page_fetch_timeout="1s").connect()
     follower = cluster.start_follower(promotable=True)
     deadline = time.monotonic() + 12

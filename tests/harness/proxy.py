@@ -38,6 +38,7 @@ class Proxy:
         self._target_port = target_port
         self._blocked = Direction(0)
         self._rejected_prefix: bytes | None = None
+        self._rejection_status: int | None = None
         self._reply_bytes_per_second = 0
         self._link_idle_time = 0.0
         self._generation = 0
@@ -51,8 +52,12 @@ class Proxy:
     def block(self, directions: Direction = Direction.BOTH) -> None:
         self._blocked = directions
 
-    def reject_requests(self, method: str, path_prefix: str = "/") -> None:
-        """Closes each connection on which an HTTP request with `method` and `path_prefix` arrives."""
+    def reject_requests(self, method: str, path_prefix: str = "/", status: int | None = None) -> None:
+        """Closes each connection on which an HTTP request with `method` and `path_prefix` arrives.
+
+        With `status`, it first replies with that HTTP status.
+        """
+        self._rejection_status = status
         self._rejected_prefix = f"{method} {path_prefix}".encode()
 
     def refuse_new_connections(self) -> None:
@@ -98,14 +103,18 @@ class Proxy:
                 await self._wait_until_open(Direction.BOTH)  # A handshake needs both directions.
                 target_reader, target_writer = await asyncio.open_connection(LOOPBACK, self._target_port)
                 await asyncio.gather(
-                    self._forward_stream(reader, target_writer, Direction.REQUESTS),
-                    self._forward_stream(target_reader, writer, Direction.REPLIES),
+                    self._forward_stream(reader, writer, target_writer, Direction.REQUESTS),
+                    self._forward_stream(target_reader, target_writer, writer, Direction.REPLIES),
                 )
             finally:
                 writer.close()
 
     async def _forward_stream(
-        self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter, direction: Direction
+        self,
+        reader: asyncio.StreamReader,
+        reply_writer: asyncio.StreamWriter,
+        writer: asyncio.StreamWriter,
+        direction: Direction,
     ) -> None:
         generation = self._generation
         try:
@@ -113,6 +122,9 @@ class Proxy:
                 while data := await reader.read(1 << 18):
                     await self._wait_until_open(direction)
                     if (prefix := self._rejected_prefix) and data.startswith(prefix):
+                        if status := self._rejection_status:
+                            reply_writer.write(b"HTTP/1.1 %d Rejected\r\nContent-Length: 0\r\n" % status)
+                            reply_writer.write(b"Connection: close\r\n\r\n")
                         break
                     if direction == Direction.REPLIES and (rate := self._reply_bytes_per_second):
                         self._link_idle_time = max(self._link_idle_time, time.monotonic()) + len(data) / rate

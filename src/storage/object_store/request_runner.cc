@@ -115,12 +115,15 @@ Task<> RequestRunner::run_call(Call& call) {
     auto response = co_await attempt;
     const bool awaits_credentials = response && options_.authorizer.observe_response(*response, loop_.get_time());
     const bool is_bucket_missing = response && reports_missing_bucket(*response);
+    // Without a response, kInvalidArgument means that the object exceeds `max_response_size`.
+    const bool has_response = response.has_value();
     const Status status = response ? call.try_complete(std::move(*response)) : tl::unexpected(response.error());
     if (status || has_error_code(status, ErrorCode::kNotFound)) *options_.has_seen_bucket = true;
     if (request.tracked_get) {
-      options_.read_failures->record_attempt(
-          *request.tracked_get, start_time,
-          !has_error_code(status, ErrorCode::kUnavailable) && !has_error_code(status, ErrorCode::kPermissionDenied));
+      const bool has_failed = has_error_code(status, ErrorCode::kUnavailable) ||
+                              has_error_code(status, ErrorCode::kPermissionDenied) ||
+                              (has_response && has_error_code(status, ErrorCode::kInvalidArgument));
+      options_.read_failures->record_attempt(*request.tracked_get, start_time, !has_failed);
     }
     if (status) co_return;
 
