@@ -252,7 +252,9 @@ Task<Status> PackFile::write_pack(PackId pack, Allocation allocation, SharedByte
                                      if (!part) part = ByteRange{file_offset, length};
                                    });
     FSTORE_CHECK(part);
-    stale_ranges_.subtract(make_interval(part->offset, round_up(part->length, kDiskBlockBytes)));
+    const auto written_range = make_interval(part->offset, round_up(part->length, kDiskBlockBytes));
+    stale_ranges_.subtract(written_range);
+    unconfirmed_ranges_.subtract(written_range);
     if (offset + part->length == bytes->size()) padding = erase_padding(allocation.extents, bytes->size());
     FSTORE_CO_RETURN_IF_ERROR(
         co_await device_.write_data(part->offset, std::string_view(*bytes).substr(offset, part->length), bytes));
@@ -279,14 +281,15 @@ void PackFile::remove_pack(PackId pack) {
 
 // Nothing is reserved: the device orders each write before that of a pack that gets the same blocks afterwards.
 Task<Status> PackFile::erase_removed_packs() {
+  stale_ranges_ += std::exchange(unconfirmed_ranges_, {});
   for (uint64_t offset = 0;;) {
     const auto range = stale_ranges_.lower_bound(make_interval(offset, 1));
     if (range == stale_ranges_.end()) break;
     offset = std::max(offset, boost::icl::first(*range));
     const uint64_t length = std::min(kWriteBytes, boost::icl::last_next(*range) - offset);
     stale_ranges_.subtract(make_interval(offset, length));
-    if (const Status status = co_await write_zeros(offset, length); !status) erasure_status_ = status;
-    FSTORE_CO_RETURN_IF_ERROR(erasure_status_);
+    unconfirmed_ranges_.add(make_interval(offset, length));
+    FSTORE_CO_RETURN_IF_ERROR(co_await write_zeros(offset, length));
     offset += length;
   }
   for (size_t shard_index = 0; has_stale_padding_ && shard_index < PackIndex::kShardCount; ++shard_index) {
@@ -295,9 +298,10 @@ Task<Status> PackFile::erase_removed_packs() {
       FSTORE_CO_RETURN_IF_ERROR(co_await erase_padding(state.extents, state.stored_bytes));
     }
   }
+  FSTORE_CO_RETURN_IF_ERROR(co_await device_.sync_data());
   has_stale_padding_ = false;
-  FSTORE_CO_RETURN_IF_ERROR(erasure_status_);
-  co_return co_await device_.sync_data();
+  unconfirmed_ranges_.clear();
+  co_return Status();
 }
 
 Future<Status> PackFile::write_zeros(uint64_t offset, uint64_t length) {

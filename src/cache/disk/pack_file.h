@@ -85,7 +85,8 @@ class PackFile {
   std::vector<uint32_t> free_records_;
   ExtentAllocator allocator_;
   boost::icl::interval_set<uint64_t> stale_ranges_;  // Of the data file. They may hold the bytes of removed packs.
-  Status erasure_status_;          // An error lasts until a restart, which makes all free blocks stale again.
+  // Taken from `stale_ranges_` by an erasure that is running or has failed.
+  boost::icl::interval_set<uint64_t> unconfirmed_ranges_;
   bool has_stale_padding_ = true;  // Earlier versions did not overwrite it.
   TimePoint next_growth_time_ = kDistantPast;
   std::optional<uint32_t> member_record_index_;

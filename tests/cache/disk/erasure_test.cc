@@ -91,5 +91,21 @@ TEST_F(ErasureTest, FailedWriteFailsTheErasure) {
   EXPECT_EQ(run_erasure().has_value(), !has_bytes(get_last_page(1)));
 }
 
+TEST_F(ErasureTest, ErasureAfterAFailedOneOverwritesOnlyTheBlocksThatAreStillFree) {
+  options_.capacity_bytes = get_capacity_bytes(3);
+  add_packs(3);
+  start_and_fill();
+  ASSERT_TRUE(add_checkpoint({{1}, {2}}));
+  disk_.get_behavior().write_error_probability = 1;
+  ASSERT_FALSE(run_erasure());
+  disk_.get_behavior().write_error_probability = 0;
+  add_packs(1);
+  ASSERT_TRUE(add_checkpoint({catalog_.back()}));
+  ASSERT_TRUE(wait_for_coverage());
+
+  ASSERT_TRUE(run_erasure());
+  for (PackId pack = 1; pack <= 4; ++pack) EXPECT_EQ(has_bytes(get_last_page(pack)), pack > 2) << pack;
+}
+
 }  // namespace
 }  // namespace fstore
