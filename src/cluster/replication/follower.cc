@@ -1,13 +1,14 @@
 #include "cluster/replication/follower.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace fstore {
 namespace {
 // Above the age that proofs reach on a healthy stream, yet low enough for the store to keep staleness under a second.
 constexpr Duration kMaxStreamProofAge = 500ms;
-// A node whose own proof took longer than that has a slow store, not a slow stream. It then prefers the stream for this
-// multiple of the time, or all followers would keep the store congested by reading the log.
+// A node whose own proofs take longer than that has a slow store, not a slow stream. It then prefers the stream for
+// this multiple of the time, or all followers would keep the store congested by reading the log.
 constexpr int kSlowProofPauseFactor = 4;
 constexpr Duration kMaxSlowProofPause = 5s;
 constexpr Duration kStreamCheckInterval = 25ms;
@@ -49,6 +50,7 @@ Task<> Follower::fall_back_to_store() {
     const TimePoint proof_time = get_stream_proof_time();
     return proof_time != kDistantPast && get_current_time() < std::max(proof_time + kMaxStreamProofAge, pause_end_time);
   };
+  bool was_proof_slow = false;
   while (true) {
     TimePoint proof_time = get_current_time();
     TaskGroup tasks;
@@ -66,10 +68,11 @@ Task<> Follower::fall_back_to_store() {
     }
     replica_.errors.mark_started();
     // A slow listing alone does not count: a pause would interrupt the polls on which a takeover depends.
-    if (const Duration age = get_current_time() - std::max(proof_time, replica_.freshness.get_poll_time());
-        age > kMaxStreamProofAge) {
-      pause_end_time = get_current_time() + std::min(kSlowProofPauseFactor * age, kMaxSlowProofPause);
-    }
+    const Duration age = get_current_time() - std::max(proof_time, replica_.freshness.get_poll_time());
+    const bool is_proof_slow = age > kMaxStreamProofAge;
+    // One slow proof may have met an outage that has ended, so it is repeated at once.
+    if (!std::exchange(was_proof_slow, is_proof_slow) && is_proof_slow) continue;
+    if (is_proof_slow) pause_end_time = get_current_time() + std::min(kSlowProofPauseFactor * age, kMaxSlowProofPause);
     co_await replica_.freshness.wait_until_due(proof_time);
     while (is_stream_healthy()) co_await sleep_for(kStreamCheckInterval);
   }
