@@ -169,7 +169,7 @@ def test_late_deletion_of_a_hot_set_spares_the_recreated_database(cluster):
 
     old_primary, _ = start_database()
     gate = start_request_gate(cluster)
-    gate.hold_from("DELETE", "/hot-sets/")
+    gate.hold_from("PUT", "/hot-sets/")
     purge = start_command(cluster, "purge", store=format_store_url(gate.port))
     gate.wait_until_holding()
     purge.kill()
@@ -178,7 +178,7 @@ def test_late_deletion_of_a_hot_set_spares_the_recreated_database(cluster):
     delete_all_objects(cluster)
     _, key = start_database()
     gate.release_requests()
-    assert cluster.store.find_object(key)
+    assert cluster.store.get_object(key) == b"of a removed node"
 
 
 @pytest.mark.parametrize("directory", ["hot-sets", "challenges"])

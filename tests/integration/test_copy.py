@@ -194,7 +194,7 @@ def test_damaged_source_fails_the_copy(cluster, backup):
     result = run_command(cluster, "copy", to=format_store_url(backup.store_port))
     assert result.returncode == 1
     assert key in result.stderr
-    assert "root" not in backup.store.list_objects()
+    assert backup.store.get_object("root") == backup.store.get_object("copy"), "the root is not the placeholder"
 
 
 def test_copy_needs_the_right_export(secure, backup):

@@ -92,7 +92,18 @@ Task<Status> Destination::claim_prefix(Root source, Checkpoint checkpoint, bool 
   FSTORE_CO_RETURN_IF_ERROR(co_await retry_while_unavailable(retry_timeout_, [&] { return write_claim(); }));
   // A primary or an earlier run may have written a root meanwhile. After a later one, this run cannot publish.
   FSTORE_CO_RETURN_IF_ERROR(co_await retry_while_unavailable(retry_timeout_, [&] { return check_root(); }));
-  co_return co_await retry_while_unavailable(retry_timeout_, [&] { return list_objects(); });
+  FSTORE_CO_RETURN_IF_ERROR(co_await retry_while_unavailable(retry_timeout_, [&] { return list_objects(); }));
+  if (root_etag_ || has_other_objects_) co_return Status();
+  co_return co_await retry_while_unavailable(retry_timeout_, [&] { return write_placeholder(); });
+}
+
+// MinIO applies a conditional PUT to an absent object, so the primary of a deleted database could restore its root.
+Task<Status> Destination::write_placeholder() {
+  const Result<std::string> etag = co_await replace_object(std::string(kRootKey), std::nullopt, claim_);
+  if (!has_error_code(etag, ErrorCode::kPreconditionFailed))
+    co_return etag.map([&](const std::string& value) { root_etag_ = value; });
+  FSTORE_CO_RETURN_IF_ERROR(co_await check_root());
+  co_return co_await list_objects();
 }
 
 Task<Status> Destination::check_root() {
@@ -250,6 +261,7 @@ Task<Status> Destination::list_objects() {
   store_.set_key_namespace({});
   FSTORE_CO_RETURN_IF_ERROR(co_await inspect::visit_objects(store_, "", [&](ObjectSummary object) {
     const auto [key_namespace, key] = KeyNamespace::split_key(object.key);
+    if (!key.empty() && key != kCopyClaimKey) has_other_objects_ = true;
     if (is_written_by_primary(key)) primary_key = object.key;
     const std::optional<PackId> pack = parse_pack_key(key);
     if (pack && key_namespace == key_namespace_) {

@@ -9,7 +9,8 @@
 // takes a new key namespace, and copies every pack.
 //
 // A run rewrites the root before it deletes the packs of an unfinished one, whose own root may be in flight. If there
-// is no root, it stores its claim under that name, as a placeholder on which no node starts.
+// is no root, it stores its claim under that name, as a placeholder on which no node starts. So does a run that finds
+// the prefix empty.
 #pragma once
 
 #include <optional>
@@ -59,6 +60,7 @@ class Destination {
   // Deletes the claim, and fails with kNotFound, if the store delivers the root but not the claim.
   Task<Result<CopyClaim>> read_previous_claim(std::string& etag);
   Task<Status> write_claim();
+  Task<Status> write_placeholder();
   [[nodiscard]] Status check_position(Position previous_position) const;
   KeyNamespace choose_key_namespace(const Result<CopyClaim>& previous);
   [[nodiscard]] Task<Status> check_claim() const;
@@ -87,6 +89,7 @@ class Destination {
   SharedBytes claim_;
   mutable std::string claim_etag_;
   bool was_claim_undeliverable_ = false;
+  bool has_other_objects_ = false;  // A listing has shown more than the claim.
   Term own_term_ = 0;
   bool has_previous_catalog_ = false;
   absl::btree_map<PackId, PackUsage> previous_packs_;

@@ -128,7 +128,7 @@ Result<CacheSummary> NodePurger::erase_caches(uint64_t checkpoint_id,
     if (!is_erased.contains(key) && key != kHotSetKey) ++summary.unknown_hot_set_count;
     if (is_erased[key] && (!old_etags->contains(key) || old_etags->at(key) != etag)) continue;
     FSTORE_RETURN_IF_ERROR(
-        database_.retry_request([&] { return database_.wait_for_future(database_.get_store().delete_object(key)); }));
+        database_.retry_request([&] { return database_.run_task(erase_hot_set(database_.get_store(), key)); }));
   }
   Result<std::vector<uint64_t>> disk_ids = find_remaining_disks(erased_disks, forgotten_addresses, summary);
   FSTORE_RETURN_IF_ERROR(disk_ids);

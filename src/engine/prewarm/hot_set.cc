@@ -32,16 +32,30 @@ Task<Result<HotSet>> read_largest_hot_set(ObjectStore& store) {
 
 }  // namespace
 
+Task<Status> erase_hot_set(ObjectStore& store, std::string key) {
+  if (key == kHotSetKey) co_return co_await store.delete_object(std::move(key));  // Only earlier versions write it.
+  FSTORE_CO_RETURN_IF_ERROR(co_await store.put_object({std::move(key), share_bytes(encode_object(HotSet()))}));
+  co_return Status();
+}
+
+Task<Result<std::string>> read_hot_set_etag(ObjectStore& store, std::string key) {
+  const std::string erased_body = encode_object(HotSet());
+  const Result<StoredObject> object = co_await store.get_object(
+      {.key = std::move(key), .range = ByteRange{0, erased_body.size()}, .allows_short_range = true});
+  FSTORE_CO_RETURN_IF_ERROR(object);
+  co_return *object->body == erased_body ? std::string() : object->etag;
+}
+
 Task<Result<EtagsByKey>> read_hot_set_etags(ObjectStore& store) {
   Result<ObjectListing> listing = co_await list_hot_sets(store);
   FSTORE_CO_RETURN_IF_ERROR(listing);
   listing->objects.push_back({std::string(kHotSetKey)});
   EtagsByKey etags;
   for (const ObjectSummary& summary : listing->objects) {
-    const Result<StoredObject> object = co_await store.get_object({summary.key, ByteRange{0, 1}});
-    if (has_error_code(object, ErrorCode::kNotFound)) continue;
-    FSTORE_CO_RETURN_IF_ERROR(object);
-    etags[summary.key] = object->etag;
+    const Result<std::string> etag = co_await read_hot_set_etag(store, summary.key);
+    if (has_error_code(etag, ErrorCode::kNotFound)) continue;
+    FSTORE_CO_RETURN_IF_ERROR(etag);
+    etags[summary.key] = *etag;
   }
   co_return etags;
 }

@@ -25,6 +25,11 @@ std::string get_hot_set_key(std::string_view advertise_address);
 // Returns the hot set at `key`, or else the largest of another node, sorted by table and key. It is empty on an error.
 Task<HotSet> read_hot_set(ObjectStore& store, std::string key);
 
+// Overwrites the hot set with one without keys, because MinIO would apply a late conditional PUT to a deleted object.
+Task<Status> erase_hot_set(ObjectStore& store, std::string key);
+
+// The entity tag of an erased hot set is empty.
+Task<Result<std::string>> read_hot_set_etag(ObjectStore& store, std::string key);
 using EtagsByKey = std::map<std::string, std::string>;
 Task<Result<EtagsByKey>> read_hot_set_etags(ObjectStore& store);
 

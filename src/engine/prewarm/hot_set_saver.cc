@@ -76,16 +76,16 @@ Task<Status> HotSetSaver::save_hot_set() {
 
 // Fails with kNotFound if there is neither an object nor a sample.
 Task<Result<std::string>> HotSetSaver::read_or_create_etag() {
-  const Result<StoredObject> object = co_await store_.get_object({prewarmer_.get_hot_set_key(), ByteRange{0, 1}});
-  // A purge deletes the object of a node that it cannot reach, whose samples may have purged keys.
-  if (has_error_code(object, ErrorCode::kNotFound) && std::exchange(has_stored_object_, false))
-    sampler_.clear_samples();
-  if (!has_error_code(object, ErrorCode::kNotFound) || sampler_.get_sample_count() == 0) {
-    co_return object.map([](const StoredObject& stored) { return stored.etag; });
-  }
+  const std::string key = prewarmer_.get_hot_set_key();
+  const Result<std::string> etag = co_await read_hot_set_etag(store_, key);
+  const bool is_absent = has_error_code(etag, ErrorCode::kNotFound);
+  if (!is_absent && etag != "") co_return etag;
+  // A purge erases the object of a node that it cannot reach, whose samples may have purged keys.
+  if (std::exchange(has_stored_object_, false)) sampler_.clear_samples();
+  if (sampler_.get_sample_count() == 0) co_return make_error(ErrorCode::kNotFound, "'{}' has no keys", key);
   const HotSet empty_hot_set{{make_nonce()}};
   co_return co_await store_.put_object(
-      {.key = prewarmer_.get_hot_set_key(), .body = share_bytes(encode_object(empty_hot_set)), .if_absent = true});
+      {.key = key, .body = share_bytes(encode_object(empty_hot_set)), .if_absent = is_absent});
 }
 
 SampledKey HotSetSaver::make_nonce() { return {kNoTable, fmt::format("{}-{}", get_wall_time_ms(), nonce_count_++)}; }

@@ -1,0 +1,74 @@
+"""With healthy drives, MinIO 2025.01.20 applies a PUT with If-Match to an object that does not exist."""
+
+from contextlib import closing
+
+import pytest
+
+from harness.client import get_error_code
+from harness.cluster import Cluster
+from harness.erasure import MarkerSearch
+from harness.request_gate import start_request_gate
+from harness.requirements import require_program
+from harness.store import format_store_url
+from harness.transfer import run_successfully, start_command, write_tables
+
+MARKER = b"erased-customer@example.com"
+
+
+@pytest.fixture
+def cluster(binary, tmp_path):
+    require_program("minio")
+    with closing(Cluster(binary, tmp_path, "minio")) as empty_cluster:
+        empty_cluster.start_store()
+        yield empty_cluster
+
+
+def test_old_primary_does_not_recreate_its_root_during_a_recovery(cluster):
+    """The operator empties the prefix and copies a backup into it while the old primary is cut off from the store."""
+    node_gate, copy_gate = start_request_gate(cluster), start_request_gate(cluster)
+    backup_url = format_store_url(cluster.store_port) + "-backup"
+    old_primary = cluster.start_primary(store=format_store_url(node_gate.port))
+    client = old_primary.connect()
+    old_primary.wait_for_checkpoint(write_tables(client, {b"orders": {b"1": b"placed"}}))
+    run_successfully(cluster, "copy", to=backup_url)
+    node_gate.hold_from("PUT", "/root")
+    client.write("ROW.PUT", "orders", "2", "placed")
+    node_gate.wait_until_holding()
+
+    for key in cluster.store.list_objects():
+        cluster.store.delete_object(key)
+    copy_gate.hold_from("PUT", "/packs/")  # Stands for the duration of a large copy.
+    copy = start_command(cluster, "copy", store=backup_url, to=format_store_url(copy_gate.port))
+    copy_gate.wait_until_holding()
+    node_gate.release_requests()
+    assert get_error_code(client.call("ROW.PUT", "orders", "3", "lost")) in ("INDETERMINATE", "UNAVAILABLE")
+    copy_gate.release_requests()
+    assert copy.wait_for_exit() == 0
+    assert old_primary.wait_for_exit() != 0
+    assert cluster.start_primary().connect().read_latest("ROW.GET", "orders", "1") == b"placed"
+
+
+def test_late_hot_set_put_does_not_undo_a_purge(cluster):
+    """The follower is killed with a PUT in flight, and decommissioned with --forget."""
+    options = {"retention": "2s", "snapshot_timeout": "1s"}
+    primary, gate = cluster.start_primary(**options), start_request_gate(cluster)
+    client = primary.connect()
+    primary.wait_for_checkpoint(write_tables(client, {b"customers": {MARKER: b"1", b"other": b"2"}}))
+    admit_request = gate.admit_request
+
+    def hold_conditional_put(request):
+        if "hot-sets/" in request.path and request.headers.get("If-Match"):
+            gate.hold_from("PUT", "hot-sets/")
+        admit_request(request)
+
+    gate.admit_request = hold_conditional_put
+    follower = cluster.start_follower(store=format_store_url(gate.port), **options)
+    assert follower.connect().read_latest("ROW.GET", "customers", MARKER) == b"1"
+    gate.wait_until_holding()
+    follower.kill()
+
+    client.write("ROW.DEL", "customers", MARKER)
+    assert "no longer holds" in run_successfully(cluster, "purge", forget=follower.address)
+    assert MarkerSearch(MARKER).search_store(cluster.store) == []
+    gate.release_requests()
+    assert MarkerSearch(MARKER).search_store(cluster.store) == []
