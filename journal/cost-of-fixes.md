@@ -25,7 +25,5 @@ Two later fixes were measured alone: [the thread that submits disk reads](bug-sh
 
 A [large routed write](bug-router-write-exceeds-four-seconds.md) that spans a failover is `INDETERMINATE` after 4 s, although it may commit later.
 
-A load balancer that reads only the status of `/readyz` removes [cold followers](bug-cold-fleet-is-ready.md) that refuse reads, possibly all at once, for about 10 s at a time.
-
 A proof from a [log that outgrows its listing](bug-log-outgrows-listings.md) takes 2.5 to 5 listing times. A [second damaged table](bug-second-damaged-table-blocks-purge.md) doubles
 the walk of a recount, and each follower [reads the log once more](bug-outage-pauses-proofs-from-store.md) after an outage.

@@ -10,7 +10,6 @@ from pathlib import Path
 import pytest
 
 from harness.client import WAIT, Client, get_error_code
-from harness.members import load_tables, spawn_member
 from harness.ports import LOOPBACK, format_address
 from harness.process import Process
 from harness.requirements import require_program
@@ -38,22 +37,14 @@ backend redis_master
 class Deployment:
     """Three nodes that can be the primary, behind the example's configuration with only its ports changed."""
 
-    def __init__(self, cluster, drain_period="3s", are_followers_cold=False):
+    def __init__(self, cluster, drain_period="3s"):
         require_program("haproxy")
         self.nodes = cluster.nodes
         ports = {port: cluster.reserve_ports() for port in [6379, 6380, 6381, 9401, 9402, 9403]}
         for index in range(3):
             options = {"metrics_listen": format_address(ports[9401 + index]), "drain_period": drain_period}
             options |= {"failover_timeout": "10s"}
-            if index == 0:
-                node = cluster.start_primary(**options)
-                if are_followers_cold:
-                    load_tables(node, 1)
-                    cluster.page_store.set_faults({"fault": "stall", "methods": ["GET"], "key_contains": "packs/"})
-            elif are_followers_cold:
-                node = spawn_member(cluster, metrics_listen=options["metrics_listen"])
-            else:
-                node = cluster.start_follower(promotable=True, **options)
+            node = cluster.start_follower(promotable=True, **options) if index else cluster.start_primary(**options)
             ports[7401 + index] = node.port
         self.write_port, self.read_port, self._state_port = ports[6379], ports[6380], ports[6381]
         path = cluster.directory / "haproxy.cfg"
@@ -184,16 +175,3 @@ def test_primary_without_a_successor_accepts_connections_until_haproxy_has_notic
     with Client(primary.port) as client:
         assert client.read_latest("TABLE.LIST") == []
     assert primary.wait_for_exit() == 0
-
-
-@pytest.mark.page_store
-def test_cold_followers_get_connections_and_the_default_drain_period(cluster):
-    deployment = Deployment(cluster, are_followers_cold=True)
-    deployment.wait_for_checks()
-    with Client(deployment.read_port) as client:
-        info = client.get_info()
-        assert (info["role"], info["ready"]) == ("follower", 0)
-        for follower in cluster.nodes[1:]:
-            follower.send_signal(signal.SIGTERM)
-        time.sleep(4)
-        assert client.read("TABLE.LIST").result == [b"0"]

@@ -24,10 +24,10 @@ namespace fstore {
 inline constexpr Term kAnyTerm = 0;
 
 struct NodeStatus {
-  // True if the node can serve its full load, or can gain nothing by waiting.
-  [[nodiscard]] bool has_filled_caches() const { return (is_warm || disk.is_covered()) && !is_loading_hot_pages; }
-  // Also true if the node is no worse than most other nodes.
-  [[nodiscard]] bool is_usable() const { return has_filled_caches() || disk.is_fleet_cold; }
+  // True if the node can serve its full load, can gain nothing by waiting, or is no worse than most other nodes.
+  [[nodiscard]] bool is_usable() const {
+    return ((is_warm || disk.is_covered()) && !is_loading_hot_pages) || disk.is_fleet_cold;
+  }
   // For the reply LOADING.
   [[nodiscard]] const char* get_loading_reason() const {
     return is_cache_only ? "the node runs with --cache-only, and serves no clients" : "the node is recovering";

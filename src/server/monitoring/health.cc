@@ -163,8 +163,8 @@ Diagnosis check_read_latency(const HealthInput& input) {
 Diagnosis check_coverage(const HealthInput& input) {
   const NodeStatus& status = input.current.status;
   const bool has_disks = !status.placement->get_members().empty();
-  // A node that is not routable yet takes no load.
-  if (!has_disks || status.disk.is_covered() || !input.current.is_routable()) return {};
+  // A node that is not ready yet takes no load.
+  if (!has_disks || status.disk.is_covered() || !input.current.is_ready()) return {};
   std::string cause = describe_disconnected_members(*status.placement);
   if (status.disk.database_bytes > get_zone_capacity_bytes(*status.placement)) {
     cause = describe_zone_space(status, 1);

@@ -443,9 +443,6 @@ NodeCondition get_node_condition(ServerState& context) {
   condition.is_serving = true;
   context.info.has_been_usable |= condition.status.is_usable();
   condition.has_been_usable = context.info.has_been_usable;
-  context.info.has_had_filled_caches |= condition.status.has_filled_caches();
-  condition.is_too_cold = !context.info.has_had_filled_caches &&
-                          (condition.status.disk.reachable_fraction == 0 || context.info.is_refusing_reads);
   condition.checkpoint = snapshot->checkpoint;
   condition.position = snapshot->point.position;
   condition.overlay_bytes = snapshot->get_overlay_bytes();

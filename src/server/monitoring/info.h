@@ -37,8 +37,6 @@ struct NodeCondition {
   bool is_serving = false;
   bool is_draining = false;
   bool has_been_usable = false;  // See InfoState.
-  // Its caches were never filled, and either no disk has a pack yet, or it refuses reads.
-  bool is_too_cold = false;
   TimePoint time;
   ClientActivity activity;
   // The rest is zero while the node is recovering.
@@ -47,10 +45,7 @@ struct NodeCondition {
   size_t overlay_bytes = 0;
   Duration staleness{};
 
-  // For those who choose among the nodes. If they avoided every follower of a cold fleet, the primary would get all
-  // reads.
-  [[nodiscard]] bool is_routable() const { return is_serving && has_been_usable && !is_draining; }
-  [[nodiscard]] bool is_ready() const { return is_routable() && !is_too_cold; }
+  [[nodiscard]] bool is_ready() const { return is_serving && has_been_usable && !is_draining; }
   // The checkpoints that are published but not adopted.
   [[nodiscard]] uint64_t get_adoption_backlog() const {
     return is_serving ? status.newest_checkpoint_id - std::min(status.newest_checkpoint_id, checkpoint.id) : 0;

@@ -44,9 +44,7 @@ struct InfoState {
   // NodeStatus::is_usable() has held once. What lowers the coverage later, such as a store outage, the loss of peers or
   // a large import, affects all followers together, and a load balancer would remove them all.
   bool has_been_usable = false;
-  bool has_had_filled_caches = false;  // The same for NodeStatus::has_filled_caches().
-  bool is_refusing_reads = false;      // Over 1% of those in the health window.
-  Duration checkpoint_lag{};           // For how long the oldest applied write has been in no adopted checkpoint.
+  Duration checkpoint_lag{};  // For how long the oldest applied write has been in no adopted checkpoint.
   std::map<std::string_view, std::string> problems;  // The messages of the failing health checks, by name.
   std::map<std::string, Follower> followers;         // By advertised address. Only the primary has any.
   UsageHistory tenants;

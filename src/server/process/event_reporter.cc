@@ -32,8 +32,7 @@ void EventReporter::observe_condition(const NodeCondition& condition) {
   }
   if (condition.is_ready() != previous_.is_ready()) {
     log_event(kInfo, condition.is_ready() ? "ready" : "not_ready",
-              condition.is_ready() ? "the node is ready for its load"
-                                   : "the node is recovering or draining, or refuses reads while its caches are cold",
+              condition.is_ready() ? "the node is ready for its load" : "the node is recovering or draining",
               {{"position", condition.position}, {"uptime_ms", to_milliseconds(now - state_.start_time)}});
   }
   update_problems(condition);
@@ -44,11 +43,6 @@ void EventReporter::update_problems(const NodeCondition& condition) {
   const TimePoint now = condition.time;
   if (history_.empty() || now - history_.back().time >= kHistoryInterval) history_.push_back(condition);
   while (history_.size() > 1 && now - history_[1].time >= kHealthWindow) history_.pop_front();
-  const ClientActivity& earlier = history_.front().activity;
-  // It ends at half of the limit, so that a rate near the limit does not toggle the readiness.
-  state_.is_refusing_reads =
-      (condition.activity.refused_read_count - earlier.refused_read_count) * (state_.is_refusing_reads ? 200 : 100) >
-      condition.activity.read_count - earlier.read_count;
   for (const HealthCheck& check : list_health_checks()) {
     const bool is_reported = state_.problems.contains(check.name);
     Diagnosis diagnosis = check.diagnose({condition, history_.front(), state_, max_checkpoint_lag_, is_reported});

@@ -132,15 +132,12 @@ HttpResponse Monitor::answer_readiness(const HttpFields& query) {
     return make_text_response(503, "possibly replaced");
   }
   // No other node can take the writes while the primary is prewarming.
-  if (expects_warm ? !condition.status.is_warm : !condition.is_routable() && !expects_primary.value_or(false)) {
+  if (expects_warm ? !condition.status.is_warm : !condition.is_ready() && !expects_primary.value_or(false)) {
     return make_text_response(503, "prewarming");
   }
   if (max_staleness_ms && std::cmp_greater(to_milliseconds(condition.staleness), *max_staleness_ms)) {
     return make_text_response(503, "stale");
   }
-  // Last, because a load balancer may accept this reason.
-  if (condition.is_too_cold && !expects_warm && !expects_primary.value_or(false))
-    return make_text_response(503, kColdReason);
   return make_text_response(200, "ready");
 }
 

@@ -90,7 +90,7 @@ HttpResponse MonitoringServer::answer_request(const HttpRequestHead& request) {
   if (request.path == "/healthz") return endpoints_.answer_health();
   if (request.path != "/readyz") return make_text_response(404, "the paths are /metrics, /healthz and /readyz");
   HttpResponse response = endpoints_.answer_readiness(request.query);
-  if (response.status == 200 || response.body.starts_with(kColdReason)) ready_reply_time_ = BootClock::now();
+  if (response.status == 200) ready_reply_time_ = BootClock::now();
   return response;
 }
 

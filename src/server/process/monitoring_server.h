@@ -25,9 +25,6 @@ Result<MetricsListener> open_metrics_listener(const MonitorOptions& options, boo
 
 HttpResponse make_text_response(int status, std::string_view line);
 
-// The reason of a failed /readyz for which a load balancer may still send clients, since no node is better.
-inline constexpr std::string_view kColdReason = "cold";
-
 // Serves /metrics, /healthz and /readyz of a node or a router on its own thread.
 class MonitoringServer {
  public:
@@ -42,7 +39,7 @@ class MonitoringServer {
   // `endpoints` is called on `executor`. Without a socket in `listener`, it serves nothing.
   MonitoringServer(MetricsListener listener, Executor& executor, Endpoints& endpoints);
 
-  // Thread-safe. True if /readyz was recently ready or cold, so that a load balancer may be sending clients here.
+  // Thread-safe. True if /readyz has succeeded recently, so that a load balancer may be sending clients here.
   [[nodiscard]] bool is_watched() const;
   // Joins the thread.
   void stop();

@@ -19,7 +19,7 @@ constexpr auto kQueries = std::to_array<std::pair<std::string_view, SentinelQuer
 // A follower has verified no other follower.
 std::vector<SubscriberInfo> list_replicas(const Topology& topology) {
   const NodeCondition& condition = topology.condition;
-  if (!condition.status.is_primary && condition.is_routable()) return {{topology.address, condition.status.node_id}};
+  if (!condition.status.is_primary && condition.is_ready()) return {{topology.address, condition.status.node_id}};
   std::vector<SubscriberInfo> replicas = topology.followers;
   std::erase_if(replicas, [](const SubscriberInfo& follower) { return follower.is_cache_only; });
   return replicas;
