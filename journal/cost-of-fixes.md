@@ -27,3 +27,5 @@ A [large routed write](bug-router-write-exceeds-four-seconds.md) that spans a fa
 
 A proof from a [log that outgrows its listing](bug-log-outgrows-listings.md) takes 2.5 to 5 listing times. A [second damaged table](bug-second-damaged-table-blocks-purge.md) doubles
 the walk of a recount, and each follower [reads the log once more](bug-outage-pauses-proofs-from-store.md) after an outage.
+
+An import refuses a [file that is replaced](bug-import-commits-rotated-file.md) before it is opened, and keeps its inputs open until it ends.

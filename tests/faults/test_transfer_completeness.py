@@ -10,6 +10,8 @@ from pathlib import Path
 import pytest
 
 from harness.process import build_environment, run_program
+from harness.request_gate import start_request_gate
+from harness.store import format_store_url
 from harness.transfer import (
     IMPORTED_PACK_PREFIX,
     SHORT_RETENTION,
@@ -137,6 +139,57 @@ def test_a_file_that_is_still_being_written_is_not_committed(cluster, tmp_path):
     assert importer.wait_for_exit() == 1
     assert "was modified during the import" in importer.read_log()
     assert read_tables(client) == ONE_ROW
+
+
+def start_held_import(cluster, path, held_path_part):
+    """Returns the importer, and the gate that holds its first PUT whose path contains `held_path_part`."""
+    gate = start_request_gate(cluster)
+    gate.hold_from("PUT", held_path_part)
+    importer = start_command(cluster, "import", path, table="t", replace=True, store=format_store_url(gate.port))
+    gate.wait_until_holding()
+    return importer, gate
+
+
+def test_a_file_that_is_rotated_before_it_is_opened_is_not_committed(cluster, tmp_path):
+    client = cluster.start_primary().connect()
+    write_tables(client, ONE_ROW)
+    path = tmp_path / "input"
+    path.write_text("key,value\nfirst,1\nsecond,2\n")
+    importer, gate = start_held_import(cluster, path, "/challenges/")
+    path.rename(tmp_path / "input.1")
+    path.write_text("key,value\nfirst,1\n")
+    gate.release_requests()
+    assert (importer.wait_for_exit(), read_tables(client)) == (1, ONE_ROW)
+    assert "was modified during the import" in importer.read_log()
+
+
+@pytest.mark.parametrize("is_appended", [False, True])
+@pytest.mark.parametrize("is_path_reused", [False, True])
+def test_a_file_that_is_unlinked_after_the_read_commits_only_unmodified(cluster, tmp_path, is_path_reused, is_appended):
+    client = cluster.start_primary().connect()
+    write_tables(client, ONE_ROW)
+    path = tmp_path / "input"
+    with path.open("wb", buffering=0) as file:
+        file.write(b"key,value\nfirst,1\n")
+        importer, gate = start_held_import(cluster, path, "/packs/")
+        path.unlink()
+        if is_path_reused:
+            path.write_text("key,value\n")
+        if is_appended:
+            file.write(b"second,2\n")
+    gate.release_requests()
+    expected = (1, ONE_ROW) if is_appended else (0, {b"t": {b"first": b"1"}})
+    assert (importer.wait_for_exit(), read_tables(client)) == expected
+
+
+def test_the_file_count_can_exceed_the_descriptor_limit(cluster, tmp_path):
+    client = cluster.start_primary().connect()
+    paths = [tmp_path / f"{index}.csv" for index in range(600)]
+    for path in paths:
+        path.write_text(f"key,value\n{path.stem},1\n")
+    command = ["prlimit", "--nofile=256", *map(str, format_command(cluster, "import", *paths, table="t"))]
+    subprocess.run(command, env=build_environment(), check=True, timeout=TIMEOUT_S)
+    assert len(read_tables(client)[b"t"]) == len(paths)
 
 
 @pytest.mark.parametrize("flags", [["--replace"], []])

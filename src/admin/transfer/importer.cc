@@ -206,7 +206,8 @@ class Importer {
     const auto check_continuation = [&] { return lease_ ? lease_->check_lease() : database_.check_interrupt(); };
     const std::optional<std::string>& table = options_.input.mapping.table;
     if (table && attempt_.finished_fingerprint == 0) FSTORE_RETURN_IF_ERROR(check_names({&*table, 1}));
-    Result<SortResult> input = sort_input(options_, state_, database_.get_interrupt_flag(), check_continuation);
+    Result<SortResult> input =
+        sort_input(options_, input_attributes_, state_, database_.get_interrupt_flag(), check_continuation);
     FSTORE_RETURN_IF_ERROR(input);
     if (table) {
       FSTORE_RETURN_IF_ERROR(

@@ -1,24 +1,32 @@
 #include "admin/transfer/input_attributes.h"
 
+#include <fcntl.h>
 #include <unistd.h>
 
-#include <algorithm>
 #include <tuple>
 
 namespace fstore::transfer {
 namespace {
 
 // All fields are 0 after an error.
-struct stat read_attributes(const std::string& path) {
+struct stat read_attributes(const std::string& path, int descriptor = -1) {
+  if (path == "-") descriptor = STDIN_FILENO;
   struct stat attributes{};
-  if ((path == "-" ? fstat(STDIN_FILENO, &attributes) : stat(path.c_str(), &attributes)) != 0) return {};
+  if ((descriptor >= 0 ? fstat(descriptor, &attributes) : stat(path.c_str(), &attributes)) != 0) return {};
   return attributes;
 }
 
 }  // namespace
 
-InputAttributes::InputAttributes(std::span<const std::string> paths) : paths_(paths) {
-  std::ranges::transform(paths, std::back_inserter(attributes_), read_attributes);
+InputAttributes::InputAttributes(std::span<const std::string> paths) : paths_(paths), descriptors_(paths.size()) {
+  for (const std::string& path : paths) attributes_.push_back(read_attributes(path));
+}
+
+void InputAttributes::track_descriptor(size_t index, int descriptor) {
+  if (!S_ISREG(attributes_[index].st_mode)) return;
+  // The files can outnumber RLIMIT_NOFILE, so half of it stays available for other uses.
+  FileDescriptor duplicate(fcntl(descriptor, F_DUPFD_CLOEXEC, 0));
+  if (duplicate.get() < getdtablesize() / 2) descriptors_[index] = std::move(duplicate);
 }
 
 std::optional<std::string_view> InputAttributes::find_stream() const {
@@ -34,10 +42,8 @@ Status InputAttributes::check_files_are_unmodified() const {
   };
   for (size_t index = 0; index < paths_.size(); ++index) {
     const struct stat& before = attributes_[index];
-    const struct stat after = read_attributes(paths_[index]);
-    // Deleting the file, or renaming another onto its path, does not affect a reader.
-    const bool is_same_file = before.st_dev == after.st_dev && before.st_ino == after.st_ino;
-    if (!S_ISREG(before.st_mode) || !is_same_file || get_version(before) == get_version(after)) continue;
+    const struct stat after = read_attributes(paths_[index], descriptors_[index].get());
+    if (!S_ISREG(before.st_mode) || get_version(before) == get_version(after)) continue;
     return make_error(ErrorCode::kInvalidArgument,
                       "{} was modified during the import; repeat the command when the file is complete",
                       get_input_name(paths_[index]));

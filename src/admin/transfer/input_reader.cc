@@ -7,7 +7,6 @@
 #include <algorithm>
 #include <filesystem>
 
-#include "admin/transfer/input_attributes.h"
 #include "admin/transfer/text.h"
 #include "runtime/base/bytes.h"
 #include "storage/format/coding.h"
@@ -91,6 +90,7 @@ Status InputReader::open_next_file() {
                                   : File::open_file(path, O_RDONLY | O_NONBLOCK);
   FSTORE_RETURN_IF_ERROR(file);
   file_ = std::move(*file);
+  attributes_.track_descriptor(next_file_index_, file_.get_descriptor());
   is_at_file_end_ = false;
   next_ = {.origin = {.line = 1, .file_index = next_file_index_++}};
   return {};

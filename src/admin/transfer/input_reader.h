@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "admin/transfer/file.h"
+#include "admin/transfer/input_attributes.h"
 #include "admin/transfer/record_parser.h"
 
 namespace fstore::transfer {
@@ -44,9 +45,10 @@ struct InputChunk {
 class InputReader {
  public:
   // Chunks grow to `max_chunk_bytes` slowly enough to occupy `thread_count` threads.
-  InputReader(const InputOptions& options, size_t max_chunk_bytes, size_t thread_count,
+  InputReader(const InputOptions& options, InputAttributes& attributes, size_t max_chunk_bytes, size_t thread_count,
               const std::atomic<bool>& is_interrupted)
       : options_(options),
+        attributes_(attributes),
         max_chunk_bytes_(max_chunk_bytes),
         thread_count_(thread_count),
         is_interrupted_(is_interrupted) {}
@@ -60,6 +62,7 @@ class InputReader {
   Status create_parser(std::string_view& text);
 
   const InputOptions& options_;
+  InputAttributes& attributes_;
   size_t max_chunk_bytes_;
   size_t thread_count_;
   const std::atomic<bool>& is_interrupted_;

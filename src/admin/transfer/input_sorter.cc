@@ -132,9 +132,10 @@ Result<std::vector<SortedRun>> merge_run_groups(const ImportOptions& options, Im
 
 }  // namespace
 
-Result<SortResult> sort_input(const ImportOptions& options, ImportState& state, const std::atomic<bool>& is_interrupted,
-                              ContinuationCheck check_continuation) {
-  InputReader reader(options.input, options.get_memory_per_thread() / 4, options.get_thread_count(), is_interrupted);
+Result<SortResult> sort_input(const ImportOptions& options, InputAttributes& attributes, ImportState& state,
+                              const std::atomic<bool>& is_interrupted, ContinuationCheck check_continuation) {
+  InputReader reader(options.input, attributes, options.get_memory_per_thread() / 4, options.get_thread_count(),
+                     is_interrupted);
   const Result<uint64_t> total_bytes = measure_files(options.input);
   FSTORE_RETURN_IF_ERROR(total_bytes);
   ChunkSorter sorter(options, state, reader, *total_bytes);

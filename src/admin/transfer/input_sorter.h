@@ -16,7 +16,7 @@ inline size_t get_merge_buffer_bytes(const ImportOptions& options) { return opti
 
 // Parses and checks all input, and returns its rows in few enough runs for one merge. Of several bad records, the error
 // names one in the earliest chunk.
-Result<SortResult> sort_input(const ImportOptions& options, ImportState& state, const std::atomic<bool>& is_interrupted,
-                              ContinuationCheck check_continuation);
+Result<SortResult> sort_input(const ImportOptions& options, InputAttributes& attributes, ImportState& state,
+                              const std::atomic<bool>& is_interrupted, ContinuationCheck check_continuation);
 
 }  // namespace fstore::transfer
