@@ -36,12 +36,8 @@ backup first, and starts at the term of the root's checkpoint. A follower that m
   the check now also probes the packs that it releases, or all packs of the root if it is two or more checkpoints ahead. A root of format 3 is now also replaced
   by a backup from after the upgrade. The cost: a lost pack blocks a start if an unpublished manifest releases it.
 
-**Open: checkpoint ids fall.** The same tester showed that open routed connections get `BEHIND` after a restoration (`test_restored_root_checkpoint_id.py`, xfail).
-No fix was built. Skipping ids breaks the chain of manifests, whose ids are consecutive. Applying the later manifests to the backup needs the last one,
-which may be unpublished and incomplete, and the history's record of the packs that they release; a mistake there deletes data.
-
-**Open, caused by the probes of packs.** A lost pack that an unpublished manifest releases looks like a collected one, so no node starts or takes over
-(`tests/faults/test_lost_pack_blocks_takeover.py`, xfail). No fix was attempted; one could ignore the packs that only dropped tables use. The probes stay, because the loss of a table was worse.
+Later fixes cover [reused checkpoint ids](bug-restored-root-reuses-checkpoint-ids.md), [that lost pack](bug-lost-pack-blocks-takeover.md),
+[duplicates](bug-duplicate-looks-outdated.md) and [the tools](bug-tools-use-outdated-root.md).
 
 **Not covered.** Below format 4, or if the store has refused the latest backups, nodes refuse to start or take over (`test_primary_recovers_from_an_outdated_root_that_has_no_backup`, xfail). A rollback within one term still ends the running nodes, and a restart recovers.
 

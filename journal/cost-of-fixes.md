@@ -29,3 +29,6 @@ A proof from a [log that outgrows its listing](bug-log-outgrows-listings.md) tak
 the walk of a recount, and each follower [reads the log once more](bug-outage-pauses-proofs-from-store.md) after an outage.
 
 An import refuses a [file that is replaced](bug-import-commits-rotated-file.md) before it is opened, and keeps its inputs open until it ends.
+
+A candidate [checks the root](bug-lost-pack-blocks-takeover.md) before it seals the log, and [writes a full catalog](bug-restored-root-reuses-checkpoint-ids.md) after a rollback of the root.
+`fstore history --keep` and `fstore upgrade` need [two more listings and a PUT](bug-root-repair-undoes-settings.md). None of this was measured.

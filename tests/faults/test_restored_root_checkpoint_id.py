@@ -1,14 +1,19 @@
 """The checkpoint ids of a database whose outdated root was replaced by its backup."""
 
+from contextlib import suppress
+
 import pytest
 
+from harness.client import Client
 from harness.router import start_router
+from harness.transfer import run_successfully
 from harness.waiting import wait_until
 
 pytestmark = pytest.mark.page_store
 
+RETAINED_MANIFEST_COUNT = 32
 
-@pytest.mark.xfail(reason="the backup of the root has a lower checkpoint id than clients have seen", strict=False)
+
 def test_routed_connection_reads_after_the_root_was_restored(cluster):
     primary = cluster.start_primary(create_history="0s", retention="4s", snapshot_timeout="200ms")
     router = start_router(cluster)
@@ -34,3 +39,61 @@ def test_routed_connection_reads_after_the_root_was_restored(cluster):
     routed = session.call("ROW.GET", "t", "key")
     assert isinstance(routed, list), f"{routed}; before: {before}; direct: {direct}"
     assert direct.checkpoint_id >= before.checkpoint_id
+
+
+@pytest.mark.parametrize("stored_format", [3, 4])
+def test_checkpoint_ids_are_not_reused_after_a_rollback_within_the_retention(cluster, stored_format):
+    primary = cluster.start_primary(create_format=stored_format, create_history="1h")
+    client = primary.connect()
+    primary.wait_for_checkpoint(client.write("TABLE.CREATE", "t"))
+    primary.wait_for_checkpoint(client.write("ROW.PUT", "t", "first", "value"))
+    late_root = cluster.store.get_object("root")
+    for index in range(3):
+        primary.wait_for_checkpoint(client.write("ROW.PUT", "t", index, "value"))
+    last_id = primary.get_info()["checkpoint_id"]
+    primary.kill()
+    cluster.store.put_object("root", late_root)
+    primary = cluster.start_primary()
+    primary.wait_for_checkpoint(primary.connect().write("ROW.PUT", "t", "last", "value"))
+    reply = cluster.start_follower().connect().read("ROW.SCAN", "t", "KEYSONLY")
+    assert reply.checkpoint_id > last_id
+    assert reply.result == [b"0", b"1", b"2", b"first", b"last"]
+    run_successfully(cluster, "inspect", verify=True)
+
+
+@pytest.mark.parametrize("undone_checkpoint_count", [1, 3])
+@pytest.mark.parametrize("has_stream", [True, False])
+def test_follower_that_missed_a_rollback_exits_or_has_every_write(cluster, has_stream, undone_checkpoint_count):
+    cluster.start_store("s3" if has_stream else "none")  # The stream then delivers the new root before the store.
+    primary = cluster.start_primary(create_history="24h", use_proxies=True)
+    follower = cluster.start_follower()
+    client = primary.connect()
+    client.write("TABLE.CREATE", "accounts")
+    primary.wait_for_checkpoint(client.write("ROW.PUT", "accounts", "balance", "old"))
+    late_root = cluster.store.get_object("root")
+    for index in range(undone_checkpoint_count):
+        follower.wait_for_checkpoint(client.write("TABLE.CREATE", f"early{index}"))
+    # Without the stream, the new root retains the successors of the follower's checkpoint, but not that one.
+    last_id = follower.get_info()["checkpoint_id"] + (6 if has_stream else RETAINED_MANIFEST_COUNT)
+    follower.pause()
+    if not has_stream:
+        primary.peer_proxy.block()
+    client.write("ROW.PUT", "accounts", "balance", "new")
+    primary.kill()
+    cluster.store.put_object("root", late_root)
+    primary.restart()
+    primary.wait_until_primary()
+    client = primary.connect()
+    while (checkpoint_id := primary.get_info()["checkpoint_id"]) < last_id:
+        primary.wait_for_checkpoint(position := client.write("TABLE.CREATE", f"late{checkpoint_id}"))
+    follower.resume()
+
+    def read_balance_or_exit_code():
+        with suppress(OSError), Client(follower.port) as connection:
+            is_adopted = connection.get_info()["checkpoint_position"] >= position
+            reply = connection.call("ROW.GET", "accounts", "balance", "LATEST")
+            return is_adopted and isinstance(reply, list) and reply[2]
+        return not follower.is_running() and follower.wait_for_exit()
+
+    result = wait_until(read_balance_or_exit_code, "the follower exits or adopts the newest checkpoint")
+    assert result == b"new" or (result == 1 and "rolled back" in follower.read_log())

@@ -1,10 +1,12 @@
-"""Open bugs of the repair of a damaged or outdated root."""
+"""The repair of a damaged or outdated root."""
+
+from datetime import UTC, datetime
 
 import pytest
 
 from harness.request_gate import start_request_gate
 from harness.store import format_store_url
-from harness.transfer import SHORT_RETENTION, run_successfully, start_command
+from harness.transfer import SHORT_RETENTION, run_command, run_successfully, start_command
 from harness.waiting import wait_until
 
 pytestmark = pytest.mark.page_store
@@ -22,9 +24,9 @@ def get_window(cluster):
     return run_successfully(cluster, "history").splitlines()[0]
 
 
-@pytest.mark.xfail(reason="the primary restores the last root that it has read", strict=False)
-def test_repair_of_the_root_preserves_the_window(cluster):
-    primary = cluster.start_primary(use_proxies=True, create_history="1h")
+@pytest.mark.parametrize("stored_format", [3, 4])
+def test_repair_of_the_root_preserves_the_window(cluster, stored_format):
+    primary = cluster.start_primary(use_proxies=True, create_history="1h", create_format=stored_format)
     primary.wait_for_checkpoint(primary.connect().write("TABLE.CREATE", "t"))
     primary.pause()
     primary.peer_proxy.refuse_new_connections()
@@ -36,7 +38,6 @@ def test_repair_of_the_root_preserves_the_window(cluster):
     assert get_window(cluster) == "window: 3d"
 
 
-@pytest.mark.xfail(reason="the primary restores the last root that it has read", strict=False)
 def test_repair_of_the_root_preserves_the_stored_format(cluster):
     primary = cluster.start_primary(create_format=3)
     primary.wait_for_checkpoint(primary.connect().write("TABLE.CREATE", "t"))
@@ -53,7 +54,6 @@ def test_repair_of_the_root_preserves_the_stored_format(cluster):
     assert "already has stored format 4" in run_successfully(cluster, "upgrade")
 
 
-@pytest.mark.xfail(reason="the backup of the root is older than the change of the window", strict=False)
 def test_restoring_the_backup_of_the_root_preserves_the_window(cluster):
     primary = cluster.start_primary(create_history="0s", **SHORT_RETENTION)
     outdated_root = cluster.store.get_object("root")
@@ -67,7 +67,6 @@ def test_restoring_the_backup_of_the_root_preserves_the_window(cluster):
     assert get_window(cluster) == "window: 3d"
 
 
-@pytest.mark.xfail(reason="only a running primary repairs the root", strict=False)
 def test_primary_starts_after_the_root_was_damaged(cluster):
     primary = cluster.start_primary(create_history="0s", **SHORT_RETENTION)
     primary.wait_for_checkpoint(primary.connect().write("TABLE.CREATE", "t"))
@@ -81,3 +80,133 @@ def test_primary_starts_after_the_root_was_damaged(cluster):
     finally:  # The node may have exited, which would be an error in the teardown.
         primary.popen.kill()
         primary.wait_for_exit()
+
+
+def test_window_is_set_again_if_the_repair_precedes_the_backup(cluster):
+    primary = cluster.start_primary(use_proxies=True, create_history="1h")
+    primary.wait_for_checkpoint(primary.connect().write("TABLE.CREATE", "t"))
+    primary.pause()
+    primary.peer_proxy.refuse_new_connections()
+    gate = start_request_gate(cluster)
+    gate.hold_from("PUT", ".root")
+    tool = start_command(cluster, "history", keep="3d", store=format_store_url(gate.port))
+    gate.wait_until_holding()
+    damage_root(cluster)
+    primary.resume()
+    wait_until_writable(primary)
+    assert get_window(cluster) == "window: 1h"
+    gate.release_requests()
+    assert tool.wait_for_exit() == 0, tool.read_log()
+    assert get_window(cluster) == "window: 3d"
+
+
+def test_primary_that_restores_its_root_preserves_the_window(cluster):
+    former = cluster.start_primary(create_history="1h")
+    former.wait_for_checkpoint(former.connect().write("TABLE.CREATE", "t"))
+    former.kill()
+    outdated_root = cluster.store.get_object("root")
+    primary = cluster.start_primary(use_proxies=True)
+    primary.pause()
+    primary.peer_proxy.refuse_new_connections()
+    run_successfully(cluster, "history", keep="3d")
+    cluster.store.put_object("root", outdated_root)
+    primary.resume()
+    wait_until_writable(primary)
+    assert get_window(cluster) == "window: 3d"
+
+
+def test_restoring_a_damaged_root_recovers_the_terms_after_its_backup(cluster):
+    primary = cluster.start_primary(create_history="1h")
+    primary.wait_for_checkpoint(primary.connect().write("TABLE.CREATE", "t"))
+    run_successfully(cluster, "history", keep="3d")
+    for term in range(1, 4):
+        primary.wait_for_checkpoint(primary.connect().write("ROW.PUT", "t", term, "value"))
+        primary.restart()
+        primary.wait_until_primary()
+    last_term = primary.get_info()["term"]
+    primary.kill()
+    damage_root(cluster)
+    primary = cluster.start_primary()
+    assert primary.get_info()["term"] > last_term
+    assert primary.connect().read_latest("ROW.SCAN", "t", "KEYSONLY") == [b"1", b"2", b"3"]
+    assert get_window(cluster) == "window: 3d"
+    run_successfully(cluster, "inspect", verify=True)
+
+
+def test_damaged_root_is_not_replaced_by_a_backup_whose_log_was_collected(cluster):
+    primary = cluster.start_primary(create_history="0s", **SHORT_RETENTION)
+    primary.wait_for_checkpoint(primary.connect().write("TABLE.CREATE", "t"))
+    wait_until(lambda: cluster.store.list_objects("history/"), "a backup of the root is stored")
+    cluster.page_store.set_faults({"fault": "status_507", "methods": ["PUT"], "key_contains": ".root"})
+    primary.wait_for_checkpoint(primary.connect().write("ROW.PUT", "t", "key", "value"))
+    wait_until(lambda: not cluster.store.list_objects("log/"), "the log is collected")
+    primary.kill()
+    cluster.page_store.set_faults()
+    cluster.store.put_object("root", b"damaged")
+    assert cluster.spawn_node("primary").wait_for_exit() == 1
+    assert cluster.store.get_object("root") == b"damaged"
+
+
+@pytest.mark.xfail(reason="the first backup of the root precedes the first deletion", strict=False)
+def test_primary_starts_after_a_root_without_a_backup_was_damaged(cluster):
+    primary = cluster.start_primary()
+    primary.wait_for_checkpoint(primary.connect().write("TABLE.CREATE", "t"))
+    primary.kill()
+    damage_root(cluster)
+    node = cluster.spawn_node("primary")
+    wait_until(lambda: not node.is_running() or "primary of term" in node.read_log(), "the node exits or takes over")
+    assert node.is_running(), node.wait_for_exit()
+
+
+def roll_back_root_without_backup(cluster):
+    """Returns the outdated root. Its newest checkpoint is kept, and the log after that has been collected."""
+    primary = cluster.start_primary(create_format=3, create_history="0s", **SHORT_RETENTION)
+    primary.wait_for_checkpoint(primary.connect().write("TABLE.CREATE", "t"))
+    run_successfully(cluster, "history", keep="1h")
+    outdated_root = cluster.store.get_object("root")
+    primary.wait_for_checkpoint(primary.connect().write("ROW.PUT", "t", "key", "value"))
+    run_successfully(cluster, "history", keep="0s")
+    wait_until(lambda: not cluster.store.list_objects("log/"), "the log is collected")
+    primary.kill()
+    for key in cluster.store.list_objects("history/"):
+        cluster.store.delete_object(key)
+    cluster.store.put_object("root", outdated_root)
+    return outdated_root
+
+
+def test_window_of_an_outdated_root_is_not_changed(cluster):
+    outdated_root = roll_back_root_without_backup(cluster)
+    result = run_command(cluster, "history", keep="0s")
+    assert result.returncode == 1
+    assert "rolled the root back" in result.stderr
+    assert cluster.store.get_object("root") == outdated_root
+
+
+def test_copy_of_a_past_state_refuses_an_outdated_root(cluster):
+    roll_back_root_without_backup(cluster)
+    time = datetime.now(UTC).isoformat(timespec="milliseconds")
+    result = run_command(
+        cluster, "copy", to=format_store_url(cluster.store_port) + "-copy", at=time, retry_timeout="1s"
+    )
+    assert result.returncode == 1, result.stdout
+    assert "rolled the root back" in result.stderr
+
+
+def test_collector_of_a_full_store_keeps_the_packs_after_an_outdated_root(cluster):
+    primary = cluster.start_primary(create_format=3, create_history="0s", **SHORT_RETENTION)
+    candidate = cluster.start_follower(promotable=True, **SHORT_RETENTION)
+    candidate.wait_for_checkpoint(primary.connect().write("TABLE.CREATE", "t"))
+    candidate.pause()
+    primary.restart()
+    primary.wait_until_primary()
+    outdated_root = cluster.store.get_object("root")
+    primary.wait_for_checkpoint(primary.connect().write("ROW.PUT", "t", "key", "value"))
+    wait_until(lambda: len(cluster.store.list_objects("log/")) == 1, "only the seal remains of the log")
+    primary.kill()
+    packs = cluster.store.list_objects("packs/")
+    cluster.store.put_object("root", outdated_root)
+    candidate.resume()
+    wait_until(lambda: "rolled the root back" in candidate.read_log(), "the candidate has claimed a term")
+    cluster.page_store.set_faults({"fault": "status_507", "methods": ["PUT"]})
+    assert run_command(cluster, "history", keep="0s", retry_timeout="5s").returncode == 1
+    assert cluster.store.list_objects("packs/") == packs

@@ -3,18 +3,58 @@
 #include <random>
 
 #include "admin/cli/units.h"
+#include "runtime/base/backoff.h"
 #include "runtime/base/task_group.h"
+#include "storage/metadata/root_backup.h"
 #include "storage/metadata/store_checker.h"
 
 namespace fstore {
 namespace {
+
+// A backup of an outdated root could supersede the one that restores it.
+Task<Status> ensure_root_is_current(ObjectStore& store, RootTracker& roots) {
+  const Result<StoredRoot> stored = co_await roots.read_root();
+  FSTORE_CO_RETURN_IF_ERROR(stored);
+  FSTORE_CO_RETURN_IF_ERROR(co_await restore_outdated_root(store, roots, stored->root));
+  co_return Status();
+}
+
+// Returns a root that was stored after the backup of `root`.
+Task<Root> back_up_and_read_root(ObjectStore& store, RootTracker& roots, ErrorReporter& errors, const Root& root) {
+  for (Backoff backoff;; co_await backoff.sleep()) {
+    Status status = co_await store_root_backup(store, root);
+    if (status) status = (co_await roots.read_root()).map([](const StoredRoot&) {});
+    if (status) co_return *roots.get_newest_root();
+    errors.report_error("writing a backup of the root", status.error());
+  }
+}
 
 Task<Status> check_store_and_update(ObjectStore& store, RootTracker& roots, ErrorReporter& errors, Duration timeout,
                                     absl::FunctionRef<Task<Status>(RootTracker&)> update) {
   StoreChecker checker(store, roots, errors, timeout, std::random_device()());
   co_await checker.run(true);
   if (checker.get_violation()) co_return tl::unexpected(*checker.get_violation());
-  co_return co_await update(roots);
+  for (Backoff backoff;; co_await backoff.sleep()) {
+    const Status status = co_await ensure_root_is_current(store, roots);
+    if (has_error_code(status, ErrorCode::kUnavailable)) {
+      errors.report_error("checking that the root is current", status.error());
+      continue;
+    }
+    FSTORE_CO_RETURN_IF_ERROR(status);
+    FSTORE_CO_RETURN_IF_ERROR(co_await update(roots));
+    const Root updated = *roots.get_newest_root();
+    // Formats 1 and 2 have no window. Until a copy or a duplicate has a primary, other programs replace its root.
+    if (updated.stored_format < StoredFormat::k3 || updated.primary_address.empty() ||
+        updated.is_duplicate_at(store.get_location())) {
+      co_return Status();
+    }
+    const Root root = co_await back_up_and_read_root(store, roots, errors, updated);
+    // Otherwise a repair, which raises the term, may have preceded the backup.
+    if (root.term == updated.term ||
+        (root.stored_format == updated.stored_format && root.history_window_ms == updated.history_window_ms)) {
+      co_return Status();
+    }
+  }
 }
 
 }  // namespace

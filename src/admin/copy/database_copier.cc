@@ -73,6 +73,10 @@ class DatabaseCopier {
         });
   }
 
+  Status check_source_root() {
+    return source_.retry_request([&] { return source_.run_task(check_root_not_outdated(source_.get_store(), root_)); });
+  }
+
   Status read_unpinned_catalog() {
     Root base = root_;
     if (options_.target.is_past()) {
@@ -80,8 +84,7 @@ class DatabaseCopier {
       FSTORE_RETURN_IF_ERROR(kept);
       base = root_.rewind_to(*kept);
     } else {
-      FSTORE_RETURN_IF_ERROR(
-          source_.retry_request([&] { return source_.run_task(check_root_not_outdated(source_.get_store(), root_)); }));
+      FSTORE_RETURN_IF_ERROR(check_source_root());
     }
     const Status status = load_catalog(base);
     return !status && can_use_newest_checkpoint(base.checkpoint, status.error()) ? load_catalog(root_) : status;
@@ -132,6 +135,10 @@ class DatabaseCopier {
       return load_catalog(root_).and_then([&] { return claim_prefix_and_add_log(); });
     }
     FSTORE_RETURN_IF_ERROR(sorted);
+    // The collected log of an outdated root seems to end before the target time.
+    if (!pinned_ && options_.target.time_ms && catalog_.checkpoint.point.position >= root_.checkpoint.point.position) {
+      FSTORE_RETURN_IF_ERROR(check_source_root());
+    }
     FSTORE_RETURN_IF_ERROR(claim_prefix());
     PackIdRange pack_ids{destination_.get_first_own_pack(), destination_.get_first_own_pack() + UINT32_MAX};
     PackUploader uploader(output_, pack_ids, options_.concurrency * PackUploader::kPackBytes);

@@ -374,14 +374,7 @@ Task<Result<Root>> Destination::publish_catalog(Catalog catalog) {
 }
 
 Task<Status> Destination::write_checkpoint(const Catalog& catalog, Root& root) {
-  const CheckpointName name = root.get_checkpoint_name(root.checkpoint.id);
-  std::vector<PutRequest> objects;
-  for (const Manifest& shard : catalog.split_into_shards(kCatalogShardEntryCount)) {
-    objects.push_back({get_catalog_shard_key(name, root.catalog_shard_count++), share_bytes(encode_object(shard))});
-  }
-  // Every retained checkpoint has these two. No node has a state before this one, to which it could apply them.
-  objects.push_back({get_manifest_key(name), share_bytes(encode_object(Manifest{catalog.checkpoint}))});
-  objects.push_back({get_page_list_key(name), share_bytes(encode_object(PageList()))});
+  const std::vector<PutRequest> objects = encode_full_checkpoint(catalog, root);
   // If the claim was deleted, an interrupted run may have used the same names.
   for (const PutRequest& object : objects) std::erase(unneeded_keys_, key_namespace_.qualify_key(object.key));
   co_return co_await inspect::run_concurrently(objects.size(), kConcurrency, [&](size_t index) {

@@ -12,6 +12,7 @@
 #include "storage/metadata/history_policy.h"
 #include "storage/metadata/history_reader.h"
 #include "storage/metadata/import_markers.h"
+#include "storage/metadata/root_backup.h"
 #include "storage/metadata/stored_objects.h"
 
 namespace fstore {
@@ -204,6 +205,7 @@ Task<> collect_garbage_when_store_is_full(ObjectStore& store, RootTracker& roots
     Catalog catalog;
     PackId next_pack = 0;
     Status status = stored.map([](const StoredRoot&) {});
+    if (status) status = co_await check_root_permits_collection(store, roots, stored->root);
     const auto apply_manifest = [&](Manifest manifest) {
       for (const PackUsage& usage : manifest.packs) {
         if (!is_import_pack(usage.pack)) next_pack = std::max(next_pack, usage.pack + 1);
@@ -211,7 +213,7 @@ Task<> collect_garbage_when_store_is_full(ObjectStore& store, RootTracker& roots
       manifest.tables.clear();
       catalog.apply_manifest(std::move(manifest));
     };
-    if (stored) status = co_await visit_catalog_manifests(store, stored->root, apply_manifest);
+    if (status) status = co_await visit_catalog_manifests(store, stored->root, apply_manifest);
     if (!status) {
       errors.report_error("reading the catalog", status.error());
       continue;

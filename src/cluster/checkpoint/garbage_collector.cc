@@ -284,11 +284,9 @@ bool GarbageCollector::is_root_backup_due() const {
 Task<> GarbageCollector::write_root_backup() {
   backed_up_root_ = root_;
   backup_time_ = get_current_time();
-  const RootBackupName name(root_.term, root_.version);
-  const Result<std::string> etag =
-      co_await store_.put_object({get_root_backup_key(name), share_bytes(encode_object(root_))});
-  if (!etag && etag.error().code != ErrorCode::kStoreFull) {
-    errors_.report_error("writing a backup of the root", etag.error());
+  const Status status = co_await store_root_backup(store_, root_);
+  if (!status && status.error().code != ErrorCode::kStoreFull) {
+    errors_.report_error("writing a backup of the root", status.error());
   }
 }
 

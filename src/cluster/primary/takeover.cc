@@ -51,9 +51,13 @@ Task<Result<Leadership>> write_position_gap(const Replica& replica, LogTailer& t
 
 // The store may have rolled the root back before `claim`, or have applied `claim` over a later root. Returns once that
 // is ruled out, or the root has another term. A missing object may be a false 404, so no failure ends the node.
-Task<Status> verify_claim(const Replica& replica, Root claim, std::function<void()> on_failure) {
+Task<std::optional<LaterCheckpoint>> verify_claim(const Replica& replica, Root claim,
+                                                  std::function<void()> on_failure) {
   for (Backoff backoff; replica.roots.get_newest_root()->term == claim.term;) {
-    const Status status = co_await restore_outdated_root(replica.store, replica.roots, claim);
+    auto later = co_await restore_outdated_root(replica.store, replica.roots, claim);
+    if (later && !(*later && (*later)->missing_pack_error)) co_return std::move(*later);
+    Status status = later.map([](const auto& /*checkpoint*/) {});
+    if (status) status = co_await publish_later_checkpoint(replica.store, replica.roots, claim, **later);
     if (status) break;
     replica.errors.report_error("checking that the root is current", status.error());
     on_failure();
@@ -63,7 +67,7 @@ Task<Status> verify_claim(const Replica& replica, Root claim, std::function<void
       claim = stored->root;
     }
   }
-  co_return Status();
+  co_return std::nullopt;
 }
 
 }  // namespace
@@ -98,8 +102,9 @@ Task<Result<Leadership>> take_over(const Replica& replica, LogTailer& tailer, St
   };
   TaskGroup tasks;
   // A duplicate may have received a later manifest of its original without the log.
-  std::optional<Future<Status>> verification;
+  std::optional<Future<std::optional<LaterCheckpoint>>> verification;
   if (!is_duplicate) verification = tasks.spawn(verify_claim(replica, claimed->root, mark_seal_pending));
+  std::optional<LaterCheckpoint> later;
   while (true) {
     // It passes the seals written so far and then reads the root.
     const LogEnd end = co_await tailer.catch_up(mark_seal_pending, reported_end);
@@ -114,10 +119,19 @@ Task<Result<Leadership>> take_over(const Replica& replica, LogTailer& tailer, St
                            term);
     }
     if (applied_slot.sequence > end.free_slot.sequence) continue;
+    // A seal would keep the next candidate from publishing a later checkpoint.
+    if (verification) {
+      later = co_await *verification;
+      verification.reset();
+    }
+    if (const Term root_term = replica.roots.get_newest_root()->term; root_term > term) {
+      co_return make_error(ErrorCode::kPreconditionFailed, "another node took over in term {}", root_term);
+    }
     if (end.free_slot.term == term) {
-      if (verification) FSTORE_CO_RETURN_IF_ERROR(co_await *verification);
-      if (const Term root_term = replica.roots.get_newest_root()->term; root_term != term) {
-        co_return make_error(ErrorCode::kPreconditionFailed, "another node took over in term {}", root_term);
+      if (later) {
+        claimed =
+            co_await skip_used_checkpoint_ids(replica.store, replica.roots, replica.errors, *claimed, later->name);
+        FSTORE_CO_RETURN_IF_ERROR(claimed);
       }
       replica.roots.begin_own_term(end.free_slot);
       co_return co_await write_position_gap(replica, tailer, {std::move(*claimed), end, predecessor_address});

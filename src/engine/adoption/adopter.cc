@@ -151,7 +151,8 @@ Task<Status> Adopter::adopt_checkpoint(const Root& root) {
 Task<Result<Catalog>> Adopter::read_changes_and_warm(const Root& root, const Snapshot& snapshot,
                                                      CheckpointWarmer& warmer) {
   const uint64_t first_id = snapshot.checkpoint.id + 1;
-  if (!root.retains_checkpoint(first_id)) {
+  // After a rollback of the root, the installed id may denote another checkpoint. Only a root that retains it tells.
+  if (!root.retains_checkpoint(std::max<uint64_t>(snapshot.checkpoint.id, 1))) {
     record_rare_branch("adoption from the full catalog");
     co_return co_await read_full_catalog(root);
   }

@@ -66,7 +66,7 @@ struct PackUsage {
   static void visit_fields(auto& self, auto& archive) { archive(self.pack, self.total_bytes, self.live_bytes); }
 };
 
-// Exactly the log prefix up to `point`. Ids are consecutive; 0 is the empty database.
+// Exactly the log prefix up to `point`. Retained ids are consecutive; 0 is the empty database.
 struct Checkpoint {
   uint64_t id = 0;
   LogPoint point;

@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <vector>
+#include <map>
 
 #include "runtime/base/task_group.h"
 #include "storage/format/object_keys.h"
@@ -14,121 +14,70 @@ namespace {
 
 // A running primary restores its own root, which is newer than any backup, within this time.
 constexpr Duration kRestoreDelay = 3s;
-constexpr size_t kMaxConcurrentProbeCount = 64;
 
-bool is_object_lost(const auto& result) {
-  return has_error_code(result, ErrorCode::kNotFound) || has_error_code(result, ErrorCode::kCorrupt);
-}
-
-Task<Result<std::vector<ObjectSummary>>> list_objects_after(ObjectStore& store, std::string prefix, std::string key) {
-  std::vector<ObjectSummary> objects;
-  ListRequest request{.prefix = std::move(prefix), .start_after = std::move(key), .priority = Priority::kControl};
-  do {
-    Result<ObjectListing> listing = co_await store.list_page(request);
-    FSTORE_CO_RETURN_IF_ERROR(listing);
-    std::ranges::move(listing->objects, std::back_inserter(objects));
-    request.continuation_token = std::move(listing->continuation_token);
-  } while (request.continuation_token);
-  co_return objects;
-}
-
-// A claim raises the term of an outdated root too, but not this one.
-Term get_checkpoint_term(const Root& root) { return root.checkpoint_terms.empty() ? 1 : root.checkpoint_terms.back(); }
-
+// A descendant of `backup` has a higher version, so a claim with the same version has replaced it unconditionally.
 bool is_backup_newer(const Root& backup, const Root& root) {
-  return backup.database_id == root.database_id && backup.checkpoint.id >= root.checkpoint.id &&
-         (backup.checkpoint.id > root.checkpoint.id ||
-          RootBackupName(backup.term, backup.version) > RootBackupName(root.term, root.version));
+  if (backup.database_id != root.database_id) return false;
+  if (backup.checkpoint.id != root.checkpoint.id) return backup.checkpoint.id > root.checkpoint.id;
+  if (get_checkpoint_term(backup) != get_checkpoint_term(root))
+    return get_checkpoint_term(backup) > get_checkpoint_term(root);
+  return backup.term > root.term || backup.version > root.version ||
+         (backup.version == root.version && backup.term != root.term);
 }
 
-// Returns the backup with the highest name, if that is readable and newer than `root`.
-Task<Result<std::optional<Root>>> find_newer_backup(ObjectStore& store, const Root& root) {
-  const Term term = get_checkpoint_term(root);
-  const auto objects = co_await list_objects_after(
-      store, std::string(kHistoryKeyPrefix), get_root_backup_key({term, std::max<uint64_t>(root.version, 1) - 1}));
-  FSTORE_CO_RETURN_IF_ERROR(objects);
-  std::optional<RootBackupName> name;
-  for (const ObjectSummary& object : *objects) name = std::max(name, parse_root_backup_key(object.key));
-  if (!name || name == RootBackupName(root.term, root.version)) co_return std::nullopt;
-  Result<Root> backup = co_await read_object<Root>(store, {get_root_backup_key(*name), {}, Priority::kControl});
-  if (is_object_lost(backup)) co_return std::nullopt;
-  FSTORE_CO_RETURN_IF_ERROR(backup);
-  // In a bucket that is being replicated, a backup can arrive before the objects that it names.
-  if (!is_backup_newer(*backup, root) || backup->is_duplicate_at(store.get_location())) co_return std::nullopt;
-  co_return std::move(*backup);
+// Returns the first term after `term` without a log object. No later one has had a primary, which would have sealed it.
+Task<Result<Term>> find_empty_term(ObjectStore& store, Term term) {
+  while (true) {
+    const std::string key = get_log_key({++term, 0});
+    const Result<ObjectListing> listing = co_await store.list_objects(key.substr(0, key.rfind('/') + 1), std::nullopt);
+    FSTORE_CO_RETURN_IF_ERROR(listing);
+    if (listing->objects.empty() && !listing->continuation_token) co_return term;
+  }
 }
 
-// Returns the key of a missing object that `root` needs, and that the publication of `manifest` would have released.
-Task<Result<std::optional<std::string>>> find_collected_object(ObjectStore& store, const Root& root,
-                                                               const Manifest& manifest) {
+// Replaces `replaced` with `backup`, in a higher term and version than both.
+Task<Status> store_backup_as_root(ObjectStore& store, RootTracker& roots, Root backup, const StoredRoot& replaced) {
+  const RootBackupName name(backup.term, backup.version);
+  // A primary that still runs has published later roots. It must not continue from this one, or share a term.
+  const Result<Term> term = co_await find_empty_term(store, std::max(backup.term, replaced.root.term));
+  FSTORE_CO_RETURN_IF_ERROR(term);
+  backup.term = *term;
+  backup.version = std::max(backup.version, replaced.root.version) + 1;
+  Status status;
+  for (const EtagForm form : {EtagForm::kAsReturned, EtagForm::kUnquoted}) {
+    const Result<std::string> etag = co_await store.put_object({.key = std::string(kRootKey),
+                                                                .body = share_bytes(encode_object(backup)),
+                                                                .if_match_etag = format_etag(replaced.etag, form),
+                                                                .priority = Priority::kControl});
+    status = etag.map([](const std::string&) {});
+    if (!has_error_code(status, ErrorCode::kPreconditionFailed) && !has_error_code(status, ErrorCode::kInvalidArgument))
+      break;
+  }
+  // A follower may lack the right, and then waits for another node.
+  if (!status)
+    co_return make_error(ErrorCode::kUnavailable, "restoring a backup of the root: {}", status.error().message);
+  spdlog::error("restored version {} of term {} from the backup of the root", name.second, name.first);
+  roots.observe_root(backup);
+  co_return Status();
+}
+
+// False if the store lacks the catalog of `backup`, or a pack that `root` does not need. An S3 tool that copies a
+// running database can include a later backup without them.
+Task<Result<bool>> is_backup_complete(ObjectStore& store, const Root& backup, const Root& root) {
+  const Result<Catalog> catalog = co_await read_catalog(store, backup);
+  if (is_object_lost(catalog)) co_return false;
+  FSTORE_CO_RETURN_IF_ERROR(catalog);
+  const Result<Catalog> root_catalog = co_await read_catalog(store, root);
+  if (is_object_lost(root_catalog)) co_return true;
+  FSTORE_CO_RETURN_IF_ERROR(root_catalog);
   std::vector<std::string> keys;
-  // A checkpoint includes only committed segments, which stay until it is published.
-  if (const LogSlot slot = manifest.checkpoint.point.next_slot; slot.sequence > root.get_log_floor()) {
-    keys.push_back(get_log_key({slot.term, slot.sequence - 1}));
+  for (const auto& [pack, usage] : catalog->packs) {
+    if (!root_catalog->packs.contains(pack)) keys.push_back(get_pack_key(pack));
   }
-  // The history can keep the log for longer than the packs.
-  if (manifest.checkpoint.id == root.checkpoint.id + 1) {
-    for (const PackUsage& usage : manifest.packs) {
-      if (usage.live_bytes == 0) keys.push_back(get_pack_key(usage.pack));
-    }
-  } else {
-    const Result<Catalog> catalog = co_await read_catalog(store, root);
-    if (!catalog && !is_object_lost(catalog)) co_return tl::unexpected(catalog.error());
-    if (catalog) {
-      for (const auto& [pack, usage] : catalog->packs) keys.push_back(get_pack_key(pack));
-    }
-  }
-  for (size_t start = 0; start < keys.size(); start += kMaxConcurrentProbeCount) {
-    std::vector<Future<Result<StoredObject>>> probes;
-    for (size_t index = start; index < std::min(keys.size(), start + kMaxConcurrentProbeCount); ++index) {
-      probes.push_back(store.get_object({keys[index], ByteRange{0, 1}, Priority::kControl}));
-    }
-    for (size_t index = 0; index < probes.size(); ++index) {
-      const Result<StoredObject> object = co_await probes[index];
-      if (has_error_code(object, ErrorCode::kNotFound)) co_return keys[start + index];
-    }
-  }
-  co_return std::nullopt;
+  co_return !co_await find_missing_key(store, std::move(keys));
 }
 
-// `root` is the stored root of `stored_version`, or a backup that would replace it.
-Task<Status> check_objects_not_collected(ObjectStore& store, const Root& root, uint64_t stored_version) {
-  const Term term = get_checkpoint_term(root);
-  const auto objects = co_await list_objects_after(store, "checkpoints/", get_manifest_key({term, root.checkpoint.id}));
-  FSTORE_CO_RETURN_IF_ERROR(objects);
-  std::string key;
-  uint64_t min_id = root.checkpoint.id + 1;
-  for (const ObjectSummary& object : *objects) {
-    const std::optional<CheckpointName> name = parse_checkpoint_key(object.key);
-    if (name && name->term >= term && name->id >= min_id && object.key == get_manifest_key(*name)) {
-      key = object.key;
-      min_id = name->id;
-    }
-  }
-  if (key.empty()) co_return Status();
-  // Usually the primary has published checkpoints since `root` was read, and the probes of all its packs are needless.
-  if (min_id > root.checkpoint.id + 1) {
-    const Result<Root> stored = co_await read_object<Root>(store, {std::string(kRootKey), {}, Priority::kControl});
-    FSTORE_CO_RETURN_IF_ERROR(stored);
-    if (stored->version != stored_version) co_return Status();
-  }
-
-  const Result<Manifest> manifest = co_await read_object<Manifest>(store, {key, {}, Priority::kControl});
-  // It may never have been published, and its loss must then not stop anything.
-  if (!manifest) co_return Status();
-  const Result<std::optional<std::string>> missing_key = co_await find_collected_object(store, root, *manifest);
-  FSTORE_CO_RETURN_IF_ERROR(missing_key);
-  if (!*missing_key) co_return Status();
-  const Result<Root> stored = co_await read_object<Root>(store, {std::string(kRootKey), {}, Priority::kControl});
-  FSTORE_CO_RETURN_IF_ERROR(stored);
-  if (stored->version != stored_version) co_return Status();
-  co_return make_error(ErrorCode::kCorrupt,
-                       "the root names checkpoint {} at position {}, but '{}' has position {} and '{}' is missing: the "
-                       "store has rolled the root back or lost that object; put either back, or use a backup",
-                       root.checkpoint.id, root.checkpoint.point.position, key, manifest->checkpoint.point.position,
-                       **missing_key);
-}
-
+// Succeeds without a change if the stored root is no longer older than `backup`, or if that is incomplete.
 Task<Status> restore_backup(ObjectStore& store, RootTracker& roots, Root backup) {
   Result<StoredRoot> stored;
   for (const Duration delay : {Duration(), kRestoreDelay}) {
@@ -138,31 +87,32 @@ Task<Status> restore_backup(ObjectStore& store, RootTracker& roots, Root backup)
     if (!is_backup_newer(backup, stored->root)) co_return Status();
   }
   const Root& root = stored->root;
-  Status status = co_await visit_catalog_manifests(store, backup, [](const Manifest& /*manifest*/) {});
-  if (is_object_lost(status)) co_return co_await check_root_not_outdated(store, root);
-  FSTORE_CO_RETURN_IF_ERROR(status);
+  const Result<bool> is_complete = co_await is_backup_complete(store, backup, root);
+  FSTORE_CO_RETURN_IF_ERROR(is_complete);
+  if (!*is_complete) co_return Status();
   // Later backups may have failed.
-  FSTORE_CO_RETURN_IF_ERROR(co_await check_objects_not_collected(store, backup, root.version));
-  const RootBackupName name(backup.term, backup.version);
-  // Its primary, should it still run, has published later roots, and must not continue from this one.
-  backup.term = std::max(backup.term, root.term) + 1;
-  backup.version = std::max(backup.version, root.version) + 1;
-  for (const EtagForm form : {EtagForm::kAsReturned, EtagForm::kUnquoted}) {
-    const Result<std::string> etag = co_await store.put_object({.key = std::string(kRootKey),
-                                                                .body = share_bytes(encode_object(backup)),
-                                                                .if_match_etag = format_etag(stored->etag, form),
-                                                                .priority = Priority::kControl});
-    status = etag.map([](const std::string&) {});
-    if (!has_error_code(status, ErrorCode::kPreconditionFailed) && !has_error_code(status, ErrorCode::kInvalidArgument))
-      break;
-  }
-  // A follower may lack the right, and then waits for another node.
-  if (!status)
-    co_return make_error(ErrorCode::kUnavailable, "restoring a backup of the root: {}", status.error().message);
-  spdlog::error("the store had rolled the root back to version {} of term {}; restored version {} of term {}",
-                root.version, root.term, name.second, name.first);
-  roots.observe_root(backup);
+  FSTORE_CO_RETURN_IF_ERROR(co_await find_later_checkpoint(store, backup, root.checkpoint));
+  FSTORE_CO_RETURN_IF_ERROR(co_await store_backup_as_root(store, roots, std::move(backup), *stored));
+  spdlog::error("the store had rolled the root back to version {} of term {}", root.version, root.term);
   co_return Status();
+}
+
+// `store` need not be bound to a database. Fails with kNotFound unless the backups are those of one database.
+Task<Result<Root>> read_newest_backup(ObjectStore& store) {
+  const auto objects = co_await list_objects_after(store, std::string(kHistoryKeyPrefix), {});
+  FSTORE_CO_RETURN_IF_ERROR(objects);
+  std::map<uint64_t, std::string> newest_keys;  // By key namespace.
+  for (const ObjectSummary& object : *objects) {
+    const auto [key_namespace, key] = KeyNamespace::split_key(object.key);
+    if (!parse_root_backup_key(key)) continue;
+    std::string& newest_key = newest_keys[key_namespace.id];
+    newest_key = std::max(newest_key, object.key);
+  }
+  if (newest_keys.size() != 1) {
+    co_return make_error(ErrorCode::kNotFound, "{} databases have a backup of the root", newest_keys.size());
+  }
+  const Result<StoredObject> object = co_await store.get_object({newest_keys.begin()->second, {}, Priority::kControl});
+  co_return object.and_then([](const StoredObject& stored) { return decode_object<Root>(*stored.body); });
 }
 
 }  // namespace
@@ -177,17 +127,93 @@ std::optional<RootBackupName> parse_root_backup_key(std::string_view key) {
   return name && get_root_backup_key(*name) == key ? name : std::nullopt;
 }
 
-Task<Status> check_root_not_outdated(ObjectStore& store, Root root) {
-  co_return co_await check_objects_not_collected(store, root, root.version);
+Task<Status> store_root_backup(ObjectStore& store, const Root& root) {
+  const Result<std::string> etag =
+      co_await store.put_object({get_root_backup_key({root.term, root.version}), share_bytes(encode_object(root))});
+  co_return etag.map([](const std::string&) {});
 }
 
-Task<Status> restore_outdated_root(ObjectStore& store, RootTracker& roots, Root root) {
+Task<Result<std::optional<Root>>> find_newer_backup(ObjectStore& store, Root root) {
+  const Term term = get_checkpoint_term(root);
+  // Each claim has raised the version of an outdated root.
+  const uint64_t version = root.version - std::min<uint64_t>(root.version, std::max(root.term, term) - term);
+  const auto objects =
+      co_await list_objects_after(store, std::string(kHistoryKeyPrefix), get_root_backup_key({term, version}));
+  FSTORE_CO_RETURN_IF_ERROR(objects);
+  std::optional<RootBackupName> name;
+  for (const ObjectSummary& object : *objects) name = std::max(name, parse_root_backup_key(object.key));
+  if (!name || name == RootBackupName(root.term, root.version)) co_return std::nullopt;
+  Result<Root> backup = co_await read_object<Root>(store, {get_root_backup_key(*name), {}, Priority::kControl});
+  if (is_object_lost(backup)) co_return std::nullopt;
+  FSTORE_CO_RETURN_IF_ERROR(backup);
+  // In a bucket that is being replicated, a backup can arrive before the objects that it names.
+  if (!is_backup_newer(*backup, root) || backup->is_duplicate_at(store.get_location())) co_return std::nullopt;
+  co_return std::move(*backup);
+}
+
+Task<bool> is_root_damage_stored(ObjectStore& store) {
+  GetRequest request{.key = std::string(kRootKey), .priority = Priority::kControl, .allows_short_range = true};
+  const Result<StoredObject> whole = co_await store.get_object(request);
+  if (!whole || decode_object<Root>(*whole->body)) co_return false;
+  const size_t size = whole->body->size();
+  request.range = ByteRange{size / 2, size + 1};
+  const Result<StoredObject> half = co_await store.get_object(request);
+  if (size == 0) co_return has_error_code(half, ErrorCode::kCorrupt);
+  co_return half.has_value() && *half->body == whole->body->substr(size / 2);
+}
+
+Task<Status> check_root_not_outdated(ObjectStore& store, Root root) {
+  FSTORE_CO_RETURN_IF_ERROR(co_await find_later_checkpoint(store, root, root.checkpoint));
+  co_return Status();
+}
+
+Task<Status> check_root_permits_collection(ObjectStore& store, const RootTracker& roots, Root root) {
+  if (root.term == get_checkpoint_term(root) || root.term == roots.get_own_first_slot().term) co_return Status();
+  const Result<std::optional<Root>> backup = co_await find_newer_backup(store, root);
+  FSTORE_CO_RETURN_IF_ERROR(backup);
+  if (*backup && (co_await is_backup_complete(store, **backup, root)).value_or(true)) {
+    co_return make_error(ErrorCode::kUnavailable, "version {} of the root is older than its backup", root.version);
+  }
+  const Result<std::optional<LaterCheckpoint>> later = co_await find_later_checkpoint(store, root, root.checkpoint);
+  FSTORE_CO_RETURN_IF_ERROR(later);
+  if (*later && (*later)->missing_pack_error && (*later)->name.term < root.term) {
+    co_return tl::unexpected(*(*later)->missing_pack_error);
+  }
+  co_return Status();
+}
+
+Task<Result<std::optional<LaterCheckpoint>>> restore_outdated_root(ObjectStore& store, RootTracker& roots, Root root) {
   TaskGroup tasks;
-  Future<Status> check = tasks.spawn(check_root_not_outdated(store, root));
+  auto later = tasks.spawn(find_later_checkpoint(store, root, root.checkpoint));
   Result<std::optional<Root>> backup = co_await find_newer_backup(store, root);
   FSTORE_CO_RETURN_IF_ERROR(backup);
-  if (*backup) co_return co_await restore_backup(store, roots, std::move(**backup));
-  co_return co_await check;
+  if (*backup) {
+    FSTORE_CO_RETURN_IF_ERROR(co_await restore_backup(store, roots, std::move(**backup)));
+    if (roots.get_newest_root()->checkpoint != root.checkpoint) co_return std::nullopt;
+  }
+  co_return co_await later;
+}
+
+Task<Status> restore_damaged_root(ObjectStore& store, RootTracker& roots) {
+  FSTORE_CO_RETURN_IF_ERROR(co_await read_newest_backup(store));
+  co_await sleep_for(kRestoreDelay);
+  std::string etag;
+  const Result<Root> root = co_await read_object<Root>(store, {std::string(kRootKey), {}, Priority::kControl}, &etag);
+  if (!has_error_code(root, ErrorCode::kCorrupt)) co_return Status();
+  if (!co_await is_root_damage_stored(store)) co_return tl::unexpected(root.error());
+  // A primary or a tool may have stored another one during the delay.
+  Result<Root> backup = co_await read_newest_backup(store);
+  FSTORE_CO_RETURN_IF_ERROR(backup);
+  // Below format 4, collectors do not renew a backup. Without a checkpoint, no object shows that the database exists.
+  if (backup->stored_format < StoredFormat::k4 || backup->checkpoint.id == 0 ||
+      backup->is_duplicate_at(store.get_location())) {
+    co_return tl::unexpected(root.error());
+  }
+  store.bind_database(backup->database_id, backup->key_namespace);
+  FSTORE_CO_RETURN_IF_ERROR(co_await visit_catalog_manifests(store, *backup, [](const Manifest& /*manifest*/) {}));
+  FSTORE_CO_RETURN_IF_ERROR(co_await find_later_checkpoint(store, *backup, std::nullopt));
+  const StoredRoot damaged{{.version = backup->version + kRepairVersionStep}, std::move(etag)};
+  co_return co_await store_backup_as_root(store, roots, std::move(*backup), damaged);
 }
 
 }  // namespace fstore

@@ -8,6 +8,7 @@
 #include "runtime/base/backoff.h"
 #include "runtime/base/coverage.h"
 #include "storage/format/log_segment.h"
+#include "storage/metadata/root_backup.h"
 #include "storage/metadata/stored_objects.h"
 
 namespace fstore {
@@ -18,8 +19,6 @@ namespace {
 constexpr int kMaxRegressedReadCount = 12;
 // A root is repaired once no read of it has succeeded for this long.
 constexpr Duration kRepairDelay = 1s;
-// Above the number of updates that a damaged root can hide without any object of the next term.
-constexpr uint64_t kRepairVersionStep = 1000;
 
 // Fails if `current`, read after `known` was stored, shows that the store has lost data.
 Status check_root_succession(const Root& known, const Result<Root>& current) {
@@ -31,9 +30,9 @@ Status check_root_succession(const Root& known, const Result<Root>& current) {
   const bool has_same_primary = current->term == known.term && current->primary_nonce == known.primary_nonce;
   // The successors of an outdated root reuse the ids of later checkpoints.
   const uint64_t id = known.checkpoint.id;
-  const bool has_known_checkpoint =
-      current->checkpoint.id >= id && (!current->retains_checkpoint(id) || !known.retains_checkpoint(id) ||
-                                       current->get_checkpoint_name(id) == known.get_checkpoint_name(id));
+  const bool has_known_checkpoint = current->checkpoint.id >= id && current->get_log_floor() >= known.get_log_floor() &&
+                                    (!current->retains_checkpoint(id) || !known.retains_checkpoint(id) ||
+                                     current->get_checkpoint_name(id) == known.get_checkpoint_name(id));
   if (current->database_id == known.database_id && current->version >= known.version && has_known_checkpoint &&
       (has_same_primary || (current->term > known.term && current->version > known.version))) {
     return {};
@@ -44,18 +43,6 @@ Status check_root_succession(const Root& known, const Result<Root>& current) {
       "after version {} of database {:016x} (term {}, primary '{}')",
       current->version, current->database_id, current->term, current->primary_address, known.version, known.database_id,
       known.term, known.primary_address);
-}
-
-// True if the root is damaged, and a read of its second half has the same bytes.
-Task<bool> is_damage_stored(ObjectStore& store) {
-  GetRequest request{.key = std::string(kRootKey), .priority = Priority::kControl, .allows_short_range = true};
-  const Result<StoredObject> whole = co_await store.get_object(request);
-  if (!whole || decode_object<Root>(*whole->body)) co_return false;
-  const size_t size = whole->body->size();
-  request.range = ByteRange{size / 2, size + 1};
-  const Result<StoredObject> half = co_await store.get_object(request);
-  if (size == 0) co_return has_error_code(half, ErrorCode::kCorrupt);
-  co_return half.has_value() && *half->body == whole->body->substr(size / 2);
 }
 
 bool is_equal_apart_from_settings(const Root& first, Root second) {
@@ -133,6 +120,13 @@ Task<bool> RootTracker::has_objects_of(const Root& root) {
   co_return manifest.has_value() && manifest->checkpoint == root.checkpoint;
 }
 
+Task<Result<std::optional<Root>>> RootTracker::find_unread_update() {
+  const std::shared_ptr<const Root> known = get_newest_root();
+  Result<std::optional<Root>> backup = co_await find_newer_backup(store_, *known);
+  if (backup && *backup && (*backup)->term < known->term) co_return std::nullopt;  // The takeover has rejected it.
+  co_return backup;
+}
+
 Task<Result<std::string>> RootTracker::put_root(const Root& root, const std::string& expected_etag) {
   co_return co_await store_.put_object({.key = std::string(kRootKey),
                                         .body = share_bytes(encode_object(root)),
@@ -176,7 +170,10 @@ Task<> RootTracker::repair_root(std::string damaged_etag) {
     co_return spdlog::error("the root was unreadable; rewrote version {}", root.version);
   }
   // Damage in transit may hide an intact update by another node or a tool.
-  if (!co_await is_damage_stored(store_)) co_return;
+  if (!co_await is_root_damage_stored(store_)) co_return;
+  const Result<std::optional<Root>> backup = co_await find_unread_update();
+  if (!backup) co_return errors_.report_error("repairing the root", backup.error());
+  if (*backup) root = **backup;
   // The damaged object may have been a claim of the next term. This root follows that too, and has no primary.
   root.term += 2;
   root.version += kRepairVersionStep;
@@ -194,6 +191,9 @@ Task<> RootTracker::restore_root(Term stored_term, std::string stored_etag) {
     co_return;
   }
   if (!co_await is_next_term_empty(first_slot.term)) co_return;
+  const Result<std::optional<Root>> backup = co_await find_unread_update();
+  if (!backup) co_return;
+  if (*backup) observe_root(**backup);
   const std::shared_ptr<const Root> root = get_newest_root();
   if (root->term != first_slot.term) co_return;
   const Result<std::string> etag = co_await put_root(*root, stored_etag);
@@ -265,6 +265,10 @@ void RootTracker::observe_root(const Root& root) {
   {
     const MutexLock lock(mutex_);
     if (newest_ && (root.database_id != newest_->database_id || root.version <= newest_->version)) return;
+    // A root from the replication stream may descend from a restored backup.
+    if (const Status status = newest_ ? check_root_succession(*newest_, root) : Status(); !status) {
+      return errors_.report_fatal_error(status.error());
+    }
     newest_ = std::make_shared<const Root>(root);
   }
   changed_.notify_all();

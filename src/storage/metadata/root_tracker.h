@@ -52,6 +52,8 @@ class RootTracker {
   Task<bool> is_next_term_empty(Term term);
   // False if the prefix may hold something else by now.
   Task<bool> has_objects_of(const Root& root);
+  // For the primary. Returns the backup of a root that it has not read, such as one whose setting a tool has changed.
+  Task<Result<std::optional<Root>>> find_unread_update();
   Task<Result<std::string>> put_root(const Root& root, const std::string& expected_etag);
   // `damaged_etag` is empty if the store has delivered nothing.
   Task<> repair_root(std::string damaged_etag);

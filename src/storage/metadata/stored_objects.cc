@@ -6,6 +6,7 @@
 namespace fstore {
 namespace {
 
+constexpr size_t kMaxConcurrentProbeCount = 64;
 constexpr int kMaxComparisonCount = 3;  // A body may be damaged in transit.
 
 using PendingManifests = std::vector<Future<Result<Manifest>>>;
@@ -26,6 +27,32 @@ void start_manifest_reads(ObjectStore& store, const Root& root, uint64_t checkpo
 }
 
 }  // namespace
+
+Task<Result<std::vector<ObjectSummary>>> list_objects_after(ObjectStore& store, std::string prefix, std::string key) {
+  std::vector<ObjectSummary> objects;
+  ListRequest request{.prefix = std::move(prefix), .start_after = std::move(key), .priority = Priority::kControl};
+  do {
+    Result<ObjectListing> listing = co_await store.list_page(request);
+    FSTORE_CO_RETURN_IF_ERROR(listing);
+    std::ranges::move(listing->objects, std::back_inserter(objects));
+    request.continuation_token = std::move(listing->continuation_token);
+  } while (request.continuation_token);
+  co_return objects;
+}
+
+Task<std::optional<std::string>> find_missing_key(ObjectStore& store, std::vector<std::string> keys) {
+  for (size_t start = 0; start < keys.size(); start += kMaxConcurrentProbeCount) {
+    std::vector<Future<Result<StoredObject>>> probes;
+    for (size_t index = start; index < std::min(keys.size(), start + kMaxConcurrentProbeCount); ++index) {
+      probes.push_back(store.get_object({keys[index], ByteRange{0, 1}, Priority::kControl}));
+    }
+    for (size_t index = 0; index < probes.size(); ++index) {
+      const Result<StoredObject> object = co_await probes[index];
+      if (has_error_code(object, ErrorCode::kNotFound)) co_return keys[start + index];
+    }
+  }
+  co_return std::nullopt;
+}
 
 Task<Status> create_object(ObjectStore& store, std::string key, SharedBytes body) {
   const Result<std::string> etag = co_await store.put_object({.key = key, .body = body, .if_absent = true});
@@ -58,6 +85,19 @@ Task<> write_object(ObjectStore& store, std::string key, SharedBytes body, Error
     if (status) co_return upload.record_success();
     errors.report_error("writing a checkpoint", status.error());
   }
+}
+
+std::vector<PutRequest> encode_full_checkpoint(const Catalog& catalog, Root& root) {
+  const CheckpointName name = root.get_checkpoint_name(root.checkpoint.id);
+  std::vector<PutRequest> objects;
+  root.catalog_shard_count = 0;
+  for (const Manifest& shard : catalog.split_into_shards(kCatalogShardEntryCount)) {
+    objects.push_back({get_catalog_shard_key(name, root.catalog_shard_count++), share_bytes(encode_object(shard))});
+  }
+  // Every retained checkpoint has these two. No node has a state before this one, to which it could apply them.
+  objects.push_back({get_manifest_key(name), share_bytes(encode_object(Manifest{catalog.checkpoint}))});
+  objects.push_back({get_page_list_key(name), share_bytes(encode_object(PageList()))});
+  return objects;
 }
 
 Task<Result<std::vector<Manifest>>> read_manifests(ObjectStore& store, const Root& root, uint64_t checkpoint_id) {

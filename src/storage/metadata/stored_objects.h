@@ -35,12 +35,25 @@ Task<Result<T>> read_object(ObjectStore& store, GetRequest request, std::string*
   }
 }
 
+bool is_object_lost(const auto& result) {
+  return has_error_code(result, ErrorCode::kNotFound) || has_error_code(result, ErrorCode::kCorrupt);
+}
+
+// Lists the objects below `prefix` whose keys follow `key`.
+Task<Result<std::vector<ObjectSummary>>> list_objects_after(ObjectStore& store, std::string prefix, std::string key);
+
+// Returns the first of `keys` that the store reports as not found.
+Task<std::optional<std::string>> find_missing_key(ObjectStore& store, std::vector<std::string> keys);
+
 // Writes an immutable object whose name, within its database, only the caller uses. An object with other bytes is
 // replaced only if the prefix still holds the database of `store`: databases without a key namespace share their names.
 Task<Status> create_object(ObjectStore& store, std::string key, SharedBytes body);
 
 // Repeats create_object(). Returns once the object is durable.
 Task<> write_object(ObjectStore& store, std::string key, SharedBytes body, ErrorReporter& errors);
+
+// Returns the objects of the only checkpoint that `root` retains, which has `catalog`, and sets the root's shard count.
+std::vector<PutRequest> encode_full_checkpoint(const Catalog& catalog, Root& root);
 
 // Reads, in parallel, the manifests of the checkpoints after `checkpoint_id`, all of which `root` retains.
 Task<Result<std::vector<Manifest>>> read_manifests(ObjectStore& store, const Root& root, uint64_t checkpoint_id);
