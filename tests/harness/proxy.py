@@ -39,7 +39,7 @@ class Proxy:
         self._blocked = Direction(0)
         self._rejected_prefix: bytes | None = None
         self._rejection_status: int | None = None
-        self._reply_bytes_per_second = 0
+        self._bytes_per_second: dict[Direction, int] = {}
         self._link_idle_time = 0.0
         self._generation = 0
         self._refuses_new_connections = False
@@ -65,7 +65,11 @@ class Proxy:
 
     def limit_replies(self, bytes_per_second: int) -> None:
         """The limit is shared by all connections."""
-        self._reply_bytes_per_second = bytes_per_second
+        self._bytes_per_second = {Direction.REPLIES: bytes_per_second}
+
+    def limit_requests(self, bytes_per_second: int) -> None:
+        """Replaces a limit on the replies."""
+        self._bytes_per_second = {Direction.REQUESTS: bytes_per_second}
 
     def heal(self) -> None:
         self._rejected_prefix = None
@@ -126,7 +130,7 @@ class Proxy:
                             reply_writer.write(b"HTTP/1.1 %d Rejected\r\nContent-Length: 0\r\n" % status)
                             reply_writer.write(b"Connection: close\r\n\r\n")
                         break
-                    if direction == Direction.REPLIES and (rate := self._reply_bytes_per_second):
+                    if rate := self._bytes_per_second.get(direction):
                         self._link_idle_time = max(self._link_idle_time, time.monotonic()) + len(data) / rate
                         await asyncio.sleep(self._link_idle_time - time.monotonic())
                     if generation == self._generation:

@@ -13,6 +13,7 @@ import pytest
 
 import fstore
 from harness.ports import format_address
+from harness.proxy import Direction
 from harness.router import start_router
 from harness.waiting import TIMEOUT_S, wait_until
 
@@ -116,3 +117,38 @@ def test_pooled_connections_fail_no_write_after_an_indeterminate_one(cluster, fa
                 session.put("table", "key", "old")
         session.put("table", "key", "new")
         assert session.get("table", "key") == b"new"
+
+
+@pytest.mark.page_store
+def test_first_read_succeeds_on_a_slow_store(cluster):
+    primary = cluster.start_primary()
+    primary.connect().write("TABLE.CREATE", "t")
+    cluster.page_store.set_faults({"fault": "stall", "delay_ms": 400})
+    assert fstore.Client(primary.address).create_session().get("t", "key") is None
+
+
+def test_unsent_writes_leave_a_paused_primary(cluster):
+    primary, follower = cluster.start_primary(), cluster.start_follower(promotable=True)
+    client = fstore.Client([primary.address, follower.address], write_timeout=40, retry_timeout=30)
+    session = client.create_session()
+    session.create_tables("t")
+    client.close()
+    primary.pause()
+    session.put("t", "key", "value")
+    assert follower.connect().read_latest("ROW.GET", "t", "key") == b"value"
+
+
+@pytest.mark.xfail(
+    reason="the write crosses the close of its connection", raises=fstore.IndeterminateError, strict=False
+)
+def test_write_in_transit_at_the_exit_of_a_stopped_primary_is_refused(cluster):
+    primary, follower = cluster.start_primary(use_proxies=True), cluster.start_follower(promotable=True)
+    session = fstore.Client(follower.address).create_session()
+    session.create_tables("t")
+    primary.peer_proxy.block(Direction.REQUESTS)
+    with ThreadPoolExecutor() as executor:
+        write = executor.submit(session.put, "t", "key", "value")
+        primary.send_signal(signal.SIGTERM)
+        assert primary.wait_for_exit() == 0
+        primary.peer_proxy.heal()
+        assert write.result() > 0

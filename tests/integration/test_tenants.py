@@ -184,3 +184,18 @@ def test_diagnostic_commands_stay_within_a_users_rights(secure):
     assert get_error_code(admin.call("CLIENT", "KILL", "MAXAGE", 1)) == "ERR"
     assert first.call("CLIENT", "KILL", "ID", first.call("CLIENT", "ID"), "SKIPME", "no") == 1
     wait_until(lambda: list_users(admin) == [b"admin"], "the killed connections are closed")
+
+
+@pytest.mark.xfail(reason="a read is charged when its reply is complete", strict=False)
+def test_only_one_concurrent_scan_passes_read_bytes(cluster, tmp_path):
+    tenants_path = tmp_path / "tenants"
+    tenants_path.write_text("trial read-bytes=100KiB\n")
+    primary = cluster.start_primary(tenants_file=tenants_path)
+    client = primary.connect()
+    client.write("TABLE.CREATE", "trial:t")
+    rows = [field for index in range(4000) for field in (index, "x" * 1000)]
+    primary.wait_for_checkpoint(client.write("ROW.PUT", "trial:t", *rows))
+    readers = [primary.connect() for _ in range(16)]
+    for reader in readers:
+        reader.send("ROW.SCAN", "trial:t", "LIMIT", 4000, "AFTER", 0)
+    assert sum(isinstance(reader.receive(), list) for reader in readers) == 1

@@ -65,6 +65,7 @@ class Client:
 
         self._router = Router([address.strip() for address in address_list], create_node, retry_timeout)
         self._wait_ms = round(wait * 1000)
+        self._max_proof_wait_ms = round((wait + read_timeout / 2) * 1000)
 
     def create_session(self, token: str | None = None, *, max_staleness: float | None = None) -> Session:
         """Sends nothing, so a session per web request is cheap.
@@ -78,7 +79,7 @@ class Client:
         read_options: Command = ()
         if max_staleness is not None:
             read_options = ("MAXSTALE", int(max_staleness * 1000))
-        return Session(self._router, int(token or 0), self._wait_ms, read_options)
+        return Session(self._router, int(token or 0), self._wait_ms, self._max_proof_wait_ms, read_options)
 
     def close(self) -> None:
         """Closes the idle connections. A later request opens new ones."""

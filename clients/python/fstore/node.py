@@ -149,9 +149,18 @@ class Connection:
 
 
 class Pool:
-    """Thread-safe. Opens a connection whenever none is idle."""
+    """Thread-safe. Opens a connection whenever none is idle.
 
-    def __init__(self, create_connection: Callable[[], Any], verify_node: Callable[[dict[str, str]], None]) -> None:
+    If the pool's timeout is long, the node must first answer through `probe_pool`.
+    """
+
+    def __init__(
+        self,
+        create_connection: Callable[[], Any],
+        verify_node: Callable[[dict[str, str]], None],
+        probe_pool: "Pool | None" = None,
+    ) -> None:
+        self._probe_pool = probe_pool
         self._create_connection = create_connection
         self._verify_node = verify_node
         self._idle: deque[Connection] = deque()
@@ -179,11 +188,15 @@ class Pool:
 
     def _open_connection(self) -> Connection:
         """Another database may have got the address since the last connection."""
-        connection = Connection(self._create_connection(), self._probe_node)
+        connection = None
         try:
+            if self._probe_pool:
+                self._probe_pool._open_connection().close()  # The network may have dropped an idle one.
+            connection = Connection(self._create_connection(), self._probe_node)
             self._verify_node(parse_info(connection.execute([INFO_COMMAND])))
         except Error as error:
-            connection.close()
+            if connection:
+                connection.close()
             if isinstance(error, DisconnectedError):
                 raise RefusalError(str(error)) from error  # The request itself has not been sent.
             raise
@@ -237,7 +250,7 @@ class Node:
         self.address = address
         self._database = database
         self.read_pool = Pool(create_reader, self._verify_identity)
-        self.write_pool = Pool(create_writer, self._verify_identity)
+        self.write_pool = Pool(create_writer, self._verify_identity, self.read_pool)
         # Of a node that the client knows only because another one has named it as the primary.
         self.expected_primary_id = ""
         self.primary_id = ""

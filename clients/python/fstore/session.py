@@ -1,6 +1,7 @@
 """Sessions, and their snapshots and transactions."""
 
 import os
+import time
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
 from typing import Any
@@ -92,10 +93,13 @@ class Snapshot(Reader):
 class Session(Reader, Writer[int]):
     """Each read contains the session's earlier writes, and all that its earlier reads contained. Thread-safe."""
 
-    def __init__(self, router: Router, position: int, wait_ms: int, read_options: Command) -> None:
+    def __init__(
+        self, router: Router, position: int, wait_ms: int, max_proof_wait_ms: int, read_options: Command
+    ) -> None:
         self._router = router
         self._positions = {position}
         self._wait_ms = wait_ms
+        self._max_proof_wait_ms = max_proof_wait_ms
         self._read_options = read_options
         self._has_unverified_token = position > 0
 
@@ -125,19 +129,25 @@ class Session(Reader, Writer[int]):
     @contextmanager
     def open_snapshot(self, *, latest: bool = False) -> Iterator[Snapshot]:
         """Pins one position, at or after the session's, for the block or until the node's --snapshot-timeout."""
-        options, timeout_s = self._get_read_options(latest), self._router.retry_timeout_s
+        start_time, timeout_s = time.monotonic(), self._router.retry_timeout_s
         read_options = (*self._read_options, "WAIT", max(self._wait_ms, MIN_PROOF_WAIT_MS))
-        snapshot = self._router.route_read(lambda node: Snapshot(node, options, read_options, timeout_s))
+        snapshot = self._router.route_read(
+            lambda node: Snapshot(node, self._get_read_options(latest, start_time), read_options, timeout_s)
+        )
         try:
             self._advance_position(snapshot.position)
             yield snapshot
         finally:
             snapshot._close()
 
-    def _get_read_options(self, latest: bool) -> Command:
+    def _get_read_options(self, latest: bool, start_time: float) -> Command:
         # Without AFTER, a new connection waits at the first-read barrier, as that of a stock client does.
         position = self.position
-        wait_ms = self._wait_ms if position and not latest else max(self._wait_ms, MIN_PROOF_WAIT_MS)
+        wait_ms = self._wait_ms
+        if latest or not position:
+            # Each attempt needs a proof of its own, so later attempts wait longer for a slow store.
+            elapsed_ms = round(1000 * (time.monotonic() - start_time))
+            wait_ms = max(wait_ms, MIN_PROOF_WAIT_MS, min(elapsed_ms // 2, self._max_proof_wait_ms))
         options = (*self._read_options, "WAIT", wait_ms)
         if position:
             options += ("AFTER", position)
@@ -146,10 +156,10 @@ class Session(Reader, Writer[int]):
         return options
 
     def _read(self, command: Command, latest: bool) -> Any:
-        commands = [command + self._get_read_options(latest)]
+        start_time = time.monotonic()
 
         def read_from_node(node: Node) -> Any:
-            return node.read_pool.execute(commands)
+            return node.read_pool.execute([command + self._get_read_options(latest, start_time)])
 
         try:
             position, _, result = self._router.route_read(read_from_node)
