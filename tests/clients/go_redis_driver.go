@@ -2,7 +2,9 @@
 package main
 
 import (
+	"bufio"
 	"encoding/json"
+	"fmt"
 	"log"
 	"net"
 	"os"
@@ -13,16 +15,54 @@ import (
 )
 
 const readTimeout = 15 * time.Second
+const sentinelTimeout = 2 * time.Second
 
-// The library judges a connection by a pipeline's first error, and would reuse it after a later timeout.
-type closingConnection struct{ net.Conn }
+// Delivers only complete lines, because the library accepts the first digits of an integer before a read error.
+// Closes itself after that error, because the library judges a connection by a pipeline's first error only.
+type closingConnection struct {
+	net.Conn
+	reader     *bufio.Reader
+	unreadLine []byte
+}
 
-func (connection closingConnection) Read(buffer []byte) (int, error) {
-	byteCount, err := connection.Conn.Read(buffer)
-	if err != nil {
-		connection.Close()
+func (connection *closingConnection) Read(buffer []byte) (int, error) {
+	if len(connection.unreadLine) == 0 {
+		line, err := connection.reader.ReadBytes('\n')
+		if err != nil {
+			connection.Close()
+			return 0, err
+		}
+		connection.unreadLine = line
 	}
-	return byteCount, err
+	byteCount := copy(buffer, connection.unreadLine)
+	connection.unreadLine = connection.unreadLine[byteCount:]
+	return byteCount, nil
+}
+
+func dialServer(address string) (net.Conn, error) {
+	connection, err := net.DialTimeout("tcp", address, 5*time.Second)
+	if err != nil {
+		return nil, err
+	}
+	return &closingConnection{Conn: connection, reader: bufio.NewReader(connection)}, nil
+}
+
+// Replaces NewFailoverClient(), which accepts no Dialer.
+func dialPrimary(sentinelAddresses []string) (net.Conn, error) {
+	for _, address := range sentinelAddresses {
+		sentinel := redis.NewClient(
+			&redis.Options{Addr: address, DialTimeout: sentinelTimeout, ReadTimeout: sentinelTimeout})
+		command := redis.NewStringSliceCmd("SENTINEL", "GET-MASTER-ADDR-BY-NAME", "fstore")
+		err := sentinel.Process(command)
+		sentinel.Close()
+		if err != nil {
+			continue
+		}
+		if connection, err := dialServer(net.JoinHostPort(command.Val()[0], command.Val()[1])); err == nil {
+			return connection, nil
+		}
+	}
+	return nil, fmt.Errorf("none of the sentinels %v names a reachable primary", sentinelAddresses)
 }
 
 // This version repeats no command by default. Versions 8 and 9 need MaxRetries: -1.
@@ -31,18 +71,19 @@ func createClient(mode string, ports []string) *redis.Client {
 	for _, port := range ports {
 		addresses = append(addresses, "127.0.0.1:"+port)
 	}
-	if mode == "router" {
-		options := redis.Options{Addr: addresses[0], ReadTimeout: readTimeout}
-		if os.Getenv("USE_LIBRARY_DEFAULTS") == "" {
-			options.Dialer = func() (net.Conn, error) {
-				connection, err := net.DialTimeout("tcp", addresses[0], 5*time.Second)
-				return closingConnection{connection}, err
+	options := redis.Options{Addr: addresses[0], ReadTimeout: readTimeout}
+	if os.Getenv("USE_LIBRARY_DEFAULTS") == "" {
+		options.Dialer = func() (net.Conn, error) {
+			if mode == "router" {
+				return dialServer(addresses[0])
 			}
+			return dialPrimary(addresses)
 		}
-		return redis.NewClient(&options)
+	} else if mode == "sentinel" {
+		return redis.NewFailoverClient(
+			&redis.FailoverOptions{MasterName: "fstore", SentinelAddrs: addresses, ReadTimeout: readTimeout})
 	}
-	return redis.NewFailoverClient(
-		&redis.FailoverOptions{MasterName: "fstore", SentinelAddrs: addresses, ReadTimeout: readTimeout})
+	return redis.NewClient(&options)
 }
 
 func executeCommands(client *redis.Client, arguments [][]any) (any, error) {

@@ -4,15 +4,18 @@ import json
 import os
 import select
 import shutil
+import socket
 import subprocess
 import sys
+import threading
 import time
-from contextlib import closing
+from contextlib import closing, suppress
 from pathlib import Path
 
 import pytest
 
-from harness.client import LATEST, ErrorReply
+from harness.client import LATEST, ErrorReply, encode_command
+from harness.ports import LOOPBACK
 from harness.requirements import require_program
 from harness.router import start_router
 from harness.store import format_store_url
@@ -194,6 +197,35 @@ def test_read_after_a_pipeline_timeout_returns_its_own_row(cluster, driver_comma
     assert driver.call(["PIPELINE"], ["ROW.GET", "missing", "a"], late_read).code == "NOTABLE"
     primary.connect().call_pipelined([["ROW.PUT", "users", "c", 3]] * 1000)
     assert driver.wait_for_success(["ROW.GET", "users", "b"])[2] == "2"
+
+
+@parametrize_settings("go-redis 5 accepts an integer without its line end")
+@pytest.mark.parametrize("mode", ["router", "sentinel"])
+@pytest.mark.parametrize("driver_command", ["go_redis"], indirect=True)
+def test_disconnection_inside_an_integer_is_an_error(cluster, driver_command, mode, settings):
+    port = cluster.reserve_ports()
+    count_reply = b"*3\r\n:7\r\n:0\r\n:1234\r\n"
+    count_replies = [count_reply, count_reply[:-4]]
+
+    def serve_connection(connection):
+        with connection, suppress(OSError):
+            while count_replies and (request := connection.recv(65536).upper()):
+                if b"ROW.COUNT" in request:
+                    connection.sendall(count_replies.pop(0))
+                elif b"SENTINEL" in request:
+                    connection.sendall(encode_command([LOOPBACK, port] if b"GET-MASTER" in request else []))
+
+    def accept_connections():
+        with listener, suppress(OSError):
+            while True:
+                threading.Thread(target=serve_connection, args=[listener.accept()[0]], daemon=True).start()
+
+    listener = socket.create_server((LOOPBACK, port))
+    cluster.add_cleanup(lambda: listener.shutdown(socket.SHUT_RDWR))
+    threading.Thread(target=accept_connections, daemon=True).start()
+    with closing(Driver([*driver_command, mode, port], cluster.directory / "driver.log")) as driver:
+        assert driver.call(["ROW.COUNT", "orders"]) == [7, 0, 1234]
+        assert isinstance(driver.call(["ROW.COUNT", "orders"]), ErrorReply)
 
 
 @parametrize_settings("go-redis 5 closes only idle connections after a switchover")
