@@ -209,3 +209,46 @@ def test_memory_is_bounded_while_clients_neither_finish_nor_read(shared_cluster,
     assert client.read("ROW.GET", table, "small", *LATEST).result == b"v"
     assert router.get_peak_resident_bytes() < 400 * MIB
     router.kill()
+
+
+def connect_routed_user(secure):
+    """Returns the primary and a routed client of shop1."""
+    primary = secure.start_primary()
+    router = spawn_router(secure.cluster, [primary.address], **secure.get_node_options() | {"users_file": False})
+    client = wait_until(lambda: secure.connect(router.port, "shop1"), "the router accepts the login")
+    client.write("TABLE.CREATE", "shop1:orders", "shop1:carts")
+    return primary, client
+
+
+@pytest.mark.parametrize("reads_before_login", [False, True])
+def test_new_login_inside_a_snapshot_ends_noauth(secure, reads_before_login):
+    primary, client = connect_routed_user(secure)
+    client.read("SNAPSHOT.BEGIN")
+    secure.user_lines["shop1"] = format_user_line("shop1", "read=shop1:*")  # The same password with a new salt.
+    secure.write_users_file()
+    wait_for_log(primary, "reloaded the users")
+    if reads_before_login:
+        client.expect_error("NOAUTH", "ROW.GET", "shop1:orders", "key")
+    assert client.call("AUTH", "shop1", get_password("shop1")) == "OK"
+    for _ in range(2):
+        client.expect_error("EXPIRED", "ROW.GET", "shop1:orders", "key")
+    assert client.call("SNAPSHOT.END") == "OK"
+    assert client.read_latest("ROW.GET", "shop1:orders", "key") is None
+
+
+@pytest.mark.parametrize(
+    "rights",
+    [
+        "write=shop1:carts*",
+        pytest.param("write=shop1:*", marks=pytest.mark.xfail(reason="no node has a routed transaction before EXEC")),
+    ],
+)
+def test_change_of_rights_aborts_an_open_transaction(secure, rights):
+    primary, client = connect_routed_user(secure)
+    assert client.call("MULTI") == "OK"
+    for table in ("shop1:carts", "shop1:orders"):
+        assert client.call("ROW.PUT", table, "key", "value") == "QUEUED"
+    secure.set_rights("shop1", rights)
+    wait_for_log(primary, "reloaded the users")
+    client.expect_error("EXECABORT", "EXEC")
+    client.write("ROW.CAS", "shop1:carts", "key", "ABSENT", "DEL")

@@ -2,6 +2,7 @@
 
 import os
 import signal
+from concurrent.futures import ThreadPoolExecutor
 
 from harness.client import WAIT, encode_command, get_error_code
 from harness.router import spawn_router, start_router
@@ -33,6 +34,20 @@ def test_transaction_over_the_operation_limit_gets_an_error_that_names_it(cluste
     assert [client.call("MULTI"), client.call(*deletion)] == ["OK", "QUEUED"]
     assert "1048576 operations" in client.expect_error("ERR", *deletion).text
     client.expect_error("EXECABORT", "EXEC")
+
+
+def test_transaction_with_more_framing_than_arguments_commits(cluster):
+    cluster.start_primary(write_timeout="60s")
+    client = start_router(cluster).connect()
+    table, key, operation_count = "shop000:counters", "product-01", 1 << 20
+    client.write("TABLE.CREATE", table)
+    increment = encode_command(["ROW.INCRBY", table, key, "0000000001", "MIN", -(10**9), "MAX", 10**10])
+    request = encode_command(["MULTI"]) + increment * operation_count + encode_command(["EXEC"])
+    assert len(request) > 2 * MAX_REQUEST_BYTES
+    with ThreadPoolExecutor() as executor:
+        executor.submit(client.socket.sendall, request)
+        assert {get_error_code(client.receive()) for _ in range(operation_count + 2)} == {None}
+    assert int(client.read_latest("ROW.GET", table, key)) == operation_count
 
 
 def test_large_passwords_are_not_kept(cluster):

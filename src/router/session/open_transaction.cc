@@ -7,8 +7,10 @@ namespace fstore::router {
 namespace {
 
 constexpr std::string_view kMultiCommand = "*1\r\n$5\r\nMULTI\r\n";
-// Only a transaction above the limit of operations can have this many bytes of framing.
-constexpr size_t kMaxEncodedBytes = 2 * kMaxTransactionBytes;
+// The command's name and RESP headers per valid operation. ROW.INCRBY with MIN and MAX has the most: 21 bytes, and up
+// to 13 for each of its 7 arguments.
+constexpr size_t kMaxFramingBytes = 112;
+constexpr size_t kMaxEncodedBytes = kMaxTransactionBytes + (kMaxMutationCount * kMaxFramingBytes);
 
 size_t count_argument_bytes(Arguments arguments) {
   size_t byte_count = 0;

@@ -94,6 +94,8 @@ void SnapshotForwarder::receive_reply(Upstream& upstream, const Attempt& attempt
     request.is_wait_long = true;
     return send_read(request);
   }
+  // The client has logged in again, but the snapshot's connection has not.
+  if (is_error(reply, "NOAUTH") && session_.is_rejection_outdated(upstream)) reply = kExpiredReply;
   request.summary = summarize_reply(reply);
   record_reply_freshness(session_.context.directory, upstream, attempt, now, request);
   session_.pipeline.hold_reply(request, reply);
