@@ -14,13 +14,9 @@ missing. It now gets the start of the window as its time.
 
 **Cost.** On a full store, a checkpoint can wait for the list of held packs. Keeping the first checkpoint after an idle window takes one GET more.
 
-**Open.** In both cases, `fstore history --keep 0` frees the space.
+**Open.** Stored format 3: a primary of 0.3.0 could publish the next checkpoint first, which would lose positions inside the window. `fstore history --keep 0` frees the space.
 
-- Stored format 3: a primary of 0.3.0 could publish the next checkpoint first, which would lose positions inside the window.
-- A shorter `--keep` other than 0. It was tried: the primary can keep the checkpoint under the old window, and the root then listed the deleted one after the command had succeeded.
-
-**Open, caused by the fix.** An independent tester (a model) showed that a time inside the window resolves to the deleted checkpoint while the root still names it, so `--at` is refused
-(`tests/faults/test_full_store_copy_in_window.py`, xfail). No fix was attempted. The change stays, because the outage was worse.
+The fix [caused a bug](bug-freed-checkpoint-blocks-times.md), and did not cover [a shorter `--keep`](bug-short-keep-leaves-newest-log.md). Those fixes replaced its times.
 
 **Tests.** `tests/integration/test_history_quota.py` and `HistoryTest.ExpiryOfTheNewestKeptCheckpointOnAFullStoreCostsNoLaterPosition`. The simulation's `history` check now
 accepts the deletion of kept checkpoints on a full store once the newest checkpoint is older than the window.

@@ -14,10 +14,10 @@ the lowest such offset, so no forward step during the life of the process counts
 **Cost.** If the store's clock was behind and has been corrected, a process that saw both keeps history longer after its takeover: by that error, and at most one
 window. A shorter `--keep` can then time out until that node restarts.
 
-**Open.** A process that *starts* while both clocks are ahead still expires the history. It reads exactly the objects and times that it would read after real
-downtime of that length, so no rule can keep the history in one case and erase it on time in the other.
+A process that *starts* while both clocks are ahead has [a fix of its own](bug-start-during-clock-step-expires-history.md). Since that fix, this one and its cost
+apply only before stored format 4.
 
 **Rejected.** Counting ages only up to the newest time in the history. A primary that runs during the step stores a wrong time there, so the loss remains under
 writes. An idle database that restarts once per window would never erase purged rows, and its primary would not apply a shorter `--keep`.
 
-**Test.** `test_history_survives_a_forward_clock_step`. Its `restart` case is an expected failure.
+**Test.** `test_history_survives_a_forward_clock_step`.

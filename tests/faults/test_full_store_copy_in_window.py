@@ -10,7 +10,6 @@ from harness.transfer import SHORT_RETENTION, run_command
 
 WINDOW_S = 12
 FULL_STORE = {"fault": "status_507", "methods": ["PUT"]}
-DELETED_CHECKPOINT_FAILURE = pytest.mark.xfail(reason="the root still names the deleted checkpoint", strict=False)
 
 pytestmark = pytest.mark.page_store
 
@@ -32,7 +31,7 @@ def fill_store(cluster, full_duration_s):
 
 @pytest.mark.parametrize(
     "full_duration_s",
-    [pytest.param(4, id="control"), pytest.param(2 * WINDOW_S, id="expired", marks=DELETED_CHECKPOINT_FAILURE)],
+    [pytest.param(4, id="control"), pytest.param(2 * WINDOW_S, id="expired")],
 )
 def test_recent_state_can_be_copied_without_a_primary(cluster, full_duration_s):
     primary, position, recent_time = fill_store(cluster, full_duration_s)
@@ -43,15 +42,14 @@ def test_recent_state_can_be_copied_without_a_primary(cluster, full_duration_s):
         "copy": run_command(cluster, "copy", to=url + "-a", retry_timeout="2s"),
         "copy --position": run_command(cluster, "copy", to=url + "-b", position=position, retry_timeout="2s"),
         "copy --at": run_command(cluster, "copy", to=url + "-c", at=recent_time, retry_timeout="2s"),
+        "history --prefix": run_command(cluster, "history", prefix="t"),
         "inspect --verify": run_command(cluster, "inspect", verify=True),
     }
     errors = [f"{name}: {result.stdout[-300:]}{result.stderr}" for name, result in results.items() if result.returncode]
     assert not errors, "\n".join(errors)
 
 
-@pytest.mark.parametrize(
-    "window", [pytest.param(None, id="control"), pytest.param("1h", marks=DELETED_CHECKPOINT_FAILURE)]
-)
+@pytest.mark.parametrize("window", [pytest.param(None, id="control"), "1h"])
 def test_recent_time_can_be_exported_after_the_window_is_extended(cluster, window):
     primary, _, recent_time = fill_store(cluster, 2 * WINDOW_S)
     primary.kill()

@@ -1,5 +1,7 @@
 """A forward step of a wall clock that the store and the nodes share must not expire history inside the window."""
 
+import itertools
+import os
 import struct
 import subprocess
 import time
@@ -7,6 +9,7 @@ import time
 import pytest
 
 from harness.requirements import require_program
+from harness.store import format_store_url
 from harness.transfer import run_command
 
 WINDOW_S = 24 * 3600
@@ -37,16 +40,16 @@ time_t time(time_t* output) {
 
 @pytest.mark.page_store
 @pytest.mark.parametrize(
-    "event",
+    ("event", "stored_format"),
     [
-        "takeover",
-        "full_store",
-        pytest.param(
-            "restart", marks=pytest.mark.xfail(reason="a new process takes the step for downtime", strict=False)
-        ),
+        *itertools.product(["takeover", "full_store"], [3, 4]),
+        ("restart", 4),
+        ("restart_on_full_store", 4),
+        ("keep", 4),
+        pytest.param("restart", 3, marks=pytest.mark.xfail(reason="the root has no ages", strict=False)),
     ],
 )
-def test_history_survives_a_forward_clock_step(cluster, tmp_path, event):
+def test_history_survives_a_forward_clock_step(cluster, tmp_path, event, stored_format):
     require_program("cc")
     library_path, offset_path = tmp_path / "clock.so", tmp_path / "offset"
     arguments = ["cc", "-shared", "-fPIC", "-xc", "-", "-o", library_path]
@@ -63,7 +66,7 @@ def test_history_survives_a_forward_clock_step(cluster, tmp_path, event):
     store.restart()
     store.wait_until_serving()
     options = {"retention": "2s", "snapshot_timeout": "1s"}
-    primary = cluster.start_primary(create_history="24h", **options)
+    primary = cluster.start_primary(create_history="24h", create_format=stored_format, **options)
     follower = cluster.start_follower(promotable=True, **options) if event == "takeover" else None
     writer = primary.connect()
     writer.write("TABLE.CREATE", "orders")
@@ -79,6 +82,15 @@ def test_history_survives_a_forward_clock_step(cluster, tmp_path, event):
     elif event == "full_store":
         cluster.page_store.set_faults({"fault": "status_507", "methods": ["PUT"]})
         writer.send("ROW.PUT", "orders", "key", "refused")
+    elif event == "restart_on_full_store":
+        cluster.page_store.set_faults({"fault": "status_507", "methods": ["PUT"]})
+        primary.restart()
+    elif event == "keep":
+        primary.kill()
+        keep_arguments = [cluster.binary, "history", "--store", format_store_url(cluster.store_port), "--keep", "23h"]
+        subprocess.run(keep_arguments, env=os.environ | cluster.node_environment, check=True)
+        set_clock_offset(320)
+        primary.restart()
     else:
         primary.restart()
         primary.wait_until_primary()
@@ -86,6 +98,7 @@ def test_history_survives_a_forward_clock_step(cluster, tmp_path, event):
     cluster.page_store.set_faults()
     set_clock_offset(320)
     time.sleep(1)
+    (follower or primary).wait_until_primary()
 
     result = run_command(cluster, "export", position=position)
     assert result.returncode == 0, result.stderr

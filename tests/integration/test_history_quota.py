@@ -55,7 +55,6 @@ def test_log_is_deleted_after_the_window(cluster, refused_key, has_primary, stor
     assert_later_positions_are_restorable(cluster, primary)
 
 
-@pytest.mark.xfail(reason="only the stored window expires the newest kept checkpoint", strict=False)
 def test_short_window_deletes_the_log_after_the_newest_kept_checkpoint(cluster):
     primary, _writer, log_keys = fill_store(cluster, "1h")
     keep = start_command(cluster, "history", keep="1s")

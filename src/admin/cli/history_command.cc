@@ -14,7 +14,9 @@
 #include "admin/history/window_change.h"
 #include "runtime/metrics/logging.h"
 #include "runtime/metrics/rounded_text.h"
+#include "storage/metadata/first_segment.h"
 #include "storage/metadata/format_upgrade.h"
+#include "storage/metadata/history_policy.h"
 
 namespace fstore {
 namespace {
@@ -64,21 +66,25 @@ bool is_recorded_primary_follower(DatabaseClient& database) {
   return replies && !replies->front().strings.empty() && replies->front().strings.front() != "master";
 }
 
-// Afterwards, a longer window cannot bring back the history outside the stored one.
-Status remove_expired_history(DatabaseClient& database, Duration timeout) {
+// Waits until the stored history starts at the checkpoint `max_start_id`. After kRemovalTimeout, it requires only the
+// checkpoint that `get_start_id` returns for the current root.
+Status remove_history(DatabaseClient& database, Duration timeout, uint64_t max_start_id,
+                      absl::FunctionRef<uint64_t(const Root&)> get_start_id) {
   ObjectStore& store = database.get_store();
-  const Result<Root> root = database.read_root();
-  FSTORE_RETURN_IF_ERROR(root);
-  const uint64_t start_id = database.run_task(read_window_start(store, *root));
   bool has_met_takeover = false;
   for (TimePoint deadline = BootClock::now() + timeout; BootClock::now() < deadline;) {
     const Result<Root> earlier_root = database.read_root();
     FSTORE_RETURN_IF_ERROR(earlier_root);
     const Result<bool> is_removed = wait_for_history(database, kRemovalTimeout, [&](const KeptCheckpoint* oldest) {
-      return oldest == nullptr || oldest->checkpoint.id >= start_id;
+      return oldest == nullptr || oldest->checkpoint.id >= max_start_id;
     });
     FSTORE_RETURN_IF_ERROR(is_removed);
     if (*is_removed) return {};
+    const Result<Root> root = database.read_root();
+    FSTORE_RETURN_IF_ERROR(root);
+    const uint64_t start_id = std::min(max_start_id, get_start_id(*root));
+    const KeptCheckpoint* oldest = root->history.find_oldest_readable();
+    if (oldest == nullptr || oldest->checkpoint.id >= start_id) return {};
     if (!has_error_code(check_import_right(database), ErrorCode::kUnavailable) &&
         !is_recorded_primary_follower(database)) {
       continue;
@@ -93,6 +99,29 @@ Status remove_expired_history(DatabaseClient& database, Duration timeout) {
   }
   return make_error(ErrorCode::kUnavailable,
                     "the window is set, but the primary did not remove the older history within --retry-timeout");
+}
+
+// Afterwards, a longer window cannot bring back the history outside the stored one.
+Status remove_expired_history(DatabaseClient& database, Duration timeout) {
+  ObjectStore& store = database.get_store();
+  const Result<Root> first_root = database.read_root();
+  FSTORE_RETURN_IF_ERROR(first_root);
+  const TimePoint read_time = BootClock::now();
+  // A running primary has measured higher ages than it has stored. The wall clock bounds them.
+  const HistoryPolicy policy(first_root->history_window_ms, read_system_time_ms());
+  return remove_history(database, timeout, policy.find_window_start(first_root->get_extended_history(), UINT64_MAX),
+                        [&](const Root& root) {
+                          const TimePoint observation_time =
+                              root.ages == first_root->ages ? read_time : BootClock::now();
+                          return std::max(database.run_task(read_window_start(store, root, observation_time)),
+                                          database.run_task(find_end_of_released_history(store, root)));
+                        });
+}
+
+// Afterwards, a longer window does not include the checkpoints of `root` that a full store has deleted.
+Status remove_released_history(DatabaseClient& database, const Root& root, Duration timeout) {
+  const uint64_t end_id = database.run_task(find_end_of_released_history(database.get_store(), root));
+  return end_id == 0 ? Status() : remove_history(database, timeout, end_id, [&](const Root&) { return end_id; });
 }
 
 Status store_window(DatabaseClient& database, Duration window, Duration timeout) {
@@ -119,10 +148,14 @@ Status set_window(DatabaseClient& database, Duration window) {
   const Duration timeout = std::max(database.get_retry_timeout(), kMinUpdateTimeout);
   const Result<Root> previous = database.read_root();
   FSTORE_RETURN_IF_ERROR(previous);
-  FSTORE_RETURN_IF_ERROR(store_window(database, window, timeout));
-  if (window <= std::chrono::milliseconds(previous->history_window_ms)) {
-    FSTORE_RETURN_IF_ERROR(remove_expired_history(database, timeout));
+  const bool is_longer = window > std::chrono::milliseconds(previous->history_window_ms);
+  if (is_longer) {
+    // A failure must not prevent the longer window, which protects the rest of the history.
+    std::ignore = remove_released_history(database, *previous, kMinUpdateTimeout);
+    FSTORE_RETURN_IF_ERROR(database.check_interrupt());
   }
+  FSTORE_RETURN_IF_ERROR(store_window(database, window, timeout));
+  if (!is_longer) FSTORE_RETURN_IF_ERROR(remove_expired_history(database, timeout));
   if (is_full) rights = check_import_right(database);
   if (!rights) spdlog::warn("the window applies once a primary runs: {}", rights.error().message);
   return rights && window > 0s ? wait_for_history_start(database, timeout) : Status();

@@ -69,6 +69,7 @@ bool print_remainder(const purge::Remainder& remainder) {
                format_wall_time(remainder.history->expiry_time_ms));
     fmt::print("each can be restored for {} from its deletion, and later leaves the store automatically\n",
                format_duration(remainder.history->window));
+    fmt::print("downtime of the cluster postpones both times\n");
     fmt::print("fstore history --keep 0 discards the history now\n");
   } else if (remainder.keys.empty()) {
     fmt::print("the store no longer holds the purged rows\n");

@@ -97,8 +97,13 @@ class DatabaseCopier {
 
   // The kept checkpoint `failed` comes first, since it also recovers a database whose newest checkpoint is damaged.
   [[nodiscard]] bool can_use_newest_checkpoint(const Checkpoint& failed, const Error& error) const {
-    return is_unreadable(error) && failed.id < root_.checkpoint.id &&
-           options_.target.position >= root_.checkpoint.point.position;
+    if (!is_unreadable(error) || failed.id >= root_.checkpoint.id) return false;
+    const HistoryTarget& target = options_.target;
+    if (target.position) return target.position >= root_.checkpoint.point.position;
+    Root extended = root_;
+    extended.history = root_.get_extended_history();
+    const Result<KeptCheckpoint> kept = find_kept_checkpoint(extended, target);
+    return kept && kept->checkpoint == root_.checkpoint;
   }
 
   // Returns true if the catalog has lost packs, one of which may have caused `error`.

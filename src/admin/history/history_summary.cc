@@ -2,11 +2,10 @@
 
 #include <algorithm>
 
-#include "cluster/checkpoint/first_segment.h"
 #include "runtime/base/task_group.h"
+#include "storage/metadata/first_segment.h"
 #include "storage/metadata/held_packs.h"
 #include "storage/metadata/history_reader.h"
-#include "storage/metadata/log_slots.h"
 #include "storage/metadata/stored_objects.h"
 
 namespace fstore {
@@ -49,16 +48,6 @@ Task<Status> measure_log(ObjectStore& store, HistorySummary& summary) {
     summary.log_bytes += last_size * (get_sequence(index + 1) - get_sequence(index));
   }
   co_return Status();
-}
-
-Task<Result<bool>> has_first_segment(ObjectStore& store, const Root& root, LogSlot slot) {
-  const Result<std::string> key = co_await find_first_segment(store, slot);
-  if (key || key.error().code == ErrorCode::kCorrupt) co_return true;
-  // A "not found" may be false, and the store may list a segment that it cannot deliver.
-  const Result<LogListing> listing = co_await LogListing::list_from(store, root, slot);
-  FSTORE_CO_RETURN_IF_ERROR(listing);
-  while (listing->is_seal(slot)) ++slot.term;
-  co_return listing->is_listed(slot);
 }
 
 // On a full store, the collector deletes checkpoints before a root records that, starting with their first segments.

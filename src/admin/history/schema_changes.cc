@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "admin/bulk_load/progress_log.h"
+#include "storage/metadata/first_segment.h"
 #include "storage/metadata/history_reader.h"
 #include "storage/metadata/stored_objects.h"
 
@@ -42,8 +43,9 @@ std::optional<TableNameList> list_tables(DatabaseClient& database, const Root& r
 
 Status visit_table_changes(DatabaseClient& database, const TableChangeQuery& query,
                            absl::FunctionRef<void(const TableChange&)> visit) {
-  const Result<Root> root = database.read_root();
+  Result<Root> root = database.read_root();
   FSTORE_RETURN_IF_ERROR(root);
+  root = database.run_task(omit_released_history(database.get_store(), *root));
   FSTORE_RETURN_IF_ERROR(find_kept_checkpoint(*root, {.time_ms = query.until_ms.value_or(UINT64_MAX)}));
   ProgressLog progress("searching the log", 0);
   std::optional<LogPoint> end;

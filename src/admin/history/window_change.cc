@@ -15,13 +15,11 @@ Task<> free_space_for_window(ObjectStore& store, RootTracker& roots, ErrorReport
   return collect_garbage_when_store_is_full(store, roots, errors, {kRetention, window});
 }
 
-Task<uint64_t> read_window_start(ObjectStore& store, Root root) {
-  CheckpointAges ages(store, root, CheckpointAges::StoreClock::kResponseTime);
+Task<uint64_t> read_window_start(ObjectStore& store, Root root, TimePoint observation_time) {
+  CheckpointAges ages(store, root, observation_time, CheckpointAges::StoreClock::kResponseTime);
   if (root.history_window_ms > 0) co_await ages.wait_for_first_attempt();
-  // Both of the store's times are truncated. The result must include whatever free_space_for_window() has deleted.
-  const Duration min_age =
-      std::chrono::milliseconds(root.history_window_ms) - std::chrono::milliseconds(2 * kStoreTimeResolutionMs);
-  const uint64_t expired_id = ages.find_newest_checkpoint(root.history, min_age);
+  const uint64_t expired_id =
+      ages.find_newest_checkpoint(root.history, std::chrono::milliseconds(root.history_window_ms));
   co_return HistoryPolicy(root.history_window_ms, get_wall_time_ms()).find_window_start(root.history, expired_id);
 }
 
@@ -38,6 +36,12 @@ Task<Status> remove_history_without_primary(ObjectStore& store, RootTracker& roo
     }
     remove_checkpoints_before(checkpoint_id, root.history, exports);
     if (root.history == current->root.history) co_return Status();
+    if (checkpoint_id == root.checkpoint.id && root.history.find_oldest_readable() == nullptr) {
+      // A full store has deleted every kept checkpoint, so no export reads one.
+      root.history = current->root.get_extended_history();
+      remove_checkpoints_before(checkpoint_id, root.history, {});
+      root.history.held_pack_list_key.clear();
+    }
     if (root.term != term) {
       co_return make_error(ErrorCode::kPreconditionFailed, "{} took over in term {}", root.primary_address, root.term);
     }

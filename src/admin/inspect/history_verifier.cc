@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "admin/inspect/pack_check.h"
+#include "storage/metadata/first_segment.h"
 #include "storage/metadata/history_reader.h"
 
 namespace fstore::inspect {
@@ -193,7 +194,8 @@ class HistoryVerifier {
 
 Task<Status> verify_history(ObjectStore& store, const Root& root, std::set<PackId> checked_packs, VerifyOptions options,
                             Verification& result) {
-  HistoryVerifier verifier(store, root, std::move(checked_packs), options, result);
+  const Root remaining = co_await omit_released_history(store, root);
+  HistoryVerifier verifier(store, remaining, std::move(checked_packs), options, result);
   co_return co_await verifier.run();
 }
 

@@ -4,11 +4,10 @@
 
 #include <algorithm>
 
-#include "cluster/checkpoint/checkpoint_expiry.h"
-#include "cluster/checkpoint/first_segment.h"
 #include "cluster/checkpoint/garbage_collector.h"
 #include "runtime/base/coverage.h"
 #include "storage/metadata/checkpoint_ages.h"
+#include "storage/metadata/first_segment.h"
 #include "storage/metadata/history_policy.h"
 #include "storage/metadata/history_reader.h"
 #include "storage/metadata/import_markers.h"
@@ -34,7 +33,7 @@ class FullStoreCollector {
         options_(options),
         root_(root),
         log_end_(root.checkpoint.point),
-        ages_(store, root, CheckpointAges::StoreClock::kResponseTime),
+        ages_(store, root, roots.get_observation_time(root.ages), CheckpointAges::StoreClock::kResponseTime),
         collector_(store, roots, errors, options.retention, root, catalog, std::move(held_packs)) {
     collector_.keep_store_check_objects();
     collector_.note_published_packs(next_pack);
@@ -150,6 +149,28 @@ class FullStoreCollector {
     co_return co_await store_.delete_object(*key);
   }
 
+  // A refused update may skip the root's checkpoint for the next, which then starts the readable history. Returns true
+  // if that one has no manifest, or has had it for `window`.
+  Task<bool> is_next_checkpoint_outside_window(Duration window) {
+    const Result<StoredObject> manifest =
+        co_await store_.get_object({get_manifest_key({root_.term, root_.checkpoint.id + 1}), ByteRange{0, 1}});
+    if (!manifest) co_return has_error_code(manifest, ErrorCode::kNotFound);
+    if (std::exchange(next_manifest_etag_, manifest->etag) != manifest->etag) next_manifest_time_ = get_current_time();
+    co_return get_current_time() - next_manifest_time_ >= window;
+  }
+
+  // Returns the history, with the root's checkpoint if the window may start there. HistoryKeeper keeps that before it
+  // publishes the next: because it is due by the stored window, or else because a first segment is missing.
+  Task<DatabaseHistory> list_start_candidates(Duration window) {
+    DatabaseHistory extended = root_.get_extended_history();
+    if (extended == root_.history) co_return extended;
+    const bool has_segment =
+        root_.history.checkpoints.back().checkpoint.point.next_slot.sequence < root_.get_log_floor();
+    if (options_.history_window && !has_segment) co_return root_.history;
+    if (co_await is_next_checkpoint_outside_window(window)) co_return extended;
+    co_return root_.history;
+  }
+
   Task<Status> release_history() {
     absl::btree_set<LeaseId> exports;
     for (const auto& [id, open] : leases_) {
@@ -159,12 +180,8 @@ class FullStoreCollector {
     const HistoryPolicy policy(to_milliseconds(window), get_wall_time_ms());
     Root root = root_;
     DatabaseHistory& history = root.history;
-    uint64_t start_id = policy.find_window_start(history, ages_.find_newest_checkpoint(history, window));
-    // The primary drops the deleted checkpoints from its next root only if they are outside the stored window.
-    if (!options_.history_window && !history.checkpoints.empty() &&
-        start_id == history.checkpoints.back().checkpoint.id && start_id < root.checkpoint.id) {
-      if (co_await is_log_floor_outside_window(store_, root, window)) start_id = root.checkpoint.id;
-    }
+    const DatabaseHistory candidates = co_await list_start_candidates(window);
+    const uint64_t start_id = policy.find_window_start(candidates, ages_.find_newest_checkpoint(candidates, window));
     const Checkpoint oldest = root_.get_oldest_checkpoint();
     remove_checkpoints_before(policy.find_start_after_thinning(history, start_id, root_.history_window_ms), history,
                               exports);
@@ -189,6 +206,8 @@ class FullStoreCollector {
   Root root_;  // Without the released history.
   LogPoint log_end_;
   std::map<LeaseId, OpenLease> leases_;  // At `log_end_`, without the released ones.
+  std::optional<std::string> next_manifest_etag_;
+  TimePoint next_manifest_time_;  // When `next_manifest_etag_` was first read.
   CheckpointAges ages_;
   GarbageCollector collector_;
 };

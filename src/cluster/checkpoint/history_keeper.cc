@@ -4,9 +4,8 @@
 
 #include <algorithm>
 
-#include "cluster/checkpoint/checkpoint_expiry.h"
-#include "cluster/checkpoint/first_segment.h"
 #include "runtime/base/backoff.h"
+#include "storage/metadata/first_segment.h"
 
 namespace fstore {
 
@@ -16,12 +15,14 @@ HistoryKeeper::HistoryKeeper(const CheckpointContext& context, const CheckpointO
       options_(options),
       root_(root),
       collector_(collector),
-      ages_(context.store, root.root, CheckpointAges::StoreClock::kRootModificationTime),
+      ages_(context.store, root.root, context.roots.get_observation_time(root.root.ages),
+            CheckpointAges::StoreClock::kRootModificationTime),
       verifier_(context.store, root.root, collector),
       next_pack_(make_pack_id(root.root.term, 0)) {
   for (const auto& [id, lease] : leases) note_lease(lease);
   tasks_.spawn(run());
   tasks_.spawn(watch_newest_checkpoint());
+  tasks_.spawn(watch_oldest_checkpoints());
 }
 
 Task<Status> HistoryKeeper::publish_checkpoint(Root root, const Manifest& manifest, PackId next_pack) {
@@ -47,6 +48,14 @@ Task<> HistoryKeeper::watch_newest_checkpoint() {
   for (;; co_await sleep_for(ErrorReporter::kFullStoreRetryPeriod)) {
     const std::vector<KeptCheckpoint>& checkpoints = root_.root.history.checkpoints;
     if (!checkpoints.empty()) std::ignore = co_await probe_checkpoint(checkpoints.back().checkpoint);
+  }
+}
+
+// Another process may have deleted them on a full store, which refused the ages that it had measured.
+Task<> HistoryKeeper::watch_oldest_checkpoints() {
+  for (;; co_await sleep_for(ErrorReporter::kFullStoreRetryPeriod)) {
+    Root root = *context_.roots.get_newest_root();
+    released_end_id_ = co_await find_end_of_released_history(context_.store, std::move(root));
   }
 }
 
@@ -103,6 +112,10 @@ Task<Status> HistoryKeeper::try_publish_checkpoint(Root root, const Manifest& ma
 }
 
 Task<Status> HistoryKeeper::keep_due_checkpoint() {
+  // `fstore history --keep` may have freed the space for the next checkpoint since the last periodic probe.
+  if (context_.errors.is_store_full() && !root_.root.history.checkpoints.empty()) {
+    std::ignore = co_await probe_checkpoint(root_.root.history.checkpoints.back().checkpoint);
+  }
   Root root = root_.root;
   const HistoryPolicy policy(context_.roots.get_newest_root()->history_window_ms, get_wall_time_ms(),
                              options_.kept_checkpoint_interval);
@@ -121,7 +134,8 @@ Task<Status> HistoryKeeper::apply_policy(uint64_t thinning_start_id, TimePoint p
   if (policy.is_checkpoint_due(root) || lacks_intact_checkpoint(root)) {
     std::ignore = co_await keep_checkpoint(root, {}, next_pack_);
   }
-  const uint64_t expired_id = ages_.find_newest_checkpoint(root.history, std::chrono::milliseconds(window_ms));
+  const uint64_t expired_id =
+      std::max(released_end_id_, ages_.find_newest_checkpoint(root.history, std::chrono::milliseconds(window_ms)));
   const auto remove_checkpoints = [&](uint64_t intact_id, absl::FunctionRef<bool(uint64_t)> may_thin) {
     DatabaseHistory history = root.history;
     policy.remove_checkpoints(history, exports_, expired_id, intact_id, may_thin);
@@ -136,7 +150,8 @@ Task<Status> HistoryKeeper::apply_policy(uint64_t thinning_start_id, TimePoint p
   remove_checkpoints(intact_id_, [&](uint64_t id) { return candidate_ids.insert(id).second; });
   is_thinning_due_ = !candidate_ids.empty();
   verifier_.set_candidates(std::move(candidate_ids));
-  if (root.history == root_.root.history) co_return Status();
+  if (root.history == root_.root.history && !policy.is_age_update_due(root, ages_.measure_ages(root)))
+    co_return Status();
   co_return co_await store_history(std::move(root));
 }
 
@@ -159,25 +174,10 @@ Task<Status> HistoryKeeper::keep_checkpoint(Root& root, std::span<const PackUsag
     }
   }
   root.history.held_pack_list_key = std::move(key);
-  const uint64_t time_ms = co_await choose_kept_time_ms(root);
+  // With the time of its publication, no later time selects an earlier checkpoint, which a full store may have deleted.
+  const uint64_t time_ms = root.find_checkpoint_time_ms().value_or(get_wall_time_ms());
   root.history.checkpoints.push_back(root.make_kept_checkpoint(time_ms, next_pack));
   co_return Status();
-}
-
-Task<uint64_t> HistoryKeeper::choose_kept_time_ms(const Root& root) {
-  const uint64_t now_ms = get_wall_time_ms();
-  const uint64_t window_ms = context_.roots.get_newest_root()->history_window_ms;
-  const uint64_t id = root.checkpoint.id;
-  if (root.history.find_oldest_readable() == nullptr || root.history.checkpoints.back().time_ms + window_ms >= now_ms ||
-      !root.retains_checkpoint(id)) {
-    co_return now_ms;
-  }
-  const Duration window = std::chrono::milliseconds(window_ms);
-  const Result<bool> is_outside =
-      co_await is_object_outside_window(context_.store, get_manifest_key(root.get_checkpoint_name(id)), window);
-  if (!is_outside.value_or(false)) co_return now_ms;
-  ages_.record_publication(id, get_current_time() - window);
-  co_return get_wall_time_ms() - window_ms;
 }
 
 Task<Status> HistoryKeeper::store_history(Root root) {
@@ -188,6 +188,7 @@ Task<Status> HistoryKeeper::store_history(Root root) {
 
 Task<Status> HistoryKeeper::store_root(Root root) {
   root.history_window_ms = root_.root.history_window_ms;  // Only tools change it.
+  root.ages = ages_.measure_ages(root);
   Result<StoredRoot> stored = co_await context_.roots.replace_root(root_, std::move(root));
   FSTORE_CO_RETURN_IF_ERROR(stored);
   root_ = std::move(*stored);

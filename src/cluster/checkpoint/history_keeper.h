@@ -25,6 +25,7 @@ class HistoryKeeper {
  private:
   Task<> run();
   Task<> watch_newest_checkpoint();
+  Task<> watch_oldest_checkpoints();
   // Advances `intact_id_` past `checkpoint` if its first segment is missing. That never removes anything.
   Task<Status> probe_checkpoint(Checkpoint checkpoint);
   // Thinning makes positions depend on an earlier checkpoint, so it starts at the one with this id.
@@ -38,9 +39,6 @@ class HistoryKeeper {
   Task<Status> apply_policy(uint64_t thinning_start_id, TimePoint probe_time);
   // Adds the newest checkpoint of `root` to its history. `changed_packs` are those that the collector has not seen.
   Task<Status> keep_checkpoint(Root& root, std::span<const PackUsage> changed_packs, PackId next_pack);
-  // The `time_ms` for keeping the newest checkpoint of `root`. If a full store has delayed that by the window, it is
-  // the start of the window, so that the earlier checkpoints, which may be deleted, expire at once.
-  Task<uint64_t> choose_kept_time_ms(const Root& root);
   Task<Status> store_history(Root root);
   Task<Status> store_root(Root root);
   void note_lease(const Lease& lease);
@@ -54,6 +52,7 @@ class HistoryKeeper {
   PackId next_pack_;                  // At the newest checkpoint.
   absl::btree_set<LeaseId> exports_;  // The same.
   uint64_t intact_id_ = 0;            // The objects of earlier checkpoints may have been deleted on a full store.
+  uint64_t released_end_id_ = 0;      // From find_end_of_released_history().
   uint64_t written_list_count_ = 0;
   bool is_thinning_due_ = false;
   bool is_updating_ = false;

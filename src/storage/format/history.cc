@@ -14,6 +14,11 @@ bool KeptCheckpoint::is_valid() const {
          term_starts.back().id <= checkpoint.id && (term_starts.front().id > 0 || catalog_shard_count == 0);
 }
 
+std::optional<uint64_t> RecordedAges::find_age_ms(uint64_t checkpoint_id) const {
+  const auto entry = std::ranges::find(checkpoints, checkpoint_id, &CheckpointAge::checkpoint_id);
+  return entry != checkpoints.end() ? std::optional(entry->age_ms) : std::nullopt;
+}
+
 const KeptCheckpoint* DatabaseHistory::find_oldest_readable() const {
   const auto oldest = std::ranges::find(checkpoints, false, &KeptCheckpoint::is_retired);
   return oldest != checkpoints.end() ? &*oldest : nullptr;

@@ -1,6 +1,7 @@
 // The past states that a database keeps. Each is one kept checkpoint plus the log after it.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -49,6 +50,26 @@ struct HeldPackList {
   std::vector<ReleasedPack> packs;
 
   static void visit_fields(auto& self, auto& archive) { archive(self.packs); }
+};
+
+// A lower bound for the time since a checkpoint was published. Only monotonic clocks advance it.
+struct CheckpointAge {
+  uint64_t checkpoint_id = 0;
+  uint64_t age_ms = 0;
+
+  bool operator==(const CheckpointAge&) const = default;
+  static void visit_fields(auto& self, auto& archive) { archive(self.checkpoint_id, self.age_ms); }
+};
+
+// What the primary had measured when it sent a root. It stays true in every later root.
+struct RecordedAges {
+  std::vector<CheckpointAge> checkpoints;  // The kept checkpoints and the newest one, by id.
+  uint64_t newest_time_ms = 0;             // A Unix time at which the last of `checkpoints` was the newest.
+
+  [[nodiscard]] std::optional<uint64_t> find_age_ms(uint64_t checkpoint_id) const;
+
+  bool operator==(const RecordedAges&) const = default;
+  static void visit_fields(auto& self, auto& archive) { archive(self.checkpoints, self.newest_time_ms); }
 };
 
 // Part of the root. Only the primary changes it.

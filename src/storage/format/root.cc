@@ -16,6 +16,21 @@ Result<Position> Root::choose_first_position(Position position, uint64_t random_
                     origins.size());
 }
 
+std::optional<uint64_t> Root::find_checkpoint_time_ms() const {
+  if (ages.checkpoints.empty() || ages.checkpoints.back().checkpoint_id != checkpoint.id) return std::nullopt;
+  return ages.newest_time_ms;
+}
+
+DatabaseHistory Root::get_extended_history() const {
+  DatabaseHistory extended = history;
+  const std::optional<uint64_t> time_ms = find_checkpoint_time_ms();
+  if (time_ms && history.find_oldest_readable() != nullptr &&
+      history.checkpoints.back().checkpoint.id < checkpoint.id) {
+    extended.checkpoints.push_back(make_kept_checkpoint(*time_ms, make_pack_id(term + 1, 0)));
+  }
+  return extended;
+}
+
 KeptCheckpoint Root::make_kept_checkpoint(uint64_t time_ms, PackId next_pack) const {
   KeptCheckpoint kept{checkpoint, time_ms, catalog_shard_count, {}, next_pack};
   for (uint64_t id = catalog_checkpoint_id; id <= checkpoint.id; ++id) {

@@ -64,6 +64,7 @@ struct Root {
   // is that of a duplicate, which some other tool has made.
   std::string location;
   uint64_t duplicate_id = 0;  // If not 0, this database began as a duplicate, and this is its public id.
+  RecordedAges ages;          // Empty before stored format 4, and without a history.
 
   [[nodiscard]] bool is_duplicate_at(std::string_view actual_location) const {
     return !location.empty() && location != actual_location;
@@ -89,6 +90,10 @@ struct Root {
     return history.checkpoints.empty() ? checkpoint : history.checkpoints.front().checkpoint;
   }
 
+  // A Unix time at which the newest checkpoint was the newest, if `ages` has one.
+  [[nodiscard]] std::optional<uint64_t> find_checkpoint_time_ms() const;
+  // Returns `history` plus the newest checkpoint, if the primary can still keep that with its recorded time.
+  [[nodiscard]] DatabaseHistory get_extended_history() const;
   // Describes the newest checkpoint.
   [[nodiscard]] KeptCheckpoint make_kept_checkpoint(uint64_t time_ms, PackId next_pack) const;
   // Returns a root without history whose newest checkpoint is `kept`, for reading its catalog. It is never stored.
@@ -113,7 +118,7 @@ struct Root {
             self.catalog_checkpoint_id, self.catalog_shard_count, self.checkpoint_terms);
     if (archive.get_version() >= 2) archive(self.stored_format);
     if (archive.get_version() >= 3) archive(self.history_window_ms, self.history, self.origins);
-    if (archive.get_version() >= 4) archive(self.key_namespace, self.location, self.duplicate_id);
+    if (archive.get_version() >= 4) archive(self.key_namespace, self.location, self.duplicate_id, self.ages);
   }
 };
 

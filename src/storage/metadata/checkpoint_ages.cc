@@ -7,10 +7,15 @@
 
 namespace fstore {
 
-CheckpointAges::CheckpointAges(ObjectStore& store, const Root& root, StoreClock clock) : store_(store) {
+CheckpointAges::CheckpointAges(ObjectStore& store, const Root& root, TimePoint observation_time, StoreClock clock)
+    : store_(store) {
+  for (const CheckpointAge& age : root.ages.checkpoints) {
+    record_publication(age.checkpoint_id, observation_time - std::chrono::milliseconds(age.age_ms));
+  }
   std::map<uint64_t, std::string> keys;
   // The age of a checkpoint decides only about those before it.
   for (const KeptCheckpoint& kept : root.history.checkpoints | std::views::drop(1)) {
+    if (publication_times_.contains(kept.checkpoint.id)) continue;
     const CheckpointName name{kept.term_starts.back().term, kept.checkpoint.id};
     keys[name.id] = name.id > kept.term_starts.front().id ? get_manifest_key(name) : get_catalog_shard_key(name, 0);
   }
@@ -27,6 +32,21 @@ uint64_t CheckpointAges::find_newest_checkpoint(const DatabaseHistory& history, 
     if (now - record_publication(kept.checkpoint.id, now) >= min_age) newest_id = kept.checkpoint.id;
   }
   return newest_id;
+}
+
+RecordedAges CheckpointAges::measure_ages(const Root& root) {
+  if (root.stored_format < StoredFormat::k4 || root.history.checkpoints.empty()) return {};
+  const TimePoint now = get_current_time();
+  std::map<uint64_t, TimePoint> times{{root.checkpoint.id, record_publication(root.checkpoint.id, now)}};
+  for (const KeptCheckpoint& kept : root.history.checkpoints) {
+    times.emplace(kept.checkpoint.id, record_publication(kept.checkpoint.id, now));
+  }
+  publication_times_ = std::move(times);
+  RecordedAges ages{.newest_time_ms = root.find_checkpoint_time_ms().value_or(get_wall_time_ms())};
+  for (const auto& [id, time] : publication_times_) {
+    ages.checkpoints.push_back({id, static_cast<uint64_t>(to_milliseconds(now - time))});
+  }
+  return ages;
 }
 
 Task<> CheckpointAges::read_modification_times(std::map<uint64_t, std::string> keys, StoreClock clock) {

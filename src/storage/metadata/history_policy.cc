@@ -55,6 +55,14 @@ bool HistoryPolicy::is_checkpoint_due(const Root& root) const {
   return newest.checkpoint.id < root.checkpoint.id && get_distance(now_ms_, newest.time_ms) >= interval_ms_;
 }
 
+bool HistoryPolicy::is_age_update_due(const Root& root, const RecordedAges& current_ages) const {
+  // A single checkpoint never expires.
+  if (std::ranges::count(root.history.checkpoints, false, &KeptCheckpoint::is_retired) < 2) return false;
+  return std::ranges::any_of(current_ages.checkpoints, [&](const CheckpointAge& age) {
+    return age.age_ms > root.ages.find_age_ms(age.checkpoint_id).value_or(0) + interval_ms_;
+  });
+}
+
 uint64_t HistoryPolicy::find_window_start(const DatabaseHistory& history, uint64_t expired_id) const {
   if (window_ms_ == 0) return UINT64_MAX;
   // The window starts in the log after this one. If an earlier primary's clock was wrong, a time in the past does not

@@ -35,6 +35,8 @@ class HistoryPolicy {
 
   // True if the newest checkpoint of `root` should be added to its history.
   [[nodiscard]] bool is_checkpoint_due(const Root& root) const;
+  // True if `current_ages` should be stored without any other change, so that a restart loses at most one interval.
+  [[nodiscard]] bool is_age_update_due(const Root& root, const RecordedAges& current_ages) const;
   // Returns the id of the oldest checkpoint that the window needs, or UINT64_MAX for a window of 0. Wall clocks can be
   // wrong, so it is at most `expired_id`: a checkpoint that is older than the window by CheckpointAges.
   [[nodiscard]] uint64_t find_window_start(const DatabaseHistory& history, uint64_t expired_id) const;

@@ -60,6 +60,11 @@ std::shared_ptr<const Root> RootTracker::get_newest_root() const {
   return newest_;
 }
 
+TimePoint RootTracker::get_observation_time(const RecordedAges& ages) const {
+  const MutexLock lock(mutex_);
+  return newest_ && newest_->ages == ages ? ages_time_ : get_current_time();
+}
+
 Task<Result<StoredRoot>> RootTracker::read_root() {
   const std::shared_ptr<const Root> known = get_newest_root();
   std::string etag;
@@ -269,6 +274,7 @@ void RootTracker::observe_root(const Root& root) {
     if (const Status status = newest_ ? check_root_succession(*newest_, root) : Status(); !status) {
       return errors_.report_fatal_error(status.error());
     }
+    if (!newest_ || newest_->ages != root.ages) ages_time_ = get_current_time();
     newest_ = std::make_shared<const Root>(root);
   }
   changed_.notify_all();

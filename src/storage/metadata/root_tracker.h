@@ -27,6 +27,8 @@ class RootTracker {
   Signal& get_change_signal() { return changed_; }
   // When read_root() last succeeded.
   [[nodiscard]] TimePoint get_last_read_time() const { return last_read_time_; }
+  // A time by which `ages`, which are those of a stored root, had been stored.
+  [[nodiscard]] TimePoint get_observation_time(const RecordedAges& ages) const;
 
   // The result was the stored value at some time after the call.
   Task<Result<StoredRoot>> read_root();
@@ -66,6 +68,7 @@ class RootTracker {
   std::shared_ptr<const StoredRoot> last_stored_ ABSL_GUARDED_BY(mutex_);  // The newest one with a known ETag.
   std::shared_ptr<const Root> last_sent_ ABSL_GUARDED_BY(mutex_);          // By replace_root().
   LogSlot own_first_slot_ ABSL_GUARDED_BY(mutex_){0, 0};
+  TimePoint ages_time_ ABSL_GUARDED_BY(mutex_);  // When the ages of `newest_` were first seen.
   std::atomic<TimePoint> last_read_time_ = kDistantPast;
   std::atomic<EtagForm> etag_form_ = EtagForm::kAsReturned;
   Signal changed_;

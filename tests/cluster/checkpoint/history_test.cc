@@ -201,6 +201,35 @@ TEST_F(HistoryTest, ClockThatIsAheadExpiresNothingInsideTheWindow) {
   EXPECT_GT(get_history().oldest_position, 0);
 }
 
+TEST_F(HistoryTest, IdleHistoryExpiresAlthoughNoProcessRunsForAWindow) {
+  start_cluster();
+  overwrite_table(2 * kKeptInterval);
+  const Position position = put_row("k", "1");
+  for (int round = 0; round < 5; ++round) {
+    run_for(kWindow / 3);
+    for (const size_t index : {0, 1}) get_node(index).crash();
+    for (const size_t index : {0, 1}) get_node(index).start();
+  }
+  EXPECT_EQ(read_stored_root().get_oldest_checkpoint().point.position, position);
+}
+
+TEST_F(HistoryTest, ResponseTimeInThePastDoesNotKeepTheStoreFull) {
+  options_.node.primary.checkpoint.kept_checkpoint_interval = kWindow;
+  start_cluster();
+  overwrite_table(2s);
+  get_store(0).record_response_time(1, get_time());
+  get_store(1).record_response_time(1, get_time());
+  wait_for_collection();
+  get_bucket().set_capacity(0);
+  send_command(0, {"ROW.PUT", "t", "k", "1"});
+  const Root root = read_stored_root();
+  ASSERT_LT(root.history.checkpoints.back().checkpoint.id, root.checkpoint.id);
+  const std::string key = get_log_key({root.term, root.get_log_floor() - 1});
+  ASSERT_THAT(list_keys("log/"), testing::Contains(key));
+  run_for(2 * kWindow);
+  EXPECT_THAT(list_keys("log/"), testing::Not(testing::Contains(key)));
+}
+
 TEST_F(HistoryTest, TimeAfterAClockThatWasAheadSelectsNoEarlierState) {
   start_cluster();
   for (const Duration error : {0h, 25h, 0h}) {

@@ -1,0 +1,15 @@
+# A kept checkpoint that a full store had freed made times inside the window unreadable
+
+**Found by** an independent tester (a model), as a regression of [freeing the newest history](bug-newest-history-keeps-store-full.md).
+
+**Symptom.** `--at`, `fstore history --prefix` and `fstore inspect --verify` failed until a primary stored a root, or for a whole window if `--keep` raised it first.
+
+**Cause.** The root still named the deleted checkpoint, and had no time for its newest checkpoint, from which those states can be read.
+
+**Fix.** The root has the time of its newest checkpoint, and the primary keeps a checkpoint with that time. `fstore copy --at` falls back to the newest checkpoint, as
+`--position` does. The two other commands omit the oldest checkpoints that are outside the window and have lost their first segments. `--keep` removes those from the root
+before it raises the window.
+
+**Cost.** In that state, raising the window takes 5 s without a primary. `--verify` does not report a lost first segment of history that is outside the window.
+
+**Tests.** `tests/faults/test_full_store_copy_in_window.py`.

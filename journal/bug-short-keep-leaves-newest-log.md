@@ -1,0 +1,17 @@
+# A shorter `--keep` did not free the log after the newest kept checkpoint
+
+**Found by** the project's own journal.
+
+**Symptom.** On a store that refused every PUT, only `--keep 0` deleted that log.
+
+**Cause.** The tool did not try: under its stored window, the primary need not keep its newest checkpoint, and gave it a time that left the deleted one in the window.
+
+**Fix.** The tool now applies the nodes' rule. The primary keeps a checkpoint with the [time of its publication](bug-freed-checkpoint-blocks-times.md). While the store is full, it
+probes the first segment of the newest kept checkpoint before each publication, and keeps its stored checkpoint first if that is missing.
+
+**Cost.** One GET per publication on a full store.
+
+**Limit.** The time for which the store was full before the command [does not count](bug-start-during-clock-step-expires-history.md). The command frees that log only with a
+window below its `--retry-timeout`.
+
+**Test.** `test_short_window_deletes_the_log_after_the_newest_kept_checkpoint`.
