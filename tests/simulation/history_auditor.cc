@@ -46,6 +46,13 @@ void HistoryAuditor::observe_checkpoint(const Root& root, const Catalog& catalog
 void HistoryAuditor::observe_root(const Root& previous, const Root& root, uint64_t time_ms) {
   window_start_id_ = std::max(window_start_id_, find_window_start(previous, time_ms));
   if (root.checkpoint != previous.checkpoint) checkpoint_time_ms_ = time_ms;
+  // Retired checkpoints serve only earlier exports, which need no import that is checkpointed afterwards.
+  if (previous.history.find_oldest_readable() == nullptr && root.checkpoint != previous.checkpoint) {
+    std::erase_if(sequences_, [&](const auto& entry) {
+      return entry.second >= previous.get_log_floor() && entry.second < root.get_log_floor() &&
+             parse_pack_key(entry.first);
+    });
+  }
   min_window_ms_ = std::min(min_window_ms_, root.history_window_ms);
   if (root.history == previous.history) return;
   const uint64_t window_ms = std::exchange(min_window_ms_, root.history_window_ms);
