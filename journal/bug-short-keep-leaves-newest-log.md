@@ -11,7 +11,7 @@ probes the first segment of the newest kept checkpoint before each publication, 
 
 **Cost.** One GET per publication on a full store.
 
-**Limit.** The time for which the store was full before the command [does not count](bug-start-during-clock-step-expires-history.md). The command frees that log only with a
-window below its `--retry-timeout`.
+**Limit.** On another machine than the last primary's, the time for which the store was full before the command [does not count](bug-start-during-clock-step-expires-history.md). There, the command frees that log only with a
+window below half of its `--retry-timeout`.
 
 **Test.** `test_short_window_deletes_the_log_after_the_newest_kept_checkpoint`.

@@ -8,6 +8,7 @@ import time
 
 import pytest
 
+from harness.boot_id import REBOOT_LIBRARY_SOURCE
 from harness.requirements import require_program
 from harness.store import format_store_url
 from harness.transfer import run_command
@@ -44,6 +45,7 @@ time_t time(time_t* output) {
     [
         *itertools.product(["takeover", "full_store"], [3, 4]),
         ("restart", 4),
+        ("reboot", 4),
         ("restart_on_full_store", 4),
         ("keep", 4),
         pytest.param("restart", 3, marks=pytest.mark.xfail(reason="the root has no ages", strict=False)),
@@ -53,7 +55,8 @@ def test_history_survives_a_forward_clock_step(cluster, tmp_path, event, stored_
     require_program("cc")
     library_path, offset_path = tmp_path / "clock.so", tmp_path / "offset"
     arguments = ["cc", "-shared", "-fPIC", "-xc", "-", "-o", library_path]
-    subprocess.run(arguments, input=CLOCK_LIBRARY_SOURCE, text=True, check=True)
+    source = (REBOOT_LIBRARY_SOURCE if event == "reboot" else "") + CLOCK_LIBRARY_SOURCE
+    subprocess.run(arguments, input=source, text=True, check=True)
     offset_path.write_bytes(bytes(8))
 
     def set_clock_offset(offset_s):

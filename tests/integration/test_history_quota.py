@@ -55,9 +55,12 @@ def test_log_is_deleted_after_the_window(cluster, refused_key, has_primary, stor
     assert_later_positions_are_restorable(cluster, primary)
 
 
-def test_short_window_deletes_the_log_after_the_newest_kept_checkpoint(cluster):
+# The collector spares one further window, in which a refused update may have thinned a checkpoint.
+@pytest.mark.parametrize(("full_duration_s", "window"), [(0, "1s"), (21, "10s")])
+def test_short_window_deletes_the_log_after_the_newest_kept_checkpoint(cluster, full_duration_s, window):
     primary, _writer, log_keys = fill_store(cluster, "1h")
-    keep = start_command(cluster, "history", keep="1s")
+    time.sleep(full_duration_s)
+    keep = start_command(cluster, "history", keep=window)
     wait_until(lambda: log_keys.isdisjoint(cluster.store.list_objects("log/")), "the log is deleted", 15)
     cluster.page_store.set_faults()
     assert keep.wait_for_exit() == 0

@@ -42,6 +42,7 @@ class EventLoop final : public Executor {
   ~EventLoop() override;
 
   [[nodiscard]] TimePoint get_time() const override { return BootClock::now(); }
+  [[nodiscard]] uint64_t get_clock_id() const override { return BootClock::get_id(); }
   void post(Callback callback) override;
   TimerId start_timer(TimePoint time, Callback callback) override;
   void cancel_timer(TimerId timer) override;

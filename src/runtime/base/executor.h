@@ -13,9 +13,12 @@ using namespace std::chrono_literals;
 
 using Duration = std::chrono::nanoseconds;
 
-// CLOCK_BOOTTIME: monotonic, and it advances while the machine is suspended. Never compared between nodes.
+// CLOCK_BOOTTIME: monotonic, and it advances while the machine is suspended. Readings with different ids are never
+// compared.
 struct BootClock {
   static std::chrono::time_point<BootClock, Duration> now();
+  // Equal only for the processes of one boot of a machine that have the same clock offsets. 0 if it is unknown.
+  static uint64_t get_id();
   using duration = Duration;
 };
 using TimePoint = std::chrono::time_point<BootClock, Duration>;
@@ -44,6 +47,8 @@ class Executor {
 
   // Thread-safe.
   [[nodiscard]] virtual TimePoint get_time() const = 0;
+  // Thread-safe. Identifies the clock of get_time() across processes, unless it is 0.
+  [[nodiscard]] virtual uint64_t get_clock_id() const { return 0; }
   // Thread-safe. The Unix time, which can jump. It only dates the history of a database.
   [[nodiscard]] virtual uint64_t get_wall_time_ms() const { return read_system_time_ms(); }
   // Thread-safe. Callbacks posted by one thread run in order.

@@ -65,11 +65,16 @@ struct CheckpointAge {
 struct RecordedAges {
   std::vector<CheckpointAge> checkpoints;  // The kept checkpoints and the newest one, by id.
   uint64_t newest_time_ms = 0;             // A Unix time at which the last of `checkpoints` was the newest.
+  // The primary's monotonic clock, or 0, and its reading, rounded up. Processes that share it add the time since.
+  uint64_t clock_id = 0;
+  uint64_t clock_time_ms = 0;
 
   [[nodiscard]] std::optional<uint64_t> find_age_ms(uint64_t checkpoint_id) const;
 
   bool operator==(const RecordedAges&) const = default;
-  static void visit_fields(auto& self, auto& archive) { archive(self.checkpoints, self.newest_time_ms); }
+  static void visit_fields(auto& self, auto& archive) {
+    archive(self.checkpoints, self.newest_time_ms, self.clock_id, self.clock_time_ms);
+  }
 };
 
 // Part of the root. Only the primary changes it.

@@ -9,6 +9,9 @@ namespace fstore {
 
 CheckpointAges::CheckpointAges(ObjectStore& store, const Root& root, TimePoint observation_time, StoreClock clock)
     : store_(store) {
+  if (root.ages.clock_id != 0 && root.ages.clock_id == Executor::get_current().get_clock_id()) {
+    observation_time = std::min(observation_time, TimePoint(std::chrono::milliseconds(root.ages.clock_time_ms)));
+  }
   for (const CheckpointAge& age : root.ages.checkpoints) {
     record_publication(age.checkpoint_id, observation_time - std::chrono::milliseconds(age.age_ms));
   }
@@ -43,6 +46,8 @@ RecordedAges CheckpointAges::measure_ages(const Root& root) {
   }
   publication_times_ = std::move(times);
   RecordedAges ages{.newest_time_ms = root.find_checkpoint_time_ms().value_or(get_wall_time_ms())};
+  ages.clock_id = Executor::get_current().get_clock_id();
+  if (ages.clock_id != 0) ages.clock_time_ms = to_milliseconds(now.time_since_epoch()) + 1;
   for (const auto& [id, time] : publication_times_) {
     ages.checkpoints.push_back({id, static_cast<uint64_t>(to_milliseconds(now - time))});
   }

@@ -9,7 +9,8 @@
 namespace fstore {
 
 // Lower bounds for the ages of kept checkpoints: the ages in the root, plus the monotonic time since this process first
-// saw them. Time that no process has measured does not count, because a step of all wall clocks looks the same.
+// saw them, or since their measurement if it shares that clock. Other time does not count, because a step of all wall
+// clocks looks the same.
 //
 // The store's clock gives the initial ages that the root lacks, as it does before stored format 4. Its forward steps
 // during the lifetime of this process do not count.
