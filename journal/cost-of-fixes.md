@@ -32,3 +32,6 @@ An import refuses a [file that is replaced](bug-import-commits-rotated-file.md) 
 
 A candidate [checks the root](bug-lost-pack-blocks-takeover.md) before it seals the log, and [writes a full catalog](bug-restored-root-reuses-checkpoint-ids.md) after a rollback of the root.
 `fstore history --keep` and `fstore upgrade` need [two more listings and a PUT](bug-root-repair-undoes-settings.md). None of this was measured.
+
+With [measured ages](bug-start-during-clock-step-expires-history.md), downtime that no monotonic clock covers postpones the expiry of the history and the erasure of purged rows.
+An idle primary updates the root every 5 minutes for one window.
