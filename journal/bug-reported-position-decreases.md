@@ -12,4 +12,5 @@
 
 **Cost.** None. A restarted router has no memory of its earlier replies.
 
-**Test.** `PositionInRoleSurvivesARestartOfAllNodes`, `test_recovering_node_reports_no_position`.
+**Test.** `PositionInRoleSurvivesARestartOfAllNodes`, `test_recovering_node_reports_no_position`. The first also passes on 0.3.0, whereas
+`test_position_in_role_does_not_decrease_while_the_only_node_recovers` fails there.

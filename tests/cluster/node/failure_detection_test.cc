@@ -223,6 +223,23 @@ TEST_F(FailureDetectionTest, RestartedPrimaryFollowsItsSuccessor) {
   EXPECT_THAT(run_command(0, {"ROW.PUT", "t", "k", "1"}).value.text, HasSubstr(get_node(1).get_address()));
 }
 
+TEST_F(FailureDetectionTest, FollowerStaysFreshIfThePrimaryPausesSoonAfterAStoreOutage) {
+  for (const size_t index : {0, 2}) {
+    get_store(index).set_latency(50ms);
+    inject_fault(index, StoreOperation::kGet, "", StoreFault::kHoldRequest);
+  }
+  run_for(3s);
+  // The follower's own slow proof completes before the stream delivers one.
+  remove_faults(2);
+  run_for(500ms);
+  remove_faults(0);
+  run_for(1s);
+  get_node(0).pause();
+  for (const TimePoint end_time = get_time() + 2s; get_time() < end_time; run_for(10ms)) {
+    ASSERT_EQ(run_command(2, {"TABLE.LIST", "AFTER", "0", "MAXSTALE", "1000", "WAIT", "0"}).get_error_code(), "");
+  }
+}
+
 TEST_F(FailureDetectionTest, RolledBackStoreStopsPrimary) {
   const SharedBytes old_root = get_bucket().get_object({std::string(kRootKey)})->body;
   wait_for_checkpoint();
