@@ -49,7 +49,15 @@ class HistoryVerifier {
     if (!findings_.damaged_objects.empty()) {
       const Result<Root> root = co_await read_root(store_);
       FSTORE_CO_RETURN_IF_ERROR(root);
-      if (std::ranges::count(root->history.checkpoints, kept) == 0) co_return Status();
+      if (std::ranges::count(root->history.checkpoints, kept) == 0) {
+        const KeptCheckpoint* oldest = root->history.find_oldest_readable();
+        if (oldest == nullptr || oldest->checkpoint.id > kept.checkpoint.id) co_return Status();
+        // It was thinned. Its log and the packs that imports attached stay; other parts cover what they share with it.
+        std::erase_if(findings_.damaged_objects, [](const auto& entry) {
+          const std::optional<PackId> pack = parse_pack_key(entry.first);
+          return pack ? !is_import_pack(*pack) : parse_checkpoint_key(entry.first).has_value();
+        });
+      }
     }
     ++result_.kept_checkpoint_count;
     for (auto& [key, damage] : findings_.damaged_objects) {
@@ -90,7 +98,8 @@ class HistoryVerifier {
     slot_ = start.next_slot;
     position_ = start.position;
     bool is_near_damage = false;
-    while (slot_ < end_slot && findings_.damaged_objects.size() < kMaxDamagedSegmentCount) {
+    const size_t max_damage_count = findings_.damaged_objects.size() + kMaxDamagedSegmentCount;
+    while (slot_ < end_slot && findings_.damaged_objects.size() < max_damage_count) {
       if (!std::exchange(is_near_damage, true)) {
         FSTORE_CO_RETURN_IF_ERROR(co_await replay_intact_log(end_slot));
         continue;
