@@ -9,6 +9,7 @@
 #include "admin/cli/options.h"
 #include "admin/purge/copy_remnants.h"
 #include "admin/purge/deletion_waiter.h"
+#include "admin/purge/foreign_imports.h"
 #include "admin/purge/node_purger.h"
 
 namespace fstore {
@@ -83,7 +84,7 @@ bool print_remainder(const purge::Remainder& remainder) {
 }
 
 Result<bool> run_purge(DatabaseClient& database, PurgeArguments arguments) {
-  // It holds no lease, so there is nothing to clean up.
+  // Its leases expire by themselves, so there is nothing to clean up.
   for (const int signal_number : {SIGINT, SIGTERM}) std::ignore = std::signal(signal_number, SIG_DFL);
   purge::RewriteOptions& options = arguments.options;
   if (arguments.is_dropped_only) options.table_prefix.reset();
@@ -96,6 +97,9 @@ Result<bool> run_purge(DatabaseClient& database, PurgeArguments arguments) {
         .map(print_cache_summary);
   }
   FSTORE_RETURN_IF_ERROR(nodes.find_nodes());
+  // Listed first, so that the checkpoint of the rewrite includes each of these imports that the database has begun.
+  const Result<std::optional<LeaseId>> last_import = purge::find_last_stored_import(database);
+  FSTORE_RETURN_IF_ERROR(last_import);
   const Result<purge::RewriteSummary> rewrite = runner.run_task(purge::rewrite_database(
       database.get_store(), std::bind_front(&purge::NodePurger::call_primary, &nodes), options));
   FSTORE_RETURN_IF_ERROR(rewrite);
@@ -113,6 +117,7 @@ Result<bool> run_purge(DatabaseClient& database, PurgeArguments arguments) {
       runner.run_task(purge::delete_copy_remnants(database.get_store(), options.timeout));
   FSTORE_RETURN_IF_ERROR(remnant_count);
   if (*remnant_count > 0) fmt::print("deleted {} objects of interrupted runs of fstore copy\n", *remnant_count);
+  if (const std::optional<LeaseId> id = *last_import) FSTORE_RETURN_IF_ERROR(purge::skip_lease_ids(database, *id));
   return runner.run_task(purge::wait_for_deletions(database.get_store(), *rewrite, options))
       .map([&](const purge::Remainder& remainder) { return print_remainder(remainder) && *are_caches_erased; });
 }
