@@ -25,6 +25,7 @@ constexpr Duration kRedirectionQuietPeriod = 100ms;
 constexpr Duration kPromotionTimeout = 30s;
 constexpr Duration kSuccessorTimeout = 1s;
 constexpr Duration kCatalogRetryDelay = 500ms;
+constexpr Duration kFailingStartCheckInterval = 5s;
 constexpr int kMaxFirstContactFactor = 32;
 // A batch of sparse packs takes at most this fraction of the memory.
 constexpr size_t kRewriteMemoryDivisor = 8;
@@ -240,13 +241,21 @@ Task<Status> Node::prepare_takeover() {
   TaskGroup announcement;
   if (follower_ && preparation_status_) announcement.spawn(announce_successor(follower_->get_subscriber()));
   const std::shared_ptr<const Snapshot> snapshot = engine_.get_snapshot();
+  Future<Result<ObjectListing>> listing = make_ready_future<Result<ObjectListing>>(ObjectListing());
   if (!snapshot || get_current_time() - snapshot->freshness.servable.time > options_.failover_timeout) {
     co_await tailer_.catch_up();
+  } else if (follower_ && follower_->get_primary_contact().is_connected) {
+    // The stream's proofs need no listing, but the takeover does. That of the unused term is fast on every store.
+    listing = environment_.store.list_page({.prefix = "log/",
+                                            .start_after = get_log_key({roots_.get_newest_root()->term + 1, 0}),
+                                            .priority = Priority::kControl});
   }
   if (!follower_) co_return Status();  // It has just loaded the catalog.
   const Promise<Status> promise;
   environment_.checkpoint.post([this, promise] { checkpoint_tasks_.spawn(check_catalog(promise)); });
-  const Status status = preparation_status_ = co_await promise.get_future();
+  Status status = co_await promise.get_future();
+  if (status) status = (co_await listing).map([](const ObjectListing& /*page*/) {});
+  preparation_status_ = status;
   if (status) co_return status;
   role_changed_.notify_all();
   co_await sleep_for(kCatalogRetryDelay);
@@ -256,6 +265,18 @@ Task<Status> Node::prepare_takeover() {
 Task<> Node::check_catalog(Promise<Status> promise) {
   const std::shared_ptr<const Root> root = roots_.get_newest_root();
   promise.set_value(co_await visit_catalog_manifests(environment_.store, *root, [](const Manifest& /*manifest*/) {}));
+}
+
+Task<> Node::serve_reads_during_failing_start() {
+  // Clients may take `serving` for the end of an ordinary start, however slow that is.
+  do {
+    co_await sleep_for(kFailingStartCheckInterval);
+  } while (errors_.get_recent_error(get_current_time()).empty());
+  while (true) {
+    const LogEnd end = co_await tailer_.catch_up();
+    engine_.certify_freshness(end.get_freshness());
+    co_await freshness_.wait_until_due(end.time);
+  }
 }
 
 Task<Result<Leadership>> Node::acquire_leadership() {
@@ -269,6 +290,7 @@ Task<Result<Leadership>> Node::acquire_leadership() {
   TaskGroup collection;
   collection.spawn(
       collect_garbage_when_store_is_full(environment_.store, roots_, errors_, {options_.primary.checkpoint.retention}));
+  if (!follower_) collection.spawn(serve_reads_during_failing_start());
   // The check does not finish while this node's PUTs fail, and it must then follow a node that can write.
   Future<Status> check = collection.spawn(store_checker_.wait_for_result());
   while (!check.is_ready()) {
@@ -445,7 +467,7 @@ Task<> Node::wait_for_promotion(Promise<Status> promise) {
   if (violation) co_return promise.set_value(tl::unexpected(*violation));
   if (!preparation_status_) {
     co_return promise.set_value(
-        make_error(ErrorCode::kUnavailable, "the stored catalog is unreadable; see last_store_error"));
+        make_error(ErrorCode::kUnavailable, "the stored catalog or log is unreadable; see last_store_error"));
   }
   if (has_lost()) {
     co_return promise.set_value(

@@ -108,10 +108,12 @@ class Node final : public NodeApi {
   Task<> run_roles();
   Task<bool> is_recorded_primary_absent();
   Task<> wait_for_takeover_reason(const Follower& follower);
-  // Waits until this node has read the log to its end, and fails if the stored catalog is unreadable. A node that
-  // claimed the term without either would displace one that has them in memory.
+  // Waits until this node has read the log to its end, and fails if it cannot read the stored catalog or list the log.
+  // A node that claimed the term without either would displace one that has them in memory.
   Task<Status> prepare_takeover();
   Task<> check_catalog(Promise<Status> promise);
+  // Proves the freshness of a starting primary, which has no Follower, once its takeover is delayed by store errors.
+  Task<> serve_reads_during_failing_start();
   Task<Result<Leadership>> acquire_leadership();
   Task<> serve_as_primary(Leadership leadership);
   // Called when another node has taken the term that this one held or tried to claim.
