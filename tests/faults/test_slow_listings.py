@@ -92,3 +92,31 @@ def test_history_finds_the_end_of_the_log_while_each_listing_is_truncated(cluste
     with write_continuously(client):
         delay_log_listings(cluster, 8000)
         run_successfully(cluster, "history")
+
+
+def test_promotion_deposes_no_primary_while_listings_fail(cluster):
+    client = cluster.start_primary().connect()
+    follower = cluster.start_follower(promotable=True)
+    follower.wait_for_checkpoint(client.write("TABLE.CREATE", "t"))
+    time.sleep(2)  # The follower's store check ends.
+    cluster.page_store.set_faults(LOG_LISTINGS | {"fault": "status_503"})
+    follower.connect().expect_error("UNAVAILABLE", "PROMOTE")
+    assert follower.has_info(term=1)
+    client.write("ROW.PUT", "t", "key", "value")
+    cluster.page_store.set_faults()
+    assert follower.connect().call("PROMOTE") == "OK"
+
+
+@pytest.mark.parametrize(
+    "fault", [{"fault": "stall", "delay_ms": 20_000}, {"fault": "status_503"}], ids=["slow", "503"]
+)
+def test_manifests_are_collected_despite_the_listings_of_the_log(cluster, fault):
+    primary = cluster.start_primary(retention="2s", snapshot_timeout="500ms", checkpoint_interval="50ms")
+    client = primary.connect()
+    primary.wait_for_checkpoint(client.write("TABLE.CREATE", "t"))
+    keys = cluster.store.list_objects("checkpoints/0000000001/").keys()
+    assert keys
+    cluster.page_store.set_faults(LOG_LISTINGS | fault)
+    for index in range(60):
+        primary.wait_for_checkpoint(client.write("ROW.PUT", "t", index, "value"))
+    wait_until(lambda: keys.isdisjoint(cluster.store.list_objects("checkpoints/")), "the manifests are deleted", 90)

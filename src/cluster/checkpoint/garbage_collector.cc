@@ -188,8 +188,9 @@ Task<> GarbageCollector::find_garbage() {
   std::optional<std::string> pack_token;
   size_t max_pack_page_count = SIZE_MAX;
   for (int sweeps_until_pack_listing = 0;; --sweeps_until_pack_listing) {
-    Status status = co_await sweep_log();
-    if (status) status = co_await sweep_prefix("checkpoints/");
+    // A log that is too long to be listed must not stop the collection of the other directories.
+    if (const Status status = co_await sweep_log(); !status) errors_.report_error("listing garbage", status.error());
+    Status status = co_await sweep_prefix("checkpoints/");
     if (status) status = co_await sweep_prefix(std::string(kChallengeKeyPrefix));
     if (status && root_.stored_format >= StoredFormat::k3)
       status = co_await sweep_prefix(std::string(kHistoryKeyPrefix));

@@ -137,7 +137,7 @@ class S3Client final : public ObjectStore {
       list.head.query["start-after"] = get_full_key(*request.start_after);
     }
     list.max_response_size = kMaxListingSize;
-    list.may_reply_slowly = request.priority != Priority::kBackground;
+    list.may_reply_slowly = request.priority != Priority::kBackground || request.prefix.starts_with("log/");
     return select_runner(request.priority)
         .submit_request<ObjectListing>(std::move(list),
                                        [this, key_namespace = get_key_namespace()](const HttpResponse& response) {
