@@ -29,7 +29,6 @@ def test_only_node_serves_reads_while_the_store_refuses_its_takeover(cluster, ke
     wait_until(lambda: isinstance(client.call("ROW.PUT", "t", "key", "accepted"), int), "a write commits")
 
 
-@pytest.mark.xfail(reason="a candidate repeats its claim until the root changes", strict=False)
 def test_waiting_candidate_does_not_depose_a_recovered_primary(cluster):
     primary = cluster.start_primary(use_proxies=True)
     candidate = cluster.start_follower(use_proxies=True, promotable=True)
@@ -39,7 +38,7 @@ def test_waiting_candidate_does_not_depose_a_recovered_primary(cluster):
     primary.store_proxy.block()
     time.sleep(7)
     primary.store_proxy.heal()
-    time.sleep(4)
+    time.sleep(8)  # Longer than the retries of one PUT.
     candidate.store_proxy.heal()
     time.sleep(4)
     assert primary.has_info(role="primary", term=1)

@@ -302,13 +302,19 @@ Task<Result<Leadership>> Node::acquire_leadership() {
     }
   }
   FSTORE_CO_RETURN_IF_ERROR(check.take_value());
+  const auto has_primary_recovered = [this, term = current->root.term] {
+    return follower_ && promotion_request_count_ == 0 && !is_primary_stopping(follower_->get_primary_contact(), term) &&
+           is_primary_healthy(follower_->get_primary_contact(), term, options_.failover_timeout);
+  };
+  if (has_primary_recovered()) co_return make_error(ErrorCode::kPreconditionFailed, "the primary has recovered");
   std::optional<ReportedLogEnd> reported_end;
   if (std::exchange(is_switchover_due_, false) && follower_ && roots_.get_newest_root()->term == current->root.term)
     reported_end = co_await suspend_primary_writes(follower_->get_subscriber());
   spdlog::info("taking over from term {}", current->root.term);
   publisher_.emplace(replica_, responder_, current->root.term + 1, options_.membership);
-  Result<Leadership> leadership = co_await take_over(replica_, tailer_, *current, options_.advertise_address, random_(),
-                                                     publisher_->get_pending_seal(), reported_end);
+  Result<Leadership> leadership =
+      co_await take_over(replica_, tailer_, *current, options_.advertise_address, random_(),
+                         publisher_->get_pending_seal(), reported_end, has_primary_recovered);
   // A checkpoint of the current primary also makes the attempt fail, but leaves the term unchanged.
   if (!leadership && roots_.get_newest_root()->term != current->root.term) yield_to_successor();
   co_return leadership;

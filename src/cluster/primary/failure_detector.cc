@@ -157,4 +157,15 @@ bool FailureDetector::has_checkpointer_failed(const PrimaryContact& contact, con
   return true;
 }
 
+bool is_primary_healthy(const PrimaryContact& contact, Term term, Duration timeout) {
+  const TimePoint now = get_current_time();
+  const Heartbeat& heartbeat = contact.heartbeat;
+  const auto is_recent = [&](const auto& entry) { return entry.second.report_time > now - timeout; };
+  return contact.is_connected && heartbeat.term == term &&
+         contact.confirmed_heartbeat_time > now - std::min<Duration>(timeout, 3 * kHeartbeatInterval) &&
+         std::chrono::milliseconds(heartbeat.root_read_age_ms) < timeout &&
+         std::chrono::milliseconds(heartbeat.pending_write_ms) < timeout &&
+         contact.stalled_upload_time <= now - timeout && std::ranges::none_of(contact.read_failures, is_recent);
+}
+
 }  // namespace fstore

@@ -54,4 +54,7 @@ class FailureDetector {
   TaskGroup liveness_request_;
 };
 
+// True if the verified primary of `term` sends heartbeats, and reports no failure within the last `timeout`.
+bool is_primary_healthy(const PrimaryContact& contact, Term term, Duration timeout);
+
 }  // namespace fstore

@@ -74,7 +74,8 @@ Task<std::optional<LaterCheckpoint>> verify_claim(const Replica& replica, Root c
 
 Task<Result<Leadership>> take_over(const Replica& replica, LogTailer& tailer, StoredRoot current, std::string address,
                                    uint64_t nonce, std::optional<PendingLogWrite>& pending_seal,
-                                   std::optional<ReportedLogEnd> reported_end) {
+                                   std::optional<ReportedLogEnd> reported_end,
+                                   std::function<bool()> should_abandon_claim) {
   Root claim = current.root;
   const Term term = ++claim.term;
   const std::string predecessor_address = std::exchange(claim.primary_address, std::move(address));
@@ -86,7 +87,8 @@ Task<Result<Leadership>> take_over(const Replica& replica, LogTailer& tailer, St
     FSTORE_CO_RETURN_IF_ERROR(separate_from_original(claim, location, end.position, nonce));
   }
   if (!claim.location.empty()) claim.location = location;
-  Result<StoredRoot> claimed = co_await replica.roots.replace_root(std::move(current), std::move(claim));
+  Result<StoredRoot> claimed =
+      co_await replica.roots.replace_root(std::move(current), std::move(claim), std::move(should_abandon_claim));
   if (!claimed) record_rare_branch("candidate lost the root update");
   FSTORE_CO_RETURN_IF_ERROR(claimed);
   // After the claim, the old primary acknowledges only segments that precede the seal.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <string>
 
 #include "cluster/primary/log_writer.h"
@@ -25,8 +26,10 @@ struct Leadership {
 // `pending_seal` is set from the first attempt to write a seal until its slot is filled, and after a failed
 // read of the log, so that other nodes replace a candidate that cannot proceed. Each seal follows a listing of
 // the log, unless `reported_end` still held at the claim and the log has been applied up to it.
+// `should_abandon_claim` is passed to RootTracker::replace_root().
 Task<Result<Leadership>> take_over(const Replica& replica, LogTailer& tailer, StoredRoot current, std::string address,
                                    uint64_t nonce, std::optional<PendingLogWrite>& pending_seal,
-                                   std::optional<ReportedLogEnd> reported_end);
+                                   std::optional<ReportedLogEnd> reported_end,
+                                   std::function<bool()> should_abandon_claim);
 
 }  // namespace fstore

@@ -207,7 +207,8 @@ Task<> RootTracker::restore_root(Term stored_term, std::string stored_etag) {
                 stored_term, root->version);
 }
 
-Task<Result<StoredRoot>> RootTracker::replace_root(StoredRoot expected, Root root) {
+Task<Result<StoredRoot>> RootTracker::replace_root(StoredRoot expected, Root root,
+                                                   std::function<bool()> should_abandon) {
   FSTORE_CHECK(root.is_valid());
   const ErrorReporter::PendingUpload upload(errors_, kRootKey, encode_object(root).size());
   const bool sets_window = root.history_window_ms != expected.root.history_window_ms;
@@ -234,6 +235,9 @@ Task<Result<StoredRoot>> RootTracker::replace_root(StoredRoot expected, Root roo
       continue;
     }
     if (actual->root.version == expected.root.version) {
+      if (should_abandon && should_abandon()) {
+        co_return make_error(ErrorCode::kPreconditionFailed, "the update of the root failed, and is no longer needed");
+      }
       if (etag.error().code == ErrorCode::kPreconditionFailed) {
         errors_.report_error("updating the root, which has not changed", etag.error());
       }

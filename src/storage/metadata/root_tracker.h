@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <string>
 
@@ -35,7 +36,9 @@ class RootTracker {
   // Replaces `expected` with `root`, whose version it sets. Retries until the outcome is known, so the only error is
   // kPreconditionFailed: another node has updated the root. A concurrent change of the stored format or the
   // history window is no conflict: the result has both changes.
-  Task<Result<StoredRoot>> replace_root(StoredRoot expected, Root root);
+  //
+  // It also fails if `should_abandon`, which may be null, holds after a failed PUT. That PUT may still take effect.
+  Task<Result<StoredRoot>> replace_root(StoredRoot expected, Root root, std::function<bool()> should_abandon = nullptr);
   // For replace_root(). StoreChecker selects it.
   void set_etag_form(EtagForm form) { etag_form_ = form; }
   // Records a value that is or was stored.
