@@ -35,3 +35,5 @@ A candidate [checks the root](bug-lost-pack-blocks-takeover.md) before it seals 
 
 With [measured ages](bug-start-during-clock-step-expires-history.md), downtime that no monotonic clock covers postpones the expiry of the history and the erasure of purged rows.
 An idle primary updates the root every 5 minutes for one window.
+
+A takeover from a connected primary [needs one more LIST](bug-promote-while-listings-fail.md). An [abandoned claim](bug-waiting-candidate-deposes-recovered-primary.md) that the store applies late costs a failover.

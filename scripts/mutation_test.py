@@ -26,8 +26,9 @@ MUTATIONS: dict[str, list[Edit]] = {
     "term-in-root": [
         Edit(
             "cluster/primary/takeover.cc",
-            "co_await replica.roots.replace_root(std::move(current), std::move(claim))",
-            "StoredRoot{claim, current.etag}",
+            "co_await replica.roots.replace_root(std::move(current), std::move(claim), "
+            "std::move(should_abandon_claim))",
+            "(static_cast<void>(should_abandon_claim), StoredRoot{claim, current.etag})",
         ),
         Edit("cluster/primary/takeover.cc", "end.root_term != term", "end.root_term > term"),
         Edit("cluster/primary/term_verifier.cc", "root.term != term_", "root.term > term_"),
