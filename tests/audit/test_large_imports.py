@@ -122,6 +122,7 @@ def read_all_tables(node):
 
 
 @pytest.mark.page_store
+@pytest.mark.history
 def test_large_imports_replace_the_tables_that_exist_at_their_position(cluster, pytestconfig):
     seed, is_long = pytestconfig.getoption("--seed"), pytestconfig.getoption("--long")
     options = {"memory_cache": "256MiB", "retention": "2s", "snapshot_timeout": "1s"}

@@ -165,6 +165,7 @@ def faults(cluster, pytestconfig, monkeypatch):
 
 
 @pytest.mark.page_store
+@pytest.mark.history
 def test_large_tables_keep_their_rows_while_merges_are_interrupted(cluster, faults, pytestconfig):
     seed, is_long = faults.seed, pytestconfig.getoption("--long")
     administrator = faults.candidates[0].connect()

@@ -5,6 +5,8 @@ from collections import Counter, deque
 from concurrent.futures import ThreadPoolExecutor
 from random import Random
 
+import pytest
+
 from harness.client import encode_command, get_error_code
 from harness.waiting import TIMEOUT_S
 
@@ -97,6 +99,7 @@ class OpenLoopSession:
         self._position = position
 
 
+@pytest.mark.history
 def test_refusals_for_overload_leave_snapshots_and_transactions_intact(cluster, pytestconfig):
     seed, is_long = pytestconfig.getoption("--seed"), pytestconfig.getoption("--long")
     primary = cluster.start_primary(checkpoint_interval="1h", threads=1, write_timeout="1m")
