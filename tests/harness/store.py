@@ -107,12 +107,13 @@ class PageStore(Store):
 
     def wait_for_injections(self, injection_count: int) -> None:
         """Returns once each rule has injected `injection_count` faults."""
+        description = f"each rule has injected {injection_count} faults"
+        wait_until(lambda: self.get_injection_count() >= injection_count, description)
 
-        def get_lowest_count() -> int:
-            rules = json.loads(self._send_request("GET", "/_faults")[1])["rules"]
-            return min(int(rule["injected_count"]) for rule in rules)
-
-        wait_until(lambda: get_lowest_count() >= injection_count, f"each rule has injected {injection_count} faults")
+    def get_injection_count(self) -> int:
+        """Returns the lowest number of faults that any rule has injected."""
+        rules = json.loads(self._send_request("GET", "/_faults")[1])["rules"]
+        return min(int(rule["injected_count"]) for rule in rules)
 
 
 class MinioStore(Store):

@@ -112,7 +112,16 @@ Task<Status> ThinningVerifier::verify_dependencies(KeptCheckpoint previous, Kept
   if (previous.term_starts.front() != candidate.term_starts.front()) {
     FSTORE_CO_RETURN_IF_ERROR(co_await verify_catalog(store_, root_.rewind_to(previous)));
   }
-  co_return co_await verify_log(previous.checkpoint.point.next_slot, candidate.checkpoint.point.next_slot);
+  // Each import adds a candidate with the same predecessor, so a result is reused for one regular interval.
+  const TimePoint now = get_current_time();
+  absl::erase_if(verified_logs_,
+                 [&](const auto& entry) { return now - entry.second.start_time >= kKeptCheckpointInterval; });
+  VerifiedLog& verified =
+      verified_logs_.try_emplace(previous.checkpoint.id, VerifiedLog{previous.checkpoint.point.next_slot, now})
+          .first->second;
+  FSTORE_CO_RETURN_IF_ERROR(co_await verify_log(verified.end_slot, candidate.checkpoint.point.next_slot));
+  verified.end_slot = std::max(verified.end_slot, candidate.checkpoint.point.next_slot);
+  co_return Status();
 }
 
 Task<Status> ThinningVerifier::verify_log(LogSlot slot, LogSlot end_slot) {

@@ -24,6 +24,11 @@ class ThinningVerifier {
     Duration delay{};
     TimePoint time;
   };
+  // The log from a kept checkpoint up to `end_slot` was intact when it was read, from `start_time` on.
+  struct VerifiedLog {
+    LogSlot end_slot;
+    TimePoint start_time;
+  };
 
   Task<> run();
   Task<> verify_candidate(uint64_t checkpoint_id);
@@ -35,7 +40,8 @@ class ThinningVerifier {
   const GarbageCollector& collector_;
   absl::btree_set<uint64_t> candidate_ids_;
   absl::btree_set<uint64_t> verified_ids_;
-  absl::btree_map<uint64_t, Retry> retries_;  // By the id of a checkpoint that has failed.
+  absl::btree_map<uint64_t, Retry> retries_;              // By the id of a checkpoint that has failed.
+  absl::btree_map<uint64_t, VerifiedLog> verified_logs_;  // By the id of the checkpoint at its start.
   Signal candidates_changed_;
   TaskGroup tasks_;
 };

@@ -1,0 +1,33 @@
+"""Thinning the kept checkpoints of imports does not read the earlier log once for each."""
+
+import json
+
+import pytest
+
+from harness.transfer import generate_tables, run_successfully, write_shuffled_file
+from harness.waiting import wait_until
+
+SEGMENT_COUNT = 2100
+IMPORT_COUNT = 5
+
+
+@pytest.mark.page_store
+def test_thinning_does_not_repeat_the_verification_of_the_log(cluster, tmp_path):
+    primary = cluster.start_primary(create_history="24h")
+    writer = primary.connect()
+    writer.write("TABLE.CREATE", "t")
+    for _ in range(SEGMENT_COUNT):
+        writer.write("ROW.PUT", "t", "k", "v")
+    path = write_shuffled_file(tmp_path / "rows.jsonl", generate_tables("a:", [1]))
+    # Only the thinning reads this segment: it is neither the first nor among the samples of `fstore history`.
+    key = sorted(cluster.store.list_objects("log/0000000001/"))[2]
+    cluster.page_store.set_faults({"fault": "stall", "delay_ms": 1, "methods": ["GET"], "key_contains": key})
+
+    def count_kept_checkpoints():
+        return len(json.loads(run_successfully(cluster, "history", json=True))["checkpoints"])
+
+    for _ in range(IMPORT_COUNT):
+        run_successfully(cluster, "import", path, replace=True)
+        primary.wait_for_checkpoint(writer.write("ROW.PUT", "t", "k", "v"))
+        wait_until(lambda: count_kept_checkpoints() == 2, "the previous import's checkpoint is thinned")
+    assert 1 <= cluster.page_store.get_injection_count() <= 2  # A slow GET may be repeated.
