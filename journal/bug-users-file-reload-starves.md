@@ -9,6 +9,9 @@
 **Fix.** A version is also loaded if the pending one has been replaced by another file. The node keeps the pending file open, because file systems reuse inode numbers at once.
 Certificates and the tenants file use the same code, in nodes and routers.
 
+**Review.** An independent tester (a model) showed that a file which is deleted and slowly written again, several times a second, was then loaded in part. The replaced file
+must now have kept its size. Such a writer can still be read in part if the previous poll saw a complete version, which is why the manual asks for renaming.
+
 **Rejected.** Loading after a fixed number of polls, which would read half of a file that is written slowly in place.
 
 **Test.** `test_a_users_file_that_is_replaced_continually_is_reloaded` in `tests/integration/test_security_reload.py`.

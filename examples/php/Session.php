@@ -86,9 +86,15 @@ final class Session
     private function executeCommands(array ...$commands): array
     {
         $maxRetries = $this->redis->getOption(Redis::OPT_MAX_RETRIES);
+        $isReplyLiteral = $this->redis->getOption(Redis::OPT_REPLY_LITERAL);
+        $this->redis->setOption(Redis::OPT_REPLY_LITERAL, true);
         try {
-            foreach ($commands as $command) {
+            foreach ($commands as $index => $command) {
                 $reply = $this->executeCommand($command);
+                // phpredis keeps a socket on which AUTH has timed out, even after close().
+                if ($index > 0 && $reply === 'OK') {
+                    throw new RedisException('the connection had a late reply to an earlier command');
+                }
                 // After a reconnection, phpredis would send the remaining commands without MULTI, or wait without a
                 // timeout for the rest of a value.
                 $this->redis->setOption(Redis::OPT_MAX_RETRIES, 0);
@@ -106,6 +112,7 @@ final class Session
             throw $error;
         } finally {
             $this->redis->setOption(Redis::OPT_MAX_RETRIES, $maxRetries);
+            $this->redis->setOption(Redis::OPT_REPLY_LITERAL, $isReplyLiteral);
             // Only here, because close() first reconnects if the connection is closed, which can throw.
             if ($this->needsClose) {
                 $this->redis->close();

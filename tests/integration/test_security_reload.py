@@ -33,6 +33,19 @@ def test_a_users_file_that_is_replaced_continually_is_reloaded(secure):
         time.sleep(0.01)
 
 
+def test_a_users_file_that_is_recreated_continually_is_not_loaded_in_part(secure):
+    client = secure.connect(secure.start_primary().port, "shop2")
+    *other_lines, last_line = secure.user_lines.values()
+    secure.users_path.unlink()
+    for _ in range(40):
+        with secure.users_path.open("w", buffering=1) as file:
+            file.write("".join(other_lines))
+            time.sleep(0.02)
+            secure.users_path.unlink()  # No poll sees a complete file.
+            file.write(last_line)
+    assert client.call("PING") == "PONG"
+
+
 def test_a_certificate_that_is_not_yet_valid_is_ignored(secure):
     primary = secure.start_primary()
     future_certificate = secure.authority.issue_certificate("future", remaining_days=2, age_days=-1)

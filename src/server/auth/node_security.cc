@@ -26,11 +26,18 @@ std::string read_version(const std::vector<std::string>& paths) {
   return version;
 }
 
-// `file` is still open, so no other file has its inode number.
-bool was_file_replaced(const FileDescriptor& file, const std::string& path) {
+std::pair<FileDescriptor, off_t> open_with_size(const std::string& path) {
+  FileDescriptor file(open(path.c_str(), O_PATH | O_CLOEXEC));
+  struct stat status{};
+  if (file.is_open()) fstat(file.get(), &status);
+  return {std::move(file), status.st_size};
+}
+
+// `file` is still open, so no other file has its inode number. It was complete if it still has `size`.
+bool was_complete_file_replaced(const FileDescriptor& file, off_t size, const std::string& path) {
   struct stat previous{};
   struct stat current{};
-  return fstat(file.get(), &previous) == 0 && stat(path.c_str(), &current) == 0 &&
+  return fstat(file.get(), &previous) == 0 && previous.st_size == size && stat(path.c_str(), &current) == 0 &&
          (previous.st_dev != current.st_dev || previous.st_ino != current.st_ino);
 }
 
@@ -152,18 +159,18 @@ void NodeSecurity::reload_source(Source& source, bool logs_failure) {
 }
 
 // A version is loaded once two polls have seen it, so that a file is not read while it is being written in place.
-// A file that is replaced between all polls is not being written in place.
+// That wait would not end while complete files are renamed to the path between all polls.
 void NodeSecurity::poll_sources() {
   for (Source& source : sources_) {
     const std::string version = read_version(source.paths);
-    const std::vector<FileDescriptor> files = std::exchange(source.polled_files, {});
-    bool is_complete = std::exchange(source.polled_version, version) == version;
+    const auto files = std::exchange(source.polled_files, {});
+    bool is_complete = std::exchange(source.polled_version, version) == version || version == source.loaded_version;
     for (size_t index = 0; index < files.size(); ++index) {
-      is_complete = is_complete || was_file_replaced(files[index], source.paths[index]);
+      is_complete =
+          is_complete || was_complete_file_replaced(files[index].first, files[index].second, source.paths[index]);
     }
     if (!is_complete) {
-      for (const std::string& path : source.paths)
-        source.polled_files.emplace_back(open(path.c_str(), O_PATH | O_CLOEXEC));
+      for (const std::string& path : source.paths) source.polled_files.push_back(open_with_size(path));
       continue;
     }
     if (version != source.loaded_version) {

@@ -61,7 +61,8 @@ class NodeSecurity {
     std::function<Status()> load;
     std::string loaded_version;  // Of the last attempt.
     std::string polled_version;
-    std::vector<FileDescriptor> polled_files;  // Those of a `polled_version` that is not loaded.
+    // Those of a `polled_version` that is not loaded, with their sizes at that time.
+    std::vector<std::pair<FileDescriptor, off_t>> polled_files;
     bool is_valid = true;
     TimePoint load_time;
   };
