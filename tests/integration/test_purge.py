@@ -270,3 +270,9 @@ def test_purge_needs_its_right(secure):
     client = secure.connect(primary.port, "shop1")
     for arguments in [["MERGE", 1], ["CACHE", 1, 2], ["ALL", 1], ["REWRITE", 1, "x"], ["REWRITE", 1, *range(1025)]]:
         client.expect_error("ERR", "PURGE", *arguments)
+
+
+def test_erased_hot_set_is_reported_once(cluster):
+    cluster.start_primary(**SHORT_RETENTION).connect().write("TABLE.CREATE", "t")
+    cluster.store.put_object(f"hot-sets/{cluster.store.get_key_namespace()}0123456789abcdef", MARKER)
+    assert ["hot sets of 1 nodes" in run_successfully(cluster, "purge") for _ in range(2)] == [True, False]

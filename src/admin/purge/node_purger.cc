@@ -125,6 +125,7 @@ Result<CacheSummary> NodePurger::erase_caches(uint64_t checkpoint_id,
   const Result<EtagsByKey> etags = read_hot_set_etags();
   FSTORE_RETURN_IF_ERROR(etags);
   for (const auto& [key, etag] : *etags) {
+    if (etag.empty()) continue;  // An earlier purge has erased it.
     if (!is_erased.contains(key) && key != kHotSetKey) ++summary.unknown_hot_set_count;
     if (is_erased[key] && (!old_etags->contains(key) || old_etags->at(key) != etag)) continue;
     FSTORE_RETURN_IF_ERROR(
