@@ -103,6 +103,7 @@ for stage; do
     heavy)
       build_preset release fstore
       pytest_worker_count=$(((job_count + 3) / 4)) run_step "Heavy tests" run_pytest release tests -m 'heavy and not released'
+      pytest_worker_count=$(((job_count + 3) / 4)) run_step "Heavy tests with a history" run_pytest release --history -m heavy
       ;;
     asan | tsan)
       print_step "Waiting for the build ($stage)"

@@ -9,6 +9,7 @@ from audit.purges import search_files
 from audit.transfers import write_tables
 from harness.store import format_store_url
 from harness.transfer import run_successfully
+from harness.waiting import TIMEOUT_S
 
 NODE_OPTIONS = {"retention": "2s", "snapshot_timeout": "1s", "disk_cache": "64MiB", "memory_cache": "2MiB"}
 
@@ -89,6 +90,7 @@ class MarkedDatabase:
 
 @pytest.mark.page_store
 @pytest.mark.heavy
+@pytest.mark.history(window="5s")
 def test_purges_erase_exactly_what_was_removed(cluster, pytestconfig):
     seed, caches = pytestconfig.getoption("--seed"), cluster.directory / "caches"
     nodes = [
@@ -118,7 +120,9 @@ def test_purges_erase_exactly_what_was_removed(cluster, pytestconfig):
         assert search_all_files()
         run_successfully(cluster, "purge", prefix=index % 2 == 0 and "shop:")
         run_successfully(cluster, "copy", to=backup_url)
-        findings = search_all_files()
+        deadline = time.monotonic() + (TIMEOUT_S if pytestconfig.getoption("--history") else 0)
+        while (findings := search_all_files()) and time.monotonic() < deadline:
+            time.sleep(1)  # The history keeps the rows for its window.
         assert not findings, f"--seed={seed}, purge {index}: {list(findings.values())}"
         for name, rows in database.tables.items():
             expected = [part for row in sorted(rows.items()) for part in row]

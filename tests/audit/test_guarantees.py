@@ -120,6 +120,7 @@ def test_upgrade_under_faults_keeps_the_guarantees(cluster, pytestconfig, releas
 
 @pytest.mark.page_store
 @pytest.mark.heavy
+@pytest.mark.history
 def test_restarts_with_hot_pages_keep_the_guarantees(cluster, pytestconfig):
     audit = HotPageAudit(cluster, pytestconfig.getoption("--seed"))
     run_audit(audit, cluster, pytestconfig)

@@ -241,8 +241,9 @@ def test_connection_that_is_busy_during_a_switchover_is_replaced(cluster, driver
     assert any(isinstance(driver.call(INCREMENT), list) for _ in range(10))
 
 
+@parametrize_settings("node-redis does not ask for the primary again")
 @pytest.mark.parametrize("driver_command", ["node_redis"], indirect=True)
-def test_idle_client_leaves_a_primary_that_restarts_as_a_follower(cluster, driver_command):
+def test_idle_client_leaves_a_primary_that_restarts_as_a_follower(cluster, driver_command, settings):
     first, second = start_nodes(cluster)
     driver = start_driver(cluster, driver_command, "sentinel", first, second)
     driver.wait_for_success(INCREMENT)
@@ -260,6 +261,13 @@ def test_discovery_skips_a_paused_sentinel(cluster, driver_command):
     first.pause()
     second.wait_until_primary()
     assert start_driver(cluster, driver_command, "sentinel", first, second).wait_for_success(INCREMENT)[1] == 1
+
+
+@pytest.mark.xfail(reason="the library has no timeout for a sentinel", strict=False)
+@pytest.mark.parametrize("settings", ["defaults"], indirect=True)
+@pytest.mark.parametrize("driver_command", ["ioredis", "node_redis"], indirect=True)
+def test_discovery_with_default_settings_skips_a_paused_sentinel(cluster, driver_command, settings):
+    test_discovery_skips_a_paused_sentinel(cluster, driver_command)
 
 
 def test_library_leaves_a_replaced_primary_that_has_lost_the_store(cluster, driver_command):

@@ -4,7 +4,7 @@ import { addresses, isRouter, logError, serveRequests, usesDefaults } from "./re
 const sentinelOptions = {
   name: "fstore",
   sentinels: addresses,
-  sentinelCommandTimeout: 2000,
+  ...(!usesDefaults && { sentinelCommandTimeout: 2000 }),
   enableReadyCheck: false,
   reconnectOnError: (error) => error.message.startsWith("READONLY"),
 };

@@ -5,8 +5,10 @@ const sentinelOptions = {
   name: "fstore",
   sentinelRootNodes: addresses,
   maxCommandRediscovers: 0,
-  scanInterval: 5000,
-  sentinelClientOptions: { pingInterval: 500, socket: { socketTimeout: 2000 } },
+  ...(!usesDefaults && {
+    scanInterval: 5000,
+    sentinelClientOptions: { pingInterval: 500, socket: { socketTimeout: 2000 } },
+  }),
 };
 const client = isRouter ? createClient({ socket: addresses[0] }) : createSentinel(sentinelOptions);
 await client.on("error", logError).connect();
