@@ -10,6 +10,9 @@
 has read up to that start, and all that is listed after it, it has every segment that was committed before the listing. If the log does not get there within three times the interval
 between the two listings, the reader lists from its slot again. So no "not found" is trusted. An earlier term is always listed from the reader's slot.
 
+**Review.** An independent tester (a model) found that an outage between the two listings made the wait three times as long as that outage. It now also ends after four times the listing's own duration
+(`test_follower_serves_soon_after_an_outage_that_followed_a_truncated_listing`).
+
 **Rejected.** Further pages fall behind in the same way. Aiming the 1,000 listed objects at the expected end of the log needs no waiting, but failed the test, whose writer has no steady rate.
 
 **Cost.** Such a proof takes about 2.5 times as long as a listing, and five times if the writes stop right after the truncated one.

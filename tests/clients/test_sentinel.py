@@ -2,6 +2,7 @@
 
 import re
 import signal
+import time
 from contextlib import closing
 
 import pytest
@@ -222,3 +223,20 @@ def test_replaced_primary_that_never_had_a_follower_does_not_report_master(clust
     assert client.call("ROLE")[:4] == [b"slave", b"", 0, b"connect"]
     assert b"replica" in client.call("HELLO", 2)
     assert b"role:slave" in client.call("INFO", "replication")
+
+
+@pytest.mark.xfail(reason="the successor is reported only once, on an open stream", strict=False)
+def test_follower_without_the_store_does_not_name_a_primary_that_was_replaced_during_a_partition(cluster):
+    replaced = cluster.start_primary(use_proxies=True)
+    follower = cluster.start_follower(use_proxies=True)
+    successor = cluster.start_follower(promotable=True)
+    replaced.wait_for_info(connected_followers=2)
+    for node in (replaced, follower):
+        node.store_proxy.block()
+    replaced.peer_proxy.refuse_new_connections()
+    replaced.peer_proxy.drop_connections()
+    successor.wait_until_primary()
+    time.sleep(1)
+    replaced.peer_proxy.heal()
+    time.sleep(10)
+    assert follower.connect().call(*GET_ADDRESS) is None

@@ -48,12 +48,14 @@ def test_old_primary_does_not_recreate_its_root_during_a_recovery(cluster):
     assert cluster.start_primary().connect().read_latest("ROW.GET", "orders", "1") == b"placed"
 
 
-def test_late_hot_set_put_does_not_undo_a_purge(cluster):
-    """The follower is killed with a PUT in flight, and decommissioned with --forget."""
+def delete_key_of_delayed_hot_set(cluster, source_url):
+    """Kills a follower with a PUT of its hot set in flight. It runs on a copy unless `source_url` is the default."""
     options = {"retention": "2s", "snapshot_timeout": "1s"}
-    primary, gate = cluster.start_primary(**options), start_request_gate(cluster)
+    primary, gate = cluster.start_primary(store=source_url, **options), start_request_gate(cluster)
     client = primary.connect()
     primary.wait_for_checkpoint(write_tables(client, {b"customers": {MARKER: b"1", b"other": b"2"}}))
+    if source_url != (url := format_store_url(cluster.store_port)):
+        run_successfully(cluster, "copy", store=source_url, to=url)
     admit_request = gate.admit_request
 
     def hold_conditional_put(request):
@@ -68,7 +70,25 @@ def test_late_hot_set_put_does_not_undo_a_purge(cluster):
     follower.kill()
 
     client.write("ROW.DEL", "customers", MARKER)
-    assert "no longer holds" in run_successfully(cluster, "purge", forget=follower.address)
+    return follower, gate
+
+
+def expect_erasure(cluster, gate):
     assert MarkerSearch(MARKER).search_store(cluster.store) == []
     gate.release_requests()
     assert MarkerSearch(MARKER).search_store(cluster.store) == []
+
+
+def test_late_hot_set_put_does_not_undo_a_purge(cluster):
+    follower, gate = delete_key_of_delayed_hot_set(cluster, format_store_url(cluster.store_port))
+    assert "no longer holds" in run_successfully(cluster, "purge", forget=follower.address)
+    expect_erasure(cluster, gate)
+
+
+@pytest.mark.xfail(reason="fstore copy deletes the hot sets of a backup", strict=False)
+def test_late_hot_set_put_does_not_restore_a_purged_key_in_a_backup(cluster):
+    url = format_store_url(cluster.store_port)
+    _, gate = delete_key_of_delayed_hot_set(cluster, url + "-source")
+    run_successfully(cluster, "purge", store=url + "-source")
+    run_successfully(cluster, "copy", store=url + "-source", to=url)
+    expect_erasure(cluster, gate)

@@ -94,6 +94,23 @@ def test_history_finds_the_end_of_the_log_while_each_listing_is_truncated(cluste
         run_successfully(cluster, "history")
 
 
+def test_follower_serves_soon_after_an_outage_that_followed_a_truncated_listing(cluster):
+    primary = cluster.start_primary(advertise=format_address(cluster.reserve_ports()))
+    client = primary.connect()
+    primary.wait_for_checkpoint(client.write("TABLE.CREATE", "t"))
+    cluster.page_store.set_faults(LOG_LISTINGS | {"fault": "stall"})
+    follower = cluster.spawn_node("follower")
+    time.sleep(1)
+    for _ in range(1200):
+        client.write("ROW.PUT", "t", "key", "value")
+    cluster.page_store.set_faults(LOG_LISTINGS | {"fault": "status_503"})  # Releases the stalled listing.
+    time.sleep(1)
+    cluster.page_store.set_faults({"fault": "status_503"})
+    time.sleep(15)
+    cluster.page_store.set_faults()
+    wait_until(lambda: follower.has_info(state="serving"), "the follower serves", timeout_s=30)
+
+
 def test_promotion_deposes_no_primary_while_listings_fail(cluster):
     client = cluster.start_primary().connect()
     follower = cluster.start_follower(promotable=True)

@@ -121,6 +121,9 @@ Task<Result<LogListing>> LogListing::list_from(ObjectStore& store, const Root& r
   if (has_in_flight_counts && !listing.is_truncated_) {
     FSTORE_CO_RETURN_IF_ERROR(co_await listing.read_in_flight_count(store, database_id, free_slot));
   }
+  // The time since `previous` may include an outage, and a fast listing is cheap to repeat.
+  const TimePoint end_time = get_current_time();
+  listing.wait_deadline_ = std::min(listing.wait_deadline_, end_time + 4 * (end_time - listing.start_time_));
   co_return listing;
 }
 
