@@ -289,6 +289,22 @@ def test_user_command_edits_the_file_of_a_running_node(secure):
     assert secure.users_path.read_text() == text
 
 
+def test_user_command_refuses_to_delete_the_last_user(cluster):
+    users_path = cluster.directory / "users"
+
+    def run_user_command(*arguments):
+        return run_program(cluster.binary, "user", *arguments, "--users-file", users_path)
+
+    for name in ("first", "last"):
+        assert run_user_command("set", name, "--generate-password", "--rights", "read=*").returncode == 0
+    assert run_user_command("delete", "first").returncode == 0
+    expected_text = users_path.read_text()
+    result = run_user_command("delete", "last")
+    assert result.returncode == 1
+    assert "the last user of --users-file" in result.stderr
+    assert users_path.read_text() == expected_text
+
+
 def test_users_file_permits_any_address_and_overrides_allow_anonymous(secure):
     secure.cluster.start_store()
     port = secure.cluster.reserve_ports()

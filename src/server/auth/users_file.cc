@@ -120,6 +120,12 @@ Status edit_users_file(const std::filesystem::path& path, std::string_view name,
   const auto previous = std::ranges::find(*entries, name, &UserEntry::name);
   std::optional<UserEntry> entry = previous != entries->end() ? std::optional(*previous) : std::nullopt;
   FSTORE_RETURN_IF_ERROR(edit_entry(entry));
+  if (!entry && previous != entries->end() && entries->size() == 1) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "cannot delete '{}', the last user of {} {}: nodes reject a file without users, and would keep "
+                      "accepting this one; add another user first, or replace its password with `fstore user set`",
+                      name, kOption, path.string());
+  }
 
   if (!text->empty() && !text->ends_with('\n')) text->push_back('\n');
   std::vector<std::string> lines = absl::StrSplit(*text, '\n');

@@ -33,7 +33,7 @@ Result<std::vector<UserEntry>> read_users_file(const std::filesystem::path& path
 
 // Passes the entry of `name`, if any, to `edit_entry`, and atomically writes the file with the result, which is empty
 // to delete the user. Other lines, the owner and the mode are kept; a new file is private. Concurrent calls, also of
-// other processes, are serialized.
+// other processes, are serialized. Refuses to delete the last user, since nodes would not load the result.
 Status edit_users_file(const std::filesystem::path& path, std::string_view name,
                        absl::FunctionRef<Status(std::optional<UserEntry>&)> edit_entry);
 
