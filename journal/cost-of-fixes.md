@@ -37,3 +37,5 @@ With [measured ages](bug-start-during-clock-step-expires-history.md), downtime t
 An idle primary updates the root every 5 minutes for one window.
 
 A takeover from a connected primary [needs one more LIST](bug-promote-while-listings-fail.md). An [abandoned claim](bug-waiting-candidate-deposes-recovered-primary.md) that the store applies late costs a failover.
+
+The router [repeats stalled reads](bug-router-mistakes-cold-pipeline-for-overload.md) also on a node with a backlog, if that refuses none and has at most half as many outstanding.

@@ -47,8 +47,9 @@ struct Backend : std::enable_shared_from_this<Backend> {
   uint64_t checkpoint_id = 0;    // The node has adopted at least this one.
   TimePoint checkpoint_time = kDistantPast;  // Of the last record_checkpoint().
   TimePoint receive_time = kDistantPast;
-  TimePoint overload_time = kDistantPast;  // Of the last read that it refused for overload, or answered from a backlog.
-  TimePoint refusal_time = kDistantPast;   // Of its last UNAVAILABLE, needed or not.
+  TimePoint overload_time = kDistantPast;      // Of the last read that it refused for overload.
+  TimePoint backlog_time = kDistantPast;       // Of the last read that it answered from a backlog.
+  TimePoint refusal_time = kDistantPast;       // Of its last UNAVAILABLE, needed or not.
   TimePoint page_failure_time = kDistantPast;  // Of the last read that it refused for an unreadable page.
   // By LatencyClass: when a connection to it was last found stalled on such a read.
   std::array<TimePoint, kTimedClassCount> stall_times = {kDistantPast, kDistantPast, kDistantPast, kDistantPast};

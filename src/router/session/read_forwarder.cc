@@ -247,7 +247,7 @@ void ReadForwarder::receive_reply(Upstream& upstream, const Attempt& attempt, st
 
   if (context_.get_time() - request->start_time > kBacklogLatency && attempt.latency_class <= LatencyClass::kSmall &&
       std::has_single_bit(request->tried_nodes)) {
-    upstream.get_node().overload_time = context_.get_time();
+    upstream.get_node().backlog_time = context_.get_time();
   }
   request->summary = summarize_reply(reply);
   if (request->summary.position) {
@@ -320,8 +320,9 @@ Backend* ReadForwarder::find_node_after_refusal(RoutedRequest& request, const Ba
   // The router's own AFTER must not fail a read. Nor must its choice of a node that it avoids by now, unless the
   // others are overloaded too.
   const bool is_required =
-      is_behind || (!context_.balancer.is_active(node) && context_.balancer.is_active(*alternative) &&
-                    context_.get_time() - alternative->overload_time > kOverloadDuration);
+      is_behind ||
+      (!context_.balancer.is_active(node) && context_.balancer.is_active(*alternative) &&
+       context_.get_time() - std::max(alternative->overload_time, alternative->backlog_time) > kOverloadDuration);
   return is_required || (std::has_single_bit(request.tried_nodes) && can_afford_repeat(request)) ? alternative
                                                                                                  : nullptr;
 }
@@ -365,7 +366,8 @@ void ReadForwarder::handle_stall(Upstream& upstream) {
   if (alternative == nullptr || !alternative->is_healthy() || first->attempt_count >= kMaxAttemptCount) return;
   if (!is_only_on_lagging_nodes(*first)) {
     if (class_index == kTimedClassCount || first->type != RequestType::kRead || first->attempt_count > 1) return;
-    // A cause that the nodes share, such as an overload, is not multiplied.
+    // A cause that the nodes share, such as an overload, is not multiplied. `backlog_time` does not show one,
+    // since a single pipeline of cold reads also sets it. The comparison of `outstanding_count` covers a backlog.
     const TimePoint time = std::max(alternative->stall_times[class_index], alternative->overload_time);
     if (context_.get_time() - time <= kOverloadDuration ||
         2 * alternative->outstanding_count > node.outstanding_count) {

@@ -234,6 +234,26 @@ TEST_F(RouterReadTest, DeepPipelineLeavesAFollowerThatAnswersOnlyProbes) {
   }
 }
 
+TEST_F(RouterReadTest, StalledPipelineIsRepeatedOnAFollowerThatHasAnsweredAColdPipeline) {
+  read_first_row();
+  constexpr size_t kPipelineDepth = 100;
+  // Each read takes 8 ms, so the last replies of a pipeline look like those of a backlog.
+  TimePoint reply_time = executor_.get_time();
+  on_request_ = [&](const Forwarded& read) {
+    if (read.node == &nodes_[1]) return;
+    reply_time = std::max(reply_time, executor_.get_time()) + 8ms;
+    executor_.start_timer(reply_time, [read] { read.connection->peer->send_bytes(make_row_reply(10)); });
+  };
+  for (int table_index = 0; table_index < 32; ++table_index) {
+    std::string commands;
+    for (size_t count = 0; count < kPipelineDepth; ++count) commands += fmt::format("ROW.GET t{} k\n", table_index);
+    send_commands(commands);
+    run_for(1300ms);
+    ASSERT_EQ(take_replies().size(), kPipelineDepth * make_row_reply(10).size()) << "table_index " << table_index;
+  }
+  EXPECT_GT(get_context().counters.failure_repeats.get_value(), 0);
+}
+
 TEST_F(RouterReadTest, RepeatsARefusalForOverloadOnce) {
   send_commands("ROW.GET t k");
   const Forwarded read = take_request();
