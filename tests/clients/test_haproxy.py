@@ -125,6 +125,20 @@ def test_write_port_closes_the_connections_to_a_former_primary(cluster):
     deployment.write("ROW.PUT", "table", "key", 1)
 
 
+def test_write_port_closes_the_connections_to_a_paused_primary_after_two_check_timeouts(cluster):
+    deployment = Deployment(cluster)
+    deployment.wait_for_checks()
+    with Client(deployment.write_port) as client:
+        client.write("TABLE.CREATE", "table")
+        pause_time = time.monotonic()
+        cluster.nodes[0].pause()
+        with suppress(ConnectionResetError):
+            assert client.stream.read(1) == b""
+        assert 3 < time.monotonic() - pause_time < 8
+    for node in cluster.nodes:
+        node.kill()
+
+
 def test_write_port_keeps_the_connections_to_a_draining_primary(cluster):
     deployment = Deployment(cluster, drain_period="1h")
     deployment.wait_for_checks()
