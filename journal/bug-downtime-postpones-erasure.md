@@ -6,7 +6,7 @@
 
 **Cause.** The checkpoint after the purge was kept only at the restart, with that time.
 
-**Fix.** A checkpoint is kept with the [time](bug-freed-checkpoint-blocks-times.md) and the [age](bug-start-during-clock-step-expires-history.md) of its publication.
+**Fix.** A checkpoint is kept with the [time](bug-freed-checkpoint-blocks-times.md) at which it became due, and the [age](bug-start-during-clock-step-expires-history.md) of its publication.
 
 **Open.** Before stored format 4, the root has neither. Downtime that no monotonic clock has measured also postpones the erasure, since it cannot be told from a clock step.
 

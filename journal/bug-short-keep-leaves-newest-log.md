@@ -14,4 +14,7 @@ probes the first segment of the newest kept checkpoint before each publication, 
 **Limit.** On another machine than the last primary's, the time for which the store was full before the command [does not count](bug-start-during-clock-step-expires-history.md). There, the command frees that log only with a
 window below half of its `--retry-timeout`.
 
+**Open.** That limit applies on every machine if the store has the manifest of an unpublished checkpoint, whose age no root records. Its `Last-Modified` would bring back the
+loss under a clock step. `test_short_window_deletes_the_log_before_an_unpublished_checkpoint` is an expected failure.
+
 **Test.** `test_short_window_deletes_the_log_after_the_newest_kept_checkpoint`.

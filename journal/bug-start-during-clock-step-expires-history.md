@@ -9,18 +9,20 @@ deleted all history before the newest kept checkpoint.
 
 **Fix.** Time that nothing has measured does not count. From stored format 4 on, each root has a lower bound for the age of every kept checkpoint and of the newest one.
 A process adds the monotonic time since it first saw those ages, so a failover to a running follower loses none. The root also has the reading of the primary's
-`CLOCK_BOOTTIME` and its boot id, so a process on that machine loses none either, even after downtime. An idle primary stores them once per interval between
+`CLOCK_BOOTTIME` and its boot id, so a process on that machine loses none either, even after downtime. An idle primary stores them ten times per interval between
 kept checkpoints, while more than one is kept. Expiry still needs the wall clock to agree.
 
 A full store refuses the ages by which a collector deletes history. A later process therefore also drops the oldest checkpoints that are outside the window by its
 wall clock and whose first segments both a GET and a listing miss.
 
+**First attempt.** The ages were stored once per interval. An independent tester (a model) showed that each switchover to a new machine then postponed the expiry by up to 5 minutes.
+
 **Cost.**
 
-- A primary that has just started on another machine, or after a reboot, keeps the history longer by the time since the last root: its downtime, plus up to 5 minutes if the database was idle. That also postpones
+- A primary that has just started on another machine, or after a reboot, keeps the history longer by the time since the last root: its downtime, plus up to 30 s if the database was idle. That also postpones
   the erasure of purged rows. No rule can both erase on time after downtime and keep the history during a step.
 - On such a machine, `fstore history --keep` counts back from the last root if no primary runs or the store refuses the root.
-- The root grows by about 25 bytes, and up to 8 per kept checkpoint. An idle primary sends one PUT per 5 minutes, for one window.
+- The root grows by about 25 bytes, and up to 8 per kept checkpoint. An idle primary sends one PUT per 30 s, for one window.
 - A primary sends one GET per second while a checkpoint is outside the window only by the wall clock.
 
 **Open.** Before stored format 4, the root has no field for the ages. Counting only the lifetime of the process there would never expire the history of a database that

@@ -37,6 +37,7 @@ def test_recent_state_can_be_copied_without_a_primary(cluster, full_duration_s):
     primary, position, recent_time = fill_store(cluster, full_duration_s)
     primary.kill()
     cluster.page_store.set_faults()
+    assert "oldest: position" in run_command(cluster, "history").stdout
     url = format_store_url(cluster.store_port)
     results = {
         "copy": run_command(cluster, "copy", to=url + "-a", retry_timeout="2s"),

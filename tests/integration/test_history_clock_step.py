@@ -5,6 +5,7 @@ import os
 import struct
 import subprocess
 import time
+from datetime import UTC, datetime
 
 import pytest
 
@@ -39,6 +40,22 @@ time_t time(time_t* output) {
 """
 
 
+def preload_clock_library(cluster, tmp_path, extra_source=""):
+    """Returns a function that sets the offset of the nodes' wall clock, in seconds."""
+    require_program("cc")
+    library_path, offset_path = tmp_path / "clock.so", tmp_path / "offset"
+    arguments = ["cc", "-shared", "-fPIC", "-xc", "-", "-o", library_path]
+    subprocess.run(arguments, input=extra_source + CLOCK_LIBRARY_SOURCE, text=True, check=True)
+    offset_path.write_bytes(bytes(8))
+
+    def set_clock_offset(offset_s):
+        with offset_path.open("r+b") as offset_file:
+            offset_file.write(struct.pack("q", offset_s))
+
+    cluster.node_environment = {"LD_PRELOAD": str(library_path), "CLOCK_OFFSET_PATH": str(offset_path)}
+    return set_clock_offset
+
+
 @pytest.mark.page_store
 @pytest.mark.parametrize(
     ("event", "stored_format"),
@@ -52,18 +69,7 @@ time_t time(time_t* output) {
     ],
 )
 def test_history_survives_a_forward_clock_step(cluster, tmp_path, event, stored_format):
-    require_program("cc")
-    library_path, offset_path = tmp_path / "clock.so", tmp_path / "offset"
-    arguments = ["cc", "-shared", "-fPIC", "-xc", "-", "-o", library_path]
-    source = (REBOOT_LIBRARY_SOURCE if event == "reboot" else "") + CLOCK_LIBRARY_SOURCE
-    subprocess.run(arguments, input=source, text=True, check=True)
-    offset_path.write_bytes(bytes(8))
-
-    def set_clock_offset(offset_s):
-        with offset_path.open("r+b") as offset_file:
-            offset_file.write(struct.pack("q", offset_s))
-
-    cluster.node_environment = {"LD_PRELOAD": str(library_path), "CLOCK_OFFSET_PATH": str(offset_path)}
+    set_clock_offset = preload_clock_library(cluster, tmp_path, REBOOT_LIBRARY_SOURCE if event == "reboot" else "")
     store = cluster.start_store()
     store.arguments[:0] = ["env", *(f"{name}={value}" for name, value in cluster.node_environment.items())]
     store.restart()
@@ -106,3 +112,73 @@ def test_history_survives_a_forward_clock_step(cluster, tmp_path, event, stored_
     result = run_command(cluster, "export", position=position)
     assert result.returncode == 0, result.stderr
     assert "original" in result.stdout
+
+
+@pytest.mark.parametrize(
+    ("error_s", "stored_format"),
+    [pytest.param(0, 4, id="control_no_error"), pytest.param(3600, 3, id="control_format_3"), (3600, 4)],
+)
+def test_time_after_the_correction_includes_earlier_writes(cluster, tmp_path, error_s, stored_format):
+    """The target lies between the correction of a clock that was ahead and the next write."""
+    set_clock_offset = preload_clock_library(cluster, tmp_path)
+    primary = cluster.start_primary(create_history="24h", create_format=stored_format)
+    writer = primary.connect()
+
+    def write_value(value):
+        primary.wait_for_checkpoint(writer.write("ROW.PUT", "orders", "key", value))
+        time.sleep(1)
+
+    writer.write("TABLE.CREATE", "orders")
+    write_value("before-error")
+    set_clock_offset(error_s)
+    write_value("first")
+    elapsed_s = 360  # Simulates the duration of the error, which must exceed kKeptCheckpointInterval.
+    set_clock_offset(error_s + elapsed_s)
+    write_value("second")
+    write_value("last-acknowledged")
+    set_clock_offset(elapsed_s)
+    time.sleep(3)
+    target_time = datetime.fromtimestamp(time.time() + elapsed_s, UTC).isoformat(timespec="milliseconds")
+    time.sleep(1)
+    writer.write("TABLE.DROP", "orders")
+
+    with pytest.MonkeyPatch.context() as patch:
+        for name, value in cluster.node_environment.items():
+            patch.setenv(name, value)
+        result = run_command(cluster, "restore", at=target_time)
+    if result.returncode == 0:
+        assert writer.read_latest("ROW.GET", "orders", "key") == b"last-acknowledged"
+    else:
+        assert error_s > 0
+        assert "ambiguous" in result.stderr
+
+
+@pytest.mark.parametrize(
+    ("step_s", "stored_format"),
+    [pytest.param(0, 4, id="control_no_step"), pytest.param(30, 3, id="control_format_3"), (30, 4)],
+)
+def test_time_before_the_step_excludes_later_writes(cluster, tmp_path, monkeypatch, step_s, stored_format):
+    """The last checkpoint before an idle period is published within the repeated time range."""
+    set_clock_offset = preload_clock_library(cluster, tmp_path)
+    primary = cluster.start_primary(create_history="24h", create_format=stored_format)
+    writer = primary.connect()
+    primary.wait_for_checkpoint(writer.write("TABLE.CREATE", "orders", "other"))
+    set_clock_offset(60)  # The forward steps simulate elapsed time.
+    writer.write("ROW.PUT", "orders", "key", "original")
+    time.sleep(0.5)
+    target_time = datetime.fromtimestamp(time.time() + 60, UTC).isoformat(timespec="milliseconds")
+    time.sleep(0.5)
+    writer.write("ROW.PUT", "orders", "key", "overwritten")
+    set_clock_offset(60 - step_s)
+    primary.wait_for_checkpoint(writer.write("ROW.PUT", "other", "key", "value"))
+    set_clock_offset(310)
+    time.sleep(2)
+
+    for name, value in cluster.node_environment.items():
+        monkeypatch.setenv(name, value)
+    result = run_command(cluster, "export", prefix="orders", at=target_time)
+    if result.returncode == 0:
+        assert "original" in result.stdout
+    else:
+        assert step_s > 0
+        assert "ambiguous" in result.stderr

@@ -66,3 +66,28 @@ def test_short_window_deletes_the_log_after_the_newest_kept_checkpoint(cluster, 
     assert keep.wait_for_exit() == 0
     run_successfully(cluster, "history", keep="1h")
     assert_later_positions_are_restorable(cluster, primary)
+
+
+@pytest.mark.parametrize(
+    "has_unpublished_manifest",
+    [
+        pytest.param(False, id="control"),
+        pytest.param(True, marks=pytest.mark.xfail(reason="no root has the age of that manifest", strict=False)),
+    ],
+)
+def test_short_window_deletes_the_log_before_an_unpublished_checkpoint(cluster, has_unpublished_manifest):
+    """The window exceeds --retry-timeout."""
+    primary = cluster.start_primary(create_history="1h", **SHORT_RETENTION)
+    writer = primary.connect()
+    writer.write("TABLE.CREATE", "t")
+    primary.wait_for_checkpoint(writer.write("ROW.PUT", "t", "k", "checkpointed"))
+    log_keys = {key for key, size in cluster.store.list_objects("log/").items() if size > 14}
+    if has_unpublished_manifest:
+        cluster.page_store.set_faults(FULL_STORE | {"key_contains": "root"})
+        writer.write("ROW.PUT", "t", "k", "unpublished")
+        cluster.page_store.wait_for_injections(1)
+    cluster.page_store.set_faults(FULL_STORE)
+    writer.send("ROW.PUT", "t", "k", "pending")
+    time.sleep(32)
+    run_command(cluster, "history", keep="15s", retry_timeout="10s")
+    assert log_keys.isdisjoint(cluster.store.list_objects("log/"))

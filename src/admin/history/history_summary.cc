@@ -84,6 +84,7 @@ Task<Status> fill_summary(ObjectStore& store, HistorySummary& summary) {
   FSTORE_CO_RETURN_IF_ERROR(end_position);
   summary.end_position = *end_position;
   FSTORE_CO_RETURN_IF_ERROR(co_await measure_log(store, summary));
+  summary.root = co_await omit_released_history(store, root);
   co_return co_await remove_deleted_checkpoints(store, summary.root);
 }
 

@@ -174,8 +174,11 @@ Task<Status> HistoryKeeper::keep_checkpoint(Root& root, std::span<const PackUsag
     }
   }
   root.history.held_pack_list_key = std::move(key);
-  // With the time of its publication, no later time selects an earlier checkpoint, which a full store may have deleted.
-  const uint64_t time_ms = root.find_checkpoint_time_ms().value_or(get_wall_time_ms());
+  const HistoryPolicy policy(context_.roots.get_newest_root()->history_window_ms, get_wall_time_ms(),
+                             options_.kept_checkpoint_interval);
+  uint64_t time_ms = policy.choose_kept_time_ms(root);
+  // No time after its publication may select the deleted checkpoint before it.
+  if (lacks_intact_checkpoint(root)) time_ms = std::min(time_ms, root.find_checkpoint_time_ms().value_or(time_ms));
   root.history.checkpoints.push_back(root.make_kept_checkpoint(time_ms, next_pack));
   co_return Status();
 }

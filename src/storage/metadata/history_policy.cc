@@ -12,6 +12,9 @@ constexpr uint64_t kMinIntervalsPerWindow = 4;
 // Thinning widens a gap up to these fractions of its age and of the window.
 constexpr uint64_t kMinGapsPerAge = 4;
 constexpr uint64_t kMinGapsPerWindow = 24;
+// How often an idle primary stores the ages.
+constexpr uint64_t kAgeUpdatesPerInterval = 10;
+constexpr uint64_t kMinAgeUpdatePeriodMs = 1000;
 
 uint64_t get_distance(uint64_t first, uint64_t second) { return std::max(first, second) - std::min(first, second); }
 
@@ -55,11 +58,18 @@ bool HistoryPolicy::is_checkpoint_due(const Root& root) const {
   return newest.checkpoint.id < root.checkpoint.id && get_distance(now_ms_, newest.time_ms) >= interval_ms_;
 }
 
+uint64_t HistoryPolicy::choose_kept_time_ms(const Root& root) const {
+  if (root.history.find_oldest_readable() == nullptr) return now_ms_;
+  const uint64_t publication_time_ms = root.find_checkpoint_time_ms().value_or(now_ms_);
+  return std::min(now_ms_, std::max(publication_time_ms, root.history.checkpoints.back().time_ms + interval_ms_));
+}
+
 bool HistoryPolicy::is_age_update_due(const Root& root, const RecordedAges& current_ages) const {
   // A single checkpoint never expires.
   if (std::ranges::count(root.history.checkpoints, false, &KeptCheckpoint::is_retired) < 2) return false;
+  const uint64_t period_ms = std::max(interval_ms_ / kAgeUpdatesPerInterval, kMinAgeUpdatePeriodMs);
   return std::ranges::any_of(current_ages.checkpoints, [&](const CheckpointAge& age) {
-    return age.age_ms > root.ages.find_age_ms(age.checkpoint_id).value_or(0) + interval_ms_;
+    return age.age_ms > root.ages.find_age_ms(age.checkpoint_id).value_or(0) + period_ms;
   });
 }
 

@@ -35,7 +35,10 @@ class HistoryPolicy {
 
   // True if the newest checkpoint of `root` should be added to its history.
   [[nodiscard]] bool is_checkpoint_due(const Root& root) const;
-  // True if `current_ages` should be stored without any other change, so that a restart loses at most one interval.
+  // Returns the `time_ms` for keeping the newest checkpoint of `root`: the time at which it became due, if downtime or
+  // a full store has delayed that. An earlier or a future time would hide a backward clock step from readers.
+  [[nodiscard]] uint64_t choose_kept_time_ms(const Root& root) const;
+  // True if `current_ages` should be stored without any other change, since a successor may lose the time after them.
   [[nodiscard]] bool is_age_update_due(const Root& root, const RecordedAges& current_ages) const;
   // Returns the id of the oldest checkpoint that the window needs, or UINT64_MAX for a window of 0. Wall clocks can be
   // wrong, so it is at most `expired_id`: a checkpoint that is older than the window by CheckpointAges.
