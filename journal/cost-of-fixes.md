@@ -39,3 +39,5 @@ An idle primary updates the root every 5 minutes for one window.
 A takeover from a connected primary [needs one more LIST](bug-promote-while-listings-fail.md). An [abandoned claim](bug-waiting-candidate-deposes-recovered-primary.md) that the store applies late costs a failover.
 
 The router [repeats stalled reads](bug-router-mistakes-cold-pipeline-for-overload.md) also on a node with a backlog, if that refuses none and has at most half as many outstanding.
+
+A start or takeover can [wait for an unreadable manifest](bug-failed-read-passes-outdated-root.md) that was never published.

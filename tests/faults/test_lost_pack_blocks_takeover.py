@@ -83,3 +83,13 @@ def test_takeover_after_a_second_primary_died_before_its_first_manifest(cluster)
     node = cluster.spawn_node("primary")
     wait_until(lambda: "rolled the root back" in node.read_log() or "primary of term" in node.read_log(), "it decides")
     assert "primary of term" in node.read_log()
+
+
+@pytest.mark.parametrize("object_type", ["manifest", "pack"])
+def test_undeliverable_object_of_an_unpublished_checkpoint_does_not_block_a_takeover(cluster, object_type):
+    tables, pack_keys = kill_primary_after_manifest(cluster)
+    manifest_key = max(key for key in cluster.store.list_objects("checkpoints/") if key.endswith(".manifest"))
+    key = manifest_key if object_type == "manifest" else max(pack_keys)
+    cluster.page_store.set_faults({"fault": "status_503", "methods": ["GET"], "key_contains": key})
+    assert cluster.start_primary().connect().read_latest("ROW.GET", "t0", "new") == tables[b"t0"][b"new"]
+    cluster.page_store.wait_for_injections(1)

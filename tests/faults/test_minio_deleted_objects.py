@@ -1,6 +1,6 @@
 """With healthy drives, MinIO 2025.01.20 applies a PUT with If-Match to an object that does not exist."""
 
-from contextlib import closing
+from contextlib import closing, suppress
 
 import pytest
 
@@ -32,7 +32,8 @@ def test_old_primary_does_not_recreate_its_root_during_a_recovery(cluster):
     old_primary.wait_for_checkpoint(write_tables(client, {b"orders": {b"1": b"placed"}}))
     run_successfully(cluster, "copy", to=backup_url)
     node_gate.hold_from("PUT", "/root")
-    client.write("ROW.PUT", "orders", "2", "placed")
+    writer = old_primary.connect()
+    writer.send("ROW.PUT", "orders", "2", "placed")  # The gate may hold the read that confirms it.
     node_gate.wait_until_holding()
 
     for key in cluster.store.list_objects():
@@ -41,10 +42,11 @@ def test_old_primary_does_not_recreate_its_root_during_a_recovery(cluster):
     copy = start_command(cluster, "copy", store=backup_url, to=format_store_url(copy_gate.port))
     copy_gate.wait_until_holding()
     node_gate.release_requests()
-    assert get_error_code(client.call("ROW.PUT", "orders", "3", "lost")) in ("INDETERMINATE", "UNAVAILABLE")
+    with suppress(ConnectionError):  # The node may exit before the write times out.
+        assert get_error_code(client.call("ROW.PUT", "orders", "3", "lost")) in ("INDETERMINATE", "UNAVAILABLE")
+    assert old_primary.wait_for_exit() != 0
     copy_gate.release_requests()
     assert copy.wait_for_exit() == 0
-    assert old_primary.wait_for_exit() != 0
     assert cluster.start_primary().connect().read_latest("ROW.GET", "orders", "1") == b"placed"
 
 

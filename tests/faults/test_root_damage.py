@@ -6,7 +6,7 @@ import pytest
 
 from harness.request_gate import start_request_gate
 from harness.store import format_store_url
-from harness.transfer import SHORT_RETENTION, run_command, run_successfully
+from harness.transfer import SHORT_RETENTION, run_command, run_successfully, start_command
 from harness.waiting import wait_until
 
 pytestmark = pytest.mark.page_store
@@ -82,6 +82,50 @@ def test_primary_does_not_write_its_root_into_a_prefix_with_other_objects(cluste
     assert cluster.store.get_object("root") == b"of another program"
 
 
+def test_primary_does_not_replace_a_root_that_is_damaged_only_in_transit(cluster):
+    gate = start_request_gate(cluster)
+    primary = cluster.start_primary(store=format_store_url(gate.port), use_proxies=True)
+    primary.wait_for_checkpoint(write_first_row(primary))
+    primary.peer_proxy.refuse_new_connections()
+    candidate_gate = start_request_gate(cluster)
+    candidate_gate.hold_from("PUT", "/log/")
+    primary.pause()
+    cluster.spawn_node("primary", store=format_store_url(candidate_gate.port))
+    candidate_gate.wait_until_holding()
+    claim = cluster.store.get_object("root")
+    gate.corrupt_key = "/root"
+    primary.resume()
+    time.sleep(4)
+    assert cluster.store.get_object("root") == claim
+
+
+@pytest.mark.parametrize("has_checkpoint", [False, True])
+def test_nodes_exit_when_the_placeholder_of_a_copy_replaces_their_root(cluster, has_checkpoint):
+    gate = start_request_gate(cluster)
+    source_url = format_store_url(cluster.store_port) + "-source"
+    source = cluster.start_primary(store=source_url)
+    source.wait_for_checkpoint(write_first_row(source))
+    nodes = [cluster.start_primary(), cluster.start_follower(promotable=True)]
+    if has_checkpoint:
+        nodes[1].wait_for_checkpoint(nodes[0].connect().write("TABLE.CREATE", "deleted"))
+    for node in nodes:
+        node.pause()
+    while keys := cluster.store.list_objects():
+        for key in keys:
+            cluster.store.delete_object(key)
+    gate.hold_from("PUT", "/packs/")
+    copy = start_command(cluster, "copy", store=source_url, to=format_store_url(gate.port))
+    gate.wait_until_holding()
+    placeholder = cluster.store.get_object("root")
+    for node in nodes:
+        node.resume()
+    assert [node.wait_for_exit() for node in nodes] == [1, 1]
+    assert cluster.store.get_object("root") == placeholder
+    gate.release_requests()
+    assert copy.wait_for_exit() == 0, copy.read_log()
+    assert cluster.start_primary().connect().read_latest("TABLE.LIST") == [b"t"]
+
+
 def roll_back_root_after_collection(cluster, term_count, **options):
     """The database then has the keys `before`, and one for each term."""
     primary = cluster.start_primary(**SHORT_RETENTION, **options)
@@ -116,6 +160,22 @@ def test_nothing_uses_an_outdated_root_that_has_no_backup(cluster):
     for node in [cluster.spawn_node("primary"), cluster.spawn_node("follower")]:
         wait_until(lambda node=node: "rolled the root back" in node.read_log(), "the node names the cause")
         node.connect().expect_error("LOADING", "TABLE.LIST")
+
+
+@pytest.mark.parametrize(
+    ("fault", "key_part"), [("status_503", ".manifest"), ("corrupt_body", ".manifest"), ("status_503", "/log/")]
+)
+def test_failed_reads_do_not_end_the_refusal_of_an_outdated_root(cluster, fault, key_part):
+    roll_back_root_after_collection(cluster, 1, create_format=3, create_history="0s")
+    outdated_root = cluster.store.get_object("root")
+    node = cluster.spawn_node("primary")
+    wait_until(lambda: "rolled the root back" in node.read_log(), "the node names the cause")
+    cluster.page_store.set_faults({"fault": fault, "methods": ["GET"], "key_contains": key_part})
+    time.sleep(8)  # Longer than the attempts of one request.
+    cluster.page_store.set_faults()
+    time.sleep(2)
+    assert cluster.store.get_object("root") == outdated_root
+    node.connect().expect_error("LOADING", "TABLE.LIST")
 
 
 @pytest.mark.xfail(reason="below format 4, no backup of the root exists")

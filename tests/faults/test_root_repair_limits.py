@@ -67,6 +67,7 @@ def test_restoring_the_backup_of_the_root_preserves_the_window(cluster):
     assert get_window(cluster) == "window: 3d"
 
 
+@pytest.mark.xfail(reason="only a running primary repairs the root", strict=False)
 def test_primary_starts_after_the_root_was_damaged(cluster):
     primary = cluster.start_primary(create_history="0s", **SHORT_RETENTION)
     primary.wait_for_checkpoint(primary.connect().write("TABLE.CREATE", "t"))
@@ -115,8 +116,24 @@ def test_primary_that_restores_its_root_preserves_the_window(cluster):
     assert get_window(cluster) == "window: 3d"
 
 
-def test_restoring_a_damaged_root_recovers_the_terms_after_its_backup(cluster):
+def test_starting_node_leaves_a_damaged_root_to_the_paused_primary(cluster):
     primary = cluster.start_primary(create_history="1h")
+    follower = cluster.start_follower()
+    primary.wait_for_checkpoint(primary.connect().write("TABLE.CREATE", "t"))
+    run_successfully(cluster, "history", keep="3d")  # Stores a backup of the root.
+    follower.wait_for_checkpoint(primary.connect().write("ROW.PUT", "t", "first", "value"))
+    primary.pause()
+    cluster.store.put_object("root", b"damaged")
+    assert cluster.spawn_node("follower").wait_for_exit() == 1
+    assert cluster.store.get_object("root") == b"damaged"
+    primary.resume()
+    wait_until_writable(primary)
+    assert follower.connect().read_latest("ROW.SCAN", "t", "KEYSONLY") == [b"first", b"key"]
+
+
+def test_restoring_an_outdated_root_recovers_the_terms_after_its_backup(cluster):
+    primary = cluster.start_primary(create_history="1h")
+    outdated_root = cluster.store.get_object("root")
     primary.wait_for_checkpoint(primary.connect().write("TABLE.CREATE", "t"))
     run_successfully(cluster, "history", keep="3d")
     for term in range(1, 4):
@@ -125,7 +142,7 @@ def test_restoring_a_damaged_root_recovers_the_terms_after_its_backup(cluster):
         primary.wait_until_primary()
     last_term = primary.get_info()["term"]
     primary.kill()
-    damage_root(cluster)
+    cluster.store.put_object("root", outdated_root)
     primary = cluster.start_primary()
     assert primary.get_info()["term"] > last_term
     assert primary.connect().read_latest("ROW.SCAN", "t", "KEYSONLY") == [b"1", b"2", b"3"]
@@ -145,17 +162,6 @@ def test_damaged_root_is_not_replaced_by_a_backup_whose_log_was_collected(cluste
     cluster.store.put_object("root", b"damaged")
     assert cluster.spawn_node("primary").wait_for_exit() == 1
     assert cluster.store.get_object("root") == b"damaged"
-
-
-@pytest.mark.xfail(reason="the first backup of the root precedes the first deletion", strict=False)
-def test_primary_starts_after_a_root_without_a_backup_was_damaged(cluster):
-    primary = cluster.start_primary()
-    primary.wait_for_checkpoint(primary.connect().write("TABLE.CREATE", "t"))
-    primary.kill()
-    damage_root(cluster)
-    node = cluster.spawn_node("primary")
-    wait_until(lambda: not node.is_running() or "primary of term" in node.read_log(), "the node exits or takes over")
-    assert node.is_running(), node.wait_for_exit()
 
 
 def roll_back_root_without_backup(cluster):

@@ -18,6 +18,7 @@ class RequestGate(ThreadingHTTPServer):
         self.port = port
         self.target_port = target_port
         self.damaged_key: str | None = None  # As on MinIO, its GETs end without a reply until a PUT replaces it.
+        self.corrupt_key: str | None = None  # Its GETs without a range return a wrong first byte.
         self.max_body_size: int | None = None  # The connection ends after this many bytes of a longer reply.
         self._condition = threading.Condition()
         self._trigger: tuple[str, str] | None = None
@@ -88,6 +89,8 @@ class GateRequestHandler(BaseHTTPRequestHandler):
                 response_body = response.read()
         finally:
             self.server.complete_request(self)
+        if self.server.corrupt_key and self.path.endswith(self.server.corrupt_key) and "Range" not in self.headers:
+            response_body = bytes(byte ^ 1 for byte in response_body[:1]) + response_body[1:]
         self.send_response_only(response.status)
         for name, value in response.getheaders():
             self.send_header(name, value)

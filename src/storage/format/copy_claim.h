@@ -24,7 +24,8 @@ struct CopiedState {
   }
 };
 
-// The first object that `fstore copy` writes. It tells an unfinished copy from a foreign prefix. Nodes never read it.
+// The first object that `fstore copy` writes. It tells an unfinished copy from a foreign prefix.
+// It is also stored as a placeholder root, which a running node treats as a deleted root.
 struct CopyClaim {
   static constexpr ObjectType kType = ObjectType::kCopyClaim;
   static constexpr uint8_t kNewestVersion = 2;

@@ -6,7 +6,6 @@
 
 #include "runtime/base/backoff.h"
 #include "storage/metadata/root_backup.h"
-#include "storage/metadata/stored_objects.h"
 
 namespace fstore {
 namespace {
@@ -58,10 +57,7 @@ Task<> open_database(ObjectStore& store, RootTracker& roots, ErrorReporter& erro
   while (true) {
     const Result<StoredRoot> root = co_await roots.read_root();
     Error error = root ? Error() : root.error();
-    if (root && root->root.database_id != store.get_bound_database_id()) {
-      error = {ErrorCode::kCorrupt, "the store was replaced while a backup of its root was being restored"};
-      errors.report_fatal_error(error);
-    } else if (root) {
+    if (root) {
       errors.set_key_namespace(root->root.key_namespace);
       const auto result = co_await restore_outdated_root(store, roots, root->root);
       if (result) co_return;
@@ -71,12 +67,7 @@ Task<> open_database(ObjectStore& store, RootTracker& roots, ErrorReporter& erro
       if (status) continue;
       error = status.error();
     } else if (error.code == ErrorCode::kCorrupt && ++corrupt_read_count == kMaxCorruptReadCount) {
-      const Status status = co_await restore_damaged_root(store, roots);
-      if (is_object_lost(status)) {
-        errors.report_fatal_error({error.code, "the prefix does not hold a valid fstore database: " + error.message});
-      }
-      if (!status) error = status.error();
-      corrupt_read_count = 0;
+      errors.report_fatal_error({error.code, "the prefix does not hold a valid fstore database: " + error.message});
     }
     empty_listing_count = 0;
     errors.report_error("opening the database", error);

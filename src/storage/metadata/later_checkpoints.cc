@@ -12,6 +12,45 @@
 namespace fstore {
 namespace {
 
+// Returns no keys if the catalog is lost.
+Task<Result<std::vector<std::string>>> read_pack_keys(ObjectStore& store, const Root& root) {
+  std::vector<std::string> keys;
+  const Result<Catalog> catalog = co_await read_catalog(store, root);
+  if (is_object_lost(catalog)) co_return keys;
+  FSTORE_CO_RETURN_IF_ERROR(catalog);
+  for (const auto& [pack, usage] : catalog->packs) keys.push_back(get_pack_key(pack));
+  co_return keys;
+}
+
+// True if the store has the first segment after the checkpoint of `root`, in a term up to `max_term`.
+Task<bool> has_first_segment(ObjectStore& store, const Root& root, Term max_term) {
+  for (LogSlot slot = root.checkpoint.point.next_slot; slot.term <= max_term; ++slot.term) {
+    const Result<StoredObject> object = co_await store.get_object({.key = get_log_key(slot),
+                                                                   .range = ByteRange{0, kEnvelopeBytes + 1},
+                                                                   .priority = Priority::kControl,
+                                                                   .allows_short_range = true});
+    if (!object || object->body->size() != kEnvelopeBytes) co_return object.has_value();
+  }
+  co_return false;
+}
+
+// Reading the later manifest `name` has failed with `error`. It may never have been published, so its loss must not
+// stop anything. Any other error may be transient or permanent, and is ignored only if `root` still has its objects.
+Task<Status> check_root_without_manifest(ObjectStore& store, const Root& root, CheckpointName name, Error error) {
+  if (error.code == ErrorCode::kNotFound) co_return Status();
+  if (error.code == ErrorCode::kCorrupt) {
+    const auto is_intact = [](std::string_view body) { return decode_object<Manifest>(body).has_value(); };
+    if (co_await is_damage_stored(store, get_manifest_key(name), is_intact)) co_return Status();
+    error.code = ErrorCode::kUnavailable;
+  }
+  if (!co_await has_first_segment(store, root, name.term)) co_return tl::unexpected(std::move(error));
+  Result<std::vector<std::string>> keys = co_await read_pack_keys(store, root);
+  FSTORE_CO_RETURN_IF_ERROR(keys);
+  const Result<std::optional<std::string>> missing_key = co_await find_missing_key(store, std::move(*keys));
+  if (!missing_key || *missing_key) co_return tl::unexpected(std::move(error));
+  co_return Status();
+}
+
 // Returns the key of a missing object that `root` needs, and that the publication of `manifest` would have released.
 Task<Result<std::optional<std::string>>> find_collected_object(ObjectStore& store, const Root& root,
                                                                const Manifest& manifest) {
@@ -26,18 +65,15 @@ Task<Result<std::optional<std::string>>> find_collected_object(ObjectStore& stor
       if (usage.live_bytes == 0) keys.push_back(get_pack_key(usage.pack));
     }
   } else {
-    const Result<Catalog> catalog = co_await read_catalog(store, root);
-    if (!catalog && !is_object_lost(catalog)) co_return tl::unexpected(catalog.error());
-    if (catalog) {
-      for (const auto& [pack, usage] : catalog->packs) keys.push_back(get_pack_key(pack));
-    }
+    const Result<std::vector<std::string>> pack_keys = co_await read_pack_keys(store, root);
+    FSTORE_CO_RETURN_IF_ERROR(pack_keys);
+    keys.insert(keys.end(), pack_keys->begin(), pack_keys->end());
   }
   co_return co_await find_missing_key(store, std::move(keys));
 }
 
 // A claim or a change of a setting leaves an outdated root outdated, so the version does not count.
-Task<Result<bool>> has_checkpoint_changed(ObjectStore& store, std::optional<Checkpoint> checkpoint) {
-  if (!checkpoint) co_return false;
+Task<Result<bool>> has_checkpoint_changed(ObjectStore& store, Checkpoint checkpoint) {
   const Result<Root> stored = co_await read_object<Root>(store, {std::string(kRootKey), {}, Priority::kControl});
   co_return stored.map([&](const Root& root) { return root.checkpoint != checkpoint; });
 }
@@ -69,7 +105,7 @@ Task<Result<Root>> write_catalog_with_id(ObjectStore& store, Root root, uint64_t
 Term get_checkpoint_term(const Root& root) { return root.checkpoint_terms.empty() ? 1 : root.checkpoint_terms.back(); }
 
 Task<Result<std::optional<LaterCheckpoint>>> find_later_checkpoint(ObjectStore& store, Root root,
-                                                                   std::optional<Checkpoint> stored_checkpoint) {
+                                                                   Checkpoint stored_checkpoint) {
   // A duplicate may have received a later manifest of its original without the log.
   if (root.is_duplicate_at(store.get_location())) co_return std::nullopt;
   const Term term = get_checkpoint_term(root);
@@ -99,8 +135,10 @@ Task<Result<std::optional<LaterCheckpoint>>> find_later_checkpoint(ObjectStore& 
 
   const std::string key = get_manifest_key(later->name);
   const Result<Manifest> manifest = co_await read_object<Manifest>(store, {key, {}, Priority::kControl});
-  // It may never have been published, and its loss must then not stop anything.
-  if (!manifest) co_return later;
+  if (!manifest) {
+    FSTORE_CO_RETURN_IF_ERROR(co_await check_root_without_manifest(store, root, later->name, manifest.error()));
+    co_return later;
+  }
   // After the first claim of a duplicate, the position tells such a manifest.
   if (const LogPoint& point = manifest->checkpoint.point;
       point != root.checkpoint.point && point.position < root.skip_position_gap(point.position)) {

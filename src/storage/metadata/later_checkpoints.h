@@ -21,9 +21,9 @@ struct LaterCheckpoint {
 
 // `root` is the stored root, which has `stored_checkpoint`, or a backup that would replace it. Fails with kCorrupt if
 // its log or packs have been collected for a later checkpoint. Missing objects are ignored if the stored root has
-// another checkpoint by then. A damaged root has no `stored_checkpoint`.
+// another checkpoint by then.
 Task<Result<std::optional<LaterCheckpoint>>> find_later_checkpoint(ObjectStore& store, Root root,
-                                                                   std::optional<Checkpoint> stored_checkpoint);
+                                                                   Checkpoint stored_checkpoint);
 
 // For a candidate that has stored `claim` and has not sealed the log. Stores a root with the checkpoint `later`, which
 // has a `missing_pack_error`, in a further term. Returns that error if a primary may be collecting the checkpoint.

@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <map>
 
 #include "runtime/base/task_group.h"
 #include "storage/format/object_keys.h"
@@ -74,7 +73,9 @@ Task<Result<bool>> is_backup_complete(ObjectStore& store, const Root& backup, co
   for (const auto& [pack, usage] : catalog->packs) {
     if (!root_catalog->packs.contains(pack)) keys.push_back(get_pack_key(pack));
   }
-  co_return !co_await find_missing_key(store, std::move(keys));
+  const Result<std::optional<std::string>> missing_key = co_await find_missing_key(store, std::move(keys));
+  FSTORE_CO_RETURN_IF_ERROR(missing_key);
+  co_return !missing_key->has_value();
 }
 
 // Succeeds without a change if the stored root is no longer older than `backup`, or if that is incomplete.
@@ -95,24 +96,6 @@ Task<Status> restore_backup(ObjectStore& store, RootTracker& roots, Root backup)
   FSTORE_CO_RETURN_IF_ERROR(co_await store_backup_as_root(store, roots, std::move(backup), *stored));
   spdlog::error("the store had rolled the root back to version {} of term {}", root.version, root.term);
   co_return Status();
-}
-
-// `store` need not be bound to a database. Fails with kNotFound unless the backups are those of one database.
-Task<Result<Root>> read_newest_backup(ObjectStore& store) {
-  const auto objects = co_await list_objects_after(store, std::string(kHistoryKeyPrefix), {});
-  FSTORE_CO_RETURN_IF_ERROR(objects);
-  std::map<uint64_t, std::string> newest_keys;  // By key namespace.
-  for (const ObjectSummary& object : *objects) {
-    const auto [key_namespace, key] = KeyNamespace::split_key(object.key);
-    if (!parse_root_backup_key(key)) continue;
-    std::string& newest_key = newest_keys[key_namespace.id];
-    newest_key = std::max(newest_key, object.key);
-  }
-  if (newest_keys.size() != 1) {
-    co_return make_error(ErrorCode::kNotFound, "{} databases have a backup of the root", newest_keys.size());
-  }
-  const Result<StoredObject> object = co_await store.get_object({newest_keys.begin()->second, {}, Priority::kControl});
-  co_return object.and_then([](const StoredObject& stored) { return decode_object<Root>(*stored.body); });
 }
 
 }  // namespace
@@ -151,17 +134,6 @@ Task<Result<std::optional<Root>>> find_newer_backup(ObjectStore& store, Root roo
   co_return std::move(*backup);
 }
 
-Task<bool> is_root_damage_stored(ObjectStore& store) {
-  GetRequest request{.key = std::string(kRootKey), .priority = Priority::kControl, .allows_short_range = true};
-  const Result<StoredObject> whole = co_await store.get_object(request);
-  if (!whole || decode_object<Root>(*whole->body)) co_return false;
-  const size_t size = whole->body->size();
-  request.range = ByteRange{size / 2, size + 1};
-  const Result<StoredObject> half = co_await store.get_object(request);
-  if (size == 0) co_return has_error_code(half, ErrorCode::kCorrupt);
-  co_return half.has_value() && *half->body == whole->body->substr(size / 2);
-}
-
 Task<Status> check_root_not_outdated(ObjectStore& store, Root root) {
   FSTORE_CO_RETURN_IF_ERROR(co_await find_later_checkpoint(store, root, root.checkpoint));
   co_return Status();
@@ -192,28 +164,6 @@ Task<Result<std::optional<LaterCheckpoint>>> restore_outdated_root(ObjectStore& 
     if (roots.get_newest_root()->checkpoint != root.checkpoint) co_return std::nullopt;
   }
   co_return co_await later;
-}
-
-Task<Status> restore_damaged_root(ObjectStore& store, RootTracker& roots) {
-  FSTORE_CO_RETURN_IF_ERROR(co_await read_newest_backup(store));
-  co_await sleep_for(kRestoreDelay);
-  std::string etag;
-  const Result<Root> root = co_await read_object<Root>(store, {std::string(kRootKey), {}, Priority::kControl}, &etag);
-  if (!has_error_code(root, ErrorCode::kCorrupt)) co_return Status();
-  if (!co_await is_root_damage_stored(store)) co_return tl::unexpected(root.error());
-  // A primary or a tool may have stored another one during the delay.
-  Result<Root> backup = co_await read_newest_backup(store);
-  FSTORE_CO_RETURN_IF_ERROR(backup);
-  // Below format 4, collectors do not renew a backup. Without a checkpoint, no object shows that the database exists.
-  if (backup->stored_format < StoredFormat::k4 || backup->checkpoint.id == 0 ||
-      backup->is_duplicate_at(store.get_location())) {
-    co_return tl::unexpected(root.error());
-  }
-  store.bind_database(backup->database_id, backup->key_namespace);
-  FSTORE_CO_RETURN_IF_ERROR(co_await visit_catalog_manifests(store, *backup, [](const Manifest& /*manifest*/) {}));
-  FSTORE_CO_RETURN_IF_ERROR(co_await find_later_checkpoint(store, *backup, std::nullopt));
-  const StoredRoot damaged{{.version = backup->version + kRepairVersionStep}, std::move(etag)};
-  co_return co_await store_backup_as_root(store, roots, std::move(*backup), damaged);
 }
 
 }  // namespace fstore

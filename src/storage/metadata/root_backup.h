@@ -12,9 +12,6 @@
 
 namespace fstore {
 
-// Above the number of updates that a damaged root can hide without any object of the next term.
-inline constexpr uint64_t kRepairVersionStep = 1000;
-
 // A root's term and version.
 using RootBackupName = std::pair<Term, uint64_t>;
 
@@ -27,9 +24,6 @@ Task<Status> store_root_backup(ObjectStore& store, const Root& root);
 // Returns the backup with the highest name, if that is readable and newer than `root`.
 Task<Result<std::optional<Root>>> find_newer_backup(ObjectStore& store, Root root);
 
-// True if the root is damaged, and a read of its second half has the same bytes.
-Task<bool> is_root_damage_stored(ObjectStore& store);
-
 // Fails with kCorrupt if the stored root is `root`, and its log or packs have been collected for a later checkpoint.
 Task<Status> check_root_not_outdated(ObjectStore& store, Root root);
 
@@ -40,9 +34,5 @@ Task<Status> check_root_permits_collection(ObjectStore& store, const RootTracker
 // `root` was just read. If a backup is newer, and no primary restores the root meanwhile, the backup replaces it.
 // Without such a backup, this is find_later_checkpoint().
 Task<Result<std::optional<LaterCheckpoint>>> restore_outdated_root(ObjectStore& store, RootTracker& roots, Root root);
-
-// The root was just found damaged. Unless a primary repairs it meanwhile, its newest backup replaces it. Succeeds if
-// the caller should read the root again. Fails with kCorrupt or kNotFound if no backup can be restored.
-Task<Status> restore_damaged_root(ObjectStore& store, RootTracker& roots);
 
 }  // namespace fstore

@@ -7,6 +7,7 @@
 
 #include "runtime/base/backoff.h"
 #include "runtime/base/coverage.h"
+#include "storage/format/copy_claim.h"
 #include "storage/format/log_segment.h"
 #include "storage/metadata/root_backup.h"
 #include "storage/metadata/stored_objects.h"
@@ -19,6 +20,12 @@ namespace {
 constexpr int kMaxRegressedReadCount = 12;
 // A root is repaired once no read of it has succeeded for this long.
 constexpr Duration kRepairDelay = 1s;
+// Above the number of updates that a damaged root can hide without any object of the next term.
+constexpr uint64_t kRepairVersionStep = 1000;
+
+bool is_root_or_placeholder(std::string_view body) {
+  return decode_object<Root>(body).has_value() || decode_object<CopyClaim>(body).has_value();
+}
 
 // Fails if `current`, read after `known` was stored, shows that the store has lost data.
 Status check_root_succession(const Root& known, const Result<Root>& current) {
@@ -72,6 +79,11 @@ Task<Result<StoredRoot>> RootTracker::read_root() {
   Backoff backoff;
   for (int read_count = 1;; ++read_count) {
     root = co_await read_object<Root>(store_, {std::string(kRootKey), {}, Priority::kControl}, &etag);
+    if (known && has_error_code(root, ErrorCode::kCorrupt)) {
+      const Result<CopyClaim> placeholder =
+          co_await read_object<CopyClaim>(store_, {std::string(kRootKey), {}, Priority::kControl}, nullptr, 1);
+      if (placeholder) root = make_error(ErrorCode::kNotFound, "object '{}' is a placeholder of fstore copy", kRootKey);
+    }
     if (!known || read_count == kMaxRegressedReadCount) break;
     if (has_error_code(root, ErrorCode::kNotFound)) {
       errors_.report_error("reading the root", root.error());
@@ -175,7 +187,7 @@ Task<> RootTracker::repair_root(std::string damaged_etag) {
     co_return spdlog::error("the root was unreadable; rewrote version {}", root.version);
   }
   // Damage in transit may hide an intact update by another node or a tool.
-  if (!co_await is_root_damage_stored(store_)) co_return;
+  if (!co_await is_damage_stored(store_, std::string(kRootKey), is_root_or_placeholder)) co_return;
   const Result<std::optional<Root>> backup = co_await find_unread_update();
   if (!backup) co_return errors_.report_error("repairing the root", backup.error());
   if (*backup) root = **backup;

@@ -1,5 +1,9 @@
 #include "storage/metadata/stored_objects.h"
 
+#include <algorithm>
+#include <array>
+#include <map>
+
 #include "runtime/base/backoff.h"
 #include "runtime/base/task_group.h"
 
@@ -28,6 +32,22 @@ void start_manifest_reads(ObjectStore& store, const Root& root, uint64_t checkpo
 
 }  // namespace
 
+Task<bool> is_damage_stored(ObjectStore& store, std::string key, bool (*is_intact)(std::string_view body)) {
+  GetRequest request{.key = std::move(key), .priority = Priority::kControl, .allows_short_range = true};
+  const Result<StoredObject> whole = co_await store.get_object(request);
+  if (!whole || is_intact(*whole->body)) co_return false;
+  const size_t size = whole->body->size();
+  const std::array ranges = {ByteRange{0, size / 2}, ByteRange{size / 2, size + 1}, ByteRange{0, size + 1}};
+  for (const ByteRange& range : ranges) {
+    if (range.length == 0) continue;
+    request.range = range;
+    const Result<StoredObject> part = co_await store.get_object(request);
+    if (size == 0) co_return has_error_code(part, ErrorCode::kCorrupt);
+    if (!part || *part->body != whole->body->substr(range.offset, range.length)) co_return false;
+  }
+  co_return true;
+}
+
 Task<Result<std::vector<ObjectSummary>>> list_objects_after(ObjectStore& store, std::string prefix, std::string key) {
   std::vector<ObjectSummary> objects;
   ListRequest request{.prefix = std::move(prefix), .start_after = std::move(key), .priority = Priority::kControl};
@@ -40,7 +60,8 @@ Task<Result<std::vector<ObjectSummary>>> list_objects_after(ObjectStore& store, 
   co_return objects;
 }
 
-Task<std::optional<std::string>> find_missing_key(ObjectStore& store, std::vector<std::string> keys) {
+Task<Result<std::optional<std::string>>> find_missing_key(ObjectStore& store, std::vector<std::string> keys) {
+  std::map<std::string, std::vector<ObjectSummary>> listings;  // By directory.
   for (size_t start = 0; start < keys.size(); start += kMaxConcurrentProbeCount) {
     std::vector<Future<Result<StoredObject>>> probes;
     for (size_t index = start; index < std::min(keys.size(), start + kMaxConcurrentProbeCount); ++index) {
@@ -48,7 +69,16 @@ Task<std::optional<std::string>> find_missing_key(ObjectStore& store, std::vecto
     }
     for (size_t index = 0; index < probes.size(); ++index) {
       const Result<StoredObject> object = co_await probes[index];
-      if (has_error_code(object, ErrorCode::kNotFound)) co_return keys[start + index];
+      if (object) continue;
+      const std::string& key = keys[start + index];
+      if (object.error().code == ErrorCode::kNotFound) co_return key;
+      const std::string directory = key.substr(0, key.rfind('/') + 1);
+      if (!listings.contains(directory)) {
+        Result<std::vector<ObjectSummary>> objects = co_await list_objects_after(store, directory, {});
+        FSTORE_CO_RETURN_IF_ERROR(objects);
+        listings[directory] = std::move(*objects);
+      }
+      if (std::ranges::count(listings[directory], key, &ObjectSummary::key) == 0) co_return key;
     }
   }
   co_return std::nullopt;

@@ -39,11 +39,15 @@ bool is_object_lost(const auto& result) {
   return has_error_code(result, ErrorCode::kNotFound) || has_error_code(result, ErrorCode::kCorrupt);
 }
 
+// True if the object at `key` fails `is_intact`, and ranged reads return the same bytes. Damage in transit differs
+// between the responses.
+Task<bool> is_damage_stored(ObjectStore& store, std::string key, bool (*is_intact)(std::string_view body));
+
 // Lists the objects below `prefix` whose keys follow `key`.
 Task<Result<std::vector<ObjectSummary>>> list_objects_after(ObjectStore& store, std::string prefix, std::string key);
 
-// Returns the first of `keys` that the store reports as not found.
-Task<std::optional<std::string>> find_missing_key(ObjectStore& store, std::vector<std::string> keys);
+// Returns the first of `keys` that the store reports as not found. A listing decides for a key whose GET fails.
+Task<Result<std::optional<std::string>>> find_missing_key(ObjectStore& store, std::vector<std::string> keys);
 
 // Writes an immutable object whose name, within its database, only the caller uses. An object with other bytes is
 // replaced only if the prefix still holds the database of `store`: databases without a key namespace share their names.
