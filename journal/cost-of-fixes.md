@@ -34,7 +34,7 @@ A candidate [checks the root](bug-lost-pack-blocks-takeover.md) before it seals 
 `fstore history --keep` and `fstore upgrade` need [two more listings and a PUT](bug-root-repair-undoes-settings.md). None of this was measured.
 
 With [measured ages](bug-start-during-clock-step-expires-history.md), downtime that no monotonic clock covers postpones the expiry of the history and the erasure of purged rows.
-An idle primary updates the root every 5 minutes for one window.
+An idle primary updates the root every 30 s for one window.
 
 A takeover from a connected primary [needs one more LIST](bug-promote-while-listings-fail.md). An [abandoned claim](bug-waiting-candidate-deposes-recovered-primary.md) that the store applies late costs a failover.
 
