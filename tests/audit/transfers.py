@@ -23,7 +23,7 @@ Tables = dict[bytes, dict[bytes, bytes]]
 
 FIELDS = ("table", "key", "value")
 DAMAGE_EXIT_STATUS = 3
-RECEIPT_ERROR = "has a finished import"
+RECEIPT_ERROR = re.compile("has a finished import|is committed at or before position")
 DOCUMENTED_FAILURE = re.compile(r" error .*(exists|after SIGTERM|lease|is not open)")
 
 
@@ -188,7 +188,7 @@ class Transfers:
 
 def classify_result(result: subprocess.CompletedProcess[str]) -> str:
     """FAILED means that nothing has changed, for a documented cause. No fault outlasts `--retry-timeout`."""
-    if result.returncode == 0 or RECEIPT_ERROR in result.stdout:
+    if result.returncode == 0 or RECEIPT_ERROR.search(result.stdout):
         return "OK"
     if -result.returncode in (signal.SIGKILL, signal.SIGTERM):
         return CONNECTION_LOST

@@ -111,6 +111,18 @@ def test_follower_serves_soon_after_an_outage_that_followed_a_truncated_listing(
     wait_until(lambda: follower.has_info(state="serving"), "the follower serves", timeout_s=30)
 
 
+def test_successor_of_a_stopping_primary_claims_its_term_without_a_listing(cluster):
+    primary = cluster.start_primary()
+    follower = cluster.start_follower(promotable=True, failover_timeout="60s")
+    follower.wait_for_checkpoint(primary.connect().write("TABLE.CREATE", "t"))
+    time.sleep(2)  # The follower's store check ends.
+    cluster.page_store.set_faults(LOG_LISTINGS | {"fault": "stall"})
+    primary.stop()
+    wait_until(lambda: follower.has_info(term=2), "the follower claims the term", timeout_s=20)
+    cluster.page_store.set_faults()
+    follower.wait_until_primary()
+
+
 def test_promotion_deposes_no_primary_while_listings_fail(cluster):
     client = cluster.start_primary().connect()
     follower = cluster.start_follower(promotable=True)

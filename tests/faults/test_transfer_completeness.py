@@ -209,7 +209,7 @@ def test_a_commit_that_takes_effect_during_the_resumed_import_is_not_repeated(cl
     client.write("ROW.PUT", "t", "key", "later")
     write_shuffled_file(tmp_path / "pipe", {b"t": {b"key": b"corrected"}})
     assert importer.wait_for_exit() == 1
-    assert "import 1 is committed" in importer.read_log().splitlines()[-1]
+    assert "import 1 is committed at or before position" in importer.read_log().splitlines()[-1]
     assert read_tables(client) == {b"t": {b"key": b"later"}}
 
 

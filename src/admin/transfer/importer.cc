@@ -86,11 +86,11 @@ class Importer {
     return replaces_tables() && lease_ ? input_attributes_.find_stream() : std::nullopt;
   }
 
-  [[nodiscard]] tl::unexpected<Error> make_repeated_commit_error(LeaseState state) const {
-    if (state == LeaseState::kCommitted) {
+  [[nodiscard]] tl::unexpected<Error> make_repeated_commit_error(const LeaseStatus& status) const {
+    if (status.state == LeaseState::kCommitted) {
       return make_error(ErrorCode::kPreconditionFailed,
-                        "import {} is committed; to import again, delete --resume-dir {}", attempt_.import,
-                        options_.resume_directory);
+                        "import {} is committed at or before position {}; to import again, delete --resume-dir {}",
+                        attempt_.import, status.position, options_.resume_directory);
     }
     return make_error(ErrorCode::kPreconditionFailed,
                       "import {} may have been committed before its lease ended; check its tables, and to replace "
@@ -140,9 +140,10 @@ class Importer {
     }
     attempt_ = std::move(*earlier);
     attempt_.is_token_stored = true;
+    resumed_status_ = *status;
     if (status->state == LeaseState::kCommitted) return {};
     if (status->state == LeaseState::kClosed && attempt_.finished_fingerprint != 0 && replaces_tables()) {
-      return make_repeated_commit_error(status->state);
+      return make_repeated_commit_error(*status);
     }
     if (status->state == LeaseState::kClosed || ++attempt_.index == kMaxAttemptCount) {
       spdlog::warn("import {} has ended, so its uploads are repeated", attempt_.import);
@@ -172,12 +173,12 @@ class Importer {
 
   // The commit of an earlier process may be in flight, so only a successful abort proves that it never takes effect.
   Status abort_finished_import() {
-    Result<LeaseStatus> status = LeaseStatus{LeaseState::kCommitted};
+    Result<LeaseStatus> status = resumed_status_;
     if (lease_) status = end_lease(database_, LeaseKind::kImport, attempt_.import);
     FSTORE_RETURN_IF_ERROR(status);
     lease_.reset();
     if (status->state == LeaseState::kOpen || (status->state == LeaseState::kClosed && !replaces_tables())) return {};
-    return make_repeated_commit_error(status->state);
+    return make_repeated_commit_error(*status);
   }
 
   Status begin_import() {
@@ -257,6 +258,7 @@ class Importer {
   ImportState& state_;
   InputAttributes input_attributes_{options_.input.paths};
   ImportAttempt attempt_;
+  LeaseStatus resumed_status_;
   std::optional<LeaseKeeper> lease_;  // Absent if an earlier process committed the import.
 };
 
