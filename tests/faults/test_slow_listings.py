@@ -123,12 +123,21 @@ def test_successor_of_a_stopping_primary_claims_its_term_without_a_listing(clust
     follower.wait_until_primary()
 
 
-def test_promotion_deposes_no_primary_while_listings_fail(cluster):
+@pytest.mark.parametrize(
+    "directory",
+    [
+        "/log/",
+        pytest.param(
+            "/checkpoints/", marks=pytest.mark.xfail(reason="only the log is listed before the claim", strict=False)
+        ),
+    ],
+)
+def test_promotion_deposes_no_primary_while_listings_fail(cluster, directory):
     client = cluster.start_primary().connect()
     follower = cluster.start_follower(promotable=True)
     follower.wait_for_checkpoint(client.write("TABLE.CREATE", "t"))
     time.sleep(2)  # The follower's store check ends.
-    cluster.page_store.set_faults(LOG_LISTINGS | {"fault": "status_503"})
+    cluster.page_store.set_faults(LOG_LISTINGS | {"fault": "status_503", "key_contains": directory})
     follower.connect().expect_error("UNAVAILABLE", "PROMOTE")
     assert follower.has_info(term=1)
     client.write("ROW.PUT", "t", "key", "value")

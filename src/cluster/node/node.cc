@@ -277,6 +277,7 @@ Task<> Node::serve_reads_during_failing_start() {
   while (true) {
     const LogEnd end = co_await tailer_.catch_up();
     engine_.certify_freshness(end.get_freshness());
+    errors_.mark_started();
     co_await freshness_.wait_until_due(end.time);
   }
 }
