@@ -1,5 +1,6 @@
 """The repair of a damaged or outdated root."""
 
+import time
 from datetime import UTC, datetime
 
 import pytest
@@ -99,6 +100,29 @@ def test_window_is_set_again_if_the_repair_precedes_the_backup(cluster):
     gate.release_requests()
     assert tool.wait_for_exit() == 0, tool.read_log()
     assert get_window(cluster) == "window: 3d"
+
+
+def test_repeated_upgrade_stores_the_backup_that_the_first_run_could_not(cluster):
+    primary = cluster.start_primary(create_format=3)
+    primary.wait_for_checkpoint(primary.connect().write("TABLE.CREATE", "t"))
+    outdated_root = cluster.store.get_object("root")
+    cluster.page_store.set_faults({"fault": "status_503", "methods": ["PUT"], "key_contains": ".root"})
+    upgrade = start_command(cluster, "upgrade")
+    cluster.page_store.wait_for_injections(1)
+    upgrade.kill()
+    primary.kill()
+    cluster.page_store.set_faults()
+    assert "already has stored format 4" in run_successfully(cluster, "upgrade")
+    cluster.store.put_object("root", outdated_root)
+    assert cluster.start_primary().has_info(stored_format=4)
+
+
+def test_upgrade_succeeds_on_a_slow_store(cluster):
+    primary = cluster.start_primary(create_format=3)
+    primary.wait_for_checkpoint(primary.connect().write("TABLE.CREATE", "t"))
+    gate = start_request_gate(cluster)
+    gate.admit_request = lambda _: time.sleep(0.9)
+    assert "from 3 to 4" in run_successfully(cluster, "upgrade", store=format_store_url(gate.port))
 
 
 def test_primary_that_restores_its_root_preserves_the_window(cluster):

@@ -29,11 +29,15 @@ Task<Root> back_up_and_read_root(ObjectStore& store, RootTracker& roots, ErrorRe
   }
 }
 
-Task<Status> check_store_and_update(ObjectStore& store, RootTracker& roots, ErrorReporter& errors, Duration timeout,
-                                    absl::FunctionRef<Task<Status>(RootTracker&)> update) {
+Task<Status> check_store(ObjectStore& store, RootTracker& roots, ErrorReporter& errors, Duration timeout) {
   StoreChecker checker(store, roots, errors, timeout, std::random_device()());
   co_await checker.run(true);
   if (checker.get_violation()) co_return tl::unexpected(*checker.get_violation());
+  co_return Status();
+}
+
+Task<Status> update_and_back_up_root(ObjectStore& store, RootTracker& roots, ErrorReporter& errors,
+                                     absl::FunctionRef<Task<Status>(RootTracker&)> update) {
   for (Backoff backoff;; co_await backoff.sleep()) {
     const Status status = co_await ensure_root_is_current(store, roots);
     if (has_error_code(status, ErrorCode::kUnavailable)) {
@@ -65,9 +69,14 @@ Task<Status> update_root_setting(ObjectStore& store, std::string_view setting_na
   RootTracker roots(store, errors);
   TaskGroup tasks;
   if (free_space) tasks.spawn(free_space(roots, errors));
-  Future<Status> updated = tasks.spawn(check_store_and_update(store, roots, errors, timeout, update));
-  co_await updated.wait_until_ready(get_current_time() + timeout);
-  if (updated.is_ready()) co_return updated.take_value();
+  Future<Status> checked = tasks.spawn(check_store(store, roots, errors, timeout));
+  co_await checked.wait_until_ready(get_current_time() + timeout);
+  if (checked.is_ready()) {
+    FSTORE_CO_RETURN_IF_ERROR(checked.take_value());
+    Future<Status> updated = tasks.spawn(update_and_back_up_root(store, roots, errors, update));
+    co_await updated.wait_until_ready(get_current_time() + timeout);
+    if (updated.is_ready()) co_return updated.take_value();
+  }
   co_return make_error(errors.is_store_full() ? ErrorCode::kStoreFull : ErrorCode::kUnavailable,
                        "timeout after {}; the {} may still change. {}", format_duration(timeout), setting_name,
                        errors.get_recent_error(get_current_time()));

@@ -33,6 +33,11 @@ Status raise_format(TaskRunner& runner, UpgradeOptions options, const Root& root
   const Result<std::unique_ptr<ObjectStore>> store = open_s3_store(options.store);
   FSTORE_RETURN_IF_ERROR(store);
   FSTORE_RETURN_IF_ERROR(runner.run_task(update_root_setting(**store, "format", options.timeout, update)));
+  if (root.stored_format == kNewestStoredFormat) {
+    fmt::print("database {:016x} already has stored format {}\n", root.database_id,
+               fmt::underlying(root.stored_format));
+    return {};
+  }
   fmt::print("raised the stored format of database {:016x} from {} to {}\n", root.database_id,
              fmt::underlying(root.stored_format), fmt::underlying(kNewestStoredFormat));
   return {};
@@ -51,11 +56,8 @@ Status upgrade_database(UpgradeOptions options) {
     const monitoring::ClusterSample sample = prober.take_sample();
     FSTORE_RETURN_IF_ERROR(sample.root);
     const Root& root = *sample.root;
-    if (root.stored_format == kNewestStoredFormat) {
-      fmt::print("database {:016x} already has stored format {}\n", root.database_id,
-                 fmt::underlying(root.stored_format));
-      return {};
-    }
+    // An earlier run may have failed before it stored the backup of the root.
+    if (root.stored_format == kNewestStoredFormat) return raise_format(runner, options, root);
     Status status = monitoring::check_format_support(sample, kNewestStoredFormat, options.node_addresses);
     if (!status) {
       if (status.error().code != ErrorCode::kUnavailable || BootClock::now() >= deadline) return status;
