@@ -40,4 +40,5 @@ A takeover from a connected primary [needs one more LIST](bug-promote-while-list
 
 The router [repeats stalled reads](bug-router-mistakes-cold-pipeline-for-overload.md) also on a node with a backlog, if that refuses none and has at most half as many outstanding.
 
-A start or takeover can [wait for an unreadable manifest](bug-failed-read-passes-outdated-root.md) that was never published.
+A start or takeover can [wait for an unreadable manifest](bug-failed-read-passes-outdated-root.md) that was never published. With any such manifest, it [lists the log once more](bug-partly-collected-log-passes-check.md).
+`fstore upgrade` [writes to the store](bug-root-repair-undoes-settings.md) even if the format is already the newest.

@@ -178,6 +178,29 @@ def test_failed_reads_do_not_end_the_refusal_of_an_outdated_root(cluster, fault,
     node.connect().expect_error("LOADING", "TABLE.LIST")
 
 
+@pytest.mark.parametrize("collected_index", [0, 1])
+@pytest.mark.parametrize("has_second_term", [False, True])
+def test_outdated_root_with_a_partly_collected_log_is_refused(cluster, has_second_term, collected_index):
+    primary = cluster.start_primary(create_format=3, create_history="0s", retention="1h")
+    if has_second_term:  # Otherwise, the log of the outdated root starts at sequence 0.
+        primary.wait_for_checkpoint(primary.connect().write("TABLE.CREATE", "t"))
+    outdated_root, earlier_log = cluster.store.get_object("root"), cluster.store.list_objects("log/")
+    if has_second_term:
+        primary.restart()
+        primary.wait_until_primary()
+    for index in range(3):
+        primary.wait_for_checkpoint(primary.connect().write("TABLE.CREATE", f"t{index}"))
+    primary.kill()
+    log = cluster.store.list_objects("log/")
+    segment_keys = sorted(key for key, size in log.items() if key not in earlier_log and size > SEAL_BYTES)
+    cluster.store.delete_object(segment_keys[collected_index])
+    cluster.store.put_object("root", outdated_root)
+    node = cluster.spawn_node("primary")
+    wait_until(lambda: "is missing" in node.read_log() or "primary of term" in node.read_log(), "the node decides")
+    assert "rolled the root back" in node.read_log()
+    assert cluster.store.get_object("root") == outdated_root
+
+
 @pytest.mark.xfail(reason="below format 4, no backup of the root exists")
 def test_primary_recovers_from_an_outdated_root_that_has_no_backup(cluster):
     roll_back_root_after_collection(cluster, 1, create_format=3, create_history="0s")

@@ -51,14 +51,36 @@ Task<Status> check_root_without_manifest(ObjectStore& store, const Root& root, C
   co_return Status();
 }
 
+// Returns the first slot from `slot` on, and before `end`, that no listed segment fills.
+Task<Result<std::optional<LogSlot>>> find_unlisted_slot(ObjectStore& store, LogSlot slot, LogSlot end) {
+  ListRequest request{.prefix = "log/", .priority = Priority::kControl};
+  if (slot.sequence > 0) request.start_after = get_log_key({slot.term, slot.sequence - 1});
+  for (bool is_complete = false; slot.sequence < end.sequence; is_complete = !request.continuation_token) {
+    if (is_complete) co_return slot;
+    Result<ObjectListing> listing = co_await store.list_page(request);
+    FSTORE_CO_RETURN_IF_ERROR(listing);
+    for (const ObjectSummary& object : listing->objects) {
+      const std::optional<LogSlot> listed_slot = parse_log_key(object.key);
+      // A running primary's log can grow faster than it is listed.
+      if (listed_slot >= end && slot.sequence < end.sequence) co_return slot;
+      if (!listed_slot || *listed_slot < slot || listed_slot->sequence != slot.sequence) continue;
+      slot = object.size == kEnvelopeBytes ? LogSlot{listed_slot->term + 1, slot.sequence}
+                                           : LogSlot{listed_slot->term, slot.sequence + 1};
+    }
+    request.continuation_token = std::move(listing->continuation_token);
+  }
+  co_return std::nullopt;
+}
+
 // Returns the key of a missing object that `root` needs, and that the publication of `manifest` would have released.
 Task<Result<std::optional<std::string>>> find_collected_object(ObjectStore& store, const Root& root,
                                                                const Manifest& manifest) {
   std::vector<std::string> keys;
   // A checkpoint includes only committed segments, which stay until it is published.
-  if (const LogSlot slot = manifest.checkpoint.point.next_slot; slot.sequence > root.get_log_floor()) {
-    keys.push_back(get_log_key({slot.term, slot.sequence - 1}));
-  }
+  const Result<std::optional<LogSlot>> slot =
+      co_await find_unlisted_slot(store, root.checkpoint.point.next_slot, manifest.checkpoint.point.next_slot);
+  FSTORE_CO_RETURN_IF_ERROR(slot);
+  if (*slot) keys.push_back(get_log_key(**slot));
   // The history can keep the log for longer than the packs.
   if (manifest.checkpoint.id == root.checkpoint.id + 1) {
     for (const PackUsage& usage : manifest.packs) {
