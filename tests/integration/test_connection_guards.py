@@ -3,12 +3,13 @@
 import http.client
 import select
 import socket
-from contextlib import ExitStack, closing
+from contextlib import ExitStack, closing, suppress
 
 import pytest
 
 from harness.client import Client, encode_command
 from harness.ports import LOOPBACK, format_address
+from harness.router import spawn_router
 from harness.security import format_user_line, get_password
 from harness.waiting import wait_until
 
@@ -63,6 +64,38 @@ def test_anonymous_connections_give_way_at_max_clients(secure, uses_tls):
         node.connect()
     wait_until(connect_user, "a user logs in", timeout_s=30)
     assert first_client.call("ECHO", "open") == b"open"
+
+
+@pytest.mark.parametrize(
+    "target",
+    ["node", pytest.param("router", marks=pytest.mark.xfail(reason="a router has no users file", strict=True))],
+)
+def test_connections_of_a_deleted_user_are_evicted_at_max_clients(secure, target):
+    secure.cluster.start_store()
+    login_options = {name: value for name, value in secure.get_client_options("node").items() if name != "tls_ca"}
+    options = {"max_clients": 20, "auth_timeout": "1h", **login_options}
+    node_options = options if target == "node" else login_options
+    server = secure.cluster.spawn_node("primary", users_file=secure.users_path, **node_options)
+    if target == "router":
+        server = spawn_router(secure.cluster, [server.address], **options)
+
+    def connect_user(user):
+        with suppress(OSError):
+            client = server.connect()
+            if client.call("AUTH", user, get_password(user)) == "OK":
+                return client
+            client.close()
+        return None
+
+    valid_client = wait_until(lambda: connect_user("shop2"), "shop2 logs in")
+    for _ in range(25):
+        connect_user("shop1")
+    assert connect_user("admin") is None
+    del secure.user_lines["shop1"]
+    secure.set_rights("shop2", "read=shop2:*")  # A change of rights keeps the login.
+    for _ in range(10):
+        wait_until(lambda: connect_user("admin"), "admin logs in", timeout_s=15)
+    assert valid_client.call("ECHO", "open") == b"open"
 
 
 @pytest.mark.parametrize(

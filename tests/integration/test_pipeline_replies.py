@@ -5,6 +5,7 @@ import time
 from contextlib import suppress
 
 from harness.client import encode_command, get_error_code
+from harness.router import start_router
 from harness.waiting import wait_until
 
 WRITE_AND_READ = [["ROW.INCRBY", "stock", "item", 1], ["ROW.GET", "stock", "item", "AFTER", 0]]
@@ -44,6 +45,11 @@ def test_late_input_does_not_destroy_the_last_replies(writer, table):
     assert writer.receive() == "OK"
 
 
+def get_slow_read_percentage(client):
+    problem = client.get_info().get("problem_reads_slow", "0%")
+    return float(problem.partition("%")[0].split()[-1])
+
+
 def test_reads_behind_a_wait_for_freshness_are_not_slow(cluster):
     cluster.start_store("s3")
     cluster.start_primary().connect().write("TABLE.CREATE", "stock")
@@ -52,8 +58,34 @@ def test_reads_behind_a_wait_for_freshness_are_not_slow(cluster):
         client.call_pipelined([["ROW.GET", "stock", "item", "LATEST", "WAIT", 30_000]] * 50)
         time.sleep(0.05)
     # A busy machine delays some reads, but not almost all.
-    problem = client.get_info().get("problem_reads_slow", "0%")
-    assert float(problem.partition("%")[0].split()[-1]) < 90
+    assert get_slow_read_percentage(client) < 90
+
+
+def test_reads_behind_a_write_are_not_slow(cluster):
+    cluster.start_store("s3")
+    client = cluster.start_primary(threads=1).connect()
+    client.write("TABLE.CREATE", "stock")
+    for _ in range(80):
+        client.call_pipelined(WRITE_AND_READ)
+    assert get_slow_read_percentage(client) < 90
+
+
+def test_routed_snapshots_share_one_wait(cluster):
+    cluster.start_primary().connect().write("TABLE.CREATE", "stock")
+    cluster.start_follower()
+    client = start_router(cluster).connect()
+
+    def build_snapshot_commands(*options):
+        return [["SNAPSHOT.BEGIN", "WAIT", 30_000], ["ROW.GET", "stock", "item", *options], ["SNAPSHOT.END"]]
+
+    start_time = time.monotonic()
+    replies = client.call_pipelined(
+        build_snapshot_commands("MAXSTALE", 0, "WAIT", 1000) * 30 + build_snapshot_commands("MAXSTALE", 60_000)
+    )
+    assert time.monotonic() - start_time < 15
+    *refusals, last_reply = replies[1::3]
+    assert [get_error_code(reply) for reply in refusals] == ["STALE"] * 30
+    assert last_reply[2] is None
 
 
 def test_a_stopping_node_answers_the_transaction_that_it_is_receiving(cluster):

@@ -43,10 +43,12 @@ class ReadSession {
   [[nodiscard]] bool is_waiting_for_pages() const { return is_waiting_for_pages_; }
   // When a read has last waited for a snapshot.
   [[nodiscard]] TimePoint get_wait_end_time() const { return wait_end_time_; }
-  // From when the node's latency for `request` counts: it excludes the waits of earlier reads for a snapshot.
+  // From when the node's latency for `request` counts: it excludes earlier writes, and the waits of earlier reads for a
+  // snapshot.
   [[nodiscard]] TimePoint get_latency_start_time(const ReadRequest& request) const {
-    return std::max(request.arrival_time, wait_end_time_);
+    return std::max({request.arrival_time, wait_end_time_, write_reply_time_});
   }
+  void record_write_reply(TimePoint now) { write_reply_time_ = now; }
 
   // True from the beginning of a snapshot to end_snapshot(), even after the timeout.
   [[nodiscard]] bool is_in_snapshot() const { return snapshot_deadline_ != kNoDeadline; }
@@ -59,6 +61,7 @@ class ReadSession {
     has_served_read_ = previous.has_served_read_;
     failed_waits_ = previous.failed_waits_;
     failed_memory_wait_ = previous.failed_memory_wait_;
+    write_reply_time_ = previous.write_reply_time_;
   }
 
  private:
@@ -103,6 +106,7 @@ class ReadSession {
   bool is_wait_shortened_ = false;
   bool are_all_waits_shortened_ = false;
   TimePoint wait_end_time_ = kDistantPast;
+  TimePoint write_reply_time_ = kDistantPast;
   std::optional<SnapshotPin> pinned_snapshot_;
   std::array<FailedWait, 4> failed_waits_;  // Indexed by kBehind, kStale, kUnavailable and kLoading.
   FailedWait failed_memory_wait_;

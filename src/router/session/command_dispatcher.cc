@@ -59,7 +59,7 @@ bool CommandDispatcher::try_start_read(const Request& request, size_t following_
   const ReadOptions& options = request.read.options;
   const bool is_pinned = type == RequestType::kPinnedRead;
   const bool is_verbatim =
-      (is_pinned && !SnapshotForwarder::has_divided_wait(options)) ||
+      (is_pinned && !snapshot_.has_divided_wait(request.read)) ||
       (request.read.type == ReadRequest::Type::kMultiGet && !has_room_for_options(request.arguments));
   if (is_verbatim && !is_pinned && !std::exchange(prerequisite_error_, std::nullopt) &&
       reads_.requires_barrier(options)) {

@@ -35,6 +35,10 @@ Duration ReadWaits::get_attempt_timeout(const RoutedRequest& request, TimePoint 
   return std::min(timeout, std::max(get_remaining_wait(request, now), kDefaultWaitTimeout));
 }
 
+bool ReadWaits::has_refusal_since(TimePoint time) const {
+  return std::ranges::any_of(failed_waits_, [time](const FailedWait& wait) { return wait.end_time > time; });
+}
+
 // The cause of its own wait is not known yet, so it gets the largest credit. try_continue_wait() corrects that.
 void ReadWaits::start_wait(RoutedRequest& request, TimePoint now) const {
   request.start_time = now;

@@ -16,6 +16,8 @@ class ReadWaits {
   // The WAIT of the next attempt of `request`.
   [[nodiscard]] static Duration get_attempt_timeout(const RoutedRequest& request, TimePoint now);
 
+  // True if the client has got a wait refusal after `time`.
+  [[nodiscard]] bool has_refusal_since(TimePoint time) const;
   // Sets `start_time` and `wait_credit` of a new `request`.
   void start_wait(RoutedRequest& request, TimePoint now) const;
   // For a wait refusal of the attempt that was sent at `send_time`. Returns true if `request` should be sent again,

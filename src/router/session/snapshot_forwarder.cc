@@ -37,8 +37,9 @@ Task<> SnapshotForwarder::close_upstream_after(Duration timeout) {
   close_upstream();
 }
 
-bool SnapshotForwarder::has_divided_wait(const ReadOptions& options) {
-  return options.wait_timeout > kDefaultWaitTimeout &&
+bool SnapshotForwarder::has_divided_wait(const ReadRequest& read) const {
+  const ReadOptions& options = read.options;
+  return (options.wait_timeout > kDefaultWaitTimeout || session_.waits.has_refusal_since(read.arrival_time)) &&
          (options.max_staleness || options.is_latest || options.has_barrier);
 }
 
@@ -89,8 +90,8 @@ void SnapshotForwarder::receive_reply(Upstream& upstream, const Attempt& attempt
   if (attempt.is_ping) return;
   RoutedRequest& request = *session_.pipeline.find_request(attempt.sequence);
   const TimePoint now = session_.context.get_time();
-  if (is_error(reply, "STALE") &&
-      session_.waits.try_continue_wait(request, reply, attempt.send_time, kDistantPast, now)) {
+  if (is_error(reply, "STALE") && session_.waits.try_continue_wait(request, reply, attempt.send_time,
+                                                                   upstream.get_node().report.get_proof_time(), now)) {
     request.is_wait_long = true;
     return send_read(request);
   }

@@ -15,7 +15,8 @@ class SnapshotForwarder final : private Upstream::Owner {
 
   // True for a read whose long WAIT is divided among several attempts, so that it can still be shortened. No later read
   // starts before it is answered.
-  [[nodiscard]] static bool has_divided_wait(const ReadOptions& options);
+  // Also true for a read that has spent a part of its WAIT behind a refused read.
+  [[nodiscard]] bool has_divided_wait(const ReadRequest& read) const;
 
   // `upstream` has served SNAPSHOT.BEGIN. It is null if it has been lost since.
   void begin_snapshot(Upstream* upstream);

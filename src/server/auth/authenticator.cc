@@ -89,6 +89,7 @@ void Authenticator::replace_users(std::vector<UserEntry> entries) {
   for (const auto& [name, user] : previous->users) {
     if (directory->find_user(name) != user) user->is_outdated = true;
   }
+  ++generation_;
 }
 
 Task<Result<UserPointer>> Authenticator::authenticate_user(std::string_view host, std::string_view name,

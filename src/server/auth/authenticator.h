@@ -41,6 +41,8 @@ class Authenticator {
 
   // One call at a time.
   void replace_users(std::vector<UserEntry> entries);
+  // The number of finished calls of replace_users().
+  [[nodiscard]] uint64_t get_generation() const { return generation_.load(); }
 
   // Fails with kPermissionDenied for a wrong name or password, and with kUnavailable if too many attempts are pending.
   // `host` is the client's. The arguments must outlive the task.
@@ -69,6 +71,7 @@ class Authenticator {
   HashQueue<std::shared_ptr<Attempt>> queue_ ABSL_GUARDED_BY(mutex_);  // The attempts that have not started.
   std::array<std::atomic<TimePoint>, 4096> guess_expiry_times_{};      // Changed under the mutex.
   size_t next_executor_index_ ABSL_GUARDED_BY(mutex_) = 0;
+  std::atomic<uint64_t> generation_ = 0;
   std::atomic<TimePoint> last_warning_time_ = kDistantPast;
 };
 

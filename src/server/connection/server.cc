@@ -47,12 +47,18 @@ Task<> Server::drain(TimePoint deadline) {
 
 // Runs on the control loop, so that reader loops need no timer.
 Task<> Server::supervise_readers() {
+  const Authenticator* authenticator = context_.options.authenticator;
+  uint64_t users_generation = 0;
   while (true) {
     co_await sleep_for(kBalancingInterval);
     const double idle_cpu_count = balancer_.balance_load(get_current_time());
     listener_->set_accept_interval(
         std::chrono::duration_cast<Duration>(kIdleTimePerAccept / std::max(idle_cpu_count, kMinIdleCpuCount)));
     if (context_.node.get_client_memory().is_under_pressure()) balancer_.reclaim_memory();
+    if (authenticator != nullptr && authenticator->get_generation() != users_generation) {
+      users_generation = authenticator->get_generation();
+      for (const auto& client : context_.clients.list_clients()) client->refresh_login();
+    }
   }
 }
 

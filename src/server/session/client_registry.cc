@@ -47,8 +47,21 @@ void ClientEntry::set_names(std::string_view name, std::string_view user) {
   update_anonymous_entry();
 }
 
+void ClientEntry::set_login(const Login& login) {
+  const MutexLock lock(mutex_);
+  login_ = login;
+  update_anonymous_entry();
+}
+
+void ClientEntry::refresh_login() {
+  const MutexLock lock(mutex_);
+  update_anonymous_entry();
+}
+
 void ClientEntry::update_anonymous_entry() {
-  if (descriptor_ < 0 || !identity_.user.empty()) return anonymous_entry_.reset();
+  if (login_) login_->refresh_user();
+  const bool is_authenticated = login_ ? login_->is_authenticated() : !identity_.user.empty();
+  if (descriptor_ < 0 || is_authenticated) return anonymous_entry_.reset();
   if (!anonymous_entry_) anonymous_entry_.emplace(registry_.anonymous_connections_, descriptor_, connection_time_);
 }
 

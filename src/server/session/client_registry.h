@@ -10,6 +10,7 @@
 #include "cluster/primary/write.h"
 #include "runtime/base/executor.h"
 #include "runtime/base/mutex.h"
+#include "server/auth/login.h"
 #include "server/session/anonymous_connections.h"
 #include "server/session/report_queue.h"
 
@@ -35,6 +36,10 @@ class ClientEntry {
   // The owner of the socket passes -1 before it closes the socket.
   void set_descriptor(int descriptor);
   void set_names(std::string_view name, std::string_view user);
+  // Keeps a copy of `login`, since an idle session does not refresh its own.
+  void set_login(const Login& login);
+  // Lists the connection as anonymous if its user has been deleted or has another password.
+  void refresh_login();
   void record_activity(TimePoint now) { activity_time_.store(now, std::memory_order_relaxed); }
 
   [[nodiscard]] ClientId get_id() const { return id_; }
@@ -54,6 +59,7 @@ class ClientEntry {
   Mutex mutex_;
   int descriptor_ ABSL_GUARDED_BY(mutex_) = -1;
   ClientIdentity identity_ ABSL_GUARDED_BY(mutex_);
+  std::optional<Login> login_ ABSL_GUARDED_BY(mutex_);
   std::optional<AnonymousConnections::Entry> anonymous_entry_ ABSL_GUARDED_BY(mutex_);
 };
 

@@ -314,6 +314,7 @@ Task<> CommandExecutor::complete_login(LoginRequest request) {
       split_address(address).first, name, *request.password);
   if (user) {
     login_.set_user(std::move(*user));
+    client_entry_->set_login(login_);
     accept_login_request(request, is_redis_master(worker_.context), client_, get_reply_buffer());
     co_return publish_names();
   }
@@ -375,6 +376,7 @@ Task<> CommandExecutor::deliver_write_replies() {
   for (PendingWrites& writes = writer_.get_pending_writes(); !writes.is_empty();) {
     co_await writes.get_oldest_result().wait_until_ready(kNoDeadline);
     reader_.get_session().advance_position(writer_.move_replies(replies_));
+    reader_.get_session().record_write_reply(worker_.executor.get_time());
     on_change_();
   }
 }

@@ -1,0 +1,14 @@
+# A routed pipeline of snapshots took one WAIT for each
+
+**Found by** an independent tester (a model) of earlier fixes.
+
+**Symptom.** 30 pipelined snapshots, each with a read that got `STALE`, took 30 times `WAIT` on a router, and one `WAIT` on a node.
+
+**Cause.** A snapshot's read with a `WAIT` of at most 1 s was forwarded unchanged, so the time behind a refused read was not subtracted.
+
+**Fix.** The router sets the `WAIT` of such a read if it arrived before a refusal. As outside a snapshot, the read is repeated with its
+whole `WAIT` if the node is likely to get its proof of freshness.
+
+**Cost.** In a snapshot, the reads with a bound that were queued behind a refused read are sent one at a time.
+
+**Test.** `test_routed_snapshots_share_one_wait`.
