@@ -42,3 +42,5 @@ The router [repeats stalled reads](bug-router-mistakes-cold-pipeline-for-overloa
 
 A start or takeover can [wait for an unreadable manifest](bug-failed-read-passes-outdated-root.md) that was never published. With any such manifest, it [lists the log once more](bug-partly-collected-log-passes-check.md).
 `fstore upgrade` [writes to the store](bug-root-repair-undoes-settings.md) even if the format is already the newest.
+
+A reload of the users file [visits every connection](bug-revoked-connections-fill-max-clients.md). In a routed snapshot, reads with a bound that were queued behind a refused read are [sent one at a time](bug-routed-snapshots-wait-once-each.md).
