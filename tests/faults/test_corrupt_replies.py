@@ -4,7 +4,8 @@ import time
 
 import pytest
 
-from harness.transfer import run_successfully, start_command, write_shuffled_file
+from harness.store import PREFIX, format_store_url
+from harness.transfer import generate_tables, run_successfully, start_command, write_shuffled_file, write_tables
 
 pytestmark = pytest.mark.page_store
 
@@ -42,3 +43,34 @@ def test_an_export_of_a_past_state_retries_a_corrupt_segment(cluster):
     cluster.page_store.set_faults({"fault": "corrupt_body", "methods": ["GET"], "key_contains": key, "count": 8})
     assert "old" in run_successfully(cluster, "export", position=position)
     cluster.page_store.wait_for_injections(8)
+
+
+def start_primary_with_checkpoint(cluster):
+    primary = cluster.start_primary(create_history="1h", retention="2s", snapshot_timeout="1s")
+    primary.wait_for_checkpoint(write_tables(primary.connect(), generate_tables("t", [500])))
+
+
+def run_with_transient_corruption(cluster, key, command):
+    """Returns the exit code of `command`. GET replies for `key` are corrupt for 3 s."""
+    options = {"to": format_store_url(cluster.store_port) + "2"} if command == "copy" else {}
+    cluster.page_store.set_faults({"fault": "corrupt_body", "methods": ["GET"], "key_contains": key})
+    tool = start_command(cluster, command, **options)
+    cluster.page_store.wait_for_injections(1)
+    time.sleep(3)
+    cluster.page_store.set_faults()
+    return tool.wait_for_exit()
+
+
+@pytest.mark.parametrize(("command", "key"), [("copy", "packs/"), ("purge", "checkpoints/"), ("upgrade", "/root")])
+def test_copy_purge_and_upgrade_retry_corrupt_replies(cluster, command, key):
+    start_primary_with_checkpoint(cluster)
+    assert run_with_transient_corruption(cluster, key, command) == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the root and the claim of --to are read only 6 times")
+@pytest.mark.parametrize("key", ["root", "copy"])
+def test_copy_retries_corrupt_metadata_of_the_destination(cluster, key):
+    start_primary_with_checkpoint(cluster)
+    if key == "root":
+        run_successfully(cluster, "copy", to=format_store_url(cluster.store_port) + "2")
+    assert run_with_transient_corruption(cluster, f"{PREFIX}2/{key}", "copy") == 0

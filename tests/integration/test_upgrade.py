@@ -346,6 +346,30 @@ def test_upgrade_refuses_while_an_old_follower_is_paused(cluster, binary, releas
     assert_upgrade_is_refused(cluster, f"needs a newer fstore on {follower.address}")
 
 
+@pytest.mark.released
+def test_upgrade_refuses_while_a_follower_of_an_earlier_term_is_paused(cluster, binary, third_release_binary):
+    cluster.start_primary(create_format=1)
+    successor = cluster.start_follower(promotable=True)
+    cluster.binary = third_release_binary
+    follower = cluster.start_follower()
+    cluster.binary = binary
+    wait_until(lambda: follower.address.encode() in (cluster.store.find_object("nodes") or b""), "`nodes` lists it")
+    follower.pause()
+    assert successor.connect().call("PROMOTE") == "OK"
+    assert_upgrade_is_refused(cluster, f"cannot tell which fstore runs on {follower.address}")
+    follower.kill()
+    run_successfully(cluster, "upgrade")
+    assert get_stored_format(cluster) == 4
+
+
+@pytest.mark.page_store
+def test_upgrade_refuses_while_the_list_of_nodes_is_unreadable(cluster):
+    cluster.start_primary(create_format=1)
+    wait_until(lambda: "nodes" in cluster.store.list_objects("nodes"), "the object `nodes` exists")
+    cluster.page_store.set_faults({"fault": "corrupt_body", "methods": ["GET"], "key_contains": "/nodes"})
+    assert_upgrade_is_refused(cluster, "cannot read the list of nodes")
+
+
 @pytest.mark.page_store
 def test_upgrade_survives_a_takeover(cluster):
     cluster.start_primary(create_format=2)

@@ -88,6 +88,7 @@ Result<bool> run_purge(DatabaseClient& database, PurgeArguments arguments) {
   for (const int signal_number : {SIGINT, SIGTERM}) std::ignore = std::signal(signal_number, SIG_DFL);
   purge::RewriteOptions& options = arguments.options;
   if (arguments.is_dropped_only) options.table_prefix.reset();
+  options.corruption_timeout = database.get_retry_limit().corruption_timeout;
   TaskRunner runner("purge");
   purge::NodePurger nodes(database, runner, arguments.node_addresses, options);
   if (arguments.is_caches_only) {
@@ -114,7 +115,7 @@ Result<bool> run_purge(DatabaseClient& database, PurgeArguments arguments) {
       nodes.erase_caches(rewrite->clean_checkpoint_id, arguments.forgotten_addresses).map(print_cache_summary);
   FSTORE_RETURN_IF_ERROR(are_caches_erased);
   const Result<size_t> remnant_count =
-      runner.run_task(purge::delete_copy_remnants(database.get_store(), options.timeout));
+      runner.run_task(purge::delete_copy_remnants(database.get_store(), options.timeout, options.corruption_timeout));
   FSTORE_RETURN_IF_ERROR(remnant_count);
   if (*remnant_count > 0) fmt::print("deleted {} objects of interrupted runs of fstore copy\n", *remnant_count);
   if (const std::optional<LeaseId> id = *last_import) FSTORE_RETURN_IF_ERROR(purge::skip_lease_ids(database, *id));

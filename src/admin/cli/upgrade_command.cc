@@ -8,6 +8,7 @@
 #include "admin/cli/options.h"
 #include "admin/cli/root_update.h"
 #include "admin/status/format_support.h"
+#include "runtime/base/backoff.h"
 #include "storage/metadata/format_upgrade.h"
 #include "storage/object_store/s3_client.h"
 
@@ -72,6 +73,15 @@ Status upgrade_database(UpgradeOptions options) {
   }
 }
 
+// Retries kCorrupt for `options.timeout`, since the damage may be in transit.
+Status upgrade_with_retries(const UpgradeOptions& options) {
+  const TimePoint deadline = BootClock::now() + options.timeout;
+  for (Backoff backoff;; std::this_thread::sleep_for(backoff.take_delay(BootClock::now()))) {
+    Status status = upgrade_database(options);
+    if (!has_error_code(status, ErrorCode::kCorrupt) || BootClock::now() >= deadline) return status;
+  }
+}
+
 }  // namespace
 
 void add_upgrade_command(CLI::App& app, int& exit_code) {
@@ -89,7 +99,7 @@ void add_upgrade_command(CLI::App& app, int& exit_code) {
 This cannot be undone: older versions of fstore can no longer open the database.
 It needs write access to the store, and refuses while a member of the cluster is too old.)");
   command.callback([options, &exit_code] {
-    if (const Status status = upgrade_database(*options); !status) {
+    if (const Status status = upgrade_with_retries(*options); !status) {
       spdlog::error("{}", status.error().message);
       exit_code = EXIT_FAILURE;
     }

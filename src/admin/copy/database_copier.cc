@@ -157,6 +157,7 @@ class DatabaseCopier {
     }
     ProgressLog progress("copying", total_bytes);
     PackCopyOptions options{options_.concurrency, options_.verifies_all, source_.get_retry_timeout()};
+    options.corruption_timeout = source_.get_retry_limit().corruption_timeout;
     options.report_pack = [&](uint64_t byte_count) {
       progress.add_bytes(byte_count);
       return check_progress();

@@ -73,7 +73,7 @@ class PackCopier {
 
   Task<Status> provide_pack(PackUsage usage) {
     if (get_pack_term(usage.pack) == get_pack_term(destination_.get_first_own_pack())) {
-      FSTORE_CO_RETURN_IF_ERROR(co_await read_pack(destination_.get_store(), usage));
+      FSTORE_CO_RETURN_IF_ERROR(co_await read_required_pack(destination_.get_store(), usage));
       count_copied_pack(usage.total_bytes);
       co_return options_.report_pack(usage.total_bytes);
     }
@@ -108,7 +108,7 @@ class PackCopier {
     if (destination_.find_previous_pack(usage.pack) != nullptr)
       spdlog::warn("'{}' is damaged in --to; replacing it",
                    destination_.get_store().get_key_namespace().qualify_key(key));
-    const Result<SharedBytes> body = co_await read_pack(source_, usage);
+    const Result<SharedBytes> body = co_await read_required_pack(source_, usage);
     if (!body) co_return make_error(body.error().code, "'{}' of the source: {}", key, body.error().message);
     count_copied_pack(usage.total_bytes);
     co_return co_await write_verified_object(destination_.get_store(), key, *body, options_.retry_timeout);
@@ -138,6 +138,12 @@ class PackCopier {
       if (attempt == inspect::kMaxCorruptReadCount)
         co_return make_error(ErrorCode::kCorrupt, "{}", check.problems.front());
     }
+  }
+
+  // For a pack that cannot be copied again if it is damaged.
+  Task<Result<SharedBytes>> read_required_pack(ObjectStore& store, PackUsage usage) {
+    co_return co_await inspect::retry_while_unavailable(
+        options_.retry_timeout, [&] { return read_pack(store, usage); }, options_.corruption_timeout);
   }
 
   Task<Result<StoredObject>> get_object(ObjectStore& store, const GetRequest& request) const {

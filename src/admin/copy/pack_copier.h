@@ -10,6 +10,7 @@ struct PackCopyOptions {
   size_t concurrency = 32;
   bool verifies_all = false;  // Also reads the packs that an earlier run has verified.
   Duration retry_timeout = 2min;
+  Duration corruption_timeout{};     // A corrupt pack is read a few times in any case.
   std::vector<Executor*> executors;  // They verify the pages. If empty, the caller's does.
   // Called after each pack that was read. An error stops the copy.
   std::function<Status(uint64_t byte_count)> report_pack = [](uint64_t) { return Status(); };

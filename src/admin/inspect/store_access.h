@@ -48,13 +48,21 @@ struct AwaitedValue<Awaitable<T>> {
 void warn_about_retry(const Error& error, TimePoint& warning_time);
 
 // Repeats `attempt`, which returns a Task or a Future of a Result, while it fails with kUnavailable within `timeout`.
+// It also retries kCorrupt, for `corruption_timeout` from the first such error, since the damage may be in transit.
 template <typename Function, typename Outcome = AwaitedValue<std::invoke_result_t<Function>>::Type>
-Task<Outcome> retry_while_unavailable(Duration timeout, Function attempt) {
+Task<Outcome> retry_while_unavailable(Duration timeout, Function attempt, Duration corruption_timeout = {}) {
   const TimePoint deadline = get_current_time() + timeout;
+  TimePoint corruption_deadline = kNoDeadline;
   TimePoint warning_time = get_current_time();
   for (Backoff backoff;; co_await backoff.sleep()) {
     Outcome result = co_await attempt();
-    if (!has_error_code(result, ErrorCode::kUnavailable) || get_current_time() >= deadline) co_return result;
+    const TimePoint now = get_current_time();
+    bool is_transient = has_error_code(result, ErrorCode::kUnavailable);
+    if (has_error_code(result, ErrorCode::kCorrupt)) {
+      corruption_deadline = std::min(corruption_deadline, now + corruption_timeout);
+      is_transient = now < corruption_deadline;
+    }
+    if (!is_transient || now >= deadline) co_return result;
     warn_about_retry(result.error(), warning_time);
   }
 }

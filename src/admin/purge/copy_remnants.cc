@@ -43,11 +43,11 @@ Task<Result<size_t>> delete_other_namespaces(ObjectStore& store) {
 
 }  // namespace
 
-Task<Result<size_t>> delete_copy_remnants(ObjectStore& store, Duration retry_timeout) {
+Task<Result<size_t>> delete_copy_remnants(ObjectStore& store, Duration retry_timeout, Duration corruption_timeout) {
   const KeyNamespace key_namespace = store.get_key_namespace();
   store.set_key_namespace({});
-  Result<size_t> deleted_count =
-      co_await inspect::retry_while_unavailable(retry_timeout, [&] { return delete_other_namespaces(store); });
+  Result<size_t> deleted_count = co_await inspect::retry_while_unavailable(
+      retry_timeout, [&] { return delete_other_namespaces(store); }, corruption_timeout);
   store.set_key_namespace(key_namespace);
   co_return deleted_count;
 }

@@ -7,6 +7,6 @@ namespace fstore::purge {
 
 // Deletes the objects that interrupted runs of `fstore copy` left in other key namespaces before the copy got a
 // primary, whose garbage collector cannot address them. Returns their number. Nothing else may use `store` meanwhile.
-Task<Result<size_t>> delete_copy_remnants(ObjectStore& store, Duration retry_timeout);
+Task<Result<size_t>> delete_copy_remnants(ObjectStore& store, Duration retry_timeout, Duration corruption_timeout);
 
 }  // namespace fstore::purge

@@ -54,7 +54,7 @@ class DatabaseRewriter {
  private:
   template <typename Function>
   [[nodiscard]] std::invoke_result_t<Function> retry(Function attempt) const {
-    return inspect::retry_while_unavailable(options_.timeout, std::move(attempt));
+    return inspect::retry_while_unavailable(options_.timeout, std::move(attempt), options_.corruption_timeout);
   }
 
   template <typename T>

@@ -18,6 +18,7 @@ struct RewriteOptions {
   uint64_t bytes_per_second = 64 * kMiB;  // That the primary writes for the purge, and each disk cache receives.
   Duration timeout = 10min;               // For each period without progress.
   Duration poll_interval = 250ms;
+  Duration corruption_timeout{};  // For retries of a step whose reads fail their checksum.
 };
 
 struct RewriteSummary {

@@ -25,8 +25,8 @@ class DeletionWaiter {
     TimePoint progress_time = get_current_time();
     for (TimePoint log_time = kDistantPast;;) {
       const TimePoint start_time = get_current_time();
-      Result<Remainder> remainder =
-          co_await inspect::retry_while_unavailable(options_.timeout, [&] { return find_remainder(); });
+      Result<Remainder> remainder = co_await inspect::retry_while_unavailable(
+          options_.timeout, [&] { return find_remainder(); }, options_.corruption_timeout);
       if (!remainder || remainder->keys.empty()) co_return remainder;
       const TimePoint now = get_current_time();
       if (std::exchange(previous_keys, remainder->keys) != remainder->keys) progress_time = now;

@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include <algorithm>
 #include <cerrno>
 
 #include "runtime/metrics/logging.h"
@@ -50,11 +51,23 @@ Status check_format_support(const ClusterSample& sample, StoredFormat format,
                       "stored format {} needs a newer fstore on {}; upgrade or stop those nodes first",
                       fmt::underlying(format), fmt::join(outdated_addresses, ", "));
   }
-  for (const std::string& address : required_addresses) {
-    if (!newest_formats.contains(address) && sample.nodes.contains(address) && may_be_running(address)) {
+  // The primary does not list a node that has been silent since before its term. The object `nodes` has its address
+  // for NodeRecorder::kAbsenceTimeout, but not its version.
+  for (const auto& [address, node] : sample.nodes) {
+    if (newest_formats.contains(address) || !may_be_running(address)) continue;
+    if (std::ranges::find(required_addresses, address) != required_addresses.end()) {
       return make_error(ErrorCode::kPreconditionFailed, "cannot tell which fstore runs on --node {}: {}", address,
-                        sample.nodes.at(address).info.error().message);
+                        node.info.error().message);
     }
+    return make_error(
+        ErrorCode::kPreconditionFailed,
+        "cannot tell which fstore runs on {}: {}; resume or stop that node, or wait until `fstore status` "
+        "no longer lists it (about 5 minutes)",
+        escape_unprintable(address), escape_unprintable(node.info.error().message));
+  }
+  if (!sample.node_list_status) {
+    return make_error(ErrorCode::kUnavailable, "cannot read the list of nodes: {}",
+                      sample.node_list_status.error().message);
   }
   return {};
 }
