@@ -371,6 +371,14 @@ def test_upgrade_refuses_while_the_list_of_nodes_is_unreadable(cluster):
 
 
 @pytest.mark.page_store
+def test_repeated_upgrade_succeeds_on_a_full_store(cluster):
+    cluster.start_primary(create_format=3)
+    run_successfully(cluster, "upgrade")
+    cluster.page_store.set_faults({"fault": "status_507", "methods": ["PUT"]})
+    assert "already has stored format 4" in run_successfully(cluster, "upgrade")
+
+
+@pytest.mark.page_store
 def test_upgrade_survives_a_takeover(cluster):
     cluster.start_primary(create_format=2)
     follower, gate = cluster.start_follower(promotable=True), start_request_gate(cluster)

@@ -7,9 +7,13 @@
 #include "admin/cli/client_options.h"
 #include "admin/cli/options.h"
 #include "admin/cli/root_update.h"
+#include "admin/inspect/store_access.h"
 #include "admin/status/format_support.h"
 #include "runtime/base/backoff.h"
+#include "storage/format/object_keys.h"
 #include "storage/metadata/format_upgrade.h"
+#include "storage/metadata/root_backup.h"
+#include "storage/metadata/stored_objects.h"
 #include "storage/object_store/s3_client.h"
 
 namespace fstore {
@@ -27,6 +31,20 @@ struct UpgradeOptions {
   Duration timeout = 10s;
 };
 
+// True if the backup that a repair would restore has the stored format of `root`. False after any error.
+Task<bool> is_format_backed_up(ObjectStore& store, Root root) {
+  const Result<inspect::ObjectSizes> objects =
+      co_await inspect::list_all_objects(store, std::string(kHistoryKeyPrefix));
+  if (!objects) co_return false;
+  std::optional<RootBackupName> name;
+  for (const auto& [key, size] : *objects) name = std::max(name, parse_root_backup_key(key));
+  if (!name || *name > RootBackupName(root.term, root.version)) co_return false;
+  const Result<Root> backup = co_await read_object<Root>(store, {get_root_backup_key(*name)});
+  if (!backup || backup->is_duplicate_at(store.get_location())) co_return false;
+  co_return backup->get_public_id(store.get_location()) == root.database_id &&
+      backup->stored_format == root.stored_format;
+}
+
 Status raise_format(TaskRunner& runner, UpgradeOptions options, const Root& root) {
   const auto update = [&](RootTracker& roots) { return raise_stored_format(roots, root.term, kNewestStoredFormat); };
   // The store check does not repeat a stalled PUT before its timeout, so one must not take all of `options.timeout`.
@@ -34,11 +52,7 @@ Status raise_format(TaskRunner& runner, UpgradeOptions options, const Root& root
   const Result<std::unique_ptr<ObjectStore>> store = open_s3_store(options.store);
   FSTORE_RETURN_IF_ERROR(store);
   FSTORE_RETURN_IF_ERROR(runner.run_task(update_root_setting(**store, "format", options.timeout, update)));
-  if (root.stored_format == kNewestStoredFormat) {
-    fmt::print("database {:016x} already has stored format {}\n", root.database_id,
-               fmt::underlying(root.stored_format));
-    return {};
-  }
+  if (root.stored_format == kNewestStoredFormat) return {};
   fmt::print("raised the stored format of database {:016x} from {} to {}\n", root.database_id,
              fmt::underlying(root.stored_format), fmt::underlying(kNewestStoredFormat));
   return {};
@@ -57,8 +71,14 @@ Status upgrade_database(UpgradeOptions options) {
     const monitoring::ClusterSample sample = prober.take_sample();
     FSTORE_RETURN_IF_ERROR(sample.root);
     const Root& root = *sample.root;
-    // An earlier run may have failed before it stored the backup of the root.
-    if (root.stored_format == kNewestStoredFormat) return raise_format(runner, options, root);
+    if (root.stored_format == kNewestStoredFormat) {
+      // An earlier run may have failed before it stored the backup of the root.
+      if (!runner.run_task(is_format_backed_up(**store, root)))
+        FSTORE_RETURN_IF_ERROR(raise_format(runner, options, root));
+      fmt::print("database {:016x} already has stored format {}\n", root.database_id,
+                 fmt::underlying(root.stored_format));
+      return {};
+    }
     Status status = monitoring::check_format_support(sample, kNewestStoredFormat, options.node_addresses);
     if (!status) {
       if (status.error().code != ErrorCode::kUnavailable || BootClock::now() >= deadline) return status;
