@@ -28,6 +28,10 @@ Result<StoredObject> MemoryBucket::get_object(const GetRequest& request) const {
   if (found == objects_.end()) return make_error(ErrorCode::kNotFound, "object {} does not exist", request.key);
   StoredObject object = found->second;
   object.response_time_ms = executor_.get_wall_time_ms();
+  if (!request.range && object.body->size() > request.max_byte_count) {
+    return make_error(ErrorCode::kInvalidArgument, "the {} bytes of object {} exceed max_byte_count {}",
+                      object.body->size(), request.key, request.max_byte_count);
+  }
   if (!request.range) return object;
   const auto [offset, length] = *request.range;
   if (length == 0) return make_error(ErrorCode::kInvalidArgument, "empty range of object {}", request.key);

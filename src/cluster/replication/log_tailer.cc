@@ -1,5 +1,7 @@
 #include "cluster/replication/log_tailer.h"
 
+#include <absl/functional/function_ref.h>
+
 #include <algorithm>
 #include <deque>
 
@@ -15,9 +17,50 @@ constexpr Duration kMaxRootAgeOverLimit = 100ms;
 constexpr Duration kPollIntervalDuringListing = 200ms;
 constexpr size_t kMinWindow = 2;
 constexpr size_t kMaxWindow = 512;
-// Divided among the parallel requests. A segment that exceeds its share is read again when it is next.
+// Shared by all parallel requests but the first. A segment that exceeds its share is requested again with a larger one.
 constexpr size_t kWindowBytes = 80 * kMiB;
 constexpr int kMaxCorruptReadCount = 3;
+
+struct SegmentRequest {
+  TimePoint time;
+  size_t max_byte_count = 0;
+  Future<Result<StoredObject>> future;
+  std::optional<Result<StoredObject>> result;  // Moved out of `future` once that is ready.
+
+  void poll_result() {
+    if (!result && future.is_ready()) result = future.take_value();
+  }
+  Task<Result<StoredObject>> wait_for_result() {
+    if (!result) result = co_await future;
+    co_return *result;
+  }
+  [[nodiscard]] bool is_oversized() const {
+    return result && max_byte_count != SIZE_MAX && has_error_code(*result, ErrorCode::kInvalidArgument);
+  }
+  [[nodiscard]] size_t get_reserved_bytes() const {
+    if (!result) return max_byte_count;
+    return *result ? (*result)->body->size() : 0;
+  }
+};
+
+// Returns the unreserved part of kWindowBytes. A repetition that does not fit is counted too, so that no later slot
+// takes its bytes. `requests` is not empty. `start_request` takes an offset in it and a `max_byte_count`.
+size_t repeat_oversized_requests(std::deque<SegmentRequest>& requests, size_t expected_bytes,
+                                 absl::FunctionRef<SegmentRequest(uint64_t, size_t)> start_request) {
+  if (requests.front().is_oversized()) requests.front() = start_request(0, SIZE_MAX);
+  size_t reserved_bytes = 0;
+  for (size_t offset = 1; offset < requests.size(); ++offset) {
+    requests[offset].poll_result();
+    reserved_bytes += requests[offset].get_reserved_bytes();
+  }
+  for (size_t offset = 1; offset < requests.size(); ++offset) {
+    if (!requests[offset].is_oversized()) continue;
+    const size_t max_byte_count = 2 * std::max(requests[offset].max_byte_count, expected_bytes);
+    reserved_bytes += max_byte_count;
+    if (reserved_bytes <= kWindowBytes) requests[offset] = start_request(offset, max_byte_count);
+  }
+  return kWindowBytes - std::min(reserved_bytes, kWindowBytes);
+}
 
 }  // namespace
 
@@ -171,24 +214,21 @@ Task<Status> LogTailer::apply_listed_segments(const LogListing& listing, LogSlot
 Task<Result<LogTailer::EmptySlot>> LogTailer::apply_segments(LogSlot slot, const LogListing* listing) {
   const std::shared_ptr<const Root> root = replica_.roots.get_newest_root();
   FSTORE_CO_RETURN_IF_ERROR(check_divergence(*root));
-  struct Request {
-    TimePoint time;
-    Future<Result<StoredObject>> object;
-  };
-  std::deque<Request> requests;  // For `slot` and the slots after it.
+  std::deque<SegmentRequest> requests;  // For `slot` and the slots after it.
   TaskGroup tasks;
   const auto start_request = [&](uint64_t offset, size_t max_byte_count = SIZE_MAX) {
     const LogSlot requested{slot.term, slot.sequence + offset};
     // The connections of Priority::kControl do not suffice for the largest window.
     const Priority priority = offset < kInitialWindow ? Priority::kControl : Priority::kRead;
-    return Request{get_current_time(),
-                   tasks.spawn(read_log_object(replica_.store, *root, requested, priority, max_byte_count))};
+    return SegmentRequest{get_current_time(), max_byte_count,
+                          tasks.spawn(read_log_object(replica_.store, *root, requested, priority, max_byte_count))};
   };
   const auto is_required = [&](uint64_t offset) {
     return listing == nullptr || listing->is_written({slot.term, slot.sequence + offset});
   };
   size_t segment_count = 0;
   size_t max_window = kMaxWindow;
+  size_t last_large_segment_bytes = 0;  // Of the last segment that exceeded kWindowBytes / kMaxWindow.
   int corrupt_read_count = 0;
   while (true) {
     const size_t window = std::min(max_window, std::max(window_, 2 * segment_count));
@@ -196,11 +236,15 @@ Task<Result<LogTailer::EmptySlot>> LogTailer::apply_segments(LogSlot slot, const
     const LogSlot applied_slot = replica_.engine.get_snapshot()->point.next_slot;
     if (requests.empty() && applied_slot.sequence > slot.sequence) slot = applied_slot;
     if (!is_required(0)) co_return EmptySlot{slot};
-    while (requests.size() < window && is_required(requests.size()) &&
+    if (requests.empty()) requests.push_back(start_request(0));
+    const size_t request_bytes = kWindowBytes / window;
+    const size_t free_bytes = repeat_oversized_requests(requests, last_large_segment_bytes, start_request);
+    const size_t request_count = std::min(window, requests.size() + free_bytes / request_bytes);
+    while (requests.size() < request_count && is_required(requests.size()) &&
            slot.sequence + requests.size() >= applied_slot.sequence)
-      requests.push_back(start_request(requests.size(), requests.empty() ? SIZE_MAX : kWindowBytes / window));
-    Result<StoredObject> object = co_await requests.front().object;
-    if (has_error_code(object, ErrorCode::kInvalidArgument)) object = co_await start_request(0).object;
+      requests.push_back(start_request(requests.size(), request_bytes));
+    const Result<StoredObject> object = co_await requests.front().wait_for_result();
+    if (requests.front().is_oversized()) continue;
     if (has_error_code(object, ErrorCode::kNotFound)) {
       if (listing == nullptr) window_ = std::clamp(2 * segment_count, kMinWindow, kInitialWindow);
       co_return EmptySlot{slot, requests.front().time};
@@ -235,6 +279,7 @@ Task<Result<LogTailer::EmptySlot>> LogTailer::apply_segments(LogSlot slot, const
     ++slot.sequence;
     ++segment_count;
     max_window = std::clamp(kWindowBytes / object->body->size(), kMinWindow, kMaxWindow);
+    if (max_window < kMaxWindow) last_large_segment_bytes = object->body->size();
     corrupt_read_count = 0;
   }
 }

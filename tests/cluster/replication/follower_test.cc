@@ -183,6 +183,30 @@ TEST_F(FollowerTest, OverlayStaysBoundedWhileCatchingUpFromStore) {
   EXPECT_LT(peak_bytes, 3 * kOverlayLimitBytes);
 }
 
+TEST_F(FollowerTest, DownloadsLargeSegmentsBetweenSmallSegmentsInParallel) {
+  constexpr int kLargeSegmentCount = 40;
+  constexpr Duration kLatency = 100ms;
+  options_.roles = {StartupRole::kPrimary, StartupRole::kFollower};
+  options_.node.primary.checkpoint.retention = 60s;
+  start_cluster();
+  inject_fault(0, kPut, "checkpoints/", kHoldRequest);
+  get_cluster().isolate_node(1);
+  get_node(1).pause();
+  Position position = 0;
+  for (int index = 0; index < 64; ++index) put_row("k", "small");
+  for (int index = 0; index < kLargeSegmentCount; ++index) {
+    put_row("k", std::string(2 * kMiB, 'v'));
+    position = put_row("k", "small");
+  }
+
+  get_store(1).set_latency(kLatency);
+  const TimePoint start_time = get_time();
+  get_node(1).resume();
+  ASSERT_TRUE(run_until([&] { return get_snapshot(1)->point.position == position; }, 30s));
+  const int64_t round_count = (get_time() - start_time) / kLatency;
+  EXPECT_LT(round_count, kLargeSegmentCount / 2);
+}
+
 TEST_F(FollowerTest, IdleDatabaseStaysFreshWithAndWithoutPrimary) {
   start_cluster();
   put_row("k", "1");
