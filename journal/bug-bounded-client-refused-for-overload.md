@@ -22,3 +22,6 @@ answered in 10 s, with 92% refused. But the same build refused one pipeline that
 
 **Why no limit works.** For any limit, the bursts of an open-loop client and some single pipeline reach the node as the same bytes at the same times, and differ only in whether they end.
 The pipeline must never be refused. A higher limit only raises the link speed below which it is. The bursty client loses nothing, and TCP slows it down.
+
+**Open.** An independent tester (a model) showed that a window of 128 reads is still refused if it fills over 5 s, or reaches 64 KiB first. Until it is full, the node sees the same as for a client without a limit.
+`test_bounded_window_that_fills_slowly_is_not_refused` is expected to fail.

@@ -13,4 +13,5 @@
 **Test.** `test_promotion_deposes_no_primary_while_listings_fail` in `tests/faults/test_slow_listings.py`.
 
 **Review.** An independent tester (a model) found that the listing also ran while writes were suspended: after SIGTERM, and after a claim had lost to a checkpoint. With slow listings, planned
-switchovers then failed writes. Only the first attempt of a promotion lists now (`test_successor_of_a_stopping_primary_claims_its_term_without_a_listing`).
+switchovers then failed writes. Listing only in the first attempt of a promotion let a follower depose a primary that could not checkpoint but still took writes. The
+listing is now skipped exactly while the primary has suspended its writes (`test_successor_of_a_stopping_primary_claims_its_term_without_a_listing`).

@@ -7,6 +7,6 @@
 **Cause.** Version 0.2.0 had committed the import and was interrupted. The new version sorts the input again, cannot tell that it is the same, and rightly refuses a second commit.
 Unlike the receipt's error, this one named no position, so the audit could not check it.
 
-**Fix.** The error names the position. The audit checks it as it does a receipt: the import must have committed by then.
+**Fix.** The error names the position. The audit checks it as it does a receipt: the import must have committed by then. After an independent review, it accepts the error only if the tool has changed.
 
 **Test.** `test_upgrade_under_faults_keeps_the_guarantees`, and the message in `tests/faults/test_transfer_completeness.py`.

@@ -129,10 +129,13 @@ class Transfers:
     def _import_with_resume(self, paths: list[Path], is_replacing: bool) -> subprocess.CompletedProcess[str]:
         """Repeats the command until it succeeds or finds its receipt, or beyond. It must commit only once."""
         resume_directory = self._directory / "resume"
+        first_binary = self._tools.binary.resolve()
         for probability in (0.9, 0.7, 0.5, 0):
             result = self._run_import(
                 *paths, replace=is_replacing, resume_dir=resume_directory, interrupt_probability=probability
             )
+            # Only another version does not recognize the input.
+            assert "is committed at" not in result.stdout or self._tools.binary.resolve() != first_binary, result.stdout
             if classify_result(result) == "OK" and self._random.random() < 0.8:
                 break
         shutil.rmtree(resume_directory)

@@ -111,6 +111,19 @@ def test_follower_serves_soon_after_an_outage_that_followed_a_truncated_listing(
     wait_until(lambda: follower.has_info(state="serving"), "the follower serves", timeout_s=30)
 
 
+def test_primary_without_checkpoints_is_not_deposed_while_listings_fail(cluster):
+    client = cluster.start_primary().connect()
+    follower = cluster.start_follower(promotable=True)
+    follower.wait_for_checkpoint(client.write("TABLE.CREATE", "t"))
+    time.sleep(2)  # The follower's store check ends.
+    failed_puts = {"fault": "status_503", "methods": ["PUT"], "key_contains": "/packs/0000000001/"}
+    cluster.page_store.set_faults(failed_puts, LOG_LISTINGS | {"fault": "status_503"})
+    client.write("ROW.PUT", "t", "key", "value")
+    time.sleep(25)
+    assert follower.has_info(term=1)
+    client.write("ROW.PUT", "t", "key", "value")
+
+
 def test_successor_of_a_stopping_primary_claims_its_term_without_a_listing(cluster):
     primary = cluster.start_primary()
     follower = cluster.start_follower(promotable=True, failover_timeout="60s")

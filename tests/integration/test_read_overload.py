@@ -4,7 +4,7 @@ import math
 import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
-from threading import Event
+from threading import Event, Semaphore
 
 import pytest
 
@@ -143,3 +143,33 @@ def test_pipeline_in_one_piece_is_not_refused_on_a_slow_link(follower):
         is_refused = refused.wait(8)
         client.socket.shutdown(socket.SHUT_RDWR)  # It ends both threads.
     assert not is_refused
+
+
+@pytest.mark.heavy
+@pytest.mark.xfail(reason="a window that fills slowly looks like a growing backlog", strict=False)
+def test_bounded_window_that_fills_slowly_is_not_refused(cluster):
+    node = cluster.start_primary(threads=1, memory_cache="512MiB")
+    writer = node.connect()
+    writer.write("TABLE.CREATE", "t")
+    for start in range(0, 10**6, 10**5):
+        rows = [part for index in range(start, start + 10**5) for part in (b"%08d" % index, b"paid")]
+        position = writer.write("ROW.PUT", "t", *rows)
+    node.wait_for_checkpoint(position)
+    deadline = time.monotonic() + 14
+
+    def send_requests(client, window):
+        while window.acquire(timeout=30) and time.monotonic() < deadline:
+            client.send("ROW.COUNT", "t", "FROM", "!")
+            time.sleep(0.04)
+        client.send("PING")
+
+    def count_refusals(client):
+        window, refusal_count = Semaphore(128), 0
+        executor.submit(send_requests, client, window)
+        while (reply := client.receive()) != "PONG":
+            refusal_count += get_error_code(reply) is not None
+            window.release()
+        return refusal_count
+
+    with ThreadPoolExecutor(16) as executor:
+        assert sum(executor.map(count_refusals, [node.connect() for _ in range(8)])) == 0

@@ -244,9 +244,9 @@ Task<Status> Node::prepare_takeover() {
   Future<Result<ObjectListing>> listing = make_ready_future<Result<ObjectListing>>(ObjectListing());
   if (!snapshot || get_current_time() - snapshot->freshness.servable.time > options_.failover_timeout) {
     co_await tailer_.catch_up();
-  } else if (is_switchover_due_ && follower_ && follower_->get_primary_contact().is_connected &&
-             !is_primary_stopping(follower_->get_primary_contact(), roots_.get_newest_root()->term)) {
-    // Only the first attempt of a promotion displaces a primary that still takes writes.
+  } else if (follower_ && follower_->get_primary_contact().is_connected &&
+             get_current_time() - follower_->get_primary_contact().suspension_time > kSuccessorTimeout) {
+    // A primary that has suspended its writes must not wait for this.
     // The stream's proofs need no listing, but the takeover does. That of the unused term is fast on every store.
     listing = environment_.store.list_page({.prefix = "log/",
                                             .start_after = get_log_key({roots_.get_newest_root()->term + 1, 0}),
