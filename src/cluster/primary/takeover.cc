@@ -54,8 +54,10 @@ Task<Result<Leadership>> write_position_gap(const Replica& replica, LogTailer& t
 Task<std::optional<LaterCheckpoint>> verify_claim(const Replica& replica, Root claim,
                                                   std::function<void()> on_failure) {
   for (Backoff backoff; replica.roots.get_newest_root()->term == claim.term;) {
-    auto later = co_await restore_outdated_root(replica.store, replica.roots, claim);
-    if (later && !(*later && (*later)->missing_pack_error)) co_return std::move(*later);
+    uint64_t applied_end_sequence = 0;
+    if (const auto snapshot = replica.engine.get_snapshot()) applied_end_sequence = snapshot->point.next_slot.sequence;
+    auto later = co_await restore_outdated_root(replica.store, replica.roots, claim, applied_end_sequence);
+    if (later && !(*later && (*later)->missing_object_error)) co_return std::move(*later);
     Status status = later.map([](const auto& /*checkpoint*/) {});
     if (status) status = co_await publish_later_checkpoint(replica.store, replica.roots, claim, **later);
     if (status) break;

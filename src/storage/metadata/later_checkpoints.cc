@@ -12,10 +12,21 @@
 namespace fstore {
 namespace {
 
+constexpr int kMaxNotFoundReadCount = 3;
+
+// Repeats `read` after kNotFound, which may be false and would skip a part of the check.
+template <typename Read>
+std::invoke_result_t<Read> retry_while_not_found(Read read) {
+  for (int read_count = 1;; ++read_count) {
+    auto result = co_await read();
+    if (!has_error_code(result, ErrorCode::kNotFound) || read_count == kMaxNotFoundReadCount) co_return result;
+  }
+}
+
 // Returns no keys if the catalog is lost.
 Task<Result<std::vector<std::string>>> read_pack_keys(ObjectStore& store, const Root& root) {
   std::vector<std::string> keys;
-  const Result<Catalog> catalog = co_await read_catalog(store, root);
+  const Result<Catalog> catalog = co_await retry_while_not_found([&] { return read_catalog(store, root); });
   if (is_object_lost(catalog)) co_return keys;
   FSTORE_CO_RETURN_IF_ERROR(catalog);
   for (const auto& [pack, usage] : catalog->packs) keys.push_back(get_pack_key(pack));
@@ -37,8 +48,12 @@ Task<bool> has_first_segment(ObjectStore& store, const Root& root, Term max_term
 // Reading the later manifest `name` has failed with `error`. It may never have been published, so its loss must not
 // stop anything. Any other error may be transient or permanent, and is ignored only if `root` still has its objects.
 Task<Status> check_root_without_manifest(ObjectStore& store, const Root& root, CheckpointName name, Error error) {
-  if (error.code == ErrorCode::kNotFound) co_return Status();
-  if (error.code == ErrorCode::kCorrupt) {
+  if (error.code == ErrorCode::kNotFound) {
+    const auto objects = co_await list_objects_after(store, "checkpoints/", get_manifest_key({name.term, name.id - 1}));
+    FSTORE_CO_RETURN_IF_ERROR(objects);
+    if (std::ranges::count(*objects, get_manifest_key(name), &ObjectSummary::key) == 0) co_return Status();
+    error.code = ErrorCode::kUnavailable;
+  } else if (error.code == ErrorCode::kCorrupt) {
     const auto is_intact = [](std::string_view body) { return decode_object<Manifest>(body).has_value(); };
     if (co_await is_damage_stored(store, get_manifest_key(name), is_intact)) co_return Status();
     error.code = ErrorCode::kUnavailable;
@@ -127,7 +142,8 @@ Task<Result<Root>> write_catalog_with_id(ObjectStore& store, Root root, uint64_t
 Term get_checkpoint_term(const Root& root) { return root.checkpoint_terms.empty() ? 1 : root.checkpoint_terms.back(); }
 
 Task<Result<std::optional<LaterCheckpoint>>> find_later_checkpoint(ObjectStore& store, Root root,
-                                                                   Checkpoint stored_checkpoint) {
+                                                                   Checkpoint stored_checkpoint,
+                                                                   uint64_t applied_end_sequence) {
   // A duplicate may have received a later manifest of its original without the log.
   if (root.is_duplicate_at(store.get_location())) co_return std::nullopt;
   const Term term = get_checkpoint_term(root);
@@ -156,7 +172,8 @@ Task<Result<std::optional<LaterCheckpoint>>> find_later_checkpoint(ObjectStore& 
   }
 
   const std::string key = get_manifest_key(later->name);
-  const Result<Manifest> manifest = co_await read_object<Manifest>(store, {key, {}, Priority::kControl});
+  const Result<Manifest> manifest =
+      co_await retry_while_not_found([&] { return read_object<Manifest>(store, {key, {}, Priority::kControl}); });
   if (!manifest) {
     FSTORE_CO_RETURN_IF_ERROR(co_await check_root_without_manifest(store, root, later->name, manifest.error()));
     co_return later;
@@ -177,14 +194,15 @@ Task<Result<std::optional<LaterCheckpoint>>> find_later_checkpoint(ObjectStore& 
                           "the store has rolled the root back or lost that object; put either back, or use a backup",
                           root.checkpoint.id, root.checkpoint.point.position, key, manifest->checkpoint.point.position,
                           **missing_key)};
-  if (!is_next || !parse_pack_key(**missing_key)) co_return tl::unexpected(std::move(error));
-  later->missing_pack_error = std::move(error);
+  const std::optional<LogSlot> slot = parse_log_key(**missing_key);
+  if (!is_next || (slot && slot->sequence >= applied_end_sequence)) co_return tl::unexpected(std::move(error));
+  later->missing_object_error = std::move(error);
   co_return later;
 }
 
 // A manifest is sent after its packs and its log are stored, so it is valid whether or not it was published.
 Task<Status> publish_later_checkpoint(ObjectStore& store, RootTracker& roots, Root claim, LaterCheckpoint later) {
-  const Status refusal = tl::unexpected(*later.missing_pack_error);
+  const Status refusal = tl::unexpected(*later.missing_object_error);
   const Result<Manifest> manifest = co_await read_object<Manifest>(store, {get_manifest_key(later.name)});
   FSTORE_CO_RETURN_IF_ERROR(manifest);
   // The history would have to keep this checkpoint.
@@ -219,8 +237,9 @@ Task<Status> publish_later_checkpoint(ObjectStore& store, RootTracker& roots, Ro
   root.checkpoint = manifest->checkpoint;
   root.checkpoint_terms.push_back(later.name.term);
   FSTORE_CO_RETURN_IF_ERROR(co_await roots.replace_root(std::move(*stored), std::move(root)));
-  spdlog::warn("a pack of checkpoint {} is missing; published checkpoint {} of term {}, which does not need it",
-               claim.checkpoint.id, later.name.id, later.name.term);
+  spdlog::warn(
+      "an object that checkpoint {} needs is missing; published checkpoint {} of term {}, which does not need it",
+      claim.checkpoint.id, later.name.id, later.name.term);
   co_return Status();
 }
 

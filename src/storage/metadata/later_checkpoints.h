@@ -16,17 +16,19 @@ struct LaterCheckpoint {
   CheckpointName name;
   // Set if it directly follows the root's checkpoint, and a pack that it releases is missing. The root's log is intact,
   // so reads are correct, but only the packs of this checkpoint may have that pack's rows: they must not be collected.
-  std::optional<Error> missing_pack_error;
+  // For a candidate, it is also set if the missing object is a segment that the candidate has applied.
+  std::optional<Error> missing_object_error;
 };
 
 // `root` is the stored root, which has `stored_checkpoint`, or a backup that would replace it. Fails with kCorrupt if
 // its log or packs have been collected for a later checkpoint. Missing objects are ignored if the stored root has
-// another checkpoint by then.
+// another checkpoint by then. Only a candidate passes `applied_end_sequence`, its first unapplied sequence.
 Task<Result<std::optional<LaterCheckpoint>>> find_later_checkpoint(ObjectStore& store, Root root,
-                                                                   Checkpoint stored_checkpoint);
+                                                                   Checkpoint stored_checkpoint,
+                                                                   uint64_t applied_end_sequence = 0);
 
 // For a candidate that has stored `claim` and has not sealed the log. Stores a root with the checkpoint `later`, which
-// has a `missing_pack_error`, in a further term. Returns that error if a primary may be collecting the checkpoint.
+// has a `missing_object_error`, in a further term. Returns that error if a primary may be collecting the checkpoint.
 Task<Status> publish_later_checkpoint(ObjectStore& store, RootTracker& roots, Root claim, LaterCheckpoint later);
 
 // For a candidate that has sealed the log for `claim`. If clients may have seen checkpoints up to `later`, it publishes

@@ -148,15 +148,16 @@ Task<Status> check_root_permits_collection(ObjectStore& store, const RootTracker
   }
   const Result<std::optional<LaterCheckpoint>> later = co_await find_later_checkpoint(store, root, root.checkpoint);
   FSTORE_CO_RETURN_IF_ERROR(later);
-  if (*later && (*later)->missing_pack_error && (*later)->name.term < root.term) {
-    co_return tl::unexpected(*(*later)->missing_pack_error);
+  if (*later && (*later)->missing_object_error && (*later)->name.term < root.term) {
+    co_return tl::unexpected(*(*later)->missing_object_error);
   }
   co_return Status();
 }
 
-Task<Result<std::optional<LaterCheckpoint>>> restore_outdated_root(ObjectStore& store, RootTracker& roots, Root root) {
+Task<Result<std::optional<LaterCheckpoint>>> restore_outdated_root(ObjectStore& store, RootTracker& roots, Root root,
+                                                                   uint64_t applied_end_sequence) {
   TaskGroup tasks;
-  auto later = tasks.spawn(find_later_checkpoint(store, root, root.checkpoint));
+  auto later = tasks.spawn(find_later_checkpoint(store, root, root.checkpoint, applied_end_sequence));
   Result<std::optional<Root>> backup = co_await find_newer_backup(store, root);
   FSTORE_CO_RETURN_IF_ERROR(backup);
   if (*backup) {

@@ -33,6 +33,7 @@ Task<Status> check_root_permits_collection(ObjectStore& store, const RootTracker
 
 // `root` was just read. If a backup is newer, and no primary restores the root meanwhile, the backup replaces it.
 // Without such a backup, this is find_later_checkpoint().
-Task<Result<std::optional<LaterCheckpoint>>> restore_outdated_root(ObjectStore& store, RootTracker& roots, Root root);
+Task<Result<std::optional<LaterCheckpoint>>> restore_outdated_root(ObjectStore& store, RootTracker& roots, Root root,
+                                                                   uint64_t applied_end_sequence = 0);
 
 }  // namespace fstore
