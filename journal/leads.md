@@ -34,3 +34,13 @@ Each was run once, on four shared CPUs.
 | Idle relocation never ends | Six rounds of 16,000 writes with keys of 900 bytes, and a checkpoint interval of 50 ms | Checkpoints stopped within a second of each round, after at most seven. |
 | Reads time out 30 s after a store outage | The store was paused for 60 s under three followers, 9,000 reads/s and 2,000 writes/s on profile `s3`, over loopback. | Of 1.18 million reads in the next 130 s, none failed after the first second. |
 | Overloaded routed runs fail the history checker | [Four later runs](router.md#mistakes) | They passed. |
+
+## Not tried yet
+
+These come from reading the code. The first two could lose writes after MinIO has rolled the root back.
+
+- An outdated root passes if its later manifest stays undeliverable, its first segment and packs exist, and only later segments were collected.
+- Three consecutive false "not found" replies for the root's catalog skip the probes of its packs.
+- A failed PUT of the root's backup is not repeated for one retention.
+- A cache-only node continues incrementally if the root retains the next checkpoint, although not the installed one.
+- The tests of truncated listings pass without their trigger on a machine that writes under 1,000 segments in 8 s.

@@ -67,6 +67,15 @@ TEST_F(RootTest, ConcurrentCreatorsAgreeOnOneDatabase) {
   EXPECT_EQ(first_.roots.get_newest_root()->database_id, second_.roots.get_newest_root()->database_id);
 }
 
+TEST_F(RootTest, DeposedPrimaryKeepsThePageListThatItsSuccessorStored) {
+  ASSERT_TRUE(scheduler_.wait_for_future(start_claim(first_, create_root(), 1)));
+  ASSERT_TRUE(scheduler_.wait_for_future(start_claim(second_, *read_root(second_), 2)));
+  const std::string key = get_page_list_key({1, 1});
+  put_object(key, "successor");
+  EXPECT_TRUE(scheduler_.wait_for_future(tasks_.spawn(create_object(first_.store, key, share_bytes("deposed")))));
+  EXPECT_EQ(*bucket_.get_object({key})->body, "successor");
+}
+
 TEST_F(RootTest, FollowerWaitsOnEmptyPrefixWithoutWriting) {
   start_opening(first_, std::nullopt);
   scheduler_.run_for(10s);
