@@ -8,6 +8,6 @@
 
 **Fix.** The verification continues where the previous one for that predecessor ended, if that began less than 5 minutes ago.
 
-**Cost.** A segment that is lost within those 5 minutes does not stop the thinning. That is the distance between the kept checkpoints of a database without imports.
+**Cost.** [Corruption that keeps the size of a segment](bug-thinning-reuses-outdated-verification.md) within those 5 minutes does not stop the thinning. That is the distance between the kept checkpoints of a database without imports.
 
 **Test.** `tests/integration/test_history_thinning.py`.

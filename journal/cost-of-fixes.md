@@ -49,3 +49,5 @@ A silent node of any version can [block it for 5 minutes](bug-upgrade-ignores-fo
 A reload of the users file [visits every connection](bug-revoked-connections-fill-max-clients.md). In a routed snapshot, reads with a bound that were queued behind a refused read are [sent one at a time](bug-routed-snapshots-wait-once-each.md).
 
 A follower that catches up [repeats the GET](bug-catch-up-downloads-large-segments-serially.md) of a segment that exceeds its share of the window, more than once if sizes vary widely.
+
+Thinning [lists the verified log](bug-thinning-reuses-outdated-verification.md) before it reuses a result: one LIST per 1,000 segments.

@@ -1,4 +1,4 @@
-"""Thinning the kept checkpoints of imports does not read the earlier log once for each."""
+"""Thinning the kept checkpoints of imports detects damage to the earlier log without reading it once for each."""
 
 import json
 
@@ -9,6 +9,10 @@ from harness.waiting import wait_until
 
 SEGMENT_COUNT = 2100
 IMPORT_COUNT = 5
+
+
+def count_kept_checkpoints(cluster):
+    return len(json.loads(run_successfully(cluster, "history", json=True))["checkpoints"])
 
 
 @pytest.mark.page_store
@@ -23,11 +27,46 @@ def test_thinning_does_not_repeat_the_verification_of_the_log(cluster, tmp_path)
     key = sorted(cluster.store.list_objects("log/0000000001/"))[2]
     cluster.page_store.set_faults({"fault": "stall", "delay_ms": 1, "methods": ["GET"], "key_contains": key})
 
-    def count_kept_checkpoints():
-        return len(json.loads(run_successfully(cluster, "history", json=True))["checkpoints"])
-
     for _ in range(IMPORT_COUNT):
         run_successfully(cluster, "import", path, replace=True)
         primary.wait_for_checkpoint(writer.write("ROW.PUT", "t", "k", "v"))
-        wait_until(lambda: count_kept_checkpoints() == 2, "the previous import's checkpoint is thinned")
+        wait_until(lambda: count_kept_checkpoints(cluster) == 2, "the previous import's checkpoint is thinned")
     assert 1 <= cluster.page_store.get_injection_count() <= 2  # A slow GET may be repeated.
+
+
+@pytest.mark.parametrize(
+    "fault",
+    [
+        "deletion",
+        "truncation",
+        pytest.param("bit_flip", marks=pytest.mark.xfail(reason="a listing shows only the size", strict=True)),
+    ],
+)
+def test_position_after_a_segment_damaged_since_its_verification_stays_restorable(cluster, tmp_path, fault):
+    primary = cluster.start_primary(create_history="24h")
+    writer = primary.connect()
+    writer.write("TABLE.CREATE", "t")
+    for _ in range(10):
+        writer.write("ROW.PUT", "t", "k", "v")
+    path = write_shuffled_file(tmp_path / "rows.jsonl", generate_tables("a:", [1]))
+    key = sorted(cluster.store.list_objects("log/0000000001/"))[4]
+
+    def import_and_wait_for_verification():
+        run_successfully(cluster, "import", path, replace=True)
+        primary.wait_for_checkpoint(writer.write("ROW.PUT", "t", "k", "v"))
+        wait_until(
+            lambda: "not thinning" in primary.read_log() or count_kept_checkpoints(cluster) == 2,
+            "the previous import's checkpoint is thinned or fails its verification",
+        )
+
+    import_and_wait_for_verification()
+    import_and_wait_for_verification()
+    body = cluster.store.get_object(key)
+    if fault == "deletion":
+        cluster.store.delete_object(key)
+    else:
+        cluster.store.put_object(key, body[:-1] + (b"" if fault == "truncation" else bytes([body[-1] ^ 1])))
+    position = writer.write("ROW.PUT", "t", "k", "after the fault")
+    run_successfully(cluster, "export", position=position)
+    import_and_wait_for_verification()
+    run_successfully(cluster, "export", position=position, retry_timeout="2s")

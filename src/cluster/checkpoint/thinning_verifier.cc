@@ -53,6 +53,29 @@ Task<Status> probe_packs(ObjectStore& store, std::vector<ReleasedPack> packs) {
   co_return Status();
 }
 
+// Whether the store lists each of `segment_sizes` with that size. False if the listing fails.
+Task<bool> are_segments_listed(ObjectStore& store, absl::btree_map<LogSlot, uint64_t> segment_sizes) {
+  if (segment_sizes.empty()) co_return true;
+  const LogSlot first_slot = segment_sizes.begin()->first;
+  const LogSlot last_slot = segment_sizes.rbegin()->first;
+  ListRequest request{.prefix = "log/"};
+  if (first_slot.sequence > 0) request.start_after = get_log_key({first_slot.term, first_slot.sequence - 1});
+  bool is_last_slot_reached = false;
+  do {
+    Result<ObjectListing> page = co_await store.list_page(request);
+    if (!page) co_return false;
+    for (const ObjectSummary& object : page->objects) {
+      const std::optional<LogSlot> slot = parse_log_key(object.key);
+      if (!slot) continue;
+      if (*slot >= last_slot) is_last_slot_reached = true;
+      const auto entry = segment_sizes.find(*slot);
+      if (entry != segment_sizes.end() && entry->second == object.size) segment_sizes.erase(entry);
+    }
+    request.continuation_token = std::move(page->continuation_token);
+  } while (request.continuation_token && !is_last_slot_reached);
+  co_return segment_sizes.empty();
+}
+
 }  // namespace
 
 ThinningVerifier::ThinningVerifier(ObjectStore& store, const Root& root, const GarbageCollector& collector)
@@ -116,15 +139,15 @@ Task<Status> ThinningVerifier::verify_dependencies(KeptCheckpoint previous, Kept
   const TimePoint now = get_current_time();
   absl::erase_if(verified_logs_,
                  [&](const auto& entry) { return now - entry.second.start_time >= kKeptCheckpointInterval; });
-  VerifiedLog& verified =
-      verified_logs_.try_emplace(previous.checkpoint.id, VerifiedLog{previous.checkpoint.point.next_slot, now})
-          .first->second;
-  FSTORE_CO_RETURN_IF_ERROR(co_await verify_log(verified.end_slot, candidate.checkpoint.point.next_slot));
-  verified.end_slot = std::max(verified.end_slot, candidate.checkpoint.point.next_slot);
-  co_return Status();
+  const VerifiedLog empty_log{previous.checkpoint.point.next_slot, now, {}};
+  VerifiedLog& verified = verified_logs_.try_emplace(previous.checkpoint.id, empty_log).first->second;
+  const bool is_reusable = co_await are_segments_listed(store_, verified.segment_sizes);
+  if (!is_reusable) verified = empty_log;
+  co_return co_await verify_log(verified, candidate.checkpoint.point.next_slot);
 }
 
-Task<Status> ThinningVerifier::verify_log(LogSlot slot, LogSlot end_slot) {
+Task<Status> ThinningVerifier::verify_log(VerifiedLog& verified, LogSlot end_slot) {
+  LogSlot slot = verified.end_slot;
   TaskGroup tasks;
   std::deque<Future<Result<StoredObject>>> reads;  // Of `slot` and the slots after it.
   while (slot < end_slot) {
@@ -148,8 +171,10 @@ Task<Status> ThinningVerifier::verify_log(LogSlot slot, LogSlot end_slot) {
       return decode_segment(stored.body).map([](const Segment&) {});
     };
     FSTORE_CO_RETURN_IF_ERROR(add_object_key(object.and_then(verify_segment), get_log_key(slot)));
+    verified.segment_sizes[slot] = object->body->size();
     ++slot.sequence;
   }
+  verified.end_slot = std::max(verified.end_slot, end_slot);
   co_return Status();
 }
 

@@ -28,12 +28,14 @@ class ThinningVerifier {
   struct VerifiedLog {
     LogSlot end_slot;
     TimePoint start_time;
+    absl::btree_map<LogSlot, uint64_t> segment_sizes;
   };
 
   Task<> run();
   Task<> verify_candidate(uint64_t checkpoint_id);
   Task<Status> verify_dependencies(KeptCheckpoint previous, KeptCheckpoint candidate);
-  Task<Status> verify_log(LogSlot slot, LogSlot end_slot);
+  // Extends `verified` to `end_slot`.
+  Task<Status> verify_log(VerifiedLog& verified, LogSlot end_slot);
 
   ObjectStore& store_;
   const Root& root_;
