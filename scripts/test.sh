@@ -51,8 +51,9 @@ stop_background_jobs() {
 
 # run_pytest PRESET ARGUMENT...
 run_pytest() {
-  /usr/bin/python3 -m pytest --numprocesses "$pytest_worker_count" --fstore="build/$1/bin/fstore" --durations=5 "${@:2}" |
-    tee --append build/pytest.log
+  # loadgroup assigns single tests. The default assigns consecutive ranges, so one worker would run a file's long tests in sequence.
+  /usr/bin/python3 -m pytest --numprocesses "$pytest_worker_count" --dist loadgroup --fstore="build/$1/bin/fstore" \
+    --durations=5 "${@:2}" | tee --append build/pytest.log
 }
 
 # test_preset PRESET PYTEST_ARGUMENT...
