@@ -316,6 +316,10 @@ Backend* ReadForwarder::find_node_after_refusal(RoutedRequest& request, const Ba
   const bool is_behind = is_error(reply, "BEHIND");
   const Position position = is_behind ? std::max(request.options.after.value_or(0), session_.position) : 0;
   Backend* alternative = find_alternative(request, request.tried_nodes | outdated_nodes, position);
+  // The only node that has `position` may have adopted the checkpoint since its report.
+  if (is_behind && (alternative == nullptr || !alternative->is_healthy())) {
+    alternative = find_alternative(request, request.tried_nodes, position);
+  }
   if (alternative == nullptr || !alternative->is_healthy()) return nullptr;
   // The router's own AFTER must not fail a read. Nor must its choice of a node that it avoids by now, unless the
   // others are overloaded too.

@@ -179,6 +179,15 @@ TEST_P(RouterCheckpointTest, ReadIsNotRepeatedOnlyOnAFailingNodeThatHasTheCheckp
   }
 }
 
+TEST_P(RouterCheckpointTest, OwnAfterFailsNoReadIfThePrimaryHasAdoptedTheCheckpointSinceItsReport) {
+  on_request_ = [this](const Forwarded& request) {
+    const std::string read_reply = request.node == &nodes_[0] ? make_row_reply(11, "v", 100) : "-BEHIND\r\n";
+    request.connection->peer->send_bytes(request.text.starts_with("ROW.PUT") ? ":11\r\n" : read_reply);
+  };
+  send_commands("ROW.PUT t k v\nROW.GET t k WAIT 0");
+  EXPECT_EQ(take_replies(), ":11\r\n" + make_row_reply(11, "v", 100));
+}
+
 TEST_P(RouterCheckpointTest, ReadWaitsForTheAdoption) {
   kill_node(nodes_[1]);
   send_commands("ROW.GET t k");
