@@ -34,7 +34,8 @@ ErrorCode classify_error(int status, std::string_view code) {
       code == "TokenRefreshRequired") {
     return ErrorCode::kPermissionDenied;
   }
-  if (status >= 500 || status == 408 || status == 409 || status == 429 || code == "RequestTimeout" ||
+  // MinIO answers the requests that its own shutdown cancels with 499.
+  if (status >= 499 || status == 408 || status == 409 || status == 429 || code == "RequestTimeout" ||
       code == "IncompleteBody" || code == "XAmzContentSHA256Mismatch" || code == "BadDigest") {
     return ErrorCode::kUnavailable;
   }

@@ -132,6 +132,7 @@ TEST(S3ResponseTest, ClassifiesErrorsWithoutQuotingOtherElements) {
                                                   {412, "PreconditionFailed", ErrorCode::kPreconditionFailed},
                                                   {409, "ConditionalRequestConflict", ErrorCode::kUnavailable},
                                                   {429, "TooManyRequests", ErrorCode::kUnavailable},
+                                                  {499, "ClientDisconnected", ErrorCode::kUnavailable},
                                                   {500, "InternalError", ErrorCode::kUnavailable},
                                                   {400, "RequestTimeout", ErrorCode::kUnavailable},
                                                   {507, "XMinioStorageFull", ErrorCode::kStoreFull},
