@@ -6,8 +6,8 @@
 
 **Cause.** Each import keeps a checkpoint. Before thinning it, the primary read the whole log since the same predecessor, so the work was quadratic.
 
-**Fix.** The verification continues where the previous one for that predecessor ended, if that began less than 5 minutes ago.
+**Fix.** Candidates with the same predecessor are deferred, and [verified in one pass](bug-thinning-reuses-outdated-verification.md).
 
-**Cost.** [Corruption that keeps the size of a segment](bug-thinning-reuses-outdated-verification.md) within those 5 minutes does not stop the thinning. That is the distance between the kept checkpoints of a database without imports.
+**First attempt.** The verification continued where the previous one for that predecessor had ended, for up to 5 minutes. It missed damage in that time.
 
 **Test.** `tests/integration/test_history_thinning.py`.

@@ -6,11 +6,15 @@
 
 **Cause.** `ThinningVerifier` reused its result for the earlier log without any request.
 
-**Fix.** It records the size of each verified segment, and reuses the result only if a listing shows them all with those sizes. Otherwise, or if the listing fails, it reads the log again.
+**Fix.** No result is reused. One pass verifies all consecutive candidates after a predecessor. The next pass from that predecessor waits 50 ms per verified segment, and at most
+5 minutes. Meanwhile the first deferred candidate is the predecessor of the later ones, so the root does not keep the checkpoint of every import. A result is discarded if its
+predecessor has been thinned meanwhile; otherwise a series of imports could thin each checkpoint against the one just removed. That case follows from the code and has no test.
 
-**Cost.** Each reuse takes one LIST per 1,000 verified segments, and the primary holds 24 bytes per segment, plus the B-tree's overhead. That was not measured under load.
+**First attempt.** The result was reused if a listing showed all segments with their sizes. That missed corruption that keeps the size.
 
-**Open.** Corruption that keeps the size and occurs within those 5 minutes does not stop the thinning. Only a GET shows it, and one per segment and import is the quadratic
-rereading. Deferring later candidates until the result expires would fix it, but would keep every import's checkpoint in the root for up to 5 minutes. That was not tried.
+**Cost.** With frequent imports, the primary reads the log after one predecessor again, at up to 20 GETs a second on average, or once per 5 minutes if it exceeds 6,000 segments.
+A deferred checkpoint and its replaced packs stay for up to 5 minutes longer. That was not measured under load.
 
-**Test.** `test_position_after_a_segment_damaged_since_its_verification_stays_restorable`. Its `bit_flip` case is an expected failure.
+**Limit.** Damage between the read of a segment and the next update of the root is missed, like damage after the thinning.
+
+**Test.** `test_position_after_a_segment_damaged_since_its_verification_stays_restorable`.

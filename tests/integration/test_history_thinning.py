@@ -30,18 +30,12 @@ def test_thinning_does_not_repeat_the_verification_of_the_log(cluster, tmp_path)
     for _ in range(IMPORT_COUNT):
         run_successfully(cluster, "import", path, replace=True)
         primary.wait_for_checkpoint(writer.write("ROW.PUT", "t", "k", "v"))
-        wait_until(lambda: count_kept_checkpoints(cluster) == 2, "the previous import's checkpoint is thinned")
+        # One further checkpoint stays until the long log before it is read again.
+        wait_until(lambda: count_kept_checkpoints(cluster) <= 3, "the previous import's checkpoint is thinned")
     assert 1 <= cluster.page_store.get_injection_count() <= 2  # A slow GET may be repeated.
 
 
-@pytest.mark.parametrize(
-    "fault",
-    [
-        "deletion",
-        "truncation",
-        pytest.param("bit_flip", marks=pytest.mark.xfail(reason="a listing shows only the size", strict=True)),
-    ],
-)
+@pytest.mark.parametrize("fault", ["deletion", "truncation", "bit_flip"])
 def test_position_after_a_segment_damaged_since_its_verification_stays_restorable(cluster, tmp_path, fault):
     primary = cluster.start_primary(create_history="24h")
     writer = primary.connect()

@@ -17,7 +17,7 @@ HistoryKeeper::HistoryKeeper(const CheckpointContext& context, const CheckpointO
       collector_(collector),
       ages_(context.store, root.root, context.roots.get_observation_time(root.root.ages),
             CheckpointAges::StoreClock::kRootModificationTime),
-      verifier_(context.store, root.root, collector),
+      verifier_(context.store, root.root, collector, options.kept_checkpoint_interval),
       next_pack_(make_pack_id(root.root.term, 0)) {
   for (const auto& [id, lease] : leases) note_lease(lease);
   tasks_.spawn(run());

@@ -13,6 +13,9 @@ constexpr size_t kMaxConcurrentReadCount = 16;
 constexpr size_t kMaxConcurrentSegmentBytes = 2 * kMiB;
 // It doubles with each failure, since a lost object rarely returns.
 constexpr Duration kFirstRetryDelay = 1s;
+// Each import adds a candidate with the same predecessor, whose log is then read again. This delay per verified segment
+// lets such candidates accumulate, so that one pass verifies them all.
+constexpr Duration kRereadDelayPerSegment = 50ms;
 
 Status add_object_key(Status status, const std::string& key) {
   if (status) return status;
@@ -53,101 +56,107 @@ Task<Status> probe_packs(ObjectStore& store, std::vector<ReleasedPack> packs) {
   co_return Status();
 }
 
-// Whether the store lists each of `segment_sizes` with that size. False if the listing fails.
-Task<bool> are_segments_listed(ObjectStore& store, absl::btree_map<LogSlot, uint64_t> segment_sizes) {
-  if (segment_sizes.empty()) co_return true;
-  const LogSlot first_slot = segment_sizes.begin()->first;
-  const LogSlot last_slot = segment_sizes.rbegin()->first;
-  ListRequest request{.prefix = "log/"};
-  if (first_slot.sequence > 0) request.start_after = get_log_key({first_slot.term, first_slot.sequence - 1});
-  bool is_last_slot_reached = false;
-  do {
-    Result<ObjectListing> page = co_await store.list_page(request);
-    if (!page) co_return false;
-    for (const ObjectSummary& object : page->objects) {
-      const std::optional<LogSlot> slot = parse_log_key(object.key);
-      if (!slot) continue;
-      if (*slot >= last_slot) is_last_slot_reached = true;
-      const auto entry = segment_sizes.find(*slot);
-      if (entry != segment_sizes.end() && entry->second == object.size) segment_sizes.erase(entry);
-    }
-    request.continuation_token = std::move(page->continuation_token);
-  } while (request.continuation_token && !is_last_slot_reached);
-  co_return segment_sizes.empty();
-}
-
 }  // namespace
 
-ThinningVerifier::ThinningVerifier(ObjectStore& store, const Root& root, const GarbageCollector& collector)
-    : store_(store), root_(root), collector_(collector) {
+ThinningVerifier::ThinningVerifier(ObjectStore& store, const Root& root, const GarbageCollector& collector,
+                                   Duration max_reread_delay)
+    : store_(store), root_(root), collector_(collector), max_reread_delay_(max_reread_delay) {
   tasks_.spawn(run());
 }
 
 void ThinningVerifier::set_candidates(absl::btree_set<uint64_t> checkpoint_ids) {
   candidate_ids_ = std::move(checkpoint_ids);
   absl::erase_if(retries_, [&](const auto& entry) { return entry.first < root_.get_oldest_checkpoint().id; });
+  absl::erase_if(reread_times_, [](const auto& entry) { return entry.second <= get_current_time(); });
   candidates_changed_.notify_all();
+}
+
+absl::btree_set<uint64_t> ThinningVerifier::take_verified_ids() {
+  absl::btree_set<uint64_t> readable_ids;
+  for (const KeptCheckpoint& kept : root_.history.checkpoints) {
+    if (!kept.is_retired()) readable_ids.insert(kept.checkpoint.id);
+  }
+  absl::btree_set<uint64_t> verified_ids;
+  for (const auto& [id, predecessor_id] : std::exchange(predecessor_ids_, {})) {
+    if (readable_ids.contains(predecessor_id)) verified_ids.insert(id);
+  }
+  return verified_ids;
+}
+
+bool ThinningVerifier::is_candidate_due(uint64_t checkpoint_id) const {
+  return candidate_ids_.contains(checkpoint_id) && !predecessor_ids_.contains(checkpoint_id) &&
+         (!retries_.contains(checkpoint_id) || retries_.at(checkpoint_id).time <= get_current_time());
+}
+
+std::vector<KeptCheckpoint> ThinningVerifier::find_next_batch() const {
+  std::vector<KeptCheckpoint> batch;
+  for (const KeptCheckpoint& kept : root_.history.checkpoints) {
+    if (kept.is_retired()) continue;
+    if (batch.empty() || reread_times_.contains(batch.front().checkpoint.id) || !is_candidate_due(kept.checkpoint.id)) {
+      if (batch.size() > 1) break;
+      batch.clear();
+    }
+    batch.push_back(kept);
+  }
+  if (batch.size() == 1) batch.clear();
+  return batch;
 }
 
 Task<> ThinningVerifier::run() {
   while (true) {
-    const auto next = std::ranges::find_if(candidate_ids_, [&](uint64_t id) {
-      return !verified_ids_.contains(id) && (!retries_.contains(id) || retries_.at(id).time <= get_current_time());
-    });
-    if (next == candidate_ids_.end()) {
+    std::vector<KeptCheckpoint> batch = find_next_batch();
+    if (batch.empty()) {
       co_await candidates_changed_.wait();
     } else {
-      co_await verify_candidate(candidate_ids_.extract(next).value());
+      co_await verify_batch(std::move(batch));
     }
   }
 }
 
-Task<> ThinningVerifier::verify_candidate(uint64_t checkpoint_id) {
-  std::vector<KeptCheckpoint> readable = root_.history.checkpoints;
-  std::erase_if(readable,
-                [&](const KeptCheckpoint& kept) { return kept.is_retired() || kept.checkpoint.id > checkpoint_id; });
-  if (readable.size() < 2 || readable.back().checkpoint.id != checkpoint_id) co_return;
+Task<> ThinningVerifier::verify_batch(std::vector<KeptCheckpoint> batch) {
   const TimePoint start_time = get_current_time();
-  const Status status = co_await verify_dependencies(readable[readable.size() - 2], readable.back());
-  if (status) {
-    verified_ids_.insert(checkpoint_id);
-    retries_.erase(checkpoint_id);
-  } else {
-    spdlog::warn("not thinning the kept checkpoint at position {}, since the one before it needs {}",
-                 readable.back().checkpoint.point.position, status.error().message);
-    Retry& retry = retries_[checkpoint_id];
-    retry.delay = std::max(kFirstRetryDelay, 2 * retry.delay);
-    retry.time = get_current_time() + retry.delay;
+  const Checkpoint& previous = batch.front().checkpoint;
+  for (size_t index = 1; index < batch.size(); ++index) {
+    const Checkpoint& candidate = batch[index].checkpoint;
+    const Status status = co_await verify_dependencies(batch.front(), batch[index - 1], batch[index]);
+    if (!status) {
+      spdlog::warn("not thinning the kept checkpoint at position {}, since the one before it needs {}",
+                   candidate.point.position, status.error().message);
+      Retry& retry = retries_[candidate.id];
+      retry.delay = std::max(kFirstRetryDelay, 2 * retry.delay);
+      retry.time = get_current_time() + retry.delay;
+      break;
+    }
+    predecessor_ids_[candidate.id] = previous.id;
+    retries_.erase(candidate.id);
+    const auto segment_count =
+        static_cast<int64_t>(candidate.point.next_slot.sequence - previous.point.next_slot.sequence);
+    reread_times_[previous.id] =
+        get_current_time() + std::min<Duration>(max_reread_delay_, segment_count * kRereadDelayPerSegment);
   }
   co_await sleep_for(get_current_time() - start_time);  // Halves the load while candidates keep arriving.
 }
 
-Task<Status> ThinningVerifier::verify_dependencies(KeptCheckpoint previous, KeptCheckpoint candidate) {
+Task<Status> ThinningVerifier::verify_dependencies(KeptCheckpoint previous, KeptCheckpoint verified,
+                                                   KeptCheckpoint candidate) {
   const DatabaseHistory previous_history{.checkpoints = {previous}};
   std::vector<ReleasedPack> packs;
   for (const auto& [pack, released] : collector_.get_held_packs()) {
-    if (released.checkpoint_id <= candidate.checkpoint.id && previous_history.holds_pack(released)) {
+    if (released.checkpoint_id > verified.checkpoint.id && released.checkpoint_id <= candidate.checkpoint.id &&
+        previous_history.holds_pack(released)) {
       packs.push_back(released);
     }
   }
   FSTORE_CO_RETURN_IF_ERROR(co_await probe_packs(store_, std::move(packs)));
-  // Otherwise `candidate` needs the same objects.
-  if (previous.term_starts.front() != candidate.term_starts.front()) {
+  // Otherwise the catalog was read for `verified`, or `candidate` needs the same objects.
+  if (previous.term_starts.front() == verified.term_starts.front() &&
+      previous.term_starts.front() != candidate.term_starts.front()) {
     FSTORE_CO_RETURN_IF_ERROR(co_await verify_catalog(store_, root_.rewind_to(previous)));
   }
-  // Each import adds a candidate with the same predecessor, so a result is reused for one regular interval.
-  const TimePoint now = get_current_time();
-  absl::erase_if(verified_logs_,
-                 [&](const auto& entry) { return now - entry.second.start_time >= kKeptCheckpointInterval; });
-  const VerifiedLog empty_log{previous.checkpoint.point.next_slot, now, {}};
-  VerifiedLog& verified = verified_logs_.try_emplace(previous.checkpoint.id, empty_log).first->second;
-  const bool is_reusable = co_await are_segments_listed(store_, verified.segment_sizes);
-  if (!is_reusable) verified = empty_log;
-  co_return co_await verify_log(verified, candidate.checkpoint.point.next_slot);
+  co_return co_await verify_log(verified.checkpoint.point.next_slot, candidate.checkpoint.point.next_slot);
 }
 
-Task<Status> ThinningVerifier::verify_log(VerifiedLog& verified, LogSlot end_slot) {
-  LogSlot slot = verified.end_slot;
+Task<Status> ThinningVerifier::verify_log(LogSlot slot, LogSlot end_slot) {
   TaskGroup tasks;
   std::deque<Future<Result<StoredObject>>> reads;  // Of `slot` and the slots after it.
   while (slot < end_slot) {
@@ -171,10 +180,8 @@ Task<Status> ThinningVerifier::verify_log(VerifiedLog& verified, LogSlot end_slo
       return decode_segment(stored.body).map([](const Segment&) {});
     };
     FSTORE_CO_RETURN_IF_ERROR(add_object_key(object.and_then(verify_segment), get_log_key(slot)));
-    verified.segment_sizes[slot] = object->body->size();
     ++slot.sequence;
   }
-  verified.end_slot = std::max(verified.end_slot, end_slot);
   co_return Status();
 }
 

@@ -11,39 +11,39 @@ namespace fstore {
 // it checks only the presence.
 class ThinningVerifier {
  public:
-  // `root` is the primary's current one. Starts at once.
-  ThinningVerifier(ObjectStore& store, const Root& root, const GarbageCollector& collector);
+  // `root` is the primary's current one. `max_reread_delay` limits the delay between two passes over the log after
+  // one checkpoint. Starts at once.
+  ThinningVerifier(ObjectStore& store, const Root& root, const GarbageCollector& collector, Duration max_reread_delay);
 
   // Replaces the ids of the checkpoints that are to be verified.
   void set_candidates(absl::btree_set<uint64_t> checkpoint_ids);
-  // Returns the ids of the checkpoints that have passed since the last call.
-  absl::btree_set<uint64_t> take_verified_ids() { return std::exchange(verified_ids_, {}); }
+  // Returns the ids of the checkpoints that have passed since the last call, and whose predecessor is still readable.
+  absl::btree_set<uint64_t> take_verified_ids();
 
  private:
   struct Retry {
     Duration delay{};
     TimePoint time;
   };
-  // The log from a kept checkpoint up to `end_slot` was intact when it was read, from `start_time` on.
-  struct VerifiedLog {
-    LogSlot end_slot;
-    TimePoint start_time;
-    absl::btree_map<LogSlot, uint64_t> segment_sizes;
-  };
 
+  [[nodiscard]] bool is_candidate_due(uint64_t checkpoint_id) const;
+  // Returns a readable checkpoint followed by the consecutive due candidates after it, or an empty vector.
+  [[nodiscard]] std::vector<KeptCheckpoint> find_next_batch() const;
   Task<> run();
-  Task<> verify_candidate(uint64_t checkpoint_id);
-  Task<Status> verify_dependencies(KeptCheckpoint previous, KeptCheckpoint candidate);
-  // Extends `verified` to `end_slot`.
-  Task<Status> verify_log(VerifiedLog& verified, LogSlot end_slot);
+  // Verifies the candidates in one pass over the log, up to the first failure. No later pass reuses the result.
+  Task<> verify_batch(std::vector<KeptCheckpoint> batch);
+  // Omits the dependencies of `verified`, which is `previous` or the preceding candidate of the batch.
+  Task<Status> verify_dependencies(KeptCheckpoint previous, KeptCheckpoint verified, KeptCheckpoint candidate);
+  Task<Status> verify_log(LogSlot slot, LogSlot end_slot);
 
   ObjectStore& store_;
   const Root& root_;
   const GarbageCollector& collector_;
+  Duration max_reread_delay_;
   absl::btree_set<uint64_t> candidate_ids_;
-  absl::btree_set<uint64_t> verified_ids_;
-  absl::btree_map<uint64_t, Retry> retries_;              // By the id of a checkpoint that has failed.
-  absl::btree_map<uint64_t, VerifiedLog> verified_logs_;  // By the id of the checkpoint at its start.
+  absl::btree_map<uint64_t, uint64_t> predecessor_ids_;  // By the id of a checkpoint that has passed.
+  absl::btree_map<uint64_t, Retry> retries_;             // By the id of a checkpoint that has failed.
+  absl::btree_map<uint64_t, TimePoint> reread_times_;    // No batch starts at the checkpoint with this id until then.
   Signal candidates_changed_;
   TaskGroup tasks_;
 };
