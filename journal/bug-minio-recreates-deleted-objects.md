@@ -15,7 +15,8 @@ a node treats as deleted.
 **Limits.** A root update that arrives between the deletion of a prefix and the start of the copy still recreates the root. The copy then refuses the prefix. An erased hot set is deleted after an
 hour or more, like any abandoned one.
 
-**Open.** `fstore copy` still deletes the hot sets of a backup, so a late PUT of a follower on it restores purged keys until the next run. Its test is expected to fail.
+**Backups.** `fstore copy` deleted the hot sets of a backup, so a late PUT of a follower on it restored purged keys. It now overwrites them too, as does a purge with
+those of other key namespaces. Both skip an object that has the size of an erased hot set. One such object per follower and key namespace stays in the backup.
 
 **Tests.** `tests/faults/test_minio_deleted_objects.py`. A second tester found that later purges reported an erased hot set again
 (`test_erased_hot_set_is_reported_once`).

@@ -87,10 +87,23 @@ def test_late_hot_set_put_does_not_undo_a_purge(cluster):
     expect_erasure(cluster, gate)
 
 
-@pytest.mark.xfail(reason="fstore copy deletes the hot sets of a backup", strict=False)
 def test_late_hot_set_put_does_not_restore_a_purged_key_in_a_backup(cluster):
     url = format_store_url(cluster.store_port)
     _, gate = delete_key_of_delayed_hot_set(cluster, url + "-source")
     run_successfully(cluster, "purge", store=url + "-source")
     run_successfully(cluster, "copy", store=url + "-source", to=url)
     expect_erasure(cluster, gate)
+
+
+def test_purge_of_a_recovered_backup_overwrites_the_hot_sets_of_other_key_namespaces(cluster):
+    """A deletion would let MinIO apply the delayed PUT of a follower on an earlier state of the backup."""
+    url = format_store_url(cluster.store_port)
+    source = cluster.start_primary(store=url + "-source")
+    source.wait_for_checkpoint(write_tables(source.connect(), {b"customers": {b"other": b"2"}}))
+    run_successfully(cluster, "copy", store=url + "-source", to=url)
+    key = "hot-sets/1234567890120123456789abcdef"
+    cluster.store.put_object(key, MARKER)
+    cluster.start_primary(retention="2s", snapshot_timeout="1s")
+    run_successfully(cluster, "purge")
+    assert key in cluster.store.list_objects("hot-sets/")
+    assert MARKER not in cluster.store.get_object(key)

@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "engine/prewarm/hot_set.h"
 #include "storage/metadata/etag_form.h"
 #include "storage/metadata/stored_objects.h"
 
@@ -266,7 +267,7 @@ Task<Status> Destination::list_objects() {
     const std::optional<PackId> pack = parse_pack_key(key);
     if (pack && key_namespace == key_namespace_) {
       pack_sizes_[*pack] = object.size;
-    } else if (pack || parse_checkpoint_key(key) || is_hot_set_key(key)) {
+    } else if (pack || parse_checkpoint_key(key) || (is_hot_set_key(key) && !is_erased_hot_set_size(object.size))) {
       // A follower that has read the previous copy has sampled its keys.
       unneeded_keys_.push_back(std::move(object.key));
     }
@@ -403,6 +404,9 @@ Task<Result<std::string>> Destination::replace_object(std::string key, std::opti
 
 // They were listed before the root was written, so none belongs to a primary that has started since.
 Task<Result<size_t>> Destination::delete_unneeded_objects() {
+  // Erasing a hot set takes a PUT, which a full store may accept only after the deletions.
+  std::ranges::partition(unneeded_keys_,
+                         [](const std::string& key) { return !is_hot_set_key(KeyNamespace::split_key(key).second); });
   FSTORE_CO_RETURN_IF_ERROR(co_await delete_objects(unneeded_keys_));
   co_return deleted_count_;
 }
@@ -413,7 +417,8 @@ Task<Status> Destination::delete_objects(std::span<const std::string> stored_key
     FSTORE_CO_RETURN_IF_ERROR(co_await check_claim());
     const size_t count = std::min(keys.size(), kDeletionsPerClaimCheck);
     FSTORE_CO_RETURN_IF_ERROR(co_await inspect::run_concurrently(count, kConcurrency, [&](size_t index) {
-      return retry_while_unavailable(retry_timeout_, [this, &key = keys[index]] { return store_.delete_object(key); });
+      return retry_while_unavailable(retry_timeout_,
+                                     [this, &key = keys[index]] { return erase_stored_object(store_, key); });
     }));
     keys = keys.subspan(count);
   }

@@ -1,16 +1,13 @@
 #include "admin/purge/copy_remnants.h"
 
 #include "admin/inspect/stored_database.h"
+#include "engine/prewarm/hot_set.h"
 #include "storage/format/object_keys.h"
 
 namespace fstore::purge {
 namespace {
 
 constexpr size_t kConcurrency = 32;
-
-Task<Status> delete_object(ObjectStore& store, std::string key) {
-  co_return co_await store.delete_object(std::move(key));
-}
 
 // `store` has the key namespace 0, so that it takes stored keys.
 Task<Result<size_t>> delete_other_namespaces(ObjectStore& store) {
@@ -20,6 +17,7 @@ Task<Result<size_t>> delete_other_namespaces(ObjectStore& store) {
   std::vector<std::string> stored_keys;
   const auto add_remnant = [&](ObjectSummary object) {
     const std::string key = KeyNamespace::split_key(object.key).second;
+    if (is_hot_set_key(key) && is_erased_hot_set_size(object.size)) return true;
     if ((parse_pack_key(key) || parse_checkpoint_key(key) || is_hot_set_key(key)) &&
         root->key_namespace.qualify_key(key) != object.key) {
       stored_keys.push_back(std::move(object.key));
@@ -36,7 +34,7 @@ Task<Result<size_t>> delete_other_namespaces(ObjectStore& store) {
       current->primary_address.empty()) {
     co_return make_error(ErrorCode::kPreconditionFailed, "the database in --store was replaced during the purge");
   }
-  const auto delete_remnant = [&](size_t index) { return delete_object(store, stored_keys[index]); };
+  const auto delete_remnant = [&](size_t index) { return erase_stored_object(store, stored_keys[index]); };
   FSTORE_CO_RETURN_IF_ERROR(co_await inspect::run_concurrently(stored_keys.size(), kConcurrency, delete_remnant));
   co_return stored_keys.size();
 }

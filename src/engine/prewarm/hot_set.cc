@@ -38,6 +38,14 @@ Task<Status> erase_hot_set(ObjectStore& store, std::string key) {
   co_return Status();
 }
 
+Task<Status> erase_stored_object(ObjectStore& store, std::string stored_key) {
+  const bool is_hot_set = is_hot_set_key(KeyNamespace::split_key(stored_key).second);
+  if (is_hot_set) co_return co_await erase_hot_set(store, std::move(stored_key));
+  co_return co_await store.delete_object(std::move(stored_key));
+}
+
+bool is_erased_hot_set_size(uint64_t byte_count) { return byte_count == encode_object(HotSet()).size(); }
+
 Task<Result<std::string>> read_hot_set_etag(ObjectStore& store, std::string key) {
   const std::string erased_body = encode_object(HotSet());
   const Result<StoredObject> object = co_await store.get_object(

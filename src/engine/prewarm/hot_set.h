@@ -27,6 +27,10 @@ Task<HotSet> read_hot_set(ObjectStore& store, std::string key);
 
 // Overwrites the hot set with one without keys, because MinIO would apply a late conditional PUT to a deleted object.
 Task<Status> erase_hot_set(ObjectStore& store, std::string key);
+// Erases `stored_key` if it names a hot set, and otherwise deletes it. `store` has the key namespace 0.
+Task<Status> erase_stored_object(ObjectStore& store, std::string stored_key);
+// True if `byte_count` is the size of the object that erase_hot_set() writes. A hot set with a key is larger.
+bool is_erased_hot_set_size(uint64_t byte_count);
 
 // The entity tag of an erased hot set is empty.
 Task<Result<std::string>> read_hot_set_etag(ObjectStore& store, std::string key);
