@@ -66,11 +66,11 @@ bool print_remainder(const purge::Remainder& remainder) {
   if (!remainder.imports.empty())
     fmt::print("left the packs of the open imports {}\n", fmt::join(remainder.imports, ", "));
   if (remainder.history) {
-    fmt::print("the history may hold purged rows until {} at the latest\n",
+    fmt::print("the history may hold purged rows until {} at the latest, if the primary keeps running\n",
                format_wall_time(remainder.history->expiry_time_ms));
     fmt::print("each can be restored for {} from its deletion, and later leaves the store automatically\n",
                format_duration(remainder.history->window));
-    fmt::print("downtime of the cluster postpones both times\n");
+    fmt::print("downtime, a takeover, or a running export, restore or copy can postpone both times\n");
     fmt::print("fstore history --keep 0 discards the history now\n");
   } else if (remainder.keys.empty()) {
     fmt::print("the store no longer holds the purged rows\n");
