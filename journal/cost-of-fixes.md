@@ -50,4 +50,6 @@ A reload of the users file [visits every connection](bug-revoked-connections-fil
 
 A follower that catches up [repeats the GET](bug-catch-up-downloads-large-segments-serially.md) of a segment that exceeds its share of the window, more than once if sizes vary widely.
 
-Thinning [lists the verified log](bug-thinning-reuses-outdated-verification.md) before it reuses a result: one LIST per 1,000 segments.
+Thinning [reuses no verification](bug-thinning-reuses-outdated-verification.md). With frequent imports it reads the log again, and keeps a checkpoint for up to 5 minutes longer.
+
+A backup keeps one [empty hot set](bug-minio-recreates-deleted-objects.md) per key namespace and follower that ran on it.
