@@ -267,7 +267,8 @@ bool ReadForwarder::try_suppress_error(RoutedRequest& request, Upstream& upstrea
                                        std::string_view reply) {
   if (is_error(reply, "NOAUTH")) return session_.is_rejection_outdated(upstream);
   // One node's users file can be outdated.
-  if (request.type == RequestType::kLogin && is_error(reply, "WRONGPASS") && std::has_single_bit(request.tried_nodes)) {
+  if (request.type == RequestType::kLogin && is_error(reply, "WRONGPASS") &&
+      !std::exchange(request.was_login_rejected, true)) {
     Backend* alternative = context_.balancer.find_alternative(request.affinity, request.tried_nodes);
     if (alternative == nullptr || !alternative->is_healthy()) return false;
     send_request(request, *alternative);

@@ -46,6 +46,7 @@ struct RequestFields {
   uint8_t page_failure_count = 0;
   uint8_t discard_count = 0;          // Replies that went backward or were too old when it was the first request.
   bool is_verbatim = false;           // `bytes` is the client's whole command, with its own options.
+  bool was_login_rejected = false;    // A node has answered WRONGPASS.
   bool is_wait_long = false;          // It has waited for longer than the default of WAIT.
   bool was_stale_on_arrival = false;  // Of `reply`, although the router did not hold it back.
   uint32_t argument_count = 0;

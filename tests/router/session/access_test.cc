@@ -100,6 +100,26 @@ TEST_F(RouterLoginTest, OneOutdatedUsersFileEndsNoLogin) {
   }
 }
 
+TEST_F(RouterLoginTest, RejectedLoginIsRepeatedAfterAnAttemptOnAPausedNode) {
+  for (const auto& [paused_index, outdated_index] : {std::pair<size_t, size_t>{1, 2}, {2, 1}}) {
+    nodes_[paused_index].is_paused = nodes_[outdated_index].rejects_logins = true;
+    std::array<std::shared_ptr<Peer>, 16> clients;
+    for (std::shared_ptr<Peer>& client : clients) {
+      client = connect_client();
+      const std::string user = fmt::format("user{}", passwords_.size());
+      passwords_[user] = "one";
+      send_commands(fmt::format("AUTH {} one", user), client.get());
+    }
+    run_for(2s);
+    for (const std::shared_ptr<Peer>& client : clients) {
+      client_ = client;
+      EXPECT_EQ(take_replies(), "+OK\r\n");
+    }
+    nodes_[paused_index].is_paused = nodes_[outdated_index].rejects_logins = false;
+    run_for(2min);
+  }
+}
+
 TEST_F(RouterLoginTest, ReadWaitsIfOnlyANodeThatRejectsTheLoginHasTheCheckpoint) {
   send_commands("AUTH acme one\nROW.GET t k");
   const Forwarded first = take_request();
