@@ -5,6 +5,7 @@ from contextlib import closing
 import pytest
 
 from harness.cluster import Cluster
+from harness.request_gate import start_request_gate
 from harness.store import format_store_url
 from harness.transfer import (
     SHORT_RETENTION,
@@ -35,11 +36,14 @@ def copy_database(source, destination, **options):
 
 
 def expect_refusal(source, destination, message):
-    objects = {key: destination.store.get_object(key) for key in destination.store.list_objects()}
-    result = run_command(source, "copy", to=format_store_url(destination.store_port))
+    """Checks the requests instead of the objects, which a killed node's PUT in flight can still change."""
+    gate = start_request_gate(destination)
+    methods = set()
+    gate.admit_request = lambda request: methods.add(request.command)
+    result = run_command(source, "copy", to=format_store_url(gate.port))
     assert result.returncode == 1
     assert message in result.stderr
-    assert {key: destination.store.get_object(key) for key in destination.store.list_objects()} == objects
+    assert methods == {"GET"}
 
 
 def read_backup(backup):
