@@ -35,12 +35,14 @@ Each was run once, on four shared CPUs.
 | Reads time out 30 s after a store outage | The store was paused for 60 s under three followers, 9,000 reads/s and 2,000 writes/s on profile `s3`, over loopback. | Of 1.18 million reads in the next 130 s, none failed after the first second. |
 | Overloaded routed runs fail the history checker | [Four later runs](router.md#mistakes) | They passed. |
 
-## Not tried yet
+## Leads from reading the code
 
-These come from reading the code. The first two could lose writes after MinIO has rolled the root back.
-
-- An outdated root passes if its later manifest stays undeliverable, its first segment and packs exist, and only later segments were collected.
-- Three consecutive false "not found" replies for the root's catalog skip the probes of its packs.
-- A failed PUT of the root's backup is not repeated for one retention.
-- A cache-only node continues incrementally if the root retains the next checkpoint, although not the installed one.
-- The tests of truncated listings pass without their trigger on a machine that writes under 1,000 segments in 8 s.
+| Lead | Result |
+| --- | --- |
+| An outdated root passes if its later manifest is undeliverable, and only later segments were collected | [Fixed](bug-undeliverable-manifest-passes-outdated-root.md) |
+| Three false "not found" replies for the root's catalog skip the probes of its packs | [Fixed](bug-unreadable-catalog-passes-outdated-root.md) |
+| A failed PUT of the root's backup is not repeated | [Fixed](bug-failed-root-backup-is-not-retried.md) |
+| A cache-only node continues from a checkpoint that the root does not retain | [Fixed](bug-cache-only-node-misses-rollback.md) |
+| MinIO applies a suspended copy's root to an emptied prefix | It does. That copy exited with 1, `inspect --verify` failed, and the next copy was complete. |
+| MinIO applies a late update of `nodes` to an emptied prefix | It does. A copy and a primary then refused the prefix, and named that object. |
+| The tests of truncated listings pass without their trigger | They are now skipped if no 1,000 segments are written in 8 s. An assertion would fail under load: four shared CPUs wrote about 1,100. |

@@ -97,3 +97,33 @@ def test_follower_that_missed_a_rollback_exits_or_has_every_write(cluster, has_s
 
     result = wait_until(read_balance_or_exit_code, "the follower exits or adopts the newest checkpoint")
     assert result == b"new" or (result == 1 and "rolled back" in follower.read_log())
+
+
+def test_cache_only_node_that_missed_a_rollback_has_the_current_packs(cluster):
+    primary = cluster.start_primary(create_history="24h", cache_dir=cluster.directory / "cache0", disk_cache="64MiB")
+    node = cluster.spawn_node("follower", cache_only=True, cache_dir=cluster.directory / "cache1", disk_cache="64MiB")
+
+    def has_current_packs():
+        return node.get_info()["disk_cache_live_bytes"] == primary.get_info()["disk_cache_live_bytes"] > 0
+
+    client = primary.connect()
+    client.write("TABLE.CREATE", "t")
+    primary.wait_for_checkpoint(client.write("TABLE.CREATE", "other"))
+    late_root = cluster.store.get_object("root")
+    primary.wait_for_checkpoint(client.write("ROW.PUT", "t", "key", "value"))
+    reused_id = primary.get_info()["checkpoint_id"]
+    wait_until(has_current_packs, "the node has the checkpoint")
+    node.pause()
+    cluster.page_store.set_faults({"fault": "status_503", "methods": ["PUT"], "key_contains": "/packs/"})
+    client.write("ROW.PUT", "other", "key", "a value of another size")
+    primary.kill()
+    cluster.page_store.set_faults()
+    cluster.store.put_object("root", late_root)
+    primary.restart()
+    primary.wait_until_primary()
+    wait_until(lambda: primary.get_info()["checkpoint_id"] >= reused_id, "the checkpoint id is reused")
+    primary.wait_for_checkpoint(primary.connect().write("TABLE.DROP", "t"))
+    while (checkpoint_id := primary.get_info()["checkpoint_id"]) < reused_id + RETAINED_MANIFEST_COUNT:
+        primary.wait_for_checkpoint(primary.connect().write("TABLE.CREATE", f"late{checkpoint_id}"))
+    node.resume()
+    wait_until(has_current_packs, "the node has the packs of the reused checkpoint id", 20)

@@ -4,7 +4,7 @@ import time
 
 import pytest
 
-from harness.transfer import SHORT_RETENTION, start_command
+from harness.transfer import SHORT_RETENTION, generate_tables, start_command
 from harness.waiting import wait_until
 
 pytestmark = pytest.mark.page_store
@@ -35,7 +35,53 @@ def test_false_404_does_not_end_the_refusal_of_an_outdated_root(cluster, fault_c
     assert cluster.store.get_object("root") == outdated_root
 
 
-def test_permanent_404_of_a_listed_unpublished_manifest_does_not_block_a_takeover(cluster):
+def test_undeliverable_manifest_does_not_hide_the_collected_end_of_the_log(cluster):
+    primary = cluster.start_primary(create_format=3, create_history="0s", **SHORT_RETENTION)
+    outdated_root = cluster.store.get_object("root")
+    failed_deletion = {"fault": "status_503", "methods": ["DELETE"]}
+    cluster.page_store.set_faults(failed_deletion)
+    primary.connect().write("TABLE.CREATE", "first")
+    first_key = min(cluster.store.list_objects("log/0000000001/"))
+    cluster.page_store.set_faults(failed_deletion | {"key_contains": first_key})
+    primary.wait_for_checkpoint(primary.connect().write("TABLE.CREATE", "acknowledged"))
+    wait_until(lambda: cluster.store.list_objects("log/0000000001/").keys() == {first_key}, "one segment remains")
+    primary.kill()
+    cluster.store.put_object("root", outdated_root)
+    cluster.page_store.set_faults(NOT_FOUND_FAULT | {"key_contains": get_last_manifest_key(cluster)})
+    node = cluster.spawn_node("primary")
+    cluster.page_store.wait_for_injections(3)
+    time.sleep(2)
+    node.connect().expect_error("LOADING", "TABLE.LIST")
+    assert cluster.store.get_object("root") == outdated_root
+
+
+def test_false_404s_of_its_catalog_do_not_end_the_refusal_of_an_outdated_root(cluster):
+    primary = cluster.start_primary(create_format=3, create_history="1d", retention="1s", snapshot_timeout="200ms")
+    client = primary.connect()
+    primary.wait_for_checkpoint(client.write("TABLE.CREATE", "other"))
+    time.sleep(3)  # The history keeps no later checkpoint for 5 minutes.
+    tables = generate_tables("t", [20, 3000])
+    puts = [("ROW.PUT", name, *(field for row in rows.items() for field in row)) for name, rows in tables.items()]
+    client.call_transaction(("TABLE.CREATE", *tables), *puts)  # Both tables share their packs.
+    primary.wait_for_checkpoint(client.write("ROW.DEL", "other", "key"))
+    outdated_root, manifest_key = cluster.store.get_object("root"), get_last_manifest_key(cluster)
+    pack_keys = cluster.store.list_objects("packs/").keys()
+    primary.wait_for_checkpoint(client.write("TABLE.DROP", "t1"))
+    primary.wait_for_checkpoint(client.write("TABLE.DROP", "other"))
+    wait_until(lambda: pack_keys.isdisjoint(cluster.store.list_objects("packs/")), "the packs are collected")
+    primary.kill()
+    cluster.store.put_object("root", outdated_root)
+    node = cluster.spawn_node("primary")
+    wait_until(lambda: "rolled the root back" in node.read_log(), "the node refuses the root")
+    cluster.page_store.set_faults(NOT_FOUND_FAULT | {"key_contains": manifest_key, "count": 3})
+    cluster.page_store.wait_for_injections(3)
+    time.sleep(2)
+    node.connect().expect_error("LOADING", "TABLE.LIST")
+    assert cluster.store.get_object("root") == outdated_root
+
+
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_takeover_completes_once_an_undeliverable_unpublished_manifest_is_readable_or_deleted(cluster, is_deleted):
     primary = cluster.start_primary()
     primary.wait_for_checkpoint(primary.connect().write("TABLE.CREATE", "t"))
     published_key = get_last_manifest_key(cluster)
@@ -43,9 +89,13 @@ def test_permanent_404_of_a_listed_unpublished_manifest_does_not_block_a_takeove
     primary.connect().write("ROW.PUT", "t", "key", "value")
     wait_until(lambda: get_last_manifest_key(cluster) != published_key, "the next manifest is stored")
     primary.kill()
-    cluster.page_store.set_faults(NOT_FOUND_FAULT | {"key_contains": get_last_manifest_key(cluster)})
-    assert cluster.start_primary().connect().read_latest("ROW.GET", "t", "key") == b"value"
-    cluster.page_store.wait_for_injections(1)
+    key = get_last_manifest_key(cluster)
+    cluster.page_store.set_faults(NOT_FOUND_FAULT | {"key_contains": key})
+    node = cluster.spawn_node("primary")
+    wait_until(lambda: key in node.read_log(), "the node names the manifest")
+    cluster.store.delete_object(key) if is_deleted else cluster.page_store.set_faults()
+    node.wait_until_primary()
+    assert node.connect().read_latest("ROW.GET", "t", "key") == b"value"
 
 
 @pytest.mark.parametrize("lost_index", [0, 1, 2])

@@ -242,6 +242,21 @@ def test_outdated_backup_of_the_root_is_not_restored(cluster, fault):
     assert cluster.store.get_object("root") == old_root
 
 
+def test_failed_backup_of_the_root_is_retried_without_further_deletions(cluster):
+    primary = cluster.start_primary(create_history="0s", **SHORT_RETENTION)
+    old_root = cluster.store.get_object("root")
+    cluster.page_store.set_faults({"fault": "status", "status": 403, "methods": ["PUT"], "key_contains": ".root"})
+    write_first_row(primary)
+    wait_until(lambda: not cluster.store.list_objects("log/0000000001/"), "the log is collected")
+    time.sleep(2)  # The remaining garbage is collected.
+    cluster.page_store.wait_for_injections(1)
+    cluster.page_store.set_faults()
+    wait_until(lambda: cluster.store.list_objects("history/"), "a backup is written", 10)
+    primary.kill()
+    cluster.store.put_object("root", old_root)
+    assert cluster.start_primary().connect().read_latest("ROW.SCAN", "t", "KEYSONLY") == [b"before"]
+
+
 def test_follower_that_may_not_write_the_root_waits_for_another_node_to_restore_it(cluster):
     roll_back_root_after_collection(cluster, 1, create_history="0s")
     cluster.page_store.set_faults(

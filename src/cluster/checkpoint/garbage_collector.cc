@@ -16,6 +16,7 @@ constexpr int kSweepsPerRetention = 4;
 constexpr int kSweepsPerPackListing = 40;
 constexpr size_t kMaxPagesPerSweep = 4;
 constexpr Duration kDeletionPollInterval = 100ms;
+constexpr Duration kRootBackupRetryInterval = 1s;
 // A read of the root permits deletions for this long, plus the store's latency.
 constexpr Duration kConfirmationPeriod = 500ms;
 constexpr size_t kMaxConcurrentDeletionCount = 32;
@@ -288,6 +289,19 @@ Task<> GarbageCollector::write_root_backup() {
   const Status status = co_await store_root_backup(store_, root_);
   if (!status && status.error().code != ErrorCode::kStoreFull) {
     errors_.report_error("writing a backup of the root", status.error());
+  }
+  if (!status && !std::exchange(is_retrying_root_backup_, true)) tasks_.spawn(retry_root_backup());
+}
+
+Task<> GarbageCollector::retry_root_backup() {
+  while (is_retrying_root_backup_) {
+    co_await sleep_for(kRootBackupRetryInterval);
+    Status status = co_await confirm_root();
+    if (has_error_code(status, ErrorCode::kPreconditionFailed)) co_return;
+    const uint64_t version = root_.version;
+    if (status) status = co_await store_root_backup(store_, root_);
+    // The backup of a later version may have failed meanwhile.
+    is_retrying_root_backup_ = !status || version < backed_up_root_->version;
   }
 }
 

@@ -86,6 +86,8 @@ class GarbageCollector {
   // True if an object that is due for deletion may be needed by the last backup of the root.
   [[nodiscard]] bool is_root_backup_due() const;
   Task<> write_root_backup();
+  // Runs beside the deletions until a backup is stored, or the term has ended.
+  Task<> retry_root_backup();
   Task<> run_deletions();
   Task<> delete_object(std::string key);
 
@@ -113,6 +115,7 @@ class GarbageCollector {
   Duration root_read_duration_{};       // Of the last confirmation.
   std::optional<Root> backed_up_root_;  // Of the last attempt.
   TimePoint backup_time_ = kDistantPast;
+  bool is_retrying_root_backup_ = false;
   RootBackupName newest_backup_name_;  // Of those that have been listed.
   Signal deletion_scheduled_;
   TaskGroup requests_;

@@ -1,5 +1,7 @@
 #include "cluster/membership/catalog_follower.h"
 
+#include <algorithm>
+
 #include "engine/adoption/import_stager.h"
 #include "runtime/base/backoff.h"
 #include "storage/metadata/stored_objects.h"
@@ -12,7 +14,8 @@ constexpr Duration kFillTimeout = 2s;
 
 Task<Status> advance_catalog(ObjectStore& store, CacheTiers& tiers, Leases& leases,
                              std::optional<uint64_t> checkpoint_id, const Root& root) {
-  if (checkpoint_id && root.retains_checkpoint(*checkpoint_id + 1)) {
+  // After a rollback of the root, `checkpoint_id` may denote another checkpoint. Only a root that retains it tells.
+  if (checkpoint_id && root.retains_checkpoint(std::max<uint64_t>(*checkpoint_id, 1))) {
     const Result<std::vector<Manifest>> manifests = co_await read_manifests(store, root, *checkpoint_id);
     FSTORE_CO_RETURN_IF_ERROR(manifests);
     for (const Manifest& manifest : *manifests) {

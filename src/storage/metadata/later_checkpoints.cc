@@ -14,7 +14,7 @@ namespace {
 
 constexpr int kMaxNotFoundReadCount = 3;
 
-// Repeats `read` after kNotFound, which may be false and would skip a part of the check.
+// Repeats `read` after kNotFound, which may be false.
 template <typename Read>
 std::invoke_result_t<Read> retry_while_not_found(Read read) {
   for (int read_count = 1;; ++read_count) {
@@ -23,31 +23,9 @@ std::invoke_result_t<Read> retry_while_not_found(Read read) {
   }
 }
 
-// Returns no keys if the catalog is lost.
-Task<Result<std::vector<std::string>>> read_pack_keys(ObjectStore& store, const Root& root) {
-  std::vector<std::string> keys;
-  const Result<Catalog> catalog = co_await retry_while_not_found([&] { return read_catalog(store, root); });
-  if (is_object_lost(catalog)) co_return keys;
-  FSTORE_CO_RETURN_IF_ERROR(catalog);
-  for (const auto& [pack, usage] : catalog->packs) keys.push_back(get_pack_key(pack));
-  co_return keys;
-}
-
-// True if the store has the first segment after the checkpoint of `root`, in a term up to `max_term`.
-Task<bool> has_first_segment(ObjectStore& store, const Root& root, Term max_term) {
-  for (LogSlot slot = root.checkpoint.point.next_slot; slot.term <= max_term; ++slot.term) {
-    const Result<StoredObject> object = co_await store.get_object({.key = get_log_key(slot),
-                                                                   .range = ByteRange{0, kEnvelopeBytes + 1},
-                                                                   .priority = Priority::kControl,
-                                                                   .allows_short_range = true});
-    if (!object || object->body->size() != kEnvelopeBytes) co_return object.has_value();
-  }
-  co_return false;
-}
-
 // Reading the later manifest `name` has failed with `error`. It may never have been published, so its loss must not
-// stop anything. Any other error may be transient or permanent, and is ignored only if `root` still has its objects.
-Task<Status> check_root_without_manifest(ObjectStore& store, const Root& root, CheckpointName name, Error error) {
+// stop anything. Any other error fails the check: only the manifest shows whether the end of the log was collected.
+Task<Status> check_manifest_lost(ObjectStore& store, CheckpointName name, Error error) {
   if (error.code == ErrorCode::kNotFound) {
     const auto objects = co_await list_objects_after(store, "checkpoints/", get_manifest_key({name.term, name.id - 1}));
     FSTORE_CO_RETURN_IF_ERROR(objects);
@@ -58,12 +36,7 @@ Task<Status> check_root_without_manifest(ObjectStore& store, const Root& root, C
     if (co_await is_damage_stored(store, get_manifest_key(name), is_intact)) co_return Status();
     error.code = ErrorCode::kUnavailable;
   }
-  if (!co_await has_first_segment(store, root, name.term)) co_return tl::unexpected(std::move(error));
-  Result<std::vector<std::string>> keys = co_await read_pack_keys(store, root);
-  FSTORE_CO_RETURN_IF_ERROR(keys);
-  const Result<std::optional<std::string>> missing_key = co_await find_missing_key(store, std::move(*keys));
-  if (!missing_key || *missing_key) co_return tl::unexpected(std::move(error));
-  co_return Status();
+  co_return tl::unexpected(std::move(error));
 }
 
 // Returns the first slot from `slot` on, and before `end`, that no listed segment fills.
@@ -102,9 +75,14 @@ Task<Result<std::optional<std::string>>> find_collected_object(ObjectStore& stor
       if (usage.live_bytes == 0) keys.push_back(get_pack_key(usage.pack));
     }
   } else {
-    const Result<std::vector<std::string>> pack_keys = co_await read_pack_keys(store, root);
-    FSTORE_CO_RETURN_IF_ERROR(pack_keys);
-    keys.insert(keys.end(), pack_keys->begin(), pack_keys->end());
+    const Result<Catalog> catalog = co_await retry_while_not_found([&] { return read_catalog(store, root); });
+    if (!catalog) {
+      Result<std::optional<std::string>> missing_key = co_await find_missing_key(store, std::move(keys));
+      if (!missing_key || *missing_key) co_return missing_key;
+      co_return make_error(ErrorCode::kUnavailable, "reading the catalog of checkpoint {}, which precedes {}: {}",
+                           root.checkpoint.id, manifest.checkpoint.id, catalog.error().message);
+    }
+    for (const auto& [pack, usage] : catalog->packs) keys.push_back(get_pack_key(pack));
   }
   co_return co_await find_missing_key(store, std::move(keys));
 }
@@ -175,7 +153,7 @@ Task<Result<std::optional<LaterCheckpoint>>> find_later_checkpoint(ObjectStore& 
   const Result<Manifest> manifest =
       co_await retry_while_not_found([&] { return read_object<Manifest>(store, {key, {}, Priority::kControl}); });
   if (!manifest) {
-    FSTORE_CO_RETURN_IF_ERROR(co_await check_root_without_manifest(store, root, later->name, manifest.error()));
+    FSTORE_CO_RETURN_IF_ERROR(co_await check_manifest_lost(store, later->name, manifest.error()));
     co_return later;
   }
   // After the first claim of a duplicate, the position tells such a manifest.
