@@ -14,4 +14,6 @@ if the store has its first segment and all its packs. Otherwise the check is rep
 **Cost.** If the manifest of an unpublished checkpoint is undeliverable, and no segment follows the root's checkpoint or a pack is lost too, nodes wait until that
 manifest is readable or deleted.
 
+Since a [later fix](bug-undeliverable-manifest-passes-outdated-root.md), an undeliverable manifest always fails the check.
+
 **Tests.** `test_failed_reads_do_not_end_the_refusal_of_an_outdated_root`, `test_undeliverable_object_of_an_unpublished_checkpoint_does_not_block_a_takeover`.

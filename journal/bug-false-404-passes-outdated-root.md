@@ -14,4 +14,6 @@ undeliverable: the root passes only if the store has its first segment and all i
 **Open.** An unpublished manifest that is listed but undeliverable blocks every start and takeover if no segment follows the root's checkpoint, as after `fstore purge`.
 That state equals an outdated root whose whole log was collected, so accepting it could lose writes.
 
+Since a [later fix](bug-undeliverable-manifest-passes-outdated-root.md), an undeliverable manifest always fails the check.
+
 **Tests.** The tests of a 404 and of an undeliverable manifest in `tests/faults/test_root_check_of_later_manifest.py`. The latter is expected to fail.

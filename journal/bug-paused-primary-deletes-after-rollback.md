@@ -18,7 +18,7 @@ repeats a DELETE only for 2 s. An independent tester (a model) found that a paus
 stayed the primary. That root is now fatal (`RootTest.LaterTermWithTheSameVersionIsFatal`).
 
 **Not covered.** Up to 32 DELETEs that the collector had already issued, but that were queued or in the network, can arrive after the rollback. A restored object has the same name and ETag, so no condition
-can protect it. Nodes must therefore be stopped before a rollback.
+can protect it. A DELETE by version id would, but only in a bucket with versioning. Nodes must therefore be stopped before a rollback.
 
 **Test.** `test_paused_primary_deletes_nothing_from_a_store_that_was_rolled_back` in `tests/faults/test_replaced_database.py`.
 `test_late_deletions_spare_a_store_that_was_rolled_back` is expected to fail.

@@ -40,7 +40,8 @@ A takeover from a connected primary [needs one more LIST](bug-promote-while-list
 
 The router [repeats stalled reads](bug-router-mistakes-cold-pipeline-for-overload.md) also on a node with a backlog, if that refuses none and has at most half as many outstanding.
 
-A start or takeover can [wait for an unreadable manifest](bug-failed-read-passes-outdated-root.md) that was never published. With any such manifest, it [lists the log once more](bug-partly-collected-log-passes-check.md).
+A refused backup of the root is [retried every second](bug-failed-root-backup-is-not-retried.md).
+A start or takeover [waits for an unreadable manifest](bug-undeliverable-manifest-passes-outdated-root.md) that was never published. With any such manifest, it [lists the log once more](bug-partly-collected-log-passes-check.md).
 A 404 for that manifest [takes two more GETs and a listing](bug-false-404-passes-outdated-root.md). After the loss of one of its segments, a failover [takes a second term](bug-lost-segment-blocks-takeover.md).
 `fstore upgrade` [writes to the store](bug-root-repair-undoes-settings.md) even if the format is already the newest, unless the backup of the root has it.
 A silent node of any version can [block it for 5 minutes](bug-upgrade-ignores-follower-of-earlier-term.md).
