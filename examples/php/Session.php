@@ -18,8 +18,11 @@ use TypeError;
 final class Session
 {
     private const CHEAP_READ = ['TABLE.LIST', 'LIMIT', 1];
-    /** Precedes a read, which must not reconnect, and so replaces a connection that was closed while idle. */
-    private const CONNECTION_CHECK = ['SELECT', 0];
+    /**
+     * Precedes the commands that must not reconnect, and so replaces a connection that was closed while idle.
+     * Its reply is an integer, unlike a late reply to AUTH.
+     */
+    private const CONNECTION_CHECK = ['CLIENT', 'ID'];
 
     /** The last $position that the database itself has reported. */
     private int $verifiedPosition = 0;
@@ -38,16 +41,16 @@ final class Session
         // AFTER, even AFTER 0, saves the request to the store that a connection's first read otherwise takes.
         $command = [...$command, 'AFTER', $this->position, ...($this->needsBarrier ? ['BARRIER'] : [])];
         try {
-            $reply = $this->executeCommands(self::CONNECTION_CHECK, $command);
+            $reply = $this->executeCommands($command);
         } catch (RedisException $error) {
             if (!str_starts_with($error->getMessage(), 'BEHIND ')) {
                 throw $error;
             }
             // A read with BARRIER has every position that this database has ever reported.
-            if ($this->executeCommands(self::CONNECTION_CHECK, [...self::CHEAP_READ, 'BARRIER'])[0] < $this->position) {
+            if ($this->executeCommands([...self::CHEAP_READ, 'BARRIER'])[0] < $this->position) {
                 throw new RedisException("DIVERGED this database lacks the write at position $this->position");
             }
-            $reply = $this->executeCommands(self::CONNECTION_CHECK, $command);
+            $reply = $this->executeCommands($command);
         }
         $this->advancePosition($reply[0]);
         $this->needsBarrier = false;
@@ -86,13 +89,11 @@ final class Session
     private function executeCommands(array ...$commands): array
     {
         $maxRetries = $this->redis->getOption(Redis::OPT_MAX_RETRIES);
-        $isReplyLiteral = $this->redis->getOption(Redis::OPT_REPLY_LITERAL);
-        $this->redis->setOption(Redis::OPT_REPLY_LITERAL, true);
         try {
-            foreach ($commands as $index => $command) {
+            foreach ([self::CONNECTION_CHECK, ...$commands] as $index => $command) {
                 $reply = $this->executeCommand($command);
                 // phpredis keeps a socket on which AUTH has timed out, even after close().
-                if ($index > 0 && $reply === 'OK') {
+                if ($index === 0 && !is_int($reply)) {
                     throw new RedisException('the connection had a late reply to an earlier command');
                 }
                 // After a reconnection, phpredis would send the remaining commands without MULTI, or wait without a
@@ -112,7 +113,6 @@ final class Session
             throw $error;
         } finally {
             $this->redis->setOption(Redis::OPT_MAX_RETRIES, $maxRetries);
-            $this->redis->setOption(Redis::OPT_REPLY_LITERAL, $isReplyLiteral);
             // Only here, because close() first reconnects if the connection is closed, which can throw.
             if ($this->needsClose) {
                 $this->redis->close();

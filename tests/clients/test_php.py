@@ -71,8 +71,8 @@ def run_with_session(port, program):
 
 
 def receive_read(connection):
-    assert b"SELECT" in connection.recv(1000)
-    connection.sendall(b"+OK\r\n")
+    assert b"CLIENT" in connection.recv(1000)
+    connection.sendall(b":1\r\n")
     return connection.recv(1000)
 
 
@@ -191,7 +191,7 @@ def test_committed_transaction_is_not_reported_as_failed(cluster, exec_reply, ec
             connection, _ = listener.accept()
         with connection:
             connection.settimeout(TIMEOUT_S)
-            for reply in filter(None, [b"+OK\r\n", b"+QUEUED\r\n", b"+QUEUED\r\n", exec_reply, echo_reply]):
+            for reply in filter(None, [b":1\r\n", b"+OK\r\n", b"+QUEUED\r\n", b"+QUEUED\r\n", exec_reply, echo_reply]):
                 connection.recv(1000)
                 connection.sendall(reply)
         assert output.result() == expected_output.split()
@@ -214,7 +214,7 @@ def test_truncated_position_is_not_adopted(cluster, exec_reply):
         listener.settimeout(TIMEOUT_S)
         output = executor.submit(run_with_session, port, program % (LOOPBACK, port))
         with listener.accept()[0] as connection:
-            for reply in [b"+OK\r\n", b"+QUEUED\r\n", exec_reply]:
+            for reply in [b":1\r\n", b"+OK\r\n", b"+QUEUED\r\n", exec_reply]:
                 connection.recv(1000)
                 connection.sendall(reply)
         with listener.accept()[0] as connection:
@@ -301,7 +301,7 @@ def test_timeout_inside_the_reply_of_exec_closes_the_connection(cluster, reply_s
         listener.settimeout(TIMEOUT_S)
         output = executor.submit(run_with_session, port, program)
         with listener.accept()[0] as connection:
-            for reply in [b"+OK\r\n", b"+QUEUED\r\n", reply_start]:
+            for reply in [b":1\r\n", b"+OK\r\n", b"+QUEUED\r\n", reply_start]:
                 connection.recv(1000)
                 connection.sendall(reply)
             time.sleep(1.5)
