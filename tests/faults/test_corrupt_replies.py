@@ -5,7 +5,14 @@ import time
 import pytest
 
 from harness.store import PREFIX, format_store_url
-from harness.transfer import generate_tables, run_successfully, start_command, write_shuffled_file, write_tables
+from harness.transfer import (
+    generate_tables,
+    run_command,
+    run_successfully,
+    start_command,
+    write_shuffled_file,
+    write_tables,
+)
 
 pytestmark = pytest.mark.page_store
 
@@ -74,3 +81,13 @@ def test_copy_retries_corrupt_metadata_of_the_destination(cluster, key):
     if key == "root":
         run_successfully(cluster, "copy", to=format_store_url(cluster.store_port) + "2")
     assert run_with_transient_corruption(cluster, f"{PREFIX}2/{key}", "copy") == 0
+
+
+def test_verification_names_no_object_that_is_corrupted_in_transit(cluster):
+    start_primary_with_checkpoint(cluster)
+    cluster.page_store.set_faults({"fault": "corrupt_body", "methods": ["GET"], "key_contains": "checkpoints/"})
+    result = run_command(cluster, "inspect", "--verify")
+    assert result.returncode == 1, result
+    assert "corrupted in transit" in result.stderr
+    cluster.page_store.set_faults()
+    run_successfully(cluster, "inspect", "--verify")

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <set>
+
 #include "runtime/base/task_group.h"
 #include "storage/format/object_keys.h"
 
@@ -9,6 +11,8 @@ namespace fstore::inspect {
 namespace {
 
 constexpr int kMaxUnavailableCount = 3;
+// Stored damage is the same in every reply, and damage in transit is not.
+constexpr size_t kMinEqualBodyCount = 4;
 constexpr Duration kWarningInterval = 10s;
 constexpr uint64_t kOffsetAfterAnyObject = uint64_t{1} << 40;
 constexpr uint64_t kProbeRangeBytes = 64 * kKiB;
@@ -80,6 +84,8 @@ void warn_about_retry(const Error& error, TimePoint& warning_time) {
 Task<Status> check_object(ObjectStore& store, GetRequest request, Checker check) {
   Backoff backoff;
   bool has_probed = false;
+  std::multiset<size_t> body_hashes;
+  bool is_damage_repeated = false;
   for (int attempt = 1;; ++attempt) {
     const Result<StoredObject> object = co_await store.get_object(request);
     Status status = object.and_then([&](const StoredObject& stored) { return check(stored.body); });
@@ -93,6 +99,14 @@ Task<Status> check_object(ObjectStore& store, GetRequest request, Checker check)
       status = co_await classify_failed_delivery(store, request, status.error());
       // An outage may have ended just before the probe.
       if (has_error_code(status, ErrorCode::kCorrupt) && !std::exchange(has_probed, true)) continue;
+    }
+    if (object && has_error_code(status, ErrorCode::kCorrupt)) {
+      const size_t hash = *body_hashes.insert(std::hash<std::string_view>()(*object->body));
+      is_damage_repeated = is_damage_repeated || body_hashes.count(hash) >= kMinEqualBodyCount;
+      if (attempt >= max_attempt_count && !is_damage_repeated) {
+        co_return make_error(ErrorCode::kUnavailable, "object '{}' is corrupted in transit: {}", request.key,
+                             status.error().message);
+      }
     }
     if (!is_transient || attempt >= max_attempt_count) co_return status;
     co_await backoff.sleep();
