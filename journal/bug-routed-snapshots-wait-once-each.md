@@ -9,6 +9,9 @@
 **Fix.** The router sets the `WAIT` of such a read if it arrived before a refusal. As outside a snapshot, the read is repeated with its
 whole `WAIT` if the node is likely to get its proof of freshness.
 
-**Cost.** In a snapshot, the reads with a bound that were queued behind a refused read are sent one at a time.
+**Cost.** In a snapshot, the reads with a bound that were queued behind a refused read are sent one at a time, until one succeeds.
+
+**Regression.** An independent tester (a model) of the router showed that the first fix sent all of them so: 2,000 cold reads took 30 s instead of 1.5 s.
+`SnapshotReadsBehindARefusalArePipelinedAfterTheFirstSuccess` fails without the correction, and the tester's script passes with it.
 
 **Test.** `test_routed_snapshots_share_one_wait`.

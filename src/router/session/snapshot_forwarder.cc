@@ -39,7 +39,8 @@ Task<> SnapshotForwarder::close_upstream_after(Duration timeout) {
 
 bool SnapshotForwarder::has_divided_wait(const ReadRequest& read) const {
   const ReadOptions& options = read.options;
-  return (options.wait_timeout > kDefaultWaitTimeout || session_.waits.has_refusal_since(read.arrival_time)) &&
+  const bool follows_refusal = !has_met_bound_ && session_.waits.has_refusal_since(read.arrival_time);
+  return (options.wait_timeout > kDefaultWaitTimeout || follows_refusal) &&
          (options.max_staleness || options.is_latest || options.has_barrier);
 }
 
@@ -64,13 +65,15 @@ void SnapshotForwarder::send_read(RoutedRequest& request) {
   const Duration elapsed_time = options.is_latest || options.has_barrier ? now - request.start_time : Duration();
   options.wait_timeout =
       std::min(ReadWaits::get_attempt_timeout(request, now), std::max(elapsed_time, kDefaultWaitTimeout));
-  append_read(request, options,
-              upstream_->add_attempt({.sequence = request.sequence, .proof_time = session_.proof_time}));
+  append_read(
+      request, options,
+      upstream_->add_attempt(
+          {.sequence = request.sequence, .proof_time = session_.proof_time, .wait_timeout = options.wait_timeout}));
   request.state = RequestState::kSent;
 }
 
 void SnapshotForwarder::end_snapshot() {
-  is_in_snapshot_ = has_timed_out_ = false;
+  is_in_snapshot_ = has_timed_out_ = has_met_bound_ = false;
   expiry_task_.reset();
   if (upstream_ == nullptr) return;
   client::append_command(upstream_->add_attempt({}), {"SNAPSHOT.END"});
@@ -98,6 +101,7 @@ void SnapshotForwarder::receive_reply(Upstream& upstream, const Attempt& attempt
   // The client has logged in again, but the snapshot's connection has not.
   if (is_error(reply, "NOAUTH") && session_.is_rejection_outdated(upstream)) reply = kExpiredReply;
   request.summary = summarize_reply(reply);
+  if (!request.is_verbatim || is_error(reply, "STALE")) has_met_bound_ = request.summary.position.has_value();
   record_reply_freshness(session_.context.directory, upstream, attempt, now, request);
   session_.pipeline.hold_reply(request, reply);
 }
@@ -105,7 +109,7 @@ void SnapshotForwarder::receive_reply(Upstream& upstream, const Attempt& attempt
 void SnapshotForwarder::handle_silence(Upstream& upstream, Duration silence) {
   const Attempt& attempt = upstream.get_attempts().front();
   const bool is_get = session_.pipeline.find_request(attempt.sequence)->latency_class == LatencyClass::kGet;
-  const Duration read_timeout = is_get ? kGetTimeout : kLongReadTimeout;
+  const Duration read_timeout = attempt.wait_timeout + (is_get ? kGetTimeout : kLongReadTimeout);
   if (silence <= (attempt.is_ping ? kNodeTimeout : read_timeout)) return;
   upstream.close_idle_siblings();
   expire_snapshot();

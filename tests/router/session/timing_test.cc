@@ -215,6 +215,34 @@ TEST_F(RouterTimingTest, SnapshotOnASilentConnectionExpires) {
   EXPECT_THAT(take_replies(), StartsWith("-EXPIRED"));
 }
 
+TEST_F(RouterTimingTest, SnapshotDoesNotExpireWhileAnAttemptWaits) {
+  begin_snapshot();
+  send_commands("ROW.GET t k LATEST WAIT 45000");
+  for (const Duration wait_timeout : {1s, 1s, 2s, 4s, 8s}) {
+    const Forwarded read = take_request();
+    run_for(wait_timeout);
+    send_reply(read, "-STALE\r\n");
+  }
+  const Forwarded read = take_request();
+  run_for(15s);
+  ASSERT_EQ(take_replies(), "");
+  send_reply(read, make_row_reply(10));
+  EXPECT_EQ(take_replies(), make_row_reply(10));
+}
+
+TEST_F(RouterTimingTest, SnapshotReadsBehindARefusalArePipelinedAfterTheFirstSuccess) {
+  read_first_row();
+  std::string commands = "SNAPSHOT.BEGIN\nROW.GET t k MAXSTALE 1 WAIT 0\nSNAPSHOT.END\nSNAPSHOT.BEGIN\n";
+  for (int count = 0; count < 10; ++count) commands += "ROW.GET t k MAXSTALE 60000\n";
+  send_commands(commands);
+  send_reply(take_request(), make_row_reply(10, "OK"));
+  run_for(1ms);
+  send_reply(take_request(), "-STALE\r\n");
+  send_reply(take_requests().back(), make_row_reply(10, "OK"));
+  send_reply(take_request(), make_row_reply(10));
+  EXPECT_EQ(take_requests().size(), 9);
+}
+
 TEST_F(RouterTimingTest, LongReadFinishes) {
   for (const bool is_pinned : {false, true}) {
     if (is_pinned) begin_snapshot();
